@@ -4,7 +4,22 @@
 
 #include <cmath>
 
+#include <array>
+
 namespace kestrel {
+namespace {
+
+std::string scaled(double amount, std::string_view unit) {
+  constexpr std::array kPrefixes{"", "k", "M", "G", "T"};
+  std::size_t prefix = 0;
+  for (; amount >= 999.5 && prefix + 1 < kPrefixes.size(); ++prefix) amount /= 1000;
+  return fmt::format("{:.{}f} {}{}", amount, prefix == 0 || amount >= 99.95 ? 0 : 1, kPrefixes[prefix], unit);
+}
+
+}  // namespace
+
+std::string size_text(std::uint64_t bytes) { return scaled(static_cast<double>(bytes), "B"); }
+std::string rate_text(double bytes_per_second) { return scaled(bytes_per_second * 8, "bit/s"); }
 
 std::string duration_text(Duration duration) {
   if (duration < 59'950ms) return fmt::format("{:.1f} s", to_seconds(duration));

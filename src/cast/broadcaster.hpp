@@ -20,6 +20,7 @@ class Broadcaster {
         invite_(std::move(invite)),
         outputs_(outputs) {}
 
+  void set_rate(double rate) { medium_.rate = rate; }  // from the next pass
   void close(wire::Slot slot);
   // Returns when to call again.
   Time poll(Time now);

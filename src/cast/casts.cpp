@@ -166,6 +166,17 @@ void Casts::close(Time now, wire::Slot slot) {
   if (broadcaster_) broadcaster_->close(slot);
 }
 
+// A cast's pace and its members were settled under the caps before.
+void Casts::set_caps(Time now, const site::Caps& caps) {
+  for (const catalogue::Version& version : peer_.catalogue.versions()) {
+    following_.quit(now, version.slot);
+    sending_.quit(now, version.slot);
+    if (broadcaster_) broadcaster_->close(version.slot);
+  }
+  peer_.caps = caps;
+  if (broadcaster_) broadcaster_->set_rate(std::min(settings_.broadcast_bits_per_second / 8, caps.up));
+}
+
 void Casts::leave(Time now) {
   for (const catalogue::Version& version : peer_.catalogue.versions()) close(now, version.slot);
   settings_ = {.lan = false};

@@ -29,6 +29,7 @@ class Casts {
   bool on_message(Time now, link::ConnectionId connection, ByteView message);
   void add(Time now, link::ConnectionId connection);
   void remove(link::ConnectionId connection) { sending_.remove(connection); }
+  void set_caps(Time now, const site::Caps& caps);
   void close(Time now, wire::Slot slot);
   // Call after the Assembler has had it.
   void notify(Time now, const store::Notice& notice);

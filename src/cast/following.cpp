@@ -82,12 +82,16 @@ void Following::retry(Time now, bool planned) {
 }
 
 void Following::close(Time now, wire::Slot slot) {
+  quit(now, slot);
+  versions_.erase(slot);
+}
+
+void Following::quit(Time now, wire::Slot slot) {
   for (auto& [id, member] : members_) {
     if (member.slot() == slot) member.leave(now);
   }
   std::erase_if(members_, [&](const auto& entry) { return entry.second.slot() == slot; });
   for (Side& each : sides_) each.wishes.close(slot);
-  versions_.erase(slot);
 }
 
 // Takes note of what the member's latest packets have done.

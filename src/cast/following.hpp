@@ -28,6 +28,8 @@ class Following {
   // The store has said something that early packets may have waited for.
   void retry(Time now, bool planned);
   void close(Time now, wire::Slot slot);
+  // Ends its part in that version's casts, and keeps the counts.
+  void quit(Time now, wire::Slot slot);
   // Call often while anything is lacking.
   void review(Time now);
   // Returns when to call again. Cheap when nothing is due.

@@ -10,6 +10,7 @@ constexpr Duration kLinger = 1s;  // since a gateway may be out of office for a 
 
 bool Sending::is_eligible(Scope scope, wire::Slot slot) const {
   const assemble::Assembly& assembly = peer_.assembler.at(slot);
+  if (assembly.segments.hidden()) return false;
   if (assembly.holds_all()) return scope == Scope::lan || peer_.settings.broadcast_bits_per_second == 0;
   return scope == Scope::lan && assembly.fetched && (peer_.site.leads() || !assembly.lacking()) &&
          peer_.catalogue.versions().at(slot).stage != wire::Stage::head;
@@ -42,11 +43,15 @@ void Sending::remove(link::ConnectionId connection) {
 }
 
 void Sending::close(Time now, wire::Slot slot) {
+  quit(now, slot);
+  versions_.erase(slot);
+}
+
+void Sending::quit(Time now, wire::Slot slot) {
   for (auto& [key, entry] : bids_) {
     if (key.second == slot) entry.bid.stop(now), entry.bid.poll(now);
   }
   std::erase_if(bids_, [&](const auto& one) { return one.first.second == slot; });
-  versions_.erase(slot);
 }
 
 std::uint32_t Sending::priority_under_way(Time now) const {

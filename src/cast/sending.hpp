@@ -16,6 +16,8 @@ class Sending {
   void on_active(Time now, wire::Slot slot) { versions_[slot].active_at = now; }
   void remove(link::ConnectionId connection);
   void close(Time now, wire::Slot slot);
+  // Ends its part in that version's casts, and keeps the counts.
+  void quit(Time now, wire::Slot slot);
   // Returns when to call again.
   Time poll(Time now);
 

@@ -32,7 +32,11 @@ struct Readings {
   std::optional<double> free_bytes;    // for the output folder
   Bottleneck bottleneck = Bottleneck::unknown;
   bool gateway = false;    // it fetches for its site
-  Fingerprint sender = 0;  // of the peer that sends most of its data, if one does
+  Fingerprint sender = 0;  // of the peer that sends most of its data, or else of its gateway
+
+  [[nodiscard]] std::optional<double> round_trip_ms() const {
+    return round_trip ? std::optional(to_seconds(*round_trip) * 1e3) : std::nullopt;
+  }
 
   // Rounds them.
   void write(Writer& out) const;

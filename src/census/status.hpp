@@ -61,6 +61,11 @@ struct Limits {
   std::uint64_t up = 0, down = 0;  // bytes a second. Zero is no cap
   bool exempt_site = false;
   bool paused = false;
+
+  static std::uint64_t cap_of(double bits_per_second) {
+    constexpr double kBitsPerSecondMax = 1e15;
+    return static_cast<std::uint64_t>(std::fmin(bits_per_second, kBitsPerSecondMax) / 8);
+  }
   bool operator==(const Limits&) const = default;
 };
 

@@ -1,4 +1,4 @@
-// Every command. Each is defined in the source file of its name.
+// Every command. Each is defined in the source file of its name, but pause, resume and limit in steer.cpp.
 #pragma once
 
 #include <array>
@@ -14,6 +14,9 @@ std::unique_ptr<Command> rollback_command();
 std::unique_ptr<Command> withdraw_command();
 std::unique_ptr<Command> run_command();
 std::unique_ptr<Command> status_command();
+std::unique_ptr<Command> pause_command();
+std::unique_ptr<Command> resume_command();
+std::unique_ptr<Command> limit_command();
 std::unique_ptr<Command> fleet_command();
 std::unique_ptr<Command> verify_command();
 std::unique_ptr<Command> export_command();
@@ -21,8 +24,8 @@ std::unique_ptr<Command> import_command();
 std::unique_ptr<Command> demo_command();
 
 // In the order of the help text.
-inline constexpr std::array kCommands{init_command,   publish_command, rollback_command, withdraw_command,
-                                      run_command,    status_command,  fleet_command,    verify_command,
-                                      export_command, import_command,  demo_command};
+inline constexpr std::array kCommands{
+    init_command,   publish_command, rollback_command, withdraw_command, run_command,    status_command, pause_command,
+    resume_command, limit_command,   fleet_command,    verify_command,   export_command, import_command, demo_command};
 
 }  // namespace kestrel::cli

@@ -13,7 +13,7 @@ using Level = node::LogEvent::Level;
 
 constexpr Duration kMemory = 1min;  // dialling backs off, so refusals and strangers come only now and then
 constexpr std::size_t kContactsNamedMax = 5;
-constexpr double kHeavyLoss = 0.5;
+constexpr std::string_view kPaused = "paused: it neither fetches nor serves until `kestrel resume`";
 
 // Empty if nothing is wrong, or if the cause is not this bundle's.
 std::string explanation(const node::BundleStatus& bundle, const node::NodeStatus& peer) {
@@ -34,7 +34,7 @@ std::string explanation(const node::BundleStatus& bundle, const node::NodeStatus
       return fmt::format("is slowed by wrong data from a peer: {} failed the check, and will be fetched again",
                          counted(peer.segments_failed, "segment"));
     case Phase::receiving:
-      return peer.loss < kHeavyLoss
+      return peer.loss < census::kHeavyLoss
                  ? ""
                  : fmt::format("is slowed by the link, which loses {:.0f}% of packets", peer.loss * 100);
     default:
@@ -45,11 +45,11 @@ std::string explanation(const node::BundleStatus& bundle, const node::NodeStatus
 }  // namespace
 
 std::string_view phase_text(Phase phase) {
-  constexpr std::array kTexts{"complete",         "receiving",      "fetching the index", "checking files",
-                              "no peer in reach", "no peer has it", "slow disk",          "disk full",
-                              "disk error",       "bad data",       "modified",           "waiting for a turn",
-                              "files in use",     "blocked"};
-  static_assert(kTexts.size() == static_cast<std::size_t>(Phase::blocked) + 1);
+  constexpr std::array kTexts{
+      "complete",       "receiving",          "fetching the index", "checking files", "no peer in reach",
+      "no peer has it", "slow disk",          "disk full",          "disk error",     "bad data",
+      "modified",       "waiting for a turn", "files in use",       "blocked",        "paused"};
+  static_assert(kTexts.size() == static_cast<std::size_t>(Phase::paused) + 1);
   return kTexts.at(static_cast<std::size_t>(phase));
 }
 
@@ -97,6 +97,10 @@ std::vector<node::LogEvent> Diagnosis::review(Time now, const host::Health& heal
             fmt::format("a machine that is not in fleet {} is dialling this one. Does it have another fleet.toml?",
                         fingerprint_));
   }
+
+  if (peer.paused) standing_.push_back({"", std::string(kPaused)});
+  if (std::exchange(paused_, peer.paused) != peer.paused)
+    notes.push_back({Level::info, std::string(paused_ ? kPaused : "resumed")});
 
   if (!health.cast_trouble.empty()) observe("multicast", Level::warning, health.cast_trouble);
   if (std::ranges::count(peer.bundles, cast::Obstacle::unheard, &node::BundleStatus::cast_obstacle) > 0)

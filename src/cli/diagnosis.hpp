@@ -40,7 +40,7 @@ class Diagnosis {
   std::string refusal_, routed_outlet_;
   Time refused_at_ = kLongAgo, stranger_at_ = kLongAgo, reviewed_at_ = kLongAgo;
   std::uint64_t strangers_ = 0;
-  bool connected_ = false;
+  bool connected_ = false, paused_ = false;
 };
 
 }  // namespace kestrel::cli

@@ -100,6 +100,7 @@ class ShowFleet final : public Command {
     options.value("forget", "TIME", goal_.forget_after, parse_seconds,
                   "Leave out peers that have been silent for longer, such as 48h");
     options.flag("all", all_, "List every site and peer");
+    options.flag("unfinished", unfinished_, "List only the machines that are not ready. The verdict stays the same");
     options.value("listen", "ADDR:PORT", listen_, parse_listen,
                   "This command's own UDP port (default: any that is free)");
     options.flag("csv", csv_, "Print the machines as CSV, and the verdict on stderr");
@@ -130,7 +131,8 @@ class ShowFleet final : public Command {
     }
 
     const Watch watch{inquiry, onlooker, signals, goal_.live};
-    const verdict::Assessment last = KESTREL_TRY(follow(watch, screen));
+    verdict::Assessment last = KESTREL_TRY(follow(watch, screen));
+    if (unfinished_) std::erase_if(last.peers, std::mem_fn(&verdict::Peer::finished));
     screen.show({});
     if (json_) {
       print_json(last, SIZE_MAX);
@@ -219,7 +221,7 @@ class ShowFleet final : public Command {
   crypto::PublicKey publisher_{};
   verdict::Goal goal_;
   verdict::Patience patience_;
-  bool all_ = false, json_ = false, csv_ = false;
+  bool all_ = false, unfinished_ = false, json_ = false, csv_ = false;
 };
 
 }  // namespace

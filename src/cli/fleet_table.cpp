@@ -5,6 +5,7 @@
 #include <cmath>
 
 #include "cli/text.hpp"
+#include "verdict/causes.hpp"
 
 namespace kestrel::cli {
 namespace {
@@ -56,14 +57,19 @@ Cells version_cells(const verdict::Version& version, bool newest) {
 
 Cells site_cells(const verdict::Site& site) {
   const verdict::Tally& tally = site.tally;
-  return {site.name, fmt::format("{} {}", bar(tally.progress, 20), percent_text(tally.progress)),
-          fmt::format("{} of {}", tally.verified, tally.peers), std::to_string(tally.stragglers), left_text(tally)};
+  return {site.name,
+          fmt::format("{} {}", bar(tally.progress, 20), percent_text(tally.progress)),
+          fmt::format("{} of {}", tally.verified, tally.peers),
+          std::to_string(tally.stragglers),
+          left_text(tally),
+          site.cause};
 }
 
 Cells peer_cells(const verdict::Peer& peer) {
   const census::Row& row = peer.row;
   std::string state = words_for(peer.state);
   if (peer.on_cast()) state += ", on a cast";
+  if (row.status.limits.paused && peer.state != verdict::State::paused) state += ", paused";
   if (row.silent()) {
     state += fmt::format("{} for {}", peer.state == verdict::State::silent ? "" : ", silent",
                          duration_text(row.unheard_for));
@@ -84,6 +90,20 @@ Cells peer_cells(const verdict::Peer& peer) {
           fmt::format("{}", fmt::join(holds, ", "))};
 }
 
+Cells condition_cells(const verdict::Peer& peer) {
+  const census::PeerStatus& status = peer.row.status;
+  const census::Readings readings = peer.readings();
+  const std::optional<double> trip = readings.round_trip_ms();
+  return {status.name,
+          readings.loss ? fmt::format("{:.0f}%", *readings.loss * 100) : "",
+          trip ? fmt::format("{:.0f} ms", *trip) : "",
+          verdict::caps_text(status.limits),
+          peer.gateway,
+          verdict::release_text(status),
+          readings.free_bytes ? size_text(static_cast<std::uint64_t>(*readings.free_bytes)) : "",
+          peer.cause};
+}
+
 }  // namespace
 
 std::string verdict_line(const verdict::Assessment& fleet) {
@@ -95,12 +115,15 @@ std::vector<std::string> fleet_table(const verdict::Assessment& fleet, std::size
   std::vector lines{verdict_line(fleet)};
   add_table(lines, {"BUNDLE", "VERSION", "SIZE", "VERIFIED", "FETCHING"}, fleet.versions, rows_max,
             [&](const verdict::Version& version) { return version_cells(version, fleet.is_newest(version)); });
-  add_table(lines, {"SITE", "PROGRESS", "VERIFIED", "STRAGGLERS", "TIME LEFT"}, fleet.sites, rows_max, site_cells);
+  add_table(lines, {"SITE", "PROGRESS", "VERIFIED", "STRAGGLERS", "TIME LEFT", "LAST TO FINISH"}, fleet.sites, rows_max,
+            site_cells);
   add_table(lines, {"MISSING", "SITE"}, fleet.missing, rows_max, [](const verdict::Machine& machine) {
     return Cells{machine.name, machine.site.value_or("")};
   });
   add_table(lines, {"PEER", "ID", "SITE", "STATE", "DONE", "RATE", "TIME LEFT", "HOLDS"}, fleet.peers, rows_max,
             peer_cells);
+  add_table(lines, {"PEER", "LOSS", "ROUND TRIP", "CAPS", "GATEWAY", "RELEASE", "FREE", "LIKELY CAUSE"}, fleet.peers,
+            rows_max, condition_cells);
   return lines;
 }
 

@@ -3,22 +3,11 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <array>
 #include <cmath>
 
 #include "bundle/names.hpp"
 
 namespace kestrel::cli {
-namespace {
-
-std::string scaled(double amount, std::string_view unit) {
-  constexpr std::array kPrefixes{"", "k", "M", "G", "T"};
-  std::size_t prefix = 0;
-  for (; amount >= 999.5 && prefix + 1 < kPrefixes.size(); ++prefix) amount /= 1000;
-  return fmt::format("{:.{}f} {}{}", amount, prefix == 0 || amount >= 99.95 ? 0 : 1, kPrefixes[prefix], unit);
-}
-
-}  // namespace
 
 std::string printable(std::string_view text) {
   // A line is not in quotes, so its own quotes and backslashes stay as they are.
@@ -30,9 +19,6 @@ std::string printable(std::string_view text) {
   }
   return line;
 }
-
-std::string size_text(std::uint64_t bytes) { return scaled(static_cast<double>(bytes), "B"); }
-std::string rate_text(double bytes_per_second) { return scaled(bytes_per_second * 8, "bit/s"); }
 
 std::string version_text(const bundle::Head& head) { return fmt::format("{} v{}", head.name, head.number); }
 

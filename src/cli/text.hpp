@@ -11,8 +11,6 @@ namespace kestrel::cli {
 // One line that is safe for a terminal or a log: control characters and bytes that are not UTF-8 are escaped.
 std::string printable(std::string_view text);
 
-std::string size_text(std::uint64_t bytes);      // 12.0 GB
-std::string rate_text(double bytes_per_second);  // 38.2 Mbit/s
 // "maps v2".
 std::string version_text(const bundle::Head& head);
 

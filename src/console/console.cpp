@@ -2,6 +2,7 @@
 
 #include <charconv>
 
+#include "console/csv.hpp"
 #include "console/json.hpp"
 #include "console/metrics.hpp"
 
@@ -62,11 +63,14 @@ Status read_query(const Request& request, verdict::Goal& goal, Listing& listing)
       goal.site = text;
     } else if (name == "live") {
       goal.live = KESTREL_TRY(whole_number(name, text)) != 0;
+    } else if (name == "unfinished") {
+      listing.unfinished = KESTREL_TRY(whole_number(name, text)) != 0;
     } else if (name == "search") {
       listing.search = text;
     } else {
-      return failure(Error::Kind::bad_input,
-                     "The address takes only expect, site, live, bundle, version, forget, limit, skip and search.");
+      return failure(
+          Error::Kind::bad_input,
+          "The address takes only expect, site, live, bundle, version, forget, limit, skip, search and unfinished.");
     }
   }
   return {};
@@ -78,8 +82,10 @@ Response Console::respond(Time now, const Request& request) {
   if (const auto* asset = std::ranges::find(kAssets, request.path, &Asset::path); asset != kAssets.end()) {
     return {.type = std::string(asset->type), .body = std::string(asset->body)};
   }
-  if (request.path == "/fleet.json" || request.path == "/metrics/fleet") return fleet(now, request);
-  if (request.path != "/metrics") return {.status = 404, .body = "Try /, /fleet.json, /metrics or /metrics/fleet.\n"};
+  if (request.path == "/fleet.json" || request.path == "/fleet.csv" || request.path == "/metrics/fleet")
+    return fleet(now, request);
+  if (request.path != "/metrics")
+    return {.status = 404, .body = "Try /, /fleet.json, /fleet.csv, /metrics or /metrics/fleet.\n"};
   const auto status = source_.status();
   return status ? metrics(peer_metrics(*status)) : unanswered();
 }
@@ -94,6 +100,9 @@ Response Console::fleet(Time now, const Request& request) {
   if (view->settled && history_.is_due(now)) history_.add(now, verdict::assess(*view, {}).fleet);
   const verdict::Assessment assessment = verdict::assess(std::move(*view), goal);
   if (request.path == "/metrics/fleet") return metrics(fleet_metrics(assessment));
+  // Without a byte order mark, Excel does not read it as UTF-8.
+  if (request.path == "/fleet.csv")
+    return {.type = "text/csv; charset=utf-8", .body = "\uFEFF" + to_csv(assessment, listing)};
   return {.type = "application/json", .body = to_json(now, assessment, listing, &history_) + '\n'};
 }
 

@@ -5,7 +5,7 @@
 #include <cmath>
 #include <nlohmann/json.hpp>
 
-#include "bundle/letter_case.hpp"
+#include "verdict/causes.hpp"
 
 namespace kestrel::console {
 namespace {
@@ -30,6 +30,24 @@ void put_totals(Json& json, const Tally& tally) {
   put_progress(json, tally);
 }
 
+Json or_null(const std::string& text) { return text.empty() ? Json() : Json(text); }
+Json or_null(std::optional<double> number) { return number ? Json(std::llround(*number)) : Json(); }
+Json cap_bits(std::uint64_t cap) { return cap > 0 ? Json(cap * 8) : Json(); }
+
+void put_conditions(Json& json, const Peer& peer) {
+  const census::PeerStatus& status = peer.row.status;
+  const census::Readings readings = peer.readings();
+  json["cause"] = or_null(peer.cause);
+  json["loss"] = readings.loss ? Json(*readings.loss) : Json();
+  json["round_trip_ms"] = or_null(readings.round_trip_ms());
+  json["up_cap_bits_per_second"] = cap_bits(status.limits.up);
+  json["down_cap_bits_per_second"] = cap_bits(status.limits.down);
+  json["paused"] = status.limits.paused;
+  json["gateway"] = or_null(peer.gateway);
+  json["release"] = or_null(verdict::release_text(status));
+  json["free_bytes"] = or_null(readings.free_bytes);
+}
+
 Json describe(const Peer& peer) {
   const census::Row& row = peer.row;
   Json json{{"id", to_hex(row.id)},
@@ -39,7 +57,9 @@ Json describe(const Peer& peer) {
             {"straggler", straggles(peer.state)},
             {"on_cast", peer.on_cast()},
             {"silent_s", row.silent() ? Json(row.unheard_for / 1s) : Json()}};
+  json["answering"] = peer.answers();
   put_progress(json, peer.tally);
+  put_conditions(json, peer);
   Json& bundles = json["bundles"] = Json::array();
   for (const census::Holding& holding : row.status.holdings) {
     if (holding.withdrawn && holding.ready()) continue;
@@ -67,23 +87,9 @@ Json describe(const Version& version, bool newest) {
 }
 
 Json describe(const Site& site) {
-  Json json{{"name", site.name}};
+  Json json{{"name", site.name}, {"cause", or_null(site.cause)}};
   put_totals(json, site.tally);
   return json;
-}
-
-std::string searchable(std::string_view text) {
-  std::string folded = bundle::fold_case(text);
-  std::ranges::replace(folded, '_', ' ');
-  return folded;
-}
-
-bool is_listed(const Peer& peer, const Listing& listing) {
-  const std::string sought = searchable(listing.search);
-  const auto matches = [&](std::string_view text) { return searchable(text).find(sought) != std::string::npos; };
-  const census::PeerStatus& status = peer.row.status;
-  return listing.search.empty() || matches(status.name) || matches(status.site) || matches(name_of(peer.state)) ||
-         (listing.search.size() >= 6 && to_hex(peer.row.id).starts_with(listing.search));
 }
 
 }  // namespace
@@ -95,6 +101,7 @@ std::string to_json(Time now, const Assessment& assessment, const Listing& listi
             {"expected", assessment.expected > 0 ? Json(assessment.expected) : Json()},
             {"reached", assessment.reached},
             {"in_touch", assessment.in_touch},
+            {"withdrawn", assessment.withdrawn},
             {"lacking", assessment.lacking},
             {"off", assessment.off.machines},
             {"off_longest_s", assessment.off.machines > 0 ? Json(assessment.off.longest / 1s) : Json()},
@@ -114,7 +121,7 @@ std::string to_json(Time now, const Assessment& assessment, const Listing& listi
   Json peers = Json::array();
   std::size_t matching = 0;
   for (const Peer& peer : assessment.peers) {
-    if (!is_listed(peer, listing) || matching++ < listing.skip) continue;
+    if (!listing.matches(peer) || matching++ < listing.skip) continue;
     if (peers.size() < listing.limit) peers.push_back(describe(peer));
   }
   json["matching"] = matching;

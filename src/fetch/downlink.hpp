@@ -13,6 +13,7 @@ class Downlink {
  public:
   explicit Downlink(const site::Caps& caps) : caps_(caps) {}
 
+  void set_caps(const site::Caps& caps) { caps_ = caps; }
   void on_datagram(Time now, std::size_t bytes) { link_rate_.on_datagram(now, bytes); }
   // For each packet, whether or not it is still wanted.
   void on_arrival(Time now, Parent& parent, const wire::DataHeader& header, std::uint32_t packet_bytes);

@@ -19,6 +19,7 @@ class Fetcher {
 
   void add(const std::shared_ptr<wire::Neighbour>& neighbour) { parents_.add(neighbour->connection(), {neighbour}); }
   void remove(link::ConnectionId connection);
+  void set_caps(const site::Caps& caps) { downlink_.set_caps(caps); }
   void set_near(link::ConnectionId connection, bool near) { parents_.at(connection).near = near; }
   void open(wire::Slot slot, const bundle::SignedHead& head) { transfers_.add(slot, {Bitmap(head->segment_count)}); }
   void close(wire::Slot slot);

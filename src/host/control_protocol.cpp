@@ -72,6 +72,15 @@ void write_casts(Writer& out, const CastStatus& casts) {
   }
 }
 
+// 0 leaves the setting as it is.
+void write_change(Writer& out, std::optional<std::uint64_t> value) { out.varint(value ? *value + 1 : 0); }
+
+template <class Value>
+std::optional<Value> read_change(Reader& in) {
+  const std::uint64_t word = in.varint(std::is_same_v<Value, bool> ? 2 : UINT64_MAX);
+  return word == 0 ? std::nullopt : std::optional(static_cast<Value>(word - 1));
+}
+
 // Gives the message's kind.
 Result<std::uint8_t> read_header(Reader& in) {
   const std::uint8_t format = in.u8(), kind = in.u8();
@@ -90,6 +99,11 @@ Bytes encode_request(const Request& request) {
   Writer out(bytes);
   std::visit(Overloaded{[&](const AskStatus& ask) { out.sized(as_bytes(ask.name)); }, [](const AskCauses&) {},
                         [](const AskCasts&) {},
+                        [&](const Steer& steer) {
+                          write_change(out, steer.paused);
+                          write_change(out, steer.up);
+                          write_change(out, steer.down);
+                        },
                         [&](const ServeFrom& move) {
                           out.sized(move.head);
                           out.sized(as_bytes(move.top));
@@ -138,6 +152,9 @@ Result<Request> parse_request(ByteView bytes) {
     case kPlace<AskCauses, Request>:
       request = AskCauses{};
       break;
+    case kPlace<Steer, Request>:
+      request = Steer{read_change<bool>(in), read_change<std::uint64_t>(in), read_change<std::uint64_t>(in)};
+      break;
     case kPlace<AskCasts, Request>:
       request = AskCasts{};
       break;
@@ -162,6 +179,11 @@ Bytes encode_answer(const Result<Answer>& answer) {
       out.sized(as_bytes(cause.bundle));
       out.sized(as_bytes(cause.message));
     }
+  } else if (const auto* limits = std::get_if<census::Limits>(&*answer)) {
+    out.varint(limits->up);
+    out.varint(limits->down);
+    out.u8(limits->exempt_site ? 1 : 0);
+    out.u8(limits->paused ? 1 : 0);
   } else if (const auto* casts = std::get_if<CastStatus>(&*answer)) {
     write_casts(out, *casts);
   } else if (const auto* status = std::get_if<PeerStatus>(&*answer)) {
@@ -194,6 +216,9 @@ Result<Answer> parse_answer(ByteView bytes) {
       break;
     case kPlace<CastStatus, Answer>:
       answer = Answer{read_casts(in)};
+      break;
+    case kPlace<census::Limits, Answer>:
+      answer = Answer{census::Limits{in.varint(), in.varint(), in.varint(1) == 1, in.varint(1) == 1}};
       break;
     case kRefusal:
       answer = tl::unexpected(Error{read_enum(in, Error::Kind::io), read_text(in)});

@@ -55,7 +55,14 @@ struct AskCauses {
 struct AskCasts {
   bool operator==(const AskCasts&) const = default;
 };
-using Request = std::variant<AskStatus, CheckReadable, ServeFrom, ExchangeRepeats, ReadAgain, AskCauses, AskCasts>;
+// Changes what is given, until the peer stops. Answered by the census::Limits that then hold.
+struct Steer {
+  std::optional<bool> paused;
+  std::optional<std::uint64_t> up, down;  // as in census::Limits
+  bool operator==(const Steer&) const = default;
+};
+using Request =
+    std::variant<AskStatus, CheckReadable, ServeFrom, ExchangeRepeats, ReadAgain, AskCauses, AskCasts, Steer>;
 
 // Any user may ask for the status, the causes and the casts. All else is for the peer's own user and root.
 [[nodiscard]] inline bool is_public(const Request& request) {
@@ -97,7 +104,7 @@ struct CastStatus {
   std::vector<Bundle> bundles;
   bool operator==(const CastStatus&) const = default;
 };
-using Answer = std::variant<Done, PeerStatus, KnownRepeats, Causes, CastStatus>;
+using Answer = std::variant<Done, PeerStatus, KnownRepeats, Causes, CastStatus, census::Limits>;
 
 Bytes encode_request(const Request& request);
 Result<Request> parse_request(ByteView bytes);

@@ -58,6 +58,15 @@ Answer exchange_repeats(const ExchangeRepeats& exchange, node::Node& node, Time 
   return known;
 }
 
+Answer steer(const Steer& order, node::Node& node, Time now) {
+  census::Limits limits = node.limits();
+  limits.paused = order.paused.value_or(limits.paused);
+  limits.up = order.up.value_or(limits.up);
+  limits.down = order.down.value_or(limits.down);
+  node.set_limits(now, limits);
+  return limits;
+}
+
 Result<Answer> check_readable(const CheckReadable& check) {
   PosixFileSystem disk;
   for (const CheckReadable::Item& item : check.items) {
@@ -83,6 +92,7 @@ Server::Handler make_handler(PostToLoop post, std::function<void(store::Request)
                    [&](const ServeFrom& move) { return on_loop(loop, std::bind_front(serve_from, move, to_store)); },
                    [&](const ExchangeRepeats& it) { return on_loop(loop, std::bind_front(exchange_repeats, it)); },
                    [&](const ReadAgain& it) { return on_loop(loop, std::bind_front(read_again, it, to_store)); },
+                   [&](const Steer& order) { return on_loop(loop, std::bind_front(steer, order)); },
                    [&](const AskCauses&) { return on_loop(loop, list_causes); },
                    [&](const AskCasts&) { return on_loop(loop, list_casts); },
                    [](const CheckReadable& check) { return check_readable(check); }},

@@ -64,6 +64,10 @@ Daemon::Daemon(UdpSocket socket, const DaemonConfig& config, Observer& observer)
       network_(std::move(socket), config.impairment, random_seed(), warner()),
       cadence_(config.impairment, network_.socket().buffer_bytes),
       resolver_(config.contacts, mailbox_, warner()),
+      space_(config.store.out,
+             [post = poster()](std::optional<double> bytes) {
+               post([bytes](node::Node& node, Time) { node.set_free_bytes(bytes); });
+             }),
       reader_(network_, now()) {}
 
 void Daemon::open_lan(const crypto::Secret& fleet_secret) {
@@ -203,6 +207,7 @@ void Daemon::report() {
   };
   resolver_.poll(now, status.neighbours == 0 || std::ranges::any_of(status.bundles, is_stuck));
   if (!stopping_ && status.neighbours > 0 && now >= saved_at_ + kSaveContactsEvery) save_contacts();
+  space_.poll(now, !stopping_ && node_->census().is_watched());
   const Groups& groups = *network_.groups();
   observer_.on_tick(now, {std::move(status), network_.take_refusal(), groups.trouble(), groups.routed_outlet()});
 }

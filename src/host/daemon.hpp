@@ -8,6 +8,7 @@
 #include "host/load.hpp"
 #include "host/posix_file_system.hpp"
 #include "host/resolver.hpp"
+#include "host/space_gauge.hpp"
 #include "host/store_threads.hpp"
 #include "host/system.hpp"
 #include "host/turn_reader.hpp"
@@ -91,6 +92,7 @@ class Daemon final : private node::Ports {
   Network network_;
   Cadence cadence_;
   Resolver resolver_;
+  SpaceGauge space_;
   std::optional<Lan> lan_;
   Fd current_mark_;
   std::unique_ptr<StoreThreads> store_;

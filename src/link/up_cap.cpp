@@ -19,7 +19,11 @@ constexpr Duration kDataWantedFor = 3s;
 
 }  // namespace
 
-void UpCap::set_rate(double rate) { rate_ = std::isfinite(rate) ? rate : 0; }
+// What was sent under a higher rate would otherwise silence the peer until it had left the window.
+void UpCap::set_rate(double rate) {
+  *this = {};
+  rate_ = std::isfinite(rate) ? rate : 0;
+}
 
 bool UpCap::is_data_wanted(Time now) const { return now - data_wanted_at_ < kDataWantedFor; }
 

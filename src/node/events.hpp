@@ -35,6 +35,7 @@ enum class Phase : std::uint8_t {
   waiting,   // for its turn at the only peers that it can reach
   in_use,    // the installed files must stay for now, since a program is using them
   blocked,   // the disk is sound, but something is in the bundle's way, or the file system cannot hold it
+  paused,    // by the operator
 };
 
 struct BundleStatus {
@@ -66,7 +67,8 @@ struct NodeStatus {
   std::uint64_t segments_failed = 0, peers_shunned = 0;
   std::uint64_t buffer_drops = 0;            // datagrams for which this machine's receive buffer had no room
   std::optional<link::Address> narrow_path;  // a peer whose path to this one drops full-size packets
-  std::vector<bundle::Repeat> repeats;       // of the newest versions, on any machine
+  bool paused = false;
+  std::vector<bundle::Repeat> repeats;  // of the newest versions, on any machine
 };
 
 // About once a second while a bundle is incomplete, and once more just before CompleteEvent.

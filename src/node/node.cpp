@@ -5,6 +5,7 @@
 #include "census/census.hpp"
 #include "link/hello.hpp"
 #include "membership/membership.hpp"
+#include "node/gauges.hpp"
 #include "node/holdings.hpp"
 #include "node/news.hpp"
 #include "node/progress.hpp"
@@ -15,12 +16,21 @@ namespace {
 
 constexpr Duration kReviewEvery = 250ms, kTradingLasts = 3s, kStarvedAfter = 2s;
 
+census::Limits limits_of(const Config& config) {
+  return {census::Limits::cap_of(config.up_bits_per_second), census::Limits::cap_of(config.down_bits_per_second),
+          config.caps_exempt_site};
+}
+
+site::Caps caps_of(const census::Limits& limits) {
+  const auto cap = [](std::uint64_t bytes) { return bytes > 0 ? static_cast<double>(bytes) : rate::kUnlimited; };
+  return {cap(limits.up), cap(limits.down), limits.exempt_site};
+}
+
 Swarm::Settings settings_of(const Config& config) {
-  const auto cap = [](double bits) { return bits > 0 ? bits / 8 : rate::kUnlimited; };
   return {.publisher = config.publisher,
           .site = config.link.site.substr(0, link::kSiteBytesMax),
           .seed = Random::mix(config.seed + 1),
-          .caps = {cap(config.up_bits_per_second), cap(config.down_bits_per_second), config.caps_exempt_site},
+          .caps = caps_of(limits_of(config)),
           .coding = {config.recode, config.coder, config.offload},
           .casts = config.casts,
           .link = config.link};
@@ -41,6 +51,7 @@ class Node::Parts final : link::Listener, membership::Surroundings, Swarm::Surro
         membership_(endpoint_, *this, config.link.site, Random::mix(config.seed + 2)),
         swarm_(settings_of(config), endpoint_, timers_, *this),
         progress_(swarm_, ports),
+        limits_(limits_of(config)),
         holdings_(config.has_hook),
         relay_(std::bind_front(&link::Endpoint::send, &endpoint_), std::bind_front(&Parts::is_stale, this)),
         census_(
@@ -49,6 +60,9 @@ class Node::Parts final : link::Listener, membership::Surroundings, Swarm::Surro
               census::PeerStatus status = holdings_.describe(bundles(now));
               status.name = name;
               status.site = site;
+              status.release = link::own_release();
+              status.limits = limits_;
+              status.readings = readings(now);
               return status;
             },
             Random::mix(config.seed + 3), config.lineage) {
@@ -184,8 +198,17 @@ class Node::Parts final : link::Listener, membership::Surroundings, Swarm::Surro
     return all;
   }
 
+  [[nodiscard]] census::Readings readings(Time now) const {
+    census::Readings readings = gauges_.readings();
+    if (readings.bottleneck != census::Bottleneck::unknown || !swarm_.assembler().wanting()) return readings;
+    if (membership_.awaits_turn()) readings.bottleneck = census::Bottleneck::turn;
+    if (progress_.narrow_path(now)) readings.bottleneck = census::Bottleneck::narrow_path;
+    return readings;
+  }
+
   // Tells membership which neighbours matter, and whether it should look for others.
   void review(Time now) {
+    gauges_.review(now);
     for (const auto& neighbour : swarm_.neighbours()) {
       const link::ConnectionId connection = neighbour->connection();
       const Time traded_at =
@@ -258,6 +281,8 @@ class Node::Parts final : link::Listener, membership::Surroundings, Swarm::Surro
   membership::Membership membership_;
   Swarm swarm_;
   Progress progress_;
+  Gauges gauges_{swarm_};
+  census::Limits limits_;
   Holdings holdings_;
   RepeatRelay relay_;
   News news_;
@@ -292,6 +317,16 @@ void Node::set_hook(const bundle::SignedHead& head, census::Obstacle outcome) {
   parts_->holdings_.set_hook(head, outcome);
   parts_->census_.status_changed();
 }
+
+const census::Limits& Node::limits() const { return parts_->limits_; }
+
+void Node::set_limits(Time now, const census::Limits& limits) {
+  if (std::exchange(parts_->limits_, limits) == limits) return;
+  parts_->swarm_.steer(now, caps_of(limits), limits.paused);
+  parts_->census_.status_changed();
+}
+
+void Node::set_free_bytes(std::optional<double> bytes) { parts_->gauges_.set_free_bytes(bytes); }
 
 void Node::add_repeat(const bundle::Repeat& repeat) { parts_->relay_.add(repeat); }
 
@@ -374,6 +409,7 @@ NodeStatus Node::status(Time now) const {
           .peers_shunned = swarm.reputation().convictions(),
           .buffer_drops = parts_->ports_.buffer_drops(),
           .narrow_path = parts_->progress_.narrow_path(now),
+          .paused = swarm.paused(),
           .repeats = parts_->relay_.repeats().of("")};
 }
 

@@ -57,6 +57,12 @@ class Node {
   // All that were made on this machine.
   void set_publications(const records::PublicationRecords& records);
 
+  // They begin as the Config has them. `exempt_site` must stay as it is.
+  [[nodiscard]] const census::Limits& limits() const;
+  void set_limits(Time now, const census::Limits& limits);
+  // For the fleet's view.
+  void set_free_bytes(std::optional<double> bytes);
+
   // May decrypt in place.
   void receive(Time now, const link::Address& from, ByteSpan datagram, const link::Local& at = {});
   void notify(Time now, const store::Notice& notice);

@@ -13,6 +13,7 @@ class Reporter {
            serve::Announcer& announcer)
       : caps_(caps), up_cap_(up_cap), fetcher_(fetcher), uploader_(uploader), announcer_(announcer) {}
 
+  void set_caps(const site::Caps& caps) { caps_ = caps; }
   // The Fetcher must have it for as long as this does.
   void add(const std::shared_ptr<wire::Neighbour>& neighbour) {
     recipients_.add(neighbour->connection(), {neighbour, &fetcher_.parents().at(neighbour->connection())});

@@ -223,7 +223,7 @@ void Swarm::open_version(Time now, const store::Opened& opened) {
   const wire::Slot slot = catalogue_.open(head, opened.target);
   if (opened.whole) catalogue_.set_whole(slot);
   assembler_.open(slot, head);
-  if (const auto hung = hung_.find(head->name); hung != hung_.end()) assembler_.on_hung(slot, hung->second);
+  if (paused_ || hung_.contains(head->name)) review_halt(catalogue_.versions().at(slot));
   fetcher_.open(slot, head);
   uploader_.open(slot, head);
   if (!head->patch)
@@ -246,8 +246,31 @@ void Swarm::on_hung(const store::Hung& hung) {
   if (hung.reason) hung_.emplace(hung.name, hung);
   const auto known = catalogue_.bundles().find(hung.name);
   if (known == catalogue_.bundles().end()) return;
-  for (const wire::Slot slot : known->second.open) assembler_.on_hung(slot, hung);
-  for (const wire::Slot slot : catalogue_.patches_of(hung.name)) assembler_.on_hung(slot, hung);
+  for (const wire::Slot slot : known->second.open) review_halt(catalogue_.versions().at(slot));
+  for (const wire::Slot slot : catalogue_.patches_of(hung.name)) review_halt(catalogue_.versions().at(slot));
+}
+
+// To the other parts, a pause is a disk that answers nothing.
+void Swarm::review_halt(const catalogue::Version& version) {
+  const auto hung = hung_.find(version.head->name);
+  assembler_.on_hung(version.slot, paused_               ? store::Hung{.reason = "paused", .serves = false}
+                                   : hung == hung_.end() ? store::Hung{}
+                                                         : hung->second);
+}
+
+void Swarm::steer(Time now, const site::Caps& caps, bool paused) {
+  caps_ = caps;
+  endpoint_.up_cap().set_rate(caps.up);
+  site_.set_caps(caps);
+  fetcher_.set_caps(caps);
+  uploader_.set_caps(caps);
+  reporter_.set_caps(caps);
+  casts_.set_caps(now, caps);
+  if (std::exchange(paused_, paused) != paused) {
+    for (const catalogue::Version& version : catalogue_.versions()) review_halt(version);
+  }
+  for (const auto& neighbour : neighbours_) neighbour->report_soon();
+  stirred_ = replan_ = true;
 }
 
 void Swarm::set_stage(const catalogue::Version& version, wire::Stage stage) {
@@ -341,6 +364,7 @@ bool Swarm::needs_way_in() const {
 // On a shared channel, news of what each member holds would take more of it than a cast's reports do.
 site::Sides<bool> Swarm::wants_news(Time now) const {
   const auto wants = [&](bool near) {
+    if (paused_) return false;
     return catalogue_.versions().empty() || std::ranges::any_of(assembler_.assemblies(), [&](const auto& assembly) {
              return assembly.lacking() && !assembly.on_cast[near];
            });

@@ -48,6 +48,8 @@ class Swarm final : wire::Transport, site::Outputs, assemble::Outputs, serve::Ou
   // LAN discovery has found a peer.
   void add_nearby(const link::Address& address) { site_.add_nearby(address); }
   void notify(Time now, const store::Notice& notice);
+  // While it is paused, it fetches nothing and offers nothing.
+  void steer(Time now, const site::Caps& caps, bool paused);
   void leave(Time now) { casts_.leave(now); }
   // Does what is due, and sets Timer::upload, cast and upkeep. Cheap when nothing is due.
   void poll(Time now);
@@ -63,6 +65,9 @@ class Swarm final : wire::Transport, site::Outputs, assemble::Outputs, serve::Ou
   [[nodiscard]] const serve::Uploader& uploader() const { return uploader_; }
   serve::Uploader& uploader() { return uploader_; }
   [[nodiscard]] const cast::Casts& casts() const { return casts_; }
+  [[nodiscard]] const site::Caps& caps() const { return caps_; }
+  [[nodiscard]] bool paused() const { return paused_; }
+  [[nodiscard]] bool strained() const { return strain_.strained(); }
   // Authentic messages, and parts of them, that made no sense.
   [[nodiscard]] std::uint64_t malformed() const { return malformed_; }
 
@@ -96,6 +101,8 @@ class Swarm final : wire::Transport, site::Outputs, assemble::Outputs, serve::Ou
   void reject_head(const link::Remote& from, ByteView head);
   void open_version(Time now, const store::Opened& opened);
   void on_hung(const store::Hung& hung);
+  // Tells the assembler whether that version may take data, and be served.
+  void review_halt(const catalogue::Version& version);
   void close_version(Time now, wire::Slot slot);
   void notify_version(Time now, const catalogue::Version& version, const store::Notice& notice);
   void set_stage(const catalogue::Version& version, wire::Stage stage);
@@ -127,6 +134,7 @@ class Swarm final : wire::Transport, site::Outputs, assemble::Outputs, serve::Ou
   Patching patching_{catalogue_, assembler_, fetcher_, announcer_, *this};
   cast::Casts casts_;
   std::map<std::string, store::Hung> hung_;  // by bundle
+  bool paused_ = false;
 
   // What has happened since the last upkeep.
   bool stirred_ = false;  // any input but a data packet that finished nothing

@@ -75,6 +75,7 @@ class Intake {
   [[nodiscard]] bool starting() const { return controller_.state() == Controller::State::start; }
   [[nodiscard]] bool measured() const { return gauge_.reading().link > 0; }
   [[nodiscard]] Loss loss() const { return loss_.loss(); }
+  [[nodiscard]] std::optional<double> measured_loss() const { return loss_.measured(); }
   // Whether the flows would fill the budget. If not, more parents would help.
   [[nodiscard]] bool saturated() const { return saturated_; }
   // From 0 to 1: how much of the time lately the link has had room that the flows did not use.

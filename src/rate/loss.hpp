@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <vector>
 
 namespace kestrel::rate {
@@ -51,6 +52,11 @@ class LossMeter {
   void add(Counts fresh);
   // `prior` stands in for what has not been seen yet.
   [[nodiscard]] Loss loss(const Loss& prior = {}) const;
+  // The share alone, with no prior. Nothing until enough packets have been seen.
+  [[nodiscard]] std::optional<double> measured() const {
+    constexpr double kPacketsMin = 50;
+    return lately_.settled < kPacketsMin ? std::nullopt : std::optional(1 - lately_.received / lately_.settled);
+  }
 
  private:
   Counts lately_;

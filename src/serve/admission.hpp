@@ -24,6 +24,7 @@ class Admission {
 
   explicit Admission(const site::Caps& caps) : caps_(caps) {}
 
+  void set_caps(const site::Caps& caps) { caps_ = caps; }
   void update(Time now, const site::Sides<Load>& loads);
   [[nodiscard]] bool update_due(Time now) const;
   // While dependent peers wait for turns, the others get only a share of the places.

@@ -15,6 +15,7 @@ class Transmitter {
               Random& random)
       : caps_(caps), up_cap_(up_cap), coder_(coder), admission_(admission), random_(random) {}
 
+  void set_caps(const site::Caps& caps) { caps_ = caps; }
   // When this child may next be sent something, and how much at once.
   rate::Outlet::Batch next_batch(Time now, Child& child);
   // Adds what the upload calls for to the batch, up to `packets_max`, and returns how many that was. They will be

@@ -97,6 +97,7 @@ void Uploader::take_request(Time now, Child& child, wire::Request request) {
   auto upload = has_room ? source_.upload_for(std::move(request)) : std::nullopt;
   if (!upload || !source_.supply(child, *upload, false)) return refuse(child, id, Reason::lacking);
   const assemble::Assembly& assembly = assembler_.at(upload->request.slot);
+  if (assembly.segments.hidden()) return refuse(child, id, Reason::busy);
   // The top page is small, and nobody can do anything without it.
   if (upload->blob != assembly.head->root) {
     if (!child.admitted()) take_stock(now);
@@ -183,6 +184,7 @@ void Uploader::take_stock(Time now) {
     Child& child = children_.at(connection);
     if (child.silence(now) > kAbandonAfter || admission_.overstays(now, child))
       refuse_uploads(child, [](const Upload&) { return true; });
+    refuse_uploads(child, [&](const Upload& upload) { return assembler_.at(upload.request.slot).segments.hidden(); });
     explain_slow_disk(now, child);
     if (child.uploads.empty()) {
       child.admitted_at = kLongAgo;

@@ -17,6 +17,7 @@ class Uploader {
 
   void add(const std::shared_ptr<wire::Neighbour>& neighbour) { children_.add(neighbour->connection(), {neighbour}); }
   void remove(link::ConnectionId connection);
+  void set_caps(const site::Caps& caps) { admission_.set_caps(caps), transmitter_.set_caps(caps); }
   void set_near(link::ConnectionId connection, bool near) { children_.at(connection).near = near; }
   void open(wire::Slot slot, const bundle::SignedHead& head) { served_.add(slot, {head.id()}); }
   void close(wire::Slot slot);

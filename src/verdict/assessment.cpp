@@ -3,6 +3,7 @@
 #include <map>
 
 #include "bundle/letter_case.hpp"
+#include "verdict/causes.hpp"
 #include "verdict/decision.hpp"
 #include "verdict/machines.hpp"
 #include "verdict/targets.hpp"
@@ -14,21 +15,30 @@ namespace {
 // A link is slow if its peer gets under this share of the median rate, and will be long about it.
 constexpr double kSlowShare = 1.0 / 3, kSlowSecondsMin = 60;
 
-State shown_state(const Peer& peer, const Goal& goal) {
+State shown_state(const Peer& peer, const Goal& goal, bool all_withdrawn) {
   if (peer.row.status.cloned) return State::cloned;
+  const auto is_left = [&](const census::Holding& holding) {
+    return !holding.ready() && (goal.bundle.empty() || holding.bundle == goal.bundle);
+  };
+  if (all_withdrawn && peer.own_state == State::no_bundle && std::ranges::none_of(peer.row.status.holdings, is_left) &&
+      peer.row.status.unlisted_unready == 0) {
+    return State::removed;
+  }
   const bool unheard = peer.ready() ? goal.live && !peer.answers() : peer.row.silent();
   return unheard ? State::silent : peer.own_state;
 }
 
-void judge(Peer& peer, const Targets& targets, const Goal& goal) {
+void judge(Peer& peer, const Targets& targets, const Goal& goal, bool all_withdrawn) {
   const Standing standing = targets.judge(peer.row.status);
   peer.own_state = standing.state;
-  const State state = peer.state = shown_state(peer, goal);
+  const State state = peer.state = shown_state(peer, goal, all_withdrawn);
   const double rate = standing.bytes_per_second;
 
   Tally& tally = peer.tally = {.peers = 1, .progress = targets.bytes() > 0 ? standing.done_bytes / targets.bytes() : 0};
   if (state == State::verified) {
     tally.verified = 1;
+  } else if (state == State::removed) {
+    tally.progress = 1;
   } else if (rate > 0 && (state == State::bad_data || state > State::no_source)) {
     tally.bytes_per_second = rate;
     tally.seconds_left = std::max(targets.bytes() - standing.done_bytes - standing.spared_bytes, 0.0) / rate;
@@ -68,23 +78,36 @@ void add(Tally& sum, const Peer& peer) {
   sum.seconds_left = std::max(sum.seconds_left, peer.tally.seconds_left);
 }
 
+// Sorts those first that will finish last.
+auto lateness(const Tally& tally) {
+  return std::tuple(tally.verified == tally.peers, tally.stalled == 0, -tally.seconds_left.value_or(0), tally.progress);
+}
+
 void add_up(Assessment& all) {
-  std::map<std::string, Tally> sites;
+  struct Members {
+    Tally tally;
+    const Peer* last = nullptr;  // to finish, of those that have a cause
+  };
+  std::map<std::string, Members> sites;
   for (const Peer& peer : all.peers) {
     if (!peer.stands_for_name) continue;
     add(all.fleet, peer);
-    add(sites[bundle::fold_case(peer.row.status.site)], peer);
-    all.lacking += !peer.ready() && !peer.row.silent() ? 1 : 0;
+    Members& site = sites[bundle::fold_case(peer.row.status.site)];
+    add(site.tally, peer);
+    if (!peer.cause.empty() && (site.last == nullptr || lateness(peer.tally) < lateness(site.last->tally)))
+      site.last = &peer;
+    all.lacking += !peer.ready() && !peer.finished() && !peer.row.silent() ? 1 : 0;
     ++all.states.at(static_cast<std::size_t>(peer.state));
     if (peer.state != State::verified || peer.answers()) continue;
     ++all.off.machines;
     all.off.shortest = std::min(all.off.shortest, peer.row.unheard_for);
     all.off.longest = std::max(all.off.longest, peer.row.unheard_for);
   }
-  for (const auto& [name, tally] : sites) all.sites.push_back({name, tally});
-  std::ranges::stable_sort(all.sites, {}, [](const Site& site) {
-    return std::pair(site.tally.verified == site.tally.peers, site.tally.progress);
-  });
+  for (const auto& [name, site] : sites) {
+    all.sites.push_back(
+        {name, site.tally, site.last == nullptr ? "" : site.last->row.status.name + ": " + site.last->cause});
+  }
+  std::ranges::stable_sort(all.sites, {}, [](const Site& site) { return lateness(site.tally); });
 }
 
 // A publisher's own state folder speaks for its bundles, whether or not its peer runs.
@@ -123,19 +146,27 @@ Assessment assess(census::View view, const Goal& goal) {
   Goal with_forgotten = goal;
   std::ranges::copy_if(heard_of, std::back_inserter(with_forgotten.known), &Version::latest);
   const Targets targets(heard_of, all.peers, goal);
-  for (Peer& peer : all.peers) judge(peer, targets, goal);
+  const bool all_withdrawn = !heard_of.empty() && std::ranges::none_of(heard_of, [](const Version& version) {
+    return version.latest && !version.withdrawn;
+  });
+  for (Peer& peer : all.peers) judge(peer, targets, goal, all_withdrawn);
   all.missing = choose_machines(all.peers, goal);
   all.versions = without_ended(list_versions(all.peers, with_forgotten));
   all.in_touch = has_fresh_word(view, heard_of, goal);
   Doubts doubts = find_doubts(all.peers, targets, goal);
   doubts.list_full = view.full;
+  explain(all.peers);
   std::erase_if(all.peers, [](const Peer& peer) { return !peer.judged; });
 
   mark_slow_links(all.peers);
   std::ranges::sort(all.peers, {}, [](const Peer& peer) {
-    return std::tie(peer.state, peer.tally.progress, peer.row.status.site, peer.row.status.name, peer.row.id);
+    return std::tuple(peer.state, lateness(peer.tally),
+                      std::tie(peer.row.status.site, peer.row.status.name, peer.row.id));
   });
   add_up(all);
+  all.withdrawn = all_withdrawn && !all.peers.empty() && all.missing.empty() && all.fleet.peers >= goal.expected &&
+                  std::ranges::all_of(all.peers, &Peer::finished);
+  doubts.all_withdrawn = all_withdrawn;
   all.expected = std::max(goal.expected, goal.roster.empty() ? 0 : all.fleet.peers + all.missing.size());
 
   // Until the fleet has answered, the list is only what was true when someone last looked. A count that has

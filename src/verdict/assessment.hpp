@@ -46,18 +46,23 @@ struct Peer {
   bool replaced = false;         // its name belongs to another key
   bool judged = false;           // it is in the goal, and still has its name
   bool stands_for_name = false;  // it is the worst off of the judged peers with that name
+  std::string gateway;           // the name of whoever fetches for its site, or last did
+  std::string cause;             // why it is not ready, or no faster. It may hold names that peers chose
 
+  [[nodiscard]] census::Readings readings() const { return row.status.readings.value_or(census::Readings{}); }
   [[nodiscard]] bool on_cast() const {
     return !row.silent() && std::ranges::any_of(row.status.holdings, &census::Holding::on_cast);
   }
 
   [[nodiscard]] bool ready() const { return own_state == State::verified; }
+  [[nodiscard]] bool finished() const { return state >= State::removed; }
   [[nodiscard]] bool answers() const { return row.unheard_for == 0s; }
 };
 
 struct Site {
   std::string name;
   Tally tally;
+  std::string cause;  // that of the machine that will finish last, after its name
 };
 
 // The machines that count by their last card.
@@ -75,13 +80,14 @@ struct Assessment {
   std::size_t lacking = 0;      // answering, and not ready
   Off off;
   bool reached = false, refused = false, overdue = false;  // as census::View has them
-  bool in_touch = false;  // a publisher or a first contact bears out that the latest versions are the newest
+  bool in_touch = false;   // a publisher or a first contact bears out that the latest versions are the newest
+  bool withdrawn = false;  // every bundle is, and no machine has one left
   Tally fleet;
   std::array<std::size_t, kStateCount> states{};
   Roster missing;                 // on the roster, and never heard from or forgotten
   std::vector<Version> versions;  // by bundle, the latest first. None of a withdrawn name that no peer holds
-  std::vector<Site> sites;        // the furthest behind first
-  std::vector<Peer> peers;        // likewise
+  std::vector<Site> sites;        // whichever will finish last comes first
+  std::vector<Peer> peers;        // by state, and then likewise
 
   [[nodiscard]] bool is_newest(const Version& version) const { return version.latest && in_touch; }
 };

@@ -36,8 +36,10 @@ class Decision {
   }
 
   void make(const Doubts& doubts) {
-    if (wanted_.empty()) {
-      object(Reason::no_bundle, "No peer has the bundle, or knows of it, or it has been withdrawn.");
+    if (doubts.all_withdrawn) {
+      count_removals();
+    } else if (wanted_.empty()) {
+      object(Reason::no_bundle, "No peer has the bundle, or knows of it.");
     } else {
       count();
       check_machines();
@@ -79,6 +81,17 @@ class Decision {
     if (wanted_.size() == 1)
       return fmt::format("{} v{}", wanted_[0].bundle, std::max(wanted_[0].number, goal_.version));
     return fmt::format("all {} bundles", wanted_.size());
+  }
+
+  void count_removals() {
+    object(Reason::no_bundle,
+           fmt::format("{} has been withdrawn, so there is nothing to hold. It is gone from {} of {} machines.",
+                       goal_.bundle.empty() ? "Every bundle" : goal_.bundle,
+                       all_.states.at(static_cast<std::size_t>(State::removed)),
+                       std::max(all_.expected, all_.fleet.peers)));
+    auto left = names_of([](const Peer& peer) { return !peer.finished(); });
+    std::ranges::transform(all_.missing, std::back_inserter(left), &Machine::name);
+    if (!left.empty()) say(fmt::format("It may still be on: {}.", first_few(left)));
   }
 
   void count() {

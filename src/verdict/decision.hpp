@@ -7,6 +7,7 @@ namespace kestrel::verdict {
 
 // Signs that the count has missed something. A peer outside the goal may give them too.
 struct Doubts {
+  bool all_withdrawn = false;  // so there is nothing to hold
   bool publication_ignored = false, unknown_version = false, list_full = false;
 };
 Doubts find_doubts(const std::vector<Peer>& peers, const Targets& targets, const Goal& goal);

@@ -149,6 +149,9 @@ Result<Machine> read_machine(const Table& table, SheetRow row) {
         row.line);
   }
   row.cells.resize(table.width);
+  for (std::string& cell : row.cells) {
+    if (cell.starts_with('\'')) cell.erase(0, 1);  // which marks a cell as text, as in `kestrel fleet --csv`
+  }
   Machine machine{.name = row.cells[table.name]};
   if (machine.name.empty())
     return refusal("has no machine's name in line {}. Fill it in, or delete the line", row.line);

@@ -46,6 +46,8 @@ State state_of(node::Phase phase, census::Obstacle obstacle) {
       return State::modified;
     case node::Phase::in_use:
       return State::in_use;
+    case node::Phase::paused:
+      return State::paused;
     case node::Phase::bad_data:
       return State::bad_data;
     default:
@@ -62,10 +64,10 @@ State state_of(const census::Holding& holding) {
 
 std::string_view name_of(State state) {
   constexpr std::array<std::string_view, kStateCount> kNames{
-      "cloned",   "silent",       "disk_full",   "disk_error", "blocked",     "publication_ignored",
-      "modified", "in_use",       "hook_failed", "bad_data",   "old_version", "no_bundle",
-      "unlisted", "no_source",    "slow_disk",   "slow_link",  "indexing",    "receiving",
-      "checking", "hook_running", "verified"};
+      "cloned",    "silent",    "paused",      "disk_full", "disk_error",  "blocked",   "publication_ignored",
+      "modified",  "in_use",    "hook_failed", "bad_data",  "old_version", "no_bundle", "unlisted",
+      "no_source", "slow_disk", "slow_link",   "indexing",  "receiving",   "checking",  "hook_running",
+      "removed",   "verified"};
   return kNames.at(static_cast<std::size_t>(state));
 }
 

@@ -10,6 +10,7 @@ namespace kestrel::verdict {
 enum class State : std::uint8_t {
   cloned,
   silent,
+  paused,
   disk_full,
   disk_error,
   blocked,
@@ -28,6 +29,7 @@ enum class State : std::uint8_t {
   receiving,
   checking,
   hook_running,
+  removed,
   verified,
 };
 constexpr std::size_t kStateCount = static_cast<std::size_t>(State::verified) + 1;

@@ -52,6 +52,19 @@ TEST_P(CensusTest, ASettledViewListsEveryPeer) {
   EXPECT_EQ(row_of(view, 7).status.site, fleet.site_of(7));
 }
 
+TEST_P(CensusTest, AFullTableAnywhereInTheTreeIsReported) {
+  fleet.garble = [&](std::uint32_t /*index*/, Bytes& bytes) {
+    auto message = decode(fleet.now(), bytes);
+    auto* report = message && fleet.sender() == kPeers - 1 ? std::get_if<Report>(&*message) : nullptr;
+    if (report == nullptr) return;
+    report->entries = kSlotsMax;  // as it says once it has dropped a card
+    bytes = encode(fleet.now(), *report);
+  };
+  const View view = watch(30s);
+  EXPECT_TRUE(view.full);
+  EXPECT_FALSE(view.settled);
+}
+
 TEST_P(CensusTest, DoesNotSettleWhileCardsAreHeldUp) {
   fleet.datagram_bytes_max = 100;
   const View held_up = watch(60s);

@@ -108,6 +108,23 @@ TEST(Csv, ANameStaysText) {
               AllOf(HasSubstr(R"("a,""b","",missing,)"), HasSubstr(R"("'=1+1","camp",verified,100,0,)")));
 }
 
+TEST(Csv, OnlyANameThatASpreadsheetWouldChangeIsMarkedAndARosterReadsItBack) {
+  const auto check = [](const std::string& name, const std::string& mark) {
+    const std::string csv = to_csv(verdict::assess(settled({peer(name, {verified()})}), {}));
+    EXPECT_THAT(csv, HasSubstr("\n\"" + mark + name + "\","));
+    EXPECT_EQ(verdict::parse_roster(as_bytes(csv)).value_or(verdict::Roster{{}}).at(0).name, name);
+  };
+  for (const char* name : {"007", "3.10", "12e3", "1-2", "MAR1", "sept-2", "True", "8:30 pm", "@x", "-a", "'t"})
+    check(name, "'");
+  for (const char* name : {"laptop-7", "7th-camp", "marta", "h\u00f4pital"}) check(name, "");
+}
+
+TEST_F(ConsoleTest, WhoeverWillFinishLastComesFirst) {
+  fleet = settled({peer("sooner", {fetching(0.1, 7500)}, 0s, "a"), peer("later", {fetching(0.4, 3300)}, 0s, "b")});
+  EXPECT_EQ(json()["peers"][0]["name"], "later");
+  EXPECT_EQ(json()["sites"][0]["name"], "b");
+}
+
 TEST(OwnHost, IsNeverANameThatAStrangerControls) {
   const std::vector<std::string> names{"hq-laptop"};
   for (const char* host : {"127.0.0.1:8080", "[::1]:8080", "10.1.2.3", "localhost:1", "LOCALHOST", "HQ-laptop:80"}) {

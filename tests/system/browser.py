@@ -63,6 +63,27 @@ class Browser:
         (element,) = self.call("/element", {"using": "css selector", "value": selector}).values()
         self.call(f"/element/{element}/value", {"text": text})
 
+    def press(self, selector):
+        """Holds the mouse's button down. It aims at a place, since a redraw replaces the element."""
+        script = """const found = document.querySelector(arguments[0]); found.scrollIntoView({block: 'center'});
+            const box = found.getBoundingClientRect(); return [box.x + box.width / 2, box.y + box.height / 2]"""
+        x, y = map(round, self.run(script, selector))
+        self._mouse({"type": "pointerMove", "x": x, "y": y}, {"type": "pointerDown", "button": 0})
+
+    def release(self):
+        self._mouse({"type": "pointerUp", "button": 0})
+
+    def devtools(self, command, **parameters):
+        return self.call("/goog/cdp/execute", {"cmd": command, "params": parameters})
+
+    def resize(self, width, height):
+        self.devtools(
+            "Emulation.setDeviceMetricsOverride", width=width, height=height, deviceScaleFactor=1, mobile=False
+        )
+
+    def _mouse(self, *actions):
+        self.call("/actions", {"actions": [{"type": "pointer", "id": "mouse", "actions": actions}]})
+
     def errors(self):
         """What the page has logged as a warning or worse."""
         return self.call("/se/log", {"type": "browser"})

@@ -143,6 +143,8 @@ class Desk:
         """Does what the operator has done before. Returns the positional arguments."""
         if command in ("withdraw", "status", "verify", "export"):
             self.machine.start("--exit-when-complete", peers=[self.office]).wait_for_exit()
+        if command in manual.STEERING:
+            self.machine.start()
         if command == "rollback":
             for size in (1000, 2000):
                 self.machine.publish(write_tree(self.path(f"edition{size}"), size), positional[0])

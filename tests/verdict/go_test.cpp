@@ -136,6 +136,7 @@ TEST(Go, NoneAfterAPublicationThatTheFleetIgnored) {
 TEST(Go, NoneFromAListThatHadNoRoomForSomePeers) {
   census::View view = settled({peer("a", {verified()})});
   view.full = true;
+  view.settled = false;  // as it then stays
   EXPECT_THAT(assess(view, {.expected = 1}).reasons, ElementsAre(Reason::list_full));
 }
 

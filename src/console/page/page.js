@@ -8,14 +8,18 @@ const NO_ANSWER = 'The peer that serves this page is not answering. What is show
 const PAGE_ROWS = 100;
 const SITES_MAX = 500;
 const WORDS = { no_source: 'no source in reach', no_bundle: 'no bundle yet', indexing: 'fetching the index' };
+const PARAMETERS = ['expect', 'site', 'live', 'bundle', 'version', 'forget', 'search', 'unfinished'];
+const PRESS_MS_MAX = 10000;  // the end of a press may never be told, as when it opens a menu
+const CLICK_FOLLOWS_MS = 300;
 const TONES = {
-  verified: 'good', indexing: 'moving', receiving: 'moving', checking: 'moving', hook_running: 'moving',
-  slow_link: 'warn', slow_disk: 'warn', old_version: 'warn', no_bundle: 'warn', unlisted: 'warn',
+  verified: 'good', removed: 'good', indexing: 'moving', receiving: 'moving', checking: 'moving', hook_running: 'moving',
+  paused: 'warn', slow_link: 'warn', slow_disk: 'warn', old_version: 'warn', no_bundle: 'warn', unlisted: 'warn',
 };
 
 // The goal and the filters live in the address, so that a bookmark keeps them.
-const query = new URLSearchParams(location.search);
-for (const name of new Set(query.keys())) query.set(name, query.get(name));  // of a repeated one, the first counts
+let query;
+let ignored;  // the address's other parameters
+let pressedUntil = 0;
 let skip = 0;
 let timer;
 let asked = 0;
@@ -80,6 +84,7 @@ function slice(tone, share) {
 
 const named = (text, otherwise) => (text ? element('bdi', '', text) : element('span', 'plain', otherwise));
 const note = (text) => element('span', 'note', text);
+const cause = (text) => (text ? element('span', 'cause', text) : '');
 const cell = (...children) => element('td', '', ...children);
 const figure = (...children) => element('td', 'number', ...children);
 const row = (...cells) => element('tr', '', ...cells);
@@ -100,11 +105,16 @@ function scope() {
   if (query.get('bundle')) parts.push(`Only the bundle ${query.get('bundle')} is looked at.`);
   if (query.has('version')) parts.push(`Versions below ${query.get('version')} do not count.`);
   if (query.has('forget')) parts.push(`Peers that have been silent for over ${span(Number(query.get('forget')))} are left out.`);
+  if (ignored.length > 0) parts.push(`Ignored in the address: ${ignored.join(', ')}.`);
   return parts;
 }
 
-// Keeps the keyboard's focus on the button that does the same, or else on the one in the same place.
+const hasSelection = (id) => !getSelection().isCollapsed && getSelection().containsNode(byId(id), true);
+
+// A list stands still under a selection or a press, which new rows would lose. The keyboard's focus stays on the
+// button that does the same, or else on the one in the same place.
 function fill(id, children) {
+  if (hasSelection(id) || Date.now() < pressedUntil) return;
   const buttons = () => [...byId(id).querySelectorAll('button')];
   const focused = document.activeElement;
   const place = buttons().indexOf(focused);
@@ -114,13 +124,17 @@ function fill(id, children) {
 }
 
 function drawBanner(fleet) {
-  if (typing && fleet.verdict === 'go') withholdGo();
-  else showVerdict(fleet.verdict, fleet.verdict.replace('_', '-').toUpperCase(), [fleet.summary, ...scope()].join(' '));
+  const summary = [fleet.summary, ...scope()].join(' ');
+  if (typing && ['go', 'unconfirmed'].includes(fleet.verdict)) withholdGo();
+  else if (fleet.withdrawn && fleet.verdict === 'no_go') showVerdict('plain', 'WITHDRAWN', summary);
+  else showVerdict(fleet.verdict, fleet.verdict.replace('_', '-').toUpperCase(), summary);
   const states = Object.entries(fleet.states).filter(([, peers]) => peers > 0).reverse();
   const whole = Math.max(fleet.known, fleet.expected ?? 0);
   byId('split').replaceChildren(...states.map(([state, peers]) => slice(toneOf(state), peers / whole)));
-  fill('states', states.map(([state, peers]) =>
-    button(`tag ${toneOf(state)}`, `${count(peers)} ${wordsFor(state)}`, 'search', wordsFor(state))));
+  const tags = states.map(([state, peers]) =>
+    button(`tag ${toneOf(state)}`, `${count(peers)} ${wordsFor(state)}`, 'search', wordsFor(state)));
+  if (fleet.off > 0) tags.push(button('tag plain', `${count(fleet.off)} silent since finishing`, 'search', 'silent'));
+  fill('states', tags);
   byId('progress').textContent = percent(fleet.progress * (fleet.known / (whole || 1)));
   byId('left').textContent = timeLeft({ ...fleet, known: whole, stalled: fleet.stalled + whole - fleet.known });
   byId('rate').textContent = rate(fleet.bytes_per_second);
@@ -166,7 +180,7 @@ function versionRow(version) {
 
 function siteRow(site) {
   return row(
-    cell(button('', named(site.name, 'no label'), 'site', site.name)),
+    cell(button('', named(site.name, 'no label'), 'site', site.name), cause(site.cause)),
     meter(site.verified === site.known ? 'good' : 'moving', site.progress),
     figure(`${count(site.verified)} / ${count(site.known)}`),
     figure(site.stragglers > 0 ? element('span', 'toned bad', count(site.stragglers)) : '–'),
@@ -174,33 +188,47 @@ function siteRow(site) {
 }
 
 function peerRow(peer) {
-  const name = cell(named(peer.name, 'unnamed'), note(peer.id.slice(0, 6)));
+  const name = cell(named(peer.name, 'unnamed'));
+  name.dataset.id = peer.id.slice(0, 6);
   name.title = peer.id;
   const state = cell(element('span', `tag ${toneOf(peer.state)}`, wordsFor(peer.state)));
   if (peer.on_cast) state.append(note('on a cast'));
+  if (peer.paused && peer.state !== 'paused') state.append(note('paused'));
+  if (peer.silent_s === null && !peer.answering) state.append(note('not answering'));
   if (peer.silent_s !== null) {
     state.append(note(`${peer.state === 'silent' ? '' : 'silent '}since ${clock(peer.silent_s)}, ${span(peer.silent_s)} ago`));
   }
+  state.append(cause(peer.cause));
   const holds = peer.bundles.filter((bundle) => bundle.verified).map((bundle) => `${bundle.name} v${bundle.version}`);
   if (peer.unlisted_bundles > 0) holds.push(`${count(peer.unlisted_bundles)} not listed`);
-  return row(
-    name, cell(named(peer.site, '–')), state, cell(named(holds.join(', '), '–')), meter(toneOf(peer.state), peer.progress),
-    figure(rate(peer.bytes_per_second)), figure(peer.seconds_left === null ? '–' : span(peer.seconds_left)));
+  const caps = [['up', peer.up_cap_bits_per_second], ['down', peer.down_cap_bits_per_second]]
+    .filter(([, bits]) => bits !== null).map(([way, bits]) => `${way} ${rate(bits / 8)}`);
+  const known = (value, words) => figure(value === null ? '–' : words(value));
+  const made = row(
+    name, state, cell(named(peer.site, '–')), cell(named(holds.join(', '), '–')), meter(toneOf(peer.state), peer.progress),
+    figure(rate(peer.bytes_per_second)), known(peer.seconds_left, span),
+    known(peer.loss, (share) => `${Math.round(share * 100)}%`), known(peer.round_trip_ms, (ms) => `${count(ms)} ms`),
+    cell(named(caps.join(', '), '–')), cell(named(peer.gateway, '–')), cell(peer.release ?? '–'), known(peer.free_bytes, size));
+  const headings = document.querySelectorAll('#peers-card th');
+  for (const each of [...made.cells].slice(2)) {  // for a narrow screen, which has no room for the headings
+    if (!each.querySelector('.meter')) each.dataset.label = headings[each.cellIndex].textContent.trim();
+    each.classList.toggle('blank', each.textContent === '–');
+  }
+  return made;
 }
 
 function draw(fleet) {
   drawBanner(fleet);
-  byId('versions').replaceChildren(...fleet.versions.slice(0, PAGE_ROWS).map(versionRow));
+  fill('versions', fleet.versions.slice(0, PAGE_ROWS).map(versionRow));
   fill('sites', fleet.sites.slice(0, SITES_MAX).map(siteRow));
-  byId('peers').replaceChildren(...fleet.peers.map(peerRow));
+  fill('peers', fleet.peers.map(peerRow));
   drawPlot(fleet.history);
   const end = skip + fleet.peers.length;
   byId('shown').textContent = end > skip ? `${count(skip + 1)} to ${count(end)} of ${count(fleet.matching)}` : 'None';
   byId('previous').hidden = skip === 0;
   byId('next').hidden = end >= fleet.matching;
-  byId('every-site').hidden = !query.has('site');
-  byId('every-site').replaceChildren(named(query.get('site'), 'no label'), ' ×');
-  byId('freshness').textContent = `Updated ${clock(0, true)}`;
+  const held = ['states', 'versions', 'sites', 'peers'].some(hasSelection);
+  byId('freshness').textContent = `Updated ${clock(0, true)}${held ? ', except where text is selected' : ''}`;
 }
 
 function showUnknown(trouble) {
@@ -212,17 +240,21 @@ function expireIfDue() {
   if (Date.now() >= expiresAt) showUnknown(NO_ANSWER);
 }
 
+function question(...more) {
+  const made = new URLSearchParams([...query, ...more]);
+  const state = Object.keys(WORDS).find((each) => WORDS[each] === query.get('search')?.toLowerCase());
+  if (state) made.set('search', state);
+  return made;
+}
+
 async function refresh() {
   clearTimeout(timer);
   const turn = ++asked;
   let fleet;
   let trouble = NO_ANSWER;
   const askedAt = Date.now();
-  const question = new URLSearchParams([...query, ['limit', PAGE_ROWS], ['skip', skip]]);
-  const state = Object.keys(WORDS).find((each) => WORDS[each] === query.get('search')?.toLowerCase());
-  if (state) question.set('search', state);
   try {
-    const response = await fetch(`fleet.json?${question}`, { signal: AbortSignal.timeout(TIMEOUT_MS) });
+    const response = await fetch(`fleet.json?${question(['limit', PAGE_ROWS], ['skip', skip])}`, { signal: AbortSignal.timeout(TIMEOUT_MS) });
     if (response.ok) fleet = await response.json();
     else trouble = await response.text();
   } catch {
@@ -240,19 +272,41 @@ async function refresh() {
   draw(fleet);
 }
 
-function ask(name, value) {
-  if (value === null) query.delete(name);
-  else query.set(name, value);
-  if (byId(name) && byId(name) !== document.activeElement) byId(name).value = value ?? '';
-  history.replaceState(null, '', `?${query}`);
-  skip = 0;
+function followAddress() {
+  const given = new URLSearchParams(location.search);
+  // Of a repeated one, the first counts.
+  query = new URLSearchParams(PARAMETERS.filter((name) => given.has(name)).map((name) => [name, given.get(name)]));
+  ignored = [...new Set(given.keys())].filter((name) => !PARAMETERS.includes(name));
+  for (const name of ['expect', 'search']) {
+    if (byId(name).value.trim() !== (query.get(name) ?? '')) byId(name).value = query.get(name) ?? '';
+  }
+  typing = false;
+  byId('unfinished').checked = Number(query.get('unfinished')) > 0;
+  byId('every-site').hidden = !query.has('site');
+  byId('every-site').replaceChildren(named(query.get('site'), 'no label'), ' ×');
+  byId('download').href = `fleet.csv?${question()}`;
+  if (['sites', 'peers'].some(hasSelection)) getSelection().removeAllRanges();
+  pressedUntil = skip = 0;
   refresh();
 }
 
-for (const name of ['expect', 'search']) {
-  byId(name).value = query.get(name) ?? '';
-  byId(name).addEventListener('input', () => ask(name, byId(name).value.trim() || null));
+// Each change is a step that Back undoes. A search that is typed is one step.
+function ask(name, value, typed = false) {
+  if (query.get(name) === value) return followAddress();
+  if (value === null) query.delete(name);
+  else query.set(name, value);
+  history[typed && history.state?.typed ? 'replaceState' : 'pushState']({ typed }, '', `?${query}`);
+  followAddress();
 }
+
+addEventListener('popstate', followAddress);
+addEventListener('pointerdown', () => { pressedUntil = Date.now() + PRESS_MS_MAX; });
+for (const kind of ['pointerup', 'pointercancel']) addEventListener(kind, () => { pressedUntil = Date.now() + CLICK_FOLLOWS_MS; });
+byId('search').addEventListener('input', () => ask('search', byId('search').value.trim() || null, true));
+byId('unfinished').addEventListener('change', () => ask('unfinished', byId('unfinished').checked ? '1' : null));
+byId('states').addEventListener('click', (event) => {
+  if (event.target.closest('button')) byId('peers-card').scrollIntoView();
+});
 byId('expect').addEventListener('input', () => {
   typing = true;
   if (byId('banner').className === 'go') withholdGo();
@@ -261,11 +315,13 @@ for (const kind of ['keydown', 'blur']) {
   byId('expect').addEventListener(kind, (event) => {
     // The field also loses the focus when the whole window does, and then stays the active element.
     if (!typing || (event.key !== 'Enter' && document.activeElement === byId('expect'))) return;
-    typing = false;
-    refresh();
+    ask('expect', byId('expect').value.trim() || null);
   });
 }
-byId('every-site').addEventListener('click', () => ask('site', null));
+byId('every-site').addEventListener('click', () => {
+  byId('unfinished').focus();  // the next control, since this one is about to go
+  ask('site', null);
+});
 for (const [name, step] of [['previous', -PAGE_ROWS], ['next', PAGE_ROWS]]) {
   byId(name).addEventListener('click', () => {
     skip = Math.max(skip + step, 0);
@@ -275,4 +331,4 @@ for (const [name, step] of [['previous', -PAGE_ROWS], ['next', PAGE_ROWS]]) {
 // Timers stand still while the machine sleeps, and run seldom in a hidden page.
 setInterval(expireIfDue, 500);
 document.addEventListener('visibilitychange', expireIfDue);
-refresh();
+followAddress();

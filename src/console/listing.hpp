@@ -1,0 +1,16 @@
+// Which peers of an assessment to list. The totals always cover them all.
+#pragma once
+
+#include "verdict/assessment.hpp"
+
+namespace kestrel::console {
+
+struct Listing {
+  std::size_t limit = SIZE_MAX, skip = 0;  // of those that match
+  std::string search;                      // part of a name, site, state or id, in any letter case
+  bool unfinished = false;                 // only those that somebody must still wait for
+
+  [[nodiscard]] bool matches(const verdict::Peer& peer) const;
+};
+
+}  // namespace kestrel::console

@@ -1,0 +1,157 @@
+// What the view says of real peers that are slow for a known reason, and how the operator steers them.
+#include <gmock/gmock.h>
+
+#include "tests/sim/channel.hpp"
+#include "verdict/assessment.hpp"
+
+namespace kestrel::verdict {
+namespace {
+
+using testing::HasSubstr;
+using testing::StartsWith;
+
+constexpr std::uint32_t kOffice = 0, kLaptop = 1;
+
+class Causes : public testing::TestWithParam<std::uint64_t> {
+ protected:
+  void start() {
+    scenario.seed = GetParam();
+    fleet = std::make_unique<sim::Simulation>(scenario);
+    ASSERT_TRUE(fleet->prime());
+  }
+  Assessment watch(Duration time) {
+    for (const Time end = fleet->now() + time; fleet->now() < end; fleet->run_for(1s))
+      fleet->host(kOffice).watch(fleet->now());
+    return assess(fleet->host(kOffice).view(), {});
+  }
+  [[nodiscard]] std::string name_of(std::uint32_t host) const { return fleet->host(host).spec().name; }
+  Peer after(Duration time, std::uint32_t host = kLaptop) {
+    for (const Peer& peer : watch(time).peers) {
+      if (peer.row.status.name == name_of(host)) return peer;
+    }
+    ADD_FAILURE() << name_of(host) << " is not listed";
+    return {};
+  }
+  void steer(std::uint32_t host, const census::Limits& limits) {
+    fleet->host(host).post(fleet->now(), [&](node::Node& node, Time now) { node.set_limits(now, limits); });
+  }
+  // In bytes a second, once a change has had time to work.
+  double office_sends() {
+    watch(5s);
+    const std::uint64_t before = fleet->host(kOffice).status().data_bytes_sent;
+    watch(20s);
+    return static_cast<double>(fleet->host(kOffice).status().data_bytes_sent - before) / 20;
+  }
+
+  sim::Scenario scenario = sim::flat_fleet(1, 1, 4, 100, 20);
+  std::unique_ptr<sim::Simulation> fleet;
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, Causes, testing::Range<std::uint64_t>(1, 4));
+
+TEST_P(Causes, AForgottenCap) {
+  scenario.hosts[kLaptop].down_cap_mbit = 0.2;
+  start();
+  const Peer laptop = after(40s);
+  EXPECT_EQ(laptop.cause, "it is capped at 200 kbit/s by --down");
+  EXPECT_NEAR(laptop.readings().loss.value_or(0), 0.2, 0.1);
+  EXPECT_NEAR(laptop.readings().round_trip_ms().value_or(0), 100, 20);
+  EXPECT_EQ(after(0s, kOffice).cause, "");
+}
+
+TEST_P(Causes, AThinLinkEvenUnderACapThatItNeverReaches) {
+  scenario.hosts[kLaptop].link.down_mbit = 0.3;
+  scenario.hosts[kLaptop].down_cap_mbit = 2;
+  start();
+  EXPECT_THAT(after(40s).cause, StartsWith("thin link"));
+}
+
+TEST_P(Causes, HeavyLoss) {
+  scenario.hosts[kLaptop].link.loss_percent = 65;
+  start();
+  const Peer laptop = after(40s);
+  EXPECT_THAT(laptop.cause, StartsWith("heavy loss"));
+  EXPECT_NEAR(laptop.readings().loss.value_or(0), 0.65, 0.1);
+}
+
+TEST_P(Causes, TheCapOfItsSender) {
+  scenario.hosts[kOffice].up_cap_mbit = 0.5;
+  start();
+  EXPECT_THAT(after(40s).cause, HasSubstr(name_of(kOffice) + ", which is capped at 500 kbit/s by --up"));
+}
+
+TEST_P(Causes, TheCapOfTheSourceThatFeedsAMesh) {
+  scenario = sim::flat_fleet(1, 8, 4, 100, 20);
+  scenario.sites[0].labelled = false;
+  scenario.hosts[kOffice].up_cap_mbit = 0.5;
+  start();
+  const Assessment all = watch(90s);
+  const auto names_it = [](const Peer& peer) { return peer.cause.find("by --up") != std::string::npos; };
+  EXPECT_GT(std::ranges::count_if(all.peers, names_it), 4);
+}
+
+TEST_P(Causes, ACampWaitsForTheThinLinkOfItsGateway) {
+  scenario = sim::flat_fleet(1, 0, 4, 100, 0);
+  scenario.sites.push_back(
+      {.name = "camp", .link = {.up_mbit = 1, .down_mbit = 1, .delay_ms = 280, .loss_percent = 20}});
+  scenario.add_hosts(4, {.group = "camp", .site = 1, .link = {.up_mbit = 50, .down_mbit = 50, .delay_ms = 1}});
+  start();
+  const Assessment all = watch(90s);
+  EXPECT_THAT(all.sites.at(0).cause, HasSubstr("thin link"));
+  for (const Peer& peer : all.peers) {
+    if (peer.ready()) continue;
+    EXPECT_THAT(peer.gateway, StartsWith("camp"));
+    EXPECT_THAT(peer.cause, HasSubstr("thin link"));
+  }
+}
+
+TEST_P(Causes, ACapCanBeSetAndLiftedWhileItRuns) {
+  start();
+  for (const auto& [host, limits] :
+       {std::pair(kLaptop, census::Limits{.down = 50'000}), {kOffice, census::Limits{.up = 50'000}}}) {
+    EXPECT_GT(office_sends(), 400'000);
+    steer(host, limits);
+    EXPECT_NEAR(office_sends(), 45'000, 6000);
+    EXPECT_THAT(after(10s).cause, HasSubstr("capped at 400 kbit/s"));
+    steer(host, {});
+  }
+  steer(kOffice, {.up = 450'000});
+  EXPECT_GT(office_sends(), 400'000);
+  steer(kOffice, {.up = 50'000});
+  EXPECT_NEAR(office_sends(), 45'000, 6000);
+}
+
+TEST_P(Causes, APausedPeerNeitherFetchesNorServesAndLosesNothing) {
+  start();
+  for (const std::uint32_t host : {kLaptop, kOffice}) {
+    EXPECT_GT(office_sends(), 400'000);
+    const double progress = after(0s).tally.progress;
+    steer(host, {.paused = true});
+    EXPECT_EQ(office_sends(), 0);
+    const Peer laptop = after(5min);
+    EXPECT_EQ(laptop.state, host == kLaptop ? State::paused : State::no_source);
+    EXPECT_THAT(laptop.cause, HasSubstr("is paused"));
+    EXPECT_GE(laptop.tally.progress, progress);
+    steer(host, {});
+  }
+  EXPECT_GT(office_sends(), 400'000);
+  EXPECT_EQ(fleet->host(kLaptop).status().peers_shunned, 0);
+}
+
+TEST_P(Causes, ACastGoesOnAfterAPauseOfAMemberOrOfItsCaster) {
+  scenario = sim::one_channel(6, 200);
+  start();
+  EXPECT_TRUE(after(10s).on_cast());
+  steer(kLaptop, {.paused = true});
+  EXPECT_EQ(after(5s).state, State::paused);
+  const std::uint64_t gained = fleet->host(kLaptop).status().bundles.at(0).packets.innovative;
+  EXPECT_GT(office_sends(), 1.5e6);
+  EXPECT_EQ(fleet->host(kLaptop).status().bundles.at(0).packets.innovative, gained);
+  steer(kOffice, {.paused = true});
+  EXPECT_EQ(office_sends(), 0);
+  steer(kLaptop, {});
+  steer(kOffice, {});
+  EXPECT_TRUE(fleet->finish());
+}
+
+}  // namespace
+}  // namespace kestrel::verdict
