@@ -18,6 +18,7 @@ void Gauges::review(Time now) {
   if (!readings_.round_trip) guess_round_trip();
   if (now - swarm_.assembler().gained_at() > kFlowLasts || !swarm_.assembler().wanting()) {
     readings_.bottleneck = Bottleneck::unknown;
+    readings_.gateway &= !swarm_.paused();
     return shares_.clear();
   }
   readings_.gateway = swarm_.site().shares_link() && swarm_.site().leads();

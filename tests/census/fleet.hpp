@@ -87,6 +87,7 @@ class Fleet {
     return std::vector<Holding>{{.bundle = "maps", .number = 1, .total_bytes = 1000}};
   };
 
+  std::function<Readings(std::uint32_t index, Time now)> readings;  // if set
   // If set, it is what the peer's holdings and digest come from.
   std::function<SharedList(std::uint32_t index)> lists;
   std::optional<std::uint32_t> publisher;
@@ -190,6 +191,7 @@ class Fleet {
 
   PeerStatus status_of(std::uint32_t index, Time now) const {
     PeerStatus status{.name = name_of(index), .site = site_of(index), .publisher = index == publisher};
+    if (readings) status.readings = readings(index, now);
     if (lists) {
       status.list = lists(index);
       status.digest = status.list->digest();

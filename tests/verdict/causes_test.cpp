@@ -102,6 +102,13 @@ TEST_P(Causes, ACampWaitsForTheThinLinkOfItsGateway) {
     EXPECT_THAT(peer.gateway, StartsWith("camp"));
     EXPECT_THAT(peer.cause, HasSubstr("thin link"));
   }
+
+  std::uint32_t gateway = kLaptop;
+  while (gateway < 4 && name_of(gateway) != all.peers.at(0).gateway) ++gateway;
+  steer(gateway, {.paused = true});
+  const Peer member = after(40s, gateway % 4 + 1);
+  EXPECT_GT(member.tally.bytes_per_second, 50'000);
+  EXPECT_NE(member.gateway, name_of(gateway));
 }
 
 TEST_P(Causes, ACapCanBeSetAndLiftedWhileItRuns) {
