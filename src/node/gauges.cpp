@@ -7,7 +7,7 @@ using census::Bottleneck;
 
 constexpr Duration kFlowLasts = 10s, kSenderStandsFor = 2s;
 constexpr double kMemorySeconds = 5, kShareMin = 0.4;  // for one bottleneck to be named
-constexpr double kCapShareMin = 0.7, kHungerMax = 0.5, kSenderShareMin = 2.0 / 3;
+constexpr double kCapShareMin = 0.7, kHungerMax = 0.5, kSenderShareMin = 2.0 / 3, kSplitShareMin = 0.1;
 
 double through_of(const fetch::Parent& parent) { return parent.active() ? parent.inflow.through() : 0; }
 
@@ -54,6 +54,11 @@ Bottleneck Gauges::bottleneck() const {
 
 void Gauges::weigh_bottleneck(double elapsed) {
   const Bottleneck present = bottleneck();
+  // While a second member tries the site's link, each gets a part of it, which looks like a slow sender.
+  const fetch::Downlink& downlink = swarm_.fetcher().downlink();
+  const bool splits_link =
+      std::min(downlink.intake(true).through(), downlink.intake(false).through()) > kSplitShareMin * downlink.through();
+  if (present == Bottleneck::senders && splits_link && readings_.bottleneck == Bottleneck::link) return;
   shares_.try_emplace(present);
   for (auto& [kind, share] : shares_) rate::smooth(share, kind == present ? 1 : 0, elapsed, kMemorySeconds);
   const auto most = std::ranges::max_element(shares_, {}, [](const auto& entry) { return entry.second; });
