@@ -22,7 +22,7 @@ readings are renewed only when they have moved by more than their noise. They st
 |---|---|---|
 | An idle camp, mean of eight, MB a day | 1.68 | 1.69 |
 | The same, watched | 5.68 | 5.53 |
-| Age of a row among 5,000: median, 99% | 5.6 s, 14.4 s | AGES |
+| Age of a row among 5,000: median, 99% | 5.6 s, 14.4 s | 5.9 s, 15.0 s |
 | The first count of 5,000 | 42 s, 2,424 kB | 46 s, 2,448 kB |
 
 ## Who decides the cause

@@ -19,8 +19,8 @@ class Experiment {
   explicit Experiment(const Settings& settings)
       : settings_(settings), fleet_(settings.fleet), up_since_(settings.fleet.peers) {
     fleet_.holdings = [this](std::uint32_t index, Time now) { return std::vector{holding(index, now)}; };
-    fleet_.readings = [](std::uint32_t index, Time now) {
-      const double noise = Random(index ^ now.time_since_epoch().count()).uniform() - 0.5;
+    fleet_.readings = [this](std::uint32_t index, Time now) {
+      const double noise = now >= finish_of(index) ? 0 : Random(index ^ now.time_since_epoch().count()).uniform() - 0.5;
       return Readings{0.3 + 0.08 * noise, 600ms, 50e9, Bottleneck::link};
     };
   }

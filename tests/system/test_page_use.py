@@ -32,7 +32,8 @@ def lists(browser, *names):
 
 
 def redraw(browser):
-    browser.run("return fetch('fleet.json?' + question()).then((answer) => answer.json()).then(draw)")
+    browser.run("const usual = draw; window.redrawn = false; draw = (fleet) => { usual(fleet); redrawn = true; }")
+    wait_until(lambda: browser.run("return redrawn"), "a redraw")
 
 
 def click(browser, selector):
@@ -50,7 +51,7 @@ def test_the_unfinished_machines_of_a_site_can_be_handed_over(fleet, office, bro
     packed.stop()
     open_page(browser, office, "?site=camp&utm_source=mail")
     lists(browser, "007", "packed")
-    assert "Ignored in the address: utm_source" in browser.texts("#summary")[0]
+    wait_until(lambda: "Ignored in the address: utm_source" in browser.texts("#summary")[0])
 
     click(browser, "#unfinished")
     lists(browser, "007")
