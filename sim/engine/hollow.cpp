@@ -172,6 +172,7 @@ class HollowStorage final : public Storage {
   void handle(Time now, const Remember& request) {
     if (disk_.version == nullptr) handle(now, Adopt{request.head});
   }
+  void handle(Time /*now*/, const Pass& /*request*/) {}
   void handle(Time /*now*/, const ServeFrom& /*request*/) {}
   void handle(Time /*now*/, const ReadAgain& /*request*/) {}
   void handle(Time /*now*/, const Pin& /*request*/) {}

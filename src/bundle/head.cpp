@@ -1,6 +1,7 @@
 #include "bundle/head.hpp"
 
 #include "base/tagged.hpp"
+#include "bundle/audience.hpp"
 #include "bundle/names.hpp"
 
 namespace kestrel::bundle {
@@ -19,6 +20,7 @@ enum class Tag : std::uint8_t {
   is_private = 5,
   kind = 7,
   ancestors = 8,
+  audience = 9,
   unseen = 10,
   handovers = 12,
   target = 13,
@@ -110,6 +112,10 @@ Decoded decode(ByteView bytes) {
         case Tag::ancestors:
           head.ancestry.marks = read_marks(value);
           break;
+        case Tag::audience:
+          head.audience = read_words(value);
+          if (head.audience.empty()) value.fail();
+          break;
         case Tag::unseen:
           head.unseen_up_to = value.varint();
           break;
@@ -164,7 +170,7 @@ Status check(const Head& head) {
     return failure(Error::Kind::bad_input, "the sizes in the head of {} contradict each other", head.name);
   }
   const bool bad_patch = head.patch && (head.patch->table_bytes == 0 || head.patch->table_bytes > head.total_bytes);
-  if (bad_patch || head.floor > head.number || (head.withdrawn && head.total_bytes > 0)) {
+  if (bad_patch || head.floor > head.number || (head.withdrawn && (head.total_bytes > 0 || !head.audience.empty()))) {
     return failure(Error::Kind::bad_input, "the fields in the head of {} contradict each other", head.name);
   }
   return {};
@@ -237,6 +243,7 @@ Result<SignedHead> SignedHead::sign(const Head& head, const crypto::Secret& publ
   if (head.is_private) write_field(out, Tag::is_private);
   if (head.patch) write_number_field(out, Tag::kind, kPatchKind);
   write_marks(out, Tag::ancestors, head.ancestry.marks);
+  if (!head.audience.empty()) write_field(out, Tag::audience, encode_words(head.audience));
   write_number_field(out, Tag::unseen, head.unseen_up_to);
   write_marks(out, Tag::handovers, head.ancestry.handovers);
   if (head.patch) write_field(out, Tag::target, head.patch->target);

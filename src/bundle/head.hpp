@@ -19,7 +19,8 @@ constexpr std::uint64_t kBundleBytesMax = std::uint64_t{4} << 40;
 constexpr std::uint32_t kSegmentsMax = 8'000'000;
 constexpr std::uint32_t kPageBytesMax = 64 << 10;  // of an index page or a list of chunks
 constexpr std::size_t kBundleNameBytesMax = 64;
-constexpr std::size_t kHeadBytesMax = 512;
+constexpr std::size_t kHeadBytesMax = 1000;
+constexpr std::size_t kAudienceBytesMax = 320;  // with a byte for each machine
 constexpr std::size_t kShortHashBytes = 12;
 constexpr std::size_t kAncestorsMax = 32, kHandoversMax = 24, kOutdatedMax = 12;
 
@@ -63,6 +64,9 @@ struct PatchHead {
   std::uint64_t spared_bytes = 0;  // what a holder of the base would fetch in its place
 };
 
+// The names or ids of the machines that a version is for, in lower case and in order. Empty for all machines.
+using Audience = std::vector<std::string>;
+
 struct Head {
   std::string name;
   std::uint64_t number = 0;
@@ -80,6 +84,7 @@ struct Head {
   std::uint32_t priority = 0;      // of the versions that share a link or a disk, the highest goes first
   std::optional<PatchHead> patch;
   std::optional<BlobRef> duplicates;  // a page of the index that is no part of the content. See duplicates.hpp
+  Audience audience;
 
   // Earlier releases, whose heads have no salt, did not record them.
   [[nodiscard]] bool may_omit_handovers() const { return salt == 0 && number > 1; }
@@ -104,9 +109,11 @@ class SignedHead {
   // Only release 0.1.0 signed those.
   [[nodiscard]] bool has_first_format() const;
   // For two heads of one name, so that the whole fleet picks the same one: the higher number wins, then one that is not
-  // empty, which an unmounted drive is, and then the higher id.
+  // empty, which an unmounted drive is, then one that is for all machines, and then the higher id.
   [[nodiscard]] bool supersedes(const SignedHead& other) const {
-    const auto rank = [](const SignedHead& one) { return std::tuple(one->number, one->total_bytes > 0, one.id_); };
+    const auto rank = [](const SignedHead& one) {
+      return std::tuple(one->number, one->total_bytes > 0, one->audience.empty(), one.id_);
+    };
     return rank(*this) > rank(other);
   }
 

@@ -16,8 +16,8 @@ const catalogue::Version* Broadcaster::next_version() const {
   };
   const catalogue::Version* next = nullptr;
   for (const catalogue::Version& version : catalogue_.versions()) {
-    const bool fit =
-        !version.head->patch && &catalogue_.latest_of(version) == &version && assembler_.at(version.slot).holds_all();
+    const bool needed = &catalogue_.latest_of(version) == &version || catalogue_.standing().contains(version.head);
+    const bool fit = !version.head->patch && needed && assembler_.at(version.slot).holds_all();
     if (fit && (next == nullptr || rank(version) < rank(*next))) next = &version;
   }
   return next;

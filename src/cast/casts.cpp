@@ -209,7 +209,7 @@ Time Casts::poll(Time now) {
     presence_.review(now);
     // A gateway on the radio fills the channel with what it fetches.
     if (sending_.is_crowded_out(now)) following_.hush(now, Scope::lan, 4 * kReviewEvery);
-    tuner_.review(now, lacks_any() || peer_.catalogue.versions().empty(), sending_.active() > 0);
+    tuner_.review(now, lacks_any() || peer_.catalogue.is_blank(), sending_.active() > 0);
   }
   const Time following_due = following_.poll(now);
   const Time broadcast_due = broadcaster_ ? broadcaster_->poll(now) : kNever;

@@ -49,7 +49,7 @@ void Following::on_call(Time now, const assemble::Assembly* assembly, const link
   if (call.stage == Call::Stage::timing) hush(now, scope, hush_time);
   if (call.outlook.obstacle != Obstacle::none) side(scope).hush.end(now), crowd_at_ = kLongAgo, due_ = now;
   // A newcomer counts even before any of its handshakes has got through.
-  if (scope == Scope::lan && peer_.catalogue.versions().empty())
+  if (scope == Scope::lan && peer_.catalogue.is_blank())
     answers_.on_call(now, from, envelope, call, {.fresh = true, .paused = call.stage == Call::Stage::timing});
   if (assembly == nullptr || !may_lack(*assembly) || !trusts(now, assembly->slot)) return;
 

@@ -9,18 +9,38 @@ std::optional<Catalogue::Verified> Catalogue::verify(ByteView head_bytes) const 
   for (const Version& version : versions_) {
     if (std::ranges::equal(version.head.bytes(), head_bytes)) return Verified{version.head, false};
   }
+  for (const auto& [number, head] : passed_) {
+    if (std::ranges::equal(head.bytes(), head_bytes)) return Verified{head, false};
+  }
   auto parsed = bundle::SignedHead::parse(head_bytes, publisher_);
   if (!parsed) return std::nullopt;
   return Verified{std::move(*parsed), true};
 }
 
-bool Catalogue::hear(const bundle::SignedHead& head) {
-  if (head->patch) return false;
-  const auto [known, first] = bundles_.try_emplace(head->name, Bundle{head});
-  if (!first && !head.supersedes(known->second.newest)) return false;
-  known->second.newest = head;
-  ++newest_count_;
-  return true;
+bool Catalogue::hear(const bundle::SignedHead& head) { return !head->patch && hear(head, choice_.takes(head)); }
+
+bool Catalogue::hear(const bundle::SignedHead& head, bool taken) {
+  const auto known = bundles_.find(head->name);
+  const bool is_newest = taken && (known == bundles_.end() || head.supersedes(known->second.newest));
+  if (is_newest) bundles_.try_emplace(head->name, Bundle{head}).first->second.newest = head;
+  const bool stands = standing_.add(head);
+  newest_count_ += stands ? 1 : 0;
+  if (is_newest || stands) review_passed(head->name);
+  return is_newest;
+}
+
+void Catalogue::review_passed(const std::string& name) {
+  const auto own = bundles_.find(name);
+  std::vector<bundle::SignedHead> heads;
+  std::ranges::copy_if(standing_.of(name), std::back_inserter(heads), [&](const bundle::SignedHead& head) {
+    return own == bundles_.end() || own->second.newest.id() != head.id();
+  });
+  std::vector<std::uint64_t>& numbers = passed_numbers_[name];
+  const auto id_at = [&](std::uint64_t number) { return passed_.at(number).id(); };
+  if (std::ranges::equal(numbers, heads, {}, id_at, &bundle::SignedHead::id)) return;
+  for (const std::uint64_t number : std::exchange(numbers, {})) passed_.erase(number);
+  for (const bundle::SignedHead& head : heads) passed_.emplace(numbers.emplace_back(passed_count_++), head);
+  changes_[name] = std::move(heads);
 }
 
 wire::Slot Catalogue::open(const bundle::SignedHead& head, bool target) {
@@ -32,12 +52,20 @@ wire::Slot Catalogue::open(const bundle::SignedHead& head, bool target) {
     const auto is_later = [&](wire::Slot other) { return versions_.at(other).head.supersedes(head); };
     return *patches.insert(std::ranges::find_if(patches, is_later), slot);
   }
-  hear(head);
+  hear(head, true);
   Bundle& bundle = bundles_.at(head->name);
   assert(!(target && bundle.target));
   bundle.open.push_back(slot);
   if (target) bundle.target = slot;
+  if (target) bundle.wanted = choice_.asks_for(head->name) || head->withdrawn;
   return slot;
+}
+
+// What was published here is looked after, whatever the patterns.
+void Catalogue::set_whole(wire::Slot slot) {
+  Version& version = versions_.at(slot);
+  version.whole = true;
+  if (target_of(version.head->name) == &version) bundles_.at(version.head->name).wanted = true;
 }
 
 void Catalogue::lend(wire::Slot slot) {

@@ -1,9 +1,10 @@
-// The versions that this peer knows of: those that the store has open, and the newest head of each name.
+// The versions that this peer knows of: those that the store has open, and the heads that stand.
 #pragma once
 
 #include <map>
 
 #include "base/id_map.hpp"
+#include "bundle/audience.hpp"
 #include "wire/messages.hpp"
 
 namespace kestrel::catalogue {
@@ -16,10 +17,12 @@ struct Version {
   bool whole = false;  // this machine has installed or published it
 };
 
+// One that this machine takes, or that the store has opened.
 struct Bundle {
-  bundle::SignedHead newest;         // that has been heard of, open or not
+  bundle::SignedHead newest;         // of those that it takes or has, open or not
   std::vector<wire::Slot> open;      // a few
   std::optional<wire::Slot> target;  // the one of those that is fetched
+  bool wanted = true;                // otherwise the store has its target only to remove what that withdraws
 };
 
 class Catalogue {
@@ -29,11 +32,12 @@ class Catalogue {
     bool is_new;  // it is neither open nor the newest of its name
   };
 
-  explicit Catalogue(const crypto::PublicKey& publisher) : publisher_(publisher) {}
+  explicit Catalogue(const crypto::PublicKey& publisher, bundle::Choice choice = {})
+      : publisher_(publisher), choice_(std::move(choice)) {}
 
   // Nothing unless the bytes are a head that the publisher has signed.
   [[nodiscard]] std::optional<Verified> verify(ByteView head_bytes) const;
-  // Returns whether it supersedes every head of its name that was known.
+  // Returns whether it has become the newest of its Bundle.
   bool hear(const bundle::SignedHead& head);
   // Requires that it is not open, nor another target if it is to be that. A slot is never used again, so nothing of a
   // closed version can reach a later one.
@@ -43,13 +47,22 @@ class Catalogue {
   void close(wire::Slot slot);
   // Returns whether that changed it.
   bool set_stage(wire::Slot slot, wire::Stage stage);
-  void set_whole(wire::Slot slot) { versions_.at(slot).whole = true; }
+  void set_whole(wire::Slot slot);
 
   // In the order in which they were opened.
   [[nodiscard]] const IdMap<wire::Slot, Version>& versions() const { return versions_; }
   [[nodiscard]] const std::map<std::string, Bundle>& bundles() const { return bundles_; }
-  // How many heads have been the newest of their name.
+  [[nodiscard]] const bundle::Choice& choice() const { return choice_; }
+  // Whether or not this machine takes them.
+  [[nodiscard]] const bundle::StandingHeads& standing() const { return standing_; }
+  // Whether it has no version open, and may be about to.
+  [[nodiscard]] bool is_blank() const { return versions_.empty() && (standing_.empty() || !bundles_.empty()); }
+  // How many heads have ever stood.
   [[nodiscard]] std::uint64_t newest_count() const { return newest_count_; }
+  // The standing heads that are no Bundle's newest, numbered in the order in which they became so.
+  [[nodiscard]] const std::map<std::uint64_t, bundle::SignedHead>& passed() const { return passed_; }
+  // Those of each name for which they have changed since the last call.
+  std::map<std::string, std::vector<bundle::SignedHead>> take_passed_changes() { return std::exchange(changes_, {}); }
   [[nodiscard]] const Version* find(const bundle::VersionId& id) const;
   [[nodiscard]] const Version* target_of(const std::string& name) const;
   // By bundle, oldest first.
@@ -59,13 +72,21 @@ class Catalogue {
   [[nodiscard]] const Version& latest_of(const Version& version) const;
 
  private:
+  bool hear(const bundle::SignedHead& head, bool taken);
+  void review_passed(const std::string& name);
+
   crypto::PublicKey publisher_;
+  bundle::Choice choice_;
+  bundle::StandingHeads standing_;
+  std::map<std::uint64_t, bundle::SignedHead> passed_;
+  std::map<std::string, std::vector<std::uint64_t>> passed_numbers_;  // by name
+  std::map<std::string, std::vector<bundle::SignedHead>> changes_;
   IdMap<wire::Slot, Version> versions_;
   std::map<bundle::VersionId, wire::Slot> slots_;
   std::map<std::string, Bundle> bundles_;
   std::map<std::string, std::vector<wire::Slot>> patches_;
   wire::Slot next_slot_ = 0;
-  std::uint64_t newest_count_ = 0;
+  std::uint64_t newest_count_ = 0, passed_count_ = 0;
 };
 
 }  // namespace kestrel::catalogue

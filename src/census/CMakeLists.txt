@@ -1,1 +1,1 @@
-kestrel_library(census kestrel_link)
+kestrel_library(census kestrel_link kestrel_bundle)

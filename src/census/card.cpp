@@ -17,10 +17,10 @@ constexpr std::size_t kFrameBytesMax = 1 + sizeof(link::PeerId) + kStampBytesMax
 constexpr std::size_t kCountsBytesMax = 10 + 10 + 1;
 
 // A holding's standing.
-constexpr unsigned kVerified = 1, kWithdrawn = 2, kObstacleShift = 2, kHasSaving = 0x80;
+constexpr unsigned kVerified = 1, kWithdrawn = 2, kObstacleShift = 2, kLimited = 0x40, kHasSaving = 0x80;
 
 // docs/formats/census.md has those that are set aside.
-enum class Tag : std::uint8_t { release = 1, caps = 5, paused = 6, source = 10 };
+enum class Tag : std::uint8_t { release = 1, only = 2, caps = 5, paused = 6, source = 10, selective = 15 };
 
 // A pulse's unit: the low 7 bits of progress; its high 4 bits and the phase; the rate and "another unit follows".
 constexpr unsigned kProgressMax = 2047, kLow7 = 0x7f, kLow4 = 0x0f, kFollows = 0x80;
@@ -44,7 +44,7 @@ void write_holding(Writer& out, const Holding& holding) {
   out.varint(holding.total_bytes);
   out.u8(static_cast<std::uint8_t>((holding.verified ? kVerified : 0) | (holding.withdrawn ? kWithdrawn : 0) |
                                    static_cast<unsigned>(holding.obstacle) << kObstacleShift |
-                                   (holding.saving > 0 ? kHasSaving : 0)));
+                                   (holding.limited ? kLimited : 0) | (holding.saving > 0 ? kHasSaving : 0)));
   if (holding.saving > 0) out.u8(holding.saving);
 }
 
@@ -56,7 +56,8 @@ Holding read_holding(Reader& in) {
   const unsigned standing = in.u8();
   holding.verified = (standing & kVerified) != 0;
   holding.withdrawn = (standing & kWithdrawn) != 0;
-  holding.obstacle = static_cast<Obstacle>((standing & ~kHasSaving) >> kObstacleShift);
+  holding.limited = (standing & kLimited) != 0;
+  holding.obstacle = static_cast<Obstacle>((standing & ~kHasSaving & ~kLimited) >> kObstacleShift);
   if ((standing & kHasSaving) != 0) holding.saving = in.u8();
   holding.progress = holding.verified ? 1 : 0;
   return holding;
@@ -90,9 +91,11 @@ Bytes write_tagged(const PeerStatus& status) {
   Bytes fields;
   Writer out(fields);
   if (status.release) write_field(out, Tag::release, *status.release);
+  if (!status.only.empty()) write_field(out, Tag::only, bundle::encode_words(status.only));
   if (status.limits.up > 0 || status.limits.down > 0) write_field(out, Tag::caps, write_caps(status.limits));
   if (status.limits.paused) write_field(out, Tag::paused);
   if (status.source) write_field(out, Tag::source);
+  if (status.selective) write_field(out, Tag::selective);
   return fields;
 }
 
@@ -100,6 +103,9 @@ void read_tagged(PeerStatus& status, Tag tag, Reader& value) {
   switch (tag) {
     case Tag::release:
       status.release = value.array<sizeof(link::Release)>();
+      break;
+    case Tag::only:
+      status.only = bundle::read_words(value);
       break;
     case Tag::caps:
       status.limits = {.up = value.varint(), .down = value.varint(), .exempt_site = value.u8() != 0};
@@ -109,6 +115,9 @@ void read_tagged(PeerStatus& status, Tag tag, Reader& value) {
       break;
     case Tag::source:
       status.source = true;
+      break;
+    case Tag::selective:
+      status.selective = true;
       break;
   }
 }

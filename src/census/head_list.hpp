@@ -1,9 +1,9 @@
-// The newest head that a peer knows of each bundle. A card has no room for many, so it signs this list's hash.
+// The standing heads that a peer knows. A card has no room for many, so it signs this list's hash.
 #pragma once
 
 #include <optional>
 
-#include "crypto/hash.hpp"
+#include "bundle/audience.hpp"
 
 namespace kestrel::census {
 
@@ -18,13 +18,14 @@ struct ListedHead {
   std::uint64_t number = 0, total_bytes = 0;
   crypto::Hash id{}, content_hash{};
   bool withdrawn = false;
+  bundle::Audience audience;
 
   bool operator==(const ListedHead&) const = default;
 };
 
 struct ListDigest {
   crypto::Hash hash{};
-  std::uint64_t height = 0;  // the sum of the heads' numbers. Of two lists, the higher has a head that the other lacks
+  std::uint64_t height = 0;  // the sum of each name's highest number. The higher list has a head that the other lacks
 
   void write(Writer& out) const;
   static ListDigest read(Reader& in);
@@ -33,11 +34,11 @@ struct ListDigest {
 
 class HeadList {
  public:
-  // One head for each name, in any order.
+  // In any order.
   explicit HeadList(std::vector<ListedHead> heads);
   static std::optional<HeadList> parse(ByteView bytes);
 
-  [[nodiscard]] const std::vector<ListedHead>& heads() const { return heads_; }  // in order of name
+  [[nodiscard]] const std::vector<ListedHead>& heads() const { return heads_; }  // by name, the newest first
   [[nodiscard]] ByteView bytes() const { return bytes_; }
   [[nodiscard]] const ListDigest& digest() const { return digest_; }
 

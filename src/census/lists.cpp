@@ -33,7 +33,7 @@ Bytes Lists::save(std::span<const Entry> entries) const {
   std::set<crypto::Hash> named;
   for (const Entry& entry : entries) {
     const PeerStatus status = Card::parse(*entry.card).value_or(Card{}).status;
-    if (status.unlisted > 0 && find(status.digest.hash)) named.insert(status.digest.hash);
+    if (status.needs_list() && find(status.digest.hash)) named.insert(status.digest.hash);
   }
   if (named.empty()) return {};
   Bytes saved = to_bytes(as_bytes(kSavedMagic));

@@ -21,6 +21,9 @@ void keep_worst(PeerStatus& status, const PeerStatus& other) {
   }
   if (other.digest != status.digest || !other.all_ready()) status.unlisted_unready = status.unlisted;
   status.cloned |= other.cloned;
+  // It may be either run that counts, so it needs what either asks for.
+  if (other.only.empty()) status.only.clear();
+  if (!status.only.empty()) status.only.insert(status.only.end(), other.only.begin(), other.only.end());
 }
 
 }  // namespace
@@ -100,7 +103,7 @@ Roster::Known* Roster::note(Time now, const Entry& entry, const Card& card, Orig
                                  : origin == Origin::saved      ? UINT32_MAX
                                                                 : challenge_.number;
     *run = {card.stamp,    entry.card,          entry.pulse, status.all_ready(),
-            status.digest, status.unlisted > 0, number,      run->present_at};
+            status.digest, status.needs_list(), number,      run->present_at};
   }
   // A branch still lists a peer for some seconds after it has gone.
   if (is_news || origin == Origin::news || origin == Origin::saved)
@@ -181,6 +184,10 @@ ListsNeeded Roster::lists_needed(Time now) const {
   }
   ListsNeeded needed;
   if (!heard.empty()) needed.heard = heard.begin()->second;
+  // A promotion adds no height.
+  for (const auto& [height, hash] : heard) {
+    if (height == heard.begin()->first && hash != needed.heard) silent.emplace(height, hash);
+  }
   for (const auto& [height, hash] : silent) {
     if (needed.silent.size() < ListsNeeded::kSilentMax) needed.silent.push_back(hash);
   }

@@ -42,6 +42,7 @@ struct Holding {
   bool on_cast = false;  // it is receiving as a member of one. The phase then says nothing
   // Signed, since it seldom changes. See cost_of().
   std::uint8_t saving = 0;
+  bool limited = false;  // it is for some machines only. Signed
 
   static Holding ready_copy(const ListedHead& head) {
     return {.bundle = head.bundle,
@@ -50,7 +51,8 @@ struct Holding {
             .total_bytes = head.total_bytes,
             .verified = true,
             .withdrawn = head.withdrawn,
-            .progress = 1};
+            .progress = 1,
+            .limited = !head.audience.empty()};
   }
   [[nodiscard]] bool ready() const { return verified && obstacle == Obstacle::none; }
   bool operator==(const Holding&) const = default;
@@ -78,6 +80,8 @@ struct PeerStatus {
   bool cloned = false;  // its key has run in two places at once
   std::optional<link::Release> release;
   Limits limits;
+  std::vector<std::string> only;  // its patterns
+  bool selective = false;         // its list has an audience, or a head that is not among its holdings
   // Not on the card.
   std::optional<Readings> readings;           // in the pulse
   SharedList list;                            // the one that has this digest, where it is known
@@ -87,6 +91,8 @@ struct PeerStatus {
   std::set<std::string> published_elsewhere;  // the names of the heads that were not published here
   std::shared_ptr<const std::map<std::string, Bytes>> signed_heads;  // those heads, by name
 
+  // Whether its list says more than its card.
+  [[nodiscard]] bool needs_list() const { return unlisted > 0 || selective; }
   [[nodiscard]] bool all_ready() const {
     return unlisted_unready == 0 && std::ranges::all_of(holdings, &Holding::ready);
   }

@@ -10,6 +10,7 @@ namespace kestrel::cli {
 
 std::unique_ptr<Command> init_command();
 std::unique_ptr<Command> publish_command();
+std::unique_ptr<Command> promote_command();
 std::unique_ptr<Command> rollback_command();
 std::unique_ptr<Command> withdraw_command();
 std::unique_ptr<Command> run_command();
@@ -24,8 +25,9 @@ std::unique_ptr<Command> import_command();
 std::unique_ptr<Command> demo_command();
 
 // In the order of the help text.
-inline constexpr std::array kCommands{
-    init_command,   publish_command, rollback_command, withdraw_command, run_command,    status_command, pause_command,
-    resume_command, limit_command,   fleet_command,    verify_command,   export_command, import_command, demo_command};
+inline constexpr std::array kCommands{init_command,     publish_command, promote_command, rollback_command,
+                                      withdraw_command, run_command,     status_command,  pause_command,
+                                      resume_command,   limit_command,   fleet_command,   verify_command,
+                                      export_command,   import_command,  demo_command};
 
 }  // namespace kestrel::cli

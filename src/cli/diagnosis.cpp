@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "bundle/audience.hpp"
 #include "cli/cast_report.hpp"
 #include "cli/text.hpp"
 
@@ -89,8 +90,11 @@ std::vector<node::LogEvent> Diagnosis::review(Time now, const host::Health& heal
   if (peer.neighbours == 0) {
     observe("alone", cut_level, alone);
     if (present.at("alone").told_at != kLongAgo) connected_ = false;
-  } else if (peer.bundles.empty()) {
+  } else if (peer.bundles.empty() && !peer.passes_heads) {
     observe("empty", Level::info, "no neighbour offers a bundle signed by this fleet's publisher yet");
+  } else {
+    for (const std::string& pattern : peer.unmatched)
+      observe("only " + pattern, Level::warning, bundle::unmatched_text(pattern));
   }
   if (now < stranger_at_ + kMemory) {
     observe("strangers", Level::warning,

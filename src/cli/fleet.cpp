@@ -73,6 +73,8 @@ Result<OwnRecords> read_own_records(const std::string& state, const crypto::Publ
   if (!report) return tl::unexpected(report.error());  // a go might be for an older version than is published here
   OwnRecords records{.publications = records::read_publications(disk, state, publisher)};
   for (const records::BundleStatus& status : report->bundles) records.heads.push_back(status.newest.head);
+  for (const auto* passed : {&report->left_out, &report->for_others})
+    records.heads.insert(records.heads.end(), passed->begin(), passed->end());
   return records;
 }
 

@@ -47,6 +47,7 @@ std::string left_text(const verdict::Tally& tally) {
 
 Cells version_cells(const verdict::Version& version, bool newest) {
   const char* note = version.withdrawn ? " (withdrawn)"
+                     : version.limited ? " (trial)"
                      : newest          ? " (newest)"
                      : version.latest  ? " (latest heard of)"
                                        : "";

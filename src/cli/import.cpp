@@ -1,5 +1,6 @@
 #include <unistd.h>
 
+#include "cli/audience_options.hpp"
 #include "cli/commands.hpp"
 #include "cli/fleet_file.hpp"
 #include "cli/hook_hold.hpp"
@@ -27,6 +28,9 @@ class Import final : public Command {
     Option& seeds = options.list("seed-from", "PATH", request_.seeds, parse_path,
                                  "A seed of this machine's peer, which is never installed over. May be repeated");
     seeds.is_path = seeds.configurable = true;
+    describe_only(options, request_.only);
+    options.value("name", "NAME", request_.machine, parse_text, "This machine's name, as its peer has it")
+        .configurable = true;
     options.json(json_);
   }
 
@@ -47,6 +51,7 @@ class Import final : public Command {
       return check_writable(disk, request_.out, "--out");
     };
     Screen screen(json_);
+    request_.host_name = host::machine_name();
     request_.fresh_identity = host::random_secret();
     request_.open_files_max = static_cast<std::size_t>(::sysconf(_SC_OPEN_MAX));
     request_.progress = screen.progress_bar("Installing");

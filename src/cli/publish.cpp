@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "bundle/names.hpp"
+#include "cli/audience_options.hpp"
 #include "cli/commands.hpp"
 #include "cli/cost.hpp"
 #include "cli/signing.hpp"
@@ -38,6 +39,7 @@ class Publish final : public Command {
     options.flag("no-compress", no_compress_, "Send the bytes as they are, even where compression would shrink them");
     options.flag("skip-outside-links", request_.build.skip_outside_links,
                  "Leave out symbolic links that could lead outside PATH, and name them");
+    describe_to(options, request_.audience);
     signing_.describe_priority(options, "0");
     signing_.describe(options);
   }

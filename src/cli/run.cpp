@@ -1,4 +1,5 @@
 #include "bundle/names.hpp"
+#include "cli/audience_options.hpp"
 #include "cli/cast_options.hpp"
 #include "cli/commands.hpp"
 #include "cli/completion_hook.hpp"
@@ -17,6 +18,7 @@
 #include "host/signal_watch.hpp"
 #include "host/waiter.hpp"
 #include "publish/spare_room.hpp"
+#include "records/passed.hpp"
 #include "records/paths.hpp"
 #include "records/state_folder.hpp"
 #include "sticks/sealed_seeds.hpp"
@@ -70,6 +72,7 @@ class Run final : public Command, private host::Observer {
         .list("seed-from", "PATH", config_.store.seed_from, parse_path,
               "A local copy of a bundle, to check and serve in place. May be repeated")
         .is_path = true;
+    describe_only(options, node.only);
     options.value("up", "RATE", node.up_bits_per_second, parse_rate, "A cap on sending, such as 20mbit");
     options.value("down", "RATE", node.down_bits_per_second, parse_rate, "A cap on receiving");
     options.flag("exempt-site", node.caps_exempt_site, "Traffic inside this site does not count against the caps");
@@ -105,6 +108,8 @@ class Run final : public Command, private host::Observer {
     KESTREL_TRY(check_folders());
     config_.node.publisher = config_.store.publisher = fleet.publisher;
     config_.node.link.fleet_secret = fleet.secret;
+    config_.store.machine = config_.node.name;
+    config_.store.only = config_.node.only;
     config_.lan = !no_lan_;
     config_.store.database_wait = !no_database_wait_;
     config_.node.recode = !no_recode_;
@@ -174,8 +179,7 @@ class Run final : public Command, private host::Observer {
 
   [[nodiscard]] std::size_t count_stored_bundles() const {
     host::PosixFileSystem disk;
-    const auto bundles = records::read_bundles(disk, config_.store.state, config_.store.publisher);
-    return bundles ? bundles->size() : 0;
+    return records::read_standing_heads(disk, config_.store.state, config_.store.publisher).all().size();
   }
 
   void start_helpers() {

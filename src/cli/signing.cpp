@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "bundle/audience.hpp"
 #include "bundle/names.hpp"
 #include "cli/fleet_file.hpp"
 #include "cli/places.hpp"
@@ -18,7 +19,7 @@ namespace {
 constexpr std::size_t kPathsShownMax = 10;  // of each kind, unless it is a dry run
 
 void say_changes(Screen& screen, const publish::Published& published, bool all) {
-  if (published.unchanged || (!published.compared_number && published.head.withdrawn)) return;
+  if (published.unchanged || published.promoted || (!published.compared_number && published.head.withdrawn)) return;
   const publish::Changes& changes = published.changes;
   if (published.previous_number != published.compared_number) {
     screen.say(fmt::format("This machine has no list of the files of v{}.", *published.previous_number));
@@ -39,6 +40,22 @@ void say_changes(Screen& screen, const publish::Published& published, bool all) 
   if (changes.maybe_changed.empty()) return;
   screen.say(fmt::format("The unsure files may have changed too, since this machine has no hash of each file of v{}.",
                          published.compared_number.value_or(0)));
+}
+
+void say_audience(Screen& screen, const publish::Published& published) {
+  const bundle::Head& head = published.head;
+  if (!head.audience.empty()) {
+    screen.say(fmt::format("It is only for {}. To send it to the rest: kestrel promote {}",
+                           bundle::text_of(head.audience), head.name));
+  }
+  for (const bundle::SignedHead& trial : published.trials) {
+    const std::string machines = bundle::text_of(trial->audience);
+    if (head.audience.empty()) {
+      screen.say(fmt::format("It is for every machine, unlike v{}, which was only for {}.", trial->number, machines));
+    } else if (!bundle::includes(head.audience, trial->audience)) {
+      screen.say(fmt::format("v{} was for {}. Those that are not named again stay on it.", trial->number, machines));
+    }
+  }
 }
 
 }  // namespace
@@ -106,12 +123,14 @@ Exit Signing::report(Screen& screen, const std::string& event, const publish::Pu
     screen.say(
         fmt::format("Keep a copy of the earlier files, since kestrel rollback cannot: {}.", published.no_way_back));
   say_changes(screen, published, request.dry_run);
+  say_audience(screen, published);
   const auto confirmed = peer && !request.dry_run ? peer->confirm(*published.signed_head) : LocalPeer::Confirmation{};
   const bool serving = confirmed.serving && !confirmed.winner;
 
   JsonFields fields = version_event(request.dry_run ? "dry_run" : event, published.head, more);
   fields.insert(fields.end(),
                 {{"priority", published.head.priority},
+                 {"to", published.head.audience},
                  {"unchanged", published.unchanged},
                  {"serving", serving},
                  {"compared_with", published.compared_number ? JsonValue(*published.compared_number) : JsonValue()},

@@ -1,5 +1,6 @@
 #include <set>
 
+#include "bundle/audience.hpp"
 #include "bundle/names.hpp"
 #include "cli/cast_report.hpp"
 #include "cli/commands.hpp"
@@ -102,6 +103,18 @@ std::vector<records::DamagedRecord> damaged_or_lost(const records::Report& repor
       records.push_back({own.bundle, own.number, own.complaint() + ". Publish again"});
   }
   return records;
+}
+
+void show_passed(Screen& screen, const records::Report& report) {
+  for (const bundle::SignedHead& head : report.for_others) {
+    screen.result(version_event("skipped", *head, {{"reason", "to"}, {"to", head->audience}}),
+                  fmt::format("{}: only for {}", version_text(*head), bundle::text_of(head->audience)));
+  }
+  for (const bundle::SignedHead& head : report.left_out) {
+    if (head->withdrawn) continue;
+    screen.result(version_event("skipped", *head, {{"reason", "only"}, {"to", head->audience}}),
+                  fmt::format("{}: left out by --only", version_text(*head)));
+  }
 }
 
 struct Leftovers {
@@ -231,6 +244,9 @@ class ShowStatus final : public Command {
     }
     const std::vector<records::DamagedRecord> damaged = damaged_or_lost(report, publications);
     for (const records::DamagedRecord& record : damaged) show(screen, record, peer);
+    for (const std::string& pattern : report.unmatched)
+      show(screen, {.problem = bundle::unmatched_text(pattern)}, peer);
+    show_passed(screen, report);
     const bool none = report.bundles.empty() && damaged.empty();
     if (none) screen.say("No bundles yet.");
     for (const node::Cause& cause : peer.causes) {

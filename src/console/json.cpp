@@ -69,6 +69,7 @@ Json describe(const Peer& peer) {
                        {"state", name_of(verdict::state_of(holding))},
                        {"progress", share(holding.progress)}});
   }
+  json["only"] = row.status.only;
   json["unlisted_bundles"] = row.status.unlisted;
   json["heads_hash"] = to_hex(row.status.digest.hash);
   return json;
@@ -81,6 +82,7 @@ Json describe(const Version& version, bool newest) {
           {"total_bytes", version.total_bytes},
           {"latest", version.latest},
           {"newest", newest},
+          {"to", version.audience},
           {"withdrawn", version.withdrawn},
           {"verified", version.verified},
           {"fetching", version.fetching}};

@@ -13,7 +13,7 @@ bool FinishLine::observe(Time now, const node::NodeStatus& peer) {
   };
   if (any(census::Obstacle::publication_ignored) && !any_ignored_) return false;
   const bool complete =
-      !peer.bundles.empty() && !any(census::Obstacle::hook_running) &&
+      (!peer.bundles.empty() || peer.passes_heads) && !any(census::Obstacle::hook_running) &&
       std::ranges::count(peer.bundles, node::Phase::complete, &node::BundleStatus::phase) == std::ssize(peer.bundles);
   if (!complete || (peer.neighbours > 0 && !std::exchange(heard_, true))) news_at_ = now;
   const bool confirmed = peer.currency == census::Currency::confirmed;
@@ -23,6 +23,10 @@ bool FinishLine::observe(Time now, const node::NodeStatus& peer) {
   if (!confirmed && peer.currency != census::Currency::own_word) {
     doubt_ = heard_ ? "no first contact or publisher confirmed these versions, so the fleet may have newer ones"
                     : "no peer answered, so the fleet may have newer versions than these";
+  } else if (!peer.unmatched.empty()) {
+    doubt_ = "a pattern of --only matches no bundle, and kestrel status names it";
+  } else if (peer.bundles.empty()) {
+    doubt_ = "every version is for other machines, so nothing is installed";
   } else if (std::ranges::all_of(peer.bundles, [](const auto& bundle) { return bundle.head->withdrawn; })) {
     doubt_ = "every bundle has been withdrawn, so nothing is installed";
   }

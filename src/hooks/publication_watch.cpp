@@ -28,9 +28,9 @@ std::optional<PublicationWatch::Findings> PublicationWatch::review(Time now, con
   std::vector<bundle::VersionId> heads;
   std::vector<bundle::SignedHead> overriding, successors;
   for (const node::BundleStatus& bundle : peer.bundles) {
-    heads.push_back(bundle.head.id());
-    if (!std::ranges::binary_search(heads_, heads.back())) successors.push_back(bundle.head);
-    if (bundle.obstacle == census::Obstacle::publication_ignored) overriding.push_back(bundle.head);
+    heads.push_back(bundle.latest().id());
+    if (!std::ranges::binary_search(heads_, heads.back())) successors.push_back(bundle.latest());
+    if (bundle.obstacle == census::Obstacle::publication_ignored) overriding.push_back(bundle.latest());
   }
   std::ranges::sort(heads);
   // A new record mostly comes with a new head or repeat, and one that blocks a go may be deleted at any time.

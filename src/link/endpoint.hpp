@@ -36,7 +36,7 @@ using Capabilities = std::uint64_t;
 constexpr Capabilities kHasAes = 1;  // in hardware
 
 // The top four bits of a message's first byte say which part of the peer it is for. The rest are that part's.
-enum class Channel : std::uint8_t { link, data, report, membership, site, census, repeats, cast };
+enum class Channel : std::uint8_t { link, data, report, membership, site, census, repeats, cast, search = 12 };
 constexpr Channel channel_of(std::uint8_t first_byte) { return static_cast<Channel>(first_byte >> 4); }
 constexpr std::uint8_t first_byte(Channel channel, std::uint8_t low_bits = 0) {
   return static_cast<std::uint8_t>(static_cast<unsigned>(channel) << 4 | low_bits);

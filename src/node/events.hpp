@@ -52,6 +52,9 @@ struct BundleStatus {
   cast::Part cast = cast::Part::none;
   std::uint32_t cast_members = 0;  // if it is the caster
   cast::Obstacle cast_obstacle = cast::Obstacle::none;
+  std::optional<bundle::SignedHead> later;  // the newest of that name, if it is for other machines
+
+  [[nodiscard]] const bundle::SignedHead& latest() const { return later ? *later : head; }
 };
 
 struct NodeStatus {
@@ -69,6 +72,8 @@ struct NodeStatus {
   std::optional<link::Address> narrow_path;  // a peer whose path to this one drops full-size packets
   bool paused = false;
   std::vector<bundle::Repeat> repeats;  // of the newest versions, on any machine
+  bool passes_heads = false;            // it knows of versions that it does not install
+  std::vector<std::string> unmatched;   // patterns of --only
 };
 
 // About once a second while a bundle is incomplete, and once more just before CompleteEvent.

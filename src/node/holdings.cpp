@@ -4,7 +4,7 @@ namespace kestrel::node {
 namespace {
 
 census::ListedHead listed(const bundle::SignedHead& head) {
-  return {head->name, head->number, head->total_bytes, head.id(), head->root.hash, head->withdrawn};
+  return {head->name, head->number, head->total_bytes, head.id(), head->root.hash, head->withdrawn, head->audience};
 }
 
 census::Holding holding_of(const census::ListedHead& head, const BundleStatus& status) {
@@ -30,9 +30,9 @@ void Holdings::set_publications(const std::vector<records::Publication>& publica
   for (const records::Publication& publication : publications) publications_[publication.bundle] = publication;
 }
 
-census::Obstacle Holdings::obstacle(const bundle::SignedHead& head) const {
+census::Obstacle Holdings::obstacle(const bundle::SignedHead& head, const bundle::SignedHead& latest) const {
   const auto last = publications_.find(head->name);
-  if (last != publications_.end() && last->second.ignored_for(head)) return census::Obstacle::publication_ignored;
+  if (last != publications_.end() && last->second.ignored_for(latest)) return census::Obstacle::publication_ignored;
   // A bundle of which no version is left has no status of its own to say so.
   for (const auto& [name, own] : publications_) {
     if (own.lost && std::ranges::count(heads_, name, &census::ListedHead::bundle) == 0)
@@ -44,20 +44,29 @@ census::Obstacle Holdings::obstacle(const bundle::SignedHead& head) const {
   return ended ? hook->second.outcome : census::Obstacle::hook_running;
 }
 
-census::PeerStatus Holdings::describe(const std::vector<BundleStatus>& bundles) {
+census::PeerStatus Holdings::describe(const std::vector<BundleStatus>& bundles, const bundle::StandingHeads& standing) {
   census::PeerStatus status;
   std::vector<census::ListedHead> heads;
   std::vector<census::Holding> older;
-  for (const BundleStatus& bundle : bundles) {
-    const census::Holding& newest =
-        status.holdings.emplace_back(holding_of(heads.emplace_back(listed(bundle.head)), bundle));
-    const auto published = publications_.find(newest.bundle);
-    const bool is_own = published != publications_.end() && published->second.id == bundle.head.id();
+  const std::vector<bundle::SignedHead> known = standing.all();
+  for (const bundle::SignedHead& head : known) {
+    const bool is_latest = heads.empty() || heads.back().bundle != head->name;
+    heads.push_back(listed(head));
+    status.selective |= !head->audience.empty();
+    if (!is_latest) continue;
+    const auto published = publications_.find(head->name);
+    const bool is_own = published != publications_.end() && published->second.id == head.id();
     status.publisher |= is_own;
-    if (!is_own) status.published_elsewhere.insert(bundle.head->name);
-    status.has_colleagues |= !is_own || published->second.signed_elsewhere || bundle.head->may_have_changed_hands();
+    if (!is_own) status.published_elsewhere.insert(head->name);
+    status.has_colleagues |= !is_own || published->second.signed_elsewhere || head->may_have_changed_hands();
+  }
+  status.selective |= heads.size() != bundles.size();
+  for (const BundleStatus& bundle : bundles) {
+    const census::Holding& newest = status.holdings.emplace_back(holding_of(listed(bundle.head), bundle));
+    status.selective |= bundle.later.has_value();
     if (newest.verified || !bundle.sound || bundle.sound->id() == bundle.head.id()) continue;
-    older.emplace_back(census::Holding::ready_copy(listed(*bundle.sound))).obstacle = obstacle(*bundle.sound);
+    older.emplace_back(census::Holding::ready_copy(listed(*bundle.sound))).obstacle =
+        obstacle(*bundle.sound, *bundle.sound);
   }
   for (const auto& [name, own] : publications_) {
     const auto reaches_it = [&, &it = own](const census::ListedHead& head) {
@@ -70,7 +79,7 @@ census::PeerStatus Holdings::describe(const std::vector<BundleStatus>& bundles) 
   if (!list_ || heads != heads_) {
     list_ = std::make_shared<const census::HeadList>(heads_ = std::move(heads));
     signed_heads_ = std::make_shared<std::map<std::string, Bytes>>();
-    for (const BundleStatus& bundle : bundles) (*signed_heads_)[bundle.head->name] = to_bytes(bundle.head.bytes());
+    for (const bundle::SignedHead& head : known) signed_heads_->try_emplace(head->name, to_bytes(head.bytes()));
   }
   status.signed_heads = signed_heads_;
   status.list = list_;

@@ -3,6 +3,7 @@
 
 #include <map>
 
+#include "bundle/audience.hpp"
 #include "node/events.hpp"
 
 namespace kestrel::node {
@@ -15,10 +16,11 @@ class Holdings {
   void set_hook(const bundle::SignedHead& head, census::Obstacle outcome) { hooks_[head->name] = {head.id(), outcome}; }
   void set_publications(const std::vector<records::Publication>& publications);
 
-  [[nodiscard]] census::Obstacle obstacle(const bundle::SignedHead& head) const;
+  // `latest` is the head that a publication here may have lost to.
+  [[nodiscard]] census::Obstacle obstacle(const bundle::SignedHead& head, const bundle::SignedHead& latest) const;
   // Without a name or a site. It has the newest version of each bundle and, while that is on its way, the one that is
   // installed and sound.
-  census::PeerStatus describe(const std::vector<BundleStatus>& bundles);
+  census::PeerStatus describe(const std::vector<BundleStatus>& bundles, const bundle::StandingHeads& standing);
 
  private:
   struct Hook {

@@ -5,11 +5,10 @@ namespace kestrel::node {
 static_assert(bundle::kHeadBytesMax + 2 <= membership::Gossip::kNewsBytesMax, "or one head could hold up all news");
 
 void News::add(const bundle::SignedHead& head) {
-  const auto [known, is_first] = numbers_.try_emplace(head->name);
-  if (!is_first && !head.supersedes(heads_.at(known->second))) return;
-  if (!is_first) heads_.erase(known->second);
-  known->second = end_++;
-  heads_.emplace(known->second, head);
+  if (!standing_.add(head)) return;
+  std::vector<std::uint64_t>& numbers = numbers_[head->name];
+  std::erase_if(numbers, [&](std::uint64_t it) { return !standing_.contains(heads_.at(it)) && heads_.erase(it) > 0; });
+  heads_.emplace(numbers.emplace_back(end_++), head);
 }
 
 membership::Enclosures::News News::from(std::uint64_t first, std::size_t bytes_max) const {

@@ -1,17 +1,17 @@
-// The newest head of each name, numbered in the order in which this peer learnt of them. Contacts that are not
+// The standing heads, numbered in the order in which this peer learnt of them. Contacts that are not
 // neighbours are told of these and nothing else, so all that is kept for each contact is one number.
 #pragma once
 
 #include <map>
 
-#include "bundle/head.hpp"
+#include "bundle/audience.hpp"
 #include "membership/contacts.hpp"
 
 namespace kestrel::node {
 
 class News {
  public:
-  // Does nothing unless it supersedes what was known of its name.
+  // Does nothing if it is known, or has been replaced.
   void add(const bundle::SignedHead& head);
   [[nodiscard]] std::uint64_t end() const { return end_; }
   // Those from this number on that fit, each after its length.
@@ -21,7 +21,8 @@ class News {
 
  private:
   std::map<std::uint64_t, bundle::SignedHead> heads_;
-  std::map<std::string, std::uint64_t> numbers_;  // by name
+  std::map<std::string, std::vector<std::uint64_t>> numbers_;  // by name
+  bundle::StandingHeads standing_;
   std::uint64_t end_ = 0;
 };
 

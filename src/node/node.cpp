@@ -26,14 +26,15 @@ site::Caps caps_of(const census::Limits& limits) {
   return {cap(limits.up), cap(limits.down), limits.exempt_site};
 }
 
-Swarm::Settings settings_of(const Config& config) {
+Swarm::Settings settings_of(const Config& config, const link::PeerId& id) {
   return {.publisher = config.publisher,
           .site = config.link.site.substr(0, link::kSiteBytesMax),
           .seed = Random::mix(config.seed + 1),
           .caps = caps_of(limits_of(config)),
           .coding = {config.recode, config.coder, config.offload},
           .casts = config.casts,
-          .link = config.link};
+          .link = config.link,
+          .choice = {config.name, id, config.only}};
 }
 
 membership::Post post_of(const site::Site& site, Time now) {
@@ -49,7 +50,7 @@ class Node::Parts final : link::Listener, membership::Surroundings, Swarm::Surro
       : ports_(ports),
         endpoint_(config.link, ports, *this),
         membership_(endpoint_, *this, config.link.site, Random::mix(config.seed + 2)),
-        swarm_(settings_of(config), endpoint_, timers_, *this),
+        swarm_(settings_of(config, endpoint_.id()), endpoint_, timers_, *this),
         progress_(swarm_, ports),
         limits_(limits_of(config)),
         holdings_(config.has_hook),
@@ -57,7 +58,8 @@ class Node::Parts final : link::Listener, membership::Surroundings, Swarm::Surro
         census_(
             endpoint_, config.link,
             [this, name = config.name, site = config.link.site](Time now) {
-              census::PeerStatus status = holdings_.describe(bundles(now));
+              census::PeerStatus status = holdings_.describe(bundles(now), swarm_.catalogue().standing());
+              status.only = swarm_.catalogue().choice().patterns();
               status.name = name;
               status.site = site;
               status.release = link::own_release();
@@ -88,6 +90,7 @@ class Node::Parts final : link::Listener, membership::Surroundings, Swarm::Surro
   void on_connected(Time now, link::ConnectionId connection, ByteView greeting) override {
     const bool stays = membership_.on_connected(now, connection);
     swarm_.on_connected(now, connection, greeting, stays);
+    swarm_.search().add(connection);
     relay_.on_neighbour(connection, stays);
     if (stays || parting_) census_.on_connected(now, connection);
   }
@@ -98,6 +101,7 @@ class Node::Parts final : link::Listener, membership::Surroundings, Swarm::Surro
       case link::Channel::report:
       case link::Channel::site:
       case link::Channel::cast:
+      case link::Channel::search:
         return swarm_.on_message(now, connection, message);
       case link::Channel::repeats:
         return relay_.on_message(now, connection, message);
@@ -113,6 +117,7 @@ class Node::Parts final : link::Listener, membership::Surroundings, Swarm::Surro
   void on_closed(Time now, link::ConnectionId connection) override {
     census_.on_closed(now, connection);
     swarm_.on_closed(connection);
+    swarm_.search().remove(connection);
     membership_.on_closed(now, connection);
     relay_.on_neighbour(connection, false);
   }
@@ -192,7 +197,7 @@ class Node::Parts final : link::Listener, membership::Surroundings, Swarm::Surro
   [[nodiscard]] std::vector<BundleStatus> bundles(Time now) const {
     std::vector<BundleStatus> all = progress_.statuses(now);
     for (BundleStatus& bundle : all) {
-      if (bundle.phase == Phase::complete) bundle.obstacle = holdings_.obstacle(bundle.head);
+      if (bundle.phase == Phase::complete) bundle.obstacle = holdings_.obstacle(bundle.head, bundle.latest());
       if (bundle.phase == Phase::no_peers && membership_.awaits_turn()) bundle.phase = Phase::waiting;
     }
     return all;
@@ -231,7 +236,8 @@ class Node::Parts final : link::Listener, membership::Surroundings, Swarm::Surro
       endpoint_.dial(now, contact, {.gap_first = 200ms, .gap_max = 200ms, .note = link::kLastCall});
     }
     if (std::exchange(newest_count_, swarm_.catalogue().newest_count()) != swarm_.catalogue().newest_count()) {
-      for (const auto& [name, bundle] : swarm_.catalogue().bundles()) news_.add(bundle.newest);
+      for (const bundle::SignedHead& head : swarm_.catalogue().standing().all()) news_.add(head);
+      if (!swarm_.catalogue().passed().empty()) census_.status_changed();
     }
     membership_.set_news_end(news_.end());
     relay_.erase_stale();
@@ -243,9 +249,8 @@ class Node::Parts final : link::Listener, membership::Surroundings, Swarm::Surro
   }
 
   [[nodiscard]] bool is_stale(const bundle::Repeat& repeat) const {
-    const auto& known = swarm_.catalogue().bundles();
-    const auto bundle = known.find(repeat.bundle);
-    return bundle != known.end() && bundle->second.newest->number > repeat.number;
+    const std::span known = swarm_.catalogue().standing().of(repeat.bundle);
+    return !known.empty() && known.front()->number > repeat.number;
   }
 
   // It neither fetches, serves nor looks for neighbours any more.
@@ -390,6 +395,7 @@ Time Node::next_beat() const { return parts_->swarm_.next_beat(); }
 
 NodeStatus Node::status(Time now) const {
   const Swarm& swarm = parts_->swarm_;
+  const catalogue::Catalogue& catalogue = swarm.catalogue();
   const fetch::Downlink& downlink = swarm.fetcher().downlink();
   const link::Counters& counters = parts_->endpoint_.counters();
   return {.id = parts_->endpoint_.id(),
@@ -410,7 +416,9 @@ NodeStatus Node::status(Time now) const {
           .buffer_drops = parts_->ports_.buffer_drops(),
           .narrow_path = parts_->progress_.narrow_path(now),
           .paused = swarm.paused(),
-          .repeats = parts_->relay_.repeats().of("")};
+          .repeats = parts_->relay_.repeats().of(""),
+          .passes_heads = !catalogue.passed().empty(),
+          .unmatched = catalogue.choice().unmatched(catalogue.standing().names())};
 }
 
 }  // namespace kestrel::node

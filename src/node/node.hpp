@@ -34,6 +34,7 @@ struct Config {
   cast::Settings casts;
   assemble::SecondCore::Offload offload;  // empty if there is no other core
   bool has_hook = false;                  // a copy counts for a go only after set_hook
+  std::vector<std::string> only;          // the patterns of --only
   census::Witnesses::Role witness_role;
   census::Lineage lineage;  // see Census::set_lineage_listener
 };

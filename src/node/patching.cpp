@@ -59,6 +59,7 @@ Patching::Patching(const catalogue::Catalogue& catalogue, assemble::Assembler& a
 }
 
 void Patching::on_head(Time now, const bundle::SignedHead& patch) {
+  if (!catalogue_.choice().asks_for(patch->name)) return;
   if (heard_.size() >= kHeardMax) heard_.clear();
   if (heard_.insert(patch.id()).second && catalogue_.find(patch.id()) == nullptr) tell_store(now, patch);
 }

@@ -47,6 +47,7 @@ bool Progress::notify(Time now, const store::Notice& notice) {
                           records_[swarm_.catalogue().find(opened.head.id())->slot] = {.opened_at = now};
                           return (opened.target && doubt(opened.head)) || !has_many_under_way();
                         },
+                        [](const store::Passed&) { return true; },
                         [&](const store::Closed&) {
                           forget_closed();
                           return false;
@@ -246,9 +247,12 @@ std::vector<BundleStatus> Progress::statuses(Time now) const {
   const catalogue::Catalogue& catalogue = swarm_.catalogue();
   std::vector<BundleStatus> all;
   for (const auto& [name, known] : catalogue.bundles()) {
+    if (!known.wanted) continue;
     const catalogue::Version* newest = catalogue.find(known.newest.id());
     BundleStatus& entry = all.emplace_back(newest != nullptr ? status(now, swarm_.assembler().at(newest->slot))
                                                              : BundleStatus{known.newest});
+    if (const bundle::SignedHead& last = catalogue.standing().of(name).front(); last.id() != known.newest.id())
+      entry.later = last;
     if (const auto copy = sound_.find(name); copy != sound_.end() && !hung_.contains(name)) {
       if (bundle::may_precede(copy->second, known.newest)) entry.sound = copy->second;
     }

@@ -1,6 +1,7 @@
 #include "node/swarm.hpp"
 
 #include "base/overloaded.hpp"
+#include "node/neglect.hpp"
 
 namespace kestrel::node {
 namespace {
@@ -18,7 +19,7 @@ Swarm::Swarm(const Settings& settings, link::Endpoint& endpoint, Timers& timers,
       surroundings_(surroundings),
       random_(settings.seed),
       site_(endpoint.id(), settings.site, settings.caps, random_, *this),
-      catalogue_(settings.publisher),
+      catalogue_(settings.publisher, settings.choice),
       reputation_(surroundings),
       assembler_(settings.coding, reputation_, random_, *this),
       fetcher_(settings.caps, catalogue_, assembler_, reputation_, random_, surroundings),
@@ -28,7 +29,8 @@ Swarm::Swarm(const Settings& settings, link::Endpoint& endpoint, Timers& timers,
       beat_(assembler_, fetcher_, uploader_),
       targets_(catalogue_, assembler_, fetcher_, uploader_, *this),
       casts_(settings.casts, settings.caps, settings.link, endpoint.id(),
-             {catalogue_, fetcher_, site_, endpoint.up_cap()}, assembler_, Random::mix(settings.seed), *this) {
+             {catalogue_, fetcher_, site_, endpoint.up_cap()}, assembler_, Random::mix(settings.seed), *this),
+      search_(endpoint, catalogue_, assembler_, fetcher_, Random::mix(~settings.seed), *this) {
   endpoint.up_cap().set_rate(caps_.up);
   timers_.set(Timer::upkeep, kNever);
 }
@@ -125,9 +127,13 @@ void Swarm::on_closed(link::ConnectionId connection) {
 }
 
 void Swarm::on_message(Time now, link::ConnectionId connection, ByteView message) {
+  const link::Channel channel = link::channel_of(message[0]);
+  if (channel == link::Channel::search) {
+    malformed_ += search_.on_message(now, connection, message) ? 0 : 1;
+    return;
+  }
   const auto* neighbour = neighbours_.find(connection);
   if (neighbour == nullptr) return;
-  const link::Channel channel = link::channel_of(message[0]);
   if (channel == link::Channel::data) return on_data(now, connection, message);
   if (channel == link::Channel::cast) {
     malformed_ += casts_.on_message(now, connection, message) ? 0 : 1;
@@ -178,6 +184,7 @@ void Swarm::on_note(Time now, const wire::Neighbour& neighbour, const wire::Note
   const link::ConnectionId connection = neighbour.connection();
   std::visit(Overloaded{
                  [&](const wire::HeadNote& head) { on_head(now, neighbour, head, greeted); },
+                 [&](const wire::PassNote& pass) { on_pass(now, neighbour.remote(), pass.head); },
                  [](const wire::PingNote&) {},
                  [&](const auto& other) { fetcher_.on_note(now, connection, other); },
              },
@@ -191,19 +198,38 @@ void Swarm::on_head(Time now, const wire::Neighbour& neighbour, const wire::Head
   if (const auto verified = catalogue_.verify(note.head)) {
     fetcher_.on_head(neighbour.connection(), note.slot, verified->head, verified->is_new, greeted);
     if (verified->head->patch) patching_.on_head(now, verified->head);
-    if (catalogue_.hear(verified->head)) targets_.on_newest(now, verified->head);
+    hear(now, verified->head);
     return;
   }
   reject_head(neighbour.remote(), note.head);
 }
 
+void Swarm::on_pass(Time now, const link::Remote& from, ByteView head) {
+  const auto verified = catalogue_.verify(head);
+  if (!verified) return reject_head(from, head);
+  search_.on_passed(verified->head->name);
+  hear(now, verified->head);
+}
+
 bool Swarm::on_news(Time now, const link::Remote& from, ByteView head) {
   const auto verified = catalogue_.verify(head);
   if (!verified) reject_head(from, head);
-  if (!verified || !catalogue_.hear(verified->head)) return false;
-  targets_.on_newest(now, verified->head);
-  stirred_ = true;
-  return true;
+  return verified && hear(now, verified->head);
+}
+
+bool Swarm::hear(Time now, const bundle::SignedHead& head) {
+  const std::uint64_t before = catalogue_.newest_count();
+  if (catalogue_.hear(head)) targets_.on_newest(now, head);
+  const bool stands = catalogue_.newest_count() != before;
+  stirred_ |= stands;
+  return stands;
+}
+
+void Swarm::pass_on() {
+  for (auto& [name, heads] : catalogue_.take_passed_changes()) {
+    submit(store::Pass{name, std::move(heads)});
+    for (const auto& neighbour : neighbours_) neighbour->report_soon();
+  }
 }
 
 void Swarm::reject_head(const link::Remote& from, ByteView head) {
@@ -228,6 +254,7 @@ void Swarm::open_version(Time now, const store::Opened& opened) {
   uploader_.open(slot, head);
   if (!head->patch)
     opened.target ? targets_.on_target_opened(now, head, opened.saved_bytes) : assembler_.stop_fetching(slot);
+  if (opened.target && !catalogue_.bundles().at(head->name).wanted) assembler_.stop_fetching(slot);
   replan_ = true;
   for (const auto& neighbour : neighbours_) neighbour->report_soon();
 }
@@ -285,6 +312,9 @@ void Swarm::notify(Time now, const store::Notice& notice) {
   stirred_ = true;
   std::visit(Overloaded{
                  [&](const store::Opened& opened) { open_version(now, opened); },
+                 [&](const store::Passed& passed) {
+                   for (const bundle::SignedHead& head : passed.heads) hear(now, head);
+                 },
                  [&](const store::BlobRead& read) { uploader_.on_read(now, read); },
                  [&](const store::Stored& stored) { assembler_.on_stored(stored); },
                  [](const store::Remark&) {},
@@ -365,13 +395,20 @@ bool Swarm::needs_way_in() const {
 site::Sides<bool> Swarm::wants_news(Time now) const {
   const auto wants = [&](bool near) {
     if (paused_) return false;
-    return catalogue_.versions().empty() || std::ranges::any_of(assembler_.assemblies(), [&](const auto& assembly) {
+    return catalogue_.is_blank() || std::ranges::any_of(assembler_.assemblies(), [&](const auto& assembly) {
              return assembly.lacking() && !assembly.on_cast[near];
            });
   };
   const bool outside = site_.may_fetch_outside(now);
   // Whoever fetches for the site must know what is in it.
   return {.far = outside && wants(false), .near = wants(true) || (outside && site_.shares_link() && wants(false))};
+}
+
+void Swarm::review_search(Time now) {
+  search_.review(now);
+  for (const assemble::Assembly* version : search_.sought()) {
+    if (is_neglected(now, *version, assembler_, fetcher_.parents(), site_)) site_.take_office();
+  }
 }
 
 void Swarm::keep_house(Time now) {
@@ -386,7 +423,8 @@ void Swarm::keep_house(Time now) {
                                             .queue = fetcher_.downlink().intake(true).queue(),
                                             .uplink_found = uploader_.admission().has_met_limit(true),
                                             .cast = casts_.part_inside(now)}));
-  if (now - targeted_at_ >= kTargetEvery) targets_.review(targeted_at_ = now), patching_.review(now);
+  if (now - targeted_at_ >= kTargetEvery)
+    targets_.review(targeted_at_ = now), patching_.review(now), review_search(now);
   timers_.set(Timer::target, targets_.waiting() || patching_.waiting() ? targeted_at_ + kTargetEvery : kNever);
   timers_.set(Timer::plan, plan(now));
   // The site waits for its gateway, so that serves on.
@@ -413,6 +451,7 @@ void Swarm::keep_house(Time now) {
 }
 
 void Swarm::poll(Time now) {
+  pass_on();
   timers_.set(Timer::cast, casts_.poll(now));
   if (cast_bytes_ > 0) endpoint_.up_cap().spend(now, std::exchange(cast_bytes_, 0));
   if (const bool collected = assembler_.collect(now); casts_.take_change() || collected) {

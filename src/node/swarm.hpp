@@ -6,6 +6,7 @@
 #include "node/beat.hpp"
 #include "node/patching.hpp"
 #include "node/reporter.hpp"
+#include "node/search.hpp"
 #include "node/strain.hpp"
 #include "node/targets.hpp"
 #include "node/timers.hpp"
@@ -31,6 +32,7 @@ class Swarm final : wire::Transport, site::Outputs, assemble::Outputs, serve::Ou
     assemble::Assembler::Settings coding;
     cast::Settings casts{.lan = false};
     link::EndpointConfig link;
+    bundle::Choice choice;
   };
 
   Swarm(const Settings& settings, link::Endpoint& endpoint, Timers& timers, Surroundings& surroundings);
@@ -40,9 +42,10 @@ class Swarm final : wire::Transport, site::Outputs, assemble::Outputs, serve::Ou
   void on_connected(Time now, link::ConnectionId connection, ByteView greeting, bool stays);
   // Of any kind and from anyone, with its headers.
   void on_datagram(Time now, std::size_t bytes) { fetcher_.on_datagram(now, bytes); }
-  void on_message(Time now, link::ConnectionId connection, ByteView message);  // Channel::data, report, site, cast
+  void on_message(Time now, link::ConnectionId connection,
+                  ByteView message);  // Channel::data, report, site, cast, search
   void on_cast_datagram(Time now, const link::Address& from, ByteSpan datagram);
-  // A head from a contact that need not be a neighbour. Returns whether it is the newest of its name yet.
+  // A head from a contact that need not be a neighbour. Returns whether it is new here, and stands.
   bool on_news(Time now, const link::Remote& from, ByteView head);
   void on_closed(link::ConnectionId connection);
   // LAN discovery has found a peer.
@@ -64,6 +67,7 @@ class Swarm final : wire::Transport, site::Outputs, assemble::Outputs, serve::Ou
   [[nodiscard]] const fetch::Fetcher& fetcher() const { return fetcher_; }
   [[nodiscard]] const serve::Uploader& uploader() const { return uploader_; }
   serve::Uploader& uploader() { return uploader_; }
+  Search& search() { return search_; }
   [[nodiscard]] const cast::Casts& casts() const { return casts_; }
   [[nodiscard]] const site::Caps& caps() const { return caps_; }
   [[nodiscard]] bool paused() const { return paused_; }
@@ -98,6 +102,9 @@ class Swarm final : wire::Transport, site::Outputs, assemble::Outputs, serve::Ou
   void on_report(Time now, wire::Neighbour& neighbour, ByteView message);
   void on_note(Time now, const wire::Neighbour& neighbour, const wire::Note& note, bool greeted = false);
   void on_head(Time now, const wire::Neighbour& neighbour, const wire::HeadNote& note, bool greeted);
+  void on_pass(Time now, const link::Remote& from, ByteView head);
+  bool hear(Time now, const bundle::SignedHead& head);
+  void pass_on();
   void reject_head(const link::Remote& from, ByteView head);
   void open_version(Time now, const store::Opened& opened);
   void on_hung(const store::Hung& hung);
@@ -110,6 +117,7 @@ class Swarm final : wire::Transport, site::Outputs, assemble::Outputs, serve::Ou
   // Whether it wants anything that may have to come from outside the site.
   [[nodiscard]] bool needs_way_in() const;
   [[nodiscard]] site::Sides<bool> wants_news(Time now) const;
+  void review_search(Time now);
   void keep_house(Time now);
   // Returns when the next plan is due.
   Time plan(Time now);
@@ -133,6 +141,7 @@ class Swarm final : wire::Transport, site::Outputs, assemble::Outputs, serve::Ou
   Targets targets_;
   Patching patching_{catalogue_, assembler_, fetcher_, announcer_, *this};
   cast::Casts casts_;
+  Search search_;
   std::map<std::string, store::Hung> hung_;  // by bundle
   bool paused_ = false;
 

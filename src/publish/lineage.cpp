@@ -3,6 +3,7 @@
 #include <cctype>
 
 #include "disk/files.hpp"
+#include "records/passed.hpp"
 #include "records/paths.hpp"
 #include "records/publications.hpp"
 #include "records/report.hpp"
@@ -12,6 +13,7 @@ namespace kestrel::publish {
 namespace {
 
 using Mark = bundle::Ancestry::Mark;
+constexpr std::size_t kStandingMax = 8;  // of one name. Each keeps a snapshot, and every peer passes its head on
 constexpr auto mark_of = bundle::Ancestry::mark_of;
 
 // What stands for a machine among the handovers, given its last record. A repeat that went unheard has taken no place.
@@ -100,33 +102,45 @@ std::uint64_t Lineage::highest_lost() const {
 
 Status Lineage::refresh() {
   std::vector<records::BundleStatus> bundles;
+  std::vector<bundle::SignedHead> heads =
+      records::Passed::read(disk_, request_.state, crypto::public_key(request_.key)).heads;
   if (!request_.dry_run || disk_.stat(request_.state)) {
     records::Versions versions = KESTREL_TRY(
         records::read_versions_named(disk_, request_.state, request_.name, crypto::public_key(request_.key)));
+    std::ranges::transform(versions.ledgers, std::back_inserter(heads), &records::Ledger::head);
     bundles = KESTREL_TRY(records::bundles_of(std::move(versions)));
   }
   const auto name_of = [](const records::BundleStatus& bundle) { return bundle.newest.head->name; };
   if (const auto known = std::ranges::find(bundles, request_.name, name_of); known != bundles.end()) recorded_ = *known;
 
-  std::vector<bundle::SignedHead> heads;
   repeats_ = records::read_heard(disk_, request_.state, request_.name);
   if (RunningPeer* running = peer()) {
-    heads = running->heads(request_.name);
+    std::ranges::copy(running->heads(request_.name), std::back_inserter(heads));
     for (const bundle::Repeat& repeat : running->exchange(request_.name, {})) repeats_.add(repeat);
   }
-  if (recorded_) heads.push_back(recorded_->newest.head);
-  for (const bundle::SignedHead& head : heads) {
-    if (!newest_ || head.supersedes(*newest_)) newest_ = head;
-  }
+  for (const bundle::SignedHead& head : heads) standing_.add(head);
+  if (!standing().empty()) newest_ = standing().front();
   highest_ = std::max(newest_ ? (*newest_)->number : 0, highest_lost());
   twin_.reset();
   if (newest_ && !(*newest_)->withdrawn) return {};
   const auto folded = [](unsigned char letter) { return std::tolower(letter); };
-  for (const records::BundleStatus& known : bundles) {
-    if (known.newest.head->withdrawn || name_of(known) == request_.name) continue;
-    if (std::ranges::equal(name_of(known), request_.name, {}, folded, folded)) twin_ = name_of(known);
+  for (const std::string& name : standing_.names()) {
+    if (standing_.of(name).front()->withdrawn || name == request_.name) continue;
+    if (std::ranges::equal(name, request_.name, {}, folded, folded)) twin_ = name;
   }
   return {};
+}
+
+std::vector<bundle::SignedHead> Lineage::standing_beside(const bundle::Head& next) const {
+  std::vector<bundle::SignedHead> heads;
+  std::ranges::copy_if(standing(), std::back_inserter(heads), [&](const bundle::SignedHead& head) {
+    return !bundle::includes(next.audience, head->audience);
+  });
+  return heads;
+}
+
+const bundle::SignedHead* Lineage::general() const {
+  return standing().empty() || !standing().back()->audience.empty() ? nullptr : &standing().back();
 }
 
 const records::VersionStatus* Lineage::record() const {
@@ -166,6 +180,13 @@ Result<bundle::Head> Lineage::as_next(bundle::Head head) const {
                    "{0} differs from the bundle {1} only in letter case: use the name {1}, or a wholly new one",
                    request_.name, *twin_);
   }
+  head.audience = request_.audience;
+  if (standing_beside(head).size() >= kStandingMax) {
+    return failure(Error::Kind::bad_input,
+                   "{} has {} versions for different machines already. Name the machines of an earlier one too, or "
+                   "send one version to all",
+                   request_.name, kStandingMax);
+  }
   head.salt = request_.salt;
   head.priority = request_.priority.value_or(0);
   if (newest_) {
@@ -177,6 +198,15 @@ Result<bundle::Head> Lineage::as_next(bundle::Head head) const {
     head.ancestry.handovers.push_back(bundle::Ancestry::kUnknownHands);
   head.unseen_up_to = newest_ && (*newest_)->number + 1 == head.number ? (*newest_)->unseen_up_to : head.number - 1;
   if (head.withdrawn) head.floor = head.number;
+  return head;
+}
+
+bundle::Head Lineage::as_promoted() const {
+  bundle::Head head = **newest_;
+  head.audience.clear();
+  head.salt = request_.salt;
+  head.priority = request_.priority.value_or(head.priority);
+  head.ancestry = next_ancestry();
   return head;
 }
 

@@ -1,6 +1,7 @@
 // What the publisher's machine knows of one bundle's versions, and the right to add the next.
 #pragma once
 
+#include "bundle/audience.hpp"
 #include "publish/publish.hpp"
 #include "records/state_folder.hpp"
 
@@ -24,12 +25,20 @@ class Lineage {
     bundle::Index index;
   };
   [[nodiscard]] std::optional<Indexed> newest_indexed() const;
+  // The newest first. All but the last are for some machines only, and the last may be too.
+  [[nodiscard]] std::span<const bundle::SignedHead> standing() const { return standing_.of(request_.name); }
+  // Those that will still stand beside this one.
+  [[nodiscard]] std::vector<bundle::SignedHead> standing_beside(const bundle::Head& next) const;
+  // The newest version that is for every machine.
+  [[nodiscard]] const bundle::SignedHead* general() const;
 
   // For a command that needs a newest().
   [[nodiscard]] tl::unexpected<Error> unknown() const;
 
-  // Gives a head its name, number, priority, floor and ancestry.
+  // Gives a head its name, number, priority, audience, floor and ancestry.
   [[nodiscard]] Result<bundle::Head> as_next(bundle::Head head) const;
+  // The newest head, as it is to be signed for every machine. Requires a newest().
+  [[nodiscard]] bundle::Head as_promoted() const;
   // Durably records that a version's files are at `top`.
   Status record(const bundle::SignedHead& head, const bundle::Index& index, const std::string& top);
   // Has the newest version served from `top`. False if a running peer does not confirm that. Requires a record().
@@ -57,6 +66,7 @@ class Lineage {
   std::unique_ptr<disk::File> lock_;
   std::optional<records::BundleStatus> recorded_;
   std::optional<bundle::SignedHead> newest_;
+  bundle::StandingHeads standing_;
   bundle::Repeats repeats_;
   std::uint64_t highest_ = 0;        // number that is known to be taken
   std::optional<std::string> twin_;  // a live bundle whose name differs only in letter case

@@ -154,6 +154,27 @@ void estimate_patch(disk::FileSystem& disk, const PatchRequest& request, const s
   published.patch = made ? made->cost : PatchCost{.problem = made.error().message};
 }
 
+Status hand_on_patch(disk::FileSystem& disk, const PublishRequest& request, const Lineage& lineage,
+                     const bundle::SignedHead& promoted) {
+  const auto patches = records::read_patch_indexes(disk, request.state, request.name, crypto::public_key(request.key));
+  const auto old = std::ranges::find(patches, lineage.newest()->id(), [](auto& it) { return it.head->patch->target; });
+  if (old == patches.end()) return {};
+  bundle::Head head = *old->head;
+  head.priority = promoted->priority;
+  head.patch->target = promoted.id();
+  const bundle::SignedHead signed_head = KESTREL_TRY(bundle::SignedHead::sign(head, request.key));
+  drop_patch_draft(disk, lineage, request.name);
+  const std::string draft = draft_path(lineage, request.name);
+  KESTREL_TRY(disk::make_folders(disk, draft));
+  KESTREL_TRY(link_or_move(disk, records::paths::patch_data(records::paths::patch(request.state, old->head)),
+                           records::paths::patch_data(draft)));
+  return records::record_patch(disk, request.state, draft, signed_head, old->index.pages);
+}
+
+Status link_or_move(disk::FileSystem& disk, const std::string& from, const std::string& to) {
+  return disk.make_hard_link(to, from) ? Status{} : disk.rename(from, to);
+}
+
 void drop_patch_draft(disk::FileSystem& disk, const Lineage& lineage, const std::string& bundle_name) {
   const std::string draft = draft_path(lineage, bundle_name);
   if (disk.stat(draft)) std::ignore = disk::remove_tree(disk, draft);

@@ -21,6 +21,12 @@ Status release_with_patch(disk::FileSystem& disk, const PatchRequest& request, d
 // For a dry run: finds the patch's size from the files at `top`.
 void estimate_patch(disk::FileSystem& disk, const PatchRequest& request, const std::string& top, Published& published);
 
+// Signs the newest version's patch again, as one that leads to `promoted`.
+Status hand_on_patch(disk::FileSystem& disk, const PublishRequest& request, const Lineage& lineage,
+                     const bundle::SignedHead& promoted);
+// Gives a file a second name or, on a disk that has no links, another one.
+Status link_or_move(disk::FileSystem& disk, const std::string& from, const std::string& to);
+
 // Removes the unfinished patch that a killed command may have left.
 void drop_patch_draft(disk::FileSystem& disk, const Lineage& lineage, const std::string& bundle_name);
 

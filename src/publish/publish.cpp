@@ -179,7 +179,9 @@ Result<Published> publish(disk::FileSystem& disk, const PublishRequest& request,
     const bool same = old && old->head.id() == newest->id() && published.changes.none() && !old->head->withdrawn &&
                       old->head->is_private == built.head.is_private;
     const bool same_priority = request.priority.value_or((*newest)->priority) == (*newest)->priority;
-    if (same && same_priority && !request.number && KESTREL_TRY(hold_again(lineage, request, *old, top))) {
+    const bool reaches_them = bundle::includes((*newest)->audience, request.audience);
+    if (same && same_priority && reaches_them && !request.number &&
+        KESTREL_TRY(hold_again(lineage, request, *old, top))) {
       KESTREL_TRY(lineage.reaffirm());
       if (!request.dry_run) set_room_aside(disk, lineage.own_file(""), request.name);
       published.has_snapshot = keep_snapshot(disk, request, *newest, draft);
@@ -192,6 +194,8 @@ Result<Published> publish(disk::FileSystem& disk, const PublishRequest& request,
                    "folder, and that its drive is mounted. If you mean it, add --allow-shrink",
                    bundle::shown(top), request.name);
   }
+  std::ranges::copy_if(lineage.standing(), std::back_inserter(published.trials),
+                       [](const bundle::SignedHead& head) { return !head->audience.empty(); });
   const PatchRequest patch{request, lineage, old, built.index, prices};
   if (request.dry_run) return estimate_patch(disk, patch, top, published), published;
 
@@ -202,7 +206,8 @@ Result<Published> publish(disk::FileSystem& disk, const PublishRequest& request,
   const auto release = [&]() -> Status {
     KESTREL_TRY(lineage.record(*published.signed_head, built.index, top));
     // A running peer removes each with its version, once nobody fetches that.
-    if (lineage.peer() == nullptr) records::drop_snapshots(disk, request.state, request.name);
+    if (lineage.peer() == nullptr)
+      records::drop_snapshots(disk, request.state, request.name, lineage.standing_beside(published.head));
     published.has_snapshot = keep_snapshot(disk, request, *published.signed_head, draft);
     return {};
   };

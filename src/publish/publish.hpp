@@ -34,6 +34,7 @@ struct PublishRequest {
   std::optional<std::uint64_t> number;
   // Without one, a new version has 0. With another than the last version's, even the same files make a new version.
   std::optional<std::uint32_t> priority;
+  bundle::Audience audience;
   // Files that must not be published by mistake, such as the key and the fleet file.
   std::vector<std::string> secrets;
   // No small file may hold this, as a copy of the fleet file would. No file at all may hold the key.
@@ -66,6 +67,7 @@ struct Published {
   // Empty after a dry run. If `unchanged`, it is the head that was there.
   std::optional<bundle::SignedHead> signed_head;
   bool unchanged = false;  // the newest version is just this already, so there is no new one
+  bool promoted = false;   // it is the newest version again, for every machine
   std::uint64_t files = 0;
   std::uint64_t wire_bytes = 0;  // what a peer with nothing must fetch: after compression, with the index
   std::optional<std::uint64_t> previous_number;
@@ -80,7 +82,8 @@ struct Published {
   // What a holder of the compared version lacks of the index, and of the segments as they travel.
   std::uint64_t new_index_bytes = 0, new_wire_bytes = 0;
   PatchCost patch;
-  std::string no_way_back;  // why `rollback` may be unable to undo this
+  std::vector<bundle::SignedHead> trials;  // the earlier versions that stood, and were only for some machines
+  std::string no_way_back;                 // why `rollback` may be unable to undo this
 
   // All that such a holder fetches, without the packets' headers.
   [[nodiscard]] std::optional<std::uint64_t> update_bytes() const {

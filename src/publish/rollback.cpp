@@ -23,9 +23,18 @@ std::optional<Lineage::Indexed> find_installed_before(disk::FileSystem& disk, co
   for (const records::Ledger& ledger : versions->ledgers) {
     if (bundle::Ancestry::mark_of(ledger.head.id()) != newest.ancestry.marks.front()) continue;
     auto index = records::read_index(disk, request.state, ledger.head);
-    if (index && ledger.head->root != newest.root) return {{ledger.head, std::move(*index)}};
+    if (index && ledger.head->root != newest.root && ledger.head->audience.empty())
+      return {{ledger.head, std::move(*index)}};
   }
   return std::nullopt;
+}
+
+// All who have had a version since the last one that was for every machine. The others need not be disturbed.
+bundle::Audience machines_on_trial(const Lineage& lineage) {
+  bundle::Audience all;
+  for (const bundle::SignedHead& head : lineage.standing())
+    all.insert(all.end(), head->audience.begin(), head->audience.end());
+  return bundle::as_set(all, bundle::kAudienceBytesMax).value_or(bundle::Audience{});
 }
 
 // Reads a version's stream, a checked segment at a time.
@@ -125,8 +134,13 @@ Result<RolledBack> roll_back(disk::FileSystem& disk, PublishRequest request) {
   const bundle::SignedHead newest = *lineage.newest();
   records::Past past(disk, request.state, request.name);
   const std::optional<records::Replaced> replaced = past.before(newest->root.hash, crypto::public_key(request.key));
+  request.audience = machines_on_trial(lineage);
   std::optional<Lineage::Indexed> earlier = find_installed_before(disk, request, *newest);
-  if (!earlier && replaced) {
+  const bundle::SignedHead* general = newest->audience.empty() ? nullptr : lineage.general();
+  if (general != nullptr) {
+    if (auto index = records::read_index(disk, request.state, *general)) earlier = {*general, std::move(*index)};
+  }
+  if (!earlier && replaced && (general == nullptr || general->id() == replaced->head.id())) {
     if (auto index = bundle::load_index(*replaced->head, replaced->pages))
       earlier = {replaced->head, std::move(*index)};
   }

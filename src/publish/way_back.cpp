@@ -10,19 +10,26 @@ namespace kestrel::publish {
 
 WayBack::WayBack(disk::FileSystem& disk, const PublishRequest& request, const Lineage& lineage,
                  const std::optional<Lineage::Indexed>& old, const bundle::Built& next)
-    : disk_(disk), request_(request), lineage_(lineage), next_(next), past_(disk, request.state, request.name) {
-  if (!old || old->head->withdrawn || old->head->root == next.head.root || old->head.id() != lineage.newest()->id())
+    : disk_(disk), request_(request), next_(next), past_(disk, request.state, request.name) {
+  const bundle::SignedHead* general = lineage.general();
+  if (general == nullptr || (*general)->withdrawn || (*general)->root == next.head.root) return;
+  if (old && old->head.id() == general->id()) {
+    old_ = &*old;
+  } else if (auto index = records::read_index(disk, request.state, *general)) {
+    old_ = &before_trials_.emplace(Lineage::Indexed{*general, std::move(*index)});
+  } else {
     return;
-  old_ = &*old;
-  for (const bundle::Segment& segment : old->index.segments) dropped_.emplace(segment.plain, segment.offset);
+  }
+  for (const bundle::Segment& segment : old_->index.segments) dropped_.emplace(segment.plain, segment.offset);
   for (const bundle::Segment& segment : next.index.segments) dropped_.erase(segment.plain);
   for (const auto& [plain, offset] : dropped_) dropped_bytes_ += plain.bytes;
 }
 
 Status WayBack::keep() {
   if (old_ == nullptr) return {};
-  const records::VersionStatus* record = lineage_.record();
-  KESTREL_TRY(past_.note({old_->head, old_->index.pages, next_.head.root.hash, record != nullptr ? record->path : ""}));
+  const auto record = records::read_ledger(disk_, request_.state, to_hex(old_->head.id()));
+  const bool has_files = record && (record->served_in_place() || record->in_out());
+  KESTREL_TRY(past_.note({old_->head, old_->index.pages, next_.head.root.hash, has_files ? record->path : ""}));
   const std::string path = past_.bytes_path(old_->head->number);
   KESTREL_TRY(disk::remove_tree(disk_, path));
   const std::string snapshot = records::find_snapshot(disk_, request_.state, old_->head);

@@ -1,5 +1,6 @@
 // Keeps what `rollback` needs of the version that a publication replaces: its index, and the segments that the new one
-// lacks. It never fails a publication.
+// lacks. It never fails a publication. A version that only some machines got is passed over, since the rest must not
+// "go back" to it.
 #pragma once
 
 #include "publish/lineage.hpp"
@@ -24,9 +25,9 @@ class WayBack {
 
   disk::FileSystem& disk_;
   const PublishRequest& request_;
-  const Lineage& lineage_;
   const bundle::Built& next_;
   records::Past past_;
+  std::optional<Lineage::Indexed> before_trials_;
   const Lineage::Indexed* old_ = nullptr;             // unless there is none, or it has the same content
   std::map<bundle::BlobRef, std::uint64_t> dropped_;  // its segments that the new version lacks, and their offsets
   std::uint64_t dropped_bytes_ = 0;

@@ -36,7 +36,8 @@ class Records {
     slices,
     access,
     kept = 16,
-    heritage
+    heritage,
+    passed = 24
   };
   static constexpr std::size_t kHeaderBytes = 16;
   static constexpr std::size_t kBodyBytesMax = 16 << 20;

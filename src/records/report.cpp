@@ -3,6 +3,7 @@
 #include <charconv>
 
 #include "bundle/names.hpp"
+#include "records/passed.hpp"
 #include "records/paths.hpp"
 #include "records/stuck_list.hpp"
 #include "records/versions.hpp"
@@ -91,6 +92,37 @@ std::optional<DamagedRecord> damage_in(disk::FileSystem& disk, const std::string
   return record;
 }
 
+// The peer has been given other patterns or another name, and has yet to begin on these.
+void add_newly_taken(Versions& versions, const Passed& passed, const bundle::Choice& choice) {
+  for (const bundle::SignedHead& head : passed.heads) {
+    const auto is_later = [&](const Ledger& it) { return it.head->name == head->name && it.head.supersedes(head); };
+    if (choice.takes(head) && std::ranges::none_of(versions.ledgers, is_later))
+      ledger_for(versions, passed.publisher, head, "");
+  }
+}
+
+void apply_choice(Report& report, const Passed& passed, const bundle::Choice& choice) {
+  bundle::StandingHeads standing;
+  for (const bundle::SignedHead& head : passed.heads) standing.add(head);
+  for (const BundleStatus& bundle : report.bundles) standing.add(bundle.newest.head);
+  std::set<std::string> names = standing.names();
+  for (const DamagedRecord& record : report.damaged) names.insert(record.name);
+  report.unmatched = choice.unmatched(names);
+
+  std::erase_if(report.damaged, [&](const DamagedRecord& it) { return !it.name.empty() && !choice.asks_for(it.name); });
+  std::erase_if(report.bundles, [&](const BundleStatus& it) {
+    return !choice.asks_for(it.newest.head->name) && !it.newest.is_always_tended();
+  });
+  for (const std::string& name : standing.names()) {
+    const auto own = std::ranges::equal_range(report.bundles, name, {}, [](auto& it) { return it.newest.head->name; });
+    if (own.empty() && !choice.asks_for(name)) report.left_out.push_back(standing.of(name).front());
+    for (const bundle::SignedHead& head : standing.of(name)) {
+      if (choice.asks_for(name) && (own.empty() || head.supersedes(own.front().newest.head)))
+        report.for_others.push_back(head);
+    }
+  }
+}
+
 }  // namespace
 
 bool totals_are_durable(disk::FileSystem& disk, const std::string& state, const Ledger& ledger) {
@@ -103,6 +135,7 @@ Result<Report> read_report(disk::FileSystem& disk, const std::string& state,
                            const std::optional<crypto::PublicKey>& publisher, std::span<const PeerWord> words) {
   // In this order, since a version leaves the list only once it has a ledger.
   const StuckList::Content stuck = StuckList::read(disk, state);
+  const Passed passed = Passed::read(disk, state, publisher);
   Versions versions = KESTREL_TRY(read_versions(disk, state, publisher));
   make_durable(disk, state, versions.ledgers);
   std::erase_if(versions.without_ledger, [&](const auto& lost) {
@@ -112,6 +145,8 @@ Result<Report> read_report(disk::FileSystem& disk, const std::string& state,
   const crypto::PublicKey signer =
       publisher.value_or(versions.ledgers.empty() ? stuck.publisher : versions.ledgers.front().publisher);
   for (const PeerWord& word : words) add_word(versions, signer, word);
+  const bundle::Choice choice(passed.machine, {}, passed.only);
+  add_newly_taken(versions, passed, choice);
 
   Report report{group_by_name(std::move(versions.ledgers))};
   const bool running = peer_is_running(disk, state);
@@ -134,6 +169,7 @@ Result<Report> read_report(disk::FileSystem& disk, const std::string& state,
   const auto older = std::ranges::unique(
       report.damaged, [](const auto& a, const auto& b) { return !a.name.empty() && a.name == b.name; });
   report.damaged.erase(older.begin(), older.end());
+  apply_choice(report, passed, choice);
   return report;
 }
 

@@ -16,10 +16,13 @@ struct DamagedRecord {
   std::string problem;
 };
 
-// Both in order of name. No name is in both.
+// In order of name. No name is both among the bundles and damaged, and neither has one that --only leaves out.
 struct Report {
   std::vector<BundleStatus> bundles;
   std::vector<DamagedRecord> damaged;
+  std::vector<bundle::SignedHead> left_out;    // by --only: the newest of each name
+  std::vector<bundle::SignedHead> for_others;  // later than this machine's own version
+  std::vector<std::string> unmatched;          // patterns of --only
 };
 
 // What a running peer says from its memory of the newest version of one bundle.

@@ -38,14 +38,16 @@ void drop_idle_draft(disk::FileSystem& disk, const std::string& path) {
   if (file && (*file)->lock() && disk.remove(path)) std::ignore = disk.sync_folder(disk::parent_of(path));
 }
 
-void drop_snapshots(disk::FileSystem& disk, const std::string& state, const std::string& bundle_name) {
+void drop_snapshots(disk::FileSystem& disk, const std::string& state, const std::string& bundle_name,
+                    std::span<const bundle::SignedHead> kept) {
   const auto drop = [&](const std::string& path) {
     if (disk.stat(path) && disk.remove(path)) std::ignore = disk.sync_folder(disk::parent_of(path));
   };
   const Versions versions =
       read_versions_named(disk, state, bundle_name, std::nullopt, IfDenied::leave_out).value_or(Versions{});
   for (const Ledger& ledger : versions.ledgers) {
-    if (ledger.head->name == bundle_name) drop(snapshot_path(state, ledger.head.id()));
+    if (ledger.head->name == bundle_name && std::ranges::count(kept, ledger.head.id(), &bundle::SignedHead::id) == 0)
+      drop(snapshot_path(state, ledger.head.id()));
   }
   for (const auto& [folder, error] : versions.without_ledger)
     drop(snapshot_in(disk::join(paths::versions(state), folder)));

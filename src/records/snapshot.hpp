@@ -13,8 +13,9 @@ std::string find_snapshot(disk::FileSystem& disk, const std::string& state, cons
 // What to copy a published version from: its snapshot, or else `origin`.
 bundle::LocalCopy as_published(disk::FileSystem& disk, const std::string& state, const bundle::SignedHead& head,
                                bundle::LocalCopy origin);
-// Those of all versions of a bundle, and any whose version has no record.
-void drop_snapshots(disk::FileSystem& disk, const std::string& state, const std::string& bundle_name);
+// Those of all versions of a bundle, and any whose version has no record, but for `kept`.
+void drop_snapshots(disk::FileSystem& disk, const std::string& state, const std::string& bundle_name,
+                    std::span<const bundle::SignedHead> kept = {});
 
 constexpr std::string_view kDraftSuffix = ".snapshot";
 // Where `publish` writes one before its version has a folder. It holds the file's lock meanwhile.

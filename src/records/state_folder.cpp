@@ -42,6 +42,11 @@ bool peer_has_run(disk::FileSystem& disk, const std::string& state) {
   return disk.stat(paths::identity(state)).has_value();
 }
 
+std::optional<crypto::PublicKey> read_own_id(disk::FileSystem& disk, const std::string& state) {
+  const Result<Bytes> key = Records(Records::Kind::identity).read_last(disk, paths::identity(state), Unreadable::skip);
+  return key ? std::optional(crypto::public_key(Reader(*key).array<sizeof(crypto::Secret)>())) : std::nullopt;
+}
+
 Result<bundle::Index> read_index(disk::FileSystem& disk, const std::string& state, const bundle::SignedHead& head) {
   Result<bundle::Index> index = bundle::load_index(*head, KESTREL_TRY(read_pages(disk, state, head.id())).pages);
   if (index) index->slice_hashes = read_slice_hashes(disk, state, head.id(), *index);

@@ -29,6 +29,8 @@ struct VersionStatus {
   std::string origin;     // where it was published from on this machine, if it was
 
   [[nodiscard]] bool was_published_here() const { return place == Place::published || !origin.empty(); }
+  // Even if --only leaves its bundle out.
+  [[nodiscard]] bool is_always_tended() const { return was_published_here() || head->withdrawn; }
 };
 
 struct BundleStatus {
@@ -50,6 +52,8 @@ Result<bool> has_several_publishers(disk::FileSystem& disk, const std::string& s
 // Whether a Store has the folder open.
 bool peer_is_running(disk::FileSystem& disk, const std::string& state);
 bool peer_has_run(disk::FileSystem& disk, const std::string& state);
+// Nothing if no peer has run.
+std::optional<crypto::PublicKey> read_own_id(disk::FileSystem& disk, const std::string& state);
 
 // Fails if a later release has written to the state folder.
 Status check_state_format(disk::FileSystem& disk, const std::string& state);

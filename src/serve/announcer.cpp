@@ -35,7 +35,8 @@ bool Announcer::owes_marks(const Listener& listener, const Told& told, const ass
 
 bool Announcer::has_news(link::ConnectionId connection) const {
   const Listener& listener = listeners_.at(connection);
-  return !patches_owed(listener).empty() ||
+  return catalogue_.passed().lower_bound(listener.passed_told) != catalogue_.passed().end() ||
+         !patches_owed(listener).empty() ||
          std::ranges::any_of(catalogue_.versions(), [&](const catalogue::Version& version) {
            const Told* told = listener.told.find(version.slot);
            if (told == nullptr && version.head->patch) return false;
@@ -76,6 +77,12 @@ void Announcer::introduce(Listener& listener, const catalogue::Version& version)
 void Announcer::tell_news(link::ConnectionId connection) {
   Listener& listener = listeners_.at(connection);
   wire::Neighbour& neighbour = *listener.neighbour;
+  const auto& passed = catalogue_.passed();
+  for (auto next = passed.lower_bound(listener.passed_told); next != passed.end(); ++next) {
+    if (!neighbour.notes().has_room()) return;
+    neighbour.tell(wire::PassNote{to_bytes(next->second.bytes())});
+    listener.passed_told = next->first + 1;
+  }
   const std::vector<wire::Slot> patches = patches_owed(listener);
   const auto introduce_patches = [&] {
     for (const wire::Slot slot : patches) {

@@ -51,6 +51,7 @@ class Announcer {
     std::shared_ptr<wire::Neighbour> neighbour;
     bool near = false, redirected = false;
     IdMap<wire::Slot, Told> told;
+    std::uint64_t passed_told = 0;  // of the catalogue's passed heads, all before this number
   };
 
   [[nodiscard]] static bool owes_marks(const Listener& listener, const Told& told, const assemble::Assembly& assembly);

@@ -61,6 +61,8 @@ class Site {
   void on_fallen_behind(Time now);
   // This peer has claimed a segment, which the gateway must not fetch too.
   void on_claimed();
+  // This peer wants something before all that the gateway is fetching, and the gateway does not want it.
+  void take_office() { election_.win(); }
   Time poll(Time now, const Demand& demand);
 
   [[nodiscard]] Policy policy(Time now) const;

@@ -17,6 +17,7 @@ Result<std::string> choose_folder(disk::FileSystem& disk, const std::string& to,
   const bundle::SignedHead& head = label.head;
   std::string plain = parcel_name(head->name, head->number);
   const auto extend = [&](const std::string& more) { plain.insert(plain.size() - kParcelSuffix.size(), more); };
+  if (!head->audience.empty()) extend(".trial");  // its promotion will have the same number
   if (label.update) extend(fmt::format(".since-{}", label.update->since));
   bool taken = false;
   for (const disk::Entry& entry : KESTREL_TRY(disk.list(to))) {

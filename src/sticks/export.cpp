@@ -5,7 +5,9 @@
 #include "bundle/target.hpp"
 #include "disk/files.hpp"
 #include "records/home.hpp"
+#include "records/passed.hpp"
 #include "records/paths.hpp"
+#include "records/snapshot.hpp"
 #include "sticks/berth.hpp"
 #include "sticks/update.hpp"
 #include "verify/select.hpp"
@@ -67,7 +69,7 @@ class PartWriter {
 struct Load {
   std::string folder;
   Label label;
-  std::string top;  // of its files on this machine
+  std::string top;  // of its files on this machine. Empty for its snapshot
   bundle::Index index;
 
   [[nodiscard]] Bytes sealed_pages() const {
@@ -82,11 +84,13 @@ Status write_load(disk::FileSystem& disk, const ExportRequest& request, const Lo
   for (std::uint32_t at = 0; at < load.index.segments.size(); ++at) {
     if (load.label.has(at)) segments.push_back(at);
   }
+  bundle::LocalCopy copy{load.top, {std::shared_ptr<void>(), &load.index}};
+  if (load.top.empty()) copy = records::as_published(disk, request.state, load.label.head, copy);
   for (std::size_t first = 0; first < segments.size(); first += kSegmentsPerBatch) {
     std::vector<Bytes> batch(std::min<std::size_t>(kSegmentsPerBatch, segments.size() - first));
     const auto read = [&](std::size_t i) -> Status {
       const std::uint32_t segment = segments[first + i];
-      Result<SharedBytes> plain = bundle::read_segment(disk, load.top, load.index, segment);
+      Result<SharedBytes> plain = bundle::read_segment(disk, copy.top, *copy.index, segment);
       if (!plain && request.on_flaws) request.on_flaws(load.label.head.id(), {segment});
       batch[i] = seal(load.label.key.value(), segment, *KESTREL_TRY(std::move(plain)));
       return {};
@@ -198,6 +202,22 @@ Result<std::unique_ptr<Berth>> write_newest(disk::FileSystem& disk, const Export
   return failure(Error::Kind::busy, "{} was updated each time while it was being exported: export it again", name);
 }
 
+// While the newest version is for a few machines, the others need these.
+std::vector<records::VersionStatus> find_others_standing(disk::FileSystem& disk, const ExportRequest& request,
+                                                         const bundle::SignedHead& newest) {
+  if (newest->audience.empty()) return {};
+  std::vector<records::VersionStatus> others;
+  const bundle::StandingHeads standing = records::read_standing_heads(disk, request.state, request.fleet.publisher);
+  for (const bundle::SignedHead& head : standing.of(newest->name)) {
+    const auto ledger = records::read_ledger(disk, request.state, to_hex(head.id()));
+    if (!newest.supersedes(head) || !ledger || !ledger->was_published_here()) continue;
+    std::string& path = others.emplace_back(*ledger).path;
+    if (!ledger->origin.empty()) path = ledger->origin;
+    if (!records::find_snapshot(disk, request.state, head).empty()) path.clear();
+  }
+  return others;
+}
+
 // The label vouches for the rest.
 Status read_back_and_label(disk::FileSystem& disk, const ExportRequest& request, const Berth& berth) {
   Parcel parcel(disk, berth.folder(), berth.label(), Parcel::Reading::from_medium);
@@ -249,6 +269,10 @@ Result<Outcome> export_bundles(disk::FileSystem& disk, const ExportRequest& requ
   }
   std::vector<std::unique_ptr<Berth>> all;
   for (records::BundleStatus status : report.bundles) {
+    for (const records::VersionStatus& version : find_others_standing(disk, request, status.newest.head)) {
+      auto written = write_version(disk, request, version);
+      written ? all.push_back(std::move(*written)) : outcome.failed.push_back(written.error());
+    }
     auto written = write_newest(disk, request, status);
     if (!written) {
       outcome.failed.push_back(written.error());

@@ -5,6 +5,7 @@
 #include "bundle/names.hpp"
 #include "bundle/target.hpp"
 #include "disk/files.hpp"
+#include "records/passed.hpp"
 #include "records/paths.hpp"
 #include "records/report.hpp"
 #include "records/versions.hpp"
@@ -192,7 +193,7 @@ class Importer {
 
   void hear(const store::Notice& notice) {
     std::visit(Overloaded{[&](const store::Remark& remark) { remark_ = remark.message; }, [](const store::Opened&) {},
-                          [](const store::Hung&) {},
+                          [](const store::Hung&) {}, [](const store::Passed&) {},
                           [&](const auto& about) {
                             if (about.version == parcel_.head().id()) take(about);
                           }},
@@ -371,6 +372,28 @@ Status import_newest_sound(disk::FileSystem& disk, const ImportRequest& request,
   return {};
 }
 
+void drop_those_for_others(disk::FileSystem& disk, const ImportRequest& request, std::vector<Parcel>& parcels,
+                           Outcome& outcome) {
+  const records::Passed passed = records::Passed::read(disk, request.state, request.fleet.publisher);
+  std::string machine = request.machine.empty() ? passed.machine : request.machine;
+  if (machine.empty()) machine = request.host_name;
+  const bundle::Choice choice(machine, records::read_own_id(disk, request.state).value_or(crypto::PublicKey{}),
+                              request.only.empty() ? passed.only : request.only);
+  std::erase_if(parcels, [&](const Parcel& parcel) {
+    const bundle::SignedHead& head = parcel.head();
+    if (choice.takes(head)) return false;
+    const Known known = find_known(disk, request, head->name).value_or(Known{});
+    if (known && (head->withdrawn || (choice.asks_for(head->name) && known->head.id() == head.id()))) return false;
+    outcome.outdated.push_back(
+        {Error::Kind::bad_input,
+         choice.asks_for(head->name)
+             ? fmt::format("{} is only for {}, and this machine is {}. If its peer has another name, give --name",
+                           shown(parcel.folder()), bundle::text_of(head->audience), shown(machine))
+             : fmt::format("{} is left out by --only", shown(parcel.folder()))});
+    return true;
+  });
+}
+
 }  // namespace
 
 Result<Outcome> import_bundles(disk::FileSystem& disk, const ImportRequest& request) {
@@ -399,6 +422,7 @@ Result<Outcome> import_bundles(disk::FileSystem& disk, const ImportRequest& requ
                    shown(request.state));
   }
 
+  drop_those_for_others(disk, request, parcels, outcome);
   std::ranges::stable_sort(parcels, [](const Parcel& a, const Parcel& b) {
     if (a.head().id() == b.head().id()) return !a.update() && b.update();
     return a.head()->name != b.head()->name ? a.head()->name < b.head()->name : a.head().supersedes(b.head());

@@ -41,6 +41,9 @@ struct ImportRequest {
   std::function<void(const std::string& message)> remark;
   std::vector<std::string> seeds;                  // the peer's, which are never changed
   std::shared_ptr<store::SwitchLock> switch_lock;  // as for store::Config
+  // This machine's name and patterns. Where one is empty, that of the peer's record holds, or else the host's name.
+  std::string machine, host_name;
+  std::vector<std::string> only;
   // Called once the exports are open and before anything is written, so that the caller can drop root. May be empty.
   std::function<Status()> opened;
 };

@@ -30,6 +30,11 @@ struct FallBack {
 struct Remember {
   bundle::SignedHead head;
 };
+// Keep these heads, which this peer only passes on, in place of those that were kept for that name.
+struct Pass {
+  std::string name;
+  std::vector<bundle::SignedHead> heads;
+};
 // This version's files are at `path`, to be served in place as if published from there. Ignored if it is installed.
 struct ServeFrom {
   bundle::SignedHead head;
@@ -116,8 +121,9 @@ struct ReadPage {
   std::optional<std::uint32_t> of_segment;
 };
 
-using Request = std::variant<Adopt, FallBack, Remember, ServeFrom, ReadAgain, HearPatch, ForgoPatches, Pin, PutPage,
-                             PutSegment, SavePackets, SavePagePackets, DiscardPackets, Recall, ReadSegment, ReadPage>;
+using Request =
+    std::variant<Adopt, FallBack, Remember, Pass, ServeFrom, ReadAgain, HearPatch, ForgoPatches, Pin, PutPage,
+                 PutSegment, SavePackets, SavePagePackets, DiscardPackets, Recall, ReadSegment, ReadPage>;
 
 // ---- Notices ----
 
@@ -128,6 +134,10 @@ struct Opened {
   bool whole = false;             // this machine has installed or published it
   bool target = true;             // otherwise it is only named and served
   std::uint64_t saved_bytes = 0;  // on record, for choosing a target before the first Progress
+};
+// The heads that an earlier run has had kept with Pass. If there are any, this is the first notice.
+struct Passed {
+  std::vector<bundle::SignedHead> heads;
 };
 // This version is not the target any more. What is held of it can still be served.
 struct Lent {
@@ -254,7 +264,7 @@ struct Remark {
   std::string message;
 };
 
-using Notice = std::variant<Opened, Lent, Closed, PagesWanted, Indexed, Planned, Deferred, Held, Lost, Modified, Stored,
-                            Recalled, BlobRead, Progress, Discarded, Completed, Watched, Blocked, Hung, Remark>;
+using Notice = std::variant<Opened, Passed, Lent, Closed, PagesWanted, Indexed, Planned, Deferred, Held, Lost, Modified,
+                            Stored, Recalled, BlobRead, Progress, Discarded, Completed, Watched, Blocked, Hung, Remark>;
 
 }  // namespace kestrel::store

@@ -6,6 +6,7 @@
 #include "records/paths.hpp"
 #include "store/bundle_jobs.hpp"
 #include "store/claim.hpp"
+#include "store/sideline.hpp"
 
 namespace kestrel::store {
 namespace {
@@ -34,9 +35,12 @@ class Store::Parts {
         room_(disk, config_),
         stuck_(disk, config_.state, config_.publisher),
         installed_(disk, config_.state),
+        sideline_(disk, config_),
         shared_{disk, config_, whole_sync_, originals_, room_, stuck_, installed_},
         look_job_(lanes_.work.add({[this](Time now) { return look(now); }})) {
-    for (const bundle::SignedHead& head : stuck_.heads()) heard_.push_back({head, Adopt{head}});
+    for (const bundle::SignedHead& head : stuck_.heads()) {
+      if (sideline_.asks_for(head->name) || head->withdrawn) heard_.push_back({head, Adopt{head}});
+    }
     lanes_.work.wake(look_job_);
     lanes_.work.wake(lanes_.work.add({[this](Time now) { return review_claim(now); }}));
     lanes_.work.wake(lanes_.work.add({[this](Time /*now*/) {
@@ -56,6 +60,9 @@ class Store::Parts {
         [&](const auto& kind) {
           if constexpr (requires { kind.head; }) {
             heads_.push({kind.head, request});
+            lanes_.work.wake(look_job_);
+          } else if constexpr (requires { kind.heads; }) {
+            passes_.push(kind);
             lanes_.work.wake(look_job_);
           } else if (BundleJobs* bundle = bundle_of(kind.version)) {
             bundle->submit(std::move(request));
@@ -84,22 +91,43 @@ class Store::Parts {
   // that was published a moment ago.
   Time look(Time now) {
     claim_.show_running();
+    take_passes();
     std::ranges::move(heads_.take_all(), std::back_inserter(heard_));
     const bool patient = now - kUnreadablePatience < unreadable_since_;
     const bool all_read = read_new_ledgers(patient ? records::Unreadable::fail : records::Unreadable::skip);
     unreadable_since_ = all_read ? kNever : std::min(unreadable_since_, now);
     if (all_read) {
-      for (auto& [name, ledgers] : std::exchange(found_, {})) {
-        for (const Ledger& ledger : ledgers) route(ledger.head);
-        bundles_.at(name).add(std::move(ledgers));
+      for (auto& [name, ledgers] : std::exchange(found_, {}))
+        hand_over(sideline_.sift(name, std::move(ledgers), bundles_.contains(name)));
+      for (const bundle::SignedHead& head : std::exchange(passed_, {})) {
+        if (sideline_.must_adopt(head, bundles_.contains(head->name))) heard_.push_back({head, Adopt{head}});
       }
       for (Head& heard : std::exchange(heard_, {})) {
-        if (concerns(heard.head)) route(heard.head).submit(std::move(heard.request));
+        if (!concerns(heard.head)) continue;
+        hand_over(sideline_.sift(heard.head->name, {}, true));
+        route(heard.head).submit(std::move(heard.request));
       }
     }
     if (lanes_.closing.load()) return kNever;
     return now +
            config_.publish_poll * (has_published_ ? 1 : kIdlePollFactor) * (1 + std::ssize(bundles_) / kBundlesPerPoll);
+  }
+
+  void take_passes() {
+    if (!std::exchange(has_looked_, true) && !sideline_.heads().empty())
+      outputs_.notify(Passed{passed_ = sideline_.heads()});
+    for (const Pass& pass : passes_.take_all()) {
+      sideline_.take(pass);
+      passed_.insert(passed_.end(), pass.heads.begin(), pass.heads.end());
+    }
+    sideline_.save();
+  }
+
+  // They are of one bundle.
+  void hand_over(std::vector<Ledger> ledgers) {
+    BundleJobs* bundle = nullptr;
+    for (const Ledger& ledger : ledgers) bundle = &route(ledger.head);
+    if (bundle != nullptr) bundle->add(std::move(ledgers));
   }
 
   // A job of its own, so that an output folder which hangs does not hold up the look.
@@ -182,19 +210,22 @@ class Store::Parts {
   Room room_;
   records::StuckList stuck_;
   InstalledTrees installed_;
+  Sideline sideline_;
   Shared shared_;
   Schedule::JobId look_job_;
   Inbox<Head> heads_;
+  Inbox<Pass> passes_;
   std::mutex mutex_;
   std::map<VersionId, BundleJobs*> routes_;
 
   // The look's own.
   std::map<std::string, BundleJobs> bundles_;
-  std::map<std::string, std::vector<Ledger>> found_;  // these two wait while a ledger is unreadable
+  std::map<std::string, std::vector<Ledger>> found_;  // these three wait while a ledger is unreadable
   std::vector<Head> heard_;
+  std::vector<bundle::SignedHead> passed_;
   std::set<std::string> known_, reported_;  // folders of versions
   Time unreadable_since_ = kNever;
-  bool has_published_ = false, was_unlisted_ = false;
+  bool has_looked_ = false, has_published_ = false, was_unlisted_ = false;
 };
 
 Result<std::unique_ptr<Store>> Store::open(disk::FileSystem& disk, Config config, Outputs& outputs) {

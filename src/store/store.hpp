@@ -61,6 +61,8 @@ struct Config {
   std::shared_ptr<SwitchLock> switch_lock;      // if there is an --on-complete command
   bool database_wait = true;                    // see wait.hpp. Only programs with SQLite before 3.39 need it
   std::size_t open_files_max = 1600;            // of the process
+  std::string machine;                          // its name, which is only recorded
+  std::vector<std::string> only;                // the patterns of --only
 };
 
 // Pruning reads all of the old version, so a peer that has been told to stop leaves it for its next start.

@@ -1,5 +1,6 @@
 #include "store/succession.hpp"
 
+#include "bundle/audience.hpp"
 #include "bundle/target.hpp"
 #include "records/packet_log.hpp"
 #include "records/paths.hpp"
@@ -202,7 +203,10 @@ void Succession::lend_others() {
     const bool latest_whole = ledger.whole() && !std::exchange(has_whole, true);
     if (id != last.id() && !bundle::may_precede(ledger.head, last)) continue;
     if (ledger.place == Place::seed && std::ranges::count(seeds, ledger.path) == 0) continue;
-    if (pinned_.contains(id)) kept.insert(id);
+    // While the later versions are for a few machines, the others still need this one.
+    const auto replaces_it = [&](const Ledger* other) { return bundle::replaces(other->head, ledger.head); };
+    if (pinned_.contains(id) || (ledger.was_published_here() && std::ranges::none_of(ledgers(), replaces_it)))
+      kept.insert(id);
     const bool paused = ledger.waiting && ledger.saved_bytes > 0 && ledger.head.supersedes(keeper_.ledger()->head);
     if (id != last.id() && !latest_whole && !paused && !kept.contains(id)) continue;
     lent.insert(id);

@@ -29,19 +29,21 @@ State shown_state(const Peer& peer, const Goal& goal, bool all_withdrawn) {
 }
 
 void judge(Peer& peer, const Targets& targets, const Goal& goal, bool all_withdrawn) {
-  const Standing standing = targets.judge(peer.row.status);
+  const Standing standing = targets.judge(peer);
+  peer.unconcerned =
+      !goal.bundle.empty() && standing.targets == 0 && !standing.holds_more && standing.state == State::verified;
   peer.own_state = standing.state;
   const State state = peer.state = shown_state(peer, goal, all_withdrawn);
   const double rate = standing.bytes_per_second;
 
-  Tally& tally = peer.tally = {.peers = 1, .progress = targets.bytes() > 0 ? standing.done_bytes / targets.bytes() : 0};
+  Tally& tally = peer.tally = {.peers = 1, .progress = standing.progress()};
   if (state == State::verified) {
     tally.verified = 1;
   } else if (state == State::removed) {
     tally.progress = 1;
   } else if (rate > 0 && (state == State::bad_data || state > State::no_source)) {
     tally.bytes_per_second = rate;
-    tally.seconds_left = std::max(targets.bytes() - standing.done_bytes - standing.spared_bytes, 0.0) / rate;
+    tally.seconds_left = std::max(standing.bytes - standing.done_bytes - standing.spared_bytes, 0.0) / rate;
   } else if (straggles(state)) {
     tally.stalled = 1;
   }
@@ -120,6 +122,25 @@ bool has_fresh_word(const census::View& view, const std::vector<Version>& versio
   return view.has_source || (!versions.empty() && std::ranges::all_of(versions, is_published_here));
 }
 
+// A misspelt name would otherwise give a go for a version that has gone nowhere.
+std::vector<std::string> find_strangers(const std::vector<Version>& versions, const std::vector<Peer>& peers) {
+  std::set<std::string> words;
+  for (const Version& version : versions) {
+    if (version.stands) words.insert(version.audience.begin(), version.audience.end());
+  }
+  for (auto peer = peers.begin(); peer != peers.end() && !words.empty(); ++peer)
+    std::erase_if(words, [choice = peer->choice()](const std::string& word) { return choice.is_called(word); });
+  return {words.begin(), words.end()};
+}
+
+// Of all bundles, in the goal or not. Only patterns need them.
+std::set<std::string> list_names(const std::vector<Peer>& peers, const Goal& goal) {
+  std::set<std::string> names;
+  if (std::ranges::all_of(peers, [](const Peer& peer) { return peer.row.status.only.empty(); })) return names;
+  for (const Version& version : list_versions(peers, {.known = goal.known})) names.insert(version.bundle);
+  return names;
+}
+
 }  // namespace
 
 std::string_view name_of(Verdict verdict) {
@@ -130,7 +151,7 @@ std::string_view name_of(Verdict verdict) {
 std::string_view name_of(Reason reason) {
   constexpr std::array<std::string_view, kReasonCount> kNames{
       "no_bundle",       "too_few",   "peer_not_ready",      "silent_peer_not_ready", "cloned",
-      "version_too_old", "list_full", "publication_ignored", "unknown_version"};
+      "version_too_old", "list_full", "publication_ignored", "unknown_version",       "unknown_machine"};
   return kNames.at(static_cast<std::size_t>(reason));
 }
 
@@ -141,13 +162,15 @@ Assessment assess(census::View view, const Goal& goal) {
 
   // Any peer may tell which versions there are, though only some are judged, and some are forgotten.
   const std::vector<Version> heard_of = list_versions(all.peers, goal);
+  const std::vector<std::string> strangers = find_strangers(heard_of, all.peers);
+  const std::set<std::string> names = list_names(all.peers, goal);
   std::erase_if(all.peers,
                 [&](const Peer& peer) { return peer.row.silent() && peer.row.unheard_for > goal.forget_after; });
   Goal with_forgotten = goal;
-  std::ranges::copy_if(heard_of, std::back_inserter(with_forgotten.known), &Version::latest);
-  const Targets targets(heard_of, all.peers, goal);
+  std::ranges::copy_if(heard_of, std::back_inserter(with_forgotten.known), &Version::stands);
+  const Targets targets(heard_of, names, all.peers, goal);
   const bool all_withdrawn = !heard_of.empty() && std::ranges::none_of(heard_of, [](const Version& version) {
-    return version.latest && !version.withdrawn;
+    return version.stands && !version.withdrawn;
   });
   for (Peer& peer : all.peers) judge(peer, targets, goal, all_withdrawn);
   all.missing = choose_machines(all.peers, goal);
@@ -156,7 +179,9 @@ Assessment assess(census::View view, const Goal& goal) {
   Doubts doubts = find_doubts(all.peers, targets, goal);
   doubts.list_full = view.full;
   explain(all.peers);
-  std::erase_if(all.peers, [](const Peer& peer) { return !peer.judged; });
+  if (!goal.site) doubts.strangers = strangers;
+  for (const Peer& peer : all.peers) all.unconcerned += peer.stands_for_name && peer.unconcerned ? 1 : 0;
+  std::erase_if(all.peers, [](const Peer& peer) { return !peer.judged || peer.unconcerned; });
 
   mark_slow_links(all.peers);
   std::ranges::sort(all.peers, {}, [](const Peer& peer) {

@@ -22,8 +22,9 @@ enum class Reason : std::uint8_t {
   list_full,              // the watcher has had no room for some peers
   publication_ignored,    // a version was published, and the fleet kept another
   unknown_version,        // a silent peer knew of more than any list of heads shows
+  unknown_machine,        // a version is for a machine that nobody has heard of
 };
-constexpr std::size_t kReasonCount = static_cast<std::size_t>(Reason::unknown_version) + 1;
+constexpr std::size_t kReasonCount = static_cast<std::size_t>(Reason::unknown_machine) + 1;
 
 // In snake case, as JSON and metrics have them.
 std::string_view name_of(Verdict verdict);
@@ -46,10 +47,12 @@ struct Peer {
   bool replaced = false;         // its name belongs to another key
   bool judged = false;           // it is in the goal, and still has its name
   bool stands_for_name = false;  // it is the worst off of the judged peers with that name
+  bool unconcerned = false;      // the goal's one bundle is not for it
   std::string gateway;           // the name of whoever fetches for its site, or last did
   std::string cause;             // why it is not ready, or no faster. It may hold names that peers chose
 
   [[nodiscard]] census::Readings readings() const { return row.status.readings.value_or(census::Readings{}); }
+  [[nodiscard]] bundle::Choice choice() const { return {key_of(row.status.name), row.id, row.status.only}; }
   [[nodiscard]] bool on_cast() const {
     return !row.silent() && std::ranges::any_of(row.status.holdings, &census::Holding::on_cast);
   }
@@ -78,6 +81,7 @@ struct Assessment {
   std::string summary;          // a few sentences that give the verdict's reasons. They hold names that peers chose
   std::size_t expected = 0;     // by the number or by the roster
   std::size_t lacking = 0;      // answering, and not ready
+  std::size_t unconcerned = 0;  // left out, since the goal's one bundle is not for them
   Off off;
   bool reached = false, refused = false, overdue = false;  // as census::View has them
   bool in_touch = false;   // a publisher or a first contact bears out that the latest versions are the newest

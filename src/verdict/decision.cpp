@@ -56,6 +56,11 @@ class Decision {
     if (doubts.unknown_version) {
       object(Reason::unknown_version, "A peer knows of a version that has not reached this watcher.");
     }
+    if (!doubts.strangers.empty()) {
+      object(Reason::unknown_machine,
+             fmt::format("Named with --to, but no machine has been heard of by that name or id: {}.",
+                         first_few(doubts.strangers)));
+    }
     if (!all_.reached) say("No other peer is answering now.");
     all_.verdict = all_.reasons.empty() ? confirm() : Verdict::no_go;
   }
@@ -78,6 +83,11 @@ class Decision {
   }
 
   [[nodiscard]] std::string wanted_text() const {
+    const auto has_patterns = [](const Peer& peer) { return !peer.row.status.only.empty(); };
+    if ((goal_.version == 0 && std::ranges::any_of(wanted_, &Version::limited)) ||
+        (wanted_.size() > 1 && std::ranges::any_of(all_.peers, has_patterns))) {
+      return "all that is meant for them";
+    }
     if (wanted_.size() == 1)
       return fmt::format("{} v{}", wanted_[0].bundle, std::max(wanted_[0].number, goal_.version));
     return fmt::format("all {} bundles", wanted_.size());
@@ -111,10 +121,12 @@ class Decision {
                       verified - off.machines, off.machines,
                       latest == earliest ? latest : fmt::format("{} to {}", latest, earliest)));
     }
+    if (all_.unconcerned > 0)
+      say(fmt::format("Left out, since {} is not meant for them: {}.", goal_.bundle, all_.unconcerned));
     std::vector<std::string> missing;
     std::ranges::transform(all_.missing, std::back_inserter(missing), &Machine::name);
     if (!missing.empty()) say(fmt::format("Missing: {}.", first_few(missing)));
-    if (const std::size_t judged = all_.fleet.peers + missing.size(); judged < goal_.roster.size()) {
+    if (const std::size_t judged = all_.fleet.peers + all_.unconcerned + missing.size(); judged < goal_.roster.size()) {
       // With the roster's words for them, among which a misspelt one would show.
       std::set<std::string> sites;
       for (const Machine& machine : goal_.roster) {
@@ -169,6 +181,8 @@ class Decision {
   void check_versions() {
     std::vector<std::string> too_old;
     for (const Version& version : wanted_) {
+      if (!version.audience.empty())
+        say(fmt::format("{} v{} is only for {}.", version.bundle, version.number, first_few(version.audience)));
       if (version.number < goal_.version) too_old.push_back(fmt::format("{} v{}", version.bundle, version.number));
     }
     if (!too_old.empty()) {
@@ -212,7 +226,7 @@ Doubts find_doubts(const std::vector<Peer>& peers, const Targets& targets, const
   Doubts doubts{.publication_ignored = ignores_a_publication(targets, goal)};
   for (const Peer& peer : peers) {
     doubts.publication_ignored |= !peer.replaced && targets.overrode_publication_of(peer.row.status);
-    doubts.unknown_version |= targets.outdone_by(peer.row.status);
+    doubts.unknown_version |= targets.outdone_by(peer);
   }
   return doubts;
 }

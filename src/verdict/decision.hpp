@@ -9,6 +9,7 @@ namespace kestrel::verdict {
 struct Doubts {
   bool all_withdrawn = false;  // so there is nothing to hold
   bool publication_ignored = false, unknown_version = false, list_full = false;
+  std::vector<std::string> strangers;  // in an audience
 };
 Doubts find_doubts(const std::vector<Peer>& peers, const Targets& targets, const Goal& goal);
 

@@ -4,6 +4,7 @@
 #include <map>
 #include <optional>
 
+#include "census/head_list.hpp"
 #include "records/publications.hpp"
 #include "verdict/roster.hpp"
 
@@ -15,6 +16,19 @@ struct Version {
   bool withdrawn = false;
   bool latest = false;                     // of those that this watcher has heard of
   std::size_t verified = 0, fetching = 0;  // machines
+  bool limited = false;                    // to some machines
+  bundle::Audience audience;               // empty too if it is known only from a card, which does not name them
+  bool stands = false;                     // it is the latest, or may still be some machine's target
+
+  static Version of(const bundle::SignedHead& head) {
+    return {.bundle = head->name,
+            .number = head->number,
+            .id = census::short_id(head.id()),
+            .total_bytes = head->total_bytes,
+            .withdrawn = head->withdrawn,
+            .limited = !head->audience.empty(),
+            .audience = head->audience};
+  }
 };
 
 struct Goal {

@@ -15,7 +15,7 @@ void Inquiry::set_own_records(const std::vector<bundle::SignedHead>& heads,
   goal_.publications = std::move(publications);
   goal_.known.clear();
   for (const bundle::SignedHead& head : heads) {
-    goal_.known.push_back({head->name, head->number, census::short_id(head.id()), head->total_bytes, head->withdrawn});
+    goal_.known.push_back(Version::of(head));
     hear(head);
   }
   for (const records::Publication& own : goal_.publications) {  // its ledger may be damaged or lost

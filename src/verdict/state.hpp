@@ -19,6 +19,7 @@ enum class State : std::uint8_t {
   in_use,
   hook_failed,
   bad_data,
+  unmatched_pattern,
   old_version,
   no_bundle,
   unlisted,

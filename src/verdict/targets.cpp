@@ -10,32 +10,64 @@ double weight_of(const Version& version) {
   return version.withdrawn ? 0 : static_cast<double>(version.total_bytes) + 1;
 }
 
+// The list of heads has every bundle that the peer knows, and the card counts the unlisted ones that are not ready.
+void add_unlisted(Standing& standing, const census::PeerStatus& status, const Standing& whole) {
+  standing.state = std::min(standing.state, whole.state);
+  standing.bundles = whole.bundles;
+  const double ready = 1 - static_cast<double>(status.unlisted_unready) / static_cast<double>(status.unlisted);
+  standing.done_bytes += (whole.known_bytes - standing.known_bytes) * ready;
+  if (status.unlisted_unready > 0 && standing.state == State::verified) standing.state = State::unlisted;
+}
+
 }  // namespace
 
-Targets::Targets(const std::vector<Version>& versions, const std::vector<Peer>& peers, const Goal& goal)
-    : one_bundle_(!goal.bundle.empty()), number_min_(goal.version) {
+Targets::Targets(const std::vector<Version>& versions, std::set<std::string> names, const std::vector<Peer>& peers,
+                 const Goal& goal)
+    : one_bundle_(!goal.bundle.empty()), number_min_(goal.version), names_(std::move(names)) {
   for (const Version& version : versions) {
-    if (!version.latest) continue;
-    by_name_[version.bundle] = &version;
-    live_ += version.withdrawn ? 0 : 1;
-    bytes_ += weight_of(version);
+    if (!version.stands) continue;
+    by_name_[version.bundle].push_back(&version);
+    has_audience_ |= version.limited;
+    has_live_ |= !version.withdrawn;
   }
+  common_ = load_of({});
   for (const Peer& peer : peers) {
     const census::PeerStatus& status = peer.row.status;
-    if (status.unlisted == 0 || status.list) height_ = std::max(height_, status.digest.height);
+    if (!status.needs_list() || status.list) height_ = std::max(height_, status.digest.height);
     if (status.unlisted > 0 && status.list && !of_lists_.contains(status.list)) {
-      of_lists_[status.list] = judge(as_holdings(*status.list));
+      of_lists_[status.list] = judge(as_holdings(*status.list, {}), {});
     }
   }
 }
 
 const Version* Targets::find(std::string_view bundle) const {
   const auto named = by_name_.find(bundle);
-  return named == by_name_.end() ? nullptr : named->second;
+  return named == by_name_.end() ? nullptr : named->second.front();
 }
 
-bool Targets::outdone_by(const census::PeerStatus& status) const {
-  return status.digest.height > height_ && needs_list(status);
+// A version whose audience is not known counts as one for every machine.
+const Version* Targets::target_of(std::string_view bundle, const bundle::Choice& choice) const {
+  const auto named = by_name_.find(bundle);
+  if (named == by_name_.end()) return nullptr;
+  const auto taken = std::ranges::find_if(named->second, [&](auto* it) { return choice.takes(bundle, it->audience); });
+  return taken == named->second.end() ? nullptr : *taken;
+}
+
+Targets::Load Targets::load_of(const bundle::Choice& choice) const {
+  Load load;
+  for (const auto& [name, versions] : by_name_) {
+    const Version* target = target_of(name, choice);
+    if (target != nullptr)
+      load = {load.all + 1, load.live + (target->withdrawn ? 0 : 1), load.bytes + weight_of(*target)};
+  }
+  return load;
+}
+
+// A promotion adds no height, so a list that is as high counts too, if it can still be fetched.
+bool Targets::outdone_by(const Peer& peer) const {
+  const census::PeerStatus& status = peer.row.status;
+  if (status.selective && !status.list && peer.answers() && status.digest.height == height_) return true;
+  return status.digest.height > height_ && (status.selective || needs_list(status));
 }
 
 bool Targets::overrode_publication_of(const census::PeerStatus& status) const {
@@ -50,29 +82,47 @@ bool Targets::needs_list(const census::PeerStatus& status) const {
   return status.unlisted > 0 && !(one_bundle_ && std::ranges::any_of(status.holdings, in_goal));
 }
 
-Standing Targets::judge(const census::PeerStatus& status) const {
-  Standing standing = judge(status.holdings);
+Standing Targets::judge(const Peer& peer) const {
+  const census::PeerStatus& status = peer.row.status;
+  const bool is_common = status.only.empty() && !status.selective && !has_audience_;
+  const bundle::Choice choice = is_common ? bundle::Choice() : peer.choice();
+  const Load load = is_common ? common_ : load_of(choice);
+  Standing standing = judge(status.holdings, choice);
+  standing.targets = load.all;
+  standing.bytes = load.bytes;
+  if (!choice.unmatched(names_).empty()) standing.state = std::min(standing.state, State::unmatched_pattern);
   if (needs_list(status)) {
     if (!status.list) {
       const bool behind = !one_bundle_ && status.digest.height < height_;
       standing.state = std::min(standing.state, behind ? State::old_version : State::unlisted);
       return standing;
     }
-    add_unlisted(standing, status);
+    add_unlisted(standing, status,
+                 is_common ? of_lists_.at(status.list) : judge(as_holdings(*status.list, choice), choice));
   }
-  if (standing.bundles < live_ || live_ == 0) standing.state = std::min(standing.state, State::no_bundle);
+  if (standing.bundles < load.live || !has_live_) standing.state = std::min(standing.state, State::no_bundle);
   return standing;
 }
 
-Standing Targets::judge(const std::vector<census::Holding>& holdings) const {
+Standing Targets::judge(const std::vector<census::Holding>& holdings, const bundle::Choice& choice) const {
   Standing standing;
-  std::set<const Version*> seen;  // a name's first holding is its newest
+  std::set<std::string_view> seen;  // a name's first holding is its newest
   for (const census::Holding& holding : holdings) {
-    const Version* target = find(holding.bundle);
-    if (target == nullptr || !seen.insert(target).second) continue;
+    if (find(holding.bundle) == nullptr || !seen.insert(holding.bundle).second) continue;
+    const Version* target = target_of(holding.bundle, choice);
+    if (target == nullptr) {  // it was published there, or is being removed
+      standing.state = std::min(standing.state, state_of(holding));
+      standing.holds_more |= holding.version_id == find(holding.bundle)->id;
+      continue;
+    }
     standing.bundles += target->withdrawn ? 0 : 1;
+    // No machine goes back, so one that has a later version which is not for it, as its publisher does, is up to date.
+    const auto is_held = [&](const Version* it) {
+      return holding.number == it->number && holding.version_id == it->id;
+    };
+    const std::vector<const Version*>& all = by_name_.at(holding.bundle);
     const bool current =
-        holding.number == target->number && holding.version_id == target->id && holding.number >= number_min_;
+        std::ranges::find_if(all, is_held) <= std::ranges::find(all, target) && holding.number >= number_min_;
     if (!current && !(holding.withdrawn && target->withdrawn)) {
       standing.state = std::min(standing.state, State::old_version);
       continue;
@@ -84,16 +134,6 @@ Standing Targets::judge(const std::vector<census::Holding>& holdings) const {
     standing.bytes_per_second += holding.bytes_per_second;
   }
   return standing;
-}
-
-// The list of heads has every bundle that the peer knows, and the card counts the unlisted ones that are not ready.
-void Targets::add_unlisted(Standing& standing, const census::PeerStatus& status) const {
-  const Standing& whole = of_lists_.at(status.list);
-  standing.state = std::min(standing.state, whole.state);
-  standing.bundles = whole.bundles;
-  const double ready = 1 - static_cast<double>(status.unlisted_unready) / static_cast<double>(status.unlisted);
-  standing.done_bytes += (whole.known_bytes - standing.known_bytes) * ready;
-  if (status.unlisted_unready > 0 && standing.state == State::verified) standing.state = State::unlisted;
 }
 
 }  // namespace kestrel::verdict

@@ -1,4 +1,4 @@
-// The latest version of each bundle in the goal, and how far a peer is from holding them all.
+// The standing versions of each bundle in the goal, and how far a peer is from holding those that are for it.
 #pragma once
 
 #include <map>
@@ -9,36 +9,50 @@ namespace kestrel::verdict {
 
 struct Standing {
   State state = State::verified;
+  std::size_t targets = 0;  // bundles that have a version for it
+  double bytes = 0;         // of those
+  bool holds_more = false;  // it has the latest version of another too
   std::size_t bundles = 0;  // how many of those that are not withdrawn it knows at all
   double known_bytes = 0;   // of the targets that it knows
   double done_bytes = 0, bytes_per_second = 0;
   double spared_bytes = 0;  // of the rest, which need not travel
+
+  [[nodiscard]] double progress() const { return bytes > 0 ? done_bytes / bytes : state == State::verified ? 1 : 0; }
 };
 
 class Targets {
  public:
-  // `versions` must outlive it, and only these peers may be judged.
-  Targets(const std::vector<Version>& versions, const std::vector<Peer>& peers, const Goal& goal);
+  // `versions` must outlive it, and only these peers may be judged. `names` are those that a pattern may match.
+  Targets(const std::vector<Version>& versions, std::set<std::string> names, const std::vector<Peer>& peers,
+          const Goal& goal);
 
+  // The latest.
   [[nodiscard]] const Version* find(std::string_view bundle) const;
-  [[nodiscard]] double bytes() const { return bytes_; }
 
-  [[nodiscard]] Standing judge(const census::PeerStatus& status) const;
+  [[nodiscard]] Standing judge(const Peer& peer) const;
   // Whether this peer knows of a version that may be in the goal, and that no card or list names.
-  [[nodiscard]] bool outdone_by(const census::PeerStatus& status) const;
+  [[nodiscard]] bool outdone_by(const Peer& peer) const;
   // Whether it says that a version in the goal won over one that was published there.
   [[nodiscard]] bool overrode_publication_of(const census::PeerStatus& status) const;
 
  private:
+  // Of one machine's targets.
+  struct Load {
+    std::size_t all = 0, live = 0;  // the second are not withdrawn
+    double bytes = 0;
+  };
+
   [[nodiscard]] bool needs_list(const census::PeerStatus& status) const;
-  [[nodiscard]] Standing judge(const std::vector<census::Holding>& holdings) const;
-  void add_unlisted(Standing& standing, const census::PeerStatus& status) const;
+  [[nodiscard]] Standing judge(const std::vector<census::Holding>& holdings, const bundle::Choice& choice) const;
+  [[nodiscard]] const Version* target_of(std::string_view bundle, const bundle::Choice& choice) const;
+  [[nodiscard]] Load load_of(const bundle::Choice& choice) const;
 
   bool one_bundle_;
   std::uint64_t number_min_;
-  std::map<std::string_view, const Version*> by_name_;
-  std::size_t live_ = 0;  // those that are not withdrawn
-  double bytes_ = 0;
+  std::set<std::string> names_;
+  std::map<std::string_view, std::vector<const Version*>> by_name_;  // the latest first
+  bool has_audience_ = false, has_live_ = false;
+  Load common_;                                      // of a machine that has no patterns, and that no audience names
   std::uint64_t height_ = 0;                         // of the highest list whose heads are all known
   std::map<census::SharedList, Standing> of_lists_;  // each judged once, however many peers have it
 };

@@ -5,8 +5,8 @@
 
 namespace kestrel::verdict {
 
-// What a peer with this list would hold if all were ready.
-std::vector<census::Holding> as_holdings(const census::HeadList& list);
+// What a peer with this list would hold if all were ready. A name's first holding is its newest.
+std::vector<census::Holding> as_holdings(const census::HeadList& list, const bundle::Choice& choice = {});
 
 // Those in the goal, by bundle and the latest first. Only a peer that stands for its name is counted.
 std::vector<Version> list_versions(const std::vector<Peer>& peers, const Goal& goal);

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "base/bitmap.hpp"
+#include "bundle/audience.hpp"
 #include "bundle/names.hpp"
 #include "bundle/scan.hpp"
 #include "bundle/stream.hpp"
@@ -336,6 +337,7 @@ Result<std::vector<Verdict>> verify(disk::FileSystem& disk, const VerifyRequest&
     verdicts.push_back(
         {name.empty() ? std::nullopt : std::optional(bundle::Head{.name = name, .number = number}), "", problem});
   }
+  for (const std::string& pattern : report.unmatched) verdicts.push_back({.problem = bundle::unmatched_text(pattern)});
   return verdicts;
 }
 

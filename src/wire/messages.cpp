@@ -127,6 +127,8 @@ Note read_note(Reader& in) {
     case 4:
       if (subject > UINT16_MAX) in.fail();
       return RefuseNote{static_cast<RequestId>(subject), static_cast<RefuseNote::Reason>(detail)};
+    case 6:
+      return PassNote{to_bytes(in.sized())};
     default:
       if (first >> 4 != 5) in.fail();
       return PingNote{};
@@ -177,6 +179,7 @@ void write_note(Writer& out, const Note& note) {
                    if (n.count != 1) out.varint(n.count);
                  },
                  [&](const RefuseNote& n) { begin(n.reason, n.request); },
+                 [&](const PassNote& n) { begin(0, 0), out.sized(n.head); },
                  [&](const PingNote&) { begin(0, 0); },
                  [&](const CloseNote& n) { begin(0, n.slot); },
              },

@@ -97,7 +97,11 @@ struct PingNote {};
 struct CloseNote {
   Slot slot;
 };
-using Note = std::variant<HeadNote, StageNote, MarkNote, CloseNote, RefuseNote, PingNote>;
+// A head that the sender only passes on.
+struct PassNote {
+  Bytes head;
+};
+using Note = std::variant<HeadNote, StageNote, MarkNote, CloseNote, RefuseNote, PingNote, PassNote>;
 
 void write_note(Writer& out, const Note& note);
 std::optional<std::vector<Note>> parse_notes(ByteView bytes);

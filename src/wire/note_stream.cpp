@@ -14,7 +14,8 @@ void NoteStream::push(const Note& note) {
 
 void NoteStream::fill(Report& report) {
   std::size_t length = 0;
-  for (sent_ = 0; sent_ < std::min(sizes_.size(), kCountMax) && length + sizes_[sent_] <= kBytesMax; ++sent_) {
+  for (sent_ = 0; sent_ < std::min(sizes_.size(), kCountMax); ++sent_) {
+    if (sent_ > 0 && length + sizes_[sent_] > kBytesMax) break;  // a long head goes alone
     length += sizes_[sent_];
   }
   report.notes = to_bytes(ByteView(bytes_).first(length));

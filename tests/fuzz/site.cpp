@@ -1,6 +1,7 @@
 // A member's list of candidates for gateway, and its probes.
 #include <cstdlib>
 
+#include "wire/search_message.hpp"
 #include "wire/site_message.hpp"
 
 using namespace kestrel;
@@ -10,6 +11,8 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   const Time now{1h};
   const auto probe = wire::ProbeMessage::parse({data, size});
   if (probe && probe->encode().size() != size) std::abort();
+  const auto search = wire::SearchMessage::parse({data, size});
+  if (search && !std::ranges::equal(search->encode(), ByteView(data, size))) std::abort();
   const auto message = wire::SiteMessage::parse(now, {data, size});
   if (!message) return 0;
   if (message->candidates.size() > 3 || size != 1 + kCandidateBytes * message->candidates.size()) std::abort();

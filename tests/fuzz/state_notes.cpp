@@ -2,6 +2,7 @@
 // given.
 #include <cstdlib>
 
+#include "records/passed.hpp"
 #include "records/past.hpp"
 #include "records/slice_hashes.hpp"
 #include "records/stuck_list.hpp"
@@ -14,6 +15,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   const ByteView input(data, size);
   std::ignore = store::DriveRecord::parse(input);
   std::ignore = records::StuckList::Content::parse(input);
+  std::ignore = records::Passed::parse(input);
   store::OldWishes{}.parse(input);
   std::ignore = disk::Given::parse(input);
   bundle::SliceHashes hashes;

@@ -6,7 +6,20 @@ from dataclasses import dataclass, field
 
 from harness import ROOT
 
-COMMANDS = ("init", "publish", "rollback", "withdraw", "run", "status", "fleet", "verify", "export", "import", "demo")
+COMMANDS = (
+    "init",
+    "publish",
+    "promote",
+    "rollback",
+    "withdraw",
+    "run",
+    "status",
+    "fleet",
+    "verify",
+    "export",
+    "import",
+    "demo",
+)
 STEERING = ("pause", "resume", "limit")  # they need a running peer
 COMMANDS += STEERING
 PAGES = [ROOT / "README.md", *sorted(ROOT.glob("docs/*.md"))]  # in docs/formats, `kestrel link 2` and such are labels

@@ -12,6 +12,8 @@ from harness import KESTREL, PATIENCE_S, ROOT, kestrel, write_tree
 
 # What a placeholder stands for, by the option that it follows or else by its own name.
 SAMPLES = {
+    "MACHINE": "test-laptop",
+    "--only": "maps",
     "--roster": "roster.txt",
     "--site": "camp-north",
     "--key": "fleet/publisher.key",
@@ -141,14 +143,14 @@ class Desk:
 
     def prepare(self, command, positional):
         """Does what the operator has done before. Returns the positional arguments."""
-        if command in ("withdraw", "status", "verify", "export"):
+        if command in ("promote", "withdraw", "status", "verify", "export"):
             self.machine.start("--exit-when-complete", peers=[self.office]).wait_for_exit()
         if command in manual.STEERING:
             self.machine.start()
         if command == "rollback":
             for size in (1000, 2000):
                 self.machine.publish(write_tree(self.path(f"edition{size}"), size), positional[0])
-        if command in ("rollback", "withdraw") or not positional:
+        if command in ("promote", "rollback", "withdraw") or not positional:
             return positional
         path = self.path(positional[0])
         if command in ("publish", "demo"):

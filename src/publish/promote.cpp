@@ -1,0 +1,64 @@
+#include "publish/promote.hpp"
+
+#include "publish/patching.hpp"
+#include "records/paths.hpp"
+#include "records/snapshot.hpp"
+
+namespace kestrel::publish {
+namespace {
+
+// Before the new version is on record, since a peer then removes the old one's folder.
+Result<bool> hand_on_snapshot(disk::FileSystem& disk, const std::string& state, const bundle::SignedHead& trial,
+                              const bundle::SignedHead& promoted) {
+  const std::string from = records::find_snapshot(disk, state, trial);
+  if (from.empty()) return false;
+  const std::string to = records::snapshot_path(state, promoted.id());
+  KESTREL_TRY(disk::make_private_folder(disk, disk::parent_of(to)));
+  KESTREL_TRY(link_or_move(disk, from, to));
+  return true;
+}
+
+}  // namespace
+
+Result<Published> promote(disk::FileSystem& disk, const PublishRequest& request) {
+  Lineage lineage = KESTREL_TRY(Lineage::open(disk, request));
+  if (!lineage.newest()) return lineage.unknown();
+  const bundle::SignedHead trial = *lineage.newest();
+  if (request.number.value_or(trial->number) != trial->number) {
+    return failure(Error::Kind::bad_input, "only the newest version of {} can be promoted, and that is v{}",
+                   request.name, trial->number);
+  }
+  if (trial->withdrawn) return failure(Error::Kind::bad_input, "{} has been withdrawn: publish it again", request.name);
+  if (trial->audience.empty()) {
+    KESTREL_TRY(lineage.reaffirm());
+    return Published{.head = *trial, .signed_head = trial, .unchanged = true};
+  }
+  const records::VersionStatus* record = lineage.record();
+  if (record == nullptr || !record->was_published_here()) {
+    return failure(Error::Kind::not_found,
+                   "this machine has no record of publishing {} v{}. Promote it where it was published, or publish its "
+                   "files here without --to",
+                   request.name, trial->number);
+  }
+  const std::string top = record->place == records::VersionStatus::Place::published ? record->path : record->origin;
+  const bundle::Index index = KESTREL_TRY(records::read_index(disk, request.state, trial));
+
+  Published published{.head = lineage.as_promoted(), .promoted = true};
+  if (request.dry_run) return published;
+  const bundle::SignedHead head = KESTREL_TRY(bundle::SignedHead::sign(published.head, request.key));
+  published.signed_head = head;
+  published.has_snapshot = KESTREL_TRY(hand_on_snapshot(disk, request.state, trial, head));
+  if (const Status handed = hand_on_patch(disk, request, lineage, head); !handed)
+    published.patch.problem = handed.error().message;
+  if (const Status recorded = lineage.record(head, index, top); !recorded) {
+    if (published.has_snapshot && records::find_snapshot(disk, request.state, trial).empty()) {
+      std::ignore = disk.rename(records::snapshot_path(request.state, head.id()),
+                                records::snapshot_path(request.state, trial.id()));
+    }
+    return tl::unexpected(recorded.error());
+  }
+  if (lineage.peer() == nullptr) records::drop_snapshots(disk, request.state, request.name, std::span(&head, 1));
+  return published;
+}
+
+}  // namespace kestrel::publish

@@ -1,0 +1,30 @@
+// What the peer was last told to install, and the heads that it only passes on. A machine that installs every version
+// has no such record. See docs/formats/state.md.
+#pragma once
+
+#include "bundle/audience.hpp"
+#include "disk/file_system.hpp"
+
+namespace kestrel::records {
+
+struct Passed {
+  crypto::PublicKey publisher{};
+  std::string machine;            // its name
+  std::vector<std::string> only;  // its patterns
+  std::vector<bundle::SignedHead> heads;
+
+  // Empty if it is missing or damaged. With `publisher`, it has no heads that another has signed.
+  static Passed read(disk::FileSystem& disk, const std::string& state,
+                     const std::optional<crypto::PublicKey>& publisher);
+  // Empty if it is malformed.
+  static Passed parse(ByteView body);
+  [[nodiscard]] Bytes encode() const;
+  // Durable. For the peer that has claimed the state folder.
+  Status save(disk::FileSystem& disk, const std::string& state) const;
+};
+
+// Of all that the state folder knows, with a ledger or without.
+bundle::StandingHeads read_standing_heads(disk::FileSystem& disk, const std::string& state,
+                                          const crypto::PublicKey& publisher);
+
+}  // namespace kestrel::records
