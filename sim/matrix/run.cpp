@@ -66,8 +66,8 @@ double mean_of_hosts(const Json& summary, const std::string& key, std::size_t fi
 
 Cases scripted_cases() {
   Cases cases;
-  for (const auto add : {add_cap_cases, add_neighbour_cases, add_recovery_cases, add_relaying_cases, add_site_cases,
-                         add_weak_host_cases}) {
+  for (const auto add : {add_cap_cases, add_hop_cases, add_neighbour_cases, add_recovery_cases, add_relaying_cases,
+                         add_site_cases, add_weak_host_cases}) {
     add(cases);
   }
   return cases;

@@ -53,6 +53,7 @@ using Cases = std::vector<Case>;
 
 // One file of sim/matrix/cases each.
 void add_cap_cases(Cases& cases);
+void add_hop_cases(Cases& cases);
 void add_neighbour_cases(Cases& cases);
 void add_recovery_cases(Cases& cases);
 void add_relaying_cases(Cases& cases);

@@ -59,7 +59,7 @@ const std::vector<BlobChooser::Holder>& BlobChooser::holders() {
   holders_.emplace().reserve(view_.parents.size());
   for (const Parent& parent : view_.parents) {
     const Offer* offer = parent.offers.find(assembly().head.id());
-    if (offer != nullptr) holders_->push_back({parent, offer->marks});
+    if (offer != nullptr && !offer->passed_over()) holders_->push_back({parent, offer->marks});
   }
   return *holders_;
 }

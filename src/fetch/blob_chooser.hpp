@@ -27,6 +27,7 @@ class BlobChooser {
 
   BlobChooser(Time now, const View& view, Random& random) : now_(now), view_(view), random_(random) {}
 
+  [[nodiscard]] std::optional<Pick> page(const Parent& parent, const Offer& offer) const;
   // A page, or the rarest open piece that has no sender, that the parent holds whole.
   std::optional<Pick> whole_piece(const Parent& parent, const Offer& offer, bool may_open);
   // The rarest unopened segment in the window that the parent holds whole.
@@ -78,7 +79,6 @@ class BlobChooser {
   [[nodiscard]] const Bitmap& unopened() const { return view_.assembly.segments.unopened(); }
   // Whether the piece has no sender, and this parent could be one.
   [[nodiscard]] bool idle(const assemble::Piece& piece, const Parent& parent) const;
-  [[nodiscard]] std::optional<Pick> page(const Parent& parent, const Offer& offer) const;
   // Whether a neighbour that is still fetching offers it.
   bool is_relayed(std::uint32_t segment);
   // Whether the offer has an unopened segment in the window that has not left the sources.

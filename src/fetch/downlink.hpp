@@ -24,6 +24,7 @@ class Downlink {
 
   [[nodiscard]] const rate::Intake& intake(bool near) const { return intakes_[near]; }
   [[nodiscard]] double through() const { return intake(true).through() + intake(false).through(); }
+  [[nodiscard]] double cap() const { return caps_.down; }
   [[nodiscard]] const LinkRate& link_rate() const { return link_rate_; }
   // Of the busier side.
   [[nodiscard]] rate::Loss loss() const { return intake(intake(true).through() > intake(false).through()).loss(); }

@@ -9,7 +9,7 @@ using Testimony = assemble::Reputation::Testimony;
 // often.
 constexpr double kHasteMax = 8, kOverdue = 2;
 constexpr Duration kHastenedMin = 8ms;
-constexpr std::size_t kEagerPagesMax = 4;
+constexpr std::size_t kEagerPagesMax = 4, kSourceDelaysMax = 64;
 
 }  // namespace
 
@@ -78,10 +78,49 @@ void Fetcher::on_note(Time now, link::ConnectionId connection, const wire::Refus
   watchdog_.on_refusal(now, parents_.at(connection), note, parents_);
 }
 
+void Fetcher::on_note(Time /*now*/, link::ConnectionId connection, const wire::WayNote& note) {
+  Parent& parent = parents_.at(connection);
+  const Offer* offer = parent.offers.on_way(note);
+  if (offer == nullptr || note.way.delay > 0) return;
+  if (source_delays_.size() == kSourceDelaysMax) source_delays_.clear();
+  double& delay = source_delays_.try_emplace(offer->version, rate::kUnlimited).first->second;
+  delay = std::min(delay, to_seconds(parent.path().rtt_best()));
+}
+
+void Fetcher::review_hops(Time now, const site::Policy& policy) {
+  upstream_ = {};
+  for (const assemble::Assembly& assembly : assembler_.assemblies()) {
+    if (!assembly.wanting()) continue;
+    const bool held_up = strained_ || !assembler_.room().for_whole;
+    const double own_limit = (held_up ? downlink_.through() : downlink_.cap()) * (1 - downlink_.loss().share);
+    Hops& hops = transfers_.at(assembly.slot).hops;
+    if (const auto met = source_delays_.extract(assembly.head.id())) hops.on_source(met.mapped());
+    if (const double delay = hops.way(assembly).delay; delay != rate::kUnlimited)
+      upstream_.source_rtt = std::max(upstream_.source_rtt, from_seconds(delay));
+    hops.review(now, {assembly, parents_, requests_, downlink_, policy.reach != site::Reach::inside, own_limit});
+  }
+  for (Parent& parent : parents_) {
+    parent.passed_over = !parent.near;
+    parent.sibling = parent.relay = false;
+    for (const assemble::Assembly& assembly : assembler_.assemblies()) {
+      if (!assembly.lacking()) continue;
+      const Offer* offer = assembly.wanting() ? parent.offers.find(assembly.head.id()) : nullptr;
+      // One that passes nothing on for now must be able to say when it does.
+      parent.passed_over &= offer != nullptr && offer->passed_over() && !offer->in_reserve && offer->way.rate > 0;
+      parent.sibling |= offer != nullptr && offer->role == Role::sibling;
+      parent.relay |= offer != nullptr && offer->role == Role::relay;
+    }
+    if (!parent.relay || parent.near) continue;
+    if (!upstream_.relay || parent.path().rtt_best() < parents_.at(*upstream_.relay).path().rtt_best())
+      upstream_.relay = parent.connection();
+  }
+}
+
 PlanOutcome Fetcher::plan(Time now, const site::Policy& policy) {
   // The first blob may come in one batch, which must be measured before its request ends.
   if (downlink_.through() == 0) downlink_.update_grants(now, parents_);
   watchdog_.review(now, parents_);
+  review_hops(now, policy);
   requests_.estimate(now, parents_, downlink_.loss());  // to see who needs work, and which pieces are late
   const PlanOutcome outcome = planner_.plan(now, parents_, transfers_, policy);
   downlink_.update_grants(now, parents_);

@@ -9,6 +9,12 @@ namespace kestrel::fetch {
 
 class Fetcher {
  public:
+  // Over all versions that are wanted.
+  struct Upstream {
+    std::optional<link::ConnectionId> relay;  // the nearest outside the site
+    Duration source_rtt{};                    // the longest that is known
+  };
+
   Fetcher(const site::Caps& caps, const catalogue::Catalogue& catalogue, assemble::Assembler& assembler,
           const assemble::Reputation& reputation, Random& random, assemble::Accuser& accuser)
       : catalogue_(catalogue),
@@ -21,6 +27,8 @@ class Fetcher {
   void remove(link::ConnectionId connection);
   void set_caps(const site::Caps& caps) { downlink_.set_caps(caps); }
   void set_near(link::ConnectionId connection, bool near) { parents_.at(connection).near = near; }
+  // It lacks the processor time for all that its links could bring.
+  void set_strained(bool strained) { strained_ = strained; }
   void open(wire::Slot slot, const bundle::SignedHead& head) { transfers_.add(slot, {Bitmap(head->segment_count)}); }
   void close(wire::Slot slot);
   // Ends all requests made of that peer.
@@ -39,6 +47,7 @@ class Fetcher {
   void on_note(Time now, link::ConnectionId connection, const wire::StageNote& note);
   void on_note(Time now, link::ConnectionId connection, const wire::MarkNote& note);
   void on_note(Time now, link::ConnectionId connection, const wire::RefuseNote& note);
+  void on_note(Time now, link::ConnectionId connection, const wire::WayNote& note);
 
   // One round: ends the requests that are over, makes new ones, and renews the grants.
   PlanOutcome plan(Time now, const site::Policy& policy);
@@ -46,6 +55,8 @@ class Fetcher {
   [[nodiscard]] std::optional<Duration> report_interval(const Parent& parent) const;
   // Adds the requests and the grant.
   void fill(Time now, link::ConnectionId connection, wire::Report& report);
+  // What to tell neighbours of this peer's way to a version's source.
+  [[nodiscard]] wire::Way way(wire::Slot slot) const { return transfers_.at(slot).hops.way(assembler_.at(slot)); }
   // What the accused relay has said since.
   [[nodiscard]] assemble::Reputation::Testimony testimony(const assemble::Reputation::Case& open) const;
   // Whether these were recoded by a relay that has since given up that segment.
@@ -57,6 +68,7 @@ class Fetcher {
     return static_cast<std::uint32_t>(std::ranges::count_if(parents_, &Parent::active));
   }
   [[nodiscard]] const Transfer& transfer(wire::Slot slot) const { return transfers_.at(slot); }
+  [[nodiscard]] const Upstream& upstream() const { return upstream_; }
   [[nodiscard]] const Downlink& downlink() const { return downlink_; }
   [[nodiscard]] const site::Sides<std::uint64_t>& useful_packets() const { return receiver_.useful_packets(); }
   // Of the segments that are wanted and have no piece yet.
@@ -64,6 +76,7 @@ class Fetcher {
 
  private:
   [[nodiscard]] const Offer* offer_of(const assemble::Reputation::Case& open) const;
+  void review_hops(Time now, const site::Policy& policy);
   [[nodiscard]] bool is_eager(const assemble::Piece& piece) const;
 
   const catalogue::Catalogue& catalogue_;
@@ -75,6 +88,9 @@ class Fetcher {
   Receiver receiver_{assembler_, downlink_};
   Watchdog watchdog_;
   Planner planner_;
+  Upstream upstream_;
+  std::map<bundle::VersionId, double> source_delays_;  // even of a source that has only turned this peer away
+  bool strained_ = false;
 };
 
 }  // namespace kestrel::fetch

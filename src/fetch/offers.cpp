@@ -51,6 +51,12 @@ void Offers::on_stage(const wire::StageNote& note) {
   if (Offer* offer = in_slot(note.slot)) offer->stage = note.stage;
 }
 
+const Offer* Offers::on_way(const wire::WayNote& note) {
+  Offer* offer = in_slot(note.slot);
+  if (offer != nullptr) offer->way = note.way;
+  return offer;
+}
+
 const Offer* Offers::on_marks(const wire::MarkNote& note) {
   Offer* offer = in_slot(note.slot);
   if (offer == nullptr || !offer->marks.fits(note)) return nullptr;

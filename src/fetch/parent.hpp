@@ -11,6 +11,8 @@ namespace kestrel::fetch {
 
 using Mode = wire::Request::Mode;
 
+constexpr double kScoutPackets = 32;
+
 // A request that this peer has made and not yet ended.
 struct OpenRequest {
   wire::RequestId id;
@@ -50,6 +52,9 @@ struct Parent {
   std::vector<OpenRequest> requests;  // by rising id. Requests makes and ends them
   std::vector<Route> ended;           // the latest few
   wire::RequestId next_id = 0;
+  std::optional<wire::RequestId> scout;  // a request that only measures the path, so it is kept to kScoutPackets
+  bool passed_over = false;              // for every version that is wanted
+  bool sibling = false, relay = false;   // for any
   rate::Inflow inflow;
   Time delivered_at = kLongAgo;  // its latest useful packet, or the first request after a rest
 

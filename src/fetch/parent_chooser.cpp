@@ -14,6 +14,8 @@ constexpr double kHungerToKeep = 0.3, kHungerToGoFar = 0.5, kHungerToRecruit = 0
 // uplinks as a rule, and need them for their own reports.
 constexpr double kSupplyMargin = 1.5, kNegligibleShare = 0.02;
 constexpr double kFullShare = 0.8;
+constexpr std::size_t kSiblingsMax = 8;
+constexpr Duration kSharedAfter = 700ms, kSharedLasts = 2min;
 // This often, it tries one more parent, in case all are the limit and it has taken their queues for its own.
 constexpr double kExploreEveryRounds = 6;
 constexpr double kRoundExtraSeconds = 0.1;  // added to round trips, so that very short ones count as alike
@@ -44,6 +46,7 @@ ParentChooser::Choice ParentChooser::choose(Time now, const View& view) {
   const std::size_t wanted = parents_wanted(view);
   const double share = view.intake.rate() / static_cast<double>(wanted);
   const bool supplied = found.supply > kSupplyMargin * view.intake.rate();
+  set_siblings_apart(now, view, found);
   const auto is_poor = [&](link::ConnectionId connection) {
     const Parent& parent = view.parents.at(connection);
     const Duration rtt = parent.path().rtt_min();
@@ -85,11 +88,42 @@ void ParentChooser::watch(Time now, const rate::Intake& intake) {
   if (intake.through() > kFullShare * intake.rate() || full_at_ == kLongAgo) full_at_ = now;
 }
 
+// What comes from siblings spares a link that they share, so they count apart from other parents. That link matters if
+// it is full, though this peer gets far less than its packets' spacing shows. A gateway expects it to.
+void ParentChooser::set_siblings_apart(Time now, const View& view, Survey& found) {
+  const rate::Intake& intake = view.intake;
+  std::optional<double> link;  // of the thinnest path from a relay
+  Duration relay_rtt = Duration::max();
+  for (const Parent& parent : view.parents) {
+    if (!parent.relay || parent.near != near_) continue;
+    relay_rtt = std::min(relay_rtt, parent.path().rtt_best());
+    if (const double its = parent.inflow.link(); parent.active() && its > 0) link = std::min(link.value_or(its), its);
+  }
+  const bool squeezed = !intake.starting() && intake.hunger() < kHungerToGoFar &&
+                        intake.through() < kFullShare * std::min(link.value_or(0), intake.cap());
+  squeezed_since_ = squeezed ? std::min(squeezed_since_, now) : kNever;
+  if (squeezed && now - squeezed_since_ > kSharedAfter) shared_at_ = now;
+
+  const auto swaps_with = [&](link::ConnectionId connection) {
+    const Parent& parent = view.parents.at(connection);
+    return parent.sibling &&
+           (now - shared_at_ < kSharedLasts || (view.in_site && parent.path().rtt_best() < relay_rtt));
+  };
+  Choice& choice = found.choice;
+  std::ranges::copy_if(choice.kept, std::back_inserter(choice.siblings), swaps_with);
+  std::ranges::copy_if(choice.idle, std::back_inserter(choice.idle_siblings), swaps_with);
+  std::erase_if(choice.idle, swaps_with);
+  found.parents -= std::erase_if(choice.kept, swaps_with);
+  const std::size_t wanted = std::min(kSiblingsMax, 2 * parents_wanted(view));
+  choice.sibling_recruits = wanted - std::min(wanted, choice.siblings.size());
+}
+
 ParentChooser::Survey ParentChooser::survey(Time now, const View& view) const {
   Survey found;
   for (const Parent& parent : view.parents) {
     if (parent.near != near_) continue;
-    if (parent.path().rtt_min() < found.closest && parent.reliability.dependable() && parent.offers.hold_anything())
+    if (parent.path().rtt_min() < found.closest && !parent.sibling && parent.reliability.dependable() &&
+        parent.offers.hold_anything())
       found.closest = parent.path().rtt_min();
 
     if (parent.out_of_ids()) continue;

@@ -22,6 +22,8 @@ class ParentChooser {
     std::vector<link::ConnectionId> kept;  // parents that may be given more, the best first. Others run out of work
     std::vector<link::ConnectionId> idle;  // neighbours that could become parents
     std::size_t recruits = 0;              // how many of those should
+    std::vector<link::ConnectionId> siblings, idle_siblings;  // the same for those, if this peer swaps with them
+    std::size_t sibling_recruits = 0;
   };
 
   explicit ParentChooser(bool near) : near_(near) {}
@@ -41,11 +43,13 @@ class ParentChooser {
   };
 
   void watch(Time now, const rate::Intake& intake);
+  void set_siblings_apart(Time now, const View& view, Survey& found);
   [[nodiscard]] Survey survey(Time now, const View& view) const;
   [[nodiscard]] std::size_t count_recruits(Time now, const View& view, const Survey& found) const;
 
   bool near_;
   Time recruited_at_ = kLongAgo, had_room_at_ = kLongAgo, sated_at_ = kLongAgo, full_at_ = kLongAgo;
+  Time squeezed_since_ = kNever, shared_at_ = kLongAgo;
 };
 
 // A random order that leans towards short round trips and those who have not let this peer down.

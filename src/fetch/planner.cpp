@@ -154,6 +154,8 @@ void Planner::plan_side(Round& round, bool near) {
   for (std::span<BlobChooser> left = round.choosers; !left.empty(); left = left.subspan(round.tier.size())) {
     round.priority = priority_of(left.front());
     round.tier = left.first(std::ranges::count(left, round.priority, priority_of));
+    for (const link::ConnectionId connection : choice.siblings) top_up(round, round.parents.at(connection));
+    if (choice.sibling_recruits > 0) recruit(round, choice.idle_siblings, choice.sibling_recruits);
     for (const link::ConnectionId connection : choice.kept) top_up(round, round.parents.at(connection));
     const bool urgent = round.tier.size() < left.size();
     // The downlink may be full of less urgent data, and would then call for no more parents.
@@ -236,6 +238,7 @@ std::optional<Pick> Planner::pick(Time now, BlobChooser& chooser, Parent& parent
   if (fed && work == Work::unfinished && assembler_.wary(now)) return std::nullopt;
   if (parent.reliability.shunned() && (now < reputation_.rests_until(parent.remote().id) || !chooser.last_resort()))
     return std::nullopt;
+  if (offer.passed_over() && parent.scout != parent.next_id) return chooser.page(parent, offer);
   switch (work) {
     case Work::whole:
       if (auto piece = chooser.whole_piece(parent, offer, room_.for_whole)) return piece;

@@ -124,7 +124,8 @@ wire::Request statement_of(const Parent& parent, const OpenRequest& request, boo
                        .mode = parent.serves_whole(request) ? Mode::whole : request.mode,
                        .eager = eager,
                        .plain = piece.blob_id().plain};
-  if (decoder.rank() == 0 && piece.senders() == 1 && stated.mode != Mode::probe) return stated;
+  const bool scouts = parent.scout == request.id;
+  if (decoder.rank() == 0 && piece.senders() == 1 && !scouts && stated.mode != Mode::probe) return stated;
 
   stated.need.resize(groups);
   if (stated.mode == Mode::probe) {
@@ -132,7 +133,8 @@ wire::Request statement_of(const Parent& parent, const OpenRequest& request, boo
     return stated;
   }
   decoder.shortfall(stated.need);
-  if (piece.senders() > 1) take_share(stated.need, request.share);
+  if (piece.senders() > 1 || scouts)
+    take_share(stated.need, std::min(request.share, scouts ? kScoutPackets / piece.missing() : 1));
   if (stated.mode == Mode::follow) {
     // Through the overlap, part of a group's lead may be known here already. Useless packets use that part up.
     for (std::uint32_t g = 0; g < groups; ++g)

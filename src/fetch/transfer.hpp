@@ -4,6 +4,7 @@
 #include "base/bitmap.hpp"
 #include "base/id_map.hpp"
 #include "fetch/claim_watch.hpp"
+#include "fetch/hops.hpp"
 #include "wire/messages.hpp"
 
 namespace kestrel::fetch {
@@ -14,6 +15,7 @@ struct Transfer {
   Time fed_at = kLongAgo;       // the latest useful packet that no probe brought
   Time offered_since = kNever;  // a segment that waits for its list of chunks
   ClaimWatch claims;
+  Hops hops;
   std::uint64_t received = 0, recoded = 0;  // packets of segments, late ones too
 };
 

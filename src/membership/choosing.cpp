@@ -14,7 +14,7 @@ constexpr Duration kRttPerNearDial = 60ms;  // more, for namesakes that are too 
 constexpr std::size_t kExploreDials = 2, kInsistAtOnce = 4;
 
 constexpr Duration kStandingTime = 500ms;  // by when the rest of the peer has said whether it needs a new neighbour
-constexpr Duration kExploreGap = 15s;
+constexpr Duration kExploreGap = 15s, kEagerAskGap = 200ms;
 
 }  // namespace
 
@@ -98,7 +98,9 @@ void Membership::fill(Time now, Tally tally) {
   if (!too_few && !too_few_near) return;
   // More long shots are of no use to a peer whose dials all fail.
   const bool in_vain = dialler_.has_spares() && dialler_.fails_often() && access() != Access::closed;
-  if (ask_.fire(now, kQuietGap, random_) && !in_vain) ask_for_peers(now, !too_few);
+  // Over many lossy hops, most asks or their answers are lost.
+  const bool unheard = tally.total() < kFarMin && !dialler_.has_spares() && unanswered_asks_ < kEagerAsks;
+  if (ask_.fire(now, unheard ? kEagerAskGap : kQuietGap, random_) && !in_vain) ask_for_peers(now, !too_few);
   review_at_ = std::min(review_at_, ask_.due());
 }
 
@@ -112,7 +114,9 @@ void Membership::ask_for_peers(Time now, bool only_near) {
                          [](const Contact* contact) { return !contact->neighbour && contact->remote->dialled; });
   }
   std::erase_if(candidates, [&](const Contact* contact) { return is_silent(now, *contact->remote); });
-  if (!candidates.empty()) tell(now, *candidates[random_.below(candidates.size())], Gossip::Kind::ask);
+  if (candidates.empty()) return;
+  tell(now, *candidates[random_.below(candidates.size())], Gossip::Kind::ask);
+  unanswered_asks_ = std::min(unanswered_asks_ + 1, kEagerAsks);
 }
 
 Tally Membership::dial_spares(Time now, Tally tally, Aim wanted) {

@@ -28,7 +28,7 @@ constexpr Duration kAskGapMin = 50ms;
 constexpr Duration kAloneGap = 1s, kLongAloneTime = 2min;
 constexpr Duration kStarvedRetryGap = 4s, kRetryGap = 60s;
 constexpr Duration kStarvedReconnectGap = 10s, kStarvedRevisitGap = 20s, kIdleGap = 10min;
-constexpr int kAgeForGap = 10;
+constexpr int kAgeForGap = 10, kAloneForGap = 30;
 constexpr std::size_t kMissingAtOnce = 8;  // when one has come back, others probably have too
 
 }  // namespace
@@ -237,8 +237,10 @@ void Dialler::retry(Time now, Situation situation) {
   if (!situation.alone || company_at_ == kNever) company_at_ = now;
   if (situation.alone) {
     if (!retry_.fire(now, kAloneGap, random_)) return;
-    dial_first_contacts(now, kContactsAtOnce, now - company_at_ < link::kDialTime ? kContactDial : kPatientContactDial,
-                        false);
+    // Over many lossy hops, only one copy in thirty is answered.
+    const Duration gap =
+        std::clamp((now - company_at_) / kAloneForGap, kEagerDial.gap_max, kPatientContactDial.gap_max);
+    dial_first_contacts(now, kContactsAtOnce, {.gap_first = gap, .gap_max = gap, .note = kFirstContact}, false);
     if (hopeful(now).total() <= kContactsAtOnce)
       dial_missing(now, 1, now - company_at_ < kLongAloneTime ? link::DialOptions{} : kQuietDial);
     return;

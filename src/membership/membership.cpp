@@ -369,6 +369,7 @@ void Membership::on_message(Time now, link::ConnectionId connection, ByteView me
         send_peers(now, *contact);
       return;
     case Gossip::Kind::peers:
+      unanswered_asks_ = kEagerAsks;
       return learn(now, *contact, *gossip);
     case Gossip::Kind::terms:
       return on_terms(now, *contact, *gossip);

@@ -198,9 +198,10 @@ class Membership final : Enclosures {
   Turns turns_;
   Backoff ask_{40ms}, thin_{500ms}, insist_{250ms}, explore_{kExploreGapFirst};
   Time review_at_ = kLongAgo, tend_at_ = kNever, tended_at_ = kLongAgo;
-  Time crowded_at_ = kLongAgo;  // the latest dial that it could not afford to answer
-  Time settled_at_ = kNever;    // until then it leaves room for peers that started with it to dial it
-  unsigned refusals_ = 0;       // since it last had enough neighbours
+  Time crowded_at_ = kLongAgo;    // the latest dial that it could not afford to answer
+  Time settled_at_ = kNever;      // until then it leaves room for peers that started with it to dial it
+  unsigned refusals_ = 0;         // since it last had enough neighbours
+  unsigned unanswered_asks_ = 0;  // since it started. The first answer ends the count
   Counts others_;
   Post post_ = Post::alone;
   Need need_ = Need::none;

@@ -219,7 +219,8 @@ class Node::Parts final : link::Listener, membership::Surroundings, Swarm::Surro
       const Time traded_at =
           std::max(swarm_.fetcher().parents().at(connection).delivered_at, swarm_.uploader().sent_at(connection));
       const bool trading = now - traded_at < kTradingLasts + 2 * neighbour->remote().rtt ||
-                           swarm_.site().is_candidate(neighbour->remote().id);
+                           swarm_.site().is_candidate(neighbour->remote().id) ||
+                           swarm_.site().is_among_nearest(connection);
       membership_.set_standing(now, connection, {.near = swarm_.site().is_near(connection), .trading = trading});
       swarm_.uploader().set_dependent(connection, membership_.is_dependent(connection));
     }

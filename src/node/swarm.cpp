@@ -31,6 +31,7 @@ Swarm::Swarm(const Settings& settings, link::Endpoint& endpoint, Timers& timers,
       casts_(settings.casts, settings.caps, settings.link, endpoint.id(),
              {catalogue_, fetcher_, site_, endpoint.up_cap()}, assembler_, Random::mix(settings.seed), *this),
       search_(endpoint, catalogue_, assembler_, fetcher_, Random::mix(~settings.seed), *this) {
+  announcer_.set_way_of([this](wire::Slot slot) { return fetcher_.way(slot); });
   endpoint.up_cap().set_rate(caps_.up);
   timers_.set(Timer::upkeep, kNever);
 }
@@ -421,11 +422,14 @@ void Swarm::keep_house(Time now) {
                                             .channel = uploader_.admission().outlet(true).shared_link(),
                                             .loss = fetcher_.downlink().loss().share,
                                             .queue = fetcher_.downlink().intake(true).queue(),
+                                            .relay = fetcher_.upstream().relay,
+                                            .source_rtt = fetcher_.upstream().source_rtt,
                                             .uplink_found = uploader_.admission().has_met_limit(true),
                                             .cast = casts_.part_inside(now)}));
   if (now - targeted_at_ >= kTargetEvery)
     targets_.review(targeted_at_ = now), patching_.review(now), review_search(now);
   timers_.set(Timer::target, targets_.waiting() || patching_.waiting() ? targeted_at_ + kTargetEvery : kNever);
+  fetcher_.set_strained(strain_.strained());
   timers_.set(Timer::plan, plan(now));
   // The site waits for its gateway, so that serves on.
   uploader_.set_channel_full(casts_.is_channel_full(now));

@@ -21,6 +21,11 @@ class Inflow {
 
   [[nodiscard]] double grant() const { return next_.grant; }
   [[nodiscard]] double through() const { return share_.through; }
+  // The rate of the tightest link on its way, or zero, and what has lately been sent over it.
+  [[nodiscard]] double link() const { return link_; }
+  [[nodiscard]] const Counts& counts() const { return loss_.counts(); }
+  // Whether a larger grant would bring more.
+  [[nodiscard]] bool fills_grant() const { return !held_back() && limit_ > grant(); }
   // The rate to plan with: the grant, unless the sender has shown that it cannot fill it.
   [[nodiscard]] double expected() const { return held_back() ? std::min(grant(), through()) : grant(); }
   // Whether the sender has more to send than its grant or its uplink allows.
@@ -65,6 +70,7 @@ class Intake {
   void share_with(std::size_t others) { controller_.share_with(others); }
 
   [[nodiscard]] double rate() const { return rate_; }
+  [[nodiscard]] double cap() const { return cap_; }
   // A parent sends at least a packet a second, so the cap has room for only so many.
   [[nodiscard]] double flows_max() const { return std::max(1.0, std::floor(cap_ / (1.5 * kPacketBytes))); }
   [[nodiscard]] double through() const { return through_; }

@@ -57,6 +57,7 @@ class LossMeter {
     constexpr double kPacketsMin = 50;
     return lately_.settled < kPacketsMin ? std::nullopt : std::optional(1 - lately_.received / lately_.settled);
   }
+  [[nodiscard]] const Counts& counts() const { return lately_; }
 
  private:
   Counts lately_;

@@ -62,6 +62,7 @@ class Path {
   [[nodiscard]] std::optional<Stamp> echo(Time now) const;
   [[nodiscard]] Duration rtt() const { return rtt_; }
   [[nodiscard]] Duration rtt_min() const { return rtt_min_; }
+  [[nodiscard]] Duration rtt_best() const { return rtt_best_; }
   // Whether round trips of the last few seconds show that the neighbour is on a local network. One is no proof, since a
   // stamp from before a pause can pass for a new one.
   [[nodiscard]] bool is_local(Time now) const { return now - earlier_local_at_ < kLocalLasts; }

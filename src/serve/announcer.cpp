@@ -24,6 +24,11 @@ Bytes Announcer::greeting() const {
     wire::write_note(out, wire::HeadNote{version.slot, to_bytes(version.head.bytes())});
     wire::write_note(out, wire::StageNote{version.slot, stage_of(version)});
     if (notes.size() > link::kGreetingBytesMax) notes.resize(size_before);
+    // Most peers of a large fleet meet a source only in the handshake.
+    const std::size_t size_with_head = notes.size();
+    if (size_with_head == size_before || !way_of_ || way_of_(version.slot).delay > 0) continue;
+    wire::write_note(out, wire::WayNote{version.slot, way_of_(version.slot)});
+    if (notes.size() > link::kGreetingBytesMax) notes.resize(size_with_head);
   }
   return notes;
 }
@@ -33,6 +38,11 @@ bool Announcer::owes_marks(const Listener& listener, const Told& told, const ass
          !(listener.redirected && assembly.lacking());
 }
 
+wire::Way Announcer::way_for(const Listener& listener, const Told& told, const assemble::Assembly& assembly) const {
+  if (!way_of_ || !listener.neighbour->wants_news()) return told.way;
+  return listener.redirected && assembly.lacking() ? wire::Way{} : way_of_(assembly.slot);
+}
+
 bool Announcer::has_news(link::ConnectionId connection) const {
   const Listener& listener = listeners_.at(connection);
   return catalogue_.passed().lower_bound(listener.passed_told) != catalogue_.passed().end() ||
@@ -40,8 +50,9 @@ bool Announcer::has_news(link::ConnectionId connection) const {
          std::ranges::any_of(catalogue_.versions(), [&](const catalogue::Version& version) {
            const Told* told = listener.told.find(version.slot);
            if (told == nullptr && version.head->patch) return false;
-           return told == nullptr || told->stage != stage_of(version) ||
-                  owes_marks(listener, *told, assembler_.at(version.slot));
+           if (told == nullptr || told->stage != stage_of(version)) return true;
+           const assemble::Assembly& assembly = assembler_.at(version.slot);
+           return owes_marks(listener, *told, assembly) || told->way != way_for(listener, *told, assembly);
          });
 }
 
@@ -101,6 +112,8 @@ void Announcer::tell_news(link::ConnectionId connection) {
     const wire::Stage stage = stage_of(version);
     if (std::exchange(told.stage, stage) != stage) neighbour.tell(wire::StageNote{version.slot, stage});
     const assemble::Assembly& assembly = assembler_.at(version.slot);
+    const wire::Way way = way_for(listener, told, assembly);
+    if (std::exchange(told.way, way) != way) neighbour.tell(wire::WayNote{version.slot, way});
     if (!owes_marks(listener, told, assembly)) continue;
     const auto tells = [&](Mark mark) { return tell_marks(neighbour, told, assembly, mark); };
     if (tells(Mark::held) && tells(Mark::started) && tells(Mark::given) && (!listener.near || tells(Mark::claimed)))

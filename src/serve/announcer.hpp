@@ -28,6 +28,9 @@ class Announcer {
   // lead on from such a version.
   using HasNamed = std::function<bool(link::ConnectionId, const bundle::VersionId&)>;
   void set_has_named(HasNamed has_named) { has_named_ = std::move(has_named); }
+  // What it says of this peer's way to the source of the version in a slot.
+  using WayOf = std::function<wire::Way(wire::Slot)>;
+  void set_way_of(WayOf way_of) { way_of_ = std::move(way_of); }
 
   // The newest heads, as many as fit in a handshake's reply.
   [[nodiscard]] Bytes greeting() const;
@@ -46,6 +49,7 @@ class Announcer {
     wire::Stage stage = wire::Stage::head;
     std::optional<std::uint64_t> revision;  // of the segments, if nothing more is owed about that one
     std::set<std::uint32_t> repeats;        // started segments that it is to be told of again
+    wire::Way way;
   };
   struct Listener {
     std::shared_ptr<wire::Neighbour> neighbour;
@@ -55,6 +59,7 @@ class Announcer {
   };
 
   [[nodiscard]] static bool owes_marks(const Listener& listener, const Told& told, const assemble::Assembly& assembly);
+  [[nodiscard]] wire::Way way_for(const Listener& listener, const Told& told, const assemble::Assembly& assembly) const;
   [[nodiscard]] wire::Stage stage_of(const catalogue::Version& version) const;
   // The patches that it could use and has not been told of, oldest first.
   [[nodiscard]] std::vector<wire::Slot> patches_owed(const Listener& listener) const;
@@ -67,6 +72,7 @@ class Announcer {
   const assemble::Assembler& assembler_;
   wire::PerNeighbour<Listener> listeners_;
   HasNamed has_named_;
+  WayOf way_of_;
 };
 
 }  // namespace kestrel::serve

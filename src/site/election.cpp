@@ -17,6 +17,9 @@ constexpr int kDefeatsMax = 2;
 // One that loses packets inside the site is on its radio, where all that it fetches takes airtime from the others.
 // The bonus is given only on proof, since a score that falls leaves a leader on the lists that is not one.
 constexpr double kHearingBonus = 12, kHearingProved = 0.85, kHearingKept = 0.78, kDoubt = 0.8;
+// One that loses next to nothing is wired, and wastes none of what crosses the link. A gateway is taken to be so until
+// it has clearly lost more, or equals would take the job from each other.
+constexpr double kWiredBonus = 18, kWiredLoss = 0.01, kWiredLossKept = 0.02, kWiredPackets = 120;
 constexpr double kIntakeMin = 100;  // of a gateway that is bringing something in
 
 }  // namespace
@@ -66,11 +69,18 @@ void Election::lose() {
   defeats_ = std::min(defeats_ + 1, kDefeatsMax);
 }
 
-std::uint8_t Election::score(double uplink, bool hears_well) const {
-  const double bonus = (gateway_                ? kGatewayBonus
-                        : is_candidate(own_id_) ? kCandidateBonus
-                                                : 0) +
-                       (hears_well ? kHearingBonus : 0);
+double Election::hearing_bonus(const wire::Neighbour::Hearing& hearing) {
+  const auto [sent, heard] = hearing;
+  const double share = heard / (sent + 1), doubt = kDoubt / std::sqrt(sent + 1), lost = std::max(0.0, sent - heard);
+  hears_well_ = hears_well_ ? share > kHearingKept : share - doubt > kHearingProved;
+  const bool may_be_wired = lost - 2 * std::sqrt(lost) <= kWiredLossKept * sent;
+  wired_ = wired_ ? may_be_wired : lost <= kWiredLoss * (sent - kWiredPackets);
+  const bool trusted = gateway_ && share > kHearingProved;
+  return (hears_well_ || trusted ? kHearingBonus : 0) + (wired_ || (trusted && may_be_wired) ? kWiredBonus : 0);
+}
+
+std::uint8_t Election::score(double uplink, double for_hearing) const {
+  const double bonus = (gateway_ ? kGatewayBonus : is_candidate(own_id_) ? kCandidateBonus : 0) + for_hearing;
   return static_cast<std::uint8_t>(
       std::max(0.0, kScoreSteps * std::log2(1 + uplink / 1e3) + bonus - kDefeatCost * defeats_));
 }
@@ -82,11 +92,8 @@ void Election::stand(Time now, const Standing& standing, const IsNeighbour& is_n
   std::erase_if(best_, [&](const Candidate& c) {
     return now - c.alive_at > kForgetAfter || (c.id == own_id_ && !standing.eligible);
   });
-  const auto [sent, heard] = standing.hearing;
-  const double hearing = heard / (sent + 1), doubt = kDoubt / std::sqrt(sent + 1);
-  hears_well_ = hears_well_ ? hearing > kHearingKept : hearing - doubt > kHearingProved;
-  if (standing.eligible)
-    consider({own_id_, {}, score(standing.uplink, hears_well_ || (gateway_ && hearing > kHearingProved)), now, wins_});
+  const double for_hearing = hearing_bonus(standing.hearing);
+  if (standing.eligible) consider({own_id_, {}, score(standing.uplink, for_hearing), now, wins_});
   candidate_since_ = is_candidate(own_id_) ? std::min(candidate_since_, now) : kNever;
 
   const auto first = std::ranges::find_if(best_, [&](const Candidate& c) {

@@ -48,13 +48,14 @@ class Election {
 
  private:
   void consider(const wire::Candidate& candidate);
-  [[nodiscard]] std::uint8_t score(double uplink, bool hears_well) const;
+  double hearing_bonus(const wire::Neighbour::Hearing& hearing);
+  [[nodiscard]] std::uint8_t score(double uplink, double for_hearing) const;
 
   link::PeerId own_id_;
   std::vector<wire::Candidate> best_;  // the best first
   bool gateway_ = false, changed_ = false;
   Time candidate_since_ = kNever, first_since_ = kNever;
-  bool hears_well_ = false;
+  bool hears_well_ = false, wired_ = false;
   std::uint8_t wins_ = 0;
   int defeats_ = 0;
   Time overtaken_at_ = kNever;  // as the gateway

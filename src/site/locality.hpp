@@ -48,6 +48,8 @@ class Locality {
   [[nodiscard]] bool may_be_near(const std::string& label, Duration rtt_min) const;
 
  private:
+  [[nodiscard]] Duration unlabelled_limit() const;
+
   std::string label_;
   std::set<link::Address> nearby_, heard_;
   std::optional<Duration> outside_rtt_;  // to the closest peer with another label that it has met

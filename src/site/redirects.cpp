@@ -1,4 +1,4 @@
-// How a Site sends outsiders to its gateway, and what it does when another site's members send it to theirs.
+// How a Site sends outsiders to its gateway, and how it finds other sites' gateways.
 #include "site/site.hpp"
 
 namespace kestrel::site {
@@ -10,6 +10,7 @@ using wire::SiteMessage;
 constexpr int kEnoughOutside = 16;  // neighbours that may serve this peer
 constexpr Duration kRedirectGapFirst = 125ms, kRedirectGapMax = 1s;
 constexpr Duration kAppealEvery = 250ms, kAppealLasts = 10s;
+constexpr Duration kInquireEvery = 100ms, kSilentAfter = 3s;
 
 }  // namespace
 
@@ -25,7 +26,7 @@ void Site::follow_redirect(Time now, Member& from, const Candidate& gateway) {
     from.redirect = {gateway.id, now, now + dial_time};
   }
   from.redirect->heard_at = now;
-  if (dialable && needs_outsiders(now))
+  if (dialable && (needs_outsiders(now) || is_among_nearest(from.neighbour->connection())))
     outputs_.seek(now, gateway.id, gateway.address.heard_from(from.neighbour->remote().address));
 }
 
@@ -42,6 +43,52 @@ void Site::appeal(Time now) {
         *std::ranges::find_if(members_, [&](const Member& m) { return stands(m) && m.redirect->gateway == gateway; });
     if (&first == &member && find(gateway) == nullptr && needs_outsiders(now))
       member.neighbour->send(now, SiteMessage{SiteMessage::Kind::appeal, {{gateway, {}, 0, now}}}.encode(now));
+  }
+}
+
+Inquiry::Outsiders Site::outsiders(Time now) const {
+  Inquiry::Outsiders found;
+  for (const Member& member : members_) {
+    wire::Neighbour* one = member.neighbour.get();
+    const bool redirects = member.redirect && now - member.redirect->heard_at < kAppealLasts;
+    if (member.near || redirects || one->remote().unanswered_since < now - kSilentAfter) continue;
+    found.all.push_back(one);
+    if (one->connection() == relay_) found.relay = one;
+  }
+  std::ranges::stable_sort(found.all, {}, [](const wire::Neighbour* one) { return one->path().rtt_best(); });
+  return found;
+}
+
+bool Site::is_among_nearest(link::ConnectionId connection) const {
+  const Member& member = members_.at(connection);
+  return !member.near && member.neighbour->path().rtt_best() <= nearest_within_;
+}
+
+// Where there are no sites, links are seldom shared, and random neighbours serve best.
+void Site::inquire(Time now) {
+  if (now - inquired_at_ < kInquireEvery) return;
+  inquired_at_ = now;
+  nearest_within_ = {};
+  if (!wanting_ || !may_fetch_outside(now)) return;
+  if (!shares_link() && std::ranges::none_of(members_, [](const Member& m) { return m.redirect.has_value(); })) return;
+  const Inquiry::Outsiders known = outsiders(now);
+  if (known.all.empty()) return;
+  nearest_within_ = known.all[std::min(known.all.size(), Inquiry::kNearest) - 1]->path().rtt_best();
+  if (known.relay != nullptr) nearest_within_ = std::max(nearest_within_, known.relay->path().rtt_best());
+  for (wire::Neighbour* asked : inquiry_.poll(now, known, random_))
+    asked->send(now, SiteMessage{SiteMessage::Kind::ask}.encode(now));
+}
+
+void Site::on_inquiry(Time now, wire::Neighbour& from, const SiteMessage& message) {
+  if (message.kind == SiteMessage::Kind::ask) {
+    const std::vector<Candidate> named =
+        shared_with(from.remote(), Inquiry::answer(now, from, outsiders(now), random_));
+    return from.send(now, SiteMessage{SiteMessage::Kind::nearby, named}.encode(now));
+  }
+  for (const Candidate& named : shared_with(from.remote(), message.candidates)) {
+    const bool wanted = nearest_within_ > 0s && named.id != own_id_ && find(named.id) == nullptr;
+    if (wanted && named.address.is_unicast() && inquiry_.take_up(named.id))
+      outputs_.seek(now, named.id, named.address.heard_from(from.remote().address));
   }
 }
 

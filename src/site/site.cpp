@@ -62,7 +62,9 @@ void Site::on_claimed() {
 
 bool Site::seems_near(const Member& member) const {
   const wire::Neighbour& neighbour = *member.neighbour;
-  return (locality_.has_edge() &&
+  // One without a label that sends this peer to a gateway has a site of its own.
+  const bool disowns = member.redirect && !member.vouched_for && neighbour.remote().site.empty();
+  return (locality_.has_edge() && !disowns &&
           locality_.is_near(neighbour.remote().site, neighbour.path().rtt_min(), member.vouched_for)) ||
          locality_.shares_channel(neighbour.remote().site, neighbour.remote().address, neighbour.path().rtt_min()) ||
          locality_.is_on_lan(neighbour.remote().address, neighbour.path().rtt_min());
@@ -112,6 +114,7 @@ bool Site::on_message(Time now, link::ConnectionId connection, ByteView message)
     return true;
   }
   auto parsed = SiteMessage::parse(now - from.neighbour->path().rtt() / 2, message);
+  if (parsed && parsed->kind >= SiteMessage::Kind::ask) return on_inquiry(now, *from.neighbour, *parsed), true;
   if (!parsed || parsed->candidates.empty()) return parsed.has_value();
   if (parsed->kind == SiteMessage::Kind::redirect) {
     follow_redirect(now, from, parsed->candidates.front());
@@ -199,6 +202,8 @@ void Site::take_demand(Time now, const Demand& demand, double elapsed) {
   // The next version's gateway is chosen after a few dozen packets, and the air may be quite different by then.
   if (std::exchange(lacking_, demand.lacking) && !lacking_) hearing_ = {}, intake_ = {};
   wanting_ = demand.wanting;
+  relay_ = demand.relay;
+  patience_ = std::max(patience_, kPatience + 3 * std::min<Duration>(demand.source_rtt, 1s));
   for (const bool near : {false, true}) {
     const std::uint64_t packets = demand.useful[near] - std::exchange(useful_[near], demand.useful[near]);
     rate::smooth(intake_[near], static_cast<double>(packets) * rate::kPacketBytes / elapsed, elapsed, 1);
@@ -333,6 +338,7 @@ Time Site::poll(Time now, const Demand& demand) {
   try_outside(now, demand, elapsed);
   redirect(now);
   appeal(now);
+  inquire(now);
 
   const bool has_candidates = !election_.candidates().empty();
   if (has_candidates && (election_.changed() || now - gossiped_at_ >= kGossipEvery)) gossip(now);

@@ -6,6 +6,7 @@
 #include "site/caps.hpp"
 #include "site/challenges.hpp"
 #include "site/election.hpp"
+#include "site/inquiry.hpp"
 #include "site/locality.hpp"
 #include "site/policy.hpp"
 #include "site/probes.hpp"
@@ -29,15 +30,17 @@ class Site {
  public:
   // How this peer's own transfers stand.
   struct Demand {
-    bool lacking = false;              // some bundle is unfinished
-    bool wanting = false;              // and the store would take its data
-    double unopened_bytes = 0;         // of those, that it has not begun on
-    Sides<std::uint64_t> useful = {};  // packets so far
-    double uplink = 0;                 // the rate at which it can send inside the site
-    double channel = 0;                // the rate of a channel, if that is only its share of one
-    double loss = 0;                   // the share of what is sent to it
-    double queue = 0;                  // the seconds that all data from inside the site has lately waited
-    bool uplink_found = false;         // its uploads have met that limit, so it is more than a guess
+    bool lacking = false;                     // some bundle is unfinished
+    bool wanting = false;                     // and the store would take its data
+    double unopened_bytes = 0;                // of those, that it has not begun on
+    Sides<std::uint64_t> useful = {};         // packets so far
+    double uplink = 0;                        // the rate at which it can send inside the site
+    double channel = 0;                       // the rate of a channel, if that is only its share of one
+    double loss = 0;                          // the share of what is sent to it
+    double queue = 0;                         // the seconds that all data from inside the site has lately waited
+    std::optional<link::ConnectionId> relay;  // the nearest outsider on its way to a source, or that source
+    Duration source_rtt{};
+    bool uplink_found = false;  // its uploads have met that limit, so it is more than a guess
     InCast cast = InCast::none;
   };
 
@@ -83,6 +86,8 @@ class Site {
     return locality_.may_be_near(neighbour.remote().site, neighbour.path().rtt_min());
   }
   [[nodiscard]] bool is_near(link::ConnectionId connection) const { return members_.at(connection).near; }
+  // Whether it is one of the few nearest outsiders, which stand ready if a relay fails.
+  [[nodiscard]] bool is_among_nearest(link::ConnectionId connection) const;
 
  private:
   // From a member of another site.
@@ -132,6 +137,9 @@ class Site {
   void redirect(Time now);
   void follow_redirect(Time now, Member& from, const wire::Candidate& gateway);
   void appeal(Time now);
+  [[nodiscard]] Inquiry::Outsiders outsiders(Time now) const;
+  void inquire(Time now);
+  void on_inquiry(Time now, wire::Neighbour& from, const wire::SiteMessage& message);
 
   link::PeerId own_id_;
   Caps caps_;
@@ -140,6 +148,9 @@ class Site {
   Locality locality_;
   Election election_{own_id_};
   Probes probes_;
+  Inquiry inquiry_;
+  std::optional<link::ConnectionId> relay_;
+  Duration nearest_within_{};  // the round trip to the last of the nearest outsiders, while it inquires
   Trials trials_;
   Challenges challenges_;
   link::PeerId challenged_{};  // the gateway that their schedule is for
@@ -156,6 +167,7 @@ class Site {
   Time fed_inside_since_ = kNever, fed_inside_at_ = kLongAgo;
   Time polled_at_ = kLongAgo, gossiped_at_ = kLongAgo, answered_at_ = kLongAgo;
   Time content_at_ = kLongAgo;  // when it last got anything, or wanted nothing
+  Time inquired_at_ = kLongAgo;
   Time runner_up_since_ = kNever;
   Time behind_since_ = kLongAgo, behind_at_ = kLongAgo;
   Time lagged_at_ = kLongAgo;   // it had been behind for a whole patience

@@ -14,6 +14,7 @@ constexpr double kBurstUnit = 0.001, kBurstStep = 0.27;
 constexpr std::uint8_t kBurstMax = 31, kGroupMask = 63;
 static_assert(code::kGroupsMax <= kGroupMask + 1);
 constexpr Duration kPatienceUnit = 500us;
+constexpr double kWayDelayUnit = 250e-6, kWayLossUnit = 1.0 / 64, kWayRateUnit = 512, kAmountMax = 1 << 24;
 
 std::uint32_t scaled(double value, double unit, double max) {
   return static_cast<std::uint32_t>(std::clamp(value / unit + 0.5, 0.0, max));
@@ -109,6 +110,16 @@ Request read_request(Reader& in, int previous_id) {
   return request;
 }
 
+// Zero stands for unlimited. Only what is nothing at all is rounded to nothing.
+void write_amount(Writer& out, double value, double unit) {
+  out.varint(value < kAmountMax * unit ? 1 + static_cast<std::uint32_t>(std::ceil(value / unit)) : 0);
+}
+
+double read_amount(Reader& in, double unit) {
+  const std::uint32_t amount = in.varint32();
+  return amount == 0 ? rate::kUnlimited : (amount - 1) * unit;
+}
+
 // A note starts with its index in Note, in the top four bits, and a detail in the rest.
 Note read_note(Reader& in) {
   const std::uint8_t first = in.u8(), detail = first & 3;
@@ -129,6 +140,9 @@ Note read_note(Reader& in) {
       return RefuseNote{static_cast<RequestId>(subject), static_cast<RefuseNote::Reason>(detail)};
     case 6:
       return PassNote{to_bytes(in.sized())};
+    case 7:
+      return WayNote{subject,
+                     {read_amount(in, kWayDelayUnit), read_amount(in, kWayLossUnit), read_amount(in, kWayRateUnit)}};
     default:
       if (first >> 4 != 5) in.fail();
       return PingNote{};
@@ -182,6 +196,12 @@ void write_note(Writer& out, const Note& note) {
                  [&](const PassNote& n) { begin(0, 0), out.sized(n.head); },
                  [&](const PingNote&) { begin(0, 0); },
                  [&](const CloseNote& n) { begin(0, n.slot); },
+                 [&](const WayNote& n) {
+                   begin(0, n.slot);
+                   write_amount(out, n.way.delay, kWayDelayUnit);
+                   write_amount(out, n.way.loss, kWayLossUnit);
+                   write_amount(out, n.way.rate, kWayRateUnit);
+                 },
              },
              note);
 }

@@ -101,7 +101,19 @@ struct CloseNote {
 struct PassNote {
   Bytes head;
 };
-using Note = std::variant<HeadNote, StageNote, MarkNote, CloseNote, RefuseNote, PingNote, PassNote>;
+// A peer's way to the source of a version. What it has not measured is unlimited.
+struct Way {
+  double delay = rate::kUnlimited;  // the least round trip, in seconds
+  double loss = rate::kUnlimited;   // minus the logarithm of the share of packets that would arrive
+  double rate = 0;                  // at which it could get the version. Zero if it passes nothing on to the hearer
+
+  bool operator==(const Way&) const = default;
+};
+struct WayNote {
+  Slot slot;
+  Way way;
+};
+using Note = std::variant<HeadNote, StageNote, MarkNote, CloseNote, RefuseNote, PingNote, PassNote, WayNote>;
 
 void write_note(Writer& out, const Note& note);
 std::optional<std::vector<Note>> parse_notes(ByteView bytes);

@@ -35,7 +35,7 @@ std::optional<SiteMessage> SiteMessage::parse(Time sent_at, ByteView message) {
   Reader in(message);
   const std::uint8_t first = in.u8();
   SiteMessage parsed;
-  for (const Kind kind : {Kind::redirect, Kind::appeal}) {
+  for (const Kind kind : {Kind::redirect, Kind::appeal, Kind::ask, Kind::nearby}) {
     if (first == first_byte_of(kind)) parsed.kind = kind;
   }
   while (in.left() > 0 && parsed.candidates.size() < kCandidatesMax) {

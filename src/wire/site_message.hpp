@@ -21,6 +21,8 @@ struct SiteMessage {
     list,      // to a member: the best candidates, best first
     redirect,  // to an outsider: the gateway, which it should fetch from instead
     appeal,    // to a member of another site: its gateway, which the sender cannot reach
+    ask = 5,   // to an outsider: whom it knows that may be near the sender
+    nearby,    // the answer
   };
   Kind kind = Kind::list;
   std::vector<Candidate> candidates;

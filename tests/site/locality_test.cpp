@@ -48,10 +48,19 @@ TEST(Locality, FindsNoSiteAmongPeersAtAllDistances) {
   EXPECT_FALSE(has_edge(Locality(""), "", {12ms, 20ms, 22ms, 30ms, 70ms}));
   EXPECT_FALSE(has_edge(Locality("town"), "town", {12ms, 32ms, 46ms, 60ms}));
   EXPECT_TRUE(has_edge(Locality(""), "", {3ms, 4ms, 22ms, 30ms}));
-  EXPECT_TRUE(has_edge(Locality(""), "", {20ms, 22ms}));
+  EXPECT_TRUE(has_edge(Locality(""), "", {20ms, 21ms, 22ms}));
+  EXPECT_FALSE(has_edge(Locality(""), "", {20ms, 22ms}));
   Locality camp("camp");
   camp.add_sample("hq", 60ms);
   EXPECT_TRUE(has_edge(camp, "camp", {12ms, 32ms, 46ms, 60ms}));
+}
+
+TEST(Locality, LeavesOutAnUnlabelledPeerThatIsMuchFurtherThanTheClosest) {
+  Locality locality("");
+  locality.add_sample("", 12ms);
+  EXPECT_EQ(limit_ms(locality, "", false), 17);
+  locality.add_sample("", 1ms);
+  EXPECT_EQ(limit_ms(locality, "", false), 9);
 }
 
 TEST(Locality, TakesAMembersWordOnlyWithinASiteThatItHasMeasuredAndOnlySoFar) {

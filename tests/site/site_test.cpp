@@ -58,12 +58,36 @@ wire::Candidate first_named(const StubNeighbour& to) {
   return SiteMessage::parse({}, to.sent.at(to.sent.size() - 1)).value().candidates.at(0);
 }
 
+std::vector<SiteMessage::Kind> besides_asks(const StubNeighbour& to) {
+  std::vector<SiteMessage::Kind> kinds;
+  for (const Bytes& message : to.sent) kinds.push_back(SiteMessage::parse({}, message).value().kind);
+  std::erase(kinds, SiteMessage::Kind::ask);
+  return kinds;
+}
+
+TEST(Site, AsksAnOutsiderForNearerOnesAndDialsEachOnce) {
+  Camp camp;
+  EXPECT_EQ(SiteMessage::parse({}, camp.outsider.sent.at(0))->kind, SiteMessage::Kind::ask);
+  camp.hear_of_best(camp.outsider, kPublic, SiteMessage::Kind::nearby);
+  EXPECT_THAT(std::exchange(camp.sought, {}), ElementsAre(kPublic));
+  camp.hear_of_best(camp.outsider, kPublic, SiteMessage::Kind::nearby);
+  EXPECT_THAT(camp.sought, IsEmpty());
+}
+
+TEST(Site, DialsNoGroupOrLoopbackAddressThatAnOutsiderCallsNearby) {
+  for (const Address& address : {kLoopback, kMulticast}) {
+    Camp camp;
+    camp.hear_of_best(camp.outsider, address, SiteMessage::Kind::nearby);
+    EXPECT_THAT(camp.sought, IsEmpty());
+  }
+}
+
 TEST(Site, FetchesForItsMembersUntilABetterOneStandsAndThenSendsOutsidersThere) {
   Camp camp;
   EXPECT_TRUE(camp.near[camp.member.id] && !camp.near[camp.outsider.id]);
   EXPECT_TRUE(camp.site.represents(camp.now));
   EXPECT_EQ(camp.site.policy(camp.now).reach, Reach::one_copy);
-  EXPECT_THAT(camp.outsider.sent, IsEmpty());
+  EXPECT_THAT(besides_asks(camp.outsider), IsEmpty());
 
   camp.hear_of_best(camp.member, kPrivate);
   EXPECT_EQ(camp.site.policy(camp.now).reach, Reach::inside);
@@ -86,15 +110,15 @@ TEST(Site, AppealsToOneMemberOfASiteWhoseGatewayItCannotReach) {
   camp.site.add(camp.now, second.neighbour);
   for (const StubNeighbour* from : {&camp.outsider, &second})
     camp.hear_of_best(*from, kPublic, SiteMessage::Kind::redirect);
-  EXPECT_THAT(camp.outsider.sent, IsEmpty());  // it is still dialling
+  EXPECT_THAT(besides_asks(camp.outsider), IsEmpty());  // it is still dialling
   camp.run(3s);
-  EXPECT_EQ(SiteMessage::parse({}, camp.outsider.sent.at(0))->kind, SiteMessage::Kind::appeal);
-  EXPECT_THAT(second.sent, IsEmpty());
+  EXPECT_EQ(besides_asks(camp.outsider).at(0), SiteMessage::Kind::appeal);
+  EXPECT_THAT(besides_asks(second), IsEmpty());
 
   camp.site.add(camp.now, gateway.neighbour);
   camp.outsider.sent.clear();
   camp.run(1s);
-  EXPECT_THAT(camp.outsider.sent, IsEmpty());
+  EXPECT_THAT(besides_asks(camp.outsider), IsEmpty());
 }
 
 TEST(Site, TakesInAVisitorWithAnotherLabelOnlyIfItIsOnTheLanAndClose) {
