@@ -14,6 +14,7 @@ constexpr Duration kElectionTime = 120ms, kDisplaceAfter = 1s;  // the second fo
 constexpr double kScoreSteps = 4, kGatewayBonus = 8, kCandidateBonus = 3;
 constexpr double kDefeatCost = 6;  // so that the next challenge is another member's
 constexpr int kDefeatsMax = 2;
+constexpr std::size_t kFallenMax = 16;
 // One that loses packets inside the site is on its radio, where all that it fetches takes airtime from the others.
 // The bonus is given only on proof, since a score that falls leaves a leader on the lists that is not one.
 constexpr double kHearingBonus = 12, kHearingProved = 0.85, kHearingKept = 0.78, kDoubt = 0.8;
@@ -36,20 +37,29 @@ bool Election::hear(Time now, const link::PeerId& member, std::span<const Candid
   if (is_candidate(member) && std::ranges::find(list, member, &Candidate::id) == list.end())
     consider({.id = member, .alive_at = now});
   const auto place = [&](const auto& in) { return std::ranges::find(in, member, &Candidate::id) - in.begin(); };
-  return place(list) < place(best_) && place(list) < std::ssize(list);
+  const bool names_ghost = std::ranges::count(list, own_id_, &Candidate::id) > 0 && !is_candidate(own_id_);
+  return names_ghost || (place(list) < place(best_) && place(list) < std::ssize(list));
 }
 
 void Election::consider(const Candidate& candidate) {
   const auto known = std::ranges::find(best_, candidate.id, &Candidate::id);
   const bool is_new = known == best_.end();
   if (is_new) {
+    // An old score would otherwise come back from others' lists, and keep a live member from watching the gateway.
+    const auto is_later = [&](const Candidate& c) { return c.id == candidate.id && c.alive_at > candidate.alive_at; };
+    if (std::ranges::any_of(fallen_, is_later)) return;
     best_.push_back(candidate);
   } else if (candidate.alive_at > known->alive_at) {
     const link::Address address = candidate.address.is_unicast() ? candidate.address : known->address;
     *known = {candidate.id, address, candidate.score, candidate.alive_at, candidate.wins};
   }
   std::ranges::sort(best_, std::greater{}, [](const Candidate& c) { return std::tie(c.wins, c.score, c.id); });
-  best_.resize(std::min(best_.size(), wire::SiteMessage::kCandidatesMax));
+  if (best_.size() > wire::SiteMessage::kCandidatesMax) {
+    std::erase_if(fallen_, [&](const Candidate& c) { return c.id == best_.back().id; });
+    if (fallen_.size() == kFallenMax) fallen_.erase(fallen_.begin());
+    fallen_.push_back(best_.back());
+    best_.pop_back();
+  }
   changed_ |= is_new && best_.front().id == candidate.id;
 }
 
@@ -94,7 +104,8 @@ void Election::stand(Time now, const Standing& standing, const IsNeighbour& is_n
   });
   const double for_hearing = hearing_bonus(standing.hearing);
   if (standing.eligible) consider({own_id_, {}, score(standing.uplink, for_hearing), now, wins_});
-  candidate_since_ = is_candidate(own_id_) ? std::min(candidate_since_, now) : kNever;
+  if (is_candidate(own_id_)) candidate_at_ = now;
+  candidate_since_ = now - candidate_at_ < kTakeOverAfter / 2 ? std::min(candidate_since_, now) : kNever;
 
   const auto first = std::ranges::find_if(best_, [&](const Candidate& c) {
     return std::max(c.alive_at, candidate_since_) > now - kTakeOverAfter || !is_neighbour(c.id);

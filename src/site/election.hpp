@@ -28,7 +28,7 @@ class Election {
 
   explicit Election(const link::PeerId& own_id) : own_id_(own_id) {}
 
-  // Takes a member's list. Returns whether that member overrates its own place.
+  // Takes a member's list. Returns whether that member overrates its own place, or this peer's.
   bool hear(Time now, const link::PeerId& member, std::span<const wire::Candidate> list);
   // For a peer that was fetching by itself when it met its site.
   void assume_office(Time now);
@@ -53,6 +53,8 @@ class Election {
 
   link::PeerId own_id_;
   std::vector<wire::Candidate> best_;  // the best first
+  std::vector<wire::Candidate> fallen_;  // those that have lately dropped off it
+  Time candidate_at_ = kLongAgo;
   bool gateway_ = false, changed_ = false;
   Time candidate_since_ = kNever, first_since_ = kNever;
   bool hears_well_ = false, wired_ = false;

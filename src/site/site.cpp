@@ -134,7 +134,7 @@ void Site::hear_list(Time now, Member& from, std::vector<Candidate> list) {
   for (Candidate& candidate : list) {
     candidate.address = candidate.id == remote.id ? remote.address : candidate.address.heard_from(remote.address);
   }
-  // A member that overrates its own place is put right at once.
+  // A member that overrates either's place is put right at once.
   if (election_.hear(now, remote.id, list) && now - answered_at_ > kAnswerGap) {
     send_list(now, *from.neighbour);
     answered_at_ = now;
