@@ -28,7 +28,8 @@ enum class Tag : std::uint8_t {
   base = 15,
   outdated = 16,
   sizes = 17,
-  duplicates = 18
+  duplicates = 18,
+  edits = 30
 };
 constexpr std::uint64_t kPatchKind = 1;
 
@@ -66,13 +67,20 @@ void write_patch_sizes(Writer& out, const PatchHead& patch) {
   write_field(out, Tag::sizes, sizes);
 }
 
+BlobRef read_page_field(Reader& value) {
+  const BlobRef page{value.array<sizeof(crypto::Hash)>(), value.varint32(kPageBytesMax)};
+  if (page.bytes == 0) value.fail();
+  return page;
+}
+
 // A version is whole without it, so it gives way in a head that is full. Returns whether it is written.
-bool write_duplicates_field(Bytes& head, const BlobRef& page) {
+bool write_page_field(Bytes& head, Tag tag, const BlobRef& page, ByteView more = {}) {
   Bytes value = to_bytes(page.hash);
   Writer(value).varint(page.bytes);
+  Writer(value).raw(more);
   if (head.size() + 2 + value.size() + sizeof(crypto::Signature) > kHeadBytesMax) return false;
   Writer out(head);
-  write_field(out, Tag::duplicates, value);
+  write_field(out, tag, value);
   return true;
 }
 
@@ -129,8 +137,11 @@ Decoded decode(ByteView bytes) {
           head.ancestry.outdated = read_marks(value);
           break;
         case Tag::duplicates:
-          head.duplicates = {value.array<sizeof(crypto::Hash)>(), value.varint32(kPageBytesMax)};
-          if (head.duplicates->bytes == 0) value.fail();
+          head.duplicates = read_page_field(value);
+          break;
+        case Tag::edits:
+          head.edits.emplace().page = read_page_field(value);
+          head.edits->base = value.array<sizeof(Ancestry::Mark)>();
           break;
         case Tag::kind:
           decoded.later |= value.varint() != kPatchKind;
@@ -252,7 +263,10 @@ Result<SignedHead> SignedHead::sign(const Head& head, const crypto::Secret& publ
   write_marks(out, Tag::outdated, head.ancestry.outdated);
   if (head.patch) write_patch_sizes(out, *head.patch);
   made.head_ = head;
-  if (head.duplicates && !write_duplicates_field(made.bytes_, *head.duplicates)) made.head_.duplicates.reset();
+  if (head.duplicates && !write_page_field(made.bytes_, Tag::duplicates, *head.duplicates))
+    made.head_.duplicates.reset();
+  if (head.edits && !write_page_field(made.bytes_, Tag::edits, head.edits->page, head.edits->base))
+    made.head_.edits.reset();
   out.raw(crypto::sign(publisher_key, made.bytes_));
   if (made.bytes_.size() > kHeadBytesMax)
     return failure(Error::Kind::bad_input, "the head of {} is too long: use a shorter name", head.name);

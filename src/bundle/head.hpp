@@ -64,6 +64,12 @@ struct PatchHead {
   std::uint64_t spared_bytes = 0;  // what a holder of the base would fetch in its place
 };
 
+// Another page of the index that is no part of the content. See patch/index_edits.hpp.
+struct IndexEdits {
+  Ancestry::Mark base{};  // of the content hash that they start from
+  BlobRef page;
+};
+
 // The names or ids of the machines that a version is for, in lower case and in order. Empty for all machines.
 using Audience = std::vector<std::string>;
 
@@ -85,6 +91,7 @@ struct Head {
   std::optional<PatchHead> patch;
   std::optional<BlobRef> duplicates;  // a page of the index that is no part of the content. See duplicates.hpp
   Audience audience;
+  std::optional<IndexEdits> edits;
 
   // Earlier releases, whose heads have no salt, did not record them.
   [[nodiscard]] bool may_omit_handovers() const { return salt == 0 && number > 1; }

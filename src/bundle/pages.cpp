@@ -91,23 +91,23 @@ Result<Page> parse_page(ByteView bytes) {
 // Joins the leaves in order. A page may be named many times, so the limits count each visit.
 class LeafJoiner {
  public:
-  explicit LeafJoiner(const Pages& pages) : pages_(pages) {}
+  LeafJoiner(const Pages& pages, std::size_t bytes_max) : pages_(pages), bytes_max_(bytes_max) {}
 
   Status visit(const BlobRef& ref, int level) {
     if (level > kLevelsMax) return malformed();
-    if (++visits_ > kPagesMax || listing_.size() > kListingBytesMax) return too_large();
-    const Page page = KESTREL_TRY(parse_page(*pages_.at(ref)));
+    if (++visits_ > kPagesMax) return too_large();
+    const auto found = pages_.find(ref);
+    if (found == pages_.end()) return failure(Error::Kind::damaged, "a page of the index is missing");
+    const Page page = KESTREL_TRY(parse_page(*found->second));
     for (const BlobRef& child : page.children) KESTREL_TRY(visit(child, level + 1));
-    const auto part =
-        page.kind == PageKind::packed_leaf ? read_frames(page.content, kLeafBytesMax) : to_bytes(page.content);
-    if (!part) return malformed();
-    Writer(listing_).raw(*part);
-    return {};
+    if (page.kind != PageKind::branch) Writer(listing_).raw(KESTREL_TRY(read_leaf(*found->second)));
+    return listing_.size() > bytes_max_ ? too_large() : Status{};
   }
-  [[nodiscard]] ByteView listing() const { return listing_; }
+  Bytes take() { return std::move(listing_); }
 
  private:
   const Pages& pages_;
+  std::size_t bytes_max_;
   Bytes listing_;
   std::size_t visits_ = 0;
 };
@@ -116,24 +116,45 @@ class LeafJoiner {
 
 Result<BlobRef> make_pages(Index& index) {
   index.pages.clear();
-  const Bytes listing = write_listing(index);
-  if (listing.size() > kListingBytesMax) return too_large();
-  if (listing.size() <= kLeafBytesMax) {
-    if (Bytes only = leaf_page(listing); only.size() <= kPageBytesMax) return keep(index.pages, std::move(only));
-  }
-  std::vector<BlobRef> level;
-  for (const ByteView part : cut_all(listing, kLeafRule)) level.push_back(keep(index.pages, leaf_page(part)));
-  while (level.size() > 1) level = keep_branches(index.pages, level);
-  return level.front();
+  return add_listing(index.pages, write_listing(index));
 }
 
 std::optional<BlobRef> make_duplicates_page(Index& index) {
   if (index.duplicates.empty()) return std::nullopt;
-  return keep(index.pages, leaf_page(write_duplicates(index.duplicates)));
+  return add_leaf(index.pages, write_duplicates(index.duplicates));
 }
 
-IndexAssembler::IndexAssembler(Head head)
-    : head_(std::move(head)), wanted_{head_.root, head_.duplicates.value_or(head_.root)} {}
+Result<BlobRef> add_listing(Pages& pages, ByteView listing) {
+  if (listing.size() > kListingBytesMax) return too_large();
+  if (listing.size() <= kLeafBytesMax) {
+    if (Bytes only = leaf_page(listing); only.size() <= kPageBytesMax) return keep(pages, std::move(only));
+  }
+  std::vector<BlobRef> level;
+  for (const ByteView part : cut_all(listing, kLeafRule)) level.push_back(add_leaf(pages, part));
+  while (level.size() > 1) level = keep_branches(pages, level);
+  return level.front();
+}
+
+BlobRef add_leaf(Pages& pages, ByteView content) { return keep(pages, leaf_page(content)); }
+
+Result<Bytes> join_leaves(const Pages& pages, const BlobRef& top, std::size_t bytes_max) {
+  LeafJoiner joiner(pages, bytes_max);
+  KESTREL_TRY(joiner.visit(top, 1));
+  return joiner.take();
+}
+
+Result<Bytes> read_leaf(ByteView page) {
+  const Page parsed = KESTREL_TRY(parse_page(page));
+  if (parsed.kind == PageKind::leaf) return to_bytes(parsed.content);
+  auto content = parsed.kind == PageKind::packed_leaf ? read_frames(parsed.content, kLeafBytesMax) : std::nullopt;
+  if (!content) return malformed();
+  return std::move(*content);
+}
+
+IndexAssembler::IndexAssembler(Head head) : head_(std::move(head)), wanted_{head_.root} {
+  if (head_.duplicates) wanted_.insert(*head_.duplicates);
+  if (head_.edits) wanted_.insert(head_.edits->page);
+}
 
 Result<std::vector<BlobRef>> IndexAssembler::add(const BlobRef& page, SharedBytes bytes) {
   std::vector<BlobRef> fresh;
@@ -152,13 +173,11 @@ Result<std::vector<BlobRef>> IndexAssembler::add(const BlobRef& page, SharedByte
 
 Result<Index> IndexAssembler::finish() const {
   if (!wanted_.empty()) return failure(Error::Kind::damaged, "a page of the index of {} is missing", head_.name);
-  LeafJoiner joiner(pages_);
-  KESTREL_TRY(joiner.visit(head_.root, 1));
-  Index index = KESTREL_TRY(parse_listing(head_, joiner.listing()));
+  const Bytes listing = KESTREL_TRY(join_leaves(pages_, head_.root, kListingBytesMax));
+  Index index = KESTREL_TRY(parse_listing(head_, listing));
   if (head_.duplicates) {
-    LeafJoiner list(pages_);
-    KESTREL_TRY(list.visit(*head_.duplicates, kLevelsMax));  // so it must be a leaf
-    index.duplicates = KESTREL_TRY(parse_duplicates(list.listing(), head_.total_bytes));
+    const Bytes list = KESTREL_TRY(read_leaf(*pages_.at(*head_.duplicates)));
+    index.duplicates = KESTREL_TRY(parse_duplicates(list, head_.total_bytes));
   }
   index.pages = pages_;
   return index;

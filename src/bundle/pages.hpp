@@ -12,12 +12,18 @@ Result<BlobRef> make_pages(Index& index);
 // After that: adds the page for Head::duplicates, if the index has any.
 std::optional<BlobRef> make_duplicates_page(Index& index);
 
+// The steps of those two, and the ways back. All that the tree names must be at hand.
+Result<BlobRef> add_listing(Pages& pages, ByteView listing);
+BlobRef add_leaf(Pages& pages, ByteView content);
+Result<Bytes> join_leaves(const Pages& pages, const BlobRef& top, std::size_t bytes_max);
+Result<Bytes> read_leaf(ByteView page);
+
 // Collects a version's pages, in any order, from the top one down.
 class IndexAssembler {
  public:
   explicit IndexAssembler(Head head);
 
-  // The pages that are known to be needed and are not here yet. At first, the head's root.
+  // The pages that are known to be needed and are not here yet. At first, those that the head names.
   [[nodiscard]] const std::set<BlobRef>& wanted() const { return wanted_; }
   // Takes a page that has passed its hash, and returns the pages that it makes wanted. One that is not wanted is
   // ignored. An error means that the publisher signed a malformed index: no other copy of the page will do better.

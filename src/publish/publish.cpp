@@ -5,6 +5,7 @@
 #include "bundle/names.hpp"
 #include "bundle/stream.hpp"
 #include "disk/files.hpp"
+#include "patch/index_edits.hpp"
 #include "publish/lineage.hpp"
 #include "publish/novelty.hpp"
 #include "publish/patching.hpp"
@@ -164,10 +165,12 @@ Result<Published> publish(disk::FileSystem& disk, const PublishRequest& request,
         Novelty(old->index, old->head.id(), disk::read_file(disk, memo, Novelty::kMemoBytesMax).value_or(Bytes{}));
   }
   options.on_segment = [&](const bundle::Segment& segment, ByteView chunk_list) { novelty.add(segment, chunk_list); };
-  const bundle::Built built = KESTREL_TRY(read_input(disk, request, std::move(input), options, draft));
+  bundle::Built built = KESTREL_TRY(read_input(disk, request, std::move(input), options, draft));
+  if (old) patch::add_index_edits(built, *old->head, old->index.pages);
 
   Published published = KESTREL_TRY(describe(disk, request, top, built.index, old));
   published.wire_bytes -= built.duplicate_bytes;
+  if (built.head.edits) published.new_index_bytes = built.head.edits->page.bytes;
   published.new_bytes = novelty.new_bytes();
   const std::vector<std::uint64_t> prices = novelty.prices();
   published.new_wire_bytes = std::reduce(prices.begin(), prices.end());

@@ -113,6 +113,24 @@ TEST_P(ALaptop, NeverReceivesMuchMoreThanWithoutPatches) {
 INSTANTIATE_TEST_SUITE_P(Patches, ALaptop, testing::ValuesIn(kPlights),
                          [](const auto& test) { return test.param.name; });
 
+TEST(Patches, ASmallChangeCostsFarLessThanThePagesThatItTouches) {
+  Updated it;
+  FileTree tree = it.newest();
+  for (int file = 0; file < 1000; ++file) {
+    std::string name = "/";
+    while (name.size() < 80) name += fmt::format("{:016x}", it.random.next());
+    tree[name] = {};
+  }
+  it.publish(tree);
+  it.start();
+  expect_settles(it.trial);
+  const double with_new_pages = it.received();
+  tree["/more"] = {.bytes = {1}};
+  it.publish(tree);
+  expect_settles(it.trial);
+  EXPECT_LT(it.received() - with_new_pages, with_new_pages / 3);
+}
+
 TEST(Patches, CrossASitesLinkOnceAndAreCastOnItsChannel) {
   Scenario scenario = flat_fleet(1, 0, 50, kMb, 0);
   scenario.multicast = Multicast::site;

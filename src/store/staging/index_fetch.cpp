@@ -1,5 +1,7 @@
 #include "store/staging/index_fetch.hpp"
 
+#include "patch/index_edits.hpp"
+
 namespace kestrel::store {
 namespace {
 
@@ -20,7 +22,13 @@ Status IndexFetch::start(const std::vector<VersionId>& earlier) {
   for (const VersionId& id : earlier) {
     if (auto stored = records::read_pages(context_.disk, context_.config.state, id)) at_hand_.merge(stored->pages);
   }
-  seek(std::vector(assembler_.wanted().begin(), assembler_.wanted().end()));
+  const bundle::Head& head = *version_.head();
+  std::vector first(assembler_.wanted().begin(), assembler_.wanted().end());
+  if (!at_hand_.contains(head.root) && patch::has_base_of_edits(head, at_hand_) &&
+      std::erase(first, head.edits->page) > 0) {
+    awaiting_edits_ = std::exchange(first, {head.edits->page});
+  }
+  seek(std::move(first));
   if (!own.sound || !done() || assembler_.pages().size() != own_count) version_.set_indexed(false);
   return {};
 }
@@ -69,6 +77,9 @@ void IndexFetch::seek(std::vector<BlobRef> pages) {
       wanted.pages.push_back({.blob = pages[i], .saved = std::move(saved_[pages[i]])});
     } else if (const auto more = assembler_.add(found->first, found->second)) {
       pages.insert(pages.end(), more->begin(), more->end());
+      if (awaiting_edits_.empty() || found->first != version_.head()->edits->page) continue;
+      at_hand_.merge(patch::apply_index_edits(*found->second, at_hand_));
+      std::ranges::copy(std::exchange(awaiting_edits_, {}), std::back_inserter(pages));
     } else {
       refusal_ = more.error();
       return;

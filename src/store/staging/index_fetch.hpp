@@ -1,4 +1,5 @@
-// Gathers a version's index: from its own saved pages, from those of earlier versions, and the rest from the swarm.
+// Gathers a version's index: from its own saved pages, from those of earlier versions, with its edits, and the rest
+// from the swarm.
 #pragma once
 
 #include "bundle/pages.hpp"
@@ -35,7 +36,8 @@ class IndexFetch {
   bundle::IndexAssembler assembler_;
   records::ArrivingPages arriving_;
   bundle::Pages at_hand_;
-  records::PacketsOfPages saved_;  // by an earlier process, until their pages are asked for
+  std::vector<BlobRef> awaiting_edits_;  // not asked for, since the page of edits may make them
+  records::PacketsOfPages saved_;        // by an earlier process, until their pages are asked for
   std::optional<Error> refusal_;
   bool doubts_disk_ = false;  // it should have had more pages than were read
   Time read_at_ = kNever, sync_at_ = kNever;
