@@ -13,6 +13,7 @@ bool Decoder::fits(PacketView packet) const {
 }
 
 bool Decoder::add(PacketView packet) {
+  kept_.prepare(packet.group);
   if (full() || !joint_.add(*layout_, packet.group, packet.coefficients)) return false;
   kept_.add(packet);
   return true;

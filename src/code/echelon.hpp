@@ -1,21 +1,30 @@
 // Rows of coefficients in reduced echelon form, growing one row at a time.
 #pragma once
 
-#include "base/bytes.hpp"
+#include "code/lines.hpp"
 
 namespace kestrel::code {
 
 // A pivot column holds one 1 and zeros, so only the other, "free" columns are stored. Memory and the work for a row
-// are rank x (columns - rank): at most a quarter of the square, and nothing at either end.
+// are rank x (columns - rank), which is at most a quarter of the square.
 class Echelon {
  public:
+  struct Term {
+    std::uint16_t column;
+    std::uint8_t factor;
+  };
+
   explicit Echelon(std::uint32_t columns) : columns_(columns), free_(columns) {}
 
-  // Writes what is left of `row` once the stored rows have cleared its pivot columns. `rest[i]` belongs to
-  // free_columns()[i], and zeros pad it to the kernels' unit.
-  void reduce(ByteView row, Bytes& rest);
+  // What is left of `row` once the stored rows have cleared its pivot columns. It lies in `room`, and its entry i
+  // belongs to free_columns()[i].
+  ByteView reduce(ByteView row, Lines& room);
+  // The same for a row that has only these terms, which it overwrites.
+  ByteView reduce(std::span<Term> row, Lines& room);
   // Valid after the first reduce. Each insert changes the order.
   [[nodiscard]] std::span<const std::uint16_t> free_columns() const { return {order_.data(), free_}; }
+  // Where that column is among them. That is past their end if it has a pivot.
+  [[nodiscard]] std::uint32_t position_of(std::uint32_t column) const { return order_[columns_ + column]; }
   // Stores the `rest` that reduce just gave, with its pivot at `position`. Requires rest[position] != 0.
   void insert(ByteView rest, std::uint32_t position);
 
@@ -25,12 +34,13 @@ class Echelon {
 
  private:
   [[nodiscard]] std::uint32_t rank() const { return columns_ - free_; }
-  void repack(std::size_t old_stride);
+  std::uint8_t* begin_row(Lines& room);
 
   std::uint32_t columns_;
   std::uint32_t free_;
-  std::vector<std::uint16_t> order_;  // the free columns, then the pivot columns from the newest row to the oldest
-  Bytes rows_;                        // each padded(free_) long, with room for all rows that will have that length
+  // The free columns, then the pivot columns from the newest row to the oldest, and then the position of each column.
+  std::vector<std::uint16_t> order_;
+  Lines rows_;  // each padded(free_) long. The padding means nothing
 };
 
 }  // namespace kestrel::code

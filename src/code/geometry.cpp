@@ -111,6 +111,7 @@ void Layout::number_links() {
       if (link_of[symbol] == kNoLink) {
         link_of[symbol] = static_cast<std::uint16_t>(linked_.size());
         linked_.push_back({owner(symbol)});
+        link_owners_.push_back(static_cast<std::uint16_t>(owner(symbol)));
       }
       linked_[link_of[symbol]].push_back(g);
     }

@@ -54,6 +54,7 @@ class Layout {
   [[nodiscard]] std::span<const std::uint16_t> links(std::uint32_t group) const { return groups_[group].links; }
   // The groups that `link` is in, its owner first.
   [[nodiscard]] std::span<const std::uint32_t> linked(std::uint32_t link) const { return linked_[link]; }
+  [[nodiscard]] std::uint32_t link_owner(std::uint32_t link) const { return link_owners_[link]; }
 
  private:
   struct Group {
@@ -71,6 +72,7 @@ class Layout {
   std::uint32_t symbols_;
   std::vector<Group> groups_;
   std::vector<std::vector<std::uint32_t>> linked_;
+  std::vector<std::uint16_t> link_owners_;  // in one array, since a packet may look at them all
 };
 
 }  // namespace kestrel::code

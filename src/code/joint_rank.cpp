@@ -12,9 +12,9 @@ JointRank::JointRank(const Layout& layout) : links_(layout.links()), need_(layou
 }
 
 bool JointRank::add(const Layout& layout, std::uint32_t group, ByteView coefficients) {
-  thread_local Bytes rest;
+  thread_local Lines room;
   Echelon& local = groups_[group];
-  local.reduce(coefficients, rest);
+  const ByteView rest = local.reduce(coefficients, room);
   const auto columns = local.free_columns();
   const auto links = layout.links(group);
   for (auto i = static_cast<std::uint32_t>(columns.size()); i-- > 0;) {
@@ -24,10 +24,10 @@ bool JointRank::add(const Layout& layout, std::uint32_t group, ByteView coeffici
     return true;
   }
 
-  thread_local Bytes row;
-  row.assign(layout.links(), 0);
+  thread_local std::vector<Echelon::Term> row;
+  row.clear();
   for (std::size_t i = 0; i < columns.size(); ++i) {
-    if (rest[i] != 0) row[links[columns[i]]] = rest[i];
+    if (rest[i] != 0) row.push_back({links[columns[i]], rest[i]});
   }
   return add_to_links(layout, group, row);
 }
@@ -39,23 +39,29 @@ std::size_t JointRank::memory_bytes() const {
 }
 
 // The choice of pivot decides whose need falls. The group with the largest share has the least room for surplus.
-bool JointRank::add_to_links(const Layout& layout, std::uint32_t group, ByteView row) {
-  thread_local Bytes rest;
-  links_.reduce(row, rest);
-  const auto columns = links_.free_columns();
-  const auto claim = [&](std::uint32_t g) { return std::tuple(g == group, share_[g], need_[g]); };
-  constexpr std::uint32_t kNone = UINT32_MAX;
-  std::uint32_t position = kNone;
-  std::uint32_t relieved = kNone;
-  for (std::uint32_t i = 0; i < columns.size() && relieved != group; ++i) {
-    if (rest[i] == 0) continue;
-    const std::uint32_t owner = layout.linked(columns[i]).front();
-    if (relieved == kNone || claim(owner) > claim(relieved)) {
-      position = i;
-      relieved = owner;
-    }
+std::uint32_t JointRank::choose_pivot(const Layout& layout, std::uint32_t group, ByteView rest) const {
+  auto position = static_cast<std::uint32_t>(rest.size());
+  for (const std::uint16_t link : layout.links(group).first(layout.owned(group))) {
+    if (link == Layout::kNoLink) continue;
+    if (const std::uint32_t own = links_.position_of(link); own < position && rest[own] != 0) position = own;
   }
-  if (position == kNone) return false;
+  if (position < rest.size()) return position;
+
+  const auto columns = links_.free_columns();
+  for (std::uint32_t i = 0, best = 0; i < rest.size(); ++i) {
+    const std::uint32_t owner = layout.link_owner(columns[i]);
+    const std::uint32_t claim = rest[i] == 0 ? 0 : std::uint32_t{share_[owner]} << 16 | need_[owner];
+    if (claim > best) best = claim, position = i;
+  }
+  return position;
+}
+
+bool JointRank::add_to_links(const Layout& layout, std::uint32_t group, std::span<Echelon::Term> row) {
+  thread_local Lines room;
+  const ByteView rest = links_.reduce(row, room);
+  const std::uint32_t position = choose_pivot(layout, group, rest);
+  if (position == rest.size()) return false;
+  const std::uint32_t relieved = layout.link_owner(links_.free_columns()[position]);
   links_.insert(rest, position);
   --need_[relieved];
   --share_[relieved];

@@ -20,7 +20,9 @@ class JointRank {
   [[nodiscard]] std::size_t memory_bytes() const;
 
  private:
-  bool add_to_links(const Layout& layout, std::uint32_t group, ByteView row);
+  bool add_to_links(const Layout& layout, std::uint32_t group, std::span<Echelon::Term> row);
+  // The position in `rest`, which is its size if that is all zeros.
+  [[nodiscard]] std::uint32_t choose_pivot(const Layout& layout, std::uint32_t group, ByteView rest) const;
 
   std::vector<Echelon> groups_;
   Echelon links_;

@@ -1,10 +1,17 @@
 #include "code/packet_set.hpp"
 
+#include "code/lines.hpp"
+
 namespace kestrel::code {
 
 PacketSet::PacketSet(const Layout& layout, std::uint32_t payload_bytes)
     : payload_bytes_(payload_bytes), groups_(layout.groups()) {
   for (std::uint32_t g = 0; g < layout.groups(); ++g) groups_[g].members = layout.members(g).size();
+}
+
+void PacketSet::prepare(std::uint32_t group) const {
+  const Group& held = groups_[group];
+  if (held.size % kBlockRows != 0) prefetch(std::to_address(held.blocks.back().end()), held.members + payload_bytes_);
 }
 
 void PacketSet::add(PacketView packet) {

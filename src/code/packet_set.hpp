@@ -11,6 +11,8 @@ class PacketSet {
  public:
   PacketSet(const Layout& layout, std::uint32_t payload_bytes);
 
+  // Sends for the memory that the group's next packet will fill, so that it comes while the rank is worked out.
+  void prepare(std::uint32_t group) const;
   void add(PacketView packet);
   [[nodiscard]] std::size_t memory_bytes() const;
 

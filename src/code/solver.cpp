@@ -14,14 +14,15 @@ namespace kestrel::code {
 namespace {
 
 using Indices = std::vector<std::uint32_t>;
+using IndexView = std::span<const std::uint32_t>;
 
 // How one group's results depend on links that were not settled when it was solved.
 struct Debt {
-  Indices inputs;   // those links' symbols
-  Indices outputs;  // the symbols solved: first those that are no links, then the links
+  IndexView inputs;   // those links' symbols
+  IndexView outputs;  // the symbols solved: first those that are no links, then the links
   std::size_t link_outputs = 0;
-  std::size_t spares = 0;  // equations left over
-  Bytes factors;           // a row for each output and then each spare equation, a column for each input
+  std::size_t spares = 0;      // equations left over
+  std::size_t factors_at = 0;  // a row for each output and then each spare equation, a column for each input
 };
 
 // The parts of a group's tableau, once its unknowns have been exchanged for its mixes.
@@ -30,6 +31,8 @@ struct Plan {
   Indices known_columns;                     // mixes and settled symbols
   std::vector<const std::uint8_t*> sources;  // their payloads
   Indices owed_columns;                      // the debt's inputs
+
+  void clear() { rows.clear(), known_columns.clear(), sources.clear(), owed_columns.clear(); }
 };
 
 // Equally long rows in one buffer.
@@ -58,7 +61,13 @@ class Solver {
         states_(layout.symbols(), State::unknown),
         link_of_(layout.symbols(), Layout::kNoLink),
         mixes_(layout.groups()),
-        lack_(layout.groups()) {}
+        lack_(layout.groups()) {
+    // Views point into these.
+    all_mixes_.reserve(packets.size());
+    std::size_t members = 0;
+    for (std::uint32_t g = 0; g < layout.groups(); ++g) members += layout.members(g).size();
+    debt_symbols_.reserve(members);
+  }
 
   Solution run() {
     take_plain_symbols();
@@ -84,13 +93,13 @@ class Solver {
       const auto members = layout_.members(g);
       for (std::size_t i = 0; i < members.size(); ++i) link_of_[members[i]] = layout_.links(g)[i];
       lack_[g] += static_cast<int>(members.size());
-      mixes_[g].reserve(packets_.size(g));
+      const std::size_t first_mix = all_mixes_.size();
       for (std::uint32_t i = 0; i < packets_.size(g); ++i) {
         const PacketView packet = packets_.packet(g, i);
         const auto used = [](std::uint8_t coefficient) { return coefficient != 0; };
         const auto first = std::ranges::find_if(packet.coefficients, used);
         if (*first != 1 || std::any_of(first + 1, packet.coefficients.end(), used)) {
-          mixes_[g].push_back(packet);
+          all_mixes_.push_back(packet);
           --lack_[g];
           continue;
         }
@@ -98,6 +107,7 @@ class Solver {
         symbols_.set(symbol, packet.payload.data());
         mark(g, symbol, State::settled);
       }
+      mixes_[g] = std::span(all_mixes_).subspan(first_mix);
     }
   }
 
@@ -112,58 +122,59 @@ class Solver {
   }
 
   void solve_group(std::uint32_t group) {
-    const std::vector<PacketView>& mixes = mixes_[group];
+    const std::span<const PacketView> mixes = mixes_[group];
     if (mixes.empty()) return;  // its unknowns are all links, which other groups will solve
-    Tableau tableau(mixes.size(), layout_.members(group).size());
-    for (std::uint32_t i = 0; i < mixes.size(); ++i) std::ranges::copy(mixes[i].coefficients, tableau.row(i));
+    tableau_.start(mixes.size(), layout_.members(group).size());
+    for (std::uint32_t i = 0; i < mixes.size(); ++i) std::ranges::copy(mixes[i].coefficients, tableau_.row(i));
 
-    Debt debt;
-    Plan plan = exchange_unknowns(group, tableau, debt);
+    Debt debt = exchange_unknowns(group);
     for (const std::uint32_t symbol : debt.outputs)
       mark(group, symbol, debt.inputs.empty() ? State::settled : State::pending);
 
     const std::size_t first_residue = residues_.size();
-    for (const std::uint32_t row : tableau.spare_rows()) {
-      plan.rows.push_back(row);
+    for (const std::uint32_t row : tableau_.spare_rows()) {
+      plan_.rows.push_back(row);
       residues_.append(mixes[row].payload);
       ++debt.spares;
     }
-    std::vector<std::uint8_t*> targets = rows_of(debt.outputs);
-    for (std::size_t i = 0; i < debt.spares; ++i) targets.push_back(residues_[first_residue + i]);
-    add_payloads(tableau.cells(plan.rows, plan.known_columns).data(), plan.sources, targets);
+    aim_at(debt.outputs);
+    for (std::size_t i = 0; i < debt.spares; ++i) targets_.push_back(residues_[first_residue + i]);
+    carry_out_plan();
     if (debt.inputs.empty()) return;
-    debt.factors = tableau.cells(plan.rows, plan.owed_columns);
-    debts_.push_back(std::move(debt));
+    tableau_.append_cells(plan_.rows, plan_.owed_columns, debt_factors_);
+    debts_.push_back(debt);
   }
 
-  // Gives each unknown member a row, or else inactivates it. Fills in the debt's inputs and outputs.
-  Plan exchange_unknowns(std::uint32_t group, Tableau& tableau, Debt& debt) {
+  // Gives each unknown member a row, or else inactivates it, and makes the plan.
+  Debt exchange_unknowns(std::uint32_t group) {
     const auto members = layout_.members(group);
-    Plan plan;
-    for (Indices* list : {&plan.rows, &plan.known_columns, &plan.owed_columns, &debt.inputs, &debt.outputs})
-      list->reserve(members.size());
-    plan.sources.reserve(members.size());
+    const auto link_at = layout_.links(group);
+    Debt debt{.factors_at = debt_factors_.size()};
+    plan_.clear();
     // Links go last, so that only they can be left without a row.
     for (const bool links : {false, true}) {
       for (std::uint32_t column = 0; column < members.size(); ++column) {
         const std::uint32_t symbol = members[column];
-        if ((link_of_[symbol] != Layout::kNoLink) != links) continue;
-        const std::uint32_t row = states_[symbol] == State::unknown ? tableau.exchange(column) : Tableau::kNoRow;
+        if ((link_at[column] != Layout::kNoLink) != links) continue;
+        const std::uint32_t row = states_[symbol] == State::unknown ? tableau_.exchange(column) : Tableau::kNoRow;
         if (row != Tableau::kNoRow) {
-          plan.rows.push_back(row);
-          debt.outputs.push_back(symbol);
+          prefetch(mixes_[group][row].payload.data(), symbols_.length());  // it comes during the next exchange
+          plan_.rows.push_back(row);
+          debt_symbols_.push_back(symbol);
           debt.link_outputs += links ? 1 : 0;
         } else if (states_[symbol] != State::settled) {
           if (states_[symbol] == State::unknown) inactivate(group, symbol);
-          plan.owed_columns.push_back(column);
-          debt.inputs.push_back(symbol);
+          plan_.owed_columns.push_back(column);
           continue;
         }
-        plan.known_columns.push_back(column);
-        plan.sources.push_back(row != Tableau::kNoRow ? mixes_[group][row].payload.data() : symbols_[symbol]);
+        plan_.known_columns.push_back(column);
+        plan_.sources.push_back(row != Tableau::kNoRow ? mixes_[group][row].payload.data() : symbols_[symbol]);
       }
     }
-    return plan;
+    debt.outputs = IndexView(debt_symbols_).last(plan_.rows.size());
+    for (const std::uint32_t column : plan_.owed_columns) debt_symbols_.push_back(members[column]);
+    debt.inputs = IndexView(debt_symbols_).last(plan_.owed_columns.size());
+    return debt;
   }
 
   void inactivate(std::uint32_t group, std::uint32_t symbol) {
@@ -186,7 +197,8 @@ class Solver {
       for (const std::uint32_t symbol : debt.inputs) sources.push_back(links[link_of_[symbol]]);
       for (std::size_t i = first; i < debt.outputs.size(); ++i) targets.push_back(links[link_of_[debt.outputs[i]]]);
       for (std::size_t i = 0; i < debt.spares; ++i) targets.push_back(spares[next_spare++]);
-      field::multiply_add(debt.factors.data() + first * sources.size(), sources, targets, links.length());
+      field::multiply_add(debt_factors_.data() + debt.factors_at + first * sources.size(), sources, targets,
+                          links.length());
       operations += sources.size() * targets.size();
     }
     return operations;
@@ -199,7 +211,7 @@ class Solver {
     // What each spare equation comes to if the inactive links are zero.
     Rows values(layout_.links(), symbols_.length());
     for (const Debt& debt : debts_) {
-      for (const std::uint32_t symbol : std::span(debt.outputs).last(debt.link_outputs)) {
+      for (const std::uint32_t symbol : debt.outputs.last(debt.link_outputs)) {
         values.set(link_of_[symbol], symbols_[symbol]);
       }
     }
@@ -211,35 +223,42 @@ class Solver {
     for (std::uint32_t i = 0; i < count; ++i) weights[link_of_[inactive_[i]]][i] = 1;
     propagate(weights, equations);
 
-    Tableau tableau(count, count);
-    for (std::uint32_t i = 0; i < count; ++i) std::copy_n(equations[i], count, tableau.row(i));
-    Indices rows;
-    Indices columns;
-    std::vector<const std::uint8_t*> sources;
+    tableau_.start(count, count);
+    for (std::uint32_t i = 0; i < count; ++i) std::copy_n(equations[i], count, tableau_.row(i));
+    plan_.clear();
     for (std::uint32_t column = 0; column < count; ++column) {
-      columns.push_back(column);
-      rows.push_back(tableau.exchange(column));
-      sources.push_back(residues_[rows.back()]);
+      plan_.known_columns.push_back(column);
+      plan_.rows.push_back(tableau_.exchange(column));
+      plan_.sources.push_back(residues_[plan_.rows.back()]);
     }
-    add_payloads(tableau.cells(rows, columns).data(), sources, rows_of(inactive_));
+    aim_at(inactive_);
+    carry_out_plan();
   }
 
   void pay_debts() {
     for (const Debt& debt : debts_) {
-      const std::vector<std::uint8_t*> inputs = rows_of(debt.inputs);
-      add_payloads(debt.factors.data(), {inputs.data(), inputs.size()}, rows_of(debt.outputs));
+      plan_.clear();
+      for (const std::uint32_t symbol : debt.inputs) plan_.sources.push_back(symbols_[symbol]);
+      aim_at(debt.outputs);
+      add_payloads(debt_factors_.data() + debt.factors_at);
     }
   }
 
-  std::vector<std::uint8_t*> rows_of(const Indices& symbols) {
-    std::vector<std::uint8_t*> rows(symbols.size());
-    std::ranges::transform(symbols, rows.begin(), [&](std::uint32_t symbol) { return symbols_[symbol]; });
-    return rows;
+  void aim_at(IndexView symbols) {
+    targets_.resize(symbols.size());
+    std::ranges::transform(symbols, targets_.begin(), [&](std::uint32_t symbol) { return symbols_[symbol]; });
   }
 
-  void add_payloads(const std::uint8_t* factors, field::Sources sources, field::Targets targets) {
-    field::multiply_add(factors, sources, targets, symbols_.length());
-    row_operations_ += sources.size() * targets.size();
+  void carry_out_plan() {
+    factors_.clear();
+    tableau_.append_cells(plan_.rows, plan_.known_columns, factors_);
+    add_payloads(factors_.data());
+  }
+
+  // From the plan's sources to the targets.
+  void add_payloads(const std::uint8_t* factors) {
+    field::multiply_add(factors, plan_.sources, targets_, symbols_.length());
+    row_operations_ += plan_.sources.size() * targets_.size();
   }
 
   const Layout& layout_;
@@ -248,10 +267,18 @@ class Solver {
   Rows residues_;  // of the spare equations, in the order of the debts
   std::vector<State> states_;
   std::vector<std::uint16_t> link_of_;
-  std::vector<std::vector<PacketView>> mixes_;  // each group's packets, but for plain symbols
-  std::vector<int> lack_;                       // each group's unknown members less its mixes
+  std::vector<PacketView> all_mixes_;
+  std::vector<std::span<const PacketView>> mixes_;  // each group's packets, but for plain symbols
+  std::vector<int> lack_;                           // each group's unknown members less its mixes
   Indices inactive_;
   std::vector<Debt> debts_;
+  Indices debt_symbols_;
+  Bytes debt_factors_;
+  // Of the step in hand.
+  Tableau tableau_;
+  Plan plan_;
+  std::vector<std::uint8_t*> targets_;
+  Bytes factors_;
   std::uint64_t row_operations_ = 0;
 };
 

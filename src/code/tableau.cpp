@@ -7,8 +7,11 @@
 
 namespace kestrel::code {
 
-Tableau::Tableau(std::uint32_t rows, std::uint32_t columns)
-    : rows_(rows), stride_(field::padded(columns)), cells_((rows + 1) * stride_), spare_(rows) {
+void Tableau::start(std::uint32_t rows, std::uint32_t columns) {
+  rows_ = rows;
+  stride_ = field::padded(columns);
+  cells_.make_room((rows + 1) * stride_);
+  spare_.resize(rows);
   std::iota(spare_.begin(), spare_.end(), 0);
 }
 
@@ -29,14 +32,16 @@ std::uint32_t Tableau::exchange(std::uint32_t column) {
   return chosen;
 }
 
-Bytes Tableau::cells(std::span<const std::uint32_t> rows, std::span<const std::uint32_t> columns) const {
-  Bytes picked(rows.size() * columns.size());
-  std::uint8_t* out = picked.data();
+void Tableau::append_cells(std::span<const std::uint32_t> rows, std::span<const std::uint32_t> columns,
+                           Bytes& to) const {
+  const std::size_t count = rows.size() * columns.size();
+  to.resize(to.size() + count);
+  std::uint8_t* out = ByteSpan(to).last(count).data();
   for (const std::uint32_t i : rows) {
     const std::uint8_t* const from = row(i);
+#pragma GCC unroll 8
     for (const std::uint32_t column : columns) *out++ = from[column];
   }
-  return picked;
 }
 
 }  // namespace kestrel::code

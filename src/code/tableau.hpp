@@ -1,7 +1,7 @@
 // Linear equations that are turned round in place, one unknown at a time.
 #pragma once
 
-#include "base/bytes.hpp"
+#include "code/lines.hpp"
 
 namespace kestrel::code {
 
@@ -12,21 +12,22 @@ class Tableau {
  public:
   static constexpr std::uint32_t kNoRow = UINT32_MAX;
 
-  Tableau(std::uint32_t rows, std::uint32_t columns);
+  // The caller then fills the rows.
+  void start(std::uint32_t rows, std::uint32_t columns);
 
-  [[nodiscard]] std::uint8_t* row(std::uint32_t i) { return &cells_[i * stride_]; }
-  [[nodiscard]] const std::uint8_t* row(std::uint32_t i) const { return &cells_[i * stride_]; }
+  [[nodiscard]] std::uint8_t* row(std::uint32_t i) { return cells_.data() + i * stride_; }
+  [[nodiscard]] const std::uint8_t* row(std::uint32_t i) const { return cells_.data() + i * stride_; }
   // Exchanges `column` with a spare row and returns that row, or kNoRow if no spare row speaks of the column.
   std::uint32_t exchange(std::uint32_t column);
   // The rows not exchanged yet.
   [[nodiscard]] std::span<const std::uint32_t> spare_rows() const { return spare_; }
-  // Those cells, row after row, as the kernels take their factors.
-  [[nodiscard]] Bytes cells(std::span<const std::uint32_t> rows, std::span<const std::uint32_t> columns) const;
+  // Appends those cells, row after row, as the kernels take their factors.
+  void append_cells(std::span<const std::uint32_t> rows, std::span<const std::uint32_t> columns, Bytes& to) const;
 
  private:
-  std::uint32_t rows_;
-  std::size_t stride_;
-  Bytes cells_;  // with one more row as scratch
+  std::uint32_t rows_ = 0;
+  std::size_t stride_ = 0;
+  Lines cells_;  // with one more row as scratch
   std::vector<std::uint32_t> spare_;
 };
 

@@ -12,9 +12,12 @@ namespace kestrel::field {
 [[nodiscard]] std::uint8_t times(std::uint8_t a, std::uint8_t b);
 [[nodiscard]] std::uint8_t inverse(std::uint8_t a);  // requires a != 0
 
-// Rows whose length is a multiple of this never leave the vector path.
-constexpr std::size_t kRowUnit = 16;
-constexpr std::size_t padded(std::size_t length) { return (length + kRowUnit - 1) / kRowUnit * kRowUnit; }
+// Rows of such a length need registers of one width only.
+constexpr std::size_t kLineBytes = 64;
+constexpr std::size_t padded(std::size_t length) {
+  const std::size_t unit = length <= kLineBytes / 2 ? kLineBytes / 4 : kLineBytes;
+  return (length + unit - 1) / unit * unit;
+}
 
 // targets[t] = sum over s of factors[t * source_count + s] * sources[s]. No target may overlap a source.
 struct Product {

@@ -26,7 +26,6 @@ struct ByteLane {
 template <std::size_t Count>
 [[gnu::always_inline]] inline void prefetch(const std::uint8_t* at) {
   constexpr std::size_t kAheadBytes = Count > 96 ? 2 * Count : 192;
-  constexpr std::size_t kLineBytes = 64;
   const std::uintptr_t ahead = reinterpret_cast<std::uintptr_t>(at) + kAheadBytes;
   for (std::size_t i = 0; i < Count; i += kLineBytes)
     __builtin_prefetch(reinterpret_cast<const void*>(ahead + i), 0, 2);
@@ -85,33 +84,39 @@ void multiply_rows(const Product& job, std::size_t first_row) {
   if constexpr (Rows > 1) multiply_rows<Rows / 2, Lanes...>(job, first_row);
 }
 
-// One register of the pivot at a time goes down the rows.
-template <class Lane, class... Narrower>
-[[gnu::always_inline]] inline void eliminate_band(const Elimination& job, const std::uint8_t* factors,
-                                                  std::size_t offset) {
-  constexpr std::size_t kWidth = sizeof(typename Lane::Vector);
-  for (; offset + kWidth <= job.length; offset += kWidth) {
-    const typename Lane::Vector pivot = Lane::times(job.scale, Lane::load(job.pivot + offset));
-    std::uint8_t* target = job.rows + offset;
-#pragma GCC unroll 4
-    for (std::size_t i = 0; i < job.count; ++i, target += job.length) {
-      Lane::store(target, Lane::load(target) ^ Lane::times(factors[i], pivot));
-    }
+// A strip of the pivot, of `vectors` registers, goes down the rows.
+template <class Lane, std::size_t Vectors>
+[[gnu::always_inline]] inline void eliminate_strip(const Elimination& job, std::size_t offset, std::size_t vectors) {
+  if constexpr (Vectors > 1) {
+    if (vectors < Vectors) return eliminate_strip<Lane, Vectors - 1>(job, offset, vectors);
   }
-  if constexpr (sizeof...(Narrower) > 0) eliminate_band<Narrower...>(job, factors, offset);
+  constexpr std::size_t kWidth = sizeof(typename Lane::Vector);
+  typename Lane::Vector pivot[Vectors];
+  for (std::size_t v = 0; v < Vectors; ++v)
+    pivot[v] = Lane::times(job.scale, Lane::load(job.pivot + offset + v * kWidth));
+  const std::size_t length = job.length, column = job.column;
+  for (std::uint8_t *row = job.rows, *const end = row + job.count * length; row != end; row += length) {
+    const std::uint8_t factor = row[column];
+    typename Lane::Vector sums[Vectors];
+    for (std::size_t v = 0; v < Vectors; ++v)
+      sums[v] = Lane::load(row + offset + v * kWidth) ^ Lane::times(factor, pivot[v]);
+    for (std::size_t v = 0; v < Vectors; ++v) Lane::store(row + offset + v * kWidth, sums[v]);
+  }
 }
 
-template <class... Lanes>
+// The strip that holds the factors goes last.
+template <class Lane, class... Narrower>
 void eliminate_rows(const Elimination& job) {
-  constexpr std::size_t kBandRows = 64;
-  std::uint8_t factors[kBandRows];
-  Elimination band = job;
-  for (std::size_t left = job.count; left > 0; left -= band.count, band.rows += band.count * band.length) {
-    band.count = left < kBandRows ? left : kBandRows;
-#pragma GCC unroll 4
-    for (std::size_t i = 0; i < band.count; ++i) factors[i] = band.rows[i * band.length + band.column];
-    eliminate_band<Lanes...>(band, factors, 0);
+  constexpr std::size_t kWidth = sizeof(typename Lane::Vector), kVectors = 4, kStrip = kVectors * kWidth;
+  if constexpr (sizeof...(Narrower) > 0) {
+    if (job.length % kWidth != 0) return eliminate_rows<Narrower...>(job);
   }
+  const std::size_t last = job.column / kStrip * kStrip;
+  std::size_t offset = last;
+  do {
+    offset = offset + kStrip < job.length ? offset + kStrip : 0;
+    eliminate_strip<Lane, kVectors>(job, offset, (job.length - offset) / kWidth);
+  } while (offset != last);
 }
 
 // The lanes go from widest to narrowest.
