@@ -3,8 +3,6 @@
 
 #include <unistd.h>
 
-#include <malloc.h>
-
 #include <future>
 
 #include "census/census.hpp"
@@ -22,8 +20,7 @@ constexpr Duration kAnnounceTimeMax = 2s;  // a loop that is held up must not st
 }  // namespace
 
 Result<std::unique_ptr<Daemon>> Daemon::open(DaemonConfig config, Observer& observer) {
-  // Segments pass from thread to thread, and a heap for each would keep its own peak.
-  ::mallopt(M_ARENA_MAX, 1);  // NOLINT(concurrency-mt-unsafe): no other thread is running yet
+  Heap::set_up();
   auto daemon = std::make_unique<Daemon>(KESTREL_TRY(UdpSocket::open(config.listen)), config, observer);
   const auto on_notice = [self = daemon.get()](store::Notice notice) { self->on_notice(std::move(notice)); };
   config.store.fresh_identity = random_secret();
@@ -180,6 +177,7 @@ Cadence::Turn Daemon::take_turn(bool lan_ready) {
   if (now >= tick_at_ || !events_.empty()) report();
 
   turn.sent = std::exchange(sent_, 0);
+  heap_.on_traffic(now, turn.received + turn.sent);
   turn.deadline = std::min({node_due <= now + 1us ? turn.started_at : node_due, link_due, lan_due, tick_at_});
   return turn;
 }

@@ -4,6 +4,7 @@
 #include "host/address_files.hpp"
 #include "host/cadence.hpp"
 #include "host/control_service.hpp"
+#include "host/heap.hpp"
 #include "host/lan.hpp"
 #include "host/load.hpp"
 #include "host/posix_file_system.hpp"
@@ -101,6 +102,7 @@ class Daemon final : private node::Ports {
   std::optional<node::Node> node_;
   TurnReader reader_;
   Load load_;
+  Heap heap_;
   Worker second_core_;
   Time tick_at_ = kLongAgo, saved_at_ = kLongAgo;
   std::vector<link::Address> saved_contacts_;

@@ -13,17 +13,22 @@ Network::Network(UdpSocket socket, const Impairment& impairment, std::uint64_t s
 // places among the others.
 std::size_t Network::read_sockets(std::size_t datagrams_max, const Deliver& deliver) {
   const auto hold = [this](Time at, const link::Address& from, ByteSpan datagram, const link::Local& /*to*/) {
-    of_casts_.push_back({at, from, to_bytes(datagram)});
+    of_casts_.push_back({at, from, cast_bytes_.size(), datagram.size()});
+    Writer(cast_bytes_).raw(datagram);
   };
+  of_casts_.clear();
+  cast_bytes_.clear();
+  const std::size_t at_groups = groups_ ? groups_->receive(datagrams_max, hold) : 0;
+
+  auto next = of_casts_.begin();
   const auto deliver_casts = [&](Time until) {
-    for (; !of_casts_.empty() && of_casts_.front().at <= until; of_casts_.pop_front())
-      deliver(of_casts_.front().at, of_casts_.front().from, of_casts_.front().bytes, {});
+    for (; next != of_casts_.end() && next->at <= until; ++next)
+      deliver(next->at, next->from, ByteSpan(cast_bytes_).subspan(next->offset, next->bytes), {});
   };
   const Deliver in_order = [&](Time at, const link::Address& from, ByteSpan datagram, const link::Local& to) {
     deliver_casts(at);
     deliver(at, from, datagram, to);
   };
-  const std::size_t at_groups = groups_ ? groups_->receive(datagrams_max, hold) : 0;
   const std::size_t at_own = own_.receiver.receive(datagrams_max, of_casts_.empty() ? deliver : in_order);
   deliver_casts(kNever);
   const std::size_t at_spare = spare_ ? spare_->receiver.receive(datagrams_max, deliver) : 0;

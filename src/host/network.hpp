@@ -2,8 +2,6 @@
 // front of them if there is one.
 #pragma once
 
-#include <deque>
-
 #include "host/groups.hpp"
 #include "host/postdates.hpp"
 #include "host/udp_receiver.hpp"
@@ -49,7 +47,7 @@ class Network {
   struct Arrival {
     Time at;
     link::Address from;
-    Bytes bytes;
+    std::size_t offset, bytes;  // in cast_bytes_
   };
   struct Lines {
     DelayLine up, down;
@@ -64,7 +62,8 @@ class Network {
   Time spare_closes_at_ = kNever;
   bool spare_heard_ = false;  // since the last flush
   std::optional<Groups> groups_;
-  std::deque<Arrival> of_casts_;  // empty between reads
+  std::vector<Arrival> of_casts_;
+  Bytes cast_bytes_;
   std::optional<Lines> lines_;
   std::optional<Postdates> postdates_;
 };
