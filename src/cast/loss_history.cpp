@@ -22,25 +22,24 @@ void LossHistory::add(Counter ahead) {
   open_.lost += ahead - 1.0;
   open_.runs_squared += ahead > 0 ? (ahead - 1) * (ahead - 1) : 0;
   if (open_.sent < kBlockPackets) return;
-  blocks_.push_front(std::exchange(open_, {}));
-  if (blocks_.size() > kBlocksMax) blocks_.pop_back();
+  const Block before = sums_.front(), block = std::exchange(open_, {});
+  sums_.push_front({before.sent + block.sent, before.lost + block.lost, before.runs_squared + block.runs_squared});
+  if (blocks() > kBlocksMax) sums_.pop_back();
   judge();
 }
 
-Hearing LossHistory::of_latest(std::size_t blocks) const {
-  Block sum;
-  for (std::size_t i = 0; i < blocks; ++i)
-    sum = {sum.sent + blocks_[i].sent, sum.lost + blocks_[i].lost, sum.runs_squared + blocks_[i].runs_squared};
-  return sum.hearing();
+Hearing LossHistory::of_latest(std::size_t count) const {
+  const Block &to = sums_.front(), &from = sums_[count];
+  return Block{to.sent - from.sent, to.lost - from.lost, to.runs_squared - from.runs_squared}.hearing();
 }
 
 void LossHistory::judge() {
-  Hearing all = of_latest(blocks_.size());
-  all.run = std::min(all.run, of_latest((blocks_.size() + 1) / 2).run);
+  Hearing all = of_latest(blocks());
+  all.run = std::min(all.run, of_latest((blocks() + 1) / 2).run);
   // Each span is tested against the one that is four times as long, and the first that differs is all that counts.
   judged_ = all;
-  for (std::size_t span = 1; span < blocks_.size(); span *= 2) {
-    const Hearing lately = of_latest(span), before = of_latest(std::min(4 * span, blocks_.size()));
+  for (std::size_t span = 1; span < blocks(); span *= 2) {
+    const Hearing lately = of_latest(span), before = of_latest(std::min(4 * span, blocks()));
     const double chance = rate::Loss{before.share, all.run}.deviation(lately.sent) + 1;
     if (std::abs(lately.share - before.share) * lately.sent <= kChangeDeviations * chance) continue;
     judged_ = {lately.sent, lately.share, all.run};

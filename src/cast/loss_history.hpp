@@ -12,7 +12,7 @@ class LossHistory {
  public:
   // A packet has come, so far ahead of any before it. That is 1 if none is missing, and 0 if it was overtaken.
   void add(Counter ahead);
-  [[nodiscard]] Hearing hearing() const { return blocks_.empty() ? open_.hearing() : judged_; }
+  [[nodiscard]] Hearing hearing() const { return blocks() == 0 ? open_.hearing() : judged_; }
 
  private:
   struct Block {
@@ -22,10 +22,11 @@ class LossHistory {
     [[nodiscard]] Hearing hearing() const;
   };
 
-  [[nodiscard]] Hearing of_latest(std::size_t blocks) const;
+  [[nodiscard]] Hearing of_latest(std::size_t count) const;
+  [[nodiscard]] std::size_t blocks() const { return sums_.size() - 1; }
   void judge();
 
-  std::deque<Block> blocks_;  // the latest first
+  std::deque<Block> sums_{{0, 0, 0}};  // of all up to the end of each block, the latest first
   Block open_;
   Hearing judged_;
 };
