@@ -78,3 +78,8 @@ in 40 pass unchanged, as did 40 seeds of the fault suite with liars.
 With the second rate controller, two liars in forty took 1.65 times the clean run on the test's seed. The median peer was not late. The last one had a segment fail twice, took it from
 one holder alone so as to leave no doubt, and that holder gave it about nine packets a second for 14 s. Such a piece now gets help if it would take over a second, and four times as long after each further failure,
 so a liar is still cornered in the end. The last peer's time on seeds 1 to 8 went from 25 to 36 s, to 25 to 29 s (simulated; the clean run takes 22 s).
+
+## A sole holder that waits for its turn
+
+Seed 405 of the fault suite never finished. A laptop on a link of three packets a second had two spoilt segments, and each waited 25 s for the other. After 10 s with no packet
+the rule of one holder lapsed, so three holders shared every attempt, and the liar among them was never cornered in 40 of them. That patience now grows fourfold with each failure too.

@@ -14,16 +14,17 @@ using wire::Stage;
 constexpr std::uint64_t kWindowBytes = 400'000'000, kWindowSegmentsMin = 256;
 constexpr int kParentsOfPieceMax = 4;   // more gain nothing, unless all are slow
 constexpr std::size_t kGuessesMax = 3;  // at who may have a list of chunks, before it is left to sure holders
+constexpr Duration kCarefulFor = 10s;
 
 // After a failed hash, a piece takes packets from complete holders alone, for as long as that gets anywhere. After a
 // second, from just one, which is slow if that one is but leaves no doubt who is at fault.
-bool careful(Time now, const Piece& piece, int after_failures) {
-  return piece.failures() >= after_failures && now - piece.gained_at() < 10s;
-}
+bool careful(Time now, const Piece& piece) { return piece.failures() > 0 && now - piece.gained_at() < kCarefulFor; }
 
-// A sole holder that only trickles is helped all the same, though it may take four times as long after each failure.
+// A sole holder that trickles or is silent is helped all the same, though it may take four times as long after each
+// failure. On a thin link, a piece is silent merely by waiting for its turn.
 bool is_left_to_one(Time now, const Piece& piece, double seconds_left) {
-  return careful(now, piece, 2) && seconds_left < std::pow(4.0, static_cast<double>(piece.failures()) - 2);
+  const double lateness = std::max(seconds_left, to_seconds(now - piece.gained_at()) / to_seconds(kCarefulFor));
+  return piece.failures() >= 2 && lateness < std::pow(4.0, static_cast<double>(piece.failures()) - 2);
 }
 
 // A word of the segments that follow an open one.
@@ -223,7 +224,7 @@ bool BlobChooser::needs_probe(const Piece& piece, Duration rtt) {
 std::optional<Pick> BlobChooser::unfinished(const Parent& parent, const Offer& offer, bool may_open) {
   const Duration rtt = parent.path().rtt();
   for (const auto& [segment, piece] : assembly().pieces) {
-    if (!offer.marks[Mark::started].test(segment) || !idle(*piece, parent) || careful(now_, *piece, 1)) continue;
+    if (!offer.marks[Mark::started].test(segment) || !idle(*piece, parent) || careful(now_, *piece)) continue;
     if (!reachable(parent, segment)) continue;
     // A piece that has gone quiet waits for a whole holder, if there is one with room for it.
     const bool quiet = view_.attempts.of(*piece).probing || now_ - piece->gained_at() > 1s + 2 * rtt;
