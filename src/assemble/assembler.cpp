@@ -26,11 +26,13 @@ void Assembler::close(wire::Slot slot) {
   const Assembly& assembly = assemblies_.at(slot);
   for (const auto& page : assembly.pages) page->state_ = Piece::State::closed;
   for (const auto& [segment, piece] : assembly.pieces) piece->state_ = Piece::State::closed;
+  bequeath(assembly);
   assemblies_.remove(slot);
 }
 
 void Assembler::stop_fetching(wire::Slot slot) {
   Assembly& assembly = assemblies_.at(slot);
+  bequeath(assembly);
   assembly.fetched = assembly.fetches_lists = false;
   assembly.pages_wanted.clear();
   for (const auto& page : std::exchange(assembly.pages, {})) page->state_ = Piece::State::closed;
@@ -148,6 +150,33 @@ void Assembler::on_recalled(Time now, wire::Slot slot, const store::Recalled& re
   }
   restore(now, assembly, *piece, recalled.packets,
           std::span(recalled.known).first(piece->blob_id().plain ? 0 : recalled.known.size()));
+  inherit(now, *piece);
+}
+
+void Assembler::bequeath(const Assembly& assembly) {
+  if (assembly.pieces.empty() || assembly.head->patch) return;
+  legacy_.clear();
+  for (const auto& [segment, piece] : assembly.pieces) {
+    if (piece->decoder_.rank() > 0 && !piece->decoder_.full()) legacy_[piece->blob_] = piece;
+  }
+}
+
+void Assembler::carry_over(Time now, wire::Slot slot) {
+  const Assembly& assembly = assemblies_.at(slot);
+  if (legacy_.empty() || assembly.head->patch || !assembly.fetched) return;
+  auto earlier = std::exchange(legacy_, {});
+  for (std::uint32_t segment = 0; segment < assembly.segments.size() && !wary(now); ++segment) {
+    if (!assembly.segments.unopened().test(segment) ||
+        !legacy_.insert(earlier.extract(assembly.blob_of(segment, false))).inserted)
+      continue;
+    if (const auto piece = open_segment(now, slot, segment); !piece->recalling()) inherit(now, *piece);
+  }
+}
+
+void Assembler::inherit(Time now, Piece& piece) {
+  const auto earlier = legacy_.extract(piece.blob_);
+  for (std::uint32_t i = 0; earlier && i < earlier.mapped()->decoder_.rank(); ++i)
+    accept(now, piece, earlier.mapped()->decoder_.packet(i), std::nullopt);
 }
 
 void Assembler::restore(Time now, Assembly& assembly, Piece& piece, std::span<const code::Packet> packets,

@@ -58,6 +58,8 @@ class Assembler {
   void on_indexed(wire::Slot slot, const store::Indexed& indexed) { assemblies_.at(slot).plain_blobs = indexed.plain; }
   void on_hung(wire::Slot slot, const store::Hung& hung);
   void on_planned(wire::Slot slot, const store::Planned& planned);
+  // Opens the segments of a planned version that the one before it had begun.
+  void carry_over(Time now, wire::Slot slot);
   void on_deferred(wire::Slot slot, const store::Deferred& deferred);
   void on_held(wire::Slot slot, const store::Held& held);
   void on_lost(wire::Slot slot, const store::Lost& lost);
@@ -144,6 +146,10 @@ class Assembler {
   // Fills an empty piece with what the disk has of it.
   void restore(Time now, Assembly& assembly, Piece& piece, std::span<const code::Packet> packets,
                std::span<const store::Recalled::Range> known);
+  // Keeps its unfinished segments for the next version that is planned.
+  void bequeath(const Assembly& assembly);
+  // Adds the packets that an earlier version had of the same blob.
+  void inherit(Time now, Piece& piece);
   // Those that it has gained since the last call, if it has been open for a while.
   static std::vector<code::Packet> take_unsaved(Time now, Piece& piece);
   void save_piece(Time now, const Assembly& assembly, Piece& piece);
@@ -162,6 +168,7 @@ class Assembler {
   Random& random_;
   Outputs& outputs_;
   IdMap<wire::Slot, Assembly> assemblies_;
+  std::map<bundle::BlobRef, std::shared_ptr<const Piece>> legacy_;  // of the version that was given up last
   std::vector<Unwritten> unwritten_;
   std::uint64_t unwritten_bytes_ = 0, pieces_opened_ = 0, failures_ = 0;
   Time failed_at_ = kLongAgo;

@@ -126,12 +126,14 @@ bundle::Candidate Targets::judge_target(Time now, const catalogue::Version& targ
   const std::uint64_t bytes = std::max(
       pursuit.saved_bytes, assembly.reused_bytes + assembly.useful_packets * target.head->geometry.symbol_bytes);
   const bool half_patched = assembly.deferral.bytes_to_fetch && activity.patch_bytes >= assembly.bytes_to_fetch();
+  // A crowd changes over together. If each went by its own progress, the channel would have to carry both versions.
+  const bool goes_with_crowd = now - cast_at_ < kStarvedAfter && pursuit.given_up == 0 && assembly.lacking();
   return {
       .head = &target.head,
       .whole = target.whole,
       .obtainable = obtainable,
       .current = true,
-      .worth_finishing = assembly.takes_data() && (named || quiet < kUnnamedPatience) &&
+      .worth_finishing = !goes_with_crowd && assembly.takes_data() && (named || quiet < kUnnamedPatience) &&
                          (half_patched || bundle::is_worth_finishing(*target.head, bytes, pursuit.given_up,
                                                                      pursuit.reused_bytes + assembly.reused_bytes))};
 }

@@ -25,6 +25,8 @@ class Targets {
   void on_completed(Time now, const bundle::SignedHead& head);
   // A broadcast has been heard, so this peer is not cut off even if it has no neighbour.
   void on_broadcast(Time now) { broadcast_at_ = now; }
+  // This peer sends or follows a cast inside its site.
+  void on_cast(Time now) { cast_at_ = now; }
 
   // Looks again at the bundles that are not up to date, and at what neighbours fetch. Call it every second or so.
   void review(Time now);
@@ -84,7 +86,7 @@ class Targets {
   serve::Outputs& outputs_;
   std::map<std::string, Pursuit> pursuits_;
   std::set<bundle::VersionId> pinned_;
-  Time broadcast_at_ = kLongAgo;
+  Time broadcast_at_ = kLongAgo, cast_at_ = kLongAgo;
 };
 
 }  // namespace kestrel::node
