@@ -17,6 +17,7 @@ void BeaconFinder::add(Time now, rate::Stamp sent) {
   if (silence < kSilenceMin || held < kSilenceMin) return;
   const Duration period = now - std::exchange(beacon_at_, now);
   if (period > kPeriodMax) return;
+  burst_ = std::min(period - silence, period_ * 3 / 4);
   // One that was mostly silence is no chance.
   for (int weight = 2 * held > period ? kAlikeMin : 1; weight > 0; --weight) periods_.push_back(period);
   while (periods_.size() > kPeriodsKept) periods_.pop_front();

@@ -13,6 +13,9 @@ class BeaconFinder {
   void add(Time now, rate::Stamp sent);
   // Zero if multicast does not wait.
   [[nodiscard]] Duration period() const;
+  [[nodiscard]] Time beacon_at() const { return beacon_at_; }
+  // Whether the latest beacon's packets are probably still filling the channel.
+  [[nodiscard]] bool is_bursting(Time now) const { return period() > 0s && now < beacon_at_ + burst_; }
 
  private:
   [[nodiscard]] Duration most_common() const;
@@ -20,7 +23,7 @@ class BeaconFinder {
   Time heard_at_ = kLongAgo, beacon_at_ = kLongAgo;
   rate::Stamp sent_ = 0;
   std::deque<Duration> periods_;
-  Duration period_{};
+  Duration period_{}, burst_{};
 };
 
 }  // namespace kestrel::cast

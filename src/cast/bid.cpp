@@ -12,7 +12,9 @@ constexpr Duration kSharedLasts = 10min, kWishLasts = 20s;
 constexpr Duration kCallGapMin = 15ms, kCallGapMax = 250ms;
 constexpr Duration kSlowPatience = 4s;
 constexpr double kPartialStrength = 0.25;  // a holder that is still fetching can cast no faster than it fetches
-constexpr double kSurvivalMin = 0.5;       // a train that loses more has met a full queue
+// For a cast that has paid for a while. A train overrates unicast where that crosses an access point twice.
+constexpr double kChangeOverRatio = 2;
+constexpr double kSurvivalMin = 0.5;  // a train that loses more has met a full queue
 
 // The further a cast fell short, the less likely that another probe will find otherwise.
 Duration pause_after(const Finding& found, Duration cost) {
@@ -22,7 +24,11 @@ Duration pause_after(const Finding& found, Duration cost) {
 
 }  // namespace
 
-double Bid::strength_of(double promise) const { return promise * (assembly_.holds_all() ? 1 : kPartialStrength); }
+double Bid::strength_of(double promise) const {
+  if (assembly_.holds_all()) return promise;
+  const bool displaced = assembly_.lacking() && !peer_.site.is_leader(peer_.id);
+  return promise * kPartialStrength * (displaced ? kPartialStrength : 1);
+}
 
 bool Bid::could_beat(Time now, double rival) const {
   return strength_of(std::min(channel_.promised.lately(now), peer_.up_cap(scope_))) > kTakeOverRatio * rival;
@@ -45,7 +51,7 @@ Call Bid::call(Call::Stage stage) const {
           .outlook = outlook(),
           .port = peer_.settings.port,
           .members = caster != nullptr ? static_cast<std::uint32_t>(std::max(caster->members(), expected_)) : 0,
-          .strength = caster != nullptr ? strength_ : 0};
+          .strength = caster != nullptr ? strength_of(promise_) : 0};
 }
 
 void Bid::send_call(Call::Stage stage) {
@@ -70,6 +76,12 @@ void Bid::on_wish(Time now, link::ConnectionId connection, const Wish& wish, boo
   if (casting_) peer_.outputs.tell(now, connection, invitation_);
 }
 
+void Bid::volunteer(Time now, const fetch::Parent& member) {
+  if (now < std::max(ended_at_ + pause_, gave_way_at_ + kPauseFirst)) return;
+  channel_.cast_at = now;
+  begin_probe(now, member);
+}
+
 void Bid::on_answer(Time now, MemberId member, const link::Address& from, const Answer& answer) {
   if (!probe_) return;
   probe_->on_answer(now, member, from, answer);
@@ -79,13 +91,17 @@ void Bid::on_answer(Time now, MemberId member, const link::Address& from, const 
 // Two probes would spoil each other's timings, so one gives way, and can still take over if it is much stronger.
 void Bid::on_rival(Time now, MemberId rival, const Call& call) {
   const MemberId own = peer_.calls.own();
-  if (call.asks() && (!probe_ || std::tuple(call.whole, call.stage, rival) >
-                                     std::tuple(assembly_.holds_all(), probe_->stage(), own))) {
+  // Among those that are still fetching, the site's election decides.
+  const bool is_elected = !call.whole && assembly_.lacking() && peer_.site.is_leader(peer_.id);
+  if (call.asks() && !is_elected &&
+      (!probe_ ||
+       std::tuple(call.whole, call.stage, rival) > std::tuple(assembly_.holds_all(), probe_->stage(), own))) {
     probe_.reset();
     gave_way_at_ = now;
   }
-  if (!casting_ || call.stage != Call::Stage::casting || strength_ > kTakeOverRatio * call.strength) return;
-  if (call.strength > kTakeOverRatio * strength_ || rival > own) stop(now);
+  const double strength = strength_of(promise_);
+  if (!casting_ || call.stage != Call::Stage::casting || strength > kTakeOverRatio * call.strength) return;
+  if (call.strength > kTakeOverRatio * strength || rival > own) stop(now);
 }
 
 Time Bid::poll(Time now) {
@@ -156,7 +172,7 @@ Time Bid::poll_probe(Time now, Probe& probe) {
 void Bid::begin_cast(Time now, const Finding& found, double promise) {
   probe_.reset();
   casting_ = true;
-  strength_ = strength_of(promise);
+  promise_ = promise;
   without_cast_ = found.without_cast();
   expected_ = found.members;
   began_at_ = paid_at_ = now;
@@ -190,7 +206,8 @@ Time Bid::poll_cast(Time now, Caster& caster) {
   due_ = now + std::max(std::clamp(now - began_at_, kCallGapMin, kCallGapMax), afforded);
   channel_.cast_at = now;
   // A train cannot show what a beacon's buffer lets through, nor what becomes of the channel and the crowd later.
-  const bool pays = caster.goodput() * static_cast<double>(caster.members()) >= without_cast_;
+  const double benefit = paid_at_ - began_at_ > 2 * kSlowPatience ? kChangeOverRatio : 1;
+  const bool pays = benefit * caster.goodput() * static_cast<double>(caster.members()) >= without_cast_;
   if (pays || !caster.is_busy()) paid_at_ = now;
   if (now - paid_at_ < kSlowPatience + 4 * round_trip_) return due;
   channel_.achieved = {caster.goodput(), now};

@@ -30,6 +30,8 @@ class Bid {
 
   // Probes, if `has_room` and that is due, and tells the wisher how things stand.
   void on_wish(Time now, link::ConnectionId connection, const Wish& wish, bool has_room);
+  // Probes unasked, on a channel that is known to be shared.
+  void volunteer(Time now, const fetch::Parent& member);
   void remove(link::ConnectionId connection) { wishers_.erase(connection); }
   void on_answer(Time now, MemberId member, const link::Address& from, const Answer& answer);
   // Another holder has called for the same version.
@@ -90,7 +92,7 @@ class Bid {
 
   std::optional<Caster> caster_;
   bool casting_ = false;
-  double strength_ = 0, without_cast_ = 0;
+  double promise_ = 0, without_cast_ = 0;
   std::size_t expected_ = 0;  // members
   Time idle_at_ = kLongAgo;
   Time paid_at_ = kLongAgo;  // when it last did better than unicast would

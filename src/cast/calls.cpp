@@ -19,26 +19,29 @@ Bytes Call::encode() const {
   Bytes message;
   Writer out(message);
   out.u8(static_cast<std::uint8_t>(stage) | bit(whole, 3));
-  outlook.write(out);
+  if (stage != Stage::present) outlook.write(out);
   out.fixed(port);
   out.fixed(limit);
   out.u8(serial);
   out.varint(std::min(members, kMembersMax));
   write_rate(out, strength);
+  out.raw(word);
   return message;
 }
 
 std::optional<Call> Call::parse(ByteView message) {
   Reader in(message);
   const std::uint8_t flags = in.u8();
-  const Call call{.stage = static_cast<Stage>(flags & 7),
+  const auto stage = static_cast<Stage>(flags & 7);
+  const Call call{.stage = stage,
                   .whole = has(flags, 3),
-                  .outlook = Outlook::read(in),
+                  .outlook = stage == Stage::present ? Outlook{} : Outlook::read(in),
                   .port = in.fixed<std::uint16_t>(),
                   .limit = in.fixed<std::uint16_t>(),
                   .serial = in.u8(),
                   .members = in.varint32(kMembersMax),
-                  .strength = read_rate(in)};
+                  .strength = read_rate(in),
+                  .word = to_bytes(in.rest())};
   return in.done() && call.stage <= Stage::present ? std::optional(call) : std::nullopt;
 }
 

@@ -26,6 +26,7 @@ struct Call {
   std::uint8_t serial = 0;           // within a probe, from 1
   std::uint32_t members = 0;
   double strength = 0;  // of a cast that runs, against its rivals
+  Bytes word{};         // of a candidate for gateway, from site::Site
 
   [[nodiscard]] bool asks() const { return stage <= Stage::timing; }
   [[nodiscard]] Bytes encode() const;

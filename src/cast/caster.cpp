@@ -12,6 +12,8 @@ constexpr Duration kReportGapMin = 10ms, kReportGapMax = 120ms, kRestMin = 25ms;
 // If every member hurries, there is a report for so many packets, and the first to tell of a loss speaks for the rest.
 constexpr double kSpreadPackets = 8, kEndingSpreadPackets = 2;
 constexpr double kDirectGainMin = 0.05;  // over multicast alone, for which it is worth filling the air
+constexpr double kAirLossMin = 0.03;
+constexpr std::uint64_t kLossKnownAfter = 500;  // packets
 constexpr std::size_t kRoundTripsKept = 15;
 constexpr std::uint32_t kUnaskedSegments = 16;
 constexpr int kBatchesMax = 8;  // in one poll, so that input is read between them
@@ -25,7 +27,7 @@ Caster::Caster(Time now, const Settings& settings, const link::Suite& suite, con
       emitter_(suite, settings.invitation, settings.towards, assembler.coder(), outputs),
       stock_(assembler, settings.slot, outputs),
       audience_(suite, settings.invitation.key, settings.survival),
-      pace_(now, settings.link, settings.cap),
+      pace_(now, settings.link, settings.direct / settings.survival, settings.cap),
       expected_(settings.members),
       round_trip_(settings.round_trip),
       began_at_(now),
@@ -61,6 +63,11 @@ Time Caster::poll(Time now) {
 
 void Caster::stop(Time now) {
   if (!std::exchange(ended_, true)) tick_soon(now);
+}
+
+double Caster::loss_gap() const {
+  const rate::Loss& loss = audience_.loss();
+  return loss.share > kAirLossMin && packets_sent_ > kLossKnownAfter ? loss.run / loss.share : 0;
 }
 
 // ---- Running ----
@@ -116,7 +123,7 @@ double Caster::send_copy(const link::Address& to, ByteView datagram) {
 
 bool Caster::send_to_few(Time now, const Plan::Choice& choice) {
   const auto few = static_cast<double>(choice.only_for.size());
-  const bool has_lane = direct_.ready_at(now) < now + kWaitForSupply;
+  const bool has_lane = direct_.ready_at(now, pace_.bursts()) < now + kWaitForSupply;
   // A multicast would also have helped some who have yet to ask.
   const bool is_cheaper = has_lane || (std::isinf(settings_.cap) && 2 * (few + 1) * pace_.best_rate() < direct_link());
   if (few == 0 || !on_lan() || !is_cheaper) return false;
@@ -132,7 +139,13 @@ bool Caster::send_batch(Time now) {
   const int count = pace_.batch();
   for (int place = 0; place < count; ++place) {
     const auto choice = plan_.next(now, emitter_.counter());
-    if (!choice) return false;
+    if (!choice) {
+      const auto early = stock_.onward().next(now, plan_.wanted(), audience_.loss().share);
+      if (!early) return false;
+      pace_.on_sent(emitter_.send_recoded(now, *early, rate::half_of(place, count)));
+      ++packets_sent_;
+      continue;
+    }
     if (send_to_few(now, *choice)) continue;
     pace_.on_sent(emitter_.send_data(now, *choice, stock_.bytes(choice->blob), rate::half_of(place, count)));
     packets_sent_ += choice->blob.page ? 0 : 1;
@@ -142,7 +155,7 @@ bool Caster::send_batch(Time now) {
 }
 
 Time Caster::send_direct(Time now) {
-  while (direct_.ready_at(now) <= now) {
+  while (direct_.ready_at(now, pace_.bursts()) <= now) {
     if (direct_to_.empty()) {
       const auto choice = audience_.addresses().empty() ? std::nullopt : plan_.next(now, emitter_.counter());
       if (!choice) return kNever;
@@ -152,7 +165,7 @@ Time Caster::send_direct(Time now) {
     direct_.on_sent(send_copy(direct_to_.back(), direct_packet_));
     direct_to_.pop_back();
   }
-  return direct_.ready_at(now);
+  return direct_.ready_at(now, pace_.bursts());
 }
 
 Time Caster::run(Time now) {

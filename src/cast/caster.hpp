@@ -50,6 +50,7 @@ class Caster {
   [[nodiscard]] double goodput() const {
     return (rate() - pace_.rate() + pace_.best_rate()) * (1 - audience_.loss().share);
   }
+  [[nodiscard]] double loss_gap() const;
   [[nodiscard]] bool is_busy() const { return !idle_ && !yielding_; }
   [[nodiscard]] std::size_t members() const { return audience_.size(); }
   [[nodiscard]] std::uint64_t packets_sent() const { return packets_sent_; }

@@ -6,6 +6,7 @@ namespace kestrel::cast {
 namespace {
 
 constexpr Duration kReviewEvery = 25ms;
+constexpr Duration kWordSpreads = 700ms;  // to the caster that a new gateway displaces, and from there to its members
 constexpr Counter kAnnouncementsAwaited = 32;
 
 // In a simulation, keys derive from the entropy, and must not be those of the handshakes.
@@ -25,8 +26,8 @@ Casts::Casts(const Settings& settings, const site::Caps& caps, const link::Endpo
       random_(seed),
       suite_(suite_for(link)),
       calls_(*suite_, link.fleet_secret),
-      peer_{settings_, caps,    view.up_cap, view.catalogue, view.fetcher, view.site,
-            assembler, *suite_, calls_,      random_,        outputs},
+      peer_{settings_, own_id_,   caps,    view.up_cap, view.catalogue, view.fetcher,
+            view.site, assembler, *suite_, calls_,      random_,        outputs},
       keyring_(*suite_, view.fetcher.parents(), random_, outputs),
       sending_(peer_, [this](Scope scope, wire::Slot slot) { return invite(scope, slot); }) {
   if (!settings.group || settings.broadcast_bits_per_second == 0) return;
@@ -98,7 +99,10 @@ bool Casts::on_probing(Time now, const link::Address& from, const Envelope& enve
 }
 
 void Casts::on_call(Time now, const link::Address& from, const Envelope& envelope, const Call& call) {
-  if (call.outlook.scope == Scope::lan) peer_.outputs.on_heard({from.ip, call.port}), presence_.on_call(now, call);
+  if (call.outlook.scope == Scope::lan) {
+    peer_.outputs.on_heard(now, {from.ip, call.port}, call.word);
+    presence_.on_call(now, envelope.member, call);
+  }
   if (call.stage == Call::Stage::present) return;
   const catalogue::Version* version = peer_.catalogue.find(call.outlook.version);
   if (version != nullptr) sending_.on_rival(now, from, version->slot, envelope.member, call);
@@ -207,6 +211,11 @@ Time Casts::poll(Time now) {
     reviewed_at_ = now;
     following_.review(now);
     presence_.review(now);
+    following_.set_gathering(now, presence_.is_gathering(now), presence_.is_jammed(now));
+    leads_since_ = peer_.site.is_leader(own_id_) ? std::min(leads_since_, now) : kNever;
+    if (following_.follows_inside() ? leads_since_ < now - kWordSpreads
+                                    : leads_since_ <= now && following_.awaits_inside(now))
+      sending_.volunteer(now);
     // A gateway on the radio fills the channel with what it fetches.
     if (sending_.is_crowded_out(now)) following_.hush(now, Scope::lan, 4 * kReviewEvery);
     tuner_.review(now, lacks_any() || peer_.catalogue.is_blank(), sending_.active() > 0);
@@ -215,7 +224,8 @@ Time Casts::poll(Time now) {
   const Time broadcast_due = broadcaster_ ? broadcaster_->poll(now) : kNever;
   if (Broadcast* pass = broadcaster_ ? broadcaster_->pass() : nullptr)
     sending_.count_sent(pass->slot(), pass->take_packets());
-  return std::min({keyring_due_, following_due, broadcast_due, sending_.poll(now)});
+  const Time review_due = presence_.is_greeting() ? reviewed_at_ + kReviewEvery : kNever;
+  return std::min({review_due, keyring_due_, following_due, broadcast_due, sending_.poll(now)});
 }
 
 // ---- How it stands ----
@@ -226,7 +236,10 @@ bool Casts::holds_back() const {
 }
 
 site::InCast Casts::part_inside(Time now) const {
-  return sending_.casts_inside() ? site::InCast::casts : following_.part_inside(now);
+  if (sending_.casts_inside()) return site::InCast::casts;
+  return std::max(following_.part_inside(now), presence_.is_gathering(now) || following_.awaits_inside(now)
+                                                   ? site::InCast::follows
+                                                   : site::InCast::none);
 }
 
 Tally Casts::tally(wire::Slot slot) const {

@@ -30,6 +30,8 @@ class Casts {
   void add(Time now, link::ConnectionId connection);
   void remove(link::ConnectionId connection) { sending_.remove(connection); }
   void set_caps(Time now, const site::Caps& caps);
+  // This peer is about to dial that one, so its crowd is likely to be on the way there.
+  void aim(const link::Address& contact) { presence_.aim(contact); }
   void close(Time now, wire::Slot slot);
   // Call after the Assembler has had it.
   void notify(Time now, const store::Notice& notice);
@@ -44,10 +46,12 @@ class Casts {
   // Whether unicast has been stopped for any version.
   [[nodiscard]] bool holds_back() const;
   // Whether a cast inside the site is being set up, serves a crowd, or brings this peer a whole version.
-  [[nodiscard]] bool fills_channel(Time now) const { return following_.fills_channel(now); }
+  [[nodiscard]] bool fills_channel(Time now) const {
+    return presence_.is_in_crowd(now) || following_.fills_channel(now);
+  }
   [[nodiscard]] bool awaits_key(Time now) const {
     const auto id = following_.crowded_cast(now);
-    return id && !keyring_.has_key(*id);
+    return id && keyring_.is_overdue(now, *id);
   }
   // Whether a cast from inside the site brings all of that version.
   [[nodiscard]] bool feeds_inside(wire::Slot slot) const { return following_.is_held_inside(polled_at_, slot); }
@@ -56,8 +60,17 @@ class Casts {
     return sending_.fills_lan(now) || following_.part_inside(now) == site::InCast::behind;
   }
   [[nodiscard]] site::InCast part_inside(Time now) const;
-  // Of casts inside the site, since the last call.
-  wire::Neighbour::Hearing take_hearing() { return following_.take_hearing(); }
+  [[nodiscard]] bool hears_caster(Time now) const {
+    const auto id = following_.crowded_cast(now);
+    return following_.follows_inside() || (id && !keyring_.has_key(*id));
+  }
+  // As in site::Site::Demand.
+  [[nodiscard]] std::optional<double> loss_gap() const { return sending_.loss_gap(); }
+  // Of casts and calls inside the site, since the last call.
+  wire::Neighbour::Hearing take_hearing() {
+    const auto casts = following_.take_hearing(), calls = presence_.take_hearing();
+    return {casts.sent + calls.sent, casts.heard + calls.heard};
+  }
   [[nodiscard]] Tally tally(wire::Slot slot) const;
 
  private:
@@ -85,7 +98,7 @@ class Casts {
   Tuner tuner_{peer_};
   Presence presence_{peer_};
   std::optional<Broadcaster> broadcaster_;
-  Time keyring_due_ = kNever, reviewed_at_ = kLongAgo, polled_at_ = kLongAgo;
+  Time keyring_due_ = kNever, leads_since_ = kNever, reviewed_at_ = kLongAgo, polled_at_ = kLongAgo;
 };
 
 }  // namespace kestrel::cast

@@ -16,20 +16,21 @@ Blob blob_of(const Piece& piece) { return {piece.segment(), piece.blob_id().page
 
 }  // namespace
 
-void Collector::add(Time now, Counter counter, const DataHeader& header, ByteView payload) {
-  if (payload.size() != assembly_.head->geometry.symbol_bytes) return;
-  payload = payload.first(assembler_.coder().payload_bytes(assembly_.head->geometry.symbol_bytes));
+void Collector::add(Time now, Counter counter, const DataHeader& header, ByteView body) {
+  const std::uint32_t symbol_bytes = assembly_.head->geometry.symbol_bytes;
+  if (header.recoded ? body.size() <= symbol_bytes : body.size() != symbol_bytes) return;
+  body = body.first(body.size() - symbol_bytes + assembler_.coder().payload_bytes(symbol_bytes));
   heard_ += is_direct(counter) ? 0 : 1;
-  if (deliver(now, counter, header, payload)) return;
+  if (deliver(now, counter, header, body)) return;
   if (early_.size() == kEarlyMax) early_.pop_front();
-  early_.push_back({now, counter, header, to_bytes(payload)});
+  early_.push_back({now, counter, header, to_bytes(body)});
 }
 
 void Collector::retry(Time now) {
   if (early_.empty()) return;
   if (assembly_.wanting()) assembler_.open_ahead(now, assembly_.slot);
   std::erase_if(early_, [&](const Early& early) {
-    return deliver(now, early.counter, early.header, early.payload) || now - early.at > kEarlyLasts;
+    return deliver(now, early.counter, early.header, early.body) || now - early.at > kEarlyLasts;
   });
 }
 
@@ -39,8 +40,11 @@ std::shared_ptr<Piece> Collector::find_page(const Name& name) const {
   return found == assembly_.pages.end() ? nullptr : *found;
 }
 
-bool Collector::deliver(Time now, Counter counter, const DataHeader& header, ByteView payload) {
+bool Collector::deliver(Time now, Counter counter, const DataHeader& header, ByteView body) {
   if (!assembly_.wanting()) return !assembly_.fetched || assembly_.holds_all();
+  // The caster may have passed on another's forgery in good faith, and still be worth following.
+  if (header.recoded && (spool_ || assembler_.wary(now))) return true;
+  const ByteView payload = body.last(assembler_.coder().payload_bytes(assembly_.head->geometry.symbol_bytes));
   const Name& name = header.name;
   const bool of_segment = name.kind == Name::Kind::segment;
   if (const auto segment = static_cast<std::uint32_t>(name.number); of_segment && spool_ && spool_->takes(segment)) {
@@ -65,13 +69,16 @@ bool Collector::deliver(Time now, Counter counter, const DataHeader& header, Byt
   track.latest = heard_;
   if (!std::exchange(track.arriving, true)) assembler_.add_sender(*piece, false);
   const std::uint64_t failures = assembler_.failures();
-  const Outcome outcome = assembler_.accept(
-      now, *piece, {header.group, coefficients_.of(counter, layout, header.group), payload}, std::nullopt);
+  const ByteView coefficients =
+      header.recoded ? body.first(body.size() - payload.size()) : coefficients_.of(counter, layout, header.group);
+  const Outcome outcome = assembler_.accept(now, *piece, {header.group, coefficients, payload}, std::nullopt);
   if (outcome != Outcome::gained && outcome != Outcome::finished) return true;
   gained_at_ = now;
   ++useful_packets_;
   finished_ |= outcome == Outcome::finished;
-  spoilt_ |= assembler_.failures() != failures;
+  track.recoded |= header.recoded;
+  recoded_packets_ += header.recoded ? 1 : 0;
+  spoilt_ |= assembler_.failures() != failures && !track.recoded;
   if (piece->closed()) tracks_.erase(piece->id());
   return true;
 }

@@ -18,7 +18,7 @@ class Collector {
   ~Collector() { release(); }
 
   // A packet that comes before the index, or while the disk is being asked, is kept for a while.
-  void add(Time now, Counter counter, const DataHeader& header, ByteView payload);
+  void add(Time now, Counter counter, const DataHeader& header, ByteView body);
   // Tries those again.
   void retry(Time now);
   // Lets go of the blobs that the cast has left, as of that counter. Until then no other sender is sought for them.
@@ -40,8 +40,10 @@ class Collector {
   void add_runs(Report& report) const;
 
   [[nodiscard]] Time gained_at() const { return gained_at_; }
-  // Since the last call: its useful packets, whether a blob has been finished, and whether one has failed its hash.
+  // Since the last call: its useful packets, those of them that were recoded, whether a blob has been finished, and
+  // whether one has failed its hash with no recoded packet to explain that.
   std::uint64_t take_useful_packets() { return std::exchange(useful_packets_, 0); }
+  std::uint64_t take_recoded_packets() { return std::exchange(recoded_packets_, 0); }
   bool take_finished() { return std::exchange(finished_, false); }
   bool take_spoilt() { return std::exchange(spoilt_, false); }
 
@@ -50,17 +52,17 @@ class Collector {
     Time at;
     Counter counter;
     DataHeader header;
-    Bytes payload;
+    Bytes body;
   };
   // A piece that the cast has added to.
   struct Track {
     std::shared_ptr<assemble::Piece> piece;
     std::uint64_t latest = 0;  // as heard_ was then
-    bool arriving = false;
+    bool arriving = false, recoded = false;
   };
 
   // Returns false if it is too early for it.
-  bool deliver(Time now, Counter counter, const DataHeader& header, ByteView payload);
+  bool deliver(Time now, Counter counter, const DataHeader& header, ByteView body);
   [[nodiscard]] std::shared_ptr<assemble::Piece> find_page(const Name& name) const;
   [[nodiscard]] bool is_needed(const assemble::Piece& piece) const;
   [[nodiscard]] bool waits(const assemble::Piece& piece) const;
@@ -75,7 +77,7 @@ class Collector {
   std::uint32_t width_ = 0;
   std::uint64_t heard_ = 0;  // packets by multicast
   Time gained_at_ = kLongAgo;
-  std::uint64_t useful_packets_ = 0;
+  std::uint64_t useful_packets_ = 0, recoded_packets_ = 0;
   bool finished_ = false, spoilt_ = false;
 };
 

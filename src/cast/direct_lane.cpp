@@ -3,8 +3,7 @@
 namespace kestrel::cast {
 namespace {
 
-// Each beacon's burst makes a queue, which should just have emptied by the next. Unicast that keeps a longer one, such
-// as the gateway's own, goes first.
+// Unicast that keeps a longer queue, such as the gateway's own, goes first.
 constexpr double kQueueGoal = 0.008, kPeriodsToSettle = 8;
 constexpr double kShareMin = 0.05, kShareMax = 1.5;  // since the room is only a guess
 constexpr double kBucketSeconds = 0.006, kBatchSeconds = 0.003;
@@ -18,10 +17,11 @@ void DirectLane::on_queue(Time now, double queue, Duration period) {
   share_ = std::clamp(share_ * std::exp(step * periods), kShareMin, kShareMax);
 }
 
-Time DirectLane::ready_at(Time now) {
+Time DirectLane::ready_at(Time now, const Bursts& bursts) {
   if (rate() <= 0) return kNever;
-  bucket_.fill(now, rate(), kBucketSeconds * rate());
-  return bucket_.credit() >= 0 ? now : bucket_.ready_at(rate(), kBatchSeconds * rate());
+  const double peak = rate() * bursts.haste();
+  bucket_.fill(now, peak, kBucketSeconds * peak);
+  return std::max(bursts.free_at(now), bucket_.credit() >= 0 ? now : bucket_.ready_at(peak, kBatchSeconds * peak));
 }
 
 }  // namespace kestrel::cast

@@ -34,6 +34,18 @@ std::uint32_t Emitter::send_data(Time now, const Plan::Choice& choice, ByteView 
   return multicast(link::Kind::cast_data, data_, message_);
 }
 
+std::uint32_t Emitter::send_recoded(Time now, const Onward::Choice& choice, rate::Half half) {
+  const auto& [piece, group] = choice;
+  const code::Layout& layout = piece->decoder().layout();
+  const std::size_t members = layout.members(group).size();
+  const ByteSpan room =
+      begin({Name::of({piece->segment()}), static_cast<std::uint8_t>(group), rate::stamp_of(now), half, true},
+            members + layout.symbol_bytes());
+  piece->decoder().recode(group, random_, room.first(members),
+                          room.subspan(members, coder_.payload_bytes(layout.symbol_bytes())));
+  return multicast(link::Kind::cast_data, data_, message_);
+}
+
 Bytes Emitter::seal_direct(Time now, const Plan::Choice& choice, ByteView blob) {
   write_data(now, choice, blob, rate::Half::neither, direct_);
   return to_bytes(cipher_.seal({link::Kind::cast_data, id_, direct_++}, message_));

@@ -3,8 +3,10 @@
 
 #include "assemble/coder.hpp"
 #include "cast/cipher.hpp"
+#include "cast/onward.hpp"
 #include "cast/outputs.hpp"
 #include "cast/plan.hpp"
+#include "crypto/hash.hpp"
 #include "link/session.hpp"
 
 namespace kestrel::cast {
@@ -18,11 +20,13 @@ class Emitter {
         towards_(towards),
         cipher_(suite, invitation.key),
         coefficients_(invitation.key),
+        random_(link::first_word(crypto::hmac(invitation.key, as_bytes("kestrel cast 1 mixes")))),
         coder_(coder),
         outputs_(outputs) {}
 
   // Each returns the size of the IP packet.
   std::uint32_t send_data(Time now, const Plan::Choice& choice, ByteView blob, rate::Half half);
+  std::uint32_t send_recoded(Time now, const Onward::Choice& choice, rate::Half half);
   // A data packet that is to go by unicast.
   Bytes seal_direct(Time now, const Plan::Choice& choice, ByteView blob);
   std::uint32_t send(ByteView datagram);
@@ -44,6 +48,7 @@ class Emitter {
   link::Address towards_;
   Cipher cipher_;
   Coefficients coefficients_;
+  Random random_;
   const assemble::Coder& coder_;
   Outputs& outputs_;
   Counter data_ = 0, ticks_ = 0, direct_ = kFirstDirect;

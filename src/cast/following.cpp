@@ -99,6 +99,7 @@ void Following::gather(Time now, Member& member) {
   Version& version = versions_[member.slot()];
   Collector& collector = member.collector();
   version.received += member.take_packets();
+  version.recoded += collector.take_recoded_packets();
   useful_packets_[scope_of(member.invitation().id) == Scope::lan] += collector.take_useful_packets();
   changed_ |= collector.take_finished();
   if (!collector.take_spoilt() || now < version.distrusted_until) return;
@@ -147,8 +148,13 @@ Time Following::hold_unicast(Time now) {
   };
   const site::Sides<bool> hushed{.far = is_hushed(Scope::routed), .near = is_hushed(Scope::lan)};
   for (const assemble::Assembly& assembly : peer_.assembler.assemblies()) {
+    const bool awaits = assembly.wanting() && trusts(now, assembly.slot) && !is_heard(assembly.slot) &&
+                        side(Scope::lan).wishes.awaits(now, assembly.slot);
+    if (awaits) due = std::min(due, now + kHushOnLan);
     // From far away an index comes a round trip sooner by unicast.
-    site::Sides<bool> on_cast{.far = (hushed.far && assembly.blobs) || hushed.near, .near = hushed.near};
+    site::Sides<bool> on_cast{
+        .far = (hushed.far && assembly.blobs) || hushed.near || ((awaits || gathering_) && !peer_.site.leads()),
+        .near = hushed.near || awaits};
     for (const auto& [id, member] : members_) {
       if (!member.follows() || member.one_way()) continue;
       // Unicast would take the channel from a more urgent cast.
@@ -189,10 +195,6 @@ void Following::review(Time now) {
       if (!assembly.wanting() || !peer_.speaks(now, scope) || !trusts(now, slot)) {
         wishes.close(slot);
       } else if (!is_followed(slot, scope) && !feeds_inside(slot)) {
-        const auto yields = [&](const assemble::Assembly& other) {
-          return other.head->priority < assembly.head->priority && is_followed(other.slot, scope);
-        };
-        if (assembly.head->priority > 0 && std::ranges::any_of(assemblies, yields)) wishes.succeed(now, slot);
         const auto round_trip = wishes.consider(now, assembly);
         // By the time that a call could come, unicast would have filled the link for a round trip.
         if (round_trip && !near) hush(now, scope, 2 * *round_trip + 100ms);
@@ -208,6 +210,10 @@ bool Following::trusts(Time now, wire::Slot slot) const {
   return found == versions_.end() || now >= found->second.distrusted_until;
 }
 
+bool Following::is_heard(wire::Slot slot) const {
+  return std::ranges::any_of(members_, [&](const auto& entry) { return entry.second.slot() == slot; });
+}
+
 bool Following::is_followed(wire::Slot slot, Scope scope) const {
   return std::ranges::any_of(members_, [&](const auto& entry) {
     return scope_of(entry.first) == scope && entry.second.slot() == slot && entry.second.follows();
@@ -221,6 +227,11 @@ std::optional<CastId> Following::crowded_cast(Time now) const {
 bool Following::fills_channel(Time now) const {
   return now < std::max(sides_.front().hush.until(), crowd_at_ + kCrowdLasts) ||
          std::ranges::any_of(members_, [&](const auto& entry) { return feeds_inside(entry.second.slot()); });
+}
+
+bool Following::follows_inside() const {
+  return std::ranges::any_of(members_,
+                             [](const auto& one) { return scope_of(one.first) == Scope::lan && one.second.follows(); });
 }
 
 bool Following::feeds_inside(wire::Slot slot) const {
@@ -247,7 +258,8 @@ site::InCast Following::part_inside(Time now) const {
 }
 
 void Following::add_to(Time now, wire::Slot slot, Tally& tally) const {
-  if (const auto found = versions_.find(slot); found != versions_.end()) tally.received = found->second.received;
+  if (const auto found = versions_.find(slot); found != versions_.end())
+    tally.received = found->second.received, tally.recoded = found->second.recoded;
   if (is_followed(slot, Scope::lan) || is_followed(slot, Scope::routed)) tally.part = Part::member;
   if (!trusts(now, slot)) tally.obstacle = Obstacle::spoilt;
   for (const Side& each : sides_) {

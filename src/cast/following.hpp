@@ -25,6 +25,11 @@ class Following {
     side(outlook.scope).wishes.on_outlook(now, slot, from, outlook.obstacle);
   }
   void hush(Time now, Scope scope, Duration by);
+  // Call before each review, with what Presence says.
+  void set_gathering(Time now, bool gathering, bool jammed) {
+    if (std::exchange(gathering_, gathering) || gathering) due_ = now;
+    if (jammed) side(Scope::lan).wishes.on_shared(now);
+  }
   // The store has said something that early packets may have waited for.
   void retry(Time now, bool planned);
   void close(Time now, wire::Slot slot);
@@ -39,6 +44,9 @@ class Following {
   bool take_change() { return std::exchange(changed_, false); }
   [[nodiscard]] const site::Sides<std::uint64_t>& useful_packets() const { return useful_packets_; }
   [[nodiscard]] bool fills_channel(Time now) const;
+  // Whether the LAN has just had a cast, or is about to.
+  [[nodiscard]] bool awaits_inside(Time now) const { return sides_.front().wishes.is_shared(now); }
+  [[nodiscard]] bool follows_inside() const;
   [[nodiscard]] bool feeds_inside(wire::Slot slot) const;
   [[nodiscard]] bool is_held_inside(Time now, wire::Slot slot) const;
   [[nodiscard]] site::InCast part_inside(Time now) const;
@@ -55,7 +63,7 @@ class Following {
     Hush hush;
   };
   struct Version {
-    std::uint64_t received = 0;
+    std::uint64_t received = 0, recoded = 0;
     Time distrusted_until = kLongAgo;
     Duration distrust{};
     Time held_inside_at = kLongAgo;
@@ -63,6 +71,7 @@ class Following {
 
   Side& side(Scope scope) { return sides_.at(static_cast<std::size_t>(scope)); }
   [[nodiscard]] bool trusts(Time now, wire::Slot slot) const;
+  [[nodiscard]] bool is_heard(wire::Slot slot) const;
   [[nodiscard]] bool is_followed(wire::Slot slot, Scope scope) const;
   [[nodiscard]] Member::Role role(Time now, const Member& member);
   void gather(Time now, Member& member);
@@ -80,7 +89,7 @@ class Following {
   Time due_ = kNever;
   Time crowd_at_ = kLongAgo;  // a call has said that a crowd shares the LAN
   std::optional<CastId> crowded_cast_;
-  bool changed_ = false;
+  bool changed_ = false, gathering_ = false;
 };
 
 }  // namespace kestrel::cast

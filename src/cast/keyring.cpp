@@ -4,15 +4,15 @@ namespace kestrel::cast {
 namespace {
 
 constexpr std::size_t kCastsMax = 64, kKeptMax = 32768, kAskersMax = 64;
-constexpr Duration kForgetAfter = 5s, kKeepFor = 8s;
-constexpr Duration kAskGapOnLan = 30ms, kAskGapBeyond = 100ms, kAskGapMax = 4s, kAskSpacing = 5ms;
+constexpr Duration kForgetAfter = 5s, kKeepFor = 8s, kOverdueAfter = 1500ms;
+constexpr Duration kAskGapMin = 100ms, kAskGapUrged = 250ms, kAskGapMax = 4s, kAskSpacing = 5ms;
 constexpr std::uint64_t kAskedAtRandom = 2;
 
 }  // namespace
 
 Keyring::Cast* Keyring::entry(Time now, CastId id) {
   if (casts_.size() == kCastsMax && !casts_.contains(id)) return nullptr;
-  return &casts_.try_emplace(id, Cast{.heard_at = now}).first->second;
+  return &casts_.try_emplace(id, Cast{.heard_at = now, .since = now}).first->second;
 }
 
 bool Keyring::open(Time now, Time at, Cast& cast, const link::Address& from, ByteSpan datagram,
@@ -61,9 +61,14 @@ void Keyring::on_query(Time now, link::ConnectionId from, CastId id) {
   if (cast.askers.size() < kAskersMax && std::ranges::count(cast.askers, from) == 0) cast.askers.push_back(from);
 }
 
+bool Keyring::is_overdue(Time now, CastId id) const {
+  const auto found = casts_.find(id);
+  return found != casts_.end() && !found->second.proven && now - found->second.since > kOverdueAfter;
+}
+
 void Keyring::urge(Time now, CastId id) {
   if (const auto found = casts_.find(id); found != casts_.end())
-    found->second.ask_at = std::min(found->second.ask_at, now + kAskGapBeyond);
+    found->second.ask_at = std::min(found->second.ask_at, now + kAskGapUrged);
 }
 
 // It asks the caster if that is a neighbour, and a few others.
@@ -80,7 +85,7 @@ void Keyring::ask(Time now, CastId id, Cast& cast) {
     wanted -= drawn ? 1 : 0;
     if (drawn || is_caster(neighbour)) outputs_.tell(now, neighbour.connection(), Query{id});
   }
-  cast.ask_gap = std::clamp(cast.ask_gap * 5 / 4, on_lan ? kAskGapOnLan : kAskGapBeyond, kAskGapMax);
+  cast.ask_gap = std::clamp(cast.ask_gap * 5 / 4, kAskGapMin, kAskGapMax);
   cast.ask_at = now + cast.ask_gap;
   asked_at_ = now;
 }

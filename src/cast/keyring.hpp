@@ -30,6 +30,8 @@ class Keyring {
   Time poll(Time now);
 
   [[nodiscard]] bool knows(CastId id) const { return casts_.contains(id); }
+  // Whether its neighbours have had the time to pass that key on, and have not.
+  [[nodiscard]] bool is_overdue(Time now, CastId id) const;
   [[nodiscard]] bool has_key(CastId id) const { return knows(id) && casts_.at(id).proven; }
 
  private:
@@ -43,7 +45,7 @@ class Keyring {
     Cipher cipher;
   };
   struct Cast {
-    Time heard_at;
+    Time heard_at{}, since;
     std::optional<Key> key;
     bool proven = false;
     // Until it is:

@@ -139,6 +139,7 @@ Time Member::poll(Time now, const Role& role) {
   }
   const Time due = report_due(now, role);
   if (now < due) return std::min(due, now + kLookEvery);
+  if (sensor_.is_bursting(now)) return now + kLookEvery / 4;
   Report report{.in_turn = wait_ <= 0, .lack = collector_.lack()};
   if (report.in_turn) report.stretch = sensor_.stretch(now), wait_ = 2 * random_.uniform();
   const bool all = is_asked() || serial_ < kFirstReports;

@@ -31,8 +31,8 @@ void write_hearing(Writer& out, const Hearing& hearing) {
 
 Hearing read_hearing(Reader& in) { return {read_count(in), read_share(in), 1 + read_count(in) / kRunUnits}; }
 
-constexpr std::array kSeconds{&Stretch::sending, &Stretch::arriving, &Stretch::queue, &Stretch::beacon,
-                              &Stretch::direct_queue};
+constexpr std::array kSeconds{&Stretch::sending, &Stretch::arriving,     &Stretch::queue,
+                              &Stretch::beacon,  &Stretch::since_beacon, &Stretch::direct_queue};
 constexpr std::array kCounts{&rate::Counts::settled, &rate::Counts::received, &rate::Counts::gaps,
                              &rate::Counts::skew_squared};
 
@@ -171,7 +171,8 @@ Name Name::of(const Blob& blob) {
 }
 
 void DataHeader::write(Writer& out) const {
-  out.u8(static_cast<std::uint8_t>(static_cast<unsigned>(name.kind) | static_cast<unsigned>(half) << 2));
+  out.u8(
+      static_cast<std::uint8_t>(static_cast<unsigned>(name.kind) | static_cast<unsigned>(half) << 2 | bit(recoded, 4)));
   out.fixed(stamp);
   static_assert(bundle::kSegmentsMax < 1 << 24);
   const bool is_page = name.kind == Name::Kind::page;
@@ -181,11 +182,12 @@ void DataHeader::write(Writer& out) const {
 
 DataHeader DataHeader::read(Reader& in) {
   const std::uint8_t flags = in.u8();
-  // Bit 4 is kept for a packet that carries its own coefficients. None is sent yet, so it is refused like the rest.
-  if (flags >> 2 > static_cast<int>(rate::Half::second)) in.fail();
+  if (flags >> 5 != 0 || (flags >> 2 & 3) > static_cast<int>(rate::Half::second)) in.fail();
   DataHeader header{.name = {static_cast<Name::Kind>(flags & 3)},
                     .stamp = in.fixed<rate::Stamp>(),
-                    .half = static_cast<rate::Half>(flags >> 2)};
+                    .half = static_cast<rate::Half>(flags >> 2 & 3),
+                    .recoded = has(flags, 4)};
+  if (header.recoded && header.name.kind != Name::Kind::segment) in.fail();
   const auto word = in.fixed<std::uint32_t>();
   header.group = static_cast<std::uint8_t>(word);
   header.name.number = header.name.kind == Name::Kind::page ? in.fixed<std::uint64_t>() : word >> 8;

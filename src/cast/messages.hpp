@@ -88,12 +88,13 @@ struct Name {
   auto operator<=>(const Name&) const = default;
 };
 
-// The payload follows it.
+// The coefficients follow it if it is recoded, and then the payload.
 struct DataHeader {
   Name name;
   std::uint8_t group = 0;
   rate::Stamp stamp = 0;
   rate::Half half = rate::Half::neither;
+  bool recoded = false;
 
   void write(Writer& out) const;
   static DataHeader read(Reader& in);
@@ -141,8 +142,9 @@ struct Stretch {
   double sending = 0, arriving = 0;      // seconds, by each end's clock
   double queue = 0;                      // that the later one met
   double beacon = 0;                     // the period for which multicast waits, or zero
-  double direct_queue = 0;               // the least that the packets by unicast have lately met
-  double link = 0;                       // the rate at which the packets of a batch follow each other, or zero
+  double since_beacon = 0;
+  double direct_queue = 0;  // the mean that the packets by unicast have lately met
+  double link = 0;          // the rate at which the packets of a batch follow each other, or zero
   rate::Counts counts;
 };
 

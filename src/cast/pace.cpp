@@ -15,14 +15,18 @@ constexpr double kBeaconPackets = 124, kBeaconAirMax = 0.88;
 // The rate that has come out of a queue is remembered for so long. A cast that has no queue under that share of it
 // starts again from there, and believes it less each time.
 constexpr double kProofSeconds = 20, kRecoverBelow = 0.85, kProofDoubt = 0.93;
+constexpr Duration kBeaconLasts = 8s;    // since a full channel hides the gaps between bursts
+constexpr Duration kHops = 6ms;          // from the access point to a member, and from there to the caster
 constexpr double kFilterSeconds = 0.06;  // by which a member's measure lags
 constexpr double kQueueMax = 0.016;      // since everything else on the channel waits behind it
 
 }  // namespace
 
-Pace::Pace(Time now, double link, double cap)
+Pace::Pace(Time now, double link, double direct, double cap)
     : Pace(now, rate::Controller(rate::End::downlink, std::min(link, kOpeningMax), kQueueMax), cap) {
   best_ = link / 2;
+  proven_ = std::min(link, kOpeningMax) / 2;
+  direct_ = direct;
 }
 
 // Members behind one dish lose the same packets, which must count once.
@@ -63,8 +67,10 @@ void Pace::on_report(Time now, MemberId member, const Report& report, Duration r
     link_ = std::lerp(link_, reading.link, weight);
     beacon_at_ = now;
   }
-  if (now - beacon_at_ < 5 * beacon()) return;
-  beacon_ = 0;
+  if (now - beacon_at_ >= kBeaconLasts) beacon_ = 0;
+  bursts_.set(beacon(), from_seconds(beacon_ * std::min(1 - air_left(), kBeaconAirMax)));
+  if (stretch.beacon > 0) bursts_.on_began(now - from_seconds(stretch.since_beacon) - kHops);
+  if (beacon_ > 0) return;
   // Members that joined behind a standing queue take it for the path's own delay. But it lengthens the round trip
   // twice.
   const double hidden = (to_seconds(round_trip - round_trip_min) - reading.queue) / 2 - kQueueMax / 2;
@@ -76,6 +82,8 @@ void Pace::on_report(Time now, MemberId member, const Report& report, Duration r
   if (const auto counts = take_counts()) reading.fresh.add(0, *counts);
   rate::smooth(busy_, std::exchange(spilled_, false) ? 0 : 1, reading.elapsed, 0.1);
   recover(reading);
+  // A trickle says nothing of the channel's capacity, but the controller would take it for that at the next queue.
+  if (busy_ < 0.5 && reading.sent < rate() / 2 && reading.queue < 2 * kQueueMax) return;
   if (restarted_ && starting()) reading.link = std::min(reading.link, best_);
   own_delay_ += controller_.update(reading, busy_ > 0.5 && controller_.budget() < cap_).value_or(0);
 }
@@ -96,8 +104,9 @@ void Pace::recover(const rate::Reading& reading) {
 
 double Pace::rate() const {
   if (beacon_ == 0) return std::min(controller_.budget(), cap_);
-  return std::min(
-      {kBeaconPackets * rate::kPacketBytes / beacon_, std::max(kBeaconAirMax * link_, rate::kRateMin), cap_});
+  // The packets may also need the air to reach the access point.
+  const double air_max = std::min(kBeaconAirMax, direct_ > link_ ? direct_ / (direct_ + link_) : 1);
+  return std::min({kBeaconPackets * rate::kPacketBytes / beacon_, std::max(air_max * link_, rate::kRateMin), cap_});
 }
 
 int Pace::batch() const {
@@ -106,8 +115,12 @@ int Pace::batch() const {
 }
 
 Time Pace::ready_at(Time now) {
-  spilled_ |= bucket_.fill(now, rate(), std::max(kBucketSeconds * rate(), rate::kPacketBytes));
-  return bucket_.ready_at(rate());
+  const double peak = beacon_ > 0 ? 1.2 * bursts_.haste() * rate() : rate();
+  const double seconds = kBucketSeconds + to_seconds(bursts_.length());
+  spilled_ |= bucket_.fill(now, rate(), std::max(seconds * rate(), rate::kPacketBytes));
+  peak_.fill(now, peak, std::max(kBucketSeconds * peak, rate::kPacketBytes));
+  return beacon_ > 0 ? std::max({bucket_.ready_at(rate()), peak_.ready_at(peak), bursts_.free_at(now)})
+                     : bucket_.ready_at(rate());
 }
 
 }  // namespace kestrel::cast

@@ -16,6 +16,7 @@ constexpr std::uint32_t kCrowd = 24;
 
 struct Peer {
   const Settings& settings;
+  const link::PeerId& id;
   site::Caps caps;
   link::UpCap& account;  // of --up, to which all that the parts send is charged
   const catalogue::Catalogue& catalogue;

@@ -72,7 +72,7 @@ void Plan::take_need(Time now, const Report& report, bool behind, const Need& ne
 }
 
 void Plan::claim(Time now, Entry& entry, Rank rank, const wire::GroupCounts& counts, std::int64_t sent,
-                 const rate::Loss& loss) {
+                 const rate::Loss& loss, const std::vector<float>& since) {
   const code::Layout& layout = *entry.second.layout;
   std::vector<float> needs(layout.groups());
   for (std::uint32_t group = 0; group < layout.groups(); ++group) {
@@ -88,7 +88,7 @@ void Plan::claim(Time now, Entry& entry, Rank rank, const wire::GroupCounts& cou
   }
   // A member that waits may have gone by the time that its turn comes. If it has not, it asks again.
   const Time lapses_at = rank >= kWaiting ? now + kMemory + 2 * conditions_.answer_time : kNever;
-  raise(rank, {&entry, until(margin), needs, {}, lapses_at});
+  raise(rank, {&entry, until(margin), needs, since, lapses_at});
   // With nothing else to send, more packets cost nothing and may save a round trip.
   const double spare = kSpareMargin * (1 + std::min(1.0, to_seconds(conditions_.answer_time)));
   if (rank == kFirst) std::ranges::fill(needs, 0.5F);  // so that what members go on to ask for outweighs it
@@ -130,10 +130,12 @@ void Plan::admit(Time now) {
     for (auto bits = wanted_.word(word) & supply_.held().word(word); bits != 0; bits &= bits - 1) {
       if (queues_.contains(kFirst) && has_enough(queues_[kFirst])) return;
       const std::uint32_t segment = word * 64 + std::countr_zero(bits);
+      const std::vector<float> early = supply_.take_sent(segment);
       if (!passed_.test(segment)) {
         Entry* entry = job_for({segment});
         if (entry == nullptr) return;
-        claim(now, *entry, kFirst, {}, entry->second.sent - std::ssize(entry->second.log), conditions_.loss);
+        const std::int64_t sent = std::ssize(entry->second.log) + std::lround(std::reduce(early.begin(), early.end()));
+        claim(now, *entry, kFirst, {}, entry->second.sent - sent, conditions_.loss, early);
       }
       wanted_.set(segment, false);
     }

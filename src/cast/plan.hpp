@@ -23,6 +23,8 @@ class Supply {
   enum class State : std::uint8_t { ready, coming, failed };
   // Whether its bytes are in memory. If not, they are sent for.
   virtual State prepare(Time now, const Blob& blob) = 0;
+  // As in Onward.
+  virtual std::vector<float> take_sent(std::uint32_t segment) = 0;
 };
 
 class Plan {
@@ -50,6 +52,8 @@ class Plan {
   // What the packet with that counter is to be, if there is anything to send. It is valid until the next call.
   std::optional<Choice> next(Time now, Counter counter);
 
+  // The segments that the crowd needs whole, and whose first pass is still to come.
+  [[nodiscard]] const Bitmap& wanted() const { return wanted_; }
   // Whether nothing is under way, not even a read.
   [[nodiscard]] bool idle() const { return queues_.empty(); }
   // Whether it will soon have sent all that it has been asked for.
@@ -89,9 +93,9 @@ class Plan {
   Entry* job_for(const Blob& blob);
   void take_runs(Time now, const Report& report, bool behind);
   void take_need(Time now, const Report& report, bool behind, const Need& need);
-  // For a member that lacked `counts` when the job had sent `sent`.
+  // For a member that lacked `counts` when the job had sent `sent`. The packets since then were of these groups.
   void claim(Time now, Entry& entry, Rank rank, const wire::GroupCounts& counts, std::int64_t sent,
-             const rate::Loss& loss);
+             const rate::Loss& loss, const std::vector<float>& since = {});
   [[nodiscard]] std::int64_t packets_for(double need, double deviations, const rate::Loss& loss) const;
   [[nodiscard]] double first_margin() const;
   void raise(Rank rank, Claim fresh);

@@ -12,19 +12,28 @@ bool Sending::is_eligible(Scope scope, wire::Slot slot) const {
   const assemble::Assembly& assembly = peer_.assembler.at(slot);
   if (assembly.segments.hidden()) return false;
   if (assembly.holds_all()) return scope == Scope::lan || peer_.settings.broadcast_bits_per_second == 0;
-  return scope == Scope::lan && assembly.fetched && (peer_.site.leads() || !assembly.lacking()) &&
-         peer_.catalogue.versions().at(slot).stage != wire::Stage::head;
+  return scope == Scope::lan && assembly.fetched && (peer_.site.leads() || !assembly.lacking());
+}
+
+Bid& Sending::bid_for(Scope scope, const fetch::Parent& member, wire::Slot slot) {
+  const Place place = place_of(scope, member.remote().address);
+  return bids_.try_emplace({place, slot}, scope, slot, peer_, channels_[place], invite_).first->second.bid;
 }
 
 void Sending::on_wish(Time now, link::ConnectionId connection, const Wish& wish) {
   const catalogue::Version* version = peer_.catalogue.find(wish.version);
   if (version == nullptr || !peer_.is_on(wish.scope) || !is_eligible(wish.scope, version->slot)) return;
   if (wish.scope == Scope::routed && peer_.site.is_near(connection)) return;
-  const Place place = place_of(wish.scope, peer_.fetcher.parents().at(connection).remote().address);
-  Channel& channel = channels_[place];
-  Entry& entry =
-      bids_.try_emplace({place, version->slot}, wish.scope, version->slot, peer_, channel, invite_).first->second;
-  entry.bid.on_wish(now, connection, wish, active() < kActiveMax);
+  bid_for(wish.scope, peer_.fetcher.parents().at(connection), version->slot)
+      .on_wish(now, connection, wish, active() < kActiveMax);
+}
+
+void Sending::volunteer(Time now) {
+  const auto mate = std::ranges::find_if(peer_.fetcher.parents(), &fetch::Parent::near);
+  if (mate == peer_.fetcher.parents().end() || active() > 0 || !peer_.site.represents(now)) return;
+  const auto wanted = std::ranges::find_if(peer_.assembler.assemblies(), &assemble::Assembly::wanting);
+  if (wanted == peer_.assembler.assemblies().end()) return;
+  bid_for(Scope::lan, *mate, wanted->slot).volunteer(now, *mate);
 }
 
 void Sending::on_rival(Time now, const link::Address& from, wire::Slot slot, MemberId rival, const Call& call) {
@@ -65,6 +74,17 @@ std::uint32_t Sending::priority_under_way(Time now) const {
   return highest;
 }
 
+// Two casts would each take the other for a full channel, and both would end late.
+bool Sending::waits_its_turn(Place place, const Caster& caster) const {
+  return std::ranges::any_of(bids_, [&](const auto& one) {
+    const Caster* other = one.second.bid.running();
+    if (other == nullptr || other == &caster || one.first.first != place || !other->is_busy()) return false;
+    if (peer_.assembler.at(other->slot()).head->name != peer_.assembler.at(caster.slot()).head->name) return false;
+    return other->slot() > caster.slot() ? 2 * other->members() >= caster.members()
+                                         : other->members() > 2 * caster.members();
+  });
+}
+
 void Sending::inherit_pace(Place place, Caster& caster) const {
   for (const auto& [key, entry] : bids_) {
     const Caster* other = entry.bid.running();
@@ -83,7 +103,7 @@ Time Sending::poll(Time now) {
     Bid& bid = entry.bid;
     if (bid.invitation() == nullptr) continue;
     if (is_eligible(scope, slot)) entry.eligible_at = now;
-    if (now - entry.eligible_at > kLinger) bid.stop(now);
+    if (now - entry.eligible_at > (bid.running() != nullptr ? kLinger : 0s)) bid.stop(now);
     const bool trains_due = std::ranges::any_of(
         bids_, [here = place](const auto& one) { return one.first.first == here && one.second.bid.is_timing(); });
     if (const Time ready_at = peer_.may_send_at(now, scope); ready_at > now && entry.bid.running() != nullptr) {
@@ -92,7 +112,9 @@ Time Sending::poll(Time now) {
     }
     const bool was_casting = bid.caster() != nullptr;
     const std::uint64_t sent_before = was_casting ? bid.caster()->packets_sent() : 0;
-    if (was_casting) bid.caster()->set_yielding((scope == Scope::lan && trains_due) || priority_of(slot) < urgent);
+    if (was_casting)
+      bid.caster()->set_yielding((scope == Scope::lan && trains_due) || priority_of(slot) < urgent ||
+                                 waits_its_turn(place, *bid.caster()));
     due = std::min(due, bid.poll(now));
     Caster* caster = bid.caster();
     if (caster == nullptr) continue;
@@ -118,6 +140,14 @@ bool Sending::casts_inside() const {
   return std::ranges::any_of(bids_, [](const auto& one) {
     return one.first.first.scope == Scope::lan && (one.second.bid.running() != nullptr || one.second.bid.is_timing());
   });
+}
+
+std::optional<double> Sending::loss_gap() const {
+  for (const auto& [key, entry] : bids_) {
+    if (const Caster* caster = entry.bid.running(); caster != nullptr && key.first.scope == Scope::lan)
+      return caster->loss_gap();
+  }
+  return std::nullopt;
 }
 
 std::optional<CastId> Sending::crowded_cast() const {

@@ -10,6 +10,8 @@ class Sending {
   Sending(const Peer& peer, Bid::Invite invite) : peer_(peer), invite_(std::move(invite)) {}
 
   void on_wish(Time now, link::ConnectionId connection, const Wish& wish);
+  // It leads a crowd whose wishes would be slow to get through.
+  void volunteer(Time now);
   void on_rival(Time now, const link::Address& from, wire::Slot slot, MemberId rival, const Call& call);
   void on_read(const store::BlobRead& read);
   // That version has been opened, or is being cast by another.
@@ -25,6 +27,7 @@ class Sending {
   Bid* find(CastId id);
   [[nodiscard]] std::size_t active() const;
   [[nodiscard]] bool casts_inside() const;
+  [[nodiscard]] std::optional<double> loss_gap() const;
   [[nodiscard]] bool fills_lan(Time now) const;
   [[nodiscard]] std::optional<CastId> crowded_cast() const;
   // Whether its trains on the LAN fail to get through.
@@ -53,10 +56,13 @@ class Sending {
   [[nodiscard]] Place place_of(Scope scope, const link::Address& other) const {
     return {scope, scope == Scope::lan ? peer_.outputs.network_of(other) : 0};
   }
+  Bid& bid_for(Scope scope, const fetch::Parent& member, wire::Slot slot);
   [[nodiscard]] bool is_eligible(Scope scope, wire::Slot slot) const;
   [[nodiscard]] std::uint32_t priority_of(wire::Slot slot) const { return peer_.assembler.at(slot).head->priority; }
   // The highest priority of the versions that are new, are arriving here, or are being cast.
   [[nodiscard]] std::uint32_t priority_under_way(Time now) const;
+  // Of one bundle's casts the newer goes first, unless the older has over twice its members.
+  [[nodiscard]] bool waits_its_turn(Place place, const Caster& caster) const;
   void inherit_pace(Place place, Caster& caster) const;
 
   const Peer& peer_;

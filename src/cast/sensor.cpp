@@ -7,6 +7,7 @@ constexpr Duration kSampleTime = 35ms, kFlowLasts = 250ms;
 constexpr Duration kBasePeriod = 15s;  // older transits are forgotten, since clocks drift
 constexpr std::uint32_t kSamplePackets = 8;
 constexpr std::size_t kSamples = 4;
+constexpr double kDirectWeight = 0.06;  // of each packet, in the mean queue
 constexpr int kBeaconsToSettle = 7;
 constexpr Counter kOvertakingMax = 4096;
 
@@ -24,7 +25,8 @@ void Sensor::add(Time now, Counter counter, const DataHeader& header, double byt
   const auto transit = static_cast<rate::Stamp>(rate::stamp_of(now) - header.stamp);
   if (is_direct(counter)) {
     direct_base_.add(now, transit, kBasePeriod);
-    return direct_lately_.add(now, transit, kFlowLasts);
+    direct_queue_ = std::lerp(direct_queue_, rate::seconds_between(direct_base_.get(), transit), kDirectWeight);
+    return;
   }
   if (heard_ == 0) first_ = end_ = newest_ = counter, began_at_ = sampled_at_ = heard_at_ = now;
   if (counter < first_ || end_ - std::min(end_, counter) > kOvertakingMax) return;  // a replay
@@ -70,7 +72,8 @@ std::optional<Stretch> Sensor::stretch(Time now) const {
                  .arriving = rate::seconds_between(older.arrived, newer.arrived),
                  .queue = rate::seconds_between(base_.get(), newer.transit()),
                  .beacon = to_seconds(beacon),
-                 .direct_queue = rate::seconds_between(direct_base_.get(), direct_lately_.get()),
+                 .since_beacon = beacon > 0s ? to_seconds(now - beacons_.beacon_at()) : 0,
+                 .direct_queue = direct_queue_,
                  .link = link(),
                  .counts = samples_.back().totals.since(samples_.front().totals)};
 }

@@ -31,6 +31,7 @@ class Sensor {
   // The rate at which packets that were sent together follow each other, or zero.
   [[nodiscard]] double link() const { return samples_.empty() ? 0 : samples_.back().link; }
   [[nodiscard]] Hearing hearing() const { return losses_.hearing(); }
+  [[nodiscard]] bool is_bursting(Time now) const { return beacons_.is_bursting(now); }
   // Nothing unless data has flowed lately.
   [[nodiscard]] std::optional<Stretch> stretch(Time now) const;
   // The caster's clock, less the path's own delay.
@@ -46,7 +47,8 @@ class Sensor {
   std::uint32_t heard_ = 0, heard_when_sampled_ = 0;
   std::deque<rate::Sample> samples_;
   Time began_at_ = kLongAgo, sampled_at_ = kLongAgo, heard_at_ = kLongAgo;
-  LeastTransit base_, direct_base_, direct_lately_;
+  LeastTransit base_, direct_base_;
+  double direct_queue_ = 0;
 };
 
 }  // namespace kestrel::cast

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "assemble/assembler.hpp"
+#include "cast/onward.hpp"
 #include "cast/outputs.hpp"
 #include "cast/plan.hpp"
 
@@ -10,11 +11,17 @@ namespace kestrel::cast {
 class Stock final : public Supply {
  public:
   Stock(const assemble::Assembler& assembler, wire::Slot slot, Outputs& outputs, bool often = false)
-      : assembler_(assembler), assembly_(assembler.at(slot)), outputs_(outputs), often_(often) {}
+      : assembler_(assembler),
+        assembly_(assembler.at(slot)),
+        outputs_(outputs),
+        often_(often),
+        onward_(assembler, slot) {}
 
   [[nodiscard]] const Bitmap& held() const override { return assembly_.segments.marks()[wire::Mark::held]; }
   [[nodiscard]] std::shared_ptr<const code::Layout> layout(const Blob& blob) const override;
   State prepare(Time now, const Blob& blob) override;
+  std::vector<float> take_sent(std::uint32_t segment) override { return onward_.take_sent(segment); }
+  Onward& onward() { return onward_; }
   // Requires that it is ready.
   [[nodiscard]] ByteView bytes(const Blob& blob) const { return *entries_.at(blob).bytes; }
 
@@ -37,6 +44,7 @@ class Stock final : public Supply {
   const assemble::Assembly& assembly_;
   Outputs& outputs_;
   bool often_;  // as in store::ReadSegment
+  Onward onward_;
   std::map<Blob, Entry> entries_;
 };
 

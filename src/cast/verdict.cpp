@@ -15,8 +15,8 @@ constexpr double kSwitchedRatio = 1.4, kSwitchedGain = 3;
 }  // namespace
 
 double Finding::without_cast() const {
-  return std::max(unicast * static_cast<double>(members),
-                  (tested < kWellTested ? kUnicastUse : kUnicastUseMin) * direct);
+  return std::max({unicast * static_cast<double>(members), std::min(carried, direct),
+                   (tested < kWellTested ? kUnicastUse : kUnicastUseMin) * direct});
 }
 
 Obstacle judge(Scope scope, const Finding& found, double promise) {

@@ -6,7 +6,8 @@ namespace {
 // Unicast keeps up if it is this fast, or would fetch all that the holder has within that many seconds.
 constexpr double kAmpleRate = 100e6 / 8, kBacklogSeconds = 1, kBacklogBytesMin = 16e3;
 constexpr Duration kGapFirst = 50ms, kGapMax = 4s;
-constexpr Duration kCallLasts = 800ms, kCallAwaited = 1500ms, kResumeWithin = 10s, kRestAfterVerdict = 10s;
+constexpr Duration kCallLasts = 800ms, kCallAwaited = 1500ms, kCastAwaited = 3s, kResumeWithin = 10s,
+                   kRestAfterVerdict = 10s;
 constexpr Duration kMeetingTime =
     40ms;  // for each member of a cast, before which the channel has no room for a rival's trains
 constexpr int kWishesToBest = 2;  // after which another holder is asked as well
@@ -28,7 +29,7 @@ Unicast Wishes::unicast(Time now, wire::Slot slot) const {
   const auto found = series_.find(slot);
   if (found == series_.end()) return {goodput_, tested_};
   const Series& series = found->second;
-  return {goodput_, std::max(tested_, now < series.resumes_until ? kTestTime : 0s), series.keeps_up};
+  return {goodput_, std::max(tested_, resumes(now, series) ? kTestTime : 0s), series.keeps_up};
 }
 
 double Wishes::rival(Time now, wire::Slot slot) const {
@@ -52,12 +53,12 @@ Obstacle Wishes::obstacle(Time now, wire::Slot slot) const {
 void Wishes::on_call(Time now, wire::Slot slot, const link::Address& from, const Call& call) {
   Series& series = series_[slot];
   series.awaited_since = kNever;
+  series.hopeful_at = now;
   series.told = call.outlook.obstacle;
   series.called_at = call.stage == Call::Stage::over ? kLongAgo : now;
   const link::Address caller{from.ip, call.port};
   if (call.stage != Call::Stage::casting) {
     if (series.told == Obstacle::slower) series.due = now + kRestAfterVerdict;  // or each holder would probe in turn
-    if (series.told != Obstacle::none) series.resumes_until = kLongAgo;
     if (caller == series.caster) series.cast_at = kLongAgo;
     return;
   }
@@ -66,7 +67,7 @@ void Wishes::on_call(Time now, wire::Slot slot, const link::Address& from, const
   series.strength = call.strength;
   series.members = call.members;
   series.keeps_up = false;
-  series.resumes_until = now + kResumeWithin;
+  shared_at_ = now;
   series.sent = 0;
   series.due = now;
   // The whole crowd asks about once a second at first, and ever more seldom.
@@ -76,7 +77,18 @@ void Wishes::on_call(Time now, wire::Slot slot, const link::Address& from, const
     seek_stronger(now, slot, series);
 }
 
-void Wishes::succeed(Time now, wire::Slot slot) { series_[slot].resumes_until = now + kResumeWithin; }
+bool Wishes::is_shared(Time now) const { return now < shared_at_ + kResumeWithin; }
+
+bool Wishes::resumes(Time now, const Series& series) const {
+  return is_shared(now) && (series.told == Obstacle::none || series.told == Obstacle::unheard);
+}
+
+bool Wishes::awaits(Time now, wire::Slot slot) const {
+  const auto found = series_.find(slot);
+  if (found == series_.end()) return resumes(now, {});
+  const Series& series = found->second;
+  return resumes(now, series) && now - kCastAwaited < series.hopeful_at;
+}
 
 void Wishes::seek_stronger(Time now, wire::Slot slot, const Series& series) {
   if (scope_ != Scope::lan) return;
@@ -141,10 +153,10 @@ void Wishes::send(Time now, const Holder& holder, double rival) {
 std::optional<Duration> Wishes::consider(Time now, const assemble::Assembly& assembly) {
   const std::vector<Holder> all = holders(assembly);
   Series& series = series_[assembly.slot];
+  series.hopeful_at = std::min(series.hopeful_at, now);
   const bool was_behind = series.behind;
   series.behind = !all.empty() && goodput_ < kAmpleRate && is_behind(assembly, *all.front().offer);
-  series.keeps_up =
-      !all.empty() && !series.behind && assembly.blobs && (now >= series.resumes_until || all.front().offer->whole());
+  series.keeps_up = !all.empty() && !series.behind && assembly.blobs && !awaits(now, assembly.slot);
   if (all.size() > 1 && series.behind && (!was_behind || series.asked != all.front().parent->connection()) &&
       series.told != Obstacle::unheard && series.told != Obstacle::slower) {
     series.asked = all.front().parent->connection();
@@ -155,8 +167,8 @@ std::optional<Duration> Wishes::consider(Time now, const assemble::Assembly& ass
 
   send(now, all.front(), 0);
   if (series.sent >= kWishesToBest && all.size() > 1) send(now, all[1 + peer_.random.below(all.size() - 1)], 0);
-  series.due = now + std::min(kGapFirst * (1 << std::min(series.sent++, 8)),
-                              now < series.resumes_until ? kGapMax / 10 : kGapMax);
+  series.due =
+      now + std::min(kGapFirst * (1 << std::min(series.sent++, 8)), resumes(now, series) ? kGapMax / 10 : kGapMax);
   return series.sent == 1 ? std::optional(all.front().parent->path().rtt_min()) : std::nullopt;
 }
 

@@ -16,8 +16,8 @@ class Wishes {
   // Then call this for each version of which a cast would be welcome.
   // It returns the round trip to the holder if it has just sent a first wish.
   std::optional<Duration> consider(Time now, const assemble::Assembly& assembly);
-  // The version takes the channel from a cast that pays, so unicast need not be tested for it.
-  void succeed(Time now, wire::Slot slot);
+  // The channel is known to be shared just now, so unicast need not be tested for any version.
+  void on_shared(Time now) { shared_at_ = now; }
   void close(wire::Slot slot) { series_.erase(slot); }
 
   void on_call(Time now, wire::Slot slot, const link::Address& from, const Call& call);
@@ -25,6 +25,9 @@ class Wishes {
   // A caster has fallen silent, so others go before it until it is heard from again.
   void on_silent(Time now, const link::PeerId& caster) { silent_ = caster, silent_at_ = now; }
 
+  // Whether a cast of that version is likely to begin soon, which unicast would only hold up.
+  [[nodiscard]] bool awaits(Time now, wire::Slot slot) const;
+  [[nodiscard]] bool is_shared(Time now) const;
   [[nodiscard]] Unicast unicast(Time now, wire::Slot slot) const;
   // The strength of the cast of that version which this peer hears, or zero.
   [[nodiscard]] double rival(Time now, wire::Slot slot) const;
@@ -47,13 +50,15 @@ class Wishes {
     double strength = 0;
     std::uint32_t members = 0;
     Time cast_since = kLongAgo, cast_at = kLongAgo;
-    Time resumes_until = kLongAgo;  // a cast that was paying has broken off, so its successor needs no test
+    Time hopeful_at = kNever;  // when it first lacked the version, or last heard any call for it
   };
   struct Holder {
     const fetch::Parent* parent;
     const fetch::Offer* offer;
   };
 
+  // A cast has lately paid on this channel, and none has been refused for that version.
+  [[nodiscard]] bool resumes(Time now, const Series& series) const;
   // The best first.
   [[nodiscard]] std::vector<Holder> holders(const assemble::Assembly& assembly) const;
   [[nodiscard]] bool is_behind(const assemble::Assembly& assembly, const fetch::Offer& offer) const;
@@ -66,7 +71,7 @@ class Wishes {
   std::uint64_t useful_ = 0;
   double goodput_ = 0;
   Duration tested_{};
-  Time measured_at_ = kLongAgo;
+  Time measured_at_ = kLongAgo, shared_at_ = kLongAgo;
   link::PeerId silent_{};
   Time silent_at_ = kLongAgo;
 };

@@ -77,7 +77,8 @@ Membership::Aim Membership::aim(Time now) const {
   const std::size_t target = settled ? kTarget : kFirstTarget;
   const std::size_t near = Tally::shares_of(target).near;
   if (on_cast_ && post_ != Post::gateway)
-    return {.sides = {1, 0}, .total = awaits_key_ ? neighbours_.all().size() + kOnCastMin : kOnCastMin};
+    return {.sides = {(awaits_key_ ? neighbours_.tally(now).near : 0) + kOnCastMin, 0},
+            .total = awaits_key_ ? neighbours_.all().size() + kOnCastMin : kOnCastMin};
   // The few peers that it can dial are full, and it is in enough of their queues.
   if (access() == Access::closed && others_.kept >= kKeptMax) return {.sides = {near, 0}, .total = 0};
   // One that has been turned away stays in touch all the same, and more dials would only load its site's link.

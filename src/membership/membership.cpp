@@ -121,7 +121,8 @@ void Membership::set_link_rate(double rate) {
 void Membership::set_on_cast(bool on_cast, bool awaits_key) {
   awaits_key_ = awaits_key;
   if (std::exchange(on_cast_, on_cast) != on_cast) set_link_rate(link_rate_);
-  const bool quiet = on_cast && !awaits_key && post_ != Post::gateway && neighbours_.all().size() >= kOnCastMin;
+  const bool quiet = on_cast && !awaits_key && post_ != Post::gateway &&
+                     std::cmp_greater_equal(std::ranges::count_if(neighbours_.all(), &Neighbour::near), kOnCastMin);
   if (!std::exchange(quiet_, quiet) && quiet) endpoint_.stop_repeating_dials();
 }
 

@@ -69,8 +69,11 @@ void Membership::state_terms(Time now, Tally tally) {
     const Neighbour* neighbour = contact->neighbour ? neighbours_.find(contact->id) : nullptr;
     const bool is_first =
         remote.dialled && !sheltered && (lonely || starved) && dialler_.is_first_contact(remote.address);
+    // A gateway would only have to part from it again.
+    const bool is_surplus = post_ == Post::gateway && 2 * tally.near > kNearOfGatewayMax && has_own_label(remote);
     // A silent one is kept as well, since the outage may end, but it does not count.
-    bool keeps = is_first || (neighbour != nullptr ? lonely && !neighbour->standing.near : others_.kept < kept_max);
+    bool keeps = is_first ||
+                 (neighbour != nullptr ? lonely && !neighbour->standing.near : others_.kept < kept_max && !is_surplus);
     const bool rests = resting_;
     if (rests) keeps = !live || lifelines.own.contains(contact->id);
     if (!live) keeps = keeps && contact->own.keeps;

@@ -304,6 +304,7 @@ Node::~Node() = default;
 
 void Node::set_contacts(Time now, const std::vector<link::Address>& contacts, bool unresolved) {
   parts_->census_.witnesses().set_contacts(contacts, unresolved);
+  if (!contacts.empty()) parts_->swarm_.aim_casts(contacts.front());
   parts_->membership_.set_contacts(now, contacts);
 }
 std::vector<link::Address> Node::worth_saving() const { return parts_->membership_.worth_saving(); }

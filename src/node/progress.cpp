@@ -197,7 +197,7 @@ Phase Progress::phase(Time now, const assemble::Assembly& assembly) const {
 PacketCounts Progress::own_packets(const assemble::Assembly& assembly) const {
   const fetch::Transfer& fetched = swarm_.fetcher().transfer(assembly.slot);
   const cast::Tally cast = swarm_.casts().tally(assembly.slot);
-  return {fetched.received + cast.received, assembly.useful_packets, fetched.recoded,
+  return {fetched.received + cast.received, assembly.useful_packets, fetched.recoded + cast.recoded,
           swarm_.uploader().packets_sent(assembly.slot) + cast.sent, cast.received};
 }
 

@@ -353,7 +353,10 @@ void Swarm::notify_version(Time now, const catalogue::Version& version, const st
                  },
                  [&](const store::Modified& modified) { targets_.on_modified(version.head, modified.stands); },
                  [&](const store::Watched& watched) { targets_.on_watched(watched); },
-                 [&](const store::Planned& planned) { assembler_.on_planned(slot, planned); },
+                 [&](const store::Planned& planned) {
+                   assembler_.on_planned(slot, planned);
+                   assembler_.carry_over(now, slot);
+                 },
                  [&](const store::Deferred& deferred) { patching_.on_deferred(now, slot, deferred); },
                  [&](const store::Held& held) { assembler_.on_held(slot, held); },
                  [&](const store::Lost& lost) { assembler_.on_lost(slot, lost); },
@@ -425,7 +428,10 @@ void Swarm::keep_house(Time now) {
                                             .relay = fetcher_.upstream().relay,
                                             .source_rtt = fetcher_.upstream().source_rtt,
                                             .uplink_found = uploader_.admission().has_met_limit(true),
-                                            .cast = casts_.part_inside(now)}));
+                                            .cast = casts_.part_inside(now),
+                                            .loss_gap = casts_.loss_gap(),
+                                            .hears_caster = casts_.hears_caster(now)}));
+  if (casts_.part_inside(now) != site::InCast::none) targets_.on_cast(now);
   if (now - targeted_at_ >= kTargetEvery)
     targets_.review(targeted_at_ = now), patching_.review(now), review_search(now);
   timers_.set(Timer::target, targets_.waiting() || patching_.waiting() ? targeted_at_ + kTargetEvery : kNever);

@@ -45,6 +45,7 @@ class Swarm final : wire::Transport, site::Outputs, assemble::Outputs, serve::Ou
   void on_message(Time now, link::ConnectionId connection,
                   ByteView message);  // Channel::data, report, site, cast, search
   void on_cast_datagram(Time now, const link::Address& from, ByteSpan datagram);
+  void aim_casts(const link::Address& contact) { casts_.aim(contact); }
   // A head from a contact that need not be a neighbour. Returns whether it is new here, and stands.
   bool on_news(Time now, const link::Remote& from, ByteView head);
   void on_closed(link::ConnectionId connection);
@@ -90,7 +91,7 @@ class Swarm final : wire::Transport, site::Outputs, assemble::Outputs, serve::Ou
   void unicast(const link::Address& to, ByteView datagram) override;
   void charge_cast(const link::Address& to, ByteView datagram);
   void multicast(cast::Scope scope, const link::Address& towards, ByteView datagram) override;
-  void on_heard(const link::Address& peer) override { site_.add_heard(peer); }
+  void on_heard(Time now, const link::Address& peer, ByteView word) override { site_.on_heard(now, peer, word); }
   void on_announced(Time now, const link::Address& from, ByteView head) override {
     targets_.on_broadcast(now);
     on_news(now, {.address = from}, head);

@@ -63,6 +63,8 @@ class Path {
   [[nodiscard]] Duration rtt() const { return rtt_; }
   [[nodiscard]] Duration rtt_min() const { return rtt_min_; }
   [[nodiscard]] Duration rtt_best() const { return rtt_best_; }
+  [[nodiscard]] Duration rtt_latest() const { return rtt_latest_; }
+  [[nodiscard]] Time timed_at() const { return timed_at_; }
   // Whether round trips of the last few seconds show that the neighbour is on a local network. One is no proof, since a
   // stamp from before a pause can pass for a new one.
   [[nodiscard]] bool is_local(Time now) const { return now - earlier_local_at_ < kLocalLasts; }

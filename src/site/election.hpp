@@ -34,6 +34,10 @@ class Election {
   void assume_office(Time now);
   // This peer has proved a better way in than the gateway, or has failed to.
   void win();
+  // Drops the candidates that have not been heard of since then.
+  void forget(Time since) {
+    std::erase_if(best_, [&](const wire::Candidate& candidate) { return candidate.alive_at < since; });
+  }
   void lose();
   // Puts this peer on the list or takes it off, and decides whether it is the gateway.
   void stand(Time now, const Standing& standing, const IsNeighbour& is_neighbour);

@@ -24,6 +24,7 @@ class Locality {
 
   explicit Locality(std::string label) : label_(std::move(label)) {}
 
+  [[nodiscard]] const std::string& label() const { return label_; }
   [[nodiscard]] bool labelled() const { return !label_.empty(); }
   [[nodiscard]] bool shares_label(const std::string& label) const { return labelled() && label == label_; }
 

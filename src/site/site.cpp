@@ -1,6 +1,7 @@
 #include "site/site.hpp"
 
 #include "rate/loss.hpp"
+#include "wire/fields.hpp"
 
 namespace kestrel::site {
 namespace {
@@ -21,6 +22,7 @@ constexpr double kThinUplink = 250e3;                      // under what is gues
 constexpr double kProbedRateMax = 2e6;                     // so few packets cannot tell faster uplinks apart
 constexpr double kSoundShare = 0.85, kSoundRateRatio = 2;  // of a probe of the gateway; to the rate of what comes in
 constexpr double kHearingMemory = 1000;                    // packets
+constexpr Duration kCasterSilence = 800ms, kOfficeLasts = 10s;
 constexpr int kPatiencesAfterLagging = 4;
 // A peer counts as behind once it has had the time to measure its rate inside the site.
 constexpr Duration kBehindAfter = 1s, kBehindLasts = 250ms;
@@ -141,6 +143,67 @@ void Site::hear_list(Time now, Member& from, std::vector<Candidate> list) {
   }
 }
 
+Bytes Site::lan_word(Time now) const {
+  const auto own = std::ranges::find(election_.candidates(), own_id_, &Candidate::id);
+  const Candidate standing = own == election_.candidates().end() ? Candidate{own_id_, {}, 0, now} : *own;
+  Bytes word;
+  Writer out(word);
+  out.sized(as_bytes(locality_.label()));
+  out.u8(wire::bit(now - cast_at_ < kOfficeLasts && election_.is_gateway(), 0) | wire::bit(standby_.is_wired(), 1));
+  out.varint(std::llround(loss_gap_.value_or(0)));
+  const wire::Neighbour* outsider = election_.is_gateway() ? closest_outsider(now - kMeasureEvery) : nullptr;
+  out.varint(outsider != nullptr ? outsider->path().rtt() / 1ms : 0);
+  out.varint(outsider != nullptr ? outsider->path().rtt_min() / 1ms : 0);
+  out.raw(SiteMessage{SiteMessage::Kind::list, {standing}}.encode(now));
+  return word;
+}
+
+void Site::on_heard(Time now, const link::Address& address, ByteView word) {
+  locality_.add_heard(address);
+  Reader in(word);
+  const bool namesake = std::ranges::equal(in.sized(), as_bytes(locality_.label()));
+  const std::uint8_t flags = in.u8();
+  const double loss_gap = in.varint32();
+  const Duration rtt = in.varint32() * 1ms, rtt_min = in.varint32() * 1ms;
+  auto list = SiteMessage::parse(now, in.rest());
+  if (!namesake || !list || list->candidates.size() != 1) return;
+  list->candidates.front().address = address;
+  election_.hear(now, list->candidates.front().id, list->candidates);
+  lists_heard_until_ = now + kPatience;
+  if (!wire::has(flags, 0)) return;
+  caster_heard_at_ = now;
+  caster_wired_ = wire::has(flags, 1);
+  if (!caster_wired_) standby_.on_gateway(now, rtt, rtt_min, loss_gap);
+}
+
+wire::Neighbour* Site::closest_outsider(Time since) const {
+  wire::Neighbour* closest = nullptr;
+  for (const Member& member : members_) {
+    wire::Neighbour& one = *member.neighbour;
+    if (!is_outsider(member) || one.remote().heard_at < since || one.remote().unanswered_since != kNever) continue;
+    if (closest == nullptr || one.path().rtt_min() < closest->path().rtt_min()) closest = &one;
+  }
+  return closest;
+}
+
+// Each change of gateway costs a crowd seconds, and among many members some would always seem better by luck. So one
+// that follows a cast stands against its caster only on proof that it is wired.
+bool Site::defers_to_caster(Time now, const Demand& demand) {
+  if (!std::exchange(loss_gap_, demand.loss_gap) && loss_gap_ && lists_heard_until_ != kLongAgo && leads())
+    election_.win();
+  if (loss_gap_) cast_at_ = now;
+  const bool has_caster = demand.hears_caster || (now - caster_heard_at_ < kCasterSilence && !election_.is_gateway());
+  if (!has_caster || demand.cast == InCast::casts || lists_heard_until_ == kLongAgo) {
+    if (defers_) election_.forget(now - kCasterSilence);
+    return false;
+  }
+  lists_heard_until_ = now + kPatience;
+  wire::Neighbour* outsider = wanting_ ? closest_outsider(kLongAgo) : nullptr;
+  if (outsider != nullptr) standby_.review(now, *outsider);
+  if (wanting_ && !caster_wired_ && !leads() && standby_.claims_office(now)) election_.win();
+  return !standby_.is_wired();
+}
+
 void Site::send_list(Time now, wire::Neighbour& to) const {
   to.send(now, SiteMessage{SiteMessage::Kind::list, shared_with(to.remote(), election_.candidates())}.encode(now));
 }
@@ -152,6 +215,7 @@ void Site::gossip(Time now) {
   }
   std::uint64_t left = inside_;
   std::uint64_t wanted = election_.take_change() ? kNewsFanOut : 1;
+  if (hears_lists()) wanted = 0;
   for (Member& member : members_) {
     if (!member.near) continue;
     assert(left > 0);
@@ -171,6 +235,7 @@ void Site::find_edge() {
 }
 
 void Site::add_hearing(const wire::Neighbour::Hearing& more) {
+  standby_.add_hearing(more);
   const double kept = kHearingMemory / (kHearingMemory + more.sent);
   hearing_ = {kept * hearing_.sent + more.sent, kept * hearing_.heard + more.heard};
 }
@@ -225,7 +290,7 @@ void Site::measure_uplink(Time now, const Demand& demand, double elapsed) {
   const bool thin = uplink_probed_ > 0 && uplink_probed_ < kThinUplink;
   uplink_ = std::max(thin ? 0 : uplink_, std::min(uplink_probed_, cap));
   const bool unknown = uplink_probed_ == 0 && uplink_probes_ < kUplinkProbesMax && uplink_ < cap / 2;
-  if (!unknown || demand.cast != InCast::none || !wanting_ || !shares_link() || probes_.running(now) ||
+  if (!unknown || demand.cast != InCast::none || !wanting_ || !shares_link() || inside_ == 0 || probes_.running(now) ||
       checking_gateway_)
     return;
   ++uplink_probes_;
@@ -326,6 +391,7 @@ Time Site::poll(Time now, const Demand& demand) {
   survey(now);
   take_demand(now, demand, elapsed);
   measure_uplink(now, demand, elapsed);
+  defers_ = defers_to_caster(now, demand);
   challenge(now, demand, elapsed);
   const double ample = std::max(kProbedRateMax, kAmpleUplink * (intake_.far + intake_.near));
   // Where there is a cast, an uplink need carry only one copy, whatever unicast has measured.
@@ -333,8 +399,9 @@ Time Site::poll(Time now, const Demand& demand) {
   // No other member would get more of a channel than the gateway does.
   const double channel = std::min(demand.channel, relay_cap());
   const double useful_uplink = could_cast ? ample : std::min(std::max(uplink_, channel), ample);
-  election_.stand(now, {wanting_ && inside_ > 0 && met_outside_, useful_uplink, intake_.far, fed_inside_at_, hearing_},
-                  [&](const link::PeerId& peer) { return find(peer) != nullptr; });
+  election_.stand(
+      now, {wanting_ && inside_ > 0 && met_outside_ && !defers_, useful_uplink, intake_.far, fed_inside_at_, hearing_},
+      [&](const link::PeerId& peer) { return find(peer) != nullptr; });
   try_outside(now, demand, elapsed);
   redirect(now);
   appeal(now);

@@ -10,6 +10,7 @@
 #include "site/locality.hpp"
 #include "site/policy.hpp"
 #include "site/probes.hpp"
+#include "site/standby.hpp"
 #include "site/trials.hpp"
 #include "wire/neighbour.hpp"
 
@@ -42,6 +43,9 @@ class Site {
     Duration source_rtt{};
     bool uplink_found = false;  // its uploads have met that limit, so it is more than a guess
     InCast cast = InCast::none;
+    // If this peer is casting: the packets between the middling member's runs of loss, or zero if it loses few.
+    std::optional<double> loss_gap;
+    bool hears_caster = false;  // another member, which is casting
   };
 
   Site(const link::PeerId& own_id, std::string label, const Caps& caps, Random& random, Outputs& outputs)
@@ -52,8 +56,10 @@ class Site {
   void set_caps(const Caps& caps) { caps_ = caps; }
   // LAN discovery has found a peer.
   void add_nearby(const link::Address& address) { locality_.add_nearby(address); }
-  // A peer has been heard on the LAN's multicast group.
-  void add_heard(const link::Address& address) { locality_.add_heard(address); }
+  // A peer has been heard on the LAN's multicast group, perhaps with its lan_word.
+  void on_heard(Time now, const link::Address& address, ByteView word);
+  // In a crowd the candidates tell the whole LAN how they stand, and nobody need pass that on.
+  [[nodiscard]] Bytes lan_word(Time now) const;
   // A report has measured the round trip again.
   void on_report(link::ConnectionId connection) { place(members_.at(connection)); }
   // How many packets that were sent inside the site have reached this peer.
@@ -70,7 +76,9 @@ class Site {
 
   [[nodiscard]] Policy policy(Time now) const;
   [[nodiscard]] bool may_fetch_outside(Time now) const { return reach(now) != Reach::inside; }
-  [[nodiscard]] bool shares_link() const { return inside_ > 0 && (met_outside_ || !election_.candidates().empty()); }
+  [[nodiscard]] bool shares_link() const {
+    return (inside_ > 0 || hears_lists()) && (met_outside_ || !election_.candidates().empty());
+  }
   // Whether it fetches from outside on behalf of other members.
   [[nodiscard]] bool represents(Time now) const { return wanting_ && shares_link() && may_fetch_outside(now); }
   [[nodiscard]] bool is_leader(const link::PeerId& peer) const {
@@ -109,6 +117,7 @@ class Site {
 
   // The list without the addresses that mean something else, or nothing, to the peer at the other end.
   static std::vector<wire::Candidate> shared_with(const link::Remote& remote, std::vector<wire::Candidate> list);
+  [[nodiscard]] bool hears_lists() const { return polled_at_ < lists_heard_until_; }
   [[nodiscard]] Reach reach(Time now) const;
   [[nodiscard]] bool seems_near(const Member& member) const;
   [[nodiscard]] bool is_outsider(const Member& member) const;
@@ -129,6 +138,8 @@ class Site {
   bool steps_forward(Time now, double expected);
   double queue_from_outside(Time now);
   bool is_held_by_channel(Time now, const Demand& demand);
+  [[nodiscard]] wire::Neighbour* closest_outsider(Time since) const;
+  bool defers_to_caster(Time now, const Demand& demand);
   void try_outside(Time now, const Demand& demand, double elapsed);
   void hear_list(Time now, Member& from, std::vector<wire::Candidate> list);
   void gossip(Time now);
@@ -152,6 +163,7 @@ class Site {
   std::optional<link::ConnectionId> relay_;
   Duration nearest_within_{};  // the round trip to the last of the nearest outsiders, while it inquires
   Trials trials_;
+  Standby standby_;
   Challenges challenges_;
   link::PeerId challenged_{};  // the gateway that their schedule is for
   wire::PerNeighbour<Member> members_;
@@ -163,11 +175,13 @@ class Site {
   wire::Neighbour::Hearing hearing_;  // of the members, lately
   double uplink_ = 0, uplink_probed_ = 0;
   int uplink_probes_ = 0;
-  bool checking_gateway_ = false, lacking_ = false;
+  bool checking_gateway_ = false, lacking_ = false, defers_ = false, caster_wired_ = false;
+  std::optional<double> loss_gap_;
   Time fed_inside_since_ = kNever, fed_inside_at_ = kLongAgo;
   Time polled_at_ = kLongAgo, gossiped_at_ = kLongAgo, answered_at_ = kLongAgo;
   Time content_at_ = kLongAgo;  // when it last got anything, or wanted nothing
   Time inquired_at_ = kLongAgo;
+  Time lists_heard_until_ = kLongAgo, caster_heard_at_ = kLongAgo, cast_at_ = kLongAgo;
   Time runner_up_since_ = kNever;
   Time behind_since_ = kLongAgo, behind_at_ = kLongAgo;
   Time lagged_at_ = kLongAgo;   // it had been behind for a whole patience
