@@ -47,6 +47,8 @@ Host::Host(const Scenario& scenario, std::uint32_t index, Network& network, std:
   config.recode = scenario.recode;
   config.casts = {
       .lan = scenario.casts, .broadcast_bits_per_second = spec().broadcast_mbit * 1e6, .port = Addresses::kPort};
+  if (spec().role == Role::relay) config.only = bundle::relay_patterns();
+  config.relay_bytes = std::llround(spec().relay_mb * 1e6);
   if (scenario.casts && scenario.multicast == Multicast::routed)
     config.casts.group = link::Address::v4(kRoutedGroup, Addresses::kPort);
   clock_.set_ppm(now_, spec().clock_ppm);

@@ -68,8 +68,10 @@ struct SiteSpec {
   Recording recording;
 };
 
-// A source starts with the bundle. A bystander runs no peer, and is there for competing flows.
-enum class Role : std::uint8_t { source, peer, bystander };
+// A source starts with the bundle. A bystander runs no peer, and is there for competing flows. A relay
+// installs nothing.
+enum class Role : std::uint8_t { source, peer, bystander, relay };
+inline constexpr std::array kRoles{"source", "peer", "bystander", "relay"};
 
 struct HostSpec {
   std::string name, group;
@@ -82,6 +84,7 @@ struct HostSpec {
   double up_cap_mbit = 0, down_cap_mbit = 0;  // the peer's own --up and --down
   bool caps_exempt_site = false;
   double broadcast_mbit = 0;  // its --broadcast
+  double relay_mb = 67;       // the memory for segments, if it is a relay
   double clock_ppm = 0;       // by how much its clock is fast
   NatSpec nat;                // of its own, in a site that has none
   Recording recording;

@@ -13,7 +13,6 @@ namespace kestrel::sim {
 
 namespace {
 
-constexpr std::array kRoles{"source", "peer", "bystander"};
 constexpr std::array kOverlaps{"disjoint", "head_to_toe", "annex", "expander", "grid"};
 constexpr std::array kActions{"kill",   "power",     "pause", "cut",     "wipe",   "rollback", "rot",
                               "mangle", "readdress", "set",   "publish", "forget", "rebind"};
@@ -181,6 +180,8 @@ class Expander {
     if (host.link.up_mbit == 0 || host.link.down_mbit == 0) refuse("group {} needs both its rates", host.group);
     host.recording.trace = read_trace(table, host.link);
     read_nat(table, host.nat);
+    table.read("relay_mb", host.relay_mb);
+    out_.payloads = out_.payloads || host.role == Role::relay;  // it reads the index
     table.read("cpu_percent", host.cpu_percent);
     table.read("disk_mb_s", host.disk_mb_s);
     table.read("broadcast_mbit", host.broadcast_mbit);

@@ -91,6 +91,7 @@ bool Simulation::prime() {
   set_all_links(false);
   publish();
   for (const std::uint32_t host : primed) hosts_[host].start_at(now_);
+  for (const std::uint32_t host : scenario_.hosts_with(Role::relay)) hosts_[host].start_at(now_);
   if (!run_until(now_ + kPrimingTimeMax, [&] { return all_complete(primed); })) return false;
   set_all_links(true);
   if (scenario_.watch) keep_watching();

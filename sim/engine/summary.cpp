@@ -219,7 +219,7 @@ Json describe_hosts(Simulation& fleet) {
     const Access& access = fleet.network().access(host.index());
     Json row{{"name", host.spec().name},
              {"site", fleet.scenario().sites[host.spec().site].name},
-             {"role", host.spec().role == Role::source ? "source" : "peer"},
+             {"role", kRoles.at(static_cast<std::size_t>(host.spec().role))},
              {"completed_s", rounded(completed_s(fleet, host.index()))},
              {"share", rounded(host.share(), 3)},
              {"first_percent_s", rounded(fleet.seconds(host.reached.first_percent))},

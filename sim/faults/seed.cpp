@@ -101,6 +101,22 @@ void add_channels(Scenario& scenario, Dice& dice) {
   }
 }
 
+// The camp's only way out leads through one or two relays. They hold a few segments, and lose their power now and then.
+void add_relays(Scenario& scenario, double seconds, Dice& dice) {
+  std::erase_if(scenario.hosts, [](const HostSpec& host) { return host.site == 1; });
+  const LinkSpec link = scenario.hosts[0].link;
+  for (std::uint32_t i = dice.from(1, 2); i > 0; --i) {
+    const std::uint32_t host = scenario.hosts.size(), site = scenario.sites.size();
+    scenario.sites.push_back({.name = fmt::format("hop{}", i), .link = {.delay_ms = 50}});
+    const double mb = std::max(0.3, scenario.bundle.bytes / 3e6) * scenario.bundle.geometry.symbol_bytes / 1152;
+    scenario.add_hosts(1, {.group = "box", .role = Role::relay, .site = site, .link = link, .relay_mb = mb});
+    for (std::uint32_t cuts = dice.from(0, 2); cuts > 0; --cuts)
+      scenario.events.push_back({seconds * dice.uniform(), Action::power, dice.log_between(0.1, 5), {host}});
+  }
+  scenario.add_hosts(dice.from(1, 3), {.group = "camper", .site = 1, .link = link});
+  scenario.chain = Chain::sites;
+}
+
 // The clocks part meanwhile.
 void add_idle_hours(Scenario& scenario, Dice& dice) {
   scenario.idle_hours = dice.log_between(0.5, 4);
@@ -125,7 +141,7 @@ void run_trial(std::uint64_t seed, const SeedOptions& options, SeedOutcome& outc
     const bool drawn = dice.chance(chance);
     return options.only.empty() ? drawn : std::ranges::count(options.only, situation) > 0;
   };
-  const bool no_holder = arises("no_holder", 0.08);
+  const bool no_holder = arises("no_holder", 0.08) && !options.behind_relays;
   const bool liars = arises("liars", 0.15) && !no_holder;
   const bool idle = arises("idle_hours", 0.05) && !no_holder;
   const auto is_named = [&](std::string_view situation) { return std::ranges::count(options.only, situation) > 0; };
@@ -140,6 +156,7 @@ void run_trial(std::uint64_t seed, const SeedOptions& options, SeedOutcome& outc
   const double seconds = dice.log_between(3, 15);
   Scenario scenario = draw_fleet(seed, seconds, dice);
   if (update) scenario.bundle.changed_percent = dice.log_between(2, 50);
+  if (options.behind_relays) add_relays(scenario, seconds, dice);
   if (idle) add_idle_hours(scenario, dice);
   if (on_channel) add_channels(scenario, dice);
   if (nats) add_nats(scenario, dice);

@@ -11,7 +11,8 @@ namespace kestrel::sim {
 struct SeedOptions {
   std::vector<std::string> only;  // names from situations(). Empty lets the seed choose
   std::ostream* history = nullptr;
-  bool on_channel = false;  // each site shares one, so its peers cast
+  bool on_channel = false;     // each site shares one, so its peers cast
+  bool behind_relays = false;  // the camp is
 };
 
 struct SeedOutcome {

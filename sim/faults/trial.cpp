@@ -42,7 +42,7 @@ Trial::Trial(Scenario scenario, std::ostream* history_out)
     checkers_.emplace_back(record, host, random_.next());
     host.taps.push_back(&casts_);
     storage(host.index()).config.publish_poll = 1s;
-    if (host.spec().role != Role::bystander) honest_.push_back(host.index());
+    if (host.spec().role == Role::source || host.spec().role == Role::peer) honest_.push_back(host.index());
   }
 }
 

@@ -50,6 +50,8 @@ class Assembler {
   void open(wire::Slot slot, const bundle::SignedHead& head) { assemblies_.add(slot, {slot, head}); }
   // What is held of it stays, to be served.
   void stop_fetching(wire::Slot slot);
+  void set_relayed(wire::Slot slot) { assemblies_.at(slot).relayed = true; }
+  void set_needed_behind(wire::Slot slot, bool needed) { assemblies_.at(slot).needed_behind = needed; }
   void close(wire::Slot slot);
   void set_on_cast(wire::Slot slot, const site::Sides<bool>& sides) { assemblies_.at(slot).on_cast = sides; }
 

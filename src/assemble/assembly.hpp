@@ -24,6 +24,8 @@ struct Assembly {
   bool hung = false;             // the store does not even say
   bool slow_disk = false;        // it has fallen behind, so neighbouring segments should come together
   bool fetched = true;           // otherwise it is only served
+  bool relayed = false;          // it only passes through, so most segments are absent
+  bool needed_behind = false;    // it is relayed, and some neighbour needs more of it
   store::Deferred deferral{};    // whether patches are to bring it
   bool patched = false;          // they have brought some of it
   site::Sides<bool> on_cast;     // a cast brings it from that side, so nothing is to be requested there
@@ -46,7 +48,7 @@ struct Assembly {
   [[nodiscard]] bool wants_pages() const { return !pages.empty() || !pages_wanted.empty(); }
   // Whether there is anything to fetch, now or once the index is here.
   [[nodiscard]] bool lacking() const {
-    return fetched && (!blobs || segments.unopened().count() > 0 || !pieces.empty() || wants_pages());
+    return fetched && (!blobs || needed_behind || segments.unopened().count() > 0 || !pieces.empty() || wants_pages());
   }
   [[nodiscard]] bool takes_data() const { return fetched && !blocked && !hung; }
   [[nodiscard]] bool wanting() const { return lacking() && takes_data() && !(deferral.deferred && blobs); }
@@ -60,7 +62,7 @@ struct Assembly {
     return page.bytes > 0 && page.bytes <= head->geometry.segment_bytes_max();
   }
   // It holds all of the version, and has fetched none of it.
-  [[nodiscard]] bool is_source() const { return !lacking() && useful_packets == 0 && !patched; }
+  [[nodiscard]] bool is_source() const { return !lacking() && useful_packets == 0 && !patched && !relayed; }
   // Roughly what is still to travel. Zero until the store has planned.
   [[nodiscard]] std::uint64_t bytes_to_fetch() const {
     return deferral.bytes_to_fetch.value_or((segments.unopened().count() + pieces.size()) * blob_bytes_mean);

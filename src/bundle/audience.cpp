@@ -66,7 +66,7 @@ bool Choice::is_among(const Audience& audience) const {
 
 std::vector<std::string> Choice::unmatched(const std::set<std::string>& bundles) const {
   std::vector<std::string> idle;
-  for (std::size_t at = 0; at < globs_.size(); ++at) {
+  for (std::size_t at = 0; at < globs_.size() && !is_relay(); ++at) {
     if (std::ranges::none_of(bundles, [&](const std::string& name) { return globs_[at].matches(fold_case(name)); }))
       idle.push_back(patterns_[at]);
   }

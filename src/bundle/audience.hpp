@@ -13,6 +13,9 @@ namespace kestrel::bundle {
 
 constexpr std::size_t kPatternsBytesMax = 256;  // of one machine, with a byte for each
 
+// The patterns of a relay, which installs nothing. No name can have a slash.
+inline std::vector<std::string> relay_patterns() { return {"/"}; }
+
 // Sorts them and drops repeats. Fails if they take more than `bytes_max`, with a byte for each.
 Result<std::vector<std::string>> as_set(std::vector<std::string> words, std::size_t bytes_max);
 Bytes encode_words(std::span<const std::string> words);
@@ -38,6 +41,7 @@ class Choice {
   Choice(std::string_view name, const crypto::PublicKey& id, std::vector<std::string> patterns);
 
   [[nodiscard]] const std::vector<std::string>& patterns() const { return patterns_; }
+  [[nodiscard]] bool is_relay() const { return patterns_ == relay_patterns(); }
   [[nodiscard]] bool asks_for(std::string_view bundle) const;
   // By its name, or by the start of its id.
   [[nodiscard]] bool is_called(std::string_view word) const;

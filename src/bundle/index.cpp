@@ -130,6 +130,13 @@ std::vector<Slice> Index::slices(std::uint32_t segment) const {
   return tree.slices(segments[segment].offset, segments[segment].plain.bytes);
 }
 
+std::shared_ptr<const std::vector<BlobRef>> Index::plain_blobs() const {
+  if (std::ranges::none_of(segments, &Segment::packed)) return nullptr;
+  auto plain = std::make_shared<std::vector<BlobRef>>();
+  std::ranges::transform(segments, std::back_inserter(*plain), &Segment::plain);
+  return plain;
+}
+
 std::vector<BlobRef> Index::blobs() const {
   std::vector<BlobRef> refs(segments.size());
   std::ranges::transform(segments, refs.begin(), &Segment::blob);

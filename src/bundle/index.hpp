@@ -116,6 +116,8 @@ struct Index {
   [[nodiscard]] std::vector<Slice> slices(std::uint32_t segment) const;
   // What the swarm needs to know of each segment.
   [[nodiscard]] std::vector<BlobRef> blobs() const;
+  // The same of their plain bytes, or null if none is packed.
+  [[nodiscard]] std::shared_ptr<const std::vector<BlobRef>> plain_blobs() const;
 };
 
 }  // namespace kestrel::bundle

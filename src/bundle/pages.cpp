@@ -171,6 +171,19 @@ Result<std::vector<BlobRef>> IndexAssembler::add(const BlobRef& page, SharedByte
   return fresh;
 }
 
+Result<std::vector<BlobRef>> IndexAssembler::add_from(const Pages& at_hand, std::vector<BlobRef> pages) {
+  std::vector<BlobRef> missing;
+  for (std::size_t i = 0; i < pages.size(); ++i) {
+    if (const auto found = at_hand.find(pages[i]); found == at_hand.end()) {
+      missing.push_back(pages[i]);
+    } else {
+      const std::vector<BlobRef> more = KESTREL_TRY(add(found->first, found->second));
+      pages.insert(pages.end(), more.begin(), more.end());
+    }
+  }
+  return missing;
+}
+
 Result<Index> IndexAssembler::finish() const {
   if (!wanted_.empty()) return failure(Error::Kind::damaged, "a page of the index of {} is missing", head_.name);
   const Bytes listing = KESTREL_TRY(join_leaves(pages_, head_.root, kListingBytesMax));
@@ -185,11 +198,7 @@ Result<Index> IndexAssembler::finish() const {
 
 Result<Index> load_index(const Head& head, const Pages& pages) {
   IndexAssembler assembler(head);
-  while (!assembler.wanted().empty()) {
-    const auto page = pages.find(*assembler.wanted().begin());
-    if (page == pages.end()) break;
-    KESTREL_TRY(assembler.add(page->first, page->second));
-  }
+  KESTREL_TRY(assembler.add_from(pages, std::vector(assembler.wanted().begin(), assembler.wanted().end())));
   return assembler.finish();
 }
 

@@ -28,6 +28,8 @@ class IndexAssembler {
   // Takes a page that has passed its hash, and returns the pages that it makes wanted. One that is not wanted is
   // ignored. An error means that the publisher signed a malformed index: no other copy of the page will do better.
   Result<std::vector<BlobRef>> add(const BlobRef& page, SharedBytes bytes);
+  // Adds those of these wanted pages, and of the ones beneath them, that are at hand. Returns the others.
+  Result<std::vector<BlobRef>> add_from(const Pages& at_hand, std::vector<BlobRef> pages);
   // The pages that are here.
   [[nodiscard]] const Pages& pages() const { return pages_; }
   // Requires that nothing is wanted. Refuses an index that is unsafe, passes a limit or contradicts its head.

@@ -43,15 +43,21 @@ void Catalogue::review_passed(const std::string& name) {
   changes_[name] = std::move(heads);
 }
 
-wire::Slot Catalogue::open(const bundle::SignedHead& head, bool target) {
+wire::Slot Catalogue::open_apart(const bundle::SignedHead& head) {
   assert(!slots_.contains(head.id()));
   const wire::Slot slot = slots_[head.id()] = next_slot_++;
   versions_.add(slot, {slot, head});
   if (head->patch) {
     std::vector<wire::Slot>& patches = patches_[head->name];
     const auto is_later = [&](wire::Slot other) { return versions_.at(other).head.supersedes(head); };
-    return *patches.insert(std::ranges::find_if(patches, is_later), slot);
+    patches.insert(std::ranges::find_if(patches, is_later), slot);
   }
+  return slot;
+}
+
+wire::Slot Catalogue::open(const bundle::SignedHead& head, bool target) {
+  const wire::Slot slot = open_apart(head);
+  if (head->patch) return slot;
   hear(head, true);
   Bundle& bundle = bundles_.at(head->name);
   assert(!(target && bundle.target));
@@ -77,7 +83,7 @@ void Catalogue::close(wire::Slot slot) {
   const bundle::SignedHead& head = versions_.at(slot).head;
   if (head->patch) {
     std::erase(patches_.at(head->name), slot);
-  } else {
+  } else if (bundles_.contains(head->name)) {
     lend(slot);
     std::erase(bundles_.at(head->name).open, slot);
   }
@@ -105,7 +111,7 @@ std::span<const wire::Slot> Catalogue::patches_of(const std::string& name) const
 }
 
 const Version& Catalogue::latest_of(const Version& version) const {
-  if (version.head->patch) return versions_.at(version.slot);
+  if (version.head->patch || !bundles_.contains(version.head->name)) return versions_.at(version.slot);
   const Version* latest = &version;
   for (const wire::Slot slot : bundles_.at(version.head->name).open) {
     if (versions_.at(slot).head.supersedes(latest->head)) latest = &versions_.at(slot);

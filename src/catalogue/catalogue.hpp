@@ -42,6 +42,8 @@ class Catalogue {
   // Requires that it is not open, nor another target if it is to be that. A slot is never used again, so nothing of a
   // closed version can reach a later one.
   wire::Slot open(const bundle::SignedHead& head, bool target);
+  // The same for one that joins no Bundle, since it only passes through.
+  wire::Slot open_apart(const bundle::SignedHead& head);
   // It stays open, but is not the target any more.
   void lend(wire::Slot slot);
   void close(wire::Slot slot);

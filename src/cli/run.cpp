@@ -73,6 +73,7 @@ class Run final : public Command, private host::Observer {
               "A local copy of a bundle, to check and serve in place. May be repeated")
         .is_path = true;
     describe_only(options, node.only);
+    options.flag("relay-only", relay_only_, "Pass bundles on through memory, and install nothing");
     options.value("up", "RATE", node.up_bits_per_second, parse_rate, "A cap on sending, such as 20mbit");
     options.value("down", "RATE", node.down_bits_per_second, parse_rate, "A cap on receiving");
     options.flag("exempt-site", node.caps_exempt_site, "Traffic inside this site does not count against the caps");
@@ -100,6 +101,7 @@ class Run final : public Command, private host::Observer {
     const Time started_at = host::now();
     const Fleet fleet = KESTREL_TRY(Fleet::read(fleet_path_));
     KESTREL_TRY(casts_.apply());
+    if (relay_only_) KESTREL_TRY(become_relay());
     if (host::Impairment& link = config_.impairment; !channel_path_.empty()) {
       const double rate = std::exchange(link.up_bits_per_second, 0);
       link.postdates = false;  // a cast's socket takes no marks
@@ -157,6 +159,18 @@ class Run final : public Command, private host::Observer {
   }
 
  private:
+  Status become_relay() {
+    for (const auto& [given, option] : {std::pair{!config_.node.only.empty(), "only"},
+                                        {!config_.store.seed_from.empty(), "seed-from"},
+                                        {exit_when_complete_, "exit-when-complete"},
+                                        {!hook_command_.empty(), "on-complete"},
+                                        {config_.node.casts.broadcast_bits_per_second > 0, "broadcast"}}) {
+      if (given) return failure(Error::Kind::bad_input, "--relay-only holds no bundle, so leave out --{}", option);
+    }
+    config_.node.only = bundle::relay_patterns();
+    return {};
+  }
+
   Status check_folders() {
     host::PosixFileSystem disk;
     const store::Config& folders = config_.store;
@@ -294,6 +308,7 @@ class Run final : public Command, private host::Observer {
   std::optional<host::HostPort> http_;
   std::uint32_t parent_ = 0;
   bool json_ = false, exit_when_complete_ = false, no_lan_ = false, no_database_wait_ = false, no_recode_ = false;
+  bool relay_only_ = false;
   bool stopping_ = false;  // after a signal, or at the finish line
 
   std::shared_ptr<HookHold> hold_ = std::make_shared<HookHold>();  // a hung thread of the store may outlive this

@@ -112,8 +112,9 @@ void show_passed(Screen& screen, const records::Report& report) {
   }
   for (const bundle::SignedHead& head : report.left_out) {
     if (head->withdrawn) continue;
-    screen.result(version_event("skipped", *head, {{"reason", "only"}, {"to", head->audience}}),
-                  fmt::format("{}: left out by --only", version_text(*head)));
+    screen.result(
+        version_event("skipped", *head, {{"reason", report.is_relay ? "relay" : "only"}, {"to", head->audience}}),
+        fmt::format("{}: {}", version_text(*head), report.is_relay ? "passed on by this relay" : "left out by --only"));
   }
 }
 

@@ -34,7 +34,8 @@ Swarm::Settings settings_of(const Config& config, const link::PeerId& id) {
           .coding = {config.recode, config.coder, config.offload},
           .casts = config.casts,
           .link = config.link,
-          .choice = {config.name, id, config.only}};
+          .choice = {config.name, id, config.only},
+          .relay_bytes = config.relay_bytes};
 }
 
 membership::Post post_of(const site::Site& site, Time now) {
@@ -354,8 +355,7 @@ void Node::receive(Time now, const link::Address& from, ByteSpan datagram, const
 }
 
 void Node::notify(Time now, const store::Notice& notice) {
-  parts_->swarm_.notify(now, notice);
-  if (!parts_->progress_.notify(now, notice)) return;
+  if (!parts_->swarm_.notify(now, notice) || !parts_->progress_.notify(now, notice)) return;
   parts_->census_.status_changed();
   parts_->timers_.set(Timer::standing, now);
 }

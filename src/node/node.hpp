@@ -35,6 +35,7 @@ struct Config {
   assemble::SecondCore::Offload offload;  // empty if there is no other core
   bool has_hook = false;                  // a copy counts for a go only after set_hook
   std::vector<std::string> only;          // the patterns of --only
+  std::uint64_t relay_bytes = 64 << 20;   // of segments in memory, if those patterns make it a relay
   census::Witnesses::Role witness_role;
   census::Lineage lineage;  // see Census::set_lineage_listener
 };

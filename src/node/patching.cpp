@@ -95,7 +95,10 @@ void Patching::review(Time now, const assemble::Assembly& version, Time& hopeful
     out_of_reach.push_back(patch->head);
     named &= any_parent(now, patch->head.id(), [](const fetch::Offer&) { return true; });
   }
-  const auto has_segments = [&](const fetch::Offer& offer) { return offers_any_of(offer, version); };
+  // A relay has no segments until it is told that they are needed.
+  const auto has_segments = [&](const fetch::Offer& offer) {
+    return offers_any_of(offer, version) || (offer.relayed && offer.stage != wire::Stage::head);
+  };
   if (out_of_reach.empty() || !any_parent(now, version.head.id(), has_segments)) hopeful_at = now;
   if (now - hopeful_at < (named ? kStarvedAfter : kUnnamedPatience)) return;
   outputs_.submit(store::ForgoPatches{version.head.id()});

@@ -30,7 +30,11 @@ Swarm::Swarm(const Settings& settings, link::Endpoint& endpoint, Timers& timers,
       targets_(catalogue_, assembler_, fetcher_, uploader_, *this),
       casts_(settings.casts, settings.caps, settings.link, endpoint.id(),
              {catalogue_, fetcher_, site_, endpoint.up_cap()}, assembler_, Random::mix(settings.seed), *this),
-      search_(endpoint, catalogue_, assembler_, fetcher_, Random::mix(~settings.seed), *this) {
+      search_(endpoint, catalogue_, assembler_, fetcher_, Random::mix(~settings.seed), *this),
+      needs_(settings.choice.is_relay(), assembler_, fetcher_.parents()) {
+  if (settings.choice.is_relay())
+    relay_.emplace(relay::Relay::Peer{catalogue_, assembler_, fetcher_.parents(), uploader_, needs_},
+                   settings.relay_bytes);
   announcer_.set_way_of([this](wire::Slot slot) { return fetcher_.way(slot); });
   endpoint.up_cap().set_rate(caps_.up);
   timers_.set(Timer::upkeep, kNever);
@@ -58,7 +62,16 @@ void Swarm::seek(Time now, const link::PeerId& peer, const link::Address& addres
   surroundings_.seek(now, peer, address);
 }
 
-void Swarm::submit(store::Request request) { surroundings_.submit(std::move(request)); }
+void Swarm::submit(store::Request request) {
+  if (!relay_ || !relay_->handle(request)) surroundings_.submit(std::move(request));
+}
+
+void Swarm::hear_relay(Time now) {
+  if (!relay_) return;
+  for (auto notices = relay_->take_notices(); !notices.empty(); notices = relay_->take_notices()) {
+    for (const store::Notice& notice : notices) take(now, notice);
+  }
+}
 
 void Swarm::on_decoded(Time now, const bundle::BlobRef& blob, const SharedBytes& bytes) {
   uploader_.on_decoded(now, blob, bytes);
@@ -105,6 +118,7 @@ void Swarm::on_connected(Time now, link::ConnectionId connection, ByteView greet
   uploader_.add(neighbour);
   announcer_.add(neighbour);
   reporter_.add(neighbour);
+  needs_.add(*neighbour);
   site_.add(now, neighbour);  // last, since it tells the others where the neighbour is
   neighbour->report_soon();
   for (const wire::Note& note : wire::parse_notes(greeting).value_or(std::vector<wire::Note>{}))
@@ -122,6 +136,7 @@ void Swarm::on_closed(link::ConnectionId connection) {
   announcer_.remove(connection);
   reporter_.remove(connection);
   casts_.remove(connection);
+  needs_.remove(connection);
   assert(neighbours_.at(connection).use_count() == 1);  // its link::Remote is about to go
   neighbours_.remove(connection);
   stirred_ = replan_ = true;
@@ -183,13 +198,16 @@ void Swarm::on_report(Time now, wire::Neighbour& neighbour, ByteView message) {
 
 void Swarm::on_note(Time now, const wire::Neighbour& neighbour, const wire::Note& note, bool greeted) {
   const link::ConnectionId connection = neighbour.connection();
-  std::visit(Overloaded{
-                 [&](const wire::HeadNote& head) { on_head(now, neighbour, head, greeted); },
-                 [&](const wire::PassNote& pass) { on_pass(now, neighbour.remote(), pass.head); },
-                 [](const wire::PingNote&) {},
-                 [&](const auto& other) { fetcher_.on_note(now, connection, other); },
-             },
-             note);
+  std::visit(
+      Overloaded{
+          [&](const wire::HeadNote& head) { on_head(now, neighbour, head, greeted); },
+          [&](const wire::PassNote& pass) { on_pass(now, neighbour.remote(), pass.head); },
+          [](const wire::PingNote&) {},
+          [&](const wire::RelayNote& relay) { needs_.on_note(connection, relay), fetcher_.on_relay(connection); },
+          [&](const wire::NeedNote& need) { needs_.on_note(connection, need); },
+          [&](const auto& other) { fetcher_.on_note(now, connection, other); },
+      },
+      note);
   // While the downlink is full, news can wait for the next plan.
   replan_ |= std::holds_alternative<wire::RefuseNote>(note) ||
              !fetcher_.downlink().intake(site_.is_near(connection)).saturated();
@@ -198,7 +216,7 @@ void Swarm::on_note(Time now, const wire::Neighbour& neighbour, const wire::Note
 void Swarm::on_head(Time now, const wire::Neighbour& neighbour, const wire::HeadNote& note, bool greeted) {
   if (const auto verified = catalogue_.verify(note.head)) {
     fetcher_.on_head(neighbour.connection(), note.slot, verified->head, verified->is_new, greeted);
-    if (verified->head->patch) patching_.on_head(now, verified->head);
+    if (verified->head->patch && !relay_) patching_.on_head(now, verified->head);
     hear(now, verified->head);
     return;
   }
@@ -221,6 +239,7 @@ bool Swarm::on_news(Time now, const link::Remote& from, ByteView head) {
 bool Swarm::hear(Time now, const bundle::SignedHead& head) {
   const std::uint64_t before = catalogue_.newest_count();
   if (catalogue_.hear(head)) targets_.on_newest(now, head);
+  if (relay_) relay_->open(head);
   const bool stands = catalogue_.newest_count() != before;
   stirred_ |= stands;
   return stands;
@@ -247,13 +266,14 @@ void Swarm::open_version(Time now, const store::Opened& opened) {
   if (const catalogue::Version* same = catalogue_.find(head.id())) close_version(now, same->slot);
   const catalogue::Version* last = opened.target ? catalogue_.target_of(head->name) : nullptr;
   if (last != nullptr) close_version(now, last->slot);
-  const wire::Slot slot = catalogue_.open(head, opened.target);
+  const wire::Slot slot = opened.relayed ? catalogue_.open_apart(head) : catalogue_.open(head, opened.target);
   if (opened.whole) catalogue_.set_whole(slot);
   assembler_.open(slot, head);
   if (paused_ || hung_.contains(head->name)) review_halt(catalogue_.versions().at(slot));
   fetcher_.open(slot, head);
   uploader_.open(slot, head);
-  if (!head->patch)
+  if (opened.relayed) assembler_.set_relayed(slot);
+  if (!head->patch && !opened.relayed)
     opened.target ? targets_.on_target_opened(now, head, opened.saved_bytes) : assembler_.stop_fetching(slot);
   if (opened.target && !catalogue_.bundles().at(head->name).wanted) assembler_.stop_fetching(slot);
   replan_ = true;
@@ -265,6 +285,7 @@ void Swarm::close_version(Time now, wire::Slot slot) {
   fetcher_.close(slot);
   uploader_.close(slot);
   announcer_.close(slot);
+  needs_.close(slot);
   assembler_.close(slot);
   catalogue_.close(slot);
 }
@@ -309,7 +330,14 @@ void Swarm::set_stage(const catalogue::Version& version, wire::Stage stage) {
   }
 }
 
-void Swarm::notify(Time now, const store::Notice& notice) {
+bool Swarm::notify(Time now, const store::Notice& notice) {
+  if (!relay_ || std::holds_alternative<store::Passed>(notice) || std::holds_alternative<store::Remark>(notice))
+    return take(now, notice), true;
+  if (const auto* opened = std::get_if<store::Opened>(&notice)) hear(now, opened->head);
+  return false;
+}
+
+void Swarm::take(Time now, const store::Notice& notice) {
   stirred_ = true;
   std::visit(Overloaded{
                  [&](const store::Opened& opened) { open_version(now, opened); },
@@ -436,6 +464,9 @@ void Swarm::keep_house(Time now) {
     targets_.review(targeted_at_ = now), patching_.review(now), review_search(now);
   timers_.set(Timer::target, targets_.waiting() || patching_.waiting() ? targeted_at_ + kTargetEvery : kNever);
   fetcher_.set_strained(strain_.strained());
+  const Time relay_at = relay_ ? relay_->review(now) : kNever;
+  hear_relay(now);
+  timers_.set(Timer::relay, std::min(relay_at, needs_.tell(now, site_.may_fetch_outside(now))));
   timers_.set(Timer::plan, plan(now));
   // The site waits for its gateway, so that serves on.
   uploader_.set_channel_full(casts_.is_channel_full(now));
@@ -468,14 +499,17 @@ void Swarm::poll(Time now) {
     uploader_.on_holdings_changed();
     stirred_ = replan_ = true;
   }
+  hear_relay(now);
   if (now < beat_.next()) return timers_.set(Timer::upload, beat_.next());
   if (stirred_) timers_.set(Timer::upkeep, kept_at_ + kUpkeepSpacing);
   if (now >= timers_[Timer::upkeep]) {
     keep_house(now);
-    const Time wanted = timers_.earliest({Timer::site, Timer::plan, Timer::target, Timer::report, Timer::cache});
+    const Time wanted =
+        timers_.earliest({Timer::site, Timer::plan, Timer::target, Timer::relay, Timer::report, Timer::cache});
     timers_.set(Timer::upkeep, std::max(wanted, now + kUpkeepSpacing));
   }
-  const Time upload_at = uploader_.poll(now);  // after the reports, which must not wait behind a batch
+  Time upload_at = uploader_.poll(now);  // after the reports, which must not wait behind a batch
+  if (relay_ && relay_->has_notices()) upload_at = now + 1us;
   beat_.rest(now);
   timers_.set(Timer::upload, std::max(upload_at, beat_.next()));
   timers_.set(Timer::upkeep, std::max(timers_[Timer::upkeep], beat_.next()));

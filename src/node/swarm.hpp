@@ -10,6 +10,7 @@
 #include "node/strain.hpp"
 #include "node/targets.hpp"
 #include "node/timers.hpp"
+#include "relay/relay.hpp"
 #include "site/site.hpp"
 
 namespace kestrel::node {
@@ -33,6 +34,7 @@ class Swarm final : wire::Transport, site::Outputs, assemble::Outputs, serve::Ou
     cast::Settings casts{.lan = false};
     link::EndpointConfig link;
     bundle::Choice choice;
+    std::uint64_t relay_bytes = 0;  // as in Config
   };
 
   Swarm(const Settings& settings, link::Endpoint& endpoint, Timers& timers, Surroundings& surroundings);
@@ -51,7 +53,8 @@ class Swarm final : wire::Transport, site::Outputs, assemble::Outputs, serve::Ou
   void on_closed(link::ConnectionId connection);
   // LAN discovery has found a peer.
   void add_nearby(const link::Address& address) { site_.add_nearby(address); }
-  void notify(Time now, const store::Notice& notice);
+  // Returns false if the notice is of no concern: a relay takes only heads from its store.
+  bool notify(Time now, const store::Notice& notice);
   // While it is paused, it fetches nothing and offers nothing.
   void steer(Time now, const site::Caps& caps, bool paused);
   void leave(Time now) { casts_.leave(now); }
@@ -112,6 +115,7 @@ class Swarm final : wire::Transport, site::Outputs, assemble::Outputs, serve::Ou
   // Tells the assembler whether that version may take data, and be served.
   void review_halt(const catalogue::Version& version);
   void close_version(Time now, wire::Slot slot);
+  void take(Time now, const store::Notice& notice);
   void notify_version(Time now, const catalogue::Version& version, const store::Notice& notice);
   void set_stage(const catalogue::Version& version, wire::Stage stage);
   [[nodiscard]] site::Sides<std::uint64_t> useful_packets() const;
@@ -119,6 +123,8 @@ class Swarm final : wire::Transport, site::Outputs, assemble::Outputs, serve::Ou
   [[nodiscard]] bool needs_way_in() const;
   [[nodiscard]] site::Sides<bool> wants_news(Time now) const;
   void review_search(Time now);
+  // Passes on the notices of the relay, which stands in for the store.
+  void hear_relay(Time now);
   void keep_house(Time now);
   // Returns when the next plan is due.
   Time plan(Time now);
@@ -143,6 +149,8 @@ class Swarm final : wire::Transport, site::Outputs, assemble::Outputs, serve::Ou
   Patching patching_{catalogue_, assembler_, fetcher_, announcer_, *this};
   cast::Casts casts_;
   Search search_;
+  relay::Needs needs_;
+  std::optional<relay::Relay> relay_;
   std::map<std::string, store::Hung> hung_;  // by bundle
   bool paused_ = false;
 

@@ -19,12 +19,13 @@ enum class Timer : std::uint8_t {
   progress,    // the progress events, once a second while a bundle is incomplete
   upload,      // the next burst of data that pacing allows
   cast,        // the same for casts, and their probes, ticks and reports
-  upkeep,      // the earliest of the next five, or just after any input but a data packet. At most every 2 ms
+  upkeep,      // the earliest of the next six, or just after any input but a data packet. At most every 2 ms
 
   // These set the time of the upkeep, which runs them all.
   site,    // judging who is near, and electing the gateway
   plan,    // ending and making requests, and renewing grants
   target,  // which version of each bundle to fetch, and which to keep for neighbours
+  relay,   // telling relays what is needed and, on one, what to fetch and what to forget
   report,  // the next report to any neighbour
   cache,   // dropping blobs that nobody has wanted for a while
 

@@ -102,6 +102,7 @@ void add_newly_taken(Versions& versions, const Passed& passed, const bundle::Cho
 }
 
 void apply_choice(Report& report, const Passed& passed, const bundle::Choice& choice) {
+  report.is_relay = choice.is_relay();
   bundle::StandingHeads standing;
   for (const bundle::SignedHead& head : passed.heads) standing.add(head);
   for (const BundleStatus& bundle : report.bundles) standing.add(bundle.newest.head);

@@ -23,6 +23,7 @@ struct Report {
   std::vector<bundle::SignedHead> left_out;    // by --only: the newest of each name
   std::vector<bundle::SignedHead> for_others;  // later than this machine's own version
   std::vector<std::string> unmatched;          // patterns of --only
+  bool is_relay = false;
 };
 
 // What a running peer says from its memory of the newest version of one bundle.

@@ -134,6 +134,7 @@ struct Opened {
   bool whole = false;             // this machine has installed or published it
   bool target = true;             // otherwise it is only named and served
   std::uint64_t saved_bytes = 0;  // on record, for choosing a target before the first Progress
+  bool relayed = false;           // it comes from a relay's memory. It is fetched though it is no target
 };
 // The heads that an earlier run has had kept with Pass. If there are any, this is the first notice.
 struct Passed {

@@ -180,6 +180,11 @@ Assessment assess(census::View view, const Goal& goal) {
   doubts.list_full = view.full;
   explain(all.peers);
   if (!goal.site) doubts.strangers = strangers;
+  std::erase_if(all.peers, [&](const Peer& peer) {
+    const bool is_relay = peer.row.status.only == bundle::relay_patterns() && !peer.row.status.cloned;
+    if (is_relay && peer.judged && peer.stands_for_name) all.relays.push_back(peer.row.status.name);
+    return is_relay;
+  });
   for (const Peer& peer : all.peers) all.unconcerned += peer.stands_for_name && peer.unconcerned ? 1 : 0;
   std::erase_if(all.peers, [](const Peer& peer) { return !peer.judged || peer.unconcerned; });
 

@@ -77,11 +77,12 @@ struct Off {
 // Each count is of names, and covers only the machines in the goal.
 struct Assessment {
   Verdict verdict = Verdict::counting;
-  std::vector<Reason> reasons;  // empty unless the verdict is no go
-  std::string summary;          // a few sentences that give the verdict's reasons. They hold names that peers chose
-  std::size_t expected = 0;     // by the number or by the roster
-  std::size_t lacking = 0;      // answering, and not ready
-  std::size_t unconcerned = 0;  // left out, since the goal's one bundle is not for them
+  std::vector<Reason> reasons;      // empty unless the verdict is no go
+  std::string summary;              // a few sentences that give the verdict's reasons. They hold names that peers chose
+  std::size_t expected = 0;         // by the number or by the roster
+  std::size_t lacking = 0;          // answering, and not ready
+  std::size_t unconcerned = 0;      // left out, since the goal's one bundle is not for them
+  std::vector<std::string> relays;  // left out too
   Off off;
   bool reached = false, refused = false, overdue = false;  // as census::View has them
   bool in_touch = false;   // a publisher or a first contact bears out that the latest versions are the newest

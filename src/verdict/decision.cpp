@@ -123,10 +123,12 @@ class Decision {
     }
     if (all_.unconcerned > 0)
       say(fmt::format("Left out, since {} is not meant for them: {}.", goal_.bundle, all_.unconcerned));
+    if (!all_.relays.empty()) say(fmt::format("Relays, which install nothing: {}.", first_few(all_.relays)));
     std::vector<std::string> missing;
     std::ranges::transform(all_.missing, std::back_inserter(missing), &Machine::name);
     if (!missing.empty()) say(fmt::format("Missing: {}.", first_few(missing)));
-    if (const std::size_t judged = all_.fleet.peers + all_.unconcerned + missing.size(); judged < goal_.roster.size()) {
+    if (const std::size_t judged = all_.fleet.peers + all_.unconcerned + all_.relays.size() + missing.size();
+        judged < goal_.roster.size()) {
       // With the roster's words for them, among which a misspelt one would show.
       std::set<std::string> sites;
       for (const Machine& machine : goal_.roster) {

@@ -143,6 +143,10 @@ Note read_note(Reader& in) {
     case 7:
       return WayNote{subject,
                      {read_amount(in, kWayDelayUnit), read_amount(in, kWayLossUnit), read_amount(in, kWayRateUnit)}};
+    case 8:
+      return RelayNote{};
+    case 9:
+      return NeedNote{subject, static_cast<std::uint8_t>(in.varint(NeedNote::kReachMax)), in.varint32(), in.varint32()};
     default:
       if (first >> 4 != 5) in.fail();
       return PingNote{};
@@ -184,26 +188,29 @@ void write_note(Writer& out, const Note& note) {
     out.u8(static_cast<std::uint8_t>(note.index() << 4 | static_cast<unsigned>(detail)));
     out.varint(subject);
   };
-  std::visit(Overloaded{
-                 [&](const HeadNote& n) { begin(0, n.slot), out.sized(n.head); },
-                 [&](const StageNote& n) { begin(n.stage, n.slot); },
-                 [&](const MarkNote& n) {
-                   begin(static_cast<unsigned>(n.mark) | bit(n.value, 2) | bit(n.count != 1, 3), n.slot);
-                   out.varint(n.first);
-                   if (n.count != 1) out.varint(n.count);
-                 },
-                 [&](const RefuseNote& n) { begin(n.reason, n.request); },
-                 [&](const PassNote& n) { begin(0, 0), out.sized(n.head); },
-                 [&](const PingNote&) { begin(0, 0); },
-                 [&](const CloseNote& n) { begin(0, n.slot); },
-                 [&](const WayNote& n) {
-                   begin(0, n.slot);
-                   write_amount(out, n.way.delay, kWayDelayUnit);
-                   write_amount(out, n.way.loss, kWayLossUnit);
-                   write_amount(out, n.way.rate, kWayRateUnit);
-                 },
-             },
-             note);
+  std::visit(
+      Overloaded{
+          [&](const HeadNote& n) { begin(0, n.slot), out.sized(n.head); },
+          [&](const StageNote& n) { begin(n.stage, n.slot); },
+          [&](const MarkNote& n) {
+            begin(static_cast<unsigned>(n.mark) | bit(n.value, 2) | bit(n.count != 1, 3), n.slot);
+            out.varint(n.first);
+            if (n.count != 1) out.varint(n.count);
+          },
+          [&](const RefuseNote& n) { begin(n.reason, n.request); },
+          [&](const PassNote& n) { begin(0, 0), out.sized(n.head); },
+          [&](const PingNote&) { begin(0, 0); },
+          [&](const RelayNote&) { begin(0, 0); },
+          [&](const NeedNote& n) { begin(0, n.slot), out.varint(n.reach), out.varint(n.first), out.varint(n.count); },
+          [&](const CloseNote& n) { begin(0, n.slot); },
+          [&](const WayNote& n) {
+            begin(0, n.slot);
+            write_amount(out, n.way.delay, kWayDelayUnit);
+            write_amount(out, n.way.loss, kWayLossUnit);
+            write_amount(out, n.way.rate, kWayRateUnit);
+          },
+      },
+      note);
 }
 
 std::optional<std::vector<Note>> parse_notes(ByteView bytes) {

@@ -113,7 +113,16 @@ struct WayNote {
   Slot slot;
   Way way;
 };
-using Note = std::variant<HeadNote, StageNote, MarkNote, CloseNote, RefuseNote, PingNote, PassNote, WayNote>;
+// The sender is a relay, and fetches only what it is told is needed.
+struct RelayNote {};
+struct NeedNote {
+  static constexpr std::uint8_t kReachMax = 16;
+  Slot slot;           // the relay's
+  std::uint8_t reach;  // through how many relays the need may go, which ends it in a ring of them. 0: not needed
+  std::uint32_t first, count;
+};
+using Note = std::variant<HeadNote, StageNote, MarkNote, CloseNote, RefuseNote, PingNote, PassNote, WayNote, RelayNote,
+                          NeedNote>;
 
 void write_note(Writer& out, const Note& note);
 std::optional<std::vector<Note>> parse_notes(ByteView bytes);

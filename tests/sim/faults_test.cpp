@@ -41,6 +41,13 @@ void expect_promises_kept(int first_seed, const SeedOptions& options, const std:
 
 auto first_seeds(int batches) { return testing::Range(1, kChannelSeedsInBatch * batches, kChannelSeedsInBatch); }
 
+class FaultsBehindRelays : public testing::TestWithParam<int> {};
+TEST_P(FaultsBehindRelays, KeepThePromises) {
+  for (int seed = GetParam(); seed < GetParam() + kChannelSeedsInBatch; ++seed)
+    EXPECT_THAT(run_seed(seed, {.behind_relays = true}).violations, IsEmpty()) << "seed " << seed;
+}
+INSTANTIATE_TEST_SUITE_P(FromSeed, FaultsBehindRelays, first_seeds(kBatches), testing::PrintToStringParamName());
+
 class FaultsOnAChannel : public testing::TestWithParam<int> {};
 TEST_P(FaultsOnAChannel, KeepThePromises) { expect_promises_kept(GetParam(), {.on_channel = true}, "casts"); }
 INSTANTIATE_TEST_SUITE_P(FromSeed, FaultsOnAChannel, first_seeds(kChannelBatches), testing::PrintToStringParamName());

@@ -174,7 +174,7 @@ class Desk:
         arguments = [command, *self.prepare(command, positional), *flat(options)]
         if command == "run" and "--help" not in arguments:
             self.machine.launch([KESTREL, *arguments, "--json"])
-            self.machine.wait_for("complete")
+            self.machine.wait_for("listening" if "--relay-only" in arguments else "complete")
             assert (
                 self.machine.wait_for_exit() == 0 if "--exit-when-complete" in arguments else self.machine.stop() == 0
             )

@@ -19,12 +19,7 @@ Planned only_served(const VersionId& version, const bundle::Index& index, const 
 
 std::shared_ptr<Location> Server::offer(const VersionId& version, std::shared_ptr<const bundle::Index> index,
                                         std::string top, const std::string& folder, std::string origin) {
-  Indexed indexed{version};
-  if (std::ranges::any_of(index->segments, &bundle::Segment::packed)) {
-    auto plain = std::make_shared<std::vector<BlobRef>>();
-    std::ranges::transform(index->segments, std::back_inserter(*plain), &bundle::Segment::plain);
-    indexed.plain = std::move(plain);
-  }
+  Indexed indexed{version, index->plain_blobs()};
   auto location = std::make_shared<Location>();
   location->index = std::move(index);
   location->top = std::move(top);

@@ -1,7 +1,5 @@
 #include "store/staging/index_fetch.hpp"
 
-#include "patch/index_edits.hpp"
-
 namespace kestrel::store {
 namespace {
 
@@ -10,38 +8,33 @@ constexpr Duration kReadAgainEvery = 10s, kSyncDelay = 200ms;
 }  // namespace
 
 IndexFetch::IndexFetch(const Context& context, SavedVersion& version)
-    : context_(context), version_(version), assembler_(*version.head()), arriving_(context.disk, version) {}
+    : context_(context), version_(version), gatherer_(*version.head()), arriving_(context.disk, version) {}
 
 Status IndexFetch::start(const std::vector<VersionId>& earlier) {
   records::StoredPages own =
       KESTREL_TRY(records::read_pages(context_.disk, context_.config.state, version_.head().id()));
   const std::size_t own_count = own.pages.size();
-  at_hand_ = std::move(own.pages);
+  gatherer_.at_hand = std::move(own.pages);
   if (!version_.ledger().indexed) saved_ = arriving_.read_packets();
   doubts_disk_ = !own.sound || version_.ledger().indexed;
   for (const VersionId& id : earlier) {
-    if (auto stored = records::read_pages(context_.disk, context_.config.state, id)) at_hand_.merge(stored->pages);
+    if (auto stored = records::read_pages(context_.disk, context_.config.state, id))
+      gatherer_.at_hand.merge(stored->pages);
   }
-  const bundle::Head& head = *version_.head();
-  std::vector first(assembler_.wanted().begin(), assembler_.wanted().end());
-  if (!at_hand_.contains(head.root) && patch::has_base_of_edits(head, at_hand_) &&
-      std::erase(first, head.edits->page) > 0) {
-    awaiting_edits_ = std::exchange(first, {head.edits->page});
-  }
-  seek(std::move(first));
-  if (!own.sound || !done() || assembler_.pages().size() != own_count) version_.set_indexed(false);
+  ask_for(gatherer_.begin());
+  if (!own.sound || !done() || gatherer_.assembler().pages().size() != own_count) version_.set_indexed(false);
   return {};
 }
 
 void IndexFetch::put(const BlobRef& page, const SharedBytes& bytes) {
-  if (refusal_ || !bytes || !assembler_.wanted().contains(page)) return;
-  at_hand_[page] = bytes;
-  seek({page});
+  if (refusal_ || !bytes || !gatherer_.assembler().wanted().contains(page)) return;
+  gatherer_.at_hand[page] = bytes;
+  ask_for(gatherer_.take({page}));
   if (!done()) arriving_.add_page(*bytes);
 }
 
 void IndexFetch::save(const SavePagePackets& request) {
-  if (assembler_.wanted().contains(request.page)) arriving_.add_packets(request.page, request.packets);
+  if (gatherer_.assembler().wanted().contains(request.page)) arriving_.add_packets(request.page, request.packets);
 }
 
 Time IndexFetch::step(Time now) {
@@ -61,36 +54,24 @@ Time IndexFetch::read_again(Time now) {
   if (now < read_at_) return read_at_;
   read_at_ = kNever;
   if (auto own = records::read_pages(context_.disk, context_.config.state, version_.head().id()))
-    at_hand_.merge(own->pages);
+    gatherer_.at_hand.merge(own->pages);
   std::vector<BlobRef> found;
-  std::ranges::copy_if(assembler_.wanted(), std::back_inserter(found),
-                       [&](const BlobRef& page) { return at_hand_.contains(page); });
-  seek(std::move(found));
+  std::ranges::copy_if(gatherer_.assembler().wanted(), std::back_inserter(found),
+                       [&](const BlobRef& page) { return gatherer_.at_hand.contains(page); });
+  ask_for(gatherer_.take(std::move(found)));
   return now;
 }
 
-void IndexFetch::seek(std::vector<BlobRef> pages) {
+void IndexFetch::ask_for(const Result<std::vector<BlobRef>>& missing) {
+  if (!missing) return void(refusal_ = missing.error());
   PagesWanted wanted{.version = version_.head().id()};
-  for (std::size_t i = 0; i < pages.size(); ++i) {
-    const auto found = at_hand_.find(pages[i]);
-    if (found == at_hand_.end()) {
-      wanted.pages.push_back({.blob = pages[i], .saved = std::move(saved_[pages[i]])});
-    } else if (const auto more = assembler_.add(found->first, found->second)) {
-      pages.insert(pages.end(), more->begin(), more->end());
-      if (awaiting_edits_.empty() || found->first != version_.head()->edits->page) continue;
-      at_hand_.merge(patch::apply_index_edits(*found->second, at_hand_));
-      std::ranges::copy(std::exchange(awaiting_edits_, {}), std::back_inserter(pages));
-    } else {
-      refusal_ = more.error();
-      return;
-    }
-  }
+  for (const BlobRef& page : *missing) wanted.pages.push_back({.blob = page, .saved = std::move(saved_[page])});
   if (!wanted.pages.empty()) context_.outputs.notify(std::move(wanted));
 }
 
 Result<bundle::Index> IndexFetch::finish() const {
   if (refusal_) return tl::unexpected(*refusal_);
-  return assembler_.finish();
+  return gatherer_.assembler().finish();
 }
 
 }  // namespace kestrel::store

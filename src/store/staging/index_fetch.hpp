@@ -2,7 +2,7 @@
 // from the swarm.
 #pragma once
 
-#include "bundle/pages.hpp"
+#include "patch/index_gatherer.hpp"
 #include "records/page_file.hpp"
 #include "store/shared/context.hpp"
 
@@ -18,7 +18,7 @@ class IndexFetch {
   void save(const SavePagePackets& request);
 
   // Whether there is nothing more to wait for.
-  [[nodiscard]] bool done() const { return refusal_ || assembler_.wanted().empty(); }
+  [[nodiscard]] bool done() const { return refusal_ || gatherer_.assembler().wanted().empty(); }
   // Requires done(). A failure is final: the publisher signed an index that must not be used.
   [[nodiscard]] Result<bundle::Index> finish() const;
   // Syncs what has come, in its time. Returns when to call again.
@@ -28,16 +28,13 @@ class IndexFetch {
  private:
   // Pages that could not be read may be nowhere else, so this tries them now and then.
   Time read_again(Time now);
-  // Adds those of these pages, and of the ones beneath them, that are at hand, and asks for the others.
-  void seek(std::vector<BlobRef> pages);
+  void ask_for(const Result<std::vector<BlobRef>>& missing);
 
   const Context& context_;
   SavedVersion& version_;
-  bundle::IndexAssembler assembler_;
+  patch::IndexGatherer gatherer_;
   records::ArrivingPages arriving_;
-  bundle::Pages at_hand_;
-  std::vector<BlobRef> awaiting_edits_;  // not asked for, since the page of edits may make them
-  records::PacketsOfPages saved_;        // by an earlier process, until their pages are asked for
+  records::PacketsOfPages saved_;  // by an earlier process, until their pages are asked for
   std::optional<Error> refusal_;
   bool doubts_disk_ = false;  // it should have had more pages than were read
   Time read_at_ = kNever, sync_at_ = kNever;

@@ -1,0 +1,1 @@
+kestrel_library(relay kestrel_fetch kestrel_serve kestrel_patch)

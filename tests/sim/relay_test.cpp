@@ -1,0 +1,150 @@
+// Boxes that store nothing pass on bundles that are many times their memory.
+#include "sim/faults/patching.hpp"
+#include "tests/sim/fleets.hpp"
+
+namespace kestrel::sim {
+namespace {
+
+constexpr double kMb = 8, kRelayMb = 2.5;
+
+// The source reaches only the first relay, and the laptops, which come last, only the last one.
+struct Line {
+  Line(std::uint32_t relays, std::uint32_t laptops, const std::function<void(Scenario&)>& vary = {})
+      : trial(scenario_of(relays, laptops, vary)), laptop(relays + 1) {
+    fleet.network().reaches = [relays](std::uint32_t from, std::uint32_t to) {
+      const auto [near, far] = std::minmax(from, to);
+      return near == relays || (near < relays && far == near + 1);
+    };
+    trial.begin();
+    for (std::uint32_t host = 1; host < fleet.hosts().size(); ++host)
+      fleet.host(host).set_contacts({fleet.network().address(std::min(host - 1, relays))});
+  }
+  static Scenario scenario_of(std::uint32_t relays, std::uint32_t laptops, const std::function<void(Scenario&)>& vary) {
+    Scenario scenario = flat_fleet(1, 0, 4, kMb);
+    const LinkSpec link = scenario.hosts[0].link;
+    LinkSpec wide = link;
+    wide.up_mbit *= laptops;
+    scenario.add_hosts(relays, {.group = "box", .role = Role::relay, .link = wide, .relay_mb = kRelayMb});
+    scenario.add_hosts(laptops, {.group = "laptop", .link = link});
+    scenario.bundle.files = 4;
+    if (vary) vary(scenario);
+    return scenario;
+  }
+  // As a multiple of what one copy takes.
+  double copies_into(std::uint32_t host) {
+    return static_cast<double>(fleet.network().access(host).down.traffic.bytes) * 0.7 / (kMb * 1e6);
+  }
+
+  Trial trial;
+  Simulation& fleet = trial.fleet;
+  std::uint32_t laptop;
+};
+
+TEST(Relays, InALineCarryOneCopyAndAddSeconds) {
+  Line line(3, 1);
+  expect_settles(line.trial);
+  EXPECT_LT(summarise(line.fleet)["last_over_bound"], 1.4);
+  for (const std::uint32_t relay : {1, 2, 3}) {
+    EXPECT_LT(line.copies_into(relay), 1.25);
+    EXPECT_THAT(line.trial.storage(relay).disk.files("/out/bundle"), testing::IsEmpty());
+  }
+}
+
+TEST(Relays, KeepUpWithLinksOnWhichASegmentTakesAMillisecond) {
+  Line line(1, 1, [](Scenario& scenario) {
+    for (HostSpec& host : scenario.hosts) host.link = {.up_mbit = 1000, .down_mbit = 1000, .delay_ms = 0.2};
+  });
+  expect_settles(line.trial);
+  EXPECT_LT(summarise(line.fleet)["last_s"], 5);
+}
+
+TEST(Relays, FetchOneCopyForLaptopsThatCannotReachEachOther) {
+  Line line(1, 3);
+  expect_settles(line.trial);
+  EXPECT_LT(line.copies_into(1), 1.25);
+}
+
+TEST(Relays, FetchAgainOnlyWhatALateLaptopHasMissed) {
+  Line line(1, 2, [](Scenario& scenario) { scenario.hosts.back().start_s = 14; });
+  expect_settles(line.trial);
+  EXPECT_THAT(line.copies_into(1), testing::AllOf(testing::Gt(1.2), testing::Lt(1.8)));
+}
+
+TEST(Relays, CarryOnAfterAPowerCutFromWhatTheLaptopHolds) {
+  Line line(2, 1);
+  line.fleet.run_for(14s);
+  line.fleet.apply({.action = Action::power, .for_s = 1, .hosts = {1, 2}});
+  expect_settles(line.trial);
+  EXPECT_LT(line.copies_into(1), 1.35);
+  EXPECT_LT(line.copies_into(line.laptop), 1.25);
+}
+
+TEST(Relays, PassOnAPatchAndNoMore) {
+  Line line(2, 1);
+  expect_settles(line.trial);
+  line.fleet.network().start_clock(line.fleet.now());
+  Random random(1);
+  ASSERT_TRUE(line.trial.publish(0, RealContent::kName,
+                                 sprinkled(line.trial.content.newest(RealContent::kName).tree, random, 50'000, 20)));
+  expect_settles(line.trial);
+  EXPECT_LT(line.copies_into(1), 0.05);
+}
+
+TEST(Relays, PassOnCompressedSegmentsAndTheirListsOfChunks) {
+  Line line(1, 1, [](Scenario& scenario) { scenario.bundle.compressible_percent = 70; });
+  expect_settles(line.trial);
+  line.fleet.host(line.laptop).kill(line.fleet.now());
+  Random random(1);
+  for (int version = 0; version < 3; ++version) {  // so that the latest patch is of no use
+    ASSERT_TRUE(line.trial.publish(0, RealContent::kName,
+                                   sprinkled(line.trial.content.newest(RealContent::kName).tree, random, 400'000, 20)));
+    line.fleet.run_for(3s);
+  }
+  line.fleet.network().start_clock(line.fleet.now());
+  line.fleet.host(line.laptop).start_at(line.fleet.now());
+  expect_settles(line.trial);
+  EXPECT_LT(line.copies_into(line.laptop), 0.15);
+}
+
+TEST(Relays, ServeALateMemberOfTheirCast) {
+  Line line(1, 5, [](Scenario& scenario) {
+    scenario.multicast = Multicast::site;
+    scenario.sites.push_back({.name = "camp", .family = "camp", .link = {.delay_ms = 50, .medium_mbit = 6}});
+    for (HostSpec& host : std::span(scenario.hosts).subspan(1)) {
+      host.site = 1;
+      host.link.delay_ms = 2;
+      host.link.wired = host.role == Role::relay;
+      if (host.role == Role::peer) host.link.down_mbit = 50;
+    }
+    scenario.hosts.back().start_s = 14;
+  });
+  expect_settles(line.trial, 70s);
+  const node::PacketCounts packets = line.fleet.host(line.laptop).status().bundles.at(0).packets;
+  EXPECT_GT(packets.cast, packets.received / 2);
+}
+
+TEST(Relays, FetchLittleForALaptopThatDoesWithoutThem) {
+  Scenario scenario = flat_fleet(1, 1, 4, kMb);
+  LinkSpec trickle = scenario.hosts[0].link;
+  scenario.hosts[0].link.up_mbit *= 3;
+  trickle.up_mbit = 0.1;
+  scenario.add_hosts(1, {.group = "box", .role = Role::relay, .link = trickle});
+  Simulation fleet((scenario.payloads = true, scenario));
+  ASSERT_TRUE(fleet.prime() && fleet.finish());
+  EXPECT_LT(summarise(fleet)["last_over_bound"], 1.3);
+  EXPECT_LT(fleet.network().access(2).down.traffic.bytes * 0.7, 0.6 * kMb * 1e6);
+}
+
+TEST(Relays, InARingForgetTheNeedsOfALaptopThatHasGone) {
+  Line line(3, 1);
+  line.fleet.network().reaches = [](std::uint32_t from, std::uint32_t to) { return from + to != 4 || from % 4 != 0; };
+  line.fleet.run_for(5s);
+  line.fleet.host(line.laptop).kill(line.fleet.now());
+  line.fleet.run_for(5min);
+  line.fleet.network().start_clock(line.fleet.now());
+  line.fleet.run_for(5min);
+  for (const std::uint32_t relay : {1, 2, 3}) EXPECT_LT(line.fleet.network().access(relay).down.traffic.bytes, 30e3);
+}
+
+}  // namespace
+}  // namespace kestrel::sim
