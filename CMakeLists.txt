@@ -16,7 +16,7 @@ include(cmake/parts.cmake)
 include(cmake/dependencies.cmake)
 
 # Lowest layer first: each part may use only those before it.
-foreach(part base field crypto code disk link membership rate netem bundle patch inspect records store verify publish sticks wire site catalogue assemble fetch serve cast relay census node verdict hooks host console cli)
+foreach(part base field crypto code disk link trust membership rate netem bundle patch inspect records store verify publish sticks wire site catalogue assemble fetch serve cast relay census node verdict hooks host console cli)
   add_subdirectory(src/${part})
 endforeach()
 include(cmake/install.cmake)

@@ -46,12 +46,13 @@ Result<bundle::SignedHead> RealContent::publish(DiskStorage& on, const std::stri
   const publish::PublishRequest request{.path = fmt::format("/source/{}", publications_++),
                                         .name = name,
                                         .state = on.config.state,
-                                        .key = publisher_key(),
+                                        .key = key,
                                         .number = number,
                                         .priority = priority,
                                         .build = {.geometry = spec_.geometry, .segment_groups = spec_.segment_groups},
                                         .allow_shrink = true,
-                                        .snapshot = true};
+                                        .snapshot = true,
+                                        .trust = trust};
   write_tree(on.disk, request.path, tree);
   bundle::SignedHead head = *KESTREL_TRY(tree.empty() ? publish::withdraw(on.disk.outside(), request)
                                                       : publish::publish(on.disk.outside(), request))

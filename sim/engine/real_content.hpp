@@ -43,6 +43,10 @@ class RealContent final : public Content {
   // The version of a name that the fleet must settle on.
   [[nodiscard]] const Truth& newest(const std::string& name) const;
 
+  // With which publish() signs.
+  crypto::Secret key = publisher_key();
+  trust::SharedRecords trust;
+
  private:
   void note_patches(DiskStorage& on, const std::string& name);
 

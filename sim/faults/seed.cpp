@@ -4,6 +4,7 @@
 
 #include "sim/faults/faults.hpp"
 #include "sim/faults/patching.hpp"
+#include "sim/faults/theft.hpp"
 
 namespace kestrel::sim {
 
@@ -204,8 +205,8 @@ void run_trial(std::uint64_t seed, const SeedOptions& options, SeedOutcome& outc
 }  // namespace
 
 std::vector<std::string> situations() {
-  std::vector<std::string> names{"liars",   "no_holder",  "update", "idle_hours",  "nats",
-                                 "patches", "going_back", "casts",  "forged_casts"};
+  std::vector<std::string> names{"liars",      "no_holder", "update",       "idle_hours", "nats",      "patches",
+                                 "going_back", "casts",     "forged_casts", "revocation", "stolen_key"};
   for (const Faults::Kind& kind : Faults::kinds()) names.emplace_back(kind.name);
   return names;
 }
@@ -213,7 +214,7 @@ std::vector<std::string> situations() {
 SeedOutcome run_seed(std::uint64_t seed, const SeedOptions& options) {
   SeedOutcome outcome;
   try {
-    run_trial(seed, options, outcome);
+    if (!run_theft(seed, options, outcome)) run_trial(seed, options, outcome);
   } catch (const std::exception& error) {
     outcome.violations.push_back(std::string("exception: ") + error.what());
   }

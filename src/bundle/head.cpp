@@ -3,6 +3,7 @@
 #include "base/tagged.hpp"
 #include "bundle/audience.hpp"
 #include "bundle/names.hpp"
+#include "trust/records.hpp"
 
 namespace kestrel::bundle {
 namespace {
@@ -29,13 +30,16 @@ enum class Tag : std::uint8_t {
   outdated = 16,
   sizes = 17,
   duplicates = 18,
-  edits = 30
+  edits = 30,
+  signer = 31,
+  basis = 33
 };
 constexpr std::uint64_t kPatchKind = 1;
 
 struct Decoded {
   Head head;
-  bool later = false;  // only a later release can tell what it means
+  std::optional<crypto::PublicKey> signer;  // unless it is the fleet's first publisher
+  bool later = false;                       // only a later release can tell what it means
   bool well_formed = false;
 };
 
@@ -74,11 +78,11 @@ BlobRef read_page_field(Reader& value) {
 }
 
 // A version is whole without it, so it gives way in a head that is full. Returns whether it is written.
-bool write_page_field(Bytes& head, Tag tag, const BlobRef& page, ByteView more = {}) {
+bool write_page_field(Bytes& head, std::size_t bytes_after, Tag tag, const BlobRef& page, ByteView more = {}) {
   Bytes value = to_bytes(page.hash);
   Writer(value).varint(page.bytes);
   Writer(value).raw(more);
-  if (head.size() + 2 + value.size() + sizeof(crypto::Signature) > kHeadBytesMax) return false;
+  if (head.size() + 2 + value.size() + bytes_after + sizeof(crypto::Signature) > kHeadBytesMax) return false;
   Writer out(head);
   write_field(out, tag, value);
   return true;
@@ -143,6 +147,12 @@ Decoded decode(ByteView bytes) {
           head.edits.emplace().page = read_page_field(value);
           head.edits->base = value.array<sizeof(Ancestry::Mark)>();
           break;
+        case Tag::signer:
+          decoded.signer = value.array<sizeof(crypto::PublicKey)>();
+          break;
+        case Tag::basis:
+          head.basis = trust::Basis::read(value);
+          break;
         case Tag::kind:
           decoded.later |= value.varint() != kPatchKind;
           head.patch.emplace();
@@ -165,11 +175,24 @@ ByteView before_signature(ByteView bytes) {
   return bytes.first(bytes.size() - std::min(bytes.size(), sizeof(crypto::Signature)));
 }
 
+// A key that is not the fleet's own signs the fleet's id too.
+Bytes signed_text(ByteView covered, const crypto::PublicKey& signer, const crypto::PublicKey& fleet) {
+  Bytes text = to_bytes(covered);
+  if (signer != fleet) Writer(text).raw(fleet);
+  return text;
+}
+
+tl::unexpected<Error> not_signed() {
+  return failure(Error::Kind::denied, "this head is damaged, or not signed by the publisher in the fleet file");
+}
+
 Status check(const Head& head) {
   KESTREL_TRY(check_bundle_name(head.name));
   KESTREL_TRY(code::check(head.geometry));
-  if (head.number == 0 || head.number > kNumberMax) {
-    return failure(Error::Kind::bad_input, "a version's number must be from 1 to {}", kNumberMax);
+  // Each replacement of a key opens more numbers, so a thief cannot take a name's last one.
+  const std::uint64_t number_max = kNumberMax * (head.basis.replacements + 1);
+  if (head.number == 0 || head.number > number_max) {
+    return failure(Error::Kind::bad_input, "a version's number must be from 1 to {}", number_max);
   }
   if (head.total_bytes > kBundleBytesMax || head.segment_count > kSegmentsMax) {
     return failure(Error::Kind::bad_input, "a bundle may have at most {} bytes in {} segments: split it",
@@ -232,7 +255,8 @@ Status check_bundle_name(std::string_view name) {
   return {};
 }
 
-Result<SignedHead> SignedHead::sign(const Head& head, const crypto::Secret& publisher_key) {
+Result<SignedHead> SignedHead::sign(const Head& head, const crypto::Secret& publisher_key,
+                                    const std::optional<crypto::PublicKey>& fleet) {
   KESTREL_TRY(check(head));
   SignedHead made;
   Writer out(made.bytes_);
@@ -263,11 +287,17 @@ Result<SignedHead> SignedHead::sign(const Head& head, const crypto::Secret& publ
   write_marks(out, Tag::outdated, head.ancestry.outdated);
   if (head.patch) write_patch_sizes(out, *head.patch);
   made.head_ = head;
-  if (head.duplicates && !write_page_field(made.bytes_, Tag::duplicates, *head.duplicates))
+  made.signer_ = crypto::public_key(publisher_key);
+  Bytes last_fields;
+  Writer last(last_fields);
+  if (fleet && fleet != made.signer_) write_field(last, Tag::signer, made.signer_);
+  if (head.basis != trust::Basis{}) write_field(last, Tag::basis, head.basis.encode());
+  if (head.duplicates && !write_page_field(made.bytes_, last_fields.size(), Tag::duplicates, *head.duplicates))
     made.head_.duplicates.reset();
-  if (head.edits && !write_page_field(made.bytes_, Tag::edits, head.edits->page, head.edits->base))
+  if (head.edits && !write_page_field(made.bytes_, last_fields.size(), Tag::edits, head.edits->page, head.edits->base))
     made.head_.edits.reset();
-  out.raw(crypto::sign(publisher_key, made.bytes_));
+  out.raw(last_fields);
+  out.raw(crypto::sign(publisher_key, signed_text(made.bytes_, made.signer_, fleet.value_or(made.signer_))));
   if (made.bytes_.size() > kHeadBytesMax)
     return failure(Error::Kind::bad_input, "the head of {} is too long: use a shorter name", head.name);
   made.id_ = crypto::sha256(made.bytes_);
@@ -278,17 +308,28 @@ bool SignedHead::has_first_format() const { return bytes_.at(kMagic.size()) == 1
 
 bool SignedHead::has_later_format(ByteView bytes) { return decode(before_signature(bytes)).later; }
 
+trust::Validity SignedHead::validity(const trust::Records& records) const {
+  return records.validity(signer_, id_, head_.basis);
+}
+
 Result<SignedHead> SignedHead::parse(ByteView bytes, const crypto::PublicKey& publisher) {
+  SignedHead head = KESTREL_TRY(parse_any_signer(bytes, publisher));
+  if (head.signer_ != publisher) return not_signed();
+  return head;
+}
+
+Result<SignedHead> SignedHead::parse_any_signer(ByteView bytes, const crypto::PublicKey& fleet) {
   const ByteView covered = before_signature(bytes);
   Decoded decoded = decode(covered);
   if (decoded.later) return failure(Error::Kind::bad_input, "this head needs a later release: upgrade this program");
   if (!decoded.well_formed) return failure(Error::Kind::bad_input, "this is not a signed head, or it is cut short");
-  if (!crypto::verify(publisher, covered, Reader(bytes.subspan(covered.size())).array<sizeof(crypto::Signature)>())) {
-    return failure(Error::Kind::denied, "this head is damaged, or not signed by the publisher in the fleet file");
-  }
+  const crypto::PublicKey signer = decoded.signer.value_or(fleet);
+  const auto signature = Reader(bytes.subspan(covered.size())).array<sizeof(crypto::Signature)>();
+  if (!crypto::verify(signer, signed_text(covered, signer, fleet), signature)) return not_signed();
   KESTREL_TRY(check(decoded.head));
   SignedHead parsed;
   parsed.head_ = std::move(decoded.head);
+  parsed.signer_ = signer;
   parsed.bytes_ = to_bytes(bytes);
   parsed.id_ = crypto::sha256(bytes);
   return parsed;

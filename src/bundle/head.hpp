@@ -9,6 +9,7 @@
 #include "code/geometry.hpp"
 #include "crypto/hash.hpp"
 #include "crypto/signature.hpp"
+#include "trust/basis.hpp"
 
 namespace kestrel::bundle {
 
@@ -92,6 +93,7 @@ struct Head {
   std::optional<BlobRef> duplicates;  // a page of the index that is no part of the content. See duplicates.hpp
   Audience audience;
   std::optional<IndexEdits> edits;
+  trust::Basis basis;
 
   // Earlier releases, whose heads have no salt, did not record them.
   [[nodiscard]] bool may_omit_handovers() const { return salt == 0 && number > 1; }
@@ -104,8 +106,14 @@ Status check_bundle_name(std::string_view name);
 // A head whose signature and limits have been checked.
 class SignedHead {
  public:
-  static Result<SignedHead> sign(const Head& head, const crypto::Secret& publisher_key);
+  // A fleet is named by its first publisher's key, which is the signer's unless it is given.
+  static Result<SignedHead> sign(const Head& head, const crypto::Secret& publisher_key,
+                                 const std::optional<crypto::PublicKey>& fleet = std::nullopt);
+  // Only what that very key has signed.
   static Result<SignedHead> parse(ByteView bytes, const crypto::PublicKey& publisher);
+  // What any key has signed for this fleet. So the bytes must be from this machine's own records or peer, or the
+  // caller must ask for their validity().
+  static Result<SignedHead> parse_any_signer(ByteView bytes, const crypto::PublicKey& fleet);
   // Whether these bytes claim to be a head that only a later release can read.
   static bool has_later_format(ByteView bytes);
 
@@ -113,6 +121,8 @@ class SignedHead {
   const Head& operator*() const { return head_; }
   [[nodiscard]] const VersionId& id() const { return id_; }
   [[nodiscard]] ByteView bytes() const { return bytes_; }
+  [[nodiscard]] const crypto::PublicKey& signer() const { return signer_; }
+  [[nodiscard]] trust::Validity validity(const trust::Records& records) const;
   // Only release 0.1.0 signed those.
   [[nodiscard]] bool has_first_format() const;
   // For two heads of one name, so that the whole fleet picks the same one: the higher number wins, then one that is not
@@ -128,6 +138,7 @@ class SignedHead {
   SignedHead() = default;
   Head head_;
   VersionId id_{};
+  crypto::PublicKey signer_{};
   Bytes bytes_;
 };
 

@@ -15,8 +15,8 @@ double packets_of_page(const code::Layout& layout) { return std::ceil(kSurplus *
 
 }  // namespace
 
-Cipher announcement_cipher(const link::Suite& suite, const crypto::Secret& fleet_secret, std::uint64_t salt) {
-  return Cipher::of_member(suite, crypto::hmac(fleet_secret, as_bytes("kestrel cast 1 broadcast")), salt);
+Cipher announcement_cipher(const link::Suite& suite, const crypto::Secret& key, std::uint64_t salt) {
+  return Cipher::of_member(suite, crypto::hmac(key, as_bytes("kestrel cast 1 broadcast")), salt);
 }
 
 Broadcast::Broadcast(Time now, const Settings& settings, const link::Suite& suite, const assemble::Assembler& assembler,
@@ -25,11 +25,13 @@ Broadcast::Broadcast(Time now, const Settings& settings, const link::Suite& suit
       head_(assembler.at(settings.slot).head),
       outputs_(outputs),
       emitter_(suite, settings.invitation, settings.medium.group, assembler.coder(), outputs),
-      announcer_(announcement_cipher(suite, settings.medium.fleet_secret, settings.salt)),
+      announcer_(announcement_cipher(suite, settings.announcement_key, settings.salt)),
+      bulletin_cipher_(announcement_cipher(suite, settings.medium.fleet_secret, settings.salt)),
       stock_(assembler, settings.slot, outputs, /*often=*/true),
       index_(*head_),
       began_at_(now),
-      announce_at_(now) {
+      announce_at_(now),
+      bulletin_at_(now) {
   // It starts anywhere, or else a sender that is often restarted would never reach the last segments.
   if (const std::uint32_t segments = head_->segment_count; segments > 0)
     round_.emplace(stock_, segments, static_cast<std::uint32_t>(settings.salt % segments));
@@ -65,6 +67,18 @@ void Broadcast::announce(Time now) {
                                             kAnnounceEvery, kAnnounceGapMax);
 }
 
+// A small fleet's go round no faster than the announcements do.
+void Broadcast::send_bulletins(Time now) {
+  trust::BulletinWriter& writer = *settings_.bulletins;
+  for (bulletin_at_ = std::max(bulletin_at_, now - kRest); bulletin_at_ <= now;) {
+    const Envelope envelope{link::Kind::cast_bulletin, invitation().id, bulletins_++, settings_.salt};
+    const double bytes = emitter_.send(bulletin_cipher_.seal(envelope, writer.next()));
+    bucket_.spend(bytes);
+    bulletin_at_ += std::max(from_seconds(bytes / kAnnouncementShare / settings_.medium.rate),
+                             kAnnounceEvery / static_cast<int>(writer.size()));
+  }
+}
+
 double Broadcast::send_index(Time now) {
   if (page_ == pages_.size() && reading_ == 0) page_ = 0, index_sent_ = true;
   if (page_ == pages_.size()) return 0;
@@ -94,6 +108,7 @@ bool Broadcast::is_over(Time now) const {
 
 Time Broadcast::poll(Time now) {
   if (is_over(now)) return kNever;
+  if (settings_.bulletins != nullptr) send_bulletins(now);
   if (now >= announce_at_) announce(now);
   const double rate = settings_.medium.rate;
   bucket_.fill(now, rate, std::max(3 * to_seconds(kRest) * rate, rate::kPacketBytes));

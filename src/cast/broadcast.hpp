@@ -5,11 +5,12 @@
 #include "bundle/pages.hpp"
 #include "cast/broadcast_round.hpp"
 #include "cast/emitter.hpp"
+#include "trust/bulletins.hpp"
 
 namespace kestrel::cast {
 
-// Seals the announcements of a fleet's broadcasts. `salt` is random for each.
-Cipher announcement_cipher(const link::Suite& suite, const crypto::Secret& fleet_secret, std::uint64_t salt);
+// Seals a broadcast's announcements, or its bulletins. `salt` is random for each pass.
+Cipher announcement_cipher(const link::Suite& suite, const crypto::Secret& key, std::uint64_t salt);
 
 class Broadcast {
  public:
@@ -23,6 +24,8 @@ class Broadcast {
     Invitation invitation;
     wire::Slot slot;
     std::uint64_t salt;
+    crypto::Secret announcement_key;
+    trust::BulletinWriter* bulletins;  // null in a fleet that has no trust records
   };
 
   Broadcast(Time now, const Settings& settings, const link::Suite& suite, const assemble::Assembler& assembler,
@@ -49,6 +52,7 @@ class Broadcast {
 
   void read_pages(std::span<const bundle::BlobRef> pages);
   void announce(Time now);
+  void send_bulletins(Time now);
   // Each returns the size of the IP packet, or zero if it has none to send yet.
   double send_index(Time now);
   double send_data(Time now);
@@ -58,7 +62,7 @@ class Broadcast {
   const bundle::SignedHead& head_;
   Outputs& outputs_;
   Emitter emitter_;
-  Cipher announcer_;
+  Cipher announcer_, bulletin_cipher_;
   Stock stock_;
   std::optional<BroadcastRound> round_;  // unless the version has no segment
   rate::Bucket bucket_;
@@ -72,8 +76,8 @@ class Broadcast {
   bool index_sent_ = false;         // once
   double index_credit_ = 0;         // in bytes. Data earns it
 
-  Counter announcements_ = 0;
-  Time began_at_, announce_at_;
+  Counter announcements_ = 0, bulletins_ = 0;
+  Time began_at_, announce_at_, bulletin_at_;
   double data_bytes_ = 0, data_bytes_sent_ = 0;
   std::uint64_t packets_ = 0;
 };

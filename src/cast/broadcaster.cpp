@@ -7,6 +7,13 @@ void Broadcaster::close(wire::Slot slot) {
   passed_at_.erase(slot);
 }
 
+void Broadcaster::renew_keys() {
+  const trust::SharedRecords& records = catalogue_.records();
+  pass_.reset();
+  if (!records->is_open()) announcement_key_ = suite_.fresh();
+  if (!records->bytes().empty()) bulletins_.emplace(records, announcement_key_);
+}
+
 // Those that have had no pass go first, the most urgent and then the smallest. Then the one that has waited longest.
 const catalogue::Version* Broadcaster::next_version() const {
   const auto rank = [&](const catalogue::Version& version) {
@@ -16,6 +23,7 @@ const catalogue::Version* Broadcaster::next_version() const {
   };
   const catalogue::Version* next = nullptr;
   for (const catalogue::Version& version : catalogue_.versions()) {
+    if (version.head.validity(*catalogue_.records()) != trust::Validity::valid) continue;
     const bool needed = &catalogue_.latest_of(version) == &version || catalogue_.standing().contains(version.head);
     const bool fit = !version.head->patch && needed && assembler_.at(version.slot).holds_all();
     if (fit && (next == nullptr || rank(version) < rank(*next))) next = &version;
@@ -37,7 +45,8 @@ Time Broadcaster::poll(Time now) {
   const catalogue::Version* version = next_version();
   if (version == nullptr) return kNever;
   pass_.emplace(now,
-                Broadcast::Settings{medium_, invite_(version->slot), version->slot, link::first_word(suite_.fresh())},
+                Broadcast::Settings{medium_, invite_(version->slot), version->slot, link::first_word(suite_.fresh()),
+                                    announcement_key_, bulletins_ ? &*bulletins_ : nullptr},
                 suite_, assembler_, outputs_);
   return now;
 }

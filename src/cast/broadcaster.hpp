@@ -22,6 +22,8 @@ class Broadcaster {
 
   void set_rate(double rate) { medium_.rate = rate; }  // from the next pass
   void close(wire::Slot slot);
+  // Call when the catalogue's trust records have changed.
+  void renew_keys();
   // Returns when to call again.
   Time poll(Time now);
 
@@ -38,6 +40,8 @@ class Broadcaster {
   link::Suite& suite_;
   Invite invite_;
   Outputs& outputs_;
+  crypto::Secret announcement_key_ = medium_.fleet_secret;  // under a policy, it is sealed for the members
+  std::optional<trust::BulletinWriter> bulletins_;
   std::optional<Broadcast> pass_;
   std::map<wire::Slot, Time> passed_at_;
   Time review_at_ = kLongAgo;

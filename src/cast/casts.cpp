@@ -8,6 +8,7 @@ namespace {
 constexpr Duration kReviewEvery = 25ms;
 constexpr Duration kWordSpreads = 700ms;  // to the caster that a new gateway displaces, and from there to its members
 constexpr Counter kAnnouncementsAwaited = 32;
+constexpr std::size_t kAnnouncementKeysMax = 16;
 
 // In a simulation, keys derive from the entropy, and must not be those of the handshakes.
 std::unique_ptr<link::Suite> suite_for(link::EndpointConfig config) {
@@ -73,6 +74,7 @@ bool Casts::receive(Time now, const link::Address& from, ByteSpan datagram) {
     return bid != nullptr && bid->caster() != nullptr && bid->caster()->on_report(now, from, *envelope, datagram);
   }
   if (own_invitation(envelope->id) != nullptr) return true;
+  if (envelope->kind == link::Kind::cast_bulletin) return on_bulletin(now, *envelope, datagram);
   if (envelope->kind == link::Kind::cast_announcement) return on_announcement(now, from, *envelope, datagram);
   if (!envelope->is_tick() && !lacks_any() && keyring_.has_key(envelope->id)) return true;
   if (!keyring_.knows(envelope->id)) keyring_due_ = now;
@@ -111,12 +113,32 @@ void Casts::on_call(Time now, const link::Address& from, const Envelope& envelop
   following_.on_call(now, version == nullptr ? nullptr : &peer_.assembler.at(version->slot), from, envelope, call);
 }
 
+bool Casts::on_bulletin(Time now, const Envelope& envelope, ByteSpan datagram) {
+  const ByteView bulletin = announcement_cipher(*suite_, fleet_secret_, envelope.member).open(envelope, datagram);
+  const std::optional<crypto::Secret> key = peer_.outputs.on_bulletin(now, bulletin);
+  if (key && std::ranges::count(announcement_keys_, *key) == 0) {
+    if (announcement_keys_.size() == kAnnouncementKeysMax) announcement_keys_.erase(announcement_keys_.begin() + 1);
+    announcement_keys_.push_back(*key);
+  }
+  return !bulletin.empty();
+}
+
+Bytes Casts::open_announcement(const Envelope& envelope, ByteView datagram) const {
+  for (const crypto::Secret& key : announcement_keys_) {
+    Bytes copy = to_bytes(datagram);
+    const ByteView message = announcement_cipher(*suite_, key, envelope.member).open(envelope, copy);
+    if (!message.empty()) return to_bytes(message);
+  }
+  return {};
+}
+
 bool Casts::on_announcement(Time now, const link::Address& from, const Envelope& envelope, ByteSpan datagram) {
   if (keyring_.has_key(envelope.id)) return true;
-  const auto heard =
-      Announcement::parse(announcement_cipher(*suite_, fleet_secret_, envelope.member).open(envelope, datagram));
+  const Bytes message = open_announcement(envelope, datagram);
+  const auto heard = Announcement::parse(message);
   if (!heard || heard->invitation.id != envelope.id) return false;
   peer_.outputs.on_announced(now, from, heard->head);
+  if (peer_.catalogue.is_early(heard->head)) return true;  // it could not tell whom to pass the key on to
   // The Keyring keeps the first packets while the store opens a version that is new.
   if (peer_.catalogue.find(heard->invitation.version) != nullptr ||
       envelope.counter % kAnnouncementsAwaited == kAnnouncementsAwaited - 1)
@@ -179,6 +201,11 @@ void Casts::set_caps(Time now, const site::Caps& caps) {
   }
   peer_.caps = caps;
   if (broadcaster_) broadcaster_->set_rate(std::min(settings_.broadcast_bits_per_second / 8, caps.up));
+}
+
+void Casts::renew_keys(Time now) {
+  for (const catalogue::Version& version : peer_.catalogue.versions()) sending_.quit(now, version.slot);
+  if (broadcaster_) broadcaster_->renew_keys();
 }
 
 void Casts::leave(Time now) {

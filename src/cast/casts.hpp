@@ -33,6 +33,8 @@ class Casts {
   // This peer is about to dial that one, so its crowd is likely to be on the way there.
   void aim(const link::Address& contact) { presence_.aim(contact); }
   void close(Time now, wire::Slot slot);
+  // The catalogue's trust records have changed, so a machine that is now refused may have this peer's keys.
+  void renew_keys(Time now);
   // Call after the Assembler has had it.
   void notify(Time now, const store::Notice& notice);
   // Returns when to call again. Cheap when nothing is due.
@@ -75,6 +77,9 @@ class Casts {
 
  private:
   Keyring::Deliver deliverer(Time now);
+  bool on_bulletin(Time now, const Envelope& envelope, ByteSpan datagram);
+  // Empty unless some key opens it.
+  [[nodiscard]] Bytes open_announcement(const Envelope& envelope, ByteView datagram) const;
   bool on_announcement(Time now, const link::Address& from, const Envelope& envelope, ByteSpan datagram);
   bool on_probing(Time now, const link::Address& from, const Envelope& envelope, ByteSpan datagram);
   void on_call(Time now, const link::Address& from, const Envelope& envelope, const Call& call);
@@ -88,6 +93,7 @@ class Casts {
   Settings settings_;
   link::PeerId own_id_;
   crypto::Secret fleet_secret_;
+  std::vector<crypto::Secret> announcement_keys_{fleet_secret_};  // and then the latest that bulletins have given
   Random random_;
   std::unique_ptr<link::Suite> suite_;
   CallCipher calls_;

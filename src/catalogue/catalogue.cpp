@@ -1,8 +1,24 @@
 #include "catalogue/catalogue.hpp"
 
+#include "trust/records.hpp"
+
 namespace kestrel::catalogue {
 
+Catalogue::Catalogue(const crypto::PublicKey& publisher, bundle::Choice choice)
+    : records_(trust::Records::none(publisher)), choice_(std::move(choice)) {}
+
 std::optional<Catalogue::Verified> Catalogue::verify(ByteView head_bytes) const {
+  std::optional<Verified> found = recognise(head_bytes);
+  if (found && found->head.validity(*records_) != trust::Validity::valid) found.reset();
+  return found;
+}
+
+bool Catalogue::is_early(ByteView head_bytes) const {
+  const std::optional<Verified> found = recognise(head_bytes);
+  return found && found->head.validity(*records_) == trust::Validity::early;
+}
+
+std::optional<Catalogue::Verified> Catalogue::recognise(ByteView head_bytes) const {
   for (const auto& [name, bundle] : bundles_) {
     if (std::ranges::equal(bundle.newest.bytes(), head_bytes)) return Verified{bundle.newest, false};
   }
@@ -12,7 +28,7 @@ std::optional<Catalogue::Verified> Catalogue::verify(ByteView head_bytes) const 
   for (const auto& [number, head] : passed_) {
     if (std::ranges::equal(head.bytes(), head_bytes)) return Verified{head, false};
   }
-  auto parsed = bundle::SignedHead::parse(head_bytes, publisher_);
+  auto parsed = bundle::SignedHead::parse_any_signer(head_bytes, records_->fleet());
   if (!parsed) return std::nullopt;
   return Verified{std::move(*parsed), true};
 }

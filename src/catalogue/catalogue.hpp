@@ -32,11 +32,15 @@ class Catalogue {
     bool is_new;  // it is neither open nor the newest of its name
   };
 
-  explicit Catalogue(const crypto::PublicKey& publisher, bundle::Choice choice = {})
-      : publisher_(publisher), choice_(std::move(choice)) {}
+  explicit Catalogue(const crypto::PublicKey& publisher, bundle::Choice choice = {});
 
-  // Nothing unless the bytes are a head that the publisher has signed.
+  void set_records(trust::SharedRecords records) { records_ = std::move(records); }
+  [[nodiscard]] const trust::SharedRecords& records() const { return records_; }
+
+  // Nothing unless the bytes are a head that is valid by the trust records.
   [[nodiscard]] std::optional<Verified> verify(ByteView head_bytes) const;
+  // Whether they are one that may become so, once this peer has more records.
+  [[nodiscard]] bool is_early(ByteView head_bytes) const;
   // Returns whether it has become the newest of its Bundle.
   bool hear(const bundle::SignedHead& head);
   // Requires that it is not open, nor another target if it is to be that. A slot is never used again, so nothing of a
@@ -76,8 +80,9 @@ class Catalogue {
  private:
   bool hear(const bundle::SignedHead& head, bool taken);
   void review_passed(const std::string& name);
+  [[nodiscard]] std::optional<Verified> recognise(ByteView head_bytes) const;
 
-  crypto::PublicKey publisher_;
+  trust::SharedRecords records_;
   bundle::Choice choice_;
   bundle::StandingHeads standing_;
   std::map<std::uint64_t, bundle::SignedHead> passed_;

@@ -20,7 +20,7 @@ constexpr std::size_t kCountsBytesMax = 10 + 10 + 1;
 constexpr unsigned kVerified = 1, kWithdrawn = 2, kObstacleShift = 2, kLimited = 0x40, kHasSaving = 0x80;
 
 // docs/formats/census.md has those that are set aside.
-enum class Tag : std::uint8_t { release = 1, only = 2, caps = 5, paused = 6, source = 10, selective = 15 };
+enum class Tag : std::uint8_t { release = 1, only = 2, ticket = 3, caps = 5, paused = 6, source = 10, selective = 15 };
 
 // A pulse's unit: the low 7 bits of progress; its high 4 bits and the phase; the rate and "another unit follows".
 constexpr unsigned kProgressMax = 2047, kLow7 = 0x7f, kLow4 = 0x0f, kFollows = 0x80;
@@ -92,6 +92,7 @@ Bytes write_tagged(const PeerStatus& status) {
   Writer out(fields);
   if (status.release) write_field(out, Tag::release, *status.release);
   if (!status.only.empty()) write_field(out, Tag::only, bundle::encode_words(status.only));
+  if (status.ticket) write_field(out, Tag::ticket, status.ticket->encode());
   if (status.limits.up > 0 || status.limits.down > 0) write_field(out, Tag::caps, write_caps(status.limits));
   if (status.limits.paused) write_field(out, Tag::paused);
   if (status.source) write_field(out, Tag::source);
@@ -106,6 +107,9 @@ void read_tagged(PeerStatus& status, Tag tag, Reader& value) {
       break;
     case Tag::only:
       status.only = bundle::read_words(value);
+      break;
+    case Tag::ticket:
+      status.ticket = trust::Ticket::parse(value.rest());
       break;
     case Tag::caps:
       status.limits = {.up = value.varint(), .down = value.varint(), .exempt_site = value.u8() != 0};

@@ -74,11 +74,16 @@ void Census::on_message(Time now, link::ConnectionId connection, ByteView messag
   if (!decoded) return;
   const bool open_to_callers = std::holds_alternative<Question>(*decoded) || std::holds_alternative<Handover>(*decoded);
   if (!open_to_callers && !neighbours_.contains(connection)) return;
-  std::visit(Overloaded{[&](const Deposit& deposit) { keepers_.on(now, connection, deposit); },
+  std::visit(Overloaded{[&](const Deposit& deposit) {
+                          show_listener(*deposit.card);
+                          keepers_.on(now, connection, deposit);
+                        },
                         [&](const Receipt& receipt) { keepers_.on(now, connection, receipt); },
                         [&](const Handover& handover) {
                           pass(now, *handover.entry.card);
-                          if (roster_.authentic(*handover.entry.card)) keepers_.on(now, connection, handover);
+                          if (!roster_.authentic(*handover.entry.card)) return;
+                          show_listener(*handover.entry.card);
+                          keepers_.on(now, connection, handover);
                         },
                         [&](const HandoverReceipt& receipt) { keepers_.on(now, connection, receipt); },
                         [&](const Question& question) { witnesses_.on(now, connection, question); },
@@ -98,6 +103,21 @@ void Census::on_message(Time now, link::ConnectionId connection, ByteView messag
                           if (tree != trees_.end()) tree->second.on(now, connection, other);
                         }},
              *decoded);
+}
+
+void Census::show_listener(ByteView card) const {
+  if (const auto parsed = card_seen_ ? Card::parse(card) : std::nullopt) card_seen_(*parsed);
+}
+
+Bytes Census::calling_card(Time now) const {
+  return own_.card ? encode(now, Handover{{.card = own_.card, .gone_since = now}}) : Bytes{};
+}
+
+void Census::on_calling_card(Time now, link::ConnectionId connection, ByteView message) {
+  const auto decoded = decode(now, message);
+  const auto* handover = decoded ? std::get_if<Handover>(&*decoded) : nullptr;
+  if (handover != nullptr && is_card_of(neighbours_.remote(connection).id, *handover->entry.card))
+    on_message(now, connection, message);
 }
 
 Time Census::poll(Time now) {
@@ -343,6 +363,12 @@ View Census::view(Time now) const {
   view.overdue = watching_ && !view.settled && !was_paused(now) &&
                  now - watching_->since > kCountLimit + kCountLimitPerRow * static_cast<int>(view.rows.size());
   view.full = roster_.overflowed() || (watching_ && trees_.at(watching_->watch).has_dropped_cards());
+  std::erase_if(view.rows, [&](const Row& row) {
+    const trust::Standing standing = judge_ ? judge_(row.id, row.status.ticket) : trust::Standing::admitted;
+    if (standing == trust::Standing::admitted) return false;
+    (standing == trust::Standing::waiting ? view.waiting : view.revoked).push_back(row);
+    return true;
+  });
   for (Row& row : view.rows) {
     row.status.list = lists_.find(row.status.digest.hash);
     view.has_source |= row.status.source && row.answered && !row.silent();

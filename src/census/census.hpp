@@ -56,6 +56,15 @@ class Census {
   // It is called with what the next run should begin from, whenever that has changed.
   void set_lineage_listener(std::function<void(const Lineage&)> listener) { lineage_changed_ = std::move(listener); }
 
+  // Sorts the view's rows. Without one, all are admitted.
+  using Judge = std::function<trust::Standing(const link::PeerId&, const std::optional<trust::Ticket>&)>;
+  void set_judge(Judge judge) { judge_ = std::move(judge); }
+  // It is called with each card that is deposited here or handed over.
+  void set_card_listener(std::function<void(const Card&)> listener) { card_seen_ = std::move(listener); }
+  // The message by which a machine that waits to be admitted gets into the view, and what another does with it.
+  [[nodiscard]] Bytes calling_card(Time now) const;
+  void on_calling_card(Time now, link::ConnectionId connection, ByteView message);
+
   // Whether it has lately had work for which it needs all of its neighbours awake.
   [[nodiscard]] bool is_busy(Time now) const;
 
@@ -84,6 +93,7 @@ class Census {
 
  private:
   void sample(Time now);
+  void show_listener(ByteView card) const;
   bool make_room(Time now, WatchId watch);
   WatchId draw_watch();
   void on(Time now, link::ConnectionId from, const Offer& offer);
@@ -104,6 +114,8 @@ class Census {
   CardSigner signer_;
   Lineage told_lineage_;
   std::function<void(const Lineage&)> lineage_changed_ = [](const Lineage&) {};
+  Judge judge_;
+  std::function<void(const Card&)> card_seen_;
   link::PeerId id_;
   Touch touch_{neighbours_};
   Keepers keepers_;

@@ -9,6 +9,7 @@
 
 #include "census/head_list.hpp"
 #include "census/readings.hpp"
+#include "trust/entry.hpp"
 
 namespace kestrel::census {
 
@@ -18,6 +19,7 @@ enum class Obstacle : std::uint8_t {
   hook_running,  // or waiting for its first turn
   hook_failed,
   publication_ignored,  // this version has overridden one that was published here, and that the fleet never took
+  untrusted,            // its signer's key has been replaced, and the operator did not keep it
 };
 
 // The bytes that travel for each byte of a version that is still missing. Compression, local files and patches make it
@@ -80,8 +82,9 @@ struct PeerStatus {
   bool cloned = false;  // its key has run in two places at once
   std::optional<link::Release> release;
   Limits limits;
-  std::vector<std::string> only;  // its patterns
-  bool selective = false;         // its list has an audience, or a head that is not among its holdings
+  std::vector<std::string> only;        // its patterns
+  bool selective = false;               // its list has an audience, or a head that is not among its holdings
+  std::optional<trust::Ticket> ticket;  // by which it is admitted, unless it is listed
   // Not on the card.
   std::optional<Readings> readings;           // in the pulse
   SharedList list;                            // the one that has this digest, where it is known
@@ -136,6 +139,7 @@ struct View {
   bool overdue = false;     // it has not settled within its time limit. It still may
   bool full = false;        // cards were dropped for want of room
   bool has_source = false;  // a publisher or a first contact has just answered, so no newer version is out of sight
+  std::vector<Row> waiting, revoked;  // these are not among the rows, and nothing that they say counts
 };
 
 }  // namespace kestrel::census

@@ -18,11 +18,21 @@ namespace {
 bool is_positional(const Option& option) { return std::isupper(static_cast<unsigned char>(option.name.front())) != 0; }
 std::string spelling(const Option& option) { return is_positional(option) ? option.name : "--" + option.name; }
 
+// A name of two words, such as "key add", is one of a family.
+CLI::App* add_parser(CLI::App& program, const Command& command) {
+  const std::size_t space = command.name.find(' ');
+  if (space == std::string::npos) return program.add_subcommand(command.name, command.summary);
+  const std::string family = command.name.substr(0, space);
+  if (program.get_subcommands({}).back()->get_name() != family)
+    program.add_subcommand(family, "List, add or replace the publishers' keys")->require_subcommand(1)->footer("");
+  return program.get_subcommand(family)->add_subcommand(command.name.substr(space + 1), command.summary);
+}
+
 // One command, joined to the parser.
 class Binding {
  public:
   Binding(CLI::App& program, std::unique_ptr<Command> command)
-      : command_(std::move(command)), parser_(program.add_subcommand(command_->name, command_->summary)) {
+      : command_(std::move(command)), parser_(add_parser(program, *command_)) {
     command_->describe(options_);
     if (std::ranges::any_of(options_.all(), &Option::configurable)) {
       options_.path(
@@ -91,6 +101,7 @@ class Binding {
                      ->description(option.help)
                      ->type_name(option.type == option.name ? "" : option.type);
       if (!is_positional(option)) declared->take_all();
+      if (is_positional(option) && option.repeats) declared->expected(1, -1)->allow_extra_args()->take_all();
     }
     declared->required(option.required);
     if (option.hidden) declared->group("");
@@ -123,7 +134,8 @@ Exit parse_and_run(int argc, const char* const* argv) {
     words.push_back("--help");
   }
   for (Binding& binding : bindings) {
-    if (words.size() < 2 || binding.name() != words[1]) continue;
+    if (words.size() < 3 || (binding.name() != words[1] && binding.name() != fmt::format("{} {}", words[1], words[2])))
+      continue;
     if (const Status given = binding.check_values_given(words); !given) return refuse(given.error().message);
   }
   try {

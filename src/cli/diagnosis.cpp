@@ -5,6 +5,7 @@
 #include "bundle/audience.hpp"
 #include "cli/cast_report.hpp"
 #include "cli/text.hpp"
+#include "cli/trust_service.hpp"
 
 namespace kestrel::cli {
 namespace {
@@ -86,7 +87,10 @@ std::vector<node::LogEvent> Diagnosis::review(Time now, const host::Health& heal
                         since));
   }
   const bool deferred = peer.currency == census::Currency::awaited;
-  const std::string alone = (deferred ? "a contact is busy, and has said to come back later" : why_alone(now)) + since;
+  const std::string shut_out = why_shut_out(peer);
+  const std::string alone =
+      !shut_out.empty() ? shut_out
+                        : (deferred ? "a contact is busy, and has said to come back later" : why_alone(now)) + since;
   if (peer.neighbours == 0) {
     observe("alone", cut_level, alone);
     if (present.at("alone").told_at != kLongAgo) connected_ = false;

@@ -1,5 +1,6 @@
 #include "cli/commands.hpp"
 #include "cli/fleet_file.hpp"
+#include "cli/papers.hpp"
 #include "cli/peer_word.hpp"
 #include "cli/places.hpp"
 #include "cli/screen.hpp"
@@ -28,7 +29,7 @@ class Export final : public Command {
 
   Result<Exit> run() override {
     const Fleet fleet = KESTREL_TRY(Fleet::read(fleet_path_));
-    request_.fleet = {fleet.publisher, fleet.secret};
+    request_.fleet = stick_keys(fleet, request_.state);
     host::PosixFileSystem disk;
     KESTREL_TRY(check_writable(disk, request_.to, "the first argument"));
     Screen screen(json_);

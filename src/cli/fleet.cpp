@@ -6,11 +6,12 @@
 #include "cli/fleet_file.hpp"
 #include "cli/fleet_service.hpp"
 #include "cli/fleet_table.hpp"
+#include "cli/onlooking.hpp"
+#include "cli/papers.hpp"
 #include "cli/places.hpp"
 #include "cli/screen.hpp"
 #include "console/csv.hpp"
 #include "console/json.hpp"
-#include "console/onlooker.hpp"
 #include "console/roster_file.hpp"
 #include "host/clock.hpp"
 #include "host/posix_file_system.hpp"
@@ -22,8 +23,6 @@ namespace {
 
 constexpr Duration kLookEvery = 250ms, kPrintEvery = 2s, kSaveEvery = 30s, kCheckDiskEvery = 5ms;
 constexpr std::size_t kRowsMax = 30, kLiveRowsMax = 8;
-
-Result<link::Address> parse_listen(std::string_view text) { return parse_local_address(text, "::", 0); }
 
 // It may be a pipe.
 Result<verdict::Roster> read_roster(const std::string& path) {
@@ -50,7 +49,10 @@ struct Watch {
   void run_for(Duration duration) const {
     if (!onlooker.run_until(host::now() + duration, signals, live)) inquiry.interrupt();
   }
-  [[nodiscard]] verdict::Assessment look() const { return inquiry.look(host::now(), onlooker.census()); }
+  [[nodiscard]] verdict::Assessment look() const {
+    inquiry.set_trust(onlooker.gate().records());
+    return inquiry.look(host::now(), onlooker.census());
+  }
 
   // The disk gets another thread. If this one waited for it, the watch would count as paused, and begin again.
   auto run_during(auto disk_work) const {
@@ -83,12 +85,7 @@ class ShowFleet final : public Command {
   ShowFleet() : Command("fleet", "Go or no-go: show which peers hold a verified copy, and why the others do not") {}
 
   void describe(Options& options) override {
-    options.fleet(fleet_path_);
-    options.state(state_);
-    options
-        .list("peer", "HOST:PORT", contacts_, parse_contact,
-              "A first contact, besides those in fleet.toml. May be repeated")
-        .configurable = true;
+    way_.describe(options);
     options.path("roster", "FILE", roster_file_, "Judge the machines on this list or CSV of names, and no others");
     options.value("expect", "COUNT", goal_.expected, parse_count,
                   "Without a roster, go needs this many names with a verified copy, the publisher's included");
@@ -103,8 +100,6 @@ class ShowFleet final : public Command {
                   "Leave out peers that have been silent for longer, such as 48h");
     options.flag("all", all_, "List every site and peer");
     options.flag("unfinished", unfinished_, "List only the machines that are not ready. The verdict stays the same");
-    options.value("listen", "ADDR:PORT", listen_, parse_listen,
-                  "This command's own UDP port (default: any that is free)");
     options.flag("csv", csv_, "Print the machines as CSV, and the verdict on stderr");
     options.json(json_);
   }
@@ -116,21 +111,17 @@ class ShowFleet final : public Command {
       return failure(Error::Kind::bad_input,
                      "--wait needs --expect COUNT or --roster FILE, since a peer that is off may not be listed");
     }
-    const Fleet fleet = KESTREL_TRY(Fleet::read(fleet_path_));
-    KESTREL_TRY(gather_contacts(fleet));
+    const Fleet fleet = KESTREL_TRY(Fleet::read(way_.fleet_path));
+    KESTREL_TRY(way_.gather_contacts(fleet));
     publisher_ = fleet.publisher;
     verdict::Inquiry inquiry(host::now(), goal_, patience_, publisher_);
     OwnRecords own = KESTREL_TRY(read_own_records(state_, publisher_));
     inquiry.set_own_records(own.heads, std::move(own.publications));
     host::StopSignals signals;
     Screen screen(json_ || csv_);
-    console::Onlooker onlooker(KESTREL_TRY(host::UdpSocket::open(listen_.value_or(own_address()))), fleet.secret,
-                               contacts_, [&](const std::string& message) { screen.warn(message); });
-    // Not in the state folder: this machine may have none, or it may be the service's.
-    cache_path_ = roster_path(default_places().cache, fleet);
-    for (const std::string& path : {roster_path(state_, fleet), kept_cards_path(state_, fleet), cache_path_}) {
-      console::SavedRoster(path).restore_to(onlooker.census(), host::now());
-    }
+    const auto joined = KESTREL_TRY(way_.join(fleet, command_papers(fleet, state_), screen));
+    console::Onlooker& onlooker = *joined;
+    cache_path_ = cached_roster_path(fleet);
 
     const Watch watch{inquiry, onlooker, signals, goal_.live};
     verdict::Assessment last = KESTREL_TRY(follow(watch, screen));
@@ -150,26 +141,6 @@ class ShowFleet final : public Command {
   }
 
  private:
-  Status gather_contacts(const Fleet& fleet) {
-    contacts_.insert(contacts_.end(), fleet.contacts.begin(), fleet.contacts.end());
-    if (const auto local = running_peer(state_)) contacts_.push_back(*local);
-    if (!contacts_.empty()) return {};
-    return failure(Error::Kind::not_found,
-                   "nobody to ask: no peer runs on {}, and {} has no contacts. Give one with --peer", state_,
-                   fleet_path_);
-  }
-
-  // Opens no port to the network if every contact is on loopback.
-  [[nodiscard]] link::Address own_address() const {
-    link::Address own = host::literal_address(contacts_.front()).value_or(link::Address{});
-    own.port = 0;
-    const bool local = std::ranges::all_of(contacts_, [&](const host::HostPort& contact) {
-      const auto address = host::literal_address(contact);
-      return address && address->is_loopback() && address->is_v4() == own.is_v4();
-    });
-    return local ? own : link::Address{};
-  }
-
   Result<verdict::Assessment> follow(const Watch& watch, Screen& screen) {
     Time printed_at = host::now();
     Time saved_at = printed_at;
@@ -183,7 +154,7 @@ class ShowFleet final : public Command {
       }
       const Time now = host::now();
       const verdict::Hitch hitch = watch.inquiry.hitch(now, fleet);
-      if (hitch != verdict::Hitch::none && !std::exchange(warned, true)) screen.warn(explain(hitch));
+      if (hitch != verdict::Hitch::none && !std::exchange(warned, true)) screen.warn(explain(hitch, watch.onlooker));
       if (watch.inquiry.is_over(now, fleet)) return fleet;
 
       screen.show(fleet_table(fleet, kLiveRowsMax));
@@ -200,7 +171,7 @@ class ShowFleet final : public Command {
     }
   }
 
-  [[nodiscard]] std::string explain(verdict::Hitch hitch) const {
+  [[nodiscard]] std::string explain(verdict::Hitch hitch, console::Onlooker& onlooker) const {
     if (hitch == verdict::Hitch::no_turn) {
       return fmt::format("the fleet is in reach but has not answered: it serves {} watchers at a time",
                          census::kWatchersMax);
@@ -208,18 +179,16 @@ class ShowFleet final : public Command {
     if (hitch == verdict::Hitch::no_end) {
       return "the count has not ended within its time limit. Use --wait to go on for longer";
     }
-    return fmt::format(
-        "no answer from {}. Check that a peer runs there, that UDP gets through, and that it has the same fleet.toml",
-        contacts_.size() == 1 ? contacts_[0].text() : "any contact");
+    return way_.why_unanswered(onlooker);
   }
 
   static void print_json(const verdict::Assessment& fleet, std::size_t peers_max) {
     std::ignore = host::write_to(host::Stream::out, console::to_json(host::now(), fleet, {.limit = peers_max}) + '\n');
   }
 
-  std::string fleet_path_, state_, roster_file_, cache_path_;
-  std::vector<host::HostPort> contacts_;
-  std::optional<link::Address> listen_;
+  Onlooking way_;
+  const std::string& state_ = way_.state;
+  std::string roster_file_, cache_path_;
   crypto::PublicKey publisher_{};
   verdict::Goal goal_;
   verdict::Patience patience_;

@@ -121,6 +121,11 @@ std::vector<std::string> fleet_table(const verdict::Assessment& fleet, std::size
   add_table(lines, {"MISSING", "SITE"}, fleet.missing, rows_max, [](const verdict::Machine& machine) {
     return Cells{machine.name, machine.site.value_or("")};
   });
+  for (const auto& [heading, rows] : {std::pair{"WAITING", &fleet.waiting}, {"REVOKED", &fleet.revoked}}) {
+    add_table(lines, {heading, "ID", "SITE"}, *rows, rows_max, [](const census::Row& row) {
+      return Cells{row.status.name, short_key(row.id), row.status.site};
+    });
+  }
   add_table(lines, {"PEER", "ID", "SITE", "STATE", "DONE", "RATE", "TIME LEFT", "HOLDS"}, fleet.peers, rows_max,
             peer_cells);
   add_table(lines, {"PEER", "LOSS", "ROUND TRIP", "CAPS", "GATEWAY", "RELEASE", "FREE", "LIKELY CAUSE"}, fleet.peers,

@@ -4,6 +4,7 @@
 #include "cli/commands.hpp"
 #include "cli/fleet_file.hpp"
 #include "cli/hook_hold.hpp"
+#include "cli/papers.hpp"
 #include "cli/places.hpp"
 #include "cli/screen.hpp"
 #include "cli/stick_report.hpp"
@@ -36,7 +37,7 @@ class Import final : public Command {
 
   Result<Exit> run() override {
     const Fleet fleet = KESTREL_TRY(Fleet::read(fleet_path_));
-    request_.fleet = {fleet.publisher, fleet.secret};
+    request_.fleet = stick_keys(fleet, request_.state);
     host::PosixFileSystem disk;
     // A desktop mounts a stick where only its user and root may go.
     host::Fd current_mark;  // it holds the locks of a peer, and has no control socket

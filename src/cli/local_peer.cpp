@@ -47,7 +47,7 @@ std::optional<control::PeerStatus> LocalPeer::status(const std::string& name) {
 std::vector<bundle::SignedHead> LocalPeer::heads(const std::string& name) {
   std::vector<bundle::SignedHead> heads;
   for (const auto& version : status(name).value_or(control::PeerStatus{}).versions) {
-    if (auto head = bundle::SignedHead::parse(version.head, publisher_)) heads.push_back(std::move(*head));
+    if (auto head = bundle::SignedHead::parse_any_signer(version.head, publisher_)) heads.push_back(std::move(*head));
   }
   return heads;
 }
@@ -122,7 +122,7 @@ LocalPeer::Confirmation LocalPeer::confirm(const bundle::SignedHead& head) {
     if (!peer) return true;
     found.alone = peer->neighbours == 0;
     for (const control::PeerStatus::Version& version : peer->versions) {
-      const auto known = bundle::SignedHead::parse(version.head, publisher_);
+      const auto known = bundle::SignedHead::parse_any_signer(version.head, publisher_);
       if (known && known->supersedes(head)) found.winner = *known;
       // It offers what it has on record while it checks the files once more, since every read is checked too.
       const bool offered = version.phase == node::Phase::checking && version.decoded_bytes == head->total_bytes;

@@ -7,9 +7,11 @@
 #include "cli/fleet_service.hpp"
 #include "cli/hook_hold.hpp"
 #include "cli/link_options.hpp"
+#include "cli/papers.hpp"
 #include "cli/peer_report.hpp"
 #include "cli/places.hpp"
 #include "cli/publication_watch.hpp"
+#include "cli/trust_service.hpp"
 #include "hooks/finish_line.hpp"
 #include "host/clock.hpp"
 #include "host/hung_path.hpp"
@@ -112,6 +114,8 @@ class Run final : public Command, private host::Observer {
     config_.node.link.fleet_secret = fleet.secret;
     config_.store.machine = config_.node.name;
     config_.store.only = config_.node.only;
+    config_.node.papers = read_papers(fleet, config_.store.state);
+    config_.node.papers.replacements = fleet.basis.replacements;
     config_.lan = !no_lan_;
     config_.store.database_wait = !no_database_wait_;
     config_.node.recode = !no_recode_;
@@ -124,7 +128,7 @@ class Run final : public Command, private host::Observer {
       screen_->warn(fmt::format("--out: {} does not answer: check its drive or share. Bundles wait until it does",
                                 bundle::shown(config_.store.out)));
     }
-    KESTREL_TRY(drop_missing_seeds({fleet.publisher, fleet.secret}));
+    KESTREL_TRY(drop_missing_seeds(fleet));
     report_.emplace(*screen_, config_.store.state, Diagnosis(config_.contacts, fleet.fingerprint()), started_at);
     config_.node.has_hook = !hook_command_.empty();
     if (config_.node.has_hook) {
@@ -139,6 +143,7 @@ class Run final : public Command, private host::Observer {
     start_helpers();
 
     report_->on_listening(host::now(), daemon_->address(), fleet.fingerprint());
+    trust_.emplace(*daemon_, config_.store.state, fleet, *screen_);
     page_.emplace(*daemon_, config_.store.state, fleet, *screen_);
     if (http_) KESTREL_TRY(page_->serve(*http_));
     host::notify_service_manager("READY=1");
@@ -147,6 +152,7 @@ class Run final : public Command, private host::Observer {
     daemon_->run();
     report_->await_output();
     page_.reset();
+    trust_.reset();
     if (!watch.signalled()) host::notify_service_manager("STOPPING=1");
     report_->on_stopping();
     publications_.reset();
@@ -239,7 +245,7 @@ class Run final : public Command, private host::Observer {
 
   // At the first start a missing seed is most likely a typing mistake. Later it is a stick that has been unplugged,
   // which must not keep the service from running.
-  Status drop_missing_seeds(const sticks::FleetKeys& keys) {
+  Status drop_missing_seeds(const Fleet& fleet) {
     host::PosixFileSystem disk;
     std::vector<std::string> present;
     for (const std::string& seed : config_.store.seed_from) {
@@ -248,7 +254,7 @@ class Run final : public Command, private host::Observer {
         store::probe(own, seed);
         return own.resolve(seed);
       });
-      if (!answer || (*answer && !unseal(seed, keys))) {
+      if (!answer || (*answer && !unseal(seed, stick_keys(fleet, config_.store.state)))) {
         screen_->warn(fmt::format("--seed-from: {} does not answer. Carrying on without it", bundle::shown(seed)));
         config_.store.hung_seeds.push_back(host::locate_hung_folder(seed).out);
         continue;
@@ -268,6 +274,7 @@ class Run final : public Command, private host::Observer {
 
   void on_event(Time now, const node::Event& event, const node::NodeStatus& status) override {
     report_->on_event(now, event, status);
+    if (std::holds_alternative<node::LogEvent>(event)) trust_->review(status);
     const auto* done = std::get_if<node::CompleteEvent>(&event);
     if (done != nullptr && hook_) hook_->on_complete(*done);
     review_finish(status);  // there may be no further tick
@@ -283,6 +290,7 @@ class Run final : public Command, private host::Observer {
   void on_tick(Time now, const host::Health& health) override {
     report_->on_tick(now, health);
     publications_->on_tick(health.node);
+    trust_->review(health.node);
     if (hook_) hook_->on_tick(health.node.bundles);
     review_finish(health.node);
     if (!exit_when_complete_ || stopping_) return;
@@ -318,6 +326,7 @@ class Run final : public Command, private host::Observer {
   std::unique_ptr<host::Daemon> daemon_;
   std::optional<PublicationWatch> publications_;
   std::optional<CompletionHook> hook_;
+  std::optional<TrustService> trust_;
   std::optional<FleetService> page_;
 };
 

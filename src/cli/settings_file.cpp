@@ -98,7 +98,7 @@ Result<SettingsFile> SettingsFile::parse(std::string_view text, const std::strin
 
 Status SettingsFile::check(std::string_view format, const std::set<std::string>& known) const {
   KESTREL_TRY(visit("format", false, [&](std::string_view found) -> Status {
-    if (trimmed(found) == format) return {};
+    if (const std::string_view digit = trimmed(found); digit.size() == 1 && digit >= "1" && digit <= format) return {};
     return failure(Error::Kind::bad_input, "this kestrel reads only format {}. Upgrade it", format);
   }));
   for (const auto& [name, setting] : settings_) {

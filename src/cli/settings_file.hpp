@@ -24,7 +24,7 @@ class SettingsFile {
 
   [[nodiscard]] const std::string& path() const { return path_; }
   [[nodiscard]] bool has(const std::string& name) const { return settings_.contains(name); }
-  // Refuses a `format` setting other than this one, and any other name that is not `known`.
+  // Refuses a `format` setting other than this digit or a lower one, and any other name that is not `known`.
   Status check(std::string_view format, const std::set<std::string>& known) const;
   // Calls `take` with each of the setting's values, if it is there. Only with `many` may it be a list.
   Status visit(const std::string& name, bool many, const std::function<Status(std::string_view)>& take) const;

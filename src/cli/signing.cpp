@@ -5,6 +5,7 @@
 #include "bundle/audience.hpp"
 #include "bundle/names.hpp"
 #include "cli/fleet_file.hpp"
+#include "cli/papers.hpp"
 #include "cli/places.hpp"
 #include "cli/text.hpp"
 #include "disk/files.hpp"
@@ -12,6 +13,7 @@
 #include "host/parallel.hpp"
 #include "host/system.hpp"
 #include "records/state_folder.hpp"
+#include "records/trust_files.hpp"
 
 namespace kestrel::cli {
 namespace {
@@ -93,7 +95,9 @@ void Signing::show_progress(Screen& screen) {
 Status Signing::read_keys() {
   const Fleet fleet = KESTREL_TRY(Fleet::read(fleet_path_));
   if (key_path_.empty()) key_path_ = disk::join(disk::parent_of(fleet_path_), "publisher.key");
-  request.key = KESTREL_TRY(read_publisher_key(key_path_, fleet));
+  request.trust = read_papers(fleet, request.state).records;
+  request.key = KESTREL_TRY(read_publisher_key(key_path_, *request.trust));
+  KESTREL_TRY(records::check_has_heard(*request.trust, fleet.basis, fleet_path_));
   request.secrets = {key_path_, fleet_path_};
   request.fleet_secret = fleet.secret;
   request.salt = host::random_seed();
@@ -111,7 +115,7 @@ Status Signing::enter_state() {
 
 LocalPeer* Signing::find_peer() {
   if (!peer && records::peer_is_running(disk, request.state)) {
-    peer.emplace(request.state, crypto::public_key(request.key), request.name);
+    peer.emplace(request.state, request.fleet(), request.name);
   }
   return peer ? &*peer : nullptr;
 }

@@ -86,7 +86,7 @@ std::string obstacle_text(disk::FileSystem& disk, const std::string& state, cons
   }
   if (!version.complete) return "";
   const auto published = records::read_publication(disk, state, head->name);
-  if (published && (published->damaged || bundle::SignedHead::parse(head.bytes(), published->publisher)) &&
+  if (published && (published->damaged || bundle::SignedHead::parse_any_signer(head.bytes(), published->publisher)) &&
       published->ignored_for(head)) {
     return published->complaint() + ". Publish again";
   }

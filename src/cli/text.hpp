@@ -11,6 +11,8 @@ namespace kestrel::cli {
 // One line that is safe for a terminal or a log: control characters and bytes that are not UTF-8 are escaped.
 std::string printable(std::string_view text);
 
+// Enough of an identity or a key that nobody can make another that looks the same.
+inline std::string short_key(const crypto::PublicKey& key) { return to_hex(ByteView(key).first(8)); }
 // "maps v2".
 std::string version_text(const bundle::Head& head);
 

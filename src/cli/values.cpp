@@ -134,15 +134,21 @@ Result<double> parse_percent(std::string_view text) {
 Result<Duration> parse_milliseconds(std::string_view text) { return parse_duration(text, 1e-3); }
 Result<Duration> parse_seconds(std::string_view text) { return parse_duration(text, 1); }
 
-Result<crypto::Secret> parse_key(std::string_view text) {
+Result<Bytes> parse_hex(std::string_view text) {
   text = trimmed(text);
-  crypto::Secret key{};
-  bool sound = text.size() == 2 * key.size();
-  for (std::size_t i = 0; sound && i < key.size(); ++i) {
+  Bytes bytes(text.size() / 2);
+  bool sound = text.size() == 2 * bytes.size();
+  for (std::size_t i = 0; sound && i < bytes.size(); ++i) {
     const std::string_view pair = text.substr(2 * i, 2);
-    sound = std::from_chars(pair.begin(), pair.end(), key[i], 16).ptr == pair.end();
+    sound = std::from_chars(pair.begin(), pair.end(), bytes[i], 16).ptr == pair.end();
   }
-  if (sound) return key;
+  if (sound) return bytes;
+  return failure(Error::Kind::damaged, "it should be pairs of hexadecimal digits");
+}
+
+Result<crypto::Secret> parse_key(std::string_view text) {
+  const Bytes bytes = parse_hex(text).value_or(Bytes{});
+  if (bytes.size() == sizeof(crypto::Secret)) return Reader(bytes).array<sizeof(crypto::Secret)>();
   return failure(Error::Kind::damaged,
                  "it should be 64 hexadecimal digits. Copy the file again from where kestrel init wrote it");
 }

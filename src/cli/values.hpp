@@ -30,6 +30,7 @@ Result<double> parse_percent(std::string_view text);
 // Such as 50ms, 2s, 5min or 1h. A bare number is in milliseconds for the first, and in seconds for the second.
 Result<Duration> parse_milliseconds(std::string_view text);
 Result<Duration> parse_seconds(std::string_view text);
+Result<Bytes> parse_hex(std::string_view text);
 // 64 hexadecimal digits. The error does not repeat them.
 Result<crypto::Secret> parse_key(std::string_view text);
 // HOST or HOST:PORT.

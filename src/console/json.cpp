@@ -94,6 +94,13 @@ Json describe(const Site& site) {
   return json;
 }
 
+Json describe(const std::vector<census::Row>& shut_out) {
+  Json json = Json::array();
+  for (const census::Row& row : shut_out)
+    json.push_back({{"name", row.status.name}, {"id", to_hex(row.id)}, {"site", row.status.site}});
+  return json;
+}
+
 }  // namespace
 
 std::string to_json(Time now, const Assessment& assessment, const Listing& listing, const History* history) {
@@ -111,6 +118,8 @@ std::string to_json(Time now, const Assessment& assessment, const Listing& listi
             {"reasons", Json::array()}};
   for (const verdict::Reason reason : assessment.reasons) json["reasons"].push_back(name_of(reason));
   for (const verdict::Machine& machine : assessment.missing) json["missing"].push_back(machine.name);
+  json["waiting"] = describe(assessment.waiting);
+  json["revoked"] = describe(assessment.revoked);
   put_totals(json, assessment.fleet);
   for (std::size_t i = 0; i < verdict::kStateCount; ++i)
     json["states"][name_of(static_cast<verdict::State>(i))] = assessment.states.at(i);

@@ -10,19 +10,22 @@ constexpr std::size_t kTurnDatagramsMax = 512;
 
 }  // namespace
 
-Onlooker::Onlooker(host::UdpSocket socket, const crypto::Secret& fleet_secret,
+Onlooker::Onlooker(host::UdpSocket socket, const crypto::Secret& fleet_secret, const trust::Papers& papers,
                    const std::vector<host::HostPort>& contacts, const host::Warn& warn)
     : config_{.fleet_secret = fleet_secret,
               .identity = host::random_secret(),
               .entropy = host::random_secret(),
-              .draw_secret = host::random_secret},
+              .draw_secret = host::random_secret,
+              .is_onlooker = true},
       seeds_(host::random_seed()),
       network_(std::move(socket), {}, seeds_.next(), warn),
       resolver_(contacts, mailbox_, warn),
-      endpoint_(config_, *this, *this),
+      gate_(papers, config_, *this, *this, seeds_.next()),
       membership_(endpoint_, *this, "", seeds_.next()),
       census_(endpoint_, config_, nullptr, seeds_.next()),
-      now_(host::now()) {}
+      now_(host::now()) {
+  census_.set_judge(std::bind_front(&trust::Gate::standing_of, &gate_));
+}
 
 Onlooker::~Onlooker() {
   membership_.leave(now_);
@@ -52,14 +55,25 @@ Time Onlooker::take_turn() {
                                              const link::Local& /*at*/) { endpoint_.receive(now_, from, datagram); });
   mailbox_->run();
   if (resolver_.take_change()) membership_.set_contacts(now_, resolver_.addresses());
+  const Time gate_due = gate_.poll(now_);
   endpoint_.poll(now_);
-  return std::min({membership_.poll(now_), census_.poll(now_), endpoint_.due(), network_.flush(now_)});
+  return std::min({gate_due, membership_.poll(now_), census_.poll(now_), endpoint_.due(), network_.flush(now_)});
 }
 
 void Onlooker::send(const link::Address& to, ByteView datagram) { network_.send(now_, to, datagram); }
 
 void Onlooker::on_deferred(Time now, const link::Address& address, Duration wait, ByteView advice) {
   membership_.on_deferred(now, address, wait, advice);
+}
+
+void Onlooker::on_reached(const link::Address& address, const link::PeerId& peer) {
+  if (std::ranges::count(resolver_.addresses(), address) > 0) first_contacts_.insert(peer);
+}
+
+void Onlooker::canvass() {
+  for (const link::PeerId& peer : first_contacts_) {
+    for (const link::ConnectionId connection : endpoint_.connections_with(peer)) gate_.canvass().ask(connection);
+  }
 }
 
 void Onlooker::on_connected(Time now, link::ConnectionId connection, ByteView /*greeting*/) {

@@ -6,25 +6,30 @@
 #include "host/resolver.hpp"
 #include "host/system.hpp"
 #include "membership/membership.hpp"
+#include "trust/gate.hpp"
 
 namespace kestrel::console {
 
-class Onlooker final : private link::Wire, private link::Listener, private membership::Surroundings {
+class Onlooker final : private link::Wire, private trust::Inside, private membership::Surroundings {
  public:
-  Onlooker(host::UdpSocket socket, const crypto::Secret& fleet_secret, const std::vector<host::HostPort>& contacts,
-           const host::Warn& warn);
+  Onlooker(host::UdpSocket socket, const crypto::Secret& fleet_secret, const trust::Papers& papers,
+           const std::vector<host::HostPort>& contacts, const host::Warn& warn);
   // Tells its neighbours that it is going.
   ~Onlooker() override;
 
   // Watches until then, as Census::watch. Returns false if a signal came first.
   bool run_until(Time until, host::StopSignals& signals, bool live = false);
   census::Census& census() { return census_; }
+  trust::Gate& gate() { return gate_; }
+  // Asks the first contacts that have answered so far for the machines that they have met.
+  void canvass();
 
  private:
   Time take_turn();
   void send(const link::Address& to, ByteView datagram) override;
   Bytes greeting() override { return {}; }
   void on_deferred(Time now, const link::Address& address, Duration wait, ByteView advice) override;
+  void on_reached(const link::Address& address, const link::PeerId& peer) override;
   void on_connected(Time now, link::ConnectionId connection, ByteView greeting) override;
   void on_message(Time now, link::ConnectionId connection, ByteView message) override;
   void on_closed(Time now, link::ConnectionId connection) override;
@@ -36,7 +41,9 @@ class Onlooker final : private link::Wire, private link::Listener, private membe
   std::shared_ptr<host::Mailbox> mailbox_ = std::make_shared<host::Mailbox>();
   host::Network network_;
   host::Resolver resolver_;
-  link::Endpoint endpoint_;
+  std::set<link::PeerId> first_contacts_;
+  trust::Gate gate_;
+  link::Endpoint& endpoint_ = gate_.endpoint();
   membership::Membership membership_;
   census::Census census_;
   Time now_;

@@ -3,6 +3,8 @@
 
 #include <memory>
 
+struct bignum_ctx;
+struct bignum_st;
 struct evp_cipher_ctx_st;
 struct evp_md_ctx_st;
 struct evp_pkey_ctx_st;
@@ -11,6 +13,8 @@ struct evp_pkey_st;
 namespace kestrel::crypto {
 
 struct Release {
+  void operator()(bignum_ctx* object) const;
+  void operator()(bignum_st* object) const;
   void operator()(evp_cipher_ctx_st* object) const;
   void operator()(evp_md_ctx_st* object) const;
   void operator()(evp_pkey_ctx_st* object) const;

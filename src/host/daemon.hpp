@@ -58,7 +58,7 @@ class Daemon final : private node::Ports {
   void run();
   // From the loop's thread.
   void stop(store::Pruning pruning) { stopping_ = pruning; }
-  // Before run(), or after it.
+  // Before run(), after it, or from the Observer.
   node::Node& idle_node() { return *node_; }
   // From any thread: has the task run on the loop's. It is dropped if run() returns first.
   void post(std::function<void(node::Node&, Time)> task);

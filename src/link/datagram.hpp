@@ -21,10 +21,11 @@ enum class Kind : std::uint8_t {
   cast_call,
   cast_answer,
   cast_announcement,
+  cast_bulletin,
 };
 
 constexpr bool is_of_cast(ByteView datagram) {
-  return !datagram.empty() && Kind{datagram[0]} >= Kind::cast_data && Kind{datagram[0]} <= Kind::cast_announcement;
+  return !datagram.empty() && Kind{datagram[0]} >= Kind::cast_data && Kind{datagram[0]} <= Kind::cast_bulletin;
 }
 
 // The part of a connection's id that datagrams carry.

@@ -78,6 +78,8 @@ void Endpoint::dial(Time now, const Address& address, const DialOptions& options
 
 void Endpoint::stop_repeating_dials() { handshaker_->stop_repeating(); }
 
+void Endpoint::set_credentials(Bytes credentials) { handshaker_->set_credentials(std::move(credentials)); }
+
 void Endpoint::set_link_rate(double rate) { handshaker_->set_link_rate(rate); }
 
 void Endpoint::send(Time now, ConnectionId connection, ByteView message) {
@@ -190,13 +192,15 @@ bool Endpoint::receive_initiation(Time now, const Address& from, const Local& at
     doubted->reassure();
     return true;
   }
-  const Reception reception = listener_.screen(now, knock->hello.describe(now, from));
+  const Remote caller = knock->hello.describe(now, from);
+  const Reception reception = listener_.screen(now, caller);
   if (reception.kind == Reception::Kind::ignore || handshaker_->repeat_answer(now, *knock)) return true;
   if (reception.kind == Reception::Kind::defer) {
     handshaker_->defer(*knock, reception.wait, reception.advice);
     return true;
   }
-  const auto agreement = handshaker_->answer(now, std::move(*knock), fresh_id(), listener_.greeting());
+  Bytes greeting = listener_.may_greet(caller) ? listener_.greeting() : Bytes{};
+  const auto agreement = handshaker_->answer(now, std::move(*knock), fresh_id(), std::move(greeting));
   return agreement && add(now, *agreement) != nullptr;
 }
 

@@ -33,10 +33,22 @@ using PeerId = crypto::PublicKey;
 using Release = std::array<std::uint8_t, 3>;
 // What a peer can do, as bits. A feature that not every release of this wire has takes the next one.
 using Capabilities = std::uint64_t;
-constexpr Capabilities kHasAes = 1;  // in hardware
+constexpr Capabilities kHasAes = 1;    // in hardware
+constexpr Capabilities kOnlooker = 2;  // it is a command, whose identity ends with it
 
 // The top four bits of a message's first byte say which part of the peer it is for. The rest are that part's.
-enum class Channel : std::uint8_t { link, data, report, membership, site, census, repeats, cast, search = 12 };
+enum class Channel : std::uint8_t {
+  link,
+  data,
+  report,
+  membership,
+  site,
+  census,
+  repeats,
+  cast,
+  search = 12,
+  trust = 15
+};
 constexpr Channel channel_of(std::uint8_t first_byte) { return static_cast<Channel>(first_byte >> 4); }
 constexpr std::uint8_t first_byte(Channel channel, std::uint8_t low_bits = 0) {
   return static_cast<std::uint8_t>(static_cast<unsigned>(channel) << 4 | low_bits);
@@ -76,8 +88,10 @@ struct Remote {
   std::optional<Address> seen_as;  // this peer's own port, as the end that it dialled saw it
   Vigil vigil = Vigil::active;     // this end's
   Time woken_at = kLongAgo;        // when that last changed. Earlier silence means nothing
+  Bytes credentials;               // from its hello, for trust::Gate
 
   [[nodiscard]] bool is_quiet() const { return vigil == Vigil::quiet || vigil == Vigil::sole; }
+  [[nodiscard]] bool is_onlooker() const { return (capabilities & kOnlooker) != 0; }
 };
 
 // A dial sends spaced copies of one datagram, each gap about twice the last.
@@ -119,6 +133,8 @@ class Listener {
   // Up to kGreetingBytesMax for the handshake's reply, so that the dialler can act one round trip sooner.
   // It is left out if the reply would be larger than the dial.
   virtual Bytes greeting() = 0;
+  // Only the holder of the caller's identity can read the reply.
+  virtual bool may_greet(const Remote& /*caller*/) { return true; }
   // For each copy of a dial. The caller holds the fleet's secret, but nothing that it says is proved yet.
   virtual Reception screen(Time /*now*/, const Remote& /*caller*/) { return {}; }
   // The dial to this address has ended with a deferral.
@@ -156,6 +172,7 @@ struct EndpointConfig {
   crypto::Secret (*draw_secret)() = nullptr;
   std::string site;
   Cryptography cryptography;
+  bool is_onlooker = false;
 };
 
 class Connection;
@@ -174,6 +191,8 @@ class Endpoint {
   void dial(Time now, const Address& address, const DialOptions& options = {});
   // In bytes a second. The copies of all dials together keep to a share of it.
   void set_link_rate(double rate);
+  // For each hello from now on.
+  void set_credentials(Bytes credentials);
   // The dials that are under way send no more copies, but still take a reply.
   void stop_repeating_dials();
   // May decrypt in place.

@@ -57,6 +57,7 @@ class Handshaker {
   void dial(Time now, const Address& to, ConnectionId id, const DialOptions& options, Doubt doubt = {});
   void stop_repeating();
   void cancel_dial(const Address& to);
+  void set_credentials(Bytes credentials) { own_.credentials = std::move(credentials); }
   void set_link_rate(double rate) { link_rate_ = rate; }
   // Empty unless it is the first good reply to a dial.
   std::optional<Agreement> read_reply(Time now, ByteView datagram);

@@ -5,7 +5,7 @@
 namespace kestrel::link {
 namespace {
 
-enum class Field : std::uint8_t { site = 1, ticket, doubted, note, seen_as, greeting };
+enum class Field : std::uint8_t { site = 1, ticket, doubted, note, seen_as, greeting, credentials };
 
 Bytes encode_fields(const Hello& hello) {
   Bytes fields;
@@ -21,6 +21,7 @@ Bytes encode_fields(const Hello& hello) {
     write_field(out, Field::seen_as, address);
   }
   if (!hello.greeting.empty()) write_field(out, Field::greeting, hello.greeting);
+  if (!hello.credentials.empty()) write_field(out, Field::credentials, hello.credentials);
   return fields;
 }
 
@@ -31,6 +32,7 @@ void take_field(Hello& hello, Field field, Reader& value) {
   if (field == Field::note) hello.note = static_cast<std::uint8_t>(value.varint());
   if (field == Field::seen_as) hello.seen_as = Address::read(value);
   if (field == Field::greeting) hello.greeting = to_bytes(value.rest());
+  if (field == Field::credentials) hello.credentials = to_bytes(value.rest());
 }
 
 }  // namespace
@@ -72,7 +74,8 @@ Remote Hello::describe(Time now, const Address& address) const {
           .note = note,
           .release = release,
           .capabilities = capabilities,
-          .seen_as = seen_as};
+          .seen_as = seen_as,
+          .credentials = credentials};
 }
 
 }  // namespace kestrel::link

@@ -19,6 +19,7 @@ struct Hello {
   Release release{};
   Capabilities capabilities = 0;
   std::string site;
+  Bytes credentials;
 
   // Only in an initiation:
   std::uint64_t ticket = 0;  // random; names the dial, and the reply shows it

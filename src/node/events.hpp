@@ -74,6 +74,9 @@ struct NodeStatus {
   std::vector<bundle::Repeat> repeats;  // of the newest versions, on any machine
   bool passes_heads = false;            // it knows of versions that it does not install
   std::vector<std::string> unmatched;   // patterns of --only
+  trust::SharedRecords trust;
+  trust::Standing standing = trust::Standing::admitted;
+  bool lacks_trust_records = false;  // under which one of its versions was signed, so it trades with nobody
 };
 
 // About once a second while a bundle is incomplete, and once more just before CompleteEvent.

@@ -10,6 +10,8 @@
 #include "node/news.hpp"
 #include "node/progress.hpp"
 #include "node/repeat_relay.hpp"
+#include "trust/bulletins.hpp"
+#include "trust/gate.hpp"
 
 namespace kestrel::node {
 namespace {
@@ -38,6 +40,12 @@ Swarm::Settings settings_of(const Config& config, const link::PeerId& id) {
           .relay_bytes = config.relay_bytes};
 }
 
+trust::Papers papers_of(const Config& config) {
+  trust::Papers papers = config.papers;
+  if (!papers.records) papers.records = trust::Records::none(config.publisher);
+  return papers;
+}
+
 membership::Post post_of(const site::Site& site, Time now) {
   if (site.represents(now)) return membership::Post::gateway;
   return site.shares_link() || !site.may_fetch_outside(now) ? membership::Post::sheltered : membership::Post::alone;
@@ -45,11 +53,12 @@ membership::Post post_of(const site::Site& site, Time now) {
 
 }  // namespace
 
-class Node::Parts final : link::Listener, membership::Surroundings, Swarm::Surroundings {
+class Node::Parts final : trust::Inside, membership::Surroundings, Swarm::Surroundings {
  public:
   Parts(const Config& config, Ports& ports)
       : ports_(ports),
-        endpoint_(config.link, ports, *this),
+        gate_(papers_of(config), config.link, ports, *this, Random::mix(config.seed + 4)),
+        bulletins_(trust::Papers{.join = config.papers.join, .vouchers = {config.link.identity}}.keys()),
         membership_(endpoint_, *this, config.link.site, Random::mix(config.seed + 2)),
         swarm_(settings_of(config, endpoint_.id()), endpoint_, timers_, *this),
         progress_(swarm_, ports),
@@ -66,10 +75,13 @@ class Node::Parts final : link::Listener, membership::Surroundings, Swarm::Surro
               status.release = link::own_release();
               status.limits = limits_;
               status.readings = readings(now);
+              status.ticket = gate_.ticket();
               return status;
             },
             Random::mix(config.seed + 3), config.lineage) {
     census_.witnesses().set_role(config.witness_role);
+    census_.set_judge(std::bind_front(&trust::Gate::standing_of, &gate_));
+    swarm_.set_records(kLongAgo, gate_.records());
   }
 
  private:
@@ -121,6 +133,28 @@ class Node::Parts final : link::Listener, membership::Surroundings, Swarm::Surro
     swarm_.search().remove(connection);
     membership_.on_closed(now, connection);
     relay_.on_neighbour(connection, false);
+  }
+
+  void on_caller(Time now, link::ConnectionId connection, ByteView message) override {
+    census_.on_calling_card(now, connection, message);
+  }
+
+  Bytes calling_card(Time now) override { return census_.calling_card(now); }
+
+  [[nodiscard]] bool has_same_records(link::ConnectionId connection) const override { return gate_.agrees(connection); }
+
+  std::optional<crypto::Secret> on_bulletin(Time now, ByteView bulletin) override {
+    trust::BulletinReader::News news = bulletins_.read(bulletin, gate_.records());
+    if (news.records) gate_.offer(now, std::move(*news.records));
+    return news.key;
+  }
+
+  void poll_gate(Time now) {
+    timers_.set(Timer::trust, gate_.poll(now));
+    if (gate_.records() == swarm_.catalogue().records()) return;
+    swarm_.set_records(now, gate_.records());
+    census_.status_changed();
+    ports_.emit(LogEvent{LogEvent::Level::info, "the operator has changed the fleet's members or keys"});
   }
 
   void on_trouble(Time now, link::Trouble trouble, const link::Remote& remote) override {
@@ -199,6 +233,8 @@ class Node::Parts final : link::Listener, membership::Surroundings, Swarm::Surro
     std::vector<BundleStatus> all = progress_.statuses(now);
     for (BundleStatus& bundle : all) {
       if (bundle.phase == Phase::complete) bundle.obstacle = holdings_.obstacle(bundle.head, bundle.latest());
+      if (bundle.head.validity(*gate_.records()) == trust::Validity::retired)
+        bundle.obstacle = census::Obstacle::untrusted;
       if (bundle.phase == Phase::no_peers && membership_.awaits_turn()) bundle.phase = Phase::waiting;
     }
     return all;
@@ -284,7 +320,9 @@ class Node::Parts final : link::Listener, membership::Surroundings, Swarm::Surro
 
   Ports& ports_;
   Timers timers_;
-  link::Endpoint endpoint_;
+  trust::Gate gate_;
+  trust::BulletinReader bulletins_;
+  link::Endpoint& endpoint_ = gate_.endpoint();
   membership::Membership membership_;
   Swarm swarm_;
   Progress progress_;
@@ -320,6 +358,7 @@ void Node::set_own_addresses(std::vector<link::Address> addresses) {
   parts_->membership_.set_own_addresses(std::move(addresses));
 }
 census::Census& Node::census() { return parts_->census_; }
+trust::Gate& Node::gate() { return parts_->gate_; }
 
 void Node::set_hook(const bundle::SignedHead& head, census::Obstacle outcome) {
   parts_->holdings_.set_hook(head, outcome);
@@ -355,6 +394,10 @@ void Node::receive(Time now, const link::Address& from, ByteSpan datagram, const
 }
 
 void Node::notify(Time now, const store::Notice& notice) {
+  if (const auto* opened = std::get_if<store::Opened>(&notice)) parts_->gate_.require(now, opened->head->basis);
+  if (const auto* passed = std::get_if<store::Passed>(&notice)) {
+    for (const bundle::SignedHead& head : passed->heads) parts_->gate_.require(now, head->basis);
+  }
   if (!parts_->swarm_.notify(now, notice) || !parts_->progress_.notify(now, notice)) return;
   parts_->census_.status_changed();
   parts_->timers_.set(Timer::standing, now);
@@ -363,6 +406,7 @@ void Node::notify(Time now, const store::Notice& notice) {
 Time Node::poll(Time now) {
   Parts& parts = *parts_;
   Timers& timers = parts.timers_;
+  parts.poll_gate(now);
   parts.endpoint_.poll(now);
   if (parts.parting_) return parts.poll_parting(now);
   if (timers.repeat(Timer::standing, now, kReviewEvery)) parts.review(now);
@@ -420,7 +464,10 @@ NodeStatus Node::status(Time now) const {
           .paused = swarm.paused(),
           .repeats = parts_->relay_.repeats().of(""),
           .passes_heads = !catalogue.passed().empty(),
-          .unmatched = catalogue.choice().unmatched(catalogue.standing().names())};
+          .unmatched = catalogue.choice().unmatched(catalogue.standing().names()),
+          .trust = parts_->gate_.records(),
+          .standing = parts_->gate_.standing(),
+          .lacks_trust_records = parts_->gate_.lacks_records()};
 }
 
 }  // namespace kestrel::node

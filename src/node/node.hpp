@@ -7,9 +7,14 @@
 #include "census/witnesses.hpp"
 #include "node/events.hpp"
 #include "store/messages.hpp"
+#include "trust/papers.hpp"
 
 namespace kestrel::census {
 class Census;
+}
+
+namespace kestrel::trust {
+class Gate;
 }
 
 namespace kestrel::node {
@@ -38,6 +43,7 @@ struct Config {
   std::uint64_t relay_bytes = 64 << 20;   // of segments in memory, if those patterns make it a relay
   census::Witnesses::Role witness_role;
   census::Lineage lineage;  // see Census::set_lineage_listener
+  trust::Papers papers;
 };
 
 class Node {
@@ -82,8 +88,9 @@ class Node {
   void leave(Time now);
 
   [[nodiscard]] NodeStatus status(Time now) const;
-  // Poll after changing it.
+  // Poll after changing either.
   census::Census& census();
+  trust::Gate& gate();
 
  private:
   class Parts;

@@ -88,6 +88,8 @@ void Swarm::on_spoilt(wire::Slot slot, std::uint32_t segment) {
 void Swarm::on_paused(wire::Slot slot, std::uint32_t segment) { announcer_.repeat(slot, segment); }
 
 void Swarm::tell(Time now, link::ConnectionId connection, const cast::Notice& notice) {
+  // A member passes a key on to all that it admits, so it must first know whom this peer refuses.
+  if (std::holds_alternative<cast::Invitation>(notice) && !surroundings_.has_same_records(connection)) return;
   endpoint_.send(now, connection, cast::encode(notice));
 }
 
@@ -137,6 +139,7 @@ void Swarm::on_closed(link::ConnectionId connection) {
   reporter_.remove(connection);
   casts_.remove(connection);
   needs_.remove(connection);
+  early_.remove(connection);
   assert(neighbours_.at(connection).use_count() == 1);  // its link::Remote is about to go
   neighbours_.remove(connection);
   stirred_ = replan_ = true;
@@ -198,6 +201,10 @@ void Swarm::on_report(Time now, wire::Neighbour& neighbour, ByteView message) {
 
 void Swarm::on_note(Time now, const wire::Neighbour& neighbour, const wire::Note& note, bool greeted) {
   const link::ConnectionId connection = neighbour.connection();
+  if (early_.holds(connection)) {
+    if (!early_.hold(connection, note, greeted)) endpoint_.close(now, connection);
+    return;
+  }
   std::visit(
       Overloaded{
           [&](const wire::HeadNote& head) { on_head(now, neighbour, head, greeted); },
@@ -220,6 +227,7 @@ void Swarm::on_head(Time now, const wire::Neighbour& neighbour, const wire::Head
     hear(now, verified->head);
     return;
   }
+  if (catalogue_.is_early(note.head) && early_.hold(neighbour.connection(), note, greeted)) return;
   reject_head(neighbour.remote(), note.head);
 }
 
@@ -253,6 +261,7 @@ void Swarm::pass_on() {
 }
 
 void Swarm::reject_head(const link::Remote& from, ByteView head) {
+  if (catalogue_.is_early(head)) return early_.hold_news(head);
   ++malformed_;
   if (!bundle::SignedHead::has_later_format(head) || std::exchange(warned_of_later_head_, true)) return;
   surroundings_.warn(fmt::format("{} offers a version in a later format, which this program cannot read: upgrade it",
@@ -260,6 +269,22 @@ void Swarm::reject_head(const link::Remote& from, ByteView head) {
 }
 
 // ---- Versions ----
+
+void Swarm::set_records(Time now, trust::SharedRecords records) {
+  catalogue_.set_records(std::move(records));
+  casts_.renew_keys(now);
+  for (const catalogue::Version& version : catalogue_.versions()) stop_if_untrusted(version.slot, version.head);
+  const EarlyHeads early = std::exchange(early_, {});
+  for (const Bytes& head : early.news()) on_news(now, {}, head);
+  for (const auto& [connection, notes] : early.notes()) {
+    for (const auto& [note, greeted] : notes) on_note(now, *neighbours_.at(connection), note, greeted);
+    stirred_ = replan_ = true;
+  }
+}
+
+void Swarm::stop_if_untrusted(wire::Slot slot, const bundle::SignedHead& head) {
+  if (head.validity(*catalogue_.records()) == trust::Validity::retired) assembler_.stop_fetching(slot);
+}
 
 void Swarm::open_version(Time now, const store::Opened& opened) {
   const bundle::SignedHead& head = opened.head;
@@ -276,6 +301,7 @@ void Swarm::open_version(Time now, const store::Opened& opened) {
   if (!head->patch && !opened.relayed)
     opened.target ? targets_.on_target_opened(now, head, opened.saved_bytes) : assembler_.stop_fetching(slot);
   if (opened.target && !catalogue_.bundles().at(head->name).wanted) assembler_.stop_fetching(slot);
+  stop_if_untrusted(slot, head);
   replan_ = true;
   for (const auto& neighbour : neighbours_) neighbour->report_soon();
 }

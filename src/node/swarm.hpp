@@ -4,6 +4,7 @@
 
 #include "cast/casts.hpp"
 #include "node/beat.hpp"
+#include "node/early_heads.hpp"
 #include "node/patching.hpp"
 #include "node/reporter.hpp"
 #include "node/search.hpp"
@@ -24,6 +25,10 @@ class Swarm final : wire::Transport, site::Outputs, assemble::Outputs, serve::Ou
     virtual void submit(store::Request request) = 0;
     virtual void seek(Time now, const link::PeerId& peer, const link::Address& address) = 0;
     virtual void warn(std::string message) = 0;
+    // Whether that neighbour has said that it has just this peer's trust records.
+    [[nodiscard]] virtual bool has_same_records(link::ConnectionId /*connection*/) const { return true; }
+    // As in cast::Outputs.
+    virtual std::optional<crypto::Secret> on_bulletin(Time /*now*/, ByteView /*bulletin*/) { return std::nullopt; }
   };
   struct Settings {
     crypto::PublicKey publisher{};
@@ -51,6 +56,7 @@ class Swarm final : wire::Transport, site::Outputs, assemble::Outputs, serve::Ou
   // A head from a contact that need not be a neighbour. Returns whether it is new here, and stands.
   bool on_news(Time now, const link::Remote& from, ByteView head);
   void on_closed(link::ConnectionId connection);
+  void set_records(Time now, trust::SharedRecords records);
   // LAN discovery has found a peer.
   void add_nearby(const link::Address& address) { site_.add_nearby(address); }
   // Returns false if the notice is of no concern: a relay takes only heads from its store.
@@ -95,6 +101,9 @@ class Swarm final : wire::Transport, site::Outputs, assemble::Outputs, serve::Ou
   void charge_cast(const link::Address& to, ByteView datagram);
   void multicast(cast::Scope scope, const link::Address& towards, ByteView datagram) override;
   void on_heard(Time now, const link::Address& peer, ByteView word) override { site_.on_heard(now, peer, word); }
+  std::optional<crypto::Secret> on_bulletin(Time now, ByteView bulletin) override {
+    return surroundings_.on_bulletin(now, bulletin);
+  }
   void on_announced(Time now, const link::Address& from, ByteView head) override {
     targets_.on_broadcast(now);
     on_news(now, {.address = from}, head);
@@ -110,6 +119,7 @@ class Swarm final : wire::Transport, site::Outputs, assemble::Outputs, serve::Ou
   bool hear(Time now, const bundle::SignedHead& head);
   void pass_on();
   void reject_head(const link::Remote& from, ByteView head);
+  void stop_if_untrusted(wire::Slot slot, const bundle::SignedHead& head);
   void open_version(Time now, const store::Opened& opened);
   void on_hung(const store::Hung& hung);
   // Tells the assembler whether that version may take data, and be served.
@@ -151,6 +161,7 @@ class Swarm final : wire::Transport, site::Outputs, assemble::Outputs, serve::Ou
   Search search_;
   relay::Needs needs_;
   std::optional<relay::Relay> relay_;
+  EarlyHeads early_;
   std::map<std::string, store::Hung> hung_;  // by bundle
   bool paused_ = false;
 

@@ -13,6 +13,7 @@ namespace kestrel::node {
 enum class Timer : std::uint8_t {
   // These wake the peer.
   link,        // handshakes, pings, and giving up on silent connections
+  trust,       // telling of new trust records, and fetching those of others
   membership,  // dialling, and reviewing whom to be connected to
   census,      // this peer's status, and passing on that of others
   repeats,     // telling neighbours of repeated publications, until they confirm
@@ -54,8 +55,8 @@ class Timers {
     return time;
   }
   [[nodiscard]] Time next_wake() const {
-    return earliest({Timer::link, Timer::membership, Timer::census, Timer::repeats, Timer::progress, Timer::upload,
-                     Timer::cast, Timer::upkeep});
+    return earliest({Timer::link, Timer::trust, Timer::membership, Timer::census, Timer::repeats, Timer::progress,
+                     Timer::upload, Timer::cast, Timer::upkeep});
   }
 
  private:

@@ -7,6 +7,7 @@
 #include "records/paths.hpp"
 #include "records/publications.hpp"
 #include "records/report.hpp"
+#include "records/trust_files.hpp"
 #include "records/versions.hpp"
 
 namespace kestrel::publish {
@@ -54,7 +55,7 @@ RunningPeer* Lineage::peer() const {
 
 std::optional<bundle::VersionId> Lineage::last_signed_here() const {
   auto last = records::read_publication(disk_, request_.state, request_.name);
-  if (!last && recorded_) last = records::Publication::infer(crypto::public_key(request_.key), recorded_->newest);
+  if (!last && recorded_) last = records::Publication::infer(request_.fleet(), recorded_->newest);
   return last && !last->damaged && !last->signed_elsewhere ? std::optional(last->id) : std::nullopt;
 }
 
@@ -88,7 +89,7 @@ std::vector<Mark> Lineage::own_repeats(const bundle::Repeat& last) const {
 
 // A version whose ledger is damaged or gone has left its number in a label, or in the note of its publication.
 std::uint64_t Lineage::highest_lost() const {
-  const crypto::PublicKey publisher = crypto::public_key(request_.key);
+  const crypto::PublicKey publisher = request_.fleet();
   const auto last = records::read_publication(disk_, request_.state, request_.name);
   std::uint64_t highest = last && last->publisher == publisher ? last->number : 0;
   const auto versions = records::read_versions_named(disk_, request_.state, request_.name, publisher);
@@ -102,11 +103,10 @@ std::uint64_t Lineage::highest_lost() const {
 
 Status Lineage::refresh() {
   std::vector<records::BundleStatus> bundles;
-  std::vector<bundle::SignedHead> heads =
-      records::Passed::read(disk_, request_.state, crypto::public_key(request_.key)).heads;
+  std::vector<bundle::SignedHead> heads = records::Passed::read(disk_, request_.state, request_.fleet()).heads;
   if (!request_.dry_run || disk_.stat(request_.state)) {
-    records::Versions versions = KESTREL_TRY(
-        records::read_versions_named(disk_, request_.state, request_.name, crypto::public_key(request_.key)));
+    records::Versions versions =
+        KESTREL_TRY(records::read_versions_named(disk_, request_.state, request_.name, request_.fleet()));
     std::ranges::transform(versions.ledgers, std::back_inserter(heads), &records::Ledger::head);
     bundles = KESTREL_TRY(records::bundles_of(std::move(versions)));
   }
@@ -187,6 +187,7 @@ Result<bundle::Head> Lineage::as_next(bundle::Head head) const {
                    "send one version to all",
                    request_.name, kStandingMax);
   }
+  head.basis = KESTREL_TRY(basis());
   head.salt = request_.salt;
   head.priority = request_.priority.value_or(0);
   if (newest_) {
@@ -201,8 +202,17 @@ Result<bundle::Head> Lineage::as_next(bundle::Head head) const {
   return head;
 }
 
-bundle::Head Lineage::as_promoted() const {
+// A revocation may have come while the files were being read.
+Result<trust::Basis> Lineage::basis() const {
+  if (!request_.trust) return trust::Basis{};
+  const trust::SharedRecords trust = records::read_trust(disk_, request_.state, request_.trust);
+  if (newest_) KESTREL_TRY(records::check_has_heard(*trust, (*newest_)->basis, "the newest version"));
+  return trust->basis();
+}
+
+Result<bundle::Head> Lineage::as_promoted() const {
   bundle::Head head = **newest_;
+  head.basis = KESTREL_TRY(basis());
   head.audience.clear();
   head.salt = request_.salt;
   head.priority = request_.priority.value_or(head.priority);
@@ -213,10 +223,10 @@ bundle::Head Lineage::as_promoted() const {
 // While a peer runs, a version's record is its alone. One that starts meanwhile may have read the record before.
 Result<bool> Lineage::move(const Indexed& newest, const std::string& top) {
   if (peer() == nullptr) {
-    KESTREL_TRY(record()->place == records::VersionStatus::Place::installed
-                    ? records::record_origin(disk_, request_.state, newest.head, top)
-                    : records::record_publication(disk_, request_.state, crypto::public_key(request_.key), newest.head,
-                                                  newest.index, top));
+    KESTREL_TRY(
+        record()->place == records::VersionStatus::Place::installed
+            ? records::record_origin(disk_, request_.state, newest.head, top)
+            : records::record_publication(disk_, request_.state, request_.fleet(), newest.head, newest.index, top));
   }
   RunningPeer* running = peer();
   return running == nullptr || running->serve_from(newest.head, top).has_value();
@@ -224,7 +234,7 @@ Result<bool> Lineage::move(const Indexed& newest, const std::string& top) {
 
 Status Lineage::reaffirm() {
   if (request_.dry_run) return {};
-  auto publication = records::Publication::of(crypto::public_key(request_.key), *newest_);
+  auto publication = records::Publication::of(request_.fleet(), *newest_);
   publication.repeated = true;
   publication.signed_elsewhere = last_signed_here() != newest_->id();
   const auto last = records::read_publication(disk_, request_.state, request_.name);
@@ -242,7 +252,7 @@ Status Lineage::reaffirm() {
 }
 
 Status Lineage::record(const bundle::SignedHead& head, const bundle::Index& index, const std::string& top) {
-  const crypto::PublicKey publisher = crypto::public_key(request_.key);
+  const crypto::PublicKey publisher = request_.fleet();
   return records::note_publication(disk_, request_.state, records::Publication::of(publisher, head), [&] {
     const Status recorded = records::record_publication(disk_, request_.state, publisher, head, index, top);
     // A peer that has heard of a winner meanwhile drops the record as soon as it sees it.

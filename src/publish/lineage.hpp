@@ -38,7 +38,7 @@ class Lineage {
   // Gives a head its name, number, priority, audience, floor and ancestry.
   [[nodiscard]] Result<bundle::Head> as_next(bundle::Head head) const;
   // The newest head, as it is to be signed for every machine. Requires a newest().
-  [[nodiscard]] bundle::Head as_promoted() const;
+  [[nodiscard]] Result<bundle::Head> as_promoted() const;
   // Durably records that a version's files are at `top`.
   Status record(const bundle::SignedHead& head, const bundle::Index& index, const std::string& top);
   // Has the newest version served from `top`. False if a running peer does not confirm that. Requires a record().
@@ -55,6 +55,7 @@ class Lineage {
  private:
   Lineage(disk::FileSystem& disk, const PublishRequest& request) : disk_(disk), request_(request) {}
   Status lock();
+  [[nodiscard]] Result<trust::Basis> basis() const;
   [[nodiscard]] std::optional<bundle::VersionId> last_signed_here() const;
   [[nodiscard]] bundle::Ancestry next_ancestry() const;
   // The latest of this machine's series, up to and including `last`.

@@ -106,8 +106,9 @@ Result<std::string> make_and_record(disk::FileSystem& disk, const PatchRequest& 
   head.name = published.head.name;
   head.number = published.head.number;
   head.priority = published.head.priority;
+  head.basis = published.head.basis;
   head.patch->target = published.signed_head->id();
-  const bundle::SignedHead signed_head = KESTREL_TRY(bundle::SignedHead::sign(head, publication.key));
+  const bundle::SignedHead signed_head = KESTREL_TRY(publication.sign(head));
   KESTREL_TRY(file->sync());
   KESTREL_TRY(records::record_patch(disk, publication.state, draft, signed_head, made.built.index.pages));
   return records::paths::patch(publication.state, signed_head);
@@ -142,7 +143,7 @@ Status release_with_patch(disk::FileSystem& disk, const PatchRequest& request, d
   if (!released) released = release();
   if (!*released && place && !place->empty()) std::ignore = disk::remove_tree(disk, *place);
   KESTREL_TRY(*released);
-  records::drop_outdated_patches(disk, publication.state, crypto::public_key(publication.key), published.head);
+  records::drop_outdated_patches(disk, publication.state, publication.fleet(), published.head);
   return {};
 }
 
@@ -156,13 +157,14 @@ void estimate_patch(disk::FileSystem& disk, const PatchRequest& request, const s
 
 Status hand_on_patch(disk::FileSystem& disk, const PublishRequest& request, const Lineage& lineage,
                      const bundle::SignedHead& promoted) {
-  const auto patches = records::read_patch_indexes(disk, request.state, request.name, crypto::public_key(request.key));
+  const auto patches = records::read_patch_indexes(disk, request.state, request.name, request.fleet());
   const auto old = std::ranges::find(patches, lineage.newest()->id(), [](auto& it) { return it.head->patch->target; });
   if (old == patches.end()) return {};
   bundle::Head head = *old->head;
   head.priority = promoted->priority;
+  head.basis = promoted->basis;
   head.patch->target = promoted.id();
-  const bundle::SignedHead signed_head = KESTREL_TRY(bundle::SignedHead::sign(head, request.key));
+  const bundle::SignedHead signed_head = KESTREL_TRY(request.sign(head));
   drop_patch_draft(disk, lineage, request.name);
   const std::string draft = draft_path(lineage, request.name);
   KESTREL_TRY(disk::make_folders(disk, draft));

@@ -43,9 +43,9 @@ Result<Published> promote(disk::FileSystem& disk, const PublishRequest& request)
   const std::string top = record->place == records::VersionStatus::Place::published ? record->path : record->origin;
   const bundle::Index index = KESTREL_TRY(records::read_index(disk, request.state, trial));
 
-  Published published{.head = lineage.as_promoted(), .promoted = true};
+  Published published{.head = KESTREL_TRY(lineage.as_promoted()), .promoted = true};
   if (request.dry_run) return published;
-  const bundle::SignedHead head = KESTREL_TRY(bundle::SignedHead::sign(published.head, request.key));
+  const bundle::SignedHead head = KESTREL_TRY(request.sign(published.head));
   published.signed_head = head;
   published.has_snapshot = KESTREL_TRY(hand_on_snapshot(disk, request.state, trial, head));
   if (const Status handed = hand_on_patch(disk, request, lineage, head); !handed)

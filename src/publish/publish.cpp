@@ -16,6 +16,7 @@
 #include "records/patch_folder.hpp"
 #include "records/paths.hpp"
 #include "records/snapshot.hpp"
+#include "trust/records.hpp"
 
 namespace kestrel::publish {
 namespace {
@@ -41,7 +42,10 @@ Result<bundle::Built> read_input(disk::FileSystem& disk, const PublishRequest& r
                                  bundle::BuildOptions options, std::optional<SnapshotDraft>& draft) {
   SecretFinder finder;
   finder.add(request.key);
-  if (request.fleet_secret) finder.add(*request.fleet_secret);
+  if (request.fleet_secret) {
+    finder.add(*request.fleet_secret);
+    finder.add(key_file_mark(*request.fleet_secret));
+  }
   options.exclusions = input.options.exclusions;
   options.inspect = std::bind_front(check_no_copy_of_a_secret, std::cref(finder), input.top);
   if (draft) options.copy = std::bind_front(&SnapshotDraft::write, &*draft);
@@ -125,11 +129,17 @@ Published as_unchanged(Published published, const bundle::SignedHead& newest) {
 
 Status sign_and_record(Lineage& lineage, const PublishRequest& request, const bundle::Index& index,
                        const std::string& top, Published& published) {
-  published.signed_head = KESTREL_TRY(bundle::SignedHead::sign(published.head, request.key));
+  published.signed_head = KESTREL_TRY(request.sign(published.head));
   return lineage.record(*published.signed_head, index, top);
 }
 
 }  // namespace
+
+crypto::PublicKey PublishRequest::fleet() const { return trust ? trust->fleet() : crypto::public_key(key); }
+
+bool PublishRequest::still_trusts(const bundle::SignedHead& head) const {
+  return !trust || head.validity(*trust) != trust::Validity::retired;
+}
 
 Result<Published> publish(disk::FileSystem& disk, const PublishRequest& request) {
   Input input = KESTREL_TRY(inspect_input(disk, request.path, request.build.scan_options()));
@@ -183,7 +193,7 @@ Result<Published> publish(disk::FileSystem& disk, const PublishRequest& request,
                       old->head->is_private == built.head.is_private;
     const bool same_priority = request.priority.value_or((*newest)->priority) == (*newest)->priority;
     const bool reaches_them = bundle::includes((*newest)->audience, request.audience);
-    if (same && same_priority && reaches_them && !request.number &&
+    if (same && same_priority && reaches_them && request.still_trusts(*newest) && !request.number &&
         KESTREL_TRY(hold_again(lineage, request, *old, top))) {
       KESTREL_TRY(lineage.reaffirm());
       if (!request.dry_run) set_room_aside(disk, lineage.own_file(""), request.name);
@@ -202,7 +212,7 @@ Result<Published> publish(disk::FileSystem& disk, const PublishRequest& request,
   const PatchRequest patch{request, lineage, old, built.index, prices};
   if (request.dry_run) return estimate_patch(disk, patch, top, published), published;
 
-  published.signed_head = KESTREL_TRY(bundle::SignedHead::sign(published.head, request.key));
+  published.signed_head = KESTREL_TRY(request.sign(published.head));
   WayBack way_back(disk, request, lineage, old, built);
   if (const Status kept = request.snapshot ? way_back.keep() : Status{}; !kept)
     published.no_way_back = kept.error().message;
@@ -232,7 +242,7 @@ Result<Published> withdraw(disk::FileSystem& disk, const PublishRequest& request
   const std::string top = KESTREL_TRY(disk.resolve(request.dry_run ? "/" : lineage.own_file("")));  // it is never read
   Published published = KESTREL_TRY(describe(disk, request, top, empty.index, lineage.newest_indexed()));
   if (newest) published.previous_number = (*newest)->number;
-  const bool unchanged = newest && (*newest)->withdrawn && !request.number;
+  const bool unchanged = newest && (*newest)->withdrawn && request.still_trusts(*newest) && !request.number;
   if (!unchanged) published.head = KESTREL_TRY(lineage.as_next(empty.head));
   if (request.dry_run) return unchanged ? as_unchanged(std::move(published), *newest) : published;
 
@@ -253,8 +263,7 @@ Result<Published> withdraw(disk::FileSystem& disk, const PublishRequest& request
     recorded = record();
   }
   KESTREL_TRY(recorded);
-  records::drop_outdated_patches(disk, request.state, crypto::public_key(request.key),
-                                 unchanged ? **newest : published.head);
+  records::drop_outdated_patches(disk, request.state, request.fleet(), unchanged ? **newest : published.head);
   std::ignore = disk.remove(memo_path(lineage, request.name));
   give_own_room_up(disk, lineage.own_file(""), request.name);
   return unchanged ? as_unchanged(std::move(published), *newest) : published;

@@ -48,6 +48,14 @@ struct PublishRequest {
   RunningPeer* peer = nullptr;
   std::function<RunningPeer*()> find_peer;  // without `peer`: looks for one that has started since
   std::uint64_t salt = 0, date_ms = 0;      // for the head, or the repeat
+  trust::SharedRecords trust;               // null for none, and then `key` is the fleet's first
+
+  [[nodiscard]] crypto::PublicKey fleet() const;
+  [[nodiscard]] Result<bundle::SignedHead> sign(const bundle::Head& head) const {
+    return bundle::SignedHead::sign(head, key, fleet());
+  }
+  // A version of a replaced key must be signed again, even with the same files.
+  [[nodiscard]] bool still_trusts(const bundle::SignedHead& head) const;
 };
 
 struct PatchCost {

@@ -17,8 +17,7 @@ using Kind = bundle::Entry::Kind;
 // A machine that did not sign the newest version may still have installed the one before it.
 std::optional<Lineage::Indexed> find_installed_before(disk::FileSystem& disk, const PublishRequest& request,
                                                       const bundle::Head& newest) {
-  const auto versions =
-      records::read_versions_named(disk, request.state, request.name, crypto::public_key(request.key));
+  const auto versions = records::read_versions_named(disk, request.state, request.name, request.fleet());
   if (!versions || newest.ancestry.marks.empty()) return std::nullopt;
   for (const records::Ledger& ledger : versions->ledgers) {
     if (bundle::Ancestry::mark_of(ledger.head.id()) != newest.ancestry.marks.front()) continue;
@@ -133,7 +132,7 @@ Result<RolledBack> roll_back(disk::FileSystem& disk, PublishRequest request) {
   if (!lineage.newest()) return lineage.unknown();
   const bundle::SignedHead newest = *lineage.newest();
   records::Past past(disk, request.state, request.name);
-  const std::optional<records::Replaced> replaced = past.before(newest->root.hash, crypto::public_key(request.key));
+  const std::optional<records::Replaced> replaced = past.before(newest->root.hash, request.fleet());
   request.audience = machines_on_trial(lineage);
   std::optional<Lineage::Indexed> earlier = find_installed_before(disk, request, *newest);
   const bundle::SignedHead* general = newest->audience.empty() ? nullptr : lineage.general();

@@ -6,6 +6,11 @@
 
 namespace kestrel::publish {
 
+// Each of a fleet's key files holds this, so that it is found without the key itself being at hand.
+inline crypto::Hash key_file_mark(const crypto::Secret& fleet_secret) {
+  return crypto::hmac(fleet_secret, as_bytes("kestrel key file"));
+}
+
 // Refuses an input that holds one of these files or folders. They need not exist yet.
 Status check_nothing_secret(disk::FileSystem& disk, const Input& input, std::span<const std::string> secrets);
 

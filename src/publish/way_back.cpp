@@ -60,12 +60,12 @@ void WayBack::trim(std::uint64_t number) {
   // A peer that serves a rollback's files would take their loss for damage. It removes them with the version's record.
   const auto is_served = [&](std::uint64_t it) {
     if (!disk_.stat(past_.files_path(it)) || !records::peer_is_running(disk_, request_.state)) return false;
-    const auto versions = records::read_versions(disk_, request_.state, crypto::public_key(request_.key));
+    const auto versions = records::read_versions(disk_, request_.state, request_.fleet());
     return versions && std::ranges::any_of(versions->ledgers, [&](const records::Ledger& ledger) {
              return ledger.head->name == request_.name && ledger.head->number == it;
            });
   };
-  const auto previous = past_.before(next_.head.root.hash, crypto::public_key(request_.key));
+  const auto previous = past_.before(next_.head.root.hash, request_.fleet());
   std::ignore = past_.drop_if(
       [&](std::uint64_t it) { return it != number && !is_served(it) && (!previous || it != previous->head->number); });
   if (!is_linked_) return;

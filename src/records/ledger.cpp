@@ -198,7 +198,7 @@ Bytes Ledger::encode() const {
 Result<Ledger> Ledger::parse(ByteView body) {
   Reader in(body);
   const auto key = in.array<sizeof(crypto::PublicKey)>();
-  Ledger ledger = empty(key, KESTREL_TRY(bundle::SignedHead::parse(in.sized(), key)));
+  Ledger ledger = empty(key, KESTREL_TRY(bundle::SignedHead::parse_any_signer(in.sized(), key)));
   ledger.place = static_cast<Place>(in.varint(static_cast<std::uint8_t>(Place::seed)));
   const bool to_install = ledger.place == Place::staged && !ledger.head->withdrawn;
   (to_install ? ledger.switching : ledger.complete) = in.varint(1) != 0;

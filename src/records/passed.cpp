@@ -25,7 +25,8 @@ Passed Passed::parse(ByteView body) {
   Reader patterns(in.sized(bundle::kPatternsBytesMax));
   passed.only = bundle::read_words(patterns);
   while (in.left() > 0) {
-    if (auto head = bundle::SignedHead::parse(in.sized(), passed.publisher)) passed.heads.push_back(std::move(*head));
+    if (auto head = bundle::SignedHead::parse_any_signer(in.sized(), passed.publisher))
+      passed.heads.push_back(std::move(*head));
   }
   return in.ok() && patterns.ok() ? passed : Passed{};
 }

@@ -20,7 +20,7 @@ Result<Replaced> Replaced::parse(ByteView record, const crypto::PublicKey& publi
   const auto successor = in.array<sizeof(crypto::Hash)>();
   const std::string top(as_text(in.sized(kTopBytesMax)));
   if (!in.ok()) return failure(Error::Kind::damaged, "the record of a replaced version is damaged");
-  bundle::SignedHead parsed = KESTREL_TRY(bundle::SignedHead::parse(head, publisher));
+  bundle::SignedHead parsed = KESTREL_TRY(bundle::SignedHead::parse_any_signer(head, publisher));
   return Replaced{std::move(parsed), bundle::split_pages(in.rest()), successor, top};
 }
 

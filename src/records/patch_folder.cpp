@@ -45,7 +45,7 @@ Result<PatchIndex> read_patch_index(disk::FileSystem& disk, const std::string& f
 Result<PatchIndex> PatchIndex::parse(ByteView bytes, const crypto::PublicKey& publisher) {
   Reader in(bytes);
   if (in.u8() != kFormat) in.fail();
-  const bundle::SignedHead head = KESTREL_TRY(bundle::SignedHead::parse(in.sized(), publisher));
+  const bundle::SignedHead head = KESTREL_TRY(bundle::SignedHead::parse_any_signer(in.sized(), publisher));
   if (!head->patch) return failure(Error::Kind::damaged, "this is no patch");
   bundle::Index index = KESTREL_TRY(bundle::load_index(*head, bundle::split_pages(in.rest())));
   return PatchIndex{head, std::move(index)};

@@ -51,7 +51,7 @@ void add_stuck(Versions& versions, const StuckList::Content& stuck) {
 }
 
 void add_word(Versions& versions, const crypto::PublicKey& publisher, const PeerWord& word) {
-  const auto head = bundle::SignedHead::parse(word.head, publisher);
+  const auto head = bundle::SignedHead::parse_any_signer(word.head, publisher);
   Ledger* ledger = head ? ledger_for(versions, publisher, *head, word.fault) : nullptr;
   if (ledger == nullptr || word.fault.empty()) return;
   ledger->complete = false;

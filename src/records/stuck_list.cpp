@@ -42,7 +42,7 @@ StuckList::Content StuckList::Content::parse(ByteView body) {
   Reader in(body);
   Content content{in.array<sizeof(crypto::PublicKey)>()};
   while (in.ok() && !in.done()) {
-    auto head = bundle::SignedHead::parse(in.sized(), content.publisher);
+    auto head = bundle::SignedHead::parse_any_signer(in.sized(), content.publisher);
     if (!head) return {};
     content.entries.push_back({std::move(*head), std::string(as_text(in.sized()))});
   }

@@ -167,6 +167,7 @@ Result<std::unique_ptr<Berth>> write_parcel(disk::FileSystem& disk, const Export
 Result<std::unique_ptr<Berth>> write_version(disk::FileSystem& disk, const ExportRequest& request,
                                              const records::VersionStatus& version) {
   const bundle::SignedHead& head = version.head;
+  KESTREL_TRY(check_trusted(head, request.fleet));
   const bundle::Index index = head->withdrawn ? KESTREL_TRY(bundle::build_empty()).index
                                               : KESTREL_TRY(records::read_index(disk, request.state, head));
   if (request.update) {
@@ -223,7 +224,7 @@ Status read_back_and_label(disk::FileSystem& disk, const ExportRequest& request,
   Parcel parcel(disk, berth.folder(), berth.label(), Parcel::Reading::from_medium);
   KESTREL_TRY(read_back(request, parcel));
   const std::string path = disk::join(berth.folder(), kLabelFile);
-  const Bytes label = berth.label().encode(request.fleet.secret);
+  const Bytes label = berth.label().encode(request.fleet.secret, request.fleet.trust.get());
   KESTREL_TRY(disk::replace_file(disk, path, label));
   const auto file = KESTREL_TRY(disk.open(path, disk::Access::read));
   Bytes again(label.size());

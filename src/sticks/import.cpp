@@ -8,6 +8,7 @@
 #include "records/passed.hpp"
 #include "records/paths.hpp"
 #include "records/report.hpp"
+#include "records/trust_files.hpp"
 #include "records/versions.hpp"
 #include "sticks/update.hpp"
 #include "store/store.hpp"
@@ -394,6 +395,24 @@ void drop_those_for_others(disk::FileSystem& disk, const ImportRequest& request,
   });
 }
 
+// Before any version is installed. One export's records may void another's version.
+Status take_trust_records(disk::FileSystem& disk, const ImportRequest& request, std::vector<Parcel>& parcels,
+                          Outcome& outcome) {
+  if (parcels.empty()) return {};
+  FleetKeys fleet = request.fleet;
+  fleet.trust = parcels.front().trust();
+  for (const Parcel& parcel : parcels) fleet.trust = KESTREL_TRY(fleet.trust->merged(parcel.trust()->bytes()));
+  if (fleet.trust->summary() == (request.fleet.trust ? request.fleet.trust->summary() : trust::Summary{})) return {};
+  KESTREL_TRY(disk::make_folders(disk, request.state));
+  KESTREL_TRY(records::save_trust(disk, request.state, *records::read_trust(disk, request.state, fleet.trust),
+                                  records::TrustFile::heard));
+  for (Parcel& parcel : std::exchange(parcels, {})) {
+    const Status trusted = check_trusted(parcel.head(), fleet);
+    trusted ? parcels.push_back(std::move(parcel)) : outcome.failed.push_back(trusted.error());
+  }
+  return {};
+}
+
 }  // namespace
 
 Result<Outcome> import_bundles(disk::FileSystem& disk, const ImportRequest& request) {
@@ -421,6 +440,7 @@ Result<Outcome> import_bundles(disk::FileSystem& disk, const ImportRequest& requ
     return failure(Error::Kind::busy, "a peer is running on {}: stop it, import, and start it again",
                    shown(request.state));
   }
+  KESTREL_TRY(take_trust_records(disk, request, parcels, outcome));
 
   drop_those_for_others(disk, request, parcels, outcome);
   std::ranges::stable_sort(parcels, [](const Parcel& a, const Parcel& b) {

@@ -11,7 +11,12 @@ namespace kestrel::sticks {
 struct FleetKeys {
   crypto::PublicKey publisher{};
   crypto::Secret secret{};
+  trust::SharedRecords trust;            // null for none
+  std::vector<crypto::Secret> own_keys;  // this machine's identity, and the fleet file's join key
 };
+
+// Fails unless that head is valid by the trust records.
+Status check_trusted(const bundle::SignedHead& head, const FleetKeys& fleet);
 
 struct Label {
   // What an export has in place of all the segments, if it is only for machines that have an earlier version.
@@ -28,12 +33,13 @@ struct Label {
   bundle::SignedHead head;
   std::optional<crypto::Secret> key;  // format 1 has none, and is in the clear
   std::optional<Update> update;
+  trust::SharedRecords trust;  // of one that was read: this machine's records, with those that it carries
 
   // A key belongs to one version, so each of these nonces only ever seals one text. A segment's nonce is its number.
   static constexpr std::uint64_t kIndexNonce = std::uint64_t{1} << 63, kHeadNonce = kIndexNonce + 1;
 
   // Fails with `denied` if it is sound, but another fleet's.
-  static Result<Label> parse(ByteView bytes, const FleetKeys& fleet);
+  static Result<Label> parse(ByteView bytes, FleetKeys fleet);
   // Whether it has format 1, even if it is cut short or another fleet's.
   static bool is_in_the_clear(ByteView bytes);
   [[nodiscard]] bool has(std::uint32_t segment) const { return !update || update->segments.test(segment); }
@@ -43,7 +49,7 @@ struct Label {
   [[nodiscard]] Label of_patch(const bundle::SignedHead& patch) const {
     return {patch, crypto::hmac(key.value(), patch.id())};
   }
-  [[nodiscard]] Bytes encode(const crypto::Secret& fleet_secret) const;
+  [[nodiscard]] Bytes encode(const crypto::Secret& fleet_secret, const trust::Records* records = nullptr) const;
 };
 
 // The sealed form is crypto::kTagBytes longer.

@@ -25,7 +25,8 @@ Result<patch::Table> read_table(disk::FileSystem& disk, const std::string& state
 std::optional<Label::Update> by_patches(disk::FileSystem& disk, const ExportRequest& request,
                                         const bundle::SignedHead& head, const bundle::Index& index,
                                         const Start& start) {
-  const auto here = records::read_patch_indexes(disk, request.state, head->name, request.fleet.publisher);
+  auto here = records::read_patch_indexes(disk, request.state, head->name, request.fleet.publisher);
+  std::erase_if(here, [&](const records::PatchIndex& patch) { return !check_trusted(patch.head, request.fleet); });
   Label::Update update{.base = head.id(), .since = start.number, .segments = Bitmap(head->segment_count)};
   std::vector<patch::Table> tables;
   for (bool reached = false; !reached;) {

@@ -5,6 +5,7 @@
 #include "records/paths.hpp"
 #include "records/records.hpp"
 #include "records/state_folder.hpp"
+#include "records/trust_files.hpp"
 
 namespace kestrel::store {
 namespace {
@@ -147,24 +148,12 @@ void forget_past(disk::FileSystem& disk, const Config& config) {
 }
 
 Result<crypto::Secret> load_identity(disk::FileSystem& disk, const Config& config) {
-  const records::Records records(records::Records::Kind::identity);
   const std::string path = records::paths::identity(config.state);
-  std::optional<crypto::Secret> identity;
-  bool sound = false;
-  if (const auto file = disk.open(path, disk::Access::read)) {
-    const auto scanned = records.scan(**file, records::Unreadable::fail, [&](std::uint64_t, ByteView body) {
-      if (body.size() == sizeof(crypto::Secret)) identity = Reader(body).array<sizeof(crypto::Secret)>();
-    });
-    if (!scanned)
-      return failure(scanned.error().kind, "{}. If this lasts, remove that file: the peer then takes a new identity",
-                     scanned.error().message);
-    sound = *scanned;
-  } else if (file.error().kind != Error::Kind::not_found) {
-    return tl::unexpected(file.error());
-  }
+  const auto [identity, sound] = KESTREL_TRY(records::read_identity(disk, config.state));
   if (identity && sound) return *identity;
   Bytes framed;
-  records.append(framed, identity.value_or(config.fresh_identity), records::kSturdyCopies);
+  records::Records(records::Records::Kind::identity)
+      .append(framed, identity.value_or(config.fresh_identity), records::kSturdyCopies);
   const Status saved = disk::replace_file(disk, path, framed, disk::Access::create_private);
   // A peer that joined under an identity which it then lost would be two machines to the fleet.
   if (!saved && !identity) return tl::unexpected(saved.error());

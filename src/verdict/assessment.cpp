@@ -157,6 +157,8 @@ std::string_view name_of(Reason reason) {
 
 Assessment assess(census::View view, const Goal& goal) {
   Assessment all{.reached = view.reached, .refused = view.refused, .overdue = view.overdue};
+  all.waiting = std::move(view.waiting);
+  all.revoked = std::move(view.revoked);
   all.peers.reserve(view.rows.size());
   for (census::Row& row : view.rows) all.peers.push_back({.row = std::move(row)});
 

@@ -93,6 +93,7 @@ struct Assessment {
   std::vector<Version> versions;  // by bundle, the latest first. None of a withdrawn name that no peer holds
   std::vector<Site> sites;        // whichever will finish last comes first
   std::vector<Peer> peers;        // by state, and then likewise
+  std::vector<census::Row> waiting, revoked;  // as census::View has them
 
   [[nodiscard]] bool is_newest(const Version& version) const { return version.latest && in_touch; }
 };

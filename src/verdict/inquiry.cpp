@@ -1,5 +1,7 @@
 #include "verdict/inquiry.hpp"
 
+#include "trust/records.hpp"
+
 namespace kestrel::verdict {
 namespace {
 
@@ -8,7 +10,7 @@ constexpr Duration kRequestEvery = 500ms;
 }  // namespace
 
 Inquiry::Inquiry(Time now, Goal goal, Patience patience, const crypto::PublicKey& publisher)
-    : goal_(std::move(goal)), patience_(patience), publisher_(publisher), began_at_(now) {}
+    : goal_(std::move(goal)), patience_(patience), trust_(trust::Records::none(publisher)), began_at_(now) {}
 
 void Inquiry::set_own_records(const std::vector<bundle::SignedHead>& heads,
                               std::vector<records::Publication> publications) {
@@ -30,7 +32,8 @@ void Inquiry::hear(const bundle::SignedHead& head) { goal_.heads.try_emplace(cen
 
 Assessment Inquiry::look(Time now, census::Census& census) {
   for (const Bytes& bytes : census.take_heads()) {
-    if (const auto head = bundle::SignedHead::parse(bytes, publisher_)) hear(*head);
+    const auto head = bundle::SignedHead::parse_any_signer(bytes, trust_->fleet());
+    if (head && head->validity(*trust_) == trust::Validity::valid) hear(*head);
   }
   Assessment fleet = assess(census.view(now), goal_);
   if (now - requested_at_ < kRequestEvery) return fleet;

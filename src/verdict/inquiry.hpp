@@ -25,6 +25,7 @@ class Inquiry {
 
   // What this machine's state folder has. A version counts from then on, and not only once a peer has passed it on.
   void set_own_records(const std::vector<bundle::SignedHead>& heads, std::vector<records::Publication> publications);
+  void set_trust(trust::SharedRecords records) { trust_ = std::move(records); }
   // Also asks the census's neighbours for the heads that the next look needs.
   Assessment look(Time now, census::Census& census);
   // Whether that look holds only if the records have not changed meanwhile. If so, set them afresh and look again.
@@ -41,7 +42,7 @@ class Inquiry {
 
   Goal goal_;
   Patience patience_;
-  crypto::PublicKey publisher_;
+  trust::SharedRecords trust_;
   Time began_at_, requested_at_ = kLongAgo;
   bool interrupted_ = false;
 };

@@ -16,6 +16,8 @@ State state_of(census::Obstacle obstacle) {
       return State::hook_failed;
     case census::Obstacle::publication_ignored:
       return State::publication_ignored;
+    case census::Obstacle::untrusted:
+      return State::untrusted;
     default:  // a later release's
       return State::checking;
   }
@@ -63,30 +65,11 @@ State state_of(const census::Holding& holding) {
 }
 
 std::string_view name_of(State state) {
-  constexpr std::array<std::string_view, kStateCount> kNames{"cloned",
-                                                             "silent",
-                                                             "paused",
-                                                             "disk_full",
-                                                             "disk_error",
-                                                             "blocked",
-                                                             "publication_ignored",
-                                                             "modified",
-                                                             "in_use",
-                                                             "hook_failed",
-                                                             "bad_data",
-                                                             "unmatched_pattern",
-                                                             "old_version",
-                                                             "no_bundle",
-                                                             "unlisted",
-                                                             "no_source",
-                                                             "slow_disk",
-                                                             "slow_link",
-                                                             "indexing",
-                                                             "receiving",
-                                                             "checking",
-                                                             "hook_running",
-                                                             "removed",
-                                                             "verified"};
+  constexpr std::array<std::string_view, kStateCount> kNames{
+      "cloned",    "silent",       "paused",    "disk_full",   "disk_error", "blocked",           "publication_ignored",
+      "untrusted", "modified",     "in_use",    "hook_failed", "bad_data",   "unmatched_pattern", "old_version",
+      "no_bundle", "unlisted",     "no_source", "slow_disk",   "slow_link",  "indexing",          "receiving",
+      "checking",  "hook_running", "removed",   "verified"};
   return kNames.at(static_cast<std::size_t>(state));
 }
 

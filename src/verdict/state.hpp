@@ -15,6 +15,7 @@ enum class State : std::uint8_t {
   disk_error,
   blocked,
   publication_ignored,
+  untrusted,
   modified,
   in_use,
   hook_failed,

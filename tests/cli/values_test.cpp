@@ -97,7 +97,7 @@ TEST_F(FleetFile, DamageIsNamedAndTheSecretIsNot) {
                                     {edited("peers", "pears"), "pears"},
                                     {edited("peers", "[[["), "not valid TOML"},
                                     {edited("peers", "p\xc3\xa9"), "not valid TOML"},
-                                    {edited("format = 1", "format = 2"), "Upgrade"},
+                                    {edited("format = 1", "format = 3"), "Upgrade"},
                                     {edited("secret", "#"), "no 'secret'"},
                                     {std::string("\xff\xfe#\0", 4), "UTF-8"}}) {
     EXPECT_THAT(read(text).error().message, AllOf(HasSubstr(cause), Not(HasSubstr("cd0"))));

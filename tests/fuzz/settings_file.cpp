@@ -6,7 +6,10 @@
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   using namespace kestrel::cli;
   const std::string text(kestrel::as_text({data, size}));
-  if (const auto file = SettingsFile::parse(text, "fleet.toml")) std::ignore = Fleet::from(*file);
+  if (const auto file = SettingsFile::parse(text, "fleet.toml")) {
+    std::ignore = Fleet::from(*file);
+    std::ignore = RecoveryKey::from(*file);
+  }
   std::ignore = parse_rate(text);
   std::ignore = parse_seconds(text);
   std::ignore = parse_local_address(text, "::", 1);

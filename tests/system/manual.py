@@ -18,6 +18,12 @@ COMMANDS = (
     "verify",
     "export",
     "import",
+    "revoke",
+    "admit",
+    "key list",
+    "key add",
+    "key replace",
+    "key init",
     "demo",
 )
 STEERING = ("pause", "resume", "limit")  # they need a running peer

@@ -15,6 +15,7 @@ def test_writes_private_files_with_the_contacts(tmp_path):
     assert {file.name: stat.S_IMODE(file.stat().st_mode) for file in keys.iterdir()} == {
         "fleet.toml": 0o600,
         "publisher.key": 0o600,
+        "recovery.key": 0o600,
     }
 
 
@@ -22,6 +23,7 @@ def test_prints_no_secret(tmp_path):
     done = kestrel("init", tmp_path)
     assert tomllib.loads((tmp_path / "fleet.toml").read_text())["secret"] not in done.stdout + done.stderr
     assert tomllib.loads((tmp_path / "publisher.key").read_text())["private-key"] not in done.stdout + done.stderr
+    assert tomllib.loads((tmp_path / "recovery.key").read_text())["recovery-key"] not in done.stdout + done.stderr
 
 
 def test_never_overwrites_and_adds_nothing(tmp_path):

@@ -9,6 +9,7 @@ from pathlib import Path
 import manual
 import pytest
 from harness import KESTREL, PATIENCE_S, ROOT, kestrel, write_tree
+from operating import without_recovery_key
 
 # What a placeholder stands for, by the option that it follows or else by its own name.
 SAMPLES = {
@@ -48,8 +49,8 @@ def is_placeholder(word):
 
 
 @functools.cache
-def help_of(*command):
-    return kestrel(*command, "--help").stdout
+def help_of(command=""):
+    return kestrel(*command.split(), "--help").stdout
 
 
 def options_of(command):
@@ -94,7 +95,7 @@ def with_samples(command, positional, options):
 def arguments_of(shown):
     """Those of `kestrel` or `scripts/demo`: the command, its positional arguments and its options."""
     command, *words = ["demo", *shown.words[1:]] if shown.words[0] == "scripts/demo" else shown.words[1:]
-    command = SAMPLES.get(command, command)
+    command = f"key {words.pop(0)}" if command == "key" else SAMPLES.get(command, command)
     assert command in manual.COMMANDS
     parts = split(command, [word for word in words if word != "ARGUMENT"])
     return command, *(parts if shown.whole else with_samples(command, *parts))
@@ -112,7 +113,7 @@ def refusal(command, positional, options):
     arguments = [] if command == "init" else ["/" if command == "demo" else word for word in positional]
     # Without --state, the configuration file is always needed.
     arguments += flat(option for option in options if option[0] not in ("--help", "--state", last[0]))
-    said = kestrel(command, *arguments, *last, code=2).stderr
+    said = kestrel(*command.split(), *arguments, *last, code=2).stderr
     return None if "/dev/null" in said else said
 
 
@@ -137,6 +138,8 @@ class Desk:
             return self.office.address
         if option == "--roster":
             self.path(shown).write_text("office\n")
+        if option == "--recovery":
+            return self.fleet.key.with_name("recovery.key")
         if option == "--seed-from":
             write_tree(self.path(shown), 1000)
         return self.path(shown) if kind in ("FILE", "DIR", "PATH") else SCALED.get(option, shown)
@@ -147,6 +150,9 @@ class Desk:
             self.machine.start("--exit-when-complete", peers=[self.office]).wait_for_exit()
         if command in manual.STEERING:
             self.machine.start()
+        if command in ("revoke", "admit"):
+            self.fleet.machine(positional[0]).start(peers=[self.office]).wait_for("complete")
+            return positional
         if command == "rollback":
             for size in (1000, 2000):
                 self.machine.publish(write_tree(self.path(f"edition{size}"), size), positional[0])
@@ -155,6 +161,8 @@ class Desk:
         path = self.path(positional[0])
         if command in ("publish", "demo"):
             write_tree(path, 1000)
+        if command.startswith("key"):
+            path.parent.mkdir(parents=True, exist_ok=True)
         if command in ("export", "import"):
             path.mkdir(parents=True)
         if command == "import":
@@ -169,9 +177,11 @@ class Desk:
         if command == "demo":
             defaults = ["--peers"] if positional else ["--peers", "--size"]
             options += [(option, SCALED[option]) for option in defaults if option not in dict(options)]
+        if command == "key replace":
+            options.append(("--keep", "maps"))
         if command == "fleet" and "--peer" not in dict(options):
             options.append(("--peer", self.office.address))
-        arguments = [command, *self.prepare(command, positional), *flat(options)]
+        arguments = [*command.split(), *self.prepare(command, positional), *flat(options)]
         if command == "run" and "--help" not in arguments:
             self.machine.launch([KESTREL, *arguments, "--json"])
             self.machine.wait_for("listening" if "--relay-only" in arguments else "complete")
@@ -184,8 +194,12 @@ class Desk:
 
 
 def test_the_search_knows_every_command_and_finds_each_in_the_manual():
-    assert sorted(re.findall(r"^  ([a-z]+)  ", help_of(), re.MULTILINE)) == sorted(manual.COMMANDS)
-    assert {shown.words[1] for shown in manual.commands("kestrel")} >= set(manual.COMMANDS)
+    def listed(family):
+        return [f"{family} {name}".strip() for name in re.findall(r"^  ([a-z]+)  ", help_of(family), re.MULTILINE)]
+
+    assert sorted(listed("") + listed("key")) == sorted(["key", *manual.COMMANDS])
+    found = {" ".join(shown.words[1:end]) for shown in manual.commands("kestrel") for end in (2, 3)}
+    assert found >= set(manual.COMMANDS)
 
 
 @pytest.mark.parametrize("shown", manual.commands("kestrel|scripts/demo"), ids=str)
@@ -195,6 +209,8 @@ def test_a_command_works_as_it_is_shown(shown, fleet, tmp_path):
         return
     arguments = arguments_of(shown)
     assert refusal(*arguments) is None
+    if arguments[0] == "key init":
+        without_recovery_key(fleet)
     Desk(fleet, tmp_path / "home").run(*arguments)
 
 

@@ -1,0 +1,190 @@
+#include "cli/deciding.hpp"
+
+#include "cli/papers.hpp"
+#include "cli/places.hpp"
+#include "cli/text.hpp"
+#include "cli/trust_service.hpp"
+#include "console/roster_file.hpp"
+#include "disk/files.hpp"
+#include "host/clock.hpp"
+#include "records/trust_files.hpp"
+#include "verdict/inquiry.hpp"
+
+namespace kestrel::cli {
+namespace {
+
+constexpr Duration kLookEvery = 100ms, kAwaitAllFor = 3s;
+constexpr std::size_t kNewcomersShownMax = 30;
+
+}  // namespace
+
+void Deciding::describe(Options& options) {
+  if (signer_ == Signer::publisher) {
+    options.path("key", "FILE", key_path_, "The publisher's key (default: publisher.key beside fleet.toml)");
+  } else {
+    options.path("recovery", "FILE", key_path_, "The recovery key (default: recovery.key beside fleet.toml)");
+  }
+  way_.describe(options);
+  options.value("timeout", "TIME", timeout_, parse_seconds,
+                "How long to wait for the fleet at each step (default: 2min)");
+  options.flag("dry-run", dry_run_, "Show what would change, and sign nothing");
+  options.json(json_);
+}
+
+std::string Deciding::beside_fleet_file(std::string_view name) const {
+  return disk::join(disk::parent_of(way_.fleet_path), name);
+}
+
+Status Deciding::read_key(const trust::Records& records) {
+  if (key_path_.empty()) key_path_ = beside_fleet_file(signer_ == Signer::publisher ? "publisher.key" : "recovery.key");
+  if (signer_ == Signer::publisher) {
+    key_ = KESTREL_TRY(read_publisher_key(key_path_, records));
+  } else {
+    const RecoveryKey recovery = KESTREL_TRY(RecoveryKey::read(key_path_, records));
+    key_ = recovery.key, charter_ = recovery.charter;
+  }
+  return {};
+}
+
+// ---- Hearing ----
+
+Status Deciding::watch_until(Duration patience, const std::function<bool()>& done) {
+  for (const Time began_at = host::now(); !done() && host::now() - began_at < patience;) {
+    if (!onlooker_->run_until(host::now() + kLookEvery, *signals_))
+      return failure(Error::Kind::busy, "it was interrupted, and nothing is signed");
+  }
+  return {};
+}
+
+Status Deciding::hear_fleet() {
+  fleet_ = KESTREL_TRY(Fleet::read(way_.fleet_path));
+  fleet_text_ = fleet_.text();
+  KESTREL_TRY(check_state_is_mounted(disk_, state()));
+  if (!dry_run_) KESTREL_TRY(check_writable(disk_, state(), "--state"));
+  trust::Papers papers = read_papers(fleet_, state());
+  KESTREL_TRY(read_key(*papers.records));
+  papers.vouchers.push_back(key_);
+  KESTREL_TRY(way_.gather_contacts(fleet_));
+  signals_ = std::make_unique<host::StopSignals>();
+  screen_ = std::make_unique<Screen>(json_);
+  onlooker_ = KESTREL_TRY(way_.join(fleet_, papers, *screen_));
+
+  const trust::Gate& gate = onlooker_->gate();
+  const auto is_connected = [&] { return !gate.connections().empty(); };
+  KESTREL_TRY(watch_until(std::min(timeout_, verdict::kSearchFor), is_connected));
+  if (!is_connected() && timeout_ > verdict::kSearchFor) screen_->warn(way_.why_unanswered(*onlooker_));
+  KESTREL_TRY(watch_until(timeout_ - verdict::kSearchFor, is_connected));
+  if (!is_connected()) return failure(Error::Kind::not_found, "nothing is signed: {}", way_.why_unanswered(*onlooker_));
+  // Any member can offer records that never come, and must not hold up its own revocation for long.
+  return watch_until(std::min(timeout_, verdict::kSearchFor), [&] { return gate.has_caught_up(); });
+}
+
+Result<KnownMachines> Deciding::count_machines() {
+  trust::Gate& gate = onlooker_->gate();
+  const auto is_counted = [&, began_at = host::now()] {
+    onlooker_->canvass();
+    const census::View view = census().view(host::now());
+    screen_->show({fmt::format("Counting the fleet: {}", counted(view.rows.size(), "machine"))});
+    const bool nobody_to_count = !gate.has_anyone_inside() && host::now() - began_at > kAwaitAllFor;
+    return (view.settled || nobody_to_count) && gate.canvass().is_done() && gate.has_caught_up();
+  };
+  KESTREL_TRY(watch_until(timeout_, is_counted));
+  if (!is_counted())
+    screen_->warn("the count has not ended in time. Machines that it has missed will need kestrel admit");
+  screen_->show({});
+  // So that `kestrel fleet` can still name a machine that is about to be shut out.
+  std::ignore = console::write_roster(cached_roster_path(fleet_), census().save(host::now()));
+
+  trust::Acquaintances heard_of = read_acquaintances(state(), fleet_);
+  for (const trust::Acquaintance& machine : gate.canvass().heard()) heard_of.add(machine);
+  const census::View view = census().view(host::now());
+  for (const auto* rows : {&view.rows, &view.waiting, &view.revoked}) {
+    for (const census::Row& row : *rows) heard_of.add({row.id, row.status.name, row.status.ticket});
+  }
+  return KnownMachines(std::move(heard_of), gate.records());
+}
+
+// ---- Signing ----
+
+void Deciding::renew_join_key(trust::Decision& decision) {
+  fleet_.join = host::random_secret();
+  decision.join = crypto::public_key(*fleet_.join);
+  renewed_ = true;
+}
+
+void Deciding::use_recovery_key(const RecoveryKey& recovery) {
+  key_ = recovery.key, charter_ = recovery.charter;
+  fleet_.recovery = crypto::public_key(key_);
+}
+
+Status Deciding::create_key_file(const std::string& path, const std::string& text) {
+  if (disk_.stat(path)) return failure(Error::Kind::exists, "{} already exists, and a key is never overwritten", path);
+  return dry_run_ ? Status{} : key_files_.create(path, text);
+}
+
+// The fleet file comes first, while this process may still be root. If the rest then fails, `publish` refuses that
+// file until the command has been run again.
+Status Deciding::decide(trust::Decision decision) {
+  decision.charter = charter_;
+  const trust::SharedRecords next = KESTREL_TRY(records().after(std::move(decision), key_));
+  if (next->summary() == records().summary())
+    return failure(Error::Kind::bad_input, "the fleet does not take {} any more: it has another key", key_path_);
+  if (dry_run_) return {};
+  if (renewed_) fleet_.basis = next->basis();
+  if (fleet_.text() != fleet_text_) KESTREL_TRY(rewrite_secret_file(way_.fleet_path, fleet_.text()));
+  KESTREL_TRY(record(next));
+  key_files_.keep();
+  decided_ = true;
+
+  trust::Gate& gate = onlooker_->gate();
+  gate.offer(host::now(), to_bytes(next->bytes()));
+  const auto have_heard = [&](std::size_t peers) { return !gate.has_offers() && gate.agreement().agreeing >= peers; };
+  if (watch_until(timeout_, [&] { return have_heard(1); }))
+    std::ignore = watch_until(kAwaitAllFor, [&] { return have_heard(gate.agreement().peers); });
+  return {};
+}
+
+Status Deciding::record(const trust::SharedRecords& records) {
+  KESTREL_TRY(enter_state(disk_, state()));
+  KESTREL_TRY(disk::make_folders(disk_, state()));
+  const auto lock = KESTREL_TRY(disk_.open(disk::join(state(), "trust.lock"), disk::Access::create));
+  KESTREL_TRY(watch_until(timeout_, [&] { return lock->lock().has_value(); }));
+  KESTREL_TRY(lock->lock());
+  return records::save_trust(disk_, state(), *records::read_trust(disk_, state(), records),
+                             records::TrustFile::signed_here);
+}
+
+// ---- Reporting ----
+
+void Deciding::say_newcomers(const Machines& machines) {
+  if (machines.empty()) return;
+  screen_->say(fmt::format("{} {} for the first time, the latest last. Revoke any that is not yours:",
+                           dry_run_ ? "Would list" : "Listed", counted(machines.size(), "machine")));
+  const std::size_t shown = dry_run_ ? machines.size() : std::min(machines.size(), kNewcomersShownMax);
+  if (shown < machines.size()) screen_->say(fmt::format("  {} earlier ones, and", machines.size() - shown));
+  for (const trust::Acquaintance& machine : std::span(machines).last(shown)) screen_->say("  " + machine_text(machine));
+}
+
+Exit Deciding::report(const std::string& event, const JsonFields& more) {
+  const std::size_t heard = decided_ && !onlooker_->gate().has_offers() ? onlooker_->gate().agreement().agreeing : 0;
+  JsonFields fields{{"event", dry_run_ ? "dry_run" : event}};
+  fields.insert(fields.end(), more.begin(), more.end());
+  fields.insert(fields.end(), {{"signed", decided_}, {"heard_by", heard}, {"new_fleet_file", decided_ && renewed_}});
+  screen_->result(fields, "");
+  if (dry_run_) screen_->say("This was a dry run: nothing is signed.");
+  if (!decided_) return Exit::done;
+  if (renewed_) {
+    screen_->say(
+        fmt::format("{} has changed. Enrol new machines with it, since older copies admit nobody. Listed machines "
+                    "need nothing.",
+                    way_.fleet_path));
+  }
+  if (heard == 0) {
+    screen_->warn(fmt::format("it is on record, but no peer has confirmed it. A peer on {} will pass it on", state()));
+    return Exit::incomplete;
+  }
+  screen_->say(fmt::format("It has reached {}, and is passed on from there.", counted(heard, "peer")));
+  return Exit::done;
+}
+
+}  // namespace kestrel::cli

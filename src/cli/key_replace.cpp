@@ -1,0 +1,163 @@
+#include <fmt/format.h>
+
+#include "cli/commands.hpp"
+#include "cli/deciding.hpp"
+#include "cli/text.hpp"
+#include "host/clock.hpp"
+#include "records/patch_folder.hpp"
+#include "records/versions.hpp"
+
+namespace kestrel::cli {
+namespace {
+
+constexpr Duration kAwaitHeadsFor = 10s, kRequestEvery = 500ms;
+
+// The old key's versions, by what becomes of them.
+struct Legacy {
+  std::vector<crypto::Hash> kept;
+  std::vector<std::string> kept_versions, dropped_versions;  // of the newest, in words
+};
+
+class KeyReplace final : public Command {
+ public:
+  KeyReplace() : Command("key replace", "Replace a publisher's key that is lost or stolen") {}
+
+  void describe(Options& options) override {
+    options.path("FILE", "FILE", path_, "Where to write the new key").required = true;
+    options.value("old", "ID", old_, parse_text,
+                  "The key to replace, as kestrel key list shows it, if there are several");
+    options.list("keep", "NAME", keep_, parse_text,
+                 "The old key's versions of this bundle are yours, and stay valid. May be repeated");
+    options.list("drop", "NAME", drop_, parse_text,
+                 "They may be a thief's, so no more machines take them. May be repeated");
+    deciding_.describe(options);
+  }
+
+  Result<Exit> run() override {
+    KESTREL_TRY(deciding_.hear_fleet());
+    const trust::Key old = KESTREL_TRY(choose_old_key());
+    const crypto::Secret key = host::random_secret();
+    const trust::Key id = crypto::public_key(key);
+    KESTREL_TRY(deciding_.create_key_file(path_, publisher_key_text(key, deciding_.fleet())));
+    const KnownMachines known = KESTREL_TRY(deciding_.count_machines());
+    const Legacy legacy = KESTREL_TRY(sort_versions(old));
+
+    // The old key's decisions go with it, so this one repeats them.
+    const trust::Records& records = deciding_.records();
+    const Machines newcomers = known.newcomers_and_lapsed();
+    trust::Decision decision{.listed = records.members(),
+                             .revoked = records.revoked(),
+                             .publisher = id,
+                             .retired = old,
+                             .kept = legacy.kept};
+    std::ranges::copy(ids_of(newcomers), std::back_inserter(decision.listed));
+    deciding_.renew_join_key(decision);
+    KESTREL_TRY(deciding_.decide(decision));
+
+    Screen& screen = deciding_.screen();
+    screen.say(fmt::format("{} the key {} with {}. Publish with --key {}",
+                           deciding_.dry_run() ? "Would replace" : "Replaced", short_key(old), short_key(id), path_));
+    for (const std::string& version : legacy.kept_versions) screen.say(fmt::format("{} stays valid.", version));
+    for (const std::string& version : legacy.dropped_versions)
+      screen.say(
+          fmt::format("{} is untrusted. It stays where it is installed, until you publish or withdraw it.", version));
+    if (!decision.revoked.empty()) {
+      screen.say(fmt::format("Still revoked: {}. If a thief revoked any, see kestrel key list and kestrel admit.",
+                             counted(decision.revoked.size(), "machine")));
+    }
+    deciding_.say_newcomers(newcomers);
+    return deciding_.report("key_replaced", {{"id", to_hex(id)},
+                                             {"key", path_},
+                                             {"replaced", to_hex(old)},
+                                             {"kept", legacy.kept_versions},
+                                             {"dropped", legacy.dropped_versions},
+                                             {"revoked", hex_ids(decision.revoked)},
+                                             {"listed", hex_ids(ids_of(newcomers))}});
+  }
+
+ private:
+  [[nodiscard]] Result<trust::Key> choose_old_key() const {
+    trust::Keys fitting;
+    std::vector<std::string> all;
+    for (const trust::Key& key : deciding_.records().publishers()) {
+      all.push_back(short_key(key));
+      if (to_hex(key).starts_with(lower_case(old_))) fitting.push_back(key);
+    }
+    if (fitting.size() == 1) return fitting.front();
+    return failure(Error::Kind::bad_input, "--old must name one of the publishers' keys: {}", fmt::join(all, ", "));
+  }
+
+  // The newest of each bundle that the fleet's cards name.
+  Result<std::vector<bundle::SignedHead>> ask_for_heads() {
+    census::Census& census = deciding_.census();
+    std::set<std::string> names;
+    for (const census::Row& row : census.view(host::now()).rows) {
+      for (const census::Holding& holding : row.status.holdings) names.insert(holding.bundle);
+      if (!row.status.list) continue;
+      for (const census::ListedHead& head : row.status.list->heads()) names.insert(head.bundle);
+    }
+    std::vector<bundle::SignedHead> heads;
+    Time ask_at = kLongAgo;
+    KESTREL_TRY(deciding_.watch_until(kAwaitHeadsFor, [&] {
+      for (const Bytes& bytes : census.take_heads()) {
+        auto head = bundle::SignedHead::parse_any_signer(bytes, deciding_.fleet().publisher);
+        if (head) names.erase(heads.emplace_back(std::move(*head))->name);
+      }
+      if (const Time now = host::now(); now >= ask_at) {
+        ask_at = now + kRequestEvery;
+        for (const std::string& one : names) census.request_head(now, one);
+      }
+      return names.empty();
+    }));
+    return heads;
+  }
+
+  // Only the operator can tell a thief's version from a colleague's. Those that were published here are the operator's.
+  Result<Legacy> sort_versions(const trust::Key& old) {
+    host::PosixFileSystem disk;
+    const trust::Key& fleet = deciding_.fleet().publisher;
+    std::vector<bundle::SignedHead> heads = KESTREL_TRY(ask_for_heads());
+    std::set<bundle::VersionId> own;
+    for (const auto& ledger :
+         records::read_versions(disk, deciding_.state(), fleet).value_or(records::Versions{}).ledgers) {
+      heads.push_back(ledger.head);
+      if (ledger.was_published_here()) own.insert(ledger.head.id());
+    }
+    std::erase_if(heads, [&](const bundle::SignedHead& head) { return head.signer() != old; });
+    std::ranges::sort(heads, &bundle::SignedHead::supersedes);
+
+    Legacy legacy;
+    std::set<std::string> names;
+    std::vector<std::string> undecided;
+    for (const bundle::SignedHead& head : heads) {
+      const bool dropped = std::ranges::count(drop_, head->name) > 0;
+      const bool kept = !dropped && (own.contains(head.id()) || std::ranges::count(keep_, head->name) > 0);
+      if (names.insert(head->name).second)
+        (kept ? legacy.kept_versions : dropped ? legacy.dropped_versions : undecided).push_back(version_text(*head));
+      if (!kept) continue;
+      legacy.kept.push_back(head.id());
+      for (const records::PatchIndex& patch : records::read_patch_indexes(disk, deciding_.state(), head->name, fleet)) {
+        if (patch.head->patch->target == head.id()) legacy.kept.push_back(patch.head.id());
+      }
+    }
+    for (const std::string& one : keep_) {
+      if (!names.contains(one))
+        return failure(Error::Kind::bad_input, "--keep: the old key has no known version of {}", one);
+    }
+    if (undecided.empty()) return legacy;
+    return failure(Error::Kind::bad_input,
+                   "the old key signed {} on another machine. For each, give --keep NAME if that version is yours, or "
+                   "--drop NAME if it may be a thief's",
+                   fmt::join(undecided, ", "));
+  }
+
+  Deciding deciding_{Deciding::Signer::recovery};
+  std::string path_, old_;
+  std::vector<std::string> keep_, drop_;
+};
+
+}  // namespace
+
+std::unique_ptr<Command> key_replace_command() { return std::make_unique<KeyReplace>(); }
+
+}  // namespace kestrel::cli

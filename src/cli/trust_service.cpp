@@ -1,0 +1,119 @@
+#include "cli/trust_service.hpp"
+
+#include "census/census.hpp"
+#include "disk/files.hpp"
+#include "records/trust_files.hpp"
+#include "trust/gate.hpp"
+
+namespace kestrel::cli {
+namespace {
+
+using records::TrustFile;
+
+constexpr std::size_t kMetBytesMax = std::size_t{trust::kAcquaintancesMax} * 256;
+
+std::string met_path(const std::string& state, const Fleet& fleet) {
+  return disk::join(state, "met-" + fleet.fingerprint());
+}
+
+}  // namespace
+
+trust::Acquaintances read_acquaintances(const std::string& state, const Fleet& fleet) {
+  host::PosixFileSystem disk;
+  trust::Acquaintances met;
+  met.restore(disk::read_file(disk, met_path(state, fleet), kMetBytesMax).value_or(Bytes{}));
+  return met;
+}
+
+std::string why_shut_out(const node::NodeStatus& peer) {
+  if (peer.standing == trust::Standing::revoked) {
+    return "this machine has been revoked, and gets nothing more. To enrol it again, stop the peer, delete `identity` "
+           "from its state folder, and give it the current fleet.toml";
+  }
+  if (peer.standing == trust::Standing::waiting) {
+    return fmt::format(
+        "this machine is waiting to be admitted. Give it the current fleet.toml, or have a publisher run: "
+        "kestrel admit {}",
+        to_hex(peer.id));
+  }
+  if (!peer.lacks_trust_records) return "";
+  return "this machine lacks the trust records that its fleet.toml or one of its versions names, so it serves nobody. "
+         "It "
+         "carries on once it meets a peer that has them";
+}
+
+TrustService::TrustService(host::Daemon& daemon, const std::string& state, const Fleet& fleet, Screen& screen)
+    : daemon_(daemon),
+      screen_(screen),
+      state_(state),
+      signed_path_(records::trust_path(state, fleet.publisher, TrustFile::signed_here)),
+      met_path_(met_path(state, fleet)),
+      met_(read_acquaintances(state, fleet)),
+      saved_edition_(met_.edition()),
+      saved_(trust::Summary::of(
+          records::read_trust_file(disk_, records::trust_path(state, fleet.publisher, TrustFile::heard)))) {
+  daemon_.idle_node().gate().keep(&met_);
+  daemon_.idle_node().census().set_card_listener([this](const census::Card& card) {
+    met_.add({card.id, card.status.name, card.status.ticket});
+  });
+}
+
+TrustService::~TrustService() {
+  queue_work();
+  daemon_.idle_node().gate().keep(nullptr);
+  daemon_.idle_node().census().set_card_listener(nullptr);
+}
+
+void TrustService::review(const node::NodeStatus& peer) {
+  const bool changed = peer.trust != last_.trust;
+  if (peer.standing != last_.standing && peer.standing != trust::Standing::admitted) screen_.warn(why_shut_out(peer));
+  last_ = {
+      .id = peer.id, .trust = peer.trust, .standing = peer.standing, .lacks_trust_records = peer.lacks_trust_records};
+  if (changed || queued_ == 0) queue_work();  // it must not pile up while the disk hangs
+  if (changed && !peer.trust->bytes().empty()) worker_.post([this, told = last_] { announce(told); });
+}
+
+void TrustService::announce(const node::NodeStatus& peer) {
+  screen_.result({{"event", "trust"},
+                  {"id", to_hex(peer.id)},
+                  {"standing", std::string(name_of(peer.standing))},
+                  {"members", peer.trust->members().size()},
+                  {"revoked", peer.trust->revoked().size()},
+                  {"publishers", peer.trust->publishers().size()},
+                  {"replaced", peer.trust->retired().size()}},
+                 "");
+}
+
+// Only first contacts and publishers are ever asked whom they have met.
+void TrustService::queue_work() {
+  node::Node& node = daemon_.idle_node();
+  const census::Touch& touch = node.census().touch();
+  const bool saves_met = met_.edition() != saved_edition_ && (touch.is_named() || touch.is_anchor());
+  ++queued_;
+  worker_.post(
+      [this, records = node.gate().records(), met = saves_met ? met_.save() : Bytes{}, edition = met_.edition()] {
+        save(records);
+        read_signed();
+        if (!met.empty() && disk::replace_file(disk_, met_path_, met, disk::Access::create_private))
+          saved_edition_ = edition;
+        --queued_;
+      });
+}
+
+void TrustService::save(const trust::SharedRecords& records) {
+  if (records->summary() == saved_ || records->bytes().empty()) return;
+  const Status saved = records::save_trust(disk_, state_, *records, TrustFile::heard);
+  if (saved) saved_ = records->summary();
+  if (!std::exchange(save_failed_, !saved) && !saved) screen_.warn(saved.error().message);
+}
+
+void TrustService::read_signed() {
+  const disk::Stat found = disk_.stat(signed_path_).value_or(disk::Stat{});
+  if (found == signed_stat_) return;
+  Bytes bytes = records::read_trust_file(disk_, signed_path_);
+  if (bytes.empty()) return;
+  signed_stat_ = found;
+  daemon_.post([held = std::move(bytes)](node::Node& node, Time now) { node.gate().offer(now, held); });
+}
+
+}  // namespace kestrel::cli

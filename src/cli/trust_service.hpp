@@ -1,0 +1,50 @@
+// Keeps a running peer's trust records and acquaintances on its disk, and takes up what commands have signed there.
+#pragma once
+
+#include <atomic>
+
+#include "cli/fleet_file.hpp"
+#include "cli/screen.hpp"
+#include "host/daemon.hpp"
+#include "trust/acquaintances.hpp"
+
+namespace kestrel::cli {
+
+trust::Acquaintances read_acquaintances(const std::string& state, const Fleet& fleet);
+
+// Empty unless the peer trades with nobody because of its trust records.
+std::string why_shut_out(const node::NodeStatus& peer);
+
+// Make it before Daemon::run, and destroy it after that and before the Daemon.
+class TrustService {
+ public:
+  TrustService(host::Daemon& daemon, const std::string& state, const Fleet& fleet, Screen& screen);
+  ~TrustService();
+
+  // On the loop's thread: at each tick, and when the records may have changed.
+  void review(const node::NodeStatus& peer);
+
+ private:
+  void announce(const node::NodeStatus& peer);
+  void queue_work();
+  // On the worker's thread.
+  void save(const trust::SharedRecords& records);
+  void read_signed();
+
+  host::Daemon& daemon_;
+  Screen& screen_;
+  std::string state_, signed_path_, met_path_;
+  trust::Acquaintances met_;
+  node::NodeStatus last_;  // only what concerns trust
+  std::atomic<std::uint64_t> saved_edition_;
+  std::atomic<unsigned> queued_ = 0;
+
+  // The worker's.
+  host::PosixFileSystem disk_;
+  trust::Summary saved_;
+  disk::Stat signed_stat_;
+  bool save_failed_ = false;
+  host::Worker worker_;  // last: its thread uses the rest
+};
+
+}  // namespace kestrel::cli

@@ -1,0 +1,28 @@
+// A state folder's identity and trust records. See docs/formats/trust.md.
+#pragma once
+
+#include "disk/file_system.hpp"
+#include "trust/records.hpp"
+
+namespace kestrel::records {
+
+struct SavedIdentity {
+  std::optional<crypto::Secret> key;
+  bool sound = false;  // the file has no damage
+};
+Result<SavedIdentity> read_identity(disk::FileSystem& disk, const std::string& state);
+
+// Each has one writer at a time: whoever has the state folder locked, and the commands that sign decisions.
+enum class TrustFile : std::uint8_t { heard, signed_here };
+std::string trust_path(const std::string& state, const crypto::PublicKey& fleet, TrustFile file);
+
+// Nothing if it is missing or cannot be read. That is safe, since each head names the records that it needs.
+Bytes read_trust_file(disk::FileSystem& disk, const std::string& path);
+// `known`, with what both files add.
+trust::SharedRecords read_trust(disk::FileSystem& disk, const std::string& state, trust::SharedRecords known);
+Status save_trust(disk::FileSystem& disk, const std::string& state, const trust::Records& records, TrustFile file);
+
+// Fails unless the records cover the basis of `what`.
+Status check_has_heard(const trust::Records& records, const trust::Basis& basis, std::string_view what);
+
+}  // namespace kestrel::records

@@ -1,0 +1,1 @@
+kestrel_library(trust kestrel_link)

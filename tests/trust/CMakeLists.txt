@@ -1,0 +1,1 @@
+kestrel_test(trust kestrel_bundle)
