@@ -39,6 +39,12 @@ void DiskStorage::halt(bool power_cut) {
   notices_.clear();
 }
 
+void DiskStorage::close(Time now) {
+  set_time(now);
+  if (store_ && !crashed()) store_->flush(now, store::Pruning::leave);
+  for (LaneTimes& lane : lanes_) lane.free = kNever;
+}
+
 void DiskStorage::submit(Time now, store::Request request) {
   set_time(now);
   store_->submit(std::move(request));
@@ -63,6 +69,7 @@ void DiskStorage::step(Time now, std::vector<store::Notice>& notices) {
     timing.free = now + kStepTime + kChangeTime * static_cast<int>(after.changes - before.changes) +
                   sync_time * static_cast<int>(after.syncs - before.syncs) +
                   from_seconds((after.bytes_read - before.bytes_read) / kCacheBytesPerSecond +
+                               (after.bytes_read_back - before.bytes_read_back) * read_back_s_per_byte +
                                (after.bytes_written - before.bytes_written) / write_bytes_per_second_);
   }
   std::ranges::move(notices_, std::back_inserter(notices));

@@ -26,12 +26,15 @@ class DiskStorage final : public Storage, private store::Outputs {
   void wipe() override { disk.restore({}); }
   void rot(Random& random) override;
 
+  // What the store does when its peer is told to stop. After that only its last notices come, until it is halted.
+  void close(Time now);
   // Brings the files' clock up to the time.
   void set_time(Time now);
 
   MemoryDisk disk;
   store::Config config{.state = "/state", .out = "/out", .publisher = Content::publisher()};
   Duration sync_time = 5ms;
+  double read_back_s_per_byte = 0;  // more, for bytes that the medium gives
   // If set, sees each notice as the store gives it, with the disk as it is then.
   std::function<void(Time, const store::Notice&)> inspect;
 

@@ -33,7 +33,7 @@ Checker::Checker(Record& record, Host& host, std::uint64_t seed)
 }
 
 void Checker::forget_reports() {
-  harmed_ = true;
+  harmed_ = records_harmed_ = true;
   reported_.clear();
   newest_.clear();
   stuck_.clear();
@@ -146,6 +146,8 @@ bool Checker::on_notice(Time now, Host& /*host*/, store::Notice& notice) {
 
 void Checker::inspect(Time now, const store::Notice& notice) {
   if (const auto* completed = std::get_if<store::Completed>(&notice)) check_completed(now, *completed);
+  if (const auto* copy = std::get_if<store::Unchanged>(&notice)) check_unchanged(now, copy->version);
+  if (const auto* lost = std::get_if<store::Lost>(&notice)) counted_.erase(lost->version);
   const auto* watched = std::get_if<store::Watched>(&notice);
   if (watched != nullptr && watched->sound) check_completed(now, {watched->version, watched->path});
   if (commands_random_.chance(kQuestionedShare)) run_commands(now);
@@ -204,8 +206,20 @@ void Checker::check_completed(Time now, const store::Completed& completed) {
   medium.restore(storage_.disk.snapshot());
   medium.cut_power(0);
   if (!harmed_) compare(medium, "with nothing unsynced kept, ");
-  checked_[completed.version] = completed.path;
+  checked_[completed.version] = counted_[completed.version] = completed.path;
   if (path == in_out) installed_.insert_or_assign(path, wanted.head);
+}
+
+// A disk that has been set back is as it was when its copy did count.
+void Checker::check_unchanged(Time now, const bundle::VersionId& version) {
+  const Truth& wanted = truth(version);
+  const auto counted = counted_.find(version);
+  if (counted == counted_.end() && records_harmed_) return;
+  const std::string problem = counted == counted_.end()
+                                  ? "it did not count at its last stop"
+                                  : difference(wanted.tree, read_tree(storage_.disk, counted->second));
+  if (!problem.empty())
+    history_.violation(now, host_, "{} keeps its verdict, but {}", version_name(wanted.head), problem);
 }
 
 void Checker::check_files(Time now, const bundle::VersionId& version) {

@@ -61,6 +61,7 @@ class Checker final : public Tap {
 
   void inspect(Time now, const store::Notice& notice);
   void check_completed(Time now, const store::Completed& completed);
+  void check_unchanged(Time now, const bundle::VersionId& version);
   void check_progress(Time now, const node::BundleStatus& status);
   void check_accusation(Time now, const node::CulpritEvent& culprit);
   void check_no_rollback(Time now, const bundle::SignedHead& head);
@@ -85,12 +86,13 @@ class Checker final : public Tap {
   DiskStorage& storage_;
   Random random_, commands_random_;
   link::PeerId id_{};
-  bool harmed_ = false, was_full_ = false;
+  bool harmed_ = false, records_harmed_ = false, was_full_ = false;
   std::map<bundle::VersionId, Reported> reported_;
   std::map<std::string, bundle::SignedHead> newest_;     // by name: the newest that it has reported progress of
   std::map<std::string, bundle::SignedHead> stuck_;      // by name: the newest that has met a full disk
   std::map<std::string, bundle::SignedHead> finished_;   // by name: the latest that it has reported complete
   std::map<std::string, bundle::SignedHead> installed_;  // by path
+  std::map<bundle::VersionId, std::string> counted_;  // to paths: what was complete, and was not taken back in any run
   // These are about the running peer alone.
   std::map<bundle::VersionId, std::string> checked_, complete_;  // to paths: by the store, and by the peer
   std::map<bundle::VersionId, Known> known_;

@@ -8,6 +8,10 @@
 
 namespace kestrel::sim {
 
+namespace {
+constexpr Duration kShortRun = 10s;
+}  // namespace
+
 std::span<const Faults::Kind> Faults::kinds() {
   static constexpr auto kKinds = std::to_array<Kind>({
       {"kill", false, &Faults::kill},
@@ -45,6 +49,8 @@ std::span<const Faults::Kind> Faults::kinds() {
       {"twin_heads", true, &Faults::twin_heads},
       {"publisher_amnesia", true, &Faults::publisher_amnesia},
       {"other_name", true, &Faults::other_name},
+      {"clean_stop", true, &Faults::clean_stop, true},
+      {"short_runs", true, &Faults::short_runs, true},
   });
   return kKinds;
 }
@@ -108,6 +114,46 @@ void Faults::for_a_while(std::function<void()> undo) {
 void Faults::kill(Host& host) { restart(host, draw_time()); }
 
 void Faults::kill_in_call(Host& host) { disk(host).kill_after(random_.below(40)); }
+
+void Faults::slow_down_reading(Host& host, Duration for_the_bundle) {
+  trial_.storage(host.index()).read_back_s_per_byte = to_seconds(for_the_bundle) / fleet_.scenario().bundle.bytes;
+}
+
+void Faults::close_store(Host& host, std::function<void()> then) {
+  host.pause_until(now());
+  trial_.storage(host.index()).close(now());
+  fleet_.at(now() + 50ms, std::move(then));
+}
+
+void Faults::clean_stop(Host& host) {
+  slow_down_reading(host, draw_time());
+  close_store(host, [this, &host] {
+    restart(host, draw_time(2s), random_.chance(0.5));
+    trial_.storage(host.index()).set_time(now());
+    if (!calm_ && random_.chance(0.3)) live_edit(host);
+  });
+}
+
+// No calm ends these. On other disks nothing shows that a file has stayed as it was.
+void Faults::short_runs(Host& host) {
+  const MemoryDisk::Options& options = disk(host).options();
+  if (options.clock_tick >= 1s || !options.leases || std::ranges::count(sources_, host.index()) > 0) return;
+  if (!on_briefly_.insert(host.index()).second) return;
+  slow_down_reading(host, 3 * kShortRun);
+  restart(host, 0s);
+  fleet_.at(now() + kShortRun, [this, &host] { end_short_run(host); });
+}
+
+void Faults::end_short_run(Host& host) {
+  if (trial_.checker(host.index()).complete(trial_.content.newest(RealContent::kName).head.id())) {
+    on_briefly_.erase(host.index());
+    return slow_down_reading(host, 0s);
+  }
+  close_store(host, [this, &host] {
+    restart(host, 0s, true);
+    fleet_.at(now() + kShortRun, [this, &host] { end_short_run(host); });
+  });
+}
 
 void Faults::power_cut(Host& host) { restart(host, draw_time(), true); }
 

@@ -11,6 +11,7 @@ class Faults {
     std::string_view name;
     bool destroys;  // whether it can remove data from the fleet, or needs a source
     void (Faults::*strike)(Host& host);
+    bool only_by_name = false;  // no seed draws it
   };
   static std::span<const Kind> kinds();
 
@@ -29,6 +30,8 @@ class Faults {
  private:
   void kill(Host& host);
   void kill_in_call(Host& host);
+  void clean_stop(Host& host);
+  void short_runs(Host& host);
   void power_cut(Host& host);
   void power_cut_in_call(Host& host);
   void fleet_power_cut(Host& host);
@@ -71,6 +74,10 @@ class Faults {
   // An honest one, if there is any.
   std::optional<std::uint32_t> draw_host_behind_nat();
   void restart(Host& host, Duration after, bool power_cut = false);
+  void slow_down_reading(Host& host, Duration for_the_bundle);
+  // Calls `then` once the peer has had its store's last notices.
+  void close_store(Host& host, std::function<void()> then);
+  void end_short_run(Host& host);
   // Calls `undo` after a while, or at calm() if that is sooner.
   void for_a_while(std::function<void()> undo);
   std::optional<std::string> draw_file(Host& host, std::initializer_list<const char*> folders);
@@ -86,6 +93,7 @@ class Faults {
   std::vector<std::uint32_t> sources_;
   std::deque<std::function<void()>> undos_;
   std::set<std::uint32_t> to_restart_;  // whose installed files were changed behind them
+  std::set<std::uint32_t> on_briefly_;
   bool publisher_harmed_ = false, contacts_moved_ = false, calm_ = false;
 };
 

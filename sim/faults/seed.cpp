@@ -172,7 +172,8 @@ void run_trial(std::uint64_t seed, const SeedOptions& options, SeedOutcome& outc
   std::vector<const Faults::Kind*> kinds;
   const double variety = dice.log_between(0.08, 0.7);
   for (const Faults::Kind& kind : Faults::kinds()) {
-    if (arises(kind.name, variety) && !(no_holder && kind.destroys)) kinds.push_back(&kind);
+    const bool chosen = kind.only_by_name ? is_named(kind.name) : arises(kind.name, variety);
+    if (chosen && !(no_holder && kind.destroys)) kinds.push_back(&kind);
   }
   Faults faults(trial, dice.next());
   const Duration storm = from_seconds(seconds * dice.log_between(0.7, 2));

@@ -20,7 +20,16 @@ constexpr std::size_t kCountsBytesMax = 10 + 10 + 1;
 constexpr unsigned kVerified = 1, kWithdrawn = 2, kObstacleShift = 2, kLimited = 0x40, kHasSaving = 0x80;
 
 // docs/formats/census.md has those that are set aside.
-enum class Tag : std::uint8_t { release = 1, only = 2, ticket = 3, caps = 5, paused = 6, source = 10, selective = 15 };
+enum class Tag : std::uint8_t {
+  release = 1,
+  only = 2,
+  ticket = 3,
+  caps = 5,
+  paused = 6,
+  source = 10,
+  verified_at = 12,
+  selective = 15
+};
 
 // A pulse's unit: the low 7 bits of progress; its high 4 bits and the phase; the rate and "another unit follows".
 constexpr unsigned kProgressMax = 2047, kLow7 = 0x7f, kLow4 = 0x0f, kFollows = 0x80;
@@ -96,6 +105,7 @@ Bytes write_tagged(const PeerStatus& status) {
   if (status.limits.up > 0 || status.limits.down > 0) write_field(out, Tag::caps, write_caps(status.limits));
   if (status.limits.paused) write_field(out, Tag::paused);
   if (status.source) write_field(out, Tag::source);
+  write_number_field(out, Tag::verified_at, status.verified_at.value_or(0));
   if (status.selective) write_field(out, Tag::selective);
   return fields;
 }
@@ -119,6 +129,9 @@ void read_tagged(PeerStatus& status, Tag tag, Reader& value) {
       break;
     case Tag::source:
       status.source = true;
+      break;
+    case Tag::verified_at:
+      status.verified_at = value.varint();
       break;
     case Tag::selective:
       status.selective = true;

@@ -85,6 +85,9 @@ struct PeerStatus {
   std::vector<std::string> only;        // its patterns
   bool selective = false;               // its list has an audience, or a head that is not among its holdings
   std::optional<trust::Ticket> ticket;  // by which it is admitted, unless it is listed
+  // Set while some verified copy is being read again after a start: when it last counted by a finished check. In
+  // seconds since 1970 by the peer's own clock, and only ever shown.
+  std::optional<std::uint64_t> verified_at;
   // Not on the card.
   std::optional<Readings> readings;           // in the pulse
   SharedList list;                            // the one that has this digest, where it is known

@@ -31,11 +31,11 @@ class DiskSync final : public hooks::Sync {
 void sleep_for(Duration pause) { std::this_thread::sleep_for(pause); }
 
 // A share that hangs must not hold up the commands of other bundles. The look is then left behind, with its copy.
-template <class Value>
+template <class Value, class... More>
 Result<Value> examine(const std::shared_ptr<verify::SteadyCopy>& copy,
-                      Result<Value> (verify::SteadyCopy::*look)(disk::FileSystem&)) {
+                      Result<Value> (verify::SteadyCopy::*look)(disk::FileSystem&, More...), More... more) {
   const auto found = std::make_shared<Result<Value>>();
-  if (host::while_it_answers(copy->path(), [=](disk::FileSystem& disk) { *found = (*copy.*look)(disk); }))
+  if (host::while_it_answers(copy->path(), [=](disk::FileSystem& disk) { *found = (*copy.*look)(disk, more...); }))
     return *found;
   return failure(Error::Kind::io, "{} does not answer: check its drive or share", bundle::shown(copy->path()));
 }
@@ -101,10 +101,11 @@ void CompletionHook::send_errand(Work work, Answer answer) {
   });
 }
 
-void CompletionHook::prove(const bundle::SignedHead& head, const std::string& path) {
+void CompletionHook::prove(const bundle::SignedHead& head, const std::string& path,
+                           std::optional<std::uint64_t> marks) {
   copy_ = std::make_shared<verify::SteadyCopy>(state_, head, path, sleep_for,
                                                std::bind_front(tell_peer_of_flaws, state_, head.id()));
-  send_errand([this] { return examine(copy_, &verify::SteadyCopy::prove); }, &hooks::Runner::on_proven);
+  send_errand([this, marks] { return examine(copy_, &verify::SteadyCopy::prove, marks); }, &hooks::Runner::on_proven);
 }
 
 // The details go in the environment, so no name is ever read as part of a command.

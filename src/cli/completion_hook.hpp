@@ -34,7 +34,7 @@ class CompletionHook final : private hooks::Ports {
   template <class Work, class Answer>
   void send_errand(Work work, Answer answer);
 
-  void prove(const bundle::SignedHead& head, const std::string& path) override;
+  void prove(const bundle::SignedHead& head, const std::string& path, std::optional<std::uint64_t> marks) override;
   Result<hooks::Process> start(const bundle::SignedHead& head, const std::string& tree, std::uint32_t attempt) override;
   void let_go() override;
   void abandon() override { child_.reset(); }

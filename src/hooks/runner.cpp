@@ -45,7 +45,8 @@ void Runner::on_complete(Time now, const node::CompleteEvent& event) {
   }
   std::erase(jobs_, last);
   if (event.head->withdrawn) return;
-  Job& job = *jobs_.emplace_back(std::make_shared<Job>(Job{.head = event.head, .path = event.path}));
+  Job& job =
+      *jobs_.emplace_back(std::make_shared<Job>(Job{.head = event.head, .path = event.path, .marks = event.marks}));
   if (records_.succeeded(job.head)) return report(job, Obstacle::none);
   job.due = now;
 }
@@ -53,6 +54,8 @@ void Runner::on_complete(Time now, const node::CompleteEvent& event) {
 void Runner::on_status(const std::vector<node::BundleStatus>& bundles) {
   for (const node::BundleStatus& newest : bundles) {
     const std::shared_ptr<Job> job = job_of(newest.head->name);
+    if (!job && newest.was_complete_at && looked_up_.insert(newest.head.id()).second && records_.succeeded(newest.head))
+      ports_.report(newest.head, Obstacle::none);
     if (!job) continue;
     job->in_repair = newest.head.id() == job->head.id() && newest.phase != node::Phase::complete;
     // The peer now tells of the flaw itself, and the command only waits for the repair.
@@ -128,7 +131,8 @@ void Runner::begin_turn(Time now, const std::shared_ptr<Job>& job) {
     report(*job, Obstacle::hook_failed);
   } else if (may_begin(*job)) {
     turn_.job = job;
-    ports_.prove(head, job->path);  // the peer notices a change only at its next look, so its word is not enough
+    // The peer notices a change only at its next look, so its word is not enough.
+    ports_.prove(head, job->path, std::exchange(job->marks, std::nullopt));
   } else {
     job->due = now + kTryAgainAfter;
   }

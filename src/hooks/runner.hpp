@@ -25,8 +25,9 @@ class Ports {
  public:
   virtual ~Ports() = default;
 
-  // Follows `path` to the version's own tree, and reads every byte of that. Answered by on_proven.
-  virtual void prove(const bundle::SignedHead& head, const std::string& path) = 0;
+  // Follows `path` to the version's own tree, and reads every byte of that, unless its files still have the `marks`
+  // of store::Completed. Answered by on_proven.
+  virtual void prove(const bundle::SignedHead& head, const std::string& path, std::optional<std::uint64_t> marks) = 0;
   // Makes the command's process, which does nothing until `let_go` or `abandon`.
   virtual Result<Process> start(const bundle::SignedHead& head, const std::string& tree, std::uint32_t attempt) = 0;
   // Answered by on_exit.
@@ -81,11 +82,12 @@ class Runner {
   struct Job {
     bundle::SignedHead head;
     std::string path;
-    Time due = kNever;        // never while it has its turn, is being synced, or needs no other
-    bool had_turn = false;    // in this process
-    bool flawed = false;      // its last turn found the copy wrong, and ran nothing
-    bool in_repair = false;   // the peer itself says that the copy is not whole
-    Time failed_at = kNever;  // first, in this process
+    std::optional<std::uint64_t> marks;  // from the store's reading, which serves one turn
+    Time due = kNever;                   // never while it has its turn, is being synced, or needs no other
+    bool had_turn = false;               // in this process
+    bool flawed = false;                 // its last turn found the copy wrong, and ran nothing
+    bool in_repair = false;              // the peer itself says that the copy is not whole
+    Time failed_at = kNever;             // first, in this process
     Duration pause{};
     Attempts attempts;
   };
@@ -120,6 +122,7 @@ class Runner {
   Hold& hold_;
   Ports& ports_;
   std::vector<std::shared_ptr<Job>> jobs_;  // one for each name, in order of arrival
+  std::set<bundle::VersionId> looked_up_;   // while they were being read again
   std::vector<Attempts> strays_;            // earlier peers' commands that have not ended
   Turn turn_;                               // empty between turns
   std::list<Success> successes_;

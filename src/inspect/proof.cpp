@@ -3,18 +3,35 @@
 #include <utility>
 
 #include "base/random.hpp"
+#include "bundle/stream.hpp"
 
 namespace kestrel::inspect {
 namespace {
 
 constexpr Duration kCoarseTick = 2s + kTick;
 
-std::uint64_t content_digest(disk::Stat stat) {
+std::uint32_t content_digest(disk::Stat stat) {
   stat.changed_ns = 0;
-  return Proof::digest(stat);
+  return static_cast<std::uint32_t>(Proof::digest(stat) >> 32);
 }
 
 }  // namespace
+
+bool times_show_writes(disk::FileSystem& disk, const std::string& top, const bundle::Tree& tree) {
+  if (disk.may_lack_modes(top) || tree.total_bytes() == 0) return false;
+  const auto file = bundle::open_entry(disk, top, tree, tree.slices(0, 1).front().entry, disk::Access::read);
+  if (!file || (*file)->hides_mapped_writes()) return false;
+  const disk::Stat own = (*file)->stat().value_or(disk::Stat{});
+  if (!coarsely_dated(own)) return true;
+  const auto folder = disk.stat(disk::parent_of(top));  // since one whole second may be chance
+  return folder && folder->device == own.device && !coarsely_dated(*folder);
+}
+
+std::uint64_t mark_of(std::uint32_t entry, const disk::Stat& stat) {
+  disk::Stat lasting = stat;
+  lasting.device = entry;
+  return Proof::digest(lasting);
+}
 
 Proof::Proof(const bundle::Index& index)
     : index_(index),
@@ -31,6 +48,33 @@ void Proof::carry_on_from(std::int64_t proven_ns, Stamps stamps) {
   earlier_stamps_ = std::move(stamps);
 }
 
+void Proof::resume(const SegmentMarks& marks) {
+  for (const auto& [segment, sum] : marks) {
+    if (segment < proven_.size()) resumed_[segment] = {sum};
+  }
+}
+
+SegmentMarks Proof::segment_marks() const {
+  SegmentMarks marks;
+  for (const auto& [segment, resumed] : resumed_) marks[segment] = resumed.marks;
+  for (std::uint32_t segment = 0; segment < proven_.size(); ++segment) {
+    if (!passed_.test(segment) && !(proven_.test(segment) && from_medium_.test(segment))) continue;
+    std::uint64_t& sum = marks[segment] = 0;
+    for (const bundle::Slice& slice : index_.slices(segment)) sum += seen_[slice.entry].mark;
+  }
+  return marks;
+}
+
+void Proof::note_first_look(std::uint32_t entry) {
+  first_marks_ += seen_[entry].mark;
+  if (resumed_.empty()) return;
+  const auto [first, end] = index_.segments_of(entry);
+  for (auto at = resumed_.lower_bound(first); at != resumed_.end() && at->first < end; ++at) {
+    at->second.seen += seen_[entry].mark;
+    if (at->second.seen == at->second.marks) passed_.set(at->first);
+  }
+}
+
 std::uint64_t Proof::digest(const disk::Stat& stat) {
   std::uint64_t sum = 0;
   for (const std::uint64_t field : {stat.device, stat.inode, stat.size, static_cast<std::uint64_t>(stat.modified_ns),
@@ -41,11 +85,14 @@ std::uint64_t Proof::digest(const disk::Stat& stat) {
 }
 
 bool Proof::as_last_seen(std::uint32_t entry, const disk::Stat& stat) const {
-  return seen_[entry].digest == digest(stat);
+  return seen_[entry].mark == mark_of(entry, stat) && seen_[entry].content_digest == content_digest(stat);
 }
 
 void Proof::remember(std::uint32_t entry, const disk::Stat& stat) {
-  seen_[entry] = {digest(stat), content_digest(stat), stat.names};
+  marks_ -= seen_[entry].mark;
+  seen_[entry] = {mark_of(entry, stat), content_digest(stat), stat.names};
+  marks_ += seen_[entry].mark;
+  changed_ns_ = std::max(changed_ns_, stat.changed_ns);
   if (stat.size == 0) return;  // any write would show in that
   if (coarsely_dated(stat)) unsteady_for_ = kCoarseTick;
   if (stat.modified_ns != stamp_ns_) unsteady_for_ = std::max(unsteady_for_, kTick);
@@ -58,21 +105,25 @@ Time Proof::steady_at(Time now) {
 
 bool Proof::may_be_written(std::uint32_t entry, const disk::Stat& stat) const {
   const Seen& seen = seen_[entry];
-  if (seen.digest != 0) return stat.names == seen.names || content_digest(stat) != seen.content_digest;
+  if (seen.mark != 0) return stat.names == seen.names || content_digest(stat) != seen.content_digest;
   return earlier_proven_ns_ != 0 && stat.changed_ns > earlier_proven_ns_ &&
          (stat.names == 1 || !earlier_stamps_.contains(stat.modified_ns));
 }
 
 void Proof::observe(std::uint32_t entry, const disk::Stat& stat) {
   if (as_last_seen(entry, stat)) return;
-  const bool first_look = seen_[entry].digest == 0, written = may_be_written(entry, stat);
+  const bool first_look = seen_[entry].mark == 0, written = may_be_written(entry, stat);
   remember(entry, stat);
-  if (written) return suspect_file(entry);
-  if (!first_look) suspect_segments(entry);  // no segment can have been proven before that
+  if (written) note_written(entry);
+  first_look ? note_first_look(entry) : suspect_segments(entry);  // no segment can have been proven before that look
+}
+
+void Proof::note_written(std::uint32_t entry) {
+  if (!written_ && index_.tree.entries()[entry].size > 0) written_ = entry;
 }
 
 void Proof::suspect_file(std::uint32_t entry) {
-  if (!written_ && index_.tree.entries()[entry].size > 0) written_ = entry;
+  note_written(entry);
   suspect_segments(entry);
 }
 
@@ -89,6 +140,15 @@ void Proof::changed_by_store(std::uint32_t entry, const disk::Stat& stat, bool a
     for (auto at = known->find(true, first); at < end; at = known->find(true, at)) known->set(at, false);
   }
   cached_.erase(cached_.lower_bound(first), cached_.lower_bound(end));
+  resumed_.erase(resumed_.lower_bound(first), resumed_.lower_bound(end));
+}
+
+void Proof::touched_by_store(std::uint32_t entry, const disk::Stat& before, const disk::Stat& after) {
+  observe(entry, before);
+  // Any write would have moved its time of modification.
+  if (is_stamped(after) && content_digest(after) == content_digest(before) && !coarsely_dated(after))
+    return remember(entry, after);
+  observe(entry, after);
 }
 
 void Proof::settle(std::uint32_t segment, bool proven) {
@@ -97,6 +157,7 @@ void Proof::settle(std::uint32_t segment, bool proven) {
   passed_.set(segment, false);
   from_medium_.set(segment, proven);
   cached_.erase(segment);
+  resumed_.erase(segment);
   if (proven_.all()) written_.reset();
 }
 
@@ -142,6 +203,17 @@ std::optional<std::uint32_t> Proof::next_suspect() {
   if (next == suspects_.size()) next = suspects_.find(true);
   turn_ = next + 1;
   return next;
+}
+
+Proofs::Member::Member(Proofs& all, const bundle::Tree& tree, Proof& proof) : all_(all), tree_(tree), proof_(proof) {
+  all_.members_.push_back(this);
+}
+
+void Proofs::note_touch(std::string_view relative, const disk::Stat& before, const disk::Stat& after) {
+  for (Member* member : members_) {
+    const std::optional<std::uint32_t> entry = member->tree_.find(relative);
+    if (entry && member->proof_.as_last_seen(*entry, before)) member->proof_.touched_by_store(*entry, before, after);
+  }
 }
 
 Result<SegmentCheck> check_segment(disk::FileSystem& disk, const std::string& top, const bundle::Index& index,

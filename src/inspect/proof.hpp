@@ -25,6 +25,16 @@ constexpr Duration kTick = 20ms;
 // store's stamp back unseen, so there the stamp proves nothing.
 inline bool coarsely_dated(const disk::Stat& stat) { return stat.changed_ns % 1'000'000'000 == 0; }
 
+// Whether every write to a file of this copy moves times that last. Only then can a proof be handed to somebody who has
+// not watched the files meanwhile.
+bool times_show_writes(disk::FileSystem& disk, const std::string& top, const bundle::Tree& tree);
+
+// Stands for a file's place in its tree, inode, size and times, and those of several files add up. It leaves out the
+// device, whose number may differ after a start of the machine. Never 0.
+std::uint64_t mark_of(std::uint32_t entry, const disk::Stat& stat);
+// By segment that the medium has given: the sum of its files' marks.
+using SegmentMarks = std::map<std::uint32_t, std::uint64_t>;
+
 class Proof {
  public:
   // At first nothing is proven, and everything is suspect.
@@ -34,6 +44,16 @@ class Proof {
   // The last process had proven the copy, when no file had a later time of change than this. 0 if that is not known.
   // An update that is under way may since have linked files that bear one of these `stamps`.
   void carry_on_from(std::int64_t proven_ns, Stamps stamps = {});
+
+  // Before the first observation. These segments pass without a read if their files are first seen with those marks.
+  void resume(const SegmentMarks& marks);
+  [[nodiscard]] bool is_resumed(std::uint32_t segment) const { return resumed_.contains(segment); }
+  [[nodiscard]] SegmentMarks segment_marks() const;
+  // The sum of all files' marks as they were last seen, and as they were first seen.
+  [[nodiscard]] std::uint64_t marks() const { return marks_; }
+  [[nodiscard]] std::uint64_t first_marks() const { return first_marks_; }
+  // The latest time of change that has been seen.
+  [[nodiscard]] std::int64_t changed_ns() const { return changed_ns_; }
 
   // Never 0.
   static std::uint64_t digest(const disk::Stat& stat);
@@ -50,6 +70,8 @@ class Proof {
   [[nodiscard]] std::optional<std::uint32_t> written() const { return written_; }
   // The store itself changed the file. Unless it was surely `alone` in that, the file's segments are no longer proven.
   void changed_by_store(std::uint32_t entry, const disk::Stat& stat, bool alone);
+  // It has changed only the file's mode or names.
+  void touched_by_store(std::uint32_t entry, const disk::Stat& before, const disk::Stat& after);
 
   // The time from which a read can prove a segment. Ask before each.
   Time steady_at(Time now);
@@ -82,16 +104,24 @@ class Proof {
 
  private:
   struct Seen {
-    std::uint64_t digest = 0;          // 0 before the first observation
-    std::uint64_t content_digest = 0;  // without the time of change
+    std::uint64_t mark = 0;            // 0 before the first observation
+    std::uint32_t content_digest = 0;  // without the time of change
     std::uint32_t names = 0;
   };
+  struct Resumed {
+    std::uint64_t marks, seen = 0;  // the second of those of its files that have had their first look
+  };
 
+  void note_first_look(std::uint32_t entry);
+  void note_written(std::uint32_t entry);
   void remember(std::uint32_t entry, const disk::Stat& stat);
   [[nodiscard]] bool may_be_written(std::uint32_t entry, const disk::Stat& stat) const;
 
   const bundle::Index& index_;
   std::vector<Seen> seen_;  // by entry
+  std::uint64_t marks_ = 0, first_marks_ = 0;
+  std::int64_t changed_ns_ = 0;
+  std::map<std::uint32_t, Resumed> resumed_;  // by segment
   std::optional<std::uint32_t> written_;
   std::int64_t earlier_proven_ns_ = 0;
   Stamps earlier_stamps_;
@@ -103,6 +133,31 @@ class Proof {
   std::optional<std::int64_t> stamp_ns_;
   Duration unsteady_for_{};
   Time steady_at_ = kLongAgo;
+};
+
+// The proofs of one bundle's trees, which share files. When the store gives a file a name or takes one away, it tells
+// them all, or each would take the new time of change for a reason to read the file again.
+class Proofs {
+ public:
+  // Counts among them for as long as it lasts.
+  class Member {
+   public:
+    Member(Proofs& all, const bundle::Tree& tree, Proof& proof);
+    Member(const Member&) = delete;
+    Member& operator=(const Member&) = delete;
+    ~Member() { std::erase(all_.members_, this); }
+
+   private:
+    friend class Proofs;
+    Proofs& all_;
+    const bundle::Tree& tree_;
+    Proof& proof_;
+  };
+
+  void note_touch(std::string_view relative, const disk::Stat& before, const disk::Stat& after);
+
+ private:
+  std::vector<Member*> members_;
 };
 
 // Reads back a segment of the copy at `top`, and tells `proof`.

@@ -53,7 +53,10 @@ struct BundleStatus {
   std::uint32_t cast_members = 0;  // if it is the caster
   cast::Obstacle cast_obstacle = cast::Obstacle::none;
   std::optional<bundle::SignedHead> later;  // the newest of that name, if it is for other machines
+  // Set while an unchanged copy is read again after a start, and counts for a go meanwhile. In seconds since 1970.
+  std::optional<std::uint64_t> was_complete_at;
 
+  [[nodiscard]] bool counts() const { return phase == Phase::complete || was_complete_at; }
   [[nodiscard]] const bundle::SignedHead& latest() const { return later ? *later : head; }
 };
 
@@ -91,6 +94,7 @@ struct DiscardedEvent {
 struct CompleteEvent {
   bundle::SignedHead head;
   std::string path;
+  std::optional<std::uint64_t> marks;  // as in store::Completed
 };
 // A member was caught sending wrong data, or claiming data that it does not deliver.
 struct CulpritEvent {

@@ -232,7 +232,7 @@ class Node::Parts final : trust::Inside, membership::Surroundings, Swarm::Surrou
   [[nodiscard]] std::vector<BundleStatus> bundles(Time now) const {
     std::vector<BundleStatus> all = progress_.statuses(now);
     for (BundleStatus& bundle : all) {
-      if (bundle.phase == Phase::complete) bundle.obstacle = holdings_.obstacle(bundle.head, bundle.latest());
+      if (bundle.counts()) bundle.obstacle = holdings_.obstacle(bundle.head, bundle.latest());
       if (bundle.head.validity(*gate_.records()) == trust::Validity::retired)
         bundle.obstacle = census::Obstacle::untrusted;
       if (bundle.phase == Phase::no_peers && membership_.awaits_turn()) bundle.phase = Phase::waiting;

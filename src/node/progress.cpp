@@ -88,21 +88,23 @@ bool Progress::doubt(const bundle::SignedHead& head) {
   return true;
 }
 
-void Progress::announce(Time now, const bundle::SignedHead& head, const std::string& path) {
+void Progress::announce(Time now, const bundle::SignedHead& head, const std::string& path,
+                        std::optional<std::uint64_t> marks) {
   const catalogue::Version* open = swarm_.catalogue().find(head.id());
   if (open != nullptr && records_.at(open->slot).durable && !head->withdrawn)
     ports_.emit(ProgressEvent{status(now, swarm_.assembler().at(open->slot))});
-  ports_.emit(CompleteEvent{head, path});
+  ports_.emit(CompleteEvent{head, path, marks});
 }
 
 bool Progress::take(Time now, const assemble::Assembly& assembly, const store::Notice& notice) {
   Record& record = records_.at(assembly.slot);
-  const bool was_complete = record.complete;
+  const bool was_complete = record.complete, was_unchanged = record.was_complete_at.has_value();
   note_patches(record, assembly);
   std::visit(Overloaded{
                  [&](const store::Progress& progress) { record.durable = progress; },
                  [&](const store::Lost&) {
                    record.complete = false;
+                   record.was_complete_at.reset();
                    doubt(assembly.head);
                  },
                  [&](const store::Modified& modified) { record.modified = modified.stands; },
@@ -114,7 +116,11 @@ bool Progress::take(Time now, const assemble::Assembly& assembly, const store::N
                    record.complete = true;
                    record.modified = false;
                    sound_.insert_or_assign(assembly.head->name, assembly.head);
-                   announce(now, assembly.head, completed.path);
+                   announce(now, assembly.head, completed.path, completed.marks);
+                 },
+                 [&](const store::Unchanged& copy) {
+                   record.was_complete_at =
+                       std::max<std::int64_t>(std::chrono::nanoseconds(copy.complete_at_ns) / 1s, 1);
                  },
                  [&](const store::Blocked& blocked) {
                    if (blocked.reason) ports_.emit(LogEvent{LogEvent::Level::warning, blocked.reason->message});
@@ -122,6 +128,7 @@ bool Progress::take(Time now, const assemble::Assembly& assembly, const store::N
                  [](const auto&) {},
              },
              notice);
+  if (record.was_complete_at.has_value() != was_unchanged) return was_unchanged || !has_many_under_way();
   return record.complete != was_complete && (was_complete || !has_many_under_way());
 }
 
@@ -229,8 +236,9 @@ BundleStatus Progress::status(Time now, const assemble::Assembly& assembly) cons
   const Record& record = records_.at(assembly.slot);
   const cast::Tally cast = cast_of(assembly);
   const store::Progress durable = record.durable.value_or(store::Progress{});
+  const Phase its_phase = phase(now, assembly);
   return {.head = assembly.head,
-          .phase = phase(now, assembly),
+          .phase = its_phase,
           .saved_bytes = durable.saved_bytes,
           .decoded_bytes = durable.decoded_bytes,
           .bytes_per_second = record.complete ? 0 : record.bytes_per_second,
@@ -239,7 +247,8 @@ BundleStatus Progress::status(Time now, const assemble::Assembly& assembly) cons
           .counted = record.durable.has_value(),
           .cast = cast.part,
           .cast_members = cast.members,
-          .cast_obstacle = cast.obstacle};
+          .cast_obstacle = cast.obstacle,
+          .was_complete_at = its_phase == Phase::checking ? record.was_complete_at : std::nullopt};
 }
 
 // While an older version is fetched first, its phase says what holds the newest up.
@@ -257,6 +266,7 @@ std::vector<BundleStatus> Progress::statuses(Time now) const {
       if (bundle::may_precede(copy->second, known.newest)) entry.sound = copy->second;
     }
     if (newest != nullptr && known.target == newest->slot) continue;
+    entry.was_complete_at.reset();
     entry.phase = hung_.contains(name) ? Phase::disk_error : Phase::indexing;
     if (!known.target) continue;
     const assemble::Assembly& target = swarm_.assembler().at(*known.target);

@@ -28,6 +28,7 @@ class Progress {
     Time opened_at = kLongAgo;
     std::optional<store::Progress> durable;  // nothing is reported before the store has said what it has
     bool complete = false;
+    std::optional<std::uint64_t> was_complete_at;
     bool modified = false;
     double bytes_per_second = 0;
     std::uint64_t innovative = 0;  // at the last tick
@@ -47,7 +48,8 @@ class Progress {
   void forget_closed();
   // Returns whether that copy had counted as sound.
   bool doubt(const bundle::SignedHead& head);
-  void announce(Time now, const bundle::SignedHead& head, const std::string& path);
+  void announce(Time now, const bundle::SignedHead& head, const std::string& path,
+                std::optional<std::uint64_t> marks = std::nullopt);
   bool take(Time now, const assemble::Assembly& assembly, const store::Notice& notice);
 
   const Swarm& swarm_;

@@ -37,6 +37,7 @@ class Records {
     access,
     kept = 16,
     heritage,
+    bookmark,
     passed = 24
   };
   static constexpr std::size_t kHeaderBytes = 16;

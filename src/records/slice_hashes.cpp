@@ -7,11 +7,29 @@
 namespace kestrel::records {
 namespace {
 
+constexpr std::size_t kUnsavedBytesMax = 1 << 20;
+
 std::string record_path(const std::string& state, const bundle::VersionId& version) {
   return disk::join(paths::version(state, version), "slices");
 }
 
 bool spans_files(const bundle::Segment& segment) { return !segment.slice_checks.empty(); }
+
+void append_record(Bytes& framed, const bundle::VersionId& version, std::uint32_t segment,
+                   const std::vector<crypto::Hash>& hashes) {
+  Bytes body;
+  Writer out(body);
+  out.varint(segment);
+  for (const crypto::Hash& hash : hashes) out.raw(hash);
+  if (body.size() <= Records::kBodyBytesMax) Records(Records::Kind::slices, version).append(framed, body);
+}
+
+void scan(disk::FileSystem& disk, const std::string& state, const bundle::VersionId& version,
+          const bundle::Index& index, const Records::Visit& visit) {
+  if (std::ranges::none_of(index.segments, spans_files)) return;
+  if (const auto file = disk.open(record_path(state, version), disk::Access::read))
+    std::ignore = Records(Records::Kind::slices, version).scan(**file, Unreadable::skip, visit);
+}
 
 }  // namespace
 
@@ -27,25 +45,14 @@ void parse_slice_hashes(ByteView body, const bundle::Index& index, bundle::Slice
 bundle::SliceHashes read_slice_hashes(disk::FileSystem& disk, const std::string& state,
                                       const bundle::VersionId& version, const bundle::Index& index) {
   bundle::SliceHashes known;
-  if (std::ranges::none_of(index.segments, spans_files)) return known;
-  const auto file = disk.open(record_path(state, version), disk::Access::read);
-  if (!file) return known;
-  const auto visit = [&](std::uint64_t /*offset*/, ByteView body) { parse_slice_hashes(body, index, known); };
-  std::ignore = Records(Records::Kind::slices, version).scan(**file, Unreadable::skip, visit);
+  scan(disk, state, version, index, [&](std::uint64_t, ByteView body) { parse_slice_hashes(body, index, known); });
   return known;
 }
 
 bool save_slice_hashes(disk::FileSystem& disk, const std::string& state, const bundle::VersionId& version,
                        const bundle::SliceHashes& hashes) {
-  const Records records(Records::Kind::slices, version);
   Bytes framed;
-  for (const auto& [segment, of_slices] : hashes) {
-    Bytes body;
-    Writer out(body);
-    out.varint(segment);
-    for (const crypto::Hash& hash : of_slices) out.raw(hash);
-    if (body.size() <= Records::kBodyBytesMax) records.append(framed, body);
-  }
+  for (const auto& [segment, of_slices] : hashes) append_record(framed, version, segment, of_slices);
   return framed.empty() || disk::replace_file(disk, record_path(state, version), framed);
 }
 
@@ -55,19 +62,34 @@ SliceRecorder::SliceRecorder(disk::FileSystem& disk, const std::string& state, c
       state_(state),
       version_(version),
       index_(index),
-      wanted_(std::ranges::count_if(index.segments, spans_files)) {
-  if (read_slice_hashes(disk, state, version, index).size() == wanted_) wanted_ = 0;
+      wanted_(static_cast<std::uint32_t>(index.segments.size())) {
+  for (std::uint32_t at = 0; at < wanted_.size(); ++at) wanted_.set(at, spans_files(index.segments[at]));
+  scan(disk, state, version, index, [&](std::uint64_t, ByteView body) {
+    bundle::SliceHashes one;
+    parse_slice_hashes(body, index, one);
+    if (!one.empty()) wanted_.set(one.begin()->first, false);
+  });
 }
 
 void SliceRecorder::note(std::uint32_t segment, ByteView plain) {
-  if (wanted_ == 0 || !spans_files(index_.segments[segment]) || hashes_.contains(segment)) return;
-  hashes_[segment] = bundle::hash_slices(index_.slices(segment), plain);
+  if (wanted_.set(segment, false))
+    append_record(unsaved_, version_, segment, bundle::hash_slices(index_.slices(segment), plain));
 }
 
 void SliceRecorder::save() {
-  if (wanted_ == 0 || hashes_.size() < wanted_ || !save_slice_hashes(disk_, state_, version_, hashes_)) return;
-  wanted_ = 0;
-  hashes_.clear();
+  if (wanted_.count() == 0 || unsaved_.size() >= kUnsavedBytesMax) flush();
+}
+
+void SliceRecorder::flush() {
+  const auto append = [&]() -> Status {
+    const std::string path = record_path(state_, version_);
+    const auto file = KESTREL_TRY(disk_.open(path, disk::Access::create));
+    const std::uint64_t size = KESTREL_TRY(file->stat()).size;
+    KESTREL_TRY(file->write(size, unsaved_));
+    KESTREL_TRY(file->sync());
+    return size == 0 ? disk_.sync_folder(disk::parent_of(path)) : Status{};
+  };
+  if (!unsaved_.empty() && append()) unsaved_ = Bytes();
 }
 
 }  // namespace kestrel::records

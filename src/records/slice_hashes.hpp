@@ -2,6 +2,7 @@
 // so the disk's failures are ignored. See docs/formats/state.md.
 #pragma once
 
+#include "base/bitmap.hpp"
 #include "bundle/index.hpp"
 #include "disk/file_system.hpp"
 
@@ -16,7 +17,7 @@ bundle::SliceHashes read_slice_hashes(disk::FileSystem& disk, const std::string&
 bool save_slice_hashes(disk::FileSystem& disk, const std::string& state, const bundle::VersionId& version,
                        const bundle::SliceHashes& hashes);
 
-// Makes the record from the segments that pass, unless it is whole already.
+// Adds the segments that pass to the record, unless it has them.
 class SliceRecorder {
  public:
   SliceRecorder(disk::FileSystem& disk, const std::string& state, const bundle::VersionId& version,
@@ -24,16 +25,17 @@ class SliceRecorder {
 
   // `plain` has passed the segment's signed hash.
   void note(std::uint32_t segment, ByteView plain);
-  // Does nothing until every segment has passed.
+  // Does nothing until the last segment has passed, or many have.
   void save();
+  void flush();
 
  private:
   disk::FileSystem& disk_;
   const std::string& state_;
   bundle::VersionId version_;
   const bundle::Index& index_;
-  bundle::SliceHashes hashes_;
-  std::size_t wanted_;  // segments that span several files, or 0 once the record has them all
+  Bitmap wanted_;  // segments that span several files, and have not been noted
+  Bytes unsaved_;  // records
 };
 
 }  // namespace kestrel::records

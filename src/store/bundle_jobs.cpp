@@ -52,7 +52,7 @@ BundleJobs::BundleJobs(std::string name, const Shared& shared, Lanes& lanes, Out
       outputs_(outputs),
       on_patch_(std::move(on_patch)),
       server_(shared.disk, *this),
-      context_{shared, *this, server_},
+      context_{shared, *this, server_, proofs_},
       versions_(context_),
       patches_(context_, name_,
                {.target = std::bind_front(&Succession::target, &versions_),

@@ -61,6 +61,7 @@ class BundleJobs final : private Outputs {
   Outputs& outputs_;
   OnPatch on_patch_;
   Server server_;
+  inspect::Proofs proofs_;
   const Context context_;
   Succession versions_;  // the work lane's own
   Patches patches_;      // likewise

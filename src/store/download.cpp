@@ -16,7 +16,6 @@ constexpr std::ptrdiff_t kDecayedCopiesMax = 10;  // of one file, which would ot
 constexpr std::size_t kFilesCountedMax = 1000;    // in the ledger. All others share the count of entry 0
 constexpr std::size_t kFilesNamedMax = 4;
 constexpr std::uint64_t kWaitingBytesMax = 64 << 20;
-constexpr Duration kSurveyDelayMax = 5s;
 constexpr Duration kSurveyGrid = 250ms;  // so that many bundles are looked at in one waking
 constexpr Duration kTendSoon = 100ms;
 constexpr Duration kModifiedCheckPause = 50ms;  // a database in use would otherwise be read without end
@@ -37,7 +36,8 @@ std::string name_files(const std::vector<std::string>& paths, std::string_view o
 }  // namespace
 
 Download::Download(const Context& context, Account& account, History& history, std::shared_ptr<Location> location,
-                   std::vector<bundle::LocalCopy> copies, std::optional<Earlier> earlier)
+                   std::vector<bundle::LocalCopy> copies, std::optional<Earlier> earlier,
+                   const records::Bookmark& bookmark)
     : context_(context),
       account_(account),
       ledger_(account.ledger()),
@@ -47,9 +47,9 @@ Download::Download(const Context& context, Account& account, History& history, s
       installer_(context, account, history, *location_),
       watcher_(context.disk, location_->index->tree, scrubber_.proof(), ledger_.path),
       put_back_(context.disk, *location_->index, ledger_.top()) {
+  scrubber_.resume(bookmark, installed() ? ledger_.proven_ns : 0);
   if (installed()) {
     watch();
-    scrubber_.proof().carry_on_from(ledger_.proven_ns);
     return;
   }
   stager_.files().begin(earlier ? &*earlier : nullptr);
@@ -75,12 +75,20 @@ Status Download::put(const PutSegment& request) {
 }
 
 void Download::withdraw_completion() {
-  if (phase_ == Phase::complete) {
-    context_.outputs.notify(Lost{account_.id()});
-    phase_ = Phase::verifying;
-  }
+  if (scrubber_.drop_verdict() || completed()) context_.outputs.notify(Lost{account_.id()});
+  if (completed()) phase_ = Phase::verifying;
   if (ledger_.complete) stager_.mark_unsaved();
   account_.set_complete(false);
+}
+
+records::Bookmark Download::bookmark() {
+  stager_.save_slices();
+  return scrubber_.bookmark(completed());
+}
+
+std::optional<inspect::Proof> Download::hand_over_proof() {
+  if (!installed() || !ledger_.complete || must_show()) return std::nullopt;
+  return std::move(scrubber_.proof());
 }
 
 Result<Time> Download::step(Time now) {
@@ -125,7 +133,10 @@ Result<Time> Download::take_turns(Time now) {
   const auto take_turn = [&](const auto& task) -> Status {
     if (next <= now) return {};
     const Result<Time> due = task();
-    if (phase_ == Phase::complete && !held().all()) phase_ = Phase::verifying;  // the stager's Lost has said so
+    if (!held().all()) {  // the stager's Lost has said so
+      scrubber_.drop_verdict();
+      if (completed()) phase_ = Phase::verifying;
+    }
     if (!due || !watcher_.faults().empty() || watcher_.lacks_name() || unread() || scrubber_.proof().written())
       withdraw_completion();
     next = std::min(next, KESTREL_TRY(Result<Time>(due)));
@@ -205,11 +216,11 @@ bool Download::installed_seems_whole() {
 }
 
 Result<Time> Download::survey(Time now) {
-  // More findings would only put the suspects' checks off. But a copy that counts as complete cannot wait long.
-  const bool overdue = completed() && now - kSurveyDelayMax > scrubber_.survey_at();
-  if (scrubber_.surveyed_once() && scrubber_.proof().has_suspects() && !overdue) return kNever;
+  if (scrubber_.reads_first(now, ledger_.complete)) return kNever;
   if (now < scrubber_.survey_at()) return scrubber_.survey_at();
   if (!KESTREL_TRY(installed() ? watcher_.step() : stager_.files().survey_step())) return now;
+  if (!scrubber_.surveyed_once() && ledger_.complete && !damaged() && !must_show())
+    scrubber_.uphold_verdict(context_.outputs, account_.id());
   scrubber_.end_survey(now + watcher_.pause() - now.time_since_epoch() % kSurveyGrid);
   // Pruning moves the time of change of each file that an earlier tree shared.
   if (completed() && !damaged() && stager_.whole() && account_.note_proven(watcher_.changed_ns()))
@@ -243,7 +254,7 @@ Status Download::finish_staged() {
   if (!stager_.whole()) return {};
   KESTREL_TRY(show());
   // The switch may have waited for a disk or a program, while others could already write to the new files.
-  return stager_.whole() && KESTREL_TRY(looks_sound()) ? announce_complete() : commit();
+  return stager_.whole() ? complete_if_sound() : commit();
 }
 
 Result<bool> Download::looks_sound() {
@@ -260,18 +271,19 @@ Status Download::finish_installed() {
   stager_.mark_unsaved();
   account_.set_complete(true);
   KESTREL_TRY(commit());
-  if (!KESTREL_TRY(looks_sound())) return {};  // again, since the sync took time
-  return announce_complete();
+  return complete_if_sound();  // which looks again, since the sync took time
 }
 
-Status Download::announce_complete() {
-  assert(installed() && stager_.whole());
-  if (must_show()) return {};
+Status Download::complete_if_sound() {
+  assert(installed());
+  const bool has_marks = scrubber_.marks().has_value();  // first, since nothing may follow the last look
+  if (!KESTREL_TRY(looks_sound()) || must_show()) return commit();
+  const auto marks = has_marks ? std::optional(scrubber_.proof().marks()) : std::nullopt;
   phase_ = Phase::complete;
   gave_way_ = false;
   account_.set_complete(true);
   account_.set_modified("");
-  context_.outputs.notify(Completed{account_.id(), ledger_.path});
+  context_.outputs.notify(Completed{account_.id(), ledger_.path, marks});
   stager_.stop_reusing();
   waiting_.clear();
   waiting_bytes_ = 0;

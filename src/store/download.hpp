@@ -20,7 +20,7 @@ class Download final : public Holding {
   // Carries on from the account's ledger, whose place must be staged or installed. `copies` may have some of the bytes.
   // `earlier` is OUT/NAME if that exists, and may have whole files.
   Download(const Context& context, Account& account, History& history, std::shared_ptr<Location> location,
-           std::vector<bundle::LocalCopy> copies, std::optional<Earlier> earlier);
+           std::vector<bundle::LocalCopy> copies, std::optional<Earlier> earlier, const records::Bookmark& bookmark);
 
   // Each answers its request, even if it fails.
   Status put(const PutSegment& request);
@@ -36,6 +36,9 @@ class Download final : public Holding {
   void doubt(std::uint32_t segment) override { stager_.doubt(segment); }
   [[nodiscard]] bool completed() const override { return phase_ == Phase::complete; }
   void withdraw_completion() override;
+  records::Bookmark bookmark() override;
+  // For whoever watches its installed tree from now on, if nothing speaks against that. This must be the last call.
+  std::optional<inspect::Proof> hand_over_proof();
 
   // Fails, with the bytes still needed, if the rest will not fit.
   Status check_space() { return linker_ ? Status{} : stager_.check_space(); }
@@ -68,7 +71,7 @@ class Download final : public Holding {
   Status finish_staged();
   Status finish_installed();
   Result<bool> looks_sound();
-  Status announce_complete();
+  Status complete_if_sound();
   Status place();
   Status show();
   void watch();
@@ -105,6 +108,7 @@ class Download final : public Holding {
   const Ledger& ledger_;
   std::shared_ptr<Location> location_;
   Scrubber scrubber_;
+  inspect::Proofs::Member member_{context_.proofs, location_->index->tree, scrubber_.proof()};
   Stager stager_;
   Installer installer_;
   Watcher watcher_;

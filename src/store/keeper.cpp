@@ -15,6 +15,7 @@ constexpr Duration kBackoffMin = 100ms;
 constexpr Duration kBackoffMax = 8s;
 constexpr Duration kBackoffMaxWhileWaiting = 1s;
 constexpr Duration kPruneRetry = 8s;
+constexpr Duration kCommandsTurn = 1s;
 constexpr Duration kCalm = 3s;             // a failure this long after a recovery starts the backoff afresh
 constexpr Duration kSeedCheckEvery = 2ms;  // while a probe is under way
 constexpr Duration kLookAtPlacesEvery = 2s;
@@ -43,6 +44,7 @@ Keeper::Released Keeper::release() {
     account_->set_held(download_->held(), old.decoded_bytes, old.saved_bytes - old.decoded_bytes);
   }
   if (download_ && !download_->planned() && location_->origin.empty()) location_.reset();
+  auto proof = download_ && location_ ? download_->hand_over_proof() : std::nullopt;
   download_.reset();
   feed_.reset();
   source_.reset();
@@ -52,7 +54,7 @@ Keeper::Released Keeper::release() {
   account_.reset();
   index_.reset();
   problem_.reset();
-  return {std::move(version_), std::move(location_)};
+  return {std::move(version_), std::move(location_), std::move(proof)};
 }
 
 std::string Keeper::path() const {
@@ -259,13 +261,20 @@ Status Keeper::hold() {
   }
   if (in_place) {
     const Place place = ledger.place == Place::published ? Place::published : Place::seed;
-    source_.emplace(context_, *account_, offer(*in_place), place);
+    const records::Bookmark bookmark = KESTREL_TRY(take_bookmark());
+    source_.emplace(context_, *account_, offer(*in_place), place, bookmark);
   } else {
     KESTREL_TRY(download());
   }
   index_fetch_.reset();
   stage_ = Stage::holding;
   return {};
+}
+
+Result<records::Bookmark> Keeper::take_bookmark() {
+  records::Bookmark bookmark = KESTREL_TRY(records::take_bookmark(context_.disk, context_.config.state, head().id()));
+  if (!version_->ledger().complete) bookmark.verdict.reset();
+  return bookmark;
 }
 
 std::optional<std::string> Keeper::find_difference(const std::string& top, Place place) {
@@ -322,6 +331,8 @@ Status Keeper::download() {
   const bool installed = KESTREL_TRY(find_own_tree());
   if (!installed) KESTREL_TRY(drop_unfinished());
   if (!installed) KESTREL_TRY(bring_door_along());
+  records::Bookmark bookmark = KESTREL_TRY(take_bookmark());
+  if (ledger.path != target) bookmark = {};
   const bool own = ledger.place == Place::staged || ledger.place == Place::installed;
   std::vector<bundle::LocalCopy> copies;
   if (!installed) copies = history_.copies(ledger, seeds_);
@@ -345,7 +356,7 @@ Status Keeper::download() {
   offer(top, origin);
   if (!ledger.origin.empty()) feed_.emplace(context_, ledger, location_);
   download_.emplace(feed_ ? feed_->context() : context_, *account_, history_, location_, std::move(copies),
-                    std::move(earlier));
+                    std::move(earlier), bookmark);
   return {};
 }
 
@@ -436,6 +447,7 @@ Result<Time> Keeper::step_holding(Time now) {
   if (next && *next > now && (source_ || !lapsed_seed_.empty())) next = std::min(*next, look_at_places_at_);
   if (next && *next > now && feed_) next = std::min(*next, KESTREL_TRY(feed_->step(now, *download_)));
   if (standing() != before) history_.restart_pruning();
+  if (standing() != before && completed() && context_.config.switch_lock) prune_at_ = now + kCommandsTurn;
   if (standing() != before && version_->ledger().in_out()) context_.installed.note(version_->ledger(), index_);
   if (download_ && completed() && !location_->origin.empty()) {
     const std::scoped_lock gate(location_->gate);
@@ -450,6 +462,9 @@ Result<Time> Keeper::step_holding(Time now) {
 Time Keeper::prune(Time now) {
   if (holding() == nullptr || (download_ && download_->install_unsynced())) return kNever;
   if (now < prune_at_) return prune_at_;
+  // Pruning moves the times of shared files, by which the --on-complete command knows that they need no second reading.
+  if (const auto& lock = context_.config.switch_lock; lock && download_ && completed() && !lock->is_free(head()->name))
+    return prune_at_ = now + kCommandsTurn;
   const bool complete = removal_ ? removal_->is_recorded() : holding()->completed();
   const Status committed = complete ? holding()->commit() : Status{};
   const Result<Time> next =
@@ -469,6 +484,14 @@ Status Keeper::drop_unfinished() {
 void Keeper::flush() {
   if (index_fetch_) index_fetch_->flush();
   if (holding() != nullptr) note(holding()->commit());
+  prune_at_ = kLongAgo;
+}
+
+void Keeper::leave_bookmark() {
+  if (holding() == nullptr || (problem_ && problem_->kind == Error::Kind::io)) return;
+  records::Bookmark bookmark = holding()->bookmark();
+  if (problem_) bookmark.verdict.reset();
+  records::leave_bookmark(context_.disk, context_.config.state, head().id(), bookmark);
 }
 
 // ---- Failures ----

@@ -14,7 +14,8 @@ class Keeper {
  public:
   struct Released {
     std::unique_ptr<SavedVersion> version;
-    std::shared_ptr<Location> location;  // null unless it is being served
+    std::shared_ptr<Location> location;   // null unless it is being served
+    std::optional<inspect::Proof> proof;  // of the tree that OUT/NAME shows, by that location's index
   };
 
   Keeper(const Context& context, History& history) : context_(context), history_(history) {}
@@ -39,6 +40,8 @@ class Keeper {
   // Does one short piece of work, and returns when to come back.
   Time step(Time now);
   void flush();
+  // The peer has been told to stop.
+  void leave_bookmark();
   // Removes a little of the earlier versions, and returns when to come back.
   Time prune(Time now);
   // Leaves only the few unfinished versions that are of most use.
@@ -66,6 +69,7 @@ class Keeper {
   // Returns whether it is known yet which seeds answer.
   bool find_seeds();
   Status hold();
+  Result<records::Bookmark> take_bookmark();
   Status begin_removal();
   // Programs read OUT/NAME, so where that exists a version is not only served in place, but copied there.
   Status leave_place_if_out_exists();

@@ -9,7 +9,7 @@ constexpr Duration kLookEvery = 5s;
 
 OriginFeed::OriginFeed(const Context& context, const Ledger& ledger, std::shared_ptr<Location> location)
     : outputs_(context.outputs),
-      overheard_{static_cast<const Shared&>(context), *this, context.server},
+      overheard_{static_cast<const Shared&>(context), *this, context.server, context.proofs},
       ledger_(ledger),
       location_(std::move(location)),
       reader_(context.disk, *location_->index, ledger.origin),

@@ -65,7 +65,8 @@ struct Config {
   std::vector<std::string> only;                // the patterns of --only
 };
 
-// Pruning reads all of the old version, so a peer that has been told to stop leaves it for its next start.
+// Pruning reads all of the old version, so a peer that has been told to stop leaves it for its next start, with a
+// bookmark for its checks. That store must not be used again.
 enum class Pruning : std::uint8_t { finish, leave };
 
 class Store {
@@ -89,7 +90,7 @@ class Store {
   void close(Pruning pruning);
   // Whether all that is done, but for bundles that have hung.
   [[nodiscard]] bool closed(Time now) const;
-  // The same for an owner with one thread. The store may be used again afterwards.
+  // The same for an owner with one thread.
   void flush(Time now, Pruning pruning = Pruning::finish);
 
  private:

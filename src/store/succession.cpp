@@ -75,6 +75,11 @@ void Succession::choose(const Test& obtainable, const std::optional<VersionId>& 
   mended_ = mending == chosen && history_.find(chosen)->ledger().in_out() ? mending : std::nullopt;
   const bool opened = keeper_.ready(), completed = keeper_.completed();
   if (Keeper::Released old = keeper_.release(); old.version) {
+    if (old.proof) {
+      sentry_.emplace(context_, old.version->ledger(), old.location->index, std::move(old.proof));
+      watched_ = old.version->head().id();
+      unrecorded_ = false;
+    }
     if (opened) lender_.inherit(*old.version, std::move(old.location));
     const Ledger& ledger = old.version->ledger();
     if (ledger.whole() && !ledger.in_out() && completed) {  // nothing watches files that were served in place
@@ -269,7 +274,10 @@ bool Succession::close_step(Time now, Pruning pruning) {
   if (!keeper_.ready()) keeper_.step(now);
   if (std::exchange(record_at_, kNever) != kNever) std::ignore = record_others();
   keeper_.flush();
-  if (pruning == Pruning::leave) return false;
+  if (pruning == Pruning::leave) {
+    keeper_.leave_bookmark();
+    return false;
+  }
   pinned_.clear();
   lend_others();
   return keeper_.prune(now) <= now;

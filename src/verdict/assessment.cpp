@@ -32,7 +32,8 @@ void judge(Peer& peer, const Targets& targets, const Goal& goal, bool all_withdr
   const Standing standing = targets.judge(peer);
   peer.unconcerned =
       !goal.bundle.empty() && standing.targets == 0 && !standing.holds_more && standing.state == State::verified;
-  peer.own_state = standing.state;
+  const bool is_second_hand = goal.live && peer.row.status.verified_at;
+  peer.own_state = std::min(standing.state, is_second_hand ? State::checking : State::verified);
   const State state = peer.state = shown_state(peer, goal, all_withdrawn);
   const double rate = standing.bytes_per_second;
 

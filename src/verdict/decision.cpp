@@ -1,6 +1,6 @@
 #include "verdict/decision.hpp"
 
-#include <fmt/format.h>
+#include <fmt/chrono.h>
 
 #include "base/words.hpp"
 
@@ -104,6 +104,20 @@ class Decision {
     if (!left.empty()) say(fmt::format("It may still be on: {}.", first_few(left)));
   }
 
+  void count_rereading() {
+    std::size_t machines = 0;
+    std::uint64_t earliest = UINT32_MAX;
+    for (const Peer& peer : all_.peers) {
+      if (!peer.stands_for_name || peer.state != State::verified || !peer.row.status.verified_at) continue;
+      ++machines;
+      earliest = std::min(earliest, *peer.row.status.verified_at);
+    }
+    if (machines == 0) return;
+    say(fmt::format(
+        "Restarted, and counted by their last check until the next has ended: {}, the oldest as of {:%F %H:%M} UTC.",
+        machines, fmt::gmtime(static_cast<std::time_t>(earliest))));
+  }
+
   void count() {
     const std::size_t needed = all_.expected > 0 ? all_.expected : all_.fleet.peers, verified = all_.fleet.verified;
     const bool by_roster = !goal_.roster.empty() && needed == all_.fleet.peers + all_.missing.size();
@@ -121,6 +135,7 @@ class Decision {
                       verified - off.machines, off.machines,
                       latest == earliest ? latest : fmt::format("{} to {}", latest, earliest)));
     }
+    count_rereading();
     if (all_.unconcerned > 0)
       say(fmt::format("Left out, since {} is not meant for them: {}.", goal_.bundle, all_.unconcerned));
     if (!all_.relays.empty()) say(fmt::format("Relays, which install nothing: {}.", first_few(all_.relays)));

@@ -3,6 +3,7 @@
 #include "base/random.hpp"
 #include "bundle/names.hpp"
 #include "disk/files.hpp"
+#include "inspect/proof.hpp"
 
 namespace kestrel::verify {
 namespace {
@@ -19,14 +20,11 @@ Status as_status(const std::vector<Difference>& differences) {
 
 SteadyCopy::Marks SteadyCopy::marks(disk::FileSystem& disk, const bundle::Tree& tree) const {
   Marks all;
-  const auto add = [](std::uint64_t& digest, std::uint64_t number, std::int64_t time_ns) {
-    digest = Random::mix(Random::mix(digest + number) + static_cast<std::uint64_t>(time_ns));
-  };
   for (std::uint32_t entry = 0; entry < tree.entries().size(); ++entry) {
     if (tree.entries()[entry].kind != bundle::Entry::Kind::file) continue;
     const disk::Stat stat = disk.stat(disk::join(tree_, tree.path(entry))).value_or(disk::Stat{});
-    add(all.written, stat.size, stat.modified_ns);
-    add(all.touched, stat.inode, stat.changed_ns);
+    all.written = Random::mix(Random::mix(all.written + stat.size) + static_cast<std::uint64_t>(stat.modified_ns));
+    all.touched += inspect::mark_of(entry, stat);
   }
   return all;
 }
@@ -36,11 +34,12 @@ Status SteadyCopy::check_dates(const Marks& now) const {
   return failure(Error::Kind::damaged, "the files in {} have been changed or replaced", bundle::shown(tree_));
 }
 
-Result<std::string> SteadyCopy::prove(disk::FileSystem& disk) {
+Result<std::string> SteadyCopy::prove(disk::FileSystem& disk, std::optional<std::uint64_t> just_read) {
   const bundle::Index index = KESTREL_TRY(records::read_index(disk, state_, head_));
   tree_ = KESTREL_TRY(disk.resolve(path_));
   proven_ = marks(disk, index.tree);
-  KESTREL_TRY(as_status(compare(disk, tree_, index, {}, {}, pause_, on_flaws_)));
+  KESTREL_TRY(as_status(proven_.touched == just_read ? compare_names(disk, tree_, index)
+                                                     : compare(disk, tree_, index, {}, {}, pause_, on_flaws_)));
   KESTREL_TRY(check_dates(marks(disk, index.tree)));
   return tree_;
 }

@@ -18,7 +18,8 @@ class SteadyCopy {
   [[nodiscard]] const std::string& path() const { return path_; }
 
   // Returns the tree to which the path leads now, after reading every byte of it. An extra file is no fault.
-  Result<std::string> prove(disk::FileSystem& disk);
+  // Files that still have the marks with which the store has just read them are not read again.
+  Result<std::string> prove(disk::FileSystem& disk, std::optional<std::uint64_t> just_read = std::nullopt);
   // Fails if a file of that tree has been written since, even with the right bytes.
   Status check_unchanged(disk::FileSystem& disk);
 
@@ -26,7 +27,7 @@ class SteadyCopy {
   // Digests of what the disk says of all the files.
   struct Marks {
     std::uint64_t written = 0;  // sizes and dates
-    std::uint64_t touched = 0;  // inodes and times of change, which another tree's links to them move too
+    std::uint64_t touched = 0;  // their inspect::mark_of, which another tree's links to them move too
   };
   [[nodiscard]] Marks marks(disk::FileSystem& disk, const bundle::Tree& tree) const;
   [[nodiscard]] Status check_dates(const Marks& now) const;

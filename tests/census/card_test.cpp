@@ -20,6 +20,13 @@ PeerStatus status(bool verified, double progress = 0.5) {
   return {"laptop", "camp", {{"maps", 3, 77, 1000, verified, false, Obstacle::none, 1, progress, 1e6}}};
 }
 
+TEST(Card, SaysWhenAVerdictThatItKeepsWasGiven) {
+  PeerStatus kept = status(true);
+  EXPECT_FALSE(Card::parse(*signer(1).describe(kept).card).value().status.verified_at);
+  kept.verified_at = 1'800'000'000;
+  EXPECT_EQ(Card::parse(*signer(1).describe(kept).card).value().status.verified_at, kept.verified_at);
+}
+
 // A watcher's roster, fed as if by several branches of its tree.
 struct Watcher {
   explicit Watcher(std::uint32_t name = 100) : roster(name, true) {}

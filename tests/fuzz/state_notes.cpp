@@ -2,6 +2,7 @@
 // given.
 #include <cstdlib>
 
+#include "records/bookmark.hpp"
 #include "records/passed.hpp"
 #include "records/past.hpp"
 #include "records/slice_hashes.hpp"
@@ -19,6 +20,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   store::OldWishes{}.parse(input);
   std::ignore = disk::Given::parse(input);
   bundle::SliceHashes hashes;
+  std::ignore = records::Bookmark::parse(input);
   records::parse_slice_hashes(input, {.segments = {{}, {.slice_checks = {1, 2}}}}, hashes);
   if (hashes.contains(0) || (hashes.contains(1) && hashes[1].size() != 2)) std::abort();
 

@@ -48,6 +48,10 @@ class Program final : private sim::Tap {
     finish_.reset();
     completions_.clear();
   }
+  void shut_down() {
+    storage.close(now());
+    kill(true);
+  }
   void freeze_for(Duration time) { host.pause_until(now() + time); }
 
   // An empty tree withdraws the name.

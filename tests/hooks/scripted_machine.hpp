@@ -97,7 +97,7 @@ class ScriptedMachine final : private Ports {
     answer_ = std::move(answer);
   }
 
-  void prove(const bundle::SignedHead& head, const std::string& path) override {
+  void prove(const bundle::SignedHead& head, const std::string& path, std::optional<std::uint64_t> /*marks*/) override {
     answer_after(read_time, [this, head, path] { runner->on_proven(now, proof(head, path)); });
   }
   Result<Process> start(const bundle::SignedHead& head, const std::string& tree, std::uint32_t attempt) override {

@@ -3,6 +3,7 @@
 
 #include <gtest/gtest.h>
 
+#include "inspect/proof.hpp"
 #include "publish/publish.hpp"
 #include "sim/memory_disk.hpp"
 #include "sim/must.hpp"
@@ -58,6 +59,15 @@ TEST_F(SteadyCopyTest, AnUntouchedCopyIsNotReadASecondTime) {
   disk.flip("/first/dosage", 0);  // only a reading could find this
   EXPECT_TRUE(copy->check_unchanged(disk));
   EXPECT_FALSE(copy->prove(disk));
+}
+
+TEST_F(SteadyCopyTest, TheStoresReadingServesOnlyWhileTheFilesAreAsItSawThem) {
+  const std::uint64_t marks = inspect::mark_of(1, must(disk.stat("/first/dosage")));
+  const std::uint64_t read_before = disk.counts().bytes_read_back;
+  EXPECT_TRUE(copy->prove(disk, marks));
+  EXPECT_EQ(disk.counts().bytes_read_back, read_before);
+  disk.edit("/first/dosage", 0, as_bytes("ten"), true);
+  EXPECT_FALSE(copy->prove(disk, marks));
 }
 
 }  // namespace

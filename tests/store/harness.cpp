@@ -139,7 +139,13 @@ void Peer::stop() {
   requests_.clear();
   transfers_.clear();
   blocked.reset();
+  unchanged.reset();
   disk.restart();
+}
+
+void Peer::shut_down() {
+  store_->flush(now_, Pruning::leave);
+  stop();
 }
 
 void Peer::offer(const Release& release) {
@@ -162,7 +168,7 @@ void Peer::publish(const Release& release, const std::string& top) {
 }
 
 void Peer::settle() {
-  for (int steps = 0; store_ && disk.running(); ++steps) {
+  for (int steps = 0; store_ && disk.running() && !(interrupts && interrupts()); ++steps) {
     ASSERT_LT(steps, kStepsInATickMax) << "the store never rests";
     for (; !requests_.empty(); requests_.pop_front()) store_->submit(std::move(requests_.front()));
     const Time next = std::min(store_->step(Lane::serve, now_), store_->step(Lane::work, now_));
@@ -337,6 +343,7 @@ void Peer::hear(const Lost& notice) {
   Transfer& transfer = transfers_.at(notice.version);
   (notice.fetch ? lost : given_up) += notice.segments.size();
   transfer.completed = false;
+  unchanged.reset();
   for (const std::uint32_t segment : notice.segments) {
     transfer.held.set(segment, false);
     if (!notice.fetch) continue;

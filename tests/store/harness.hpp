@@ -64,12 +64,14 @@ class Peer : private Outputs {
   std::size_t puts_left = SIZE_MAX;  // after these, segments get their packets but are not finished
   std::set<std::string> tolerated;   // paths that a user has added to a bundle
   std::function<void()> between_steps;
+  std::function<bool()> interrupts;  // ends `run` between two steps
   bool meddled = false;  // a user has written in the midst of this step, perhaps after the store's last look
 
   // What has been heard, through all restarts.
   std::vector<std::string> remarks;
   std::vector<Discarded> discards;
   std::optional<Error> blocked;
+  std::optional<Unchanged> unchanged;  // while it stands
   std::size_t completions = 0, puts = 0, lost = 0, given_up = 0, discards_at_completion = 0;
   std::size_t modifications = 0;
   std::uint64_t recalled_packets = 0, recalled_bytes = 0, put_bytes = 0, lists_wanted = 0;
@@ -78,6 +80,8 @@ class Peer : private Outputs {
   // Kills any running store first.
   Status start();
   void stop();
+  // As on a signal, where `stop` is a kill.
+  void shut_down();
   Store& store() { return *store_; }
   // The swarm has this version. It must outlive the Peer.
   void offer(const Release& release);
@@ -140,6 +144,7 @@ class Peer : private Outputs {
   void hear(const Progress& notice);
   void hear(const Discarded& notice);
   void hear(const Completed& notice);
+  void hear(const Unchanged& notice) { unchanged = notice; }
   void hear(const Watched& /*notice*/) {}
   void hear(const Blocked& notice);
   void hear(const Passed& /*notice*/) {}

@@ -34,7 +34,8 @@ Eviction::Visit::Visit(const Context& home, const std::string& out, std::unique_
       config(with_out(home.config, out)),
       context{{home.disk, config, home.whole_sync, home.originals, home.room, home.stuck, home.installed},
               home.outputs,
-              home.server},
+              home.server,
+              home.proofs},
       judgement(home, history, out),
       retention(context, out, target.head->name, judgement) {
   judgement.set_target(target);
@@ -97,7 +98,7 @@ Result<bool> Eviction::clear_own_folder(const Ledger& target) {
     if (!gone && gone.error().kind == Error::Kind::no_space && shown.index) {
       const std::string memo =
           paths::memos(context_.config.out, target.head->name) + std::string(paths::kBootMemoSuffix);
-      in_place_.emplace(context_.disk, shown, Pruner::Others{{""}, empty_}, Pruner::Goal::withdraw, memo);
+      in_place_.emplace(context_, shown, Pruner::Others{{""}, empty_}, Pruner::Goal::withdraw, memo);
     }
     KESTREL_TRY(Status(gone));
   }

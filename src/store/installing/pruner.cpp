@@ -23,8 +23,9 @@ bool is_scrap(disk::FileSystem& disk, const std::string& path) {
 
 }  // namespace
 
-Pruner::Pruner(disk::FileSystem& disk, Earlier tree, Others others, Goal goal, std::string boot_memo)
-    : disk_(disk),
+Pruner::Pruner(const Context& context, Earlier tree, Others others, Goal goal, std::string boot_memo)
+    : disk_(context.disk),
+      proofs_(context.proofs),
       tree_(std::move(tree)),
       index_(*tree_.index),
       others_(std::move(others)),
@@ -93,10 +94,11 @@ std::string Pruner::path_of(std::uint32_t entry) const { return disk::join(tree_
 
 // ---- Finding out whose work each file is ----
 
-bool Pruner::has_other_name(std::uint32_t entry, const disk::Stat& stat) {
-  return std::ranges::any_of(others_.tops, [&](const std::string& top) {
-    return inspect::same_file(disk_, stat, disk::join(top, index_.tree.path(entry)));
-  });
+std::optional<std::string> Pruner::other_name(std::uint32_t entry, const disk::Stat& stat) {
+  for (const std::string& top : others_.tops) {
+    if (std::string path = disk::join(top, index_.tree.path(entry)); inspect::same_file(disk_, stat, path)) return path;
+  }
+  return std::nullopt;
 }
 
 bool Pruner::is_read_database(std::uint32_t entry, const disk::Stat& stat) {
@@ -105,7 +107,7 @@ bool Pruner::is_read_database(std::uint32_t entry, const disk::Stat& stat) {
 
 Status Pruner::on_file(std::uint32_t entry, const disk::Stat& stat) {
   digests_[entry] = inspect::Proof::digest(stat);
-  if (has_other_name(entry, stat)) {
+  if (other_name(entry, stat)) {
     findings_[entry] = Finding::shared;
     return {};
   }
@@ -246,15 +248,22 @@ Status Pruner::choose(std::uint32_t entry, std::vector<Disposal::Item>& items) {
   const auto found = disk_.stat(path);
   if (!found) return disk::means_absent(found.error()) ? Status{} : tl::unexpected(found.error());
 
+  const std::optional<std::string> other = shared ? other_name(entry, *found) : std::nullopt;
   // A program that still has the old files open may write at any time, and may have since they were checked.
   // On FUSE a writer shows only on the name that it opened.
   bool goes = !is_file ? disk_.read_link(path) == signed_entry.target
-              : shared ? has_other_name(entry, *found) && !(disk_.may_lack_modes(path) && disk::has_writer(disk_, path))
+              : shared ? other && !(disk_.may_lack_modes(path) && disk::has_writer(disk_, path))
                        : inspect::Proof::digest(*found) == digests_[entry] && !disk::has_writer(disk_, path);
   goes = goes && (principal == path || !disk::has_writer(disk_, principal));
   goes = goes && !(is_file && !shared && goal_ == Goal::prune && is_read_database(entry, *found));
   if (goes && is_file && !shared) KESTREL_TRY(check_writers_show(path));
-  goes ? items.push_back({index_.tree.path(entry), *found, shared}) : wait_for(path);
+  const Disposal::Item item{index_.tree.path(entry), *found, shared};
+  if (goes && shared) {
+    dispose_of({&item, 1});
+    if (const auto after = disk_.stat(*other)) proofs_.note_touch(item.relative, *found, *after);
+  } else {
+    goes ? items.push_back(item) : wait_for(path);
+  }
   return {};
 }
 

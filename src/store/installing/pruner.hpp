@@ -22,7 +22,7 @@ class Pruner : private inspect::Survey::Visitor {
   };
 
   // The tree's index need only be a guess at what it holds. `boot_memo` is for has_outlasted_programs.
-  Pruner(disk::FileSystem& disk, Earlier tree, Others others, Goal goal, std::string boot_memo);
+  Pruner(const Context& context, Earlier tree, Others others, Goal goal, std::string boot_memo);
 
   // Does a little, and returns whether the pass is over.
   Result<bool> step();
@@ -57,7 +57,7 @@ class Pruner : private inspect::Survey::Visitor {
   Status on_failure(std::uint32_t entry, const Error& error) override;
 
   [[nodiscard]] std::string path_of(std::uint32_t entry) const;
-  bool has_other_name(std::uint32_t entry, const disk::Stat& stat);
+  std::optional<std::string> other_name(std::uint32_t entry, const disk::Stat& stat);
   bool is_read_database(std::uint32_t entry, const disk::Stat& stat);
   void sort_stranger(const std::string& path);
   Status check(std::uint32_t segment);
@@ -66,7 +66,7 @@ class Pruner : private inspect::Survey::Visitor {
   void keep_companions_of_work();
   void begin(Stage stage);
   void remove_some_files();
-  // Adds a file or link to `items`, if it is to go.
+  // Adds a file or link to `items`, if it is to go. A name of a shared file goes at once.
   Status choose(std::uint32_t entry, std::vector<Disposal::Item>& items);
   Status check_writers_show(const std::string& path);
   void remove_scrap(const std::string& path);
@@ -76,6 +76,7 @@ class Pruner : private inspect::Survey::Visitor {
   void note(Status status);
 
   disk::FileSystem& disk_;
+  inspect::Proofs& proofs_;
   Earlier tree_;
   const bundle::Index& index_;
   Others others_;

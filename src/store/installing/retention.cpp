@@ -146,7 +146,7 @@ Result<bool> Retention::start_next(Time now, const std::shared_ptr<const bundle:
   left_[home_.folder] = std::move(left);
   glance_.emplace(context_.disk, home_.folder);  // also at one that is to go, since some of it may stay
   look_at_ = now;
-  pruner_.emplace(context_.disk, std::move(tree), std::move(others), goal, home_.memo(paths::kBootMemoSuffix));
+  pruner_.emplace(context_, std::move(tree), std::move(others), goal, home_.memo(paths::kBootMemoSuffix));
   return true;
 }
 

@@ -1,5 +1,7 @@
 #include "store/serving/scrubber.hpp"
 
+#include <utility>
+
 #include "bundle/stream.hpp"
 
 namespace kestrel::store {
@@ -11,12 +13,44 @@ constexpr Duration kRest = 24h;
 constexpr std::int64_t kBytesPerSecond = 4'000'000, kFilesPerSecond = 40;
 constexpr Duration kRetryDelayMin = 5s;
 constexpr Duration kRetryDelayMax = 10min;
+constexpr Duration kSurveyDelayMax = 5s;
 constexpr Duration kLeasePause = 100ms;
 
 }  // namespace
 
 Scrubber::Scrubber(disk::FileSystem& disk, const Location& location)
-    : disk_(disk), location_(location), index_(*location.index), proof_(index_) {}
+    : Scrubber(disk, location, inspect::Proof(*location.index)) {}
+
+Scrubber::Scrubber(disk::FileSystem& disk, const Location& location, inspect::Proof proof)
+    : disk_(disk), location_(location), index_(*location.index), proof_(std::move(proof)) {}
+
+void Scrubber::resume(const records::Bookmark& bookmark, std::int64_t proven_ns) {
+  verdict_ = bookmark.verdict;
+  proof_.resume(bookmark.read);
+  proof_.carry_on_from(verdict_ ? verdict_->changed_ns : proven_ns);
+}
+
+void Scrubber::uphold_verdict(Outputs& outputs, const VersionId& version) {
+  upheld_ = verdict_ && verdict_->marks == proof_.first_marks() && !proof_.written();
+  upheld_ ? outputs.notify(Unchanged{version, verdict_->given_ns}) : verdict_.reset();
+}
+
+bool Scrubber::drop_verdict() {
+  verdict_.reset();
+  return std::exchange(upheld_, false);
+}
+
+std::optional<std::uint64_t> Scrubber::marks() const {
+  return inspect::times_show_writes(disk_, location_.top, index_.tree) ? std::optional(proof_.marks()) : std::nullopt;
+}
+
+records::Bookmark Scrubber::bookmark(bool completed) const {
+  using Verdict = records::Bookmark::Verdict;
+  const std::optional<std::uint64_t> all = marks();
+  if (!all) return {};
+  if (completed) return {.verdict = Verdict{*all, proof_.changed_ns()}};
+  return {proof_.segment_marks(), upheld_ ? Verdict{*all, proof_.changed_ns(), verdict_->given_ns} : verdict_};
+}
 
 Result<inspect::SegmentCheck> Scrubber::check(std::uint32_t segment, const inspect::OnPass& on_pass) {
   Result<inspect::SegmentCheck> check =
@@ -45,6 +79,10 @@ Status Scrubber::retry_cached() {
   }
   while (!proof_.cached().empty()) proof_.suspect(proof_.cached().begin()->first);
   return {};
+}
+
+bool Scrubber::reads_first(Time now, bool counts) const {
+  return surveyed_once() && proof_.has_suspects() && !(counts && now - kSurveyDelayMax > survey_at_);
 }
 
 Time Scrubber::retry_failed(Time now, const Bitmap& held) {

@@ -5,7 +5,7 @@
 // finds what no file's times show: decay, and forged dates.
 #pragma once
 
-#include "inspect/proof.hpp"
+#include "records/bookmark.hpp"
 #include "store/serving/server.hpp"
 
 namespace kestrel::store {
@@ -13,6 +13,20 @@ namespace kestrel::store {
 class Scrubber {
  public:
   Scrubber(disk::FileSystem& disk, const Location& location);
+  // Carries on from a proof of the same files.
+  Scrubber(disk::FileSystem& disk, const Location& location, inspect::Proof proof);
+
+  // Before the first look. `proven_ns` is as for Proof::carry_on_from.
+  void resume(const records::Bookmark& bookmark, std::int64_t proven_ns);
+  [[nodiscard]] bool has_verdict() const { return verdict_.has_value(); }
+  // Call when the first survey has found no fault. Sends Unchanged, if it has borne out the bookmark's verdict.
+  void uphold_verdict(Outputs& outputs, const VersionId& version);
+  // Returns whether it had been upheld.
+  bool drop_verdict();
+  // A check that has `completed` is not resumed, so the next start begins another.
+  [[nodiscard]] records::Bookmark bookmark(bool completed) const;
+  // For Completed.
+  [[nodiscard]] std::optional<std::uint64_t> marks() const;
 
   inspect::Proof& proof() { return proof_; }
   [[nodiscard]] const inspect::Proof& proof() const { return proof_; }
@@ -28,6 +42,9 @@ class Scrubber {
   // When the next survey of names and times is due.
   [[nodiscard]] Time survey_at() const { return survey_at_; }
   [[nodiscard]] bool surveyed_once() const { return survey_at_ != kLongAgo; }
+  // Whether suspects go before the next survey, whose findings would only put their checks off. A copy that `counts` as
+  // complete cannot wait long for one.
+  [[nodiscard]] bool reads_first(Time now, bool counts) const;
   void end_survey(Time next_at) { survey_at_ = next_at; }
 
   // Makes the segments that are not `held` suspects now and then, since the fault may pass. Returns when to come back.
@@ -40,6 +57,8 @@ class Scrubber {
   const Location& location_;
   const bundle::Index& index_;
   inspect::Proof proof_;
+  std::optional<records::Bookmark::Verdict> verdict_;
+  bool upheld_ = false;
   Time survey_at_ = kLongAgo;
   std::uint32_t next_ = 0;  // segment
   Time due_at_ = kNever;

@@ -11,12 +11,13 @@ constexpr Duration kPauseAfterFlaw = 50ms;  // a database in use would otherwise
 
 }  // namespace
 
-Sentry::Sentry(const Context& context, const Ledger& ledger, std::shared_ptr<const bundle::Index> index)
+Sentry::Sentry(const Context& context, const Ledger& ledger, std::shared_ptr<const bundle::Index> index,
+               std::optional<inspect::Proof> proof)
     : context_(context),
       head_(ledger.head),
       path_(ledger.path),
       location_{.index = std::move(index), .top = ledger.path},
-      scrubber_(context.disk, location_),
+      scrubber_(context.disk, location_, proof ? std::move(*proof) : inspect::Proof(*location_.index)),
       watcher_(context.disk, location_.index->tree, scrubber_.proof(), ledger.path),
       right_(ledger.held.size()) {
   right_.set_range(0, right_.size(), true);

@@ -10,7 +10,9 @@ namespace kestrel::store {
 
 class Sentry {
  public:
-  Sentry(const Context& context, const Ledger& ledger, std::shared_ptr<const bundle::Index> index);
+  // `proof` is what this process knew of the files while they were the target.
+  Sentry(const Context& context, const Ledger& ledger, std::shared_ptr<const bundle::Index> index,
+         std::optional<inspect::Proof> proof = std::nullopt);
 
   // Does one short piece of work, and returns when to come back.
   Time step(Time now);
@@ -34,6 +36,7 @@ class Sentry {
   std::string path_;
   Location location_;
   Scrubber scrubber_;
+  inspect::Proofs::Member member_{context_.proofs, location_.index->tree, scrubber_.proof()};
   Watcher watcher_;
   Bitmap right_;
   std::map<std::uint32_t, std::string> wrong_;  // by segment

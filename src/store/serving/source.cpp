@@ -78,7 +78,8 @@ void Source::set_guard(bundle::Guard guard) {
   location_->guard = std::move(guard);
 }
 
-Source::Source(const Context& context, Account& account, std::shared_ptr<Location> location, Place place)
+Source::Source(const Context& context, Account& account, std::shared_ptr<Location> location, Place place,
+               const records::Bookmark& bookmark)
     : context_(context),
       account_(account),
       location_(std::move(location)),
@@ -95,7 +96,7 @@ Source::Source(const Context& context, Account& account, std::shared_ptr<Locatio
   const Ledger& ledger = account.ledger();
   if (ledger.place == place && ledger.path == location_->top) {
     held_ = ledger.held;
-    proof_.carry_on_from(ledger.proven_ns);
+    scrubber_.resume(bookmark, ledger.proven_ns);
   }
   if (place == Place::seed) set_guard(context.config.seed_guard);
   for (auto at = held_.find(false); at < held_.size(); at = held_.find(false, at + 1)) unannounced_.set(at);
@@ -134,7 +135,7 @@ Result<Time> Source::step(Time now) {
   if (proof_.written()) withdraw_completion();
   // The rest may take minutes to read.
   if (recorded_complete() && in_doubt_) KESTREL_TRY(commit());
-  if (scrubber_.surveyed_once() && proof_.has_suspects()) {
+  if (scrubber_.reads_first(now, recorded_complete())) {
     if (const Time steady_at = proof_.steady_at(now); now < steady_at) return steady_at;
     Status checked = check(*proof_.next_suspect());
     if (!checked) withdraw_completion();
@@ -142,7 +143,9 @@ Result<Time> Source::step(Time now) {
     return now;
   }
   const bool held_back = !obstacle_.empty() && complaint_.empty() && account_.ledger().place == place_;
-  const Time finish_at = scrubber_.surveyed_once() && !completed_ && held_.all() && !held_back ? finish_at_ : kNever;
+  const Time finish_at = scrubber_.surveyed_once() && !proof_.has_suspects() && !completed_ && held_.all() && !held_back
+                             ? finish_at_
+                             : kNever;
   if (now >= finish_at) {
     finish_at_ = now + watcher_.pause();
     KESTREL_TRY(finish());
@@ -154,10 +157,24 @@ Result<Time> Source::step(Time now) {
   } else if (const auto round_done = look([](Lookout& lookout) { return lookout.watcher.step(); });
              round_done && round_done->value_or(true)) {
     if (!*round_done) withdraw_completion();
+    const bool was_first = !scrubber_.surveyed_once();
     scrubber_.end_survey(now + watcher_.pause());
+    if (was_first) uphold_verdict();
   }
   if (!hung_ && !watcher_.faults().empty()) withdraw_completion();  // and finish() says why
   return now;
+}
+
+void Source::uphold_verdict() {
+  if (!scrubber_.has_verdict() || !recorded_complete()) return;
+  if (look([place = place_](Lookout& lookout) { return lookout.inspect(place); }) != "") return withdraw_completion();
+  scrubber_.uphold_verdict(context_.outputs, account_.id());
+}
+
+records::Bookmark Source::bookmark() {
+  if (!hung_) lookout_->slices.flush();
+  return look([completed = completed_](Lookout& lookout) { return lookout.scrubber.bookmark(completed); })
+      .value_or(records::Bookmark{});
 }
 
 Status Source::check(std::uint32_t segment) {
@@ -204,7 +221,8 @@ bool Source::can_serve_from_snapshot(std::uint32_t segment) {
 void Source::withdraw_completion() {
   in_doubt_ = true;
   unsaved_ = unsaved_ || recorded_complete();
-  if (std::exchange(completed_, false)) context_.outputs.notify(Lost{account_.id(), {}, false});
+  const bool was_upheld = scrubber_.drop_verdict();
+  if (std::exchange(completed_, false) || was_upheld) context_.outputs.notify(Lost{account_.id(), {}, false});
 }
 
 void Source::complain(const std::string& problem, bool is_damage) {

@@ -12,7 +12,8 @@ class Source final : public Holding {
  public:
   // If the account's ledger is about these files, they are offered at once, since every read is checked anyway. Those
   // of a new seed are offered as they pass, and the ledger becomes theirs once they all have.
-  Source(const Context& context, Account& account, std::shared_ptr<Location> location, Place place);
+  Source(const Context& context, Account& account, std::shared_ptr<Location> location, Place place,
+         const records::Bookmark& bookmark = {});
 
   // How the files at `top` differ from the tree in names, kinds, sizes, modes or links. Empty if they do not.
   static std::string find_difference(disk::FileSystem& disk, const std::string& top, const bundle::Tree& tree,
@@ -24,6 +25,7 @@ class Source final : public Holding {
   void doubt(std::uint32_t segment) override;
   [[nodiscard]] bool completed() const override { return completed_; }
   void withdraw_completion() override;
+  records::Bookmark bookmark() override;
 
   // Why it cannot count as complete, however sound its files are. Empty if nothing is against that.
   void set_obstacle(const std::string& obstacle);
@@ -60,6 +62,7 @@ class Source final : public Holding {
   [[nodiscard]] bool has_snapshot() const;
   // For a segment that the files have lost.
   bool can_serve_from_snapshot(std::uint32_t segment);
+  void uphold_verdict();
   Status finish();
   [[nodiscard]] bool recorded_complete() const {
     return account_.ledger().place == place_ && account_.ledger().complete;

@@ -5,6 +5,7 @@
 
 #include <utility>
 
+#include "records/bookmark.hpp"
 #include "records/ledger.hpp"
 #include "store/shared/context.hpp"
 
@@ -90,6 +91,8 @@ class Holding {
   // Whether Completed has been sent, and still stands.
   [[nodiscard]] virtual bool completed() const = 0;
   virtual void withdraw_completion() = 0;
+  // What the next start may carry on from.
+  virtual records::Bookmark bookmark() { return {}; }
 };
 
 }  // namespace kestrel::store

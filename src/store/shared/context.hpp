@@ -2,6 +2,7 @@
 #pragma once
 
 #include "disk/whole_sync.hpp"
+#include "inspect/proof.hpp"
 #include "records/ledger.hpp"
 #include "records/paths.hpp"
 #include "records/stuck_list.hpp"
@@ -36,6 +37,7 @@ struct Shared {
 struct Context : Shared {
   Outputs& outputs;
   Server& server;
+  inspect::Proofs& proofs;
 };
 
 }  // namespace kestrel::store

@@ -46,6 +46,8 @@ class Stager {
   Result<Time> check_suspect(Time now);
 
   Status commit();
+  // Segments that have passed may not be read again by the next process.
+  void save_slices() { slices_.flush(); }
   // The next commit must save the ledger.
   void mark_unsaved() { unsaved_ = true; }
   void lose(const std::vector<std::uint32_t>& segments, const std::string& reason);

@@ -69,19 +69,12 @@ void TreeWriter::end() {
   to_reshape_.clear();
 }
 
-void TreeWriter::note_touch(std::uint32_t entry, const disk::Stat& before, const disk::Stat& after) {
-  proof_.observe(entry, before);
-  // Any write would have moved its time of modification.
-  const bool alone = inspect::is_stamped(after) && after.modified_ns == before.modified_ns &&
-                     after.size == before.size && after.inode == before.inode && !inspect::coarsely_dated(after);
-  proof_.changed_by_store(entry, after, alone);
-}
-
 void TreeWriter::note_link(std::uint32_t entry, const disk::Stat& before, const disk::Stat& after) {
   linked_.set(entry);
   to_reshape_.erase(entry);
   if (inspect::is_stamped(before)) account_.inherit_stamp(before.modified_ns);
-  note_touch(entry, before, after);
+  proof_.touched_by_store(entry, before, after);
+  context_.proofs.note_touch(index_.tree.path(entry), before, after);
 }
 
 void TreeWriter::keep_date(std::uint32_t entry, const std::string& top, std::int64_t modified_ns) {
@@ -216,12 +209,12 @@ Status TreeWriter::write_slice(const bundle::Slice& slice, ByteView bytes, const
 
 Status TreeWriter::modify(std::uint32_t entry, disk::File& file, const std::function<Status()>& change) {
   KESTREL_TRY(choose_stamp());
-  // A file within one segment needs no lease: all of it is read back afterwards.
+  // A file needs no lease if all of it is to be read back afterwards.
   const auto [first, end] = index_.segments_of(entry);
-  const bool spans_segments = end - first > 1;
+  const bool keeps_proof = end - first > 1 || (end > first && proof_.is_resumed(first));
   std::unique_lock gate(location_.gate, std::defer_lock);
-  if (spans_segments) gate.lock();
-  const bool leased = spans_segments && file.begin_lease();
+  if (keeps_proof) gate.lock();
+  const bool leased = keeps_proof && file.begin_lease();
 
   const Result<disk::Stat> before = file.stat();
   Status changed = before ? change() : tl::unexpected(before.error());
@@ -268,7 +261,7 @@ Result<std::unique_ptr<disk::File>> TreeWriter::open_to_write(std::uint32_t entr
   if (!reading.set_mode(before.mode | 0200)) return file;
   file = open_once();
   KESTREL_TRY(reading.set_mode(before.mode));
-  note_touch(entry, before, KESTREL_TRY(reading.stat()));
+  proof_.touched_by_store(entry, before, KESTREL_TRY(reading.stat()));
   return file;
 }
 

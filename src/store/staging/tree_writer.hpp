@@ -84,8 +84,6 @@ class TreeWriter : private inspect::Survey::Visitor {
   Result<std::unique_ptr<disk::File>> open_to_write(std::uint32_t entry, disk::File& reading);
   // Puts a copy in the place of a file that has other names.
   Status unshare(std::uint32_t entry, disk::File& shared);
-  // The store has changed a file's mode or names, and not its bytes.
-  void note_touch(std::uint32_t entry, const disk::Stat& before, const disk::Stat& after);
   [[nodiscard]] bool has_bytes(const std::string& top, const bundle::Slice& slice, ByteView bytes) const;
   [[nodiscard]] std::string path_of(std::uint32_t entry) const;
   disk::File& keep_open(std::uint32_t entry, std::unique_ptr<disk::File> file);
