@@ -4,10 +4,22 @@
 #include <utility>
 
 namespace kestrel {
+namespace {
+
+constexpr Duration kLookForProgressEvery = 250ms;
+
+// Of the job that this thread is stepping.
+thread_local std::atomic<bool>* moved = nullptr;  // NOLINT(cppcoreguidelines-avoid-non-const-global-variables)
+
+}  // namespace
+
+void Schedule::note_progress() {
+  if (moved != nullptr) moved->store(true, std::memory_order_relaxed);
+}
 
 Schedule::JobId Schedule::add(Job job) {
   const std::scoped_lock lock(mutex_);
-  entries_.push_back({std::move(job)});
+  entries_.emplace_back(std::move(job));
   return entries_.size() - 1;
 }
 
@@ -76,8 +88,11 @@ Time Schedule::step(Time now) {
     Entry& entry = entries_[job];
     dequeue(entry);
     running_.emplace(job, now);
+    entry.moved_at = now;
     lock.unlock();
+    std::atomic<bool>* const outer = std::exchange(moved, &entry.moved);
     const Time next = entry.job.step(now);
+    moved = outer;
     lock.lock();
     running_.erase(job);
     if (std::exchange(entry.hung, false)) entry.job.on_hang(false);
@@ -91,11 +106,11 @@ Time Schedule::find_hung(Time now) {
   const std::scoped_lock lock(mutex_);
   Time next = kNever;
   for (const auto& [job, since] : running_) {
-    if (now < since + patience_) {
-      next = std::min(next, since + patience_);
-    } else if (!std::exchange(entries_[job].hung, true)) {
-      entries_[job].job.on_hang(true);
-    }
+    Entry& entry = entries_[job];
+    if (entry.moved.exchange(false)) entry.moved_at = now;
+    const bool hung = now >= entry.moved_at + patience_;
+    if (std::exchange(entry.hung, hung) != hung) entry.job.on_hang(hung);
+    next = std::min({next, now + kLookForProgressEvery, hung ? kNever : entry.moved_at + patience_});
   }
   return next;
 }

@@ -2,6 +2,7 @@
 // and no job is ever stepped by two, so a job that blocks in the kernel holds up only itself. Thread-safe.
 #pragma once
 
+#include <atomic>
 #include <deque>
 #include <functional>
 #include <map>
@@ -20,7 +21,8 @@ class Schedule {
   struct Job {
     // Does one short piece of work, and returns when to come back.
     std::function<Time(Time now)> step;
-    // Told true once a step has outlasted the lane's patience, and false when it ends. Must not call the Schedule.
+    // Told true once a step has made no progress for the lane's patience, and false when it has again. Must not call
+    // the Schedule.
     std::function<void(bool hung)> on_hang = [](bool) {};
   };
 
@@ -37,7 +39,9 @@ class Schedule {
 
   // Steps one job, if any is due, and returns when the next one is due.
   Time step(Time now);
-  // Tells the jobs that have hung since the last call, and returns when the next one may have.
+  // From within a step, after a call that might have hung. A long step on a slow machine is then no hang.
+  static void note_progress();
+  // Tells the jobs that have hung since the last call, and returns when to look again.
   Time find_hung(Time now);
   // Whether no job has work to do or to finish, but for steps that began before `given_up_before`.
   [[nodiscard]] bool idle(Time given_up_before) const;
@@ -45,10 +49,13 @@ class Schedule {
  private:
   using Queue = std::multimap<Time, JobId>;
   struct Entry {
+    explicit Entry(Job its) : job(std::move(its)) {}
     Job job;
     std::uint32_t priority = UINT32_MAX;
     std::optional<Queue::iterator> place;  // in the queue of its priority
     bool woken = false, hung = false;      // during a step
+    std::atomic<bool> moved = false;
+    Time moved_at = kLongAgo;  // as far as find_hung has seen
   };
 
   void make_due(JobId job, Time at);

@@ -18,7 +18,7 @@ bool path_before(std::string_view a, std::string_view b) {
 }  // namespace
 
 // `depth` is the parent's place in way_.
-Status Tree::check_place(const Entry& entry, std::size_t depth) const {
+Status Tree::check_place(const NewEntry& entry, std::size_t depth) const {
   const auto refuse = [&](std::string_view why) {
     const std::string folder = path(entry.parent);
     return failure(Error::Kind::bad_input, "{} {}", shown(folder.empty() ? entry.name : disk::join(folder, entry.name)),
@@ -41,7 +41,18 @@ Status Tree::check_place(const Entry& entry, std::size_t depth) const {
   return {};
 }
 
-Status Tree::add(Entry entry) {
+std::string_view Tree::keep(const std::string& name) {
+  constexpr std::size_t kBlockBytesMax = 64 << 10;
+  if (names_.empty() || names_.back().use_count() > 1 ||
+      names_.back()->capacity() - names_.back()->size() < name.size())
+    names_.emplace_back(std::make_shared<std::vector<char>>())
+        ->reserve(std::min(kNameBytesMax + entries_.size(), kBlockBytesMax));
+  std::vector<char>& block = *names_.back();
+  block.insert(block.end(), name.begin(), name.end());
+  return {block.end() - std::ssize(name), block.end()};
+}
+
+Status Tree::add(const NewEntry& entry) {
   if (entries_.size() >= kEntriesMax) {
     return failure(Error::Kind::bad_input, "a bundle may have at most {} files and folders: split it", kEntriesMax);
   }
@@ -66,26 +77,44 @@ Status Tree::add(Entry entry) {
     way_.erase(parent + 1, way_.end());
   }
   way_.push_back({static_cast<std::uint32_t>(entries_.size()), path_bytes});
-  entry.offset = total_bytes();
-  entries_.push_back(std::move(entry));
+  if (entry.kind == Entry::Kind::link) targets_[way_.back().entry] = entry.target;
+  entries_.push_back({entry.kind, entry.executable, entry.parent, total_bytes(), entry.size, keep(entry.name)});
   return {};
 }
 
 std::uint64_t Tree::total_bytes() const { return entries_.empty() ? 0 : entries_.back().offset + entries_.back().size; }
 
-std::string Tree::path(std::uint32_t entry) const {
-  std::string joined = entries_[entry].name;
-  for (std::uint32_t above = entries_[entry].parent; above != 0; above = entries_[above].parent) {
-    joined.insert(0, entries_[above].name + '/');
+// NOLINTNEXTLINE(misc-no-recursion): bounded by the length of a path
+void Tree::write_path(std::uint32_t entry, std::string& out) const {
+  if (const std::uint32_t parent = entries_[entry].parent; parent != 0) {
+    write_path(parent, out);
+    out += '/';
   }
+  out += entries_[entry].name;
+}
+
+std::string Tree::path(std::uint32_t entry) const {
+  std::string joined;
+  write_path(entry, joined);
   return joined;
+}
+
+std::string Tree::target(std::uint32_t entry) const {
+  const auto found = targets_.find(entry);
+  return found == targets_.end() ? "" : found->second;
 }
 
 std::optional<std::uint32_t> Tree::find(std::string_view wanted) const {
   const auto place = [&](const Entry& entry) { return static_cast<std::uint32_t>(&entry - entries_.data()); };
+  std::string joined;
+  const auto path_of = [&](const Entry& entry) -> std::string_view {
+    joined.clear();
+    write_path(place(entry), joined);
+    return joined;
+  };
   const auto found =
-      std::ranges::partition_point(entries_, [&](const Entry& e) { return path_before(path(place(e)), wanted); });
-  if (found == entries_.end() || path(place(*found)) != wanted) return std::nullopt;
+      std::ranges::partition_point(entries_, [&](const Entry& e) { return path_before(path_of(e), wanted); });
+  if (found == entries_.end() || path_of(*found) != wanted) return std::nullopt;
   return place(*found);
 }
 

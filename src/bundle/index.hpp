@@ -18,9 +18,18 @@ struct Entry {
   std::uint32_t parent = 0;  // its folder's place in the list
   std::uint64_t offset = 0;  // in the stream: the sum of the sizes before it
   std::uint64_t size = 0;    // zero unless it is a file
-  std::string name;          // one part of a path. Empty for the top entry
-  std::string target;        // links only
+  std::string_view name;     // one part of a path, in its tree's memory. Empty for the top entry
   bool operator==(const Entry&) const = default;
+};
+
+// The same before it is in a tree.
+struct NewEntry {
+  Entry::Kind kind = Entry::Kind::folder;
+  bool executable = false;
+  std::uint32_t parent = 0;
+  std::uint64_t size = 0;
+  std::string name;
+  std::string target;  // links only
 };
 
 // The part of a stream range that lies in one file.
@@ -42,15 +51,19 @@ class Tree {
  public:
   // Appends an entry and sets its offset. Refuses one that is out of order, repeats a name, has no folder for a
   // parent, could lead out of the bundle or passes a limit, so every Tree is safe to create on a disk.
-  Status add(Entry entry);
+  Status add(const NewEntry& entry);
+  void reserve(std::size_t entries) { entries_.reserve(entries); }
 
   [[nodiscard]] const std::vector<Entry>& entries() const { return entries_; }
   [[nodiscard]] std::uint64_t total_bytes() const;
   // Relative to the top. disk::join(top, path) names the entry on a disk.
   [[nodiscard]] std::string path(std::uint32_t entry) const;
+  // Empty unless it is a link.
+  [[nodiscard]] std::string target(std::uint32_t entry) const;
   [[nodiscard]] std::optional<std::uint32_t> find(std::string_view wanted) const;
   // In stream order. Requires offset + size <= total_bytes().
   [[nodiscard]] std::vector<Slice> slices(std::uint64_t offset, std::uint64_t size) const;
+  bool operator==(const Tree& other) const { return entries_ == other.entries_ && targets_ == other.targets_; }
 
  private:
   // An entry on the way from the top to the last one added.
@@ -58,9 +71,13 @@ class Tree {
     std::uint32_t entry;
     std::size_t path_bytes;
   };
-  Status check_place(const Entry& entry, std::size_t depth) const;
+  Status check_place(const NewEntry& entry, std::size_t depth) const;
+  std::string_view keep(const std::string& name);
+  void write_path(std::uint32_t entry, std::string& out) const;
 
   std::vector<Entry> entries_;
+  std::vector<std::shared_ptr<std::vector<char>>> names_;  // blocks that never move, which copies of the tree share
+  std::map<std::uint32_t, std::string> targets_;
   std::vector<Step> way_;
 };
 

@@ -6,17 +6,19 @@ namespace kestrel::bundle {
 namespace {
 
 constexpr std::uint8_t kExecutableTag = 3;  // the lower tags are the values of Entry::Kind
+constexpr std::size_t kEntryRecordBytesMin = 4;
 constexpr std::size_t kSegmentRecordBytesMin = 3 + sizeof(crypto::Hash) + kShortHashBytes;
 
 tl::unexpected<Error> malformed(std::string_view part) {
   return failure(Error::Kind::bad_input, "the signed index has a malformed {}", part);
 }
 
-void write_entries(Writer& out, const std::vector<Entry>& entries) {
+void write_entries(Writer& out, const Tree& tree) {
+  const std::vector<Entry>& entries = tree.entries();
   out.varint(entries.size());
   std::vector<std::uint32_t> depths(entries.size());
   std::string_view previous;
-  for (std::size_t i = 0; i < entries.size(); ++i) {
+  for (std::uint32_t i = 0; i < entries.size(); ++i) {
     const Entry& entry = entries[i];
     if (i != 0) depths[i] = depths[entry.parent] + 1;
     const auto shared = static_cast<std::size_t>(std::ranges::mismatch(entry.name, previous).in1 - entry.name.begin());
@@ -25,17 +27,18 @@ void write_entries(Writer& out, const std::vector<Entry>& entries) {
     out.varint(shared);
     out.sized(as_bytes(entry.name).subspan(shared));
     if (entry.kind == Entry::Kind::file) out.varint(entry.size);
-    if (entry.kind == Entry::Kind::link) out.sized(as_bytes(entry.target));
+    if (entry.kind == Entry::Kind::link) out.sized(as_bytes(tree.target(i)));
     previous = entry.name;
   }
 }
 
 Status parse_entries(Reader& in, Tree& tree) {
   const std::uint32_t count = in.varint32(kEntriesMax);
-  if (count == 0) return malformed("file list");
+  if (count == 0 || count > in.left() / kEntryRecordBytesMin) return malformed("file list");
+  tree.reserve(count);
   std::vector<std::uint32_t> way;  // from the top to the last entry
   for (std::uint32_t i = 0; i < count; ++i) {
-    Entry entry;
+    NewEntry entry;
     const std::uint32_t tag = in.varint32(kExecutableTag);
     entry.executable = tag == kExecutableTag;
     entry.kind = entry.executable ? Entry::Kind::file : static_cast<Entry::Kind>(tag);
@@ -47,7 +50,7 @@ Status parse_entries(Reader& in, Tree& tree) {
     if (entry.kind == Entry::Kind::link) entry.target = as_text(in.sized(kPathBytesMax));
     if (!in.ok() || way.empty() != (i == 0)) return malformed("file list");
     if (i != 0) entry.parent = way.back();
-    KESTREL_TRY(tree.add(std::move(entry)));
+    KESTREL_TRY(tree.add(entry));
     way.push_back(i);
   }
   return {};
@@ -88,7 +91,7 @@ Bytes write_listing(const Index& index) {
   Writer out(listing);
   out.varint(index.segment_target);
   out.varint(index.packer);
-  write_entries(out, index.tree.entries());
+  write_entries(out, index.tree);
   for (const Segment& segment : index.segments) write_segment(out, segment);
   return listing;
 }

@@ -16,10 +16,10 @@ class Scanner {
 
   Status add(const std::string& path, std::uint32_t parent, const std::string& name, const Result<disk::Stat>& found) {
     const disk::Stat stat = KESTREL_TRY(found);
-    Entry entry = KESTREL_TRY(entry_at(disk_, path, stat));
+    NewEntry entry = KESTREL_TRY(entry_at(disk_, path, stat));
     entry.parent = parent;
     entry.name = name;
-    KESTREL_TRY(found_.tree.add(std::move(entry)));
+    KESTREL_TRY(found_.tree.add(entry));
     found_.stats.push_back(stat);
     return stat.kind == disk::Kind::folder ? add_contents(path) : Status{};
   }
@@ -73,15 +73,15 @@ class Scanner {
 
 }  // namespace
 
-Result<Entry> entry_at(disk::FileSystem& disk, const std::string& path, const disk::Stat& stat) {
+Result<NewEntry> entry_at(disk::FileSystem& disk, const std::string& path, const disk::Stat& stat) {
   switch (stat.kind) {
     case disk::Kind::folder:
-      return Entry{};
+      return NewEntry{};
     case disk::Kind::file:
-      return Entry{.kind = Entry::Kind::file, .executable = (stat.mode & kOwnerMayRun) != 0, .size = stat.size};
+      return NewEntry{.kind = Entry::Kind::file, .executable = (stat.mode & kOwnerMayRun) != 0, .size = stat.size};
     case disk::Kind::link: {
       std::string target = KESTREL_TRY(disk.read_link(path));
-      return Entry{.kind = Entry::Kind::link, .target = std::move(target)};
+      return NewEntry{.kind = Entry::Kind::link, .target = std::move(target)};
     }
     case disk::Kind::other:
       break;

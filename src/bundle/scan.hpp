@@ -29,7 +29,7 @@ struct Scan {
 };
 
 // An entry, without its name and place, for what is at `path`. Refuses what a bundle cannot carry.
-Result<Entry> entry_at(disk::FileSystem& disk, const std::string& path, const disk::Stat& stat);
+Result<NewEntry> entry_at(disk::FileSystem& disk, const std::string& path, const disk::Stat& stat);
 
 // Follows no symbolic link.
 Result<Scan> scan(disk::FileSystem& disk, const std::string& top, const ScanOptions& options);

@@ -103,13 +103,22 @@ std::vector<std::int64_t> run(std::vector<iocb>& reads) {
   return outcomes;
 }
 
-// One buffer for each thread: aligned blocks of every size would fragment the heap, by several MB.
+// One buffer for each thread: aligned blocks of every size would fragment the heap, by several MB. A large one lies in
+// huge pages if it can, since a request to the disk holds only so many scattered ones.
 std::uint8_t* aligned_buffer(std::size_t size) {
-  thread_local Bytes buffer;
-  std::size_t room = size + kBlockBytes;
-  if (buffer.size() < room) buffer = Bytes(std::bit_ceil(room));
-  void* memory = buffer.data();
-  return static_cast<std::uint8_t*>(std::align(kBlockBytes, size, memory, room));
+  constexpr std::size_t kHugePageBytes = 2 << 20;
+  thread_local std::unique_ptr<void, void (*)(void*)> buffer(nullptr, std::free);
+  thread_local std::size_t room = 0;
+  if (room < size) {
+    const std::size_t unit = size > kHugePageBytes / 4 ? kHugePageBytes : kBlockBytes;
+    room = std::max(std::bit_ceil(size), unit);
+    buffer.reset(std::aligned_alloc(unit, room));
+    if (!buffer) throw std::bad_alloc();
+    if (unit == kHugePageBytes) {
+      for (const int advice : {MADV_HUGEPAGE, MADV_DONTNEED}) ::madvise(buffer.get(), room, advice);
+    }
+  }
+  return static_cast<std::uint8_t*>(buffer.get());
 }
 
 void set_direct(int fd, bool direct) {

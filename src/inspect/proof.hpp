@@ -60,6 +60,7 @@ class Proof {
 
   // If the file is not as last seen, its segments become suspect. An empty Stat says that it is missing.
   void observe(std::uint32_t entry, const disk::Stat& stat);
+  [[nodiscard]] bool has_seen(std::uint32_t entry) const { return seen_[entry].mark != 0; }
   [[nodiscard]] bool as_last_seen(std::uint32_t entry, const disk::Stat& stat) const;
   // It may have been written, although it looks the same.
   void suspect_file(std::uint32_t entry);

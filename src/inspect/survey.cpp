@@ -92,7 +92,7 @@ Result<bool> Survey::visit(const std::string& top, std::uint32_t entry) {
   }
 
   const bool right = found && found->kind == kind_on_disk(wanted.kind) &&
-                     (found->kind != disk::Kind::link || KESTREL_TRY(disk_.read_link(path)) == wanted.target);
+                     (found->kind != disk::Kind::link || KESTREL_TRY(disk_.read_link(path)) == tree_.target(entry));
   if (!right) {
     listed_.set(entry, false);
     KESTREL_TRY(found ? visitor_.on_wrong(entry) : visitor_.on_missing(entry));
@@ -112,8 +112,8 @@ Result<std::vector<std::string>> Survey::list(const std::string& top, std::uint3
   for (const std::uint32_t child : children) listed_.set(child, false);
   std::vector<std::string> strangers;
   for (disk::Entry& found : present) {
-    const auto child =
-        std::ranges::lower_bound(children, found.name, {}, [&](auto at) -> auto& { return entries[at].name; });
+    const auto child = std::ranges::lower_bound(children, std::string_view(found.name), {},
+                                                [&](auto at) -> auto& { return entries[at].name; });
     if (child != children.end() && entries[*child].name == found.name) {
       listed_.set(*child);
     } else {

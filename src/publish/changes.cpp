@@ -34,8 +34,10 @@ class Comparison {
       const auto found = parent == nullptr ? by_place.end() : by_place.find({place_of(parent), was.name});
       const bool stays = found != by_place.end() && is_folder(entries[found->second]) == is_folder(was);
       const Entry* now = successors_.emplace_back(stays ? &entries[found->second] : nullptr);
-      changed_[successors_.size() - 1] = stays && std::tie(was.kind, was.executable, was.size, was.target) !=
-                                                      std::tie(now->kind, now->executable, now->size, now->target);
+      const auto at = static_cast<std::uint32_t>(successors_.size() - 1);
+      changed_[at] =
+          stays && (std::tie(was.kind, was.executable, was.size) != std::tie(now->kind, now->executable, now->size) ||
+                    old.tree.target(at) != index.tree.target(place_of(now)));
     }
   }
 

@@ -90,12 +90,12 @@ Result<Input> restore(disk::FileSystem& disk, const PublishRequest& request, con
     const bundle::Entry& entry = tree.entries()[at];
     const std::string path = disk::join(request.path, tree.path(at));
     if (entry.kind == Kind::folder) KESTREL_TRY(disk.make_folder(path));
-    if (entry.kind == Kind::link) KESTREL_TRY(disk.make_link(path, entry.target));
+    if (entry.kind == Kind::link) KESTREL_TRY(disk.make_link(path, tree.target(at)));
     if (entry.kind == Kind::file) KESTREL_TRY(write_file(disk, path, entry, stream, progress));
   }
   Input input{.top = KESTREL_TRY(disk.resolve(request.path)), .options = request.build.scan_options()};
   input.scan = KESTREL_TRY(bundle::scan(disk, input.top, input.options));
-  if (input.scan.tree.entries() != tree.entries())
+  if (input.scan.tree != tree)
     return failure(Error::Kind::bad_input, "the state folder's disk cannot hold its names and modes");
   if (version.head->is_private) input.first_private = input.top;
   return input;

@@ -47,9 +47,10 @@ std::optional<crypto::PublicKey> read_own_id(disk::FileSystem& disk, const std::
   return key ? std::optional(crypto::public_key(Reader(*key).array<sizeof(crypto::Secret)>())) : std::nullopt;
 }
 
-Result<bundle::Index> read_index(disk::FileSystem& disk, const std::string& state, const bundle::SignedHead& head) {
+Result<bundle::Index> read_index(disk::FileSystem& disk, const std::string& state, const bundle::SignedHead& head,
+                                 SliceHashes hashes) {
   Result<bundle::Index> index = bundle::load_index(*head, KESTREL_TRY(read_pages(disk, state, head.id())).pages);
-  if (index) index->slice_hashes = read_slice_hashes(disk, state, head.id(), *index);
+  if (index && hashes == SliceHashes::read) index->slice_hashes = read_slice_hashes(disk, state, head.id(), *index);
   return index;
 }
 

@@ -58,8 +58,11 @@ std::optional<crypto::PublicKey> read_own_id(disk::FileSystem& disk, const std::
 // Fails if a later release has written to the state folder.
 Status check_state_format(disk::FileSystem& disk, const std::string& state);
 
+// They take nearly as much memory as all the rest of an index.
+enum class SliceHashes : std::uint8_t { read, leave };
 // Fails with `damaged` if some of its pages are not here.
-Result<bundle::Index> read_index(disk::FileSystem& disk, const std::string& state, const bundle::SignedHead& head);
+Result<bundle::Index> read_index(disk::FileSystem& disk, const std::string& state, const bundle::SignedHead& head,
+                                 SliceHashes hashes = SliceHashes::read);
 
 // Durably records a version whose files are at the absolute path `source`. A peer on this state folder, which is
 // made if missing, serves it in place within a fraction of a second.

@@ -1,5 +1,6 @@
 #include "store/drive.hpp"
 
+#include "base/schedule.hpp"
 #include "bundle/names.hpp"
 #include "disk/files.hpp"
 #include "records/paths.hpp"
@@ -170,6 +171,7 @@ Status Drive::check_state_is_mounted() {
 
 template <class Call>
 auto Drive::guarded(const std::string& path, Call call) -> decltype(call()) {
+  Schedule::note_progress();  // the last call has returned
   if (records::paths::within(path, state_) && state_mount_point_ != record_.mount_point)
     KESTREL_TRY(check_state_is_mounted());
   if (!records::paths::within(path, record_.mount_point.empty() ? record_.out : record_.mount_point)) return call();
@@ -181,6 +183,7 @@ auto Drive::guarded(const std::string& path, Call call) -> decltype(call()) {
 
 Result<disk::Stat> Drive::stat(const std::string& path) {
   if (record_.mount_point.empty()) return guarded(path, [&] { return disk_.stat(path); });
+  Schedule::note_progress();
   Result<disk::Stat> found = disk_.stat(path);
   return found && attached_to(found->device) ? found : guarded(path, [&] { return disk_.stat(path); });
 }

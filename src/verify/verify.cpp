@@ -30,7 +30,7 @@ constexpr Duration kPause = 100ms;
 constexpr Duration kLeasePatience = 60s;  // the kernel takes a lease away after 45 s
 constexpr int kAttemptsMax = 20;          // for a bundle that is replaced while it is read
 
-std::string describe(const Entry& entry) {
+std::string describe(const bundle::NewEntry& entry) {
   if (entry.kind == Entry::Kind::folder) return "a folder";
   if (entry.kind == Entry::Kind::link) return "a link to " + bundle::shown(entry.target);
   return fmt::format("{} file of {} bytes", entry.executable ? "an executable" : "a", entry.size);
@@ -111,10 +111,12 @@ class Comparison {
   }
 
   Status check_entry(std::uint32_t i) {
-    const Entry& wanted = index_.tree.entries()[i];
+    const Entry& listed = index_.tree.entries()[i];
+    const bundle::NewEntry wanted{
+        .kind = listed.kind, .executable = listed.executable, .size = listed.size, .target = index_.tree.target(i)};
     const std::string path = path_of(i);
     const disk::Stat stat = KESTREL_TRY(disk_.stat(path));
-    Entry found = KESTREL_TRY(bundle::entry_at(disk_, path, stat));
+    bundle::NewEntry found = KESTREL_TRY(bundle::entry_at(disk_, path, stat));
     if (all_seem_executable_ && found.executable) found.executable = wanted.executable;
     if (std::tie(found.kind, found.executable, found.size, found.target) !=
         std::tie(wanted.kind, wanted.executable, wanted.size, wanted.target)) {

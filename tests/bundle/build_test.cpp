@@ -98,7 +98,7 @@ TEST_F(Build, CarriesEmptyThingsModesAndLinks) {
   const Index index = received("/in");
   EXPECT_THAT(paths(index), ElementsAre("", "empty", "loop", "run", "top"));
   EXPECT_THAT(index.segments, ElementsAre());
-  EXPECT_EQ(index.tree.entries()[2].target, "loop");
+  EXPECT_EQ(index.tree.target(2), "loop");
   EXPECT_TRUE(index.tree.entries()[3].executable);
   EXPECT_EQ(received("/in/run").tree.entries().at(0).kind, Entry::Kind::file);
 }

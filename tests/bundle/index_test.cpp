@@ -9,18 +9,18 @@ namespace {
 using testing::ElementsAre;
 using Kind = Entry::Kind;
 
-Entry folder(std::uint32_t parent, std::string name) { return {.parent = parent, .name = std::move(name)}; }
-Entry file(std::uint32_t parent, std::string name, std::uint64_t size = 0) {
+NewEntry folder(std::uint32_t parent, std::string name) { return {.parent = parent, .name = std::move(name)}; }
+NewEntry file(std::uint32_t parent, std::string name, std::uint64_t size = 0) {
   return {.kind = Kind::file, .parent = parent, .size = size, .name = std::move(name)};
 }
-Entry link(std::uint32_t parent, std::string name, std::string target) {
+NewEntry link(std::uint32_t parent, std::string name, std::string target) {
   return {.kind = Kind::link, .parent = parent, .name = std::move(name), .target = std::move(target)};
 }
 
-Result<Tree> tree_of(const std::vector<Entry>& entries) {
+Result<Tree> tree_of(const std::vector<NewEntry>& entries) {
   Tree tree;
   KESTREL_TRY(tree.add({}));
-  for (const Entry& entry : entries) KESTREL_TRY(tree.add(entry));
+  for (const NewEntry& entry : entries) KESTREL_TRY(tree.add(entry));
   return tree;
 }
 
@@ -70,7 +70,7 @@ int levels(const Built& built) {
     }
   }
   const Index index = must(assembler.finish());
-  EXPECT_TRUE(index.tree.entries() == built.index.tree.entries());
+  EXPECT_TRUE(index.tree == built.index.tree);
   EXPECT_TRUE(index.segments == built.index.segments);
   return rounds;
 }
@@ -105,7 +105,7 @@ TEST(Tree, RefusesCollisionsAndPathsThroughLinksOrFiles) {
 TEST(Tree, RefusesWhatPassesItsLimits) {
   EXPECT_THAT(tree_of({file(0, "a", kBundleBytesMax), file(0, "b", 1)}), FailsWith("at most"));
   EXPECT_THAT(tree_of({file(0, "a", 1), file(0, "b", UINT64_MAX)}), FailsWith("at most"));
-  std::vector<Entry> deep;
+  std::vector<NewEntry> deep;
   for (std::uint32_t i = 0; i <= kPathBytesMax / 200; ++i) deep.push_back(folder(i, std::string(200, 'd')));
   EXPECT_THAT(tree_of(deep), FailsWith("shorten it"));
 }

@@ -17,13 +17,13 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   for (std::uint32_t i = 1; i < index->tree.entries().size(); ++i) {
     const std::string path = index->tree.path(i);
     const std::filesystem::path parsed(path);
-    const std::string led_to = (parsed.parent_path() / index->tree.entries()[i].target).lexically_normal();
+    const std::string led_to = (parsed.parent_path() / index->tree.target(i)).lexically_normal();
     if (!paths.insert(path).second || index->tree.find(path) != i || parsed.lexically_normal() != parsed ||
         led_to == ".." || led_to.starts_with("../") || led_to.starts_with('/')) {
       std::abort();
     }
   }
   const auto again = bundle::parse_listing(head, bundle::write_listing(*index));
-  if (!again || again->tree.entries() != index->tree.entries() || again->segments != index->segments) std::abort();
+  if (!again || again->tree != index->tree || again->segments != index->segments) std::abort();
   return 0;
 }

@@ -39,9 +39,10 @@ TEST(Schedule, AJobThatHangsIsNamedAndHoldsUpOnlyItself) {
     schedule.wake(other);
     EXPECT_EQ(schedule.step(now + 1s), kNever);
     EXPECT_EQ(other_steps, 1);
-    EXPECT_EQ(schedule.find_hung(now + 9s), now + 10s);
+    EXPECT_LE(schedule.find_hung(now + 9s), now + 10s);
     EXPECT_TRUE(hangs.empty());
-    EXPECT_EQ(schedule.find_hung(now + 10s), kNever);
+    schedule.find_hung(now + 10s);
+    EXPECT_EQ(hangs, std::vector{true});
     EXPECT_FALSE(schedule.idle(now));
     EXPECT_TRUE(schedule.idle(now + 1s));
     return kNever;
@@ -51,6 +52,26 @@ TEST(Schedule, AJobThatHangsIsNamedAndHoldsUpOnlyItself) {
   schedule.step(schedule.step(kStart));
   EXPECT_EQ(hangs, (std::vector{true, false}));
   EXPECT_EQ(slow_steps, 2) << "a wake during a step must not be lost";
+}
+
+TEST(Schedule, ALongStepHasHungOnlyWhileItMakesNoProgress) {
+  Schedule schedule(10s, [] {});
+  std::vector<bool> hangs;
+  const auto step = [&](Time now) {
+    for (int call = 0; call < 5; ++call) {
+      Schedule::note_progress();
+      schedule.find_hung(now += 9s);
+    }
+    EXPECT_TRUE(hangs.empty());
+    EXPECT_NE(schedule.find_hung(now += 10s), kNever);
+    Schedule::note_progress();
+    schedule.find_hung(now + 1s);
+    EXPECT_EQ(hangs, (std::vector{true, false}));
+    return kNever;
+  };
+  schedule.wake(schedule.add({step, [&](bool hung) { hangs.push_back(hung); }}));
+  schedule.step(Time{});
+  EXPECT_EQ(hangs.size(), 2);
 }
 
 }  // namespace

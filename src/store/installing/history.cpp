@@ -4,6 +4,7 @@
 #include "records/past.hpp"
 #include "records/paths.hpp"
 #include "records/snapshot.hpp"
+#include "store/serving/server.hpp"
 #include "store/shared/account.hpp"
 #include "store/shared/guarded.hpp"
 #include "store/upgrade/upgrade.hpp"
@@ -147,8 +148,14 @@ std::vector<std::string> History::former_places(const Ledger& newest) {
 }
 
 std::shared_ptr<const bundle::Index> History::index_of(const Ledger& ledger) const {
-  auto index = records::read_index(context_.disk, context_.config.state, ledger.head);
-  return index ? std::make_shared<const bundle::Index>(std::move(*index)) : nullptr;
+  if (const auto served = context_.server.find(ledger.head.id())) return served->index;
+  std::erase_if(indexes_, [](const auto& it) { return it.second.expired(); });
+  std::weak_ptr<const bundle::Index>& known = indexes_[ledger.head.id()];
+  if (auto in_use = known.lock()) return in_use;
+  auto read = records::read_index(context_.disk, context_.config.state, ledger.head, records::SliceHashes::leave);
+  auto index = read ? std::make_shared<const bundle::Index>(std::move(*read)) : nullptr;
+  known = index;
+  return index;
 }
 
 Earlier History::describe(const std::string& top, const Ledger* ledger) const {

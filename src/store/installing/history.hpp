@@ -93,6 +93,7 @@ class History {
   Status drop(std::size_t at);
 
   const Context& context_;
+  mutable std::map<VersionId, std::weak_ptr<const bundle::Index>> indexes_;  // so that none is in memory twice
   OnDrop on_drop_;
   std::vector<std::unique_ptr<SavedVersion>> versions_;  // newest first
   std::set<VersionId> kept_;

@@ -27,6 +27,7 @@ Pruner::Pruner(const Context& context, Earlier tree, Others others, Goal goal, s
     : disk_(context.disk),
       proofs_(context.proofs),
       tree_(std::move(tree)),
+      state_(context.config.state),
       index_(*tree_.index),
       others_(std::move(others)),
       goal_(goal),
@@ -167,9 +168,13 @@ Status Pruner::check(std::uint32_t segment) {
   const std::vector<bundle::Slice> slices = index_.slices(segment);
   const auto doubtful = [&](const bundle::Slice& slice) { return findings_[slice.entry] == Finding::doubtful; };
   if (std::ranges::none_of(slices, doubtful)) return {};
-  const inspect::SegmentCheck found = KESTREL_TRY(inspect::read_back(disk_, tree_.top, index_, segment));
+  inspect::SegmentCheck found = KESTREL_TRY(inspect::read_back(disk_, tree_.top, index_, segment));
+  if (found.flaws.empty()) return {};
+  if (!with_slice_hashes_ && tree_.head) with_slice_hashes_ = records::read_index(disk_, state_, *tree_.head);
+  const bundle::Index& index = with_slice_hashes_ && *with_slice_hashes_ ? **with_slice_hashes_ : index_;
+  if (index.slice_hashes.contains(segment)) found = KESTREL_TRY(inspect::read_back(disk_, tree_.top, index, segment));
   for (const bundle::Slice& slice : slices) {
-    if (!doubtful(slice) || inspect::proves_right(index_, segment, found, slice.entry) || is_in_newest(slice)) continue;
+    if (!doubtful(slice) || inspect::proves_right(index, segment, found, slice.entry) || is_in_newest(slice)) continue;
     KESTREL_TRY(on_wrong(slice.entry));
   }
   return {};
@@ -251,7 +256,7 @@ Status Pruner::choose(std::uint32_t entry, std::vector<Disposal::Item>& items) {
   const std::optional<std::string> other = shared ? other_name(entry, *found) : std::nullopt;
   // A program that still has the old files open may write at any time, and may have since they were checked.
   // On FUSE a writer shows only on the name that it opened.
-  bool goes = !is_file ? disk_.read_link(path) == signed_entry.target
+  bool goes = !is_file ? disk_.read_link(path) == index_.tree.target(entry)
               : shared ? other && !(disk_.may_lack_modes(path) && disk::has_writer(disk_, path))
                        : inspect::Proof::digest(*found) == digests_[entry] && !disk::has_writer(disk_, path);
   goes = goes && (principal == path || !disk::has_writer(disk_, principal));

@@ -78,7 +78,9 @@ class Pruner : private inspect::Survey::Visitor {
   disk::FileSystem& disk_;
   inspect::Proofs& proofs_;
   Earlier tree_;
+  const std::string& state_;
   const bundle::Index& index_;
+  std::optional<Result<bundle::Index>> with_slice_hashes_;  // read when a segment first fails
   Others others_;
   Goal goal_;
   std::string boot_memo_;

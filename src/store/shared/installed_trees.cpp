@@ -25,7 +25,7 @@ std::vector<bundle::LocalCopy> InstalledTrees::besides(const std::string& bundle
     if (!disk_.stat(tree.top)) continue;  // as after a withdrawal
     std::shared_ptr<const bundle::Index> index = tree.index.lock();
     if (!index) {
-      Result<bundle::Index> read = records::read_index(disk_, state_, tree.head);
+      Result<bundle::Index> read = records::read_index(disk_, state_, tree.head, records::SliceHashes::leave);
       if (!read) continue;
       index = std::make_shared<const bundle::Index>(std::move(*read));
     }

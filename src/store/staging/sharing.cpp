@@ -1,5 +1,6 @@
 #include "store/staging/sharing.hpp"
 
+#include "base/schedule.hpp"
 #include "bundle/names.hpp"
 #include "bundle/stream.hpp"
 #include "disk/files.hpp"
@@ -37,6 +38,7 @@ Status share_or_write(disk::FileSystem& disk, disk::File& file, const bundle::Sl
 Status copy_range(disk::File& from, disk::File& to, std::uint64_t offset, std::uint64_t size) {
   constexpr std::uint64_t kPieceBytes = 256 << 10;
   for (std::uint64_t done = 0; done < size; done += kPieceBytes) {
+    Schedule::note_progress();
     Bytes piece(std::min(kPieceBytes, size - done));
     const auto read = disk::read_patiently(from, offset + done, piece);
     if (!read && read.error().kind != Error::Kind::damaged) return tl::unexpected(read.error());

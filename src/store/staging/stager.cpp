@@ -9,6 +9,9 @@ namespace kestrel::store {
 namespace {
 
 constexpr Duration kCommitDelay = 600ms;  // progress is reported once a second, and only after a commit
+// Each costs a slow disk a dozen seeks and flushes, so the next waits for this many times as long as the last one took.
+constexpr int kCommitSpacing = 5;
+constexpr Duration kCommitDelayMax = 3s;
 // Bounds the unwritten cache, and so how long one sync holds up a slow disk.
 constexpr std::uint64_t kUnsyncedBytesMax = 64 << 20;
 
@@ -116,11 +119,12 @@ Status Stager::write(std::uint32_t segment, ByteView plain, const Origin* origin
   if (ledger_.stamp_ns == 0) KESTREL_TRY(files_.prepare());
   // What a version that cannot finish writes until its next commit may be all the room that a smaller one needs.
   if (reservation_.is_doubtful()) KESTREL_TRY(check_space());
-  KESTREL_TRY(reservation_.use(footprint_.disk_bytes_of(segment)));
+  const std::uint64_t disk_bytes = footprint_.disk_bytes_of(segment);
+  KESTREL_TRY(reservation_.use(disk_bytes));
   KESTREL_TRY(files_.write(segment, plain, origin));
   hold(segment);
   unsynced_.push_back(segment);
-  unsynced_bytes_ += plain.size();
+  unsynced_bytes_ += std::max<std::uint64_t>(disk_bytes, plain.size());
   return {};
 }
 
@@ -257,11 +261,15 @@ Status Stager::reserve(bool begun) {
 }
 
 Result<Time> Stager::commit_step(Time now) {
+  if (const auto began = std::exchange(committed_at_, std::nullopt))
+    commit_delay_ = std::min(kCommitSpacing * (now - *began), kCommitDelayMax);
   if (held_.all() && !unsynced_.empty()) KESTREL_TRY(sync_data());  // their proofs must not wait for a commit
-  if (commit_at_ == kNever && (unsaved_ || files_.dirty())) commit_at_ = now + kCommitDelay;
+  if (commit_at_ == kNever && (unsaved_ || files_.dirty()))
+    commit_at_ = now + std::max(kCommitDelay, held_.all() ? Duration{} : commit_delay_);
   if (now >= commit_at_ || unsynced_bytes_ >= kUnsyncedBytesMax) {
     commit_at_ = kNever;
     KESTREL_TRY(commit());
+    committed_at_ = now;
     // Other programs may have taken the room meanwhile. Stopping now leaves the rest to a version that still fits.
     if (ledger_.place != Place::staged || !scrubber_.surveyed_once()) return now;
     footprint_.names_made();

@@ -113,6 +113,8 @@ class Stager {
   bool planned_ = false;
   bool unsaved_ = true;  // the ledger is behind
   Time commit_at_ = kNever;
+  std::optional<Time> committed_at_;  // until the next step tells how long that took
+  Duration commit_delay_{};
 };
 
 }  // namespace kestrel::store

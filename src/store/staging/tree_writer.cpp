@@ -100,6 +100,7 @@ Status TreeWriter::mark() {
 
 Status TreeWriter::prepare() {
   assert(ledger_.place == Place::staged);
+  hides_mapped_writes_.reset();
   KESTREL_TRY(mark());
   KESTREL_TRY(survey_.visit_path(location_.top, 0));
   if (ledger_.head->is_private && context_.disk.may_lack_modes(location_.top) &&
@@ -183,9 +184,11 @@ Status TreeWriter::follow_move(const std::function<Status()>& move) {
 Status TreeWriter::write(std::uint32_t segment, ByteView plain, const Origin* origin) {
   assert(ledger_.place == Place::staged);
   if (origin != nullptr && origin->top == location_.top) origin = nullptr;  // to open it would meet our own lease
+  folder_in_hand_.reset();
   for (const bundle::Slice& slice : index_.slices(segment)) {
     KESTREL_TRY(write_slice(slice, plain.subspan(slice.range_offset, slice.size), origin));
   }
+  folder_in_hand_.reset();
   proof_.settle(segment, false);
   return {};
 }
@@ -203,7 +206,9 @@ Status TreeWriter::write_slice(const bundle::Slice& slice, ByteView bytes, const
   if (twin != twins_.end() && !has_bytes(*twin->second.top, slice, bytes)) twins_.erase(twin);
   disk::File& file = *KESTREL_TRY(open(slice.entry));
   KESTREL_TRY(modify(slice.entry, file, [&] { return share_or_write(context_.disk, file, slice, bytes, origin); }));
-  if (bytes.size() >= kWritebackBytesMin) file.start_writeback(slice.file_offset, bytes.size());
+  // A disk that is asked for reads and writes by turns spends its time seeking.
+  if (bytes.size() >= kWritebackBytesMin && !proof_.has_suspects())
+    file.start_writeback(slice.file_offset, bytes.size());
   return {};
 }
 
@@ -223,7 +228,8 @@ Status TreeWriter::modify(std::uint32_t entry, disk::File& file, const std::func
   const bool alone = leased && file.end_lease();
 
   if (before) proof_.observe(entry, *before);
-  const bool dated = stamped && after && !inspect::coarsely_dated(*after) && !file.hides_mapped_writes();
+  if (!hides_mapped_writes_) hides_mapped_writes_ = file.hides_mapped_writes();
+  const bool dated = stamped && after && !inspect::coarsely_dated(*after) && !*hides_mapped_writes_;
   dates_work_ = dates_work_ && dated;
   proof_.changed_by_store(entry, after.value_or(disk::Stat{}), alone && dated && before);
   return changed;
@@ -231,6 +237,14 @@ Status TreeWriter::modify(std::uint32_t entry, disk::File& file, const std::func
 
 Result<disk::File*> TreeWriter::open(std::uint32_t entry) {
   if (const auto kept = dirty_files_.find(entry); kept != dirty_files_.end()) return kept->second.get();
+  // Beside a file that was missing, the next most likely is too. To make it fails if it is not.
+  const std::uint32_t parent = index_.tree.entries()[entry].parent;
+  if (std::exchange(folder_in_hand_, std::nullopt) == parent && !proof_.has_seen(entry)) {
+    const Status made = on_missing(entry);
+    if (is_fault(made)) return tl::unexpected(made.error());
+    if (made) folder_in_hand_ = parent;
+    if (const auto kept = dirty_files_.find(entry); kept != dirty_files_.end()) return kept->second.get();
+  }
   const auto open_to_read = [&] {
     return bundle::open_entry(context_.disk, location_.top, index_.tree, entry, disk::Access::read);
   };
@@ -238,6 +252,7 @@ Result<disk::File*> TreeWriter::open(std::uint32_t entry) {
   if (!file && disk::means_absent(file.error())) {
     if (entry != 0) KESTREL_TRY(survey_.visit_path(location_.top, 0));  // the one link that an open would follow
     KESTREL_TRY(survey_.visit_path(location_.top, entry, file.error().kind == Error::Kind::not_found));
+    folder_in_hand_ = parent;
     if (const auto made = dirty_files_.find(entry); made != dirty_files_.end()) return made->second.get();
     file = open_to_read();
   }
@@ -356,6 +371,7 @@ Result<bool> TreeWriter::survey_step() { return survey_.step(location_.top); }
 
 Status TreeWriter::survey_run() {
   shown_top_ = records::shown_top(context_.disk, ledger_.path);
+  replaces_ = context_.disk.stat(shown_top_).has_value();
   strict_ = true;
   changed_ns_ = 0;
   Status surveyed = survey_.run(location_.top);
@@ -378,7 +394,7 @@ Status TreeWriter::on_file(std::uint32_t entry, const disk::Stat& stat) {
     if (inspect::is_stamped(stat)) keep_date(entry, shown_top_, stat.modified_ns);
     distrust(entry);
   }
-  bool misshapen = (strict_ && outdate(entry, stat)) || stat.size > wanted.size;
+  bool misshapen = (strict_ && replaces_ && outdate(entry, stat)) || stat.size > wanted.size;
   if (strict_ && !misshapen) misshapen = !modes_.satisfied(KESTREL_TRY(modes_.wanted(entry)), stat, path_of(entry));
   if (!misshapen && !to_reshape_.contains(entry)) return {};
   return shape(entry, *KESTREL_TRY(open(entry)));
@@ -416,7 +432,7 @@ Status TreeWriter::on_missing(std::uint32_t entry) {
     mark_folder(wanted.parent);
   }
   if (wanted.kind == Entry::Kind::folder) KESTREL_TRY(modes_.make_folder(entry, path));
-  if (wanted.kind == Entry::Kind::link) KESTREL_TRY(context_.disk.make_link(path, wanted.target));
+  if (wanted.kind == Entry::Kind::link) KESTREL_TRY(context_.disk.make_link(path, index_.tree.target(entry)));
   if (wanted.kind == Entry::Kind::file) KESTREL_TRY(make_file(entry));
   survey_.made(entry);
   return {};

@@ -116,7 +116,10 @@ class TreeWriter : private inspect::Survey::Visitor {
   std::map<std::uint32_t, std::int64_t> later_dates_;  // by entry
   std::set<std::uint32_t> redated_;  // each only once, or a file that keeps being written would hold up the switch
   std::string shown_top_;            // at the last survey_run
-  disk::Stat top_file_;              // of a bundle of one file, at the last look
+  bool replaces_ = false;            // something was there
+  std::optional<bool> hides_mapped_writes_;
+  std::optional<std::uint32_t> folder_in_hand_;  // in which the segment that is being written has just made a file
+  disk::Stat top_file_;                          // of a bundle of one file, at the last look
 
   const bool can_sync_all_;
   bool marked_ = false;
