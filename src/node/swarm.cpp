@@ -318,7 +318,7 @@ void Swarm::close_version(Time now, wire::Slot slot) {
 
 void Swarm::on_hung(const store::Hung& hung) {
   hung_.erase(hung.name);
-  if (hung.reason) hung_.emplace(hung.name, hung);
+  if (hung.reason || !hung.serves) hung_.emplace(hung.name, hung);
   const auto known = catalogue_.bundles().find(hung.name);
   if (known == catalogue_.bundles().end()) return;
   for (const wire::Slot slot : known->second.open) review_halt(catalogue_.versions().at(slot));
