@@ -6,7 +6,7 @@
 namespace kestrel::link {
 namespace {
 
-constexpr Duration kWindow = 20s, kWindowGrain = 20ms;
+constexpr Duration kWindowGrain = 20ms;
 constexpr double kWindowShareMax = 1.02;
 constexpr double kCatchUpSeconds = 0.02;  // so that a late wake-up loses nothing
 constexpr double kPacketBytesMax = 1280;
@@ -34,15 +34,20 @@ double UpCap::report_share(Time now, bool fetching) const {
 Time UpCap::ready_at(Time now, double lead) const {
   if (rate_ == 0) return now;
   const Time paced_at = all_.bytes <= lead ? now : all_.at + from_seconds((all_.bytes - lead) / rate_);
-  return std::max(paced_at, room_at(std::max(kBurstSecondsMax * rate_, kPacketBytesMax)));
+  return std::max(paced_at, window_.room_at(std::max(kBurstSecondsMax * rate_, kPacketBytesMax), rate_));
 }
 
-Time UpCap::room_at(double bytes) const {
-  double excess = window_bytes_ + bytes - kWindowShareMax * rate_ * to_seconds(kWindow);
+Time UpCap::data_ready_at(Time now) {
+  data_wanted_at_ = now;
+  return std::max(ready_at(now, 0), data_window_.room_at(kPacketBytesMax, rate_));
+}
+
+Time UpCap::Window::room_at(double bytes, double rate) const {
+  double excess = total + bytes - kWindowShareMax * rate * to_seconds(length);
   Time at = kLongAgo;
-  for (auto spent = window_.begin(); excess > 0 && spent != window_.end(); ++spent) {
-    excess -= spent->bytes;
-    at = spent->until;
+  for (auto next = spent.begin(); excess > 0 && next != spent.end(); ++next) {
+    excess -= next->bytes;
+    at = next->until;
   }
   return at;
 }
@@ -54,10 +59,15 @@ void UpCap::pace(Time now, double bytes) {
 void UpCap::spend(Time now, double bytes) {
   if (rate_ == 0) return;
   pace(now, bytes);
-  for (; !window_.empty() && window_.front().until <= now; window_.pop_front()) window_bytes_ -= window_.front().bytes;
-  if (window_.empty() || window_.back().until < now + kWindow) window_.push_back({now + kWindow + kWindowGrain, 0});
-  window_.back().bytes += bytes;
-  window_bytes_ += bytes;
+  window_.add(now, bytes);
+  data_window_.add(now, bytes);
+}
+
+void UpCap::Window::add(Time now, double bytes) {
+  for (; !spent.empty() && spent.front().until <= now; spent.pop_front()) total -= spent.front().bytes;
+  if (spent.empty() || spent.back().until < now + length) spent.push_back({now + length + kWindowGrain, 0});
+  spent.back().bytes += bytes;
+  total += bytes;
 }
 
 bool UpCap::admit_upkeep(Time now, double bytes) {
@@ -66,7 +76,7 @@ bool UpCap::admit_upkeep(Time now, double bytes) {
   const double debt = std::max(upkeep_.left(now, share * rate_), 0.0) + bytes;
   if (debt > std::max(kUpkeepBurstSeconds * rate_, kUpkeepBurstBytesMin)) return false;
   upkeep_ = {now, debt};
-  const bool fits = room_at(bytes) <= now;
+  const bool fits = window_.room_at(bytes, rate_) <= now;
   // Data and reports stand back even for what does not fit, so that its repeat will.
   fits ? spend(now, bytes) : pace(now, bytes);
   return fits;

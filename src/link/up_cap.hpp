@@ -10,6 +10,7 @@ namespace kestrel::link {
 
 // Data and reports wait for their turn. Upkeep, which is all else, goes ahead of both. What does not fit of it is
 // dropped, and repeated like anything that the network loses. No 20 s hold over 2% more than the rate allows.
+// Data also waits to keep each 10 s so, since at a low rate one packet is more than that 2%.
 class UpCap {
  public:
   static constexpr double kBurstSecondsMax = 0.1;  // of the rate, that data may take at once
@@ -19,7 +20,7 @@ class UpCap {
 
   // When the next may leave, which is `now` or earlier if it may leave at once.
   // To ask for data also makes the others leave it a share of the rate for a while.
-  Time data_ready_at(Time now) { return data_wanted_at_ = now, ready_at(now, 0); }
+  Time data_ready_at(Time now);
   [[nodiscard]] Time report_ready_at(Time now) const { return ready_at(now, kReportLeadSeconds * rate_); }
   // Of the rate, the most that reports may take in the long run. A peer's own download depends on them.
   [[nodiscard]] double report_share(Time now, bool fetching) const;
@@ -36,23 +37,30 @@ class UpCap {
     double bytes = 0;
     [[nodiscard]] double left(Time now, double rate) const { return bytes - rate * to_seconds(now - at); }
   };
-  struct Spent {
-    Time until;  // it counts
-    double bytes;
+  // What has lately been sent.
+  struct Window {
+    struct Spent {
+      Time until;  // it counts
+      double bytes;
+    };
+    Duration length;
+    std::deque<Spent> spent;
+    double total = 0;
+
+    void add(Time now, double bytes);
+    // When it has room for so much more. An empty one has room for anything.
+    [[nodiscard]] Time room_at(double bytes, double rate) const;
   };
 
   // `lead` is how many bytes may have gone ahead of the rate.
   [[nodiscard]] Time ready_at(Time now, double lead) const;
-  // When the window has room for so much more. An empty one has room for anything.
-  [[nodiscard]] Time room_at(double bytes) const;
   [[nodiscard]] bool is_data_wanted(Time now) const;
   void pace(Time now, double bytes);
 
   double rate_ = 0;
   Debt all_, upkeep_;
   Time data_wanted_at_ = kLongAgo;
-  std::deque<Spent> window_;
-  double window_bytes_ = 0;
+  Window window_{20s}, data_window_{10s};
 };
 
 }  // namespace kestrel::link
