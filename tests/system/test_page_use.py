@@ -119,4 +119,6 @@ def test_the_withdrawal_of_the_only_bundle_is_confirmed(fleet, office, browser):
     assert (by_name(view)["laptop"]["state"], view["stalled"], view["lacking"]) == ("removed", 0, 0)
     open_page(browser, office)
     wait_until(lambda: browser.texts("#verdict, #progress") == ["WITHDRAWN", "100%"])
+    script = "draw(arguments[0]); return document.getElementById('shut-out').textContent"
+    assert browser.run(script, {**view, "revoked": [{"name": "<b>", "id": "0123456789"}]}) == "Revoked: <b> (012345)"
     assert "gone from 2 of 2 machines" in view["summary"]

@@ -136,6 +136,9 @@ function drawBanner(fleet) {
     button(`tag ${toneOf(state)}`, `${count(peers)} ${wordsFor(state)}`, 'search', wordsFor(state)));
   if (fleet.off > 0) tags.push(button('tag plain', `${count(fleet.off)} silent since finishing`, 'search', 'silent'));
   fill('states', tags);
+  const shutOut = [['Waiting for kestrel admit', fleet.waiting], ['Revoked', fleet.revoked]].filter(([, machines]) => machines?.length);
+  fill('shut-out', shutOut.map(([words, machines]) => element('p', '', `${words}: `,
+    ...machines.flatMap((machine, i) => [i > 0 ? ', ' : '', named(machine.name, 'unnamed'), ` (${machine.id.slice(0, 6)})`]))));
   byId('progress').textContent = percent(fleet.progress * (fleet.known / (whole || 1)));
   byId('left').textContent = timeLeft({ ...fleet, known: whole, stalled: fleet.stalled + whole - fleet.known });
   byId('rate').textContent = rate(fleet.bytes_per_second);
