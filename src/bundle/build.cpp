@@ -27,7 +27,7 @@ tl::unexpected<Error> changed(const std::string& path) {
 }
 
 // Fills in all but the segment's offset, and returns its list of chunks.
-Bytes describe(Segment& segment, const Tree& tree, ByteView plain, bool compress) {
+Bytes describe(Segment& segment, const Tree& tree, ByteView plain, const BuildOptions& options) {
   segment.plain = segment.blob = BlobRef::of(plain);
   const std::vector<Slice> slices = tree.slices(segment.offset, plain.size());
   segment.seams = seams_between(slices);
@@ -36,10 +36,13 @@ Bytes describe(Segment& segment, const Tree& tree, ByteView plain, bool compress
       segment.slice_checks.push_back(short_check(plain.subspan(slice.range_offset, slice.size)));
     }
   }
-  const Bytes frames = compress ? frame_chunks(plain, segment.seams) : Bytes{};
-  const bool packed = compress && frames.size() < plain.size() - plain.size() / kSavingMin;
-  if (packed) segment.blob = BlobRef::of(frames);
-  Bytes chunk_list = make_chunk_list(segment, plain, packed ? frames : plain);
+  Bytes chunk_list = options.recall ? options.recall(segment) : Bytes{};
+  if (chunk_list.empty()) {
+    const Bytes frames = options.compress ? frame_chunks(plain, segment.seams) : Bytes{};
+    const bool packed = options.compress && frames.size() < plain.size() - plain.size() / kSavingMin;
+    if (packed) segment.blob = BlobRef::of(frames);
+    chunk_list = make_chunk_list(segment, plain, packed ? frames : plain);
+  }
   segment.chunk_list = BlobRef::short_of(chunk_list);
   return chunk_list;
 }
@@ -74,8 +77,8 @@ Status make_segments(disk::FileSystem& disk, const std::string& top, Index& inde
     std::vector<std::vector<crypto::Hash>> hashes(cut.size());
     KESTREL_TRY(for_each(options.parallel, cut.size(), [&](std::size_t i) {
       segments[i].offset = start + (cut[i].data() - batch.data());
-      chunk_lists[i] = describe(segments[i], index.tree, cut[i], options.compress);
-      if (options.copy) options.copy(segments[i].offset, cut[i]);
+      chunk_lists[i] = describe(segments[i], index.tree, cut[i], options);
+      if (options.copy) options.copy(segments[i], cut[i]);
       const std::vector<Slice> slices = index.tree.slices(segments[i].offset, cut[i].size());
       if (slices.size() > 1) hashes[i] = hash_slices(slices, cut[i]);
       return Status{};

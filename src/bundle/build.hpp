@@ -22,7 +22,10 @@ struct BuildOptions {
   // the build. May be empty.
   std::function<Status(const Tree&, std::uint64_t offset, ByteView bytes)> inspect;
   // Given each segment's bytes, the very ones that are hashed, on any thread. May be empty.
-  std::function<void(std::uint64_t offset, ByteView plain)> copy;
+  std::function<void(const Segment&, ByteView plain)> copy;
+  // Given a segment with its hash and seams, on any thread. If that has been built before, it sets the blob and returns
+  // the list of chunks, and otherwise nothing. May be empty.
+  std::function<Bytes(Segment&)> recall;
   // Called once all has been read, and before the files are shown to be unchanged. A failure ends the build. May be
   // empty.
   std::function<Status(const Tree&)> after_reading;

@@ -5,8 +5,7 @@
 namespace kestrel::publish {
 namespace {
 
-constexpr std::uint8_t kFormat = 1;
-constexpr std::size_t kWriteBytes = 64 << 10;
+constexpr std::size_t kChunksMax = 1 << 24;  // about 60 GB
 
 // Marks one more of the copies of `item`, if one is left.
 template <class T>
@@ -22,12 +21,9 @@ bool meet(const std::vector<T>& sorted, std::vector<bool>& met, const T& item) {
 
 }  // namespace
 
-Novelty::Novelty(const bundle::Index& previous, const bundle::VersionId& previous_id, ByteView memo) {
+Novelty::Novelty(const bundle::Index& previous, std::vector<std::uint64_t> chunks) : old_chunks_(std::move(chunks)) {
   for (const bundle::Segment& segment : previous.segments) old_segments_.push_back(segment.plain);
   std::ranges::sort(old_segments_);
-  Reader in(memo);
-  if (in.u8() != kFormat || in.array<sizeof previous_id>() != previous_id) return;
-  while (in.left() >= sizeof(std::uint64_t)) old_chunks_.push_back(in.fixed<std::uint64_t>());
   std::ranges::sort(old_chunks_);
 }
 
@@ -37,7 +33,6 @@ void Novelty::add(const bundle::Segment& segment, ByteView chunk_list) {
   const std::vector<bundle::Chunk> chunks = bundle::parse_chunk_list(segment, chunk_list).value();
   prices_.push_back(old_segment ? 0 : chunk_list.size());
   for (const bundle::Chunk& chunk : chunks) {
-    if (chunks_.size() < kChunksMax) chunks_.push_back(chunk.hash);
     if (meet(old_chunks_, chunks_met_, chunk.hash) || kept_segment) kept_bytes_ += chunk.plain_bytes;
     if (old_segment || std::ranges::binary_search(old_chunks_, chunk.hash)) continue;
     new_bytes_ += chunk.plain_bytes;
@@ -56,21 +51,6 @@ std::vector<std::uint64_t> Novelty::prices() const {
     if (chunk.segment != first->segment) prices[chunk.segment] -= chunk.blob_bytes;
   }
   return prices;
-}
-
-Status Novelty::write_memo(disk::File& file, const bundle::VersionId& id) const {
-  Bytes bytes{kFormat};
-  Writer out(bytes);
-  out.raw(id);
-  std::uint64_t offset = 0;
-  for (const std::uint64_t key : chunks_) {
-    out.fixed(key);
-    if (bytes.size() < kWriteBytes) continue;
-    KESTREL_TRY(file.write(offset, bytes));
-    offset += bytes.size();
-    bytes.clear();
-  }
-  return file.write(offset, bytes);
 }
 
 }  // namespace kestrel::publish

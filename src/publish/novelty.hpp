@@ -1,11 +1,9 @@
 // Counts the bytes of a version that the one before it lacks.
 //
-// Files are often edited in place, so the earlier bytes are gone by then. The publisher keeps a short hash of each of
-// their chunks in a memo instead. Only these counts depend on the memo, so it may be lost or damaged.
+// Files are often edited in place, so the earlier bytes are gone by then. The Memo has a short hash of each chunk.
 #pragma once
 
 #include "bundle/index.hpp"
-#include "disk/file_system.hpp"
 
 namespace kestrel::publish {
 
@@ -13,8 +11,8 @@ class Novelty {
  public:
   // A first version: everything is new.
   Novelty() = default;
-  // Ignores a memo that is not that of `previous_id`.
-  Novelty(const bundle::Index& previous, const bundle::VersionId& previous_id, ByteView memo);
+  // Without the hashes of its chunks, whole segments are counted.
+  Novelty(const bundle::Index& previous, std::vector<std::uint64_t> chunks);
 
   void add(const bundle::Segment& segment, ByteView chunk_list);
 
@@ -23,11 +21,6 @@ class Novelty {
   [[nodiscard]] std::vector<std::uint64_t> prices() const;
   // Of the previous version, wherever they lie now. What is repeated counts only as often as it was there.
   [[nodiscard]] std::uint64_t kept_bytes() const { return kept_bytes_; }
-  // For the next version, into an empty file.
-  Status write_memo(disk::File& file, const bundle::VersionId& id) const;
-
-  static constexpr std::size_t kChunksMax = 1 << 24;  // about 60 GB. Past that, whole segments are counted
-  static constexpr std::size_t kMemoBytesMax = 1 + sizeof(bundle::VersionId) + kChunksMax * sizeof(std::uint64_t);
 
  private:
   struct NewChunk {
@@ -38,7 +31,6 @@ class Novelty {
 
   std::vector<bundle::BlobRef> old_segments_;  // sorted
   std::vector<std::uint64_t> old_chunks_;      // sorted
-  std::vector<std::uint64_t> chunks_;
   std::vector<NewChunk> new_chunks_;
   std::vector<std::uint64_t> prices_;            // with every copy of a new chunk
   std::vector<bool> segments_met_, chunks_met_;  // for each of the old ones

@@ -38,8 +38,7 @@ bool wants_patch(const PatchRequest& request) {
 Result<patch::ReadAt> open_base(disk::FileSystem& disk, const PatchRequest& request) {
   const Lineage::Indexed& base = *request.base;
   if (const std::string path = records::find_snapshot(disk, request.publication.state, base.head); !path.empty()) {
-    const std::shared_ptr<disk::File> file = KESTREL_TRY(disk.open(path, disk::Access::read));
-    return [file](std::uint64_t offset, ByteSpan out) { return disk::read_exactly(*file, offset, out); };
+    return std::bind_front(&records::Snapshot::read, KESTREL_TRY(records::Snapshot::open(disk, path)));
   }
   const records::VersionStatus* record = request.lineage.record();
   if (record != nullptr && record->head.id() == base.head.id() && !record->path.empty() && disk.stat(record->path) &&
@@ -86,14 +85,15 @@ Result<Made> make(disk::FileSystem& disk, const PatchRequest& request, const pat
 }
 
 // Gives the patch's place, or "" if it is of no use.
-Result<std::string> make_and_record(disk::FileSystem& disk, const PatchRequest& request, disk::File* snapshot,
-                                    const Watch& watch, Published& published) {
-  if (snapshot == nullptr) return failure(Error::Kind::no_space, "it is made from a snapshot");
+Result<std::string> make_and_record(disk::FileSystem& disk, const PatchRequest& request,
+                                    const std::optional<records::Snapshot>& snapshot, const Watch& watch,
+                                    Published& published) {
+  if (!snapshot) return failure(Error::Kind::no_space, "it is made from a snapshot");
   const PublishRequest& publication = request.publication;
   const std::string draft = draft_path(request.lineage, publication.name);
   KESTREL_TRY(disk::make_folders(disk, draft));
   const auto file = KESTREL_TRY(disk.open(records::paths::patch_data(draft), disk::Access::create_private));
-  const auto read = [&](std::uint64_t offset, ByteSpan out) { return disk::read_exactly(*snapshot, offset, out); };
+  const auto read = [&](std::uint64_t offset, ByteSpan out) { return snapshot->read(offset, out); };
   const auto write = [&](std::uint64_t offset, ByteView bytes) -> Status {
     if (KESTREL_TRY(disk.free_bytes(draft)) >= kLeftFreeBytes) return file->write(offset, bytes);
     return failure(Error::Kind::no_space, "the state folder's disk is nearly full");
@@ -116,8 +116,9 @@ Result<std::string> make_and_record(disk::FileSystem& disk, const PatchRequest& 
 
 }  // namespace
 
-Status release_with_patch(disk::FileSystem& disk, const PatchRequest& request, disk::File* snapshot,
-                          const std::function<Status()>& release, Published& published) {
+Status release_with_patch(disk::FileSystem& disk, const PatchRequest& request,
+                          const std::optional<records::Snapshot>& snapshot, const std::function<Status()>& release,
+                          Published& published) {
   const PublishRequest& publication = request.publication;
   drop_patch_draft(disk, request.lineage, publication.name);
   if (!wants_patch(request)) return release();
@@ -168,13 +169,10 @@ Status hand_on_patch(disk::FileSystem& disk, const PublishRequest& request, cons
   drop_patch_draft(disk, lineage, request.name);
   const std::string draft = draft_path(lineage, request.name);
   KESTREL_TRY(disk::make_folders(disk, draft));
-  KESTREL_TRY(link_or_move(disk, records::paths::patch_data(records::paths::patch(request.state, old->head)),
-                           records::paths::patch_data(draft)));
+  const std::string from = records::paths::patch_data(records::paths::patch(request.state, old->head));
+  const std::string to = records::paths::patch_data(draft);
+  if (!disk.make_hard_link(to, from)) KESTREL_TRY(disk.rename(from, to));  // FAT has no links
   return records::record_patch(disk, request.state, draft, signed_head, old->index.pages);
-}
-
-Status link_or_move(disk::FileSystem& disk, const std::string& from, const std::string& to) {
-  return disk.make_hard_link(to, from) ? Status{} : disk.rename(from, to);
 }
 
 void drop_patch_draft(disk::FileSystem& disk, const Lineage& lineage, const std::string& bundle_name) {

@@ -14,7 +14,8 @@ Result<bool> hand_on_snapshot(disk::FileSystem& disk, const std::string& state, 
   if (from.empty()) return false;
   const std::string to = records::snapshot_path(state, promoted.id());
   KESTREL_TRY(disk::make_private_folder(disk, disk::parent_of(to)));
-  KESTREL_TRY(link_or_move(disk, from, to));
+  const Status linked = records::link_snapshot(disk, from, to);
+  KESTREL_TRY(linked || disk.stat(records::base_of(from)) ? linked : disk.rename(from, to));  // FAT has no links
   return true;
 }
 

@@ -3,8 +3,10 @@
 #include <numeric>
 
 #include "bundle/names.hpp"
+#include "bundle/packing.hpp"
 #include "bundle/stream.hpp"
 #include "disk/files.hpp"
+#include "link/hello.hpp"
 #include "patch/index_edits.hpp"
 #include "publish/lineage.hpp"
 #include "publish/novelty.hpp"
@@ -37,9 +39,17 @@ std::uint64_t room_for_snapshot(disk::FileSystem& disk, const PublishRequest& re
   return SnapshotDraft::room_needed(bytes, replaces_one ? (*newest)->total_bytes : 0);
 }
 
+// A later release may find a secret in more kinds of file.
+crypto::Hash method_of(const PublishRequest& request) {
+  Bytes facts = to_bytes(link::own_release());
+  Writer(facts).varint(request.build.compress ? bundle::packer() : 0);
+  Writer(facts).raw(request.fleet_secret.value_or(crypto::Secret{}));
+  return crypto::hmac(request.key, facts);
+}
+
 // Hashes the input, copies it to the draft if there is one, and searches those same bytes for secrets.
 Result<bundle::Built> read_input(disk::FileSystem& disk, const PublishRequest& request, Input input,
-                                 bundle::BuildOptions options, std::optional<SnapshotDraft>& draft) {
+                                 bundle::BuildOptions options, const Memo& memo, std::optional<SnapshotDraft>& draft) {
   SecretFinder finder;
   finder.add(request.key);
   if (request.fleet_secret) {
@@ -50,11 +60,13 @@ Result<bundle::Built> read_input(disk::FileSystem& disk, const PublishRequest& r
   options.inspect = std::bind_front(check_no_copy_of_a_secret, std::cref(finder), input.top);
   if (draft) options.copy = std::bind_front(&SnapshotDraft::write, &*draft);
   options.after_reading = [&](const bundle::Tree& tree) {
-    return check_no_packed_secret(disk, finder, input.top, tree, draft ? draft->whole() : nullptr, options.parallel);
+    return check_no_packed_secret(disk, finder, input.top, tree, draft ? draft->flat() : nullptr, memo,
+                                  options.parallel);
   };
   bundle::Built built = KESTREL_TRY(bundle::build_version(disk, input.top, std::move(input.scan), options));
   built.head.is_private = !input.first_private.empty();
-  if (draft) draft->sync();
+  if (draft)
+    draft->finish(std::bind_front(bundle::read_stream, std::ref(disk), input.top, std::cref(built.index.tree)));
   return built;
 }
 
@@ -166,16 +178,22 @@ Result<Published> publish(disk::FileSystem& disk, const PublishRequest& request,
     draft.emplace(disk, lineage.own_file(""), request.name, input.scan.tree.total_bytes());
 
   const std::optional<Lineage::Indexed> old = lineage.newest_indexed();
-  const std::string memo = memo_path(lineage, request.name);
   bundle::BuildOptions options = request.build;
+  Memo memo(method_of(request));
   Novelty novelty;
   if (old) {
     if (options.previous_target == 0) options.previous_target = old->index.segment_target;
-    novelty =
-        Novelty(old->index, old->head.id(), disk::read_file(disk, memo, Novelty::kMemoBytesMax).value_or(Bytes{}));
+    memo.load(disk, memo_path(lineage, request.name), old->head, old->index);
+    novelty = Novelty(old->index, memo.take_chunks());
+    if (draft && old->head->total_bytes >= request.shared_snapshot_bytes_min)
+      draft->build_on(records::snapshot_path(request.state, old->head.id()), old->index, request.salt);
   }
-  options.on_segment = [&](const bundle::Segment& segment, ByteView chunk_list) { novelty.add(segment, chunk_list); };
-  bundle::Built built = KESTREL_TRY(read_input(disk, request, std::move(input), options, draft));
+  options.recall = std::bind_front(&Memo::recall, &memo);
+  options.on_segment = [&](const bundle::Segment& segment, ByteView chunk_list) {
+    memo.add(segment, chunk_list);
+    novelty.add(segment, chunk_list);
+  };
+  bundle::Built built = KESTREL_TRY(read_input(disk, request, std::move(input), options, memo, draft));
   if (old) patch::add_index_edits(built, *old->head, old->index.pages);
 
   Published published = KESTREL_TRY(describe(disk, request, top, built.index, old));
@@ -224,10 +242,9 @@ Result<Published> publish(disk::FileSystem& disk, const PublishRequest& request,
     published.has_snapshot = keep_snapshot(disk, request, *published.signed_head, draft);
     return {};
   };
-  KESTREL_TRY(release_with_patch(disk, patch, draft ? draft->whole() : nullptr, release, published));
+  KESTREL_TRY(release_with_patch(disk, patch, draft ? draft->whole() : std::nullopt, release, published));
   way_back.trim(published.head.number);
-  const bundle::VersionId id = published.signed_head->id();
-  std::ignore = disk::replace_file(disk, memo, [&](disk::File& file) { return novelty.write_memo(file, id); });
+  std::ignore = memo.save(disk, memo_path(lineage, request.name), published.head);
   set_room_aside(disk, lineage.own_file(""), request.name);
   return published;
 }

@@ -45,6 +45,7 @@ struct PublishRequest {
   bool allow_shrink = false;    // signs even a version that drops most of the one before
   bool snapshot = false;        // keeps one if it fits. See records/snapshot.hpp
   bool dry_run = false;         // finds out all that can be said of the version, but signs and writes nothing
+  std::uint64_t shared_snapshot_bytes_min = 32 << 20;  // a smaller one is quickly written whole
   RunningPeer* peer = nullptr;
   std::function<RunningPeer*()> find_peer;  // without `peer`: looks for one that has started since
   std::uint64_t salt = 0, date_ms = 0;      // for the head, or the repeat

@@ -41,7 +41,8 @@ Status check_no_copy_of_a_secret(const SecretFinder& finder, const std::string& 
 }
 
 Status check_no_packed_secret(disk::FileSystem& disk, const SecretFinder& finder, const std::string& top,
-                              const bundle::Tree& tree, disk::File* snapshot, const bundle::ParallelFor& parallel) {
+                              const bundle::Tree& tree, disk::File* snapshot, const Memo& memo,
+                              const bundle::ParallelFor& parallel) {
   const Search search{[&](ByteView bytes) { return finder.is_in(bytes); }, SecretFinder::kCopyBytesMax};
   const std::vector<bundle::Slice> files = tree.slices(0, tree.total_bytes());
   const auto search_file = [&](const bundle::Slice& file) -> Result<Finding> {
@@ -51,6 +52,7 @@ Status check_no_packed_secret(disk::FileSystem& disk, const SecretFinder& finder
   };
   return bundle::for_each(parallel, files.size(), [&](std::size_t i) -> Status {
     const std::uint32_t entry = files[i].entry;
+    if (memo.has_searched(tree, entry)) return {};
     const Finding finding = KESTREL_TRY(search_file(files[i]));
     if (finding.found) return would_leak(top, disk::join(top, tree.path(entry)));
     if (finding.obstacle.empty()) return {};

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "publish/input.hpp"
+#include "publish/memo.hpp"
 #include "publish/secret_finder.hpp"
 
 namespace kestrel::publish {
@@ -21,6 +22,7 @@ Status check_no_copy_of_a_secret(const SecretFinder& finder, const std::string& 
 
 // The same for what archives and compressed files hold. It reads `snapshot` in place of the files, unless that is null.
 Status check_no_packed_secret(disk::FileSystem& disk, const SecretFinder& finder, const std::string& top,
-                              const bundle::Tree& tree, disk::File* snapshot, const bundle::ParallelFor& parallel);
+                              const bundle::Tree& tree, disk::File* snapshot, const Memo& memo,
+                              const bundle::ParallelFor& parallel);
 
 }  // namespace kestrel::publish

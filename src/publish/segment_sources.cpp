@@ -1,7 +1,6 @@
 #include "publish/segment_sources.hpp"
 
 #include "bundle/stream.hpp"
-#include "disk/files.hpp"
 #include "records/snapshot.hpp"
 
 namespace kestrel::publish {
@@ -25,10 +24,8 @@ void SegmentSources::add_files(const std::string& top, const bundle::Index& inde
 }
 
 void SegmentSources::add_stream(const std::string& path, const bundle::Index& index) {
-  auto opened = disk_.open(path, disk::Access::read);
-  if (!opened) return;
-  const std::shared_ptr<disk::File> file = std::move(*opened);
-  add([file](std::uint64_t offset, ByteSpan out) { return disk::read_exactly(*file, offset, out); }, index);
+  if (auto opened = records::Snapshot::open(disk_, path))
+    add(std::bind_front(&records::Snapshot::read, *opened), index);
 }
 
 Result<Bytes> SegmentSources::read(const bundle::BlobRef& plain) const {

@@ -31,9 +31,9 @@ Status WayBack::keep() {
   const bool has_files = record && (record->served_in_place() || record->in_out());
   KESTREL_TRY(past_.note({old_->head, old_->index.pages, next_.head.root.hash, has_files ? record->path : ""}));
   const std::string path = past_.bytes_path(old_->head->number);
-  KESTREL_TRY(disk::remove_tree(disk_, path));
+  KESTREL_TRY(records::remove_snapshot(disk_, path));
   const std::string snapshot = records::find_snapshot(disk_, request_.state, old_->head);
-  is_linked_ = !snapshot.empty() && disk_.make_hard_link(path, snapshot);
+  is_linked_ = !snapshot.empty() && records::link_snapshot(disk_, snapshot, path);
   return is_linked_ ? disk_.sync_folder(disk::parent_of(path)) : copy_dropped();
 }
 
@@ -53,7 +53,8 @@ Status WayBack::copy_dropped() {
     }
     return {};
   };
-  return disk::replace_file(disk_, path, fill, disk::Access::create_private);
+  KESTREL_TRY(disk::replace_file(disk_, path, fill, disk::Access::create_private));
+  return records::remove_base(disk_, path);
 }
 
 void WayBack::trim(std::uint64_t number) {

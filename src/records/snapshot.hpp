@@ -7,6 +7,34 @@
 
 namespace kestrel::records {
 
+// One that differs little from an earlier one has holes, and the earlier file beside it as its base.
+struct Snapshot {
+  struct Run {
+    std::uint64_t offset, size;
+    std::uint64_t source;  // in the base
+  };
+  std::shared_ptr<disk::File> file, base;
+  std::vector<Run> runs;  // in order, and apart
+
+  static Result<Snapshot> open(disk::FileSystem& disk, const std::string& path);
+  static Result<std::vector<Run>> parse_runs(ByteView bytes);
+
+  void add(const Run& next);
+  Status save_runs(disk::FileSystem& disk, const std::string& path) const;
+  // Where the base has that byte, if it does.
+  [[nodiscard]] std::optional<std::uint64_t> source_of(std::uint64_t offset) const;
+  // From any thread.
+  Status read(std::uint64_t offset, ByteSpan out) const;
+};
+
+// These take the path of a snapshot.
+std::string base_of(const std::string& path);
+Status read_snapshot(disk::FileSystem& disk, const std::string& path, std::uint64_t offset, ByteSpan out);
+Status link_snapshot(disk::FileSystem& disk, const std::string& from, const std::string& to);
+Status remove_snapshot(disk::FileSystem& disk, const std::string& path);
+// Only the base and the runs.
+Status remove_base(disk::FileSystem& disk, const std::string& path);
+
 std::string snapshot_path(const std::string& state, const bundle::VersionId& version);
 // Its path. Empty unless it is there at its full length.
 std::string find_snapshot(disk::FileSystem& disk, const std::string& state, const bundle::SignedHead& head);
@@ -18,6 +46,7 @@ void drop_snapshots(disk::FileSystem& disk, const std::string& state, const std:
                     std::span<const bundle::SignedHead> kept = {});
 
 constexpr std::string_view kDraftSuffix = ".snapshot";
+constexpr std::string_view kDraftBaseMark = "@base";  // after the bundle's name, for the draft's base
 // Where `publish` writes one before its version has a folder. It holds the file's lock meanwhile.
 std::string draft_path(const std::string& publisher_folder, const std::string& bundle_name);
 // Removes it, if that `publish` has been killed.

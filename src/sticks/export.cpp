@@ -77,6 +77,17 @@ struct Load {
   }
 };
 
+Result<SharedBytes> read_segment(disk::FileSystem& disk, const ExportRequest& request, const Load& load,
+                                 std::uint32_t at) {
+  if (!load.top.empty()) return bundle::read_segment(disk, load.top, load.index, at);
+  const bundle::Segment& segment = load.index.segments[at];
+  const std::string path = records::snapshot_path(request.state, load.label.head.id());
+  const auto plain = std::make_shared<Bytes>(segment.plain.bytes);
+  KESTREL_TRY(records::read_snapshot(disk, path, segment.offset, *plain));
+  if (!segment.plain.matches(*plain)) return failure(Error::Kind::damaged, "{} is damaged", shown(path));
+  return plain;
+}
+
 Status write_load(disk::FileSystem& disk, const ExportRequest& request, const Load& load) {
   KESTREL_TRY(disk::make_folders(disk, load.folder));
   PartWriter writer(disk, load.folder, stored_bytes(load.label));
@@ -84,13 +95,11 @@ Status write_load(disk::FileSystem& disk, const ExportRequest& request, const Lo
   for (std::uint32_t at = 0; at < load.index.segments.size(); ++at) {
     if (load.label.has(at)) segments.push_back(at);
   }
-  bundle::LocalCopy copy{load.top, {std::shared_ptr<void>(), &load.index}};
-  if (load.top.empty()) copy = records::as_published(disk, request.state, load.label.head, copy);
   for (std::size_t first = 0; first < segments.size(); first += kSegmentsPerBatch) {
     std::vector<Bytes> batch(std::min<std::size_t>(kSegmentsPerBatch, segments.size() - first));
     const auto read = [&](std::size_t i) -> Status {
       const std::uint32_t segment = segments[first + i];
-      Result<SharedBytes> plain = bundle::read_segment(disk, copy.top, *copy.index, segment);
+      Result<SharedBytes> plain = read_segment(disk, request, load, segment);
       if (!plain && request.on_flaws) request.on_flaws(load.label.head.id(), {segment});
       batch[i] = seal(load.label.key.value(), segment, *KESTREL_TRY(std::move(plain)));
       return {};

@@ -6,6 +6,7 @@
 #include "records/passed.hpp"
 #include "records/past.hpp"
 #include "records/slice_hashes.hpp"
+#include "records/snapshot.hpp"
 #include "records/stuck_list.hpp"
 #include "store/drive.hpp"
 #include "store/homes/old_wishes.hpp"
@@ -17,6 +18,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   std::ignore = store::DriveRecord::parse(input);
   std::ignore = records::StuckList::Content::parse(input);
   std::ignore = records::Passed::parse(input);
+  std::ignore = records::Snapshot::parse_runs(input);
   store::OldWishes{}.parse(input);
   std::ignore = disk::Given::parse(input);
   bundle::SliceHashes hashes;

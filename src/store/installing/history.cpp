@@ -396,9 +396,10 @@ Status History::sweep(const Ledger& newest) {
   }
   for (std::size_t at = 0; newest.head->withdrawn && at < foreign(newest).size(); ++at)
     KESTREL_TRY(strip(context_.disk, *foreign(newest)[at]));
-  if (newest.head->withdrawn)
-    records::drop_idle_draft(context_.disk,
-                             records::draft_path(paths::publisher(context_.config.state), newest.head->name));
+  for (const std::string& name : {newest.head->name, newest.head->name + std::string(records::kDraftBaseMark)}) {
+    if (newest.head->withdrawn)
+      records::drop_idle_draft(context_.disk, records::draft_path(paths::publisher(context_.config.state), name));
+  }
   if (const std::uint64_t floor = newest.head->floor; floor > 0) {
     records::Past past(context_.disk, context_.config.state, newest.head->name);
     KESTREL_TRY(past.drop_if([&](std::uint64_t number) { return number < floor; }));

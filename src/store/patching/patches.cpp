@@ -4,6 +4,7 @@
 #include "bundle/stream.hpp"
 #include "records/patch_folder.hpp"
 #include "records/paths.hpp"
+#include "records/snapshot.hpp"
 #include "store/shared/guarded.hpp"
 
 namespace kestrel::store {
@@ -20,8 +21,7 @@ constexpr std::uint64_t kFreeBytesMin = 1 << 20;
 Status read_location(disk::FileSystem& disk, const std::shared_ptr<Location>& location, std::uint64_t offset,
                      ByteSpan out) {
   const std::shared_lock gate(location->gate);
-  if (!location->snapshot.empty())
-    return disk::read_exactly(*KESTREL_TRY(disk.open(location->snapshot, disk::Access::read)), offset, out);
+  if (!location->snapshot.empty()) return records::read_snapshot(disk, location->snapshot, offset, out);
   if (!location->guard) return bundle::read_stream(disk, location->top, location->index->tree, offset, out);
   const auto read = [index = location->index, top = location->top, offset, size = out.size()](disk::FileSystem& own) {
     Bytes bytes(size);

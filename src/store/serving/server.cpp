@@ -7,6 +7,7 @@
 #include "bundle/packing.hpp"
 #include "bundle/stream.hpp"
 #include "disk/files.hpp"
+#include "records/snapshot.hpp"
 #include "store/serving/shelf.hpp"
 #include "store/shared/guarded.hpp"
 
@@ -105,8 +106,9 @@ SharedBytes Server::read(Location& location, std::uint32_t segment) {
   }
   const std::shared_lock gate(location.gate);
   if (location.snapshot.empty()) return nullptr;
-  const auto file = disk_.open(location.snapshot, disk::Access::read);
-  return file && disk::read_exactly(**file, wanted.offset, *plain) && wanted.plain.matches(*plain) ? plain : nullptr;
+  return records::read_snapshot(disk_, location.snapshot, wanted.offset, *plain) && wanted.plain.matches(*plain)
+             ? plain
+             : nullptr;
 }
 
 SharedBytes Server::read(const VersionId& version, Location& location, std::uint32_t segment) {

@@ -86,7 +86,7 @@ bool Salvage::step() {
 
 std::optional<Origin> Salvage::origin_of(std::uint32_t segment) const {
   const std::optional<bundle::Reuse::Source> source = reuse_.source_of(segment);
-  if (!source) return std::nullopt;
+  if (!source || source->copy->read) return std::nullopt;
   return Origin{source->copy->top, source->copy->index->tree, source->offset};
 }
 
