@@ -55,3 +55,10 @@ Our wrong guess was that keepalives were the cost. They were 3 MB. The rest was 
 
 The recorded check of real processes saw `--live` lose a healthy laptop in two runs of five, about 12 s after the start. Its edge of the tree had gone dormant as both ends came to rest,
 and it took seconds to find another parent. A connection that a tree uses now stays awake. That raised the watched camp to 4.6 to 6.6 MB a day.
+
+## The first to join became a hub
+
+A test of the worst laptop's idle traffic kept flipping with unrelated changes. We took that for noise of a short sample, but
+two simulated hours gave the same figures. Among equal offers a peer took the first, so whoever joined a census early got all
+of its neighbours for children. With 60 watched laptops at 30% loss, the worst used 165 to 472 MB a month over 6 seeds. Now
+ties fall by lot, and it uses 107 to 187 over 16.

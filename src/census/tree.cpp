@@ -94,7 +94,11 @@ void Tree::on(Time now, link::ConnectionId from, const Offer& offer) {
   if ((roster_ == nullptr && !uplink_) || offer.route.cost < through(from, route_).cost + kSwitchGain)
     offers_left_.erase(from);
   if (roster_ != nullptr || (uplink_ && uplink_->parent() == from) || !improves(now, route)) return;
-  if (!candidate_ || route.cost < candidate_->route.cost) candidate_ = {from, route};
+  // Ties fall by lot, or the first to join would get all of its neighbours for children, and pay for them while idle.
+  const auto rank = [&](link::ConnectionId via, const Route& way) {
+    return std::pair(way.cost, neighbours_.remote(via).salt);
+  };
+  if (!candidate_ || rank(from, route) < rank(candidate_->connection, candidate_->route)) candidate_ = {from, route};
 }
 
 void Tree::on(Time now, link::ConnectionId from, const Seek& /*seek*/) {
