@@ -40,8 +40,6 @@ So the target is missed by up to 0.9 s. Some of that is waiting, and some is `pu
 
 On such a link a large patch comes too late to help. A lower priority for `publish` made no difference that showed through the noise.
 
-## What stays
-
-`publish` still writes a whole snapshot of each version, while it reads. On 400 MB with one line changed, that added 0 to 0.4 s to
-about 1.1, on a fast disk. A slow disk pays for the whole write. Sharing unchanged parts between snapshots would spare that, but a new
-snapshot would inherit the old one's damage unless that were read too.
+Making `publish` [work only on what has changed](unchanged-parts.md) did not close that gap, since it helps both sides. With all three
+processes on two cores of a busy machine, five other real pairs finished 0.1 to 1.4 s later with their patches than without, of 0.8 to 6.7 s.
+Four of them took a seventh of the bytes or less.

@@ -82,7 +82,7 @@ Result<SharedBytes> read_segment(disk::FileSystem& disk, const ExportRequest& re
   if (!load.top.empty()) return bundle::read_segment(disk, load.top, load.index, at);
   const bundle::Segment& segment = load.index.segments[at];
   const std::string path = records::snapshot_path(request.state, load.label.head.id());
-  const auto plain = std::make_shared<Bytes>(segment.plain.bytes);
+  auto plain = std::make_shared<Bytes>(segment.plain.bytes);
   KESTREL_TRY(records::read_snapshot(disk, path, segment.offset, *plain));
   if (!segment.plain.matches(*plain)) return failure(Error::Kind::damaged, "{} is damaged", shown(path));
   return plain;

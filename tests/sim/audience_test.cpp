@@ -119,5 +119,14 @@ TEST(Audience, NamedMachinesFindThePublisherInARestingFleet) {
   EXPECT_LT(seconds, 20);
 }
 
+TEST(Audience, NamedMachinesAndThePublisherMeetThroughTheirNats) {
+  Scenario scenario = flat_fleet(2, 60, 20, 1);
+  for (HostSpec& host : scenario.hosts) host.nat.kind = NatKind::ordinary;
+  scenario.hosts[1].nat.kind = NatKind::none;
+  Mixed mixed(scenario, {});
+  mixed.fleet.run_for(3min);
+  EXPECT_LT(mixed.seconds_for(mixed.publish("maps", 500'000, {10, 20, 30, 40, 50})), 30);
+}
+
 }  // namespace
 }  // namespace kestrel::sim
