@@ -109,6 +109,7 @@ void Fetcher::review_hops(Time now, const site::Policy& policy) {
       parent.passed_over &= offer != nullptr && offer->passed_over() && !offer->in_reserve && offer->way.rate > 0;
       parent.sibling |= offer != nullptr && offer->role == Role::sibling;
       parent.relay |= offer != nullptr && offer->role == Role::relay;
+      upstream_.supplied |= offer != nullptr && !parent.near && Hops::supplies(now, parent, *offer);
     }
     if (!parent.relay || parent.near) continue;
     if (!upstream_.relay || parent.path().rtt_best() < parents_.at(*upstream_.relay).path().rtt_best())

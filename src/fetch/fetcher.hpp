@@ -13,6 +13,7 @@ class Fetcher {
   struct Upstream {
     std::optional<link::ConnectionId> relay;  // the nearest outside the site
     Duration source_rtt{};                    // the longest that is known
+    bool supplied = false;                    // there is a relay, or a source with room
   };
 
   Fetcher(const site::Caps& caps, const catalogue::Catalogue& catalogue, assemble::Assembler& assembler,

@@ -1,5 +1,7 @@
 #include "fetch/hops.hpp"
 
+#include "base/random.hpp"
+
 namespace kestrel::fetch {
 namespace {
 
@@ -21,7 +23,8 @@ constexpr Duration kMeasureEvery = 2s, kPingAfter = 250ms, kSilentAfter = 1500ms
 constexpr Duration kScoutGapFirst = 20s;
 constexpr double kScoutBytesMin = 1e6;  // still to fetch. With less, scouting would cost too much
 constexpr double kRoom = 1.5;           // times this peer's rate, that a relay must promise if it is to do without help
-constexpr Duration kCrowdedLasts = 3s;
+constexpr double kUsualParents = 3;
+constexpr Duration kCrowdedLasts = 3s, kBacklogLasts = 20s;
 
 // A measured length, and how far out it may be.
 struct Length {
@@ -58,7 +61,7 @@ bool lies_between(double to_middle, double middle_to_end, double to_end, double 
 // A holder is so much further than a relay from this peer, and from the source. Those are equal if it branches off at
 // the relay.
 Role role_of(double from_here, double from_source, double step) {
-  if (from_here <= step || from_source > from_here + step / 2) return Role::other;
+  if (from_here <= step || from_source > 1.25 * from_here + step / 2) return Role::other;
   return from_source < 0.75 * from_here - 2 * step ? Role::beyond : Role::beside;
 }
 
@@ -100,7 +103,7 @@ void Hops::review(Time now, const View& view) {
   }
   measure_distances(holders);
   for (const Holder& holder : holders) weigh(now, elapsed, view, holder, holders);
-  find_siblings(holders);
+  place_the_rest(holders);
   scout(now, view, holders);
   for (const Holder& holder : holders) {
     // A queue may have made it seem further away than it is, and nothing else would measure it again.
@@ -118,11 +121,12 @@ void Hops::review(Time now, const View& view) {
 void Hops::weigh(Time now, double elapsed, const View& view, const Holder& holder, const Holders& all) const {
   const auto& [parent, offer] = holder;
   const bool in_reach = (view.goes_outside || parent->near) && !view.assembly.on_cast[parent->near];
-  const Branches branches = in_reach ? branches_at(holder, all) : Branches{};
-  if (branches.beyond.empty() && branches.beside.empty()) {
+  const std::optional<Branches> found = in_reach ? branches_at(holder, all) : std::nullopt;
+  if (!found || (parent->near && found->beyond.empty() && found->beside.empty())) {
     offer->relaying = {};
     return;
   }
+  const Branches& branches = *found;
   watch(now, elapsed, view, holder, branches.beyond);
   if (!serves(now, holder, branches.beyond)) return;
   const auto assign = [](const Holder& to, Role role) { to.offer->role = std::max(to.offer->role, role); };
@@ -130,12 +134,27 @@ void Hops::weigh(Time now, double elapsed, const View& view, const Holder& holde
   for (const Holder& other : branches.beyond) assign(other, Role::beyond);
   if (now - offer->relaying.crowded_at < kCrowdedLasts) return;
   for (const Holder& other : branches.beside) assign(other, Role::beside);
+  // While this peer keeps up with the relay, nobody behind that has anything to add.
+  if (offer->way.delay == 0 || now - offer->relaying.backlog_at < kBacklogLasts) return;
+  for (const Holder& other : branches.behind) assign(other, Role::beside);
+}
+
+bool Hops::supplies(Time now, const Parent& parent, const Offer& offer) {
+  const Relaying& seen = offer.relaying;
+  if (offer.way.delay == 0) return offer.role == Role::relay && now - seen.crowded_at > kCrowdedLasts;
+  // One that has nothing yet is most likely waiting for a place at the source, which its own crowd must not take.
+  return offer.role == Role::relay ||
+         (seen.since != kNever && !seen.backlog && now - parent.remote().heard_at < kSilentAfter);
 }
 
 Way Hops::way(const assemble::Assembly& assembly) const {
   if (assembly.is_source()) return assembly.holds_all() ? Way{0, 0, kUnlimited} : Way{};
   // One that has finished keeps its place, for those behind it.
-  return {way_.delay, way_.loss, assembly.wanting() ? way_.rate : assembly.holds_all() ? kUnlimited : 0};
+  return {way_.delay, way_.loss,
+          assembly.wanting()     ? way_.rate
+          : assembly.holds_all() ? kUnlimited
+                                 : 0,
+          way_.relay_delay};
 }
 
 // A sum by way of some neighbour makes that one seem to be on the way. So it stands in for the delay only where a queue
@@ -171,14 +190,14 @@ bool Hops::is_on_way(const Holder& holder, const Holders& all, Measure measure) 
          });
 }
 
-Hops::Branches Hops::branches_at(const Holder& relay, const Holders& all) const {
+std::optional<Hops::Branches> Hops::branches_at(const Holder& relay, const Holders& all) const {
   Branches branches;
   const Way& way = relay.offer->way;
-  if (way.rate == 0 || !is_upstream(relay)) return branches;
+  if (way.rate == 0 || !is_upstream(relay)) return std::nullopt;
   const bool is_source = way.delay == 0;
   const bool by_delay = is_source || is_on_way(relay, all, Measure::delay);
   const bool by_loss = is_on_way(relay, all, Measure::loss);
-  if (!by_delay && !by_loss) return branches;
+  if (!by_delay && !by_loss) return std::nullopt;
   for (const Holder& other : all) {
     if (other.parent->near != relay.parent->near) continue;
     const Way& its = other.offer->way;
@@ -190,24 +209,31 @@ Hops::Branches Hops::branches_at(const Holder& relay, const Holders& all) const 
     }
     if (by_loss)
       role = std::max(role, role_of(clear_loss_lead(*relay.parent, *other.parent), its.loss - way.loss, kLossStep));
+    if (role == Role::other && by_delay && delay_of(*other.parent) > delay_of(*relay.parent) + kDelayStep)
+      branches.behind.push_back(other);
     if (role == Role::other) continue;
     (role == Role::beyond && !is_source ? branches.beyond : branches.beside).push_back(other);
   }
   return branches;
 }
 
-void Hops::find_siblings(const Holders& holders) const {
+void Hops::place_the_rest(const Holders& holders) {
   // How far from the source its way parts from this peer's.
   const auto fork_of = [&](const Holder& of) { return (own_.delay + of.offer->way.delay - delay_of(*of.parent)) / 2; };
-  double last_relay = 0;
+  std::optional<double> last_relay;
+  own_.relay_delay = 0;
   for (const Holder& holder : holders) {
-    if (holder.offer->role == Role::relay && !holder.parent->near) last_relay = std::max(last_relay, fork_of(holder));
+    if (holder.offer->role != Role::relay || holder.parent->near || holder.offer->way.delay == kUnlimited) continue;
+    last_relay = std::max(last_relay.value_or(0), fork_of(holder));
+    own_.relay_delay = std::max(own_.relay_delay, holder.offer->way.delay);
   }
   for (const Holder& holder : holders) {
-    const double fork = fork_of(holder);
-    if (holder.offer->role == Role::other && !holder.parent->near && fork != kUnlimited &&
-        fork > last_relay + kDelayStep / 2)
-      holder.offer->role = Role::sibling;
+    const auto& [parent, offer] = holder;
+    const double fork = std::max(0.0, fork_of(holder));
+    if (offer->role != Role::other || parent->near || fork == kUnlimited) continue;
+    if (fork > last_relay.value_or(0) + kDelayStep / 2) offer->role = Role::sibling;
+    // Its own relay has all that it has, and is nearer.
+    if (last_relay && offer->way.relay_delay > fork + kDelayStep + delay_of(*parent) / 8) offer->role = Role::beside;
   }
 }
 
@@ -225,12 +251,16 @@ void Hops::watch(Time now, double elapsed, const View& view, const Holder& relay
   if (supply > rate::kPacketBytes || view.own_limit < rate::kPacketBytes) seen.fed_at = now;
   rate::smooth(seen.supply, supply, elapsed, 1);
   seen.backlog = holds_backlog(*relay.offer, view.assembly, seen.supply);
+  if (seen.backlog) seen.backlog_at = now;
   const bool fills_grant = parent.active() && parent.inflow.fills_grant();
   rate::smooth(seen.shortfall, seen.backlog && !fills_grant ? 1 : 0, elapsed, 1);
-  const double wanted =
-      kRoom * std::max(parent.active() ? parent.inflow.through() : 0, view.downlink.intake(parent.near).rate() / 3);
-  if (seen.backlog && (parent.promised_rate < wanted || now < parent.busy_until)) seen.crowded_at = now;
-  if (past.empty()) return;
+  const double taken = parent.active() ? parent.inflow.through() : 0;
+  const double share = view.downlink.intake(parent.near).rate() / kUsualParents;
+  // Its uplink may have room that its disk or processor cannot fill.
+  const bool lags = seen.shortfall > 0.5 && taken < 2 * share && now - seen.since > patience();
+  const bool full = parent.promised_rate < kRoom * std::max(taken, share) || now < parent.busy_until;
+  if (seen.backlog && (full || lags)) seen.crowded_at = now;
+  if (relay.offer->way.delay == 0) return;
 
   // A relay that is waiting for data has nothing to say, and must not be taken for dead.
   if (now - parent.remote().heard_at > kPingAfter) ping(now, *parent.neighbour, kPingAfter / 2);
@@ -272,7 +302,14 @@ void Hops::scout(Time now, const View& view, const Holders& holders) {
   });
   if ((!behind && now - relayed_since_ < patience()) || now - scouted_at_ < scout_gap_) return;
   if (static_cast<double>(view.assembly.bytes_to_fetch()) < kScoutBytesMin) return;
-  if (scouted_at_ != kLongAgo || !is_measured(*next->parent)) next->parent->scout = next->parent->next_id;
+  // Of all the peers behind one relay, about one looks past it at a time.
+  const auto mates = std::ranges::count_if(holders, [&](const Holder& holder) {
+    return !holder.parent->near && !is_upstream(holder) && delay_of(*holder.parent) < delay_of(*next->parent) &&
+           std::abs(holder.offer->way.delay - own_.delay) < delay_of(*holder.parent) / 2;
+  });
+  const bool drawn = Random::mix(next->parent->remote().salt + scout_gap_.count()) % (1 + mates * mates / 4) == 0;
+  if ((behind || drawn) && (scouted_at_ != kLongAgo || !is_measured(*next->parent)))
+    next->parent->scout = next->parent->next_id;
   scouted_from_ = next->parent->inflow.counts().received;
   scouted_at_ = now;
   scout_gap_ = std::max(kScoutGapFirst, 2 * scout_gap_);
@@ -286,9 +323,9 @@ void Hops::publish(const View& view, const Holders& holders) {
   }
   if (widest > 0 || own_.rate == 0) own_.rate = widest > 0 ? widest : kUnlimited;
   const double rate = std::max(rate::kPacketBytes, std::min(own_.rate, view.own_limit));
-  if (differs(way_.delay, own_.delay, kDelayStep / 4) || differs(way_.loss, own_.loss, kLossStep) ||
-      differs(std::log(way_.rate), std::log(rate), std::log(kRateStep)))
-    way_ = {own_.delay, own_.loss, rate};
+  if (differs(way_.relay_delay, own_.relay_delay, kDelayStep) || differs(way_.delay, own_.delay, kDelayStep / 4) ||
+      differs(way_.loss, own_.loss, kLossStep) || differs(std::log(way_.rate), std::log(rate), std::log(kRateStep)))
+    way_ = {own_.delay, own_.loss, rate, own_.relay_delay};
 }
 
 }  // namespace kestrel::fetch

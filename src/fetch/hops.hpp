@@ -23,6 +23,8 @@ class Hops {
 
   // Sets the role of each neighbour's offer, and ends requests of those beyond a relay. Call in each round.
   void review(Time now, const View& view);
+  // Whether it is a live relay or a source with room, so that more neighbours further away would not help.
+  static bool supplies(Time now, const Parent& parent, const Offer& offer);
   // A source has been met at that round trip.
   void on_source(double delay) { own_.delay = std::min(own_.delay, delay); }
   // What to tell the neighbours. It changes only by steps that matter.
@@ -35,21 +37,21 @@ class Hops {
     Offer* offer;
   };
   using Holders = std::vector<Holder>;
-  // The holders whose data would join the way before a relay's place on it, and at that place.
+  // The holders whose data would join the way before a relay's place on it, at that place, and after it.
   struct Branches {
-    Holders beyond, beside;
+    Holders beyond, beside, behind;
   };
   // What distance is measured by. Both add up along a path.
   enum class Measure { delay, loss };
 
   void measure_distances(const Holders& holders);
   [[nodiscard]] bool is_on_way(const Holder& holder, const Holders& all, Measure measure) const;
-  // Both are empty unless the holder is on the way.
-  [[nodiscard]] Branches branches_at(const Holder& relay, const Holders& all) const;
+  // Nothing unless the holder is on the way.
+  [[nodiscard]] std::optional<Branches> branches_at(const Holder& relay, const Holders& all) const;
   void weigh(Time now, double elapsed, const View& view, const Holder& holder, const Holders& all) const;
   void watch(Time now, double elapsed, const View& view, const Holder& relay, const Holders& past) const;
   [[nodiscard]] bool serves(Time now, const Holder& relay, const Holders& past) const;
-  void find_siblings(const Holders& holders) const;
+  void place_the_rest(const Holders& holders);
   void scout(Time now, const View& view, const Holders& holders);
   [[nodiscard]] bool is_upstream(const Holder& holder) const;
   [[nodiscard]] Duration patience() const;

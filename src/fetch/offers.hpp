@@ -19,7 +19,7 @@ enum class Role {
 
 // How a holder on the way to the source has been doing.
 struct Relaying {
-  Time since = kNever, fed_at = kLongAgo;
+  Time since = kNever, fed_at = kLongAgo, backlog_at = kLongAgo;
   Time crowded_at = kLongAgo;  // it had more for this peer than its uplink had room for
   double supply = 0;           // the rate of what arrives from it, and from all others that are not beyond it
   bool backlog = false;        // it holds more than this peer is about to request

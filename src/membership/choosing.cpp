@@ -5,7 +5,7 @@ namespace kestrel::membership {
 namespace {
 
 constexpr std::size_t kFirstTarget = 20;  // each of these connections counts at both its ends
-constexpr std::size_t kFarOfGateway = 14, kFarOfSheltered = 1;
+constexpr std::size_t kFarOfGateway = 14, kFarOfSupplied = 7, kFarOfSheltered = 1;
 constexpr unsigned kRefusalsMax = 8;     // after which a lonely peer insists
 constexpr std::size_t kUnprovenMax = 6;  // neighbours that were said to be near and have not proved so
 // Under way at once. A site may be one channel, which all its members would otherwise fill with handshakes.
@@ -51,7 +51,7 @@ void Membership::insist_on_first_contacts(Time now) {
 
 void Membership::keep_gate(Time now) {
   // The first contacts are often the sources, and may have passed this peer on while it was one of a crowd.
-  if (insist_.fire(now, kQuietGap, random_)) insist_on_first_contacts(now);
+  if (insist_.fire(now, kQuietGap, random_) && !supplied_) insist_on_first_contacts(now);
   const auto is_idle = [&](const Neighbour& n) {
     return n.near() && !n.standing.trading && now >= n.since + kStandingTime;
   };
@@ -84,6 +84,8 @@ Membership::Aim Membership::aim(Time now) const {
   // One that has been turned away stays in touch all the same, and more dials would only load its site's link.
   if (post_ == Post::sheltered)
     return {.sides = {near, settled && others_.live == 0 ? kFarOfSheltered : 0}, .total = 0};
+  // The teams of a region would otherwise fill its link with their handshakes.
+  if (post_ == Post::gateway && !short_) return {.sides = {near, refused ? kFarMin : kFarOfSupplied}, .total = 0};
   // A site that holds most of the fleet would swamp the peers outside it, and learns so from their refusals.
   if (refused) return {.sides = {near, kFarMin}, .total = target};
   return {.sides = {near, post_ == Post::gateway ? kFarOfGateway : target - near}, .total = target};
@@ -147,6 +149,8 @@ Tally Membership::dial_spares(Time now, Tally tally, Aim wanted) {
     const bool awaits_near = expected.near >= tally.near + near_dials_max && expected.near < wanted.sides.near;
     const bool short_in_all = expected.total() < wanted.total && !awaits_near;
     if (expected.near < wanted.sides.near && unproven < kUnprovenMax && dial(true)) continue;
+    // It will need few outsiders if these turn out to be its site.
+    if (!site_.empty() && tally.near == 0 && expected.near > 0 && now < settled_at_) return expected;
     if ((expected.far < wanted.sides.far || short_in_all) && dial(false)) continue;
     if (post_ == Post::alone && short_in_all && dial(true)) continue;
     return expected;

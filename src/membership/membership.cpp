@@ -21,6 +21,7 @@ constexpr std::size_t kAffordableMin = 4;
 constexpr std::size_t kSavedMax = 128;
 
 constexpr Duration kSettleTime = 500ms;  // and three round trips
+constexpr Duration kInsistGapMax = 4s;
 constexpr Duration kPeersGap = 25ms, kPeersGapInDebt = 10s;
 constexpr Duration kWaitMin = 150ms, kWaitMax = 60s;  // that a deferral asks for
 
@@ -101,6 +102,14 @@ void Membership::set_post(Time now, Post post) {
   tend_soon();
 }
 
+void Membership::set_supply(Time now, bool supplied, bool is_short) {
+  supplied_ = supplied;
+  if (std::exchange(short_, is_short) || !is_short || post_ != Post::gateway) return;
+  insist_.restart(now);
+  ask_.restart(now);
+  review_at_ = now;
+}
+
 void Membership::set_need(Need need, double remaining_bytes) {
   needed_bytes_ = need == Need::none ? 0 : std::max(needed_bytes_, remaining_bytes);
   const double share = needed_bytes_ > 0 ? remaining_bytes / needed_bytes_ : 1;
@@ -141,7 +150,7 @@ void Membership::seek(Time now, const link::PeerId& peer, const link::Address& a
   // Among sites, most of its neighbours serve no outsiders and the rest do so through thin links. So it needs its
   // first contacts as much as a gateway does.
   if (insist_.due() == kNever) insist_.restart(now);
-  if (insist_.fire(now, kQuietGap, random_)) insist_on_first_contacts(now);
+  if (insist_.fire(now, supplied_ ? kQuietGap : kInsistGapMax, random_) && !supplied_) insist_on_first_contacts(now);
 }
 
 bool Membership::is_dependent(link::ConnectionId connection) {

@@ -72,6 +72,9 @@ class Membership final : Enclosures {
 
   void set_standing(Time now, link::ConnectionId connection, Standing standing);
   void set_post(Time now, Post post);
+  // A gateway that is `short` of parents needs a wide choice of outsiders. One that is `supplied` leaves the places at
+  // its first contacts to others.
+  void set_supply(Time now, bool supplied, bool is_short);
   // While it is starved, it looks for other neighbours.
   void set_need(Need need, double remaining_bytes = 0);
   // A cast on a shared channel feeds it, and handshakes take that channel too. So a few neighbours are enough.
@@ -204,6 +207,7 @@ class Membership final : Enclosures {
   unsigned unanswered_asks_ = 0;  // since it started. The first answer ends the count
   Counts others_;
   Post post_ = Post::alone;
+  bool supplied_ = false, short_ = true;
   Need need_ = Need::none;
   bool on_cast_ = false, awaits_key_ = false, quiet_ = false;
   double link_rate_ = std::numeric_limits<double>::infinity();

@@ -31,7 +31,7 @@ bool is_urgent(const Terms& said, const Terms& terms) {
 bool Membership::is_lonely(Time now) const {
   if (quiet_) return false;
   const Tally tally = neighbours_.tally_by_distance(now);
-  if (post_ == Post::sheltered) return tally.far == 0;
+  if (post_ == Post::sheltered || (post_ == Post::gateway && supplied_)) return tally.far == 0;
   return tally.total() < std::min(kTooFew, affordable_ / 2) || tally.far < std::min(kFarMin, affordable_ / 2);
 }
 

@@ -413,6 +413,7 @@ Time Node::poll(Time now) {
   parts.swarm_.poll(now);
   parts.membership_.set_link_rate(parts.swarm_.fetcher().downlink().link_rate().proven());
   parts.membership_.set_on_cast(parts.swarm_.casts().fills_channel(now), parts.swarm_.casts().awaits_key(now));
+  parts.membership_.set_supply(now, parts.swarm_.fetcher().upstream().supplied, parts.swarm_.site().is_short(now));
   parts.membership_.set_post(now, post_of(parts.swarm_.site(), now));
   timers.set(Timer::membership, parts.membership_.poll(now));
   timers.set(Timer::census, parts.census_.poll(now));

@@ -481,6 +481,7 @@ void Swarm::keep_house(Time now) {
                                             .queue = fetcher_.downlink().intake(true).queue(),
                                             .relay = fetcher_.upstream().relay,
                                             .source_rtt = fetcher_.upstream().source_rtt,
+                                            .supplied = fetcher_.upstream().supplied,
                                             .uplink_found = uploader_.admission().has_met_limit(true),
                                             .cast = casts_.part_inside(now),
                                             .loss_gap = casts_.loss_gap(),

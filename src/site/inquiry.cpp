@@ -5,6 +5,8 @@ namespace {
 
 constexpr Duration kGapFirst = 250ms;
 constexpr std::size_t kNamedMax = 32;
+constexpr double kScoreSteps = 8;  // for each doubling of a round trip
+constexpr int kFurthest = 4;       // times as far as the relay
 
 wire::Neighbour* one_of_first(const std::vector<wire::Neighbour*>& ranked, Random& random) {
   return ranked[random.below(std::min(ranked.size(), Inquiry::kNearest))];
@@ -31,7 +33,9 @@ std::vector<wire::Candidate> Inquiry::answer(Time now, const wire::Neighbour& as
   std::erase(left, &asker);
   std::vector<wire::Candidate> named;
   const auto name = [&](const wire::Neighbour* one) {
-    if (std::erase(left, one) > 0) named.push_back({one->remote().id, one->remote().address, 0, now});
+    if (std::erase(left, one) == 0) return;
+    const auto score = static_cast<std::uint8_t>(kScoreSteps * std::log2(1 + 1e3 * to_seconds(one->path().rtt_best())));
+    named.push_back({one->remote().id, one->remote().address, score, now});
   };
   name(outsiders.relay);
   if (!left.empty() && left.front()->path().rtt_best() * 4 > asker.path().rtt_best()) name(one_of_first(left, random));
@@ -42,10 +46,13 @@ std::vector<wire::Candidate> Inquiry::answer(Time now, const wire::Neighbour& as
   return named;
 }
 
-bool Inquiry::take_up(const link::PeerId& peer) {
-  if (std::ranges::count(named_, peer) > 0) return false;
+bool Inquiry::take_up(Time now, const wire::Neighbour& teller, const wire::Candidate& named, Duration relay_rtt) {
+  const Duration at_most = teller.path().rtt_best() + from_seconds(std::exp2(named.score / kScoreSteps) / 1e3);
+  if (at_most > kFurthest * relay_rtt || now - dialled_at_ < at_most / 4) return false;
+  if (std::ranges::count(named_, named.id) > 0) return false;
+  dialled_at_ = std::max(dialled_at_ + at_most / 4, now - at_most / 2);
   if (named_.size() == kNamedMax) named_.pop_front();
-  named_.push_back(peer);
+  named_.push_back(named.id);
   return true;
 }
 

@@ -25,14 +25,15 @@ class Inquiry {
   // Those that are likely to be near the asker.
   static std::vector<wire::Candidate> answer(Time now, const wire::Neighbour& asker, Outsiders outsiders,
                                              Random& random);
-  // Returns false if that peer has been named before.
-  bool take_up(const link::PeerId& peer);
+  // Whether to dial a peer that has been named, given the round trip to the relay. Each dial may cross a link that many
+  // share, so they are few, and fewer the further they may go.
+  bool take_up(Time now, const wire::Neighbour& teller, const wire::Candidate& named, Duration relay_rtt);
 
  private:
   using Standing = std::pair<link::ConnectionId, link::ConnectionId>;  // the nearest, and the relay
 
   Standing standing_;
-  Time asked_at_ = kLongAgo;
+  Time asked_at_ = kLongAgo, dialled_at_ = kLongAgo;
   Duration gap_{};
   std::deque<link::PeerId> named_;
 };

@@ -7,7 +7,7 @@ namespace {
 using wire::Candidate;
 using wire::SiteMessage;
 
-constexpr int kEnoughOutside = 16;  // neighbours that may serve this peer
+constexpr int kEnoughOutside = 16, kEnoughIfSupplied = 6;  // neighbours that may serve this peer
 constexpr Duration kRedirectGapFirst = 125ms, kRedirectGapMax = 1s;
 constexpr Duration kAppealEvery = 250ms, kAppealLasts = 10s;
 constexpr Duration kInquireEvery = 100ms, kSilentAfter = 3s;
@@ -16,7 +16,8 @@ constexpr Duration kInquireEvery = 100ms, kSilentAfter = 3s;
 
 bool Site::needs_outsiders(Time now) const {
   const auto open = [](const Member& member) { return !member.near && !member.redirect; };
-  return wanting_ && may_fetch_outside(now) && std::ranges::count_if(members_, open) < kEnoughOutside;
+  return wanting_ && may_fetch_outside(now) &&
+         std::ranges::count_if(members_, open) < (is_short(now) ? kEnoughOutside : kEnoughIfSupplied);
 }
 
 void Site::follow_redirect(Time now, Member& from, const Candidate& gateway) {
@@ -26,7 +27,7 @@ void Site::follow_redirect(Time now, Member& from, const Candidate& gateway) {
     from.redirect = {gateway.id, now, now + dial_time};
   }
   from.redirect->heard_at = now;
-  if (dialable && (needs_outsiders(now) || is_among_nearest(from.neighbour->connection())))
+  if (dialable && (needs_outsiders(now) || from.neighbour->path().rtt_best() < nearest_within_))
     outputs_.seek(now, gateway.id, gateway.address.heard_from(from.neighbour->remote().address));
 }
 
@@ -60,8 +61,7 @@ Inquiry::Outsiders Site::outsiders(Time now) const {
 }
 
 bool Site::is_among_nearest(link::ConnectionId connection) const {
-  const Member& member = members_.at(connection);
-  return !member.near && member.neighbour->path().rtt_best() <= nearest_within_;
+  return std::ranges::count(nearest_, connection) > 0;
 }
 
 // Where there are no sites, links are seldom shared, and random neighbours serve best.
@@ -69,12 +69,15 @@ void Site::inquire(Time now) {
   if (now - inquired_at_ < kInquireEvery) return;
   inquired_at_ = now;
   nearest_within_ = {};
+  nearest_.clear();
   if (!wanting_ || !may_fetch_outside(now)) return;
   if (!shares_link() && std::ranges::none_of(members_, [](const Member& m) { return m.redirect.has_value(); })) return;
   const Inquiry::Outsiders known = outsiders(now);
   if (known.all.empty()) return;
-  nearest_within_ = known.all[std::min(known.all.size(), Inquiry::kNearest) - 1]->path().rtt_best();
-  if (known.relay != nullptr) nearest_within_ = std::max(nearest_within_, known.relay->path().rtt_best());
+  for (const wire::Neighbour* one : known.all) {
+    if (nearest_.size() < Inquiry::kNearest || one == known.relay) nearest_.push_back(one->connection());
+  }
+  nearest_within_ = (known.relay != nullptr ? known.relay : known.all.front())->path().rtt_best() * 5 / 4;
   for (wire::Neighbour* asked : inquiry_.poll(now, known, random_))
     asked->send(now, SiteMessage{SiteMessage::Kind::ask}.encode(now));
 }
@@ -87,7 +90,7 @@ void Site::on_inquiry(Time now, wire::Neighbour& from, const SiteMessage& messag
   }
   for (const Candidate& named : shared_with(from.remote(), message.candidates)) {
     const bool wanted = nearest_within_ > 0s && named.id != own_id_ && find(named.id) == nullptr;
-    if (wanted && named.address.is_unicast() && inquiry_.take_up(named.id))
+    if (wanted && named.address.is_unicast() && inquiry_.take_up(now, from, named, nearest_within_))
       outputs_.seek(now, named.id, named.address.heard_from(from.remote().address));
   }
 }

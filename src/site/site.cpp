@@ -268,6 +268,7 @@ void Site::take_demand(Time now, const Demand& demand, double elapsed) {
   if (std::exchange(lacking_, demand.lacking) && !lacking_) hearing_ = {}, intake_ = {};
   wanting_ = demand.wanting;
   relay_ = demand.relay;
+  supplied_at_ = !wanting_ || !may_fetch_outside(now) ? kNever : demand.supplied ? now : std::min(supplied_at_, now);
   patience_ = std::max(patience_, kPatience + 3 * std::min<Duration>(demand.source_rtt, 1s));
   for (const bool near : {false, true}) {
     const std::uint64_t packets = demand.useful[near] - std::exchange(useful_[near], demand.useful[near]);

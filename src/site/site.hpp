@@ -41,6 +41,7 @@ class Site {
     double queue = 0;                         // the seconds that all data from inside the site has lately waited
     std::optional<link::ConnectionId> relay;  // the nearest outsider on its way to a source, or that source
     Duration source_rtt{};
+    bool supplied = false;      // it has a relay, or a source with room
     bool uplink_found = false;  // its uploads have met that limit, so it is more than a guess
     InCast cast = InCast::none;
     // If this peer is casting: the packets between the middling member's runs of loss, or zero if it loses few.
@@ -94,6 +95,8 @@ class Site {
     return locality_.may_be_near(neighbour.remote().site, neighbour.path().rtt_min());
   }
   [[nodiscard]] bool is_near(link::ConnectionId connection) const { return members_.at(connection).near; }
+  // Whether it has long had neither a relay nor a source with room, and so needs a wide choice of outsiders.
+  [[nodiscard]] bool is_short(Time now) const { return supplied_at_ < now - patience_; }
   // Whether it is one of the few nearest outsiders, which stand ready if a relay fails.
   [[nodiscard]] bool is_among_nearest(link::ConnectionId connection) const;
 
@@ -161,7 +164,9 @@ class Site {
   Probes probes_;
   Inquiry inquiry_;
   std::optional<link::ConnectionId> relay_;
-  Duration nearest_within_{};  // the round trip to the last of the nearest outsiders, while it inquires
+  std::vector<link::ConnectionId> nearest_;  // outsiders, while it inquires
+  Duration nearest_within_{};
+  Time supplied_at_ = kNever;  // or when it began to fetch from outside
   Trials trials_;
   Standby standby_;
   Challenges challenges_;

@@ -142,7 +142,8 @@ Note read_note(Reader& in) {
       return PassNote{to_bytes(in.sized())};
     case 7:
       return WayNote{subject,
-                     {read_amount(in, kWayDelayUnit), read_amount(in, kWayLossUnit), read_amount(in, kWayRateUnit)}};
+                     {read_amount(in, kWayDelayUnit), read_amount(in, kWayLossUnit), read_amount(in, kWayRateUnit),
+                      read_amount(in, kWayDelayUnit)}};
     case 8:
       return RelayNote{};
     case 9:
@@ -208,6 +209,7 @@ void write_note(Writer& out, const Note& note) {
             write_amount(out, n.way.delay, kWayDelayUnit);
             write_amount(out, n.way.loss, kWayLossUnit);
             write_amount(out, n.way.rate, kWayRateUnit);
+            write_amount(out, n.way.relay_delay, kWayDelayUnit);
           },
       },
       note);

@@ -106,6 +106,7 @@ struct Way {
   double delay = rate::kUnlimited;  // the least round trip, in seconds
   double loss = rate::kUnlimited;   // minus the logarithm of the share of packets that would arrive
   double rate = 0;                  // at which it could get the version. Zero if it passes nothing on to the hearer
+  double relay_delay = 0;           // that of its nearest relay, or zero
 
   bool operator==(const Way&) const = default;
 };
