@@ -143,7 +143,7 @@ Note read_note(Reader& in) {
     case 7:
       return WayNote{subject,
                      {read_amount(in, kWayDelayUnit), read_amount(in, kWayLossUnit), read_amount(in, kWayRateUnit),
-                      read_amount(in, kWayDelayUnit)}};
+                      has(first, 2) ? read_amount(in, kWayDelayUnit) : 0}};
     case 8:
       return RelayNote{};
     case 9:
@@ -205,11 +205,11 @@ void write_note(Writer& out, const Note& note) {
           [&](const NeedNote& n) { begin(0, n.slot), out.varint(n.reach), out.varint(n.first), out.varint(n.count); },
           [&](const CloseNote& n) { begin(0, n.slot); },
           [&](const WayNote& n) {
-            begin(0, n.slot);
+            begin(bit(n.way.relay_delay > 0, 2), n.slot);
             write_amount(out, n.way.delay, kWayDelayUnit);
             write_amount(out, n.way.loss, kWayLossUnit);
             write_amount(out, n.way.rate, kWayRateUnit);
-            write_amount(out, n.way.relay_delay, kWayDelayUnit);
+            if (n.way.relay_delay > 0) write_amount(out, n.way.relay_delay, kWayDelayUnit);
           },
       },
       note);

@@ -36,7 +36,8 @@ class Camp final : public Outputs {
   }
   // The neighbour names a third machine that is much faster than this peer.
   void hear_of_best(const StubNeighbour& from, const Address& address, SiteMessage::Kind kind = {}) {
-    EXPECT_TRUE(site.on_message(now, from.id, SiteMessage{kind, {{kBest, address, 200, now}}}.encode(now)));
+    const std::uint8_t score = kind == SiteMessage::Kind::nearby ? 40 : 200;  // there, a short round trip
+    EXPECT_TRUE(site.on_message(now, from.id, SiteMessage{kind, {{kBest, address, score, now}}}.encode(now)));
     run(500ms);
   }
 
