@@ -51,7 +51,7 @@ class Theft final : Tap {
         history_(options.history),
         outcome_(outcome) {
     for (Host& host : fleet_.hosts()) {
-      host.config.link.cryptography = is_thief(host.index()) ? heedless_cipher() : kNullCipher;
+      host.config.link.cryptography = kNullCipher;
       host.taps.push_back(this);
     }
   }
@@ -63,6 +63,7 @@ class Theft final : Tap {
       fleet_.host(kAccomplice).config.papers.join = join_;
     }
     if (key_is_stolen) misuse_key();
+    change_programs();
     upset();
     start(kAccomplice);
     if (key_is_stolen) replace_key();
@@ -93,7 +94,7 @@ class Theft final : Tap {
     if (link::Kind{datagram[0]} != link::Kind::sealed) return true;
     const ByteView message = ByteView(datagram).subspan(kSealHeaderBytes, datagram.size() - link::kOverheadBytes);
     if (link::channel_of(message[0]) == link::Channel::cast) check_cast_key(now, host, to, message);
-    return link::channel_of(message[0]) != link::Channel::trust ||
+    return !programs_changed_ || link::channel_of(message[0]) != link::Channel::trust ||
            std::ranges::none_of(kThieves, [&](std::uint32_t thief) { return fleet_.network().address(thief) == to; });
   }
 
@@ -108,8 +109,6 @@ class Theft final : Tap {
   }
 
   void on_event(Time now, Host& host, const node::Event& event) override { history_.record(now, host, event); }
-
-  static bool is_thief(std::uint32_t host) { return std::ranges::count(kThieves, host) > 0; }
 
   void await(const std::function<bool(Host&)>& holds, std::string_view what) {
     const auto fails = [&](Host& host) { return host.running() && !shut_out_.contains(host.index()) && !holds(host); };
@@ -127,11 +126,8 @@ class Theft final : Tap {
   }
 
   void await_records() {
-    await(
-        [&](const Host& host) {
-          return is_thief(host.index()) || host.status().trust->summary() == records_of(kOffice)->summary();
-        },
-        "the same records as the office");
+    await([&](const Host& host) { return host.status().trust->summary() == records_of(kOffice)->summary(); },
+          "the same records as the office");
   }
 
   // ---- What the program around a peer does ----
@@ -201,6 +197,14 @@ class Theft final : Tap {
     publish(kStolen, (std::uint64_t{1} << 53) - 1);
     await_version();
     decide(kOffice, {.revoked = {ids_[kSleeper]}});  // as if the thief had handed it in there
+  }
+
+  void change_programs() {
+    programs_changed_ = true;
+    for (const std::uint32_t thief : kThieves) {
+      fleet_.host(thief).config.link.cryptography = heedless_cipher();
+      if (fleet_.host(thief).running()) fleet_.host(thief).kill(fleet_.now()), start(thief);
+    }
   }
 
   void replace_key() {
@@ -307,6 +311,7 @@ class Theft final : Tap {
   Simulation fleet_;
   History history_;
   SeedOutcome& outcome_;
+  bool programs_changed_ = false;
   crypto::Secret recovery_ = draw_secret(), join_{};
   crypto::Signature charter_ = trust::sign_charter(Content::publisher_key(), crypto::public_key(recovery_));
   std::map<std::uint32_t, crypto::Secret> keys_{

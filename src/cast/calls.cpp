@@ -13,6 +13,10 @@ using wire::write_rate;
 constexpr std::size_t kCallersMax = 1024;
 constexpr std::uint32_t kMembersMax = 1 << 20;
 
+crypto::Secret key_of_calls(const crypto::Secret& secret) {
+  return crypto::hmac(secret, as_bytes("kestrel cast 1 calls"));
+}
+
 }  // namespace
 
 Bytes Call::encode() const {
@@ -87,9 +91,14 @@ std::optional<Answer> Answer::parse(ByteView message) {
 
 CallCipher::CallCipher(link::Suite& suite, const crypto::Secret& fleet_secret)
     : suite_(suite),
-      key_(crypto::hmac(fleet_secret, as_bytes("kestrel cast 1 calls"))),
+      key_(key_of_calls(fleet_secret)),
       own_(link::first_word(suite.fresh())),
       cipher_(Cipher::of_member(suite, key_, own_)) {}
+
+void CallCipher::set_secret(const crypto::Secret& secret) {
+  key_ = key_of_calls(secret);
+  cipher_ = Cipher::of_member(suite_, key_, own_);
+}
 
 ByteView CallCipher::seal(link::Kind kind, CastId id, ByteView message) {
   if (sealed_ == UINT32_MAX) cipher_ = Cipher::of_member(suite_, key_, ++own_), sealed_ = 0;

@@ -77,6 +77,8 @@ class CallCipher {
  public:
   CallCipher(link::Suite& suite, const crypto::Secret& fleet_secret);
 
+  // From now on it hears, and is heard by, only those that have given the same.
+  void set_secret(const crypto::Secret& secret);
   // Valid until the next call.
   ByteView seal(link::Kind kind, CastId id, ByteView message);
   // Decrypts in place. Empty for a forgery, for this peer's own datagrams, and for a call that is replayed.

@@ -203,7 +203,10 @@ void Casts::set_caps(Time now, const site::Caps& caps) {
   if (broadcaster_) broadcaster_->set_rate(std::min(settings_.broadcast_bits_per_second / 8, caps.up));
 }
 
-void Casts::renew_keys(Time now) {
+void Casts::renew_keys(Time now, bool admitted) {
+  // A call makes its hearers wait for a key, which only passes between members with the same records.
+  if (const trust::Summary& records = peer_.catalogue.records()->summary(); records.bytes > 0)
+    calls_.set_secret(admitted ? crypto::hmac(fleet_secret_, records.hash) : suite_->fresh());
   for (const catalogue::Version& version : peer_.catalogue.versions()) sending_.quit(now, version.slot);
   if (broadcaster_) broadcaster_->renew_keys();
 }

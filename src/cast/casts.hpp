@@ -34,7 +34,7 @@ class Casts {
   void aim(const link::Address& contact) { presence_.aim(contact); }
   void close(Time now, wire::Slot slot);
   // The catalogue's trust records have changed, so a machine that is now refused may have this peer's keys.
-  void renew_keys(Time now);
+  void renew_keys(Time now, bool admitted);
   // Call after the Assembler has had it.
   void notify(Time now, const store::Notice& notice);
   // Returns when to call again. Cheap when nothing is due.

@@ -1,5 +1,7 @@
 #include "cli/deciding.hpp"
 
+#include <fmt/format.h>
+
 #include "cli/papers.hpp"
 #include "cli/places.hpp"
 #include "cli/text.hpp"
@@ -15,6 +17,7 @@ namespace {
 
 constexpr Duration kLookEvery = 100ms, kAwaitAllFor = 3s;
 constexpr std::size_t kNewcomersShownMax = 30;
+constexpr const char* kRevokeAgain = "For a fleet.toml that enrols new machines, run kestrel revoke again";
 
 }  // namespace
 
@@ -86,12 +89,14 @@ Result<KnownMachines> Deciding::count_machines() {
     const census::View view = census().view(host::now());
     screen_->show({fmt::format("Counting the fleet: {}", counted(view.rows.size(), "machine"))});
     const bool nobody_to_count = !gate.has_anyone_inside() && host::now() - began_at > kAwaitAllFor;
-    return (view.settled || nobody_to_count) && gate.canvass().is_done() && gate.has_caught_up();
+    const bool awaits_contact = !onlooker_->silent_contacts().empty() && host::now() - began_at < verdict::kSearchFor;
+    return (view.settled || nobody_to_count) && !awaits_contact && gate.canvass().is_done() && gate.has_caught_up();
   };
   KESTREL_TRY(watch_until(timeout_, is_counted));
   if (!is_counted())
     screen_->warn("the count has not ended in time. Machines that it has missed will need kestrel admit");
   screen_->show({});
+  for (const host::HostPort& contact : onlooker_->silent_contacts()) silent_contacts_.push_back(contact.text());
   // So that `kestrel fleet` can still name a machine that is about to be shut out.
   std::ignore = console::write_roster(cached_roster_path(fleet_), census().save(host::now()));
 
@@ -101,7 +106,11 @@ Result<KnownMachines> Deciding::count_machines() {
   for (const auto* rows : {&view.rows, &view.waiting, &view.revoked}) {
     for (const census::Row& row : *rows) heard_of.add({row.id, row.status.name, row.status.ticket});
   }
-  return KnownMachines(std::move(heard_of), gate.records());
+  std::set<trust::Key> answering;
+  for (const census::Row& row : view.rows) {
+    if (row.unheard_for == 0s) answering.insert(row.id);
+  }
+  return KnownMachines(std::move(heard_of), gate.records(), std::move(answering));
 }
 
 // ---- Signing ----
@@ -122,8 +131,8 @@ Status Deciding::create_key_file(const std::string& path, const std::string& tex
   return dry_run_ ? Status{} : key_files_.create(path, text);
 }
 
-// The fleet file comes first, while this process may still be root. If the rest then fails, `publish` refuses that
-// file until the command has been run again.
+// The fleet hears first, so that no full disk holds up a revocation, and no fleet file names a decision that was lost.
+// That file comes next, while this process may still be root.
 Status Deciding::decide(trust::Decision decision) {
   decision.charter = charter_;
   const trust::SharedRecords next = KESTREL_TRY(records().after(std::move(decision), key_));
@@ -131,8 +140,8 @@ Status Deciding::decide(trust::Decision decision) {
     return failure(Error::Kind::bad_input, "the fleet does not take {} any more: it has another key", key_path_);
   if (dry_run_) return {};
   if (renewed_) fleet_.basis = next->basis();
-  if (fleet_.text() != fleet_text_) KESTREL_TRY(rewrite_secret_file(way_.fleet_path, fleet_.text()));
-  KESTREL_TRY(record(next));
+  const bool changes_file = fleet_.text() != fleet_text_;
+  if (changes_file) KESTREL_TRY(check_can_rewrite(way_.fleet_path));
   key_files_.keep();
   decided_ = true;
 
@@ -141,7 +150,22 @@ Status Deciding::decide(trust::Decision decision) {
   const auto have_heard = [&](std::size_t peers) { return !gate.has_offers() && gate.agreement().agreeing >= peers; };
   if (watch_until(timeout_, [&] { return have_heard(1); }))
     std::ignore = watch_until(kAwaitAllFor, [&] { return have_heard(gate.agreement().peers); });
+
+  if (const Status written = changes_file ? rewrite_fleet_file() : Status{}; !written) {
+    troubles_.push_back(fmt::format("{}. {}", written.error().message, renewed_ ? kRevokeAgain : "The rest is done"));
+    renewed_ = false;
+  } else if (renewed_ && records().join() != next->join()) {
+    troubles_.push_back(fmt::format("another revocation was made at the same time, and both hold. {}", kRevokeAgain));
+    renewed_ = false;
+  }
+  if (const Status recorded = record(next); !recorded)
+    troubles_.push_back(fmt::format("it is not on record on this machine: {}", recorded.error().message));
   return {};
+}
+
+Status Deciding::rewrite_fleet_file() const {
+  const std::string text = KESTREL_TRY(host::read_input(way_.fleet_path, SettingsFile::kBytesMax));
+  return rewrite_secret_file(way_.fleet_path, fleet_.with_trust_settings(text));
 }
 
 Status Deciding::record(const trust::SharedRecords& records) {
@@ -169,8 +193,15 @@ Exit Deciding::report(const std::string& event, const JsonFields& more) {
   const std::size_t heard = decided_ && !onlooker_->gate().has_offers() ? onlooker_->gate().agreement().agreeing : 0;
   JsonFields fields{{"event", dry_run_ ? "dry_run" : event}};
   fields.insert(fields.end(), more.begin(), more.end());
-  fields.insert(fields.end(), {{"signed", decided_}, {"heard_by", heard}, {"new_fleet_file", decided_ && renewed_}});
+  fields.insert(fields.end(), {{"signed", decided_},
+                               {"heard_by", heard},
+                               {"silent_contacts", silent_contacts_},
+                               {"new_fleet_file", decided_ && renewed_}});
   screen_->result(fields, "");
+  if (renewed_ && !silent_contacts_.empty()) {
+    screen_->warn(fmt::format("no answer from {}. Machines that are known only there will wait for kestrel admit",
+                              fmt::join(silent_contacts_, ", ")));
+  }
   if (dry_run_) screen_->say("This was a dry run: nothing is signed.");
   if (!decided_) return Exit::done;
   if (renewed_) {
@@ -180,11 +211,13 @@ Exit Deciding::report(const std::string& event, const JsonFields& more) {
                     way_.fleet_path));
   }
   if (heard == 0) {
-    screen_->warn(fmt::format("it is on record, but no peer has confirmed it. A peer on {} will pass it on", state()));
-    return Exit::incomplete;
+    troubles_.push_back(
+        fmt::format("no peer has confirmed it. If it is on record, a peer on {} will pass it on", state()));
+  } else {
+    screen_->say(fmt::format("It has reached {}, and is passed on from there.", counted(heard, "peer")));
   }
-  screen_->say(fmt::format("It has reached {}, and is passed on from there.", counted(heard, "peer")));
-  return Exit::done;
+  for (const std::string& trouble : troubles_) screen_->warn(trouble);
+  return troubles_.empty() ? Exit::done : Exit::incomplete;
 }
 
 }  // namespace kestrel::cli

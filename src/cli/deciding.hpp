@@ -26,7 +26,7 @@ class Deciding {
   void renew_join_key(trust::Decision& decision);
   // From now on that key signs, and the fleet file names it.
   void use_recovery_key(const RecoveryKey& recovery);
-  // Writes the fleet file if that has changed, records the decision, and tells the fleet. A dry run does none of it.
+  // Tells the fleet, writes the fleet file if that has changed, and records the decision. A dry run does none of it.
   Status decide(trust::Decision decision);
 
   void say_newcomers(const Machines& machines);
@@ -46,6 +46,7 @@ class Deciding {
 
  private:
   Status read_key(const trust::Records& records);
+  Status rewrite_fleet_file() const;
   Status record(const trust::SharedRecords& records);
 
   Signer signer_;
@@ -64,6 +65,8 @@ class Deciding {
   std::unique_ptr<Screen> screen_;
   std::unique_ptr<console::Onlooker> onlooker_;
   bool renewed_ = false, decided_ = false;
+  std::vector<std::string> silent_contacts_;  // in the count
+  std::vector<std::string> troubles_;         // since the decision was signed
 };
 
 }  // namespace kestrel::cli

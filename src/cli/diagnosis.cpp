@@ -19,6 +19,8 @@ constexpr std::string_view kPaused = "paused: it neither fetches nor serves unti
 
 // Empty if nothing is wrong, or if the cause is not this bundle's.
 std::string explanation(const node::BundleStatus& bundle, const node::NodeStatus& peer) {
+  if (bundle.obstacle == census::Obstacle::untrusted)
+    return "is untrusted, since the key that signed it has been replaced. A publisher must publish it again";
   switch (bundle.phase) {
     case Phase::no_holder:
       return fmt::format(

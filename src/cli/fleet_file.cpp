@@ -2,6 +2,9 @@
 
 #include <fmt/format.h>
 
+#include <sstream>
+
+#include "cli/text.hpp"
 #include "cli/values.hpp"
 #include "host/system.hpp"
 #include "publish/secrets.hpp"
@@ -49,6 +52,11 @@ std::string checksum_of(const Fleet& fleet) {
   return to_hex(crypto::sha256(as_bytes(trust_settings(fleet)))).substr(0, 8);
 }
 
+std::string summed_trust_settings(const Fleet& fleet) {
+  const std::string settings = trust_settings(fleet);
+  return settings.empty() ? "" : fmt::format("{}checksum = \"{}\"\n", settings, checksum_of(fleet));
+}
+
 Status check_sum(const SettingsFile& file, const std::string& name, const std::string& sum) {
   return file.visit(name, false, [&](std::string_view text) -> Status {
     if (lower_case(trimmed(text)) == sum) return {};
@@ -87,8 +95,7 @@ std::string Fleet::text() const {
   std::vector<std::string> quoted;
   quoted.reserve(contacts.size());
   for (const host::HostPort& contact : contacts) quoted.push_back(fmt::format("\"{}\"", contact.text()));
-  std::string trust = trust_settings(*this);
-  if (!trust.empty()) trust += fmt::format("checksum = \"{}\"\n", checksum_of(*this));
+  const std::string trust = summed_trust_settings(*this);
   return fmt::format(
       "# Copy this file to every machine of the fleet. Whoever can read it can join and fetch every bundle.\n"
       "format = {}\n"
@@ -100,6 +107,19 @@ std::string Fleet::text() const {
       "peers = [{}]\n",
       trust.empty() ? kFirstFormat : kFormat, to_hex(publisher), to_hex(secret), fingerprint(), trust,
       fmt::join(quoted, ", "));
+}
+
+std::string Fleet::with_trust_settings(const std::string& file) const {
+  const std::set<std::string> replaced{"format", "recovery", "join", "policy", "checksum"};
+  std::string edited;
+  std::istringstream lines(file);
+  for (std::string line; std::getline(lines, line);) {
+    if (!replaced.contains(lower_case(trimmed(line.substr(0, line.find('=')))))) edited += line + '\n';
+  }
+  edited += fmt::format("format = {}\n{}", kFormat, summed_trust_settings(*this));
+  const Result<SettingsFile> parsed = SettingsFile::parse(edited, "");  // it may have had settings in quotes
+  const Result<Fleet> read = parsed ? from(*parsed) : tl::unexpected(parsed.error());
+  return read && read->fingerprint() == fingerprint() ? edited : text();
 }
 
 std::string Fleet::fingerprint() const {
@@ -128,9 +148,10 @@ Result<crypto::Secret> read_publisher_key(const std::string& path, const trust::
 std::string publisher_key_text(const crypto::Secret& key, const Fleet& fleet) {
   return fmt::format(
       "# Whoever has this file can publish to the whole fleet. Keep it with the publisher, and keep a backup.\n"
+      "# kestrel key list shows it as {}.\n"
       "{}format = {}\n"
       "private-key = \"{}\"\n",
-      mark_text(fleet), kKeyFormat, to_hex(key));
+      short_key(crypto::public_key(key)), mark_text(fleet), kKeyFormat, to_hex(key));
 }
 
 RecoveryKey RecoveryKey::make(const crypto::Secret& first_publisher_key) {

@@ -19,6 +19,8 @@ struct Fleet {
   static Result<Fleet> read(const std::string& path);
   static Result<Fleet> from(const SettingsFile& file);
   [[nodiscard]] std::string text() const;
+  // That file's text with this recovery key, join key and basis. Its comments and contacts stay.
+  [[nodiscard]] std::string with_trust_settings(const std::string& file) const;
   // Eight digits that are equal where the keys are, and safe to read out or log.
   [[nodiscard]] std::string fingerprint() const;
 };

@@ -30,8 +30,9 @@ std::vector<std::string> hex_ids(const trust::Keys& ids) {
   return texts;
 }
 
-KnownMachines::KnownMachines(trust::Acquaintances heard_of, trust::SharedRecords records)
-    : all_(std::move(heard_of)), records_(std::move(records)) {
+KnownMachines::KnownMachines(trust::Acquaintances heard_of, trust::SharedRecords records,
+                             std::set<trust::Key> answering)
+    : all_(std::move(heard_of)), records_(std::move(records)), answering_(std::move(answering)) {
   for (const trust::Keys& ids : {records_->ever_listed(), records_->revoked()}) {
     for (const trust::Key& id : ids) all_.add({id});
   }
@@ -72,7 +73,9 @@ Result<trust::Acquaintance> KnownMachines::find_one(const std::string& word, tru
         bundle::shown(word));
   }
   const trust::Acquaintance first = fitting.front();
-  std::erase_if(fitting, [&](const trust::Acquaintance& machine) { return standing(machine) == done; });
+  std::erase_if(fitting, [&](const trust::Acquaintance& machine) {
+    return standing(machine) == done && !answering_.contains(machine.id);
+  });
   if (fitting.size() <= 1) return fitting.empty() ? first : fitting.front();
   std::vector<std::string> choices;
   for (const trust::Acquaintance& machine : fitting)

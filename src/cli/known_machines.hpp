@@ -16,10 +16,11 @@ std::vector<std::string> hex_ids(const trust::Keys& ids);
 class KnownMachines {
  public:
   // Adds those that only the records name.
-  KnownMachines(trust::Acquaintances heard_of, trust::SharedRecords records);
+  KnownMachines(trust::Acquaintances heard_of, trust::SharedRecords records, std::set<trust::Key> answering = {});
 
   [[nodiscard]] trust::Standing standing(const trust::Acquaintance& machine) const;
   // For each name, or id, or start of an id. Of several that fit, those with the standing `done` are passed over.
+  // A member that is answering never is, since the other one with its name may then be an impostor.
   [[nodiscard]] Result<Machines> find(const std::vector<std::string>& words, trust::Standing done) const;
   // Those that are admitted and not yet listed, in the order in which they were first met.
   [[nodiscard]] Machines newcomers() const;
@@ -32,6 +33,7 @@ class KnownMachines {
 
   trust::Acquaintances all_;
   trust::SharedRecords records_;
+  std::set<trust::Key> answering_;
 };
 
 }  // namespace kestrel::cli

@@ -18,7 +18,7 @@ trust::Papers command_papers(const Fleet& fleet, const std::string& state) {
 
 sticks::FleetKeys stick_keys(const Fleet& fleet, const std::string& state) {
   const trust::Papers papers = command_papers(fleet, state);
-  return {fleet.publisher, fleet.secret, papers.records, papers.keys()};
+  return {fleet.publisher, fleet.secret, papers.records, papers.keys(), fleet.basis.replacements};
 }
 
 std::optional<crypto::Secret> machine_identity(const std::string& state) {

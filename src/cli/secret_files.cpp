@@ -4,6 +4,7 @@
 
 #include "disk/files.hpp"
 #include "host/fd.hpp"
+#include "host/system.hpp"
 
 namespace kestrel::cli {
 
@@ -22,6 +23,14 @@ Status NewSecretFiles::create(const std::string& path, const std::string& text) 
   KESTREL_TRY(file->write(0, as_bytes(text)));
   KESTREL_TRY(file->sync());
   return disk_.sync_folder(disk::parent_of(path));
+}
+
+Status check_can_rewrite(const std::string& path) {
+  host::PosixFileSystem disk;
+  const Result<std::string> target = disk.resolve(path);
+  const bool is_file = target && disk.stat(*target).value_or(disk::Stat{}).kind == disk::Kind::file;
+  if (is_file && host::can_write_in(disk::parent_of(*target))) return {};
+  return failure(Error::Kind::denied, "{} must be rewritten, and cannot be. Give a copy in a folder of your own", path);
 }
 
 Status rewrite_secret_file(const std::string& path, const std::string& text) {

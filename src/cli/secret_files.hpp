@@ -22,6 +22,7 @@ class NewSecretFiles {
   std::vector<std::string> created_;
 };
 
+Status check_can_rewrite(const std::string& path);
 // Atomically. The file keeps its owner and mode, and a link to it stays one.
 Status rewrite_secret_file(const std::string& path, const std::string& text);
 

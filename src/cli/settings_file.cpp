@@ -10,8 +10,6 @@
 namespace kestrel::cli {
 namespace {
 
-constexpr std::size_t kFileBytesMax = 32 << 10;  // also bounds the depth to which the library recurses
-
 tl::unexpected<Error> mistake(const std::string& path, std::uint32_t line, std::string_view what) {
   return failure(Error::Kind::bad_input, "{}, line {}: {}", path, line, what);
 }
@@ -69,7 +67,7 @@ std::string syntax_advice(std::string_view text, const toml::parse_error& error)
 }  // namespace
 
 Result<SettingsFile> SettingsFile::read(const std::string& path) {
-  return parse(KESTREL_TRY(host::read_input(path, kFileBytesMax)), path);
+  return parse(KESTREL_TRY(host::read_input(path, kBytesMax)), path);
 }
 
 Result<SettingsFile> SettingsFile::parse(std::string_view text, const std::string& path) {

@@ -14,6 +14,8 @@ namespace kestrel::cli {
 // Names are taken in any letter case, and with '_' for '-'. Numbers and booleans come as their text.
 class SettingsFile {
  public:
+  static constexpr std::size_t kBytesMax = 32 << 10;  // also bounds the depth to which the library recurses
+
   struct Value {
     std::string written;  // so that the label 3.10 is not 3.1
     std::string number;   // its plain form, if it is one: for a setting that cannot take 1_000

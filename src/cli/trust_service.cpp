@@ -1,6 +1,9 @@
 #include "cli/trust_service.hpp"
 
 #include "census/census.hpp"
+#include "census/saved.hpp"
+#include "cli/fleet_service.hpp"
+#include "console/roster_file.hpp"
 #include "disk/files.hpp"
 #include "records/trust_files.hpp"
 #include "trust/gate.hpp"
@@ -16,12 +19,32 @@ std::string met_path(const std::string& state, const Fleet& fleet) {
   return disk::join(state, "met-" + fleet.fingerprint());
 }
 
+trust::Acquaintance acquaintance_on(const census::Card& card) {
+  return {card.id, card.status.name, card.status.ticket};
+}
+
+// Takes the place of a census, for a console::SavedRoster.
+struct CardReader {
+  trust::Acquaintances& met;
+
+  void restore(Time now, ByteView saved, Duration elapsed) const {
+    for (const census::Saved::Item& item : census::Saved::parse(now, saved, elapsed).items) {
+      if (const auto card = census::Card::parse(*item.entry.card)) met.add(acquaintance_on(*card));
+    }
+  }
+};
+
 }  // namespace
 
 trust::Acquaintances read_acquaintances(const std::string& state, const Fleet& fleet) {
   host::PosixFileSystem disk;
   trust::Acquaintances met;
   met.restore(disk::read_file(disk, met_path(state, fleet), kMetBytesMax).value_or(Bytes{}));
+  if (!met.all().empty()) return met;
+  // Earlier releases kept only cards.
+  const CardReader reader{met};
+  for (const std::string& path : {roster_path(state, fleet), kept_cards_path(state, fleet)})
+    console::SavedRoster(path).restore_to(reader, {});
   return met;
 }
 
@@ -49,13 +72,11 @@ TrustService::TrustService(host::Daemon& daemon, const std::string& state, const
       signed_path_(records::trust_path(state, fleet.publisher, TrustFile::signed_here)),
       met_path_(met_path(state, fleet)),
       met_(read_acquaintances(state, fleet)),
-      saved_edition_(met_.edition()),
+      saved_edition_(host::PosixFileSystem().stat(met_path_) ? met_.edition() : 0),
       saved_(trust::Summary::of(
           records::read_trust_file(disk_, records::trust_path(state, fleet.publisher, TrustFile::heard)))) {
   daemon_.idle_node().gate().keep(&met_);
-  daemon_.idle_node().census().set_card_listener([this](const census::Card& card) {
-    met_.add({card.id, card.status.name, card.status.ticket});
-  });
+  daemon_.idle_node().census().set_card_listener([this](const census::Card& card) { met_.add(acquaintance_on(card)); });
 }
 
 TrustService::~TrustService() {

@@ -67,11 +67,18 @@ void Onlooker::on_deferred(Time now, const link::Address& address, Duration wait
 }
 
 void Onlooker::on_reached(const link::Address& address, const link::PeerId& peer) {
-  if (std::ranges::count(resolver_.addresses(), address) > 0) first_contacts_.insert(peer);
+  if (std::ranges::count(resolver_.addresses(), address) > 0) first_contacts_[address] = peer;
+}
+
+std::vector<host::HostPort> Onlooker::silent_contacts() const {
+  std::vector<link::Address> answering;
+  answering.reserve(first_contacts_.size());
+  for (const auto& [address, peer] : first_contacts_) answering.push_back(address);
+  return resolver_.besides(answering);
 }
 
 void Onlooker::canvass() {
-  for (const link::PeerId& peer : first_contacts_) {
+  for (const auto& [address, peer] : first_contacts_) {
     for (const link::ConnectionId connection : endpoint_.connections_with(peer)) gate_.canvass().ask(connection);
   }
 }

@@ -23,6 +23,7 @@ class Onlooker final : private link::Wire, private trust::Inside, private member
   trust::Gate& gate() { return gate_; }
   // Asks the first contacts that have answered so far for the machines that they have met.
   void canvass();
+  [[nodiscard]] std::vector<host::HostPort> silent_contacts() const;
 
  private:
   Time take_turn();
@@ -41,7 +42,7 @@ class Onlooker final : private link::Wire, private trust::Inside, private member
   std::shared_ptr<host::Mailbox> mailbox_ = std::make_shared<host::Mailbox>();
   host::Network network_;
   host::Resolver resolver_;
-  std::set<link::PeerId> first_contacts_;
+  std::map<link::Address, link::PeerId> first_contacts_;  // that have answered
   trust::Gate gate_;
   link::Endpoint& endpoint_ = gate_.endpoint();
   membership::Membership membership_;

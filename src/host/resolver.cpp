@@ -47,6 +47,14 @@ std::vector<link::Address> Resolver::addresses() const {
   return all;
 }
 
+std::vector<HostPort> Resolver::besides(const std::vector<link::Address>& addresses) const {
+  std::vector<HostPort> places;
+  for (const auto& [place, contact] : contacts_) {
+    if (std::ranges::find_first_of(contact.addresses, addresses) == contact.addresses.end()) places.push_back(place);
+  }
+  return places;
+}
+
 bool Resolver::has_unresolved() const {
   return std::ranges::any_of(contacts_, [](const auto& entry) { return entry.second.addresses.empty(); });
 }

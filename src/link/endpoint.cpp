@@ -73,7 +73,7 @@ void Endpoint::schedule(Connection& connection) {
 
 void Endpoint::dial(Time now, const Address& address, const DialOptions& options) {
   sender_->set_time(now);
-  handshaker_->dial(now, address, fresh_id(), options);
+  if (listener_.is_worth_dialling(address)) handshaker_->dial(now, address, fresh_id(), options);
 }
 
 void Endpoint::stop_repeating_dials() { handshaker_->stop_repeating(); }

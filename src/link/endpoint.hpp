@@ -135,6 +135,7 @@ class Listener {
   virtual Bytes greeting() = 0;
   // Only the holder of the caller's identity can read the reply.
   virtual bool may_greet(const Remote& /*caller*/) { return true; }
+  virtual bool is_worth_dialling(const Address& /*address*/) { return true; }
   // For each copy of a dial. The caller holds the fleet's secret, but nothing that it says is proved yet.
   virtual Reception screen(Time /*now*/, const Remote& /*caller*/) { return {}; }
   // The dial to this address has ended with a deferral.

@@ -81,7 +81,7 @@ class Node::Parts final : trust::Inside, membership::Surroundings, Swarm::Surrou
             Random::mix(config.seed + 3), config.lineage) {
     census_.witnesses().set_role(config.witness_role);
     census_.set_judge(std::bind_front(&trust::Gate::standing_of, &gate_));
-    swarm_.set_records(kLongAgo, gate_.records());
+    swarm_.set_records(kLongAgo, gate_.records(), gate_.standing());
   }
 
  private:
@@ -152,7 +152,7 @@ class Node::Parts final : trust::Inside, membership::Surroundings, Swarm::Surrou
   void poll_gate(Time now) {
     timers_.set(Timer::trust, gate_.poll(now));
     if (gate_.records() == swarm_.catalogue().records()) return;
-    swarm_.set_records(now, gate_.records());
+    swarm_.set_records(now, gate_.records(), gate_.standing());
     census_.status_changed();
     ports_.emit(LogEvent{LogEvent::Level::info, "the operator has changed the fleet's members or keys"});
   }

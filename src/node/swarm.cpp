@@ -270,9 +270,9 @@ void Swarm::reject_head(const link::Remote& from, ByteView head) {
 
 // ---- Versions ----
 
-void Swarm::set_records(Time now, trust::SharedRecords records) {
+void Swarm::set_records(Time now, trust::SharedRecords records, trust::Standing standing) {
   catalogue_.set_records(std::move(records));
-  casts_.renew_keys(now);
+  casts_.renew_keys(now, standing == trust::Standing::admitted);
   for (const catalogue::Version& version : catalogue_.versions()) stop_if_untrusted(version.slot, version.head);
   const EarlyHeads early = std::exchange(early_, {});
   for (const Bytes& head : early.news()) on_news(now, {}, head);

@@ -56,7 +56,7 @@ class Swarm final : wire::Transport, site::Outputs, assemble::Outputs, serve::Ou
   // A head from a contact that need not be a neighbour. Returns whether it is new here, and stands.
   bool on_news(Time now, const link::Remote& from, ByteView head);
   void on_closed(link::ConnectionId connection);
-  void set_records(Time now, trust::SharedRecords records);
+  void set_records(Time now, trust::SharedRecords records, trust::Standing standing);
   // LAN discovery has found a peer.
   void add_nearby(const link::Address& address) { site_.add_nearby(address); }
   // Returns false if the notice is of no concern: a relay takes only heads from its store.

@@ -143,6 +143,12 @@ Result<RolledBack> roll_back(disk::FileSystem& disk, PublishRequest request) {
     if (auto index = bundle::load_index(*replaced->head, replaced->pages))
       earlier = {replaced->head, std::move(*index)};
   }
+  if (earlier && !request.still_trusts(earlier->head)) {
+    return failure(Error::Kind::bad_input,
+                   "{} v{} was signed with a key that has been replaced, and was not kept, so it may be a thief's. "
+                   "Publish the files that you want instead",
+                   request.name, earlier->head->number);
+  }
   if (!earlier || earlier->head->withdrawn || earlier->head->number < newest->floor) {
     return failure(Error::Kind::not_found, "{} of what {} had before v{}: publish the earlier files again",
                    newest->withdrawn ? "a withdrawal leaves no copy" : "this machine has no record", request.name,

@@ -402,10 +402,18 @@ Status take_trust_records(disk::FileSystem& disk, const ImportRequest& request, 
   FleetKeys fleet = request.fleet;
   fleet.trust = parcels.front().trust();
   for (const Parcel& parcel : parcels) fleet.trust = KESTREL_TRY(fleet.trust->merged(parcel.trust()->bytes()));
-  if (fleet.trust->summary() == (request.fleet.trust ? request.fleet.trust->summary() : trust::Summary{})) return {};
-  KESTREL_TRY(disk::make_folders(disk, request.state));
-  KESTREL_TRY(records::save_trust(disk, request.state, *records::read_trust(disk, request.state, fleet.trust),
-                                  records::TrustFile::heard));
+  if (!fleet.trust->covers({fleet.replacements})) {
+    return failure(
+        Error::Kind::denied,
+        "the fleet file tells of a replaced key, and {} is from before that, so it may be a thief's. Let this "
+        "machine's peer hear from the fleet first, or export again",
+        shown(request.from));
+  }
+  if (fleet.trust->summary() != (request.fleet.trust ? request.fleet.trust->summary() : trust::Summary{})) {
+    KESTREL_TRY(disk::make_folders(disk, request.state));
+    KESTREL_TRY(records::save_trust(disk, request.state, *records::read_trust(disk, request.state, fleet.trust),
+                                    records::TrustFile::heard));
+  }
   for (Parcel& parcel : std::exchange(parcels, {})) {
     const Status trusted = check_trusted(parcel.head(), fleet);
     trusted ? parcels.push_back(std::move(parcel)) : outcome.failed.push_back(trusted.error());

@@ -13,6 +13,7 @@ struct FleetKeys {
   crypto::Secret secret{};
   trust::SharedRecords trust;            // null for none
   std::vector<crypto::Secret> own_keys;  // this machine's identity, and the fleet file's join key
+  std::uint32_t replacements = 0;        // as in trust::Papers
 };
 
 // Fails unless that head is valid by the trust records.

@@ -3,11 +3,11 @@
 namespace kestrel::trust {
 namespace {
 
-constexpr std::size_t kFetchesMax = 8, kHadMax = 256;
+constexpr std::size_t kFetchesMax = 8, kHadMax = 256, kPagesMin = 8;
 constexpr unsigned kUnansweredMax = 4;
 constexpr Duration kPatience = 300ms, kRest = 5s;
 // A site's members all hear of long records at once. If they wait, the first can fetch them for the rest.
-constexpr Duration kNearRtt = 15ms, kWaitPerPage = 50ms;
+constexpr Duration kNearRtt = 15ms, kWaitPerPage = 25ms;
 
 }  // namespace
 
@@ -32,13 +32,14 @@ std::optional<Bytes> CatchUp::on(Time now, link::ConnectionId from, Page page) {
   const auto found = fetches_.find(records);
   if (found == fetches_.end() || found->second.source != from) return std::nullopt;
   Fetch& fetch = found->second;
+  const bool is_last = page.number == fetch.last_asked;
   switch (fetch.transfer.add(std::move(page))) {
     case Transfer::Outcome::nothing_new:
       break;
     case Transfer::Outcome::gained:
       fetch.unanswered = 0;
-      fetch.awaited -= std::min<std::size_t>(fetch.awaited, 1);
-      fetch.ask_at = fetch.awaited == 0 ? now : now + kPatience;
+      ++fetch.answered;
+      fetch.ask_at = is_last ? now : now + kPatience;
       due_ = std::min(due_, fetch.ask_at);
       break;
     case Transfer::Outcome::spoilt:
@@ -106,9 +107,10 @@ void CatchUp::choose_sources(Time now) {
 void CatchUp::ask(Time now, Fetch& fetch) {
   if (fetch.unanswered == kUnansweredMax) return rest_source(now, fetch);
   const link::ConnectionId source = fetch.source.value();
-  const PageRequest request{fetch.transfer.wanted(), fetch.transfer.missing()};
+  PageRequest request{fetch.transfer.wanted(), fetch.transfer.missing()};
+  request.pages.resize(std::min(request.pages.size(), kPagesMin + 2 * std::exchange(fetch.answered, 0)));
   endpoint_.send(now, source, encode(request));
-  fetch.awaited = request.pages.size();
+  fetch.last_asked = request.pages.back();
   fetch.ask_at = now + kPatience * ++fetch.unanswered + endpoint_.remote(source).rtt;
 }
 

@@ -35,7 +35,8 @@ class CatchUp {
   struct Fetch {
     Transfer transfer;
     std::optional<link::ConnectionId> source;
-    std::size_t awaited = 0;  // pages of the last request
+    std::size_t answered = 4;  // pages of the last request. The next asks for twice as many, and a few
+    std::uint32_t last_asked = 0;
     unsigned unanswered = 0;  // requests in a row
     Time ask_at = kLongAgo;
     bool spoilt = false;  // so it keeps to one source at a time, drawn at random

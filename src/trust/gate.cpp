@@ -68,7 +68,7 @@ bool Gate::admits(link::ConnectionId connection) const {
 
 // Its records may void the very heads that it would offer.
 bool Gate::may_enter(link::ConnectionId connection) const {
-  return !catch_up_.awaits(connection) && admits(connection);
+  return !catch_up_.awaits(connection) && !has_offers() && admits(connection);
 }
 
 bool Gate::agrees(link::ConnectionId connection) const {
@@ -100,6 +100,14 @@ void Gate::meet(const link::Remote& remote, const Credentials& credentials) {
 }
 
 bool Gate::may_greet(const link::Remote& caller) { return admits(caller.id, Credentials::parse(caller.credentials)); }
+
+// The rest of a peer that waits takes itself to be alone, and would dial without pause.
+bool Gate::is_worth_dialling(const link::Address& address) {
+  return std::ranges::none_of(lobby_, [&](link::ConnectionId connection) {
+    const link::Remote& remote = endpoint_.remote(connection);
+    return remote.address == address && remote.unanswered_since == kNever;
+  });
+}
 
 // A deferral would name other peers.
 link::Reception Gate::screen(Time now, const link::Remote& caller) {

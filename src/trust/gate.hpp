@@ -66,6 +66,7 @@ class Gate final : link::Listener {
 
   Bytes greeting() override { return inside_.greeting(); }
   bool may_greet(const link::Remote& caller) override;
+  bool is_worth_dialling(const link::Address& address) override;
   link::Reception screen(Time now, const link::Remote& caller) override;
   void on_deferred(Time now, const link::Address& address, Duration wait, ByteView advice) override {
     inside_.on_deferred(now, address, wait, advice);

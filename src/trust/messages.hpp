@@ -7,7 +7,7 @@
 
 namespace kestrel::trust {
 
-constexpr std::size_t kPageBytes = 1024, kPagesPerRequest = 16;
+constexpr std::size_t kPageBytes = 1024, kPagesPerRequest = 64;
 constexpr std::size_t kNameBytesMax = 64;
 constexpr std::uint32_t kAcquaintancesMax = 1 << 17;
 

@@ -124,13 +124,17 @@ bool has_fresh_word(const census::View& view, const std::vector<Version>& versio
 }
 
 // A misspelt name would otherwise give a go for a version that has gone nowhere.
-std::vector<std::string> find_strangers(const std::vector<Version>& versions, const std::vector<Peer>& peers) {
+std::vector<std::string> find_strangers(const std::vector<Version>& versions, const Assessment& all) {
   std::set<std::string> words;
   for (const Version& version : versions) {
     if (version.stands) words.insert(version.audience.begin(), version.audience.end());
   }
-  for (auto peer = peers.begin(); peer != peers.end() && !words.empty(); ++peer)
-    std::erase_if(words, [choice = peer->choice()](const std::string& word) { return choice.is_called(word); });
+  const auto account_for = [&](const Peer& peer) {
+    if (!words.empty())
+      std::erase_if(words, [choice = peer.choice()](const std::string& word) { return choice.is_called(word); });
+  };
+  for (const Peer& peer : all.peers) account_for(peer);
+  for (const census::Row& row : all.revoked) account_for({.row = row});
   return {words.begin(), words.end()};
 }
 
@@ -165,10 +169,12 @@ Assessment assess(census::View view, const Goal& goal) {
 
   // Any peer may tell which versions there are, though only some are judged, and some are forgotten.
   const std::vector<Version> heard_of = list_versions(all.peers, goal);
-  const std::vector<std::string> strangers = find_strangers(heard_of, all.peers);
+  const std::vector<std::string> strangers = find_strangers(heard_of, all);
   const std::set<std::string> names = list_names(all.peers, goal);
   std::erase_if(all.peers,
                 [&](const Peer& peer) { return peer.row.silent() && peer.row.unheard_for > goal.forget_after; });
+  drop_namesakes(all.peers, all.waiting);
+  drop_namesakes(all.peers, all.revoked);
   Goal with_forgotten = goal;
   std::ranges::copy_if(heard_of, std::back_inserter(with_forgotten.known), &Version::stands);
   const Targets targets(heard_of, names, all.peers, goal);

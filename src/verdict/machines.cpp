@@ -61,6 +61,21 @@ void choose(const Keys& keys) {
 
 }  // namespace
 
+void drop_namesakes(std::vector<Peer>& peers, const std::vector<census::Row>& shut_out) {
+  constexpr Duration kCardLag = 3min;  // of a machine that waits, and is not asked itself
+  if (shut_out.empty()) return;
+  std::map<std::string, Duration> unheard_for;
+  for (const census::Row& row : shut_out) {
+    Duration& shortest = unheard_for.try_emplace(key_of(row.status.name), row.unheard_for).first->second;
+    shortest = std::min(shortest, row.unheard_for);
+  }
+  std::erase_if(peers, [&](const Peer& peer) {
+    if (peer.answers() || !peer.row.status.all_ready()) return false;
+    const auto other = unheard_for.find(key_of(peer.row.status.name));
+    return other != unheard_for.end() && other->second < peer.row.unheard_for + kCardLag;
+  });
+}
+
 Roster choose_machines(std::vector<Peer>& peers, const Goal& goal) {
   std::map<std::string, Keys> by_name;
   for (Peer& peer : peers) by_name[key_of(peer.row.status.name)].push_back(&peer);

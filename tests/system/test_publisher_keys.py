@@ -50,8 +50,9 @@ def test_replacing_a_stolen_key_undoes_what_the_thief_did_with_it(fleet, tmp_pat
     assert (done["kept"], done["revoked"]) == (["notes v1"], [id_of(laptop)])
     assert "has been replaced" in run_on(office, "withdraw", "maps", "--key", fleet.key, code=2).stderr
 
-    new = enrol(fleet, "new", office.fleet.file).start(peers=[office])
-    new.wait_for("complete", name="notes")
+    new = enrol(fleet, "new", office.fleet.file)
+    assert "may be a thief's" in run_on(new, "import", tmp_path / "stick", "--out", new.out, code=2).stderr
+    new.start(peers=[office]).wait_for("complete", name="notes")
     assert snapshot(new.out / "notes") == snapshot(notes)
     new.stop()
     assert "has been replaced" in run_on(new, "import", tmp_path / "stick", "--out", new.out, code=2).stderr
@@ -62,6 +63,7 @@ def test_replacing_a_stolen_key_undoes_what_the_thief_did_with_it(fleet, tmp_pat
     maps = publish(office, 3)
     laptop.wait_for("complete", version=HIGHEST + 1)
     assert snapshot(laptop.out / "maps") == snapshot(maps)
+    assert "may be a thief's" in run_on(office, "rollback", "maps", "--key", key, code=2).stderr
 
 
 def test_a_dropped_version_prevents_a_go_until_it_is_signed_again(fleet, tmp_path):

@@ -24,7 +24,9 @@ def laptop(fleet, office, name):
 def test_a_stolen_laptop_gets_no_later_version_or_view_and_does_not_count(fleet, office):
     honest, stolen = laptop(fleet, office, "honest"), laptop(fleet, office, "stolen")
     run_on(office, "fleet", "--wait", "--expect", 3)
+    fleet.file.write_text("# Ask Amina before editing.\r\n" + fleet.file.read_text())
     done = event_of(office, "revoke", "Stolen")
+    assert "Amina" in fleet.file.read_text()
     assert done["machines"] == [id_of(stolen)]
     assert sorted(done["listed"]) == sorted([id_of(office), id_of(honest)])
     assert stat.S_IMODE(fleet.file.stat().st_mode) == 0o600
@@ -144,3 +146,25 @@ def test_a_publisher_that_was_restored_from_before_a_revocation_signs_nothing(fl
     shutil.copytree(office.state, backup.state, symlinks=True, ignore=shutil.ignore_patterns("control*"))
     run_on(office.start(), "revoke", "ab" * 32)
     assert "has not heard of a revocation" in run_on(backup, "withdraw", "maps", code=2).stderr
+
+
+def test_a_waiting_machine_is_not_admitted_by_the_name_of_a_member_that_answers(fleet, office):
+    impostor = enrol(fleet, "impostor")
+    run_on(office, "revoke", "ab" * 32)
+    impostor.start("--name", "office", peers=[office])
+    while not event_of(office, "fleet", "--wait", "--expect", 1)["waiting"]:
+        pass
+    assert "fits several machines" in run_on(office, "admit", "office", code=2).stderr
+
+
+def test_a_trial_goes_on_without_a_revoked_laptop_and_its_promotion_rests_on_the_revocation(fleet, office, tmp_path):
+    stolen = laptop(fleet, office, "stolen")
+    publish(office, 2, "--to", "office", "--to", "stolen")
+    run_on(office, "fleet", "--wait", "--expect", 2)
+    assert event_of(office, "revoke", id_of(stolen), "--peer", "127.0.0.1:9")["silent_contacts"] == ["127.0.0.1:9"]
+    assert names(event_of(office, "fleet", "--wait", "--expect", 1)["revoked"]) == ["stolen"]
+    run_on(office, "promote", "maps")
+    office.stop()
+    for records in office.state.glob("trust-*"):
+        records.unlink()
+    assert "trust records" in run_on(office, "export", tmp_path / "stick", code=2).stderr

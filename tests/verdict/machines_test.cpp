@@ -40,6 +40,20 @@ TEST(Machines, OthersDoNotHoldARosterBackButMayKnowOfALaterVersion) {
   EXPECT_EQ(verdict(rows, goal), Verdict::no_go);
 }
 
+TEST(Machines, OneThatIsOffDoesNotCountWhileAnotherWithItsNameIsShutOut) {
+  for (const auto list : {&census::View::waiting, &census::View::revoked}) {
+    const auto verdict_with = [&](Duration member_unheard_for, Duration other_unheard_for) {
+      census::View view = settled({peer("a", {verified()}, member_unheard_for)});
+      (view.*list).push_back(peer("A", {}, other_unheard_for));
+      return assess(view, {.roster = {{"a"}}}).verdict;
+    };
+    EXPECT_EQ(verdict_with(1h, 1s), Verdict::no_go);
+    EXPECT_EQ(verdict_with(5s, 1min), Verdict::no_go);
+    EXPECT_EQ(verdict_with(0s, 1s), Verdict::go);
+    EXPECT_EQ(verdict_with(1h, 2h), Verdict::go);
+  }
+}
+
 TEST(Machines, ASiteIsJudgedByItself) {
   EXPECT_EQ(verdict(convoy_and_depot(), {.expected = 2, .site = "Convoy"}), Verdict::go);
   EXPECT_EQ(verdict(convoy_and_depot(), {.expected = 3, .site = "convoy"}), Verdict::no_go);
