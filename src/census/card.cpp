@@ -28,7 +28,8 @@ enum class Tag : std::uint8_t {
   paused = 6,
   source = 10,
   verified_at = 12,
-  selective = 15
+  selective = 15,
+  dropped = 20
 };
 
 // A pulse's unit: the low 7 bits of progress; its high 4 bits and the phase; the rate and "another unit follows".
@@ -107,6 +108,7 @@ Bytes write_tagged(const PeerStatus& status) {
   if (status.source) write_field(out, Tag::source);
   write_number_field(out, Tag::verified_at, status.verified_at.value_or(0));
   if (status.selective) write_field(out, Tag::selective);
+  if (!status.dropped.empty()) write_field(out, Tag::dropped, bundle::encode_words(status.dropped));
   return fields;
 }
 
@@ -132,6 +134,9 @@ void read_tagged(PeerStatus& status, Tag tag, Reader& value) {
       break;
     case Tag::verified_at:
       status.verified_at = value.varint();
+      break;
+    case Tag::dropped:
+      status.dropped = bundle::read_words(value);
       break;
     case Tag::selective:
       status.selective = true;

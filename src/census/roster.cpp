@@ -22,6 +22,7 @@ void keep_worst(PeerStatus& status, const PeerStatus& other) {
   if (other.digest != status.digest || !other.all_ready()) status.unlisted_unready = status.unlisted;
   status.cloned |= other.cloned;
   // It may be either run that counts, so it needs what either asks for.
+  status.dropped.insert(status.dropped.end(), other.dropped.begin(), other.dropped.end());
   if (other.only.empty()) status.only.clear();
   if (!status.only.empty()) status.only.insert(status.only.end(), other.only.begin(), other.only.end());
 }

@@ -73,6 +73,9 @@ struct Limits {
   bool operator==(const Limits&) const = default;
 };
 
+constexpr std::size_t kDroppedBytesMax = 128;
+constexpr const char* kManyDropped = "*";  // in place of names that would take more
+
 struct PeerStatus {
   std::string name, site;
   std::vector<Holding> holdings;  // the newest of each name. Earlier versions that are still installed may follow
@@ -88,6 +91,7 @@ struct PeerStatus {
   // Set while some verified copy is being read again after a start: when it last counted by a finished check. In
   // seconds since 1970 by the peer's own clock, and only ever shown.
   std::optional<std::uint64_t> verified_at;
+  std::vector<std::string> dropped;  // bundles that it still has, though its patterns leave them out. Or kManyDropped
   // Not on the card.
   std::optional<Readings> readings;           // in the pulse
   SharedList list;                            // the one that has this digest, where it is known

@@ -23,6 +23,7 @@
 #include "records/passed.hpp"
 #include "records/paths.hpp"
 #include "records/state_folder.hpp"
+#include "records/versions.hpp"
 #include "sticks/sealed_seeds.hpp"
 #include "store/claim.hpp"
 #include "store/shared/originals.hpp"
@@ -114,6 +115,7 @@ class Run final : public Command, private host::Observer {
     config_.node.link.fleet_secret = fleet.secret;
     config_.store.machine = config_.node.name;
     config_.store.only = config_.node.only;
+    config_.node.dropped = find_dropped_bundles();
     config_.node.papers = read_papers(fleet, config_.store.state);
     config_.node.papers.replacements = fleet.basis.replacements;
     config_.lan = !no_lan_;
@@ -200,6 +202,18 @@ class Run final : public Command, private host::Observer {
   [[nodiscard]] std::size_t count_stored_bundles() const {
     host::PosixFileSystem disk;
     return records::read_standing_heads(disk, config_.store.state, config_.store.publisher).all().size();
+  }
+
+  [[nodiscard]] std::vector<std::string> find_dropped_bundles() const {
+    if (config_.node.only.empty()) return {};
+    host::PosixFileSystem disk;
+    const bundle::Choice choice({}, {}, config_.node.only);
+    const auto versions = records::read_versions(disk, config_.store.state, config_.store.publisher);
+    std::vector<std::string> names;
+    for (const records::Ledger& ledger : versions.value_or(records::Versions{}).ledgers) {
+      if (!choice.asks_for(ledger.head->name)) names.push_back(ledger.head->name);
+    }
+    return names;
   }
 
   void start_helpers() {

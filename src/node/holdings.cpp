@@ -77,6 +77,11 @@ census::PeerStatus Holdings::describe(const std::vector<BundleStatus>& bundles, 
     status.has_lost_head |= own.damaged || (own.lost && std::ranges::none_of(heads, reaches_it));
   }
   status.holdings.insert(status.holdings.end(), older.begin(), older.end());
+  for (const std::string& name : dropped_) {  // one that is being withdrawn has a holding
+    if (std::ranges::count(status.holdings, name, &census::Holding::bundle) == 0) status.dropped.push_back(name);
+  }
+  status.dropped =
+      bundle::as_set(status.dropped, census::kDroppedBytesMax).value_or(std::vector<std::string>{census::kManyDropped});
 
   if (!list_ || heads != heads_) {
     list_ = std::make_shared<const census::HeadList>(heads_ = std::move(heads));

@@ -11,7 +11,8 @@ namespace kestrel::node {
 class Holdings {
  public:
   // With `has_hook`, no copy counts until set_hook has said that its command succeeded.
-  explicit Holdings(bool has_hook) : has_hook_(has_hook) {}
+  explicit Holdings(bool has_hook, std::vector<std::string> dropped = {})
+      : has_hook_(has_hook), dropped_(std::move(dropped)) {}
 
   void set_hook(const bundle::SignedHead& head, census::Obstacle outcome) { hooks_[head->name] = {head.id(), outcome}; }
   void set_publications(const std::vector<records::Publication>& publications);
@@ -29,6 +30,7 @@ class Holdings {
   };
 
   bool has_hook_;
+  std::vector<std::string> dropped_;  // as in Config
   std::map<std::string, Hook> hooks_;
   std::map<std::string, records::Publication> publications_;
   std::vector<census::ListedHead> heads_;  // as they were last given, to tell when the list is out of date

@@ -41,6 +41,7 @@ struct Config {
   bool has_hook = false;                  // a copy counts for a go only after set_hook
   std::vector<std::string> only;          // the patterns of --only
   std::uint64_t relay_bytes = 64 << 20;   // of segments in memory, if those patterns make it a relay
+  std::vector<std::string> dropped;       // the bundles on the disk that those leave out
   census::Witnesses::Role witness_role;
   census::Lineage lineage;  // see Census::set_lineage_listener
   trust::Papers papers;

@@ -296,12 +296,14 @@ class Importer {
   std::string remark_;  // the store's last
 };
 
-// Whether the machine has a version that the update starts from, or the very one that it leads to.
+// Whether the machine has a version that the update starts from, or the very content that it leads to.
 bool can_take(disk::FileSystem& disk, const ImportRequest& request, const Parcel& update) {
   const auto versions = records::read_versions(disk, request.state, request.fleet.publisher);
   return versions && std::ranges::any_of(versions->ledgers, [&](const records::Ledger& ledger) {
            const bundle::VersionId& id = ledger.head.id();
-           return ledger.whole() && (id == update.head().id() || update.update()->starts_from(id));
+           return ledger.whole() &&
+                  ((ledger.head->name == update.head()->name && ledger.head->root == update.head()->root) ||
+                   update.update()->starts_from(id));
          });
 }
 

@@ -1,7 +1,9 @@
 #include "sticks/update.hpp"
 
+#include "bundle/pages.hpp"
 #include "bundle/stream.hpp"
 #include "patch/plan.hpp"
+#include "records/past.hpp"
 #include "records/paths.hpp"
 #include "records/versions.hpp"
 
@@ -64,10 +66,16 @@ Label::Update by_segments(const bundle::Index& index, const Start& start) {
 }  // namespace
 
 Start find_start(disk::FileSystem& disk, const ExportRequest& request, const bundle::SignedHead& head) {
+  // Most machines never had the trials in between.
+  const auto general = records::Past(disk, request.state, head->name).before(head->root.hash, request.fleet.publisher);
+  if (request.since == 0 && general && general->head->number + 1 < head->number) {
+    if (auto index = bundle::load_index(*general->head, general->pages))
+      return {general->head->number, general->head.id(), std::move(*index)};
+  }
   const auto is_it = [&](const bundle::SignedHead& other) {
     const auto& marks = head->ancestry.marks;
     if (request.since > 0) return other->number == request.since;
-    return !marks.empty() && marks.front() == bundle::Ancestry::mark_of(other.id());
+    return other->number < head->number && !marks.empty() && marks.front() == bundle::Ancestry::mark_of(other.id());
   };
   const auto versions = records::read_versions(disk, request.state, request.fleet.publisher);
   for (const records::Ledger& ledger : versions.value_or(records::Versions{}).ledgers) {

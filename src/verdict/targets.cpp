@@ -82,6 +82,17 @@ bool Targets::needs_list(const census::PeerStatus& status) const {
   return status.unlisted > 0 && !(one_bundle_ && std::ranges::any_of(status.holdings, in_goal));
 }
 
+// A card that has no room for the names counts only while its machine has missed no news.
+bool Targets::may_keep_withdrawn(const census::PeerStatus& status) const {
+  const auto is_withdrawn = [](const auto& named) { return named.second.back()->withdrawn; };
+  return std::ranges::any_of(status.dropped, [&](const std::string& name) {
+    if (name == census::kManyDropped)
+      return status.digest.height < height_ && std::ranges::any_of(by_name_, is_withdrawn);
+    const auto named = by_name_.find(name);
+    return named != by_name_.end() && is_withdrawn(*named);
+  });
+}
+
 Standing Targets::judge(const Peer& peer) const {
   const census::PeerStatus& status = peer.row.status;
   const bool is_common = status.only.empty() && !status.selective && !has_audience_;
@@ -90,6 +101,7 @@ Standing Targets::judge(const Peer& peer) const {
   Standing standing = judge(status.holdings, choice);
   standing.targets = load.all;
   standing.bytes = load.bytes;
+  if (may_keep_withdrawn(status)) standing.state = std::min(standing.state, State::old_version);
   if (!choice.unmatched(names_).empty()) standing.state = std::min(standing.state, State::unmatched_pattern);
   if (needs_list(status)) {
     if (!status.list) {

@@ -42,6 +42,7 @@ class Targets {
     double bytes = 0;
   };
 
+  [[nodiscard]] bool may_keep_withdrawn(const census::PeerStatus& status) const;
   [[nodiscard]] bool needs_list(const census::PeerStatus& status) const;
   [[nodiscard]] Standing judge(const std::vector<census::Holding>& holdings, const bundle::Choice& choice) const;
   [[nodiscard]] const Version* target_of(std::string_view bundle, const bundle::Choice& choice) const;

@@ -73,10 +73,12 @@ def test_a_bundle_that_is_dropped_stays_as_it_is_until_it_is_withdrawn(fleet, of
     office.publish(write_random(tmp_path / "maps-south/more", 1000).parent, "maps-south")
     laptop.start("--only", "triage", peers=[office])
     wait_until(lambda: skipped(laptop).get("maps-south") == 2)
+    ask_json(fleet, office, "--expect", 2, "--wait")
     laptop.stop()
     assert snapshot(laptop.out / "maps-south") == first
 
     sign(office, "withdraw", "maps-south")
+    assert ask_json(fleet, office, "--expect", 2, code=1)["verdict"] == "no_go"
     if not hears_the_withdrawal:
         office.publish(tmp_path / "maps-south", "maps-south")
     laptop.start("--only", "triage", peers=[office])

@@ -124,3 +124,16 @@ def test_a_stick_gives_each_machine_its_own_version(fleet, trial, tmp_path):
     sign(trial.office, "promote")
     kestrel("export", stick, *trial.office.places[:6])
     assert imported_as("third") == trial.second
+
+
+def test_an_update_on_a_stick_starts_from_what_the_fleet_had_before_the_trials(trial, tmp_path):
+    third = edit(trial.folder, 3)
+    trial.office.publish(trial.folder, "maps", "--to", "canary")
+    trial.canary.wait_for("complete", version=3)
+    for laptop in (trial.canary, trial.other):
+        laptop.stop()
+    sign(trial.office, "promote")
+    kestrel("export", tmp_path / "stick", "--update", *trial.office.places[:6])
+    for laptop in (trial.canary, trial.other):
+        kestrel("import", tmp_path / "stick", *laptop.places)
+        assert snapshot(laptop.out / "maps") == third
