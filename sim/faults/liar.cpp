@@ -63,10 +63,12 @@ bool Liar::on_send(Time /*now*/, Host& /*host*/, const link::Address& /*to*/, By
 
 bool CastTap::on_send(Time /*now*/, Host& /*host*/, const link::Address& /*to*/, Bytes& datagram) {
   const std::optional<cast::Envelope> envelope = cast::Envelope::of(datagram);
+  if (envelope && envelope->kind == link::Kind::cast_announcement) ++announced;
   if (!envelope || envelope->kind != link::Kind::cast_data) return true;
   ++sent;
   const ByteSpan message = ByteSpan(datagram).first(datagram.size() - crypto::kTagBytes).subspan(envelope->bytes());
   if (record_.liars.empty() || message.size() < kSpoiledTailBytes || !random_.chance(forged_share)) return true;
+  if (Reader in(message); only_recoded && !cast::DataHeader::read(in).recoded) return true;
   ++forged;
   spoil_unnoticed(message, random_);
   return true;

@@ -44,7 +44,8 @@ class CastTap final : public Tap {
   bool on_send(Time now, Host& host, const link::Address& to, Bytes& datagram) override;
 
   double forged_share = 0;  // once a liar has started
-  std::uint64_t sent = 0, forged = 0;
+  bool only_recoded = false;
+  std::uint64_t sent = 0, forged = 0, announced = 0;
 
  private:
   const Record& record_;

@@ -118,6 +118,25 @@ void add_relays(Scenario& scenario, double seconds, Dice& dice) {
   scenario.chain = Chain::sites;
 }
 
+// The camp has a crowd, and a link that is slower than its channel. So its gateway casts what it has not finished.
+void add_gateway(Scenario& scenario, Dice& dice) {
+  HostSpec camper = scenario.hosts[scenario.hosts_with(Role::peer).front()];
+  camper.group = "neighbour";
+  camper.site = 1;
+  camper.start_s = 0;
+  scenario.add_hosts(dice.from(3, 7), camper);
+  scenario.multicast = Multicast::site;
+  LinkSpec& camp = scenario.sites[1].link;
+  camp.up_mbit = camp.down_mbit = camp.medium_mbit * dice.log_between(0.2, 0.4);
+  camp.dtim_ms = 0;
+}
+
+void add_broadcast(Scenario& scenario, Dice& dice) {
+  scenario.multicast = Multicast::routed;
+  const double channel = std::min(scenario.sites[0].link.medium_mbit, scenario.sites[1].link.medium_mbit);
+  scenario.hosts[scenario.hosts_with(Role::source).front()].broadcast_mbit = channel * dice.log_between(0.1, 0.3);
+}
+
 // The clocks part meanwhile.
 void add_idle_hours(Scenario& scenario, Dice& dice) {
   scenario.idle_hours = dice.log_between(0.5, 4);
@@ -149,8 +168,9 @@ void run_trial(std::uint64_t seed, const SeedOptions& options, SeedOutcome& outc
   const bool patches = is_named("patches") && !no_holder, going_back = is_named("going_back") && !no_holder;
   const bool update = (arises("update", 0.25) || idle || patches || going_back) && !no_holder;
   const bool nats = arises("nats", 0.3) || arises("nat_forgets", 0) || arises("nat_rebinds", 0);
-  const bool on_channel = options.on_channel || is_named("casts") || is_named("forged_casts");
-  const bool forger = (is_named("forged_casts") || (on_channel && liars && seed % 2 == 0)) && !no_holder;
+  const bool onward = is_named("forged_onward_casts"), broadcast = is_named("broadcasts") || options.broadcast;
+  const bool on_channel = options.on_channel || onward || broadcast || is_named("casts") || is_named("forged_casts");
+  const bool forger = (is_named("forged_casts") || onward || (on_channel && liars && seed % 2 == 0)) && !no_holder;
   outcome.struck = {
       {"no_holder", no_holder}, {"liars", liars}, {"idle_hours", idle}, {"update", update}, {"nats", nats}};
 
@@ -160,10 +180,12 @@ void run_trial(std::uint64_t seed, const SeedOptions& options, SeedOutcome& outc
   if (options.behind_relays) add_relays(scenario, seconds, dice);
   if (idle) add_idle_hours(scenario, dice);
   if (on_channel) add_channels(scenario, dice);
+  if (onward) add_gateway(scenario, dice);
+  if (broadcast) add_broadcast(scenario, dice);
   if (nats) add_nats(scenario, dice);
   Trial trial(scenario, options.history);
   vary_disks(trial, dice);
-  if (forger) trial.forge_casts(scenario.hosts_with(Role::peer).front(), dice.log_between(0.005, 0.5));
+  if (forger) trial.forge_casts(scenario.hosts_with(Role::peer).front(), dice.log_between(0.005, 0.5), onward);
   if (liars && !forger)
     trial.make_liar(scenario.hosts_with(Role::peer).front(), static_cast<Lie>(dice.below(kLieNames.size())));
   no_holder ? trial.begin_with_no_holder(dice.uniform()) : trial.begin();
@@ -200,14 +222,17 @@ void run_trial(std::uint64_t seed, const SeedOptions& options, SeedOutcome& outc
   if (trial.history.violations().empty()) faults.check_writes();
   outcome.struck["casts"] = trial.casts().sent > 0 ? 1 : 0;
   outcome.struck["forged_casts"] = trial.casts().forged > 0 ? 1 : 0;
+  outcome.struck["forged_onward_casts"] = onward && trial.casts().forged > 0 ? 1 : 0;
+  outcome.struck["broadcasts"] = trial.casts().announced > 0 ? 1 : 0;
   outcome.violations = trial.history.violations();
 }
 
 }  // namespace
 
 std::vector<std::string> situations() {
-  std::vector<std::string> names{"liars",      "no_holder", "update",       "idle_hours", "nats",      "patches",
-                                 "going_back", "casts",     "forged_casts", "revocation", "stolen_key"};
+  std::vector<std::string> names{"liars",      "no_holder",           "update",    "idle_hours",   "nats",
+                                 "patches",    "going_back",          "casts",     "forged_casts", "revocation",
+                                 "stolen_key", "forged_onward_casts", "broadcasts"};
   for (const Faults::Kind& kind : Faults::kinds()) names.emplace_back(kind.name);
   return names;
 }

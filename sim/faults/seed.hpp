@@ -13,6 +13,7 @@ struct SeedOptions {
   std::ostream* history = nullptr;
   bool on_channel = false;     // each site shares one, so its peers cast
   bool behind_relays = false;  // the camp is
+  bool broadcast = false;      // as on_channel, and the first source broadcasts
 };
 
 struct SeedOutcome {

@@ -52,7 +52,8 @@ const Liar& Trial::make_liar(std::uint32_t host, Lie lie) {
   return liars_.emplace_back(record, fleet.host(host), lie);
 }
 
-void Trial::forge_casts(std::uint32_t host, double share) {
+void Trial::forge_casts(std::uint32_t host, double share, bool only_recoded) {
+  casts_.only_recoded = only_recoded;
   make_liar(host, Lie::wrong_mixes);
   casts_.forged_share = share;
 }

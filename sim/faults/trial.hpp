@@ -13,7 +13,7 @@ class Trial {
   // Before begin(). The host must be a peer, and is honest while the fleet is primed.
   const Liar& make_liar(std::uint32_t host, Lie lie);
   // As make_liar, for a member that also forges this share of the packets that anyone casts.
-  void forge_casts(std::uint32_t host, double share);
+  void forge_casts(std::uint32_t host, double share, bool only_recoded = false);
   [[nodiscard]] const CastTap& casts() const { return casts_; }
   // Primes the fleet, and starts the peers.
   void begin();

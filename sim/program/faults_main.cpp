@@ -19,7 +19,7 @@ struct Options {
   std::uint32_t count = 1;
   unsigned threads = std::thread::hardware_concurrency();
   std::vector<std::string> only;
-  bool on_channel = false, behind_relays = false;
+  bool on_channel = false, behind_relays = false, broadcast = false;
   std::string histories;
   bool fail_fast = false;
 };
@@ -45,8 +45,8 @@ int run(const Options& options) {
     crash_note = fmt::format("seed {}: crashed\n", seed);
     std::ofstream history;
     if (!options.histories.empty()) history.open(fmt::format("{}/{}.jsonl", options.histories, seed));
-    const SeedOutcome outcome = run_seed(
-        seed, {options.only, history.is_open() ? &history : nullptr, options.on_channel, options.behind_relays});
+    const SeedOutcome outcome = run_seed(seed, {options.only, history.is_open() ? &history : nullptr,
+                                                options.on_channel, options.behind_relays, options.broadcast});
 
     const std::scoped_lock guard(mutex);
     for (const auto& [name, count] : outcome.struck) struck[name] += count;
@@ -79,6 +79,7 @@ int main(int argc, char** argv) {
   app.add_option("--seed", options.first, "The first seed");
   app.add_option("--count", options.count, "How many seeds to run")->check(CLI::Range(1, 1 << 30));
   app.add_option("--threads", options.threads, "Seeds at a time");
+  app.add_flag("--broadcast", options.broadcast, "As --on-channel, and the first source broadcasts too");
   app.add_flag("--on-channel", options.on_channel, "Put each site on one channel, so that its peers cast");
   app.add_flag("--behind-relays", options.behind_relays, "Put a camp behind relays that store nothing");
   app.add_option("--only", options.only, "Only these situations")

@@ -8,6 +8,7 @@ constexpr std::size_t kPagesOpenMax = 256, kRecalledAheadMax = 64;
 constexpr std::ptrdiff_t kRipeRecallsMax = 8;
 // A piece that finishes sooner is written once, decoded. One that takes longer has its packets logged first.
 constexpr Duration kSaveAfter = 3s, kSavePageAfter = 1s;
+constexpr Duration kLegacyLasts = 5min;
 constexpr Duration kSetAsideAfter = 10s;  // with no useful packet
 
 void add_known(code::Decoder& decoder, const store::Recalled::Range& range, std::uint32_t blob_bytes) {
@@ -479,6 +480,8 @@ void Assembler::save_piece(Time now, const Assembly& assembly, Piece& piece) {
 }
 
 void Assembler::save(Time now) {
+  const auto is_stale = [&](const auto& entry) { return now - entry.second->gained_at_ > kLegacyLasts; };
+  if (std::ranges::all_of(legacy_, is_stale)) legacy_.clear();
   for (Assembly& assembly : assemblies_) {
     if (!assembly.takes_data()) continue;
     const bundle::VersionId& version = assembly.head.id();

@@ -54,6 +54,7 @@ class Assembler {
   void set_needed_behind(wire::Slot slot, bool needed) { assemblies_.at(slot).needed_behind = needed; }
   void close(wire::Slot slot);
   void set_on_cast(wire::Slot slot, const site::Sides<bool>& sides) { assemblies_.at(slot).on_cast = sides; }
+  void set_menders(wire::Slot slot, Duration within) { assemblies_.at(slot).menders_within = within; }
 
   // The store's notices.
   void on_pages_wanted(wire::Slot slot, std::span<const store::WantedPage> pages, bool are_lists);

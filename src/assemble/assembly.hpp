@@ -29,6 +29,7 @@ struct Assembly {
   store::Deferred deferral{};    // whether patches are to bring it
   bool patched = false;          // they have brought some of it
   site::Sides<bool> on_cast;     // a cast brings it from that side, so nothing is to be requested there
+  Duration menders_within{};     // but an outsider that is this near may finish the pieces that the cast has left
 
   std::deque<store::WantedPage> pages_wanted;  // and not opened yet
   std::vector<std::shared_ptr<Piece>> pages;

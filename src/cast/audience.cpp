@@ -5,6 +5,7 @@ namespace {
 
 constexpr std::size_t kMembersMax = 16384, kSampleMax = 15;
 constexpr double kBehindPackets = 1000;
+constexpr double kReportsRemembered = 150, kMissedMax = 8, kCasterDeafShare = 0.72;
 constexpr double kDeafShare = 0.8, kBehindRatio = 1.25;  // of the middling member's survival, and of its lack
 
 }  // namespace
@@ -31,6 +32,9 @@ std::optional<Report> Audience::receive(Time now, const link::Address& from, con
   Member& member = found->second;
   if (envelope.counter < member.next_serial) return std::nullopt;
 
+  if (!fresh)
+    missed_ += (std::min<double>(envelope.counter - member.next_serial, kMissedMax) - missed_) /
+               std::min(++reports_, kReportsRemembered);
   member.next_serial = envelope.counter + 1;
   member.heard_at = now;
   member.address = from;
@@ -73,6 +77,10 @@ void Audience::review(Time now, Counter counter, Duration patience, Duration sho
 
 bool Audience::is_from_deaf(const Report& report) const {
   return 1 - report.hearing.loss(loss_).share < kDeafShare * (1 - loss_.share);
+}
+
+bool Audience::hears_better() const {
+  return reports_ >= kReportsRemembered / 2 && 1 / (1 + missed_) < kCasterDeafShare * (1 - loss_.share);
 }
 
 bool Audience::is_from_behind(const Report& report) const { return report.lack > kBehindRatio * lack_; }

@@ -32,6 +32,8 @@ class Audience {
   [[nodiscard]] bool is_from_deaf(const Report& report) const;
   // Whether its sender lacks much more than the rest.
   [[nodiscard]] bool is_from_behind(const Report& report) const;
+  // Whether the middling member hears far more of the cast than the caster does of the reports.
+  [[nodiscard]] bool hears_better() const;
 
  private:
   struct Member {
@@ -53,6 +55,7 @@ class Audience {
   std::deque<MemberId> sample_;
   std::vector<link::Address> addresses_;
   rate::Loss presumed_, loss_;
+  double reports_ = 0, missed_ = 0;  // the second lately, for each that arrived
   double lack_ = rate::kUnlimited;
 };
 

@@ -90,6 +90,7 @@ Tick Caster::tick() const {
   tick.gap = report_gap() * members;
   tick.spread = packet_times(ending_ ? kEndingSpreadPackets : kSpreadPackets) * members;
   tick.rest = kRestMin + round_trip_ / 5 + pace_.beacon() / 2;
+  tick.round_trip = round_trip_min_;
   plan_.instruct(tick);
   return tick;
 }

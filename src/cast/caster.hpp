@@ -51,6 +51,7 @@ class Caster {
     return (rate() - pace_.rate() + pace_.best_rate()) * (1 - audience_.loss().share);
   }
   [[nodiscard]] double loss_gap() const;
+  [[nodiscard]] bool is_deaf() const { return audience_.hears_better(); }
   [[nodiscard]] bool is_busy() const { return !idle_ && !yielding_; }
   [[nodiscard]] std::size_t members() const { return audience_.size(); }
   [[nodiscard]] std::uint64_t packets_sent() const { return packets_sent_; }

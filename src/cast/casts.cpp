@@ -260,6 +260,12 @@ Time Casts::poll(Time now) {
 
 // ---- How it stands ----
 
+Duration Casts::menders_within() const {
+  Duration longest{};
+  for (const assemble::Assembly& one : peer_.assembler.assemblies()) longest = std::max(longest, one.menders_within);
+  return longest;
+}
+
 bool Casts::holds_back() const {
   return std::ranges::any_of(peer_.assembler.assemblies(),
                              [](const auto& one) { return one.on_cast.near || one.on_cast.far; });

@@ -45,6 +45,8 @@ class Casts {
   // Whether a blob has been finished, or Assembly::on_cast has changed, since the last call.
   bool take_change() { return following_.take_change(); }
   [[nodiscard]] const site::Sides<std::uint64_t>& useful_packets() const { return following_.useful_packets(); }
+  // The longest of any Assembly.
+  [[nodiscard]] Duration menders_within() const;
   // Whether unicast has been stopped for any version.
   [[nodiscard]] bool holds_back() const;
   // Whether a cast inside the site is being set up, serves a crowd, or brings this peer a whole version.
@@ -57,6 +59,7 @@ class Casts {
   }
   // Whether a cast from inside the site brings all of that version.
   [[nodiscard]] bool feeds_inside(wire::Slot slot) const { return following_.is_held_inside(polled_at_, slot); }
+  [[nodiscard]] bool follows_inside(wire::Slot slot) const { return following_.is_followed(slot, Scope::lan); }
   // Whether a cast inside the site has more to send than the channel carries.
   [[nodiscard]] bool is_channel_full(Time now) const {
     return sending_.fills_lan(now) || following_.part_inside(now) == site::InCast::behind;
@@ -66,8 +69,8 @@ class Casts {
     const auto id = following_.crowded_cast(now);
     return following_.follows_inside() || (id && !keyring_.has_key(*id));
   }
-  // As in site::Site::Demand.
-  [[nodiscard]] std::optional<double> loss_gap() const { return sending_.loss_gap(); }
+  // Nothing unless it casts inside the site.
+  [[nodiscard]] std::optional<site::Casting> casting() const { return sending_.casting(); }
   // Of casts and calls inside the site, since the last call.
   wire::Neighbour::Hearing take_hearing() {
     const auto casts = following_.take_hearing(), calls = presence_.take_hearing();

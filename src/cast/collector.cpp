@@ -7,7 +7,7 @@ using assemble::Piece;
 using Outcome = assemble::Assembler::Outcome;
 
 constexpr std::size_t kEarlyMax = 16384;
-constexpr Duration kEarlyLasts = 10s, kListPatience = 200ms;
+constexpr Duration kEarlyLasts = 10s, kListPatience = 200ms, kMendersChance = 500ms;
 // The cast has left a blob once so many rounds of turns, and so many more packets, have brought none of it.
 constexpr std::uint64_t kLeftAfterRounds = 5, kLeftAfterPackets = 32;
 constexpr double kPromptPackets = 8;  // besides the caster's share
@@ -83,7 +83,8 @@ bool Collector::deliver(Time now, Counter counter, const DataHeader& header, Byt
   return true;
 }
 
-void Collector::settle(Counter end, bool idle) {
+void Collector::settle(Time now, Counter end, bool idle) {
+  settled_at_ = now;
   if (spool_) finished_ |= spool_->flush(end, idle);
   for (auto& [id, track] : tracks_) {
     const bool left = idle || heard_ - track.latest > kLeftAfterRounds * width_ + kLeftAfterPackets;
@@ -104,6 +105,10 @@ void Collector::on_broadcast(Time now) {
 }
 
 bool Collector::is_needed(const Piece& piece) const {
+  // Members that are nearer than the caster get the first chance.
+  if (const Duration within = assembly_.menders_within;
+      within > 0s && !piece.is_page() && settled_at_ - piece.gained_at() < kMendersChance + within)
+    return false;
   const auto track = tracks_.find(piece.id());
   return !piece.closed() && !piece.recalling() && !piece.blob_id().plain && piece.missing() > 0 &&
          (track == tracks_.end() || !track->second.arriving);

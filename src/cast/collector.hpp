@@ -22,8 +22,8 @@ class Collector {
   // Tries those again.
   void retry(Time now);
   // Lets go of the blobs that the cast has left, as of that counter. Until then no other sender is sought for them.
-  void settle(Counter end, bool idle);
-  void release() { settle(0, true); }
+  void settle(Time now, Counter end, bool idle);
+  void release() { settle(settled_at_, 0, true); }
 
   // Call often if the caster takes no reports. What is short must then come from neighbours, and the lists of chunks
   // that none of them sends are given up, so that their segments are taken whole.
@@ -76,7 +76,7 @@ class Collector {
   double prompt_share_ = 0;
   std::uint32_t width_ = 0;
   std::uint64_t heard_ = 0;  // packets by multicast
-  Time gained_at_ = kLongAgo;
+  Time gained_at_ = kLongAgo, settled_at_ = kLongAgo;
   std::uint64_t useful_packets_ = 0, recoded_packets_ = 0;
   bool finished_ = false, spoilt_ = false;
 };

@@ -13,7 +13,7 @@ bool is_fresh(const assemble::Assembly& assembly) {
   const assemble::SegmentTable& segments = assembly.segments;
   return (assembly.blobs || assembly.head->number == 1) && !assembly.fetches_lists &&
          segments.marks()[wire::Mark::held].count() == 0 &&
-         segments.unopened().count() >= kFreshShare * segments.unopened().size();
+         (!assembly.blobs || segments.unopened().count() >= kFreshShare * segments.unopened().size());
 }
 
 }  // namespace
@@ -139,6 +139,13 @@ Time Following::poll_members(Time now) {
   return due;
 }
 
+Duration Following::menders_for(Time now, const Member& member) const {
+  if (scope_of(member.invitation().id) == Scope::lan || !peer_.site.may_fetch_outside(now)) return {};
+  const Duration within = member.round_trip() / 2;
+  const auto mends = [&](const fetch::Parent& one) { return !one.near && one.path().rtt_min() < within; };
+  return std::ranges::any_of(peer_.fetcher.parents(), mends) ? within : 0s;
+}
+
 Time Following::hold_unicast(Time now) {
   Time due = kNever;
   const auto is_hushed = [&](Scope scope) {
@@ -151,6 +158,7 @@ Time Following::hold_unicast(Time now) {
     const bool awaits = assembly.wanting() && trusts(now, assembly.slot) && !is_heard(assembly.slot) &&
                         side(Scope::lan).wishes.awaits(now, assembly.slot);
     if (awaits) due = std::min(due, now + kHushOnLan);
+    Duration menders{};
     // From far away an index comes a round trip sooner by unicast.
     site::Sides<bool> on_cast{
         .far = (hushed.far && assembly.blobs) || hushed.near || ((awaits || gathering_) && !peer_.site.leads()),
@@ -162,10 +170,12 @@ Time Following::hold_unicast(Time now) {
           its.head->priority > assembly.head->priority && now - kUnderWayLasts < its.gained_at)
         on_cast[scope_of(id) == Scope::lan] = true;
       if (member.slot() != assembly.slot) continue;
+      menders = std::max(menders, menders_for(now, member));
       on_cast[scope_of(id) == Scope::lan] = true;
       on_cast.far |= member.has_whole_caster() ||
                      member.is_busy(now);  // a crowded channel makes some of its members seem far away
     }
+    peer_.assembler.set_menders(assembly.slot, menders);
     if (on_cast.near == assembly.on_cast.near && on_cast.far == assembly.on_cast.far) continue;
     peer_.assembler.set_on_cast(assembly.slot, on_cast);
     changed_ = true;

@@ -46,6 +46,7 @@ class Following {
   [[nodiscard]] bool fills_channel(Time now) const;
   // Whether the LAN has just had a cast, or is about to.
   [[nodiscard]] bool awaits_inside(Time now) const { return sides_.front().wishes.is_shared(now); }
+  [[nodiscard]] bool is_followed(wire::Slot slot, Scope scope) const;
   [[nodiscard]] bool follows_inside() const;
   [[nodiscard]] bool feeds_inside(wire::Slot slot) const;
   [[nodiscard]] bool is_held_inside(Time now, wire::Slot slot) const;
@@ -72,8 +73,9 @@ class Following {
   Side& side(Scope scope) { return sides_.at(static_cast<std::size_t>(scope)); }
   [[nodiscard]] bool trusts(Time now, wire::Slot slot) const;
   [[nodiscard]] bool is_heard(wire::Slot slot) const;
-  [[nodiscard]] bool is_followed(wire::Slot slot, Scope scope) const;
   [[nodiscard]] Member::Role role(Time now, const Member& member);
+  // See Assembly::menders_within. Zero if no outsider is much nearer than the caster.
+  [[nodiscard]] Duration menders_for(Time now, const Member& member) const;
   void gather(Time now, Member& member);
   Time poll_members(Time now);
   // Returns when a hush ends.

@@ -131,7 +131,7 @@ Time Member::report_due(Time now, const Role& role) {
 
 Time Member::poll(Time now, const Role& role) {
   decide(now, role);
-  collector_.settle(sensor_.end(), idle() || !follows_);
+  collector_.settle(now, sensor_.end(), idle() || !follows_);
   if (follows_ && tick_.one_way) collector_.on_broadcast(now);
   if (!follows_ || !role.reports || !caster_ || tick_.one_way) {
     leave(now);

@@ -36,6 +36,7 @@ class Member {
   [[nodiscard]] bool has_whole_caster() const { return tick_.whole; }
   // Whether the caster has had something to send all the time lately.
   [[nodiscard]] bool is_busy(Time now) const { return now - idle_at_ > 2s && now - heard_at_ < 300ms; }
+  [[nodiscard]] Duration round_trip() const { return tick_.round_trip; }
   [[nodiscard]] bool one_way() const { return tick_.one_way; }
   // The cast has ended, or its caster has fallen silent.
   [[nodiscard]] bool ended() const { return tick_.stage == Tick::Stage::ended; }

@@ -201,7 +201,7 @@ Bytes Tick::encode() const {
   out.fixed(end);
   out.fixed(port);
   write_rate(out, rate);
-  for (const Duration each : {gap, spread, rest}) write_gap(out, each);
+  for (const Duration each : {gap, spread, rest, round_trip}) write_gap(out, each);
   out.u8(asks_below);
   write_share(out, prompt_share);
   write_count(out, width);
@@ -221,6 +221,7 @@ std::optional<Tick> Tick::parse(ByteView message) {
                   .gap = read_gap(in),
                   .spread = read_gap(in),
                   .rest = read_gap(in),
+                  .round_trip = read_gap(in),
                   .asks_below = in.u8(),
                   .prompt_share = read_share(in),
                   .width = in.varint32(UINT16_MAX)};

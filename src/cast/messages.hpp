@@ -113,6 +113,7 @@ struct Tick {
   double rate = 0;
   // Between one member's turns to report. One that hurries waits for up to `spread` first, and for `rest` afterwards.
   Duration gap{}, spread{}, rest{};
+  Duration round_trip{};        // to the middling member
   std::uint8_t asks_below = 0;  // members with a lower standing are to tell the needs that wait
   double prompt_share = 0;      // of a segment. A greater need waits
   std::uint32_t width = 0;      // how many blobs take turns

@@ -142,10 +142,10 @@ bool Sending::casts_inside() const {
   });
 }
 
-std::optional<double> Sending::loss_gap() const {
+std::optional<site::Casting> Sending::casting() const {
   for (const auto& [key, entry] : bids_) {
     if (const Caster* caster = entry.bid.running(); caster != nullptr && key.first.scope == Scope::lan)
-      return caster->loss_gap();
+      return site::Casting{caster->loss_gap(), caster->is_deaf()};
   }
   return std::nullopt;
 }

@@ -27,7 +27,7 @@ class Sending {
   Bid* find(CastId id);
   [[nodiscard]] std::size_t active() const;
   [[nodiscard]] bool casts_inside() const;
-  [[nodiscard]] std::optional<double> loss_gap() const;
+  [[nodiscard]] std::optional<site::Casting> casting() const;
   [[nodiscard]] bool fills_lan(Time now) const;
   [[nodiscard]] std::optional<CastId> crowded_cast() const;
   // Whether its trains on the LAN fail to get through.

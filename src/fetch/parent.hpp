@@ -1,6 +1,7 @@
 // A neighbour as a source of data.
 #pragma once
 
+#include "assemble/assembly.hpp"
 #include "assemble/piece.hpp"
 #include "fetch/offers.hpp"
 #include "fetch/reliability.hpp"
@@ -94,6 +95,11 @@ inline bool any_has_index(const Parents& parents, const bundle::VersionId& versi
     const Offer* offer = parent.offers.find(version);
     return offer != nullptr && offer->stage != wire::Stage::head;
   });
+}
+
+// Whether nothing of that version is to be requested of it, since a cast brings that.
+inline bool is_left_to_cast(const assemble::Assembly& assembly, const Parent& parent) {
+  return assembly.on_cast[parent.near] && (parent.near || parent.path().rtt_min() >= assembly.menders_within);
 }
 
 }  // namespace kestrel::fetch

@@ -238,6 +238,8 @@ std::optional<Pick> Planner::pick(Time now, BlobChooser& chooser, Parent& parent
   if (fed && work == Work::unfinished && assembler_.wary(now)) return std::nullopt;
   if (parent.reliability.shunned() && (now < reputation_.rests_until(parent.remote().id) || !chooser.last_resort()))
     return std::nullopt;
+  if (chooser.assembly().on_cast[parent.near])
+    return work == Work::whole ? chooser.whole_piece(parent, offer, false) : std::nullopt;
   if (offer.passed_over() && parent.scout != parent.next_id) return chooser.page(parent, offer);
   switch (work) {
     case Work::whole:
@@ -264,7 +266,7 @@ void Planner::foretell(Round& round, BlobChooser& chooser, const Parent& parent,
 bool Planner::give(Round& round, Parent& parent, Work work) {
   for (BlobChooser& chooser : round.tier) {
     const Offer* offer = parent.offers.find(chooser.assembly().head.id());
-    if (chooser.assembly().on_cast[parent.near]) continue;
+    if (is_left_to_cast(chooser.assembly(), parent)) continue;
     if (offer == nullptr || (offer->only_plain && has_packer(round.parents, parent.near, offer->version))) continue;
     auto chosen = pick(round.now, chooser, parent, *offer, work);
     if (!chosen) continue;

@@ -68,7 +68,7 @@ void Watchdog::review_requests(Time now, Parent& parent, const Parents& all) {
   requests_.end(parent, [&](const OpenRequest& request) {
     const Piece& piece = *request.piece;
     if (piece.closed() || !assembler_.at(piece.slot()).takes_data()) return true;
-    if (assembler_.at(piece.slot()).on_cast[parent.near]) return true;
+    if (is_left_to_cast(assembler_.at(piece.slot()), parent)) return true;
     const Offer* offer = parent.offers.find(request.version);
     if (offer == nullptr || offer->slot != request.parent_slot) return true;
     if (!parent.serves_whole(request))

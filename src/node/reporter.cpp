@@ -70,7 +70,8 @@ Time Reporter::poll(Time now, const site::Sides<bool>& wants_news, Time next) {
     Recipient& to = *each;
     if (to.neighbour->remote().vigil == link::Vigil::dormant) continue;
     const fetch::Parent& parent = *to.parent;
-    const bool wanted = wants_news[parent.near] && (parent.active() || !parent.passed_over);
+    const bool wanted = (wants_news[parent.near] && (parent.active() || !parent.passed_over)) ||
+                        (!parent.near && parent.path().rtt_min() < menders_within_);
     if (!std::exchange(to.news_requested, wanted) && wanted) to.neighbour->report_soon(3);
     // Most neighbours can be owed nothing before the next call, whatever the news.
     const bool quiet = !parent.active() && !to.neighbour->urgent() &&

@@ -22,6 +22,8 @@ class Reporter {
   // `wants_news` says from which neighbours this peer could use news of holdings. Returns when to call again,
   // which is `next` at the latest.
   Time poll(Time now, const site::Sides<bool>& wants_news, Time next = kNever);
+  // Outsiders that are this near are asked for news in any case.
+  void set_menders(Duration within) { menders_within_ = within; }
 
  private:
   struct Recipient {
@@ -47,6 +49,7 @@ class Reporter {
   serve::Announcer& announcer_;
   wire::PerNeighbour<Recipient> recipients_;
   site::Sides<rate::Bucket> news_buckets_;
+  Duration menders_within_{};
   rate::Bucket cap_bucket_;  // the reports' part of --up, so that they leave some for data
 };
 

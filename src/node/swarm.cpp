@@ -454,7 +454,9 @@ site::Sides<bool> Swarm::wants_news(Time now) const {
   const auto wants = [&](bool near) {
     if (paused_) return false;
     return catalogue_.is_blank() || std::ranges::any_of(assembler_.assemblies(), [&](const auto& assembly) {
-             return assembly.lacking() && !assembly.on_cast[near];
+             // Whoever awaits the cast of an update must know whom to ask for it.
+             const bool asks = near && assembly.head->number > 1 && !casts_.follows_inside(assembly.slot);
+             return assembly.lacking() && (!assembly.on_cast[near] || asks);
            });
   };
   const bool outside = site_.may_fetch_outside(now);
@@ -484,7 +486,7 @@ void Swarm::keep_house(Time now) {
                                             .supplied = fetcher_.upstream().supplied,
                                             .uplink_found = uploader_.admission().has_met_limit(true),
                                             .cast = casts_.part_inside(now),
-                                            .loss_gap = casts_.loss_gap(),
+                                            .casting = casts_.casting(),
                                             .hears_caster = casts_.hears_caster(now)}));
   if (casts_.part_inside(now) != site::InCast::none) targets_.on_cast(now);
   if (now - targeted_at_ >= kTargetEvery)
@@ -514,6 +516,7 @@ void Swarm::keep_house(Time now) {
   stirred_ = replan_ = false;
   kept_at_ = now;
 
+  reporter_.set_menders(casts_.menders_within());
   timers_.set(Timer::report, reporter_.poll(now, wants_news(now), timers_[Timer::plan]));
   timers_.set(Timer::cache, uploader_.trim_cache(now));
 }

@@ -62,7 +62,8 @@ wire::Stage Announcer::stage_of(const catalogue::Version& version) const {
 
 std::vector<wire::Slot> Announcer::patches_owed(const Listener& listener) const {
   std::vector<wire::Slot> owed;
-  if (!has_named_ || !listener.neighbour->wants_news()) return owed;
+  // A member of a cast wants no news. But unless all hear of a patch, the channel carries the segments as well.
+  if (!has_named_ || !(listener.near || listener.neighbour->wants_news())) return owed;
   std::vector<bundle::VersionId> reached;
   for (const auto& [name, slots] : catalogue_.patches()) {
     for (const wire::Slot slot : slots) {

@@ -19,6 +19,12 @@ enum class InCast {
   casts,
 };
 
+// What a peer knows from casting inside the site.
+struct Casting {
+  double loss_gap = 0;  // the packets between the middling member's runs of loss, or zero if it loses few
+  bool deaf = false;    // the caster itself hears far worse
+};
+
 struct Policy {
   Reach reach = Reach::one_copy;
   bool has_inside = false;   // some neighbours are in the site

@@ -22,7 +22,8 @@ constexpr double kThinUplink = 250e3;                      // under what is gues
 constexpr double kProbedRateMax = 2e6;                     // so few packets cannot tell faster uplinks apart
 constexpr double kSoundShare = 0.85, kSoundRateRatio = 2;  // of a probe of the gateway; to the rate of what comes in
 constexpr double kHearingMemory = 1000;                    // packets
-constexpr Duration kCasterSilence = 800ms, kOfficeLasts = 10s;
+constexpr Duration kCasterSilence = 800ms, kOfficeLasts = 10s, kResignGap = 10min;
+constexpr double kDeafLossMin = 0.3;
 constexpr int kPatiencesAfterLagging = 4;
 // A peer counts as behind once it has had the time to measure its rate inside the site.
 constexpr Duration kBehindAfter = 1s, kBehindLasts = 250ms;
@@ -150,7 +151,7 @@ Bytes Site::lan_word(Time now) const {
   Writer out(word);
   out.sized(as_bytes(locality_.label()));
   out.u8(wire::bit(now - cast_at_ < kOfficeLasts && election_.is_gateway(), 0) | wire::bit(standby_.is_wired(), 1));
-  out.varint(std::llround(loss_gap_.value_or(0)));
+  out.varint(std::llround(casting_.value_or(Casting{}).loss_gap));
   const wire::Neighbour* outsider = election_.is_gateway() ? closest_outsider(now - kMeasureEvery) : nullptr;
   out.varint(outsider != nullptr ? outsider->path().rtt() / 1ms : 0);
   out.varint(outsider != nullptr ? outsider->path().rtt_min() / 1ms : 0);
@@ -189,9 +190,12 @@ wire::Neighbour* Site::closest_outsider(Time since) const {
 // Each change of gateway costs a crowd seconds, and among many members some would always seem better by luck. So one
 // that follows a cast stands against its caster only on proof that it is wired.
 bool Site::defers_to_caster(Time now, const Demand& demand) {
-  if (!std::exchange(loss_gap_, demand.loss_gap) && loss_gap_ && lists_heard_until_ != kLongAgo && leads())
+  if (!std::exchange(casting_, demand.casting) && casting_ && lists_heard_until_ != kLongAgo && leads())
     election_.win();
-  if (loss_gap_) cast_at_ = now;
+  if (casting_) cast_at_ = now;
+  // All that it fetches takes the more of the link and of the air.
+  if (casting_ && casting_->deaf && demand.loss > kDeafLossMin && now - resigned_at_ > kResignGap) resigned_at_ = now;
+  if (now - resigned_at_ < kPatience) return true;
   const bool has_caster = demand.hears_caster || (now - caster_heard_at_ < kCasterSilence && !election_.is_gateway());
   if (!has_caster || demand.cast == InCast::casts || lists_heard_until_ == kLongAgo) {
     if (defers_) election_.forget(now - kCasterSilence);

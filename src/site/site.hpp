@@ -44,8 +44,7 @@ class Site {
     bool supplied = false;      // it has a relay, or a source with room
     bool uplink_found = false;  // its uploads have met that limit, so it is more than a guess
     InCast cast = InCast::none;
-    // If this peer is casting: the packets between the middling member's runs of loss, or zero if it loses few.
-    std::optional<double> loss_gap;
+    std::optional<Casting> casting;
     bool hears_caster = false;  // another member, which is casting
   };
 
@@ -181,12 +180,12 @@ class Site {
   double uplink_ = 0, uplink_probed_ = 0;
   int uplink_probes_ = 0;
   bool checking_gateway_ = false, lacking_ = false, defers_ = false, caster_wired_ = false;
-  std::optional<double> loss_gap_;
+  std::optional<Casting> casting_;
   Time fed_inside_since_ = kNever, fed_inside_at_ = kLongAgo;
   Time polled_at_ = kLongAgo, gossiped_at_ = kLongAgo, answered_at_ = kLongAgo;
   Time content_at_ = kLongAgo;  // when it last got anything, or wanted nothing
   Time inquired_at_ = kLongAgo;
-  Time lists_heard_until_ = kLongAgo, caster_heard_at_ = kLongAgo, cast_at_ = kLongAgo;
+  Time lists_heard_until_ = kLongAgo, caster_heard_at_ = kLongAgo, cast_at_ = kLongAgo, resigned_at_ = kLongAgo;
   Time runner_up_since_ = kNever;
   Time behind_since_ = kLongAgo, behind_at_ = kLongAgo;
   Time lagged_at_ = kLongAgo;   // it had been behind for a whole patience

@@ -11,7 +11,7 @@ namespace kestrel::site {
 class Standby {
  public:
   // The gateway's round trip to the outside: at present, and at its shortest.
-  // `loss_gap` is as in Site::Demand.
+  // `loss_gap` is as in Casting.
   void on_gateway(Time now, Duration rtt, Duration rtt_min, double loss_gap) {
     told_at_ = now, rtt_ = rtt, rtt_min_ = rtt_min, loss_gap_ = loss_gap;
   }

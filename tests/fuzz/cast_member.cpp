@@ -19,24 +19,26 @@ const Version kLacked(kSegments, kSegmentBytes, "maps", 1, kGeometry),
 
 class Play final : public cast::Outputs {
  public:
-  Play() {
+  // Its own cast is of the version that it holds, or `onward` of the one that it is receiving.
+  explicit Play(bool onward) {
     rig_.subject.open(kLacked, kLacked.plan());
     store::Planned plan = kHeld.plan();
     plan.held.set_range(0, kSegments, true);
     rig_.subject.open(kHeld, plan);
     rig_.a.say(cast::encode(heard_));
     wait(20ms);
-    caster_.emplace(rig_.net.now,
-                    cast::Caster::Settings{.invitation = own_,
-                                           .slot = rig_.subject.swarm.catalogue().find(kHeld.head.id())->slot,
-                                           .towards = link::testing::address_of(1),
-                                           .members = 4,
-                                           .link = 1e5,
-                                           .survival = 0.7,
-                                           .direct = 1e6,
-                                           .round_trip = 5ms,
-                                           .cap = rate::kUnlimited},
-                    *suite_, rig_.subject.swarm.assembler(), *this);
+    caster_.emplace(
+        rig_.net.now,
+        cast::Caster::Settings{.invitation = own_,
+                               .slot = rig_.subject.swarm.catalogue().find((onward ? kLacked : kHeld).head.id())->slot,
+                               .towards = link::testing::address_of(1),
+                               .members = 4,
+                               .link = 1e5,
+                               .survival = 0.7,
+                               .direct = 1e6,
+                               .round_trip = 5ms,
+                               .cap = rate::kUnlimited},
+        *suite_, rig_.subject.swarm.assembler(), *this);
   }
 
   void step(Reader& in) {
@@ -58,7 +60,7 @@ class Play final : public cast::Outputs {
         hear(link::Kind::cast_data, in.raw(in.u8() % 48));
         break;
       case 3:
-        hear_mixes(in.u8());
+        hear_mixes(in.u8(), choice >= 128);
         break;
       case 4:
         report(choice / 64, choice % 16 < 8 ? to_bytes(in.raw(in.u8())) : draw_report(in).encode(1000));
@@ -117,7 +119,7 @@ class Play final : public cast::Outputs {
   }
 
   // Of the segment that they name, or of the next.
-  void hear_mixes(std::uint8_t how) {
+  void hear_mixes(std::uint8_t how, bool recoded) {
     const std::uint32_t segment = how % kSegments;
     const Bytes blob = Version::content(segment + how / 128, kSegmentBytes);
     const auto layout = code::Layout::of(kGeometry, blob.size());
@@ -125,10 +127,12 @@ class Play final : public cast::Outputs {
       const auto group = static_cast<std::uint8_t>(packet % layout->groups());
       Bytes message;
       Writer out(message);
-      cast::DataHeader{.name = cast::Name::of({.segment = segment}), .group = group}.write(out);
+      cast::DataHeader{.name = cast::Name::of({.segment = segment}), .group = group, .recoded = recoded}.write(out);
+      const Bytes coefficients =
+          to_bytes(cast::Coefficients(heard_.key).of(counter_ + (recoded ? how : 0), *layout, group));
+      if (recoded) out.raw(coefficients);
       message.resize(message.size() + kGeometry.symbol_bytes);
-      code::encode(*layout, blob, group, cast::Coefficients(heard_.key).of(counter_, *layout, group),
-                   ByteSpan(message).last(kGeometry.symbol_bytes));
+      code::encode(*layout, blob, group, coefficients, ByteSpan(message).last(kGeometry.symbol_bytes));
       hear(link::Kind::cast_data, message);
     }
   }
@@ -172,7 +176,7 @@ class Play final : public cast::Outputs {
 }  // namespace
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
-  Play play;
+  Play play(size % 2 == 1);
   Reader in({data, size});
   for (int steps = 0; steps < 64 && in.left() > 0; ++steps) play.step(in);
   return 0;

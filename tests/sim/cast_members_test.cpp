@@ -54,15 +54,6 @@ TEST(CastMembers, EachReportLessAsTheyGrowMany) {
   EXPECT_LT(reports(64), 4 * reports(8));
 }
 
-std::vector<std::uint32_t> casters(Simulation& fleet) {
-  std::vector<std::uint32_t> found;
-  for (const Host& host : fleet.hosts()) {
-    const auto bundles = host.status().bundles;
-    if (!bundles.empty() && bundles[0].cast == cast::Part::caster) found.push_back(host.index());
-  }
-  return found;
-}
-
 void expect_take_over(const Scenario& scenario, double dies_at_s, Duration within, double cost_s) {
   const double usual = last_s(scenario);
   Simulation fleet(scenario);
@@ -118,6 +109,17 @@ TEST(CastUpdate, ThatIsPublishedInMidTransferIsCastToo) {
   Simulation fleet(scenario);
   ASSERT_TRUE(fleet.prime() && fleet.finish());
   EXPECT_LT(copies_sent(fleet, 12e6), 3);  // with the part of the first version. Unicast would make it over 11
+}
+
+TEST(CastUpdate, ThatFindsACrowdAroundHalfWayCostsLittleMoreThanWhatHasChanged) {
+  Scenario scenario = one_channel(8, 16);
+  scenario.payloads = true;
+  scenario.hosts.back().link.loss_percent = 50;  // it has finished no segment by then
+  scenario.hosts[1].start_s = 2;
+  scenario.events.push_back({.at_s = 4, .action = Action::publish});
+  Simulation fleet(scenario);
+  ASSERT_TRUE(fleet.prime() && fleet.finish());
+  EXPECT_LT(copies_sent(fleet, 16e6), 2.7);  // its loss alone makes it 2.1
 }
 
 TEST(CastIndex, ThatIsLargeCrossesTheChannelOnce) {

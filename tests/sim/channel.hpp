@@ -23,6 +23,15 @@ inline double one_copy_s(const Scenario& scenario, double loss_percent = 30) {
 
 inline double last_s(const Scenario& scenario) { return run_to_end(scenario)["last_s"]; }
 
+inline std::vector<std::uint32_t> casters(Simulation& fleet) {
+  std::vector<std::uint32_t> found;
+  for (const Host& host : fleet.hosts()) {
+    const auto bundles = host.status().bundles;
+    if (!bundles.empty() && bundles[0].cast == cast::Part::caster) found.push_back(host.index());
+  }
+  return found;
+}
+
 // Counts the datagrams of casts that a host sends.
 class CastCounter final : public Tap {
  public:

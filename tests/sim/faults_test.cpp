@@ -58,6 +58,18 @@ TEST_P(ForgedCasts, CostOnlyTimeAndNobodyHonestIsBlamed) {
 }
 INSTANTIATE_TEST_SUITE_P(FromSeed, ForgedCasts, first_seeds(kChannelBatches / 2), testing::PrintToStringParamName());
 
+class ForgedOnwardCasts : public testing::TestWithParam<int> {};
+TEST_P(ForgedOnwardCasts, CostOnlyTimeAndNobodyHonestIsBlamed) {
+  expect_promises_kept(GetParam(), {.only = {"forged_onward_casts"}}, "forged_onward_casts");
+}
+INSTANTIATE_TEST_SUITE_P(FromSeed, ForgedOnwardCasts, first_seeds((kChannelBatches + 2) / 4),
+                         testing::PrintToStringParamName());
+
+class FaultsUnderABroadcast : public testing::TestWithParam<int> {};
+TEST_P(FaultsUnderABroadcast, KeepThePromises) { expect_promises_kept(GetParam(), {.broadcast = true}, "broadcasts"); }
+INSTANTIATE_TEST_SUITE_P(FromSeed, FaultsUnderABroadcast, first_seeds((kChannelBatches + 2) / 4),
+                         testing::PrintToStringParamName());
+
 // Peers choose for themselves whether to cast.
 std::vector<std::string> sure_situations() {
   std::vector<std::string> names = situations();

@@ -1,0 +1,76 @@
+// Crowds whose sources are elsewhere: their gateways, and members that mend for each other. All times are virtual.
+#include "tests/sim/channel.hpp"
+
+namespace kestrel::sim {
+namespace {
+
+// Host 0 is the source, and the site's link is its only way in.
+Scenario behind_link(std::uint32_t laptops, double mb, double link_mbit, double channel_mbit, double loss_percent) {
+  Scenario scenario = one_channel(laptops, mb, loss_percent);
+  scenario.sites[0].link.medium_mbit = channel_mbit;
+  scenario.sites.push_back({.name = "hq", .link = {.up_mbit = link_mbit, .down_mbit = link_mbit, .delay_ms = 60}});
+  scenario.hosts[0].site = 1;
+  scenario.hosts[0].link.loss_percent = 0;
+  return scenario;
+}
+
+double median_of(Scenario scenario, const char* figure) {
+  std::array<double, 3> values{};
+  for (scenario.seed = 1; double& value : values) value = run_to_end(scenario)[figure], ++scenario.seed;
+  std::ranges::sort(values);
+  return values[1];
+}
+
+TEST(CrowdBehindALink, GetsACastThoughMeetingEachOtherWouldFillItsChannel) {
+  EXPECT_LT(median_of(behind_link(56, 4, 4, 4, 5), "last_over_bound"), 1.8);
+}
+
+TEST(CrowdBehindALink, LeavesTheFetchingToAWiredBoxThoughItsLaptopsLoseNothing) {
+  Scenario scenario = behind_link(12, 24, 8, 6, 0);
+  scenario.hosts.back().link.wired = true;
+  EXPECT_LT(median_of(scenario, "last_over_bound"), 1.5);  // a laptop would take over 2
+}
+
+TEST(CrowdBehindALink, ReplacesAGatewayThatHearsFarWorseThanTheRest) {
+  Simulation fleet(behind_link(8, 40, 20, 20, 10));
+  ASSERT_TRUE(fleet.prime());
+  fleet.run_for(4s);
+  const std::vector<std::uint32_t> first = casters(fleet);
+  ASSERT_EQ(first.size(), 1);
+  fleet.apply({.action = Action::set, .hosts = first, .to = {{&LinkSpec::loss_percent, 60}}});
+  const auto replaced = [&] { return !casters(fleet).empty() && casters(fleet) != first; };
+  EXPECT_TRUE(fleet.run_until(fleet.now() + 25s, replaced));
+}
+
+TEST(Gateway, CastsOnwardFromSegmentsThatItHasNotFinished) {
+  Scenario scenario = behind_link(8, 6, 3, 8, 20);
+  scenario.payloads = true;
+  scenario.bundle.segment_groups = 40;
+  const Json result = run_to_end(scenario);
+  EXPECT_GT(result["recoded_share"], 0.4);
+  scenario.payloads = false;
+  const double onward_s = median_of(scenario, "last_s");
+  scenario.recode = false;
+  EXPECT_LT(onward_s, median_of(scenario, "last_s") - 0.5);
+}
+
+TEST(BeamMembers, MendForEachOtherWhereTheyAreNearerThanTheCaster) {
+  const Result<Scenario> region = parse_scenario(R"(
+    multicast = true
+    bundle = {mb = 24}
+    site = [
+      {name = "hq", up_mbit = 10, down_mbit = 10},
+      {name = "valley", delay_ms = 290},
+      {name = "camp", count = 6, via = "valley", up_mbit = 10, down_mbit = 30, delay_ms = 20, loss_percent = 10},
+      {name = "ridge", via = "valley", up_mbit = 10, down_mbit = 30, delay_ms = 20, loss_percent = 45},
+    ]
+    group = [
+      {name = "origin", role = "source", site = "hq", up_mbit = 100, down_mbit = 100, delay_ms = 1},
+      {name = "box", site = "camp", up_mbit = 100, down_mbit = 100, delay_ms = 1},
+      {name = "far", site = "ridge", up_mbit = 100, down_mbit = 100, delay_ms = 1},
+    ])");
+  EXPECT_LT(median_of(region.value(), "source_copies_out"), 1.45);  // the ridge alone would need 1.9
+}
+
+}  // namespace
+}  // namespace kestrel::sim
