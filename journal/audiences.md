@@ -62,3 +62,11 @@ at each try. In a resting fleet of 600 whose first contact was not the publisher
 
 The first design had each peer answer for its neighbours. But only a peer that is fetching is told who holds what, so an idle one could
 not know. The holder now answers for itself.
+
+## What testing found
+
+| Fault | Now |
+|---|---|
+| A laptop that had dropped a bundle, and was off, counted for a go after that bundle's withdrawal | Its card names what it has dropped and still holds |
+| After two trials and a promotion, `export --update` started from the first trial, which most machines never had | It starts from the last version that all had |
+| A key was replaced between two patches of a chain. The laptop no longer fetched the first, and waited for it for ever | It fetches the segments after a second |

@@ -95,14 +95,19 @@ void Patching::review(Time now, const assemble::Assembly& version, Time& hopeful
     out_of_reach.push_back(patch->head);
     named &= any_parent(now, patch->head.id(), [](const fetch::Offer&) { return true; });
   }
+  // One whose key has been replaced is not fetched any more, and the store would wait for it for ever.
+  const bool barred = version.deferral.bytes_to_fetch != 0U && !activity_of(version, catalogue_, assembler_).wanting &&
+                      std::ranges::any_of(catalogue_.patches_of(version.head->name), [&](wire::Slot slot) {
+                        return !assembler_.at(slot).fetched && !assembler_.at(slot).holds_all();
+                      });
   // A relay has no segments until it is told that they are needed.
   const auto has_segments = [&](const fetch::Offer& offer) {
     return offers_any_of(offer, version) || (offer.relayed && offer.stage != wire::Stage::head);
   };
-  if (out_of_reach.empty() || !any_parent(now, version.head.id(), has_segments)) hopeful_at = now;
-  if (now - hopeful_at < (named ? kStarvedAfter : kUnnamedPatience)) return;
+  if (!barred && (out_of_reach.empty() || !any_parent(now, version.head.id(), has_segments))) hopeful_at = now;
+  if (now - hopeful_at < (named && !barred ? kStarvedAfter : kUnnamedPatience)) return;
   outputs_.submit(store::ForgoPatches{version.head.id()});
-  forgone_[version.slot] = std::move(out_of_reach);
+  if (!barred) forgone_[version.slot] = std::move(out_of_reach);
   hopeful_at = now;
 }
 
