@@ -67,7 +67,7 @@ class Casts {
   [[nodiscard]] site::InCast part_inside(Time now) const;
   [[nodiscard]] bool hears_caster(Time now) const {
     const auto id = following_.crowded_cast(now);
-    return following_.follows_inside() || (id && !keyring_.has_key(*id));
+    return following_.follows_inside() || (id && !keyring_.has_key(*id) && !keyring_.is_overdue(now - 5s, *id));
   }
   // Nothing unless it casts inside the site.
   [[nodiscard]] std::optional<site::Casting> casting() const { return sending_.casting(); }

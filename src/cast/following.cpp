@@ -113,11 +113,20 @@ void Following::gather(Time now, Member& member) {
 
 Member::Role Following::role(Time now, const Member& member) {
   const Scope scope = scope_of(member.invitation().id);
+  Member::Supply supply = Member::Supply::none;
+  for (const fetch::Parent& parent : peer_.fetcher.parents()) {
+    if (member.has_whole_caster() || !member.caster()) break;
+    const fetch::Offer* offer = parent.near ? parent.packed_offer(member.invitation().version) : nullptr;
+    if (offer == nullptr || !offer->whole()) continue;
+    const bool apart = peer_.outputs.network_of(parent.remote().address) != peer_.outputs.network_of(*member.caster());
+    supply = std::max(supply, apart ? Member::Supply::elsewhere : Member::Supply::on_channel);
+  }
   return {.unicast = side(scope).wishes.unicast(now, member.slot()).goodput,
           .cap = peer_.down_cap(scope),
           .reports = peer_.speaks(now, scope),
           .untouched = scope == Scope::routed || !is_followed(member.slot(), Scope::routed),
-          .trusts = trusts(now, member.slot())};
+          .trusts = trusts(now, member.slot()),
+          .supply = supply};
 }
 
 Time Following::poll_members(Time now) {
@@ -204,7 +213,9 @@ void Following::review(Time now) {
       const wire::Slot slot = assembly.slot;
       if (!assembly.wanting() || !peer_.speaks(now, scope) || !trusts(now, slot)) {
         wishes.close(slot);
-      } else if (!is_followed(slot, scope) && !feeds_inside(slot)) {
+      } else if (is_followed(slot, scope) || feeds_inside(slot)) {
+        wishes.on_member(now, slot);
+      } else {
         const auto round_trip = wishes.consider(now, assembly);
         // By the time that a call could come, unicast would have filled the link for a round trip.
         if (round_trip && !near) hush(now, scope, 2 * *round_trip + 100ms);

@@ -77,18 +77,18 @@ bool Member::silent(Time now) const {
   return now - heard_at_ > std::min(patience, kSilenceBeyond);
 }
 
-bool Member::stalled(Time now) const {
+bool Member::stalled(Time now, const Role& role) const {
   const Time gained_at = std::max(collector_.gained_at(), followed_at_);
   return now - gained_at > kBusyPatience ||
          now - std::max(gained_at, busy_at_) >
-             (tick_.whole ? kIdlePatience + tick_.spread + tick_.rest : kSupplyPatience);
+             (tick_.whole || role.supply != Supply::none ? kIdlePatience + tick_.spread + tick_.rest : kSupplyPatience);
 }
 
 void Member::decide(Time now, const Role& role) {
   const bool awaits_disk = !assembly_.wanting() || (!assembly_.blobs && assembly_.pages.empty());
   if (!idle() || awaits_disk) busy_at_ = now;
   if (awaits_disk) followed_at_ = now;
-  if (follows_ && !tick_.one_way && stalled(now)) {
+  if (follows_ && !tick_.one_way && stalled(now, role)) {
     rests_until_ = now + rest_;
     rest_ = std::min(2 * rest_, kRestMax);
   }
@@ -97,8 +97,10 @@ void Member::decide(Time now, const Role& role) {
   const bool faster = link * sensor_.survival() > (follows_ ? 0.5 : 1) * role.unicast || tick_.one_way;
   const bool sound =
       (sensor_.survival() > kSurvivalMin || now < joined_at_ + kSettleTime) && fits_under(tick_.rate, role.cap);
-  const bool follows =
-      tick_.stage == Tick::Stage::running && !silent(now) && now >= rests_until_ && role.trusts && faster && sound;
+  // Such a caster may well be fetching from this very peer.
+  const bool is_upstream = role.supply == Supply::elsewhere;
+  const bool follows = !is_upstream && tick_.stage == Tick::Stage::running && !silent(now) && now >= rests_until_ &&
+                       role.trusts && faster && sound;
   if (follows && !follows_) followed_at_ = now;
   follows_ = follows;
   takes_ = role.trusts;

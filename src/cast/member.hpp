@@ -10,6 +10,8 @@ namespace kestrel::cast {
 
 class Member {
  public:
+  // Whether a neighbour in the site holds the whole version, though the caster does not, and on which network.
+  enum class Supply : std::uint8_t { none, on_channel, elsewhere };
   // This peer's circumstances.
   struct Role {
     double unicast = 0;  // the useful bytes a second that it gave, when it last ran
@@ -17,6 +19,7 @@ class Member {
     bool reports = true;    // otherwise its site's gateway speaks for it
     bool untouched = true;  // it reports the segments of which it has nothing. Not so if another cast brings those
     bool trusts = true;     // casts of this version have not lately spoilt anything
+    Supply supply = Supply::none;
   };
 
   Member(Time now, const Invitation& invitation, const link::Suite& suite, assemble::Assembler& assembler,
@@ -33,6 +36,7 @@ class Member {
   [[nodiscard]] wire::Slot slot() const { return assembly_.slot; }
   // Whether this peer leaves it to the cast to bring the version from that side.
   [[nodiscard]] bool follows() const { return follows_; }
+  [[nodiscard]] const std::optional<link::Address>& caster() const { return caster_; }
   [[nodiscard]] bool has_whole_caster() const { return tick_.whole; }
   // Whether the caster has had something to send all the time lately.
   [[nodiscard]] bool is_busy(Time now) const { return now - idle_at_ > 2s && now - heard_at_ < 300ms; }
@@ -50,7 +54,7 @@ class Member {
   bool on_tick(Time now, const link::Address& from, Counter counter, ByteView message);
   [[nodiscard]] bool idle() const { return tick_.idle && sensor_.end() == tick_.end; }
   void decide(Time now, const Role& role);
-  [[nodiscard]] bool stalled(Time now) const;
+  [[nodiscard]] bool stalled(Time now, const Role& role) const;
   [[nodiscard]] bool is_asked() const;
   // Whether it should report ahead of its turn.
   [[nodiscard]] bool has_news(Time now, const Role& role) const;

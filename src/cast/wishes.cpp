@@ -6,8 +6,8 @@ namespace {
 // Unicast keeps up if it is this fast, or would fetch all that the holder has within that many seconds.
 constexpr double kAmpleRate = 100e6 / 8, kBacklogSeconds = 1, kBacklogBytesMin = 16e3;
 constexpr Duration kGapFirst = 50ms, kGapMax = 4s;
-constexpr Duration kCallLasts = 800ms, kCallAwaited = 1500ms, kCastAwaited = 3s, kResumeWithin = 10s,
-                   kRestAfterVerdict = 10s;
+constexpr Duration kCallLasts = 800ms, kCallAwaited = 1500ms, kCastAwaited = 3s, kCastAwaitedMax = 10s,
+                   kResumeWithin = 10s, kRestAfterVerdict = 10s;
 constexpr Duration kMeetingTime =
     40ms;  // for each member of a cast, before which the channel has no room for a rival's trains
 constexpr int kWishesToBest = 2;  // after which another holder is asked as well
@@ -87,7 +87,7 @@ bool Wishes::awaits(Time now, wire::Slot slot) const {
   const auto found = series_.find(slot);
   if (found == series_.end()) return resumes(now, {});
   const Series& series = found->second;
-  return resumes(now, series) && now - kCastAwaited < series.hopeful_at;
+  return resumes(now, series) && now - kCastAwaited < series.hopeful_at && now - kCastAwaitedMax < series.uncast_since;
 }
 
 void Wishes::seek_stronger(Time now, wire::Slot slot, const Series& series) {
@@ -154,6 +154,7 @@ std::optional<Duration> Wishes::consider(Time now, const assemble::Assembly& ass
   const std::vector<Holder> all = holders(assembly);
   Series& series = series_[assembly.slot];
   series.hopeful_at = std::min(series.hopeful_at, now);
+  series.uncast_since = std::min(series.uncast_since, now);
   const bool was_behind = series.behind;
   series.behind = !all.empty() && goodput_ < kAmpleRate && is_behind(assembly, *all.front().offer);
   series.keeps_up = !all.empty() && !series.behind && assembly.blobs && !awaits(now, assembly.slot);
