@@ -12,9 +12,11 @@ using wire::Stage;
 
 // Wide enough that peers have plenty for each other, and narrow enough to stay in the page cache.
 constexpr std::uint64_t kWindowBytes = 400'000'000, kWindowSegmentsMin = 256;
-constexpr int kParentsOfPieceMax = 4;   // more gain nothing, unless all are slow
-constexpr std::size_t kGuessesMax = 3;  // at who may have a list of chunks, before it is left to sure holders
 constexpr Duration kCarefulFor = 10s;
+constexpr Duration kNearerBy = 10ms;         // and by a fifth, a neighbour is taken to be on this side of a link
+constexpr std::uint32_t kCountOfKnown = 16;  // above any count of holders
+constexpr int kParentsOfPieceMax = 4;        // more gain nothing, unless all are slow
+constexpr std::size_t kGuessesMax = 3;       // at who may have a list of chunks, before it is left to sure holders
 
 // After a failed hash, a piece takes packets from complete holders alone, for as long as that gets anywhere. After a
 // second, from just one, which is slow if that one is but leaves no doubt who is at fault.
@@ -126,6 +128,12 @@ const std::vector<BlobChooser::Word>& BlobChooser::window() {
 std::optional<std::uint32_t> BlobChooser::rarest(const Parent& parent, const wire::Marks& marks, Mark mark) {
   const auto& offered = marks[mark];
   if (offered.count() == 0) return std::nullopt;
+  std::vector<const Holder*> nearer;
+  for (const Holder& holder : holders()) {
+    const bool fetching = holder.parent.reliability.dependable() && !holder.marks[Mark::held].all();
+    if (fetching && holder.parent.path().rtt_min() * 5 / 4 + kNearerBy < parent.path().rtt_min())
+      nearer.push_back(&holder);
+  }
   std::optional<std::uint32_t> chosen;
   std::uint64_t fewest = UINT64_MAX, ties = 0;
   for (const Word& word : window()) {
@@ -133,7 +141,11 @@ std::optional<std::uint32_t> BlobChooser::rarest(const Parent& parent, const wir
     if (view_.reach == Reach::one_copy && !parent.near) bits &= ~word.inside;
     if (view_.reach == Reach::copies && !parent.near) bits &= word.held_inside;
     if (bits == 0) continue;
-    std::uint32_t count = 2 * word.holders.keep_lowest(bits) + 1;
+    // The link to a distant parent is best spent on what nobody on this side of it has.
+    std::uint64_t novel = bits;
+    for (const Holder* holder : nearer) novel &= ~holder->marks.offered(word.index);
+    if (novel != 0) bits = novel;
+    std::uint32_t count = (novel != 0 ? 0 : kCountOfKnown) + 2 * word.holders.keep_lowest(bits) + 1;
     // A slow disk takes as long to begin a write or a read as to do half a megabyte of it.
     if (const std::uint64_t next = assembly().slow_disk ? bits & after_open(assembly(), word.index) : 0) {
       bits = next;

@@ -11,6 +11,15 @@ constexpr double kHasteMax = 8, kOverdue = 2;
 constexpr Duration kHastenedMin = 8ms;
 constexpr std::size_t kEagerPagesMax = 4, kSourceDelaysMax = 64;
 
+double share_lacking(const assemble::Assembly& assembly) {
+  if (!assembly.wanting()) return 0;
+  if (!assembly.blobs) return 1;
+  double segments = assembly.segments.unopened().count();
+  for (const auto& [segment, piece] : assembly.pieces)
+    segments += piece->missing() / (piece->missing() + piece->decoder().rank() + 1e-9);
+  return segments / std::max(assembly.segments.size(), 1U);
+}
+
 }  // namespace
 
 void Fetcher::remove(link::ConnectionId connection) {
@@ -126,6 +135,9 @@ PlanOutcome Fetcher::plan(Time now, const site::Policy& policy) {
   const PlanOutcome outcome = planner_.plan(now, parents_, transfers_, policy);
   downlink_.update_grants(now, parents_);
   requests_.estimate(now, parents_, downlink_.loss());  // to split needs by the new requests and grants
+  lacking_ = 0;
+  for (const assemble::Assembly& assembly : assembler_.assemblies())
+    lacking_ = std::max(lacking_, share_lacking(assembly));
   return outcome;
 }
 

@@ -75,6 +75,8 @@ class Fetcher {
   [[nodiscard]] const site::Sides<std::uint64_t>& useful_packets() const { return receiver_.useful_packets(); }
   // Of the segments that are wanted and have no piece yet.
   [[nodiscard]] double unopened_bytes() const;
+  // The share that is still to come of the version that lacks most, as of the latest round.
+  [[nodiscard]] double lacking() const { return lacking_; }
 
  private:
   [[nodiscard]] const Offer* offer_of(const assemble::Reputation::Case& open) const;
@@ -93,6 +95,7 @@ class Fetcher {
   Upstream upstream_;
   std::map<bundle::VersionId, double> source_delays_;  // even of a source that has only turned this peer away
   bool strained_ = false;
+  double lacking_ = 1;
 };
 
 }  // namespace kestrel::fetch

@@ -61,6 +61,7 @@ struct Feedback {
   double grant = kGrantMin;  // the rate to keep under
   double burst = 0;          // the seconds of that rate to send at once
   bool competing = false;    // the flow's queue is someone else's, and the receiver sees to it
+  bool has_room = false;     // the receiver's link is not full
   double queue = 0;          // that the receiver keeps at its own link
   Loss loss;                 // to allow for
   Duration patience{};       // for which a packet may be overtaken

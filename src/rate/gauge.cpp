@@ -8,7 +8,7 @@ namespace {
 constexpr Duration kReadEvery = 10ms;
 constexpr Duration kFlowLife = 6s;  // of silence. Stamps wrap soon after
 constexpr double kReportWait = 0.025;
-constexpr std::size_t kPointsMax = 256, kCrowdFlows = 16;
+constexpr std::size_t kPointsMax = 256, kCrowdFlows = 16, kSureFlowsMin = 3;
 
 }  // namespace
 
@@ -72,7 +72,7 @@ std::optional<Reading> Gauge::read(Time now) {
   // Each flow also meets the queue of its other end, so several must be heard, however seldom each is.
   std::ranges::stable_sort(flows_, {}, &Flow::silence);
   int witnesses = 0;
-  std::vector<double> links, queues;
+  std::vector<double> links, queues, sure_queues;
   for (const Flow& flow : flows_) {
     if (flow.share.through == 0 && flow.silence > filter()) continue;
     const bool needed = ++witnesses <= kWitnesses || next.through < kWitnessShare * reading_.through;
@@ -82,11 +82,15 @@ std::optional<Reading> Gauge::read(Time now) {
     next.round_trip += (flow.share.through + 1) * to_seconds(flow.last.round_trip);
     next.jittery |= flow.last.patience > 2ms;
     if (flow.last.link > 0) links.push_back(flow.last.link);
-    if (needed || flow.silence <= filter()) queues.push_back(flow.share.queue);
+    if (!needed && flow.silence > filter()) continue;
+    queues.push_back(flow.share.queue);
+    if (flow.last.other_end_clear) sure_queues.push_back(flow.share.queue);
   }
   // A flow that began in a standing queue cannot see it, and a crowd that takes turns has many such.
   std::ranges::sort(queues);
   if (!queues.empty()) next.queue = queues[queues.size() < kCrowdFlows ? 0 : queues.size() / 2];
+  std::ranges::sort(sure_queues);
+  if (sure_queues.size() >= kSureFlowsMin) next.queue = std::max(next.queue, sure_queues[(sure_queues.size() - 1) / 2]);
   if (next.queue == kUnlimited) next.queue = 0;
   next.round_trip /= next.through + witnesses;
   next.queued_before /= next.through + 1;

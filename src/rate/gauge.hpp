@@ -41,6 +41,7 @@ class Gauge {
     double link, packet_bytes;
     Duration round_trip, patience;
     bool sender_queues = false;
+    bool other_end_clear = false;  // so its queue is likely this link's
   };
 
   void add(Time now, FlowId id, const Observation& seen);

@@ -35,12 +35,14 @@ Feedback Inflow::feedback(Time now) {
   return next_;
 }
 
-double Inflow::watch_queue(const Reading& reading) {
+double Inflow::watch_queue(const Reading& reading, double round_trip) {
   const double excess = share_.queue - reading.queue;
-  const double allowed = kFlowQueue + 2 * kPacketBytes / std::max(link_ > 0 ? link_ : through(), kRateMin);
+  const double allowed = std::max(kFlowQueue, sender_queues_ ? kSenderSwing * round_trip : 0) +
+                         2 * kPacketBytes / std::max(link_ > 0 ? link_ : through(), kRateMin);
   queued_for_ =
       excess > allowed ? std::max(queued_for_, 0.0) + reading.elapsed : std::min(queued_for_, 0.0) - reading.elapsed;
-  const double round = reading.round + std::max(excess, 0.0);
+  const double round = reading.round + std::max(excess, 0.0) + std::max(0.0, round_trip - reading.round_trip);
+  through_peak_ = std::max(through(), through_peak_ * std::exp(-reading.elapsed / (kPeakRounds * round)));
   if (queued_for_ > std::max(kFlowPatience, 10 * round)) {
     queued_for_ = -kUnlimited;
     return excess;
@@ -50,8 +52,9 @@ double Inflow::watch_queue(const Reading& reading) {
   if (gain >= 2) {
     limit_ = kUnlimited;
   } else if (through() > 0) {
-    // A flow may also slow down for want of work.
+    // A flow may also slow down for want of work, so the limit falls no faster than its peak.
     limit_ = excess > allowed / 2 ? gain * through() : std::max(limit_, gain * through());
+    limit_ = std::max(limit_, through_peak_ / 2);
   }
   return 0;
 }
@@ -91,13 +94,16 @@ void Intake::measure(Time now, std::span<const Flow> flows) {
         path->inbound.on_data(now, sample.anchor->transit(), std::max(sample.link, through_), sample.anchor->small);
     // Yielding to the queue that a busy sender keeps would only leave this share of it to others.
     const Reading& link = gauge_.reading();
-    if (in->sender_queues_ && link.spaced() && !link.jittery && !link.filled())
-      queue = std::max(0.0, queue - kTargetMax);
+    const bool room = (link.spaced() && !link.jittery && !link.filled()) ||
+                      (link.queued_before > kQueuedShare && link.through < kNearPeak * carried_peak_);
+    if (in->sender_queues_ && room) queue = std::max(0.0, queue - kTargetMax);
     gauge_.add(now, id,
                {*sample.anchor, fresh, queue, sample.link, in->packet_bytes_, path->rtt_min(), in->meter_.patience(),
                 in->sender_queues_});
   }
   if (const auto reading = gauge_.read(now)) {
+    smooth(carried_, reading->through, reading->elapsed, std::max(kTrendSeconds, 2 * reading->round));
+    carried_peak_ = std::max(carried_, carried_peak_ * std::exp(-reading->elapsed / kPeakMemory));
     smooth(queue_trend_, reading->queue, reading->elapsed, kTrendSeconds);
     if (const auto delay = controller_.update(*reading, saturated_ && rate_ >= controller_.budget())) {
       gauge_.forget_queue(*delay);
@@ -106,7 +112,8 @@ void Intake::measure(Time now, std::span<const Flow> flows) {
     for (const Flow& flow : flows) {
       flow.inflow->share_ = gauge_.share(flow.id);
       flow.inflow->silence_ += reading->elapsed;
-      if (const double delay = flow.inflow->watch_queue(*reading)) flow.path->lengthen(flow.path->inbound, delay);
+      if (const double delay = flow.inflow->watch_queue(*reading, to_seconds(flow.path->rtt_min())))
+        flow.path->lengthen(flow.path->inbound, delay);
     }
   }
   through_ = gauge_.through(now);
@@ -144,6 +151,8 @@ void Intake::share_out(std::span<const Flow> flows) {
 
   const double count = static_cast<double>(std::max<std::size_t>(flows.size(), 1));
   const double room = left * std::min(1.0, 2 / count) + rate_ / 50;
+  const Reading& link = gauge_.reading();
+  const bool has_room = hunger_ > 0.4 || (link.spaced() && through_ < link.link / 2 && !controller_.queued());
   const bool opening = starting() && !measured();
   for (const Flow& flow : flows) {
     Inflow& in = *flow.inflow;
@@ -155,7 +164,8 @@ void Intake::share_out(std::span<const Flow> flows) {
     in.error_ = std::abs(std::min(next.grant, used) - std::min(in.grant_heard_, used));
     next.burst = opening ? kOpeningPackets * kPacketBytes / kOpeningDownlink : controller_.burst();
     next.competing = controller_.state() == Controller::State::compete;
-    next.queue = saturated_ && (gauge_.reading().filled() || !gauge_.reading().spaced()) ? gauge_.reading().queue : 0;
+    next.queue = saturated_ && (link.filled() || !link.spaced()) ? link.queue : 0;
+    next.has_room = has_room;
     next.loss = in.loss_.loss(loss());
   }
 }

@@ -41,7 +41,7 @@ class Inflow {
 
   [[nodiscard]] bool held_back() const { return flowing_ && spare_ > 0.5; }
   // Slows a flow that meets a queue of its own. Returns any delay that has turned out to be the path's.
-  double watch_queue(const Reading& reading);
+  double watch_queue(const Reading& reading, double round_trip);
 
   Meter meter_;
   Totals gauged_;  // what the gauge has been given
@@ -53,6 +53,7 @@ class Inflow {
   double error_ = 0;        // by how much its rate differs for that reason
   double silence_ = 0;      // while other flows have been heard
   double limit_ = kUnlimited;
+  double through_peak_ = 0;
   double queued_for_ = -kUnlimited;  // at its own queue. Negative: since it has met one
   bool flowing_ = false, sender_queues_ = false, sender_deaf_ = false;
 };
@@ -97,6 +98,7 @@ class Intake {
   Time measured_at_ = kLongAgo;
   double rate_ = controller_.budget(), level_ = rate_, through_ = 0, hunger_ = 1;
   double cap_ = kUnlimited, queue_trend_ = 0;
+  double carried_ = 0, carried_peak_ = 0;  // the throughput over a second or so
   bool saturated_ = false;
 };
 

@@ -38,11 +38,12 @@ void Outlet::on_feedback(Time now, FlowId id, Outflow& flow, Path& path, const F
   // Nor is the queue this link's if its batches pass a good deal faster than all that it carries.
   const bool apart = sample.link < through(now) / 2 || sample.link > 1.5 * through(now) || sample.link >= kUnspaced;
   const double own_queue = std::max(0.0, queue - (apart ? feedback.queue : 0));
+  flow.queue_ = own_queue;
   // Beside TCP a receiver puts up with a full queue and its drops, so that flow says nothing of this link.
   const bool excused = feedback.competing && feedback.loss.share < kRivalLossMax;
   gauge_.add(now, id,
              {*sample.anchor, excused ? Counts{} : fresh, excused ? kUnlimited : own_queue, sample.link,
-              flow.packet_bytes_, path.rtt_min(), feedback.patience});
+              flow.packet_bytes_, path.rtt_min(), feedback.patience, false, feedback.has_room && !excused});
   if (excused) {
     controller_.vouch_for(feedback.grant);
     path.lengthen(path.outbound, queue);  // in case the receiver finds that it is the path's own delay
@@ -64,7 +65,8 @@ Outlet::Batch Outlet::next_batch(Time now, Outflow& flow) {
   const double burst = opening ? flow.feedback_.burst : std::min(flow.feedback_.burst, controller_.burst());
   // Two packets are the fewest that show skew.
   const double fewest = (grant < kPairRateMin ? 1 : 2) * kPacketBytes;
-  flow.queued_ = saturated() && (!starting() || controller_.queued()) && !gauge_.reading().shared();
+  flow.queued_ = flow.queue_ < gauge_.reading().queue + kTargetMax && saturated() &&
+                 (!starting() || controller_.queued()) && !gauge_.reading().shared();
   flow.rest_ = std::max(burst, fewest / usable);
 
   const double depth = opening ? std::max(burst * grant, fewest) : depth_for(burst, grant) + fewest;

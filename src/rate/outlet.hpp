@@ -25,6 +25,7 @@ class Outflow {
   Totals gauged_;  // what the gauge has been given
   Bucket bucket_;
   double rest_ = 0;
+  double queue_ = 0;  // that its packets last met, less what the receiver keeps
   bool spare_ = false, queued_ = false;
   double packet_bytes_ = kPacketBytes, unsettled_ = 0;
   Time heard_at_ = kLongAgo;

@@ -9,9 +9,10 @@ void Ramp::update(const Reading& reading, bool binding, bool empty) {
   arrivals_ = arrivals_ * std::exp(-reading.elapsed / memory) + reading.fresh.all.received;
   arrivals_peak_ = std::max(arrivals_peak_, arrivals_);
   arrivals_total_ += reading.fresh.all.received;
-  const double link = reading.link == 0                                                  ? opening_
-                      : reading.jittery || (end_ == End::uplink && reading.through == 0) ? reading.link_median
-                                                                                         : reading.link;
+  double link = reading.link == 0                                                  ? opening_
+                : reading.jittery || (end_ == End::uplink && reading.through == 0) ? reading.link_median
+                                                                                   : reading.link;
+  if (reading.jittery && end_ == End::uplink && reading.link > 0) link *= kJitterHides;
   if (!empty) {
     idle_rounds_ = 0;
   } else if (binding && reading.through > 0.93 * capacity_ && capacity_ >= link) {

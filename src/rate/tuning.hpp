@@ -30,6 +30,7 @@ constexpr double kLeapGainMax = 150;
 constexpr double kLeapPackets = 1700;    // the most that are staked on that rate, until they can have been heard of
 constexpr double kStartFactor = 3.3;     // by which the rate may otherwise pass what has arrived
 constexpr double kUplinkGrowth = 4;      // an uplink's batches show only a child's link, so it grows by this in a round
+constexpr double kJitterHides = 2;       // by which jitter is taken to make an uplink's batches seem slower
 constexpr double kStartGrowth = 0.15;    // times the square of the rounds spent above the batches' rate with no queue
 constexpr double kStartPatience = 3;     // rounds for which a queue may be put down to the other ends,
 constexpr double kStartPatienceMax = 2;  // or this long
@@ -72,7 +73,12 @@ constexpr double kCrowdSpells = 6;  // or this many, for a peer with less than t
 constexpr double kCrowdShare = 0.3;
 constexpr double kFlatQueue = 0.012;  // by which such a delay may vary
 constexpr double kFlowQueue = 0.03;   // that one flow may meet, beyond what all do
-constexpr double kFlowPatience = 4;   // after which that delay counts as its path's
+constexpr double kSenderSwing = 0.5;  // or this share of its round trip, by which a busy sender's own queue swings
+constexpr double kPeakRounds = 2;     // for which a flow's best rate is remembered
+constexpr double kNearPeak =
+    0.9;  // a downlink under this share of its best takes a busy sender's queue for the sender's
+constexpr double kQueuedShare = 0.3;  // if such senders bring this share of it
+constexpr double kFlowPatience = 4;   // after which a flow's own delay counts as its path's
 
 // Beside TCP.
 constexpr double kShareBesideTcp = 0.44;

@@ -1,4 +1,4 @@
-// How many children this peer's uplink can feed, and who gets a place.
+// How many children this peer's uplink can feed, who gets a place, and what part of a full uplink each gets.
 #pragma once
 
 #include "rate/outlet.hpp"
@@ -12,11 +12,14 @@ class Admission {
  public:
   // Of the children that are listening.
   struct Load {
-    std::uint32_t children = 0;      // that have a place
-    std::uint32_t independent = 0;   // of those
-    double links = 0;                // the sum of their links' rates
-    double granted = 0;              // by those, in bytes a second
-    std::uint32_t first_copies = 0;  // children that are sent a segment that the fleet lacks
+    std::uint32_t children = 0;     // that have a place
+    std::uint32_t independent = 0;  // of those
+    double links = 0;               // the sum of their links' rates
+    double granted = 0;             // by those, in bytes a second
+    double claim_min = rate::kUnlimited, claim_max = 0;
+    // Of the carriers, which are the children that are sent a segment that the fleet lacks.
+    std::vector<double> carriers_backlogs;
+    double carriers_granted = 0, carriers_uplink_max = 0;
     Time first_admitted_at = kNever;
 
     void add(const Child& child);
@@ -38,9 +41,14 @@ class Admission {
   // Whether it must give up its place now, since others are waiting.
   [[nodiscard]] bool overstays(Time now, const Child& child) const;
 
+  // Whether it would be refused a place, if it had none.
+  [[nodiscard]] bool shuts_out(const Child& child) const;
+  // Its part of a full uplink, where the foremost child has 1.
+  [[nodiscard]] double weight(const Child& child) const;
+
   rate::Outlet& outlet(bool near) { return sides_[near].outlet; }
   [[nodiscard]] const rate::Outlet& outlet(bool near) const { return sides_[near].outlet; }
-  // Whether it would refuse one more child.
+  // Whether it has no free place.
   [[nodiscard]] bool busy(bool near) const { return sides_[near].full; }
   // The same, but a place that has only just come free does not count.
   [[nodiscard]] bool is_sought_after(bool near) const {
@@ -54,6 +62,8 @@ class Admission {
   [[nodiscard]] double child_link(bool near) const {
     return sides_[near].load.links / std::max(sides_[near].load.children, 1U);
   }
+  // The budget, or the cap if that is less.
+  [[nodiscard]] double usable_rate(bool near) const;
   // What one more child would get.
   [[nodiscard]] double child_rate(bool near) const;
   [[nodiscard]] std::uint32_t children() const { return sides_.far.load.children + sides_.near.load.children; }
@@ -70,13 +80,18 @@ class Admission {
     rate::Outlet outlet;
     Load load;
     bool full = false, scarce = false;
+    double places = 1;
+    double carriers = 0;  // whose work will last a while
+    Time scarce_at = kLongAgo;
     Time refused_at = kLongAgo;
+    Time awaited_at = kLongAgo;  // it refused a child that the carriers will not feed
   };
 
   // Whether children wait for the budget, or for the cap.
   [[nodiscard]] bool is_limiting(bool near) const;
   [[nodiscard]] bool has_had(Duration tenure, Time now, const Child& child) const;
-  [[nodiscard]] double usable_rate(bool near) const;
+  [[nodiscard]] bool keeps_place(Time now, const Child& child) const;
+  [[nodiscard]] bool is_poor_carrier(const Child& child) const;
 
   site::Caps caps_;
   site::Sides<Side> sides_;

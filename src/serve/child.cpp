@@ -21,6 +21,14 @@ bool Upload::restate(wire::Request newer) {
   return true;
 }
 
+double Child::first_copy_backlog() const {
+  double packets = 0;
+  for (const Upload& each : uploads) {
+    if (each.first_copy) packets += std::max(0.0, each.need_total - each.in_flight_total * (1 - feedback().loss.share));
+  }
+  return packets * rate::kPacketBytes;
+}
+
 void Child::settle(std::uint16_t sequence, Time horizon) {
   const std::size_t unseen = static_cast<std::uint16_t>(next_sequence - sequence);
   auto end = in_flight.begin();

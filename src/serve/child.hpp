@@ -35,6 +35,8 @@ struct Child {
   bool near = false;            // in this peer's site
   bool relayed = false;         // as in its latest report
   bool dependent = false;       // it has few other peers to fetch from
+  double need = 1, uplink = 0;  // as in its latest report
+  double turn = 0;              // the packets sent to it, over its weight. The lowest goes first
   std::vector<Upload> uploads;  // by rising id
   std::vector<Sent> in_flight;
   std::vector<bundle::BlobRef> reads;  // submitted to the store for this child, and not answered yet
@@ -54,6 +56,9 @@ struct Child {
     return now - requested_at - 2 * rate::report_interval(feedback().grant);
   }
   [[nodiscard]] bool admitted() const { return admitted_at != kLongAgo; }
+  [[nodiscard]] bool takes_first_copy() const { return std::ranges::any_of(uploads, &Upload::first_copy); }
+  // The bytes of first copies that it needs, beyond those that are likely to arrive.
+  [[nodiscard]] double first_copy_backlog() const;
   [[nodiscard]] Upload* upload(wire::RequestId id) {
     const auto found = std::ranges::find(uploads, id, [](const Upload& known) { return known.request.id; });
     return found == uploads.end() ? nullptr : &*found;

@@ -16,6 +16,7 @@ constexpr std::size_t kInFlightMax = 30'000;                // under half of the
 constexpr double kReadAheadSeconds = 0.3, kReadAheadBytesMax = 8e6;
 constexpr std::uint64_t kChildBlobBytesMax = 40 << 20;  // however little it needs of each blob
 constexpr int kRoundsMax = 4;                           // in one poll, so that input is read between them
+constexpr double kTurnsOwedMax = 32;                    // to a child that has taken less than its part
 
 bool listening(const Child& child, Time now) {
   const Duration lost_reports = from_seconds(rate::lost_report_seconds(child.feedback().loss.burstiness()));
@@ -51,7 +52,8 @@ void Uploader::close(wire::Slot slot) {
 
 void Uploader::fill(link::ConnectionId connection, wire::Report& report) const {
   const Child& child = children_.at(connection);
-  report.busy = admission_.busy(child.near);
+  report.busy = admission_.shuts_out(child);
+  report.uplink = admission_.usable_rate(child.near);
   report.reading = child.awaits_disk;
   report.child_rate = admission_.child_rate(child.near);
 }
@@ -59,6 +61,8 @@ void Uploader::fill(link::ConnectionId connection, wire::Report& report) const {
 int Uploader::on_report(Time now, link::ConnectionId connection, wire::Report& report) {
   Child& child = children_.at(connection);
   child.relayed = report.relayed;
+  child.need = report.need;
+  child.uplink = report.uplink;
   end_uploads(child, [&](const Upload& upload) { return !still_requests(report, upload.request.id); });
   if (!report.feedback) {
     child.in_flight.clear();
@@ -241,22 +245,12 @@ Time Uploader::poll(Time now) {
   return std::clamp(next_send_, now + 1us, now + 100ms);
 }
 
-// A child that is sent something goes to the back of the line.
+// A child that is sent something goes back in the line, and the further the less it weighs.
 void Uploader::serve_round(Time now) {
   next_send_ = kNever;
-  auto turn = turns_.begin();
-  for (std::size_t waiting = turns_.size(); waiting > 0; --waiting) {
-    Child& child = children_.at(*turn);
-    const std::uint16_t sequence = child.next_sequence;
-    next_send_ = std::min(next_send_, serve(now, child));
-    if (child.next_sequence == sequence) {
-      ++turn;
-    } else {
-      std::rotate(turn, turn + 1, turns_.end());
-    }
-  }
-  // One that was always served last would take the others' batches for a standing queue.
-  if (turn != turns_.end()) std::rotate(turn, turn + 1, turns_.end());
+  std::ranges::stable_sort(turns_, {}, [&](link::ConnectionId connection) { return children_.at(connection).turn; });
+  for (const link::ConnectionId connection : turns_)
+    next_send_ = std::min(next_send_, serve(now, children_.at(connection)));
 }
 
 Time Uploader::serve(Time now, Child& child) {
@@ -264,7 +258,15 @@ Time Uploader::serve(Time now, Child& child) {
   if (child.drained || !listening(child, now)) return kNever;
   const rate::Outlet::Batch batch = transmitter_.next_batch(now, child);
   if (batch.ready_at > now) return batch.ready_at;
-  child.drained = work_through(child, batch.packets) < batch.packets;
+  const double weight = admission_.weight(child);
+  // Small batches keep a light child's turns frequent.
+  const double part = admission_.saturated(child.near) ? weight : 1;
+  const int most = std::min(batch.packets, std::max(2, static_cast<int>(part * batch.packets)));
+  const int packets = work_through(child, most);
+  child.drained = packets < most;
+  double& turn = turn_[child.near];
+  turn = std::max(turn, child.turn);
+  child.turn = std::max(child.turn, turn - kTurnsOwedMax) + packets / weight;
   transmitter_.send(now, child);
   any_awaits_holdings_ |= child.drained && !std::ranges::all_of(child.uploads, has_blob);
   return child.drained ? kNever : now;

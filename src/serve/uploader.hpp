@@ -86,7 +86,8 @@ class Uploader {
   Transmitter transmitter_;
   wire::PerNeighbour<Child> children_;  // every neighbour
   IdMap<wire::Slot, Served> served_;
-  std::vector<link::ConnectionId> turns_;  // all that have uploads, least recently served first
+  std::vector<link::ConnectionId> turns_;  // all that have uploads, in the order of Child::turn
+  site::Sides<double> turn_;               // the highest that has been served
   bool serving_ = false;                   // from the first upload until take_stock finds none
   bool any_awaits_holdings_ = false;       // a child is drained, and has an upload with no blob
   Time next_send_ = kNever;

@@ -9,9 +9,9 @@ namespace kestrel::wire {
 namespace {
 
 constexpr double kShareUnit = 1.0 / 256, kShareMax = 240, kRunUnit = 0.25, kRunMax = 1023;
-constexpr double kQueueUnit = 1.0 / 128;
+constexpr double kQueueUnit = 1.0 / 128, kNeedUnit = 1.0 / UINT8_MAX;
 constexpr double kBurstUnit = 0.001, kBurstStep = 0.27;
-constexpr std::uint8_t kBurstMax = 31, kGroupMask = 63;
+constexpr std::uint8_t kBurstMax = 31, kQueueMax = 127, kGroupMask = 63;
 static_assert(code::kGroupsMax <= kGroupMask + 1);
 constexpr Duration kPatienceUnit = 500us;
 constexpr double kWayDelayUnit = 250e-6, kWayLossUnit = 1.0 / 64, kWayRateUnit = 512, kAmountMax = 1 << 24;
@@ -29,7 +29,7 @@ void write_feedback(Writer& out, const rate::Feedback& feedback) {
          bit(sample.anchor && sample.anchor->small, 5) | bit(feedback.competing, 6) |
          bit(sample.anchor.has_value(), 7));
   write_rate(out, feedback.grant);
-  out.u8(scaled(std::sqrt(feedback.queue), kQueueUnit, UINT8_MAX));
+  out.u8(scaled(std::sqrt(feedback.queue), kQueueUnit, kQueueMax) | bit(feedback.has_room, 7));
   out.u8(scaled(feedback.loss.share, kShareUnit, kShareMax));
   out.varint(scaled(feedback.loss.run, kRunUnit, kRunMax));
   out.u8(scaled(to_seconds(feedback.patience), to_seconds(kPatienceUnit), UINT8_MAX));
@@ -43,10 +43,13 @@ void write_feedback(Writer& out, const rate::Feedback& feedback) {
 
 rate::Feedback read_feedback(Reader& in) {
   const std::uint8_t flags = in.u8();
-  rate::Feedback feedback{.grant = std::max(read_rate(in), rate::Feedback::kGrantMin),
+  const double grant = read_rate(in);
+  const std::uint8_t queue = in.u8();
+  rate::Feedback feedback{.grant = std::max(grant, rate::Feedback::kGrantMin),
                           .burst = kBurstUnit * (std::exp2((flags & kBurstMax) * kBurstStep) - 1),
                           .competing = has(flags, 6),
-                          .queue = std::pow(in.u8() * kQueueUnit, 2),
+                          .has_room = has(queue, 7),
+                          .queue = std::pow((queue & kQueueMax) * kQueueUnit, 2),
                           .loss = {std::min<double>(in.u8(), kShareMax) * kShareUnit, in.varint32(kRunMax) * kRunUnit},
                           .patience = in.u8() * kPatienceUnit};
   rate::Sample& sample = feedback.sample;
@@ -232,7 +235,9 @@ Bytes Report::encode(std::size_t bytes_max) const {
   out.fixed(serial);
   out.fixed(stamp);
   if (echo) out.fixed(*echo);
-  out.u8(static_cast<std::uint8_t>(std::clamp(8 * std::log2(1 + child_rate), 0.0, 255.0)));
+  for (const double rate : {child_rate, uplink})
+    out.u8(static_cast<std::uint8_t>(std::clamp(8 * std::log2(1 + rate), 0.0, 255.0)));
+  out.u8(scaled(need, kNeedUnit, UINT8_MAX));
   out.u8(notes_received);
   if (!notes.empty()) {
     out.u8(first_note);
@@ -266,7 +271,8 @@ std::optional<Report> Report::parse(ByteView message) {
   report.serial = in.fixed<std::uint16_t>();
   report.stamp = in.fixed<rate::Stamp>();
   if (has(flags, 0)) report.echo = in.fixed<rate::Stamp>();
-  report.child_rate = std::exp2(in.u8() / 8.0);
+  for (double* rate : {&report.child_rate, &report.uplink}) *rate = std::exp2(in.u8() / 8.0);
+  report.need = in.u8() * kNeedUnit;
   report.notes_received = in.u8();
   if (has(flags, 3)) {
     report.first_note = in.u8();

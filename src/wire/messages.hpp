@@ -134,11 +134,13 @@ struct Report {
   std::uint16_t serial = 0;
   rate::Stamp stamp = 0;
   std::optional<rate::Stamp> echo;
-  bool busy = false;                                // it takes no more children
-  bool reading = false;                             // what was requested of it waits for its disk
-  double child_rate = 0;                            // roughly what one more child would get
-  bool relayed = false;                             // some of its parents are still fetching too
-  bool wants_news = false;                          // send it MarkNotes
+  bool busy = false;        // it takes no more children
+  bool reading = false;     // what was requested of it waits for its disk
+  double child_rate = 0;    // roughly what one more child would get
+  double uplink = 0;        // what it believes that it can send in all
+  double need = 0;          // from 0 to 1: its claim on an uplink that is too thin for all its children
+  bool relayed = false;     // some of its parents are still fetching too
+  bool wants_news = false;  // send it MarkNotes
   std::uint8_t notes_received = 0, first_note = 0;  // counts, modulo 256
   Bytes notes;                                      // all that are not known to have arrived
   std::optional<rate::Feedback> feedback;           // present with any requests

@@ -13,6 +13,8 @@ namespace {
 using testing::ElementsAre;
 using testing::IsEmpty;
 
+constexpr std::size_t kAlone = 4;  // the child that has no other parents
+
 // It holds all of eight segments, and its uplink is capped far under what any child grants.
 class Source : public testing::Test, protected assemble::testing::Workbench, Outputs {
  protected:
@@ -25,7 +27,7 @@ class Source : public testing::Test, protected assemble::testing::Workbench, Out
 
   void submit(store::Request request) override { Workbench::submit(std::move(request)); }
   void request(std::size_t child, std::vector<wire::Request> requests) {
-    wire::Report report{.relayed = child != 3,
+    wire::Report report{.relayed = child != kAlone,
                         .feedback = rate::Feedback{.grant = 1e6, .loss = {0, 1}},
                         .requests = std::move(requests)};
     uploader.on_report(now, children.at(child).id, report);
@@ -61,10 +63,13 @@ TEST_F(Source, MarksASegmentAsGivenUnlessItsChildLeavesWithoutIt) {
 TEST_F(Source, RefusesASecondCopyOnlyWhileFirstCopiesFillItsUplink) {
   request(0, {{.id = 0, .segment = 0}});
   request(1, {{.id = 0, .segment = 0}});
-  EXPECT_THAT(refused(), IsEmpty());
-  request(2, {{.id = 0, .segment = 2}});
   EXPECT_THAT(refused(), ElementsAre(1));
-  request(3, {{.id = 0, .segment = 0}});  // it has no other parents
+  request(kAlone, {{.id = 0, .segment = 0}});
+  EXPECT_THAT(refused(), IsEmpty());
+  request(0, {{.id = 0, .segment = 0, .need = {0}}});
+  request(0, {});
+  ASSERT_TRUE(given(0));
+  request(1, {{.id = 1, .segment = 0}});
   EXPECT_THAT(refused(), IsEmpty());
 }
 
@@ -74,7 +79,7 @@ TEST_F(Source, EndsAChildsTurnInTheMiddleOfASegmentIfOthersAreWaiting) {
   };
   for (int second = 0; second < 30; ++second, now += 900ms) all_request();
   EXPECT_THAT(refused(), IsEmpty());
-  request(4, {{.id = 0, .segment = 4}});
+  request(kAlone, {{.id = 0, .segment = 4}});
   EXPECT_THAT(refused(), testing::IsSupersetOf({0, 4}));
 }
 

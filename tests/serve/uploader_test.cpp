@@ -173,5 +173,60 @@ TEST(Admission, RefusesAChildTooManyAndLaterEndsAnEarlierOnesTurnForIt) {
   EXPECT_TRUE(admission.admit(start + 20s, late));
 }
 
+// An uplink of 100 kB/s, with four places.
+class ThinUplink : public testing::Test {
+ protected:
+  // It has a place, and would take the whole uplink.
+  Child& add_child(double need, bool first_copy = false) {
+    Child& child = children.emplace_back(Child{.relayed = true, .need = need, .uplink = 1e6, .admitted_at = now});
+    rate::Path path(50ms);
+    admission.outlet(false).on_feedback(now, children.size(), child.outflow, path, {.grant = 1e5});
+    child.uploads.push_back({.first_copy = first_copy, .need_total = 500});
+    load.add(child);
+    admission.update(now, {.far = load});
+    return child;
+  }
+
+  const Time now{1h};
+  Admission admission{{.up = 1e5}};
+  Admission::Load load;
+  std::deque<Child> children;
+};
+
+TEST_F(ThinUplink, GivesMostToTheChildThatLacksMostAndSomeToEach) {
+  const Child &behind = add_child(0.8), &ahead = add_child(0.6), &nearly_done = add_child(0.01);
+  EXPECT_EQ(admission.weight(behind), 1);
+  EXPECT_LT(admission.weight(ahead), 0.5);
+  EXPECT_LT(admission.weight(nearly_done), admission.weight(ahead));
+  EXPECT_GE(admission.weight(nearly_done), 0.1);
+}
+
+TEST_F(ThinUplink, LetsInAChildThatIsFarBehindInPlaceOfTheOneFurthestAhead) {
+  Child &furthest = add_child(0.2), &other = add_child(0.3);
+  add_child(0.3), add_child(0.3);
+  EXPECT_TRUE(admission.shuts_out({.need = 0.25}));
+  EXPECT_FALSE(admission.shuts_out({.need = 0.7}));
+  EXPECT_TRUE(admission.admit(now, furthest));
+  add_child(0.7);
+  EXPECT_FALSE(admission.admit(now, furthest));
+  EXPECT_TRUE(admission.admit(now, other));
+}
+
+TEST_F(ThinUplink, GivesNoFirstCopyToAChildThatCannotPassItOnUnlessThatHasNoOtherParent) {
+  add_child(1, true), add_child(1, true);
+  EXPECT_TRUE(admission.shuts_out({.relayed = true, .uplink = 2e4}));
+  EXPECT_FALSE(admission.shuts_out({.relayed = true, .uplink = 2e5}));
+  EXPECT_FALSE(admission.shuts_out({.relayed = false, .uplink = 2e4}));
+}
+
+TEST_F(ThinUplink, EndsACarriersTurnOnlyForAChildThatTheCarriersDoNotFeed) {
+  for (int i = 0; i < 4; ++i) add_child(1, true);
+  Child fed{.relayed = true, .uplink = 1e6}, alone{.uplink = 1e6};
+  EXPECT_FALSE(admission.admit(now + 30s, fed));
+  EXPECT_FALSE(admission.overstays(now + 30s, children.front()));
+  EXPECT_FALSE(admission.admit(now + 30s, alone));
+  EXPECT_TRUE(admission.overstays(now + 30s, children.front()));
+}
+
 }  // namespace
 }  // namespace kestrel::serve
