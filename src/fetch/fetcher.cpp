@@ -165,6 +165,9 @@ void Fetcher::fill(Time now, link::ConnectionId connection, wire::Report& report
     const Offer* offer = other.active() ? other.offers.find(other.requests.front().version) : nullptr;
     return offer != nullptr && other.near == parent.near && !offer->marks[wire::Mark::held].all();
   });
+  // What the relays have spoilt is not to be left to them.
+  report.relayed &=
+      std::ranges::none_of(parent.requests, [](const OpenRequest& open) { return open.piece->failures() > 0; });
   report.feedback = parent.inflow.feedback(now);
   for (const OpenRequest& request : parent.requests)
     report.requests.push_back(statement_of(parent, request, is_eager(*request.piece)));

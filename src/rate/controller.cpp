@@ -1,11 +1,20 @@
 #include "rate/controller.hpp"
 
 namespace kestrel::rate {
+namespace {
+
+// Handshakes alone can fill so thin an uplink, and a flow that begins in a full queue takes it for the path.
+bool hides_its_queue(End end, const Reading& reading) {
+  constexpr double kThinUplink = 50 * kPacketBytes;
+  return end == End::uplink && reading.through < kThinUplink;
+}
+
+}  // namespace
 
 std::optional<double> Controller::update(const Reading& reading, bool wanted) {
   latest_ = reading;
   // The throughput counts what a flooded queue drops.
-  if (queued() && overflow_.seems_flooded()) {
+  if ((queued() || hides_its_queue(end_, reading)) && overflow_.seems_flooded()) {
     const double taken = reading.through * overflow_.survival() / kPresumedSurvival;
     latest_.through = std::min(reading.through, std::max(reading.link, taken));
   }
@@ -206,7 +215,8 @@ void Controller::watch_overflow() {
     cut(*share);
   } else if (trial_) {
     judge_trial(*trial_);
-  } else if (end_ == End::downlink) {  // an uplink's children each have their own loss, so its total says nothing
+  } else if (end_ == End::downlink || (hides_its_queue(end_, latest_) && overflow_.seems_flooded())) {
+    // An uplink's children each have their own loss, so as a rule its total says nothing.
     watch_shortfall();
   }
 }

@@ -129,7 +129,7 @@ double Admission::weight(const Child& child) const {
   const Load& load = sides_[child.near].load;
   const double claim = claim_of(child);
   return std::max(claim / std::max(claim, load.claim_max), kWeightMin) *
-         (load.carriers_backlogs.empty() ? 1 : kSecondCopyWeight);
+         (child.relayed && !load.carriers_backlogs.empty() ? kSecondCopyWeight : 1);
 }
 
 bool Admission::overstays(Time now, const Child& child) const { return has_had(kTenureMax, now, child); }
