@@ -190,7 +190,9 @@ Assessment assess(census::View view, const Goal& goal) {
   explain(all.peers);
   if (!goal.site) doubts.strangers = strangers;
   std::erase_if(all.peers, [&](const Peer& peer) {
-    const bool is_relay = peer.row.status.only == bundle::relay_patterns() && !peer.row.status.cloned;
+    const census::PeerStatus& status = peer.row.status;
+    const bool is_relay =
+        status.only == bundle::relay_patterns() && !status.cloned && !targets.may_keep_withdrawn(status);
     if (is_relay && peer.judged && peer.stands_for_name) all.relays.push_back(peer.row.status.name);
     return is_relay;
   });

@@ -32,6 +32,7 @@ class Targets {
   [[nodiscard]] Standing judge(const Peer& peer) const;
   // Whether this peer knows of a version that may be in the goal, and that no card or list names.
   [[nodiscard]] bool outdone_by(const Peer& peer) const;
+  [[nodiscard]] bool may_keep_withdrawn(const census::PeerStatus& status) const;
   // Whether it says that a version in the goal won over one that was published there.
   [[nodiscard]] bool overrode_publication_of(const census::PeerStatus& status) const;
 
@@ -42,7 +43,6 @@ class Targets {
     double bytes = 0;
   };
 
-  [[nodiscard]] bool may_keep_withdrawn(const census::PeerStatus& status) const;
   [[nodiscard]] bool needs_list(const census::PeerStatus& status) const;
   [[nodiscard]] Standing judge(const std::vector<census::Holding>& holdings, const bundle::Choice& choice) const;
   [[nodiscard]] const Version* target_of(std::string_view bundle, const bundle::Choice& choice) const;

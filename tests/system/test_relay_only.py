@@ -2,7 +2,7 @@
 
 import pytest
 from harness import kestrel, snapshot, status_text, wait_until, write_random
-from watching import ask_json, own_cache  # noqa: F401
+from watching import ask_json, by_name, own_cache  # noqa: F401
 
 
 def test_a_relay_is_the_only_way_to_a_laptop(fleet, lab, tmp_path):
@@ -37,6 +37,18 @@ def test_a_relay_neither_prevents_a_go_nor_counts_for_one(fleet, tmp_path):
     (tmp_path / "roster").write_text("office\nbox\n")
     view = ask_json(fleet, office, "--roster", tmp_path / "roster", "--live", "--wait")
     assert "Relays, which install nothing: box." in view["summary"]
+
+    # It still has the copy from before, so a withdrawal must reach it.
+    box.stop()
+    office.publish(write_random(tmp_path / "orders" / "text", 100, 2).parent, "orders")
+    kestrel("withdraw", "maps", "--key", fleet.key, *office.places[:6])
+    office.wait_for("complete", name="orders")
+    wait_until(lambda: "withdrawn" in status_text(office))
+    view = ask_json(fleet, office, "--roster", tmp_path / "roster", code=1)
+    assert "box" in by_name(view)
+    box.start("--relay-only", peers=[office])
+    ask_json(fleet, office, "--roster", tmp_path / "roster", "--wait")
+    assert not (box.out / "maps").exists()
 
 
 @pytest.mark.parametrize("other", [["--only", "maps"], ["--exit-when-complete"], ["--on-complete", "true"]])
