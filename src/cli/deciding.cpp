@@ -97,12 +97,13 @@ Result<KnownMachines> Deciding::count_machines() {
     screen_->warn("the count has not ended in time. Machines that it has missed will need kestrel admit");
   screen_->show({});
   for (const host::HostPort& contact : onlooker_->silent_contacts()) silent_contacts_.push_back(contact.text());
+  const census::View view = census().view(host::now());
   // So that `kestrel fleet` can still name a machine that is about to be shut out.
   std::ignore = console::write_roster(cached_roster_path(fleet_), census().save(host::now()));
 
   trust::Acquaintances heard_of = read_acquaintances(state(), fleet_);
   for (const trust::Acquaintance& machine : gate.canvass().heard()) heard_of.add(machine);
-  const census::View view = census().view(host::now());
+  if (const auto own = machine_identity(state())) heard_of.add({crypto::public_key(*own)});
   for (const auto* rows : {&view.rows, &view.waiting, &view.revoked}) {
     for (const census::Row& row : *rows) heard_of.add({row.id, row.status.name, row.status.ticket});
   }
@@ -147,7 +148,10 @@ Status Deciding::decide(trust::Decision decision) {
 
   trust::Gate& gate = onlooker_->gate();
   gate.offer(host::now(), to_bytes(next->bytes()));
-  const auto have_heard = [&](std::size_t peers) { return !gate.has_offers() && gate.agreement().agreeing >= peers; };
+  const auto have_heard = [&](std::size_t peers) {
+    if (!gate.has_offers()) heard_by_ = std::max(heard_by_, gate.agreement().agreeing);
+    return heard_by_ >= peers;
+  };
   if (watch_until(timeout_, [&] { return have_heard(1); }))
     std::ignore = watch_until(kAwaitAllFor, [&] { return have_heard(gate.agreement().peers); });
 
@@ -190,11 +194,10 @@ void Deciding::say_newcomers(const Machines& machines) {
 }
 
 Exit Deciding::report(const std::string& event, const JsonFields& more) {
-  const std::size_t heard = decided_ && !onlooker_->gate().has_offers() ? onlooker_->gate().agreement().agreeing : 0;
   JsonFields fields{{"event", dry_run_ ? "dry_run" : event}};
   fields.insert(fields.end(), more.begin(), more.end());
   fields.insert(fields.end(), {{"signed", decided_},
-                               {"heard_by", heard},
+                               {"heard_by", heard_by_},
                                {"silent_contacts", silent_contacts_},
                                {"new_fleet_file", decided_ && renewed_}});
   screen_->result(fields, "");
@@ -210,11 +213,11 @@ Exit Deciding::report(const std::string& event, const JsonFields& more) {
                     "need nothing.",
                     way_.fleet_path));
   }
-  if (heard == 0) {
+  if (heard_by_ == 0) {
     troubles_.push_back(
         fmt::format("no peer has confirmed it. If it is on record, a peer on {} will pass it on", state()));
   } else {
-    screen_->say(fmt::format("It has reached {}, and is passed on from there.", counted(heard, "peer")));
+    screen_->say(fmt::format("It has reached {}, and is passed on from there.", counted(heard_by_, "peer")));
   }
   for (const std::string& trouble : troubles_) screen_->warn(trouble);
   return troubles_.empty() ? Exit::done : Exit::incomplete;

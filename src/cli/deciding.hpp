@@ -65,6 +65,7 @@ class Deciding {
   std::unique_ptr<Screen> screen_;
   std::unique_ptr<console::Onlooker> onlooker_;
   bool renewed_ = false, decided_ = false;
+  std::size_t heard_by_ = 0;
   std::vector<std::string> silent_contacts_;  // in the count
   std::vector<std::string> troubles_;         // since the decision was signed
 };

@@ -27,7 +27,8 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   }
   trust::SharedRecords forwards = start, backwards = start;
   for (const auto& one : made) forwards = forwards->merged(one->bytes()).value();
-  for (auto one = made.rbegin(); one != made.rend(); ++one) backwards = backwards->merged((*one)->bytes()).value();
+  std::reverse(made.begin(), made.end());
+  for (const auto& one : made) backwards = backwards->merged(one->bytes()).value();
   if (forwards->summary() != backwards->summary()) std::abort();
   for (const auto& one : made) {
     if (!forwards->covers(one->basis())) std::abort();

@@ -69,7 +69,8 @@ def test_replacing_a_stolen_key_undoes_what_the_thief_did_with_it(fleet, tmp_pat
 def test_a_dropped_version_prevents_a_go_until_it_is_signed_again(fleet, tmp_path):
     office = fleet.machine("office")
     maps = publish(office, 1)
-    run_on(office.start(), "key", "replace", tmp_path / "new.key", "--drop", "maps")
+    office.start().wait_for("complete")
+    run_on(office, "key", "replace", tmp_path / "new.key", "--drop", "maps")
     assert [peer["state"] for peer in event_of(office, "fleet", "--expect", 1, code=1)["peers"]] == ["untrusted"]
     assert event_of(office, "publish", maps, "--name", "maps", "--key", tmp_path / "new.key")["version"] == 2
     run_on(office, "fleet", "--wait", "--expect", 1)

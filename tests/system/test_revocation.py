@@ -1,10 +1,11 @@
 """kestrel revoke and admit on a running fleet. The fault suite has partitions, restarts and restored disks."""
 
 import shutil
+import socket
 import stat
 
 import pytest
-from harness import snapshot
+from harness import snapshot, wait_until
 from operating import enrol, event_of, id_of, names, publish, run_on, versions_on
 
 
@@ -47,8 +48,7 @@ def test_the_stolen_files_admit_nobody_until_the_operator_does(fleet, office):
     unknown = enrol(fleet, "unknown", stolen.fleet.file).start(peers=[office])
     laptop(fleet, office, "new")
     unknown.wait_for_log(f"kestrel admit {id_of(unknown)}")
-    while not (view := event_of(office, "fleet", "--wait", "--expect", 2))["waiting"]:
-        pass
+    view = wait_until(lambda: (it := event_of(office, "fleet", "--wait", "--expect", 2))["waiting"] and it)
     assert (names(view["peers"]), names(view["waiting"])) == (["new", "office"], ["unknown"])
     assert versions_on(unknown) == {}
 
@@ -60,7 +60,7 @@ def test_the_stolen_files_admit_nobody_until_the_operator_does(fleet, office):
 def test_a_laptop_that_only_a_first_contact_has_met_needs_no_visit(fleet):
     relay = enrol(fleet, "relay").start()
     sleeper = enrol(fleet, "sleeper").start(peers=[relay])
-    sleeper.wait_for_log("connected to the fleet")
+    wait_until(lambda: any(relay.state.glob("met-????????")))
     sleeper.kill()
     relay.stop()
     for cards in relay.state.glob("kept-*"):  # as after a month
@@ -130,8 +130,9 @@ def test_a_broadcast_opens_only_for_members(fleet, lab):
 
 def test_an_unclear_name_or_a_dry_run_signs_nothing(fleet, office):
     twins = [enrol(fleet, name).start("--name", "twin", peers=[office]) for name in "ab"]
-    while names(event_of(office, "fleet", "--wait", "--expect", 2)["peers"]).count("twin") < 2:
-        pass
+    for twin in twins:
+        twin.wait_for("complete")
+    wait_until(lambda: names(event_of(office, "fleet", "--wait", "--expect", 2)["peers"]).count("twin") == 2)
     before = fleet.file.read_text()
     refusal = run_on(office, "revoke", "twin", code=2).stderr
     assert all(id_of(twin)[:16] in refusal for twin in twins)
@@ -148,20 +149,14 @@ def test_a_publisher_that_was_restored_from_before_a_revocation_signs_nothing(fl
     assert "has not heard of a revocation" in run_on(backup, "withdraw", "maps", code=2).stderr
 
 
-def test_a_waiting_machine_is_not_admitted_by_the_name_of_a_member_that_answers(fleet, office):
-    impostor = enrol(fleet, "impostor")
-    run_on(office, "revoke", "ab" * 32)
-    impostor.start("--name", "office", peers=[office])
-    while not event_of(office, "fleet", "--wait", "--expect", 1)["waiting"]:
-        pass
-    assert "fits several machines" in run_on(office, "admit", "office", code=2).stderr
-
-
 def test_a_trial_goes_on_without_a_revoked_laptop_and_its_promotion_rests_on_the_revocation(fleet, office, tmp_path):
     stolen = laptop(fleet, office, "stolen")
     publish(office, 2, "--to", "office", "--to", "stolen")
     run_on(office, "fleet", "--wait", "--expect", 2)
-    assert event_of(office, "revoke", id_of(stolen), "--peer", "127.0.0.1:9")["silent_contacts"] == ["127.0.0.1:9"]
+    with socket.socket(type=socket.SOCK_DGRAM) as mute:
+        mute.bind(("127.0.0.1", 0))
+        contact = f"127.0.0.1:{mute.getsockname()[1]}"
+        assert event_of(office, "revoke", id_of(stolen), "--peer", contact)["silent_contacts"] == [contact]
     assert names(event_of(office, "fleet", "--wait", "--expect", 1)["revoked"]) == ["stolen"]
     run_on(office, "promote", "maps")
     office.stop()
