@@ -11,7 +11,7 @@ using Mark = std::array<std::uint8_t, 8>;
 constexpr std::uint32_t kReplacementsMax = 1000;
 
 struct Basis {
-  std::uint32_t replacements = 0;  // how many publishers' keys had been replaced
+  std::uint32_t replacements = 0;  // how often a publisher's key had been replaced
   std::vector<Mark> policies;      // that were in force
 
   [[nodiscard]] Bytes encode() const {

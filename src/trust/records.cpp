@@ -51,7 +51,7 @@ Result<SharedRecords> Records::after(Decision decision, const crypto::Secret& ke
   decision.serial = entries_.empty() ? 0 : entries_.back()->serial + 1;
   decision.epoch = epoch_;
   if (decision.retired) {
-    if (retired_.size() == kReplacementsMax) return too_large();
+    if (replacements_ >= kReplacementsMax) return too_large();
     ++decision.epoch;
     decision.serial = 0;  // a thief may have taken the highest
     for (const SharedEntry& entry : entries_) {
@@ -86,7 +86,11 @@ void Records::settle_keys() {
     if (!recovery_) recovery_ = entry->signer;
     if (entry->signer != recovery_) continue;
     if (entry->publisher) publishers_.insert(*entry->publisher);
-    if (entry->retired) retired_.insert(*entry->retired), epoch_ = std::max(epoch_, entry->epoch);
+    if (entry->retired) {
+      retired_.insert(*entry->retired);
+      epoch_ = std::max(epoch_, entry->epoch);
+      ++replacements_;
+    }
     kept_.insert(entry->kept.begin(), entry->kept.end());
   }
   for (const Key& key : retired_) publishers_.erase(key);
@@ -176,7 +180,7 @@ Keys Records::revoked() const {
 // ---- Heads ----
 
 Basis Records::basis() const {
-  Basis basis{static_cast<std::uint32_t>(retired_.size())};
+  Basis basis{replacements_};
   for (const Policy& policy : policies_) {
     if (policy.in_force) basis.policies.push_back(policy.entry->mark());
   }
@@ -184,7 +188,7 @@ Basis Records::basis() const {
 }
 
 bool Records::covers(const Basis& basis) const {
-  if (basis.replacements != retired_.size()) return basis.replacements < retired_.size();
+  if (basis.replacements != replacements_) return basis.replacements < replacements_;
   return std::ranges::all_of(basis.policies, [&](const Mark& mark) { return place_of(mark) < policies_.size(); });
 }
 

@@ -92,6 +92,7 @@ class Records {
   std::set<Key> publishers_, retired_;
   std::set<crypto::Hash> kept_;
   std::uint32_t epoch_ = 0;
+  std::uint32_t replacements_ = 0;  // entries. Two may retire one key, and either may void a policy
   std::vector<Policy> policies_;
   std::set<Key> let_in_, revoked_, revoked_by_retired_;
 };

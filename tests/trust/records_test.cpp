@@ -120,6 +120,14 @@ TEST(Records, ReplacingAKeyVoidsItsDecisionsButNotAColleaguesRevocation) {
   EXPECT_EQ(head_by("new", records->basis(), std::uint64_t{1} << 53).validity(*records), Validity::valid);
 }
 
+TEST(Records, StillCoverAHeadWhenOneKeyTurnsOutToHaveBeenReplacedTwice) {
+  const trust::Decision of_first{.join = id("one"), .retired = id("first")},
+      of_branch{.join = id("two"), .retired = id("branch")};
+  const SharedRecords here = recovered(with_branch(), of_first),
+                      heard = both(here, recovered(with_branch(), of_branch));
+  EXPECT_TRUE(both(heard, recovered(here, of_branch))->covers(heard->basis()));
+}
+
 TEST(Records, AThiefWhoFillsThemCannotPreventTheReplacement) {
   const SharedRecords full = after(fresh(), {.listed = crowd(kRecordsBytesMax / sizeof(Key) - 4)});
   EXPECT_FALSE(full->after({.join = id("join")}, secret("first")));
