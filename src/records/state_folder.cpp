@@ -4,6 +4,7 @@
 #include "records/page_file.hpp"
 #include "records/paths.hpp"
 #include "records/slice_hashes.hpp"
+#include "records/trust_files.hpp"
 #include "records/versions.hpp"
 
 namespace kestrel::records {
@@ -43,8 +44,8 @@ bool peer_has_run(disk::FileSystem& disk, const std::string& state) {
 }
 
 std::optional<crypto::PublicKey> read_own_id(disk::FileSystem& disk, const std::string& state) {
-  const Result<Bytes> key = Records(Records::Kind::identity).read_last(disk, paths::identity(state), Unreadable::skip);
-  return key ? std::optional(crypto::public_key(Reader(*key).array<sizeof(crypto::Secret)>())) : std::nullopt;
+  const auto key = read_identity(disk, state).value_or(SavedIdentity{}).key;
+  return key ? std::optional(crypto::public_key(*key)) : std::nullopt;
 }
 
 Result<bundle::Index> read_index(disk::FileSystem& disk, const std::string& state, const bundle::SignedHead& head,
