@@ -10,7 +10,8 @@ static_assert(kRequestsMax <= wire::Report::kRequestsMax);
 // Some more packets cover the ends of earlier requests, which wait to be topped up.
 constexpr double kRoundTripsAhead = 1.3, kReportWaitMax = 0.15, kPacketsAheadMin = 16;
 // What an unfinished holder will deliver is unknown, so this many such requests count as enough, whatever their size.
-constexpr double kFollowedMax = 3;
+// A relay's pieces must all come from it in the end, and some of them may stand still.
+constexpr double kFollowedMax = 3, kFollowedOfRelayMax = 16;
 // Requests turn eager once what is missing would take fewer round trips than this. A longer endgame gained nothing.
 constexpr double kEndingRoundTrips = 2;
 // While data flows anyway, a peer that has met wrong data does without recoded packets, through which it spreads.
@@ -222,8 +223,9 @@ bool Planner::needs_work(const Parent& parent, Work work) const {
   const double seconds_ahead = kRoundTripsAhead * to_seconds(parent.path().rtt()) + report_wait + lost_reports;
   const double enough = rate * seconds_ahead + kPacketsAheadMin;
   // Inside a site, a few pieces that reach the gateway slowly must not hold up what it already has.
-  const bool ignores_followed = work == Work::whole && parent.near;
-  const double of_followed_max = ignores_followed ? 0 : enough / kFollowedMax + 0.01;  // more, in case of rounding
+  const bool ignores_followed = work == Work::whole && (parent.near || parent.relay);
+  const double followed_max = parent.relay ? kFollowedOfRelayMax : kFollowedMax;
+  const double of_followed_max = ignores_followed ? 0 : enough / followed_max + 0.01;  // more, in case of rounding
 
   double backlog = 0;
   for (const OpenRequest& request : parent.requests) {

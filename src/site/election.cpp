@@ -103,6 +103,14 @@ void Election::stand(Time now, const Standing& standing, const IsNeighbour& is_n
     return now - c.alive_at > kForgetAfter || (c.id == own_id_ && !standing.eligible);
   });
   const double for_hearing = hearing_bonus(standing.hearing);
+  // A laptop may have won only because the way in was idle just before. So a wired member has one more go.
+  if (standing.eligible && wired_ && !had_rematch_ && !best_.empty() && best_.front().wins > wins_ &&
+      score(standing.uplink, for_hearing) + kDefeatCost * defeats_ > best_.front().score) {
+    wins_ = best_.front().wins;
+    defeats_ = 0;
+    had_rematch_ = true;
+  }
+  had_rematch_ &= standing.eligible;
   if (standing.eligible) consider({own_id_, {}, score(standing.uplink, for_hearing), now, wins_});
   if (is_candidate(own_id_)) candidate_at_ = now;
   candidate_since_ = now - candidate_at_ < kTakeOverAfter / 2 ? std::min(candidate_since_, now) : kNever;

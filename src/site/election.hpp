@@ -56,12 +56,12 @@ class Election {
   [[nodiscard]] std::uint8_t score(double uplink, double for_hearing) const;
 
   link::PeerId own_id_;
-  std::vector<wire::Candidate> best_;  // the best first
+  std::vector<wire::Candidate> best_;    // the best first
   std::vector<wire::Candidate> fallen_;  // those that have lately dropped off it
   Time candidate_at_ = kLongAgo;
   bool gateway_ = false, changed_ = false;
   Time candidate_since_ = kNever, first_since_ = kNever;
-  bool hears_well_ = false, wired_ = false;
+  bool hears_well_ = false, wired_ = false, had_rematch_ = false;
   std::uint8_t wins_ = 0;
   int defeats_ = 0;
   Time overtaken_at_ = kNever;  // as the gateway

@@ -40,6 +40,32 @@ TEST_F(Electing, KeepsTheGatewayUntilAnotherIsClearlyFaster) {
   EXPECT_FALSE(election.is_gateway());
 }
 
+TEST_F(Electing, PutsAMemberThatLosesNothingBeforeAGatewayThatLosesATenth) {
+  standing.hearing = {.sent = 500, .heard = 450};
+  run(2s, 65);
+  EXPECT_FALSE(election.is_gateway());
+  standing.hearing.heard = 500;
+  run(300ms, 65);
+  EXPECT_TRUE(election.is_gateway());
+}
+
+TEST_F(Electing, GivesSuchAMemberOneRematchAgainstAWinner) {
+  standing.hearing = {.sent = 500, .heard = 500};
+  run(300ms, 65, 1);
+  EXPECT_TRUE(election.is_gateway());
+  run(2s, 65, 2);
+  EXPECT_FALSE(election.is_gateway());
+}
+
+TEST_F(Electing, IgnoresTheOldScoreOfOneThatHasFallenOffTheList) {
+  constexpr link::PeerId kThird{3}, kFourth{4};
+  const wire::Candidate old{kRival, {}, 60, now, 0};
+  run(100ms, 10);
+  election.hear(now, kThird, std::vector<wire::Candidate>{{kThird, {}, 30, now, 0}, {kFourth, {}, 30, now, 0}});
+  election.hear(now, kThird, std::vector<wire::Candidate>{old, {kThird, {}, 30, now, 0}});
+  EXPECT_FALSE(election.is_candidate(kRival));
+}
+
 TEST_F(Electing, DoesNotWaitForALeaderThatHasLeftItsOwnList) {
   run(100ms, 60);
   election.hear(now, kRival, std::vector<wire::Candidate>{{kOwn, {}, 39, now, 0}});
