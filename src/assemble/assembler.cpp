@@ -6,7 +6,7 @@ namespace {
 constexpr std::uint64_t kOpenBytesMax = 96 << 20, kUnwrittenBytesMax = 32 << 20;
 constexpr std::size_t kPagesOpenMax = 256, kRecalledAheadMax = 64;
 constexpr std::ptrdiff_t kRipeRecallsMax = 8;
-// A piece that finishes sooner is written once, decoded. One that takes longer has its packets logged first.
+// A piece that finishes sooner is written once, decoded. One that takes longer may have its packets logged first.
 constexpr Duration kSaveAfter = 3s, kSavePageAfter = 1s;
 constexpr Duration kLegacyLasts = 5min;
 constexpr Duration kSetAsideAfter = 10s;  // with no useful packet
@@ -490,7 +490,8 @@ void Assembler::save(Time now) {
       if (auto packets = take_unsaved(now, *page); !packets.empty())
         outputs_.submit(store::SavePagePackets{version, page->blob_, std::move(packets)});
     }
-    for (const auto& [segment, piece] : assembly.pieces) save_piece(now, assembly, *piece);
+    for (Piece* piece : assembly.unsaved.choose(now, assembly.useful_packets, assembly.pieces))
+      save_piece(now, assembly, *piece);
     set_aside(now, assembly);
   }
 }

@@ -113,8 +113,8 @@ class Assembler {
   void drop_tainted(const std::function<bool(const Reputation::Case&)>& is_tainted);
   // Whether it has met wrong data lately.
   [[nodiscard]] bool wary(Time now) const { return now - failed_at_ < 30s; }
-  // Hands the packets of pieces that have been open for a while to the store. If room is short, stuck pieces then
-  // leave memory, to be recalled in their turn.
+  // Hands the packets of pieces that have been open for a while to the store, unless Unsaved lets them wait. If room is
+  // short, stuck pieces then leave memory, to be recalled in their turn.
   void save(Time now);
 
   [[nodiscard]] const IdMap<wire::Slot, Assembly>& assemblies() const { return assemblies_; }

@@ -8,6 +8,7 @@
 
 #include "assemble/piece.hpp"
 #include "assemble/segment_table.hpp"
+#include "assemble/unsaved.hpp"
 #include "site/sides.hpp"
 #include "store/messages.hpp"
 
@@ -41,6 +42,7 @@ struct Assembly {
   SegmentTable segments;
   std::map<std::uint32_t, std::shared_ptr<Piece>> pieces;  // by segment
   std::set<std::uint32_t> ripe;                            // segments of which the disk has about enough packets
+  Unsaved unsaved;
 
   Time gained_at = kLongAgo;         // the latest useful packet
   std::uint64_t useful_packets = 0;  // of segments

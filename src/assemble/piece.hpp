@@ -39,6 +39,10 @@ class Piece {
   [[nodiscard]] bool closed() const { return state_ == State::closed; }
   // How many are expected to send it packets.
   [[nodiscard]] int senders() const { return senders_; }
+  // The packets that the store has not been given.
+  [[nodiscard]] std::uint32_t unsaved() const { return decoder_.rank() - rank_saved_; }
+  // Its first useful packet.
+  [[nodiscard]] Time began_at() const { return began_at_; }
   // Its latest useful packet, or when it was opened.
   [[nodiscard]] Time gained_at() const { return gained_at_; }
   // How many earlier attempts at this blob have failed their hash.
@@ -58,7 +62,7 @@ class Piece {
   State state_ = State::filling;
   bool overheard_ = false;
   int senders_ = 0, failures_ = 0;
-  Time began_at_ = kNever;  // the first useful packet
+  Time began_at_ = kNever;
   Time gained_at_;
   std::uint32_t rank_saved_ = 0, rank_announced_ = 0;
   std::unique_ptr<Evidence> evidence_;
