@@ -7,7 +7,8 @@
 namespace kestrel::code {
 
 // Writes n mixes of one group of `segment` (its exact bytes, unpadded). `coefficients` holds n rows of the group's
-// size and `payloads` n symbols, both back to back. Several rows a call cost far less than one at a time.
+// size and `payloads` n symbols, both back to back. Several rows a call cost far less than one at a time,
+// and sparse rows less than dense ones.
 void encode(const Layout& layout, ByteView segment, std::uint32_t group, ByteView coefficients, ByteSpan payloads);
 
 // Whether `packet` is a true mix of `segment`.

@@ -1,12 +1,16 @@
 // Groups are solved one at a time, always the one that lacks the fewest equations. Where it lacks some, that many of
 // its links are set aside as "inactive" unknowns, and what it solves is "pending": known but for a multiple of them.
 // Later groups then have equations to spare, exactly one for each inactive link. Those make one small dense system,
-// whose answer is passed down to the pending symbols. Each packet's payload is read in one step only.
+// whose answer is passed down to the pending symbols.
+//
+// A symbol that is no link, and that sparse mixes can give, is left until all else is known. It then takes only its
+// strip.
 #include "code/solver.hpp"
 
 #include <cassert>
 #include <numeric>
 
+#include "code/strips.hpp"
 #include "code/tableau.hpp"
 #include "field/field.hpp"
 
@@ -33,6 +37,17 @@ struct Plan {
   Indices owed_columns;                      // the debt's inputs
 
   void clear() { rows.clear(), known_columns.clear(), sources.clear(), owed_columns.clear(); }
+};
+
+// The products that give the symbols of strips, back to back.
+struct Postponed {
+  struct Size {
+    std::size_t sources, targets;
+  };
+  std::vector<Size> sizes;
+  Bytes factors;
+  std::vector<const std::uint8_t*> sources;
+  std::vector<std::uint8_t*> targets;
 };
 
 // Equally long rows in one buffer.
@@ -82,6 +97,7 @@ class Solver {
       solve_inactive();
       pay_debts();
     }
+    solve_strips();
     return {symbols_.take(), static_cast<std::uint32_t>(inactive_.size()), row_operations_};
   }
 
@@ -122,11 +138,14 @@ class Solver {
   }
 
   void solve_group(std::uint32_t group) {
-    const std::span<const PacketView> mixes = mixes_[group];
+    const std::span<PacketView> mixes = mixes_[group];
     if (mixes.empty()) return;  // its unknowns are all links, which other groups will solve
+    const auto dense =
+        std::ranges::partition(mixes, [](const PacketView& mix) { return strip_of(mix.coefficients).has_value(); });
     tableau_.start(mixes.size(), layout_.members(group).size());
     for (std::uint32_t i = 0; i < mixes.size(); ++i) std::ranges::copy(mixes[i].coefficients, tableau_.row(i));
 
+    postpone_strips(group, mixes.size() - dense.size());
     Debt debt = exchange_unknowns(group);
     for (const std::uint32_t symbol : debt.outputs)
       mark(group, symbol, debt.inputs.empty() ? State::settled : State::pending);
@@ -145,7 +164,40 @@ class Solver {
     debts_.push_back(debt);
   }
 
-  // Gives each unknown member a row, or else inactivates it, and makes the plan.
+  // The first `sparse` rows are sparse. An exchange with one of them changes no row of another strip.
+  void postpone_strips(std::uint32_t group, std::uint32_t sparse) {
+    const auto members = layout_.members(group);
+    const std::uint32_t strips = sparse == 0 ? 0 : strips_in(members.size());
+    exchanged_.assign(members.size(), nullptr);
+    for (std::uint32_t strip = 0; strip < strips; ++strip) {
+      plan_.clear();
+      for (std::uint32_t column = strip; column < members.size(); column += strips) {
+        const std::uint32_t symbol = members[column];
+        const bool is_open = link_of_[symbol] == Layout::kNoLink && states_[symbol] == State::unknown;
+        if (is_open && exchange(group, column, sparse)) postponed_.targets.push_back(symbols_[symbol]);
+        plan_.known_columns.push_back(column);
+        postponed_.sources.push_back(value_of(column, symbol));
+      }
+      tableau_.append_cells(plan_.rows, plan_.known_columns, postponed_.factors);
+      postponed_.sizes.push_back({plan_.known_columns.size(), plan_.rows.size()});
+    }
+  }
+
+  // Adds the row to the plan, if one before `end` will do.
+  bool exchange(std::uint32_t group, std::uint32_t column, std::uint32_t end) {
+    const std::uint32_t row = tableau_.exchange(column, end);
+    if (row == Tableau::kNoRow) return false;
+    plan_.rows.push_back(row);
+    exchanged_[column] = mixes_[group][row].payload.data();
+    prefetch(exchanged_[column], symbols_.length());  // it comes during the next exchange
+    return true;
+  }
+
+  const std::uint8_t* value_of(std::uint32_t column, std::uint32_t symbol) {
+    return exchanged_[column] != nullptr ? exchanged_[column] : symbols_[symbol];
+  }
+
+  // Gives each other unknown member a row, or else inactivates it, and makes the plan.
   Debt exchange_unknowns(std::uint32_t group) {
     const auto members = layout_.members(group);
     const auto link_at = layout_.links(group);
@@ -156,19 +208,17 @@ class Solver {
       for (std::uint32_t column = 0; column < members.size(); ++column) {
         const std::uint32_t symbol = members[column];
         if ((link_at[column] != Layout::kNoLink) != links) continue;
-        const std::uint32_t row = states_[symbol] == State::unknown ? tableau_.exchange(column) : Tableau::kNoRow;
-        if (row != Tableau::kNoRow) {
-          prefetch(mixes_[group][row].payload.data(), symbols_.length());  // it comes during the next exchange
-          plan_.rows.push_back(row);
+        const bool is_open = exchanged_[column] == nullptr && states_[symbol] != State::settled;
+        if (is_open && states_[symbol] == State::unknown && exchange(group, column, Tableau::kNoRow)) {
           debt_symbols_.push_back(symbol);
           debt.link_outputs += links ? 1 : 0;
-        } else if (states_[symbol] != State::settled) {
+        } else if (is_open) {
           if (states_[symbol] == State::unknown) inactivate(group, symbol);
           plan_.owed_columns.push_back(column);
           continue;
         }
         plan_.known_columns.push_back(column);
-        plan_.sources.push_back(row != Tableau::kNoRow ? mixes_[group][row].payload.data() : symbols_[symbol]);
+        plan_.sources.push_back(value_of(column, symbol));
       }
     }
     debt.outputs = IndexView(debt_symbols_).last(plan_.rows.size());
@@ -244,6 +294,19 @@ class Solver {
     }
   }
 
+  void solve_strips() {
+    const std::uint8_t* factors = postponed_.factors.data();
+    field::Sources sources = postponed_.sources;
+    field::Targets targets = postponed_.targets;
+    for (const Postponed::Size& size : postponed_.sizes) {
+      field::multiply(factors, sources.first(size.sources), targets.first(size.targets), symbols_.length());
+      sources = sources.subspan(size.sources);
+      targets = targets.subspan(size.targets);
+      factors += size.sources * size.targets;
+    }
+    row_operations_ += postponed_.factors.size();
+  }
+
   void aim_at(IndexView symbols) {
     targets_.resize(symbols.size());
     std::ranges::transform(symbols, targets_.begin(), [&](std::uint32_t symbol) { return symbols_[symbol]; });
@@ -268,13 +331,15 @@ class Solver {
   std::vector<State> states_;
   std::vector<std::uint16_t> link_of_;
   std::vector<PacketView> all_mixes_;
-  std::vector<std::span<const PacketView>> mixes_;  // each group's packets, but for plain symbols
-  std::vector<int> lack_;                           // each group's unknown members less its mixes
+  std::vector<std::span<PacketView>> mixes_;  // each group's packets, but for plain symbols
+  std::vector<int> lack_;                     // each group's unknown members less its mixes
   Indices inactive_;
   std::vector<Debt> debts_;
   Indices debt_symbols_;
   Bytes debt_factors_;
+  Postponed postponed_;
   // Of the step in hand.
+  std::vector<const std::uint8_t*> exchanged_;  // for each column, the mix that it has come to stand for
   Tableau tableau_;
   Plan plan_;
   std::vector<std::uint8_t*> targets_;

@@ -15,8 +15,8 @@ void Tableau::start(std::uint32_t rows, std::uint32_t columns) {
   std::iota(spare_.begin(), spare_.end(), 0);
 }
 
-std::uint32_t Tableau::exchange(std::uint32_t column) {
-  const auto found = std::ranges::find_if(spare_, [&](std::uint32_t i) { return row(i)[column] != 0; });
+std::uint32_t Tableau::exchange(std::uint32_t column, std::uint32_t end) {
+  const auto found = std::ranges::find_if(spare_, [&](std::uint32_t i) { return i < end && row(i)[column] != 0; });
   if (found == spare_.end()) return kNoRow;
   const std::uint32_t chosen = std::exchange(*found, spare_.back());
   spare_.pop_back();

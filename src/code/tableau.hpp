@@ -18,7 +18,8 @@ class Tableau {
   [[nodiscard]] std::uint8_t* row(std::uint32_t i) { return cells_.data() + i * stride_; }
   [[nodiscard]] const std::uint8_t* row(std::uint32_t i) const { return cells_.data() + i * stride_; }
   // Exchanges `column` with a spare row and returns that row, or kNoRow if no spare row speaks of the column.
-  std::uint32_t exchange(std::uint32_t column);
+  // Only rows before `end` may be chosen.
+  std::uint32_t exchange(std::uint32_t column, std::uint32_t end = kNoRow);
   // The rows not exchanged yet.
   [[nodiscard]] std::span<const std::uint32_t> spare_rows() const { return spare_; }
   // Appends those cells, row after row, as the kernels take their factors.

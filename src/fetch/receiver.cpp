@@ -1,5 +1,7 @@
 #include "fetch/receiver.hpp"
 
+#include "code/strips.hpp"
+
 namespace kestrel::fetch {
 namespace {
 
@@ -61,6 +63,11 @@ code::PacketView Receiver::read_packet(Reader& in, const wire::DataHeader& heade
   if (header.group >= layout.groups()) return packet;
   coefficients_.resize(layout.members(header.group).size());
   if (!header.recoded) code::coefficients_from_seed(header.seed(salt), coefficients_);
+  if (!header.recoded && in.left() == layout.symbol_bytes() + 1) {
+    const code::Strip strip = in.u8();
+    if (strip >= code::strips_in(coefficients_.size())) return packet;
+    code::keep_strip(strip, coefficients_);
+  }
   packet.coefficients = header.recoded ? in.raw(coefficients_.size()) : coefficients_;
   if (in.left() == layout.symbol_bytes()) packet.payload = in.raw(assembler_.coder().payload_bytes(in.left()));
   return packet;

@@ -1,7 +1,7 @@
 // A neighbour as a receiver of data.
 #pragma once
 
-#include "code/geometry.hpp"
+#include "code/strips.hpp"
 #include "rate/outlet.hpp"
 #include "wire/neighbour.hpp"
 
@@ -18,6 +18,7 @@ struct Upload {
   SharedBytes bytes;  // null until read, and while the segment is unfinished
   bool reading = false;
   bool first_copy = false;  // to leave this source
+  code::Opening opening;
   wire::GroupCounts in_flight;
   std::uint32_t in_flight_total = 0, need_total = 0;
 

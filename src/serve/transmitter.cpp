@@ -25,9 +25,11 @@ int Transmitter::add(const Child& child, Upload& upload, const code::Decoder* un
     if (quota.packets == 0) break;
     quota.packets = std::min(quota.packets, packets_max - added);
     added += quota.packets;
+    const double need =
+        upload.request.need[quota.group] - upload.in_flight[quota.group] * (1 - child.feedback().loss.share);
     upload.in_flight[quota.group] += quota.packets;
     upload.in_flight_total += quota.packets;
-    batch_.push_back({upload.request.id, quota, unfinished});
+    batch_.push_back({upload.request.id, quota, unfinished, need});
   }
   batch_packets_ += added;
   return added;
@@ -46,30 +48,38 @@ void Transmitter::send(Time now, Child& child) {
 }
 
 void Transmitter::send_mixes(Time now, Child& child, const Run& run) {
-  const auto& [request, quota, unfinished] = run;
-  const Upload& upload = *child.upload(request);
+  const auto& [request, quota, unfinished, need] = run;
+  Upload& upload = *child.upload(request);
   const std::size_t width = upload.layout->members(quota.group).size();
   const std::size_t length = coder_.payload_bytes(upload.layout->symbol_bytes());
   coefficients_.resize(quota.packets * width);
   payloads_.resize(quota.packets * length);
-  const auto row = [&](int i) { return ByteSpan(coefficients_).subspan(i * width, width); };
+  const auto row = [&](std::size_t i) { return ByteSpan(coefficients_).subspan(i * width, width); };
+  std::size_t sparse = 0;
   if (unfinished != nullptr) {
     unfinished->recode(quota.group, random_, coefficients_, payloads_);
   } else {
     wire::DataHeader header{.request = upload.request.id, .sequence = child.next_sequence};
     for (int i = 0; i < quota.packets; ++i, ++header.sequence)
       code::coefficients_from_seed(header.seed(child.neighbour->remote().salt), row(i));
+    const rate::Loss& loss = child.feedback().loss;
+    strips_.resize(quota.packets);
+    // One that is in a hurry would pay for an unlucky strip with a round trip.
+    if (!upload.request.eager && !upload.request.page)
+      sparse = upload.opening.choose(*upload.layout, quota.group, need, {loss.share, loss.run}, strips_);
+    for (std::size_t i = 0; i < sparse; ++i) code::keep_strip(strips_[i], row(i));
     code::encode(*upload.layout, *upload.bytes, quota.group, coefficients_, payloads_);
   }
-  for (int i = 0; i < quota.packets; ++i) {
+  for (std::size_t i = 0; std::cmp_less(i, quota.packets); ++i) {
     // The child works out coefficients that came from a seed.
-    const ByteView coefficients = unfinished != nullptr ? row(i) : ByteSpan{};
-    transmit(now, child, upload, {quota.group, coefficients, ByteView(payloads_).subspan(i * length, length)});
+    const ByteView coefficients = unfinished != nullptr ? row(i) : ByteSpan(strips_).subspan(i, i < sparse ? 1 : 0);
+    transmit(now, child, upload, unfinished != nullptr,
+             {quota.group, coefficients, ByteView(payloads_).subspan(i * length, length)});
   }
 }
 
-void Transmitter::transmit(Time now, Child& child, const Upload& upload, code::PacketView packet) {
-  const wire::DataHeader header{.recoded = !packet.coefficients.empty(),
+void Transmitter::transmit(Time now, Child& child, const Upload& upload, bool recoded, code::PacketView packet) {
+  const wire::DataHeader header{.recoded = recoded,
                                 .spare = child.outflow.spare(),
                                 .queued = child.outflow.queued(),
                                 .deaf = child.silence(now) > kDeafAfter,

@@ -29,10 +29,12 @@ class Transmitter {
     wire::RequestId request;
     Quota quota;
     const code::Decoder* unfinished;
+    double need;  // of its group, less what is likely to come before it
   };
 
   void send_mixes(Time now, Child& child, const Run& run);
-  void transmit(Time now, Child& child, const Upload& upload, code::PacketView packet);
+  // The coefficients of a packet that is not recoded are its strip, if it has one.
+  void transmit(Time now, Child& child, const Upload& upload, bool recoded, code::PacketView packet);
 
   site::Caps caps_;
   link::UpCap& up_cap_;
@@ -42,7 +44,7 @@ class Transmitter {
   std::vector<Run> batch_;
   int batch_packets_ = 0, packets_sent_ = 0;  // of the batch
   double bytes_sent_ = 0;
-  Bytes coefficients_, payloads_, message_;
+  Bytes strips_, coefficients_, payloads_, message_;
 };
 
 }  // namespace kestrel::serve
