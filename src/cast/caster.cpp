@@ -148,7 +148,7 @@ bool Caster::send_batch(Time now) {
       continue;
     }
     if (send_to_few(now, *choice)) continue;
-    pace_.on_sent(emitter_.send_data(now, *choice, stock_.bytes(choice->blob), rate::half_of(place, count)));
+    pace_.on_sent(emitter_.add_data(now, *choice, stock_.bytes(choice->blob), rate::half_of(place, count)));
     packets_sent_ += choice->blob.page ? 0 : 1;
     idle_ = false;
   }
@@ -177,7 +177,9 @@ Time Caster::run(Time now) {
   const Time direct_due = send_direct(now);
   for (int batches = 0; !ended_ && batches < kBatchesMax; ++batches) {
     if (const Time ready_at = pace_.ready_at(now); ready_at > now) return std::min(ready_at, direct_due);
-    if (send_batch(now)) continue;
+    const bool whole = send_batch(now);
+    emitter_.send_added();
+    if (whole) continue;
     if (!plan_.idle()) return now + kWaitForSupply;
     if (!std::exchange(idle_, true)) tick_soon(now);
     return reviewed_at_ + kReviewEvery;

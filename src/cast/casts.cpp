@@ -16,6 +16,14 @@ std::unique_ptr<link::Suite> suite_for(link::EndpointConfig config) {
   return config.cryptography.suite(config);
 }
 
+// The neighbours stand for the crowd. A member without AES instructions can still follow, at more cost.
+crypto::Cipher cheapest_cipher(const fetch::Fetcher& fetcher) {
+  const auto has_aes = [](const fetch::Parent& other) { return (other.remote().capabilities & link::kHasAes) != 0; };
+  return crypto::has_aes_instructions() && std::ranges::all_of(fetcher.parents(), has_aes)
+             ? crypto::Cipher::aes256_gcm
+             : crypto::Cipher::chacha20_poly1305;
+}
+
 }  // namespace
 
 Casts::Casts(const Settings& settings, const site::Caps& caps, const link::EndpointConfig& link,
@@ -30,19 +38,21 @@ Casts::Casts(const Settings& settings, const site::Caps& caps, const link::Endpo
       peer_{settings_, own_id_,   caps,    view.up_cap, view.catalogue, view.fetcher,
             view.site, assembler, *suite_, calls_,      random_,        outputs},
       keyring_(*suite_, view.fetcher.parents(), random_, outputs),
-      sending_(peer_, [this](Scope scope, wire::Slot slot) { return invite(scope, slot); }) {
+      sending_(peer_,
+               [this](Scope scope, wire::Slot slot) { return invite(scope, slot, cheapest_cipher(peer_.fetcher)); }) {
   if (!settings.group || settings.broadcast_bits_per_second == 0) return;
   broadcaster_.emplace(
       Broadcast::Medium{*settings.group, std::min(settings.broadcast_bits_per_second / 8, caps.up), fleet_secret_},
-      view.catalogue, assembler, *suite_, [this](wire::Slot slot) { return invite(Scope::routed, slot); }, outputs);
+      view.catalogue, assembler, *suite_,
+      [this](wire::Slot slot) { return invite(Scope::routed, slot, crypto::Cipher::chacha20_poly1305); }, outputs);
 }
 
-Invitation Casts::invite(Scope scope, wire::Slot slot) {
+Invitation Casts::invite(Scope scope, wire::Slot slot, crypto::Cipher cipher) {
   CastId id = 0;
   do {
     id = static_cast<CastId>(random_.next() << 1 | static_cast<unsigned>(scope));
   } while (keyring_.knows(id) || own_invitation(id) != nullptr);
-  return {id, suite_->fresh(), peer_.assembler.at(slot).head.id(), own_id_};
+  return {id, suite_->fresh(), peer_.assembler.at(slot).head.id(), own_id_, cipher};
 }
 
 const Invitation* Casts::own_invitation(CastId id) {

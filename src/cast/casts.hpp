@@ -90,7 +90,7 @@ class Casts {
   void on_outlook(Time now, link::ConnectionId connection, const Outlook& outlook);
   // Null unless this peer sends that cast.
   [[nodiscard]] const Invitation* own_invitation(CastId id);
-  Invitation invite(Scope scope, wire::Slot slot);
+  Invitation invite(Scope scope, wire::Slot slot, crypto::Cipher cipher);
   [[nodiscard]] bool lacks_any() const { return std::ranges::any_of(peer_.assembler.assemblies(), may_lack); }
 
   Settings settings_;

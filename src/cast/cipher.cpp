@@ -29,7 +29,7 @@ void Envelope::write(Writer& out) const {
 Cipher Cipher::of_member(const link::Suite& suite, const crypto::Secret& cast_key, MemberId member) {
   Bytes label = to_bytes(as_bytes("kestrel cast 1 member"));
   Writer(label).fixed(member);
-  return {suite, crypto::hmac(cast_key, label)};
+  return Cipher(suite.seal(crypto::Cipher::chacha20_poly1305, crypto::hmac(cast_key, label)));
 }
 
 ByteView Cipher::seal(const Envelope& envelope, ByteView message) {

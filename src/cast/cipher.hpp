@@ -29,9 +29,9 @@ struct Envelope {
 
 class Cipher {
  public:
-  // Not every member has AES in hardware.
-  Cipher(const link::Suite& suite, const crypto::Secret& key)
-      : seal_(suite.seal(crypto::Cipher::chacha20_poly1305, key)) {}
+  Cipher(const link::Suite& suite, const Invitation& invitation)
+      : seal_(suite.seal(invitation.cipher, invitation.key)) {}
+  // Always ChaCha20, since not every member has AES in hardware.
   static Cipher of_member(const link::Suite& suite, const crypto::Secret& cast_key, MemberId member);
 
   // Valid until the next call.
@@ -40,6 +40,8 @@ class Cipher {
   ByteView open(const Envelope& envelope, ByteSpan datagram);
 
  private:
+  explicit Cipher(std::unique_ptr<link::Seal> seal) : seal_(std::move(seal)) {}
+
   std::unique_ptr<link::Seal> seal_;
   Bytes datagram_;
 };

@@ -18,13 +18,16 @@ class Emitter {
           const assemble::Coder& coder, Outputs& outputs)
       : id_(invitation.id),
         towards_(towards),
-        cipher_(suite, invitation.key),
+        cipher_(suite, invitation),
         coefficients_(invitation.key),
         random_(link::first_word(crypto::hmac(invitation.key, as_bytes("kestrel cast 1 mixes")))),
         coder_(coder),
         outputs_(outputs) {}
 
   // Each returns the size of the IP packet.
+  // This one leaves with send_added(), which mixes all those of a group in one pass. Its blob and layout must last.
+  std::uint32_t add_data(Time now, const Plan::Choice& choice, ByteView blob, rate::Half half);
+  void send_added();
   std::uint32_t send_data(Time now, const Plan::Choice& choice, ByteView blob, rate::Half half);
   std::uint32_t send_recoded(Time now, const Onward::Choice& choice, rate::Half half);
   // A data packet that is to go by unicast.
@@ -39,10 +42,20 @@ class Emitter {
   [[nodiscard]] bool worn_out() const { return data_ + (direct_ - kFirstDirect) >= link::Session::kSealedMax; }
 
  private:
+  struct Mix {
+    DataHeader header;
+    Counter counter;
+    const code::Layout* layout;
+    ByteView blob;
+    std::optional<std::size_t> offset{};  // in payloads_, once it is mixed
+  };
+
   std::uint32_t multicast(link::Kind kind, Counter& counter, ByteView message);
-  void write_data(Time now, const Plan::Choice& choice, ByteView blob, rate::Half half, Counter counter);
-  // Returns the room for the payload, which is zeros.
-  ByteSpan begin(const DataHeader& header, std::size_t symbol_bytes);
+  static Mix mix_for(Time now, const Plan::Choice& choice, ByteView blob, rate::Half half, Counter counter);
+  // Mixes the first, and the others of its group.
+  void mix_group(std::span<Mix> mixes);
+  std::size_t begin_message(const DataHeader& header);
+  ByteView seal(const Mix& mix);
 
   CastId id_;
   link::Address towards_;
@@ -52,7 +65,8 @@ class Emitter {
   const assemble::Coder& coder_;
   Outputs& outputs_;
   Counter data_ = 0, ticks_ = 0, direct_ = kFirstDirect;
-  Bytes message_;
+  std::vector<Mix> added_;
+  Bytes rows_, payloads_, message_;
 };
 
 }  // namespace kestrel::cast

@@ -44,7 +44,7 @@ bool Keyring::receive(Time now, const link::Address& from, const Envelope& envel
 void Keyring::on_invitation(Time now, const Invitation& invitation, const Deliver& deliver) {
   Cast* cast = entry(now, invitation.id);
   if (cast == nullptr || cast->proven) return;
-  cast->key = {invitation, {suite_, invitation.key}};
+  cast->key = {invitation, {suite_, invitation}};
   constexpr int kTriesMax = 8;
   for (int tries = 0; const Kept& kept : cast->kept) {
     Bytes copy = kept.datagram;

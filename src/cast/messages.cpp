@@ -127,6 +127,7 @@ Bytes encode(const Notice& notice) {
                    out.raw(invitation.key);
                    out.raw(invitation.version);
                    out.raw(invitation.caster);
+                   out.u8(static_cast<std::uint8_t>(invitation.cipher));
                  },
              },
              notice);
@@ -142,7 +143,8 @@ std::optional<Notice> parse_notice(ByteView message) {
     case 1:
       return whole(Query{in.fixed<CastId>()});
     case 2:
-      return whole(Invitation{in.fixed<CastId>(), in.array<32>(), in.array<32>(), in.array<32>()});
+      return whole(Invitation{in.fixed<CastId>(), in.array<32>(), in.array<32>(), in.array<32>(),
+                              static_cast<crypto::Cipher>(in.varint32(1))});
     case 3:
       return whole(Outlook::read(in));
     default:

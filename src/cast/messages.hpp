@@ -5,6 +5,7 @@
 #include <variant>
 
 #include "cast/settings.hpp"
+#include "crypto/aead.hpp"
 #include "link/endpoint.hpp"
 #include "rate/filters.hpp"
 #include "wire/messages.hpp"
@@ -61,6 +62,7 @@ struct Invitation {
   crypto::Secret key{};
   bundle::VersionId version{};
   link::PeerId caster{};
+  crypto::Cipher cipher = crypto::Cipher::chacha20_poly1305;
 };
 using Notice = std::variant<Wish, Query, Invitation, Outlook>;
 

@@ -16,6 +16,10 @@ constexpr double kRepairMargin = -0.4, kPageMargin = 2, kSpareMargin = 3;
 constexpr double kSpareRuns = 3;  // of losses, which could take all of a short repair
 // A member waits if it lacks more of a segment than chance explains. So that is the most that it can cost the rest.
 constexpr double kPromptDeviations = 2.5, kPromptShareMin = 0.07, kPromptShareMax = 0.2;
+// Mixing a packet, or taking one in, costs far less if the one before was of the same group. So the groups of many
+// packets are chosen at once, and sorted. That is never all that is left, since a claim may shrink.
+constexpr double kBurstShare = 0.6;
+constexpr double kBurstPackets = 24;  // over the length of a run of losses, which must not fall on one group
 constexpr std::size_t kClaimsMax = 2048, kWholeNeedsMax = 96, kAskersMax = 8;
 constexpr Duration kMemory = 3s, kWorkInHand = 300ms;
 
@@ -120,6 +124,7 @@ void Plan::raise(Rank rank, Claim fresh) {
     fresh.needs[group] = std::max(fresh.needs[group], old->needs[group] - survival * old->sent[group]);
   fresh.until = std::max(fresh.until, old->until);
   fresh.askers = std::move(old->askers);
+  fresh.ahead = std::move(old->ahead);
   *old = std::move(fresh);
 }
 
@@ -205,6 +210,23 @@ std::uint32_t Plan::next_group(const Claim& claim) {
   return best;
 }
 
+std::uint32_t Plan::take_group(Claim& claim) const {
+  if (claim.ahead.empty()) {
+    const auto groups = static_cast<double>(claim.needs.size());
+    const double rounds = std::floor(std::min(kBurstShare * static_cast<double>(claim.left()) / groups,
+                                              kBurstPackets / std::max(conditions_.loss.run, 1.5)));
+    claim.ahead.resize(rounds < 2 ? 1 : std::lround(rounds * groups));
+    for (std::uint8_t& group : claim.ahead) {
+      group = claim.entry->second.group = next_group(claim);
+      ++claim.sent[group];
+    }
+    std::ranges::sort(claim.ahead, std::greater{});
+  }
+  const std::uint32_t group = claim.ahead.back();
+  claim.ahead.pop_back();
+  return group;
+}
+
 std::optional<Plan::Choice> Plan::take_turn(Time now, Counter counter, Rank rank, Queue& queue) {
   const auto in_turn =
       rank == kRepair || rank == kSpare ? queue.size() : std::min(queue.size(), rank == kPage ? 8 * width() : width());
@@ -218,13 +240,12 @@ std::optional<Plan::Choice> Plan::take_turn(Time now, Counter counter, Rank rank
     const Supply::State state = claim.left() > 0 ? supply_.prepare(now, blob) : Supply::State::failed;
     if (state == Supply::State::failed) claim.until = 0, any_met_ = true;
     if (state != Supply::State::ready) continue;
-    job.group = next_group(claim);
-    ++claim.sent[job.group];
+    const std::uint32_t group = take_group(claim);
     ++job.sent;
     job.log.push_back(counter);
     if (rank != kSpare) job.needed_at = now;
     any_met_ = any_met_ || claim.left() <= 0;
-    return Choice{blob, *job.layout, job.group, std::span(claim.askers).first(claim.askers.size() % kAskersMax)};
+    return Choice{blob, *job.layout, group, std::span(claim.askers).first(claim.askers.size() % kAskersMax)};
   }
   return std::nullopt;
 }

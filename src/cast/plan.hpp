@@ -84,6 +84,7 @@ class Plan {
     std::vector<float> needs, sent;  // for each group, since the needs last changed
     Time lapses_at{};
     std::vector<link::Address> askers{};  // of a repair
+    Bytes ahead{};                        // the groups of its next packets, last first. They count as sent
 
     [[nodiscard]] std::int64_t left() const { return until - entry->second.sent; }
   };
@@ -106,6 +107,7 @@ class Plan {
   // The next packet of one of the first `width`, which take turns.
   std::optional<Choice> take_turn(Time now, Counter counter, Rank rank, Queue& queue);
   static std::uint32_t next_group(const Claim& claim);
+  std::uint32_t take_group(Claim& claim) const;
   // How many segments take turns.
   [[nodiscard]] std::size_t width() const;
   // The variance of how many packets of one blob arrive, for each that does.

@@ -91,7 +91,7 @@ class Play final : public cast::Outputs {
   }
   void hear(link::Kind kind, ByteView message) {
     if (message.empty()) return;
-    deliver(to_bytes(cast::Cipher(*suite_, heard_.key).seal({kind, heard_.id, counter_++}, message)));
+    deliver(to_bytes(cast::Cipher(*suite_, heard_).seal({kind, heard_.id, counter_++}, message)));
   }
   void hear_probing(std::uint8_t how, ByteView message) {
     constexpr std::array kKinds{link::Kind::cast_call, link::Kind::cast_answer, link::Kind::cast_probe};
