@@ -229,7 +229,7 @@ Bytes Report::encode(std::size_t bytes_max) const {
   Bytes message;
   message.reserve(128);
   Writer out(message);
-  out.u8(link::first_byte(link::Channel::report));
+  out.u8(link::first_byte(link::Channel::report, bit(weak, 0)));
   out.u8(bit(echo.has_value(), 0) | bit(busy, 1) | bit(wants_news, 2) | bit(!notes.empty(), 3) |
          bit(feedback.has_value(), 4) | bit(reading, 6) | bit(relayed, 7));
   out.fixed(serial);
@@ -261,7 +261,7 @@ Bytes Report::encode(std::size_t bytes_max) const {
 std::optional<Report> Report::parse(ByteView message) {
   Reader in(message);
   Report report;
-  in.u8();
+  report.weak = has(in.u8(), 0);
   const std::uint8_t flags = in.u8();
   report.busy = has(flags, 1);
   report.wants_news = has(flags, 2);

@@ -131,6 +131,7 @@ std::optional<std::vector<Note>> parse_notes(ByteView bytes);
 // A peer's whole present state towards one neighbour. Any report may be lost, and a later one replaces it.
 struct Report {
   static constexpr std::size_t kRequestsMax = 128;
+  bool weak = false;  // it has lately had little processor time to spare
   std::uint16_t serial = 0;
   rate::Stamp stamp = 0;
   std::optional<rate::Stamp> echo;
