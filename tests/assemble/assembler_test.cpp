@@ -51,6 +51,21 @@ TEST(Assembler, OpensNoMoreSegmentsThanFitInMemoryHoweverManyAreSent) {
   EXPECT_EQ(bench.assembler.at(bench.slot).pieces.size(), 96);
 }
 
+TEST(Assembler, LetsAPieceThatIsAboutToFinishWaitOnlyWhileACrashWouldCostAFewSeconds) {
+  Workbench bench(2);
+  const auto wait = [&](int seconds) {
+    for (; seconds > 0; --seconds) bench.assembler.save(bench.now += 1s);
+  };
+  bench.feed(0, 1);
+  wait(2);
+  bench.feed(0, kSymbols - 2);
+  ASSERT_EQ(bench.feed(1, kSymbols), Outcome::finished);
+  wait(3);
+  EXPECT_THAT(bench.submitted<store::SavePackets>(), IsEmpty());
+  wait(1);
+  EXPECT_EQ(bench.submitted<store::SavePackets>().at(0).packets.size(), kSymbols - 1);
+}
+
 TEST(Assembler, SavesASlowPieceOnceAndResumesFromWhatTheDiskHas) {
   Workbench before(1), after(1);
   before.feed(0, 4);

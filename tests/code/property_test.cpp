@@ -3,6 +3,7 @@
 
 #include <numeric>
 
+#include "code/strips.hpp"
 #include "field/field.hpp"
 #include "tests/code/holder.hpp"
 
@@ -45,6 +46,10 @@ Packet random_packet(Holder& holder, const Decoder& decoder, double sparse_share
   const auto group = static_cast<std::uint32_t>(random.below(holder.layout().groups()));
   if (decoder.rank(group) > 0 && random.chance(0.1)) return recoded(decoder, group, random);
   if (!random.chance(sparse_share)) return holder.mix(group);
+  if (Bytes row = holder.mix(group).coefficients; strips_in(row.size()) > 1 && random.chance(0.8)) {
+    keep_strip(random.below(strips_in(row.size())), row);
+    return holder.mix(group, row);
+  }
   if (random.chance(0.5)) return holder.sparse_mix(group, random.below(4));
   Bytes unit(holder.layout().members(group).size());
   unit[random.below(unit.size())] = 1;
