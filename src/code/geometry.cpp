@@ -65,6 +65,7 @@ Layout::Layout(const Geometry& geometry, std::uint32_t symbols)
   std::uint32_t next = 0;
   for (std::uint32_t g = 0; g < groups(); ++g) {
     groups_[g].owned = symbols / groups() + (g < symbols % groups() ? 1 : 0);
+    groups_[g].members.reserve(owned(g) + geometry.borrowed);
     for (std::uint32_t i = 0; i < owned(g); ++i) groups_[g].members.push_back(next++);
   }
   if (groups() > 1 && geometry.overlap != Overlap::disjoint) {
@@ -87,7 +88,7 @@ void Layout::borrow(Overlap overlap, std::uint32_t count) {
   }
   for (std::uint32_t j = 0; j < count; ++j) {
     const std::uint32_t step = overlap == Overlap::grid ? grid_step(j, count, groups()) : 1;
-    const std::vector<std::uint32_t> cycle = random_cycle(groups(), random);
+    const auto cycle = overlap == Overlap::expander ? random_cycle(groups(), random) : std::vector<std::uint32_t>{};
     for (std::uint32_t g = 0; g < groups(); ++g) {
       const std::uint32_t lender = overlap == Overlap::expander ? cycle[g] : (g + step) % groups();
       groups_[g].members.push_back(groups_[lender].members[j]);
@@ -110,13 +111,15 @@ void Layout::number_links() {
     for (const std::uint32_t symbol : members(g).subspan(owned(g))) {
       if (link_of[symbol] == kNoLink) {
         link_of[symbol] = static_cast<std::uint16_t>(linked_.size());
-        linked_.push_back({owner(symbol)});
+        linked_.push_back({owner(symbol), g});
         link_owners_.push_back(static_cast<std::uint16_t>(owner(symbol)));
+      } else {
+        linked_[link_of[symbol]].push_back(g);
       }
-      linked_[link_of[symbol]].push_back(g);
     }
   }
   for (Group& group : groups_) {
+    group.links.reserve(group.members.size());
     for (const std::uint32_t symbol : group.members) group.links.push_back(link_of[symbol]);
   }
 }
