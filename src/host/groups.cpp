@@ -151,7 +151,9 @@ Fd Groups::open_outlet(const Group& group, const Way& way) {
                                set_option(fd, IPPROTO_IPV6, IPV6_MULTICAST_HOPS, hops) &&
                                set_option(fd, IPPROTO_IPV6, IPV6_MULTICAST_LOOP, 0);
   const SocketAddress own = SocketAddress::of({way.second}, group.family());
-  return aimed && ::bind(fd.get(), &own.any, own.size()) == 0 ? std::move(fd) : Fd();
+  const bool bound = aimed && ::bind(fd.get(), &own.any, own.size()) == 0;
+  // Or the kernel would make a route for each datagram.
+  return bound && connect_to(fd, group.family(), group.address) ? std::move(fd) : Fd();
 }
 
 void Groups::send(const link::Address& to, ByteView datagram) {
@@ -159,8 +161,7 @@ void Groups::send(const link::Address& to, ByteView datagram) {
     if (group.address != to || !group.way) continue;
     Fd& outlet = group.outlets[*group.way];
     if (!outlet) outlet = open_outlet(group, *group.way);
-    const SocketAddress raw = SocketAddress::of(to, group.family());
-    if (outlet && ::sendto(outlet.get(), datagram.data(), datagram.size(), 0, &raw.any, raw.size()) >= 0) return;
+    if (outlet && ::send(outlet.get(), datagram.data(), datagram.size(), 0) >= 0) return;
     const int code = errno;
     if (is_congestion(code)) return;
     group.outlet_trouble = system_failure("send to the multicast group", to.text(), code).value().message;
