@@ -24,7 +24,6 @@ class Reporter {
   Time poll(Time now, const site::Sides<bool>& wants_news, Time next = kNever);
   // Outsiders that are this near are asked for news in any case.
   void set_menders(Duration within) { menders_within_ = within; }
-  void set_weak(bool weak) { weak_ = weak; }
 
  private:
   struct Recipient {
@@ -52,7 +51,6 @@ class Reporter {
   site::Sides<rate::Bucket> news_buckets_;
   Duration menders_within_{};
   rate::Bucket cap_bucket_;  // the reports' part of --up, so that they leave some for data
-  bool weak_ = false;
 };
 
 }  // namespace kestrel::node

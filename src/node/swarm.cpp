@@ -502,7 +502,7 @@ void Swarm::keep_house(Time now) {
   // The site waits for its gateway, so that serves on.
   uploader_.set_channel_full(casts_.is_channel_full(now));
   uploader_.set_strained(strain_.gives_way(neighbours_.size()) && assembler_.wanting() && !site_.represents(now));
-  reporter_.set_weak(strain_.weak());
+  uploader_.set_weak(strain_.weak());
   for (const assemble::Assembly& assembly : assembler_.assemblies()) {
     if (assembly.fetches_lists && !assembly.wants_pages())
       set_stage(catalogue_.versions().at(assembly.slot), wire::Stage::listed);

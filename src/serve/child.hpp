@@ -42,6 +42,7 @@ struct Child {
   std::vector<Sent> in_flight;
   std::vector<bundle::BlobRef> reads;  // submitted to the store for this child, and not answered yet
   std::uint16_t next_sequence = 0;
+  bool sparse = false;  // one end is short of processor time, which is worth the few packets that sparse mixes waste
   int highest_request = -1;
   rate::Outflow outflow;
   Time requested_at = kLongAgo, sent_at = kLongAgo, admitted_at = kLongAgo;

@@ -65,7 +65,7 @@ void Transmitter::send_mixes(Time now, Child& child, const Run& run) {
     const rate::Loss& loss = child.feedback().loss;
     strips_.resize(quota.packets);
     // One that is in a hurry would pay for an unlucky strip with a round trip.
-    if (!upload.request.eager && !upload.request.page)
+    if (child.sparse && !upload.request.eager && !upload.request.page)
       sparse = upload.opening.choose(*upload.layout, quota.group, need, {loss.share, loss.run}, strips_);
     for (std::size_t i = 0; i < sparse; ++i) code::keep_strip(strips_[i], row(i));
     code::encode(*upload.layout, *upload.bytes, quota.group, coefficients_, payloads_);

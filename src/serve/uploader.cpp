@@ -54,6 +54,7 @@ void Uploader::fill(link::ConnectionId connection, wire::Report& report) const {
   const Child& child = children_.at(connection);
   report.busy = admission_.shuts_out(child);
   report.uplink = admission_.usable_rate(child.near);
+  report.weak = weak_;
   report.reading = child.awaits_disk;
   report.child_rate = admission_.child_rate(child.near);
 }
@@ -69,6 +70,7 @@ int Uploader::on_report(Time now, link::ConnectionId connection, wire::Report& r
     return 0;
   }
   take_feedback(now, child, report);
+  child.sparse = report.weak || weak_;
   int malformed = 0;
   for (wire::Request& request : report.requests) {
     if (Served* served = served_.find(request.slot)) served->requested_at = now;

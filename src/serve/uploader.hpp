@@ -34,6 +34,8 @@ class Uploader {
   void on_holdings_changed();
   void set_channel_full(bool full) { admission_.set_channel_full(full); }
   void set_strained(bool strained) { admission_.set_strained(strained); }
+  // As in a report.
+  void set_weak(bool weak) { weak_ = weak; }
   // Says whether there is room for the neighbour as a child, and whether it waits for the disk.
   void fill(link::ConnectionId connection, wire::Report& report) const;
 
@@ -91,6 +93,7 @@ class Uploader {
   bool serving_ = false;                   // from the first upload until take_stock finds none
   bool any_awaits_holdings_ = false;       // a child is drained, and has an upload with no blob
   Time next_send_ = kNever;
+  bool weak_ = false;
 };
 
 }  // namespace kestrel::serve
