@@ -133,3 +133,7 @@ further away as plain content became cheaper.
 - That a source's growth to 170 MB came from the second core. It came from sixteen threads that read its files, each with its own heap and a
   buffer rounded up to 4 MB once segments passed 2 MiB.
 - That the loop's load could be judged by the clock. A process that is being stopped looks busy, and then starts a thread that draws on the same quota.
+
+## Since then
+
+[weak-laptops.md](weak-laptops.md) has the next round, with the bed's cap replaced by the kernel's own. It revises the rule of one child, and builds sparse mixes.
