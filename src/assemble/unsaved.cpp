@@ -5,6 +5,7 @@ namespace {
 
 constexpr Duration kWorth = 3500ms;
 constexpr double kSecondsLeftMax = 5;
+constexpr std::uint64_t kPacketsMin = 3000;  // in that time. Logging fewer costs next to nothing
 
 }  // namespace
 
@@ -18,6 +19,7 @@ std::vector<Piece*> Unsaved::choose(Time now, std::uint64_t packets,
   for (const auto& [segment, piece] : pieces) {
     if (piece->unsaved() > 0) chosen.push_back(piece.get());
   }
+  if (allowed < kPacketsMin) return chosen;
   const auto time_left = [&](const Piece* piece) {
     return to_seconds(now - piece->began_at()) * piece->missing() / piece->decoder().rank();
   };

@@ -51,19 +51,19 @@ TEST(Assembler, OpensNoMoreSegmentsThanFitInMemoryHoweverManyAreSent) {
   EXPECT_EQ(bench.assembler.at(bench.slot).pieces.size(), 96);
 }
 
-TEST(Assembler, LetsAPieceThatIsAboutToFinishWaitOnlyWhileACrashWouldCostAFewSeconds) {
+TEST(Unsaved, LetsAPieceThatIsAboutToFinishWaitOnlyWhileMuchFlows) {
   Workbench bench(2);
-  const auto wait = [&](int seconds) {
-    for (; seconds > 0; --seconds) bench.assembler.save(bench.now += 1s);
-  };
   bench.feed(0, 1);
-  wait(2);
-  bench.feed(0, kSymbols - 2);
-  ASSERT_EQ(bench.feed(1, kSymbols), Outcome::finished);
-  wait(3);
-  EXPECT_THAT(bench.submitted<store::SavePackets>(), IsEmpty());
-  wait(1);
-  EXPECT_EQ(bench.submitted<store::SavePackets>().at(0).packets.size(), kSymbols - 1);
+  bench.feed(1, kSymbols - 1);
+  Piece *const slow = bench.piece(0).get(), *const nearly_done = bench.piece(1).get();
+  Unsaved unsaved;
+  const auto chosen = [&](Duration age, std::uint64_t packets) {
+    return unsaved.choose(bench.now + age, packets, bench.assembler.at(bench.slot).pieces);
+  };
+  chosen(0s, 0);
+  EXPECT_THAT(chosen(2s, 100), ElementsAre(slow, nearly_done));
+  EXPECT_THAT(chosen(3s, 10'000), ElementsAre(slow));
+  EXPECT_THAT(chosen(6s, 10'000), ElementsAre(slow, nearly_done));
 }
 
 TEST(Assembler, SavesASlowPieceOnceAndResumesFromWhatTheDiskHas) {
