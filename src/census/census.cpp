@@ -3,6 +3,8 @@
 #include "base/overloaded.hpp"
 #include "crypto/hash.hpp"
 
+#include "base/spacing.hpp"
+
 namespace kestrel::census {
 namespace {
 
@@ -121,7 +123,7 @@ void Census::on_calling_card(Time now, link::ConnectionId connection, ByteView m
 }
 
 Time Census::poll(Time now) {
-  if (sampler_ && now - sampled_at_ >= kSampleEvery) sample(now);
+  if (sampler_ && now - sampled_at_ >= (status_changed_ ? spacing_ : kSampleEvery)) sample(now);
   if (watching_ && now >= watching_->until) fell(now, watching_->watch);
   if (was_paused(now)) count_afresh(now, watching_->until);
   if (watching_) watching_->polled_at = now;
@@ -133,6 +135,7 @@ Time Census::poll(Time now) {
   if (watching_) review_calm(now);
 
   Time next = std::min({keepers_.poll(now), witnesses_.poll(now), sampler_ ? touch_.poll(now) : kNever});
+  if (sampler_ && status_changed_) next = std::min(next, sampled_at_ + spacing_);
   for (auto rest = trees_.begin(); rest != trees_.end();) {
     auto& [watch, tree] = *rest++;
     if (tree.withered(now)) {
@@ -147,6 +150,8 @@ Time Census::poll(Time now) {
 void Census::sample(Time now) {
   sampled_at_ = now;
   PeerStatus status = sampler_(now);
+  status_changed_ = false;
+  spacing_ = std::min(spacing_of_looks(status.holdings.size()), kSampleEvery);
   lists_.set_own(status.list);
   own_heads_ = status.signed_heads;
   if (status.publisher) touch_.become_anchor();
@@ -197,7 +202,7 @@ void Census::leave(Time now) {
   }
 }
 
-void Census::status_changed() { sampled_at_ = kLongAgo; }
+void Census::status_changed() { status_changed_ = true; }
 
 bool Census::uses(link::ConnectionId connection) const {
   return std::ranges::any_of(trees_, [&](const auto& pair) { return pair.second.uses(connection); });

@@ -43,7 +43,7 @@ class Census {
   // Does what is due, and returns when to call again. Cheap when nothing is due.
   Time poll(Time now);
 
-  // Makes the next poll sample the status and send it. Call when a copy becomes verified, or stops being so.
+  // Has the status sampled and sent soon. Call when a copy becomes verified, or stops being so.
   void status_changed();
   // Call first when stopping, and go on polling until keepers().has_parted().
   void part(Time now);
@@ -134,6 +134,8 @@ class Census {
   std::vector<Bytes> heads_heard_;
   Lists lists_{neighbours_};
   Time list_asked_at_ = kLongAgo;
+  bool status_changed_ = false;
+  Duration spacing_{};  // of samples
   Time sampled_at_ = kLongAgo, news_at_ = kLongAgo, live_until_ = kLongAgo;
   std::pair<crypto::Hash, std::size_t> standing_{};  // its list of heads, and how many copies are ready
 

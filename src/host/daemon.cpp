@@ -1,4 +1,5 @@
 #include "host/daemon.hpp"
+#include "base/spacing.hpp"
 #include "host/lock_holder.hpp"
 
 #include <unistd.h>
@@ -174,11 +175,11 @@ Cadence::Turn Daemon::take_turn(bool lan_ready) {
   const Time node_due = node_->poll(now);
   turn.next_beat = node_->next_beat();
   const Time link_due = network_.flush(now, turn.next_beat);
-  if (now >= tick_at_ || !events_.empty()) report();
+  if (now >= tick_at_ || (!events_.empty() && now >= events_at_)) report();
 
   turn.sent = std::exchange(sent_, 0);
   heap_.on_traffic(now, turn.received + turn.sent);
-  turn.deadline = std::min({node_due <= now + 1us ? turn.started_at : node_due, link_due, lan_due, tick_at_});
+  turn.deadline = std::min({node_due <= now + 1us ? turn.started_at : node_due, link_due, lan_due, tick_at_, events_.empty() ? kNever : events_at_});
   return turn;
 }
 
@@ -194,6 +195,7 @@ bool Daemon::offload(std::function<void()> task) {
 void Daemon::report() {
   const Time now = reader_.now();
   node::NodeStatus status = node_->status(now);
+  events_at_ = now + spacing_of_looks(status.bundles.size());
   for (const node::Event& event : std::exchange(events_, {})) {
     if (std::holds_alternative<node::CompleteEvent>(event)) tick_at_ = now;
     observer_.on_event(now, event, status);

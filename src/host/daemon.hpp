@@ -104,7 +104,7 @@ class Daemon final : private node::Ports {
   Load load_;
   Heap heap_;
   Worker second_core_;
-  Time tick_at_ = kLongAgo, saved_at_ = kLongAgo;
+  Time tick_at_ = kLongAgo, events_at_ = kLongAgo, saved_at_ = kLongAgo;
   std::vector<link::Address> saved_contacts_;
   std::size_t sent_ = 0;
   control::CastStatus::Mode cast_mode_ = control::CastStatus::Mode::casts;

@@ -415,8 +415,9 @@ Status PosixFileSystem::set_access_list(const std::string& path, const disk::Acc
 // A bind mount keeps the device's number, so that tells nothing.
 bool PosixFileSystem::is_mount_point(const std::string& path) {
   struct statx found {};
-  if (::statx(AT_FDCWD, path.c_str(), AT_SYMLINK_NOFOLLOW | AT_NO_AUTOMOUNT, 0, &found) == 0 &&
-      (found.stx_attributes_mask & STATX_ATTR_MOUNT_ROOT) != 0) {
+  const bool answered = ::statx(AT_FDCWD, path.c_str(), AT_SYMLINK_NOFOLLOW | AT_NO_AUTOMOUNT, 0, &found) == 0;
+  if (!answered && errno == ENOENT) return false;
+  if (answered && (found.stx_attributes_mask & STATX_ATTR_MOUNT_ROOT) != 0) {
     return (found.stx_attributes & STATX_ATTR_MOUNT_ROOT) != 0;
   }
   // Before Linux 5.8.

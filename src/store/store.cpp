@@ -3,6 +3,7 @@
 #include <set>
 
 #include "base/overloaded.hpp"
+#include "base/spacing.hpp"
 #include "records/paths.hpp"
 #include "store/bundle_jobs.hpp"
 #include "store/claim.hpp"
@@ -90,6 +91,8 @@ class Store::Parts {
   // Hands new versions to their bundles. One from the swarm must be judged against every version on the disk, even one
   // that was published a moment ago.
   Time look(Time now) {
+    if (now < look_at_ && !lanes_.closing.load()) return look_at_;
+    look_at_ = now + spacing_of_looks(bundles_.size());
     claim_.show_running();
     take_passes();
     std::ranges::move(heads_.take_all(), std::back_inserter(heard_));
@@ -224,7 +227,7 @@ class Store::Parts {
   std::vector<Head> heard_;
   std::vector<bundle::SignedHead> passed_;
   std::set<std::string> known_, reported_;  // folders of versions
-  Time unreadable_since_ = kNever;
+  Time unreadable_since_ = kNever, look_at_ = kLongAgo;
   bool has_looked_ = false, has_published_ = false, was_unlisted_ = false;
 };
 
