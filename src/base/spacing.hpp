@@ -5,10 +5,10 @@
 
 namespace kestrel {
 
-// The least time between two such looks. It is zero for a few bundles, and half a second for a thousand.
+// The least time between two such looks. It is zero for a few bundles, and 250 ms for a thousand.
 constexpr Duration spacing_of_looks(std::size_t bundles) {
   constexpr std::size_t kFewMax = 16;
-  return static_cast<int>(bundles / kFewMax) * 8ms;
+  return static_cast<int>(bundles / kFewMax) * 4ms;
 }
 
 }  // namespace kestrel

@@ -22,6 +22,7 @@ namespace kestrel::host {
 namespace {
 
 constexpr std::uint64_t kBlockBytes = 4096;
+constexpr std::size_t kSmallFileBytes = 64 << 10;  // below which ext4 packs files together
 constexpr int kEvictionAttempts = 4;
 constexpr std::size_t kJoinedReadsMin = 3;  // the kernel does not try to join fewer
 
@@ -251,14 +252,12 @@ Result<std::size_t> read_cached(const OpenRange& range) {
 std::vector<Result<disk::ReadBack>> read_medium(std::span<const OpenRange> ranges) {
   assert(ranges.size() <= disk::kRangesMax);
   std::vector<Result<disk::ReadBack>> reads(ranges.size());
-  std::vector<OpenRange> direct_ranges;
   std::vector<std::size_t> direct_at, evicted_at;
   for (std::size_t i = 0; i < ranges.size(); ++i) {
     const OpenRange& range = ranges[i];
     if (range.out.empty()) continue;
     const Direct direct = direct_reads_of(range.fd);
     if (direct == Direct::reads_medium) {
-      direct_ranges.push_back(range);
       direct_at.push_back(i);
     } else if (direct == Direct::has_no_medium) {
       reads[i] = from_medium(read_cached(range));
@@ -271,6 +270,11 @@ std::vector<Result<disk::ReadBack>> read_medium(std::span<const OpenRange> range
   // With all of them under way, the disk can take them in its own order.
   for (const std::size_t i : evicted_at) Extent(ranges[i], kBlockBytes).advise(ranges[i].fd, POSIX_FADV_WILLNEED);
   for (const std::size_t i : evicted_at) reads[i] = from_medium(read_evicted(ranges[i]));
+  // Small files lie side by side and larger ones elsewhere, and the kernel joins no reads across a large one.
+  std::ranges::stable_partition(direct_at, [&](std::size_t i) { return ranges[i].out.size() < kSmallFileBytes; });
+  std::vector<OpenRange> direct_ranges;
+  direct_ranges.reserve(direct_at.size());
+  for (const std::size_t i : direct_at) direct_ranges.push_back(ranges[i]);
   std::vector<Result<std::size_t>> counts = read_direct(direct_ranges);
   for (std::size_t i = 0; i < counts.size(); ++i) reads[direct_at[i]] = from_medium(std::move(counts[i]));
   return reads;

@@ -240,7 +240,7 @@ Result<Time> Download::check(Time now) {
 Status Download::finish_staged() {
   TreeWriter& files = stager_.files();
   KESTREL_TRY(files.prepare());
-  KESTREL_TRY(files.survey_run());
+  while (!scrubber_.surveyed_once() && !KESTREL_TRY(files.survey_step())) continue;  // which makes the empty entries
   KESTREL_TRY(scrubber_.retry_cached());
   if (!stager_.whole()) return {};
   KESTREL_TRY(installer_.approach());

@@ -185,6 +185,9 @@ Result<disk::Stat> Drive::stat(const std::string& path) {
   if (record_.mount_point.empty()) return guarded(path, [&] { return disk_.stat(path); });
   Schedule::note_progress();
   Result<disk::Stat> found = disk_.stat(path);
+  if (!found && records::paths::within(path, record_.out) && !records::paths::within(path, state_)) {
+    if (const auto device = device_of(disk_, record_.mount_point); device && attached_to(*device)) return found;
+  }
   return found && attached_to(found->device) ? found : guarded(path, [&] { return disk_.stat(path); });
 }
 

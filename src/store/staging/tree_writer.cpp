@@ -206,9 +206,10 @@ Status TreeWriter::write_slice(const bundle::Slice& slice, ByteView bytes, const
   if (twin != twins_.end() && !has_bytes(*twin->second.top, slice, bytes)) twins_.erase(twin);
   disk::File& file = *KESTREL_TRY(open(slice.entry));
   KESTREL_TRY(modify(slice.entry, file, [&] { return share_or_write(context_.disk, file, slice, bytes, origin); }));
-  // A disk that is asked for reads and writes by turns spends its time seeking.
-  if (bytes.size() >= kWritebackBytesMin && !proof_.has_suspects())
-    file.start_writeback(slice.file_offset, bytes.size());
+  // A disk that is asked for reads and writes by turns spends its time seeking, and the sync can join a file's parts. A
+  // whole file would only come between the small ones that it joins.
+  const bool may_wait = proof_.has_suspects() && slice.size < index_.tree.entries()[slice.entry].size;
+  if (bytes.size() >= kWritebackBytesMin && !may_wait) file.start_writeback(slice.file_offset, bytes.size());
   return {};
 }
 
