@@ -179,7 +179,8 @@ Cadence::Turn Daemon::take_turn(bool lan_ready) {
 
   turn.sent = std::exchange(sent_, 0);
   heap_.on_traffic(now, turn.received + turn.sent);
-  turn.deadline = std::min({node_due <= now + 1us ? turn.started_at : node_due, link_due, lan_due, tick_at_, events_.empty() ? kNever : events_at_});
+  turn.deadline = std::min({node_due <= now + 1us ? turn.started_at : node_due, link_due, lan_due, tick_at_,
+                            events_.empty() ? kNever : events_at_});
   return turn;
 }
 

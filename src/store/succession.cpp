@@ -276,6 +276,7 @@ bool Succession::close_step(Time now, Pruning pruning) {
   keeper_.flush();
   if (pruning == Pruning::leave) {
     keeper_.leave_bookmark();
+    if (sentry_ && !is_target(*watched_)) sentry_->leave_bookmark();
     return false;
   }
   pinned_.clear();

@@ -21,6 +21,9 @@ Sentry::Sentry(const Context& context, const Ledger& ledger, std::shared_ptr<con
       watcher_(context.disk, location_.index->tree, scrubber_.proof(), ledger.path),
       right_(ledger.held.size()) {
   right_.set_range(0, right_.size(), true);
+  // Nothing writes to these files, so a bookmark that could not be removed does no harm.
+  if (const auto bookmark = records::take_bookmark(context.disk, context.config.state, head_.id()); bookmark && !proof)
+    scrubber_.proof().resume(bookmark->read);
   scrubber_.proof().carry_on_from(ledger.proven_ns, ledger.stamps);
 }
 
@@ -106,6 +109,10 @@ bool Sentry::complete(const Ledger& ledger) const {
 
 bool Sentry::contradicts(const Ledger& ledger) const {
   return problem_ && (*problem_ != ledger.modified || complete(ledger) != ledger.complete);
+}
+
+void Sentry::leave_bookmark() const {
+  if (!is_checked()) records::leave_bookmark(context_.disk, context_.config.state, head_.id(), scrubber_.bookmark(false));
 }
 
 Status Sentry::record(SavedVersion& version) const {

@@ -21,6 +21,8 @@ class Sentry {
   // Whether the ledger says something else than has been found.
   [[nodiscard]] bool contradicts(const Ledger& ledger) const;
   Status record(SavedVersion& version) const;
+  // The peer has been told to stop.
+  void leave_bookmark() const;
 
  private:
   Result<Time> look(Time now);
