@@ -44,7 +44,10 @@ The price is that a laptop whose battery died counts only after its check, as be
 ## What the fault suite found
 
 - One seed in 150 never finished with short runs. A lone file's time of change fell on a whole second, which passed for a
-  file system with coarse times. Its folder is now asked too.
+  file system with coarse times. The folders above it are now asked too.
+- With an update under way, the watch over the installed version read from zero at each start, and could use up every run. It
+  now has a bookmark too. Other seeds that never finished were the fault's own error: it slowed the reading of ledgers to
+  a kilobyte a second.
 - Three seeds broke promise 2. The simulated stop had dropped the store's last notices, which the daemon waits for.
 
 ## What is left

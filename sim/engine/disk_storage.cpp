@@ -36,6 +36,7 @@ void DiskStorage::halt(bool power_cut) {
   store_.reset();
   disk.restart();
   lanes_ = {};
+  planned_ = false;
   notices_.clear();
 }
 
@@ -66,11 +67,12 @@ void DiskStorage::step(Time now, std::vector<store::Notice>& notices) {
     const Time again = store_->step(lane, now);
     const MemoryDisk::Counts after = disk.counts();
     timing.due = std::min(timing.due, again);
-    timing.free = now + kStepTime + kChangeTime * static_cast<int>(after.changes - before.changes) +
-                  sync_time * static_cast<int>(after.syncs - before.syncs) +
-                  from_seconds((after.bytes_read - before.bytes_read) / kCacheBytesPerSecond +
-                               (after.bytes_read_back - before.bytes_read_back) * read_back_s_per_byte +
-                               (after.bytes_written - before.bytes_written) / write_bytes_per_second_);
+    timing.free =
+        now + kStepTime + kChangeTime * static_cast<int>(after.changes - before.changes) +
+        sync_time * static_cast<int>(after.syncs - before.syncs) +
+        from_seconds((after.bytes_read - before.bytes_read) / kCacheBytesPerSecond +
+                     (after.bytes_read_back - before.bytes_read_back) * (planned_ ? read_back_s_per_byte : 0) +
+                     (after.bytes_written - before.bytes_written) / write_bytes_per_second_);
   }
   std::ranges::move(notices_, std::back_inserter(notices));
   notices_.clear();
@@ -78,6 +80,7 @@ void DiskStorage::step(Time now, std::vector<store::Notice>& notices) {
 
 void DiskStorage::notify(store::Notice notice) {
   if (crashed()) return;
+  planned_ = planned_ || std::holds_alternative<store::Planned>(notice);
   if (inspect) inspect(now_, notice);
   notices_.push_back(std::move(notice));
 }

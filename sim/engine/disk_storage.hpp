@@ -34,7 +34,7 @@ class DiskStorage final : public Storage, private store::Outputs {
   MemoryDisk disk;
   store::Config config{.state = "/state", .out = "/out", .publisher = Content::publisher()};
   Duration sync_time = 5ms;
-  double read_back_s_per_byte = 0;  // more, for bytes that the medium gives
+  double read_back_s_per_byte = 0;  // more, for what the medium gives once the records have been read
   // If set, sees each notice as the store gives it, with the disk as it is then.
   std::function<void(Time, const store::Notice&)> inspect;
 
@@ -52,6 +52,7 @@ class DiskStorage final : public Storage, private store::Outputs {
   DiskImage remembered_;
   std::unique_ptr<store::Store> store_;
   Time now_{};
+  bool planned_ = false;  // by this store
   std::array<LaneTimes, store::kLanes.size()> lanes_;
   std::vector<store::Notice> notices_;
 };

@@ -22,9 +22,11 @@ bool times_show_writes(disk::FileSystem& disk, const std::string& top, const bun
   const auto file = bundle::open_entry(disk, top, tree, tree.slices(0, 1).front().entry, disk::Access::read);
   if (!file || (*file)->hides_mapped_writes()) return false;
   const disk::Stat own = (*file)->stat().value_or(disk::Stat{});
-  if (!coarsely_dated(own)) return true;
-  const auto folder = disk.stat(disk::parent_of(top));  // since one whole second may be chance
-  return folder && folder->device == own.device && !coarsely_dated(*folder);
+  // One whole second may be chance, so the folders above it are asked too.
+  disk::Stat found = own;
+  for (std::string path = top; coarsely_dated(found) && path != disk::parent_of(path);)
+    found = disk.stat(path = disk::parent_of(path)).value_or(own);
+  return found.device == own.device && !coarsely_dated(found);
 }
 
 std::uint64_t mark_of(std::uint32_t entry, const disk::Stat& stat) {

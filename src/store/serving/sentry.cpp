@@ -112,7 +112,8 @@ bool Sentry::contradicts(const Ledger& ledger) const {
 }
 
 void Sentry::leave_bookmark() const {
-  if (!is_checked()) records::leave_bookmark(context_.disk, context_.config.state, head_.id(), scrubber_.bookmark(false));
+  if (!is_checked())
+    records::leave_bookmark(context_.disk, context_.config.state, head_.id(), scrubber_.bookmark(false));
 }
 
 Status Sentry::record(SavedVersion& version) const {
