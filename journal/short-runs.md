@@ -54,3 +54,7 @@ The price is that a laptop whose battery died counts only after its check, as be
 
 A change that moves no time, between a clean stop and the next start, in a part that the unfinished check had already read,
 is found only by the patrol or the next check. That is decay, or a write whose times a power cut has lost.
+
+Pruning has no bookmark, since times are never a reason to delete a file. It reads all that it is to delete before it deletes any, so
+a withdrawal needs one run as long as a reading, and holds up the next version until then. Two seeds in 200 show that, with `short_runs` and `withdraw` among
+other faults. Deleting each file as soon as it has passed would leave only the largest file to fit a run, and was not built.
