@@ -7,6 +7,8 @@ constexpr double kOtherShare = 0.001;   // of a capped downlink, left for what i
 constexpr double kIdleRate = 8;         // and for the pings of each neighbour
 constexpr double kOverLinkRate = 1.05;  // at the start, so that a thin link is not sent a fast one's first burst
 constexpr double kPageRate = 7 * rate::kPacketBytes;  // for each packet: enough for a page to fit the opening burst
+// Parents fall short of their grants now and then, and never pass them. So what is left of a cap is slowly made up.
+constexpr double kUnusedSecondsMax = 0.15, kMakeUpSeconds = 10;
 
 }  // namespace
 
@@ -44,9 +46,14 @@ void Downlink::update_grants(Time now, Parents& parents) {
   const double elapsed = to_seconds(now - std::exchange(updated_at_, now));
   if (elapsed > 0) rate::smooth(report_rate_, std::exchange(report_bytes_, 0) / elapsed, elapsed, 1);
   const double control_rate = report_rate_ + kIdleRate * static_cast<double>(parents.size());
-  const double cap = std::max(caps_.down / 2, caps_.down * (1 - kOtherShare) - control_rate);
-  // What comes from outside feeds the whole site, so it has the first call on the cap.
+  const double for_data = std::max(caps_.down / 2, caps_.down * (1 - kOtherShare) - control_rate);
   const double counted_inside = caps_.exempt_site ? stray_rate : intakes_.near.through();
+  const double used = (intakes_.far.through() + counted_inside) / for_data;
+  // A shortfall of a few packets is more likely the gauge's error.
+  const double unused_max = std::max(0.0, kUnusedSecondsMax - rate::kFilterPackets * rate::kPacketBytes / for_data);
+  unused_seconds_ = std::clamp(unused_seconds_ + (1 - used) * elapsed, 0.0, unused_max);
+  const double cap = for_data * (1 + unused_seconds_ / kMakeUpSeconds);
+  // What comes from outside feeds the whole site, so it has the first call on the cap.
   const double far_cap = std::max(cap / 2, cap - counted_inside);
   // The first guess at the link's rate may be far too low, and must not hold up the index.
   const double guess =

@@ -39,6 +39,7 @@ class Downlink {
   site::Sides<Time> gained_at_{kLongAgo, kLongAgo};
   std::uint64_t bytes_received_ = 0;
   double report_bytes_ = 0, report_rate_ = 0;  // before loss
+  double unused_seconds_ = 0;                  // of the cap
   Time updated_at_ = kLongAgo;
 };
 
