@@ -16,7 +16,8 @@ constexpr std::size_t kInFlightMax = 30'000;                // under half of the
 constexpr double kReadAheadSeconds = 0.3, kReadAheadBytesMax = 8e6;
 constexpr std::uint64_t kChildBlobBytesMax = 40 << 20;  // however little it needs of each blob
 constexpr int kRoundsMax = 4;                           // in one poll, so that input is read between them
-constexpr double kTurnsOwedMax = 32;                    // to a child that has taken less than its part
+// A child that has taken less than its part may catch up by so much. The others would take a longer wait for a stall.
+constexpr double kOwedSeconds = 0.03, kOwedPacketsMax = 32;
 
 bool listening(const Child& child, Time now) {
   const Duration lost_reports = from_seconds(rate::lost_report_seconds(child.feedback().loss.burstiness()));
@@ -268,7 +269,8 @@ Time Uploader::serve(Time now, Child& child) {
   child.drained = packets < most;
   double& turn = turn_[child.near];
   turn = std::max(turn, child.turn);
-  child.turn = std::max(child.turn, turn - kTurnsOwedMax) + packets / weight;
+  const double owed = kOwedSeconds * admission_.usable_rate(child.near) / rate::kPacketBytes;
+  child.turn = std::max(child.turn, turn - std::min(owed, kOwedPacketsMax)) + packets / weight;
   transmitter_.send(now, child);
   any_awaits_holdings_ |= child.drained && !std::ranges::all_of(child.uploads, has_blob);
   return child.drained ? kNever : now;
