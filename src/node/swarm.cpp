@@ -359,10 +359,18 @@ void Swarm::set_stage(const catalogue::Version& version, wire::Stage stage) {
 }
 
 bool Swarm::notify(Time now, const store::Notice& notice) {
-  if (!relay_ || std::holds_alternative<store::Passed>(notice) || std::holds_alternative<store::Remark>(notice))
-    return take(now, notice), true;
-  if (const auto* opened = std::get_if<store::Opened>(&notice)) hear(now, opened->head);
-  return false;
+  const auto concerns_a_relay =
+      Overloaded{[&](const store::Opened& opened) { return hear(now, opened.head), opened.head->withdrawn; },
+                 [&](const auto& about) {
+                   if constexpr (requires { about.version; }) {
+                     const catalogue::Version* version = catalogue_.find(about.version);
+                     return version != nullptr && version->head->withdrawn;
+                   }
+                   return !std::holds_alternative<store::Hung>(notice);
+                 }};
+  if (relay_ && !std::visit(concerns_a_relay, notice)) return false;
+  take(now, notice);
+  return true;
 }
 
 void Swarm::take(Time now, const store::Notice& notice) {

@@ -59,7 +59,7 @@ class Swarm final : wire::Transport, site::Outputs, assemble::Outputs, serve::Ou
   void set_records(Time now, trust::SharedRecords records, trust::Standing standing);
   // LAN discovery has found a peer.
   void add_nearby(const link::Address& address) { site_.add_nearby(address); }
-  // Returns false if the notice is of no concern: a relay takes only heads from its store.
+  // Returns false if the notice is of no concern: a relay takes only heads and withdrawals from its store.
   bool notify(Time now, const store::Notice& notice);
   // While it is paused, it fetches nothing and offers nothing.
   void steer(Time now, const site::Caps& caps, bool paused);

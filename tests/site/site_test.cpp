@@ -61,6 +61,7 @@ wire::Candidate first_named(const StubNeighbour& to) {
 
 std::vector<SiteMessage::Kind> besides_asks(const StubNeighbour& to) {
   std::vector<SiteMessage::Kind> kinds;
+  kinds.reserve(to.sent.size());
   for (const Bytes& message : to.sent) kinds.push_back(SiteMessage::parse({}, message).value().kind);
   std::erase(kinds, SiteMessage::Kind::ask);
   return kinds;
