@@ -103,6 +103,22 @@ TEST(SmallUp, HoldsForReportsAndStillLetsThePeerFetch) {
   EXPECT_GT(mbit_in(fleet, 3), 30);
 }
 
+// Children that wait too long for their turn give the source up, and each leaves one more segment unfinished.
+TEST(SmallUp, LetsASourcesChildrenFinishWhatTheyBegin) {
+  Scenario scenario = flat_fleet(1, 8, 4, 20, 20);
+  scenario.sites[0].labelled = false;
+  scenario.hosts[0].up_cap_mbit = 0.5;
+  constexpr double kSeeds = 3, kBytesThatArrive = 0.5e6 / 8 * 0.8 * 120;
+  double share = 0;
+  for (scenario.seed = 1; scenario.seed <= 3; ++scenario.seed) {
+    Simulation fleet(scenario);
+    ASSERT_TRUE(fleet.prime());
+    fleet.run_for(120s);
+    share += static_cast<double>(fleet.host(1).status().bundles.at(0).decoded_bytes) / kBytesThatArrive / kSeeds;
+  }
+  EXPECT_GT(share, 0.75);
+}
+
 // The most that a host sends in any 20 s of the next two minutes.
 double most_mbit_out(Simulation& fleet, std::uint32_t host) {
   std::vector<double> seconds(120);
