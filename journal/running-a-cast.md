@@ -62,3 +62,33 @@ Six of the ten passed their deadline, and four were stopped after 100 s of simul
 | Every member rests for 1,500 packets between reports | Over 10% slower with one odd member, probably in the last rounds. Only members that are far from done now do |
 
 We expected the sharing out of repairs to be what uneven crowds lose their time on. Mostly it is not: they lose it before a cast runs, or between two casts.
+
+## The second round
+
+[How a cast starts](starting-a-cast.md) has the cause of the unfinished fleets. Three more rules changed here.
+
+- **A crowd takes a first correction together, and keeps its packets.** Each member used to finish the older version if it was past half way. A caster could have
+  decided for all, but late members would then need the patch again. Changing over had been costly because it threw away every unfinished segment, which for a
+  lossy member is all that it has. Now a segment with the same hash keeps its packets, and one bundle's casts take turns. Seed 2021 went from over 3 to 1.82, and 2007 from 2.21 to 1.34,
+  with the new start too. Packets that are only on the disk are still lost.
+- **Under beacons the caster sends between the bursts.** A burst fills the channel's queue, which then drops the caster's next packets on their way to the access point.
+  Members of seed 2049 lost 34% for that reason, and this change took it from 2.42 to 2.01. The unicast lane then overran, since its least queue was always empty, so it steers by the mean.
+  Seed 2043 went from 2.56 to 2.12 and then 1.65. Goals of 20 and 40 ms for that queue, in place of 8, helped two fleets with a wired box by up to 13% and went both ways on five others.
+- **A gateway that hears far worse than its crowd resigns,** once in ten minutes.
+
+Seeds 3001 to 3100 were first run after the tuning. Four were then looked into, and no rule was changed for them. Each run had 330 s.
+
+| Fleets | Seeds | Median before | Median now | Worst now |
+|---|--:|--:|--:|--:|
+| Sources on the channel | 34 | 1.24 | 1.19 | 1.56 |
+| Fed through a wired box | 15 | 1.32 | 1.21 | 1.92 |
+| Fed through a laptop on the air | 18 | 1.52 | 1.31 | 1.66 |
+| Any of those with a correction | 12 | 1.85 | 1.41 | 1.87 |
+| Any of all those under beacons | 21 | 1.94 | 1.73 | 2.71 |
+| All | 100 | 1.45 | 1.30 | 2.71 |
+
+All finish. Before, five did not, and one more gave no result. Some got slower, such as 3097 under beacons, from 1.65 to 2.07.
+
+Both goals are still missed. Much of what remains is what the bound leaves out. Under beacons it counts 128 packets of 1,500 bytes where 124 of 1,152 fit, which alone is 1.34.
+It lets late members use the channel at no cost to each other, counts unicast from a source on the air as one crossing of the access point, and allows nothing for faults.
+Three faults are the program's. A wired box may not take over, which is the likely reason that seed 2035 is back at 2.13. The unicast lane often uses a tenth of its room. And a verdict that unicast keeps up, reached before the gateway has anything, can delay a cast by 9 s.

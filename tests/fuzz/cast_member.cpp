@@ -45,7 +45,7 @@ class Play final : public cast::Outputs {
     const std::uint8_t choice = in.u8();
     switch (choice % 8) {
       case 0:
-        choice < 128 ? hear(link::Kind::cast_tick, in.raw(in.u8() % 32)) : hear_probing(choice, in.raw(in.u8() % 64));
+        choice < 128 ? hear(link::Kind::cast_tick, in.raw(in.u8() % 32)) : hear_probing(choice, in.raw(in.u8() % 96));
         break;
       case 1:
         hear(link::Kind::cast_tick, cast::Tick{.stage = cast::Tick::Stage::running,
