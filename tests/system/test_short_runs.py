@@ -1,18 +1,10 @@
 """A peer that is told to stop carries on with its check."""
 
-import os
-from pathlib import Path
-
 import pytest
-from harness import wait_until, write_random
+from harness import write_random
 from mounted import mounted
 
 SIZE = 20_000_000
-
-
-def bytes_read(folder):
-    device = folder.stat().st_dev
-    return 512 * int(Path(f"/sys/dev/block/{os.major(device)}:{os.minor(device)}/stat").read_text().split()[2])
 
 
 @pytest.fixture
@@ -28,16 +20,15 @@ def installed(fleet, tmp_path):
         yield source, laptop
 
 
-def test_a_check_that_could_not_end_is_not_begun_again(installed, tmp_path):
+def test_a_check_that_could_not_end_is_not_begun_again(installed, barrier, tmp_path):
     source, laptop = installed
     source.stop()
     last, away = laptop.out / "maps/z", tmp_path / "drive/z"
     last.rename(away)
-    before = bytes_read(laptop.out)
     laptop.start().wait_for("discarded")  # it reads in order
     laptop.stop()
-    halfway = bytes_read(laptop.out)
-    assert halfway - before > SIZE
     away.rename(last)
-    laptop.start().wait_for("complete")
-    assert bytes_read(laptop.out) - halfway < SIZE
+    # To read this file, the peer would open it over ten times.
+    with barrier.before("close", (laptop.out / "maps/tiles").resolve(), skip=8):
+        laptop.start(env=barrier.env()).wait_for("complete")
+    assert (laptop.out / "maps/tiles").read_bytes() == (tmp_path / "tree/tiles").read_bytes()
