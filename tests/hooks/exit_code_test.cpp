@@ -40,7 +40,7 @@ class ExitCode : public testing::Test {
   bundle::SignedHead maps;
 };
 
-TEST_F(ExitCode, ALaptopThatFindsNobodySearchesForTenSeconds) {
+TEST_F(ExitCode, ALaptopThatFindsNobodySearchesBeforeItGivesUp) {
   laptop.start({.exits = true, .contacts = {&office}});
   ASSERT_EQ(fleet.exit_of(laptop), 0);
   office.kill();
