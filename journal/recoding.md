@@ -76,3 +76,28 @@ The last peer's seconds, by a segment's target size in groups. The default is in
 
 Longer segments waste less (0.3% at 20 groups, 1.6% at 2, on the flat fleet), and recoding hides most of their delay. But
 small jobs and sites do worse with them, so the defaults stay.
+
+## Over many hops
+
+`bench/hops 11-15 --set bundle.mb=64`: means of five fresh seeds. Each hop has 20 Mbit/s and loses 30%. With round trips of 600 ms:
+
+| last peer / bound, by hops         | 1    | 2    | 4    | 6    | 8    | 12   |
+| ---------------------------------- | ---- | ---- | ---- | ---- | ---- | ---- |
+| whole segments, disjoint groups    | 1.19 | 1.35 | 1.66 | 1.92 | 2.22 | 2.79 |
+| whole segments, overlapping groups | 1.12 | 1.26 | 1.50 | 1.73 | 1.98 | 2.41 |
+| recoding, disjoint groups          | 1.19 | 1.23 | 1.29 | 1.36 | 1.43 | 1.55 |
+| recoding, overlapping groups       | 1.12 | 1.18 | 1.23 | 1.29 | 1.35 | 1.49 |
+
+With round trips of 16 ms:
+
+| last peer / bound, by hops         | 1    | 2    | 4    | 6    | 8    | 12   |
+| ---------------------------------- | ---- | ---- | ---- | ---- | ---- | ---- |
+| whole segments, disjoint groups    | 1.09 | 1.13 | 1.21 | 1.29 | 1.37 | 1.51 |
+| whole segments, overlapping groups | 1.07 | 1.11 | 1.19 | 1.26 | 1.34 | 1.48 |
+| recoding, disjoint groups          | 1.09 | 1.11 | 1.12 | 1.13 | 1.13 | 1.14 |
+| recoding, overlapping groups       | 1.07 | 1.09 | 1.12 | 1.13 | 1.14 | 1.15 |
+
+- **Recoding sets what each further hop costs:** 1.2 s against 4.3 by satellite, and 0.3 s against 1.4 by radio. Over one hop it gains nothing.
+- **Overlap gains about the same at any depth:** 4 to 6% by satellite, where each round of topping up is dear. At 16 ms it gains
+  2% over one or two hops, and beyond that nothing that these runs show. We had expected its gain to add up hop by hop. It
+  does only without recoding, where each hop must wait for its own last packets.
