@@ -94,7 +94,8 @@ We had expected the cap to win, since it gives away only spare time. But each pe
 | The store's threads | 0.4 | 1.4 | 1.15 | |
 
 The first four rows and the store come to 7.2 on `weak`, which leaves 0.4 for coding and the protocol. On that machine, 1.30 needs fewer and longer datagrams or a cheaper hash.
-On `hangar` the cast goes at the median member's pace, so the slowest overflows its socket and is mended afterwards.
+On `hangar` the cast goes at the median member's pace, so the slowest overflows its socket and is mended afterwards. On cores that other work
+crowded, the median laptop took 1.21 times the bound and the last 3.6. A member that overflows is left short in every segment, which it must log and recall. Dropping whole segments is the next thing to try.
 
 ## Tried or weighed, and not kept
 
@@ -111,4 +112,5 @@ On `hangar` the cast goes at the median member's pace, so the slowest overflows 
 | Groups of 16+4 | Not built. A group's luck would vary more against its overlap, and [less overlap](segment-length.md) doubled a cast's waste |
 
 The first rule for logging bounded only the number of unsaved packets. A stuck piece could then stay unsaved for good, and a power cut cost a one-way
-broadcast a whole round. So a piece waits only if it is also about to finish.
+broadcast a whole round. So a piece waits only if it is also about to finish. Pieces under 3 s old wait in any case, so at worst a crash now costs about
+eight seconds of packets where it cost four.
