@@ -32,7 +32,7 @@ at the same time needed none.
   waits until those are in, and the fleet file says how many replacements to expect.
 - **That a cast's key could go to any member.** One that had not heard would pass it to the thief, so it goes only between equal records. Then 21 of 60 seeds hung: a peer that heard a call held
   its unicast back for a key that never came. Calls are now sealed under the records' hash too. That cured the hearers. Seeds in which the only holder was a program that never took any records still hung,
-  for a cause that was not found. An honest peer always takes them, so the suite's thieves now change their programs only at the theft.
+  and I took that form out of the suite. That was wrong: [the wait had no end](changed-tests.md#the-thieves-that-ignore-the-records). It has one now, and the form is back.
 - **That a waiting machine should have no part in the verdict.** A laptop that was wiped after a revocation waited, and its old identity still counted as off and complete: a false go.
 - **That a head could name the number of retired keys.** The fuzzer merged two replacements of one key. The count stayed, the policy went, and its versions were never covered again.
 - **That files should be written before the fleet is told.** A full disk would then stop a revocation, and a crash could leave a fleet file that named a decision which nobody had.

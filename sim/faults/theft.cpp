@@ -22,6 +22,9 @@ using records::TrustFile;
 // enrolled at the end, and the accomplice is a new identity with the stolen laptop's fleet file.
 enum Part : std::uint32_t { kOffice, kBranch, kStolen, kSecondStolen, kSleeper, kNewcomer, kAccomplice, kParts };
 constexpr std::array kThieves{kStolen, kSecondStolen, kAccomplice};
+// Since when the thieves ignore the records. The first may be a version's only holder, and call for a cast whose key it
+// gives to nobody. The second has all that a member knew.
+enum class Heedless : std::uint8_t { from_the_start, from_the_theft };
 
 constexpr std::size_t kSealHeaderBytes = link::kOverheadBytes - crypto::kTagBytes;
 constexpr Duration kSaveEvery = 700ms;  // so a crash can come between hearing records and saving them
@@ -56,14 +59,15 @@ class Theft final : Tap {
     }
   }
 
-  void run(bool key_is_stolen) {
+  void run(bool key_is_stolen, Heedless heedless) {
+    if (heedless == Heedless::from_the_start) change_programs();
     begin();
     if (random_.chance(0.5)) {  // so that the thief has a join key too
       revoke(kOffice, crypto::public_key(draw_secret()));
       fleet_.host(kAccomplice).config.papers.join = join_;
     }
     if (key_is_stolen) misuse_key();
-    change_programs();
+    if (heedless == Heedless::from_the_theft) change_programs();
     upset();
     start(kAccomplice);
     if (key_is_stolen) replace_key();
@@ -126,8 +130,12 @@ class Theft final : Tap {
   }
 
   void await_records() {
-    await([&](const Host& host) { return host.status().trust->summary() == records_of(kOffice)->summary(); },
-          "the same records as the office");
+    await(
+        [&](const Host& host) {
+          return (programs_changed_ && std::ranges::count(kThieves, host.index()) > 0) ||
+                 host.status().trust->summary() == records_of(kOffice)->summary();
+        },
+        "the same records as the office");
   }
 
   // ---- What the program around a peer does ----
@@ -327,7 +335,9 @@ bool run_theft(std::uint64_t seed, const SeedOptions& options, SeedOutcome& outc
   const bool key_is_stolen = std::ranges::count(options.only, "stolen_key") > 0;
   if (!key_is_stolen && std::ranges::count(options.only, "revocation") == 0) return false;
   ++outcome.struck[key_is_stolen ? "stolen_key" : "revocation"];
-  Theft(seed, options, outcome).run(key_is_stolen);
+  for (const Heedless heedless : {Heedless::from_the_start, Heedless::from_the_theft}) {
+    if (outcome.violations.empty()) Theft(seed, options, outcome).run(key_is_stolen, heedless);
+  }
   return true;
 }
 
