@@ -441,3 +441,49 @@ A model that had written none of the changes read them. These tests are weaker t
 
 The fault suite's check that saved packets are recalled first now leaves out a broadcast's, which are logged unread. At first it also left out their check against held
 segments. The reader caught that.
+
+## From 07fa88a to 5b0ab78
+
+The verdicts are model-labelled, by a model that wrote none of the changes. It read every changed line of an existing test, and the later edits of
+tests that were new in this span. It ran only the thefts. Nobody else has checked what it restored.
+
+### The thieves that ignore the records
+
+In `revocation` and `stolen_key`, the thieves' programs first ignored the trust records from the start. After that failed, ca9437b1 let them do so only from the theft on.
+**The test was right, and the product wrong.** Such a program still serves by unicast, and nobody has revoked it yet. It calls for a cast, but gives the key
+to nobody, since it sees no neighbour with its own records. Each call renewed the honest peers' wait for that cast, so they never asked for unicast.
+c5169c0a, which was made without this test, ends that wait after 10 s.
+
+| `stolen_key`, seeds 1 to 20 | From the start | From the theft on |
+|---|---|---|
+| ca9437b1, and the commit before c5169c0a | Seeds 1 and 14 stall for the whole 15 minutes | Not run |
+| c5169c0a | All pass | Not run |
+| A later source, with that limit at an hour | Seeds 1 and 14 stall | All pass |
+
+Restored: each seed now runs in both forms, since only the later one makes sure that a thief has a member's records. The last row is the mutant `awaited-cast` of `scripts/teeth`.
+
+### The other fault tests
+
+`tests/audit` is untouched. No existing limit, workload, timing, seed or line of the baseline changed in `sim/faults` or `sim/matrix`.
+
+| Change | Verdict |
+|---|---|
+| `clean_stop`, `short_runs`, the thefts, relays and broadcasts arise only when named | As strict: the mixed seeds draw what they drew. But no mixed seed has a clean stop, so a kept verdict meets few other faults |
+| A kept verdict need not have counted at the last stop, once that machine's records were harmed | A new check, whose excuse lasts for the rest of the seed |
+| A relay that stores nothing need not finish | Demanded |
+| Three mutants in `scheduling.toml` | They follow the code. Read only |
+
+### Other tests
+
+| Change | Verdict |
+|---|---|
+| `Causes.ACampWaitsForTheThinLinkOfItsGateway` asks for the right cause at 14 of 20 looks, not at its one look (b54e7adc) | **Loosened** in what it promises: the view may name another cause three times in ten. It is harder to pass by luck |
+| The system test of an impostor with a member's name was deleted (73459296) | **Weaker.** `known_machines_test.cpp` has the rule, but no longer shows that `admit` finds out who answers |
+| The resumed check counts a file's closes, not the disk's reads (fd9cd717) | Slightly weaker: it no longer shows that the first run read the file, and would miss a second reading through one descriptor |
+| Two unlabelled peers 20 ms away made a site, and now it takes three | Changed with the product, for chains of relays. Both cases are asserted |
+| A source refuses a second copy once one first copy is under way, not two | Changed with the product. It still checks both sides of the rule |
+| A laptop that finds nobody exits after 15 s, not 10 | Changed with the product, so that `ACrowd.WaitsForABusyPublisher` passes unchanged. The test reads the product's constant, so it pins no time |
+| `Schedule` may ask to look for hung jobs sooner, and again after a hang | Accepted: it now looks for progress. The hang is still named at 10 s and not at 9 |
+| `site_test.cpp` lets a peer ask outsiders for nearer ones | Demanded. Every other message is still forbidden there |
+| A path between two teams of a region loses packets on both links | A harsher network |
+| Renamings, `via`, the fleet file's later format, commands of two words, the fuzzers | As strict |
