@@ -114,9 +114,12 @@ std::vector<Wishes::Holder> Wishes::holders(const assemble::Assembly& assembly) 
   std::vector<Holder> all;
   for (const fetch::Parent& parent : peer_.fetcher.parents()) {
     const bool on_side = on_lan ? parent.near || peer_.site.is_doubtful(parent.connection()) : !parent.near;
-    const fetch::Offer* offer = on_side ? parent.packed_offer(assembly.head.id()) : nullptr;
+    // One whose unicast stalls may be spending all of its uplink on a cast in another LAN.
+    const bool answers = parent.reliability.dependable() ||
+                         (!parent.reliability.shunned() && parent.remote().unanswered_since == kNever);
+    const fetch::Offer* offer = on_side && answers ? parent.offers.find(assembly.head.id()) : nullptr;
     const link::Remote& remote = parent.remote();
-    if (offer == nullptr || offer->stage == wire::Stage::head) continue;
+    if (offer == nullptr || offer->only_plain || offer->stage == wire::Stage::head) continue;
     if (remote.id == silent_ && remote.heard_at < silent_at_) continue;
     // A neighbour's holdings are known only a round trip after its greeting, which is too long to wait.
     const bool may_cast = !assembly.blobs || (on_lan && peer_.site.is_candidate(remote.id));
@@ -124,8 +127,8 @@ std::vector<Wishes::Holder> Wishes::holders(const assemble::Assembly& assembly) 
   }
   std::ranges::sort(all, std::greater{}, [&](const Holder& holder) {
     const link::PeerId& id = holder.parent->remote().id;
-    return std::tuple(holder.parent->near, holder.offer->whole(), peer_.site.is_leader(id),
-                      holder.offer->marks[wire::Mark::held].count(), id);
+    return std::tuple(holder.parent->reliability.dependable(), holder.parent->near, holder.offer->whole(),
+                      peer_.site.is_leader(id), holder.offer->marks[wire::Mark::held].count(), id);
   });
   return all;
 }
