@@ -5,6 +5,8 @@
 namespace kestrel::rate {
 namespace {
 
+constexpr double kThinLink = 100 * kPacketBytes;
+
 // A bucket holds this much, to ride out the loop's rest and the wait for a turn.
 double depth_for(double burst, double rate) { return std::max(1.5 * burst, burst + 0.006) * rate; }
 
@@ -41,9 +43,11 @@ void Outlet::on_feedback(Time now, FlowId id, Outflow& flow, Path& path, const F
   flow.queue_ = own_queue;
   // Beside TCP a receiver puts up with a full queue and its drops, so that flow says nothing of this link.
   const bool excused = feedback.competing && feedback.loss.share < kRivalLossMax;
+  // One batch makes a long queue on a very thin link, even if that has room.
+  const bool thin = (sample.link > 0 ? sample.link : feedback.grant) < kThinLink;
   gauge_.add(now, id,
              {*sample.anchor, excused ? Counts{} : fresh, excused ? kUnlimited : own_queue, sample.link,
-              flow.packet_bytes_, path.rtt_min(), feedback.patience, false, feedback.has_room && !excused});
+              flow.packet_bytes_, path.rtt_min(), feedback.patience, false, feedback.has_room && !excused && !thin});
   if (excused) {
     controller_.vouch_for(feedback.grant);
     path.lengthen(path.outbound, queue);  // in case the receiver finds that it is the path's own delay
