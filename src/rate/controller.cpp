@@ -57,7 +57,7 @@ void Controller::enter(State state) {
 // ---- Steering by the queue ----
 
 void Controller::start(bool wanted) {
-  ramp_.update(latest_, binding_, empty() || (end_ == End::uplink && latest_.jittery && latest_.queue < target()));
+  ramp_.update(latest_, binding_, empty());
   capacity_ = ramp_.capacity();
   rate_ = ramp_.rate();
   if (latest_.queue <= 2 * target()) empty_at_ = clock_;

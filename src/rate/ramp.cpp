@@ -12,7 +12,9 @@ void Ramp::update(const Reading& reading, bool binding, bool empty) {
   double link = reading.link == 0                                                  ? opening_
                 : reading.jittery || (end_ == End::uplink && reading.through == 0) ? reading.link_median
                                                                                    : reading.link;
-  if (reading.jittery && end_ == End::uplink && reading.link > 0) link *= kJitterHides;
+  constexpr double kLongRoundTrip = 0.2;  // with a shorter one, growing costs less than the risk of a flood
+  const bool bold = end_ == End::uplink && reading.round_trip > kLongRoundTrip;
+  if (bold && reading.jittery && reading.link > 0) link *= kJitterHides;
   if (!empty) {
     idle_rounds_ = 0;
   } else if (binding && reading.through > 0.93 * capacity_ && capacity_ >= link) {
