@@ -95,7 +95,7 @@ void Intake::measure(Time now, std::span<const Flow> flows) {
     // Yielding to the queue that a busy sender keeps would only leave this share of it to others.
     const Reading& link = gauge_.reading();
     const bool room = (link.spaced() && !link.jittery && !link.filled()) ||
-                      (link.queued_before > kQueuedShare && link.through < kNearPeak * carried_peak_);
+                      (link.jittery && link.queued_before > kQueuedShare && link.through < kNearPeak * carried_peak_);
     if (in->sender_queues_ && room) queue = std::max(0.0, queue - kTargetMax);
     gauge_.add(now, id,
                {*sample.anchor, fresh, queue, sample.link, in->packet_bytes_, path->rtt_min(), in->meter_.patience(),
