@@ -96,13 +96,14 @@ void Membership::fill(Time now, Tally tally) {
   const Aim wanted = aim(now);
   const Tally expected = dial_spares(now, tally, wanted);
   const bool affords = affords_dial(now), has_site = neighbours_.tally_by_distance(now).near > 0;
-  const bool too_few = affords && (expected.total() < wanted.total || expected.far < wanted.sides.far);
+  const bool mateless = !site_.empty() && expected.near == 0 && unanswered_asks_ < kEagerAsks;
+  const bool too_few = (affords || mateless) && (expected.total() < wanted.total || expected.far < wanted.sides.far);
   const bool too_few_near = (affords || has_site) && tally.near > 0 && expected.near < wanted.sides.near;
   if (!too_few && !too_few_near) return;
   // More long shots are of no use to a peer whose dials all fail.
   const bool in_vain = dialler_.has_spares() && dialler_.fails_often() && access() != Access::closed;
   // Over many lossy hops, most asks or their answers are lost.
-  const bool unheard = tally.total() < kFarMin && !dialler_.has_spares() && unanswered_asks_ < kEagerAsks;
+  const bool unheard = (mateless || tally.total() < kFarMin) && !dialler_.has_spares() && unanswered_asks_ < kEagerAsks;
   if (ask_.fire(now, unheard ? kEagerAskGap : kQuietGap, random_) && !in_vain) ask_for_peers(now, !too_few);
   review_at_ = std::min(review_at_, ask_.due());
 }
@@ -135,7 +136,9 @@ Tally Membership::dial_spares(Time now, Tally tally, Aim wanted) {
   const std::size_t near_dials_max = kNearDialsMax + (tally.near == 0 ? 0 : tally.near / 3 + closest / kRttPerNearDial);
   const auto dial = [&](bool near) {
     if (near && expected.near >= tally.near + near_dials_max) return false;
-    if (!(near && has_site) && !affords_dial(now)) return false;
+    // However thin its link seems, one member of its site could spare it all the rest.
+    const bool first_mate = near && !site_.empty() && expected.near == 0;
+    if (!(near && has_site) && !first_mate && !affords_dial(now)) return false;
     const std::size_t limit = near || post_ == Post::gateway ? kLimit : kFull;
     // Without a label, a full peer cannot tell that a caller is of its own site.
     const bool unlabelled_mate = near && has_site && site_.empty() && expected.near < kTooFew;
