@@ -39,8 +39,12 @@ bool Announcer::owes_marks(const Listener& listener, const Told& told, const ass
 }
 
 wire::Way Announcer::way_for(const Listener& listener, const Told& told, const assemble::Assembly& assembly) const {
-  if (!way_of_ || !listener.neighbour->wants_news()) return told.way;
-  return listener.redirected && assembly.lacking() ? wire::Way{} : way_of_(assembly.slot);
+  const bool wants_news = listener.neighbour->wants_news();
+  if (!way_of_ || (!wants_news && told.way.rate == 0)) return told.way;
+  const wire::Way way = listener.redirected && assembly.lacking() ? wire::Way{} : way_of_(assembly.slot);
+  // It may have stopped the news only because of where this peer seemed to be.
+  const bool moved = way.delay < told.way.delay || way.relay_delay < told.way.relay_delay;
+  return wants_news || moved ? way : told.way;
 }
 
 bool Announcer::has_news(link::ConnectionId connection) const {
