@@ -23,6 +23,7 @@ constexpr Duration kMeasureEvery = 2s, kPingAfter = 250ms, kSilentAfter = 1500ms
 constexpr Duration kScoutGapFirst = 20s;
 constexpr double kScoutBytesMin = 1e6;  // still to fetch. With less, scouting would cost too much
 constexpr double kRoom = 1.5;           // times this peer's rate, that a relay must promise if it is to do without help
+constexpr double kStarvedShare = 0.33;  // of the path from a relay. One that gets less is looked past at once
 constexpr double kUsualParents = 3;
 constexpr Duration kCrowdedLasts = 3s, kBacklogLasts = 20s;
 
@@ -300,7 +301,11 @@ void Hops::scout(Time now, const View& view, const Holders& holders) {
   const bool behind = std::ranges::any_of(holders, [](const Holder& holder) {
     return holder.offer->role == Role::relay && holder.offer->relaying.backlog;
   });
-  if ((!behind && now - relayed_since_ < patience()) || now - scouted_at_ < scout_gap_) return;
+  const bool starves = std::ranges::any_of(holders, [](const Holder& holder) {
+    return holder.offer->role == Role::relay && is_measured(*holder.parent) &&
+           holder.offer->way.rate < kStarvedShare * width_of(*holder.parent);
+  });
+  if ((!behind && !starves && now - relayed_since_ < patience()) || now - scouted_at_ < scout_gap_) return;
   if (static_cast<double>(view.assembly.bytes_to_fetch()) < kScoutBytesMin) return;
   // Of all the peers behind one relay, about one looks past it at a time.
   const auto mates = std::ranges::count_if(holders, [&](const Holder& holder) {
