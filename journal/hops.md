@@ -45,6 +45,10 @@ five such cores took over 4. That was probably because strained boxes serve only
 - **The box wins the election.** A probe measures the thinner of two links, so a box and its laptops tie. Only its loss sets it apart.
 - **A gateway's death costs 1.5 s.** A cast's takeover missed 3 s on 4 to 8 seeds of 12. Scores that had fallen came back from others' lists, and
   pushed out the member that was watching. They are now remembered. That was traced and confirmed on one seed.
+- **A peer that is passed over needs no news.** One that had first measured through a queue could then never correct its place, and its siblings
+  fetched nothing from it. The worst of 60 seeds of `hops/no_box` went from 1.55 to 1.11.
+- **A proof of being wired is final.** Under a cast, a laptop sometimes got one by luck, and the box then never tried. A longer proof now overturns it.
+  With laptops that lose nothing, 2 seeds of 16 took over 2.2 before. The worst of 32 now takes 1.71, and the median 1.22.
 
 A relay behind a thin link of its own is passed too seldom. Passing it whenever it has a backlog took nested 105 and 111 from 1.86 and 1.87
 to 1.48 and 1.62, but the coast's link then carried 1.9 copies in one of two runs. Passing it only on a measurement gained little. Neither was kept.

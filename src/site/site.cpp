@@ -173,8 +173,7 @@ void Site::on_heard(Time now, const link::Address& address, ByteView word) {
   lists_heard_until_ = now + kPatience;
   if (!wire::has(flags, 0)) return;
   caster_heard_at_ = now;
-  caster_wired_ = wire::has(flags, 1);
-  if (!caster_wired_) standby_.on_gateway(now, rtt, rtt_min, loss_gap);
+  standby_.on_gateway(now, rtt, rtt_min, loss_gap, wire::has(flags, 1));
 }
 
 wire::Neighbour* Site::closest_outsider(Time since) const {
@@ -204,7 +203,7 @@ bool Site::defers_to_caster(Time now, const Demand& demand) {
   lists_heard_until_ = now + kPatience;
   wire::Neighbour* outsider = wanting_ ? closest_outsider(kLongAgo) : nullptr;
   if (outsider != nullptr) standby_.review(now, *outsider);
-  if (wanting_ && !caster_wired_ && !leads() && standby_.claims_office(now)) election_.win();
+  if (wanting_ && !leads() && standby_.claims_office(now)) election_.win();
   return !standby_.is_wired();
 }
 

@@ -179,7 +179,7 @@ class Site {
   wire::Neighbour::Hearing hearing_;  // of the members, lately
   double uplink_ = 0, uplink_probed_ = 0;
   int uplink_probes_ = 0;
-  bool checking_gateway_ = false, lacking_ = false, defers_ = false, caster_wired_ = false;
+  bool checking_gateway_ = false, lacking_ = false, defers_ = false;
   std::optional<Casting> casting_;
   Time fed_inside_since_ = kNever, fed_inside_at_ = kLongAgo;
   Time polled_at_ = kLongAgo, gossiped_at_ = kLongAgo, answered_at_ = kLongAgo;

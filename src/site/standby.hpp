@@ -11,9 +11,10 @@ namespace kestrel::site {
 class Standby {
  public:
   // The gateway's round trip to the outside: at present, and at its shortest.
-  // `loss_gap` is as in Casting.
-  void on_gateway(Time now, Duration rtt, Duration rtt_min, double loss_gap) {
-    told_at_ = now, rtt_ = rtt, rtt_min_ = rtt_min, loss_gap_ = loss_gap;
+  // `loss_gap` is as in Casting. Its own proof that it is `wired` may have been luck, so a longer one overturns that.
+  void on_gateway(Time now, Duration rtt, Duration rtt_min, double loss_gap, bool wired) {
+    told_at_ = now, rtt_ = rtt, rtt_min_ = rtt_min, loss_gap_ = wired ? 0 : loss_gap;
+    passes_needed_ = wired ? kPassesAgainstWired : kPasses;
   }
   // Call often while this member follows the gateway's cast.
   void review(Time now, wire::Neighbour& outsider);
@@ -21,10 +22,10 @@ class Standby {
   void add_hearing(const wire::Neighbour::Hearing& more);
   // Whether it should take the job now. That is so ever more seldom, in case several have the proof.
   bool claims_office(Time now);
-  [[nodiscard]] bool is_wired() const { return passes_ == kPasses; }
+  [[nodiscard]] bool is_wired() const { return passes_ >= passes_needed_; }
 
  private:
-  static constexpr int kPasses = 6;  // in a row
+  static constexpr int kPasses = 6, kPassesAgainstWired = 18;  // in a row
 
   Time told_at_ = kLongAgo, asked_at_ = kNever, due_ = kLongAgo;
   Duration rtt_{}, rtt_min_{}, pause_ = 1s;
@@ -32,7 +33,7 @@ class Standby {
   Duration claim_gap_ = 2s;
   wire::Neighbour::Hearing streak_;
   double loss_gap_ = 0;
-  int passes_ = 0;
+  int passes_ = 0, passes_needed_ = kPasses;
 };
 
 }  // namespace kestrel::site
