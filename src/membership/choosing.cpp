@@ -96,7 +96,7 @@ void Membership::fill(Time now, Tally tally) {
   const Aim wanted = aim(now);
   const Tally expected = dial_spares(now, tally, wanted);
   const bool affords = affords_dial(now), has_site = neighbours_.tally_by_distance(now).near > 0;
-  const bool mateless = !site_.empty() && expected.near == 0 && unanswered_asks_ < kEagerAsks;
+  const bool mateless = !site_.empty() && expected.near == 0 && now >= settled_at_ && unanswered_asks_ < kEagerAsks;
   const bool too_few = (affords || mateless) && (expected.total() < wanted.total || expected.far < wanted.sides.far);
   const bool too_few_near = (affords || has_site) && tally.near > 0 && expected.near < wanted.sides.near;
   if (!too_few && !too_few_near) return;
@@ -137,7 +137,7 @@ Tally Membership::dial_spares(Time now, Tally tally, Aim wanted) {
   const auto dial = [&](bool near) {
     if (near && expected.near >= tally.near + near_dials_max) return false;
     // However thin its link seems, one member of its site could spare it all the rest.
-    const bool first_mate = near && !site_.empty() && expected.near == 0;
+    const bool first_mate = near && !site_.empty() && expected.near == 0 && now >= settled_at_;
     if (!(near && has_site) && !first_mate && !affords_dial(now)) return false;
     const std::size_t limit = near || post_ == Post::gateway ? kLimit : kFull;
     // Without a label, a full peer cannot tell that a caller is of its own site.
