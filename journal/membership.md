@@ -56,3 +56,10 @@ With 800 peers, 600 of them in one site, some peers ended with 4 neighbours outs
   eight refusals, and a labelled peer refuses outsiders beyond 36.
 - Peers that were full took callers from their site only up to their own share of 21, so the site's last members found no
   room. They now take 27.
+
+## News waited for a whole transfer
+
+With 60 laptops at a publisher on 64 kbit/s, one or two never heard of a new bundle, on 7 seeds of 12. We first guessed that
+their search was too short, and then that they had been sent only to each other. Neither change helped, and both are gone.
+A trace showed them connected to the publisher. Its greeting had room for one head, and news waited for an allowance that
+stayed in debt. Now one message of news goes every 1.5 s whatever the allowance, and all 12 seeds pass.

@@ -12,7 +12,7 @@ namespace kestrel::hooks {
 // census/witnesses.hpp). The timers only say when to stop waiting for one.
 class FinishLine {
  public:
-  static constexpr Duration kSearchFor = 15s;  // for a witness
+  static constexpr Duration kSearchFor = 10s;  // for a witness
   static constexpr Duration kAwaitFor = 2min;  // for the word or the heads of one that is connected
 
   // The peer may call a publication ignored only because it has not read of a later one, so that needs the word of a

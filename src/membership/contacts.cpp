@@ -6,6 +6,8 @@
 namespace kestrel::membership {
 namespace {
 
+// Reports to children can keep the allowance in debt for a whole transfer, and news must not wait that long.
+constexpr Duration kNewsGapMax = 1500ms;
 constexpr Duration kSilentTime = 5s, kUnheardTime = 35s;
 constexpr Duration kQuietSilentTime = 15s, kQuietUnheardTime = 105s;  // to replace a lifeline costs more than to wait
 // A newcomer can do nothing until it has heard of other peers, so those copies do not wait for a receipt.
@@ -172,12 +174,14 @@ Time Contacts::poll(Time now) {
       send(now, entry, std::move(gossip));
     }
   }
-  for (; !news_queue_.empty() && allowance_.may_borrow(now); news_queue_.pop_front()) {
+  for (; !news_queue_.empty() && (allowance_.may_borrow(now) || now >= news_due_); news_queue_.pop_front()) {
     const auto found = entries_.find(news_queue_.front());
     if (found == entries_.end()) continue;
     Entry& entry = found->second;
     entry.queued = false;
-    if (is_owed_news(entry) || entry.news_sent > entry.news_confirmed) send_news(now, entry);
+    if (!is_owed_news(entry) && entry.news_sent == entry.news_confirmed) continue;
+    send_news(now, entry);
+    news_due_ = now + kNewsGapMax;
   }
   return std::min(timers_.empty() ? kNever : timers_.begin()->first,
                   news_queue_.empty() ? kNever : now + kAllowanceWait);

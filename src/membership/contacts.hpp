@@ -108,6 +108,7 @@ class Contacts {
   std::unordered_map<ShortId, link::ConnectionId> by_id_;
   std::set<std::pair<Time, link::ConnectionId>> timers_;
   std::deque<link::ConnectionId> news_queue_;  // served as the allowance permits
+  Time news_due_ = kLongAgo;                   // even if it does not
   std::uint64_t news_end_ = 0;
 };
 
