@@ -1,4 +1,5 @@
-// How often news may cause a look at all bundles. News comes for each bundle, so without this the cost would be squared.
+// How often news may cause a look at all bundles. News comes for each bundle, so without this the cost would be
+// squared.
 #pragma once
 
 #include "base/time.hpp"
