@@ -161,6 +161,16 @@ void Contacts::send(Time now, Entry& entry, Gossip gossip) {
   entry.gap = std::min(2 * entry.gap, std::max(kGapMax, 2 * contact.remote->rtt));
 }
 
+bool Contacts::put_unaware_first() {
+  const auto found = std::ranges::find_if(news_queue_, [&](link::ConnectionId id) {
+    const auto entry = entries_.find(id);
+    return entry != entries_.end() && is_owed_news(entry->second) && entry->second.contact.theirs.need == Need::none;
+  });
+  if (found == news_queue_.end()) return false;
+  std::iter_swap(news_queue_.begin(), found);
+  return true;
+}
+
 Time Contacts::poll(Time now) {
   while (!timers_.empty() && timers_.begin()->first <= now) {
     Entry& entry = entries_.at(timers_.begin()->second);
@@ -174,14 +184,15 @@ Time Contacts::poll(Time now) {
       send(now, entry, std::move(gossip));
     }
   }
-  for (; !news_queue_.empty() && (allowance_.may_borrow(now) || now >= news_due_); news_queue_.pop_front()) {
+  bool is_excused = now >= news_due_ && put_unaware_first();
+  if (now >= news_due_) news_due_ = now + kNewsGapMax;
+  for (; !news_queue_.empty() && (std::exchange(is_excused, false) || allowance_.may_borrow(now));
+       news_queue_.pop_front()) {
     const auto found = entries_.find(news_queue_.front());
     if (found == entries_.end()) continue;
     Entry& entry = found->second;
     entry.queued = false;
-    if (!is_owed_news(entry) && entry.news_sent == entry.news_confirmed) continue;
-    send_news(now, entry);
-    news_due_ = now + kNewsGapMax;
+    if (is_owed_news(entry) || entry.news_sent > entry.news_confirmed) send_news(now, entry);
   }
   return std::min(timers_.empty() ? kNever : timers_.begin()->first,
                   news_queue_.empty() ? kNever : now + kAllowanceWait);

@@ -97,6 +97,8 @@ class Contacts {
   [[nodiscard]] bool is_owed_news(const Entry& entry) const;
   void queue(Entry& entry);
   void begin(Time now, Entry& entry);
+  // One that needs nothing, and so may have missed a version. Returns false if there is none.
+  bool put_unaware_first();
   void send_news(Time now, Entry& entry);
   void send(Time now, Entry& entry, Gossip gossip);
   void set_timer(Entry& entry, Time at);
