@@ -8,7 +8,7 @@ constexpr double kIdleRate = 8;         // and for the pings of each neighbour
 constexpr double kOverLinkRate = 1.05;  // at the start, so that a thin link is not sent a fast one's first burst
 constexpr double kPageRate = 7 * rate::kPacketBytes;  // for each packet: enough for a page to fit the opening burst
 // Parents fall short of their grants now and then, and never pass them. So what is left of a cap is slowly made up.
-constexpr double kUnusedSecondsMax = 0.15, kMakeUpSeconds = 10;
+constexpr double kUnusedSecondsMax = 0.3, kMakeUpSeconds = 10;
 
 }  // namespace
 

@@ -305,7 +305,10 @@ void Hops::scout(Time now, const View& view, const Holders& holders) {
     return holder.offer->role == Role::relay && is_measured(*holder.parent) &&
            holder.offer->way.rate < kStarvedShare * width_of(*holder.parent);
   });
-  if ((!behind && !starves && now - relayed_since_ < patience()) || now - scouted_at_ < scout_gap_) return;
+  // The last request may have been for too few packets to show anything.
+  const Duration gap =
+      behind && !is_measured(*next->parent) ? std::min(scout_gap_, std::max(patience(), scout_gap_ / 16)) : scout_gap_;
+  if ((!behind && !starves && now - relayed_since_ < patience()) || now - scouted_at_ < gap) return;
   if (static_cast<double>(view.assembly.bytes_to_fetch()) < kScoutBytesMin) return;
   // Of all the peers behind one relay, about one looks past it at a time.
   const auto mates = std::ranges::count_if(holders, [&](const Holder& holder) {
