@@ -233,8 +233,8 @@ void Controller::revise_cut() {
 void Controller::watch_shortfall() {
   const auto share = overflow_.by_shortfall(latest_.through / kPacketBytes);
   if (!share) return;
-  // Loss that comes with the link far from full is likely its own.
-  const bool idle = state_ != State::start && latest_.sent < capacity_ / 2 && !ceiling_.stands();
+  // Loss that comes with the link far from full is likely its own. A start's capacity is only a hope.
+  const bool idle = latest_.sent < (state_ == State::start ? carried_peak_ : capacity_) / 2 && !ceiling_.stands();
   if (idle && overflow_.expect_less()) return;
   trial_ = Trial{capacity_, target_, state_ == State::start};
   cut(*share);
