@@ -26,9 +26,9 @@ class Source : public testing::Test, protected assemble::testing::Workbench, Out
   }
 
   void submit(store::Request request) override { Workbench::submit(std::move(request)); }
-  void request(std::size_t child, std::vector<wire::Request> requests) {
+  void request(std::size_t child, std::vector<wire::Request> requests, double grant = 1e6) {
     wire::Report report{.relayed = child != kAlone,
-                        .feedback = rate::Feedback{.grant = 1e6, .loss = {0, 1}},
+                        .feedback = rate::Feedback{.grant = grant, .loss = {0, 1}},
                         .requests = std::move(requests)};
     uploader.on_report(now, children.at(child).id, report);
     uploader.poll(now += 20ms);
@@ -70,6 +70,12 @@ TEST_F(Source, RefusesASecondCopyOnlyWhileFirstCopiesFillItsUplink) {
   request(0, {});
   ASSERT_TRUE(given(0));
   request(1, {{.id = 1, .segment = 0}});
+  EXPECT_THAT(refused(), IsEmpty());
+}
+
+TEST_F(Source, ServesASecondCopyBesideAFirstThatLeavesRoom) {
+  request(0, {{.id = 0, .segment = 0}}, 2e3);
+  request(1, {{.id = 0, .segment = 0}});
   EXPECT_THAT(refused(), IsEmpty());
 }
 
