@@ -115,7 +115,8 @@ Request read_request(Reader& in, int previous_id) {
 
 // Zero stands for unlimited. Only what is nothing at all is rounded to nothing.
 void write_amount(Writer& out, double value, double unit) {
-  out.varint(value < kAmountMax * unit ? 1 + static_cast<std::uint32_t>(std::ceil(value / unit)) : 0);
+  constexpr double kRoundingError = 1e-7;  // or a whole number of units could grow by one
+  out.varint(value < kAmountMax * unit ? 1 + static_cast<std::uint32_t>(std::ceil(value / unit - kRoundingError)) : 0);
 }
 
 double read_amount(Reader& in, double unit) {
