@@ -65,3 +65,12 @@ to 1.48 and 1.62, but the coast's link then carried 1.9 copies in one of two run
   One, with 1 Mbit/s up, had 14% after 72 s, while other regions fetched from its teams. The rule against that came later, and was not measured there.
 - **A source with few children** takes an overflow at a child's link for its own, and was seen to send 2 to 5 Mbit/s of 200.
 - **The first handshake** over six lossy hops took up to 112 s (nested 106).
+
+## On fresh seeds, and on the bed
+
+`bench/uneven --nested rank 1001-1100` gives a median of 1.26 and a 90th percentile of 1.83. Seeds 1086 and 1089 had not finished at about
+four times their bound, and 1088 took 3.13. None of those has been traced. On an idle bed, `mesh` took 1.15 to 1.20 and `regions`
+1.30 to 1.39. Run alternately with those, 07fa88a had delivered 80 to 87% at 1.57 times the bound.
+
+For libtorrent we tried nine or ten settings on 16 MB. One gateway for each site was the worst, with about half delivered after 100 s against
+nine tenths. Reopening connections every 20 s helped most on `mesh`, and nothing helped on `regions`. At full size they took 4.77 and 8.55.
