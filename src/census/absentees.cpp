@@ -20,6 +20,7 @@ bool may_lack_the_newest(const PeerStatus& status, const PeerStatus& own) {
         own.holdings, [&](const Holding& it) { return it.bundle == theirs.bundle && it.number > theirs.number; });
   };
   return status.cloned || (status.holdings.empty() && !status.selective) || status.unlisted_unready > 0 ||
+         !status.leftovers.empty() || !status.ignored.empty() ||
          std::ranges::any_of(status.holdings, [&](const Holding& it) { return !it.ready() && !is_passed(it); });
 }
 

@@ -15,6 +15,7 @@ constexpr std::string_view kSignatureContext = "kestrel census card";
 constexpr std::size_t kSignatureBytes = sizeof(crypto::Signature);
 constexpr std::size_t kFrameBytesMax = 1 + sizeof(link::PeerId) + kStampBytesMax + kSignatureBytes;
 constexpr std::size_t kCountsBytesMax = 10 + 10 + 1;
+constexpr std::size_t kFieldsBytesMax = 512;  // past which lists of bundles shrink to kManyDropped
 
 // A holding's standing.
 constexpr unsigned kVerified = 1, kWithdrawn = 2, kObstacleShift = 2, kLimited = 0x40, kHasSaving = 0x80;
@@ -29,7 +30,9 @@ enum class Tag : std::uint8_t {
   source = 10,
   verified_at = 12,
   selective = 15,
-  dropped = 20
+  dropped = 20,
+  leftovers = 21,
+  ignored = 22
 };
 
 // A pulse's unit: the low 7 bits of progress; its high 4 bits and the phase; the rate and "another unit follows".
@@ -96,8 +99,26 @@ Bytes write_caps(const Limits& limits) {
   return value;
 }
 
+Bytes write_names(const std::vector<std::string>& names, std::size_t bytes_max) {
+  return bundle::encode_words(bundle::as_set(names, bytes_max).value_or(std::vector<std::string>{kManyDropped}));
+}
+
+Bytes write_ignored(const std::map<std::string, std::uint64_t>& ignored, std::size_t bytes_max) {
+  Bytes value;
+  const auto add = [&](std::string_view name, std::uint64_t general) {
+    Writer(value).sized(label(name));
+    Writer(value).fixed(general);
+  };
+  for (const auto& [name, general] : ignored) add(name, general);
+  if (value.size() > bytes_max) {
+    value.clear();
+    add(kManyDropped, 0);
+  }
+  return value;
+}
+
 // In the order of their tags.
-Bytes write_tagged(const PeerStatus& status) {
+Bytes write_tagged(const PeerStatus& status, std::size_t list_bytes_max) {
   Bytes fields;
   Writer out(fields);
   if (status.release) write_field(out, Tag::release, *status.release);
@@ -108,7 +129,9 @@ Bytes write_tagged(const PeerStatus& status) {
   if (status.source) write_field(out, Tag::source);
   write_number_field(out, Tag::verified_at, status.verified_at.value_or(0));
   if (status.selective) write_field(out, Tag::selective);
-  if (!status.dropped.empty()) write_field(out, Tag::dropped, bundle::encode_words(status.dropped));
+  if (!status.dropped.empty()) write_field(out, Tag::dropped, write_names(status.dropped, list_bytes_max));
+  if (!status.leftovers.empty()) write_field(out, Tag::leftovers, write_names(status.leftovers, list_bytes_max));
+  if (!status.ignored.empty()) write_field(out, Tag::ignored, write_ignored(status.ignored, list_bytes_max));
   return fields;
 }
 
@@ -137,6 +160,15 @@ void read_tagged(PeerStatus& status, Tag tag, Reader& value) {
       break;
     case Tag::dropped:
       status.dropped = bundle::read_words(value);
+      break;
+    case Tag::leftovers:
+      status.leftovers = bundle::read_words(value);
+      break;
+    case Tag::ignored:
+      while (value.left() > 0) {
+        std::string name = read_label(value);
+        status.ignored.emplace(std::move(name), value.fixed<std::uint64_t>());
+      }
       break;
     case Tag::selective:
       status.selective = true;
@@ -315,7 +347,8 @@ Entry CardSigner::describe(const PeerStatus& status, std::span<const Challenge> 
   out.sized(label(status.site));
   status.digest.write(out);
 
-  const Bytes fields = write_tagged(status);
+  Bytes fields = write_tagged(status, kDroppedBytesMax);
+  if (fields.size() > kFieldsBytesMax) fields = write_tagged(status, 0);
   auto order = ranked(status.holdings);
   const std::span listed =
       std::span(order).first(fitting(order, kCardBytesMax - kFrameBytesMax - fields.size() - statement.size()));

@@ -23,6 +23,8 @@ void keep_worst(PeerStatus& status, const PeerStatus& other) {
   status.cloned |= other.cloned;
   // It may be either run that counts, so it needs what either asks for.
   status.dropped.insert(status.dropped.end(), other.dropped.begin(), other.dropped.end());
+  status.leftovers.insert(status.leftovers.end(), other.leftovers.begin(), other.leftovers.end());
+  status.ignored.insert(other.ignored.begin(), other.ignored.end());
   if (other.only.empty()) status.only.clear();
   if (!status.only.empty()) status.only.insert(status.only.end(), other.only.begin(), other.only.end());
 }

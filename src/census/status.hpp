@@ -74,7 +74,7 @@ struct Limits {
 };
 
 constexpr std::size_t kDroppedBytesMax = 128;
-constexpr const char* kManyDropped = "*";  // in place of names that would take more
+constexpr const char* kManyDropped = "*";  // in place of names that would take more, in any list of bundles on a card
 
 struct PeerStatus {
   std::string name, site;
@@ -91,7 +91,11 @@ struct PeerStatus {
   // Set while some verified copy is being read again after a start: when it last counted by a finished check. In
   // seconds since 1970 by the peer's own clock, and only ever shown.
   std::optional<std::uint64_t> verified_at;
-  std::vector<std::string> dropped;  // bundles that it still has, though its patterns leave them out. Or kManyDropped
+  std::vector<std::string> dropped;    // bundles that it still has, though its patterns leave them out. Or kManyDropped
+  std::vector<std::string> leftovers;  // bundles of which it has, or may have, files that it knows to be withdrawn
+  // Bundles of which it knows that the fleet ignored a publication. Each has the short id of the newest version for all
+  // that it has heard of, or 0.
+  std::map<std::string, std::uint64_t> ignored;
   // Not on the card.
   std::optional<Readings> readings;           // in the pulse
   SharedList list;                            // the one that has this digest, where it is known
@@ -104,7 +108,7 @@ struct PeerStatus {
   // Whether its list says more than its card.
   [[nodiscard]] bool needs_list() const { return unlisted > 0 || selective; }
   [[nodiscard]] bool all_ready() const {
-    return unlisted_unready == 0 && std::ranges::all_of(holdings, &Holding::ready);
+    return unlisted_unready == 0 && leftovers.empty() && std::ranges::all_of(holdings, &Holding::ready);
   }
   // Whether it has signed that this version is ready, be it in the card's holdings or only by the digest.
   [[nodiscard]] bool bears_out(const Holding& copy, const ListDigest& of_list) const {

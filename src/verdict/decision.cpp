@@ -242,7 +242,7 @@ class Decision {
 Doubts find_doubts(const std::vector<Peer>& peers, const Targets& targets, const Goal& goal) {
   Doubts doubts{.publication_ignored = ignores_a_publication(targets, goal)};
   for (const Peer& peer : peers) {
-    doubts.publication_ignored |= !peer.replaced && targets.overrode_publication_of(peer.row.status);
+    doubts.publication_ignored |= !peer.replaced && targets.overrode_publication_of(peer);
     doubts.unknown_version |= targets.outdone_by(peer);
   }
   return doubts;

@@ -70,11 +70,18 @@ bool Targets::outdone_by(const Peer& peer) const {
   return status.digest.height > height_ && (status.selective || needs_list(status));
 }
 
-bool Targets::overrode_publication_of(const census::PeerStatus& status) const {
-  return std::ranges::any_of(status.holdings, [&](const census::Holding& holding) {
-    const Version* target = find(holding.bundle);
-    return target != nullptr && holding.version_id == target->id && state_of(holding) == State::publication_ignored;
-  });
+bool Targets::overrode_publication_of(const Peer& peer) const {
+  const auto holds_good = [&](std::string_view bundle, std::uint64_t rival) {
+    const auto named = by_name_.find(bundle);
+    if (named == by_name_.end()) return bundle == census::kManyDropped;
+    return peer.answers() || named->second.back()->limited ||
+           std::ranges::count(named->second, rival, &Version::id) > 0;
+  };
+  const census::PeerStatus& status = peer.row.status;
+  return std::ranges::any_of(status.ignored, [&](const auto& it) { return holds_good(it.first, it.second); }) ||
+         std::ranges::any_of(status.holdings, [&](const census::Holding& holding) {
+           return state_of(holding) == State::publication_ignored && holds_good(holding.bundle, holding.version_id);
+         });
 }
 
 bool Targets::needs_list(const census::PeerStatus& status) const {
@@ -85,12 +92,14 @@ bool Targets::needs_list(const census::PeerStatus& status) const {
 // A card that has no room for the names counts only while its machine has missed no news.
 bool Targets::may_keep_withdrawn(const census::PeerStatus& status) const {
   const auto is_withdrawn = [](const auto& named) { return named.second.back()->withdrawn; };
-  return std::ranges::any_of(status.dropped, [&](const std::string& name) {
-    if (name == census::kManyDropped)
-      return status.digest.height < height_ && std::ranges::any_of(by_name_, is_withdrawn);
-    const auto named = by_name_.find(name);
-    return named != by_name_.end() && is_withdrawn(*named);
-  });
+  const auto in_goal = [&](const std::string& name) { return name == census::kManyDropped || by_name_.contains(name); };
+  return std::ranges::any_of(status.leftovers, in_goal) ||
+         std::ranges::any_of(status.dropped, [&](const std::string& name) {
+           if (name == census::kManyDropped)
+             return status.digest.height < height_ && std::ranges::any_of(by_name_, is_withdrawn);
+           const auto named = by_name_.find(name);
+           return named != by_name_.end() && is_withdrawn(*named);
+         });
 }
 
 Standing Targets::judge(const Peer& peer) const {

@@ -33,8 +33,9 @@ class Targets {
   // Whether this peer knows of a version that may be in the goal, and that no card or list names.
   [[nodiscard]] bool outdone_by(const Peer& peer) const;
   [[nodiscard]] bool may_keep_withdrawn(const census::PeerStatus& status) const;
-  // Whether it says that a version in the goal won over one that was published there.
-  [[nodiscard]] bool overrode_publication_of(const census::PeerStatus& status) const;
+  // Whether it says that the fleet ignored a publication of a bundle in the goal. Once it is off, that holds until
+  // there is another version for all.
+  [[nodiscard]] bool overrode_publication_of(const Peer& peer) const;
 
  private:
   // Of one machine's targets.

@@ -27,6 +27,23 @@ TEST(Card, SaysWhenAVerdictThatItKeepsWasGiven) {
   EXPECT_EQ(Card::parse(*signer(1).describe(kept).card).value().status.verified_at, kept.verified_at);
 }
 
+TEST(Card, NamesLeftoversAndIgnoredPublicationsOrSaysThatThereAreMany) {
+  PeerStatus said = status(true);
+  said.leftovers = {"maps", "aid"};
+  said.ignored = {{"forms", 7}};
+  PeerStatus heard = Card::parse(*signer(1).describe(said).card).value().status;
+  EXPECT_THAT(heard.leftovers, testing::ElementsAre("aid", "maps"));
+  EXPECT_EQ(heard.ignored, said.ignored);
+
+  said.name = said.site = std::string(kLabelBytesMax, 'n');
+  said.only = {std::string(bundle::kPatternsBytesMax - 2, '*')};
+  said.ticket.emplace();
+  said.dropped = said.leftovers = {std::string(60, 'a'), std::string(60, 'b')};
+  heard = Card::parse(*signer(1).describe(said).card).value().status;
+  EXPECT_THAT(heard.leftovers, testing::ElementsAre(kManyDropped));
+  EXPECT_TRUE(heard.ignored.contains(kManyDropped));
+}
+
 // A watcher's roster, fed as if by several branches of its tree.
 struct Watcher {
   explicit Watcher(std::uint32_t name = 100) : roster(name, true) {}

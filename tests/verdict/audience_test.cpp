@@ -82,5 +82,22 @@ TEST_F(Audiences, BundlesThatACardHasNoRoomForAreJudgedByItsOwnShareOfTheList) {
   EXPECT_FALSE(is_go({tried, other}, {.bundle = "maps", .version = 2}));
 }
 
+TEST_F(Audiences, WithdrawnFilesPreventAGoWhateverTheMachineTakes) {
+  census::Row box = machine("box", {}, {first, trial}, bundle::relay_patterns());
+  const Goal goal{.roster = {{"canary"}, {"box"}}};
+  EXPECT_EQ(assess(settled({canary, box}), goal).verdict, Verdict::go);
+  box.status.leftovers = {"maps"};
+  EXPECT_EQ(assess(settled({canary, box}), goal).verdict, Verdict::no_go);
+}
+
+TEST_F(Audiences, OnlyAVersionForAllOutdatesTheComplaintOfAPublisherThatIsOff) {
+  census::Row branch = off(machine("branch", {}, {first}, {"m*"}));
+  branch.status.ignored = {{"maps", census::short_id(first.id)}};
+  const Goal goal{.roster = {{"office"}}};
+  EXPECT_THAT(assess(settled({office, canary, branch}), goal).reasons,
+              testing::ElementsAre(Reason::publication_ignored));
+  EXPECT_EQ(assess(settled({machine("office", {promoted}, {promoted}), branch}), goal).verdict, Verdict::go);
+}
+
 }  // namespace
 }  // namespace kestrel::verdict
