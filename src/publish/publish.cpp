@@ -231,8 +231,8 @@ Result<Published> publish(disk::FileSystem& disk, const PublishRequest& request,
   if (request.dry_run) return estimate_patch(disk, patch, top, published), published;
 
   published.signed_head = KESTREL_TRY(request.sign(published.head));
-  WayBack way_back(disk, request, lineage, old, built);
-  if (const Status kept = request.snapshot ? way_back.keep() : Status{}; !kept)
+  WayBack way_back(disk, request, *published.signed_head, built.index);
+  if (const Status kept = request.snapshot ? way_back.keep(lineage, top) : Status{}; !kept)
     published.no_way_back = kept.error().message;
   const auto release = [&]() -> Status {
     KESTREL_TRY(lineage.record(*published.signed_head, built.index, top));
@@ -243,7 +243,7 @@ Result<Published> publish(disk::FileSystem& disk, const PublishRequest& request,
     return {};
   };
   KESTREL_TRY(release_with_patch(disk, patch, draft ? draft->whole() : std::nullopt, release, published));
-  way_back.trim(published.head.number);
+  way_back.trim();
   std::ignore = memo.save(disk, memo_path(lineage, request.name), published.head);
   set_room_aside(disk, lineage.own_file(""), request.name);
   return published;

@@ -2,39 +2,15 @@
 
 #include <set>
 
-#include "bundle/pages.hpp"
 #include "disk/files.hpp"
 #include "publish/lineage.hpp"
 #include "publish/segment_sources.hpp"
-#include "records/past.hpp"
-#include "records/versions.hpp"
+#include "publish/way_back.hpp"
 
 namespace kestrel::publish {
 namespace {
 
 using Kind = bundle::Entry::Kind;
-
-// A machine that did not sign the newest version may still have installed the one before it.
-std::optional<Lineage::Indexed> find_installed_before(disk::FileSystem& disk, const PublishRequest& request,
-                                                      const bundle::Head& newest) {
-  const auto versions = records::read_versions_named(disk, request.state, request.name, request.fleet());
-  if (!versions || newest.ancestry.marks.empty()) return std::nullopt;
-  for (const records::Ledger& ledger : versions->ledgers) {
-    if (bundle::Ancestry::mark_of(ledger.head.id()) != newest.ancestry.marks.front()) continue;
-    auto index = records::read_index(disk, request.state, ledger.head);
-    if (index && ledger.head->root != newest.root && ledger.head->audience.empty())
-      return {{ledger.head, std::move(*index)}};
-  }
-  return std::nullopt;
-}
-
-// All who have had a version since the last one that was for every machine. The others need not be disturbed.
-bundle::Audience machines_on_trial(const Lineage& lineage) {
-  bundle::Audience all;
-  for (const bundle::SignedHead& head : lineage.standing())
-    all.insert(all.end(), head->audience.begin(), head->audience.end());
-  return bundle::as_set(all, bundle::kAudienceBytesMax).value_or(bundle::Audience{});
-}
 
 // Reads a version's stream, a checked segment at a time.
 class CheckedStream {
@@ -132,17 +108,8 @@ Result<RolledBack> roll_back(disk::FileSystem& disk, PublishRequest request) {
   if (!lineage.newest()) return lineage.unknown();
   const bundle::SignedHead newest = *lineage.newest();
   records::Past past(disk, request.state, request.name);
-  const std::optional<records::Replaced> replaced = past.before(newest->root.hash, request.fleet());
-  request.audience = machines_on_trial(lineage);
-  std::optional<Lineage::Indexed> earlier = find_installed_before(disk, request, *newest);
-  const bundle::SignedHead* general = newest->audience.empty() ? nullptr : lineage.general();
-  if (general != nullptr) {
-    if (auto index = records::read_index(disk, request.state, *general)) earlier = {*general, std::move(*index)};
-  }
-  if (!earlier && replaced && (general == nullptr || general->id() == replaced->head.id())) {
-    if (auto index = bundle::load_index(*replaced->head, replaced->pages))
-      earlier = {replaced->head, std::move(*index)};
-  }
+  const std::optional<Earlier> way_back = find_way_back(disk, request, lineage);
+  const Lineage::Indexed* earlier = way_back ? &way_back->version : nullptr;
   if (earlier && !request.still_trusts(earlier->head)) {
     return failure(Error::Kind::bad_input,
                    "{} v{} was signed with a key that has been replaced, and was not kept, so it may be a thief's. "
@@ -160,8 +127,9 @@ Result<RolledBack> roll_back(disk::FileSystem& disk, PublishRequest request) {
   if (last) sources.add_recorded(last->head, last->index);
   sources.add_stream(past.bytes_path(earlier->head->number), earlier->index);
   sources.add_recorded(earlier->head, earlier->index);
-  if (replaced) sources.add_files(replaced->top, earlier->index);
+  sources.add_files(way_back->top, earlier->index);
 
+  request.audience = way_back->audience;
   const std::uint64_t number = KESTREL_TRY(lineage.as_next({})).number;
   request.number = number;  // so it fails if another version comes first
   request.path = past.files_path(number);

@@ -1,5 +1,7 @@
 #include "publish/way_back.hpp"
 
+#include "bundle/pages.hpp"
+#include "bundle/stream.hpp"
 #include "disk/files.hpp"
 #include "publish/segment_sources.hpp"
 #include "publish/snapshot_draft.hpp"
@@ -7,29 +9,126 @@
 #include "records/versions.hpp"
 
 namespace kestrel::publish {
+namespace {
 
-WayBack::WayBack(disk::FileSystem& disk, const PublishRequest& request, const Lineage& lineage,
-                 const std::optional<Lineage::Indexed>& old, const bundle::Built& next)
-    : disk_(disk), request_(request), next_(next), past_(disk, request.state, request.name) {
-  const bundle::SignedHead* general = lineage.general();
-  if (general == nullptr || (*general)->withdrawn || (*general)->root == next.head.root) return;
-  if (old && old->head.id() == general->id()) {
-    old_ = &*old;
-  } else if (auto index = records::read_index(disk, request.state, *general)) {
-    old_ = &before_trials_.emplace(Lineage::Indexed{*general, std::move(*index)});
-  } else {
-    return;
-  }
-  for (const bundle::Segment& segment : old_->index.segments) dropped_.emplace(segment.plain, segment.offset);
-  for (const bundle::Segment& segment : next.index.segments) dropped_.erase(segment.plain);
-  for (const auto& [plain, offset] : dropped_) dropped_bytes_ += plain.bytes;
+using Indexed = Lineage::Indexed;
+
+std::optional<Indexed> read_indexed(disk::FileSystem& disk, const std::string& state, const bundle::SignedHead& head) {
+  auto index = records::read_index(disk, state, head);
+  return index ? std::optional(Indexed{head, std::move(*index)}) : std::nullopt;
 }
 
-Status WayBack::keep() {
-  if (old_ == nullptr) return {};
+// The same files have another content hash if they were packed in another way. Those of `head` are at `top`.
+Result<bool> changes_nothing(disk::FileSystem& disk, const PublishRequest& request, const Indexed& old,
+                             const bundle::Head& head, const bundle::Index& index, const std::string& top) {
+  if (old.head->is_private != head.is_private || old.index.tree != index.tree) return false;
+  const auto plain = &bundle::Segment::plain;
+  const auto end = &bundle::Segment::end;
+  if (std::ranges::equal(old.index.segments, index.segments, {}, end, end))
+    return std::ranges::equal(old.index.segments, index.segments, {}, plain, plain);
+  const auto read = std::bind_front(bundle::read_stream, std::ref(disk), top, std::cref(index.tree));
+  return KESTREL_TRY(find_changes(read, index, old.index, request.build.parallel)).none();
+}
+
+std::optional<Earlier> find_noted(disk::FileSystem& disk, const PublishRequest& request,
+                                  const bundle::SignedHead& head) {
+  const auto noted = records::Past(disk, request.state, request.name).before(head, request.fleet());
+  if (!noted) return std::nullopt;
+  auto index = bundle::load_index(*noted->head, noted->pages);
+  if (!index) return std::nullopt;
+  return Earlier{{noted->head, std::move(*index)}, noted->head->audience, noted->top};
+}
+
+// A machine that did not sign a version may still have installed the one before it.
+std::optional<Earlier> find_before(disk::FileSystem& disk, const PublishRequest& request,
+                                   const bundle::SignedHead& head) {
+  std::optional<Earlier> noted = find_noted(disk, request, head);
+  const auto versions = records::read_versions_named(disk, request.state, request.name, request.fleet());
+  if (noted || !versions) return noted;
+  const auto parent = std::ranges::find_if(versions->ledgers, [&](const records::Ledger& ledger) {
+    return ledger.head->audience.empty() && records::directly_precedes(ledger.head, *head);
+  });
+  if (parent == versions->ledgers.end()) return std::nullopt;
+  std::optional<Indexed> earlier = read_indexed(disk, request.state, parent->head);
+  if (!earlier) return std::nullopt;
+  if (parent->head->total_bytes != head->total_bytes) return Earlier{std::move(*earlier)};
+  const std::optional<Indexed> later = read_indexed(disk, request.state, head);
+  if (!later) return std::nullopt;
+  const Result<bool> same = changes_nothing(disk, request, *later, *parent->head, earlier->index, parent->top());
+  if (!same) return std::nullopt;
+  return *same ? find_before(disk, request, parent->head) : Earlier{std::move(*earlier)};
+}
+
+// All who have had a version since the last one that was for every machine. The others need not be disturbed.
+bundle::Audience machines_on_trial(const Lineage& lineage) {
+  bundle::Audience all;
+  for (const bundle::SignedHead& head : lineage.standing())
+    all.insert(all.end(), head->audience.begin(), head->audience.end());
+  return bundle::as_set(all, bundle::kAudienceBytesMax).value_or(bundle::Audience{});
+}
+
+}  // namespace
+
+std::optional<Earlier> find_way_back(disk::FileSystem& disk, const PublishRequest& request, const Lineage& lineage) {
+  const bundle::SignedHead& newest = lineage.newest().value();
+  if (newest->audience.empty()) return find_before(disk, request, newest);
+  std::optional<Earlier> earlier = find_noted(disk, request, newest);
+  if (earlier && !earlier->audience.empty()) return earlier;  // the trial that a rollback ended
+  const bundle::SignedHead* general = lineage.general();
+  if (general != nullptr && (!earlier || earlier->version.head.id() != general->id())) {
+    std::optional<Indexed> indexed = read_indexed(disk, request.state, *general);
+    earlier = indexed ? std::optional(Earlier{std::move(*indexed)}) : std::nullopt;
+  }
+  if (earlier) earlier->audience = machines_on_trial(lineage);
+  return earlier;
+}
+
+WayBack::WayBack(disk::FileSystem& disk, const PublishRequest& request, const bundle::SignedHead& head,
+                 const bundle::Index& index)
+    : disk_(disk),
+      request_(request),
+      head_(head),
+      index_(index),
+      past_(disk, request.state, request.name),
+      needed_{head->number} {}
+
+// A version that only some machines got is passed over, since the rest must not "go back" to it. Only a version that
+// ends the last trial, for just its machines, leads back to that.
+Status WayBack::keep(const Lineage& lineage, const std::string& top) {
+  const bundle::SignedHead* general = lineage.general();
+  if (general == nullptr || (*general)->withdrawn) return {};
+  const bundle::SignedHead& newest = lineage.standing().front();
+  std::optional<Earlier> noted = newest->audience.empty() ? std::nullopt : find_noted(disk_, request_, newest);
+  if (noted && noted->version.head.id() != general->id()) noted.reset();
+  std::optional<Indexed> old = noted ? std::move(noted->version) : read_indexed(disk_, request_.state, *general);
+  if (!old) return {};
+  if (!KESTREL_TRY(changes_nothing(disk_, request_, *old, *head_, index_, top)))
+    return keep_replaced(std::move(*old), noted ? &newest : nullptr);
+  if (auto earlier = past_.before(*general, request_.fleet())) KESTREL_TRY(note(std::move(*earlier), general));
+
+  if (head_->audience.empty() || lineage.standing_beside(*head_).size() > 1) return {};
+  old = read_indexed(disk_, request_.state, newest);
+  if (!old || KESTREL_TRY(changes_nothing(disk_, request_, *old, *head_, index_, top))) return {};
+  return keep_replaced(std::move(*old), nullptr);
+}
+
+Status WayBack::note(records::Replaced replaced, const bundle::SignedHead* former) {
+  needed_.insert(replaced.head->number);
+  replaced.successors = {{head_.id(), head_->root.hash}};
+  if (former != nullptr) replaced.successors.push_back({former->id(), (*former)->root.hash});
+  return past_.note(replaced);
+}
+
+Status WayBack::keep_replaced(Indexed old, const bundle::SignedHead* former) {
+  old_ = std::move(old);
+  for (const bundle::Segment& segment : old_->index.segments) dropped_.emplace(segment.plain, segment.offset);
+  for (const bundle::Segment& segment : index_.segments) dropped_.erase(segment.plain);
+  for (const auto& [plain, offset] : dropped_) dropped_bytes_ += plain.bytes;
   const auto record = records::read_ledger(disk_, request_.state, to_hex(old_->head.id()));
   const bool has_files = record && (record->served_in_place() || record->in_out());
-  KESTREL_TRY(past_.note({old_->head, old_->index.pages, next_.head.root.hash, has_files ? record->path : ""}));
+  KESTREL_TRY(
+      note({old_->head, old_->index.pages, {}, has_files ? record->path : "", record && record->was_published_here()},
+           former));
   const std::string path = past_.bytes_path(old_->head->number);
   KESTREL_TRY(records::remove_snapshot(disk_, path));
   const std::string snapshot = records::find_snapshot(disk_, request_.state, old_->head);
@@ -57,7 +156,7 @@ Status WayBack::copy_dropped() {
   return records::remove_base(disk_, path);
 }
 
-void WayBack::trim(std::uint64_t number) {
+void WayBack::trim() {
   // A peer that serves a rollback's files would take their loss for damage. It removes them with the version's record.
   const auto is_served = [&](std::uint64_t it) {
     if (!disk_.stat(past_.files_path(it)) || !records::peer_is_running(disk_, request_.state)) return false;
@@ -66,9 +165,7 @@ void WayBack::trim(std::uint64_t number) {
              return ledger.head->name == request_.name && ledger.head->number == it;
            });
   };
-  const auto previous = past_.before(next_.head.root.hash, request_.fleet());
-  std::ignore = past_.drop_if(
-      [&](std::uint64_t it) { return it != number && !is_served(it) && (!previous || it != previous->head->number); });
+  std::ignore = past_.drop_if([&](std::uint64_t it) { return !needed_.contains(it) && !is_served(it); });
   if (!is_linked_) return;
   // A copy, since the peer may still serve the snapshot to those who are finishing that version.
   if (2 * dropped_bytes_ <= old_->head->total_bytes) std::ignore = copy_dropped();

@@ -1,6 +1,5 @@
-// Keeps what `rollback` needs of the version that a publication replaces: its index, and the segments that the new one
-// lacks. It never fails a publication. A version that only some machines got is passed over, since the rest must not
-// "go back" to it.
+// Says which version `rollback` goes back to, and keeps what it needs of that one: its index, and the segments that the
+// new one lacks. It goes by the ids of versions, since the same content can come again.
 #pragma once
 
 #include "publish/lineage.hpp"
@@ -8,27 +7,42 @@
 
 namespace kestrel::publish {
 
+struct Earlier {
+  Lineage::Indexed version;
+  bundle::Audience audience;  // the machines that go back to it
+  std::string top;            // where its files were, if it has no ledger any more
+};
+
+// While trials are on, it is what the rest of the fleet has. Otherwise it is what was there before the last change of
+// files or privacy. Nothing unless this machine's records prove that. Requires a newest().
+std::optional<Earlier> find_way_back(disk::FileSystem& disk, const PublishRequest& request, const Lineage& lineage);
+
+// It never fails a publication.
 class WayBack {
  public:
   // All must outlive it.
-  WayBack(disk::FileSystem& disk, const PublishRequest& request, const Lineage& lineage,
-          const std::optional<Lineage::Indexed>& old, const bundle::Built& next);
+  WayBack(disk::FileSystem& disk, const PublishRequest& request, const bundle::SignedHead& head,
+          const bundle::Index& index);
 
-  // Before the new version is on record, when the old one's snapshot may go. Mostly it only gives that a second name.
-  // Fails with the reason why there will be no way back.
-  Status keep();
-  // Afterwards, with the new version's number: gives back the room of all that is not needed.
-  void trim(std::uint64_t number);
+  // Before the new version, whose files are at `top`, is on record, when the old one's snapshot may go. Mostly it only
+  // gives that a second name. Fails with the reason why there will be no way back.
+  Status keep(const Lineage& lineage, const std::string& top);
+  // Afterwards: gives back the room of all that is not needed.
+  void trim();
 
  private:
+  // A `former` successor stays one, since the new version may never come on record.
+  Status note(records::Replaced replaced, const bundle::SignedHead* former);
+  Status keep_replaced(Lineage::Indexed old, const bundle::SignedHead* former);
   Status copy_dropped();
 
   disk::FileSystem& disk_;
   const PublishRequest& request_;
-  const bundle::Built& next_;
+  const bundle::SignedHead& head_;
+  const bundle::Index& index_;
   records::Past past_;
-  std::optional<Lineage::Indexed> before_trials_;
-  const Lineage::Indexed* old_ = nullptr;             // unless there is none, or it has the same content
+  std::set<std::uint64_t> needed_;                    // the numbers whose folders stay
+  std::optional<Lineage::Indexed> old_;               // if the new version changes one
   std::map<bundle::BlobRef, std::uint64_t> dropped_;  // its segments that the new version lacks, and their offsets
   std::uint64_t dropped_bytes_ = 0;
   bool is_linked_ = false;

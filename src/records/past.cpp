@@ -4,38 +4,72 @@
 
 #include "bundle/pages.hpp"
 #include "records/paths.hpp"
+#include "records/publications.hpp"
 
 namespace kestrel::records {
 namespace {
 
-constexpr std::string_view kFirstLine = "kestrel replaced 1\n", kRecordName = "replaced";
+constexpr std::string_view kFirstLine = "kestrel replaced 2\n", kFirstFormatsLine = "kestrel replaced 1\n";
+constexpr std::string_view kRecordName = "replaced";
 constexpr std::uint64_t kRecordBytesMax = 2ULL << 30, kTopBytesMax = 4096;
+constexpr auto mark_of = bundle::Ancestry::mark_of;
+
+bool is_parent(const bundle::VersionId& id, const bundle::Head& head) {
+  return !head.ancestry.marks.empty() && head.ancestry.marks.front() == mark_of(id);
+}
 
 }  // namespace
 
+bool directly_precedes(const bundle::SignedHead& earlier, const bundle::Head& later) {
+  if (earlier->number + 1 == later.number) return std::ranges::count(later.ancestry.marks, mark_of(earlier.id())) > 0;
+  return earlier->number < later.number && is_parent(earlier.id(), later);
+}
+
+bool Replaced::came_before(const bundle::SignedHead& later) const {
+  if (!head->audience.empty() && later->audience.empty()) return false;  // most machines never had it
+  return std::ranges::any_of(successors, [&](const Successor& one) {
+    return one.id == later.id() || (is_parent(one.id, *later) && one.content == later->root.hash);
+  });
+}
+
 Result<Replaced> Replaced::parse(ByteView record, const crypto::PublicKey& publisher) {
   Reader in(record);
-  if (as_text(in.raw(kFirstLine.size())) != kFirstLine) in.fail();
+  const std::string_view line = as_text(in.raw(kFirstLine.size()));
+  const bool has_ids = line == kFirstLine;
+  if (!has_ids && line != kFirstFormatsLine) in.fail();
   const ByteView head = in.sized(bundle::kHeadBytesMax);
-  const auto successor = in.array<sizeof(crypto::Hash)>();
+  const bool was_published_here = has_ids && in.varint(1) == 1;
+  std::vector<Successor> successors(has_ids ? in.varint(in.left() / sizeof(Successor)) : 1);
+  for (Successor& one : successors) {
+    if (has_ids) one.id = in.array<sizeof one.id>();
+    one.content = in.array<sizeof one.content>();
+  }
   const std::string top(as_text(in.sized(kTopBytesMax)));
   if (!in.ok()) return failure(Error::Kind::damaged, "the record of a replaced version is damaged");
   bundle::SignedHead parsed = KESTREL_TRY(bundle::SignedHead::parse_any_signer(head, publisher));
-  return Replaced{std::move(parsed), bundle::split_pages(in.rest()), successor, top};
+  return Replaced{std::move(parsed), bundle::split_pages(in.rest()), std::move(successors), top, was_published_here};
 }
 
 Bytes Replaced::encode() const {
   Bytes record = to_bytes(as_bytes(kFirstLine));
   Writer out(record);
   out.sized(head.bytes());
-  out.raw(successor);
+  out.varint(was_published_here ? 1 : 0);
+  out.varint(successors.size());
+  for (const Successor& one : successors) {
+    out.raw(one.id);
+    out.raw(one.content);
+  }
   out.sized(as_bytes(top));
   out.raw(bundle::join_pages(pages));
   return record;
 }
 
 Past::Past(disk::FileSystem& disk, const std::string& state, const std::string& bundle_name)
-    : disk_(disk), bundle_name_(bundle_name), folder_(disk::join(paths::publisher(state), bundle_name + ".past")) {}
+    : disk_(disk),
+      state_(state),
+      bundle_name_(bundle_name),
+      folder_(disk::join(paths::publisher(state), bundle_name + ".past")) {}
 
 std::string Past::folder_of(std::uint64_t number) const { return disk::join(folder_, std::to_string(number)); }
 std::string Past::bytes_path(std::uint64_t number) const { return disk::join(folder_of(number), "bytes"); }
@@ -61,12 +95,27 @@ Status Past::note(const Replaced& version) {
   return disk::replace_file(disk_, disk::join(folder, kRecordName), version.encode(), disk::Access::create_private);
 }
 
-std::optional<Replaced> Past::before(const crypto::Hash& content, const crypto::PublicKey& publisher) const {
+// Such a record names its successor only by content, which a later version may have again. So the signed history must
+// show that nothing else came between, or that this machine signed all that did.
+void Past::complete_first_format(Replaced& version, const bundle::SignedHead& head) const {
+  const auto unnamed = std::ranges::find(version.successors, bundle::VersionId{}, &Replaced::Successor::id);
+  const std::vector<bundle::Ancestry::Mark>& marks = head->ancestry.marks;
+  const auto place = std::ranges::find(marks, mark_of(version.head.id()));
+  if (unnamed == version.successors.end() || unnamed->content != head->root.hash || place == marks.end()) return;
+  const std::optional<Publication> last = read_publication(disk_, state_, bundle_name_);
+  const bool signed_here = last && last->id == head.id() && !last->signed_elsewhere;
+  const auto foreign = signed_here ? std::ranges::find_first_of(marks, head->ancestry.handovers) : marks.begin();
+  if (foreign >= place || directly_precedes(version.head, *head)) unnamed->id = head.id();
+  version.was_published_here = foreign > place;
+}
+
+std::optional<Replaced> Past::before(const bundle::SignedHead& head, const crypto::PublicKey& publisher) const {
   for (const std::uint64_t number : numbers().value_or(std::vector<std::uint64_t>{})) {
     const Result<Bytes> record = disk::read_file(disk_, disk::join(folder_of(number), kRecordName), kRecordBytesMax);
-    if (!record) continue;
-    if (auto version = Replaced::parse(*record, publisher); version && version->successor == content)
-      return std::move(*version);
+    Result<Replaced> version = record ? Replaced::parse(*record, publisher) : tl::unexpected(record.error());
+    if (!version) continue;
+    complete_first_format(*version, head);
+    if (version->came_before(head)) return std::move(*version);
   }
   return std::nullopt;
 }

@@ -9,12 +9,24 @@
 
 namespace kestrel::records {
 
+// Whether the signed history shows that nothing came between the two, but for the trial that `later` promotes.
+bool directly_precedes(const bundle::SignedHead& earlier, const bundle::Head& later);
+
 struct Replaced {
+  // A version whose last change replaced this one.
+  struct Successor {
+    bundle::VersionId id{};  // all zeros in a record of format 1
+    crypto::Hash content{};
+  };
+
   bundle::SignedHead head;
   bundle::Pages pages;
-  crypto::Hash successor{};  // the content hash of what replaced it
-  std::string top;           // where its files were
+  std::vector<Successor> successors;
+  std::string top;  // where its files were
+  bool was_published_here = false;
 
+  // Whether that is a successor, or just signs one's content again, as a promotion does.
+  [[nodiscard]] bool came_before(const bundle::SignedHead& later) const;
   static Result<Replaced> parse(ByteView record, const crypto::PublicKey& publisher);
   [[nodiscard]] Bytes encode() const;
 };
@@ -25,8 +37,9 @@ class Past {
 
   // Durable.
   Status note(const Replaced& version);
-  // The latest version that this content has replaced.
-  [[nodiscard]] std::optional<Replaced> before(const crypto::Hash& content, const crypto::PublicKey& publisher) const;
+  // What was there before that version's last change, if that is on record.
+  [[nodiscard]] std::optional<Replaced> before(const bundle::SignedHead& head,
+                                               const crypto::PublicKey& publisher) const;
   // Laid out as a snapshot, but it may have holes for the segments that its successor has too.
   [[nodiscard]] std::string bytes_path(std::uint64_t number) const;
   [[nodiscard]] std::string files_path(std::uint64_t number) const;
@@ -37,9 +50,10 @@ class Past {
   [[nodiscard]] std::string folder_of(std::uint64_t number) const;
   // Highest first.
   [[nodiscard]] Result<std::vector<std::uint64_t>> numbers() const;
+  void complete_first_format(Replaced& version, const bundle::SignedHead& head) const;
 
   disk::FileSystem& disk_;
-  std::string bundle_name_, folder_;
+  std::string state_, bundle_name_, folder_;
 };
 
 }  // namespace kestrel::records
