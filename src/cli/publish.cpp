@@ -1,7 +1,5 @@
 #include <fmt/format.h>
 
-#include <filesystem>
-#include <set>
 #include <thread>
 
 #include "bundle/names.hpp"
@@ -15,6 +13,7 @@
 #include "host/mounts.hpp"
 #include "host/system.hpp"
 #include "host/writers.hpp"
+#include "publish/patterns.hpp"
 #include "records/paths.hpp"
 
 namespace kestrel::cli {
@@ -46,12 +45,12 @@ class Publish final : public Command {
 
   Result<Exit> run() override {
     KESTREL_TRY(signing_.read_keys());
-    KESTREL_TRY(take_patterns());
     publish::Input input = KESTREL_TRY(inspect_and_enter_state());
     if (signing_.peer) KESTREL_TRY(signing_.peer->check_can_read(input));
 
     Screen screen(signing_.json);
-    warn_about(screen, input);
+    for (const std::string& pattern : KESTREL_TRY(publish::find_idle_patterns(signing_.disk, input, patterns_)))
+      screen.warn(fmt::format("--exclude {} leaves nothing out", bundle::shown(pattern)));
     std::vector<std::string> sentences = remarks_on(input);
     JsonFields fields{{"links_left_out", input.scan.left_out.size()}, {"excluded", input.scan.excluded.size()}};
     request_.snapshot = true;
@@ -75,26 +74,9 @@ class Publish final : public Command {
   }
 
  private:
-  // A shell completes a path with PATH in front, so such a pattern is also taken from the top, unless the bundle has
-  // such a path itself.
-  Status take_patterns() {
-    const std::string top = KESTREL_TRY(signing_.disk.resolve(request_.path));
-    const std::string normal = std::filesystem::path(request_.path).lexically_normal();
-    const std::string near = std::filesystem::path(top).lexically_relative(signing_.disk.resolve(".").value_or("/"));
-    const std::set<std::string> leads{top, request_.path, normal, "./" + normal, near, "./" + near};
-    for (const std::string& pattern : patterns_) {
-      request_.build.exclusions.add(pattern);
-      for (const std::string& lead : leads) {
-        const std::string steps = '/' + lead + '/';
-        const bool plain = steps.find("/./") == std::string::npos && steps.find("/../") == std::string::npos;
-        if (plain && signing_.disk.stat(top + steps)) continue;
-        if (pattern.starts_with(lead + '/')) request_.build.exclusions.add(pattern.substr(lead.size()), pattern);
-      }
-    }
-    return {};
-  }
-
   Result<publish::Input> inspect() {
+    const std::string top = KESTREL_TRY(signing_.disk.resolve(request_.path));
+    request_.build.exclusions = publish::exclusions_for(signing_.disk, top, patterns_);
     publish::Input input =
         KESTREL_TRY(publish::inspect_input(signing_.disk, request_.path, request_.build.scan_options()));
     const auto excluded = [&](const host::Mount& mount) {
@@ -125,13 +107,6 @@ class Publish final : public Command {
     KESTREL_TRY(signing_.enter_state());
     if (input || was_administrator == host::is_administrator()) return input;
     return inspect();
-  }
-
-  void warn_about(Screen& screen, const publish::Input& input) const {
-    for (const std::string& pattern : patterns_) {
-      if (std::ranges::count(input.scan.excluded, pattern, &bundle::Scan::Excluded::pattern) > 0) continue;
-      screen.warn(fmt::format("--exclude {} leaves nothing out", bundle::shown(pattern)));
-    }
   }
 
   static std::vector<std::string> remarks_on(const publish::Input& input) {

@@ -16,9 +16,10 @@ constexpr std::size_t kEntriesPerTask = 64;
 // Beyond this many, one sync of the whole file system is cheaper than one for each entry.
 constexpr std::size_t kSingleSyncsMax = 256;
 
-Status for_each_entry(const Input& input, const std::function<Status(std::uint32_t)>& task) {
-  const std::size_t count = input.scan.stats.size();
-  return bundle::for_each(input.options.parallel, divide_up(count, kEntriesPerTask), [&](std::size_t batch) -> Status {
+Status for_each_entry(const bundle::Tree& tree, const bundle::ParallelFor& parallel,
+                      const std::function<Status(std::uint32_t)>& task) {
+  const std::size_t count = tree.entries().size();
+  return bundle::for_each(parallel, divide_up(count, kEntriesPerTask), [&](std::size_t batch) -> Status {
     for (std::size_t i = batch * kEntriesPerTask; i < std::min(count, (batch + 1) * kEntriesPerTask); ++i) {
       KESTREL_TRY(task(static_cast<std::uint32_t>(i)));
     }
@@ -93,26 +94,31 @@ Status check_logs_folded(disk::FileSystem& disk, const Input& input) {
   return {};
 }
 
-// Gives the files that could not be judged.
-Result<std::vector<std::uint32_t>> check_no_writers(disk::FileSystem& disk, const Input& input) {
+// The files in which a write may go unseen.
+struct Doubts {
+  std::vector<std::uint32_t> unknown_writers, hidden_writes;
+};
+
+Result<Doubts> check_no_writers(disk::FileSystem& disk, const std::string& top, const bundle::Tree& tree,
+                                const bundle::ParallelFor& parallel) {
   std::mutex mutex;
-  std::vector<std::uint32_t> unproven;
+  Doubts doubts;
   const auto check = [&](std::uint32_t i) -> Status {
-    if (input.scan.stats[i].kind != disk::Kind::file) return {};
-    const auto file = KESTREL_TRY(bundle::open_entry(disk, input.top, input.scan.tree, i, disk::Access::read));
+    if (tree.entries()[i].kind != bundle::Entry::Kind::file) return {};
+    const auto file = KESTREL_TRY(bundle::open_entry(disk, top, tree, i, disk::Access::read));
     const disk::Writers writers = file->writers();
-    if (writers == disk::Writers::unknown) {
-      const std::scoped_lock lock(mutex);
-      unproven.push_back(i);
-    }
+    const bool hides_writes = file->hides_mapped_writes();
+    const std::scoped_lock lock(mutex);
+    if (writers == disk::Writers::unknown) doubts.unknown_writers.push_back(i);
+    if (hides_writes) doubts.hidden_writes.push_back(i);
     if (writers != disk::Writers::some) return {};
     return failure(Error::Kind::busy,
                    "another program has {} open for writing, so it may not be whole: publish again once that program "
                    "has closed it",
-                   shown(path_of(input, i)));
+                   shown(disk::join(top, tree.path(i))));
   };
-  KESTREL_TRY(for_each_entry(input, check));
-  return unproven;
+  KESTREL_TRY(for_each_entry(tree, parallel, check));
+  return doubts;
 }
 
 // A user gets the bits of the first class or rule that fits, so any one of them can shut somebody out.
@@ -168,9 +174,38 @@ Result<Input> inspect_input(disk::FileSystem& disk, const std::string& path, bun
     if (!place.ends_with('/' + workshop)) continue;
     KESTREL_TRY(check_not_output(disk, input.top, "holds", disk::parent_of(place)));
   }
-  input.unproven = KESTREL_TRY(check_no_writers(disk, input));
+  input.unproven =
+      KESTREL_TRY(check_no_writers(disk, input.top, input.scan.tree, input.options.parallel)).unknown_writers;
   KESTREL_TRY(check_logs_folded(disk, input));
   return input;
+}
+
+Status check_still_as_read(disk::FileSystem& disk, const std::string& top, const bundle::Index& index,
+                           const bundle::ParallelFor& parallel) {
+  const Doubts doubts = KESTREL_TRY(check_no_writers(disk, top, index.tree, parallel));
+  std::vector<bool> doubtful(index.segments.size());
+  for (const std::uint32_t entry : doubts.hidden_writes) {
+    const auto [first, end] = index.segments_of(entry);
+    std::fill(doubtful.begin() + first, doubtful.begin() + end, true);
+  }
+  return bundle::for_each(parallel, doubtful.size(), [&](std::size_t at) -> Status {
+    if (!doubtful[at]) return {};
+    const auto again = bundle::read_segment(disk, top, index, static_cast<std::uint32_t>(at));
+    if (again) return {};
+    return failure(Error::Kind::busy, "{}: publish again when nothing is writing there", again.error().message);
+  });
+}
+
+std::optional<std::string> place_in(disk::FileSystem& disk, const std::string& folder, const std::string& path) {
+  const Result<std::string> place = disk.resolve(path);
+  const Result<disk::Stat> sought = disk.stat(disk.resolve(folder).value_or(folder));
+  if (!place || !sought) return std::nullopt;
+  for (const std::string& above : way_up(*place)) {
+    const Result<disk::Stat> it = disk.stat(above);
+    if (!it || it->device != sought->device || it->inode != sought->inode) continue;
+    return place->substr(std::min(place->find_first_not_of('/', above.size()), place->size()));
+  }
+  return std::nullopt;
 }
 
 Status check_unproven_are_quiet(const Input& input, std::uint64_t unix_s) {
@@ -217,7 +252,8 @@ Status sync_input(disk::FileSystem& disk, const Input& input) {
   const bool one_device = std::ranges::count(stats, stats[0].device, &disk::Stat::device) == std::ssize(stats);
   // A sync of all also fails for the lost writes of other files, so each file is then asked for itself.
   if (stats.size() <= kSingleSyncsMax || !one_device || !disk.can_sync_all(input.top) || !disk.sync_all(input.top)) {
-    KESTREL_TRY(for_each_entry(input, std::bind_front(sync_entry, std::ref(disk), std::cref(input))));
+    KESTREL_TRY(for_each_entry(input.scan.tree, input.options.parallel,
+                               std::bind_front(sync_entry, std::ref(disk), std::cref(input))));
   }
   for (const std::string& folder : way_up(disk::parent_of(input.top))) {
     KESTREL_TRY(unless_refused(disk.sync_folder(folder)));

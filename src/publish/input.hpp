@@ -19,6 +19,14 @@ struct Input {
 // before dropping root. A later write moves the file's times, which the build then finds changed.
 Result<Input> inspect_input(disk::FileSystem& disk, const std::string& path, bundle::ScanOptions options);
 
+// Once it has been read as `index`. Refuses a file that has got a writer since, and reads again what a program can have
+// written through a map without moving the file's times.
+Status check_still_as_read(disk::FileSystem& disk, const std::string& top, const bundle::Index& index,
+                           const bundle::ParallelFor& parallel);
+
+// Where a path leads, seen from a folder that holds it, whatever links or mounts lie on the way. Empty for that folder.
+std::optional<std::string> place_in(disk::FileSystem& disk, const std::string& folder, const std::string& path);
+
 // A copy that has stalled shows only in its file's date, so this refuses an unproven file that was written lately.
 constexpr Duration kQuietTime = 5min;
 Status check_unproven_are_quiet(const Input& input, std::uint64_t unix_s);

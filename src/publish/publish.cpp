@@ -25,10 +25,15 @@ namespace {
 
 std::string memo_path(const Lineage& lineage, const std::string& name) { return lineage.own_file(name + ".chunks"); }
 
-// The state folder holds this peer's own key.
+// The state folder holds this peer's own key, and files that the peer removes when it is done with them.
 Status check_secrets(disk::FileSystem& disk, const PublishRequest& request, const Input& input) {
   KESTREL_TRY(check_nothing_secret(disk, input, request.secrets));
-  return check_nothing_secret(disk, input, std::span(&request.state, 1));
+  KESTREL_TRY(check_nothing_secret(disk, input, std::span(&request.state, 1)));
+  if (!place_in(disk, request.state, input.top)) return {};
+  return failure(
+      Error::Kind::bad_input,
+      "{} lies in the state folder {}, whose files are the peer's own: copy it elsewhere, and publish the copy",
+      bundle::shown(input.top), bundle::shown(request.state));
 }
 
 // The free room that a snapshot asks for.
@@ -64,6 +69,7 @@ Result<bundle::Built> read_input(disk::FileSystem& disk, const PublishRequest& r
                                   options.parallel);
   };
   bundle::Built built = KESTREL_TRY(bundle::build_version(disk, input.top, std::move(input.scan), options));
+  KESTREL_TRY(check_still_as_read(disk, input.top, built.index, options.parallel));
   built.head.is_private = !input.first_private.empty();
   if (draft)
     draft->finish(std::bind_front(bundle::read_stream, std::ref(disk), input.top, std::cref(built.index.tree)));
