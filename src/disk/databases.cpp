@@ -26,11 +26,13 @@ bool has_database_name(std::string path) {
   return std::ranges::any_of(kEndings, [&](std::string_view ending) { return path.ends_with(ending); });
 }
 
+// SQLite takes a file of one byte for an empty one.
+bool is_blank(std::uint64_t size) { return size <= 1; }
+
 }  // namespace
 
 bool may_be_database(FileSystem& disk, const std::string& path, std::uint64_t size) {
-  if (size % kLeastPageBytes != 0) return false;
-  return size == 0 || has_database_name(path) || journal_of(disk, path) != Journal::none ||
+  return is_blank(size) || has_database_name(path) || journal_of(disk, path) != Journal::none ||
          looks_encrypted(disk, path, size);
 }
 
@@ -79,10 +81,10 @@ void Databases::examine(const std::string& path, const std::function<bool(const 
     found_[path] = true;
   } else if (!stat || exists(path + "-journal")) {
     found_[path] = false;
-  } else if (stat->size % kLeastPageBytes == 0) {
-    if (stat->size == 0) empty_.insert(path);
+  } else {
+    if (is_blank(stat->size)) empty_.insert(path);
     // One that cannot be read may be a database too.
-    const Result<Journal> journal = stat->size == 0 ? Journal::none : journal_of(disk_, path);
+    const Result<Journal> journal = is_blank(stat->size) ? Journal::none : journal_of(disk_, path);
     if (journal != Journal::none || has_database_name(path)) found_[path] = journal == Journal::write_ahead;
     if (journal == Journal::none && looks_encrypted(disk_, path, stat->size) && has_writer(disk_, path))
       found_[path] = false;

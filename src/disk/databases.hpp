@@ -10,10 +10,8 @@
 
 namespace kestrel::disk {
 
-constexpr std::uint64_t kLeastPageBytes = 512;
-
-// Whether a file is empty, has SQLite's header, or looks encrypted. Such a file must never have two names: each would
-// get a log of its own, and SQLite would apply each to the other's pages.
+// Whether a file is blank, has a database's name or SQLite's header, or looks encrypted. Such a file must never have
+// two names: each would get a log of its own, and SQLite would apply each to the other's pages.
 bool may_be_database(FileSystem& disk, const std::string& path, std::uint64_t size);
 
 struct Database {

@@ -5,7 +5,6 @@
 
 #include "crypto/hash.hpp"
 #include "disk/database_log.hpp"
-#include "disk/databases.hpp"
 #include "inspect/proof.hpp"
 #include "records/paths.hpp"
 
@@ -76,8 +75,7 @@ Disposal::Outcome Disposal::remove(std::span<const Item> items) {
       const disk::Stat now = disk_.stat(path).value_or(disk::Stat{});
       // A program may have written its log, and died.
       const std::string name = disk::join(top_, item.relative);
-      if (renamed && now.size % disk::kLeastPageBytes == 0 && disk::unfolded_log(disk_, name).value_or(name))
-        return false;
+      if (renamed && disk::unfolded_log(disk_, name).value_or(name)) return false;
       if (item.shared) return now.inode == item.checked.inode && now.names > 1;
       const bool same = renamed ? only_renamed(item.checked, now)
                                 : inspect::Proof::digest(now) == inspect::Proof::digest(item.checked);
