@@ -2,6 +2,7 @@
 
 #include <dirent.h>
 #include <fcntl.h>
+#include <linux/fiemap.h>
 #include <linux/fs.h>
 #include <linux/magic.h>
 #include <linux/openat2.h>
@@ -159,7 +160,11 @@ class PosixFile final : public disk::File {
   }
   bool hides_mapped_writes() override {
     const std::uint32_t type = file_system_type(fd_.get());
-    return type == TMPFS_MAGIC || type == RAMFS_MAGIC;
+    if (type != OVERLAYFS_SUPER_MAGIC) return type == TMPFS_MAGIC || type == RAMFS_MAGIC;
+    // An overlay hides its layer's type, but passes on the question of where a file's blocks are. Memory has none.
+    fiemap blocks{};
+    blocks.fm_length = 1;
+    return ::ioctl(fd_.get(), FS_IOC_FIEMAP, &blocks) < 0;
   }
   std::uint64_t last_closing() override { return host::last_closing(fd_.get()); }
 

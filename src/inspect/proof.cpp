@@ -115,9 +115,20 @@ bool Proof::may_be_written(std::uint32_t entry, const disk::Stat& stat) const {
 void Proof::observe(std::uint32_t entry, const disk::Stat& stat) {
   if (as_last_seen(entry, stat)) return;
   const bool first_look = seen_[entry].mark == 0, written = may_be_written(entry, stat);
+  const bool redated = written && content_digest(stat) != seen_[entry].content_digest;
+  if (stat.size > 0 && (!is_stamped(stat) || (redated && coarsely_dated(stat)))) {
+    unsettled_[entry] |= redated;
+  } else if (redated) {
+    unsettled_.erase(entry);
+  }
   remember(entry, stat);
   if (written) note_written(entry);
   first_look ? note_first_look(entry) : suspect_segments(entry);  // no segment can have been proven before that look
+}
+
+void Proof::note_no_writer(std::uint32_t entry, bool before_reading) {
+  const auto was = unsettled_.extract(entry);
+  if (was && !before_reading) was.mapped() ? suspect_file(entry) : suspect_segments(entry);
 }
 
 void Proof::note_written(std::uint32_t entry) {
@@ -136,6 +147,7 @@ void Proof::suspect_segments(std::uint32_t entry) {
 
 void Proof::changed_by_store(std::uint32_t entry, const disk::Stat& stat, bool alone) {
   remember(entry, stat);
+  unsettled_.erase(entry);
   if (alone) return;
   const auto [first, end] = index_.segments_of(entry);
   for (Bitmap* known : {&proven_, &passed_, &from_medium_}) {

@@ -6,6 +6,9 @@
 // Two writes within one tick of the file system's clock leave the same times. So a read proves nothing until a tick has
 // passed since the file was first seen as it is, unless it bears the store's own stamp, which lies in the past.
 //
+// A write dates its file when it begins, and a read may overtake it. So a file that another program has dated is read
+// again unless it has been seen without a writer first.
+//
 // Where a program has a file mapped, only the cache may be able to answer. That keeps up a proof, but cannot begin one.
 #pragma once
 
@@ -69,6 +72,12 @@ class Proof {
   // A file that a program may have written since the whole copy was last proven. While there is one, the copy must not
   // count as complete. Gaining or losing a name, as in every update, makes a file no more than a suspect.
   [[nodiscard]] std::optional<std::uint32_t> written() const { return written_; }
+  // Whether another program has dated the file, and it has not been seen without a writer since.
+  [[nodiscard]] bool may_have_writer(std::uint32_t entry) const { return unsettled_.contains(entry); }
+  // A program has it open for writing. Returns whether that program is also known to have written.
+  bool note_writer(std::uint32_t entry) { return unsettled_[entry]; }
+  // None has. Unless that was asked `before_reading`, all that was read of it meanwhile is read again.
+  void note_no_writer(std::uint32_t entry, bool before_reading);
   // The store itself changed the file. Unless it was surely `alone` in that, the file's segments are no longer proven.
   void changed_by_store(std::uint32_t entry, const disk::Stat& stat, bool alone);
   // It has changed only the file's mode or names.
@@ -124,6 +133,7 @@ class Proof {
   std::int64_t changed_ns_ = 0;
   std::map<std::uint32_t, Resumed> resumed_;  // by segment
   std::optional<std::uint32_t> written_;
+  std::map<std::uint32_t, bool> unsettled_;  // by entry that may have a writer: whether its date was seen to move
   std::int64_t earlier_proven_ns_ = 0;
   Stamps earlier_stamps_;
   Bitmap proven_, suspects_, passed_;

@@ -54,26 +54,32 @@ Status Watcher::fault(std::uint32_t entry) {
   return {};
 }
 
-// On tmpfs a write through a mapping moves no time. But it needs a writer, who is either there still or has left.
-Status Watcher::look_for_hidden_writes(std::uint32_t entry, const disk::Stat& stat) {
-  if (stat.device == dating_device_ || stat.size == 0) return {};
+// Times do not show a write that is still under way, nor on tmpfs one through a mapping. But each needs a writer, who
+// is either there still or has left.
+Status Watcher::look_for_hidden_writes(std::uint32_t entry, const disk::Stat& stat, bool is_news) {
+  if ((stat.device == dating_device_ && !proof_.may_have_writer(entry)) || stat.size == 0) return {};
   const auto file = bundle::open_entry(disk_, top_, tree_, entry, disk::Access::read);
   if (!file) return {};  // reading it fails too
-  if (!(*file)->hides_mapped_writes()) {
-    dating_device_ = stat.device;
-    return {};
-  }
+  const bool undated = (*file)->hides_mapped_writes();
+  if (!undated && closings_.empty()) dating_device_ = stat.device;
+  if (!undated && !proof_.may_have_writer(entry)) return {};
   const bool open = (*file)->writers() == disk::Writers::some;
-  const std::uint64_t closing = (*file)->last_closing();
-  closings_.resize(tree_.entries().size());
-  const std::uint64_t earlier = std::exchange(closings_[entry], closing);
-  if (earlier != closing) earlier == 0 ? proof_.suspect_segments(entry) : proof_.suspect_file(entry);
-  return open ? fault(entry) : Status{};
+  if (undated) {
+    dating_device_.reset();  // an overlay's layers may share a number
+    const std::uint64_t closing = (*file)->last_closing();
+    closings_.resize(tree_.entries().size());
+    const std::uint64_t earlier = std::exchange(closings_[entry], closing);
+    if (earlier != closing) earlier == 0 ? proof_.suspect_segments(entry) : proof_.suspect_file(entry);
+  }
+  if (open) return proof_.note_writer(entry) || undated ? fault(entry) : Status{};
+  proof_.note_no_writer(entry, is_news);
+  return {};
 }
 
 Status Watcher::on_file(std::uint32_t entry, const disk::Stat& stat) {
+  const bool is_news = !proof_.as_last_seen(entry, stat);
   proof_.observe(entry, stat);
-  KESTREL_TRY(look_for_hidden_writes(entry, stat));
+  KESTREL_TRY(look_for_hidden_writes(entry, stat, is_news));
   changed_ns_ = std::max(changed_ns_, stat.changed_ns);
   const bundle::Entry& wanted = tree_.entries()[entry];
   if (stat.size != wanted.size || !mode_passes(disk_, disk::parent_of(name_), wanted, stat)) return fault(entry);

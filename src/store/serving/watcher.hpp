@@ -38,7 +38,7 @@ class Watcher : private inspect::Survey::Visitor {
   Status on_wrong(std::uint32_t entry) override;
   Status on_stranger(const std::string& relative) override;
   Status fault(std::uint32_t entry);
-  Status look_for_hidden_writes(std::uint32_t entry, const disk::Stat& stat);
+  Status look_for_hidden_writes(std::uint32_t entry, const disk::Stat& stat, bool is_news);
 
   disk::FileSystem& disk_;
   const bundle::Tree& tree_;

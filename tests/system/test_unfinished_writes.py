@@ -1,0 +1,33 @@
+"""Times do not show every write, so a reading counts only once the file's writer has gone."""
+
+import mmap
+
+from harness import wait_until, write_random
+from mounted import mounted
+
+
+def test_a_file_whose_write_may_be_under_way_counts_only_once_it_is_closed(fleet, tmp_path):
+    """Until a long write reaches the bytes that it changes, it looks just like this one."""
+    signed = write_random(tmp_path / "tree/tiles", 100_001)
+    peer = fleet.machine()
+    peer.start(peers=[fleet.source(signed.parent)]).wait_for("complete")
+    with open(peer.out / "maps/tiles", "r+b", buffering=0) as file:
+        file.write(signed.read_bytes()[:1000])
+        wait_until(lambda: "still has it open" in peer.log() or len(peer.events("complete")) > 1, "the peer's look")
+        assert len(peer.events("complete")) == 1
+        assert not peer.status()[0]["complete"]
+    wait_until(lambda: len(peer.events("complete")) == 2, "the second reading")
+
+
+def test_a_mapped_file_on_an_overlay_in_memory_does_not_count_and_is_repaired(fleet, tmp_path):
+    signed = write_random(tmp_path / "tree/tiles", 100_001)
+    source, peer = fleet.source(signed.parent), fleet.machine()
+    peer.out = tmp_path / "memory/out"
+    with mounted("tmpfs", peer.out.parent), mounted("overlay", peer.out):
+        peer.start(peers=[source]).wait_for("complete")
+        with open(peer.out / "maps/tiles", "r+b") as file, mmap.mmap(file.fileno(), 0) as pages:
+            wait_until(lambda: not peer.status()[0]["complete"], "the peer to see the writer")
+            pages[500] ^= 255
+        wait_until(lambda: len(peer.events("complete")) == 2, "the repair")
+        assert (peer.out / "maps/tiles").read_bytes() == signed.read_bytes()
+        peer.stop()
