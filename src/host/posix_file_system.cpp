@@ -162,9 +162,8 @@ class PosixFile final : public disk::File {
     const std::uint32_t type = file_system_type(fd_.get());
     if (type != OVERLAYFS_SUPER_MAGIC) return type == TMPFS_MAGIC || type == RAMFS_MAGIC;
     // An overlay hides its layer's type, but passes on the question of where a file's blocks are. Memory has none.
-    fiemap blocks{};
-    blocks.fm_length = 1;
-    return ::ioctl(fd_.get(), FS_IOC_FIEMAP, &blocks) < 0;
+    std::array<std::uint64_t, sizeof(fiemap) / sizeof(std::uint64_t)> first_byte{0, 1};  // a start and a length
+    return ::ioctl(fd_.get(), FS_IOC_FIEMAP, first_byte.data()) < 0;
   }
   std::uint64_t last_closing() override { return host::last_closing(fd_.get()); }
 

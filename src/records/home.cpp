@@ -2,6 +2,7 @@
 
 #include <charconv>
 
+#include "bundle/names.hpp"
 #include "crypto/hash.hpp"
 #include "records/paths.hpp"
 
@@ -33,6 +34,10 @@ std::optional<Home> Home::named(const std::string& out, const std::string& bundl
 std::string Home::name() const { return disk::name_of(folder); }
 
 bool Home::is_of(const bundle::VersionId& version) const { return to_hex(version).starts_with(id_digits); }
+
+bool Home::is_before(const bundle::SignedHead& head) const {
+  return number <= head->number && !is_of(head.id()) && !is_of({});
+}
 
 std::string Home::link() const {
   const std::string bundle_name = disk::name_of(top);
@@ -69,6 +74,12 @@ Result<std::optional<Home>> linked_home(disk::FileSystem& disk, const std::strin
 std::string shown_top(disk::FileSystem& disk, const std::string& path) {
   const std::optional<Home> home = linked_home(disk, path, disk::name_of(path)).value_or(std::nullopt);
   return home ? home->top : path;
+}
+
+Status check_not_set_back(disk::FileSystem& disk, const std::string& path, const bundle::SignedHead& head) {
+  const std::optional<Home> home = KESTREL_TRY(linked_home(disk, path, head->name));
+  if (!home || !home->is_before(head)) return {};
+  return failure(Error::Kind::damaged, "{} leads to the files of an earlier version", bundle::shown(path));
 }
 
 std::string name_home(std::uint64_t number, std::uint32_t serial, const bundle::VersionId& id, ByteView seed) {

@@ -241,6 +241,9 @@ Verdict judge(disk::FileSystem& disk, const VerifyRequest& request, const Subjec
   if (refused || !verdict.problem.empty() || (!subject.path.empty() && !subject.inode))
     add_problem(verdict, newest.problem);
   if (subject.path.empty()) return verdict;
+  if (const Status own = records::check_not_set_back(disk, subject.path, head);
+      !own && subject.top != subject.version->path)
+    add_problem(verdict, own.error().message);
 
   const Result<bundle::Index> index = records::read_index(disk, request.state, head);
   if (!index) {

@@ -1,8 +1,37 @@
 #include "store/installing/installer.hpp"
 
+#include "bundle/names.hpp"
+#include "disk/in_use.hpp"
 #include "records/paths.hpp"
 
 namespace kestrel::store {
+namespace {
+
+// Somebody has put a real tree at OUT/NAME. With other files than this version's, it may be a copy of an earlier one.
+bool has_only_signed_names(const Context& context, const Ledger& ledger) {
+  const auto index = records::read_index(context.disk, context.config.state, ledger.head, records::SliceHashes::leave);
+  return index && !disk::any_file(context.disk, ledger.path, [&](const std::string& path, const disk::Stat& /*stat*/) {
+           return path != ledger.path && !index->tree.find(path.substr(ledger.path.size() + 1));
+         });
+}
+
+// Begins a repair that has nothing yet. The version stays the installed one, so the peer goes back to no other, and
+// its staging takes what bytes it can from the tree that has its name.
+void rebuild(Account& account) {
+  const Ledger& ledger = account.ledger();
+  if (ledger.home.empty()) account.set_home(records::name_home(ledger.head->number, 0, ledger.head.id(), {}));
+  if (ledger.place != Place::installed) return;
+  account.discard(ledger.decoded_bytes,
+                  fmt::format("{} no longer leads to the files of this version", bundle::shown(ledger.path)));
+  account.set_held(Bitmap(ledger.held.size()), 0, 0);
+  account.set_complete(false);
+  account.set_modified("");
+  account.set_place(Place::staged, ledger.path);
+  account.set_repair(Repair::staging);
+  account.set_stamp(0);
+}
+
+}  // namespace
 
 Installer::Installer(const Context& context, Account& account, History& history, Location& location)
     : context_(context),
@@ -90,11 +119,17 @@ Status follow_name(const Context& context, Account& account) {
   const Ledger& ledger = account.ledger();
   if (!ledger.in_out() || ledger.is_pending()) return {};
   const std::optional<Home> linked = KESTREL_TRY(records::linked_home(context.disk, ledger.path, ledger.head->name));
+  const bool may_follow = linked && !linked->is_before(ledger.head);
+  if (ledger.home.empty() && (!linked || may_follow)) {  // OUT/NAME itself was the tree, and may have been adopted
+    if (linked) account.set_home(linked->name());
+    return {};
+  }
   const bool is_gone = ledger.home.empty() || !KESTREL_TRY(exists(context.disk, ledger.top()));
-  if (linked && (is_gone || (!linked->adopted && linked->serial > ledger.home_named(ledger.home).serial))) {
+  if (may_follow && !linked->is_of({}) &&
+      (is_gone || (!linked->adopted && linked->serial > ledger.home_named(ledger.home).serial))) {
     account.set_home(linked->name());
   } else if (is_gone && KESTREL_TRY(exists(context.disk, ledger.path))) {
-    account.set_home("");
+    !linked&& has_only_signed_names(context, ledger) ? account.set_home("") : rebuild(account);
   }
   return {};
 }

@@ -48,8 +48,9 @@ class Installer {
   bool unsynced_ = false;
 };
 
-// If the version's tree is gone, or OUT/NAME leads to a later one, the ledger takes what OUT/NAME has for its copy. So
-// a state folder that has been set back never brings an older tree back.
+// If the version's tree is gone, or OUT/NAME leads to a later one, the ledger takes the home that OUT/NAME leads to for
+// its copy. So a state folder that has been set back never brings an older tree back. A tree that may be of an earlier
+// version is never taken: the version is then built again.
 Status follow_name(const Context& context, Account& account);
 
 }  // namespace kestrel::store

@@ -47,9 +47,14 @@ Time Sentry::step(Time now) {
 
 bool Sentry::is_checked() const { return scrubber_.surveyed_once() && scrubber_.proof().proven().all(); }
 
+Status Sentry::follow_name() {
+  watcher_.look_at(location_.top = records::shown_top(context_.disk, path_), false);
+  return records::check_not_set_back(context_.disk, path_, head_);
+}
+
 // The copy is about to be called complete, and reading it has taken time.
 Result<Time> Sentry::look_once_more(Time now) {
-  watcher_.look_at(location_.top = records::shown_top(context_.disk, path_), false);
+  KESTREL_TRY(follow_name());
   KESTREL_TRY(watcher_.run());
   return now;
 }
@@ -57,7 +62,7 @@ Result<Time> Sentry::look_once_more(Time now) {
 Result<Time> Sentry::look(Time now) {
   inspect::Proof& proof = scrubber_.proof();
   if (now >= scrubber_.survey_at()) {
-    watcher_.look_at(location_.top = records::shown_top(context_.disk, path_), false);
+    KESTREL_TRY(follow_name());
     if (!KESTREL_TRY(watcher_.step())) return now;
     scrubber_.end_survey(now + watcher_.pause());
     return now;

@@ -25,6 +25,7 @@ class Sentry {
   void leave_bookmark() const;
 
  private:
+  Status follow_name();
   Result<Time> look(Time now);
   Result<Time> look_once_more(Time now);
   [[nodiscard]] bool is_checked() const;
