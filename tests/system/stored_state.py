@@ -51,7 +51,7 @@ def restore(archive):
 
 
 def mark_as_test_data(fleet):
-    for file in (fleet.file, fleet.key):
+    for file in (fleet.file, *fleet.file.parent.glob("*.key")):
         file.write_text(WARNING + file.read_text())
 
 
@@ -68,8 +68,8 @@ def worth_storing(member):
     return None if Path(member.name).name in ("contacts", "address") or member.name.endswith(".spare") else member
 
 
-def store(name=None):
-    archive = STATES / f"{name or kestrel('--version').stdout.split()[-1]}.tar.gz"
+def store(name):
+    archive = STATES / f"{name}.tar.gz"
     with fleet_at_home() as (fleet, publisher, peer):
         mark_as_test_data(fleet)
         publisher.publish(HOME / "files/finished", "finished")
@@ -103,5 +103,55 @@ def store_takeovers(name):
                 stored.add(HOME / folder, folder, filter=worth_storing)
 
 
+def edition(number):
+    """Each differs from the others in a few bytes, so that an update has a patch."""
+    folder = write_tree(HOME / f"files/edition-{number}", size=20_000)
+    with (folder / "maps/north.bin").open("r+b") as file:
+        file.write(bytes([number]))
+    return folder
+
+
+def sign(machine, *words, code=0):
+    return kestrel(*words, "--key", machine.fleet.key, *machine.places[:6], code=code)
+
+
+def store_history(name):
+    """A fleet that has revoked a laptop, replaced its key, withdrawn `forms`, and has `maps` v3 on trial.
+
+    The user of the machine `peer` has added a file to v1.
+    """
+    with fleet_at_home() as (fleet, office, peer):
+        office.publish(edition(1))
+        office.publish(HOME / "files/finished", "forms")
+        office.start()
+        tester, lost = fleet.machine("tester"), fleet.machine("lost")
+        for laptop in (peer, tester, lost):
+            laptop.start(peers=[office]).wait_for("complete", name="maps")
+            laptop.wait_for("complete", name="forms")
+        (peer.out / "maps/mine").write_text("a note")
+        lost.stop()
+        shutil.copy(fleet.file, lost.folder)
+        sign(office, "revoke", "lost")
+        old_key, recovery = fleet.key.rename(fleet.key.with_name("old.key")), fleet.key.with_name("recovery.key")
+        kestrel("key", "replace", fleet.key, "--recovery", recovery, *office.places[:6])
+        sign(office, "withdraw", "forms")
+        office.publish(edition(2))
+        for laptop in (peer, tester):
+            laptop.wait_for("withdrawn")
+            laptop.wait_for("complete", name="maps", version=2)
+        office.publish(edition(3), "maps", "--to", "tester")
+        tester.wait_for("complete", version=3)
+        for machine in (peer, tester, office):
+            machine.stop()
+        kestrel("export", HOME / "stick", *office.places[:6])
+        mark_as_test_data(fleet)
+        folders = [f"{machine}/{part}" for machine in ("peer", "tester") for part in ("state", "out")]
+        with tarfile.open(STATES / f"{name}-history.tar.gz", "x:gz") as stored:
+            for path in ("keys", "publisher/state", *folders, "lost/state/identity", "lost/fleet.toml", "stick"):
+                stored.add(HOME / path, path, filter=worth_storing)
+
+
 if __name__ == "__main__":
-    store(*sys.argv[1:])
+    release = sys.argv[1] if sys.argv[1:] else kestrel("--version").stdout.split()[-1]
+    store(release)
+    store_history(release)

@@ -1,14 +1,14 @@
 """What earlier releases wrote is opened whole, and what later ones wrote is refused and left alone."""
 
 import pytest
-from harness import kestrel, snapshot, write_random
-from stored_state import HOME, STATES, UNFINISHED_BYTES, fleet_at_home, restore, wait_for_both
+from harness import events_in, kestrel, snapshot, write_random
+from stored_state import HOME, STATES, UNFINISHED_BYTES, edition, fleet_at_home, restore, sign, wait_for_both
 from trees import kept
 
 SYMBOL_BYTES_MIN = 1100
 
 
-@pytest.mark.parametrize("release", ["0.1.0", "0.1.0+087e4df", "0.2.0+38c7834"])
+@pytest.mark.parametrize("release", ["0.1.0", "0.1.0+087e4df", "0.2.0+38c7834", "0.3.0+b96d476"])
 def test_a_stored_state_folder_is_opened_whole_and_finished(release, tmp_path):
     with fleet_at_home() as (fleet, publisher, peer):
         restore(STATES / f"{release}.tar.gz")
@@ -46,6 +46,42 @@ def test_a_stored_state_folder_is_opened_whole_and_finished(release, tmp_path):
         published = publisher.publish(HOME / "files/unfinished", "unfinished")
         assert published["version"] == 2
         assert 0 < published["new_bytes"] < 30_000, "the publisher's memo of chunks was not used"
+
+
+@pytest.mark.parametrize("release", ["0.3.0+b96d476"])
+def test_a_stored_revocation_replaced_key_withdrawal_and_trial_all_hold(release):
+    with fleet_at_home() as (fleet, office, peer):
+        tester, lost, newcomer = (fleet.machine(name) for name in ("tester", "lost", "newcomer"))
+        for_all, on_trial = snapshot(edition(2)), snapshot(edition(3))
+        restore(STATES / f"{release}-history.tar.gz")
+        office.start()
+        for laptop, files in ((peer, for_all), (tester, on_trial)):
+            laptop.verify()
+            laptop.start(peers=[office]).wait_for("complete", name="maps")
+            assert snapshot(laptop.out / "maps") == files
+            assert not any(event["packets_received"] for event in laptop.events("progress"))
+        view = events_in(kestrel("fleet", *office.places[:6], "--expect", 3, "--wait", "--json").stdout)[-1]
+        assert [machine["name"] for machine in view["revoked"]] == ["lost"]
+        lost.launch(
+            [lost.folder / "fleet.toml" if it == str(fleet.file) else it for it in lost.command(peers=[office])]
+        )
+        lost.wait_for_log("revoked")
+        refusal = kestrel("promote", "maps", "--key", fleet.key.with_name("old.key"), *office.places[:6], code=2)
+        assert "replaced" in refusal.stderr
+
+        kestrel("import", HOME / "stick", *newcomer.places, "--name", "newcomer")
+        assert snapshot(newcomer.out / "maps") == for_all
+        sign(office, "promote", "maps")
+        peer.wait_for("complete", name="maps", version=3)
+        assert snapshot(peer.out / "maps") == on_trial
+        sign(office, "rollback", "maps")
+        for laptop in (peer, tester):
+            laptop.wait_for("complete", name="maps", version=4)
+            assert snapshot(laptop.out / "maps") == for_all
+            assert not laptop.events("discarded")
+            assert not (laptop.out / "forms").exists()
+        assert [path.read_text() for path in peer.out.glob("_versions/maps/*/maps/mine")] == ["a note"]
+        assert not (lost.out / "maps").exists()
 
 
 @pytest.mark.parametrize("record", ["identity", "versions/*/ledger"])
