@@ -156,7 +156,7 @@ void Census::sample(Time now) {
   own_heads_ = status.signed_heads;
   if (status.publisher) touch_.become_anchor();
   witnesses_.set_own(status);
-  status.source = touch_.is_first_contact() || (status.publisher && status.published_elsewhere.empty());
+  status.source = is_source(now, status);
   const decltype(standing_) standing{status.digest.hash, std::ranges::count_if(status.holdings, &Holding::ready)};
   if (std::exchange(standing_, standing) != standing) news_at_ = now;
   std::vector<Challenge> challenges;
@@ -171,6 +171,15 @@ void Census::sample(Time now) {
     tree.set_source(status.source);
     tree.set_own(now, own_, new_card);
   }
+}
+
+// A colleague's later version would come by way of the first contacts.
+bool Census::is_source(Time now, const PeerStatus& status) const {
+  if (touch_.is_first_contact()) return true;
+  if (!status.publisher || !status.published_elsewhere.empty()) return false;
+  const auto answers = [&](link::ConnectionId it) { return neighbours_.remote(it).unanswered_since > now - kLull; };
+  return !status.has_colleagues || touch_.has_nobody_to_ask() ||
+         std::ranges::any_of(touch_.connected_contacts(), answers);
 }
 
 bool Census::pass(Time now, ByteView card) {

@@ -93,6 +93,7 @@ class Census {
 
  private:
   void sample(Time now);
+  [[nodiscard]] bool is_source(Time now, const PeerStatus& status) const;
   void show_listener(ByteView card) const;
   bool make_room(Time now, WatchId watch);
   WatchId draw_watch();

@@ -2,6 +2,7 @@
 #include <future>
 #include <system_error>
 
+#include "bundle/names.hpp"
 #include "cli/commands.hpp"
 #include "cli/fleet_file.hpp"
 #include "cli/fleet_service.hpp"
@@ -25,7 +26,7 @@ constexpr Duration kLookEvery = 250ms, kPrintEvery = 2s, kSaveEvery = 30s, kChec
 constexpr std::size_t kRowsMax = 30, kLiveRowsMax = 8;
 
 // It may be a pipe.
-Result<verdict::Roster> read_roster(const std::string& path) {
+Result<verdict::RosterFile> read_roster(const std::string& path) {
   std::ifstream file(path, std::ios::binary);
   std::string text;
   for (std::array<char, 1 << 16> piece{}; file && text.size() <= verdict::kRosterFileBytesMax;) {
@@ -106,7 +107,10 @@ class ShowFleet final : public Command {
 
   Result<Exit> run() override {
     if (csv_ && json_) return failure(Error::Kind::bad_input, "give either --csv or --json");
-    if (!roster_file_.empty()) goal_.roster = KESTREL_TRY(read_roster(roster_file_));
+    verdict::RosterFile roster;
+    if (!roster_file_.empty()) roster = KESTREL_TRY(read_roster(roster_file_));
+    goal_.roster = std::move(roster.machines);
+    goal_.passed_over = std::move(roster.passed_over);
     if (patience_.until_go && !goal_.says_who_must_hold()) {
       return failure(Error::Kind::bad_input,
                      "--wait needs --expect COUNT or --roster FILE, since a peer that is off may not be listed");
@@ -119,6 +123,8 @@ class ShowFleet final : public Command {
     inquiry.set_own_records(own.heads, std::move(own.publications));
     host::StopSignals signals;
     Screen screen(json_ || csv_);
+    for (const std::string& title : roster.titles)
+      screen.warn(fmt::format("{} is taken for the roster's title, and not for a machine", bundle::shown(title)));
     const auto joined = KESTREL_TRY(way_.join(fleet, command_papers(fleet, state_), screen));
     console::Onlooker& onlooker = *joined;
     cache_path_ = cached_roster_path(fleet);

@@ -16,10 +16,11 @@ constexpr std::array<std::string_view, 17> kWordsOfValues{
     "e",   "am",   "pm",   "true",   "false",     "january", "february", "march",   "april",
     "may", "june", "july", "august", "september", "october", "november", "december"};
 
-// Quotes do not stop a spreadsheet from running =1+1, or from turning 007 into 7 and MAR-1 into a date.
+// Quotes do not stop a spreadsheet from running =1+1, or from turning 007 into 7 and MAR-1 into a date. Nor do they
+// stop a roster's reader from taking "# 3" for a comment.
 bool would_be_converted(std::string_view text) {
   if (text.empty()) return false;
-  if (text.find_first_of("=+-@'\t\r\n ") == 0) return true;
+  if (text.find_first_of("#=+-@'\t\r\n ") == 0) return true;
   constexpr std::string_view kFigures = "0123456789 .,:/+-%$()";
   const std::size_t first = text.find_first_not_of(kFigures);
   if (first == std::string_view::npos) return true;

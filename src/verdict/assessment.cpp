@@ -28,10 +28,18 @@ State shown_state(const Peer& peer, const Goal& goal, bool all_withdrawn) {
   return unheard ? State::silent : peer.own_state;
 }
 
+Excuse excuse_of(const Peer& peer, const Standing& standing, const Targets& targets, const Goal& goal) {
+  const census::PeerStatus& status = peer.row.status;
+  if (status.cloned || targets.may_keep_withdrawn(status)) return Excuse::none;
+  if (status.only == bundle::relay_patterns())
+    return goal.live && !goal.roster.empty() && !peer.answers() ? Excuse::none : Excuse::relay;
+  const bool owes_nothing = standing.targets == 0 && !standing.holds_more && standing.state == State::verified;
+  return owes_nothing && !goal.bundle.empty() ? Excuse::unconcerned : Excuse::none;
+}
+
 void judge(Peer& peer, const Targets& targets, const Goal& goal, bool all_withdrawn) {
   const Standing standing = targets.judge(peer);
-  peer.unconcerned =
-      !goal.bundle.empty() && standing.targets == 0 && !standing.holds_more && standing.state == State::verified;
+  peer.excuse = excuse_of(peer, standing, targets, goal);
   const bool is_second_hand = goal.live && peer.row.status.verified_at;
   peer.own_state = std::min(standing.state, is_second_hand ? State::checking : State::verified);
   const State state = peer.state = shown_state(peer, goal, all_withdrawn);
@@ -113,29 +121,44 @@ void add_up(Assessment& all) {
   std::ranges::stable_sort(all.sites, {}, [](const Site& site) { return lateness(site.tally); });
 }
 
-// A publisher's own state folder speaks for its bundles, whether or not its peer runs.
+// A publisher's own state folder speaks for a bundle, whether or not its peer runs, unless another machine publishes it
+// too.
 bool has_fresh_word(const census::View& view, const std::vector<Version>& versions, const Goal& goal) {
-  const auto is_published_here = [&](const Version& version) {
+  const auto is_only_published_here = [&](const Version& version) {
+    if (!version.latest) return true;
+    const auto head = goal.heads.find(version.id);
+    if (head != goal.heads.end() && head->second->may_have_changed_hands()) return false;
     return std::ranges::any_of(goal.publications, [&](const records::Publication& own) {
-      return !own.replaced && own.bundle == version.bundle;
+      return own.bundle == version.bundle && census::short_id(own.id) == version.id && !own.replaced &&
+             !own.signed_elsewhere;
     });
   };
-  return view.has_source || (!versions.empty() && std::ranges::all_of(versions, is_published_here));
+  return view.has_source || (!versions.empty() && std::ranges::all_of(versions, is_only_published_here));
 }
 
-// A misspelt name would otherwise give a go for a version that has gone nowhere.
+// A trial that can reach no laptop must get no go, since the next step would send it to all. One with the files that
+// the rest have, as a rollback is, tries nothing.
 std::vector<std::string> find_strangers(const std::vector<Version>& versions, const Assessment& all) {
-  std::set<std::string> words;
-  for (const Version& version : versions) {
-    if (version.stands) words.insert(version.audience.begin(), version.audience.end());
+  std::set<std::string> strangers;
+  for (const Version& trial : versions) {
+    const auto has_its_files = [&](const Version& it) {
+      return it.stands && !it.limited && it.bundle == trial.bundle && it.content == trial.content &&
+             it.content != crypto::Hash{};
+    };
+    if (!trial.stands || trial.audience.empty() || std::ranges::any_of(versions, has_its_files)) continue;
+    bundle::Audience words = trial.audience;
+    const auto account_for = [&](const Peer& peer) {
+      if (words.empty() || peer.replaced) return;
+      if (const bundle::Choice choice = peer.choice(); choice.asks_for(trial.bundle))
+        std::erase_if(words, [&](const std::string& word) { return choice.is_called(word); });
+    };
+    for (const Peer& peer : all.peers) account_for(peer);
+    if (words != trial.audience) {  // it goes on without a machine that has been revoked
+      for (const census::Row& row : all.revoked) account_for({.row = row});
+    }
+    strangers.insert(words.begin(), words.end());
   }
-  const auto account_for = [&](const Peer& peer) {
-    if (!words.empty())
-      std::erase_if(words, [choice = peer.choice()](const std::string& word) { return choice.is_called(word); });
-  };
-  for (const Peer& peer : all.peers) account_for(peer);
-  for (const census::Row& row : all.revoked) account_for({.row = row});
-  return {words.begin(), words.end()};
+  return {strangers.begin(), strangers.end()};
 }
 
 // Of all bundles, in the goal or not. Only patterns need them.
@@ -169,7 +192,6 @@ Assessment assess(census::View view, const Goal& goal) {
 
   // Any peer may tell which versions there are, though only some are judged, and some are forgotten.
   const std::vector<Version> heard_of = list_versions(all.peers, goal);
-  const std::vector<std::string> strangers = find_strangers(heard_of, all);
   const std::set<std::string> names = list_names(all.peers, goal);
   std::erase_if(all.peers,
                 [&](const Peer& peer) { return peer.row.silent() && peer.row.unheard_for > goal.forget_after; });
@@ -182,22 +204,18 @@ Assessment assess(census::View view, const Goal& goal) {
     return version.stands && !version.withdrawn;
   });
   for (Peer& peer : all.peers) judge(peer, targets, goal, all_withdrawn);
-  all.missing = choose_machines(all.peers, goal);
+  choose_machines(all, goal);
   all.versions = without_ended(list_versions(all.peers, with_forgotten));
   all.in_touch = has_fresh_word(view, heard_of, goal);
   Doubts doubts = find_doubts(all.peers, targets, goal);
   doubts.list_full = view.full;
   explain(all.peers);
-  if (!goal.site) doubts.strangers = strangers;
-  std::erase_if(all.peers, [&](const Peer& peer) {
-    const census::PeerStatus& status = peer.row.status;
-    const bool is_relay =
-        status.only == bundle::relay_patterns() && !status.cloned && !targets.may_keep_withdrawn(status);
-    if (is_relay && peer.judged && peer.stands_for_name) all.relays.push_back(peer.row.status.name);
-    return is_relay;
-  });
-  for (const Peer& peer : all.peers) all.unconcerned += peer.stands_for_name && peer.unconcerned ? 1 : 0;
-  std::erase_if(all.peers, [](const Peer& peer) { return !peer.judged || peer.unconcerned; });
+  if (!goal.site) doubts.strangers = find_strangers(heard_of, all);
+  for (const Peer& peer : all.peers) {
+    if (peer.stands_for_name && peer.excuse != Excuse::none)
+      (peer.excuse == Excuse::relay ? all.relays : all.unconcerned).push_back(peer);
+  }
+  std::erase_if(all.peers, [](const Peer& peer) { return !peer.judged || peer.excuse != Excuse::none; });
 
   mark_slow_links(all.peers);
   std::ranges::sort(all.peers, {}, [](const Peer& peer) {

@@ -22,7 +22,7 @@ enum class Reason : std::uint8_t {
   list_full,              // the watcher has had no room for some peers
   publication_ignored,    // a version was published, and the fleet kept another
   unknown_version,        // a silent peer knew of more than any list of heads shows
-  unknown_machine,        // a version is for a machine that nobody has heard of
+  unknown_machine,        // a trial is for a name that no member which would take it has
 };
 constexpr std::size_t kReasonCount = static_cast<std::size_t>(Reason::unknown_machine) + 1;
 
@@ -39,6 +39,13 @@ struct Tally {
   std::size_t stalled = 0;             // not verified and not moving, so not in seconds_left
 };
 
+// Why a machine in the goal need hold nothing, as its own card shows.
+enum class Excuse : std::uint8_t {
+  none,
+  unconcerned,  // the goal's one bundle is not for it
+  relay,
+};
+
 struct Peer {
   census::Row row;
   State own_state = State::no_bundle;  // by its last card alone
@@ -47,9 +54,9 @@ struct Peer {
   bool replaced = false;         // its name belongs to another key
   bool judged = false;           // it is in the goal, and still has its name
   bool stands_for_name = false;  // it is the worst off of the judged peers with that name
-  bool unconcerned = false;      // the goal's one bundle is not for it
-  std::string gateway;           // the name of whoever fetches for its site, or last did
-  std::string cause;             // why it is not ready, or no faster. It may hold names that peers chose
+  Excuse excuse = Excuse::none;
+  std::string gateway;  // the name of whoever fetches for its site, or last did
+  std::string cause;    // why it is not ready, or no faster. It may hold names that peers chose
 
   [[nodiscard]] census::Readings readings() const { return row.status.readings.value_or(census::Readings{}); }
   [[nodiscard]] bundle::Choice choice() const { return {key_of(row.status.name), row.id, row.status.only}; }
@@ -77,23 +84,26 @@ struct Off {
 // Each count is of names, and covers only the machines in the goal.
 struct Assessment {
   Verdict verdict = Verdict::counting;
-  std::vector<Reason> reasons;      // empty unless the verdict is no go
-  std::string summary;              // a few sentences that give the verdict's reasons. They hold names that peers chose
-  std::size_t expected = 0;         // by the number or by the roster
-  std::size_t lacking = 0;          // answering, and not ready
-  std::size_t unconcerned = 0;      // left out, since the goal's one bundle is not for them
-  std::vector<std::string> relays;  // left out too
+  std::vector<Reason> reasons;  // empty unless the verdict is no go
+  std::string summary;          // a few sentences that give the verdict's reasons. They hold names that peers chose
+  std::size_t expected = 0;     // by the number or by the roster
+  std::size_t lacking = 0;      // answering, and not ready
+  std::vector<Peer> unconcerned, relays;  // left out, with that excuse
   Off off;
   bool reached = false, refused = false, overdue = false;  // as census::View has them
   bool in_touch = false;   // a publisher or a first contact bears out that the latest versions are the newest
   bool withdrawn = false;  // every bundle is, and no machine has one left
   Tally fleet;
   std::array<std::size_t, kStateCount> states{};
-  Roster missing;                 // on the roster, and never heard from or forgotten
-  std::vector<Version> versions;  // by bundle, the latest first. None of a withdrawn name that no peer holds
-  std::vector<Site> sites;        // whichever will finish last comes first
-  std::vector<Peer> peers;        // by state, and then likewise
-  std::vector<census::Row> waiting, revoked;  // as census::View has them
+  Roster missing;                    // on the roster, and never heard from or forgotten
+  std::size_t at_unknown_sites = 0;  // so many of those, at the end, have a site that no machine bears out
+  Roster elsewhere;                  // on the roster, and left out for the site that each has here
+  Roster unplaced;                   // judged or missing, though nothing shows whether they are at the goal's site
+  bool site_is_known = false;        // some machine or row has it
+  std::vector<Version> versions;     // by bundle, the latest first. None of a withdrawn name that no peer holds
+  std::vector<Site> sites;           // whichever will finish last comes first
+  std::vector<Peer> peers;           // by state, and then likewise
+  std::vector<census::Row> waiting, revoked;  // those of the goal's site
 
   [[nodiscard]] bool is_newest(const Version& version) const { return version.latest && in_touch; }
 };

@@ -92,6 +92,8 @@ std::string own_cause(const Peer& peer) {
     if (peer.state == State::no_source && peer.readings().bottleneck == Bottleneck::narrow_path)
       return "its path drops full-size packets. It must carry 1,280 bytes";
   }
+  if (peer.state == State::old_version && !peer.row.status.leftovers.empty())
+    return "withdrawn files may be left on it. kestrel status there says where";
   if (!is_fetching(peer)) return advice_for(peer);
   return peer.on_cast() ? "it goes at the pace of a cast" : own_bottleneck(peer);
 }
@@ -181,6 +183,11 @@ void explain(std::vector<Peer>& peers) {
     if (const Peer* gateway = fleet.gateway_of(peer)) peer.gateway = gateway->row.status.name;
     peer.cause = fleet.cause_of(peer);
   }
+}
+
+std::string relay_trouble(const Peer& relay) {
+  if (!relay.answers()) return "not answering for " + duration_text(relay.row.unheard_for);
+  return relay.row.status.limits.paused ? "paused" : "";
 }
 
 std::string caps_text(const census::Limits& limits) {

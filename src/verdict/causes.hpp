@@ -14,4 +14,7 @@ std::string caps_text(const census::Limits& limits);
 // "0.3.0". Empty if its card does not say.
 std::string release_text(const census::PeerStatus& status);
 
+// Empty if that relay is answering, and at work.
+std::string relay_trouble(const Peer& relay);
+
 }  // namespace kestrel::verdict

@@ -3,6 +3,7 @@
 #include <fmt/chrono.h>
 
 #include "base/words.hpp"
+#include "verdict/causes.hpp"
 
 namespace kestrel::verdict {
 namespace {
@@ -28,6 +29,12 @@ std::string first_few(const std::vector<std::string>& names) {
   return fmt::format("{}{}", fmt::join(std::span(names).first(shown), ", "), rest);
 }
 
+std::string first_few(const auto& items, auto text_of) {
+  std::vector<std::string> texts;
+  std::ranges::transform(items, std::back_inserter(texts), text_of);
+  return first_few(texts);
+}
+
 class Decision {
  public:
   Decision(Assessment& all, const Goal& goal) : all_(all), goal_(goal) {
@@ -42,8 +49,13 @@ class Decision {
       object(Reason::no_bundle, "No peer has the bundle, or knows of it.");
     } else {
       count();
+      name_the_rest();
       check_machines();
       check_versions();
+    }
+    if (goal_.site && !all_.site_is_known) {
+      object(Reason::too_few,
+             fmt::format("No machine is known to be at the site '{}'. Check its spelling.", *goal_.site));
     }
     if (doubts.list_full) {
       object(Reason::list_full, "The list is incomplete: the fleet has more peers than one count has room for.");
@@ -58,8 +70,10 @@ class Decision {
     }
     if (!doubts.strangers.empty()) {
       object(Reason::unknown_machine,
-             fmt::format("Named with --to, but no machine has been heard of by that name or id: {}.",
-                         first_few(doubts.strangers)));
+             fmt::format(
+                 "Named with --to, but no member that takes the bundle has that name or id: {}. To end that trial, "
+                 "roll it back or publish for all.",
+                 first_few(doubts.strangers)));
     }
     if (!all_.reached) say("No other peer is answering now.");
     all_.verdict = all_.reasons.empty() ? confirm() : Verdict::no_go;
@@ -70,7 +84,7 @@ class Decision {
     all_.summary += fmt::format("{}{}", all_.summary.empty() ? "" : " ", sentence);
   }
   void object(Reason reason, std::string_view sentence) {
-    all_.reasons.push_back(reason);
+    if (std::ranges::count(all_.reasons, reason) == 0) all_.reasons.push_back(reason);
     say(sentence);
   }
 
@@ -83,11 +97,15 @@ class Decision {
   }
 
   [[nodiscard]] std::string wanted_text() const {
-    const auto has_patterns = [](const Peer& peer) { return !peer.row.status.only.empty(); };
+    const auto does_without = [&](const Peer& peer) {
+      return !peer.row.status.only.empty() && (wanted_.size() > 1 || !peer.choice().asks_for(wanted_[0].bundle));
+    };
     if ((goal_.version == 0 && std::ranges::any_of(wanted_, &Version::limited)) ||
-        (wanted_.size() > 1 && std::ranges::any_of(all_.peers, has_patterns))) {
+        std::ranges::any_of(all_.peers, does_without)) {
       return "all that is meant for them";
     }
+    if (wanted_.size() == 1 && wanted_[0].limited && goal_.version < wanted_[0].number)
+      return fmt::format("{} v{} or later", wanted_[0].bundle, goal_.version);
     if (wanted_.size() == 1)
       return fmt::format("{} v{}", wanted_[0].bundle, std::max(wanted_[0].number, goal_.version));
     return fmt::format("all {} bundles", wanted_.size());
@@ -136,25 +154,35 @@ class Decision {
                       latest == earliest ? latest : fmt::format("{} to {}", latest, earliest)));
     }
     count_rereading();
-    if (all_.unconcerned > 0)
-      say(fmt::format("Left out, since {} is not meant for them: {}.", goal_.bundle, all_.unconcerned));
-    if (!all_.relays.empty()) say(fmt::format("Relays, which install nothing: {}.", first_few(all_.relays)));
-    std::vector<std::string> missing;
-    std::ranges::transform(all_.missing, std::back_inserter(missing), &Machine::name);
-    if (!missing.empty()) say(fmt::format("Missing: {}.", first_few(missing)));
-    if (const std::size_t judged = all_.fleet.peers + all_.unconcerned + all_.relays.size() + missing.size();
-        judged < goal_.roster.size()) {
-      // With the roster's words for them, among which a misspelt one would show.
-      std::set<std::string> sites;
-      for (const Machine& machine : goal_.roster) {
-        if (machine.site && !machine.site->empty()) sites.insert(*machine.site);
-      }
-      say(fmt::format("Left out, since they are at other sites: {}.", goal_.roster.size() - judged));
-      if (!sites.empty()) say(fmt::format("The roster's sites: {}.", first_few({sites.begin(), sites.end()})));
-    }
-    if (goal_.roster.empty() && needed > all_.peers.size()) {
-      say(fmt::format("Never heard from: {}.", needed - all_.peers.size()));
-    }
+  }
+
+  // Every machine that was asked about, and that has no row.
+  void name_the_rest() {
+    const auto list = [&](std::string_view why, const auto& machines, auto text_of) {
+      if (!machines.empty()) say(fmt::format("{}: {}.", why, first_few(machines, text_of)));
+    };
+    const auto with = [](const std::string& name, const std::string& note) {
+      return note.empty() ? name : fmt::format("{} ({})", name, note);
+    };
+    const auto with_site = [&](const Machine& machine) { return with(machine.name, machine.site.value_or("")); };
+    const auto name_on = [](const census::Row& row) { return row.status.name; };
+
+    list(fmt::format("Left out, since {} is not meant for them", goal_.bundle), all_.unconcerned,
+         [](const Peer& peer) { return peer.row.status.name; });
+    list("Relays, which install nothing", all_.relays,
+         [&](const Peer& peer) { return with(peer.row.status.name, relay_trouble(peer)); });
+    const std::span missing(all_.missing);
+    list("Missing", missing.first(missing.size() - all_.at_unknown_sites), &Machine::name);
+    list("Missing, and listed at a site that may be misspelt, since no machine has been heard there",
+         missing.last(all_.at_unknown_sites), with_site);
+    list("Included, since nothing shows that they are at another site", all_.unplaced, with_site);
+    list("Left out, since they are at other sites", all_.elsewhere, with_site);
+    list("Waiting for kestrel admit", all_.waiting, name_on);
+    if (!goal_.roster.empty() || all_.expected <= all_.peers.size()) return;
+    list("Revoked", all_.revoked, name_on);
+    const std::size_t heard =
+        all_.peers.size() + all_.unconcerned.size() + all_.relays.size() + all_.waiting.size() + all_.revoked.size();
+    if (all_.expected > heard) say(fmt::format("Never heard from: {}.", all_.expected - heard));
   }
 
   void check_machines() {
@@ -175,7 +203,9 @@ class Decision {
     if (!unfinished.empty()) {
       object(Reason::silent_peer_not_ready,
              fmt::format("Silent, and not ready when last heard: {} ({}).{}", unfinished.size(), first_few(unfinished),
-                         goal_.roster.empty() ? " To leave out a retired machine, use --roster or --forget." : ""));
+                         goal_.roster.empty()
+                             ? " To leave out a retired machine, use kestrel fleet with --roster or --forget."
+                             : ""));
     }
     const auto off = names_of([&](const Peer& peer) { return goal_.live && peer.ready() && !peer.answers(); });
     if (!off.empty()) say(fmt::format("Complete when last heard, but not answering: {}.", first_few(off)));

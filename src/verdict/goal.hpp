@@ -19,6 +19,7 @@ struct Version {
   bool limited = false;                    // to some machines
   bundle::Audience audience;               // empty too if it is known only from a card, which does not name them
   bool stands = false;                     // it is the latest, or may still be some machine's target
+  crypto::Hash content{};                  // zeros if it is known only from a card
 
   static Version of(const bundle::SignedHead& head) {
     return {.bundle = head->name,
@@ -27,7 +28,8 @@ struct Version {
             .total_bytes = head->total_bytes,
             .withdrawn = head->withdrawn,
             .limited = !head->audience.empty(),
-            .audience = head->audience};
+            .audience = head->audience,
+            .content = head->root.hash};
   }
 };
 
@@ -40,6 +42,7 @@ struct Goal {
   std::string bundle;                       // empty means every bundle
   std::uint64_t version = 0;                // the lowest that counts
   Duration forget_after = Duration::max();  // peers silent for longer are left out
+  std::set<std::string> passed_over;        // as RosterFile has them
 
   // What this machine has recorded, or has been shown.
   std::vector<Version> known;                         // versions that exist, even if no peer has heard of them yet

@@ -1,55 +1,32 @@
 #include "verdict/machines.hpp"
 
-#include <map>
-#include <set>
+#include "verdict/sites.hpp"
 
 namespace kestrel::verdict {
 namespace {
 
 using Keys = std::vector<Peer*>;  // of one name
 
-// A card that reached this watcher after that answer may be the later one.
-bool has_answered_since(const Peer& later, const Peer& earlier) {
-  // One that has answered this count may only be between two links.
-  if (earlier.answers() || (earlier.row.answered && !earlier.row.silent())) return false;
-  return later.answers() || later.row.answer_number > earlier.row.news_number;
+// By the order in which this watcher heard of them, which no clock can upset.
+bool has_answered_since(const census::Row& later, const census::Row& earlier) {
+  return later.unheard_for == 0s || later.answer_number > earlier.news_number;
 }
 
 void drop_replaced(Keys& keys) {
   const Peer* owner = *std::ranges::max_element(
       keys, {}, [](const Peer* peer) { return std::pair(peer->answers(), peer->row.answer_number); });
-  for (Peer* peer : keys) peer->replaced = has_answered_since(*owner, *peer);
+  for (Peer* peer : keys) {
+    // One that has answered this count may only be between two links.
+    const bool is_there = peer->answers() || (peer->row.answered && !peer->row.silent());
+    peer->replaced = !is_there && has_answered_since(owner->row, peer->row);
+  }
   std::erase_if(keys, [](const Peer* peer) { return peer->replaced; });
-}
-
-bool is_goals_site(const Goal& goal, std::string_view site) { return !goal.site || key_of(site) == key_of(*goal.site); }
-
-bool reports_goals_site(const Goal& goal, const Keys& keys) {
-  return std::ranges::any_of(keys, [&](const Peer* peer) { return is_goals_site(goal, peer->row.status.site); });
-}
-
-bool reports_no_site(const Keys& keys) {
-  return std::ranges::any_of(keys, [](const Peer* peer) { return peer->row.status.site.empty(); });
-}
-
-// A roster may have a word of its own for the site, such as "Camp North" for camp-north. The machines there show which.
-std::set<std::string> words_for_site(const Goal& goal, const std::map<std::string, Keys>& by_name) {
-  std::set<std::string> words;
-  for (const Machine& machine : goal.roster) {
-    const auto heard = by_name.find(key_of(machine.name));
-    if (machine.site && heard != by_name.end() && reports_goals_site(goal, heard->second))
-      words.insert(key_of(*machine.site));
-  }
-  // A word that machines report is the label of another site, from which that one has moved.
-  for (const auto& [name, keys] : by_name) {
-    for (const Peer* peer : keys) words.erase(key_of(peer->row.status.site));
-  }
-  return words;
 }
 
 void choose(const Keys& keys) {
   const auto standing = [](const Peer* peer) {
-    return std::tuple(peer->state != State::cloned, peer->ready(), peer->state, peer->tally.progress, peer->row.id);
+    return std::tuple(peer->excuse, peer->state != State::cloned, peer->ready(), peer->state, peer->tally.progress,
+                      peer->row.id);
   };
   Peer* worst = *std::ranges::min_element(keys, {}, standing);
   worst->stands_for_name = true;
@@ -59,45 +36,75 @@ void choose(const Keys& keys) {
   }
 }
 
+Sites sites_of(const std::string& site, const Roster& roster, const std::map<std::string, Keys>& by_name) {
+  std::map<std::string, Sites::Labels> reported;
+  for (const auto& [name, keys] : by_name) {
+    for (const Peer* peer : keys) reported[name].insert(site_key(peer->row.status.site));
+  }
+  return {site, roster, std::move(reported)};
+}
+
+// With no roster, all names. What a roster's reader took for a heading or a comment is a row if a machine has that
+// name.
+Roster rows_of(const Goal& goal, const std::map<std::string, Keys>& by_name) {
+  Roster rows = goal.roster;
+  for (const auto& [name, keys] : by_name) {
+    if (goal.roster.empty() || goal.passed_over.contains(name)) rows.push_back({name});
+  }
+  return rows;
+}
+
 }  // namespace
 
 void drop_namesakes(std::vector<Peer>& peers, const std::vector<census::Row>& shut_out) {
-  constexpr Duration kCardLag = 3min;  // of a machine that waits, and is not asked itself
   if (shut_out.empty()) return;
-  std::map<std::string, Duration> unheard_for;
-  for (const census::Row& row : shut_out) {
-    Duration& shortest = unheard_for.try_emplace(key_of(row.status.name), row.unheard_for).first->second;
-    shortest = std::min(shortest, row.unheard_for);
-  }
+  std::multimap<std::string, const census::Row*> by_name;
+  for (const census::Row& row : shut_out) by_name.emplace(key_of(row.status.name), &row);
   std::erase_if(peers, [&](const Peer& peer) {
-    if (peer.answers() || !peer.row.status.all_ready()) return false;
-    const auto other = unheard_for.find(key_of(peer.row.status.name));
-    return other != unheard_for.end() && other->second < peer.row.unheard_for + kCardLag;
+    const auto [first, last] = by_name.equal_range(key_of(peer.row.status.name));
+    return peer.row.status.all_ready() &&
+           !std::all_of(first, last, [&](const auto& other) { return has_answered_since(peer.row, *other.second); });
   });
 }
 
-Roster choose_machines(std::vector<Peer>& peers, const Goal& goal) {
+void choose_machines(Assessment& all, const Goal& goal) {
   std::map<std::string, Keys> by_name;
-  for (Peer& peer : peers) by_name[key_of(peer.row.status.name)].push_back(&peer);
-  for (auto& [name, keys] : by_name) {
-    drop_replaced(keys);
-    if (goal.roster.empty() && reports_goals_site(goal, keys)) choose(keys);
-  }
+  for (Peer& peer : all.peers) by_name[key_of(peer.row.status.name)].push_back(&peer);
+  for (auto& [name, keys] : by_name) drop_replaced(keys);
 
-  // A machine is left out only if some word puts it at another site, and none at this one.
-  const std::set<std::string> words = words_for_site(goal, by_name);
-  Roster missing;
-  for (const Machine& machine : goal.roster) {
-    const bool listed_here =
-        machine.site && (is_goals_site(goal, *machine.site) || words.contains(key_of(*machine.site)));
-    if (const auto heard = by_name.find(key_of(machine.name)); heard != by_name.end()) {
-      const bool is_nowhere = !machine.site && reports_no_site(heard->second);
-      if (listed_here || is_nowhere || reports_goals_site(goal, heard->second)) choose(heard->second);
-    } else if (listed_here || !machine.site) {
-      missing.push_back(machine);
+  using Place = Sites::Place;
+  const auto sites = goal.site ? std::optional(sites_of(*goal.site, goal.roster, by_name)) : std::nullopt;
+  Roster nowhere;
+  for (const Machine& machine : rows_of(goal, by_name)) {
+    const Place place = sites ? sites->place_of(machine) : Place::here;
+    all.site_is_known |= place == Place::here;
+    if (goal.roster.empty() && place != Place::here) continue;  // it must not make up the site's number
+    const auto heard = by_name.find(key_of(machine.name));
+    const bool is_heard = heard != by_name.end();
+    if (place == Place::elsewhere) {
+      all.elsewhere.push_back({machine.name, is_heard ? heard->second.front()->row.status.site : machine.site});
+      continue;
+    }
+    if (place == Place::unclear) all.unplaced.push_back(machine);
+    if (place == Place::unknown) {
+      nowhere.push_back(machine);
+    } else if (is_heard) {
+      choose(heard->second);
+    } else {
+      all.missing.push_back(machine);
     }
   }
-  return missing;
+  all.missing.insert(all.missing.end(), nowhere.begin(), nowhere.end());
+  all.at_unknown_sites = nowhere.size();
+
+  if (!goal.site) return;
+  std::set<std::string> missing;
+  for (const Machine& machine : all.missing) missing.insert(key_of(machine.name));
+  for (std::vector<census::Row>* shut_out : {&all.waiting, &all.revoked}) {
+    std::erase_if(*shut_out, [&, site = site_key(*goal.site)](const census::Row& row) {
+      return site_key(row.status.site) != site && !missing.contains(key_of(row.status.name));
+    });
+  }
 }
 
 }  // namespace kestrel::verdict

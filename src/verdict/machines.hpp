@@ -9,11 +9,11 @@
 namespace kestrel::verdict {
 
 // A machine that is shut out may be a member that has been wiped. So a ready peer with its name is dropped, unless that
-// answers or was heard well after it.
+// has answered this watcher since the other's card came.
 void drop_namesakes(std::vector<Peer>& peers, const std::vector<census::Row>& shut_out);
 
-// Sets each peer's `replaced`, `judged` and `stands_for_name`, given its states. Returns the machines in the goal that
-// have no peer.
-Roster choose_machines(std::vector<Peer>& peers, const Goal& goal);
+// Sets each peer's `replaced`, `judged` and `stands_for_name`, given its states. Each row of the roster is then judged,
+// missing or elsewhere.
+void choose_machines(Assessment& all, const Goal& goal);
 
 }  // namespace kestrel::verdict

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <array>
+#include <cctype>
 #include <map>
 
 #include "bundle/letter_case.hpp"
@@ -15,14 +16,15 @@ namespace kestrel::verdict {
 namespace {
 
 constexpr std::string_view kSeparators = ",;\t|";
-// As heading_of() gives them. Each noun may also be followed by "name" or "s".
+// Each noun may also be followed by "name" or "s".
 constexpr auto kNouns = std::to_array<std::string_view>({"machine", "host", "computer", "device", "peer", "kestrel"});
 // Machines do have these names, so they are headings only in a table of several columns.
 constexpr auto kNicknames = std::to_array<std::string_view>({"laptop", "pc"});
 
 // The rows that list machines, and what their columns hold.
 struct Table {
-  Sheet rows;
+  Sheet sheet;
+  std::vector<SheetRow> above;  // its headings, which come last. None in a bare list
   std::size_t width = 0, name = 0;
   std::optional<std::size_t> site;
 };
@@ -32,26 +34,38 @@ tl::unexpected<Error> refusal(fmt::format_string<Args...> format, Args&&... args
   return failure(Error::Kind::bad_input, format, std::forward<Args>(args)...);
 }
 
-std::string heading_of(std::string_view cell) {
-  std::string heading = key_of(cell);
-  std::erase_if(heading, [](char letter) { return std::string_view(" _-:#").find(letter) != std::string_view::npos; });
-  return heading;
+std::string_view without_last(std::string_view text, std::string_view letters) {
+  return text.substr(0, text.find_last_not_of(letters) + 1);
 }
 
+std::string heading_of(std::string_view cell) { return std::string(without_last(key_of(cell), " :")); }
+
+// Only "name" may stand apart from its noun, since laptop-s is a machine.
 bool heads_names(std::string_view cell, bool has_neighbours) {
   const std::string heading = heading_of(cell);
-  std::string_view noun = heading;
+  std::string_view noun = has_neighbours ? without_last(heading, " #") : heading;
+  if (has_neighbours && noun.starts_with('#')) noun.remove_prefix(1);
   if (noun.ends_with('s')) noun.remove_suffix(1);
   if (noun == "name") return true;
-  if (noun.ends_with("name")) noun.remove_suffix(std::string_view("name").size());
+  if (noun.ends_with("name")) noun = without_last(noun.substr(0, noun.rfind("name")), " _-");
   if (std::ranges::count(kNouns, noun) > 0) return true;
   return std::ranges::count(kNicknames, noun) > 0 && (has_neighbours || noun != heading);
+}
+
+// Numbers are not counted: "Truck 8" has one.
+std::size_t count_words(std::string_view text) {
+  std::size_t words = 0;
+  for (std::size_t at = 0; at < text.size(); ++at) {
+    const auto letter = static_cast<unsigned char>(text[at]);
+    words += (at == 0 || text[at - 1] == ' ') && (std::isalpha(letter) != 0 || letter >= 0x80) ? 1 : 0;
+  }
+  return words;
 }
 
 std::size_t filled(const SheetRow& row) { return row.cells.size() - std::ranges::count(row.cells, ""); }
 
 // The first row that has a heading for the names, and more cells than any above it.
-std::optional<std::size_t> find_headings(const Sheet& sheet) {
+std::optional<std::size_t> find_headings(const std::vector<SheetRow>& sheet) {
   std::size_t widest = 1;
   for (std::size_t i = 0; i < sheet.size(); ++i) {
     const auto heads = [](const std::string& cell) { return heads_names(cell, true); };
@@ -61,19 +75,27 @@ std::optional<std::size_t> find_headings(const Sheet& sheet) {
   return std::nullopt;
 }
 
+// A list has its heading first, or after a title if it says "name". LaptopS above LaptopT is none.
+std::optional<std::size_t> find_heading_of_list(const std::vector<SheetRow>& rows) {
+  const auto first = std::ranges::find_if(
+      rows, [](const SheetRow& row) { return heads_names(row.cells[0], false) || count_words(row.cells[0]) < 2; });
+  if (first == rows.end() || !heads_names(first->cells[0], false)) return std::nullopt;
+  if (first != rows.begin() && key_of(first->cells[0]).find("name") == std::string::npos) return std::nullopt;
+  const auto series_of = [](const SheetRow& row) {
+    std::string key = key_of(row.cells[0]);
+    if (!key.empty() && std::isalpha(static_cast<unsigned char>(key.back())) != 0) key.back() = 'a';
+    return key;
+  };
+  if (std::ranges::count(rows, series_of(*first), series_of) > 1) return std::nullopt;
+  return first - rows.begin();
+}
+
 Result<Table> under_headings(Sheet sheet, std::size_t place) {
-  const SheetRow headings = sheet[place];
-  // No title can be told from a machine's name. Only a spreadsheet's own note of its separator may come first.
-  for (const SheetRow& row : std::span(sheet).first(place)) {
-    const std::string& first = *std::ranges::find_if(row.cells, [](const std::string& cell) { return !cell.empty(); });
-    if (first == "sep=") continue;
-    return refusal(
-        "is ambiguous: line {} may name a machine, but stands above the headings in line {}. Move it, or start it with "
-        "\"# \"",
-        row.line, headings.line);
-  }
-  sheet.erase(sheet.begin(), sheet.begin() + static_cast<std::ptrdiff_t>(place) + 1);
-  Table table{.rows = std::move(sheet), .width = headings.cells.size()};
+  const SheetRow headings = sheet.rows[place];
+  const auto below = sheet.rows.begin() + static_cast<std::ptrdiff_t>(place) + 1;
+  Table table{.above = {sheet.rows.begin(), below}, .width = headings.cells.size()};
+  sheet.rows.erase(sheet.rows.begin(), below);
+  table.sheet = std::move(sheet);
   std::vector<std::string> candidates;
   for (std::size_t column = 0; column < table.width; ++column) {
     const std::string& cell = headings.cells[column];
@@ -96,7 +118,7 @@ Result<Table> as_list(std::vector<Sheet> readings) {
   constexpr std::string_view kUnclosed = "has a quotation mark that is never closed";
   if (readings.empty()) return refusal("{}", kUnclosed);
   for (const Sheet& sheet : readings) {
-    for (const SheetRow& row : sheet) {
+    for (const SheetRow& row : sheet.rows) {
       if (filled(row) == 1) continue;
       return refusal(
           "is ambiguous: line {} has several columns, and no heading says which has the machines' names. Put "
@@ -107,17 +129,17 @@ Result<Table> as_list(std::vector<Sheet> readings) {
   // Empty columns are still part of the cells of the readings with another separator.
   const auto bytes = [](const Sheet& sheet) {
     std::size_t sum = 0;
-    for (const SheetRow& row : sheet) sum += row.cells.back().size();
+    for (const SheetRow& row : sheet.rows) sum += row.cells.back().size();
     return sum;
   };
-  Table table{.rows = std::move(*std::ranges::min_element(readings, {}, bytes)), .width = 1};
-  for (SheetRow& row : table.rows) {
+  Sheet list = std::move(*std::ranges::min_element(readings, {}, bytes));
+  for (SheetRow& row : list.rows) {
     std::erase(row.cells, "");
     if (readings.size() < kSeparators.size() && row.cells[0].find('"') != std::string::npos)
       return refusal("{}", kUnclosed);
   }
-  if (!table.rows.empty() && heads_names(table.rows[0].cells[0], false)) table.rows.erase(table.rows.begin());
-  return table;
+  if (const auto heading = find_heading_of_list(list.rows)) return under_headings(std::move(list), *heading);
+  return Table{.sheet = std::move(list), .width = 1};
 }
 
 Result<Table> find_table(std::string_view text) {
@@ -125,7 +147,7 @@ Result<Table> find_table(std::string_view text) {
   for (const char separator : kSeparators) {
     std::optional<Sheet> sheet = split_sheet(text, separator);
     if (!sheet) continue;
-    if (const auto headings = find_headings(*sheet)) return under_headings(std::move(*sheet), *headings);
+    if (const auto headings = find_headings(sheet->rows)) return under_headings(std::move(*sheet), *headings);
     readings.push_back(std::move(*sheet));
   }
   return as_list(std::move(readings));
@@ -143,6 +165,11 @@ bool is_label(std::string_view text) {
 }
 
 Result<Machine> read_machine(const Table& table, SheetRow row) {
+  if (is_comment(row.cells[0])) {
+    return refusal(
+        "is ambiguous: line {} could be a comment or a machine. Delete the line, or put an apostrophe before its \"#\"",
+        row.line);
+  }
   if (row.cells.size() > table.width) {
     return refusal(
         "has more cells in line {} than it has headings. Put a cell that has the separator in quotation marks",
@@ -164,18 +191,37 @@ Result<Machine> read_machine(const Table& table, SheetRow row) {
   return machine;
 }
 
+// Sorting can put a machine above the headings. So a title is one cell, with more words than any name has.
+Result<std::vector<std::string>> read_titles(const Table& table, const Roster& machines) {
+  std::size_t words_max = 1;
+  for (const Machine& machine : machines) words_max = std::max(words_max, count_words(machine.name));
+  std::vector<std::string> titles;
+  for (const SheetRow& row : table.above) {
+    // A spreadsheet may note its separator.
+    if (&row == &table.above.back() || row.cells.back() == "sep=") continue;
+    if (filled(row) > 1 || count_words(row.cells.back()) <= words_max) {
+      return refusal(
+          "is ambiguous: line {} may name a machine, but stands above the headings in line {}. Move it, or start it "
+          "with \"# \"",
+          row.line, table.above.back().line);
+    }
+    titles.push_back(row.cells.back());
+  }
+  return titles;
+}
+
 }  // namespace
 
 std::string key_of(std::string_view label) { return std::string(without_margins(bundle::fold_case(label))); }
 
-Result<Roster> parse_roster(ByteView file) {
+Result<RosterFile> parse_roster(ByteView file) {
   if (file.size() > kRosterFileBytesMax)
     return refusal("is over {} MiB, so it is no list of names", kRosterFileBytesMax >> 20);
   const std::string text = KESTREL_TRY(as_utf8(file));
   Table table = KESTREL_TRY(find_table(text));
   Roster roster;
   std::map<std::string, std::size_t> lines;
-  for (SheetRow& row : table.rows) {
+  for (SheetRow& row : table.sheet.rows) {
     const std::size_t line = row.line;
     Machine machine = KESTREL_TRY(read_machine(table, std::move(row)));
     if (const auto [first, is_new] = lines.try_emplace(key_of(machine.name), line); !is_new) {
@@ -185,7 +231,15 @@ Result<Roster> parse_roster(ByteView file) {
     roster.push_back(std::move(machine));
   }
   if (roster.empty()) return refusal("names no machine. Give one name a line");
-  return roster;
+  RosterFile read{.titles = KESTREL_TRY(read_titles(table, roster))};
+  read.machines = std::move(roster);
+  std::vector<std::string>& others = table.sheet.comments;
+  others.insert(others.end(), read.titles.begin(), read.titles.end());
+  if (table.width == 1 && !table.above.empty()) others.push_back(table.above.back().cells[0]);
+  for (const std::string& other : others) {
+    if (!lines.contains(key_of(other))) read.passed_over.insert(key_of(other));
+  }
+  return read;
 }
 
 }  // namespace kestrel::verdict

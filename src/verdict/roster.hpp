@@ -2,6 +2,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -23,7 +24,14 @@ using Roster = std::vector<Machine>;
 // The same for names or sites that differ only in letter case, in how an accent is encoded, or in spaces around them.
 std::string key_of(std::string_view label);
 
-// From a list or a table. It is never empty, and has no name twice. An error reads on from the file's name.
-Result<Roster> parse_roster(ByteView file);
+struct RosterFile {
+  Roster machines;  // never none, and no name twice
+  std::vector<std::string> titles;
+  // The keys of its titles, its comments and a list's heading, any of which could be a machine's name after all.
+  std::set<std::string> passed_over;
+};
+
+// From a list or a table. An error reads on from the file's name.
+Result<RosterFile> parse_roster(ByteView file);
 
 }  // namespace kestrel::verdict

@@ -29,8 +29,6 @@ std::optional<std::string> from_utf16(ByteView bytes, bool little_endian) {
   return std::string(text.data(), written);
 }
 
-bool is_comment(std::string_view text) { return text.starts_with("# "); }
-
 struct Splitter {
   Sheet sheet;
   SheetRow row{.line = 1};
@@ -43,8 +41,11 @@ struct Splitter {
     auto& [sheet, row, between_rows] = *static_cast<Splitter*>(self);
     while (!row.cells.empty() && row.cells.back().empty()) row.cells.pop_back();
     // A spreadsheet puts a comment in quotation marks like any other cell.
-    if (!row.cells.empty() && !is_comment(row.cells[0]) && row.cells != std::vector<std::string>{"#"})
-      sheet.push_back(row);
+    if (row.cells.size() == 1 && is_comment(row.cells[0] + ' ')) {
+      sheet.comments.push_back(row.cells[0]);
+    } else if (!row.cells.empty()) {
+      sheet.rows.push_back(row);
+    }
     row.cells.clear();
     between_rows = true;
   }
@@ -86,7 +87,10 @@ std::optional<Sheet> split_sheet(std::string_view text, char separator) {
     const std::size_t end = std::min(text.find_first_of("\r\n"), text.size());
     const std::string_view rest = text, line = text.substr(0, end + (text.substr(end).starts_with("\r\n") ? 2 : 1));
     text.remove_prefix(line.size());
-    if (splitter.between_rows && is_comment(line)) continue;  // its quotation marks need not pair
+    if (splitter.between_rows && is_comment(line)) {  // its quotation marks need not pair
+      splitter.sheet.comments.emplace_back(line.substr(0, line.find(separator)));
+      continue;
+    }
     if (std::exchange(splitter.between_rows, false)) row = rest;
     if (csv_parse(&parser, line.data(), line.size(), Splitter::end_cell, Splitter::end_row, &splitter) < line.size()) {
       return std::nullopt;

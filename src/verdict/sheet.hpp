@@ -14,11 +14,17 @@ struct SheetRow {
   std::size_t line = 0;            // on which it ends, from 1
   std::vector<std::string> cells;  // without the empty ones at its end, so never none
 };
-using Sheet = std::vector<SheetRow>;
+struct Sheet {
+  std::vector<SheetRow> rows;
+  std::vector<std::string> comments;  // up to the first separator
+};
+
+inline bool is_comment(std::string_view text) { return text.starts_with("# "); }
 
 // Goes by the byte order mark, and drops it. Without one, the bytes stay as they are.
 Result<std::string> as_utf8(ByteView file);
-// Leaves out empty rows, and those that start with "# ". Nothing if a quotation mark is never closed.
+// A comment is a line that starts with "# ", or a row whose only cell does. Nothing if a quotation mark is never
+// closed.
 std::optional<Sheet> split_sheet(std::string_view text, char separator);
 // Without the spaces around it, those that do not break included.
 std::string_view without_margins(std::string_view text);

@@ -45,12 +45,17 @@ const Version* Targets::find(std::string_view bundle) const {
   return named == by_name_.end() ? nullptr : named->second.front();
 }
 
-// A version whose audience is not known counts as one for every machine.
+// A version whose audience is not known counts as one for every machine. So does a trial, for a machine that has no
+// other way to the lowest number that counts.
 const Version* Targets::target_of(std::string_view bundle, const bundle::Choice& choice) const {
   const auto named = by_name_.find(bundle);
-  if (named == by_name_.end()) return nullptr;
-  const auto taken = std::ranges::find_if(named->second, [&](auto* it) { return choice.takes(bundle, it->audience); });
-  return taken == named->second.end() ? nullptr : *taken;
+  if (named == by_name_.end() || !choice.asks_for(bundle)) return nullptr;
+  const Version* high_enough = nullptr;
+  for (const Version* version : named->second) {
+    if (number_min_ > 0 && version->number >= number_min_ && !version->withdrawn) high_enough = version;
+    if (choice.is_among(version->audience)) return high_enough != nullptr ? high_enough : version;
+  }
+  return high_enough;
 }
 
 Targets::Load Targets::load_of(const bundle::Choice& choice) const {
@@ -93,13 +98,17 @@ bool Targets::needs_list(const census::PeerStatus& status) const {
 bool Targets::may_keep_withdrawn(const census::PeerStatus& status) const {
   const auto is_withdrawn = [](const auto& named) { return named.second.back()->withdrawn; };
   const auto in_goal = [&](const std::string& name) { return name == census::kManyDropped || by_name_.contains(name); };
-  return std::ranges::any_of(status.leftovers, in_goal) ||
-         std::ranges::any_of(status.dropped, [&](const std::string& name) {
-           if (name == census::kManyDropped)
-             return status.digest.height < height_ && std::ranges::any_of(by_name_, is_withdrawn);
-           const auto named = by_name_.find(name);
-           return named != by_name_.end() && is_withdrawn(*named);
-         });
+  const auto is_being_removed = [&](const census::Holding& it) {
+    return it.withdrawn && !it.verified && in_goal(it.bundle);
+  };
+  if (std::ranges::any_of(status.leftovers, in_goal) || std::ranges::any_of(status.holdings, is_being_removed))
+    return true;
+  return std::ranges::any_of(status.dropped, [&](const std::string& name) {
+    if (name == census::kManyDropped)
+      return status.digest.height < height_ && std::ranges::any_of(by_name_, is_withdrawn);
+    const auto named = by_name_.find(name);
+    return named != by_name_.end() && is_withdrawn(*named);
+  });
 }
 
 Standing Targets::judge(const Peer& peer) const {

@@ -12,7 +12,7 @@ class Count {
     for (const Version& known : goal.known) add(known);
   }
 
-  void add(const census::Holding& holding, std::size_t peers, const bundle::Audience& audience = {}) {
+  void add(const census::Holding& holding, std::size_t peers, const census::ListedHead& head = {}) {
     add({.bundle = holding.bundle,
          .number = holding.number,
          .id = holding.version_id,
@@ -21,7 +21,8 @@ class Count {
          .verified = holding.ready() ? peers : 0,
          .fetching = holding.verified ? 0 : peers,
          .limited = holding.limited,
-         .audience = audience});
+         .audience = head.audience,
+         .content = head.content_hash});
   }
 
   // By bundle, the newest first, as SignedHead::supersedes has it.
@@ -34,6 +35,7 @@ class Count {
         found_.try_emplace({more.bundle, ~more.number, more.total_bytes == 0, more.limited, ~more.id}, more);
     if (is_new) return;
     if (!more.audience.empty()) place->second.audience = more.audience;
+    if (more.content != crypto::Hash{}) place->second.content = more.content;
     place->second.verified += more.verified;
     place->second.fetching += more.fetching;
   }
@@ -100,7 +102,7 @@ std::vector<Version> list_versions(const std::vector<Peer>& peers, const Goal& g
       const auto listed = unlisted.listing.find({holding.bundle, holding.version_id});
       count.add(holding,
                 unlisted.peers - (listed == unlisted.listing.end() ? 0 : std::min(listed->second, unlisted.peers)),
-                head.audience);
+                head);
     }
   }
 

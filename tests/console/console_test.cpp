@@ -112,7 +112,7 @@ TEST(Csv, OnlyANameThatASpreadsheetWouldChangeIsMarkedAndARosterReadsItBack) {
   const auto check = [](const std::string& name, const std::string& mark) {
     const std::string csv = to_csv(verdict::assess(settled({peer(name, {verified()})}), {}));
     EXPECT_THAT(csv, HasSubstr("\n\"" + mark + name + "\","));
-    EXPECT_EQ(verdict::parse_roster(as_bytes(csv)).value_or(verdict::Roster{{}}).at(0).name, name);
+    EXPECT_EQ(verdict::parse_roster(as_bytes(csv)).value().machines.at(0).name, name);
   };
   for (const char* name : {"007", "3.10", "12e3", "1-2", "MAR1", "sept-2", "True", "8:30 pm", "@x", "-a", "'t"})
     check(name, "'");

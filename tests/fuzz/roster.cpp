@@ -7,7 +7,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   const auto roster = parse_roster({data, size});
   if (!roster) return 0;
   std::set<std::string> names;
-  for (const Machine& machine : *roster) {
+  for (const Machine& machine : roster->machines) {
     if (machine.name.empty() || !names.insert(key_of(machine.name)).second) __builtin_trap();
   }
   if (names.empty()) __builtin_trap();

@@ -102,7 +102,8 @@ def test_a_winner_with_the_same_files_does_not_excuse_a_version_that_was_signed_
     office.publish(edition(3))
     loser.publish(edition(1))
     loser.start(peers=[laptop]).wait_for("complete", version=2)
-    assert reasons(loser, "--expect", "2", "--wait", code=0) == []
+    # Version 2 is another's, so it cannot vouch that none is newer.
+    assert reasons(loser, "--expect", "2", "--min-version", "2", "--wait", code=0) == []
     loser.stop()
     assert is_ignored(loser, office.start(), 3)
 

@@ -42,15 +42,17 @@ TEST(Machines, OthersDoNotHoldARosterBackButMayKnowOfALaterVersion) {
 
 TEST(Machines, OneThatIsOffDoesNotCountWhileAnotherWithItsNameIsShutOut) {
   for (const auto list : {&census::View::waiting, &census::View::revoked}) {
-    const auto verdict_with = [&](Duration member_unheard_for, Duration other_unheard_for) {
-      census::View view = settled({peer("a", {verified()}, member_unheard_for)});
-      (view.*list).push_back(peer("A", {}, other_unheard_for));
+    const auto verdict_with = [&](Duration member_unheard_for, Duration other_unheard_for,
+                                  bool answered_since = false) {
+      census::View view = settled({off("a", verified(), answered_since ? 3 : 1, member_unheard_for)});
+      (view.*list).push_back(off("A", {}, 2, other_unheard_for));
       return assess(view, {.roster = {{"a"}}}).verdict;
     };
     EXPECT_EQ(verdict_with(1h, 1s), Verdict::no_go);
     EXPECT_EQ(verdict_with(5s, 1min), Verdict::no_go);
     EXPECT_EQ(verdict_with(0s, 1s), Verdict::go);
-    EXPECT_EQ(verdict_with(1h, 2h), Verdict::go);
+    EXPECT_EQ(verdict_with(1h, 2h), Verdict::no_go) << "an age is only as good as some machine's date";
+    EXPECT_EQ(verdict_with(1h, 2h, true), Verdict::go);
   }
 }
 
@@ -70,6 +72,26 @@ TEST(Machines, OneOnTheRosterIsLeftOutOfASiteOnlyIfAllWordPutsItElsewhere) {
   EXPECT_EQ(with({"d2", "convoy"}), Verdict::no_go);
   EXPECT_EQ(with({"d9", "depot"}), Verdict::go);
   EXPECT_EQ(with({"d9"}), Verdict::no_go);
+}
+
+TEST(Machines, ARowIsElsewhereOnlyIfSomeMachineShowsThatItsPlaceIsAnother) {
+  const auto with = [](const Roster& roster, const std::vector<census::Row>& more = {}) {
+    std::vector rows = convoy_and_depot();
+    rows.insert(rows.end(), more.begin(), more.end());
+    return assess(settled(rows), {.roster = roster, .site = "convoy"});
+  };
+  const auto slow = [](std::string site) { return peer("x", {fetching(0.1, 1e4)}, 0s, std::move(site)); };
+  EXPECT_THAT(with({{"c1"}, {"c9", "convyo"}}).summary, AllOf(HasSubstr("1 of 2"), HasSubstr("c9 (convyo)")));
+  EXPECT_EQ(with({{"c1"}, {"d1", "Stores"}, {"d9", "Stores"}}).verdict, Verdict::go);
+  EXPECT_EQ(with({{"c1", "Trucks"}, {"x", "Trucks"}}, {slow("trucks")}).verdict, Verdict::no_go);
+  EXPECT_EQ(with({{"c1"}, {"x", "depot"}}, {slow("")}).verdict, Verdict::no_go);
+  EXPECT_EQ(with({{"c1"}, {"x"}}, {slow("Con-voy")}).verdict, Verdict::no_go);
+  EXPECT_EQ(with({{"c1"}, {"d1", "convoy"}, {"d2", "depot"}, {"d9", "depot"}}).verdict, Verdict::go) << "d1 has moved";
+}
+
+TEST(Machines, OneWithNoLabelGivesNoGoToASiteThatNobodyHas) {
+  EXPECT_EQ(verdict({peer("hq", {verified()}, 0s, "")}, {.roster = {{"hq"}}, .site = "convyo"}), Verdict::no_go);
+  EXPECT_EQ(verdict({peer("a", {verified()}, 0s, "ward 1-1")}, {.expected = 1, .site = "ward 11"}), Verdict::no_go);
 }
 
 TEST(Machines, OnesThatAreOffCountAndAreDatedUnlessAllMustAnswer) {

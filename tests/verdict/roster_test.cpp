@@ -14,7 +14,8 @@ std::string read(std::string_view file) {
   const auto roster = parse_roster(as_bytes(file));
   if (!roster) return roster.error().message;
   std::string text;
-  for (const Machine& machine : *roster) text += machine.name + (machine.site ? '@' + *machine.site : "") + '/';
+  for (const Machine& machine : roster->machines)
+    text += machine.name + (machine.site ? '@' + *machine.site : "") + '/';
   return text;
 }
 
@@ -36,7 +37,7 @@ TEST(Roster, LeavesOutACommentThatASpreadsheetHasQuoted) {
   for (const char* file :
        {"\"# North, convoy\",\nname,owner\nc1,\nc2,\"Doe, J\"\n", "\"# North, convoy\"\nc1\nc2\n",
         "\"# North; \"\"A\"\"\nconvoy\";\r\nname;owner\r\nc1;\r\nc2;x\r\n", "\"# North, convoy\",\nc1,\n\"c2\"\n",
-        "\"#\",\"Name\"\n\"1\",\"c1\"\n\"#\"\n\"# lost\",\"c9\"\n\"2\",\"c2\"\n"}) {
+        "\"#\",\"Name\"\n\"1\",\"c1\"\n\"#\"\n# lost,c9\n\"2\",\"c2\"\n"}) {
     EXPECT_EQ(read(file), "c1/c2/") << file;
   }
 }
@@ -44,6 +45,23 @@ TEST(Roster, LeavesOutACommentThatASpreadsheetHasQuoted) {
 TEST(Roster, KeepsWhatMayBeAName) {
   EXPECT_EQ(read("laptop\nhost\n#3\nWard 2\n\"a,b\"\n007"), "laptop/host/#3/Ward 2/a,b/007/");
   EXPECT_EQ(read("\xff\xfe\xe9\0\x3d\xd8\x9a\xde"sv), "\u00e9\U0001f69a/");
+}
+
+TEST(Roster, TakesNoLetteredMachineForAHeading) {
+  for (const std::string first : {"laptop-s", "pc_s", "Host S", "host-", "#host", "de-vice", "LaptopS"})
+    EXPECT_EQ(read(first + "\nLaptopT"), first + "/LaptopT/");
+  EXPECT_THAT(read("laptop-s,north\nlaptop-t,north"), HasSubstr("no heading"));
+}
+
+TEST(Roster, MayHaveATitleThatIsLongerThanAnyName) {
+  for (const char* file : {"Convoy roster,\n,\nName,Owner\nc1,Ada\nc2,\n", "Convoy roster\nAs of May 3\nName\nc1\nc2"})
+    EXPECT_EQ(read(file), "c1/c2/") << file;
+  EXPECT_THAT(read("Triage tent,\nName,Owner\nSupply tent,Ada\n"), HasSubstr("line 1 may name a machine"));
+}
+
+TEST(Roster, SaysWhatItPassedOver) {
+  EXPECT_THAT(parse_roster(as_bytes("The convoy\nHostname\n# 3\n\"# 4\"\nc1"sv)).value().passed_over,
+              testing::ElementsAre("# 3", "# 4", "hostname", "the convoy"));
 }
 
 TEST(Roster, MayGiveSites) { EXPECT_EQ(read("Site,Name\neast,c1\n,c2\n"), "c1@east/c2/"); }
@@ -57,6 +75,7 @@ TEST(Roster, IsRefusedWithTheCause) {
       {"c1,east\nhost,west\nc3,west\n", "ambiguous: line 1 has several columns"},
       {"c0,,\nname,a,b\nc1\n", "ambiguous: line 1 may name a machine"},
       {"Truck 8,\nname,site\nc1,\n", "ambiguous: line 1 may name a machine"},
+      {"name,site\n\"# 3\",east\nc1,\n", "line 2 could be a comment or a machine"},
       {"c1 ; c2\n", "ambiguous: line 1"},
       {"name,site,Site\nc1,a,b\n", "two columns of sites"},
       {"name,owner\nc1,Ada\n,Bo\n", "no machine's name in line 3"},
