@@ -1,5 +1,6 @@
 #include "cli/commands.hpp"
 #include "cli/deciding.hpp"
+#include "records/trust_files.hpp"
 
 namespace kestrel::cli {
 namespace {
@@ -20,6 +21,9 @@ class Admit final : public Command {
     KESTREL_TRY(deciding_.hear_fleet());
     const KnownMachines known = KESTREL_TRY(deciding_.count_machines());
     const Machines machines = KESTREL_TRY(known.find(words_, trust::Standing::admitted));
+    host::PosixFileSystem disk;
+    const trust::Keys doubtful =
+        records::find_voided_revocations(disk, deciding_.state(), deciding_.records()).doubtful;
     trust::Decision decision;
     for (const trust::Acquaintance& machine : machines) {
       if (deciding_.records().is_revoked_for_good(machine.id)) {
@@ -28,7 +32,8 @@ class Admit final : public Command {
                        "delete `identity` from its state folder, and give it the current fleet.toml",
                        machine_text(machine));
       }
-      if (!deciding_.records().lists(machine.id)) decision.listed.push_back(machine.id);
+      if (!deciding_.records().lists(machine.id) || std::ranges::count(doubtful, machine.id) > 0)
+        decision.listed.push_back(machine.id);
     }
     std::string_view verb = deciding_.dry_run() ? "Would admit" : "Admitted";
     if (decision.listed.empty()) {

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "cli/own_decisions.hpp"
 #include "cli/papers.hpp"
 #include "cli/places.hpp"
 #include "cli/text.hpp"
@@ -117,6 +118,7 @@ Result<KnownMachines> Deciding::count_machines() {
 // ---- Signing ----
 
 void Deciding::renew_join_key(trust::Decision& decision) {
+  expect(fleet_.basis);
   fleet_.join = host::random_secret();
   decision.join = crypto::public_key(*fleet_.join);
   renewed_ = true;
@@ -136,12 +138,23 @@ Status Deciding::create_key_file(const std::string& path, const std::string& tex
 // That file comes next, while this process may still be root.
 Status Deciding::decide(trust::Decision decision) {
   decision.charter = charter_;
+  const trust::Keys revoked = charter_ ? trust::Keys{} : decision.revoked;  // a replacement repeats a thief's too
   const trust::SharedRecords next = KESTREL_TRY(records().after(std::move(decision), key_));
   if (next->summary() == records().summary())
     return failure(Error::Kind::bad_input, "the fleet does not take {} any more: it has another key", key_path_);
+  if (has_missed_one_) {
+    screen_->warn("no machine in reach has heard of an earlier revocation, so this one will publish nothing for now");
+  }
   if (dry_run_) return {};
+  // The fleet file must go on showing that. After a replacement no basis can, so a note takes its place.
+  const bool replaces_key = next->basis().replacements > records().basis().replacements;
+  const bool keeps_file = has_missed_one_ && !replaces_key;
+  if (keeps_file) {
+    troubles_.push_back(fmt::format("{} is unchanged. {} once this machine has heard", way_.fleet_path, kRevokeAgain));
+    renewed_ = false;
+  }
   if (renewed_) fleet_.basis = next->basis();
-  const bool changes_file = fleet_.text() != fleet_text_;
+  const bool changes_file = !keeps_file && fleet_.text() != fleet_text_;
   if (changes_file) KESTREL_TRY(check_can_rewrite(way_.fleet_path));
   key_files_.keep();
   decided_ = true;
@@ -162,7 +175,7 @@ Status Deciding::decide(trust::Decision decision) {
     troubles_.push_back(fmt::format("another revocation was made at the same time, and both hold. {}", kRevokeAgain));
     renewed_ = false;
   }
-  if (const Status recorded = record(next); !recorded)
+  if (const Status recorded = record(next, revoked, has_missed_one_ && replaces_key); !recorded)
     troubles_.push_back(fmt::format("it is not on record on this machine: {}", recorded.error().message));
   return {};
 }
@@ -172,14 +185,10 @@ Status Deciding::rewrite_fleet_file() const {
   return rewrite_secret_file(way_.fleet_path, fleet_.with_trust_settings(text));
 }
 
-Status Deciding::record(const trust::SharedRecords& records) {
+Status Deciding::record(const trust::SharedRecords& records, const trust::Keys& revoked, bool voids_unheard) {
   KESTREL_TRY(enter_state(disk_, state()));
-  KESTREL_TRY(disk::make_folders(disk_, state()));
-  const auto lock = KESTREL_TRY(disk_.open(disk::join(state(), "trust.lock"), disk::Access::create));
-  KESTREL_TRY(watch_until(timeout_, [&] { return lock->lock().has_value(); }));
-  KESTREL_TRY(lock->lock());
-  return records::save_trust(disk_, state(), *records::read_trust(disk_, state(), records),
-                             records::TrustFile::signed_here);
+  if (voids_unheard) KESTREL_TRY(note_unheard_revocation(disk_, state(), fleet_.publisher));
+  return record_decision(disk_, state(), records, revoked);
 }
 
 // ---- Reporting ----

@@ -22,6 +22,8 @@ class Deciding {
   // Watches until `done` holds, or for so long. Fails if a signal comes first.
   Status watch_until(Duration patience, const std::function<bool()>& done);
 
+  // Some file here was made with that basis. If the records do not cover it, they lack a revocation.
+  void expect(const trust::Basis& basis) { has_missed_one_ = has_missed_one_ || !records().covers(basis); }
   // Makes it a policy, whose join key goes into the fleet file.
   void renew_join_key(trust::Decision& decision);
   // From now on that key signs, and the fleet file names it.
@@ -47,7 +49,7 @@ class Deciding {
  private:
   Status read_key(const trust::Records& records);
   Status rewrite_fleet_file() const;
-  Status record(const trust::SharedRecords& records);
+  Status record(const trust::SharedRecords& records, const trust::Keys& revoked, bool voids_unheard);
 
   Signer signer_;
   Onlooking way_;
@@ -64,7 +66,7 @@ class Deciding {
   std::unique_ptr<host::StopSignals> signals_;
   std::unique_ptr<Screen> screen_;
   std::unique_ptr<console::Onlooker> onlooker_;
-  bool renewed_ = false, decided_ = false;
+  bool renewed_ = false, decided_ = false, has_missed_one_ = false;
   std::size_t heard_by_ = 0;
   std::vector<std::string> silent_contacts_;  // in the count
   std::vector<std::string> troubles_;         // since the decision was signed

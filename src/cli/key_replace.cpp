@@ -4,7 +4,9 @@
 #include "cli/deciding.hpp"
 #include "cli/text.hpp"
 #include "host/clock.hpp"
+#include "records/past.hpp"
 #include "records/patch_folder.hpp"
+#include "records/trust_files.hpp"
 #include "records/versions.hpp"
 
 namespace kestrel::cli {
@@ -122,6 +124,10 @@ class KeyReplace final : public Command {
          records::read_versions(disk, deciding_.state(), fleet).value_or(records::Versions{}).ledgers) {
       heads.push_back(ledger.head);
       if (ledger.was_published_here()) own.insert(ledger.head.id());
+      deciding_.expect(ledger.head->basis);
+      const auto way_back = records::Past(disk, deciding_.state(), ledger.head->name).before(ledger.head, fleet);
+      if (way_back) heads.push_back(way_back->head);
+      if (way_back && way_back->was_published_here) own.insert(way_back->head.id());
     }
     std::erase_if(heads, [&](const bundle::SignedHead& head) { return head.signer() != old; });
     std::ranges::sort(heads, &bundle::SignedHead::supersedes);

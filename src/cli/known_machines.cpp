@@ -44,7 +44,7 @@ trust::Standing KnownMachines::standing(const trust::Acquaintance& machine) cons
   return records_->standing(machine.id, enrols ? machine.ticket : std::nullopt);
 }
 
-Result<Machines> KnownMachines::find(const std::vector<std::string>& words, trust::Standing done) const {
+Result<Machines> KnownMachines::find(const std::vector<std::string>& words, std::optional<trust::Standing> done) const {
   Machines found;
   for (const std::string& word : words) {
     const trust::Acquaintance one = KESTREL_TRY(find_one(word, done));
@@ -53,7 +53,8 @@ Result<Machines> KnownMachines::find(const std::vector<std::string>& words, trus
   return found;
 }
 
-Result<trust::Acquaintance> KnownMachines::find_one(const std::string& word, trust::Standing done) const {
+Result<trust::Acquaintance> KnownMachines::find_one(const std::string& word,
+                                                    std::optional<trust::Standing> done) const {
   const std::string sought = verdict::key_of(word);
   // A machine chooses its own name, and could take another's whole id for it.
   if (const Result<trust::Key> id = parse_key(word)) {

@@ -21,7 +21,8 @@ class KnownMachines {
   [[nodiscard]] trust::Standing standing(const trust::Acquaintance& machine) const;
   // For each name, or id, or start of an id. Of several that fit, those with the standing `done` are passed over.
   // A member that is answering never is, since the other one with its name may then be an impostor.
-  [[nodiscard]] Result<Machines> find(const std::vector<std::string>& words, trust::Standing done) const;
+  [[nodiscard]] Result<Machines> find(const std::vector<std::string>& words,
+                                      std::optional<trust::Standing> done = {}) const;
   // Those that are admitted and not yet listed, in the order in which they were first met.
   [[nodiscard]] Machines newcomers() const;
   // Also those that were once listed, and that another policy has left out. That may have been a thief's.
@@ -29,7 +30,8 @@ class KnownMachines {
   [[nodiscard]] const Machines& all() const { return all_.all(); }
 
  private:
-  [[nodiscard]] Result<trust::Acquaintance> find_one(const std::string& word, trust::Standing done) const;
+  [[nodiscard]] Result<trust::Acquaintance> find_one(const std::string& word,
+                                                     std::optional<trust::Standing> done) const;
 
   trust::Acquaintances all_;
   trust::SharedRecords records_;

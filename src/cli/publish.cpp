@@ -46,6 +46,7 @@ class Publish final : public Command {
   Result<Exit> run() override {
     KESTREL_TRY(signing_.read_keys());
     publish::Input input = KESTREL_TRY(inspect_and_enter_state());
+    KESTREL_TRY(signing_.uphold_revocations());
     if (signing_.peer) KESTREL_TRY(signing_.peer->check_can_read(input));
 
     Screen screen(signing_.json);

@@ -1,6 +1,9 @@
+#include <fmt/format.h>
+
 #include "cli/commands.hpp"
 #include "cli/deciding.hpp"
 #include "cli/papers.hpp"
+#include "verdict/roster.hpp"
 
 namespace kestrel::cli {
 namespace {
@@ -18,25 +21,22 @@ class Revoke final : public Command {
   Result<Exit> run() override {
     KESTREL_TRY(deciding_.hear_fleet());
     const KnownMachines known = KESTREL_TRY(deciding_.count_machines());
-    const Machines lost = KESTREL_TRY(known.find(words_, trust::Standing::revoked));
+    const Machines lost = KESTREL_TRY(known.find(words_));
+    KESTREL_TRY(check_no_name_has_moved(known, lost));
     trust::Decision decision{.revoked = ids_of(lost)};
     const auto is_lost = [ids = decision.revoked](const trust::Key& id) { return std::ranges::count(ids, id) > 0; };
     if (const auto own = machine_identity(deciding_.state()); own && is_lost(crypto::public_key(*own)))
       return failure(Error::Kind::bad_input, "that is this very machine. If you mean it, revoke it from another one");
 
-    const trust::Records& records = deciding_.records();
-    std::erase_if(decision.revoked, [&](const trust::Key& id) { return records.is_revoked_for_good(id); });
-    const std::optional<crypto::Secret>& join = deciding_.fleet().join;
-    const bool is_done = decision.revoked.empty() && join && records.join() == crypto::public_key(*join);
-    Machines newcomers = is_done ? Machines{} : known.newcomers();
+    Machines newcomers = known.newcomers();
     std::erase_if(newcomers, [&](const trust::Acquaintance& machine) { return is_lost(machine.id); });
     std::string_view verb = deciding_.dry_run() ? "Would revoke" : "Revoked";
-    if (decision.revoked.empty()) verb = "Already revoked";
-    if (!is_done) {
-      decision.listed = ids_of(newcomers);
-      deciding_.renew_join_key(decision);
-      KESTREL_TRY(deciding_.decide(std::move(decision)));
-    }
+    const auto is_revoked = [&](const trust::Key& id) { return deciding_.records().is_revoked_for_good(id); };
+    if (std::ranges::all_of(decision.revoked, is_revoked)) verb = "Already revoked";
+    // Even then, since a spare that nobody has met may have taken the name, and the current fleet file.
+    decision.listed = ids_of(newcomers);
+    deciding_.renew_join_key(decision);
+    KESTREL_TRY(deciding_.decide(std::move(decision)));
 
     for (const trust::Acquaintance& machine : lost) {
       deciding_.screen().say(
@@ -49,6 +49,24 @@ class Revoke final : public Command {
   }
 
  private:
+  // A member whose name nobody in reach knows may be a spare that has taken over a revoked machine's.
+  [[nodiscard]] Status check_no_name_has_moved(const KnownMachines& known, const Machines& lost) const {
+    const auto by_name = std::ranges::find_if(lost, [&](const trust::Acquaintance& machine) {
+      return known.standing(machine) == trust::Standing::revoked &&
+             std::ranges::count(words_, verdict::key_of(machine.name), verdict::key_of) > 0;
+    });
+    const trust::Key own = crypto::public_key(machine_identity(deciding_.state()).value_or(crypto::Secret{}));
+    Machines nameless;
+    std::ranges::copy_if(known.all(), std::back_inserter(nameless), [&](const trust::Acquaintance& machine) {
+      return machine.name.empty() && machine.id != own && known.standing(machine) == trust::Standing::admitted;
+    });
+    if (by_name == lost.end() || nameless.empty()) return {};
+    return failure(Error::Kind::bad_input,
+                   "{} is already revoked, and a member whose name is unknown may have that name now: {}. Give the id "
+                   "of each that you mean",
+                   machine_text(*by_name), fmt::join(hex_ids(ids_of(nameless)), " "));
+  }
+
   Deciding deciding_{Deciding::Signer::publisher};
   std::vector<std::string> words_;
 };

@@ -22,6 +22,7 @@ class Rollback final : public Command {
   Result<Exit> run() override {
     KESTREL_TRY(signing_.read_keys());
     KESTREL_TRY(signing_.enter_state());
+    KESTREL_TRY(signing_.uphold_revocations());
     Screen screen(signing_.json);
     signing_.show_progress(screen);
     signing_.request.snapshot = true;

@@ -2,11 +2,33 @@
 
 #include <unistd.h>
 
+#include <cerrno>
+#include <charconv>
+#include <csignal>
+
 #include "disk/files.hpp"
 #include "host/fd.hpp"
 #include "host/system.hpp"
 
 namespace kestrel::cli {
+namespace {
+
+std::string draft_of(const std::string& path, pid_t process) { return fmt::format("{}.{}.new", path, process); }
+
+// A command that was killed may have left a whole copy of the file.
+void remove_orphaned_drafts(disk::FileSystem& disk, const std::string& path) {
+  const std::string folder = disk::parent_of(path), name = disk::name_of(path);
+  for (const disk::Entry& entry : disk.list(folder).value_or(std::vector<disk::Entry>{})) {
+    if (!entry.name.starts_with(name + '.')) continue;
+    pid_t process = 0;
+    std::from_chars(entry.name.data() + name.size() + 1, entry.name.data() + entry.name.size(), process);
+    if (process <= 0 || entry.name != draft_of(name, process)) continue;
+    if (process == ::getpid() || (::kill(process, 0) < 0 && errno == ESRCH))
+      std::ignore = disk.remove(draft_of(path, process));
+  }
+}
+
+}  // namespace
 
 NewSecretFiles::~NewSecretFiles() {
   for (const std::string& path : created_) std::ignore = disk_.remove(path);
@@ -36,7 +58,8 @@ Status check_can_rewrite(const std::string& path) {
 Status rewrite_secret_file(const std::string& path, const std::string& text) {
   host::PosixFileSystem disk;
   const std::string target = KESTREL_TRY(disk.resolve(path));
-  const std::string draft = fmt::format("{}.{}.new", target, ::getpid());
+  remove_orphaned_drafts(disk, target);
+  const std::string draft = draft_of(target, ::getpid());
   const disk::Stat old = KESTREL_TRY(disk.stat(target));
   NewSecretFiles files;
   KESTREL_TRY(files.create(draft, text));

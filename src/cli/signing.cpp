@@ -5,6 +5,7 @@
 #include "bundle/audience.hpp"
 #include "bundle/names.hpp"
 #include "cli/fleet_file.hpp"
+#include "cli/own_decisions.hpp"
 #include "cli/papers.hpp"
 #include "cli/places.hpp"
 #include "cli/text.hpp"
@@ -111,6 +112,12 @@ Status Signing::enter_state() {
   request.peer = find_peer();
   request.find_peer = [this] { return find_peer(); };
   return peer ? peer->check_is_current() : Status{};
+}
+
+Status Signing::uphold_revocations() {
+  request.trust =
+      KESTREL_TRY(cli::uphold_revocations(disk, request.state, request.trust, request.key, request.dry_run));
+  return {};
 }
 
 LocalPeer* Signing::find_peer() {

@@ -16,6 +16,8 @@ class Signing {
   // In this order. Between them the process still has the rights that it started with.
   Status read_keys();
   Status enter_state();
+  // Next, for a version that has files.
+  Status uphold_revocations();
 
   // `screen` must outlast the request's use.
   void show_progress(Screen& screen);

@@ -4,6 +4,40 @@
 #include "records/records.hpp"
 
 namespace kestrel::records {
+namespace {
+
+constexpr std::string_view kMachinesLine = "kestrel machines 1\n";
+constexpr const char *kVoidedSuffix = ".voided", *kOwnSuffix = ".revoked";
+
+std::set<trust::Key> read_machines(disk::FileSystem& disk, const std::string& path) {
+  const Bytes bytes = read_trust_file(disk, path);
+  Reader in(bytes);
+  std::set<trust::Key> machines;
+  if (as_text(in.raw(kMachinesLine.size())) != kMachinesLine) return machines;
+  while (in.left() >= sizeof(trust::Key)) machines.insert(in.array<sizeof(trust::Key)>());
+  return machines;
+}
+
+Status save_machines(disk::FileSystem& disk, const std::string& path, const std::set<trust::Key>& machines) {
+  if (machines == read_machines(disk, path)) return {};
+  Bytes bytes = to_bytes(as_bytes(kMachinesLine));
+  for (const trust::Key& machine : machines) Writer(bytes).raw(machine);
+  return disk::replace_file(disk, path, bytes);
+}
+
+// By one trust file, as it is and as it has been.
+std::set<trust::Key> read_voided(disk::FileSystem& disk, const std::string& path, const trust::Records& records) {
+  std::set<trust::Key> machines = read_machines(disk, path + kVoidedSuffix);
+  if (records.retired().empty()) return machines;
+  if (const auto saved = trust::Records(records.fleet(), records.recovery()).merged(read_trust_file(disk, path))) {
+    std::ranges::copy_if((*saved)->revoked(), std::inserter(machines, machines.end()),
+                         std::bind_front(&trust::Records::is_revoked_for_good, *saved));
+  }
+  std::erase_if(machines, [&](const trust::Key& machine) { return records.has_ruled_on(machine); });
+  return machines;
+}
+
+}  // namespace
 
 Result<SavedIdentity> read_identity(disk::FileSystem& disk, const std::string& state) {
   SavedIdentity saved;
@@ -38,7 +72,30 @@ trust::SharedRecords read_trust(disk::FileSystem& disk, const std::string& state
 }
 
 Status save_trust(disk::FileSystem& disk, const std::string& state, const trust::Records& records, TrustFile file) {
-  return disk::replace_file(disk, trust_path(state, records.fleet(), file), records.bytes());
+  const std::string path = trust_path(state, records.fleet(), file);
+  KESTREL_TRY(save_machines(disk, path + kVoidedSuffix, read_voided(disk, path, records)));
+  return disk::replace_file(disk, path, records.bytes());
+}
+
+VoidedRevocations find_voided_revocations(disk::FileSystem& disk, const std::string& state,
+                                          const trust::Records& records) {
+  const std::string signed_here = trust_path(state, records.fleet(), TrustFile::signed_here);
+  const std::set<trust::Key> own = read_machines(disk, signed_here + kOwnSuffix);
+  std::set<trust::Key> all = read_voided(disk, signed_here, records);
+  all.merge(read_voided(disk, trust_path(state, records.fleet(), TrustFile::heard), records));
+  VoidedRevocations voided;
+  for (const trust::Key& machine : all) {
+    if (records.lists(machine)) (own.contains(machine) ? voided.own : voided.doubtful).push_back(machine);
+  }
+  return voided;
+}
+
+Status note_own_revocations(disk::FileSystem& disk, const std::string& state, const crypto::PublicKey& fleet,
+                            const trust::Keys& machines) {
+  const std::string path = trust_path(state, fleet, TrustFile::signed_here) + kOwnSuffix;
+  std::set<trust::Key> all = read_machines(disk, path);
+  all.insert(machines.begin(), machines.end());
+  return save_machines(disk, path, all);
 }
 
 Status check_has_heard(const trust::Records& records, const trust::Basis& basis, std::string_view what) {
@@ -46,7 +103,8 @@ Status check_has_heard(const trust::Records& records, const trust::Basis& basis,
   return failure(
       Error::Kind::bad_input,
       "this state folder has not heard of a revocation that {} names, so the revoked machine could get this. "
-      "Let a peer on it hear from the fleet first. If kestrel revoke was cut short, run that again",
+      "Let a peer on it hear from the fleet first. If kestrel revoke was cut short, run that again. If no machine has "
+      "heard of it, delete the lines policy and checksum from fleet.toml, and revoke every lost machine again",
       what);
 }
 

@@ -22,6 +22,18 @@ Bytes read_trust_file(disk::FileSystem& disk, const std::string& path);
 trust::SharedRecords read_trust(disk::FileSystem& disk, const std::string& state, trust::SharedRecords known);
 Status save_trust(disk::FileSystem& disk, const std::string& state, const trust::Records& records, TrustFile file);
 
+// A replacement voids the old key's revocations, and repeats only those that it has heard of. These are the others that
+// this state folder knew, and on which `records` have not ruled since.
+struct VoidedRevocations {
+  trust::Keys own;       // signed here, and so the operator's
+  trust::Keys doubtful;  // perhaps a thief's. Those machines are members again
+};
+VoidedRevocations find_voided_revocations(disk::FileSystem& disk, const std::string& state,
+                                          const trust::Records& records);
+// For the writer of TrustFile::signed_here.
+Status note_own_revocations(disk::FileSystem& disk, const std::string& state, const crypto::PublicKey& fleet,
+                            const trust::Keys& machines);
+
 // Fails unless the records cover the basis of `what`.
 Status check_has_heard(const trust::Records& records, const trust::Basis& basis, std::string_view what);
 

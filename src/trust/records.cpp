@@ -70,6 +70,7 @@ Result<SharedRecords> Records::after(Decision decision, const crypto::Secret& ke
 Result<SharedRecords> Records::with(std::vector<SharedEntry> entries) const {
   const auto next = std::make_shared<Records>(fleet_, recovery_);
   next->entries_ = entries_;
+  next->rival_recovery_ = rival_recovery_;
   std::ranges::move(entries, std::back_inserter(next->entries_));
   next->settle_keys();
   std::ranges::sort(next->entries_, {}, [](const SharedEntry& entry) { return std::tie(entry->serial, entry->id); });
@@ -84,7 +85,10 @@ void Records::settle_keys() {
   for (const SharedEntry& entry : entries_) {
     if (!entry->charter) continue;
     if (!recovery_) recovery_ = entry->signer;
-    if (entry->signer != recovery_) continue;
+    if (entry->signer != recovery_) {
+      rival_recovery_ = rival_recovery_.value_or(entry->signer);
+      continue;
+    }
     if (entry->publisher) publishers_.insert(*entry->publisher);
     if (entry->retired) {
       retired_.insert(*entry->retired);

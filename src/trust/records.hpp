@@ -44,6 +44,9 @@ class Records {
 
   [[nodiscard]] const Key& fleet() const { return fleet_; }
   [[nodiscard]] const std::optional<Key>& recovery() const { return recovery_; }
+  // Another with a charter, whose entries were offered and left out. The machines that go by it take none of this
+  // one's.
+  [[nodiscard]] const std::optional<Key>& rival_recovery() const { return rival_recovery_; }
   [[nodiscard]] const std::set<Key>& publishers() const { return publishers_; }
   [[nodiscard]] const std::set<Key>& retired() const { return retired_; }
 
@@ -61,6 +64,10 @@ class Records {
   [[nodiscard]] Keys revoked() const;
   // False if only a key that has since been replaced revoked it. A thief may have done that.
   [[nodiscard]] bool is_revoked_for_good(const Key& machine) const { return revoked_.contains(machine); }
+  // Whether an entry revokes or admits that very machine, as opposed to listing it among all that were known.
+  [[nodiscard]] bool has_ruled_on(const Key& machine) const {
+    return revoked_.contains(machine) || revoked_by_retired_.contains(machine) || let_in_.contains(machine);
+  }
 
   [[nodiscard]] Basis basis() const;
   [[nodiscard]] bool covers(const Basis& basis) const;
@@ -84,7 +91,7 @@ class Records {
   [[nodiscard]] bool passes(const Key& machine, const std::optional<Key>& join = std::nullopt) const;
 
   Key fleet_;
-  std::optional<Key> recovery_;
+  std::optional<Key> recovery_, rival_recovery_;
   std::vector<SharedEntry> entries_;  // by serial, and then by id
   Bytes bytes_;
   Summary summary_;

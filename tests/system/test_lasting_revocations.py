@@ -1,0 +1,113 @@
+"""A revocation hits the machine that the operator meant, and no later command undoes it."""
+
+import shutil
+from pathlib import Path
+
+import pytest
+from harness import wait_until
+from operating import enrol, event_of, id_of, names, publish, run_on, versions_on
+
+LOST, OTHER = "ab" * 32, "cd" * 32
+
+
+@pytest.fixture
+def office(fleet):
+    machine = fleet.machine("office")
+    publish(machine, 1)
+    return machine.start()
+
+
+def laptop(fleet, office, folder, name):
+    machine = enrol(fleet, folder).start("--name", name, peers=[office])
+    machine.wait_for("complete")
+    own = id_of(machine)
+    wait_until(lambda: any(own.startswith(peer["id"]) for peer in view_of(office)["peers"]))
+    return machine
+
+
+def view_of(office):
+    return event_of(office, "fleet", "--wait", "--expect", 1)
+
+
+def revoked_on(machine):
+    return event_of(machine, "key", "list")["revoked"]
+
+
+def test_a_key_is_replaced_where_its_revocation_is_unheard_of(fleet, office, tmp_path):
+    key = tmp_path / "new.key"
+    box, branch, lost = (laptop(fleet, office, name, name) for name in ("box", "branch", "lost"))
+    run_on(office, "revoke", OTHER)
+    box.wait_for("trust", revoked=1)
+    box.stop()
+    lost.stop()
+    run_on(office, "revoke", id_of(lost))
+    branch.wait_for("trust", revoked=2)
+    branch.stop()
+    office.stop()
+    run_on(box.start(), "key", "replace", key, "--keep", "maps", "--recovery", fleet.key.with_name("recovery.key"))
+    for machine in (office, branch):
+        machine.start(peers=[box]).wait_for("trust", replaced=1)
+
+    assert (
+        id_of(lost)
+        in run_on(branch, "publish", office.folder / "maps-1", "--name", "notes", "--key", key, code=2).stderr
+    )
+    assert "Would admit" in run_on(branch, "admit", id_of(lost), "--key", key, "--dry-run").stdout
+    fleet.key = branch.fleet.key = key
+    publish(office, 2)
+    branch.wait_for("trust", replaced=1, revoked=2)
+    publish(branch, 1, name="notes")
+    box.wait_for("complete", version=2)
+    lost.start(peers=[box]).wait_for_log("has been revoked")
+    assert versions_on(lost) == {"maps": 1}
+    assert event_of(box, "key", "list")["enrols"]
+
+
+def test_a_restored_publisher_signs_no_version_whatever_it_decides_before_it_has_heard(fleet, office, tmp_path):
+    office.stop()
+    restored = fleet.machine("restored")
+    shutil.copytree(office.state, restored.state, symlinks=True, ignore=shutil.ignore_patterns("control*"))
+    run_on(office.start(), "revoke", LOST)
+    office.stop()
+    key, publishing = tmp_path / "new.key", ("publish", office.folder / "maps-1", "--name", "notes")
+    assert not event_of(restored.start(), "revoke", OTHER, code=1)["new_fleet_file"]
+    assert revoked_on(restored) == [OTHER]
+    assert "has not heard of a revocation" in run_on(restored, *publishing, code=2).stderr
+
+    run_on(restored, "key", "replace", key)
+    note = run_on(restored, *publishing, "--key", key, code=2).stderr.split("and then delete")[1]
+    run_on(restored, "revoke", LOST, "--key", key)
+    Path(note.strip()).unlink()
+    run_on(restored, *publishing, "--key", key)
+
+
+def test_a_name_that_a_spare_has_taken_over_needs_an_id(fleet, office):
+    lost = laptop(fleet, office, "lost", "laptop-17")
+    run_on(office, "revoke", "laptop-17")
+    spare = laptop(fleet, office, "spare", "laptop-17")
+    refusal = run_on(office, "revoke", "laptop-17", code=2).stderr
+    assert all(id_of(machine)[:16] in refusal for machine in (lost, spare))
+    assert revoked_on(office) == [id_of(lost)]
+    assert names(view_of(office)["peers"]) == ["laptop-17", "office"]
+
+
+def test_a_repeat_shuts_out_a_spare_that_nobody_has_met_or_asks_for_its_id(fleet, office):
+    laptop(fleet, office, "lost", "laptop-17").stop()
+    run_on(office, "revoke", "laptop-17")
+    spare = enrol(fleet, "spare")
+    assert event_of(office, "revoke", "laptop-17")["new_fleet_file"]
+    run_on(office, "admit", OTHER)
+    assert OTHER in run_on(office, "revoke", "laptop-17", code=2).stderr
+    spare.start(peers=[office]).wait_for("trust", standing="waiting")
+
+
+def test_a_repeat_finishes_a_revocation_that_was_cut_short(fleet):
+    box, office = enrol(fleet, "box").start(), fleet.machine("office")
+    revoke = ("revoke", LOST, "--peer", box.address)
+    run_on(office, *revoke)
+    for record in office.state.glob("trust-*"):
+        record.unlink()
+    draft = shutil.copy(fleet.file, fleet.file.with_name(f"fleet.toml.{2**31 - 1}.new"))
+    run_on(office, *revoke)
+    publish(office, 1)
+    assert not draft.exists()
