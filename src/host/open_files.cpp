@@ -30,6 +30,32 @@ LastReading& last_reading() {
   return last;
 }
 
+// Letters beyond ASCII are left out, since each file system has its own table of their cases.
+std::string name_without_case(const fs::path& path) {
+  std::string name;
+  for (const unsigned char letter : path.filename().string()) {
+    if (letter < 0x80) name += static_cast<char>(std::tolower(letter));
+  }
+  return name;
+}
+
+// Whether each folder on that device lists the next name just as the path has it.
+bool is_spelt_as_listed(fs::path path, std::uint64_t device) {
+  for (struct stat folder{}; path.has_relative_path(); path = path.parent_path()) {
+    if (::stat(path.parent_path().c_str(), &folder) == 0 && folder.st_dev != device) break;
+    std::error_code error;
+    fs::directory_iterator it(path.parent_path(), error);
+    while (!error && it != end(it) && it->path() != path) it.increment(error);
+    if (error || it == end(it)) return false;
+  }
+  return true;
+}
+
+fs::path path_of(int fd) {
+  std::error_code error;
+  return fs::read_symlink(fmt::format("/proc/self/fd/{}", fd), error);
+}
+
 }  // namespace
 
 std::shared_ptr<const OpenFiles> OpenFiles::read() {
@@ -69,13 +95,20 @@ void OpenFiles::note_failure(int code) {
 
 // The mode of a handle's link tells how it was opened. No server is asked, since another share may be hung.
 void OpenFiles::add_handles(const std::string& process) {
+  const bool is_own = process == fmt::format("/proc/{}", ::getpid());
   std::error_code error;
   for (fs::directory_iterator it(process + "/fd", error), end; !error && it != end; it.increment(error)) {
     struct stat link {};
     struct statx file {};
     if (::lstat(it->path().c_str(), &link) < 0) continue;
     if (::statx(AT_FDCWD, it->path().c_str(), AT_STATX_DONT_SYNC, STATX_INO, &file) < 0) continue;
-    if ((link.st_mode & S_IWUSR) != 0) inodes_.emplace(makedev(file.stx_dev_major, file.stx_dev_minor), file.stx_ino);
+    const std::uint64_t device = makedev(file.stx_dev_major, file.stx_dev_minor);
+    const bool writes = (link.st_mode & S_IWUSR) != 0;
+    if (writes) inodes_.emplace(device, file.stx_ino);
+    if (is_own || file.stx_dev_major == 0) continue;  // which is no block device
+    std::error_code closed;
+    const fs::path path = fs::read_symlink(it->path(), closed);
+    if (!closed) handles_.emplace(std::pair(device, name_without_case(path)), Handle{path, writes});
   }
   note_failure(error.value());
 }
@@ -100,8 +133,20 @@ void OpenFiles::add_mappings(const std::string& process) {
 
 bool OpenFiles::has_writer(int fd) const {
   if (struct stat file{}; ::fstat(fd, &file) == 0 && inodes_.contains({file.st_dev, file.st_ino})) return true;
-  std::error_code error;
-  return !mapped_paths_.empty() && mapped_paths_.contains(fs::read_symlink(fmt::format("/proc/self/fd/{}", fd), error));
+  return !mapped_paths_.empty() && mapped_paths_.contains(path_of(fd));
+}
+
+// A rename changes the path of only the spelling that it was given, so any file of that name may be this one.
+bool OpenFiles::is_open_as_spelt_otherwise(int fd, bool for_writing) const {
+  struct stat file {};
+  if (::fstat(fd, &file) < 0) return false;
+  const fs::path own = path_of(fd);
+  const auto [first, end] = handles_.equal_range({file.st_dev, name_without_case(own)});
+  return std::any_of(first, end, [&](const auto& it) {
+    const Handle& handle = it.second;
+    return (handle.writes || !for_writing) && handle.path != own &&
+           !(is_spelt_as_listed(handle.path, file.st_dev) && is_spelt_as_listed(own, file.st_dev));
+  });
 }
 
 }  // namespace kestrel::host

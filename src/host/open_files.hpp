@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <memory>
 #include <set>
 #include <string>
@@ -20,6 +21,9 @@ class OpenFiles {
 
   // Whether a process was seen to have the file behind this descriptor open or mapped for writing.
   [[nodiscard]] bool has_writer(int fd) const;
+  // Where letter case is ignored, a FUSE driver gives each spelling of a path its own inode, and so its own leases.
+  // Whether a process may have this file open under another spelling, for writing or at all.
+  [[nodiscard]] bool is_open_as_spelt_otherwise(int fd, bool for_writing) const;
   // Whether every process could be examined. Root may, and another user sees only their own.
   [[nodiscard]] bool complete() const { return complete_; }
 
@@ -31,6 +35,11 @@ class OpenFiles {
   using Inode = std::pair<std::uint64_t, std::uint64_t>;  // with its device
   std::set<Inode> inodes_;
   std::set<std::string> mapped_paths_;  // an overlay's mappings may show the inodes beneath it
+  struct Handle {
+    std::string path;
+    bool writes;
+  };
+  std::multimap<std::pair<std::uint64_t, std::string>, Handle> handles_;  // by device, and name without its case
   bool complete_ = true;
 };
 

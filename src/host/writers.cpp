@@ -75,6 +75,9 @@ Sight sight_of(int fd) {
 enum class Lease : std::uint8_t { granted, refused, unavailable };
 
 Lease take_lease(int fd, Sight sight, int type = F_RDLCK) {
+  if (sight == Sight::all && file_system_type(fd) == FUSE_SUPER_MAGIC &&
+      OpenFiles::recent()->is_open_as_spelt_otherwise(fd, type == F_RDLCK))
+    return Lease::refused;
   // Another program's open is announced by a signal. SIGURG is ignored by default, where SIGIO would be fatal.
   if (::fcntl(fd, F_SETSIG, SIGURG) == 0 && ::fcntl(fd, F_SETLEASE, type) == 0) return Lease::granted;
   return errno == EAGAIN && sight != Sight::none ? Lease::refused : Lease::unavailable;
