@@ -3,11 +3,6 @@
 #include <bit>
 
 namespace kestrel::disk {
-namespace {
-
-constexpr std::array<std::string_view, 2> kSuffixes{"-wal", "-journal"};
-
-}  // namespace
 
 Result<Journal> journal_of(FileSystem& disk, const std::string& path) {
   constexpr std::size_t kWriteVersionAt = 18;
@@ -19,7 +14,7 @@ Result<Journal> journal_of(FileSystem& disk, const std::string& path) {
 }
 
 std::optional<std::string> logged_file(std::string_view name) {
-  for (const std::string_view suffix : kSuffixes) {
+  for (const std::string_view suffix : kLogSuffixes) {
     if (name.size() > suffix.size() && name.ends_with(suffix)) {
       return std::string(name.substr(0, name.size() - suffix.size()));
     }
@@ -28,7 +23,7 @@ std::optional<std::string> logged_file(std::string_view name) {
 }
 
 Result<std::optional<std::string>> unfolded_log(FileSystem& disk, const std::string& path) {
-  for (const std::string_view suffix : kSuffixes) {
+  for (const std::string_view suffix : kLogSuffixes) {
     std::string log = path + std::string(suffix);
     const Result<Stat> found = disk.stat(log);
     if (found && found->kind == Kind::file && found->size > 0) return log;

@@ -8,6 +8,8 @@
 
 namespace kestrel::disk {
 
+constexpr std::array<std::string_view, 2> kLogSuffixes{"-wal", "-journal"};
+
 enum class Journal : std::uint8_t { none, rollback, write_ahead };
 // Which log a file's header asks for. `none` if it does not begin as an SQLite database does.
 Result<Journal> journal_of(FileSystem& disk, const std::string& path);

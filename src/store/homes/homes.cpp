@@ -1,5 +1,6 @@
 #include "store/homes/homes.hpp"
 
+#include "disk/database_log.hpp"
 #include "records/paths.hpp"
 #include "store/homes/door.hpp"
 
@@ -48,8 +49,10 @@ Result<bool> remove_if_vacant(disk::FileSystem& disk, const Home& home) {
   if (has_link) KESTREL_TRY(disk.remove(home.top));
   KESTREL_TRY(disk.remove(home.folder));
   for (const std::string_view suffix : {paths::kBootMemoSuffix, paths::kDrainMemoSuffix, paths::kKeptMemoSuffix,
-                                        paths::kJoinedMemoSuffix, paths::kGivenMemoSuffix})
+                                        paths::kJoinedMemoSuffix, paths::kGivenMemoSuffix, kClosedMemoSuffix})
     std::ignore = disk.remove(home.memo(suffix));
+  for (const std::string_view log : disk::kLogSuffixes)
+    std::ignore = disk.remove(home.memo(kLogMemoSuffix).append(log));
   return true;
 }
 

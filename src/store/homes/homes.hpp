@@ -5,6 +5,9 @@
 
 namespace kestrel::store {
 
+// Of notes about a home: whom its tree has been closed to, and copies of its lone file's logs, whose endings follow.
+constexpr std::string_view kClosedMemoSuffix = ".closed", kLogMemoSuffix = ".log";
+
 // A name for a new tree of this version. Nothing is made but the door.
 Result<Home> choose_home(const Context& context, const bundle::SignedHead& head);
 // Durably makes it, unless it is there.

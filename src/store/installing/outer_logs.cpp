@@ -1,8 +1,10 @@
 #include "store/installing/outer_logs.hpp"
 
+#include "disk/database_log.hpp"
 #include "disk/in_use.hpp"
 #include "inspect/companions.hpp"
 #include "records/paths.hpp"
+#include "store/staging/sharing.hpp"
 
 namespace kestrel::store {
 namespace {
@@ -20,6 +22,33 @@ Status move_companions(disk::FileSystem& disk, const std::string& from, const st
 bool awaits_logs(disk::FileSystem& disk, const Home& home) {
   return home.adopted && disk.stat(home.top).value_or(disk::Stat{}).kind == disk::Kind::file &&
          !disk.stat(home.memo(paths::kJoinedMemoSuffix));
+}
+
+// Each copy has the date of the file that it belongs to.
+Status copy_logs(disk::FileSystem& disk, const std::string& path, const Home& home) {
+  for (const std::string_view suffix : disk::kLogSuffixes) {
+    const std::string log = path + std::string(suffix), copy = home.memo(kLogMemoSuffix).append(suffix);
+    if (!inspect::is_companion(disk, log) || disk::is_empty_file(disk, log)) continue;
+    KESTREL_TRY(copy_file(disk, log, copy));
+    const auto file = KESTREL_TRY(disk.open(copy, disk::Access::write));
+    const disk::Stat database = KESTREL_TRY(disk.stat(path));
+    KESTREL_TRY(file->set_modified(database.modified_ns));
+    KESTREL_TRY(file->sync());
+    KESTREL_TRY(disk.sync_folder(disk::parent_of(copy)));
+  }
+  return {};
+}
+
+Status settle_log_copies(disk::FileSystem& disk, const Home& home) {
+  for (const std::string_view suffix : disk::kLogSuffixes) {
+    const std::string log = home.top + std::string(suffix), copy = home.memo(kLogMemoSuffix).append(suffix);
+    if (!KESTREL_TRY(exists(disk, copy))) continue;
+    const bool is_needed = KESTREL_TRY(exists(disk, home.top)) && !KESTREL_TRY(exists(disk, log)) &&
+                           KESTREL_TRY(disk.stat(home.top)).modified_ns == KESTREL_TRY(disk.stat(copy)).modified_ns;
+    KESTREL_TRY(is_needed ? disk.rename_to_free(copy, log) : disk.remove(copy));
+    KESTREL_TRY(disk.sync_folder(disk::parent_of(copy)));
+  }
+  return {};
 }
 
 Status send_logs_after(disk::FileSystem& disk, const std::string& path, const Home& home) {

@@ -151,6 +151,7 @@ Status Switch::rename_link_over(const Home& way_out, Leases& leases) {
 
 // The name is missing from here on, and never a mix of both trees.
 Status Switch::move_out(const Home& way_out, Leases& leases) {
+  if (KESTREL_TRY(kind_at(disk_, path_)) == disk::Kind::file) KESTREL_TRY(copy_logs(disk_, path_, way_out));
   if (Status moved = disk_.rename(path_, way_out.top); !moved) {
     if (!is_unsupported(moved)) return moved;
     return failure(Error::Kind::bad_input,

@@ -1,4 +1,4 @@
-// Brings a lone database and its log together, where an earlier release was killed between moving the two.
+// Brings a database and its log together, where an earlier release was killed between moving the two.
 #include "disk/database_log.hpp"
 #include "disk/in_use.hpp"
 #include "inspect/survey.hpp"
@@ -51,11 +51,31 @@ class Gathering {
     return {};
   }
 
+  // Those releases moved a changed database to OUT/_aside, and then its logs.
+  Status send_aside() {
+    constexpr std::uint64_t kMemoBytesMax = 1 << 10;
+    if (!tree_.endings.contains(kAside)) return {};
+    const Bytes noted = KESTREL_TRY(disk::read_file(disk_, tree_.top + kAside, kMemoBytesMax));
+    const std::string batch = disk::join(paths::aside(context_.config.out), disk::name_of(as_text(noted)));
+    std::vector<std::string> logs{tree_.top + kLogs[0], tree_.top + kLogs[1]};
+    disk::any_file(disk_, tree_.top, [&](const std::string& path, const disk::Stat& /*stat*/) {
+      if (disk::logged_file(disk::name_of(path))) logs.push_back(path);
+      return false;
+    });
+    for (const std::string& log : logs) {
+      const std::string rest = log.substr(tree_.top.size());
+      const std::string to = rest.starts_with('/') ? batch + rest : disk::join(batch, disk::name_of(shown_) + rest);
+      if (!is_file(disk_, std::string(disk::principal_of(to))) || KESTREL_TRY(disk::exists(disk_, to))) continue;
+      if (!KESTREL_TRY(disk::exists(disk_, std::string(disk::principal_of(log))))) KESTREL_TRY(move(log, to));
+    }
+    return {};
+  }
+
  private:
   // Whether logs have the name that their file was about to get. With that memo, it has gone on to _aside.
   [[nodiscard]] bool has_gone_ahead() const {
     return tree_.is_replaced() && std::ranges::none_of(tree_.endings, [](const std::string& ending) {
-             return ending.empty() || ending == ".aside" || ending.starts_with(kGoing);
+             return ending.empty() || ending == kAside || ending.starts_with(kGoing);
            });
   }
 
@@ -129,6 +149,7 @@ Status gather_logs(const Context& context, const std::string& shown, std::span<c
   });
   for (const Leftover& tree : leftovers) {
     Gathering gathering(context, shown, tree);
+    KESTREL_TRY(gathering.send_aside());
     const std::string owner = gathering.find_owner(ledgers);
     const bool has_just_left = owner != tree.top || !tree.is_replaced() ||
                                (name_is_free && replaced != leftovers.rend() && &tree == &*replaced);

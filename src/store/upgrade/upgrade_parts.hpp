@@ -10,6 +10,7 @@
 namespace kestrel::store::upgrade {
 
 constexpr const char *kSwitching = ".switching", *kGoing = ".going.";
+constexpr const char* kAside = ".aside";  // names the folder in OUT/_aside that a user's files were being moved to
 
 // The name of a tree, which need not be there any more: NAME@ID, NAME@ID.leaving, NAME@ID.N.old or NAME@ID.N.damaged.
 struct Leftover {
