@@ -6,6 +6,7 @@
 #include "disk/in_use.hpp"
 #include "inspect/dates.hpp"
 #include "records/paths.hpp"
+#include "store/homes/door.hpp"
 
 namespace kestrel::store {
 namespace {
@@ -219,6 +220,8 @@ Result<Time> Download::survey(Time now) {
   if (scrubber_.reads_first(now, ledger_.complete)) return kNever;
   if (now < scrubber_.survey_at()) return scrubber_.survey_at();
   if (!KESTREL_TRY(installed() ? watcher_.step() : stager_.files().survey_step())) return now;
+  if (installed() && watcher_.take_touched())
+    note_closings(context_, ledger_.head->name, Earlier::of(context_.disk, location_->top, ledger_, location_->index));
   if (!scrubber_.surveyed_once() && ledger_.complete && !damaged() && !must_show())
     scrubber_.uphold_verdict(context_.outputs, account_.id());
   scrubber_.end_survey(now + watcher_.pause() - now.time_since_epoch() % kSurveyGrid);

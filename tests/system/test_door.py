@@ -91,7 +91,7 @@ def test_a_closed_bundle_of_one_file_stays_closed(site, closing, change):
 
 
 @pytest.mark.parametrize("fate", ["saved over", "removed"])
-def test_a_closed_file_that_does_not_last_until_its_tree_is_replaced_closes_nothing(site, fate):
+def test_a_closed_file_that_has_gone_before_the_peer_could_see_it_closes_nothing(site, fate):
     """A limit: nothing is left that shows the closing."""
     site.start().publish()
     site.peer.stop()
@@ -170,8 +170,8 @@ def test_a_private_bundle_follows_its_files_to_another_group_only_if_all_have_go
     assert site.can_read("about", groups=[MEDICS]) == (part == "")
 
 
-@pytest.mark.parametrize("what", ["about", "mine", "folder/mine"])
-def test_what_a_program_has_saved_closes_nothing(site, what):
+@pytest.mark.parametrize("what", ["mine", "folder/mine"])
+def test_what_a_program_has_added_closes_nothing(site, what):
     site.start().publish()
     saved = write_random(site.folder / "saved" / what, 100)
     run("chown", "-R", PEER, site.folder / "saved")

@@ -10,7 +10,7 @@
 namespace kestrel::store {
 namespace {
 
-constexpr std::uint32_t kOpen = 0755, kPrivate = 0750, kClosed = 0700, kAllButOwner = 0077, kWritable = 0222;
+constexpr std::uint32_t kOpen = 0755, kPrivate = 0750, kClosed = 0700, kAllButOwner = 0077;
 
 Result<disk::Permit> permit_of(disk::FileSystem& disk, const std::string& path) {
   const disk::Stat stat = KESTREL_TRY(disk.stat(path));
@@ -74,9 +74,13 @@ Status sync_mode(disk::FileSystem& disk, const std::string& folder) {
   return is_fault(set) ? set : disk.sync_folder(folder);
 }
 
+// Of a top that lies in a home.
+std::string out_of(const std::string& top) {
+  return disk::parent_of(disk::parent_of(disk::parent_of(disk::parent_of(top))));
+}
+
 std::optional<Home> home_of(const std::string& top) {
-  const std::string folder = disk::parent_of(top), out = disk::parent_of(disk::parent_of(disk::parent_of(folder)));
-  std::optional<Home> home = Home::named(out, disk::name_of(top), disk::name_of(folder));
+  std::optional<Home> home = Home::named(out_of(top), disk::name_of(top), disk::name_of(disk::parent_of(top)));
   return home && home->top == top ? home : std::nullopt;
 }
 
@@ -97,6 +101,12 @@ class Inspection {
   // One path for each different pair of readers and kind: whether it is a folder.
   std::map<std::pair<disk::Readers, bool>, std::string> found;
 
+  // Whether every signed file is still the one that the peer installed. Only then can a closing have been taken back.
+  [[nodiscard]] bool is_intact() const {
+    return tree_.index && std::ranges::count(tree_.index->tree.entries(), bundle::Entry::Kind::file,
+                                             &bundle::Entry::kind) == stamped_files_;
+  }
+
   // Returns whether it is one of those. Without an index, a folder is if it holds one.
   Result<bool> visit(const std::string& relative) {  // NOLINT(misc-no-recursion): bounded by the length of a path
     const std::string path = disk::join(tree_.top, relative);
@@ -104,7 +114,10 @@ class Inspection {
     if (!stat) return is_fault(tl::unexpected(stat.error())) ? Result<bool>(tl::unexpected(stat.error())) : false;
     const bool is_folder = stat->kind == disk::Kind::folder;
     if (tree_.index && !relative.empty() && !tree_.index->tree.find(relative)) return false;
-    bool installed = is_folder ? tree_.index != nullptr : is_installed_file(*stat);
+    const bool is_file = stat->kind == disk::Kind::file, is_stamped = is_file && inspect::is_stamped(*stat);
+    if (is_stamped) ++stamped_files_;
+    // An editor gives a closed file's mode to the one that it saves, so any file with a signed name counts.
+    bool installed = tree_.index ? is_folder || is_file : is_stamped;
     if (is_folder && !disk_.is_mount_point(path)) {
       const auto entries = disk_.list(path);
       if (!entries && entries.error().kind == Error::Kind::io) return tl::unexpected(entries.error());
@@ -121,17 +134,82 @@ class Inspection {
   }
 
  private:
-  // One that a program has saved in its place has neither the peer's date nor its read-only mode. The first release
-  // gave its files neither.
-  [[nodiscard]] bool is_installed_file(const disk::Stat& stat) const {
-    const bool read_only = (stat.mode & kWritable) == 0;
-    return stat.kind == disk::Kind::file &&
-           (inspect::is_stamped(stat) || (tree_.index && (read_only || tree_.stamp_ns == 0)));
-  }
-
   disk::FileSystem& disk_;
   const Earlier& tree_;
+  std::ptrdiff_t stamped_files_ = 0;
 };
+
+// Whom one tree's entries let in, beside whom they were made to.
+struct Closings {
+  decltype(Inspection::found) found;
+  bool is_intact = false;
+  disk::Permit given;
+  std::vector<disk::Readers> also;  // which a door that is closed must match too
+
+  // The path of an entry that shuts out somebody whom it was made for, and who gets `past` a folder above it.
+  [[nodiscard]] std::optional<std::string> first(const std::optional<disk::Readers>& past = std::nullopt) const {
+    for (const auto& [entry, path] : found) {
+      const disk::Readers made_for = disk::Readers::of(given, entry.second);
+      if (entry.first.shuts_out_any_of(made_for, past.value_or(made_for))) return path;
+    }
+    return std::nullopt;
+  }
+  [[nodiscard]] std::vector<disk::Readers> all() const {
+    std::vector<disk::Readers> readers;
+    readers.reserve(found.size() + also.size());
+    for (const auto& entry : found) readers.push_back(entry.first.first);
+    readers.insert(readers.end(), also.begin(), also.end());
+    return readers;
+  }
+};
+
+Result<Closings> find_closings(const Context& context, const std::string& bundle_name, const Earlier& tree) {
+  disk::FileSystem& disk = context.disk;
+  const std::optional<Home> home = home_of(tree.top);
+  if (!home && shows_modes_of_mount(disk, disk::parent_of(tree.top))) return Closings{};
+  Inspection inspection(disk, tree);
+  KESTREL_TRY(inspection.visit(""));
+  Closings closings{inspection.found, inspection.is_intact()};
+  if (home && !closings.is_intact && KESTREL_TRY(exists(disk, home->memo(kClosedMemoSuffix))))
+    closings.found.try_emplace({KESTREL_TRY(readers_of(disk, home->memo(kClosedMemoSuffix))), true}, tree.top);
+  if (closings.found.empty()) return closings;
+
+  const auto [heritage, is_private] = KESTREL_TRY(given_to(context, tree, home));
+  std::optional<std::uint32_t> private_group;
+  if (is_private) {
+    private_group = home && !home->adopted ? KESTREL_TRY(disk.stat(home->folder)).group
+                                           : KESTREL_TRY(group_of_private(context, bundle_name));
+  }
+  closings.given = disk::Permit::given(heritage, private_group);
+  // The first releases gave a private version the output folder's group, which must not become the door's.
+  if (is_private && heritage.is_set_group)
+    closings.also.push_back({.groups = {{heritage.group, false}}, .others = true});
+  if (!home) return closings;
+  // The peer itself closes a home that it prunes.
+  const std::string name = disk::join(out_of(tree.top), bundle_name);
+  const bool may_be_pruned = !closings.is_intact && records::shown_top(disk, name) != tree.top;
+  for (const std::string& folder : {home->folder, disk::parent_of(home->folder)}) {
+    if (folder == paths::door(context.config.out, bundle_name) || !KESTREL_TRY(exists(disk, folder))) continue;
+    if (folder == home->folder && may_be_pruned) continue;
+    const disk::Readers readers = KESTREL_TRY(readers_of(disk, folder)),
+                        given = disk::Readers::of(closings.given, true);
+    if (readers.shuts_out_any_of(given, given)) closings.found.try_emplace({readers, true}, folder);
+  }
+  return closings;
+}
+
+// The note is an empty folder that is closed as the door would be.
+Status save_closings(const Context& context, const std::string& bundle_name, const Earlier& tree,
+                     const std::string& note) {
+  disk::FileSystem& disk = context.disk;
+  const Closings closings = KESTREL_TRY(find_closings(context, bundle_name, tree));
+  if (closings.is_intact) KESTREL_TRY(disk::remove_tree(disk, note));
+  if (!closings.first()) return {};
+  if (!disk.stat(note)) KESTREL_TRY(make_with(context, bundle_name, note, {kOpen, disk.user().group}));
+  KESTREL_TRY(close_to(disk, note, closings.all()));
+  KESTREL_TRY(sync_mode(disk, note));
+  return disk.sync_folder(disk::parent_of(note));
+}
 
 void tell(const Context& context, const std::string& bundle_name, const std::string& reason) {
   context.outputs.notify(Remark{fmt::format(
@@ -180,45 +258,20 @@ Status make_behind_door(const Context& context, const std::string& folder, bool 
 Status close_door_to_match(const Context& context, const std::string& bundle_name, const Earlier& tree) {
   disk::FileSystem& disk = context.disk;
   const std::string door = paths::door(context.config.out, bundle_name);
-  const std::optional<Home> home = home_of(tree.top);
-  const bool is_own_home = home && !home->adopted;
-  if (!home && shows_modes_of_mount(disk, disk::parent_of(tree.top))) return {};
-  Inspection inspection(disk, tree);
-  KESTREL_TRY(inspection.visit(""));
-  if (inspection.found.empty()) return {};
-
-  const auto [heritage, is_private] = KESTREL_TRY(given_to(context, tree, home));
-  std::optional<std::uint32_t> private_group;
-  if (is_private) {
-    private_group =
-        is_own_home ? KESTREL_TRY(disk.stat(home->folder)).group : KESTREL_TRY(group_of_private(context, bundle_name));
-  }
-  const disk::Permit permit = disk::Permit::given(heritage, private_group);
-  if (home) {
-    for (const std::string& folder : {home->folder, disk::parent_of(home->folder)}) {
-      const disk::Readers readers = KESTREL_TRY(readers_of(disk, folder)), given = disk::Readers::of(permit, true);
-      if (folder != door && readers.shuts_out_any_of(given, given))
-        inspection.found.try_emplace({readers, true}, folder);
-    }
-  }
-  const auto first_closed = [&](const std::optional<disk::Readers>& past_door) {
-    return std::ranges::find_if(inspection.found, [&](const auto& entry) {
-      const disk::Readers given = disk::Readers::of(permit, entry.first.second);
-      return entry.first.first.shuts_out_any_of(given, past_door.value_or(given));
-    });
-  };
-  if (first_closed(std::nullopt) == inspection.found.end()) return {};
+  const Closings closings = KESTREL_TRY(find_closings(context, bundle_name, tree));
+  if (!closings.first()) return {};
   KESTREL_TRY(make_door(context, bundle_name));
-  if (const auto closed = first_closed(KESTREL_TRY(readers_of(disk, door))); closed != inspection.found.end()) {
-    std::vector<disk::Readers> all;
-    all.reserve(inspection.found.size() + 1);
-    for (const auto& entry : inspection.found) all.push_back(entry.first.first);
-    // The first releases gave a private version the output folder's group, which must not become the door's.
-    if (is_private && heritage.is_set_group) all.push_back({.groups = {{heritage.group, false}}, .others = true});
-    if (KESTREL_TRY(close_to(disk, door, std::move(all))))
-      tell(context, bundle_name, bundle::shown(closed->second) + " has been closed to some users");
-  }
+  const std::optional<std::string> closed = closings.first(KESTREL_TRY(readers_of(disk, door)));
+  if (closed && KESTREL_TRY(close_to(disk, door, closings.all())))
+    tell(context, bundle_name, bundle::shown(*closed) + " has been closed to some users");
   return sync_mode(disk, door);
+}
+
+void note_closings(const Context& context, const std::string& bundle_name, const Earlier& tree) {
+  const std::optional<Home> home = home_of(tree.top);
+  // The door needs no room.
+  if (home && !save_closings(context, bundle_name, tree, home->memo(kClosedMemoSuffix)))
+    std::ignore = close_door_to_match(context, bundle_name, tree);
 }
 
 }  // namespace kestrel::store

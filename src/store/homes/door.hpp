@@ -14,5 +14,8 @@ Status make_behind_door(const Context& context, const std::string& folder, bool 
 // Comes before `tree`, which OUT/NAME shows, is replaced or withdrawn. Durably shuts out whoever has been shut out of
 // it. A tree in a former output folder brings its own door along. This examines every file, and takes no room.
 Status close_door_to_match(const Context& context, const std::string& bundle_name, const Earlier& tree);
+// Comes whenever the names or modes in a shown tree may have changed. Notes what is closed there, so that the door is
+// closed to match even if that entry has been removed or saved over by then.
+void note_closings(const Context& context, const std::string& bundle_name, const Earlier& tree);
 
 }  // namespace kestrel::store

@@ -5,6 +5,7 @@
 #include "inspect/proof.hpp"
 #include "records/leftovers.hpp"
 #include "records/paths.hpp"
+#include "store/installing/installer.hpp"
 #include "store/upgrade/upgrade.hpp"
 
 namespace kestrel::store {
@@ -58,7 +59,10 @@ Result<Time> Eviction::step(Time now, const Ledger& target) {
     visit_.reset();
     return kNever;
   }
-  if (!empty_) empty_ = std::make_shared<const bundle::Index>(KESTREL_TRY(bundle::build_empty()).index);
+  if (!empty_) {
+    KESTREL_TRY(close_door_for_unlinked(context_, history_, history_.recorded_at_name(target)));
+    empty_ = std::make_shared<const bundle::Index>(KESTREL_TRY(bundle::build_empty()).index);
+  }
   if (prune_step(now, target)) return now;
   pruning_ = KESTREL_TRY(clear_own_folder(target));
   if (pruning_) return now;

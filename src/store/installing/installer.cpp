@@ -3,6 +3,7 @@
 #include "bundle/names.hpp"
 #include "disk/in_use.hpp"
 #include "records/paths.hpp"
+#include "store/homes/door.hpp"
 
 namespace kestrel::store {
 namespace {
@@ -58,7 +59,8 @@ void Installer::adopt() {
 Status Installer::approach() {
   Status free = switch_.approach(*KESTREL_TRY(shown()), location_.top);
   if (ledger_.home.empty()) KESTREL_TRY(follow_name(context_, account_));  // it may have been adopted
-  return free;
+  KESTREL_TRY(std::move(free));
+  return close_door_for_unlinked(context_, history_, history_.recorded_at_name(ledger_));
 }
 
 Status Installer::foretell() {
@@ -113,6 +115,11 @@ Status Installer::settle() {
   KESTREL_TRY(context_.disk.sync_folder(paths::workshop(context_.config.out)));
   account_.set_repair(Repair::none);
   return {};
+}
+
+Status close_door_for_unlinked(const Context& context, const History& history, const Ledger* last) {
+  if (last == nullptr || last->home.empty() || records::shown_top(context.disk, last->path) != last->path) return {};
+  return close_door_to_match(context, last->head->name, history.describe(last->top(), last));
 }
 
 Status follow_name(const Context& context, Account& account) {

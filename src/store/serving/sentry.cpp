@@ -2,6 +2,7 @@
 
 #include "bundle/names.hpp"
 #include "disk/files.hpp"
+#include "store/homes/door.hpp"
 
 namespace kestrel::store {
 namespace {
@@ -65,6 +66,8 @@ Result<Time> Sentry::look(Time now) {
     KESTREL_TRY(follow_name());
     if (!KESTREL_TRY(watcher_.step())) return now;
     scrubber_.end_survey(now + watcher_.pause());
+    if (watcher_.take_touched() && path_ == paths::installed(context_.config.out, head_))
+      note_closings(context_, head_->name, {location_.top, location_.index, head_->is_private});
     return now;
   }
   if (!proof.has_suspects()) {

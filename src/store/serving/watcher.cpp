@@ -18,6 +18,7 @@ Result<bool> Watcher::step() {
   if (!survey_.under_way()) {
     modes_tried_ns_ = try_modes(disk_, disk::parent_of(name_), modes_tried_ns_);
     changed_ns_ = 0;
+    touches_ = 0;
     top_is_wrong_ = false;
   }
   if (!KESTREL_TRY(survey_.step(top_))) return false;
@@ -76,7 +77,13 @@ Status Watcher::look_for_hidden_writes(std::uint32_t entry, const disk::Stat& st
   return {};
 }
 
+Status Watcher::on_folder(std::uint32_t /*entry*/, const disk::Stat& stat) {
+  touches_ += inspect::Proof::digest(stat) + stat.mode;
+  return {};
+}
+
 Status Watcher::on_file(std::uint32_t entry, const disk::Stat& stat) {
+  touches_ += inspect::Proof::digest(stat) + stat.mode;
   const bool is_news = !proof_.as_last_seen(entry, stat);
   proof_.observe(entry, stat);
   KESTREL_TRY(look_for_hidden_writes(entry, stat, is_news));

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <set>
+#include <utility>
 
 #include "inspect/proof.hpp"
 #include "inspect/survey.hpp"
@@ -30,10 +31,13 @@ class Watcher : private inspect::Survey::Visitor {
   [[nodiscard]] const std::set<std::uint32_t>& faults() const { return faults_; }
   // The latest time of change of any file, in the last whole pass.
   [[nodiscard]] std::int64_t changed_ns() const { return changed_ns_; }
+  // Whether a pass has found any file or folder touched since the last call, as by a change of who may read it.
+  bool take_touched() { return std::exchange(told_touches_, touches_) != touches_; }
   [[nodiscard]] Duration pause() const { return survey_.pause(); }
 
  private:
   Status on_file(std::uint32_t entry, const disk::Stat& stat) override;
+  Status on_folder(std::uint32_t entry, const disk::Stat& stat) override;
   Status on_missing(std::uint32_t entry) override;
   Status on_wrong(std::uint32_t entry) override;
   Status on_stranger(const std::string& relative) override;
@@ -48,6 +52,7 @@ class Watcher : private inspect::Survey::Visitor {
   inspect::Survey survey_;
   std::set<std::uint32_t> faults_, found_;  // the second in this pass
   std::int64_t changed_ns_ = 0, modes_tried_ns_ = 0;
+  std::uint64_t touches_ = 0, told_touches_ = 0;  // sums over one pass
   bool top_is_wrong_ = false;
   std::optional<std::uint64_t> dating_device_;  // one on which every write moves a file's times
   std::vector<std::uint64_t> closings_;         // by entry, on any other

@@ -1,0 +1,70 @@
+"""A file that its owner has closed stays closed, whatever then becomes of it or of the link. These tests need root."""
+
+import os
+import shutil
+
+import pytest
+from harness import wait_until, write_random
+from mounted import run
+from test_door import wait_for_repair
+from users import ALICE, BOB, PEER, site  # noqa: F401
+
+# ruff: noqa: F811
+
+
+def notes(site):
+    return [note for note in site.peer.out.glob(".kestrel/*.closed") if os.listxattr(note)]
+
+
+def close_under_watch(site):
+    site.start().publish()
+    run("setfacl", "-m", f"user:{ALICE}:-", site.top / "about")
+    wait_until(lambda: notes(site), "the peer to see the closing")
+    site.peer.stop()
+
+
+@pytest.mark.parametrize("edit", ["echo note >>about", "sed -i 1d about"])
+def test_a_closed_file_that_is_edited_stays_closed_in_the_repair(site, edit):
+    site.start().publish()
+    site.peer.stop()
+    run("sh", "-ec", f"cd {site.top}; chmod 600 about; {edit}")
+    wait_for_repair(site.start())
+    assert not site.can_read("about")
+
+
+@pytest.mark.parametrize("fate", ["saved over", "removed", "removed with its home"])
+def test_a_closing_that_the_peer_has_seen_outlasts_the_file(site, fate):
+    close_under_watch(site)
+    shutil.rmtree(site.top.resolve().parent) if "home" in fate else (site.top / "about").unlink()
+    if fate == "saved over":
+        os.chown(write_random(site.top / "about", 10), PEER, PEER)
+    wait_for_repair(site.start())
+    assert not site.can_read("about", user=ALICE)
+    assert site.can_read("about", user=BOB)
+
+
+def test_one_that_is_taken_back_closes_nothing(site):
+    close_under_watch(site)
+    run("setfacl", "-b", site.top / "about")
+    site.start().publish()
+    assert site.can_read("about", user=ALICE)
+
+
+@pytest.mark.parametrize("change", ["update", "withdrawal", "repair"])
+def test_a_closed_file_stays_closed_though_the_link_has_been_renamed(site, change):
+    site.start().publish()
+    site.peer.stop()
+    (site.top / "about").chmod(0o400)
+    site.top.rename(site.peer.out / "maps.old")
+    if change == "withdrawal":
+        site.withdraw()
+    if change == "repair":
+        os.chown(write_random(site.top, 10), PEER, PEER)
+        site.start().peer.wait_for("complete")
+    else:
+        site.publish(wait=False)
+        stick, as_peer = site.folder / "stick", ["setpriv", f"--reuid={PEER}", f"--regid={PEER}", "--clear-groups"]
+        run(site.program, "export", stick, *site.source.places[:6])
+        run("chmod", "-R", "a+rX", stick)
+        run(*as_peer, site.program, "import", stick, *site.peer.places)
+    assert not site.can_read("about")
