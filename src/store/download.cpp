@@ -235,7 +235,10 @@ Result<Time> Download::check(Time now) {
   if (phase_ != Phase::modified || !scrubber_.proof().has_suspects()) return stager_.check_suspect(now);
   if (now < check_at_) return check_at_;
   check_at_ = now + kModifiedCheckPause;
-  return stager_.check_suspect(now);
+  const std::uint32_t held_before = held().count();
+  Result<Time> next = stager_.check_suspect(now);
+  if (held().count() < held_before) context_.outputs.notify(Lost{account_.id(), missing(), false});  // no repair is due
+  return next;
 }
 
 // ---- The end ----
