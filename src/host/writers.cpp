@@ -72,12 +72,22 @@ Sight sight_of(int fd) {
   }
 }
 
+// FUSE would show the size that this look has found for a second more, whatever is written by way of the other inode.
+// A read that reaches the driver ends that.
+void forget_cached_size(int fd) {
+  char first = 0;
+  ::posix_fadvise(fd, 0, 0, POSIX_FADV_DONTNEED);
+  std::ignore = ::pread(fd, &first, 1, 0);
+}
+
 enum class Lease : std::uint8_t { granted, refused, unavailable };
 
 Lease take_lease(int fd, Sight sight, int type = F_RDLCK) {
   if (sight == Sight::all && file_system_type(fd) == FUSE_SUPER_MAGIC &&
-      OpenFiles::recent()->is_open_as_spelt_otherwise(fd, type == F_RDLCK))
+      OpenFiles::recent()->is_open_as_spelt_otherwise(fd, type == F_RDLCK)) {
+    forget_cached_size(fd);
     return Lease::refused;
+  }
   // Another program's open is announced by a signal. SIGURG is ignored by default, where SIGIO would be fatal.
   if (::fcntl(fd, F_SETSIG, SIGURG) == 0 && ::fcntl(fd, F_SETLEASE, type) == 0) return Lease::granted;
   return errno == EAGAIN && sight != Sight::none ? Lease::refused : Lease::unavailable;
