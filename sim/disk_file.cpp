@@ -98,10 +98,9 @@ class MemoryFile final : public disk::File {
     KESTREL_TRY(check_writable());
     return change({Edit::Kind::resize, size, {}});
   }
-  // It gives no blocks back.
   Status punch_hole(std::uint64_t offset, std::uint64_t size) override {
     KESTREL_TRY(check_writable());
-    return change({Edit::Kind::write, offset, Bytes(size)});
+    return change({Edit::Kind::punch, offset, Bytes(size)});
   }
   Status set_mode(std::uint32_t mode) override { return change({Edit::Kind::set_mode, mode, {}}); }
 

@@ -21,7 +21,8 @@ void for_each_unit(std::uint64_t unit, std::uint64_t offset, std::uint64_t size,
 
 void apply(const DiskImage::Edit& edit, DiskImage::Body& body) {
   using enum DiskImage::Edit::Kind;
-  if (edit.kind == write) body.bytes.write(edit.value, edit.bytes);
+  if (edit.kind == write || edit.kind == punch) body.bytes.write(edit.value, edit.bytes);
+  if (edit.kind == punch) body.bytes.free(edit.value, edit.bytes.size());
   if (edit.kind == resize) body.bytes.resize(edit.value);
   if (edit.kind == set_modified) body.modified_ns = static_cast<std::int64_t>(edit.value);
   if (edit.kind == set_group) body.group = static_cast<std::uint32_t>(edit.value);
@@ -64,6 +65,11 @@ void SparseBytes::write(std::uint64_t offset, ByteView bytes) {
     std::copy_n(bytes.data() + at, count, writable(block).data() + within);
   });
   if (!bytes.empty()) size_ = std::max(size_, offset + bytes.size());
+}
+
+void SparseBytes::free(std::uint64_t offset, std::uint64_t count) {
+  const std::uint64_t first = divide_up(offset, kBlockBytes), end = (offset + count) / kBlockBytes;
+  if (first < end) blocks_.erase(blocks_.lower_bound(first), blocks_.lower_bound(end));
 }
 
 void SparseBytes::resize(std::uint64_t size) {
@@ -148,7 +154,7 @@ void DiskImage::edit(Number number, Edit edit, std::int64_t now_ns) {
   apply(edit, inode.body);
   if (inode.names > 0) used_bytes_ += inode.body.bytes.allocated() - before;
   inode.body.changed_ns = now_ns;
-  if (edit.kind == Edit::Kind::write || edit.kind == Edit::Kind::resize) inode.body.modified_ns = now_ns;
+  if (edit.kind <= Edit::Kind::resize) inode.body.modified_ns = now_ns;
   inode.unsynced.push_back(std::move(edit));
 }
 

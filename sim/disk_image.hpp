@@ -21,6 +21,8 @@ class SparseBytes {
   [[nodiscard]] std::uint64_t growth(std::uint64_t offset, std::uint64_t count) const;
   [[nodiscard]] std::size_t read(std::uint64_t offset, ByteSpan out) const;
   void write(std::uint64_t offset, ByteView bytes);
+  // Gives back the whole blocks of a range.
+  void free(std::uint64_t offset, std::uint64_t count);
   void resize(std::uint64_t size);
 
  private:
@@ -51,7 +53,7 @@ class DiskImage {
     std::int64_t modified_ns = 0, changed_ns = 0;
   };
   struct Edit {
-    enum class Kind { write, resize, set_mode, set_group, set_modified };
+    enum class Kind { write, punch, resize, set_mode, set_group, set_modified };
     Kind kind;
     std::uint64_t value;  // an offset, a size, a mode, a group or a time
     Bytes bytes;

@@ -156,26 +156,30 @@ void Assembler::on_recalled(Time now, wire::Slot slot, const store::Recalled& re
 
 void Assembler::bequeath(const Assembly& assembly) {
   if (assembly.pieces.empty() || assembly.head->patch) return;
-  legacy_.clear();
+  Legacy& legacy = legacies_[assembly.head->name] = {assembly.head->geometry};
   for (const auto& [segment, piece] : assembly.pieces) {
-    if (piece->decoder_.rank() > 0 && !piece->decoder_.full()) legacy_[piece->blob_] = piece;
+    if (piece->decoder_.rank() > 0 && !piece->decoder_.full()) legacy.pieces[piece->blob_] = piece;
   }
 }
 
 void Assembler::carry_over(Time now, wire::Slot slot) {
   const Assembly& assembly = assemblies_.at(slot);
-  if (legacy_.empty() || assembly.head->patch || !assembly.fetched) return;
-  auto earlier = std::exchange(legacy_, {});
+  const auto legacy = legacies_.find(assembly.head->name);
+  if (legacy == legacies_.end() || assembly.head->patch || !assembly.fetched) return;
+  auto earlier = std::exchange(legacy->second.pieces, {});
+  if (legacy->second.geometry != assembly.head->geometry) return;
   for (std::uint32_t segment = 0; segment < assembly.segments.size() && !wary(now); ++segment) {
     if (!assembly.segments.unopened().test(segment) ||
-        !legacy_.insert(earlier.extract(assembly.blob_of(segment, false))).inserted)
+        !legacy->second.pieces.insert(earlier.extract(assembly.blob_of(segment, false))).inserted)
       continue;
     if (const auto piece = open_segment(now, slot, segment); !piece->recalling()) inherit(now, *piece);
   }
 }
 
 void Assembler::inherit(Time now, Piece& piece) {
-  const auto earlier = legacy_.extract(piece.blob_);
+  const auto legacy = legacies_.find(assemblies_.at(piece.slot()).head->name);
+  if (legacy == legacies_.end()) return;
+  const auto earlier = legacy->second.pieces.extract(piece.blob_);
   for (std::uint32_t i = 0; earlier && i < earlier.mapped()->decoder_.rank(); ++i)
     accept(now, piece, earlier.mapped()->decoder_.packet(i), std::nullopt);
 }
@@ -481,9 +485,10 @@ void Assembler::save_piece(Time now, const Assembly& assembly, Piece& piece) {
 
 void Assembler::save(Time now) {
   const auto is_stale = [&](const auto& entry) { return now - entry.second->gained_at_ > kLegacyLasts; };
-  if (std::ranges::all_of(legacy_, is_stale)) legacy_.clear();
+  std::erase_if(legacies_, [&](const auto& it) { return std::ranges::all_of(it.second.pieces, is_stale); });
   for (Assembly& assembly : assemblies_) {
-    if (!assembly.takes_data()) continue;
+    // One that is paused or hung gains no more, and what it has gained must still be saved.
+    if (!assembly.fetched || assembly.blocked) continue;
     const bundle::VersionId& version = assembly.head.id();
     for (const auto& page : assembly.pages) {
       if (page->segment()) continue;  // a list of chunks is a few packets
@@ -492,7 +497,7 @@ void Assembler::save(Time now) {
     }
     for (Piece* piece : assembly.unsaved.choose(now, assembly.useful_packets, assembly.pieces))
       save_piece(now, assembly, *piece);
-    set_aside(now, assembly);
+    if (assembly.takes_data()) set_aside(now, assembly);
   }
 }
 

@@ -140,6 +140,12 @@ class Assembler {
     SharedBytes bytes;  // keeps it in memory, where it can be served, until the store can read it back
   };
 
+  // The pieces of a version that has been given up. The store hands on only the packets that it has been given.
+  struct Legacy {
+    code::Geometry geometry;
+    std::map<bundle::BlobRef, std::shared_ptr<const Piece>> pieces;
+  };
+
   // Makes an empty piece, and enters it in the assembly.
   std::shared_ptr<Piece> open_piece(Time now, Assembly& assembly, const BlobId& id, const bundle::BlobRef& blob);
   // Takes the piece out of its assembly, which may destroy it. `next` is for its segment, if it is one.
@@ -171,7 +177,7 @@ class Assembler {
   Random& random_;
   Outputs& outputs_;
   IdMap<wire::Slot, Assembly> assemblies_;
-  std::map<bundle::BlobRef, std::shared_ptr<const Piece>> legacy_;  // of the version that was given up last
+  std::map<std::string, Legacy> legacies_;  // by bundle
   std::vector<Unwritten> unwritten_;
   std::uint64_t unwritten_bytes_ = 0, pieces_opened_ = 0, failures_ = 0;
   Time failed_at_ = kLongAgo;

@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "base/schedule.hpp"
 #include "disk/files.hpp"
 
 namespace kestrel::records {
@@ -16,10 +17,19 @@ constexpr std::uint64_t kSlackBytesMax = 64 << 20;
 
 std::string log_path(const std::string& folder) { return disk::join(folder, "packets"); }
 
-std::uint32_t payload_bytes(std::span<const code::Packet> packets) {
-  std::size_t sum = 0;
-  for (const code::Packet& packet : packets) sum += packet.payload.size();
-  return static_cast<std::uint32_t>(sum);
+PacketLog::Extent extent_of(std::uint64_t offset, std::size_t bytes, std::span<const code::Packet> packets,
+                            bool plain) {
+  std::size_t payload_bytes = 0, digest = 0;
+  for (const code::Packet& packet : packets) {
+    payload_bytes += packet.payload.size();
+    digest += packet.group + std::hash<std::string_view>{}(as_text(packet.coefficients));
+  }
+  return {offset, static_cast<std::uint32_t>(bytes), static_cast<std::uint32_t>(payload_bytes),
+          static_cast<std::uint32_t>(digest), plain};
+}
+
+std::optional<PacketRecord> parse_framed(ByteView framed) {
+  return framed.empty() ? std::nullopt : PacketRecord::parse(framed.subspan(Records::kHeaderBytes));
 }
 
 }  // namespace
@@ -64,6 +74,10 @@ Status PacketLog::remove(disk::FileSystem& disk, const std::string& folder) {
   return disk::remove_tree(disk, log_path(folder));
 }
 
+std::uint64_t PacketLog::size_in(disk::FileSystem& disk, const std::string& folder) {
+  return disk.stat(log_path(folder)).value_or(disk::Stat{}).size;
+}
+
 Status PacketLog::load(const Bitmap& finished) {
   auto opened = disk_.open(path_, disk::Access::write);
   if (!opened) return opened.error().kind == Error::Kind::not_found ? Status{} : tl::unexpected(opened.error());
@@ -72,13 +86,13 @@ Status PacketLog::load(const Bitmap& finished) {
   needs_rewrite_ = true;  // the last process may have been killed after a sync that failed
   extents_.clear();
   KESTREL_TRY(records_.scan(*file_, Unreadable::skip, [&](std::uint64_t offset, ByteView body) {
+    Schedule::note_progress();
     const auto record = PacketRecord::parse(body);
     if (!record || record->segment >= finished.size() || finished.test(record->segment)) return;
     if (record->packets.empty()) {
       extents_.erase(record->segment);
     } else {
-      const auto bytes = static_cast<std::uint32_t>(Records::kHeaderBytes + body.size());
-      add(record->segment, {offset, bytes, payload_bytes(record->packets), record->plain});
+      add(record->segment, extent_of(offset, Records::kHeaderBytes + body.size(), record->packets, record->plain));
     }
   }));
   return {};
@@ -99,7 +113,7 @@ Result<PacketLog::Extent> PacketLog::write(std::uint32_t segment, std::span<cons
   Bytes record;
   records_.append(record, PacketRecord::encode(segment, packets, plain));
   KESTREL_TRY(file_->write(file_bytes_, record));
-  const Extent extent{file_bytes_, static_cast<std::uint32_t>(record.size()), payload_bytes(packets), plain};
+  const Extent extent = extent_of(file_bytes_, record.size(), packets, plain);
   file_bytes_ += record.size();
   unsynced_ = true;
   return extent;
@@ -141,8 +155,7 @@ Result<PacketRecord> PacketLog::read(std::uint32_t segment) {
   if (saved == extents_.end()) return all;
   std::vector<Extent> sound;
   for (const Extent& extent : saved->second) {
-    const Bytes framed = KESTREL_TRY(read_record(extent));
-    auto record = framed.empty() ? std::nullopt : PacketRecord::parse(ByteView(framed).subspan(Records::kHeaderBytes));
+    auto record = parse_framed(KESTREL_TRY(read_record(extent)));
     if (!record || record->segment != segment) continue;
     std::ranges::move(record->packets, std::back_inserter(all.packets));
     all.plain = record->plain;
@@ -189,8 +202,43 @@ std::uint64_t PacketLog::saved_bytes(const Bitmap& finished) const {
   return sum;
 }
 
+std::vector<PacketLog::Entry> PacketLog::entries() const {
+  std::vector<Entry> all;
+  for (const auto& [segment, extents] : extents_) {
+    for (const Extent& extent : extents) all.push_back({segment, extent});
+  }
+  std::ranges::sort(all, {}, [](const Entry& entry) { return entry.extent.offset; });
+  return all;
+}
+
+Status PacketLog::copy(PacketLog& from, const Extent& extent, std::uint32_t segment) {
+  const auto rules_it_out = [&](const Extent& it) { return it.digest == extent.digest || it.plain != extent.plain; };
+  if (const auto own = extents_.find(segment); own != extents_.end() && std::ranges::any_of(own->second, rules_it_out))
+    return {};
+  const std::optional<PacketRecord> record = parse_framed(KESTREL_TRY(from.read_record(extent)));
+  return record ? append(segment, record->packets, record->plain) : Status{};
+}
+
+void PacketLog::forget_beyond(std::uint64_t size) {
+  for (auto& [segment, extents] : extents_)
+    std::erase_if(extents, [&](const Extent& extent) { return extent.offset + extent.bytes > size; });
+  std::erase_if(extents_, [](const auto& saved) { return saved.second.empty(); });
+}
+
+Status PacketLog::cut(std::uint64_t size) {
+  if (size >= file_bytes()) return {};
+  KESTREL_TRY(file_->resize(size));
+  file_bytes_ = size;
+  unsynced_ = true;
+  return {};
+}
+
+bool PacketLog::has_room_for_copy() const {
+  return disk_.free_bytes(disk::parent_of(path_)).value_or(UINT64_MAX) >= size().record_bytes + kSlackBytesMin;
+}
+
 Status PacketLog::sync() {
-  if (needs_rewrite_) return rewrite();
+  if (needs_rewrite_) return may_be_nameless_ || has_room_for_copy() ? rewrite() : rewrite_in_place();
   if (!std::exchange(unsynced_, false)) return {};
   Status synced = file_->sync();
   needs_rewrite_ = !synced;
@@ -203,16 +251,13 @@ Status PacketLog::compact(const Bitmap& finished) {
   }
   std::erase_if(extents_, [&](const auto& saved) { return finished.test(saved.first); });
   if (!file_) return {};
-  std::uint64_t live = 0;
-  for (const auto& [segment, extents] : extents_) {
-    for (const Extent& extent : extents) live += extent.bytes;
-  }
+  const std::uint64_t live = size().record_bytes;
   const std::uint64_t slack = std::clamp(index_.tree.total_bytes() / kSlackShare, kSlackBytesMin, kSlackBytesMax);
   if (!finished.all() && file_bytes_ - live <= std::max(live, slack)) return {};
-  if (!finished.all()) return rewrite();
+  if (!finished.all()) return has_room_for_copy() ? rewrite() : Status{};
   file_.reset();
   forgotten_.clear();
-  unsynced_ = needs_rewrite_ = false;
+  unsynced_ = needs_rewrite_ = may_be_nameless_ = false;
   return disk::remove_tree(disk_, path_);
 }
 
@@ -222,13 +267,15 @@ Status PacketLog::rewrite() {
   Status replaced = disk::replace_file(disk_, path_, [&](disk::File& file) -> Status {
     for (const auto& [segment, extents] : extents_) {
       for (const Extent& extent : extents) {
+        Schedule::note_progress();
         const Bytes record = KESTREL_TRY(read_record(extent));
         if (record.empty()) continue;
         KESTREL_TRY(file.write(size, record));
-        moved[segment].push_back({size, extent.bytes, extent.payload_bytes, extent.plain});
+        moved[segment].emplace_back(extent).offset = size;
         size += record.size();
       }
     }
+    may_be_nameless_ = true;
     return {};
   });
   // After a failure the open file may have lost its name, but it still reads right for the next attempt.
@@ -238,6 +285,22 @@ Status PacketLog::rewrite() {
   file_bytes_ = size;
   extents_ = std::move(moved);
   forgotten_.clear();
+  unsynced_ = needs_rewrite_ = may_be_nameless_ = false;
+  return {};
+}
+
+// Every byte is written as it reads, so a torn write harms none that was durable.
+Status PacketLog::rewrite_in_place() {
+  constexpr std::uint64_t kPieceBytes = 256 << 10;
+  for (std::uint64_t offset = 0; offset < file_bytes_; offset += kPieceBytes) {
+    Schedule::note_progress();
+    Bytes piece(std::min(kPieceBytes, file_bytes_ - offset));
+    const auto read = read_patiently(*file_, offset, piece);
+    if (!read && read.error().kind != Error::Kind::damaged) return tl::unexpected(read.error());
+    if (read) KESTREL_TRY(file_->write(offset, piece));
+  }
+  KESTREL_TRY(file_->sync());
+  KESTREL_TRY(disk_.sync_folder(disk::parent_of(path_)));
   unsynced_ = needs_rewrite_ = false;
   return {};
 }

@@ -28,11 +28,25 @@ std::vector<code::Packet> read_packets(Reader& in);
 
 class PacketLog {
  public:
+  // Where a record lies.
+  struct Extent {
+    std::uint64_t offset;
+    std::uint32_t bytes;
+    std::uint32_t payload_bytes;
+    std::uint32_t digest;  // of its packets, which is the same in any version's log
+    bool plain;
+  };
+  struct Entry {
+    std::uint32_t segment;
+    Extent extent;
+  };
+
   PacketLog(disk::FileSystem& disk, const std::string& folder, const bundle::VersionId& version,
             const bundle::Index& index);
 
   // For a version that is not being fetched.
   static Status remove(disk::FileSystem& disk, const std::string& folder);
+  static std::uint64_t size_in(disk::FileSystem& disk, const std::string& folder);
 
   // Reads what an earlier process left, but for the packets of `finished` segments.
   Status load(const Bitmap& finished);
@@ -65,13 +79,17 @@ class PacketLog {
   // Forgets the packets of segments that are durably recorded as finished, and frees their space when that pays.
   Status compact(const Bitmap& finished);
 
+  // The records that count, in the order of the file.
+  [[nodiscard]] std::vector<Entry> entries() const;
+  // Appends a record of another version's log, unless it is here already. That segment must have the same blob.
+  Status copy(PacketLog& from, const Extent& extent, std::uint32_t segment);
+  [[nodiscard]] std::uint64_t file_bytes() const { return file_ ? file_bytes_ : 0; }
+  // Stops counting what lies beyond that size.
+  void forget_beyond(std::uint64_t size);
+  // Frees the room of what has been forgotten so. It needs none itself.
+  Status cut(std::uint64_t size);
+
  private:
-  struct Extent {
-    std::uint64_t offset;
-    std::uint32_t bytes;
-    std::uint32_t payload_bytes;
-    bool plain;
-  };
   using Extents = std::map<std::uint32_t, std::vector<Extent>>;
 
   Result<Extent> write(std::uint32_t segment, std::span<const code::Packet> packets, bool plain);
@@ -79,7 +97,9 @@ class PacketLog {
   // Empty if it is damaged.
   Result<Bytes> read_record(const Extent& extent);
   [[nodiscard]] std::uint64_t counted(std::uint32_t segment, const std::vector<Extent>& extents) const;
+  [[nodiscard]] bool has_room_for_copy() const;
   Status rewrite();
+  Status rewrite_in_place();
 
   disk::FileSystem& disk_;
   const bundle::Index& index_;
@@ -90,7 +110,8 @@ class PacketLog {
   Extents extents_;
   std::set<std::uint32_t> forgotten_;  // finished or discarded segments whose records are still in the file
   bool unsynced_ = false;
-  bool needs_rewrite_ = false;  // no sync of this file can be trusted to keep it as it reads now
+  bool needs_rewrite_ = false;    // no sync of this file can be trusted to keep it as it reads now
+  bool may_be_nameless_ = false;  // the open file, after a rewrite that failed at its end
 };
 
 }  // namespace kestrel::records

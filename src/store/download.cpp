@@ -44,7 +44,7 @@ Download::Download(const Context& context, Account& account, History& history, s
       ledger_(account.ledger()),
       location_(std::move(location)),
       scrubber_(context.disk, *location_),
-      stager_(context, account, *location_, scrubber_, std::move(copies)),
+      stager_(context, account, history, *location_, scrubber_, std::move(copies)),
       installer_(context, account, history, *location_),
       watcher_(context.disk, location_->index->tree, scrubber_.proof(), ledger_.path),
       put_back_(context.disk, *location_->index, ledger_.top()) {

@@ -42,6 +42,9 @@ class Download final : public Holding {
 
   // Fails, with the bytes still needed, if the rest will not fit.
   Status check_space() { return linker_ ? Status{} : stager_.check_space(); }
+  // Whether it lacks room by the peer's own reckoning, and not only by the disk's word.
+  bool is_refused() { return linker_ ? linker_->is_refused() : stager_.is_refused(); }
+  Result<bool> make_room() { return stager_.make_room(); }
   void give_up_room() { stager_.give_up_room(); }
   // Whether the Node has been told which segments are held.
   [[nodiscard]] bool planned() const { return phase_ > Phase::planning; }
@@ -49,8 +52,6 @@ class Download final : public Holding {
   [[nodiscard]] const Bitmap& held() const { return stager_.held(); }
   // A power cut may still take back the install, so nothing that it replaced may go.
   [[nodiscard]] bool install_unsynced() const { return installer_.is_unsynced(); }
-  // Whether whole segments are being copied from local files. None is, until there is room for the whole version.
-  [[nodiscard]] bool copying() const { return phase_ != Phase::preparing && stager_.copying(); }
 
  private:
   enum class Phase : std::uint8_t {

@@ -19,7 +19,7 @@ constexpr Duration kCommandsTurn = 1s;
 constexpr Duration kCalm = 3s;             // a failure this long after a recovery starts the backoff afresh
 constexpr Duration kSeedCheckEvery = 2ms;  // while a probe is under way
 constexpr Duration kLookAtPlacesEvery = 2s;
-constexpr std::size_t kUnfinishedKeptMax = 4;
+constexpr std::uint64_t kFullBelowBytes = 1 << 20;
 
 }  // namespace
 
@@ -455,7 +455,7 @@ Result<Time> Keeper::step_holding(Time now) {
   }
   // The previous version is kept only while nothing needs its room.
   const bool cramped = !next && next.error().kind == Error::Kind::no_space && staging();
-  if (cramped && history_.make_room(version_->ledger(), index_)) return now;
+  if (cramped && make_room()) return now;
   return !next || *next <= now ? next : std::min(*next, prune(now));
 }
 
@@ -477,9 +477,7 @@ Time Keeper::prune(Time now) {
   return prune_at_ = now + kPruneRetry;
 }
 
-Status Keeper::drop_unfinished() {
-  return saved_ ? history_.drop_unfinished(version_->ledger(), index_.get(), kUnfinishedKeptMax) : Status{};
-}
+Status Keeper::drop_unfinished() { return saved_ ? history_.drop_unfinished(version_->ledger(), false) : Status{}; }
 
 void Keeper::flush() {
   if (index_fetch_) index_fetch_->flush();
@@ -516,6 +514,15 @@ void Keeper::note(const Status& status) {
   if (!saved_) context_.stuck.set(head(), problem_->message);
 }
 
+bool Keeper::make_room() {
+  std::ignore = download_->check_space();
+  if (saved_ && download_->make_room().value_or(false)) return true;
+  // Where the disk refuses what the room has granted, nobody can tell how much is lacking.
+  const bool state_is_full =
+      !context_.room.holds_records() && context_.disk.free_bytes(context_.config.state).value_or(0) < kFullBelowBytes;
+  return history_.make_room(version_->ledger(), index_, !download_->is_refused() && !state_is_full);
+}
+
 Status Keeper::recover() {
   return_to_place();
   // Somebody may have removed these.
@@ -526,8 +533,7 @@ Status Keeper::recover() {
   }
   KESTREL_TRY(version_->make_folder());
   if (problem_->kind == Error::Kind::no_space && saved_ && download_ && !download_->install_unsynced()) {
-    history_.make_room(version_->ledger(), index_);
-    KESTREL_TRY(history_.drop_unfinished(version_->ledger(), index_.get(), 0, download_->copying()));
+    make_room();
   }
   if (holding() != nullptr) KESTREL_TRY(holding()->recover());
   if (staging()) KESTREL_TRY(check_way(version_->ledger().in_out()));

@@ -44,7 +44,7 @@ class Keeper {
   void leave_bookmark();
   // Removes a little of the earlier versions, and returns when to come back.
   Time prune(Time now);
-  // Leaves only the few unfinished versions that are of most use.
+  // Leaves only a few of the unfinished versions that have saved nothing.
   Status drop_unfinished();
   // Until a retry works, it checks no segment.
   [[nodiscard]] bool is_blocked() const { return problem_.has_value(); }
@@ -92,6 +92,8 @@ class Keeper {
   Status download();
   [[nodiscard]] bool staging() const { return download_ && version_->ledger().place == Place::staged; }
   Result<Time> step_holding(Time now);
+  // After a failure for lack of room. Returns whether it has freed any.
+  bool make_room();
   Status recover();
 
   Holding* holding();

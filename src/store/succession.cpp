@@ -187,14 +187,11 @@ Status Succession::record_others() {
 }
 
 // The peer may yet fall back on that version, and its progress must not then have fallen unannounced.
-void Succession::announce_drop(const SavedVersion& version, std::size_t kept) {
+void Succession::announce_loss(const SavedVersion& version, std::uint64_t bytes, const std::string& reason) {
   const Ledger& ledger = version.ledger();
-  if (ledger.saved_bytes == 0 || !bundle::may_precede(ledger.head, newest().head)) return;
+  if (!bundle::may_precede(ledger.head, newest().head)) return;
   lender_.lend(version, *keeper_.ledger());
-  std::string reason = "its room is needed for another version";
-  if (kept > 0)
-    reason = fmt::format("a peer keeps at most {} other unfinished versions of a bundle, so {}", kept, reason);
-  context_.outputs.notify(Discarded{ledger.head.id(), ledger.saved_bytes, std::move(reason)});
+  context_.outputs.notify(Discarded{ledger.head.id(), bytes, reason});
 }
 
 void Succession::lend_others() {

@@ -11,7 +11,7 @@ class Succession {
  public:
   explicit Succession(const Context& context)
       : context_(context),
-        history_(context, [this](const SavedVersion& version, std::size_t kept) { announce_drop(version, kept); }),
+        history_(context, std::bind_front(&Succession::announce_loss, this)),
         keeper_(context, history_),
         lender_(context, history_) {}
 
@@ -51,7 +51,7 @@ class Succession {
   void keep_room(const Ledger& next);
   // Brings the records of the other versions into line with the target.
   Status record_others();
-  void announce_drop(const SavedVersion& version, std::size_t kept);
+  void announce_loss(const SavedVersion& version, std::uint64_t bytes, const std::string& reason);
   void lend_others();
   // Looks after the version that programs read while the target is not yet in its place.
   Time watch_installed(Time now);

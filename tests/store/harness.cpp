@@ -45,8 +45,8 @@ Release build(const Files& files, std::uint64_t number, const std::string& name,
   return release;
 }
 
-code::Packet nth_packet(const VersionId& version, std::uint32_t segment, std::uint64_t n) {
-  const std::uint64_t seed = Reader(version).fixed<std::uint64_t>() + segment + (n << 32);
+code::Packet nth_packet(const BlobRef& blob, std::uint64_t n) {
+  const std::uint64_t seed = Reader(blob.hash).fixed<std::uint64_t>() + (n << 32);
   return {static_cast<std::uint32_t>(n), noise(40, seed), noise(1152, ~seed)};
 }
 
@@ -218,7 +218,7 @@ void Peer::save_packets(const Release& release, std::uint32_t segment) {
   SavePackets request{release.head.id(), segment};
   std::uint64_t& sent = records_[release.head.id()].packets_sent[segment];
   while (request.packets.size() < kPacketsInATick)
-    request.packets.push_back(nth_packet(request.version, segment, sent++));
+    request.packets.push_back(nth_packet(release.index.segments[segment].blob, sent++));
   requests_.emplace_back(std::move(request));
 }
 
@@ -356,9 +356,9 @@ void Peer::hear(const Recalled& notice) {
   Transfer& transfer = transfers_.at(notice.version);
   EXPECT_EQ(transfer.recalling.erase(notice.segment), 1);
   for (const code::Packet& packet : notice.packets) {
-    const code::Packet sent = nth_packet(notice.version, notice.segment, packet.group);
+    const code::Packet sent = nth_packet(transfer.release->index.segments[notice.segment].blob, packet.group);
     EXPECT_TRUE(packet.coefficients == sent.coefficients && packet.payload == sent.payload)
-        << "a packet was recalled that was not saved for this version and segment";
+        << "a packet was recalled that was not saved for this blob";
   }
   recalled_packets += notice.packets.size();
   for (const Recalled::Range& range : notice.known) {

@@ -89,6 +89,9 @@ class Peer : private Outputs {
   void send(const Release& release, Request request);
   void publish(const Release& release, const std::string& top);
 
+  // A few more packets of that segment arrive.
+  void save_packets(const Release& release, std::uint32_t segment);
+
   // Both return early if the disk stops.
   void run(Duration duration);
   // Returns whether this store has said that it is complete.
@@ -126,7 +129,6 @@ class Peer : private Outputs {
   void wake(Lane /*lane*/) override {}
   void settle();
   void fetch(Transfer& transfer);
-  void save_packets(const Release& release, std::uint32_t segment);
 
   void hear(const Opened& notice);
   void hear(const Lent& notice) { transfers_.at(notice.version).lent = true; }

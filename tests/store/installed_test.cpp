@@ -298,7 +298,7 @@ TEST_P(Installed, ThePreviousVersionGivesWayToAnotherBundle) {
   install(second);
   ASSERT_THAT(peer.replaced(), SizeIs(1));
   peer.leave_free(65 << 20);
-  const Release large = Release::make({{"", Bytes(66 << 20)}}, 1, "large");
+  const Release large = Release::make({{"", Bytes(60 << 20, 1)}}, 1, "large");
   peer.offer(large);
   peer.run(5s);
   EXPECT_THAT(peer.replaced(), IsEmpty());

@@ -169,5 +169,34 @@ TEST_F(Rooms, ABundleMayNotTakeTheLastBlocksFromTheRecords) {
   EXPECT_THAT(peer.blocked->message, HasSubstr("kept for other bundles and for the peer's records"));
 }
 
+class PreviousVersions : public Rooms {
+ protected:
+  PreviousVersions() {
+    peer.disk.options().reflinks = false;
+    for (const Release& release : releases) {
+      peer.offer(release);
+      EXPECT_TRUE(peer.complete(release));
+    }
+    peer.run(3s);
+    peer.puts_left = 0;
+  }
+
+  const std::array<Release, 2> releases{Release::make({{"a", noise(1'000'000, 1)}}, 1),
+                                        Release::make({{"a", noise(1000, 2)}}, 2)};
+};
+
+TEST_F(PreviousVersions, GoForAnotherBundleOnlyOnceThatMakesItFit) {
+  const Release large = Release::make({{"", Bytes(70 << 20, 1)}}, 1, "large");
+  leave_free(65 << 20);
+  peer.offer(large);
+  peer.run(20s);
+  ASSERT_TRUE(peer.blocked);
+  EXPECT_EQ(peer.replaced().size(), 1);
+  leave_free(space().bytes + asked_for());
+  peer.run(10s);
+  EXPECT_FALSE(peer.blocked);
+  EXPECT_EQ(peer.replaced().size(), 0);
+}
+
 }  // namespace
 }  // namespace kestrel::store

@@ -12,6 +12,8 @@
 namespace kestrel::store {
 namespace {
 
+constexpr std::size_t kUnfinishedKeptMax = 4;
+
 // Leaves only what can prove a version's files, and none of their bytes.
 Status strip(disk::FileSystem& disk, const SavedVersion& version) {
   const std::string& folder = version.folder();
@@ -125,8 +127,7 @@ void History::forget_name(const Ledger& newest) {
       const Ledger& ledger = version->ledger();
       if (!ledger.in_out() || ledger.path != path || !withdrawn(ledger, newest)) continue;
       Account(context_, *version).set_evicted();
-      std::ignore = version->save();
-      version->close();
+      std::ignore = save(*version);
     }
   }
 }
@@ -258,8 +259,7 @@ Status History::settle(const Ledger& newest) {
       KESTREL_TRY(Account(context_, *version).learn_switch());
     // Whether it has been shown may be known only from the output folder, which is about to change.
     if (version->ledger().place != Place::installed) continue;
-    KESTREL_TRY(version->save());
-    version->close();
+    KESTREL_TRY(save(*version));
   }
   settled_ = true;
   restart_pruning();
@@ -296,47 +296,47 @@ Status History::drop(std::size_t at) {
   return {};
 }
 
-std::size_t History::count_held(const Ledger& ledger, const std::set<BlobRef>& wanted) const {
-  const Bitmap& held = ledger.held;
-  const auto index = wanted.empty() || held.count() == 0 ? nullptr : index_of(ledger);
-  std::size_t count = 0;
-  for (auto at = held.find(true); index && at < held.size(); at = held.find(true, at + 1)) {
-    count += wanted.count(index->segments[at].plain);
-  }
-  return count;
+Status History::save(SavedVersion& version) {
+  Status saved = version.save();
+  version.close();
+  return saved;
 }
 
-Status History::drop_unfinished(const Ledger& newest, const bundle::Index* index, std::size_t kept, bool spare_useful) {
-  std::vector<const Ledger*> unfinished;
+bool History::is_staged(const Ledger& ledger, const Ledger& newest) const {
+  if (ledger.place != Place::staged || ledger.head->withdrawn) return false;
+  if (!settled_ && (ledger.switching || ledger.in_out())) return false;  // an earlier release may have shown that tree
+  return !(newest.in_out() && ledger.saved_bytes > 0 && ledger.head.supersedes(newest.head));
+}
+
+std::vector<SavedVersion*> History::unfinished(const Ledger& newest) const {
+  std::vector<SavedVersion*> found;
   for (const auto& version : versions_) {
     const Ledger& ledger = version->ledger();
-    if (ledger.place != Place::staged || ledger.head->withdrawn) continue;
-    if (!settled_ && (ledger.switching || ledger.in_out())) continue;  // an earlier release may have shown that tree
-    if (newest.in_out() && ledger.saved_bytes > 0 && ledger.head.supersedes(newest.head)) continue;
-    // The record of a repair, or of a move from another output folder, also says where the version's files lie.
-    const bool is_elsewhere = !places_elsewhere(ledger).empty();
-    if (ledger.in_out() || (is_elsewhere && kept == 0 && !spare_useful)) {
-      KESTREL_TRY(disk::remove_tree(context_.disk, paths::staged(context_.config.out, ledger.head)));
-    } else if (!is_elsewhere && (version != versions_.front() || newest.head.supersedes(ledger.head))) {
-      unfinished.push_back(&ledger);
-    }
+    const bool is_latest = version == versions_.front() && !newest.head.supersedes(ledger.head);
+    if (is_staged(ledger, newest) && !ledger.in_out() && !is_latest) found.push_back(version.get());
   }
-  if (unfinished.size() <= kept) return {};
+  return found;
+}
 
-  std::set<BlobRef> wanted;
-  for (std::uint32_t at = 0; index != nullptr && at < index->segments.size(); ++at) {
-    if (newest.place != Place::staged || !newest.held.test(at)) wanted.insert(index->segments[at].plain);
+Status History::drop_unfinished(const Ledger& newest, bool taken) {
+  // The record of a repair, or of a move from another output folder, also says where the version's files lie.
+  for (const auto& version : versions_) {
+    if (is_staged(version->ledger(), newest) && (version->ledger().in_out() || newest.head->withdrawn))
+      KESTREL_TRY(disk::remove_tree(context_.disk, paths::staged(context_.config.out, version->head())));
   }
-  std::map<const Ledger*, std::size_t> use;
-  for (const Ledger* ledger : unfinished) use[ledger] = count_held(*ledger, wanted);
-  std::ranges::stable_sort(unfinished, std::greater{}, [&](const Ledger* ledger) {
-    return std::tuple(use[ledger], kept_.contains(ledger->head.id()), ledger->held.count());
+  std::vector<SavedVersion*> all = unfinished(newest);
+  std::erase_if(all, [&](const SavedVersion* it) { return !places_elsewhere(it->ledger()).empty(); });
+  std::ranges::stable_sort(all, std::greater{}, [&](const SavedVersion* it) {
+    return std::pair(kept_.contains(it->head().id()), it->ledger().saved_bytes > 0);
   });
-  for (const Ledger* ledger : std::span(unfinished).subspan(kept)) {
-    if (spare_useful && use[ledger] > 0) continue;
-    const auto found = std::ranges::find(versions_, ledger, [](const auto& it) { return &it->ledger(); });
-    on_drop_(**found, kept);
-    KESTREL_TRY(drop(found - versions_.begin()));
+  const std::size_t kept = newest.head->withdrawn ? 0 : std::min(all.size(), kUnfinishedKeptMax);
+  for (const SavedVersion* version : std::span(all).subspan(kept)) {
+    if (!taken && version->ledger().saved_bytes > 0) continue;
+    announce_loss(*version, version->ledger().saved_bytes,
+                  fmt::format("a peer keeps at most {} other unfinished versions of a bundle, so its room is needed "
+                              "for another version",
+                              kUnfinishedKeptMax));
+    KESTREL_TRY(drop(std::ranges::find(versions_, version, &std::unique_ptr<SavedVersion>::get) - versions_.begin()));
   }
   return {};
 }
@@ -361,14 +361,20 @@ Result<Time> History::prune_step(Time now, const Ledger& newest, const std::shar
   return swept_ ? next : now;
 }
 
-bool History::make_room(const Ledger& newest, const std::shared_ptr<const bundle::Index>& index) {
+bool History::make_room(const Ledger& newest, const std::shared_ptr<const bundle::Index>& index, bool at_any_cost) {
   const auto free = [&] {
     const disk::Space space = context_.disk.space(context_.config.out).value_or(disk::Space{});
     return std::pair(space.bytes, space.inodes);
   };
   const auto before = free();
-  retention(newest).give_up();
-  while (retention_->step(now_, index).value_or(kNever) <= now_) continue;
+  const auto prune = [&] {
+    while (retention(newest).step(now_, index).value_or(kNever) <= now_) continue;
+  };
+  prune();  // which finds out what there is to spare
+  if (at_any_cost || retention_->is_called_for()) {
+    retention_->give_up();
+    prune();
+  }
   swept_ = false;
   const auto removed = [&](const MarkedTree& tree) { return disk::remove_tree(context_.disk, tree.top).has_value(); };
   return free() > before || std::ranges::any_of(orphans(newest), removed);

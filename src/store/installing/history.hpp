@@ -15,11 +15,11 @@ namespace kestrel::store {
 
 class History {
  public:
-  // Called just before drop_unfinished removes a version, with the number that it keeps.
-  using OnDrop = std::function<void(const SavedVersion&, std::size_t kept)>;
+  // Called just before an unfinished version loses so many of its saved bytes.
+  using OnLoss = std::function<void(const SavedVersion&, std::uint64_t bytes, const std::string& reason)>;
 
-  History(const Context& context, OnDrop on_drop)
-      : context_(context), on_drop_(std::move(on_drop)), judgement_(context, *this, context.config.out) {}
+  History(const Context& context, OnLoss on_loss)
+      : context_(context), on_loss_(std::move(on_loss)), judgement_(context, *this, context.config.out) {}
 
   void add(std::unique_ptr<SavedVersion> version);
   // Requires that it is here.
@@ -64,17 +64,25 @@ class History {
   Status settle(const Ledger& newest);
   // The same before a removal, which must work on a full disk.
   Status settle_unless_full(const Ledger& newest);
-  // Removes unfinished versions, those of least use to `index` first, until so many are `kept`. The latest head always
-  // stays, and with `spare_useful` so do those that have a segment which `newest` lacks. Its ledger must be durable.
-  // Nothing that is saved of a later version goes for the sake of an installed one.
-  Status drop_unfinished(const Ledger& newest, const bundle::Index* index, std::size_t kept, bool spare_useful = false);
+  // The unfinished versions that may lose what they have for the sake of `newest`, newest first. The latest head never
+  // does, and no later version does for an installed one.
+  [[nodiscard]] std::vector<SavedVersion*> unfinished(const Ledger& newest) const;
+  void announce_loss(const SavedVersion& version, std::uint64_t bytes, const std::string& reason) const {
+    if (bytes > 0) on_loss_(version, bytes, reason);
+  }
+  // Saves the ledger of one of these versions, and keeps no file open.
+  static Status save(SavedVersion& version);
+  // Leaves only a few of them. Until `newest` has `taken` all that it can use, only those go that have saved nothing.
+  // Its ledger must be durable.
+  Status drop_unfinished(const Ledger& newest, bool taken);
 
   // Prunes a little of what installs have replaced, and returns when to come back. `index` is the newest version's.
   // Records go only if it is `complete`, and its ledger must then be durable.
   Result<Time> prune_step(Time now, const Ledger& newest, const std::shared_ptr<const bundle::Index>& index,
                           bool complete);
-  // Prunes every replaced tree at once, the previous version too. Returns whether that has freed anything.
-  bool make_room(const Ledger& newest, const std::shared_ptr<const bundle::Index>& index);
+  // Prunes every replaced tree at once, and the previous version if the room calls for that, or if `at_any_cost`.
+  // Returns whether that has freed anything.
+  bool make_room(const Ledger& newest, const std::shared_ptr<const bundle::Index>& index, bool at_any_cost);
   // The output folder has changed, so prune_step must start afresh.
   void restart_pruning();
 
@@ -84,7 +92,8 @@ class History {
   std::vector<std::unique_ptr<SavedVersion>>& foreign(const Ledger& newest);
   // OUT/NAME in each other output folder that may have files of it. Its record stays for as long as there is one.
   [[nodiscard]] std::set<std::string> places_elsewhere(const Ledger& ledger) const;
-  [[nodiscard]] std::size_t count_held(const Ledger& ledger, const std::set<BlobRef>& wanted) const;
+  // Whether it has a staged tree, which may go for the sake of `newest`.
+  [[nodiscard]] bool is_staged(const Ledger& ledger, const Ledger& newest) const;
   // Staged trees whose versions have no record.
   [[nodiscard]] std::vector<MarkedTree> orphans(const Ledger& newest) const;
   Retention& retention(const Ledger& newest);
@@ -94,7 +103,7 @@ class History {
 
   const Context& context_;
   mutable std::map<VersionId, std::weak_ptr<const bundle::Index>> indexes_;  // so that none is in memory twice
-  OnDrop on_drop_;
+  OnLoss on_loss_;
   std::vector<std::unique_ptr<SavedVersion>> versions_;  // newest first
   std::set<VersionId> kept_;
   std::optional<std::vector<std::unique_ptr<SavedVersion>>> foreign_;  // read when first needed

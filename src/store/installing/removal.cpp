@@ -28,7 +28,7 @@ Result<Time> Removal::clear_step(Time now) {
   const Ledger& ledger = account_.ledger();
   if (!begun_) {
     KESTREL_TRY(history_.settle_unless_full(ledger));
-    KESTREL_TRY(history_.drop_unfinished(ledger, nullptr, 0));
+    KESTREL_TRY(history_.drop_unfinished(ledger, true));
     begun_ = true;
   }
   const Time look_at = KESTREL_TRY(eviction_.step(now, ledger));

@@ -24,18 +24,15 @@ bool running_low(disk::FileSystem& disk, const std::string& out) {
 }  // namespace
 
 Retention::Retention(const Context& context, std::string out, std::string bundle_name, Judge& judge)
-    : context_(context),
-      out_(std::move(out)),
-      name_(std::move(bundle_name)),
-      judge_(judge),
-      shortages_seen_(context.room.shortages()) {}
+    : context_(context), out_(std::move(out)), name_(std::move(bundle_name)), judge_(judge) {}
 
 void Retention::stop() {
   glance_.reset();
   pruner_.reset();
   left_.clear();
   listed_ = giving_up_ = false;
-  shortages_seen_ = context_.room.shortages();
+  spare_.withdraw();
+  spare_room_ = {};
 }
 
 void Retention::give_up() {
@@ -65,7 +62,7 @@ Result<Time> Retention::step(Time now, const std::shared_ptr<const bundle::Index
   look_at_ = now + kLookEvery;
   // Another bundle, or another program, needs the room more.
   const bool has_spare = std::ranges::any_of(left_, [](const auto& home) { return home.second.is_spare; });
-  if (has_spare && (context_.room.shortages() != shortages_seen_ || running_low(context_.disk, out_))) give_up();
+  if (has_spare && (is_called_for() || running_low(context_.disk, out_))) give_up();
   const auto due = [&](const auto& home) {
     const auto free = [&](const std::string& path) {
       return !disk::in_use(context_.disk, path) &&
@@ -135,6 +132,8 @@ Result<bool> Retention::start_next(Time now, const std::shared_ptr<const bundle:
   giving_up_ = giving_up_ || running_low(context_.disk, out_);
   // Without hard links each tree is a whole copy, which a stick can seldom spare.
   left.is_spare = fate == Fate::spare && tree.index && !giving_up_ && !context_.disk.may_lack_modes(out_);
+  if (left.is_spare)
+    spare_.offer(Room::Spare::Kind::previous, spare_room_ += freed_by_removing(context_.disk, next->top));
   const Pruner::Goal goal = left.goal = left.is_spare || fate == Fate::named ? Pruner::Goal::list
                                         : fate == Fate::withdrawn            ? Pruner::Goal::withdraw
                                                                              : Pruner::Goal::prune;

@@ -40,6 +40,8 @@ class Retention {
   void stop();
   // None of the present trees is kept as a spare any longer.
   void give_up();
+  // Whether a version needs their room.
+  bool is_called_for() { return spare_.called_for().has_value(); }
 
  private:
   struct Left {
@@ -71,7 +73,8 @@ class Retention {
   std::map<std::string, std::optional<std::uint64_t>> settled_;
   bool listed_ = false;  // no home is waiting for its turn
   bool giving_up_ = false;
-  std::uint64_t shortages_seen_;
+  Room::Spare spare_{context_.room, name_};
+  Need spare_room_;
   Time look_at_ = kLongAgo;
 };
 

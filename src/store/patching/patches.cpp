@@ -36,10 +36,7 @@ Status read_location(disk::FileSystem& disk, const std::shared_ptr<Location>& lo
 }  // namespace
 
 Patches::Patches(const Context& context, std::string bundle, Versions versions)
-    : context_(context),
-      bundle_(std::move(bundle)),
-      versions_(std::move(versions)),
-      shortages_(context.room.shortages()) {}
+    : context_(context), bundle_(std::move(bundle)), versions_(std::move(versions)) {}
 
 SavedPatch* Patches::find(const VersionId& patch) {
   const auto found = std::ranges::find(saved_, patch, [](const SavedPatch& one) { return one.head().id(); });
@@ -291,9 +288,13 @@ void Patches::tidy() {
 }
 
 // A complete version is looked over every few seconds, so this needs no timer of its own.
-bool Patches::is_room_short(Time now) {
-  const std::uint64_t shortages = context_.room.shortages();
-  if (std::exchange(shortages_, shortages) != shortages) return true;
+bool Patches::must_make_room(Time now) {
+  Need taken;
+  for (const SavedPatch& patch : saved_) taken.disk_bytes += patch.head()->total_bytes - patch.bytes_missing();
+  const Ledger* ledger = versions_.target();
+  const bool in_use = ledger != nullptr && !ledger->whole() && !ledger->held.all();
+  spare_.offer(in_use ? Room::Spare::Kind::patches_in_use : Room::Spare::Kind::patches, taken);
+  if (spare_.called_for()) return true;
   if (saved_.empty() || now < weigh_room_at_) return false;
   weigh_room_at_ = now + kWeighRoomEvery;
   return context_.disk.free_bytes(context_.config.state).value_or(kFreeBytesMin) < kFreeBytesMin;
@@ -305,7 +306,7 @@ Time Patches::step(Time now, bool keeper_idle) {
   Time next = look_for_own(now);
   for (SavedPatch& patch : saved_) next = std::min(next, patch.step(now));
   // These are forgotten too, or they would be opened again at once.
-  remove_if([&, cramped = is_room_short(now)](const SavedPatch& patch) {
+  remove_if([&, cramped = must_make_room(now)](const SavedPatch& patch) {
     const bool goes = cramped || patch.failed();
     if (goes) std::erase_if(heard_, [&](const auto& head) { return head.id() == patch.head().id(); });
     return goes;

@@ -68,7 +68,8 @@ class Patches {
   void tell(bool always);
   void remove_if(const std::function<bool(const SavedPatch&)>& unwanted);
   void tidy();
-  bool is_room_short(Time now);
+  // Offers their room, and returns whether they must all go.
+  bool must_make_room(Time now);
 
   const Context& context_;
   std::string bundle_;
@@ -78,7 +79,7 @@ class Patches {
   std::optional<Target> target_;
   std::optional<VersionId> complete_;  // the last version that this process has checked, and seen no change in
   std::optional<PatchRun> run_;
-  std::uint64_t shortages_;
+  Room::Spare spare_{context_.room, bundle_};
   bool started_ = false, untidy_ = false;
   bool putting_ = false, put_lost_ = false;
   Time now_ = kLongAgo, look_at_ = kLongAgo, weigh_room_at_ = kLongAgo;

@@ -1,5 +1,6 @@
 #include "store/shared/room.hpp"
 
+#include "base/schedule.hpp"
 #include "bundle/names.hpp"
 #include "records/paths.hpp"
 
@@ -12,6 +13,8 @@ constexpr Need kSlack{.disk_bytes = 64 << 10, .inodes = 8};
 // A ballast that must be written grows by this much for each byte that is staged. It is whole once about an eighth of
 // two equal versions has come.
 constexpr std::uint64_t kBallastPace = 4;
+// A few seconds' worth. By then every bundle has made its offer, and a spare that was called for has had time to go.
+constexpr int kPatientRefusals = 12;
 
 // For the ledgers, which are replaced by way of a second copy, and for the packet log. A small version needs little,
 // and may be the urgent one.
@@ -23,6 +26,19 @@ std::string kept_text(std::uint64_t kept) {
   return kept == 0 ? "" : fmt::format(", and {} are kept for other bundles and for the peer's records", kept);
 }
 
+// What must be free for `need`. One that needs no blocks, or no inodes, does not wait for those.
+Need beside(const Need& need, const Need& kept) {
+  return {0, need.disk_bytes > 0 ? need.disk_bytes + kept.disk_bytes : 0,
+          need.inodes > 0 ? need.inodes + kept.inodes : 0};
+}
+
+// What `free` and `freed` together leave unmet.
+Need unmet(const Need& wanted, const disk::Space& free, const Need& freed = {}) {
+  const auto less = [](std::uint64_t a, std::uint64_t b) { return a - std::min(a, b); };
+  return {0, less(less(wanted.disk_bytes, free.bytes), freed.disk_bytes),
+          less(less(wanted.inodes, free.inodes), freed.inodes)};
+}
+
 }  // namespace
 
 Need& Need::operator+=(const Need& more) {
@@ -30,6 +46,24 @@ Need& Need::operator+=(const Need& more) {
   disk_bytes += more.disk_bytes;
   inodes += more.inodes;
   return *this;
+}
+
+Need freed_by_removing(disk::FileSystem& disk, const std::string& top, const TakenBytes& taken) {
+  const std::uint64_t block_bytes = disk.space(disk::parent_of(top)).value_or(disk::Space{}).block_bytes;
+  Need freed;
+  for (std::vector<std::string> paths{top}; !paths.empty();) {
+    Schedule::note_progress();
+    const std::string path = std::move(paths.back());
+    paths.pop_back();
+    const Result<disk::Stat> found = disk.stat(path);
+    if (!found || (found->kind == disk::Kind::file && found->names > 1)) continue;
+    const bool has_holes = taken && found->kind == disk::Kind::file;
+    freed += {0, round_up(has_holes ? taken(path, found->size) : found->size, block_bytes), 1};
+    if (found->kind != disk::Kind::folder) continue;
+    for (const disk::Entry& entry : disk.list(path).value_or(std::vector<disk::Entry>{}))
+      paths.push_back(disk::join(path, entry.name));
+  }
+  return freed;
 }
 
 Room::Room(disk::FileSystem& disk, const Config& config)
@@ -56,6 +90,19 @@ Need Room::reserved() const {
   Need all;
   for (const auto& [reservation, share] : reserved_) all += share.need;
   return all;
+}
+
+Need Room::kept_from(const VersionId& version, const Need& need, std::uint64_t free_bytes, bool begun,
+                     bool for_records) const {
+  Need kept;
+  for (const auto* shares : {&reserved_, &expected_}) {
+    for (const auto& [reservation, share] : *shares) {
+      const bool counts = share.version != version && (!begun || shares == &reserved_);
+      if (counts && share.need.disk_bytes <= free_bytes) kept += share.need;
+    }
+  }
+  if (for_records) kept += {0, bytes_for_records(kept.disk_bytes + need.disk_bytes), kRecordInodes};
+  return kept;
 }
 
 bool Room::is_overbooked() {
@@ -93,6 +140,7 @@ void Room::Reservation::release() {
   const std::scoped_lock lock(room_.mutex_);
   room_.expected_.erase(this);
   room_.refused_.erase(this);
+  room_.claims_.erase(this);
   if (room_.reserved_.erase(this) > 0) room_.fit_ballast();
 }
 
@@ -104,38 +152,51 @@ Status Room::Reservation::renew(const bundle::SignedHead& head, const Need& need
   return renewed;
 }
 
+bool Room::Reservation::would_fit(const bundle::SignedHead& head, const Need& need, bool begun) {
+  const bool for_records = !begun && room_.holds_records();
+  const std::scoped_lock lock(room_.mutex_);
+  const disk::Space free = room_.space_with_ballast().value_or(disk::Space{});
+  return unmet(beside(need, room_.kept_from(head.id(), need, free.bytes, begun, for_records)), free).is_nothing();
+}
+
+bool Room::Reservation::is_refused() {
+  const std::scoped_lock lock(room_.mutex_);
+  return room_.refused_.contains(this);
+}
+
 Status Room::Reservation::take(const bundle::SignedHead& head, const Need& need, bool begun, bool for_records) {
   const std::string& out = room_.config_.out;
   const disk::Space free = KESTREL_TRY(room_.space_with_ballast());
   for (auto* shares : {&room_.reserved_, &room_.expected_})
     std::erase_if(*shares, [&](const auto& entry) { return entry.second.version == head.id(); });
   room_.refuse_all_over(free.bytes);
-  room_.refused_.insert(this);
-  Need kept = room_.reserved();
-  for (const auto& [reservation, share] : room_.expected_) {
-    if (!begun && share.need.disk_bytes <= free.bytes) kept += share.need;
+  const Need kept = room_.kept_from(head.id(), need, free.bytes, begun, for_records), wanted = beside(need, kept);
+  Need lack = unmet(wanted, free);
+  if (lack.is_nothing()) {
+    room_.refused_.erase(this);
+    room_.claims_.erase(this);
+    room_.reserved_[this] = {head.id(), need};
+    return {};
   }
-  if (for_records) kept += {0, bytes_for_records(kept.disk_bytes + need.disk_bytes), kRecordInodes};
 
-  if (need.inodes > 0 && need.inodes + kept.inodes > free.inodes) {
-    ++room_.shortages_;
+  room_.held_records_ = room_.holds_records();
+  const Need beyond_spares = unmet(wanted, free, room_.offered_to(head->name));
+  room_.refused_.insert(this);
+  Claim& claim = room_.claims_[this];
+  claim = {head->name, wanted, beyond_spares.is_nothing() ? claim.refusals + 1 : 0};
+  if (!beyond_spares.is_nothing()) lack = beyond_spares;
+  if (lack.inodes > 0) {
     return failure(Error::Kind::no_space,
                    "the disk has too few inodes for {} version {}: it needs {} more files and folders in {}, and has "
                    "inodes for {}{}. Remove at least {} files, and it will carry on by itself",
                    head->name, head->number, need.inodes, bundle::shown(out), free.inodes, kept_text(kept.inodes),
-                   need.inodes + kept.inodes - free.inodes + kSlack.inodes);
+                   lack.inodes + kSlack.inodes);
   }
-  if (need.disk_bytes > 0 && need.disk_bytes + kept.disk_bytes > free.bytes) {
-    ++room_.shortages_;
-    return failure(Error::Kind::no_space,
-                   "the disk is too full for {} version {}: it needs {} more bytes in {}, which take {} in whole "
-                   "blocks. {} are free{}. Free at least {} bytes, and it will carry on by itself",
-                   head->name, head->number, need.content_bytes, bundle::shown(out), need.disk_bytes, free.bytes,
-                   kept_text(kept.disk_bytes), need.disk_bytes + kept.disk_bytes - free.bytes + kSlack.disk_bytes);
-  }
-  room_.refused_.erase(this);
-  room_.reserved_[this] = {head.id(), need};
-  return {};
+  return failure(Error::Kind::no_space,
+                 "the disk is too full for {} version {}: it needs {} more bytes in {}, which take {} in whole "
+                 "blocks. {} are free{}. Free at least {} bytes, and it will carry on by itself",
+                 head->name, head->number, need.content_bytes, bundle::shown(out), need.disk_bytes, free.bytes,
+                 kept_text(kept.disk_bytes), lack.disk_bytes + kSlack.disk_bytes);
 }
 
 void Room::Reservation::take_over(const VersionId& version) {
@@ -172,6 +233,58 @@ bool Room::Reservation::is_doubtful() {
   const std::scoped_lock lock(room_.mutex_);
   const auto own = room_.reserved_.find(this);
   return own != room_.reserved_.end() && own->second.need.disk_bytes > 0 && room_.is_overbooked();
+}
+
+// ---- Spares ----
+
+std::vector<Room::Offer> Room::offers_to(const std::string& bundle) const {
+  const std::scoped_lock lock(offers_mutex_);
+  std::vector<Offer> open;
+  std::ranges::copy_if(offers_, std::back_inserter(open), [&](const Offer& it) {
+    using enum Spare::Kind;
+    const bool is_in_state = it.kind == patches || it.kind == patches_in_use || it.kind == packets;
+    return (it.kind <= previous || it.bundle == bundle) && (held_records_ || !is_in_state);
+  });
+  // A bundle's own previous version would go with its update anyway.
+  std::ranges::sort(open, {}, [&](const Offer& it) { return std::tuple(it.kind, it.bundle != bundle, it.bundle); });
+  return open;
+}
+
+Need Room::offered_to(const std::string& bundle) const {
+  Need all;
+  for (const Offer& offer : offers_to(bundle)) all += offer.freed;
+  return all;
+}
+
+void Room::Spare::offer(Kind kind, const Need& freed) {
+  const std::scoped_lock lock(room_.offers_mutex_);
+  std::erase_if(room_.offers_, [&](const Offer& it) { return it.spare == this; });
+  is_offered_ = !freed.is_nothing();
+  if (is_offered_) room_.offers_.push_back({this, bundle_, kind, freed});
+}
+
+void Room::Spare::withdraw() {
+  if (is_offered_) offer({}, {});
+}
+
+std::optional<std::uint64_t> Room::Spare::called_for() {
+  if (!is_offered_) return std::nullopt;
+  // Whoever has the mutex may hang in a call to the output folder, which a publisher must outlast.
+  const std::unique_lock lock(room_.mutex_, std::try_to_lock);
+  if (!lock || room_.claims_.empty()) return std::nullopt;
+  const disk::Space free = room_.space_with_ballast().value_or(disk::Space{});
+  for (const auto& [reservation, claim] : room_.claims_) {
+    if (!unmet(claim.wanted, free, room_.offered_to(claim.bundle)).is_nothing()) continue;
+    const bool is_overdue = claim.refusals > kPatientRefusals;
+    Need before;
+    for (const Offer& offer : room_.offers_to(claim.bundle)) {
+      const Need lack = unmet(claim.wanted, free, is_overdue ? Need{} : before);
+      if (lack.is_nothing() || (offer.kind > Kind::previous && !(is_overdue && before.is_nothing()))) break;
+      if (offer.spare == this) return lack.disk_bytes;
+      before += offer.freed;
+    }
+  }
+  return std::nullopt;
 }
 
 }  // namespace kestrel::store

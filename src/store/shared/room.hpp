@@ -6,6 +6,8 @@
 // A reservation binds no other program, which could leave several versions half done, each in the way of the others.
 // So while several are being staged, a ballast really takes the room for the rest of the one that needs least.
 // It is given back only to versions that can finish in it, and one that has been refused writes nothing more.
+//
+// This alone decides what is deleted to make room, and it has nothing deleted unless a refused version then fits.
 #pragma once
 
 #include <atomic>
@@ -25,15 +27,18 @@ struct Need {
   std::uint64_t inodes = 0;
 
   Need& operator+=(const Need& more);
+  [[nodiscard]] bool is_nothing() const { return disk_bytes == 0 && inodes == 0; }
 };
+
+// What it frees to remove a file or a tree. A file that has another name frees nothing. `taken` gives the bytes that a
+// file of that length takes, if it may have holes.
+using TakenBytes = std::function<std::uint64_t(const std::string& path, std::uint64_t length)>;
+Need freed_by_removing(disk::FileSystem& disk, const std::string& top, const TakenBytes& taken = {});
 
 // Thread-safe.
 class Room {
  public:
   Room(disk::FileSystem& disk, const Config& config);
-
-  // How often a version has not fitted. Every bundle then gives up its previous version.
-  [[nodiscard]] std::uint64_t shortages() const { return shortages_; }
 
   // The free bytes that no version has reserved.
   Result<std::uint64_t> unreserved_bytes();
@@ -57,6 +62,9 @@ class Room {
     // `no_space`, and says how much to free. A version that has not `begun` must leave room for the records, which then
     // grow into it.
     Status renew(const bundle::SignedHead& head, const Need& need, bool begun);
+    // Whether `renew` would succeed. This changes nothing.
+    bool would_fit(const bundle::SignedHead& head, const Need& need, bool begun);
+    bool is_refused();
     // Keeps the share of a version that is about to pause, until that renews it.
     void take_over(const VersionId& version);
     // Keeps that much from versions that have not begun, until one that an earlier process began has renewed its share.
@@ -73,13 +81,52 @@ class Room {
     Room& room_;
   };
 
+  // Something that a bundle could delete. Its owner asks every few seconds whether it should.
+  class Spare {
+   public:
+    // In the order in which they go. The last three are still of use, so they go only for their own bundle's sake.
+    enum class Kind : std::uint8_t { unfinished, patches, previous, packets, patches_in_use, unfinished_in_use };
+
+    Spare(Room& room, std::string bundle) : room_(room), bundle_(std::move(bundle)) {}
+    Spare(const Spare&) = delete;
+    Spare& operator=(const Spare&) = delete;
+    ~Spare() { withdraw(); }
+
+    void offer(Kind kind, const Need& freed);
+    void withdraw();
+    // The bytes that a refused version still lacks, if this is to go for it.
+    std::optional<std::uint64_t> called_for();
+
+   private:
+    Room& room_;
+    std::string bundle_;
+    bool is_offered_ = false;
+  };
+
  private:
   struct Share {
     VersionId version;
     Need need;
   };
 
-  // These five need the mutex.
+  struct Claim {
+    std::string bundle;
+    Need wanted;       // to be free
+    int refusals = 0;  // in a row, though the spares would do
+  };
+  struct Offer {
+    const Spare* spare;
+    std::string bundle;
+    Spare::Kind kind;
+    Need freed;
+  };
+
+  // These need the mutex.
+  [[nodiscard]] Need kept_from(const VersionId& version, const Need& need, std::uint64_t free_bytes, bool begun,
+                               bool for_records) const;
+  // In the order in which they go.
+  [[nodiscard]] std::vector<Offer> offers_to(const std::string& bundle) const;
+  [[nodiscard]] Need offered_to(const std::string& bundle) const;
   Result<disk::Space> space_with_ballast();
   [[nodiscard]] Need reserved() const;
   bool is_overbooked();
@@ -88,10 +135,13 @@ class Room {
 
   disk::FileSystem& disk_;
   const Config& config_;
-  std::atomic<std::uint64_t> shortages_ = 0;
   std::mutex mutex_;
   std::map<const Reservation*, Share> reserved_, expected_;
   std::set<const Reservation*> refused_;
+  std::map<const Reservation*, Claim> claims_;
+  bool held_records_ = false;        // at the last refusal
+  mutable std::mutex offers_mutex_;  // never held over a call to the disk
+  std::vector<Offer> offers_;
   disk::Ballast ballast_;
   std::atomic<bool> closed_ = false;
 };

@@ -54,13 +54,15 @@ Result<Need> Footprint::missing_names(const std::string& top, const disk::Space&
   return need;
 }
 
-Need Footprint::need_of(std::uint32_t segment) const {
+Need Footprint::need_of(std::uint32_t segment, const std::optional<Origin>& shared_with) const {
   Need need;
   if (holes_ && holes_->test(segment)) return need;
   for (const bundle::Slice& slice : index_.slices(segment)) {
     if (files_.linked(slice.entry)) continue;
     const std::uint64_t end = slice.file_offset + slice.size;
-    need += {slice.size, round_up(end, block_bytes_) - round_up(slice.file_offset, block_bytes_), 0};
+    const std::uint64_t blocks = round_up(end, block_bytes_) - round_up(slice.file_offset, block_bytes_);
+    const std::uint64_t shared = shared_with ? shareable_bytes(slice, *shared_with) : 0;
+    need += {slice.size - shared, blocks - std::min(blocks, shared), 0};
   }
   return need;
 }
@@ -69,7 +71,7 @@ Need Footprint::need(const Bitmap& held, const std::optional<Salvage>& salvage) 
   const bool sharing = salvage && shares_blocks(*salvage);
   Need need = names_;
   for (auto at = held.find(false); at < held.size(); at = held.find(false, at + 1)) {
-    if (!sharing || !salvage->origin_of(at)) need += need_of(at);
+    need += need_of(at, sharing ? salvage->origin_of(at) : std::nullopt);
   }
   return need;
 }

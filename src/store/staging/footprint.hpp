@@ -31,7 +31,7 @@ class Footprint {
  private:
   Result<Need> missing_names(const std::string& top, const disk::Space& space) const;
   // With the blocks that begin in it.
-  [[nodiscard]] Need need_of(std::uint32_t segment) const;
+  [[nodiscard]] Need need_of(std::uint32_t segment, const std::optional<Origin>& shared_with = {}) const;
   bool shares_blocks(const Salvage& salvage);
 
   const Context& context_;

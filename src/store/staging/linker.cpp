@@ -19,7 +19,7 @@ constexpr std::uint64_t kEntryCostBytes = 16 << 10;
 Linker::Linker(const Context& context, const bundle::Index& index, TreeWriter& files, std::string top,
                Earlier installed, std::optional<std::set<std::uint32_t>> damaged)
     : disk_(context.disk),
-      room_(context.room),
+      claim_(context.room),
       index_(index),
       tree_(index.tree),
       files_(files),
@@ -136,6 +136,22 @@ Result<bool> Linker::link() {
   return true;
 }
 
+Status Linker::check_room(std::uint64_t size) {
+  const bundle::SignedHead& head = from_.head.value();
+  if (!claim_.would_fit(head, {.disk_bytes = size}, true)) {
+    if (!measured_ || measured_->first != candidate_->stat)
+      measured_ = {candidate_->stat, bytes_to_copy(*candidate_->file, size)};
+    if (const Status fits = claim_.renew(head, {measured_->second, measured_->second}, true); !fits) {
+      const auto& [kind, message] = fits.error();
+      if (kind != Error::Kind::no_space) return tl::unexpected(fits.error());
+      return failure(kind, "the disk is too full to repair {}{}", bundle::shown(path_in(from_.top)),
+                     message.substr(std::min(message.find(": "), message.size())));
+    }
+  }
+  claim_.release();
+  return {};
+}
+
 Result<bool> Linker::copy_more() {
   Candidate& from = *candidate_;
   const std::uint64_t size = std::min(from.stat.size, tree_.entries()[entry_].size);
@@ -145,13 +161,7 @@ Result<bool> Linker::copy_more() {
     KESTREL_TRY(disk::remove_tree(disk_, path));
     from.copy = KESTREL_TRY(files_.modes().make_file(entry_, disk::parent_of(path), disk::name_of(path)));
     if (size == from.stat.size && from.copy->clone(0, *from.file, 0, size)) from.done_bytes = size;
-    const std::uint64_t free = KESTREL_TRY(room_.unreserved_bytes());
-    if (size - from.done_bytes > free) {
-      return failure(Error::Kind::no_space,
-                     "the disk is too full to repair {}: its new copy needs {} more bytes, and {} are free and "
-                     "not reserved for an update. Free at least {} bytes, and it will carry on by itself",
-                     bundle::shown(path_in(from_.top)), size, free, size - free);
-    }
+    if (from.done_bytes < size) KESTREL_TRY(check_room(size));
   }
   const std::uint64_t count = std::min(size - from.done_bytes, kStepBytes);
   KESTREL_TRY(copy_range(*from.file, *from.copy, from.done_bytes, count));

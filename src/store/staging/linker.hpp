@@ -18,6 +18,8 @@ class Linker {
 
   // Does a little, and returns whether all is done. It may be called again after a failure.
   Result<bool> step();
+  // Whether a repair waits for room.
+  bool is_refused() { return claim_.is_refused(); }
 
  private:
   // The file in hand.
@@ -31,6 +33,7 @@ class Linker {
   Result<bool> try_entry();
   Result<bool> match_more();
   Result<bool> copy_more();
+  Status check_room(std::uint64_t size);
   // False if the installed tree has no such file to go on with.
   Result<bool> pick();
   // False if this file must not, or cannot, have a second name.
@@ -40,7 +43,7 @@ class Linker {
   [[nodiscard]] std::string path_in(const std::string& top) const { return disk::join(top, tree_.path(entry_)); }
 
   disk::FileSystem& disk_;
-  Room& room_;
+  Room::Reservation claim_;
   const bundle::Index& index_;
   const bundle::Tree& tree_;
   TreeWriter& files_;
@@ -52,7 +55,8 @@ class Linker {
 
   std::uint32_t entry_ = 0;
   std::optional<Candidate> candidate_;
-  std::uint64_t cost_ = 0;  // of this step, in bytes
+  std::optional<std::pair<disk::Stat, std::uint64_t>> measured_;  // the last file that did not fit, and its data
+  std::uint64_t cost_ = 0;                                        // of this step, in bytes
 };
 
 }  // namespace kestrel::store

@@ -27,6 +27,8 @@ class Salvage {
 
   // The segments that are still to be copied.
   [[nodiscard]] const Bitmap& local() const { return reuse_.local(); }
+  // Whether a step may add to those.
+  [[nodiscard]] bool is_deciding() const { return reuse_.can_decide(); }
   [[nodiscard]] SharedBytes read_whole(std::uint32_t segment) const { return reuse_.read_whole(segment); }
   // Where a local segment's blocks could be shared from.
   [[nodiscard]] std::optional<Origin> origin_of(std::uint32_t segment) const;

@@ -9,22 +9,47 @@ namespace kestrel::store {
 namespace {
 
 constexpr std::uint64_t kBlockBytes = 4096;
+constexpr std::uint64_t kPieceBytes = 256 << 10;
 
-// Returns the range of the slice that is now shared.
-std::pair<std::uint64_t, std::uint64_t> share(disk::FileSystem& disk, disk::File& file, const bundle::Slice& slice,
-                                              const Origin& origin) {
+// The whole blocks of a slice that lie alike in one file of its origin.
+struct Aligned {
+  bundle::Slice from{};
+  std::uint64_t start = 0, size = 0;
+};
+
+Aligned align(const bundle::Slice& slice, const Origin& origin) {
   if (slice.size < kBlockBytes) return {};
   const bundle::Slice from = origin.tree.slices(origin.offset + slice.range_offset, slice.size).front();
   if (from.file_offset % kBlockBytes != slice.file_offset % kBlockBytes) return {};
   const std::uint64_t start = (kBlockBytes - slice.file_offset % kBlockBytes) % kBlockBytes;
   if (from.size < start + kBlockBytes) return {};
-  const std::uint64_t size = (from.size - start) / kBlockBytes * kBlockBytes;
+  return {from, start, (from.size - start) / kBlockBytes * kBlockBytes};
+}
+
+// Returns the range of the slice that is now shared.
+std::pair<std::uint64_t, std::uint64_t> share(disk::FileSystem& disk, disk::File& file, const bundle::Slice& slice,
+                                              const Origin& origin) {
+  const auto [from, start, size] = align(slice, origin);
+  if (size == 0) return {};
   const auto source = bundle::open_entry(disk, origin.top, origin.tree, from.entry, disk::Access::read);
   if (!source || !file.clone(slice.file_offset + start, **source, from.file_offset + start, size)) return {};
   return {start, start + size};
 }
 
 }  // namespace
+
+std::uint64_t shareable_bytes(const bundle::Slice& slice, const Origin& origin) { return align(slice, origin).size; }
+
+std::uint64_t bytes_to_copy(disk::File& file, std::uint64_t size) {
+  constexpr std::uint64_t kHoleBytes = 16 << 10;  // the least that disk::write_with_holes leaves out
+  std::uint64_t bytes = 0;
+  for (std::uint64_t offset = 0; offset < size; offset += kHoleBytes) {
+    Schedule::note_progress();
+    Bytes piece(std::min(kHoleBytes, size - offset));
+    if (!file.read(offset, piece) || std::ranges::any_of(piece, std::identity{})) bytes += piece.size();
+  }
+  return bytes;
+}
 
 Status share_or_write(disk::FileSystem& disk, disk::File& file, const bundle::Slice& slice, ByteView bytes,
                       const Origin* origin) {
@@ -36,13 +61,12 @@ Status share_or_write(disk::FileSystem& disk, disk::File& file, const bundle::Sl
 }
 
 Status copy_range(disk::File& from, disk::File& to, std::uint64_t offset, std::uint64_t size) {
-  constexpr std::uint64_t kPieceBytes = 256 << 10;
   for (std::uint64_t done = 0; done < size; done += kPieceBytes) {
     Schedule::note_progress();
     Bytes piece(std::min(kPieceBytes, size - done));
     const auto read = disk::read_patiently(from, offset + done, piece);
     if (!read && read.error().kind != Error::Kind::damaged) return tl::unexpected(read.error());
-    if (std::ranges::any_of(piece, std::identity{})) KESTREL_TRY(to.write(offset + done, piece));
+    if (std::ranges::any_of(piece, std::identity{})) KESTREL_TRY(disk::write_with_holes(to, offset + done, piece));
   }
   to.start_writeback(offset, size);
   return size == 0 ? Status{} : to.resize(offset + size);

@@ -18,6 +18,11 @@ struct Origin {
 Status share_or_write(disk::FileSystem& disk, disk::File& file, const bundle::Slice& slice, ByteView bytes,
                       const Origin* origin);
 
+// The bytes of a slice that share_or_write shares, where the file system can.
+std::uint64_t shareable_bytes(const bundle::Slice& slice, const Origin& origin);
+
+// The most room that copy_range takes for the start of a file. This reads all of that.
+std::uint64_t bytes_to_copy(disk::File& file, std::uint64_t size);
 // Copies a range to the same place in another file, whose end it becomes. What cannot be read is left as zeros, and
 // runs of zeros take no room.
 Status copy_range(disk::File& from, disk::File& to, std::uint64_t offset, std::uint64_t size);

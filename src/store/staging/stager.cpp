@@ -22,12 +22,17 @@ constexpr int kMovesMax = 8;  // between two rests, since each copies a whole fi
 constexpr Duration kFirstRest = 1min;
 constexpr int kRestDoublingsMax = 16;
 
+constexpr std::uint64_t kUsualLogShare = 32;     // of the version
+constexpr std::uint64_t kLogCutBytes = 1 << 20;  // beyond what is lacking, for the records
+constexpr int kFailedDrainsMax = 8;              // with no segment written between them
+
 }  // namespace
 
-Stager::Stager(const Context& context, Account& account, Location& location, Scrubber& scrubber,
+Stager::Stager(const Context& context, Account& account, History& history, Location& location, Scrubber& scrubber,
                std::vector<bundle::LocalCopy> copies)
     : context_(context),
       account_(account),
+      history_(history),
       ledger_(account.ledger()),
       location_(location),
       index_(*location.index),
@@ -68,7 +73,7 @@ Status Stager::store(const PutSegment& request) {
 Status Stager::save(const SavePackets& request) {
   if (!planned_ || request.segment >= held_.size() || held_.test(request.segment)) return {};
   KESTREL_TRY(reservation_.use(0));
-  if (request.spooled && !spool_room_.admits(request.segment)) return {};
+  if (!log_room_.admits(request)) return {};
   unsaved_ = true;
   return packets_.append(request.segment, request.packets, request.plain);
 }
@@ -120,8 +125,15 @@ Status Stager::write(std::uint32_t segment, ByteView plain, const Origin* origin
   // What a version that cannot finish writes until its next commit may be all the room that a smaller one needs.
   if (reservation_.is_doubtful()) KESTREL_TRY(check_space());
   const std::uint64_t disk_bytes = footprint_.disk_bytes_of(segment);
+  // The forerunners give up the room of what has been copied only once that is durable.
+  if (draining_ && !unsynced_copies_.empty() &&
+      KESTREL_TRY(context_.disk.free_bytes(context_.config.out)) < 2 * disk_bytes + unsynced_bytes_) {
+    KESTREL_TRY(commit());
+    KESTREL_TRY(reserve(true));
+  }
   KESTREL_TRY(reservation_.use(disk_bytes));
   KESTREL_TRY(files_.write(segment, plain, origin));
+  failed_drains_ = 0;
   hold(segment);
   unsynced_.push_back(segment);
   unsynced_bytes_ += std::max<std::uint64_t>(disk_bytes, plain.size());
@@ -201,14 +213,69 @@ Status Stager::commit() {
   KESTREL_TRY(account_.save());
   unsaved_ = false;
   slices_.save();
-  return packets_.compact(held_);
+  KESTREL_TRY(packets_.compact(held_));
+  return release_forerunners();
+}
+
+// ---- Room ----
+
+bool Stager::has_taken_all() const {
+  return planned_ && !copying() && unsynced_copies_.empty() && !(salvage_ && salvage_->is_deciding());
+}
+
+Status Stager::release_forerunners() {
+  if (draining_) KESTREL_TRY(has_taken_all() ? forerunners_.clear() : forerunners_.drain());
+  if (!has_taken_all() || limited_) return {};
+  limited_ = history_.drop_unfinished(ledger_, true).has_value();
+  return {};
+}
+
+Status Stager::shorten_log(std::uint64_t bytes) {
+  const std::uint64_t size = packets_.file_bytes() - std::min(bytes, packets_.file_bytes());
+  packets_.forget_beyond(size);
+  const std::uint64_t counted = ledger_.saved_bytes - ledger_.decoded_bytes;
+  const std::uint64_t lost = counted - std::min(counted, packets_.saved_bytes(ledger_.held));
+  account_.discard(lost, "the room of its packets is needed for its files");
+  account_.forget_packets(lost);
+  std::ignore = account_.save();  // which announces that, even if the disk is too full for the ledger
+  unsaved_ = true;
+  return packets_.cut(size);
+}
+
+Result<bool> Stager::make_room() {
+  if (!planned_ || ledger_.place != Place::staged) return false;
+  // An earlier release let the log fill a state folder's own disk, where nothing else can make room for the ledger.
+  const bool fills_state = packets_.file_bytes() > index_.tree.total_bytes() / kUsualLogShare + kLogCutBytes &&
+                           !context_.room.holds_records() &&
+                           context_.disk.free_bytes(context_.config.state).value_or(kLogCutBytes) < kLogCutBytes / 2;
+  if (const auto bytes = spare_packets_.called_for(); bytes || fills_state) {
+    spare_packets_.withdraw();
+    KESTREL_TRY(shorten_log(bytes.value_or(0) + kLogCutBytes));
+    return true;
+  }
+  // The disk may be one that cannot make holes.
+  const bool cannot_drain = draining_ && !is_refused() && ++failed_drains_ > kFailedDrainsMax;
+  if (!cannot_drain && !spare_forerunners_.called_for()) return false;
+  KESTREL_TRY(forerunners_.clear());
+  spare_forerunners_.withdraw();
+  draining_ = false;
+  return true;
 }
 
 // ---- Background work ----
 
 Result<bool> Stager::plan_step() {
   if (salvage_ && !salvage_->planned() && salvage_->step()) return false;
-  KESTREL_TRY(packets_.load(held_));
+  if (!heir_) {
+    KESTREL_TRY(packets_.load(held_));
+    Bitmap finished = held_;
+    for (std::uint32_t at = 0; salvage_ && at < finished.size(); ++at) {
+      if (salvage_->local().test(at)) finished.set(at);
+    }
+    heir_.emplace(context_, history_, account_.version(), index_, finished, packets_, log_room_);
+  }
+  if (!heir_->step()) return false;
+  heir_.reset();
   const Bitmap none(held_.size());
   Planned planned{
       account_.id(), std::make_shared<const std::vector<BlobRef>>(index_.blobs()), held_, none, packets_.segments(),
@@ -234,7 +301,7 @@ Status Stager::check_space() {
   if (ledger_.place != Place::staged) return {};
   if (!measured_) KESTREL_TRY(footprint_.measure(location_.top));
   measured_ = true;
-  return reserve(ledger_.held.count() > 0 || ledger_.saved_bytes > ledger_.decoded_bytes);
+  return reserve(ledger_.held.count() > 0 || packets_.file_bytes() > 0);
 }
 
 void Stager::give_up_staging() {
@@ -247,15 +314,28 @@ void Stager::give_up_staging() {
 
 Status Stager::reserve(bool begun) {
   Need need = footprint_.need(held_, salvage_);
-  // A refusal ends the ballast, so it is not risked again once the files are known to take blocks ahead.
-  Status reserved = takes_ahead_ ? Status{} : reservation_.renew(ledger_.head, need, begun);
-  if (takes_ahead_ || !reserved) {
+  const auto fits = [&] { return reservation_.would_fit(ledger_.head, need, begun); };
+  if (takes_ahead_ || !fits()) {
     const std::uint64_t taken = footprint_.taken_ahead(location_.top, held_);
     takes_ahead_ |= taken > 0;
     need.disk_bytes -= std::min(need.disk_bytes, taken);
-    if (takes_ahead_) reserved = reservation_.renew(ledger_.head, need, begun);
   }
-  KESTREL_TRY(std::move(reserved));
+  using enum Room::Spare::Kind;
+  auto [spare, overlap_bytes] = planned_ ? forerunners_.size() : Forerunners::Size{};
+  const bool are_of_use = overlap_bytes > 0 && !has_taken_all(), drains = are_of_use && !fits();
+  if (drains) {
+    // The first copies come before any room is given up.
+    const std::uint64_t most = std::min(spare.disk_bytes, need.disk_bytes),
+                        given = most - std::min(most, overlap_bytes);
+    need.disk_bytes -= given;
+    spare.disk_bytes -= given;
+  }
+  spare_forerunners_.offer(are_of_use ? unfinished_in_use : unfinished, spare);
+  spare_packets_.offer(packets, {.disk_bytes = packets_.file_bytes()});
+  draining_ = false;
+  KESTREL_TRY(reservation_.renew(ledger_.head, need, begun));
+  draining_ = drains;
+  if (draining_) KESTREL_TRY(forerunners_.drain());
   measured_ = false;
   return {};
 }
@@ -276,6 +356,7 @@ Result<Time> Stager::commit_step(Time now) {
     KESTREL_TRY(reserve(true));
     return now;
   }
+  if (spare_forerunners_.called_for()) KESTREL_TRY(make_room());
   // Reuse comes first, since the swarm's work on the changed segments waits for it.
   const Time next = std::min({commit_at_, end_rest(now), salvage_ ? salvage_->poll(now) : kNever});
   return next <= now || (salvage_ && salvage_->step()) ? now : next;

@@ -9,8 +9,9 @@
 #include "store/serving/scrubber.hpp"
 #include "store/shared/account.hpp"
 #include "store/staging/footprint.hpp"
+#include "store/staging/forerunners.hpp"
+#include "store/staging/packet_heir.hpp"
 #include "store/staging/salvage.hpp"
-#include "store/staging/spool_room.hpp"
 #include "store/staging/tree_writer.hpp"
 
 namespace kestrel::store {
@@ -18,7 +19,7 @@ namespace kestrel::store {
 class Stager {
  public:
   // Carries on from the account's ledger. `copies` may have some of the bytes.
-  Stager(const Context& context, Account& account, Location& location, Scrubber& scrubber,
+  Stager(const Context& context, Account& account, History& history, Location& location, Scrubber& scrubber,
          std::vector<bundle::LocalCopy> copies);
 
   // Each answers its request, even if it fails.
@@ -39,6 +40,11 @@ class Stager {
   Status prepare();
   // Reserves room for the rest, or fails and says how much is still needed.
   Status check_space();
+  // Whether that has failed.
+  bool is_refused() { return reservation_.is_refused(); }
+  // After a failure for lack of room: deletes what is called for of this version's packets and its forerunners.
+  // Returns whether that was anything.
+  Result<bool> make_room();
 
   // Each of these does a little if it can, and returns when to come back.
   Result<Time> commit_step(Time now);
@@ -75,6 +81,10 @@ class Stager {
   Status commit_discards();
   void set_totals();
   Status reserve(bool begun);
+  // Whether it holds, durably, all that it can take whole from local files.
+  [[nodiscard]] bool has_taken_all() const;
+  Status release_forerunners();
+  Status shorten_log(std::uint64_t bytes);
   // A staged segment has failed its check, and is lost.
   void strike(std::uint32_t segment, const std::vector<inspect::Flaw>& flaws, Time now);
   Time end_rest(Time now);
@@ -83,6 +93,7 @@ class Stager {
 
   const Context& context_;
   Account& account_;
+  History& history_;
   const Ledger& ledger_;
   Location& location_;
   const bundle::Index& index_;
@@ -90,7 +101,13 @@ class Stager {
   records::SliceRecorder slices_;
   TreeWriter files_;
   records::PacketLog packets_;
-  SpoolRoom spool_room_{context_, index_, packets_};
+  LogRoom log_room_{context_, index_, packets_};
+  std::optional<PacketHeir> heir_;  // while planning
+  Forerunners forerunners_{context_, history_, ledger_, index_};
+  Room::Spare spare_packets_{context_.room, ledger_.head->name}, spare_forerunners_{context_.room, ledger_.head->name};
+  bool draining_ = false;  // the reservation counts on the forerunners' room
+  int failed_drains_ = 0;
+  bool limited_ = false;  // the surplus of unfinished versions has been dropped
   Footprint footprint_;
   Room::Reservation reservation_;
   bool takes_ahead_ = false;  // the staged files have had blocks beyond what was written, while room was short

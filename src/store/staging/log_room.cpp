@@ -1,4 +1,4 @@
-#include "store/staging/spool_room.hpp"
+#include "store/staging/log_room.hpp"
 
 #include "bundle/names.hpp"
 
@@ -6,12 +6,39 @@ namespace kestrel::store {
 namespace {
 
 constexpr double kRecordsPerBlob = 1.2;       // in bytes: the coefficients, and a last round that may add little
-constexpr double kLeftFreeBytes = 128 << 20;  // for the segments in memory, whose packets are always saved
+constexpr double kLeftFreeBytes = 128 << 20;  // for the segments in memory, whose packets come first
 constexpr std::uint32_t kMeasureEvery = 64;   // questions, since it goes through the whole log's list
+constexpr std::uint64_t kLedgersShare = 8, kLedgersBytesMax = 512 << 10;  // half of what Room keeps for them
+constexpr double kUnmeasuredShare = 8, kUnmeasuredBytesMax = 4 << 20;     // other bundles may take room meanwhile
 
 }  // namespace
 
-double SpoolRoom::measure() const {
+double LogRoom::spare_bytes() const {
+  const auto beside_ledgers = [&](const Result<std::uint64_t>& free) {
+    return static_cast<double>(free.value_or(UINT64_MAX)) -
+           static_cast<double>(std::min(index_.tree.total_bytes() / kLedgersShare, kLedgersBytesMax));
+  };
+  // Its live half is copied once the other half is dead. That may borrow reserved room.
+  const double file_bytes = static_cast<double>(packets_.file_bytes());
+  const double bytes = (beside_ledgers(context_.disk.free_bytes(context_.config.state)) - file_bytes / 2) / 1.5;
+  return context_.room.holds_records() ? std::min(bytes, beside_ledgers(context_.room.unreserved_bytes())) : bytes;
+}
+
+bool LogRoom::admits(const SavePackets& request) {
+  if (request.spooled && !admits_spooled(request.segment)) return false;
+  double bytes = 0;
+  for (const code::Packet& packet : request.packets)
+    bytes += kRecordsPerBlob * static_cast<double>(packet.payload.size());
+  if (bytes > unmeasured_bytes_) {
+    const double spare = spare_bytes();
+    if (bytes > spare) return false;
+    unmeasured_bytes_ = std::min(spare / kUnmeasuredShare, kUnmeasuredBytesMax);
+  }
+  unmeasured_bytes_ -= bytes;
+  return true;
+}
+
+double LogRoom::measure() const {
   const records::PacketLog::Size log = packets_.size();
   const auto with_log = [&](const Result<std::uint64_t>& free) {
     return static_cast<double>(free.value_or(0)) + static_cast<double>(log.record_bytes) - kLeftFreeBytes;
@@ -23,7 +50,7 @@ double SpoolRoom::measure() const {
   return log_bytes_max / kRecordsPerBlob - static_cast<double>(log.blob_bytes);
 }
 
-bool SpoolRoom::admits(std::uint32_t segment) {
+bool LogRoom::admits_spooled(std::uint32_t segment) {
   if (const std::optional<bool> plain = packets_.is_plain(segment)) return !*plain;  // those must go on counting
   if (questions_++ % kMeasureEvery == 0) allowance_ = measure();
   const double bytes = index_.segments[segment].blob.bytes;

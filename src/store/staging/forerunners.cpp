@@ -1,0 +1,132 @@
+#include "store/staging/forerunners.hpp"
+
+#include "base/schedule.hpp"
+#include "bundle/stream.hpp"
+#include "records/packet_log.hpp"
+#include "store/shared/account.hpp"
+
+namespace kestrel::store {
+
+std::string Forerunners::top_of(const SavedVersion& version) const {
+  return paths::staged(context_.config.out, version.head());
+}
+
+std::set<BlobRef> Forerunners::lacked() const {
+  std::set<BlobRef> blobs;
+  const Bitmap& held = target_.held;
+  for (auto at = held.find(false); at < held.size(); at = held.find(false, at + 1))
+    blobs.insert(index_.segments[at].plain);
+  return blobs;
+}
+
+const Forerunners::Size& Forerunners::size() {
+  const std::vector<SavedVersion*> versions = history_.unfinished(target_);
+  std::uint64_t saved_bytes = versions.size();
+  for (const SavedVersion* version : versions) saved_bytes += version->ledger().saved_bytes;
+  if (std::exchange(measured_at_saved_bytes_, saved_bytes) == saved_bytes && size_) return *size_;
+  size_ = Size{};
+  for (const SavedVersion* version : versions) measure(*version, lacked(), *size_);
+  return *size_;
+}
+
+void Forerunners::measure(const SavedVersion& version, const std::set<BlobRef>& lacked, Size& size) const {
+  const Ledger& ledger = version.ledger();
+  if (context_.room.holds_records())
+    size.all.disk_bytes += records::PacketLog::size_in(context_.disk, version.folder());
+  const std::string top = top_of(version);
+  const auto index = context_.disk.stat(top) ? history_.index_of(ledger) : nullptr;
+  if (!index) {
+    size.all += freed_by_removing(context_.disk, top);
+    return;
+  }
+  // Of the disks that may lack modes, most lack holes too. There a file takes its whole length, and goes as a whole.
+  const bool has_holes = !context_.disk.may_lack_modes(top);
+  std::map<std::string, std::uint64_t> written;
+  std::set<std::string> useful;
+  for (auto at = ledger.held.find(true); at < ledger.held.size(); at = ledger.held.find(true, at + 1)) {
+    const BlobRef& plain = index->segments[at].plain;
+    for (const bundle::Slice& slice : index->slices(at)) {
+      const std::string path = disk::join(top, index->tree.path(slice.entry));
+      written[path] += slice.size;
+      if (!has_holes && lacked.contains(plain)) useful.insert(path);
+    }
+    if (lacked.contains(plain)) size.overlap_bytes = std::max(size.overlap_bytes, std::uint64_t{2} * plain.bytes);
+  }
+  size.all += freed_by_removing(context_.disk, top, [&](const std::string& path, std::uint64_t length) {
+    if (useful.contains(path)) size.overlap_bytes = std::max(size.overlap_bytes, length);
+    return has_holes ? std::min(length, written[path]) : length;
+  });
+}
+
+// The peer may yet fall back on that version, and its progress must not then have fallen unannounced.
+void Forerunners::announce(const SavedVersion& version) {
+  if (announced_.insert(version.head().id()).second)
+    history_.announce_loss(version, version.ledger().saved_bytes, "its room is needed for another version");
+}
+
+Status Forerunners::drain() {
+  for (SavedVersion* version : history_.unfinished(target_)) KESTREL_TRY(drain(*version, lacked()));
+  return {};
+}
+
+Status Forerunners::clear() {
+  for (SavedVersion* version : history_.unfinished(target_)) KESTREL_TRY(drain(*version, {}));
+  return {};
+}
+
+Status Forerunners::drain(SavedVersion& version, const std::set<BlobRef>& lacked) {
+  const Ledger& ledger = version.ledger();
+  const auto index = lacked.empty() || ledger.held.count() == 0 ? nullptr : history_.index_of(ledger);
+  Bitmap kept(ledger.held.size());
+  std::uint64_t kept_bytes = 0;
+  std::set<std::uint32_t> entries;  // that lose something
+  for (auto at = ledger.held.find(true); index && at < kept.size(); at = ledger.held.find(true, at + 1)) {
+    if (kept.set(at, lacked.contains(index->segments[at].plain))) {
+      kept_bytes += index->segments[at].plain.bytes;
+    } else {
+      for (const bundle::Slice& slice : index->slices(at)) entries.insert(slice.entry);
+    }
+  }
+  const std::string top = top_of(version);
+  if (kept_bytes == ledger.saved_bytes && (kept_bytes > 0 || !context_.disk.stat(top))) return {};
+  size_.reset();
+  announce(version);
+  Account(context_, version).set_held(kept, kept_bytes, 0);
+  // On a full disk the ledger can be saved only afterwards. Until then a restart finds those segments lost.
+  const Status saved = History::save(version);
+  KESTREL_TRY(records::PacketLog::remove(context_.disk, version.folder()));
+  if (kept_bytes == 0) KESTREL_TRY(disk::remove_tree(context_.disk, top));
+  for (const std::uint32_t entry : entries) {
+    if (kept_bytes > 0) std::ignore = thin_out(top, *index, entry, kept);  // or it goes with the rest
+  }
+  return saved ? saved : History::save(version);
+}
+
+Status Forerunners::thin_out(const std::string& top, const bundle::Index& index, std::uint32_t entry,
+                             const Bitmap& kept) const {
+  Schedule::note_progress();
+  const auto open = [&](disk::Access access) {
+    return bundle::open_entry(context_.disk, top, index.tree, entry, access);
+  };
+  auto file = KESTREL_TRY(open(disk::Access::read));
+  const auto [first, end] = index.segments_of(entry);
+  if (kept.find(true, first) >= end) return context_.disk.remove(disk::join(top, index.tree.path(entry)));
+  // It may be a link to an installed file, or have been one when a program opened it.
+  const disk::Stat stat = KESTREL_TRY(file->stat());
+  if (stat.names > 1 || file->has_other_handle()) return {};
+  std::ignore = file->set_mode(stat.mode | 0200);
+  const auto writable = open(disk::Access::write);
+  std::ignore = file->set_mode(stat.mode);
+  if (!writable) return tl::unexpected(writable.error());
+  const std::uint64_t start = index.tree.entries()[entry].offset;
+  for (auto at = kept.find(false, first); at < end;) {
+    const std::uint32_t next = std::min(kept.find(true, at), end);
+    const std::uint64_t from = std::max(index.segments[at].offset, start) - start;
+    const std::uint64_t to = std::min(index.segments[next - 1].end() - start, stat.size);
+    if (from < to) KESTREL_TRY((*writable)->punch_hole(from, to - from));
+    at = kept.find(false, next);
+  }
+  return {};
+}
+
+}  // namespace kestrel::store

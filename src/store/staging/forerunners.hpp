@@ -1,0 +1,45 @@
+// The room that a download can get from the unfinished versions before it.
+//
+// Where both fit, they stay as they are, since the peer may fall back on one. Otherwise they are drained: each of their
+// segments goes as soon as the download has it durably, or if it has no use for it.
+#pragma once
+
+#include "store/installing/history.hpp"
+
+namespace kestrel::store {
+
+class Forerunners {
+ public:
+  Forerunners(const Context& context, History& history, const Ledger& target, const bundle::Index& index)
+      : context_(context), history_(history), target_(target), index_(index) {}
+
+  struct Size {
+    Need all;                     // what it frees to remove them
+    std::uint64_t overlap_bytes;  // what must be there twice while they are drained
+  };
+  const Size& size();
+
+  // Frees what the target's durable ledger no longer lacks.
+  Status drain();
+  // Frees all, and leaves only their records.
+  Status clear();
+
+ private:
+  [[nodiscard]] std::string top_of(const SavedVersion& version) const;
+  void measure(const SavedVersion& version, const std::set<BlobRef>& lacked, Size& size) const;
+  [[nodiscard]] std::set<BlobRef> lacked() const;
+  void announce(const SavedVersion& version);
+  Status drain(SavedVersion& version, const std::set<BlobRef>& lacked);
+  // Frees the parts of a file that are not in `kept` segments.
+  Status thin_out(const std::string& top, const bundle::Index& index, std::uint32_t entry, const Bitmap& kept) const;
+
+  const Context& context_;
+  History& history_;
+  const Ledger& target_;
+  const bundle::Index& index_;
+  std::optional<Size> size_;
+  std::uint64_t measured_at_saved_bytes_ = 0;  // of them all
+  std::set<VersionId> announced_;
+};
+
+}  // namespace kestrel::store

@@ -1,0 +1,161 @@
+// A version that replaces an unfinished one takes over what that has saved, however little room there is.
+#include "tests/store/harness.hpp"
+
+namespace kestrel::store {
+namespace {
+
+using testing::IsEmpty;
+
+Release maps(std::uint64_t number, std::uint64_t seed = 1) {
+  return Release::make({{"big", noise(4'000'000, seed)}, {"notes", noise(100, number)}}, number);
+}
+
+class Corrections : public testing::Test {
+ protected:
+  Corrections() {
+    peer.disk.options().reflinks = false;
+    must(peer.start());
+  }
+
+  void begin(const Release& release, std::size_t puts) {
+    peer.puts_left = 0;
+    peer.send(release, Adopt{release.head});
+    peer.run(1s);
+    peer.puts_left = puts;
+    peer.run(puts * 500ms + 3s);
+  }
+  // Gives every segment half of its packets, as a cast does to a laptop that hears badly.
+  void save_halves(const Release& release) {
+    for (std::uint32_t segment = 0; segment < release.blobs.size(); ++segment) {
+      for (std::size_t bytes = 0; bytes < release.blobs[segment]->size() / 2; bytes += std::size_t{3} * 1152)
+        peer.save_packets(release, segment);
+    }
+    peer.run(4s);
+  }
+  // Returns how many segments had to be fetched.
+  std::size_t finish(const Release& release) {
+    peer.puts = 0;
+    peer.puts_left = SIZE_MAX;
+    EXPECT_TRUE(peer.complete(release));
+    return peer.puts;
+  }
+  [[nodiscard]] std::uint64_t saved(const Release& release) const { return peer.progress(release).saved_bytes; }
+
+  const Release first = maps(1), second = maps(2);
+  const std::size_t segments = first.blobs.size();
+  Peer peer;
+};
+
+TEST_F(Corrections, KeepTheSegmentsWhereOnlyOneCopyFits) {
+  peer.leave_free(first.bytes() * 14 / 10);
+  begin(first, segments * 3 / 4);
+  begin(second, 0);
+  EXPECT_FALSE(peer.blocked);
+  EXPECT_EQ(finish(second), segments - segments * 3 / 4);
+}
+
+TEST_F(Corrections, KeepThemThoughTheyHaveMovedWithinTheFile) {
+  const Release longer = Release::make({{"big", bundle::inserted(first.files.at("big"), 10, noise(7, 2))}}, 2);
+  peer.leave_free(first.bytes() * 14 / 10);
+  begin(first, segments * 3 / 4);
+  begin(longer, 0);
+  EXPECT_LE(finish(longer), segments / 4 + 3);
+}
+
+TEST_F(Corrections, KeepThemThroughPowerCutsWhileTheyAreMoved) {
+  peer.leave_free(first.bytes() * 14 / 10);
+  begin(first, segments * 3 / 4);
+  peer.offer(second);
+  for (int patience = 5; patience < 60; patience += 3) {
+    peer.interrupts = [steps = 0, patience]() mutable { return ++steps > patience; };
+    peer.run(250ms);
+    peer.disk.cut_power(0.5);
+    must(peer.start());
+  }
+  peer.interrupts = {};
+  EXPECT_EQ(finish(second), segments - segments * 3 / 4);
+}
+
+TEST_F(Corrections, NeverThinOutAFileThatIsAlsoInstalled) {
+  const Release installed = Release::make({{"base", noise(500'000, 7)}}, 1);
+  Files files = first.files;
+  files["base"] = installed.files.at("base");
+  const Release update = Release::make(files, 2);
+  files["base"][0] ^= 1;
+  const Release fixed = Release::make(files, 3);
+  begin(installed, 0);
+  finish(installed);
+  peer.leave_free(fixed.bytes() * 14 / 10);
+  begin(update, segments * 3 / 4);
+  begin(fixed, 0);
+  EXPECT_EQ(list_tree(peer.disk, "/out/maps"), installed.listing);
+  EXPECT_LE(finish(fixed), segments / 4 + 4);
+}
+
+TEST_F(Corrections, ThatCannotFitAnywayDeleteNothing) {
+  const Release huge = Release::make({{"other", noise(8'000'000, 5)}}, 2), third = maps(3);
+  peer.leave_free(first.bytes() * 14 / 10);
+  begin(first, segments / 2);
+  begin(huge, 0);
+  peer.run(30s);
+  ASSERT_TRUE(peer.blocked);
+  EXPECT_THAT(peer.discards, IsEmpty());
+  begin(third, 0);
+  EXPECT_EQ(finish(third), segments - segments / 2);
+}
+
+TEST_F(Corrections, TakeFromEveryUnfinishedVersionBeforeTheSurplusGoes) {
+  std::vector<Release> releases;
+  for (std::uint64_t number = 1; number <= 5; ++number) releases.push_back(maps(number, number));
+  for (const Release& release : releases) begin(release, release.head->number == 5 ? 3 : 6);
+  const Release last = maps(6, 5);
+  begin(last, 0);
+  EXPECT_EQ(finish(last), last.blobs.size() - 3);
+}
+
+TEST_F(Corrections, KeepTheLoggedPacketsOnceEachHoweverManyFollow) {
+  begin(first, 0);
+  save_halves(first);
+  std::deque<Release> later;
+  for (std::uint64_t number = 2; number <= 8; ++number) {
+    begin(later.emplace_back(maps(number)), 0);
+    must(peer.start());
+    peer.run(2s);
+    EXPECT_NEAR(saved(later.back()), saved(first), 0.05 * first.bytes());
+  }
+  finish(later.back());
+  EXPECT_GT(peer.recalled_packets * 1152, first.bytes() * 4 / 10);
+}
+
+TEST_F(Corrections, KeepThemWhereOnlyOneLogFits) {
+  peer.leave_free(first.bytes() * 18 / 10);
+  begin(first, 0);
+  save_halves(first);
+  begin(second, 0);
+  finish(second);
+  EXPECT_GT(peer.recalled_packets * 1152, first.bytes() * 4 / 10);
+}
+
+using PacketLogs = Corrections;
+
+TEST_F(PacketLogs, NeverTakeTheRoomOfTheFiles) {
+  peer.leave_free(first.bytes() * 14 / 10);
+  peer.between_steps = [&] { ASSERT_FALSE(peer.blocked); };
+  begin(first, 0);
+  save_halves(first);
+  EXPECT_GT(saved(first), 0);
+  finish(first);
+  EXPECT_THAT(peer.discards, IsEmpty());
+}
+
+TEST_F(PacketLogs, GiveUpOnlyWhatTheFilesLackOnceAnotherProgramHasTakenRoom) {
+  begin(first, 0);
+  save_halves(first);
+  peer.leave_free(first.bytes() * 95 / 100);
+  must(peer.start());
+  finish(first);
+  EXPECT_GT(peer.recalled_packets * 1152, first.bytes() / 10);
+}
+
+}  // namespace
+}  // namespace kestrel::store
