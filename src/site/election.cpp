@@ -89,15 +89,16 @@ double Election::hearing_bonus(const wire::Neighbour::Hearing& hearing) {
   return (hears_well_ || trusted ? kHearingBonus : 0) + (wired_ || (trusted && may_be_wired) ? kWiredBonus : 0);
 }
 
-std::uint8_t Election::score(double uplink, double for_hearing) const {
+std::uint8_t Election::score(const Standing& standing, double for_hearing) const {
+  if (standing.stranded) return gateway_ ? 2 : 1;
   const double bonus = (gateway_ ? kGatewayBonus : is_candidate(own_id_) ? kCandidateBonus : 0) + for_hearing;
   return static_cast<std::uint8_t>(
-      std::max(0.0, kScoreSteps * std::log2(1 + uplink / 1e3) + bonus - kDefeatCost * defeats_));
+      std::max(0.0, kScoreSteps * std::log2(1 + standing.uplink / 1e3) + bonus - kDefeatCost * defeats_));
 }
 
 void Election::stand(Time now, const Standing& standing, const IsNeighbour& is_neighbour) {
   // A way in is of no use beyond what the member can pass on.
-  if (!standing.eligible || standing.uplink < standing.intake / 2) wins_ = 0;
+  if (!standing.eligible || standing.stranded || standing.uplink < standing.intake / 2) wins_ = 0;
   if (!standing.eligible) defeats_ = 0;
   std::erase_if(best_, [&](const Candidate& c) {
     return now - c.alive_at > kForgetAfter || (c.id == own_id_ && !standing.eligible);
@@ -105,13 +106,13 @@ void Election::stand(Time now, const Standing& standing, const IsNeighbour& is_n
   const double for_hearing = hearing_bonus(standing.hearing);
   // A laptop may have won only because the way in was idle just before. So a wired member has one more go.
   if (standing.eligible && wired_ && !had_rematch_ && !best_.empty() && best_.front().wins > wins_ &&
-      score(standing.uplink, for_hearing) + kDefeatCost * defeats_ > best_.front().score) {
+      score(standing, for_hearing) + kDefeatCost * defeats_ > best_.front().score) {
     wins_ = best_.front().wins;
     defeats_ = 0;
     had_rematch_ = true;
   }
   had_rematch_ &= standing.eligible;
-  if (standing.eligible) consider({own_id_, {}, score(standing.uplink, for_hearing), now, wins_});
+  if (standing.eligible) consider({own_id_, {}, score(standing, for_hearing), now, wins_});
   if (is_candidate(own_id_)) candidate_at_ = now;
   candidate_since_ = now - candidate_at_ < kTakeOverAfter / 2 ? std::min(candidate_since_, now) : kNever;
 

@@ -23,6 +23,7 @@ class Election {
     double intake;       // and at which it is fetching from outside
     Time fed_inside_at;  // its latest useful packet from a member
     wire::Neighbour::Hearing hearing{};
+    bool stranded = false;  // it gets nothing, and no outsider answers it. Any other candidate goes first
   };
   using IsNeighbour = std::function<bool(const link::PeerId&)>;
 
@@ -53,7 +54,7 @@ class Election {
  private:
   void consider(const wire::Candidate& candidate);
   double hearing_bonus(const wire::Neighbour::Hearing& hearing);
-  [[nodiscard]] std::uint8_t score(double uplink, double for_hearing) const;
+  [[nodiscard]] std::uint8_t score(const Standing& standing, double for_hearing) const;
 
   link::PeerId own_id_;
   std::vector<wire::Candidate> best_;    // the best first

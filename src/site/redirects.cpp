@@ -60,6 +60,12 @@ Inquiry::Outsiders Site::outsiders(Time now) const {
   return found;
 }
 
+bool Site::is_stranded(Time now) const {
+  return has_run_dry(now) && std::ranges::none_of(members_, [&](const Member& member) {
+           return !member.near && member.neighbour->remote().unanswered_since >= now - kSilentAfter;
+         });
+}
+
 bool Site::is_among_nearest(link::ConnectionId connection) const {
   return std::ranges::count(nearest_, connection) > 0;
 }

@@ -24,7 +24,7 @@ constexpr double kSoundShare = 0.85, kSoundRateRatio = 2;  // of a probe of the 
 constexpr double kHearingMemory = 1000;                    // packets
 constexpr Duration kCasterSilence = 800ms, kOfficeLasts = 10s, kResignGap = 10min;
 constexpr double kDeafLossMin = 0.3;
-constexpr int kPatiencesAfterLagging = 4;
+constexpr int kPatiencesAfterLagging = 4, kPatiencesForCast = 2;
 // A peer counts as behind once it has had the time to measure its rate inside the site.
 constexpr Duration kBehindAfter = 1s, kBehindLasts = 250ms;
 constexpr double kTrialsPerSecond = 6, kStarvedPerSecond = 0.25;  // among a member and its neighbours inside
@@ -196,7 +196,8 @@ bool Site::defers_to_caster(Time now, const Demand& demand) {
   if (casting_ && casting_->deaf && demand.loss > kDeafLossMin && now - resigned_at_ > kResignGap) resigned_at_ = now;
   if (now - resigned_at_ < kPatience) return true;
   const bool has_caster = demand.hears_caster || (now - caster_heard_at_ < kCasterSilence && !election_.is_gateway());
-  if (!has_caster || demand.cast == InCast::casts || lists_heard_until_ == kLongAgo) {
+  relieves_ = has_run_dry(now) || (relieves_ && may_fetch_outside(now));
+  if (!has_caster || relieves_ || demand.cast == InCast::casts || lists_heard_until_ == kLongAgo) {
     if (defers_) election_.forget(now - kCasterSilence);
     return false;
   }
@@ -280,8 +281,13 @@ void Site::take_demand(Time now, const Demand& demand, double elapsed) {
     if (packets > 0 && near) fed_inside_at_ = now;
   }
   fed_inside_since_ = now - fed_inside_at_ < kBehindAfter ? std::min(fed_inside_since_, now) : kNever;
-  // A gateway casts whole segments, so its members get nothing in between. They leave a cast that has run dry.
-  if (!wanting_ || content_at_ == kLongAgo || demand.cast != InCast::none) content_at_ = now;
+  wanting_since_ = wanting_ ? std::min(wanting_since_, now) : kNever;
+  if (!wanting_ || content_at_ == kLongAgo || (demand.cast != InCast::none && !has_run_dry(now))) content_at_ = now;
+}
+
+// A cast takes some seconds to begin, and has gaps. But it holds the members back only while it brings them data.
+bool Site::has_run_dry(Time now) const {
+  return std::max(wanting_since_, fed_inside_at_) < now - kPatiencesForCast * patience_;
 }
 
 double Site::relay_cap() const { return std::min(caps_.down, caps_.exempt_site ? rate::kUnlimited : caps_.up); }
@@ -403,9 +409,10 @@ Time Site::poll(Time now, const Demand& demand) {
   // No other member would get more of a channel than the gateway does.
   const double channel = std::min(demand.channel, relay_cap());
   const double useful_uplink = could_cast ? ample : std::min(std::max(uplink_, channel), ample);
-  election_.stand(
-      now, {wanting_ && inside_ > 0 && met_outside_ && !defers_, useful_uplink, intake_.far, fed_inside_at_, hearing_},
-      [&](const link::PeerId& peer) { return find(peer) != nullptr; });
+  election_.stand(now,
+                  {wanting_ && inside_ > 0 && met_outside_ && !defers_, useful_uplink, intake_.far, fed_inside_at_,
+                   hearing_, is_stranded(now)},
+                  [&](const link::PeerId& peer) { return find(peer) != nullptr; });
   try_outside(now, demand, elapsed);
   redirect(now);
   appeal(now);

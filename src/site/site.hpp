@@ -141,6 +141,8 @@ class Site {
   double queue_from_outside(Time now);
   bool is_held_by_channel(Time now, const Demand& demand);
   [[nodiscard]] wire::Neighbour* closest_outsider(Time since) const;
+  [[nodiscard]] bool has_run_dry(Time now) const;
+  [[nodiscard]] bool is_stranded(Time now) const;
   bool defers_to_caster(Time now, const Demand& demand);
   void try_outside(Time now, const Demand& demand, double elapsed);
   void hear_list(Time now, Member& from, std::vector<wire::Candidate> list);
@@ -180,7 +182,9 @@ class Site {
   double uplink_ = 0, uplink_probed_ = 0;
   int uplink_probes_ = 0;
   bool checking_gateway_ = false, lacking_ = false, defers_ = false;
+  bool relieves_ = false;  // it stands against a caster that has brought nothing
   std::optional<Casting> casting_;
+  Time wanting_since_ = kNever;
   Time fed_inside_since_ = kNever, fed_inside_at_ = kLongAgo;
   Time polled_at_ = kLongAgo, gossiped_at_ = kLongAgo, answered_at_ = kLongAgo;
   Time content_at_ = kLongAgo;  // when it last got anything, or wanted nothing
