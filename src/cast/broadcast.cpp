@@ -5,13 +5,11 @@
 namespace kestrel::cast {
 namespace {
 
-// Packets for each symbol, in one pass. At 35% loss that is about enough, and another version can have its turn.
-constexpr double kSurplus = 1.75;
 constexpr double kIndexShareMax = 0.5, kAnnouncementShare = 0.01;
 constexpr Duration kAnnounceEvery = 100ms, kAnnounceGapMax = 900ms;
-constexpr Duration kPassMin = 2s, kRest = 4ms;
+constexpr Duration kRest = 4ms;
 
-double packets_of_page(const code::Layout& layout) { return std::ceil(kSurplus * (layout.symbols() + 2)); }
+double packets_of_page(const code::Layout& layout) { return std::ceil(Broadcast::kSurplus * (layout.symbols() + 2)); }
 
 }  // namespace
 
@@ -101,9 +99,12 @@ double Broadcast::send_data(Time now) {
   return sent;
 }
 
+double Broadcast::share_done() const {
+  return data_bytes_ > 0 ? settings_.share_done + data_bytes_sent_ / (kSurplus * data_bytes_) : 1;
+}
+
 bool Broadcast::is_over(Time now) const {
-  return emitter_.worn_out() ||
-         (index_sent_ && data_bytes_sent_ >= kSurplus * data_bytes_ && now >= began_at_ + kPassMin);
+  return emitter_.worn_out() || (index_sent_ && share_done() >= 1 && now >= began_at_ + kPassMin);
 }
 
 Time Broadcast::poll(Time now) {

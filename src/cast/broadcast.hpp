@@ -14,6 +14,10 @@ Cipher announcement_cipher(const link::Suite& suite, const crypto::Secret& key, 
 
 class Broadcast {
  public:
+  // Packets for each symbol, in one pass. At 35% loss that is about enough, and another version can have its turn.
+  static constexpr double kSurplus = 1.75;
+  static constexpr Duration kPassMin = 2s;
+
   struct Medium {
     link::Address group;
     double rate;
@@ -26,6 +30,7 @@ class Broadcast {
     std::uint64_t salt;
     crypto::Secret announcement_key;
     trust::BulletinWriter* bulletins;  // null in a fleet that has no trust records
+    double share_done = 0;             // of a pass that was interrupted, and that this one completes
   };
 
   Broadcast(Time now, const Settings& settings, const link::Suite& suite, const assemble::Assembler& assembler,
@@ -40,6 +45,7 @@ class Broadcast {
 
   [[nodiscard]] const Invitation& invitation() const { return settings_.invitation; }
   [[nodiscard]] wire::Slot slot() const { return settings_.slot; }
+  [[nodiscard]] double share_done() const;
   // Packets of segments since the last call.
   std::uint64_t take_packets() { return std::exchange(packets_, 0); }
 

@@ -2,9 +2,11 @@
 
 namespace kestrel::cast {
 
+constexpr int kPassesAheadMax = 2;  // of the largest bundle
+
 void Broadcaster::close(wire::Slot slot) {
   if (pass_ && pass_->slot() == slot) pass_.reset();
-  passed_at_.erase(slot);
+  turns_.erase(slot);
 }
 
 void Broadcaster::renew_keys() {
@@ -14,40 +16,66 @@ void Broadcaster::renew_keys() {
   if (!records->bytes().empty()) bulletins_.emplace(records, announcement_key_);
 }
 
-// Those that have had no pass go first, the most urgent and then the smallest. Then the one that has waited longest.
-const catalogue::Version* Broadcaster::next_version() const {
-  const auto rank = [&](const catalogue::Version& version) {
-    const auto passed = passed_at_.find(version.slot);
-    return std::tuple(passed == passed_at_.end() ? kLongAgo : passed->second, ~version.head->priority,
-                      version.head->total_bytes);
-  };
-  const catalogue::Version* next = nullptr;
+std::vector<const catalogue::Version*> Broadcaster::fit_versions() const {
+  std::vector<const catalogue::Version*> fit;
   for (const catalogue::Version& version : catalogue_.versions()) {
     if (version.head.validity(*catalogue_.records()) != trust::Validity::valid) continue;
     const bool needed = &catalogue_.latest_of(version) == &version || catalogue_.standing().contains(version.head);
-    const bool fit = !version.head->patch && needed && assembler_.at(version.slot).holds_all();
-    if (fit && (next == nullptr || rank(version) < rank(*next))) next = &version;
+    if (!version.head->patch && needed && assembler_.at(version.slot).holds_all()) fit.push_back(&version);
   }
-  return next;
+  return fit;
+}
+
+// Those that have had no pass go first, the most urgent and then the smallest. Then the one that has waited longest.
+// Each has a pass in every round, so a bundle's new versions go first only for a limited time in each.
+const catalogue::Version* Broadcaster::next_version(Time now) {
+  const std::vector<const catalogue::Version*> fit = fit_versions();
+  if (fit.empty()) return nullptr;
+  Duration longest = Broadcast::kPassMin;
+  for (const catalogue::Version* version : fit)
+    longest = std::max(
+        longest, from_seconds(Broadcast::kSurplus * static_cast<double>(version->head->total_bytes) / medium_.rate));
+  const auto place = [&](const catalogue::Version* version) {
+    return jumped_[version->head->name] > kPassesAheadMax * longest ? kNever : turns_[version->slot].passed_at;
+  };
+  if (std::ranges::all_of(fit, [&](const auto* version) { return place(version) > round_began_at_; })) {
+    round_began_at_ = now;
+    jumped_.clear();
+  }
+  return std::ranges::min(fit, {}, [&](const catalogue::Version* version) {
+    return std::tuple(place(version), ~version->head->priority, version->head->total_bytes);
+  });
+}
+
+void Broadcaster::account(Time now, const Broadcast& pass) {
+  Turn& turn = turns_[pass.slot()];
+  const Duration elapsed = now - std::exchange(accounted_at_, now);
+  if (turn.passed_at == kLongAgo) jumped_[assembler_.at(pass.slot()).head->name] += elapsed;
+  turn.share_done = pass.share_done();
 }
 
 Time Broadcaster::poll(Time now) {
   // Listeners keep what they have heard of a pass, so a new version need not wait hours for its end.
-  if (pass_ && now >= review_at_) {
-    review_at_ = now + 1s;
-    if (const catalogue::Version* next = next_version(); next == nullptr || next->slot != pass_->slot()) pass_.reset();
+  if (pass_ && now >= accounted_at_ + 1s) {
+    account(now, *pass_);
+    const wire::Slot slot = pass_->slot();
+    if (const catalogue::Version* next = next_version(now); next == nullptr || next->slot != slot) pass_.reset();
   }
   if (pass_) {
     if (const Time due = pass_->poll(now); due != kNever) return due;
-    passed_at_[pass_->slot()] = now;
+    const wire::Slot slot = pass_->slot();
+    account(now, *pass_);
+    turns_[slot] = {now};
     pass_.reset();
   }
-  const catalogue::Version* version = next_version();
+  accounted_at_ = now;
+  const catalogue::Version* version = next_version(now);
   if (version == nullptr) return kNever;
-  pass_.emplace(now,
-                Broadcast::Settings{medium_, invite_(version->slot), version->slot, link::first_word(suite_.fresh()),
-                                    announcement_key_, bulletins_ ? &*bulletins_ : nullptr},
-                suite_, assembler_, outputs_);
+  pass_.emplace(
+      now,
+      Broadcast::Settings{medium_, invite_(version->slot), version->slot, link::first_word(suite_.fresh()),
+                          announcement_key_, bulletins_ ? &*bulletins_ : nullptr, turns_[version->slot].share_done},
+      suite_, assembler_, outputs_);
   return now;
 }
 

@@ -32,7 +32,15 @@ class Broadcaster {
   [[nodiscard]] const Broadcast* pass() const { return pass_ ? &*pass_ : nullptr; }
 
  private:
-  [[nodiscard]] const catalogue::Version* next_version() const;
+  struct Turn {
+    Time passed_at = kLongAgo;
+    double share_done = 0;  // of its next pass
+  };
+
+  [[nodiscard]] std::vector<const catalogue::Version*> fit_versions() const;
+  const catalogue::Version* next_version(Time now);
+  // Notes what the pass has done since the last call.
+  void account(Time now, const Broadcast& pass);
 
   Broadcast::Medium medium_;
   const catalogue::Catalogue& catalogue_;
@@ -43,8 +51,9 @@ class Broadcaster {
   crypto::Secret announcement_key_ = medium_.fleet_secret;  // under a policy, it is sealed for the members
   std::optional<trust::BulletinWriter> bulletins_;
   std::optional<Broadcast> pass_;
-  std::map<wire::Slot, Time> passed_at_;
-  Time review_at_ = kLongAgo;
+  std::map<wire::Slot, Turn> turns_;
+  std::map<std::string, Duration> jumped_;  // by bundle: the time that its new versions have taken of this round
+  Time round_began_at_ = kLongAgo, accounted_at_ = kLongAgo;
 };
 
 }  // namespace kestrel::cast
