@@ -11,7 +11,7 @@ constexpr Counter kTurnOverAfter = 256;  // packets with none of that segment
 bool BroadcastSpool::takes(std::uint32_t segment) const {
   using assemble::SegmentState;
   const SegmentState state = assembly_.segments[segment];
-  return (state == SegmentState::wanted || state == SegmentState::saved) &&
+  return !assembly_.relayed && (state == SegmentState::wanted || state == SegmentState::saved) &&
          (batches_.contains(segment) || !assembler_.room().for_unfinished);
 }
 

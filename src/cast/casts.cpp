@@ -68,9 +68,9 @@ Keyring::Deliver Casts::deliverer(Time now) {
   return [this, now](Time at, const Invitation& invitation, const link::Address& from, const Envelope& envelope,
                      ByteView message) {
     const std::optional<Tick> tick = envelope.is_tick() ? Tick::parse(message) : std::nullopt;
-    const bool is_active = tick && tick->stage == Tick::Stage::running && !tick->idle && !tick->one_way;
-    if (const catalogue::Version* version = is_active ? peer_.catalogue.find(invitation.version) : nullptr)
-      sending_.on_active(now, version->slot);
+    const bool runs = tick && tick->stage == Tick::Stage::running && !tick->one_way;
+    if (const catalogue::Version* version = runs ? peer_.catalogue.find(invitation.version) : nullptr)
+      sending_.on_tick(version->slot, invitation.id, tick->end);
     following_.deliver(now, at, invitation, from, envelope, message);
   };
 }
@@ -236,7 +236,7 @@ void Casts::notify(Time now, const store::Notice& notice) {
   if (std::holds_alternative<store::Stored>(notice) || std::holds_alternative<store::Progress>(notice)) return;
   if (const auto* opened = std::get_if<store::Opened>(&notice)) {
     if (const catalogue::Version* version = peer_.catalogue.find(opened->head.id()))
-      sending_.on_active(now, version->slot);
+      sending_.on_opened(now, version->slot);
   }
   following_.retry(now, std::holds_alternative<store::Planned>(notice));
 }

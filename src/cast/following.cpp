@@ -175,8 +175,7 @@ Time Following::hold_unicast(Time now) {
     for (const auto& [id, member] : members_) {
       if (!member.follows() || member.one_way()) continue;
       // Unicast would take the channel from a more urgent cast.
-      if (const assemble::Assembly& its = peer_.assembler.at(member.slot());
-          its.head->priority > assembly.head->priority && now - kUnderWayLasts < its.gained_at)
+      if (peer_.assembler.at(member.slot()).head->priority > assembly.head->priority && member.presses(now))
         on_cast[scope_of(id) == Scope::lan] = true;
       if (member.slot() != assembly.slot) continue;
       menders = std::max(menders, menders_for(now, member));
@@ -239,6 +238,11 @@ bool Following::is_followed(wire::Slot slot, Scope scope) const {
   return std::ranges::any_of(members_, [&](const auto& entry) {
     return scope_of(entry.first) == scope && entry.second.slot() == slot && entry.second.follows();
   });
+}
+
+bool Following::hears_broadcast(wire::Slot slot) const {
+  return std::ranges::any_of(members_,
+                             [&](const auto& one) { return one.second.slot() == slot && one.second.one_way(); });
 }
 
 std::optional<CastId> Following::crowded_cast(Time now) const {

@@ -47,6 +47,7 @@ class Following {
   // Whether the LAN has just had a cast, or is about to.
   [[nodiscard]] bool awaits_inside(Time now) const { return sides_.front().wishes.is_shared(now); }
   [[nodiscard]] bool is_followed(wire::Slot slot, Scope scope) const;
+  [[nodiscard]] bool hears_broadcast(wire::Slot slot) const;
   [[nodiscard]] bool follows_inside() const;
   [[nodiscard]] bool feeds_inside(wire::Slot slot) const;
   [[nodiscard]] bool is_held_inside(Time now, wire::Slot slot) const;

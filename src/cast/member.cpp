@@ -51,6 +51,7 @@ bool Member::receive(Time now, const link::Address& from, const Envelope& envelo
     ++hearing_.heard;
   }
   sensor_.add(now, envelope.counter, header, bytes);
+  precedence_.earn(now, 1, tick_.rate);
   packets_ += header.name.kind == Name::Kind::segment ? 1 : 0;
   if (takes_) collector_.add(now, envelope.counter, header, in.rest());
   return true;
@@ -100,7 +101,7 @@ void Member::decide(Time now, const Role& role) {
   // Such a caster may well be fetching from this very peer.
   const bool is_upstream = role.supply == Supply::elsewhere;
   const bool follows = !is_upstream && tick_.stage == Tick::Stage::running && !silent(now) && now >= rests_until_ &&
-                       role.trusts && faster && sound;
+                       role.trusts && faster && sound && (assembly_.takes_data() || tick_.one_way);
   if (follows && !follows_) followed_at_ = now;
   follows_ = follows;
   takes_ = role.trusts;

@@ -3,6 +3,7 @@
 
 #include "cast/collector.hpp"
 #include "cast/outputs.hpp"
+#include "cast/precedence.hpp"
 #include "cast/sensor.hpp"
 #include "wire/neighbour.hpp"
 
@@ -40,6 +41,8 @@ class Member {
   [[nodiscard]] bool has_whole_caster() const { return tick_.whole; }
   // Whether the caster has had something to send all the time lately.
   [[nodiscard]] bool is_busy(Time now) const { return now - idle_at_ > 2s && now - heard_at_ < 300ms; }
+  // Whether the cast has lately taken a good part of the channel.
+  [[nodiscard]] bool presses(Time now) const { return precedence_.lasts_until(now + Precedence::kLongest / 10); }
   [[nodiscard]] Duration round_trip() const { return tick_.round_trip; }
   [[nodiscard]] bool one_way() const { return tick_.one_way; }
   // The cast has ended, or its caster has fallen silent.
@@ -69,6 +72,7 @@ class Member {
   Cipher cipher_;
   Collector collector_;
   Sensor sensor_;
+  Precedence precedence_;
 
   Tick tick_;
   Counter next_tick_ = 0;

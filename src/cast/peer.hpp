@@ -8,9 +8,6 @@
 
 namespace kestrel::cast {
 
-// A version counts as under way for this long after its latest packet: over the round trips from its index to its data.
-constexpr Duration kUnderWayLasts = 1500ms;
-
 // With so many on one channel, their handshakes and reports alone can fill it.
 constexpr std::uint32_t kCrowd = 24;
 

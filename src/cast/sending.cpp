@@ -63,15 +63,34 @@ void Sending::quit(Time now, wire::Slot slot) {
   std::erase_if(bids_, [&](const auto& one) { return one.first.second == slot; });
 }
 
-std::uint32_t Sending::priority_under_way(Time now) const {
-  std::uint32_t highest = 0;
-  for (const assemble::Assembly& assembly : peer_.assembler.assemblies()) {
-    if (assembly.head->priority <= highest) continue;
-    const auto version = versions_.find(assembly.slot);
-    const Time active_at = version == versions_.end() ? kLongAgo : version->second.active_at;
-    if (now - kUnderWayLasts < std::max(assembly.gained_at, active_at)) highest = assembly.head->priority;
+void Sending::on_opened(Time now, wire::Slot slot) {
+  for (auto& [key, entry] : bids_) {
+    if (priority_of(key.second) < priority_of(slot)) entry.of_others.grant(now, Precedence::kLongest);
   }
-  return highest;
+}
+
+void Sending::on_tick(wire::Slot slot, CastId id, Counter end) {
+  Version& version = versions_[slot];
+  if (std::exchange(version.heard_cast, id) != id) version.heard_end = end;
+  if (end > version.heard_end) version.heard += end - std::exchange(version.heard_end, end);
+}
+
+std::uint64_t Sending::packets_above(std::uint32_t priority) const {
+  std::uint64_t packets = 0;
+  for (const assemble::Assembly& assembly : peer_.assembler.assemblies()) {
+    if (assembly.head->priority <= priority) continue;
+    const auto found = versions_.find(assembly.slot);
+    const Version version = found == versions_.end() ? Version{} : found->second;
+    packets += version.sent + std::max(version.heard, assembly.useful_packets);
+  }
+  return packets;
+}
+
+bool Sending::is_outranked(Time now, Entry& entry, const Caster& caster) const {
+  const std::uint64_t packets = packets_above(priority_of(caster.slot()));
+  const std::uint64_t before = std::exchange(entry.packets_above, packets);
+  if (packets > before) entry.of_others.earn(now, packets - before, caster.goodput());
+  return entry.of_others.lasts_until(now);
 }
 
 // Two casts would each take the other for a full channel, and both would end late.
@@ -96,7 +115,6 @@ void Sending::inherit_pace(Place place, Caster& caster) const {
 Time Sending::poll(Time now) {
   if (active() == 0) return kNever;
   Time due = kNever;
-  const std::uint32_t urgent = priority_under_way(now);
   for (auto& [key, entry] : bids_) {
     const auto [place, slot] = key;
     const Scope scope = place.scope;
@@ -113,14 +131,13 @@ Time Sending::poll(Time now) {
     const bool was_casting = bid.caster() != nullptr;
     const std::uint64_t sent_before = was_casting ? bid.caster()->packets_sent() : 0;
     if (was_casting)
-      bid.caster()->set_yielding((scope == Scope::lan && trains_due) || priority_of(slot) < urgent ||
+      bid.caster()->set_yielding(is_outranked(now, entry, *bid.caster()) || (scope == Scope::lan && trains_due) ||
                                  waits_its_turn(place, *bid.caster()));
     due = std::min(due, bid.poll(now));
     Caster* caster = bid.caster();
     if (caster == nullptr) continue;
     if (!was_casting) inherit_pace(place, *caster);
     count_sent(slot, caster->packets_sent() - sent_before);
-    if (caster->packets_sent() > sent_before) on_active(now, slot);
   }
   return due;
 }

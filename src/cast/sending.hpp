@@ -2,6 +2,7 @@
 #pragma once
 
 #include "cast/bid.hpp"
+#include "cast/precedence.hpp"
 
 namespace kestrel::cast {
 
@@ -14,8 +15,9 @@ class Sending {
   void volunteer(Time now);
   void on_rival(Time now, const link::Address& from, wire::Slot slot, MemberId rival, const Call& call);
   void on_read(const store::BlobRead& read);
-  // That version has been opened, or is being cast by another.
-  void on_active(Time now, wire::Slot slot) { versions_[slot].active_at = now; }
+  void on_opened(Time now, wire::Slot slot);
+  // Another holder's cast of that version has got so far.
+  void on_tick(wire::Slot slot, CastId id, Counter end);
   void remove(link::ConnectionId connection);
   void close(Time now, wire::Slot slot);
   // Ends its part in that version's casts, and keeps the counts.
@@ -43,14 +45,17 @@ class Sending {
     auto operator<=>(const Place&) const = default;
   };
   struct Version {
-    std::uint64_t sent = 0;
-    Time active_at = kLongAgo;
+    std::uint64_t sent = 0, heard = 0;  // by this peer's casts, and of others'
+    std::optional<CastId> heard_cast;
+    Counter heard_end = 0;
   };
   struct Entry {
     template <class... Arguments>
     explicit Entry(Arguments&... arguments) : bid(arguments...) {}
     Bid bid;
     Time eligible_at = kLongAgo;
+    std::uint64_t packets_above = 0;
+    Precedence of_others;
   };
 
   [[nodiscard]] Place place_of(Scope scope, const link::Address& other) const {
@@ -59,8 +64,9 @@ class Sending {
   Bid& bid_for(Scope scope, const fetch::Parent& member, wire::Slot slot);
   [[nodiscard]] bool is_eligible(Scope scope, wire::Slot slot) const;
   [[nodiscard]] std::uint32_t priority_of(wire::Slot slot) const { return peer_.assembler.at(slot).head->priority; }
-  // The highest priority of the versions that are new, are arriving here, or are being cast.
-  [[nodiscard]] std::uint32_t priority_under_way(Time now) const;
+  // That have arrived here or been cast, of all more urgent versions.
+  [[nodiscard]] std::uint64_t packets_above(std::uint32_t priority) const;
+  bool is_outranked(Time now, Entry& entry, const Caster& caster) const;
   // Of one bundle's casts the newer goes first, unless the older has over twice its members.
   [[nodiscard]] bool waits_its_turn(Place place, const Caster& caster) const;
   void inherit_pace(Place place, Caster& caster) const;

@@ -198,7 +198,8 @@ Phase Progress::phase(Time now, const assemble::Assembly& assembly) const {
   if (assembly.awaits_store()) return Phase::checking;
   // It may be waiting its turn. But having parents proves little: they may be dead, or as stuck as this peer.
   const bool any_gains = now - swarm_.assembler().gained_at() < kParentsTrustedFor;
-  return any_gains && swarm_.fetcher().active_parents() > 0 ? Phase::receiving : starved;
+  return any_gains && (swarm_.fetcher().active_parents() > 0 || swarm_.casts().holds_back()) ? Phase::receiving
+                                                                                             : starved;
 }
 
 PacketCounts Progress::own_packets(const assemble::Assembly& assembly) const {

@@ -55,6 +55,7 @@ const assemble::Assembly& Relay::assembly_of(const Version& version) const {
 
 std::vector<const wire::Marks*> Relay::offers_of(const Version& version) const {
   std::vector<const wire::Marks*> offers;
+  if (hears_broadcast_ && version.broadcast) offers.push_back(&*version.broadcast);
   for (const fetch::Parent& parent : peer_.parents) {
     const fetch::Offer* offer = parent.offers.find(version.depot.head().id());
     if (offer != nullptr && parent.reliability.dependable()) offers.push_back(&offer->marks);
@@ -84,6 +85,17 @@ void Relay::note_uploads() {
       uploading_.emplace(&version->second, *upload.request.segment);
     }
   });
+}
+
+// Bundles take turns on a broadcast, so each is on offer for as long as any is heard.
+void Relay::note_broadcasts() {
+  hears_broadcast_ = false;
+  for (auto& [id, version] : versions_) {
+    if (!peer_.hears_broadcast(assembly_of(version).slot)) continue;
+    hears_broadcast_ = true;
+    if (const std::uint32_t segments = version.kept.size(); segments > 0 && !version.broadcast)
+      version.broadcast.emplace(segments).apply({{}, wire::Mark::held, true, 0, segments});
+  }
 }
 
 bool Relay::is_needed(const Kept& kept) const {
@@ -138,6 +150,8 @@ bool Relay::make_room(Time now, std::uint32_t bytes) {
 void Relay::order(Time now, Version& version, const Bitmap& needed, std::span<const wire::Marks* const> offers) {
   const auto least = static_cast<double>(kSegmentsAhead * assembly_of(version).blob_bytes_mean);
   double room = std::min(least + version.flow_bytes, kWindowShareMax * static_cast<double>(bytes_max_));
+  // A broadcast brings a little of every segment, so many take no longer than one.
+  if (hears_broadcast_ && version.broadcast) room = static_cast<double>(bytes_max_);
   for (const Kept& kept : kept_) room -= kept.version == &version && needed.test(kept.segment) ? kept.bytes() : 0;
   // The first comes even if there is no room in the window, since an update may be able to use no other yet.
   bool is_first = true;
@@ -163,6 +177,7 @@ Time Relay::review(Time now) {
   const double fade = reviewed_at_ == kLongAgo ? 1 : std::exp(-to_seconds(now - reviewed_at_) / kFlowSeconds);
   for (auto& [id, version] : versions_) version.flow_bytes *= fade;
   reviewed_at_ = now;
+  note_broadcasts();
   cancel_orders(now);
   std::vector<Version*> needed;
   for (auto& [id, version] : versions_) {

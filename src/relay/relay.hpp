@@ -19,6 +19,7 @@ class Relay {
     const fetch::Parents& parents;
     const serve::Uploader& uploader;
     const Needs& needs;
+    std::function<bool(wire::Slot)> hears_broadcast;
   };
 
   Relay(const Peer& peer, std::uint64_t bytes_max) : peer_(peer), bytes_max_(bytes_max) {}
@@ -35,9 +36,10 @@ class Relay {
  private:
   struct Version {
     Depot depot;
-    Bitmap kept;            // ordered, or here
-    Bitmap served;          // of those
-    double flow_bytes = 0;  // that have lately been served for the first time
+    Bitmap kept;                           // ordered, or here
+    Bitmap served;                         // of those
+    double flow_bytes = 0;                 // that have lately been served for the first time
+    std::optional<wire::Marks> broadcast;  // the offer of all segments, once it has been heard on a broadcast
   };
   struct Kept {
     Version* version;
@@ -53,6 +55,7 @@ class Relay {
   static void note_served(Version& version, std::uint32_t segment);
   void note_uploads();
   [[nodiscard]] bool is_needed(const Kept& kept) const;
+  void note_broadcasts();
   void close_replaced();
   void cancel_orders(Time now);
   void order(Time now, Version& version, const Bitmap& needed, std::span<const wire::Marks* const> offers);
@@ -66,6 +69,7 @@ class Relay {
   std::list<Kept> kept_;  // oldest first
   std::set<std::pair<const Version*, std::uint32_t>> uploading_;
   Time reviewed_at_ = kLongAgo;
+  bool hears_broadcast_ = false;
 };
 
 }  // namespace kestrel::relay

@@ -125,6 +125,36 @@ TEST(Broadcast, OfMoreThanFitsInMemoryWaitsOnTheDiskAndSurvivesAPowerCut) {
 }
 
 // One pass gives each laptop 60% of what it needs, and one alone takes two passes.
+// The other bundle is published again more often than a pass of either lasts. It is the more urgent one.
+TEST(Broadcast, GivesEachBundleItsTurnHoweverOftenAnotherIsPublished) {
+  for (const std::uint64_t bytes : {2'000, 200'000}) {
+    Scenario scenario = one_way(1, 1, 0.4);
+    scenario.hosts[0].broadcast_mbit = 0.8;
+    Trial trial(scenario);
+    trial.begin();
+    Random random(bytes);
+    ASSERT_TRUE(trial.publish(0, "maps", make_tree({.bytes = 500'000}, random)));
+    for (int version = 0; version < 20; ++version) {
+      trial.storage(0).set_time(trial.fleet.now());
+      ASSERT_TRUE(trial.content.publish(trial.storage(0), "records", make_tree({.bytes = bytes}, random), {}, 1));
+      trial.fleet.run_for(bytes > 100'000 ? 3s : 5s);
+    }
+    for (const char* name : {RealContent::kName, "maps"})
+      EXPECT_TRUE(trial.checker(1).complete(trial.content.newest(name).head.id())) << name << " beside " << bytes;
+    expect_settles(trial);
+  }
+}
+
+TEST(Broadcast, IsPassedOnByARelayWithLessMemoryThanTheBundle) {
+  Scenario scenario = one_way(1, 2, 6);
+  scenario.hosts[1].role = Role::relay;
+  scenario.hosts[1].relay_mb = 2.5;
+  Trial trial(scenario);
+  trial.fleet.network().reaches = [](std::uint32_t from, std::uint32_t to) { return from == 1 || to == 1; };
+  trial.begin();
+  expect_settles(trial, from_seconds(5 * beam_s(scenario)));
+}
+
 TEST(Broadcast, IsMendedAmongTheLaptopsOfASite) {
   Scenario scenario = one_way(1, 4, 10);
   for (const std::uint32_t laptop : scenario.hosts_with(Role::peer)) scenario.hosts[laptop].link.loss_percent = 50;
