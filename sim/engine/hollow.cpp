@@ -173,6 +173,7 @@ class HollowStorage final : public Storage {
     if (disk_.version == nullptr) handle(now, Adopt{request.head});
   }
   void handle(Time /*now*/, const Pass& /*request*/) {}
+  void handle(Time /*now*/, const Trust& /*request*/) {}
   void handle(Time /*now*/, const ServeFrom& /*request*/) {}
   void handle(Time /*now*/, const ReadAgain& /*request*/) {}
   void handle(Time /*now*/, const Pin& /*request*/) {}

@@ -30,7 +30,7 @@ std::string unmatched_text(const std::string& pattern);
 
 // Whether no machine that knows of `later` has `head` as its target.
 inline bool replaces(const SignedHead& later, const SignedHead& head) {
-  return later.supersedes(head) && includes(later->audience, head->audience);
+  return later.supersedes(head) && (!head.is_trusted() || includes(later->audience, head->audience));
 }
 
 // One machine, and the bundles that it asks for.
@@ -65,6 +65,7 @@ class StandingHeads {
  public:
   // Returns whether it is new here, and stands.
   bool add(const SignedHead& head);
+  void forget(const std::string& name) { heads_.erase(name); }
 
   // The newest first.
   [[nodiscard]] std::span<const SignedHead> of(const std::string& name) const;

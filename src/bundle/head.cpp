@@ -1,5 +1,7 @@
 #include "bundle/head.hpp"
 
+#include <utility>
+
 #include "base/tagged.hpp"
 #include "bundle/audience.hpp"
 #include "bundle/names.hpp"
@@ -310,6 +312,12 @@ bool SignedHead::has_later_format(ByteView bytes) { return decode(before_signatu
 
 trust::Validity SignedHead::validity(const trust::Records& records) const {
   return records.validity(signer_, id_, head_.basis);
+}
+
+bool SignedHead::weigh(const trust::Records& records, bool whole) {
+  const Weight untrusted = whole ? Weight::only_held : Weight::none;
+  const Weight weight = validity(records) == trust::Validity::retired ? untrusted : Weight::trusted;
+  return std::exchange(weight_, weight) != weight;
 }
 
 Result<SignedHead> SignedHead::parse(ByteView bytes, const crypto::PublicKey& publisher) {

@@ -123,23 +123,34 @@ class SignedHead {
   [[nodiscard]] ByteView bytes() const { return bytes_; }
   [[nodiscard]] const crypto::PublicKey& signer() const { return signer_; }
   [[nodiscard]] trust::Validity validity(const trust::Records& records) const;
+  // Notes what this machine's records make of it, for the two questions below. `whole` says that the machine has
+  // installed or published it. Whoever keeps a head must do this when it reads that, and when the records change.
+  // Returns whether an answer has changed.
+  bool weigh(const trust::Records& records, bool whole = false);
+  // Otherwise it is not fetched, installed or run, and it withdraws nothing.
+  [[nodiscard]] bool is_trusted() const { return weight_ == Weight::trusted; }
   // Only release 0.1.0 signed those.
   [[nodiscard]] bool has_first_format() const;
   // For two heads of one name, so that the whole fleet picks the same one: the higher number wins, then one that is not
   // empty, which an unmounted drive is, then one that is for all machines, and then the higher id.
+  // But trust comes first. An untrusted version counts only where it is whole already, and only for want of any other.
   [[nodiscard]] bool supersedes(const SignedHead& other) const {
     const auto rank = [](const SignedHead& one) {
-      return std::tuple(one->number, one->total_bytes > 0, one->audience.empty(), one.id_);
+      const std::uint32_t era = one.is_trusted() ? 0 : one->basis.replacements;  // a thief's number tells no order
+      return std::tuple(one.weight_, era, one->number, one->total_bytes > 0, one->audience.empty(), one.id_);
     };
     return rank(*this) > rank(other);
   }
 
  private:
+  enum class Weight : std::uint8_t { none, only_held, trusted };
+
   SignedHead() = default;
   Head head_;
   VersionId id_{};
   crypto::PublicKey signer_{};
   Bytes bytes_;
+  Weight weight_ = Weight::trusted;
 };
 
 }  // namespace kestrel::bundle

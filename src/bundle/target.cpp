@@ -18,7 +18,7 @@ const SignedHead& choose_target(std::span<const Candidate> candidates) {
   assert(!candidates.empty());
   const auto is_open = [&](const Candidate& one) {
     const SignedHead& head = *one.head;
-    return !one.whole && std::ranges::none_of(candidates, [&](const Candidate& other) {
+    return !one.whole && head.is_trusted() && std::ranges::none_of(candidates, [&](const Candidate& other) {
       const bool unseen = head->number <= (*other.head)->unseen_up_to && !head->withdrawn;
       return other.head->supersedes(head) && (other.whole || unseen || !may_precede(head, *other.head));
     });

@@ -16,9 +16,13 @@ struct Candidate {
   bool worth_finishing = false;
 };
 
+// Why such a version prevents a go, after its name.
+constexpr std::string_view kUntrustedText =
+    "is untrusted, since the key that signed it has been replaced. A publisher must publish it again";
+
 // Whether a version may still be installed by a machine that knows of a later one.
 inline bool may_precede(const SignedHead& head, const SignedHead& later) {
-  return !later->withdrawn && head->number >= later->floor;
+  return !later.is_trusted() || (!later->withdrawn && head->number >= later->floor);
 }
 
 // Whether knowing of `later` forbids a version.
@@ -32,8 +36,8 @@ inline bool withdraws(const SignedHead& later, const SignedHead& head) {
 bool is_worth_finishing(const Head& head, std::uint64_t saved_bytes, unsigned given_up, std::uint64_t reused_bytes = 0);
 
 // The machine's target: the newest version that it can get, unless the current one is worth finishing first and
-// no newer one has a higher priority. It is never below a floor, a withdrawal or a whole version. Requires a candidate,
-// and each head at most once.
+// no newer one has a higher priority. It is never below a floor, a withdrawal or a whole version, and untrusted only if
+// all are. Requires a candidate, and each head at most once.
 const SignedHead& choose_target(std::span<const Candidate> candidates);
 
 }  // namespace kestrel::bundle

@@ -7,6 +7,37 @@ namespace kestrel::catalogue {
 Catalogue::Catalogue(const crypto::PublicKey& publisher, bundle::Choice choice)
     : records_(trust::Records::none(publisher)), choice_(std::move(choice)) {}
 
+std::set<std::string> Catalogue::set_records(trust::SharedRecords records) {
+  records_ = std::move(records);
+  std::set<std::string> names = standing_.names();
+  std::erase_if(names, [&](const std::string& name) { return !weigh_again(name); });
+  return names;
+}
+
+bool Catalogue::weigh_again(const std::string& name) {
+  bool changed = false;
+  const auto weigh = [&](bundle::SignedHead& head) {
+    const Version* open = find(head.id());
+    changed |= head.weigh(*records_, open != nullptr && open->whole);
+  };
+  std::vector stood(standing_.of(name).begin(), standing_.of(name).end());
+  std::ranges::for_each(stood, weigh);
+  std::vector<bundle::SignedHead*> own;
+  if (const auto known = bundles_.find(name); known != bundles_.end()) {
+    own.push_back(&known->second.newest);
+    for (const wire::Slot slot : known->second.open) own.push_back(&versions_.at(slot).head);
+  }
+  for (bundle::SignedHead* head : own) weigh(*head);
+  if (!changed) return false;
+
+  standing_.forget(name);
+  ++newest_count_;
+  for (const bundle::SignedHead* head : own) hear(*head, true);
+  for (const bundle::SignedHead& head : stood) hear(head);
+  review_passed(name);
+  return true;
+}
+
 std::optional<Catalogue::Verified> Catalogue::verify(ByteView head_bytes) const {
   std::optional<Verified> found = recognise(head_bytes);
   if (found && found->head.validity(*records_) != trust::Validity::valid) found.reset();
@@ -33,7 +64,9 @@ std::optional<Catalogue::Verified> Catalogue::recognise(ByteView head_bytes) con
   return Verified{std::move(*parsed), true};
 }
 
-bool Catalogue::hear(const bundle::SignedHead& head) { return !head->patch && hear(head, choice_.takes(head)); }
+bool Catalogue::hear(const bundle::SignedHead& head) {
+  return !head->patch && head.is_trusted() && hear(head, choice_.takes(head));
+}
 
 bool Catalogue::hear(const bundle::SignedHead& head, bool taken) {
   const auto known = bundles_.find(head->name);
@@ -87,6 +120,7 @@ wire::Slot Catalogue::open(const bundle::SignedHead& head, bool target) {
 void Catalogue::set_whole(wire::Slot slot) {
   Version& version = versions_.at(slot);
   version.whole = true;
+  if (!version.head.is_trusted()) weigh_again(version.head->name);
   if (target_of(version.head->name) == &version) bundles_.at(version.head->name).wanted = true;
 }
 

@@ -34,7 +34,8 @@ class Catalogue {
 
   explicit Catalogue(const crypto::PublicKey& publisher, bundle::Choice choice = {});
 
-  void set_records(trust::SharedRecords records) { records_ = std::move(records); }
+  // Returns the names whose heads now weigh otherwise. Those that an untrusted one had replaced must be heard again.
+  std::set<std::string> set_records(trust::SharedRecords records);
   [[nodiscard]] const trust::SharedRecords& records() const { return records_; }
 
   // Nothing unless the bytes are a head that is valid by the trust records.
@@ -79,6 +80,7 @@ class Catalogue {
 
  private:
   bool hear(const bundle::SignedHead& head, bool taken);
+  bool weigh_again(const std::string& name);
   void review_passed(const std::string& name);
   [[nodiscard]] std::optional<Verified> recognise(ByteView head_bytes) const;
 

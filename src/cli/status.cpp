@@ -2,6 +2,7 @@
 
 #include "bundle/audience.hpp"
 #include "bundle/names.hpp"
+#include "bundle/target.hpp"
 #include "cli/cast_report.hpp"
 #include "cli/commands.hpp"
 #include "cli/fleet_file.hpp"
@@ -79,6 +80,7 @@ bool has_version(const records::Report& report, const std::string& name) {
 std::string obstacle_text(disk::FileSystem& disk, const std::string& state, const records::VersionStatus& version,
                           const records::Report& report, std::span<const records::Publication> publications) {
   const bundle::SignedHead& head = version.head;
+  if (!head.is_trusted()) return fmt::format("it {}", bundle::kUntrustedText);
   for (const records::Publication& own : publications) {
     // A bundle of which no version is left keeps every other from counting.
     if (own.lost && (own.bundle == head->name ? own.ignored_for(head) : !has_version(report, own.bundle)))

@@ -14,15 +14,20 @@ bool FinishLine::observe(Time now, const node::NodeStatus& peer) {
   if (any(census::Obstacle::publication_ignored) && !any_ignored_) return false;
   const bool complete =
       (!peer.bundles.empty() || peer.passes_heads) && !any(census::Obstacle::hook_running) &&
-      std::ranges::count(peer.bundles, node::Phase::complete, &node::BundleStatus::phase) == std::ssize(peer.bundles);
+      std::ranges::all_of(peer.bundles, [](const node::BundleStatus& bundle) {
+        return bundle.phase == node::Phase::complete || !bundle.head.is_trusted();  // which is never fetched
+      });
   if (!complete || (peer.neighbours > 0 && !std::exchange(heard_, true))) news_at_ = now;
   const bool confirmed = peer.currency == census::Currency::confirmed;
-  const Duration patience = peer.currency == census::Currency::awaited ? kAwaitFor : kSearchFor;
+  const bool may_succeed = peer.currency == census::Currency::awaited && !any(census::Obstacle::untrusted);
+  const Duration patience = may_succeed ? kAwaitFor : kSearchFor;
   if (!complete || (!confirmed && now < news_at_ + patience)) return false;
 
   if (!confirmed && peer.currency != census::Currency::own_word) {
     doubt_ = heard_ ? "no first contact or publisher confirmed these versions, so the fleet may have newer ones"
                     : "no peer answered, so the fleet may have newer versions than these";
+  } else if (any(census::Obstacle::untrusted)) {
+    doubt_ = "a version is untrusted, and kestrel status names it";
   } else if (!peer.unmatched.empty()) {
     doubt_ = "a pattern of --only matches no bundle, and kestrel status names it";
   } else if (peer.bundles.empty()) {
@@ -30,7 +35,8 @@ bool FinishLine::observe(Time now, const node::NodeStatus& peer) {
   } else if (std::ranges::all_of(peer.bundles, [](const auto& bundle) { return bundle.head->withdrawn; })) {
     doubt_ = "every bundle has been withdrawn, so nothing is installed";
   }
-  succeeded_ = doubt_.empty() && !any(census::Obstacle::hook_failed) && !any(census::Obstacle::publication_ignored);
+  succeeded_ = doubt_.empty() &&
+               std::ranges::all_of(peer.bundles, [](const auto& it) { return it.obstacle == census::Obstacle::none; });
   std::ranges::transform(peer.bundles, std::back_inserter(judged_), &node::BundleStatus::head);
   return true;
 }

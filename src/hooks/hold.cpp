@@ -4,8 +4,8 @@ namespace kestrel::hooks {
 
 bool Hold::take(const bundle::SignedHead& head) {
   const std::scoped_lock lock(mutex_);
-  const auto replaces = [&](const auto& it) { return it.second->name == head->name && it.second.supersedes(head); };
-  if (switching_.contains(head->name) || std::ranges::any_of(installed_, replaces)) return false;
+  const auto last = installed_.find(head->name);
+  if (switching_.contains(head->name) || (last != installed_.end() && last->second.supersedes(head))) return false;
   name_ = head->name;
   until_ = clock_() + kLongest;
   return true;
@@ -32,7 +32,7 @@ bool Hold::try_lock(const std::string& name) {
 void Hold::unlock(const bundle::SignedHead& head, bool installed) {
   const std::scoped_lock lock(mutex_);
   switching_.erase(head->name);
-  installed ? void(installed_.emplace(head.id(), head)) : void(installed_.erase(head.id()));
+  if (installed) installed_.insert_or_assign(head->name, head);
 }
 
 bool Hold::is_free(const std::string& name) const {

@@ -37,7 +37,7 @@ class Hold : public store::SwitchLock {
   std::string name_;
   Time until_ = kLongAgo;
   std::set<std::string> switching_;
-  std::map<crypto::Hash, bundle::SignedHead> installed_;  // by this process
+  std::map<std::string, bundle::SignedHead> installed_;  // last, by this process
 };
 
 }  // namespace kestrel::hooks

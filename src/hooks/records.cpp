@@ -2,6 +2,7 @@
 
 #include "bundle/target.hpp"
 #include "records/ledger.hpp"
+#include "records/passed.hpp"
 #include "records/paths.hpp"
 #include "records/records.hpp"
 
@@ -66,14 +67,11 @@ bool Records::owed(const bundle::SignedHead& head) const {
   return !head->withdrawn && (disk_.stat(command_path()) || disk_.stat(attempts_path(head->name))) && !succeeded(head);
 }
 
-bool Records::is_withdrawn(const bundle::SignedHead& head) const {
+bool Records::is_barred(const bundle::SignedHead& head) const {
   const auto own = records::read_ledger(disk_, state_, to_hex(head.id()));
-  const auto withdraws_it = [&](const disk::Entry& folder) {
-    const auto it = records::read_ledger(disk_, state_, folder.name);
-    return it && it->publisher == own->publisher && it->head->name == head->name && bundle::withdraws(it->head, head);
-  };
-  const auto versions = disk_.list(records::paths::versions(state_));
-  return own && versions && std::ranges::any_of(*versions, withdraws_it);
+  return own && std::ranges::any_of(records::read_known_heads(disk_, state_, own->publisher), [&](const auto& it) {
+           return it.id() == head.id() ? !it.is_trusted() : it->name == head->name && bundle::withdraws(it, head);
+         });
 }
 
 std::map<std::string, Attempts> Records::all_attempts() const {

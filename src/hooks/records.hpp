@@ -37,8 +37,8 @@ class Records {
   [[nodiscard]] bool succeeded(const bundle::SignedHead& head) const;
   // Whether the peer has a command, or had one when it last ran, that has yet to succeed for this version.
   [[nodiscard]] bool owed(const bundle::SignedHead& head) const;
-  // Whether a ledger has a head that withdraws this version.
-  [[nodiscard]] bool is_withdrawn(const bundle::SignedHead& head) const;
+  // Whether the state folder knows this version to be withdrawn or untrusted.
+  [[nodiscard]] bool is_barred(const bundle::SignedHead& head) const;
   // The last that was recorded for each bundle, by name.
   [[nodiscard]] std::map<std::string, Attempts> all_attempts() const;
   // None, if the record is missing, damaged or about another subject.

@@ -60,7 +60,7 @@ void Runner::on_status(const std::vector<node::BundleStatus>& bundles) {
     job->in_repair = newest.head.id() == job->head.id() && newest.phase != node::Phase::complete;
     // The peer now tells of the flaw itself, and the command only waits for the repair.
     if (job->in_repair && job->flawed) report(*job, Obstacle::hook_running);
-    if (bundle::withdraws(newest.head, job->head)) std::erase(jobs_, job);
+    if (!newest.head.is_trusted() || bundle::withdraws(newest.head, job->head)) std::erase(jobs_, job);
   }
 }
 
@@ -138,9 +138,10 @@ void Runner::begin_turn(Time now, const std::shared_ptr<Job>& job) {
   }
 }
 
-// Takes the hold if it may. The peer tells of a withdrawal only in its next status, so the ledgers are asked too.
+// Takes the hold if it may. The peer tells of a withdrawal or a new key only in its next status, so the records are
+// asked too.
 bool Runner::may_begin(const Job& job) {
-  return job_of(job.head->name).get() == &job && !records_.is_withdrawn(job.head) && hold_.take(job.head);
+  return job_of(job.head->name).get() == &job && !records_.is_barred(job.head) && hold_.take(job.head);
 }
 
 void Runner::on_proven(Time now, const Result<std::string>& tree) {

@@ -31,6 +31,7 @@ void Holdings::set_publications(const std::vector<records::Publication>& publica
 }
 
 census::Obstacle Holdings::obstacle(const bundle::SignedHead& head, const bundle::SignedHead& latest) const {
+  if (!head.is_trusted()) return census::Obstacle::untrusted;
   const auto last = publications_.find(head->name);
   if (last != publications_.end() && last->second.ignored_for(latest)) return census::Obstacle::publication_ignored;
   // A bundle of which no version is left has no status of its own to say so.

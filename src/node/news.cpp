@@ -5,10 +5,16 @@ namespace kestrel::node {
 static_assert(bundle::kHeadBytesMax + 2 <= membership::Gossip::kNewsBytesMax, "or one head could hold up all news");
 
 void News::add(const bundle::SignedHead& head) {
-  if (!standing_.add(head)) return;
+  if (!head.is_trusted() || !standing_.add(head)) return;
   std::vector<std::uint64_t>& numbers = numbers_[head->name];
   std::erase_if(numbers, [&](std::uint64_t it) { return !standing_.contains(heads_.at(it)) && heads_.erase(it) > 0; });
   heads_.emplace(numbers.emplace_back(end_++), head);
+}
+
+void News::clear() {
+  heads_.clear();
+  numbers_.clear();
+  standing_ = {};
 }
 
 membership::Enclosures::News News::from(std::uint64_t first, std::size_t bytes_max) const {

@@ -13,6 +13,8 @@ class News {
  public:
   // Does nothing if it is known, or has been replaced.
   void add(const bundle::SignedHead& head);
+  // What is added again is told again.
+  void clear();
   [[nodiscard]] std::uint64_t end() const { return end_; }
   // Those from this number on that fit, each after its length.
   [[nodiscard]] membership::Enclosures::News from(std::uint64_t first, std::size_t bytes_max) const;

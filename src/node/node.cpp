@@ -152,7 +152,7 @@ class Node::Parts final : trust::Inside, membership::Surroundings, Swarm::Surrou
   void poll_gate(Time now) {
     timers_.set(Timer::trust, gate_.poll(now));
     if (gate_.records() == swarm_.catalogue().records()) return;
-    swarm_.set_records(now, gate_.records(), gate_.standing());
+    if (swarm_.set_records(now, gate_.records(), gate_.standing())) news_.clear();
     census_.status_changed();
     ports_.emit(LogEvent{LogEvent::Level::info, "the operator has changed the fleet's members or keys"});
   }
@@ -232,9 +232,8 @@ class Node::Parts final : trust::Inside, membership::Surroundings, Swarm::Surrou
   [[nodiscard]] std::vector<BundleStatus> bundles(Time now) const {
     std::vector<BundleStatus> all = progress_.statuses(now);
     for (BundleStatus& bundle : all) {
-      if (bundle.counts()) bundle.obstacle = holdings_.obstacle(bundle.head, bundle.latest());
-      if (bundle.head.validity(*gate_.records()) == trust::Validity::retired)
-        bundle.obstacle = census::Obstacle::untrusted;
+      if (bundle.counts() || !bundle.head.is_trusted())
+        bundle.obstacle = holdings_.obstacle(bundle.head, bundle.latest());
       if (bundle.phase == Phase::no_peers && membership_.awaits_turn()) bundle.phase = Phase::waiting;
     }
     return all;

@@ -238,7 +238,7 @@ BundleStatus Progress::status(Time now, const assemble::Assembly& assembly) cons
   const cast::Tally cast = cast_of(assembly);
   const store::Progress durable = record.durable.value_or(store::Progress{});
   const Phase its_phase = phase(now, assembly);
-  return {.head = assembly.head,
+  return {.head = swarm_.catalogue().versions().at(assembly.slot).head,
           .phase = its_phase,
           .saved_bytes = durable.saved_bytes,
           .decoded_bytes = durable.decoded_bytes,
@@ -264,7 +264,8 @@ std::vector<BundleStatus> Progress::statuses(Time now) const {
     if (const bundle::SignedHead& last = catalogue.standing().of(name).front(); last.id() != known.newest.id())
       entry.later = last;
     if (const auto copy = sound_.find(name); copy != sound_.end() && !hung_.contains(name)) {
-      if (bundle::may_precede(copy->second, known.newest)) entry.sound = copy->second;
+      if (bundle::may_precede(copy->second, known.newest))
+        entry.sound.emplace(copy->second).weigh(*catalogue.records(), true);
     }
     if (newest != nullptr && known.target == newest->slot) continue;
     entry.was_complete_at.reset();

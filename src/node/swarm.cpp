@@ -2,6 +2,7 @@
 
 #include "base/overloaded.hpp"
 #include "node/neglect.hpp"
+#include "trust/records.hpp"
 
 namespace kestrel::node {
 namespace {
@@ -248,6 +249,7 @@ bool Swarm::on_news(Time now, const link::Remote& from, ByteView head) {
 }
 
 bool Swarm::hear(Time now, const bundle::SignedHead& head) {
+  if (head.validity(*catalogue_.records()) == trust::Validity::retired) return false;
   const std::uint64_t before = catalogue_.newest_count();
   if (catalogue_.hear(head)) targets_.on_newest(now, head);
   if (relay_) relay_->open(head);
@@ -273,24 +275,39 @@ void Swarm::reject_head(const link::Remote& from, ByteView head) {
 
 // ---- Versions ----
 
-void Swarm::set_records(Time now, trust::SharedRecords records, trust::Standing standing) {
-  catalogue_.set_records(std::move(records));
+bool Swarm::set_records(Time now, trust::SharedRecords records, trust::Standing standing) {
+  const std::set<std::string> names = catalogue_.set_records(std::move(records));
   casts_.renew_keys(now, standing == trust::Standing::admitted);
-  for (const catalogue::Version& version : catalogue_.versions()) stop_if_untrusted(version.slot, version.head);
+  for (const catalogue::Version& version : catalogue_.versions()) {
+    if (version.head.validity(*catalogue_.records()) == trust::Validity::retired)
+      assembler_.stop_fetching(version.slot);
+  }
+  if (!names.empty()) tell_store_of_trust();  // before it is given another target
+  for (const std::string& name : names) targets_.start_over(now, name);
+  std::vector<bundle::SignedHead> offered;
+  for (const fetch::Parent& parent : fetcher_.parents()) {
+    for (const fetch::Offer& offer : parent.offers.all()) {
+      if (names.contains(offer.head->name)) offered.push_back(offer.head);
+    }
+  }
+  for (const bundle::SignedHead& head : offered) hear(now, head);
   const EarlyHeads early = std::exchange(early_, {});
   for (const Bytes& head : early.news()) on_news(now, {}, head);
   for (const auto& [connection, notes] : early.notes()) {
     for (const auto& [note, greeted] : notes) on_note(now, *neighbours_.at(connection), note, greeted);
     stirred_ = replan_ = true;
   }
+  return !names.empty();
 }
 
-void Swarm::stop_if_untrusted(wire::Slot slot, const bundle::SignedHead& head) {
-  if (head.validity(*catalogue_.records()) == trust::Validity::retired) assembler_.stop_fetching(slot);
+void Swarm::tell_store_of_trust() {
+  const trust::SharedRecords& records = catalogue_.records();
+  if (told_store_ != records && !records->retired().empty()) submit(store::Trust{told_store_ = records});
 }
 
 void Swarm::open_version(Time now, const store::Opened& opened) {
-  const bundle::SignedHead& head = opened.head;
+  bundle::SignedHead head = opened.head;
+  head.weigh(*catalogue_.records(), opened.whole);  // the store may not have had the latest records
   if (const catalogue::Version* same = catalogue_.find(head.id())) close_version(now, same->slot);
   const catalogue::Version* last = opened.target ? catalogue_.target_of(head->name) : nullptr;
   if (last != nullptr) close_version(now, last->slot);
@@ -304,7 +321,7 @@ void Swarm::open_version(Time now, const store::Opened& opened) {
   if (!head->patch && !opened.relayed)
     opened.target ? targets_.on_target_opened(now, head, opened.saved_bytes) : assembler_.stop_fetching(slot);
   if (opened.target && !catalogue_.bundles().at(head->name).wanted) assembler_.stop_fetching(slot);
-  stop_if_untrusted(slot, head);
+  if (!head.is_trusted()) assembler_.stop_fetching(slot);
   replan_ = true;
   for (const auto& neighbour : neighbours_) neighbour->report_soon();
 }
@@ -534,6 +551,7 @@ void Swarm::keep_house(Time now) {
 }
 
 void Swarm::poll(Time now) {
+  tell_store_of_trust();
   pass_on();
   timers_.set(Timer::cast, casts_.poll(now));
   if (cast_bytes_ > 0) endpoint_.up_cap().spend(now, std::exchange(cast_bytes_, 0));

@@ -56,7 +56,8 @@ class Swarm final : wire::Transport, site::Outputs, assemble::Outputs, serve::Ou
   // A head from a contact that need not be a neighbour. Returns whether it is new here, and stands.
   bool on_news(Time now, const link::Remote& from, ByteView head);
   void on_closed(link::ConnectionId connection);
-  void set_records(Time now, trust::SharedRecords records, trust::Standing standing);
+  // Returns whether any head now weighs otherwise.
+  bool set_records(Time now, trust::SharedRecords records, trust::Standing standing);
   // LAN discovery has found a peer.
   void add_nearby(const link::Address& address) { site_.add_nearby(address); }
   // Returns false if the notice is of no concern: a relay takes only heads and withdrawals from its store.
@@ -119,7 +120,7 @@ class Swarm final : wire::Transport, site::Outputs, assemble::Outputs, serve::Ou
   bool hear(Time now, const bundle::SignedHead& head);
   void pass_on();
   void reject_head(const link::Remote& from, ByteView head);
-  void stop_if_untrusted(wire::Slot slot, const bundle::SignedHead& head);
+  void tell_store_of_trust();
   void open_version(Time now, const store::Opened& opened);
   void on_hung(const store::Hung& hung);
   // Tells the assembler whether that version may take data, and be served.
@@ -162,6 +163,7 @@ class Swarm final : wire::Transport, site::Outputs, assemble::Outputs, serve::Ou
   relay::Needs needs_;
   std::optional<relay::Relay> relay_;
   EarlyHeads early_;
+  trust::SharedRecords told_store_;
   std::map<std::string, store::Hung> hung_;  // by bundle
   bool paused_ = false;
 

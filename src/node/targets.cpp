@@ -30,6 +30,16 @@ void Targets::on_newest(Time now, const bundle::SignedHead& head) {
   if (!aim || aim->id() != head.id()) outputs_.submit(store::Remember{head});
 }
 
+void Targets::start_over(Time now, const std::string& name) {
+  const auto known = catalogue_.bundles().find(name);
+  if (known == catalogue_.bundles().end()) return;
+  const catalogue::Version* target = catalogue_.target_of(name);
+  const bool is_aimed = target != nullptr && target->head.id() == known->second.newest.id();
+  if (const auto pursuit = pursuits_.find(name); pursuit != pursuits_.end())
+    pursuit->second = {.saved_bytes = pursuit->second.saved_bytes, .quiet_since = now};
+  if (!is_aimed) on_newest(now, known->second.newest);
+}
+
 void Targets::on_target_opened(Time now, const bundle::SignedHead& head, std::uint64_t saved_bytes) {
   const std::string& name = head->name;
   const bool choice_waits = pursuits_.contains(name) && !pursuits_.at(name).aim;
@@ -92,6 +102,7 @@ std::map<std::string, Targets::Supplies> Targets::gather_supplies(const std::str
       if (offer.head->patch) continue;
       if (name != nullptr ? offer.head->name != *name : !pursuits_.contains(offer.head->name)) continue;
       if (!catalogue_.choice().takes(offer.head)) continue;
+      if (offer.head.validity(*catalogue_.records()) == trust::Validity::retired) continue;
       Supply& supply = all[offer.head->name].try_emplace(offer.version, Supply{&offer.head}).first->second;
       supply.whole |= offer.whole() && parent.reliability.dependable();
     }
@@ -149,7 +160,8 @@ const bundle::SignedHead* Targets::to_mend(Time now, const bundle::SignedHead& w
     const catalogue::Version& version = catalogue_.versions().at(slot);
     if (version.whole && (installed == nullptr || version.head.supersedes(installed->head))) installed = &version;
   }
-  if (installed == nullptr || !wanted.supersedes(installed->head) || !bundle::may_precede(installed->head, wanted)) {
+  if (installed == nullptr || !installed->head.is_trusted() || !wanted.supersedes(installed->head) ||
+      !bundle::may_precede(installed->head, wanted)) {
     return nullptr;
   }
   const assemble::Assembly& assembly = assembler_.at(installed->slot);

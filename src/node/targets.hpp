@@ -18,6 +18,8 @@ class Targets {
 
   // Call each after the catalogue has been told.
   void on_newest(Time now, const bundle::SignedHead& head);
+  // The order of that name's heads has changed.
+  void start_over(Time now, const std::string& name);
   void on_target_opened(Time now, const bundle::SignedHead& head, std::uint64_t saved_bytes);
   void on_progress(const catalogue::Version& version, std::uint64_t saved_bytes);
   void on_modified(const bundle::SignedHead& head, bool stands);

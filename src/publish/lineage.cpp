@@ -118,9 +118,13 @@ Status Lineage::refresh() {
     std::ranges::copy(running->heads(request_.name), std::back_inserter(heads));
     for (const bundle::Repeat& repeat : running->exchange(request_.name, {})) repeats_.add(repeat);
   }
-  for (const bundle::SignedHead& head : heads) standing_.add(head);
+  highest_ = std::max(highest_, highest_lost());
+  for (const bundle::SignedHead& head : heads) {
+    standing_.add(head);
+    // A peer of an earlier release leaves a thief's version only for a higher number.
+    if (head->name == request_.name) highest_ = std::max(highest_, head->number);
+  }
   if (!standing().empty()) newest_ = standing().front();
-  highest_ = std::max(newest_ ? (*newest_)->number : 0, highest_lost());
   twin_.reset();
   if (newest_ && !(*newest_)->withdrawn) return {};
   const auto folded = [](unsigned char letter) { return std::tolower(letter); };
@@ -191,7 +195,7 @@ Result<bundle::Head> Lineage::as_next(bundle::Head head) const {
   head.salt = request_.salt;
   head.priority = request_.priority.value_or(0);
   if (newest_) {
-    head.floor = (*newest_)->floor;
+    if (request_.still_trusts(*newest_)) head.floor = (*newest_)->floor;
     head.ancestry = next_ancestry();
   }
   const bool hands_unknown = newest_ ? (*newest_)->may_omit_handovers() : head.number > 1;

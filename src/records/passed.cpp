@@ -1,5 +1,7 @@
 #include "records/passed.hpp"
 
+#include "records/stuck_list.hpp"
+#include "records/trust_files.hpp"
 #include "records/versions.hpp"
 
 namespace kestrel::records {
@@ -9,6 +11,14 @@ constexpr std::size_t kCopies = 2;
 
 std::string path_in(const std::string& state) { return disk::join(state, "passed"); }
 
+void drop_untrusted(disk::FileSystem& disk, const std::string& state, const crypto::PublicKey& publisher,
+                    std::vector<bundle::SignedHead>& heads) {
+  if (heads.empty()) return;
+  const trust::SharedRecords trust = read_trust(disk, state, trust::Records::none(publisher));
+  for (bundle::SignedHead& head : heads) head.weigh(*trust);
+  std::erase_if(heads, std::not_fn(&bundle::SignedHead::is_trusted));
+}
+
 }  // namespace
 
 Passed Passed::read(disk::FileSystem& disk, const std::string& state,
@@ -16,6 +26,7 @@ Passed Passed::read(disk::FileSystem& disk, const std::string& state,
   const Result<Bytes> body = Records(Records::Kind::passed).read_last(disk, path_in(state), Unreadable::skip);
   Passed passed = body ? parse(*body) : Passed{};
   if (publisher && std::exchange(passed.publisher, *publisher) != *publisher) passed.heads.clear();
+  drop_untrusted(disk, state, passed.publisher, passed.heads);
   return passed;
 }
 
@@ -51,12 +62,23 @@ Status Passed::save(disk::FileSystem& disk, const std::string& state) const {
   return disk::replace_file(disk, path_in(state), file, disk::Access::create_private);
 }
 
+std::vector<bundle::SignedHead> read_known_heads(disk::FileSystem& disk, const std::string& state,
+                                                 const crypto::PublicKey& publisher) {
+  // In this order, since a version leaves the list only once it has a ledger.
+  std::vector<bundle::SignedHead> heads;
+  if (const StuckList::Content stuck = StuckList::read(disk, state); stuck.publisher == publisher)
+    std::ranges::transform(stuck.entries, std::back_inserter(heads), &StuckList::Entry::head);
+  drop_untrusted(disk, state, publisher, heads);
+  std::ranges::copy(Passed::read(disk, state, publisher).heads, std::back_inserter(heads));
+  const Versions versions = read_versions(disk, state, publisher, IfDenied::leave_out).value_or(Versions{});
+  std::ranges::transform(versions.ledgers, std::back_inserter(heads), &Ledger::head);
+  return heads;
+}
+
 bundle::StandingHeads read_standing_heads(disk::FileSystem& disk, const std::string& state,
                                           const crypto::PublicKey& publisher) {
   bundle::StandingHeads standing;
-  for (const Ledger& ledger : read_versions(disk, state, publisher).value_or(Versions{}).ledgers)
-    standing.add(ledger.head);
-  for (const bundle::SignedHead& head : Passed::read(disk, state, publisher).heads) standing.add(head);
+  for (const bundle::SignedHead& head : read_known_heads(disk, state, publisher)) standing.add(head);
   return standing;
 }
 

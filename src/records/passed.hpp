@@ -13,7 +13,7 @@ struct Passed {
   std::vector<std::string> only;  // its patterns
   std::vector<bundle::SignedHead> heads;
 
-  // Empty if it is missing or damaged. With `publisher`, it has no heads that another has signed.
+  // Empty if it is missing or damaged. With `publisher`, it has no heads that another has signed. All are trusted.
   static Passed read(disk::FileSystem& disk, const std::string& state,
                      const std::optional<crypto::PublicKey>& publisher);
   // Empty if it is malformed.
@@ -23,7 +23,9 @@ struct Passed {
   Status save(disk::FileSystem& disk, const std::string& state) const;
 };
 
-// Of all that the state folder knows, with a ledger or without.
+// All that the state folder knows, with a ledger or without. They are weighed.
+std::vector<bundle::SignedHead> read_known_heads(disk::FileSystem& disk, const std::string& state,
+                                                 const crypto::PublicKey& publisher);
 bundle::StandingHeads read_standing_heads(disk::FileSystem& disk, const std::string& state,
                                           const crypto::PublicKey& publisher);
 

@@ -147,6 +147,7 @@ Result<Report> read_report(disk::FileSystem& disk, const std::string& state,
       publisher.value_or(versions.ledgers.empty() ? stuck.publisher : versions.ledgers.front().publisher);
   for (const PeerWord& word : words) add_word(versions, signer, word);
   const bundle::Choice choice(passed.machine, {}, passed.only);
+  weigh_all(disk, state, versions.ledgers);
   add_newly_taken(versions, passed, choice);
 
   Report report{group_by_name(std::move(versions.ledgers))};

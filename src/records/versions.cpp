@@ -4,6 +4,7 @@
 
 #include "bundle/target.hpp"
 #include "records/paths.hpp"
+#include "records/trust_files.hpp"
 
 namespace kestrel::records {
 namespace {
@@ -36,10 +37,20 @@ Result<Versions> read_ledgers(disk::FileSystem& disk, const std::string& state, 
     if (!ledger) versions.without_ledger.emplace(folder.name, ledger.error());
     if (ledger && (!publisher || ledger->publisher == *publisher)) versions.ledgers.push_back(std::move(*ledger));
   }
+  weigh_all(disk, state, versions.ledgers);
   return versions;
 }
 
 }  // namespace
+
+void weigh_all(disk::FileSystem& disk, const std::string& state, std::span<Ledger> ledgers) {
+  trust::SharedRecords trust;
+  for (Ledger& ledger : ledgers) {
+    if (!trust || trust->fleet() != ledger.publisher)
+      trust = read_trust(disk, state, trust::Records::none(ledger.publisher));
+    ledger.weigh(*trust);
+  }
+}
 
 Result<Versions> read_versions(disk::FileSystem& disk, const std::string& state,
                                const std::optional<crypto::PublicKey>& publisher, IfDenied if_denied) {

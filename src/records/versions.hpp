@@ -12,7 +12,10 @@ struct Versions {
 
 enum class IfDenied : std::uint8_t { fail, leave_out };  // of a ledger that this user may not read
 
-// A missing state folder is not_found. With `publisher`, leaves out what others have signed.
+// By the state folder's trust records.
+void weigh_all(disk::FileSystem& disk, const std::string& state, std::span<Ledger> ledgers);
+
+// Their heads are weighed. A missing state folder is not_found. With `publisher`, leaves out what others have signed.
 Result<Versions> read_versions(disk::FileSystem& disk, const std::string& state,
                                const std::optional<crypto::PublicKey>& publisher, IfDenied if_denied = IfDenied::fail);
 

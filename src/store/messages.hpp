@@ -35,6 +35,10 @@ struct Pass {
   std::string name;
   std::vector<bundle::SignedHead> heads;
 };
+// A key has been replaced, so weigh every head by these records. Until then the store goes by those on its disk.
+struct Trust {
+  trust::SharedRecords records;
+};
 // This version's files are at `path`, to be served in place as if published from there. Ignored if it is installed.
 struct ServeFrom {
   bundle::SignedHead head;
@@ -122,7 +126,7 @@ struct ReadPage {
 };
 
 using Request =
-    std::variant<Adopt, FallBack, Remember, Pass, ServeFrom, ReadAgain, HearPatch, ForgoPatches, Pin, PutPage,
+    std::variant<Adopt, FallBack, Remember, Pass, Trust, ServeFrom, ReadAgain, HearPatch, ForgoPatches, Pin, PutPage,
                  PutSegment, SavePackets, SavePagePackets, DiscardPackets, Recall, ReadSegment, ReadPage>;
 
 // ---- Notices ----

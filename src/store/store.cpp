@@ -5,6 +5,7 @@
 #include "base/overloaded.hpp"
 #include "base/spacing.hpp"
 #include "records/paths.hpp"
+#include "records/trust_files.hpp"
 #include "store/bundle_jobs.hpp"
 #include "store/claim.hpp"
 #include "store/sideline.hpp"
@@ -65,6 +66,9 @@ class Store::Parts {
           } else if constexpr (requires { kind.heads; }) {
             passes_.push(kind);
             lanes_.work.wake(look_job_);
+          } else if constexpr (requires { kind.records; }) {
+            trusts_.push(kind);
+            lanes_.work.wake(look_job_);
           } else if (BundleJobs* bundle = bundle_of(kind.version)) {
             bundle->submit(std::move(request));
           } else {
@@ -91,11 +95,13 @@ class Store::Parts {
   // Hands new versions to their bundles. One from the swarm must be judged against every version on the disk, even one
   // that was published a moment ago.
   Time look(Time now) {
+    take_trust();
     if (now < look_at_ && !lanes_.closing.load()) return look_at_;
     look_at_ = now + spacing_of_looks(bundles_.size());
     claim_.show_running();
     take_passes();
     std::ranges::move(heads_.take_all(), std::back_inserter(heard_));
+    take_trust();  // which may have come just before those heads
     const bool patient = now - kUnreadablePatience < unreadable_since_;
     const bool all_read = read_new_ledgers(patient ? records::Unreadable::fail : records::Unreadable::skip);
     unreadable_since_ = all_read ? kNever : std::min(unreadable_since_, now);
@@ -106,7 +112,8 @@ class Store::Parts {
         if (sideline_.must_adopt(head, bundles_.contains(head->name))) heard_.push_back({head, Adopt{head}});
       }
       for (Head& heard : std::exchange(heard_, {})) {
-        if (!concerns(heard.head)) continue;
+        heard.head.weigh(*trust_);
+        if (!concerns(heard.head) || !heard.head.is_trusted()) continue;
         hand_over(sideline_.sift(heard.head->name, {}, true));
         route(heard.head).submit(std::move(heard.request));
       }
@@ -114,6 +121,13 @@ class Store::Parts {
     if (lanes_.closing.load()) return kNever;
     return now +
            config_.publish_poll * (has_published_ ? 1 : kIdlePollFactor) * (1 + std::ssize(bundles_) / kBundlesPerPoll);
+  }
+
+  void take_trust() {
+    for (const Trust& news : trusts_.take_all()) {
+      trust_ = news.records;
+      for (auto& [name, bundle] : bundles_) bundle.submit(news);
+    }
   }
 
   void take_passes() {
@@ -129,7 +143,10 @@ class Store::Parts {
   // They are of one bundle.
   void hand_over(std::vector<Ledger> ledgers) {
     BundleJobs* bundle = nullptr;
-    for (const Ledger& ledger : ledgers) bundle = &route(ledger.head);
+    for (Ledger& ledger : ledgers) {
+      ledger.weigh(*trust_);
+      bundle = &route(ledger.head);
+    }
     if (bundle != nullptr) bundle->add(std::move(ledgers));
   }
 
@@ -218,10 +235,13 @@ class Store::Parts {
   Schedule::JobId look_job_;
   Inbox<Head> heads_;
   Inbox<Pass> passes_;
+  Inbox<Trust> trusts_;
   std::mutex mutex_;
   std::map<VersionId, BundleJobs*> routes_;
 
   // The look's own.
+  trust::SharedRecords trust_ =
+      records::read_trust(shared_.disk, config_.state, trust::Records::none(config_.publisher));
   std::map<std::string, BundleJobs> bundles_;
   std::map<std::string, std::vector<Ledger>> found_;  // these three wait while a ledger is unreadable
   std::vector<Head> heard_;

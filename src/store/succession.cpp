@@ -47,7 +47,7 @@ void Succession::add(std::vector<Ledger> found) {
 
 void Succession::tell_if_overtaken(const bundle::SignedHead& published) const {
   const Ledger& winner = newest();
-  if (winner.place == Place::published || !winner.origin.empty()) return;
+  if (!published.is_trusted() || winner.place == Place::published || !winner.origin.empty()) return;
   if (winner.head->ancestry.has(published.id())) return;  // whoever signed it knew this one, and meant to replace it
   context_.outputs.notify(Remark{fmt::format(
       "the fleet already has a version {} of {}, which wins over the version {} that was published here. To send "
@@ -61,6 +61,14 @@ void Succession::learn(const bundle::SignedHead& head) {
                                               Ledger::empty(context_.config.publisher, head)));
 }
 
+void Succession::weigh_again(const trust::Records& trust) {
+  bool changed = keeper_.ledger() != nullptr && in_keeping_->edit().weigh(trust);
+  std::vector<std::unique_ptr<SavedVersion>> others;
+  for (const VersionId& id : history_.ids()) changed |= others.emplace_back(history_.take(id))->edit().weigh(trust);
+  for (auto& version : others) history_.add(std::move(version));  // in their new order
+  if (changed) choose([&](const Ledger& ledger) { return &ledger == keeper_.ledger(); }, mended_);
+}
+
 void Succession::choose(const Test& obtainable, const std::optional<VersionId>& mending) {
   std::vector<bundle::Candidate> candidates;
   for (const Ledger* ledger : ledgers()) {
@@ -70,9 +78,23 @@ void Succession::choose(const Test& obtainable, const std::optional<VersionId>& 
   const VersionId chosen = bundle::choose_target(candidates).id();
   record_at_ = kLongAgo;
   history_.restart_pruning();
+  if (!newest().head.is_trusted() && !newest().whole()) {
+    release_target();
+    lender_.close_all_but({chosen});
+    return lender_.lend(*history_.find(chosen), newest());  // so that the Node can say why the bundle is missing
+  }
   if (is_target(chosen)) return;
   keep_room(history_.find(chosen)->ledger());
   mended_ = mending == chosen && history_.find(chosen)->ledger().in_out() ? mending : std::nullopt;
+  release_target();
+  lender_.hand_over(chosen);
+  unsaved_.erase(chosen);
+  in_keeping_ = history_.find(chosen);
+  keeper_.begin(history_.take(chosen));
+}
+
+void Succession::release_target() {
+  in_keeping_ = nullptr;
   const bool opened = keeper_.ready(), completed = keeper_.completed();
   if (Keeper::Released old = keeper_.release(); old.version) {
     if (old.proof) {
@@ -88,9 +110,6 @@ void Succession::choose(const Test& obtainable, const std::optional<VersionId>& 
     if (ledger.place == Place::published) tell_if_overtaken(old.version->head());
     history_.add(std::move(old.version));
   }
-  lender_.hand_over(chosen);
-  unsaved_.erase(chosen);
-  keeper_.begin(history_.take(chosen));
 }
 
 void Succession::keep_room(const Ledger& next) {
@@ -139,6 +158,8 @@ bool Succession::handle(const Request& request) {
   } else if (const auto* remember = std::get_if<Remember>(&request)) {
     learn(remember->head);
     choose([&](const Ledger& ledger) { return &ledger == target; }, mended_);
+  } else if (const auto* trust = std::get_if<Trust>(&request)) {
+    weigh_again(*trust->records);
   } else if (const auto* serve = std::get_if<ServeFrom>(&request)) {
     serve_from(*serve);
   } else if (const auto* pin = std::get_if<Pin>(&request)) {

@@ -19,7 +19,7 @@ class Succession {
   void add(std::vector<Ledger> found);
   // Where the target's files are, as far as is known.
   [[nodiscard]] std::string path() const { return keeper_.path(); }
-  // Null if there is no target.
+  // Null if there is no target, as when no version is trusted or whole.
   [[nodiscard]] const Ledger* target() const { return keeper_.ledger(); }
   [[nodiscard]] bool is_target(const VersionId& version) const;
   // Of a version other than the target.
@@ -41,12 +41,14 @@ class Succession {
   using Test = std::function<bool(const Ledger&)>;
 
   void learn(const bundle::SignedHead& head);
+  void weigh_again(const trust::Records& trust);
   void tell_if_overtaken(const bundle::SignedHead& published) const;
   void serve_from(const ServeFrom& request);
   [[nodiscard]] std::vector<const Ledger*> ledgers() const;
   [[nodiscard]] const Ledger& newest() const;
   // An installed version is open to be chosen again only by `mending`.
   void choose(const Test& obtainable, const std::optional<VersionId>& mending = std::nullopt);
+  void release_target();
   // Comes before the target changes. A download keeps its room over a restart, and over a pause for a repair.
   void keep_room(const Ledger& next);
   // Brings the records of the other versions into line with the target.
@@ -59,6 +61,7 @@ class Succession {
   const Context& context_;
   History history_;
   Keeper keeper_;
+  SavedVersion* in_keeping_ = nullptr;  // the keeper's
   Lender lender_;
   std::optional<VersionId> mended_;  // the target, if it was installed already when it was chosen
   std::optional<VersionId> paused_;  // the update that has made way for it, until another version is the target
