@@ -83,6 +83,7 @@ census::PeerStatus Holdings::describe(const std::vector<BundleStatus>& bundles, 
   }
   status.dropped =
       bundle::as_set(status.dropped, census::kDroppedBytesMax).value_or(std::vector<std::string>{census::kManyDropped});
+  status.leftovers.assign(leftovers_.begin(), leftovers_.end());
 
   if (!list_ || heads != heads_) {
     list_ = std::make_shared<const census::HeadList>(heads_ = std::move(heads));

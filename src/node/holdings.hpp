@@ -15,6 +15,9 @@ class Holdings {
       : has_hook_(has_hook), dropped_(std::move(dropped)) {}
 
   void set_hook(const bundle::SignedHead& head, census::Obstacle outcome) { hooks_[head->name] = {head.id(), outcome}; }
+  void set_leftovers(const std::string& name, bool any) {
+    any ? void(leftovers_.insert(name)) : void(leftovers_.erase(name));
+  }
   void set_publications(const std::vector<records::Publication>& publications);
 
   // `latest` is the head that a publication here may have lost to.
@@ -31,6 +34,7 @@ class Holdings {
 
   bool has_hook_;
   std::vector<std::string> dropped_;  // as in Config
+  std::set<std::string> leftovers_;
   std::map<std::string, Hook> hooks_;
   std::map<std::string, records::Publication> publications_;
   std::vector<census::ListedHead> heads_;  // as they were last given, to tell when the list is out of date

@@ -397,6 +397,7 @@ void Node::notify(Time now, const store::Notice& notice) {
   if (const auto* passed = std::get_if<store::Passed>(&notice)) {
     for (const bundle::SignedHead& head : passed->heads) parts_->gate_.require(now, head->basis);
   }
+  if (const auto* left = std::get_if<store::Leftovers>(&notice)) parts_->holdings_.set_leftovers(left->name, left->any);
   if (!parts_->swarm_.notify(now, notice) || !parts_->progress_.notify(now, notice)) return;
   parts_->census_.status_changed();
   parts_->timers_.set(Timer::standing, now);

@@ -48,6 +48,7 @@ bool Progress::notify(Time now, const store::Notice& notice) {
                           return (opened.target && doubt(opened.head)) || !has_many_under_way();
                         },
                         [](const store::Passed&) { return true; },
+                        [](const store::Leftovers&) { return true; },
                         [&](const store::Closed&) {
                           forget_closed();
                           return false;

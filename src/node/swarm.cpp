@@ -401,6 +401,7 @@ void Swarm::take(Time now, const store::Notice& notice) {
                  [&](const store::BlobRead& read) { uploader_.on_read(now, read); },
                  [&](const store::Stored& stored) { assembler_.on_stored(stored); },
                  [](const store::Remark&) {},
+                 [](const store::Leftovers&) {},
                  [&](const store::Hung& hung) { on_hung(hung); },
                  [&](const auto& about) {
                    if (const auto* version = catalogue_.find(about.version)) notify_version(now, *version, notice);

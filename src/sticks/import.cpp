@@ -194,7 +194,7 @@ class Importer {
 
   void hear(const store::Notice& notice) {
     std::visit(Overloaded{[&](const store::Remark& remark) { remark_ = remark.message; }, [](const store::Opened&) {},
-                          [](const store::Hung&) {}, [](const store::Passed&) {},
+                          [](const store::Hung&) {}, [](const store::Leftovers&) {}, [](const store::Passed&) {},
                           [&](const auto& about) {
                             if (about.version == parcel_.head().id()) take(about);
                           }},

@@ -273,13 +273,18 @@ struct Hung {
   std::optional<std::string> reason;
   bool serves = true;  // reads are still answered
 };
+// Whether files of a withdrawn version of this bundle are, or may be, still on this machine.
+struct Leftovers {
+  std::string name;
+  bool any = false;
+};
 // Something that the person at this machine should read, such as the name of a damaged file.
 struct Remark {
   std::string message;
 };
 
-using Notice =
-    std::variant<Opened, Passed, Lent, Closed, PagesWanted, Indexed, Planned, Deferred, Held, Lost, Modified, Stored,
-                 Recalled, BlobRead, Progress, Discarded, Completed, Unchanged, Watched, Blocked, Hung, Remark>;
+using Notice = std::variant<Opened, Passed, Lent, Closed, PagesWanted, Indexed, Planned, Deferred, Held, Lost, Modified,
+                            Stored, Recalled, BlobRead, Progress, Discarded, Completed, Unchanged, Watched, Blocked,
+                            Hung, Leftovers, Remark>;
 
 }  // namespace kestrel::store

@@ -150,6 +150,7 @@ class Peer : private Outputs {
   void hear(const Watched& /*notice*/) {}
   void hear(const Blocked& notice);
   void hear(const Passed& /*notice*/) {}
+  void hear(const Leftovers& /*notice*/) {}
   void hear(const Hung& /*notice*/) {}
   void hear(const Remark& notice) { remarks.push_back(notice.message); }
 
