@@ -53,7 +53,7 @@ CompletionHook::CompletionHook(std::string command, std::string state, hooks::Ho
 
 CompletionHook::~CompletionHook() {
   mailbox_.post([this] {
-    runner_->stop();
+    runner_->finish();
     closing_ = true;
   });
 }

@@ -199,7 +199,7 @@ Runner::Turn Runner::end_turn() {
 // ---- After it ----
 
 void Runner::save_ending(Job& job, bool by_a_stop) {
-  job.attempts.cut_short = by_a_stop || stopping_;
+  job.attempts.cut_short = by_a_stop || was_stopped_;
   if (const Status saved = records_.save_attempts(job.head->name, job.attempts); !saved)
     warn(job, saved.error().message);
 }

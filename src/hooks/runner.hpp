@@ -69,8 +69,10 @@ class Runner {
   // With 128 plus a signal's number if one ended it.
   void on_exit(Time now, int code);
   void on_checked(Time now, const Status& unchanged);
-  // Starts no more repeats.
-  void stop() { stopping_ = true; }
+  // Both start no more repeats. A stop comes from outside, so the command may have caused it. The peer's own finish
+  // cannot be its doing.
+  void stop() { stopping_ = was_stopped_ = true; }
+  void finish() { stopping_ = true; }
   // Call after each batch of inputs, and at the time that it last returned.
   Time poll(Time now);
 
@@ -126,7 +128,7 @@ class Runner {
   std::vector<Attempts> strays_;            // earlier peers' commands that have not ended
   Turn turn_;                               // empty between turns
   std::list<Success> successes_;
-  bool stopping_ = false, has_stopped_ = false;
+  bool stopping_ = false, was_stopped_ = false, has_stopped_ = false;
   Time stop_by_ = kNever;  // whatever the disks do
 };
 

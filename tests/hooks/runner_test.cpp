@@ -277,6 +277,16 @@ TEST_F(RunnerTest, NoNumberOfItsOwnFailuresOrOfLateRebootsMakesItGiveUp) {
   }
 }
 
+TEST_F(RunnerTest, NorDoFailuresWhileThePeerExitsOfItsOwnAccord) {
+  exit_with(1);
+  for (std::size_t start = 1; start <= 2 * std::size_t{Runner::kStopsMax}; ++start) {
+    restart();
+    machine.runner->finish();
+    EXPECT_TRUE(has_stopped_after(1min));
+    EXPECT_THAT(machine.runs, SizeIs(start));
+  }
+}
+
 TEST_F(RunnerTest, AStopWaitsForTheCommandAndForFirstTurnsButNotForRepeats) {
   machine.exit_code = [](const ScriptedMachine::Run& run) { return run.head->name == "forms" ? 1 : 0; };
   machine.run_time = 1min;
