@@ -60,6 +60,7 @@ class Catalogue {
   [[nodiscard]] const IdMap<wire::Slot, Version>& versions() const { return versions_; }
   [[nodiscard]] const std::map<std::string, Bundle>& bundles() const { return bundles_; }
   [[nodiscard]] const bundle::Choice& choice() const { return choice_; }
+  [[nodiscard]] bool takes(const bundle::SignedHead& head) const;
   // Whether or not this machine takes them.
   [[nodiscard]] const bundle::StandingHeads& standing() const { return standing_; }
   // Whether it has no version open, and may be about to.

@@ -27,6 +27,7 @@
 #include "sticks/sealed_seeds.hpp"
 #include "store/claim.hpp"
 #include "store/shared/originals.hpp"
+#include "store/sideline.hpp"
 
 namespace kestrel::cli {
 namespace {
@@ -115,7 +116,7 @@ class Run final : public Command, private host::Observer {
     config_.node.link.fleet_secret = fleet.secret;
     config_.store.machine = config_.node.name;
     config_.store.only = config_.node.only;
-    config_.node.dropped = find_dropped_bundles();
+    find_dropped_bundles();
     config_.node.papers = read_papers(fleet, config_.store.state);
     config_.node.papers.replacements = fleet.basis.replacements;
     config_.lan = !no_lan_;
@@ -201,19 +202,27 @@ class Run final : public Command, private host::Observer {
 
   [[nodiscard]] std::size_t count_stored_bundles() const {
     host::PosixFileSystem disk;
-    return records::read_standing_heads(disk, config_.store.state, config_.store.publisher).all().size();
+    return std::ranges::count_if(records::read_standing_heads(disk, config_.store.state, config_.store.publisher).all(),
+                                 &bundle::SignedHead::is_trusted);
   }
 
-  [[nodiscard]] std::vector<std::string> find_dropped_bundles() const {
-    if (config_.node.only.empty()) return {};
-    host::PosixFileSystem disk;
+  // The state folder may have been lost, so the output folder is asked too.
+  void find_dropped_bundles() {
+    if (config_.node.only.empty()) return;
+    store::Config& store = config_.store;
     const bundle::Choice choice({}, {}, config_.node.only);
-    const auto versions = records::read_versions(disk, config_.store.state, config_.store.publisher);
-    std::vector<std::string> names;
+    const auto list = [out = store.out] {
+      host::PosixFileSystem own;
+      return store::lowest_numbers_in(own, out);
+    };
+    if (const auto found = store.hung_out ? std::nullopt : host::within(store::kDiskPatience, list))
+      store.left_in_out = *found;
+    std::erase_if(store.left_in_out, [&](const auto& it) { return choice.asks_for(it.first); });
+    for (const auto& left : store.left_in_out) config_.node.dropped.push_back(left.first);
+    const auto versions = records::read_versions(disk_, store.state, store.publisher);
     for (const records::Ledger& ledger : versions.value_or(records::Versions{}).ledgers) {
-      if (!choice.asks_for(ledger.head->name)) names.push_back(ledger.head->name);
+      if (!choice.asks_for(ledger.head->name)) config_.node.dropped.push_back(ledger.head->name);
     }
-    return names;
   }
 
   void start_helpers() {

@@ -1,10 +1,11 @@
 #include "hooks/records.hpp"
 
-#include "bundle/target.hpp"
+#include "bundle/fate.hpp"
 #include "records/ledger.hpp"
 #include "records/passed.hpp"
 #include "records/paths.hpp"
 #include "records/records.hpp"
+#include "records/versions.hpp"
 
 namespace kestrel::hooks {
 namespace {
@@ -68,10 +69,12 @@ bool Records::owed(const bundle::SignedHead& head) const {
 }
 
 bool Records::is_barred(const bundle::SignedHead& head) const {
-  const auto own = records::read_ledger(disk_, state_, to_hex(head.id()));
-  return own && std::ranges::any_of(records::read_known_heads(disk_, state_, own->publisher), [&](const auto& it) {
-           return it.id() == head.id() ? !it.is_trusted() : it->name == head->name && bundle::withdraws(it, head);
-         });
+  auto own = records::read_ledger(disk_, state_, to_hex(head.id()));
+  if (!own) return false;
+  records::weigh_all(disk_, state_, std::span(&*own, 1));
+  const bundle::Fate fate =
+      bundle::Outlook{records::read_known_heads(disk_, state_, own->publisher), {}}.fate_of(own->head);
+  return fate == bundle::Fate::untrusted || fate == bundle::Fate::withdrawn;
 }
 
 std::map<std::string, Attempts> Records::all_attempts() const {

@@ -252,10 +252,20 @@ bool Swarm::hear(Time now, const bundle::SignedHead& head) {
   if (head.validity(*catalogue_.records()) == trust::Validity::retired) return false;
   const std::uint64_t before = catalogue_.newest_count();
   if (catalogue_.hear(head)) targets_.on_newest(now, head);
+  reconsider_trials(now, head->name);
   if (relay_) relay_->open(head);
   const bool stands = catalogue_.newest_count() != before;
   stirred_ |= stands;
   return stands;
+}
+
+// Whether this machine takes one also depends on the other heads, and on what it holds.
+void Swarm::reconsider_trials(Time now, const std::string& name) {
+  const std::span standing = catalogue_.standing().of(name);
+  if (standing.size() < 2) return;
+  for (const bundle::SignedHead& head : std::vector(standing.begin(), standing.end())) {
+    if (catalogue_.hear(head)) targets_.on_newest(now, head);
+  }
 }
 
 void Swarm::pass_on() {
@@ -322,6 +332,7 @@ void Swarm::open_version(Time now, const store::Opened& opened) {
     opened.target ? targets_.on_target_opened(now, head, opened.saved_bytes) : assembler_.stop_fetching(slot);
   if (opened.target && !catalogue_.bundles().at(head->name).wanted) assembler_.stop_fetching(slot);
   if (!head.is_trusted()) assembler_.stop_fetching(slot);
+  if (opened.whole) reconsider_trials(now, head->name);
   replan_ = true;
   for (const auto& neighbour : neighbours_) neighbour->report_soon();
 }

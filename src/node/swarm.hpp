@@ -121,6 +121,7 @@ class Swarm final : wire::Transport, site::Outputs, assemble::Outputs, serve::Ou
   void pass_on();
   void reject_head(const link::Remote& from, ByteView head);
   void tell_store_of_trust();
+  void reconsider_trials(Time now, const std::string& name);
   void open_version(Time now, const store::Opened& opened);
   void on_hung(const store::Hung& hung);
   // Tells the assembler whether that version may take data, and be served.

@@ -101,7 +101,7 @@ std::map<std::string, Targets::Supplies> Targets::gather_supplies(const std::str
     for (const fetch::Offer& offer : parent.offers.all()) {
       if (offer.head->patch) continue;
       if (name != nullptr ? offer.head->name != *name : !pursuits_.contains(offer.head->name)) continue;
-      if (!catalogue_.choice().takes(offer.head)) continue;
+      if (!catalogue_.takes(offer.head)) continue;
       if (offer.head.validity(*catalogue_.records()) == trust::Validity::retired) continue;
       Supply& supply = all[offer.head->name].try_emplace(offer.version, Supply{&offer.head}).first->second;
       supply.whole |= offer.whole() && parent.reliability.dependable();

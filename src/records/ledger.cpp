@@ -222,6 +222,14 @@ void Ledger::hold_all() {
   saved_bytes = decoded_bytes = head->total_bytes;
 }
 
+const bundle::SignedHead* newest_whole(std::span<const Ledger> ledgers, const std::string& name) {
+  const bundle::SignedHead* newest = nullptr;
+  for (const Ledger& it : ledgers) {
+    if (it.head->name == name && it.whole() && (newest == nullptr || it.head.supersedes(*newest))) newest = &it.head;
+  }
+  return newest;
+}
+
 Result<Ledger> read_saved_ledger(disk::FileSystem& disk, const std::string& state, const std::string& folder_name,
                                  Unreadable unreadable) {
   const auto id = version_named(folder_name);

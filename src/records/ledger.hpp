@@ -64,6 +64,9 @@ struct Ledger : VersionStatus {
   [[nodiscard]] Home home_named(const std::string& name) const;
 };
 
+// For bundle::Outlook::held.
+const bundle::SignedHead* newest_whole(std::span<const Ledger> ledgers, const std::string& name);
+
 // Reads the ledger in one of the folders under paths::versions.
 Result<Ledger> read_saved_ledger(disk::FileSystem& disk, const std::string& state, const std::string& folder_name,
                                  Unreadable unreadable = Unreadable::fail);

@@ -2,6 +2,7 @@
 
 #include <charconv>
 
+#include "bundle/fate.hpp"
 #include "bundle/names.hpp"
 #include "records/passed.hpp"
 #include "records/paths.hpp"
@@ -92,12 +93,16 @@ std::optional<DamagedRecord> damage_in(disk::FileSystem& disk, const std::string
   return record;
 }
 
-// The peer has been given other patterns or another name, and has yet to begin on these.
-void add_newly_taken(Versions& versions, const Passed& passed, const bundle::Choice& choice) {
+// The peer may have been given other patterns or another name. It has yet to begin on some, and has left others.
+void follow_choice(Versions& versions, const Passed& passed, const bundle::Choice& choice) {
   for (const bundle::SignedHead& head : passed.heads) {
+    const bundle::Outlook outlook{passed.heads, choice, newest_whole(versions.ledgers, head->name)};
     const auto is_later = [&](const Ledger& it) { return it.head->name == head->name && it.head.supersedes(head); };
-    if (choice.takes(head) && std::ranges::none_of(versions.ledgers, is_later))
+    if (outlook.fate_of(head) == bundle::Fate::for_others) {
+      std::erase_if(versions.ledgers, [&](const Ledger& it) { return it.head.id() == head.id() && !it.whole(); });
+    } else if (outlook.takes(head) && std::ranges::none_of(versions.ledgers, is_later)) {
       ledger_for(versions, passed.publisher, head, "");
+    }
   }
 }
 
@@ -112,7 +117,10 @@ void apply_choice(Report& report, const Passed& passed, const bundle::Choice& ch
 
   std::erase_if(report.damaged, [&](const DamagedRecord& it) { return !it.name.empty() && !choice.asks_for(it.name); });
   std::erase_if(report.bundles, [&](const BundleStatus& it) {
-    return !choice.asks_for(it.newest.head->name) && !it.newest.is_always_tended();
+    const bundle::SignedHead& head = it.newest.head;
+    const bool counts =
+        it.newest.is_always_tended() && (standing.contains(head) || (head->withdrawn && !it.newest.complete));
+    return !choice.asks_for(head->name) && !counts;
   });
   for (const std::string& name : standing.names()) {
     const auto own = std::ranges::equal_range(report.bundles, name, {}, [](auto& it) { return it.newest.head->name; });
@@ -146,9 +154,9 @@ Result<Report> read_report(disk::FileSystem& disk, const std::string& state,
   const crypto::PublicKey signer =
       publisher.value_or(versions.ledgers.empty() ? stuck.publisher : versions.ledgers.front().publisher);
   for (const PeerWord& word : words) add_word(versions, signer, word);
-  const bundle::Choice choice(passed.machine, {}, passed.only);
+  const bundle::Choice choice(passed.machine, read_own_id(disk, state).value_or(crypto::PublicKey{}), passed.only);
   weigh_all(disk, state, versions.ledgers);
-  add_newly_taken(versions, passed, choice);
+  follow_choice(versions, passed, choice);
 
   Report report{group_by_name(std::move(versions.ledgers))};
   const bool running = peer_is_running(disk, state);

@@ -2,8 +2,8 @@
 
 #include "base/overloaded.hpp"
 #include "base/time.hpp"
+#include "bundle/fate.hpp"
 #include "bundle/names.hpp"
-#include "bundle/target.hpp"
 #include "disk/files.hpp"
 #include "records/passed.hpp"
 #include "records/paths.hpp"
@@ -129,6 +129,7 @@ class Importer {
                          .only_name = parcel_.head()->name};
     config.open_files_max = request_.open_files_max;
     config.switch_lock = request_.switch_lock;
+    config.machine = request_.machine;
     std::ranges::copy(seeds_in_the_way(disk_, request_, parcel_), std::back_inserter(config.seed_from));
     if (footing_) footing_->offer(config);
     store_ = KESTREL_TRY(store::Store::open(disk_, config, inbox_));
@@ -351,12 +352,6 @@ Status import_newest_sound(disk::FileSystem& disk, const ImportRequest& request,
       outcome.outdated.push_back(outdated(parcel, {.name = name, .number = damaged->number}));
       continue;
     }
-    // A head is signed, so its floor holds even if the rest of its export is damaged.
-    const auto bar =
-        std::ranges::find_if(parcels, [&](Parcel& it) { return bundle::withdraws(it.head(), parcel.head()); });
-    if (bar != parcels.end() && (!newest || bar->head().supersedes(*newest))) newest = bar->head();
-    if (known && known->head.supersedes(parcel.head()) && !bundle::may_precede(parcel.head(), known->head))
-      newest = known->head;
     if (newest && newest->supersedes(parcel.head())) {
       outcome.outdated.push_back(outdated(parcel, **newest));
       continue;
@@ -375,24 +370,40 @@ Status import_newest_sound(disk::FileSystem& disk, const ImportRequest& request,
   return {};
 }
 
-void drop_those_for_others(disk::FileSystem& disk, const ImportRequest& request, std::vector<Parcel>& parcels,
-                           Outcome& outcome) {
+ImportRequest with_peers_choice(disk::FileSystem& disk, ImportRequest request) {
   const records::Passed passed = records::Passed::read(disk, request.state, request.fleet.publisher);
-  std::string machine = request.machine.empty() ? passed.machine : request.machine;
-  if (machine.empty()) machine = request.host_name;
-  const bundle::Choice choice(machine, records::read_own_id(disk, request.state).value_or(crypto::PublicKey{}),
-                              request.only.empty() ? passed.only : request.only);
+  if (request.machine.empty()) request.machine = passed.machine.empty() ? request.host_name : passed.machine;
+  if (request.only.empty()) request.only = passed.only;
+  return request;
+}
+
+// Goes by every head that the machine or the stick has, since the store hears only of those that it is to install.
+void drop_unwanted(disk::FileSystem& disk, const ImportRequest& request, std::vector<Parcel>& parcels,
+                   Outcome& outcome) {
+  const crypto::PublicKey& fleet = request.fleet.publisher;
+  const bundle::Choice choice(request.machine, records::read_own_id(disk, request.state).value_or(crypto::PublicKey{}),
+                              request.only);
+  const auto ledgers = records::read_versions(disk, request.state, fleet).value_or(records::Versions{}).ledgers;
+  std::vector<bundle::SignedHead> known = records::read_known_heads(disk, request.state, fleet);
+  std::ranges::transform(parcels, std::back_inserter(known), &Parcel::head);
   std::erase_if(parcels, [&](const Parcel& parcel) {
     const bundle::SignedHead& head = parcel.head();
-    if (choice.takes(head)) return false;
-    const Known known = find_known(disk, request, head->name).value_or(Known{});
-    if (known && (head->withdrawn || (choice.asks_for(head->name) && known->head.id() == head.id()))) return false;
-    outcome.outdated.push_back(
-        {Error::Kind::bad_input,
-         choice.asks_for(head->name)
-             ? fmt::format("{} is only for {}, and this machine is {}. If its peer has another name, give --name",
-                           shown(parcel.folder()), bundle::text_of(head->audience), shown(machine))
-             : fmt::format("{} is left out by --only", shown(parcel.folder()))});
+    const auto is_ended = [&](const records::Ledger& it) { return head->withdrawn && it.head->name == head->name; };
+    const bundle::Outlook outlook{known, choice, records::newest_whole(ledgers, head->name)};
+    const bundle::Fate fate = outlook.fate_of(head);
+    if (fate == bundle::Fate::withdrawn) {
+      outcome.outdated.push_back(outdated(parcel, **outlook.successor_of(head)));
+    } else if (fate == bundle::Fate::for_others) {
+      outcome.outdated.push_back(
+          {Error::Kind::bad_input,
+           fmt::format("{} is only for {}, and this machine is {}. If its peer has another name, give --name",
+                       shown(parcel.folder()), bundle::text_of(head->audience), shown(request.machine))});
+    } else if (fate == bundle::Fate::left_out && std::ranges::none_of(ledgers, is_ended)) {
+      outcome.outdated.push_back(
+          {Error::Kind::bad_input, fmt::format("{} is left out by --only", shown(parcel.folder()))});
+    } else {
+      return false;  // even an outdated one may serve as the start of an update
+    }
     return true;
   });
 }
@@ -416,16 +427,22 @@ Status take_trust_records(disk::FileSystem& disk, const ImportRequest& request, 
     KESTREL_TRY(records::save_trust(disk, request.state, *records::read_trust(disk, request.state, fleet.trust),
                                     records::TrustFile::heard));
   }
+  std::multimap<std::string, Error> untrusted;  // by name
   for (Parcel& parcel : std::exchange(parcels, {})) {
     const Status trusted = check_trusted(parcel.head(), fleet);
-    trusted ? parcels.push_back(std::move(parcel)) : outcome.failed.push_back(trusted.error());
+    trusted ? parcels.push_back(std::move(parcel)) : void(untrusted.emplace(parcel.head()->name, trusted.error()));
+  }
+  for (const auto& [name, error] : untrusted) {
+    const bool replaced = std::ranges::count(parcels, name, [](const Parcel& it) { return it.head()->name; }) > 0;
+    (replaced ? outcome.outdated : outcome.failed).push_back(error);
   }
   return {};
 }
 
 }  // namespace
 
-Result<Outcome> import_bundles(disk::FileSystem& disk, const ImportRequest& request) {
+Result<Outcome> import_bundles(disk::FileSystem& disk, const ImportRequest& given) {
+  const ImportRequest request = with_peers_choice(disk, given);
   Outcome outcome;
   std::vector<Parcel> parcels;
   std::map<std::string, Error> unlabelled;  // by folder
@@ -438,9 +455,10 @@ Result<Outcome> import_bundles(disk::FileSystem& disk, const ImportRequest& requ
     const std::string name = disk::name_of(folder);
     const auto later =
         std::ranges::find_if(parcels, [&](Parcel& it) { return names_earlier_parcel(name, *it.head()); });
-    if (error.kind == Error::Kind::damaged && later != parcels.end()) {
-      outcome.outdated.push_back({error.kind, fmt::format("{} is damaged or cut short, and {} replaces it",
-                                                          shown(folder), shown(later->folder()))});
+    if (later != parcels.end()) {
+      const char* fault = error.kind == Error::Kind::damaged ? "is damaged or cut short" : "cannot be opened";
+      outcome.outdated.push_back(
+          {error.kind, fmt::format("{} {}, and {} replaces it", shown(folder), fault, shown(later->folder()))});
     } else {
       outcome.failed.push_back(error);
     }
@@ -452,7 +470,7 @@ Result<Outcome> import_bundles(disk::FileSystem& disk, const ImportRequest& requ
   }
   KESTREL_TRY(take_trust_records(disk, request, parcels, outcome));
 
-  drop_those_for_others(disk, request, parcels, outcome);
+  drop_unwanted(disk, request, parcels, outcome);
   std::ranges::stable_sort(parcels, [](const Parcel& a, const Parcel& b) {
     if (a.head().id() == b.head().id()) return !a.update() && b.update();
     return a.head()->name != b.head()->name ? a.head()->name < b.head()->name : a.head().supersedes(b.head());

@@ -69,6 +69,6 @@ Result<Outcome> export_bundles(disk::FileSystem& disk, const ExportRequest& requ
 // Installs the newest sound version of each bundle in `from`, as a download would, so that a peer on this state folder
 // then serves it. Fails with `busy` if a peer is running there. A damaged export fails with `damaged`, and its sound
 // parts are kept.
-Result<Outcome> import_bundles(disk::FileSystem& disk, const ImportRequest& request);
+Result<Outcome> import_bundles(disk::FileSystem& disk, const ImportRequest& given);
 
 }  // namespace kestrel::sticks

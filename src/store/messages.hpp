@@ -141,6 +141,7 @@ struct Opened {
   bool relayed = false;           // it comes from a relay's memory. It is fetched though it is no target
 };
 // The heads that an earlier run has had kept with Pass. If there are any, this is the first notice.
+// It comes again for each unfinished trial on the disk that is no longer meant for this machine.
 struct Passed {
   std::vector<bundle::SignedHead> heads;
 };

@@ -1,13 +1,26 @@
 #include "store/sideline.hpp"
 
+#include "bundle/fate.hpp"
 #include "bundle/target.hpp"
 
 namespace kestrel::store {
 
-Sideline::Sideline(disk::FileSystem& disk, const Config& config)
+std::map<std::string, std::uint64_t> lowest_numbers_in(disk::FileSystem& disk, const std::string& out) {
+  std::map<std::string, std::uint64_t> numbers;
+  for (const disk::Entry& door :
+       disk.list(disk::join(out, paths::kVersionsFolder)).value_or(std::vector<disk::Entry>{})) {
+    const std::vector<Home> homes = records::list_homes(disk, out, door.name).value_or(std::vector<Home>{{}});
+    if (!homes.empty()) numbers[door.name] = std::ranges::min(homes, {}, &Home::number).number;
+    if (homes.empty() && disk.stat(disk::join(out, door.name))) numbers[door.name] = 0;  // a drive with no links
+  }
+  return numbers;
+}
+
+Sideline::Sideline(disk::FileSystem& disk, const Config& config, const crypto::PublicKey& id, Outputs& outputs)
     : disk_(disk),
       config_(config),
-      choice_(config.machine, {}, config.only),
+      outputs_(outputs),
+      choice_(config.machine, id, config.only),
       record_(config.only_name.empty() ? records::Passed::read(disk, config.state, config.publisher)
                                        : records::Passed{}),
       unsaved_(record_.only != config.only || (!record_.machine.empty() && record_.machine != config.machine)) {
@@ -26,18 +39,41 @@ void Sideline::take(const Pass& pass) {
 
 void Sideline::save() { unsaved_ = unsaved_ && !record_.save(disk_, config_.state); }
 
+// One that a whole version has overtaken can never be the target, and is left for the pruning.
+void Sideline::keep_back_trials_for_others(const std::string& name, std::vector<Ledger>& found) {
+  const bundle::Outlook outlook{record_.heads, choice_, records::newest_whole(found, name)};
+  for (const Ledger& it : found) {
+    const bool may_be_shown = it.whole() || it.switching || it.is_pending();
+    if (may_be_shown || outlook.takes(it.head) || (outlook.held != nullptr && outlook.held->supersedes(it.head)))
+      continue;
+    for_others_.emplace(it.head.id(), it);
+    outputs_.notify(Passed{{it.head}});
+  }
+  std::erase_if(found, [&](const Ledger& it) { return for_others_.contains(it.head.id()); });
+}
+
 std::vector<Ledger> Sideline::sift(const std::string& name, std::vector<Ledger> found, bool tended) {
-  if (choice_.asks_for(name)) return found;
-  std::vector<Ledger>& all = kept_back_[name];
+  if (choice_.asks_for(name)) {
+    if (!config_.machine.empty()) keep_back_trials_for_others(name, found);
+    return found;
+  }
+  for (const Ledger& ledger : found) here_.emplace(name, ledger.head);
+  std::vector<Ledger>& all = left_out_[name];
   std::ranges::move(found, std::back_inserter(all));
   return tended || std::ranges::any_of(all, &Ledger::is_always_tended) ? std::exchange(all, {}) : std::vector<Ledger>{};
 }
 
-bool Sideline::must_adopt(const bundle::SignedHead& head, bool tended) const {
-  const auto here = kept_back_.find(head->name);
-  if (here == kept_back_.end()) return false;
-  return (tended && head->withdrawn) ||
-         std::ranges::any_of(here->second, [&](const Ledger& it) { return bundle::withdraws(head, it.head); });
+std::vector<Ledger> Sideline::release(const bundle::SignedHead& head) {
+  std::vector<Ledger> ledgers = sift(head->name, {}, true);
+  if (auto own = for_others_.extract(head.id())) ledgers.push_back(std::move(own.mapped()));
+  return ledgers;
+}
+
+bool Sideline::must_adopt(const bundle::SignedHead& head) const {
+  const auto in_out = config_.left_in_out.find(head->name);
+  const auto [first, last] = here_.equal_range(head->name);
+  return (in_out != config_.left_in_out.end() && in_out->second < head->floor) ||
+         std::any_of(first, last, [&](const auto& it) { return bundle::withdraws(head, it.second); });
 }
 
 }  // namespace kestrel::store

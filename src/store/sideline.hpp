@@ -1,5 +1,5 @@
 // What this machine knows of and does not install: the heads that it only passes on, and the versions that it fetched
-// before --only left their bundles out. Those are left as they are, unless they are withdrawn.
+// before its name or its --only changed. Those are left as they are, unless they are withdrawn.
 #pragma once
 
 #include "records/passed.hpp"
@@ -7,29 +7,39 @@
 
 namespace kestrel::store {
 
+// For Config::left_in_out: of each bundle that has a home in that output folder.
+std::map<std::string, std::uint64_t> lowest_numbers_in(disk::FileSystem& disk, const std::string& out);
+
 class Sideline {
  public:
-  Sideline(disk::FileSystem& disk, const Config& config);
+  Sideline(disk::FileSystem& disk, const Config& config, const crypto::PublicKey& id, Outputs& outputs);
 
   [[nodiscard]] const std::vector<bundle::SignedHead>& heads() const { return record_.heads; }
-  [[nodiscard]] bool asks_for(const std::string& name) const { return choice_.asks_for(name); }
+  [[nodiscard]] const bundle::Choice& choice() const { return choice_; }
   void take(const Pass& pass);
   // Does nothing unless the record is out of date. After a failure, the next call tries again.
   void save();
 
-  // Keeps back the ledgers of a bundle that is left out. `tended` says that the store works on that one already.
-  // Returns those to work on, which may include some that it has kept back before.
+  // Takes new ledgers of one bundle, and returns those to work on, which may include some that it has kept back before.
+  // `tended` says that the store works on that bundle already.
   std::vector<Ledger> sift(const std::string& name, std::vector<Ledger> found, bool tended);
+  // Those to work on, now that the store has been given this head.
+  std::vector<Ledger> release(const bundle::SignedHead& head);
   // A head of a bundle that is left out, which must become the target all the same since it withdraws what is here.
-  [[nodiscard]] bool must_adopt(const bundle::SignedHead& head, bool tended) const;
+  [[nodiscard]] bool must_adopt(const bundle::SignedHead& head) const;
 
  private:
+  void keep_back_trials_for_others(const std::string& name, std::vector<Ledger>& found);
+
   disk::FileSystem& disk_;
   const Config& config_;
+  Outputs& outputs_;
   bundle::Choice choice_;
   records::Passed record_;
   bool unsaved_;
-  std::map<std::string, std::vector<Ledger>> kept_back_;
+  std::map<std::string, std::vector<Ledger>> left_out_;
+  std::map<VersionId, Ledger> for_others_;
+  std::multimap<std::string, bundle::SignedHead> here_;  // of the bundles that are left out, tended or not
 };
 
 }  // namespace kestrel::store

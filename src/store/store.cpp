@@ -37,11 +37,11 @@ class Store::Parts {
         room_(disk, config_),
         stuck_(disk, config_.state, config_.publisher),
         installed_(disk, config_.state),
-        sideline_(disk, config_),
+        sideline_(disk, config_, crypto::public_key(claim_.identity()), outputs),
         shared_{disk, config_, whole_sync_, originals_, room_, stuck_, installed_},
         look_job_(lanes_.work.add({[this](Time now) { return look(now); }})) {
     for (const bundle::SignedHead& head : stuck_.heads()) {
-      if (sideline_.asks_for(head->name) || head->withdrawn) heard_.push_back({head, Adopt{head}});
+      if (sideline_.choice().takes(head) || head->withdrawn) heard_.push_back({head, Adopt{head}});
     }
     lanes_.work.wake(look_job_);
     lanes_.work.wake(lanes_.work.add({[this](Time now) { return review_claim(now); }}));
@@ -109,12 +109,12 @@ class Store::Parts {
       for (auto& [name, ledgers] : std::exchange(found_, {}))
         hand_over(sideline_.sift(name, std::move(ledgers), bundles_.contains(name)));
       for (const bundle::SignedHead& head : std::exchange(passed_, {})) {
-        if (sideline_.must_adopt(head, bundles_.contains(head->name))) heard_.push_back({head, Adopt{head}});
+        if (sideline_.must_adopt(head)) heard_.push_back({head, Adopt{head}});
       }
       for (Head& heard : std::exchange(heard_, {})) {
         heard.head.weigh(*trust_);
         if (!concerns(heard.head) || !heard.head.is_trusted()) continue;
-        hand_over(sideline_.sift(heard.head->name, {}, true));
+        hand_over(sideline_.release(heard.head));
         route(heard.head).submit(std::move(heard.request));
       }
     }
@@ -144,7 +144,7 @@ class Store::Parts {
   void hand_over(std::vector<Ledger> ledgers) {
     BundleJobs* bundle = nullptr;
     for (Ledger& ledger : ledgers) {
-      ledger.weigh(*trust_);
+      ledger.weigh(*trust_);  // again, since it may have been kept back
       bundle = &route(ledger.head);
     }
     if (bundle != nullptr) bundle->add(std::move(ledgers));
@@ -192,6 +192,7 @@ class Store::Parts {
       originals_.add_publication(ledger.head, origin);
     }
     if (ledger.in_out() && ledger.path == paths::installed(config_.out, ledger.head)) installed_.note(ledger);
+    ledger.weigh(*trust_);
     if (concerns(ledger.head)) found_[ledger.head->name].push_back(std::move(ledger));
   }
 

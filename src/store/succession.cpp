@@ -219,6 +219,7 @@ void Succession::lend_others() {
   const bundle::SignedHead& last = newest().head;
   const std::vector<std::string>& seeds = context_.config.seed_from;
   std::set<VersionId> lent, kept;
+  const bool is_publisher = std::ranges::any_of(ledgers(), &Ledger::was_published_here);
   bool has_whole = keeper_.ledger()->in_out() || keeper_.completed();
   for (const auto& version : history_.versions()) {
     const Ledger& ledger = version->ledger();
@@ -228,7 +229,7 @@ void Succession::lend_others() {
     if (ledger.place == Place::seed && std::ranges::count(seeds, ledger.path) == 0) continue;
     // While the later versions are for a few machines, the others still need this one.
     const auto replaces_it = [&](const Ledger* other) { return bundle::replaces(other->head, ledger.head); };
-    if (pinned_.contains(id) || (ledger.was_published_here() && std::ranges::none_of(ledgers(), replaces_it)))
+    if (pinned_.contains(id) || (is_publisher && ledger.whole() && std::ranges::none_of(ledgers(), replaces_it)))
       kept.insert(id);
     const bool paused = ledger.waiting && ledger.saved_bytes > 0 && ledger.head.supersedes(keeper_.ledger()->head);
     if (id != last.id() && !latest_whole && !paused && !kept.contains(id)) continue;
