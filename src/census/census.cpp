@@ -122,6 +122,12 @@ void Census::on_calling_card(Time now, link::ConnectionId connection, ByteView m
     on_message(now, connection, message);
 }
 
+std::string Census::name_on_calling_card(ByteView message) {
+  const auto decoded = decode(Time{}, message);
+  const auto* handover = decoded ? std::get_if<Handover>(&*decoded) : nullptr;
+  return handover != nullptr ? Card::parse(*handover->entry.card).value_or(Card{}).status.name : "";
+}
+
 Time Census::poll(Time now) {
   if (sampler_ && now - sampled_at_ >= (status_changed_ ? spacing_ : kSampleEvery)) sample(now);
   if (watching_ && now >= watching_->until) fell(now, watching_->watch);

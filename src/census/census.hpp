@@ -64,6 +64,7 @@ class Census {
   // The message by which a machine that waits to be admitted gets into the view, and what another does with it.
   [[nodiscard]] Bytes calling_card(Time now) const;
   void on_calling_card(Time now, link::ConnectionId connection, ByteView message);
+  static std::string name_on_calling_card(ByteView message);
 
   // Whether it has lately had work for which it needs all of its neighbours awake.
   [[nodiscard]] bool is_busy(Time now) const;

@@ -136,7 +136,7 @@ class ShowFleet final : public Command {
     if (json_) {
       print_json(last, SIZE_MAX);
     } else if (csv_) {
-      std::ignore = host::write_to(host::Stream::out, console::to_csv(last));
+      if (last.has_all_rows()) std::ignore = host::write_to(host::Stream::out, console::to_csv(last));
       std::ignore = host::write_to(host::Stream::err, verdict_line(last) + '\n');
     } else {
       for (const std::string& line : fleet_table(last, all_ ? SIZE_MAX : kRowsMax)) screen.say(line);

@@ -100,6 +100,10 @@ Response Console::fleet(Time now, const Request& request) {
   if (view->settled && history_.is_due(now)) history_.add(now, verdict::assess(*view, {}).fleet);
   const verdict::Assessment assessment = verdict::assess(std::move(*view), goal);
   if (request.path == "/metrics/fleet") return metrics(fleet_metrics(assessment));
+  // Rows alone cannot say that there may be more.
+  if (request.path == "/fleet.csv" && !assessment.has_all_rows())
+    return {.status = 503,
+            .body = "The count is not whole yet, so this list could leave machines out. Try again shortly.\n"};
   // Without a byte order mark, Excel does not read it as UTF-8.
   if (request.path == "/fleet.csv")
     return {.type = "text/csv; charset=utf-8", .body = "\uFEFF" + to_csv(assessment, listing)};

@@ -83,6 +83,8 @@ Json describe(const Version& version, bool newest) {
           {"total_bytes", version.total_bytes},
           {"latest", version.latest},
           {"newest", newest},
+          {"in_use", version.stands},
+          {"trial", version.limited},
           {"to", version.audience},
           {"withdrawn", version.withdrawn},
           {"verified", version.verified},
@@ -140,6 +142,9 @@ std::string to_json(Time now, const Assessment& assessment, const Listing& listi
   json["peers"] = std::move(peers);
 
   if (history != nullptr) {
+    std::vector<census::Row> listed = assessment.awaited;
+    std::erase_if(listed, [&](const census::Row& row) { return !listing.matches_waiting(row); });
+    json["matching_waiting"] = describe(listed);
     Json& points = json["history"] = Json::array();
     for (const History::Point& point : history->points()) {
       points.push_back({(now - point.at) / 1s, share(point.progress), share(point.verified), share(point.stragglers)});

@@ -13,18 +13,22 @@ std::string searchable(std::string_view text) {
   return folded;
 }
 
-}  // namespace
-
-bool Listing::matches(const verdict::Peer& peer) const {
-  if (unfinished && peer.finished()) return false;
+bool is_found(const std::string& search, const census::Row& row, std::string_view state) {
   if (search.empty()) return true;
   const std::string sought = searchable(search);
   const auto has = [&](std::string_view text) { return searchable(text).find(sought) != std::string::npos; };
-  const census::PeerStatus& status = peer.row.status;
-  return has(status.name) || has(status.site) || has(name_of(peer.state)) ||
-         (!peer.answers() && has(name_of(verdict::State::silent))) ||
-         (status.limits.paused && has(name_of(verdict::State::paused))) ||
-         (search.size() >= kIdDigitsMin && to_hex(peer.row.id).starts_with(search));
+  return has(row.status.name) || has(row.status.site) || has(state) ||
+         (row.unheard_for > 0s && state != kWaitingState && has(name_of(verdict::State::silent))) ||
+         (row.status.limits.paused && has(name_of(verdict::State::paused))) ||
+         (search.size() >= kIdDigitsMin && to_hex(row.id).starts_with(search));
 }
+
+}  // namespace
+
+bool Listing::matches(const verdict::Peer& peer) const {
+  return !(unfinished && peer.finished()) && is_found(search, peer.row, name_of(peer.state));
+}
+
+bool Listing::matches_waiting(const census::Row& row) const { return is_found(search, row, kWaitingState); }
 
 }  // namespace kestrel::console

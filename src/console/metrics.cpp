@@ -49,6 +49,10 @@ class Exposition {
   std::string name_, text_;
 };
 
+bool is_removed(const node::BundleStatus& bundle) {
+  return bundle.head->withdrawn && bundle.phase == node::Phase::complete;
+}
+
 void put_bundles(Exposition& out, const std::vector<node::BundleStatus>& bundles) {
   using Bundle = node::BundleStatus;
   const auto name_label = [](const Bundle& bundle) { return label("bundle", bundle.head->name); };
@@ -56,8 +60,11 @@ void put_bundles(Exposition& out, const std::vector<node::BundleStatus>& bundles
     out.each(name, help, bundles, name_label, value_of);
   };
   put("bundle_version", "The newest version that this peer knows of.", [](const Bundle& b) { return b.head->number; });
-  put("bundle_complete", "1 if this peer holds a verified copy of that version.",
-      [](const Bundle& b) { return b.phase == node::Phase::complete ? 1 : 0; });
+  std::vector<Bundle> owed;
+  std::ranges::remove_copy_if(bundles, std::back_inserter(owed), is_removed);
+  out.each("bundle_complete",
+           "1 if this peer holds a verified copy of that version. None for a bundle that has been removed.", owed,
+           name_label, [](const Bundle& b) { return b.phase == node::Phase::complete ? 1 : 0; });
   put("bundle_size_bytes", "Its size.", [](const Bundle& b) { return b.head->total_bytes; });
   std::vector<Bundle> counted;
   std::ranges::copy_if(bundles, std::back_inserter(counted), &Bundle::counted);
@@ -74,7 +81,9 @@ void put_bundles(Exposition& out, const std::vector<node::BundleStatus>& bundles
   out.each(
       "bundle_state", "1, with what this peer is doing or waiting for as a label.", bundles,
       [](const Bundle& b) {
-        return label("bundle", b.head->name) + ',' + label("state", name_of(verdict::state_of(b.phase, b.obstacle)));
+        const State state =
+            std::min(verdict::state_of(b.phase, b.obstacle), is_removed(b) ? State::removed : State::verified);
+        return label("bundle", b.head->name) + ',' + label("state", name_of(state));
       },
       [](const Bundle&) { return 1; });
 }
@@ -122,7 +131,7 @@ std::string fleet_metrics(const verdict::Assessment& assessment) {
       [](const Version& v) {
         return fmt::format(R"({},version="{}",id="{:016x}")", label("bundle", v.bundle), v.number, v.id);
       },
-      &Version::verified);
+      [](const Version& v) { return v.withdrawn ? 0 : v.verified; });
 
   const auto put = [&](std::string_view name, std::string_view help, auto member) {
     out.each(

@@ -8,8 +8,6 @@ namespace kestrel::trust {
 namespace {
 
 constexpr std::size_t kLobbyMax = 1024;
-// Identities cost nothing, and their cards must not push those of members out of the fleet's memory.
-constexpr std::size_t kCardsMax = 256;
 constexpr Duration kCardEvery = 5s;
 constexpr Duration kTellGap = 250ms, kTellGapMax = link::kKeepaliveGap;
 constexpr unsigned kQuickTries = 6;  // after which a dormant connection is left alone
@@ -137,6 +135,7 @@ void Gate::on_closed(Time now, link::ConnectionId connection) {
   admitted_.erase(connection);
   callers_.erase(connection);
   telling_.erase(connection);
+  turned_away_.erase(connection);
   catch_up_.on_closed(now, connection);
   canvass_.on_closed(connection);
 }
@@ -163,10 +162,21 @@ void Gate::on_message(Time now, link::ConnectionId connection, ByteView message)
   }
 }
 
+// A card with a member's name is the only sign that this member has been wiped, so each name has a place of its own.
+bool Gate::has_room_for_card(link::ConnectionId connection, ByteView message) {
+  if (left_cards_.size() < kCallersMax) return true;
+  if (acquaintances_ == nullptr || !turned_away_.insert(connection).second) return false;
+  const std::string name = inside_.name_on_card(message);
+  const auto is_namesake = [&](const Acquaintance& it) {
+    return it.name == name && standing_of(it.id, it.ticket) == Standing::admitted;
+  };
+  return !name.empty() && std::ranges::any_of(acquaintances_->all(), is_namesake) && doubled_names_.insert(name).second;
+}
+
 void Gate::on_caller(Time now, link::ConnectionId connection, ByteView message) {
   const Key& id = endpoint_.remote(connection).id;
   if (standing_of(id, credentials_of(connection).ticket) != Standing::waiting) return;
-  if (left_cards_.size() < kCardsMax) left_cards_.insert(id);
+  if (!left_cards_.contains(id) && has_room_for_card(connection, message)) left_cards_.insert(id);
   if (left_cards_.contains(id)) inside_.on_caller(now, connection, message);
 }
 
@@ -229,6 +239,8 @@ void Gate::adopt(Time now, ByteView records) {
   changed_at_ = now;
   good_tickets_.clear();
   left_cards_.clear();
+  doubled_names_.clear();
+  turned_away_.clear();
   std::erase_if(required_, [&](const Basis& basis) { return records_->covers(basis); });
   choose_ticket();
   catch_up_.on_own_changed();

@@ -10,11 +10,17 @@
 
 namespace kestrel::trust {
 
+// Machines that wait, whose cards a peer takes whatever their names. Identities cost nothing, and their cards must not
+// push those of members out of the fleet's memory.
+constexpr std::size_t kCallersMax = 256;
+
 // The rest of the peer.
 class Inside : public link::Listener {
  public:
   // A message on Channel::census from a machine that waits.
   virtual void on_caller(Time /*now*/, link::ConnectionId /*connection*/, ByteView /*message*/) {}
+  // The machine's name in such a message, or nothing.
+  [[nodiscard]] virtual std::string name_on_card(ByteView /*message*/) const { return {}; }
   // What this peer sends as that message while it waits itself. It may be empty.
   virtual Bytes calling_card(Time /*now*/) { return {}; }
 };
@@ -94,6 +100,7 @@ class Gate final : link::Listener {
   void adopt(Time now, ByteView records);
   void review(Time now);
   void let_in(Time now, link::ConnectionId connection, ByteView greeting);
+  bool has_room_for_card(link::ConnectionId connection, ByteView message);
   void on_caller(Time now, link::ConnectionId connection, ByteView message);
   void on(Time now, link::ConnectionId from, Message message);
   void on_word(Time now, link::ConnectionId from, const Word& word);
@@ -121,6 +128,8 @@ class Gate final : link::Listener {
   std::map<link::ConnectionId, Caller> callers_;  // those that have sent a Word. The others' hellos stand
   std::map<link::ConnectionId, Telling> telling_;
   std::set<Key> left_cards_;
+  std::set<std::string> doubled_names_;  // of members, under which a card was taken past the limit
+  std::set<link::ConnectionId> turned_away_;
   mutable std::set<Key> good_tickets_;  // their holders, under these records
 };
 

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "bundle/letter_case.hpp"
+#include "trust/gate.hpp"
 #include "verdict/causes.hpp"
 #include "verdict/decision.hpp"
 #include "verdict/machines.hpp"
@@ -184,7 +185,7 @@ std::string_view name_of(Reason reason) {
 }
 
 Assessment assess(census::View view, const Goal& goal) {
-  Assessment all{.reached = view.reached, .refused = view.refused, .overdue = view.overdue};
+  Assessment all{.reached = view.reached, .refused = view.refused, .overdue = view.overdue, .full = view.full};
   all.waiting = std::move(view.waiting);
   all.revoked = std::move(view.revoked);
   all.peers.reserve(view.rows.size());
@@ -193,8 +194,8 @@ Assessment assess(census::View view, const Goal& goal) {
   // Any peer may tell which versions there are, though only some are judged, and some are forgotten.
   const std::vector<Version> heard_of = list_versions(all.peers, goal);
   const std::set<std::string> names = list_names(all.peers, goal);
-  std::erase_if(all.peers,
-                [&](const Peer& peer) { return peer.row.silent() && peer.row.unheard_for > goal.forget_after; });
+  const auto is_forgotten = [&](const census::Row& row) { return row.silent() && row.unheard_for > goal.forget_after; };
+  std::erase_if(all.peers, [&](const Peer& peer) { return is_forgotten(peer.row); });
   drop_namesakes(all.peers, all.waiting);
   drop_namesakes(all.peers, all.revoked);
   Goal with_forgotten = goal;
@@ -208,7 +209,7 @@ Assessment assess(census::View view, const Goal& goal) {
   all.versions = without_ended(list_versions(all.peers, with_forgotten));
   all.in_touch = has_fresh_word(view, heard_of, goal);
   Doubts doubts = find_doubts(all.peers, targets, goal);
-  doubts.list_full = view.full;
+  doubts.callers_unheard = all.waiting.size() - std::ranges::count_if(all.waiting, is_forgotten) >= trust::kCallersMax;
   explain(all.peers);
   if (!goal.site) doubts.strangers = find_strangers(heard_of, all);
   for (const Peer& peer : all.peers) {

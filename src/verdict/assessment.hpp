@@ -90,7 +90,7 @@ struct Assessment {
   std::size_t lacking = 0;      // answering, and not ready
   std::vector<Peer> unconcerned, relays;  // left out, with that excuse
   Off off;
-  bool reached = false, refused = false, overdue = false;  // as census::View has them
+  bool reached = false, refused = false, overdue = false, full = false;  // as census::View has them
   bool in_touch = false;   // a publisher or a first contact bears out that the latest versions are the newest
   bool withdrawn = false;  // every bundle is, and no machine has one left
   Tally fleet;
@@ -104,7 +104,9 @@ struct Assessment {
   std::vector<Site> sites;           // whichever will finish last comes first
   std::vector<Peer> peers;           // by state, and then likewise
   std::vector<census::Row> waiting, revoked;  // those of the goal's site
+  std::vector<census::Row> awaited;           // of those that wait, one for each name in the goal that no peer has
 
+  [[nodiscard]] bool has_all_rows() const { return verdict != Verdict::counting && !full; }
   [[nodiscard]] bool is_newest(const Version& version) const { return version.latest && in_touch; }
 };
 

@@ -57,8 +57,12 @@ class Decision {
       object(Reason::too_few,
              fmt::format("No machine is known to be at the site '{}'. Check its spelling.", *goal_.site));
     }
-    if (doubts.list_full) {
+    if (all_.full) {
       object(Reason::list_full, "The list is incomplete: the fleet has more peers than one count has room for.");
+    } else if (doubts.callers_unheard && all_.off.machines > 0) {
+      object(Reason::list_full,
+             "So many machines wait that some may not be listed, and a member that is off may be one of them, wiped. "
+             "Admit them, or switch the members on.");
     }
     if (doubts.publication_ignored) {
       object(Reason::publication_ignored,

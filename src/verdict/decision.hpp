@@ -8,7 +8,8 @@ namespace kestrel::verdict {
 // Signs that the count has missed something. A peer outside the goal may give them too.
 struct Doubts {
   bool all_withdrawn = false;  // so there is nothing to hold
-  bool publication_ignored = false, unknown_version = false, list_full = false;
+  bool publication_ignored = false, unknown_version = false;
+  bool callers_unheard = false;        // so many machines wait that a peer may have had no room for the card of another
   std::vector<std::string> strangers;  // in an audience
 };
 Doubts find_doubts(const std::vector<Peer>& peers, const Targets& targets, const Goal& goal);

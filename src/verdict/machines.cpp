@@ -54,6 +54,21 @@ Roster rows_of(const Goal& goal, const std::map<std::string, Keys>& by_name) {
   return rows;
 }
 
+void choose_shut_out(Assessment& all, const Goal& goal, const std::map<std::string, Keys>& by_name) {
+  std::set<std::string> missing, awaited;
+  for (const Machine& machine : all.missing) missing.insert(key_of(machine.name));
+  const auto is_elsewhere = [&](const census::Row& row) {
+    return goal.site && site_key(row.status.site) != site_key(*goal.site) && !missing.contains(key_of(row.status.name));
+  };
+  std::erase_if(all.waiting, is_elsewhere);
+  std::erase_if(all.revoked, is_elsewhere);
+  for (const census::Row& row : all.waiting) {
+    const std::string name = key_of(row.status.name);
+    if ((goal.roster.empty() ? !by_name.contains(name) : missing.contains(name)) && awaited.insert(name).second)
+      all.awaited.push_back(row);
+  }
+}
+
 }  // namespace
 
 void drop_namesakes(std::vector<Peer>& peers, const std::vector<census::Row>& shut_out) {
@@ -96,15 +111,7 @@ void choose_machines(Assessment& all, const Goal& goal) {
   }
   all.missing.insert(all.missing.end(), nowhere.begin(), nowhere.end());
   all.at_unknown_sites = nowhere.size();
-
-  if (!goal.site) return;
-  std::set<std::string> missing;
-  for (const Machine& machine : all.missing) missing.insert(key_of(machine.name));
-  for (std::vector<census::Row>* shut_out : {&all.waiting, &all.revoked}) {
-    std::erase_if(*shut_out, [&, site = site_key(*goal.site)](const census::Row& row) {
-      return site_key(row.status.site) != site && !missing.contains(key_of(row.status.name));
-    });
-  }
+  choose_shut_out(all, goal, by_name);
 }
 
 }  // namespace kestrel::verdict

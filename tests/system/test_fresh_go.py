@@ -97,7 +97,7 @@ def test_a_peer_that_resumes_gives_no_go_for_the_version_before_its_pause(fleet,
 def test_a_go_expires_while_the_operator_uses_the_page(fleet, office, tmp_path):
     join(fleet, office, "laptop")
     with Browser(tmp_path / "browser") as browser:
-        browser.open(office.wait_for("http")["url"] + "?expect=2")
+        browser.open(office.wait_for("http")["url"] + "?expect=2&site=")
         wait_until(lambda: browser.texts("#verdict") == ["GO"])
         with paused(office):
             browser.run("window.clicks = setInterval(() => document.querySelector('#sites button').click(), 3000)")

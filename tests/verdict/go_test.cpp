@@ -140,6 +140,15 @@ TEST(Go, NoneFromAListThatHadNoRoomForSomePeers) {
   EXPECT_THAT(assess(view, {.expected = 1}).reasons, ElementsAre(Reason::list_full));
 }
 
+TEST(Go, AMemberThatIsOffDoesNotCountWhileItsNewIdentityCouldHaveBeenTurnedAway) {
+  census::View view = settled({peer("on", {verified()}), peer("off", {verified()}, 1min)});
+  for (int i = 0; i < 255; ++i) view.waiting.push_back(peer(std::to_string(i), {}, 1h));
+  EXPECT_EQ(assess(view, {.expected = 2}).verdict, Verdict::go);
+  view.waiting.push_back(peer("last", {}, 1h));
+  EXPECT_THAT(assess(view, {.expected = 2}).reasons, ElementsAre(Reason::list_full));
+  EXPECT_EQ(assess(view, {.roster = {{"on"}}}).verdict, Verdict::go);
+}
+
 TEST(Go, NeedsAFreshWordOfASourceOrTheOperatorsWordForTheVersion) {
   census::View camp = settled({peer("a", {verified(), verified(5, "aid")})});
   camp.has_source = false;

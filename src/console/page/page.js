@@ -8,13 +8,14 @@ const NO_ANSWER = 'The peer that serves this page is not answering. What is show
 const PAGE_ROWS = 100;
 const SITES_MAX = 500;
 const WORDS = { no_source: 'no source in reach', no_bundle: 'no bundle yet', indexing: 'fetching the index' };
-const PARAMETERS = ['expect', 'site', 'live', 'bundle', 'version', 'forget', 'search', 'unfinished'];
+const GOAL = ['expect', 'site', 'live', 'bundle', 'version', 'forget'];
+const PARAMETERS = [...GOAL, 'search', 'unfinished'];
 const PRESS_MS_MAX = 10000;  // the end of a press may never be told, as when it opens a menu
 const CLICK_FOLLOWS_MS = 300;
 const TONES = {
   verified: 'good', removed: 'good', indexing: 'moving', receiving: 'moving', checking: 'moving', hook_running: 'moving',
   paused: 'warn', slow_link: 'warn', slow_disk: 'warn', old_version: 'warn', no_bundle: 'warn', unlisted: 'warn',
-  unmatched_pattern: 'warn',
+  unmatched_pattern: 'warn', waiting: 'warn',
 };
 
 // The goal and the filters live in the address, so that a bookmark keeps them.
@@ -27,6 +28,7 @@ let asked = 0;
 let expiresAt = Infinity;  // by the calendar, which also runs while this machine sleeps
 let expiry;
 let typing = false;  // in the expected number, whose first digits are a smaller number
+const expectedAt = new Map();  // by site, or null for the whole fleet. One's number means nothing for another
 
 const byId = (id) => document.getElementById(id);
 const toneOf = (state) => TONES[state] ?? 'bad';
@@ -88,8 +90,13 @@ const note = (text) => element('span', 'note', text);
 const cause = (text) => (text ? element('span', 'cause', text) : '');
 const cell = (...children) => element('td', '', ...children);
 const figure = (...children) => element('td', 'number', ...children);
-const row = (...cells) => element('tr', '', ...cells);
 const meter = (tone, share) => cell(element('div', 'meter', element('div', 'bar', slice(tone, share)), percent(share)));
+
+function row(key, ...cells) {
+  const made = element('tr', '', ...cells);
+  made.dataset.key = key;
+  return made;
+}
 
 function showVerdict(kind, word, summary) {
   byId('banner').className = kind;
@@ -112,10 +119,24 @@ function scope() {
 
 const hasSelection = (id) => !getSelection().isCollapsed && getSelection().containsNode(byId(id), true);
 
-// A list stands still under a selection or a press, which new rows would lose. The keyboard's focus stays on the
-// button that does the same, or else on the one in the same place.
+// Keeps the rows in their order, and each cell that has not changed, so that a selection lasts.
+function amend(list, children) {
+  const keyOf = (child) => child.dataset.key ?? child.textContent;
+  const fresh = new Map(children.map((child) => [keyOf(child), child]));
+  for (const old of [...list.children]) {
+    [...fresh.get(keyOf(old))?.cells ?? []].forEach((made, i) => {
+      if (!made.isEqualNode(old.cells[i])) old.cells[i].replaceWith(made);
+    });
+    if (!fresh.delete(keyOf(old))) old.remove();
+  }
+  list.append(...fresh.values());
+}
+
+// A list stands still under a press, which new rows would lose. The keyboard's focus stays on the button that does the
+// same, or else on the one in the same place.
 function fill(id, children) {
-  if (hasSelection(id) || Date.now() < pressedUntil) return;
+  if (Date.now() < pressedUntil) return;
+  if (hasSelection(id)) return amend(byId(id), children);
   const buttons = () => [...byId(id).querySelectorAll('button')];
   const focused = document.activeElement;
   const place = buttons().indexOf(focused);
@@ -175,27 +196,45 @@ function drawPlot(points) {
 }
 
 function versionRow(version) {
-  const age = version.newest ? 'newest' : version.latest ? 'latest heard of' : 'old';
+  const [age] = [
+    ['withdrawn', version.withdrawn], [version.in_use ? 'trial' : 'ended trial', version.trial], ['newest', version.newest],
+    ['latest heard of', version.latest], ['for the rest', version.in_use], ['old', true],
+  ].find(([, holds]) => holds);
   return row(
-    cell(named(version.name, '')),
-    cell(`${version.version} `, element('span', `tag ${version.newest ? 'good' : 'plain'}`, version.withdrawn ? 'withdrawn' : age)),
+    version.id, cell(named(version.name, '')),
+    cell(`${version.version} `, element('span', `tag ${version.newest ? 'good' : 'plain'}`, age)),
     figure(size(version.total_bytes)), figure(count(version.verified)), figure(count(version.fetching)));
 }
 
 function siteRow(site) {
   return row(
-    cell(button('', named(site.name, 'no label'), 'site', site.name), cause(site.cause)),
+    site.name, cell(button('', named(site.name, 'no label'), 'site', site.name), cause(site.cause)),
     meter(site.verified === site.known ? 'good' : 'moving', site.progress),
     figure(`${count(site.verified)} / ${count(site.known)}`),
     figure(site.stragglers > 0 ? element('span', 'toned bad', count(site.stragglers)) : '–'),
     figure(timeLeft(site)));
 }
 
+// The cells that are not given stay blank.
+function machineRow(machine, state, ...cells) {
+  const name = cell(named(machine.name, 'unnamed'));
+  name.dataset.id = machine.id.slice(0, 6);
+  name.title = machine.id;
+  const made = row(machine.id, name, state, cell(named(machine.site, '–')), ...cells);
+  const headings = document.querySelectorAll('#peers-card th');
+  while (made.cells.length < headings.length) made.append(element('td', headings[made.cells.length].className, '–'));
+  for (const each of [...made.cells].slice(2)) {  // for a narrow screen, which has no room for the headings
+    if (!each.querySelector('.meter')) each.dataset.label = headings[each.cellIndex].textContent.trim();
+    each.classList.toggle('blank', each.textContent === '–');
+  }
+  return made;
+}
+
+const stateCell = (state, ...more) => cell(element('span', `tag ${toneOf(state)}`, wordsFor(state)), ...more);
+const waitingRow = (machine) => machineRow(machine, stateCell('waiting', cause('give it the current fleet.toml, or run kestrel admit')));
+
 function peerRow(peer) {
-  const name = cell(named(peer.name, 'unnamed'));
-  name.dataset.id = peer.id.slice(0, 6);
-  name.title = peer.id;
-  const state = cell(element('span', `tag ${toneOf(peer.state)}`, wordsFor(peer.state)));
+  const state = stateCell(peer.state);
   if (peer.on_cast) state.append(note('on a cast'));
   if (peer.paused && peer.state !== 'paused') state.append(note('paused'));
   if (peer.silent_s === null && !peer.answering) state.append(note('not answering'));
@@ -208,31 +247,42 @@ function peerRow(peer) {
   const caps = [['up', peer.up_cap_bits_per_second], ['down', peer.down_cap_bits_per_second]]
     .filter(([, bits]) => bits !== null).map(([way, bits]) => `${way} ${rate(bits / 8)}`);
   const known = (value, words) => figure(value === null ? '–' : words(value));
-  const made = row(
-    name, state, cell(named(peer.site, '–')), cell(named(holds.join(', '), '–')), meter(toneOf(peer.state), peer.progress),
+  // Until a check has ended, the figure is only what the machine once had.
+  const progress = ['checking', 'modified'].includes(peer.state) ? cell(note('not known yet')) : meter(toneOf(peer.state), peer.progress);
+  return machineRow(
+    peer, state, cell(named(holds.join(', '), '–')), progress,
     figure(rate(peer.bytes_per_second)), known(peer.seconds_left, span),
     known(peer.loss, (share) => `${Math.round(share * 100)}%`), known(peer.round_trip_ms, (ms) => `${count(ms)} ms`),
     cell(named(caps.join(', '), '–')), cell(named(peer.gateway, '–')), cell(peer.release ?? '–'), known(peer.free_bytes, size));
-  const headings = document.querySelectorAll('#peers-card th');
-  for (const each of [...made.cells].slice(2)) {  // for a narrow screen, which has no room for the headings
-    if (!each.querySelector('.meter')) each.dataset.label = headings[each.cellIndex].textContent.trim();
-    each.classList.toggle('blank', each.textContent === '–');
-  }
-  return made;
 }
 
 function draw(fleet) {
   drawBanner(fleet);
   fill('versions', fleet.versions.slice(0, PAGE_ROWS).map(versionRow));
   fill('sites', fleet.sites.slice(0, SITES_MAX).map(siteRow));
-  fill('peers', fleet.peers.map(peerRow));
+  const waiting = fleet.matching_waiting;
+  const rows = [...(skip === 0 ? waiting.map(waitingRow) : []), ...fleet.peers.map(peerRow)];
+  fill('peers', rows);
   drawPlot(fleet.history);
-  const end = skip + fleet.peers.length;
-  byId('shown').textContent = end > skip ? `${count(skip + 1)} to ${count(end)} of ${count(fleet.matching)}` : 'None';
+  const [end, all] = [waiting.length + skip + fleet.peers.length, waiting.length + fleet.matching];
+  const shown = rows.length > 0 ? `${count(end - rows.length + 1)} to ${count(end)} of ${count(all)}` : 'None';
+  byId('shown').textContent = shown + (fleet.verdict === 'counting' ? ' so far. The fleet is still answering' : '');
   byId('previous').hidden = skip === 0;
-  byId('next').hidden = end >= fleet.matching;
-  const held = ['states', 'versions', 'sites', 'peers'].some(hasSelection);
-  byId('freshness').textContent = `Updated ${clock(0, true)}${held ? ', except where text is selected' : ''}`;
+  byId('next').hidden = end >= all;
+  byId('freshness').textContent = `Updated ${clock(0, true)}`;
+}
+
+// A browser would give each row several lines, and a spreadsheet would run a name such as =1+1.
+function copyRows(event) {
+  const cells = [...byId('peers').querySelectorAll('td')].filter((each) => getSelection().containsNode(each, true));
+  if (cells.length < 2 || !/[\t\n]/.test(getSelection().toString().trim())) return;
+  const textOf = (each) => {
+    const text = [...each.childNodes].map((part) => part.textContent).filter(Boolean).join(', ').replace(/\s/g, ' ');
+    return (each.querySelector('bdi') && !/^\p{L}/u.test(text) ? "'" : '') + text;
+  };
+  const lines = [...new Set(cells.map((each) => each.parentNode))].map((line) => `${[...line.cells].map(textOf).join('\t')}\n`);
+  event.clipboardData.setData('text/plain', lines.join(''));
+  event.preventDefault();
 }
 
 function showUnknown(trouble) {
@@ -265,6 +315,10 @@ async function refresh() {
     // Shown below: an old "go" must never stay up as if it were current.
   }
   if (turn !== asked) return;
+  if (fleet && skip > 0 && skip >= fleet.matching) {  // the list has shrunk
+    skip = Math.max(Math.ceil(fleet.matching / PAGE_ROWS) - 1, 0) * PAGE_ROWS;
+    return refresh();
+  }
   timer = setTimeout(refresh, REFRESH_MS);
   clearTimeout(expiry);
   expiresAt = Infinity;
@@ -278,8 +332,10 @@ async function refresh() {
 
 function followAddress() {
   const given = new URLSearchParams(location.search);
+  if (GOAL.some((name) => given.get(name) !== query?.get(name))) showVerdict('counting', 'COUNTING', 'Asking the fleet.');
   // Of a repeated one, the first counts.
   query = new URLSearchParams(PARAMETERS.filter((name) => given.has(name)).map((name) => [name, given.get(name)]));
+  expectedAt.set(query.get('site'), query.get('expect'));
   ignored = [...new Set(given.keys())].filter((name) => !PARAMETERS.includes(name));
   for (const name of ['expect', 'search']) {
     if (byId(name).value.trim() !== (query.get(name) ?? '')) byId(name).value = query.get(name) ?? '';
@@ -297,12 +353,14 @@ function followAddress() {
 // Each change is a step that Back undoes. A search that is typed is one step.
 function ask(name, value, typed = false) {
   if (query.get(name) === value) return followAddress();
-  if (value === null) query.delete(name);
-  else query.set(name, value);
-  history[typed && history.state?.typed ? 'replaceState' : 'pushState']({ typed }, '', `?${query}`);
+  const changes = { [name]: value };
+  if (name === 'site') changes.expect = expectedAt.get(value) ?? null;
+  const next = Object.entries({ ...Object.fromEntries(query), ...changes }).filter(([, each]) => each !== null);
+  history[typed && history.state?.typed ? 'replaceState' : 'pushState']({ typed }, '', `?${new URLSearchParams(next)}`);
   followAddress();
 }
 
+addEventListener('copy', copyRows);
 addEventListener('popstate', followAddress);
 addEventListener('pointerdown', () => { pressedUntil = Date.now() + PRESS_MS_MAX; });
 for (const kind of ['pointerup', 'pointercancel']) addEventListener(kind, () => { pressedUntil = Date.now() + CLICK_FOLLOWS_MS; });
