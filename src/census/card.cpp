@@ -32,7 +32,8 @@ enum class Tag : std::uint8_t {
   selective = 15,
   dropped = 20,
   leftovers = 21,
-  ignored = 22
+  ignored = 22,
+  forerunners = 23
 };
 
 // A pulse's unit: the low 7 bits of progress; its high 4 bits and the phase; the rate and "another unit follows".
@@ -132,6 +133,10 @@ Bytes write_tagged(const PeerStatus& status, std::size_t list_bytes_max) {
   if (!status.dropped.empty()) write_field(out, Tag::dropped, write_names(status.dropped, list_bytes_max));
   if (!status.leftovers.empty()) write_field(out, Tag::leftovers, write_names(status.leftovers, list_bytes_max));
   if (!status.ignored.empty()) write_field(out, Tag::ignored, write_ignored(status.ignored, list_bytes_max));
+  Bytes forerunners;
+  Writer list(forerunners);
+  write_forerunners(list, status.forerunners);
+  if (!forerunners.empty()) write_field(out, Tag::forerunners, forerunners);
   return fields;
 }
 
@@ -169,6 +174,9 @@ void read_tagged(PeerStatus& status, Tag tag, Reader& value) {
         std::string name = read_label(value);
         status.ignored.emplace(std::move(name), value.fixed<std::uint64_t>());
       }
+      break;
+    case Tag::forerunners:
+      status.forerunners = read_forerunners(value);
       break;
     case Tag::selective:
       status.selective = true;
@@ -259,6 +267,19 @@ bool signed_by_its_peer(ByteView card, const link::Cryptography& cryptography) {
   const auto parsed = Card::parse(card);
   return parsed && cryptography.verify(parsed->id, with_context(card.first(card.size() - kSignatureBytes)),
                                        Reader(card.last(kSignatureBytes)).array<kSignatureBytes>());
+}
+
+void write_forerunners(Writer& out, std::span<const Forerunner> forerunners) {
+  for (const Forerunner& each : forerunners) {
+    out.fixed(each.id);
+    out.fixed(each.starts);
+  }
+}
+
+std::vector<Forerunner> read_forerunners(Reader& in) {
+  std::vector<Forerunner> forerunners;
+  while (in.left() > 0) forerunners.push_back({in.fixed<std::uint64_t>(), in.fixed<std::uint32_t>()});
+  return forerunners;
 }
 
 void write_pulse(Writer& out, ByteView pulse) {

@@ -38,6 +38,10 @@ struct Card {
 [[nodiscard]] bool is_card_of(const link::PeerId& id, ByteView card);
 [[nodiscard]] bool signed_by_its_peer(ByteView card, const link::Cryptography& cryptography = {});
 
+void write_forerunners(Writer& out, std::span<const Forerunner> forerunners);
+// Up to the end of `in`.
+std::vector<Forerunner> read_forerunners(Reader& in);
+
 // Never an empty one.
 void write_pulse(Writer& out, ByteView pulse);
 Bytes read_pulse(Reader& in);

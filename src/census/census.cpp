@@ -163,6 +163,7 @@ void Census::sample(Time now) {
   if (status.publisher) touch_.become_anchor();
   witnesses_.set_own(status);
   status.source = is_source(now, status);
+  status.forerunners = forerunners_;
   const decltype(standing_) standing{status.digest.hash, std::ranges::count_if(status.holdings, &Holding::ready)};
   if (std::exchange(standing_, standing) != standing) news_at_ = now;
   std::vector<Challenge> challenges;
@@ -179,13 +180,15 @@ void Census::sample(Time now) {
   }
 }
 
-// A colleague's later version would come by way of the first contacts.
+// What another machine publishes comes by way of the first contacts.
 bool Census::is_source(Time now, const PeerStatus& status) const {
-  if (touch_.is_first_contact()) return true;
-  if (!status.publisher || !status.published_elsewhere.empty()) return false;
-  const auto answers = [&](link::ConnectionId it) { return neighbours_.remote(it).unanswered_since > now - kLull; };
-  return !status.has_colleagues || touch_.has_nobody_to_ask() ||
-         std::ranges::any_of(touch_.connected_contacts(), answers);
+  const bool published_all = status.publisher && status.published_elsewhere.empty();
+  if (published_all && !status.has_colleagues) return true;
+  if (!published_all && !touch_.is_first_contact()) return false;
+  if (!touch_.has_other_contacts() && !witnesses_.has_unresolved_contacts()) return true;
+  return std::ranges::any_of(touch_.connected_contacts(), [&](link::ConnectionId contact) {
+    return neighbours_.remote(contact).unanswered_since > now - kLull - neighbours_.remote(contact).rtt;
+  });
 }
 
 bool Census::pass(Time now, ByteView card) {
@@ -391,6 +394,7 @@ View Census::view(Time now) const {
   });
   for (Row& row : view.rows) {
     row.status.list = lists_.find(row.status.digest.hash);
+    row.is_newcomer = judge_ && row.status.ticket && judge_(row.id, std::nullopt) != trust::Standing::admitted;
     view.has_source |= row.status.source && row.answered && !row.silent();
   }
   return view;

@@ -55,6 +55,9 @@ class Census {
 
   // It is called with what the next run should begin from, whenever that has changed.
   void set_lineage_listener(std::function<void(const Lineage&)> listener) { lineage_changed_ = std::move(listener); }
+  // How a later identity in the same output folder would name this run.
+  [[nodiscard]] Forerunner as_forerunner() const { return {short_id(id_), signer_.lineage().starts}; }
+  void set_forerunners(std::vector<Forerunner> forerunners) { forerunners_ = std::move(forerunners); }
 
   // Sorts the view's rows. Without one, all are admitted.
   using Judge = std::function<trust::Standing(const link::PeerId&, const std::optional<trust::Ticket>&)>;
@@ -87,6 +90,8 @@ class Census {
   // unchecked.
   void request_head(Time now, const std::string& bundle);
   std::vector<Bytes> take_heads() { return std::exchange(heads_heard_, {}); }
+  // It may be null. It never changes, so another thread may read it.
+  [[nodiscard]] decltype(PeerStatus::signed_heads) own_heads() const { return own_heads_; }
   // The view's rows with their signatures, to outlast a restart.
   [[nodiscard]] Bytes save(Time now) const;
   // Adds the rows of what save() gave, `elapsed` ago. Damaged rows are left out.
@@ -132,6 +137,7 @@ class Census {
   };
   std::deque<Felled> felled_;
   Entry own_;
+  std::vector<Forerunner> forerunners_;
   decltype(PeerStatus::signed_heads) own_heads_;
   std::vector<Bytes> heads_heard_;
   Lists lists_{neighbours_};

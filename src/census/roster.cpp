@@ -165,14 +165,19 @@ std::vector<Row> Roster::rows(Time now) const {
     apply_pulse(runs.front()->pulse, status);
     for (const Run* other : std::span(runs).subspan(1)) keep_worst(status, status_on(other->card));
     std::uint32_t news_number = std::max(known.answer_number, known.present_number);
-    for (const Run* run : runs) news_number = std::max(news_number, run->news_number);
+    std::uint32_t starts = 0;
+    for (const Run* run : runs) {
+      news_number = std::max(news_number, run->news_number);
+      starts = std::max(starts, run->stamp.lineage.starts);
+    }
     rows.push_back({.id = id,
                     .status = std::move(status),
                     .unheard_for = unheard_for(now, known),
                     .last_bytes_per_second = known.last_rate,
                     .answered = known.answer_number >= watch_began_with_,
                     .answer_number = known.answer_number,
-                    .news_number = news_number});
+                    .news_number = news_number,
+                    .starts = starts});
   }
   return rows;
 }

@@ -76,6 +76,15 @@ struct Limits {
 constexpr std::size_t kDroppedBytesMax = 128;
 constexpr const char* kManyDropped = "*";  // in place of names that would take more, in any list of bundles on a card
 
+// Another identity that has had a peer's output folder. Unless it has started again since, it was the same machine.
+struct Forerunner {
+  std::uint64_t id = 0;  // as short_id gives it
+  std::uint32_t starts = 0;
+
+  bool operator==(const Forerunner&) const = default;
+};
+constexpr std::size_t kForerunnersMax = 3;
+
 struct PeerStatus {
   std::string name, site;
   std::vector<Holding> holdings;  // the newest of each name. Earlier versions that are still installed may follow
@@ -96,6 +105,7 @@ struct PeerStatus {
   // Bundles of which it knows that the fleet ignored a publication. Each has the short id of the newest version for all
   // that it has heard of, or 0.
   std::map<std::string, std::uint64_t> ignored;
+  std::vector<Forerunner> forerunners;
   // Not on the card.
   std::optional<Readings> readings;           // in the pulse
   SharedList list;                            // the one that has this digest, where it is known
@@ -138,6 +148,8 @@ struct Row {
   bool answered = false;             // this watch, though it may have gone off since
   std::uint64_t answer_number = 0;   // higher for a key that answered this watcher later. 0 if it never did
   std::uint64_t news_number = 0;     // the same, or when its latest card first got here if that was later
+  std::uint32_t starts = 0;          // the most that its cards show
+  bool is_newcomer = false;          // it has enrolled since the last revocation
 
   [[nodiscard]] bool silent() const { return unheard_for >= kSilentAfter; }
 };
@@ -150,7 +162,8 @@ struct View {
   bool overdue = false;     // it has not settled within its time limit. It still may
   bool full = false;        // cards were dropped for want of room
   bool has_source = false;  // a publisher or a first contact has just answered, so no newer version is out of sight
-  std::vector<Row> waiting, revoked;  // these are not among the rows, and nothing that they say counts
+  std::vector<Row> waiting, revoked;              // these are not among the rows, and nothing that they say counts
+  std::map<std::uint64_t, std::uint64_t> floors;  // of the heads that the watcher has, by short id. No card gives them
 };
 
 }  // namespace kestrel::census

@@ -44,6 +44,8 @@ void Touch::on(Time now, link::ConnectionId from, const Bearing& bearing) {
     set_hops(known, bearing.hops);
   }
   named_ |= bearing.as_contact.has_value();
+  if (bearing.as_contact && std::ranges::count(contacts_, *bearing.as_contact) > 0)
+    own_contacts_.insert(*bearing.as_contact);
   // A machine may know its own name by another address than others do.
   const auto is_this_peer = [&](const link::Address& it) { return it == bearing.as_contact || neighbours_.is_own(it); };
   if (bearing.as_contact && (!has_contacts_ || std::ranges::any_of(contacts_, is_this_peer))) {
@@ -122,6 +124,11 @@ std::vector<link::ConnectionId> Touch::connected_contacts() const {
 bool Touch::is_first_contact() const {
   return last_contact_ ||
          std::ranges::any_of(contacts_, [&](const link::Address& it) { return neighbours_.is_own(it); });
+}
+
+bool Touch::has_other_contacts() const {
+  return std::ranges::any_of(
+      contacts_, [&](const link::Address& it) { return !own_contacts_.contains(it) && !neighbours_.is_own(it); });
 }
 
 std::uint32_t Touch::hops() const {

@@ -7,6 +7,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <utility>
 
 #include "census/neighbours.hpp"
@@ -40,6 +41,8 @@ class Touch {
   // It is a first contact of some peer, and has nobody further to ask.
   [[nodiscard]] bool is_last_contact() const { return last_contact_; }
   [[nodiscard]] const std::vector<link::Address>& contacts() const { return contacts_; }
+  // Whether some of them are not known to be this peer.
+  [[nodiscard]] bool has_other_contacts() const;
   // Its address as a first contact. The connection may go to another, such as the one on its LAN.
   [[nodiscard]] std::optional<link::Address> as_contact(link::ConnectionId connection) const;
   [[nodiscard]] bool is_contact(link::ConnectionId connection) const { return as_contact(connection).has_value(); }
@@ -66,6 +69,7 @@ class Touch {
 
   Neighbours& neighbours_;
   std::vector<link::Address> contacts_;
+  std::set<link::Address> own_contacts_;             // those by which another peer has reached this one
   std::map<link::Address, link::PeerId> answerers_;  // of the latest dial to each of them
   std::map<link::ConnectionId, Known> known_;
   std::array<std::uint32_t, Bearing::kCutOff> at_hops_{};  // how many neighbours are so far from an anchor

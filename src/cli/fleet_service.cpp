@@ -2,12 +2,15 @@
 
 #include <future>
 
+#include "cli/forerunners.hpp"
 #include "cli/values.hpp"
 #include "console/roster_file.hpp"
 #include "disk/files.hpp"
 #include "host/address_files.hpp"
 #include "host/clock.hpp"
+#include "host/patience.hpp"
 #include "records/state_folder.hpp"
+#include "store/shared/originals.hpp"
 
 namespace kestrel::cli {
 namespace {
@@ -58,8 +61,19 @@ std::string roster_path(const std::string& folder, const Fleet& fleet) {
   return disk::join(folder, "roster-" + fleet.fingerprint());
 }
 
-FleetService::FleetService(host::Daemon& daemon, const std::string& state, const Fleet& fleet, Screen& screen)
-    : daemon_(daemon), screen_(screen), roster_path_(roster_path(state, fleet)), kept_(daemon, state, fleet) {}
+FleetService::FleetService(host::Daemon& daemon, const store::Config& folders, const Fleet& fleet, Screen& screen)
+    : daemon_(daemon),
+      screen_(screen),
+      roster_path_(roster_path(folders.state, fleet)),
+      kept_(daemon, folders.state, fleet),
+      fleet_(fleet.publisher) {
+  if (folders.hung_out) return;
+  census::Census& census = daemon.idle_node().census();
+  const auto forerunners = host::within(store::kDiskPatience, [out = folders.out, own = census.as_forerunner()] {
+    return succeed_forerunners(out, own);
+  });
+  if (forerunners) census.set_forerunners(*forerunners);
+}
 
 FleetService::~FleetService() {
   stopping_ = true;
@@ -103,13 +117,14 @@ std::optional<node::NodeStatus> FleetService::status() {
 std::optional<census::View> FleetService::view(bool live) {
   struct News {
     Look look;
+    decltype(heads_) heads;
     std::optional<census::View> view;
     std::optional<Bytes> roster;
   };
   auto news = ask<News>([live, viewed = viewed_, saved = saved_](node::Node& node, Time now) {
     census::Census& census = node.census();
     census.watch(now, live);
-    News found{{census.refresh(now), now}};
+    News found{{census.refresh(now), now}, census.own_heads()};
     const auto outdates = [&](const Look& last, Duration lifetime) {
       return found.look.edition != last.edition || now - last.at >= lifetime;
     };
@@ -124,7 +139,15 @@ std::optional<census::View> FleetService::view(bool live) {
   }
   if (news->view) {
     viewed_ = news->look;
+    news->view->floors = std::move(view_.floors);
     view_ = std::move(*news->view);
+  }
+  if (std::exchange(heads_, news->heads) != news->heads) {
+    view_.floors.clear();
+    for (const auto& [name, bytes] : *heads_) {
+      if (const auto head = bundle::SignedHead::parse_any_signer(bytes, fleet_))
+        view_.floors[census::short_id(head->id())] = (*head)->floor;
+    }
   }
   return view_;
 }

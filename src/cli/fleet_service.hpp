@@ -24,7 +24,7 @@ std::string roster_path(const std::string& folder, const Fleet& fleet);
 // Make it before Daemon::run, and destroy it after that and before the Daemon.
 class FleetService final : private console::Source {
  public:
-  FleetService(host::Daemon& daemon, const std::string& state, const Fleet& fleet, Screen& screen);
+  FleetService(host::Daemon& daemon, const store::Config& folders, const Fleet& fleet, Screen& screen);
   ~FleetService() override;
 
   Status serve(const host::HostPort& place);
@@ -41,6 +41,8 @@ class FleetService final : private console::Source {
   Screen& screen_;
   std::string roster_path_;
   KeptCards kept_;
+  crypto::PublicKey fleet_;
+  decltype(census::PeerStatus::signed_heads) heads_;  // whose floors the view has
   struct Look {
     std::uint64_t edition = 0;  // of the cards
     Time at = kLongAgo;

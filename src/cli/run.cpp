@@ -147,7 +147,7 @@ class Run final : public Command, private host::Observer {
 
     report_->on_listening(host::now(), daemon_->address(), fleet.fingerprint());
     trust_.emplace(*daemon_, config_.store.state, fleet, *screen_);
-    page_.emplace(*daemon_, config_.store.state, fleet, *screen_);
+    page_.emplace(*daemon_, config_.store, fleet, *screen_);
     if (http_) KESTREL_TRY(page_->serve(*http_));
     host::notify_service_manager("READY=1");
     const host::SignalWatch watch(

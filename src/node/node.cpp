@@ -140,6 +140,9 @@ class Node::Parts final : trust::Inside, membership::Surroundings, Swarm::Surrou
   }
 
   Bytes calling_card(Time now) override { return census_.calling_card(now); }
+  [[nodiscard]] std::string name_on_card(ByteView message) const override {
+    return census::Census::name_on_calling_card(message);
+  }
 
   [[nodiscard]] bool has_same_records(link::ConnectionId connection) const override { return gate_.agrees(connection); }
 

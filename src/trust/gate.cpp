@@ -42,7 +42,7 @@ void Gate::choose_ticket() {
 }
 
 Standing Gate::standing_of(const Key& machine, const std::optional<Ticket>& ticket) const {
-  if (good_tickets_.contains(machine)) return Standing::admitted;
+  if (ticket && good_tickets_.contains(machine)) return Standing::admitted;
   const Standing standing = records_->standing(machine, ticket);
   if (ticket && standing == Standing::admitted && good_tickets_.size() < kAcquaintancesMax)
     good_tickets_.insert(machine);

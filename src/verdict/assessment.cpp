@@ -196,11 +196,11 @@ Assessment assess(census::View view, const Goal& goal) {
   const std::set<std::string> names = list_names(all.peers, goal);
   const auto is_forgotten = [&](const census::Row& row) { return row.silent() && row.unheard_for > goal.forget_after; };
   std::erase_if(all.peers, [&](const Peer& peer) { return is_forgotten(peer.row); });
-  drop_namesakes(all.peers, all.waiting);
-  drop_namesakes(all.peers, all.revoked);
+  drop_wiped(all);
   Goal with_forgotten = goal;
   std::ranges::copy_if(heard_of, std::back_inserter(with_forgotten.known), &Version::stands);
-  const Targets targets(heard_of, names, all.peers, goal);
+  const Targets targets(heard_of, names, std::move(view.floors), all.peers, goal);
+  all.heads_needed = targets.heads_needed(all.peers);
   const bool all_withdrawn = !heard_of.empty() && std::ranges::none_of(heard_of, [](const Version& version) {
     return version.stands && !version.withdrawn;
   });

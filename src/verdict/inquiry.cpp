@@ -35,13 +35,17 @@ Assessment Inquiry::look(Time now, census::Census& census) {
     const auto head = bundle::SignedHead::parse_any_signer(bytes, trust_->fleet());
     if (head && head->validity(*trust_) == trust::Validity::valid) hear(*head);
   }
-  Assessment fleet = assess(census.view(now), goal_);
+  census::View view = census.view(now);
+  for (const auto& [id, head] : goal_.heads) view.floors[id] = head->floor;
+  Assessment fleet = assess(std::move(view), goal_);
   if (now - requested_at_ < kRequestEvery) return fleet;
   // Only its head tells whether another version has replaced one that was published here.
   for (const Version& version : fleet.versions) {
-    if (!has_overtaken_own(version) || goal_.heads.contains(version.id)) continue;
+    if (has_overtaken_own(version) && !goal_.heads.contains(version.id)) fleet.heads_needed.insert(version.bundle);
+  }
+  for (const std::string& bundle : fleet.heads_needed) {
     requested_at_ = now;
-    census.request_head(now, version.bundle);
+    census.request_head(now, bundle);
   }
   return fleet;
 }

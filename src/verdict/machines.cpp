@@ -71,14 +71,33 @@ void choose_shut_out(Assessment& all, const Goal& goal, const std::map<std::stri
 
 }  // namespace
 
-void drop_namesakes(std::vector<Peer>& peers, const std::vector<census::Row>& shut_out) {
-  if (shut_out.empty()) return;
-  std::multimap<std::string, const census::Row*> by_name;
-  for (const census::Row& row : shut_out) by_name.emplace(key_of(row.status.name), &row);
-  std::erase_if(peers, [&](const Peer& peer) {
-    const auto [first, last] = by_name.equal_range(key_of(peer.row.status.name));
-    return peer.row.status.all_ready() &&
-           !std::all_of(first, last, [&](const auto& other) { return has_answered_since(peer.row, *other.second); });
+void drop_wiped(Assessment& all) {
+  std::map<std::uint64_t, std::uint32_t> last_starts;  // by short id
+  const auto note_forerunners = [&](const census::Row& row) {
+    for (const auto& [id, starts] : row.status.forerunners) last_starts[id] = std::max(last_starts[id], starts);
+  };
+  const auto latest_by_name = [&](const std::vector<census::Row>& rows) {
+    std::map<std::string, const census::Row*> latest;
+    for (const census::Row& row : rows) {
+      note_forerunners(row);
+      const census::Row*& known = latest[key_of(row.status.name)];
+      if (known == nullptr || known->news_number < row.news_number) known = &row;
+    }
+    return latest;
+  };
+  for (const Peer& peer : all.peers) note_forerunners(peer.row);
+  const auto waiting = latest_by_name(all.waiting), revoked = latest_by_name(all.revoked);
+
+  std::erase_if(all.peers, [&](const Peer& peer) {
+    const census::Row& row = peer.row;
+    if (peer.answers() || !row.status.all_ready()) return false;
+    const auto has_namesake = [&](const auto& shut_out) {
+      const auto other = shut_out.empty() ? shut_out.end() : shut_out.find(key_of(row.status.name));
+      return other != shut_out.end() && !has_answered_since(row, *other->second);
+    };
+    const auto last = last_starts.find(census::short_id(row.id));
+    return (last != last_starts.end() && row.starts <= last->second) || has_namesake(waiting) ||
+           (!row.is_newcomer && has_namesake(revoked));
   });
 }
 

@@ -8,9 +8,10 @@
 
 namespace kestrel::verdict {
 
-// A machine that is shut out may be a member that has been wiped. So a ready peer with its name is dropped, unless that
-// has answered this watcher since the other's card came.
-void drop_namesakes(std::vector<Peer>& peers, const std::vector<census::Row>& shut_out);
+// A member that has been wiped may now be a machine that is shut out under its name, or a peer of any name in its
+// output folder. Its last card then claims a copy that is gone, or is another's. So such a peer is dropped, unless it
+// has been heard since.
+void drop_wiped(Assessment& all);
 
 // Sets each peer's `replaced`, `judged` and `stands_for_name`, given its states. Each row of the roster is then judged,
 // missing or elsewhere.

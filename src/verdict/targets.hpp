@@ -23,8 +23,8 @@ struct Standing {
 class Targets {
  public:
   // `versions` must outlive it, and only these peers may be judged. `names` are those that a pattern may match.
-  Targets(const std::vector<Version>& versions, std::set<std::string> names, const std::vector<Peer>& peers,
-          const Goal& goal);
+  Targets(const std::vector<Version>& versions, std::set<std::string> names, decltype(census::View::floors) floors,
+          const std::vector<Peer>& peers, const Goal& goal);
 
   // The latest.
   [[nodiscard]] const Version* find(std::string_view bundle) const;
@@ -33,6 +33,8 @@ class Targets {
   // Whether this peer knows of a version that may be in the goal, and that no card or list names.
   [[nodiscard]] bool outdone_by(const Peer& peer) const;
   [[nodiscard]] bool may_keep_withdrawn(const census::PeerStatus& status) const;
+  // The bundles for which that is only feared, since their floors are not known.
+  [[nodiscard]] std::set<std::string> heads_needed(const std::vector<Peer>& peers) const;
   // Whether it says that the fleet ignored a publication of a bundle in the goal. Once it is off, that holds until
   // there is another version for all.
   [[nodiscard]] bool overrode_publication_of(const Peer& peer) const;
@@ -44,6 +46,8 @@ class Targets {
     double bytes = 0;
   };
 
+  // The bundles of which it has a copy that it does not keep up, each with the highest number that it surely knew.
+  [[nodiscard]] std::map<std::string_view, std::uint64_t> idle_copies(const census::PeerStatus& status) const;
   [[nodiscard]] bool needs_list(const census::PeerStatus& status) const;
   [[nodiscard]] Standing judge(const std::vector<census::Holding>& holdings, const bundle::Choice& choice) const;
   [[nodiscard]] const Version* target_of(std::string_view bundle, const bundle::Choice& choice) const;
@@ -52,6 +56,7 @@ class Targets {
   bool one_bundle_;
   std::uint64_t number_min_;
   std::set<std::string> names_;
+  decltype(census::View::floors) floors_;
   std::map<std::string_view, std::vector<const Version*>> by_name_;  // the latest first
   bool has_audience_ = false, has_live_ = false;
   Load common_;                                      // of a machine that has no patterns, and that no audience names

@@ -3,8 +3,9 @@
 import shutil
 
 import pytest
-from harness import kestrel, write_random
-from watching import ask, ask_json, by_name, join
+from harness import kestrel, wait_until, write_random
+from operating import enrol, id_of
+from watching import ask, ask_json, by_name, join, page_says
 
 
 @pytest.fixture
@@ -141,3 +142,57 @@ def test_a_relay_that_cannot_remove_a_withdrawn_file_is_named(fleet, office):
     view = ask_json(fleet, office, code=1)
     assert not view["withdrawn"]
     assert "It may still be on: box." in view["summary"]
+
+
+@pytest.mark.parametrize("withdrawn", [False, True], ids=["updated", "withdrawn"])
+def test_a_laptop_that_is_off_keeps_a_withdrawn_copy_though_its_name_is_published_again(
+    fleet, edition, roster, withdrawn
+):
+    office = fleet.source(edition(1), "--http", "0")
+    office.publish(edition(9), "forms")
+    clinic = join(fleet, office, "clinic")
+    clinic.wait_for("complete", name="maps")
+    clinic.stop()
+    briefly = ["--name", "clinic", "--only", "forms", "--exit-when-complete"]
+    assert clinic.start(*briefly, peers=[office]).wait_for_exit() == 0
+    if withdrawn:
+        sign(office, "withdraw", "maps")
+    office.wait_for("complete", name="maps", version=office.publish(edition(2))["version"])
+    ask(fleet, office, *roster("clinic"), code=int(withdrawn))
+    view = page_says(office, lambda view: view["verdict"] != "counting")
+    assert by_name(view)["clinic"]["straggler"] == withdrawn
+
+
+def test_a_spare_that_took_a_revoked_laptops_name_counts_when_it_is_off(fleet, office, roster):
+    assert join(fleet, office, "c1", "--exit-when-complete").wait_for_exit() == 0
+    sign(office, "revoke", "c1")
+    assert join(fleet, office, "c1", "--exit-when-complete").wait_for_exit() == 0
+    ask(fleet, office, *roster("c1"))
+
+
+def test_a_wrong_date_does_not_bring_back_a_wiped_laptops_copy(fleet, office, roster):
+    laptop = enrol(fleet, "c1").start("--exit-when-complete", peers=[office])
+    assert laptop.wait_for_exit() == 0
+    sign(office, "revoke", "ab" * 32)
+    ask(fleet, office, *roster("c1"))
+    for folder in (laptop.state, laptop.out):
+        shutil.rmtree(folder)
+    laptop.start(peers=[office]).wait_for_log("is waiting to be admitted")
+    [kept] = office.state.glob("kept-????????")
+    new_id = bytes.fromhex(id_of(laptop))
+    wait_until(lambda: new_id in kept.read_bytes())
+    for machine in (laptop, office):
+        machine.stop()
+    cards = kept.read_bytes()
+    kept.write_bytes((int.from_bytes(cards[:8], "little") - 3600).to_bytes(8, "little") + cards[8:])
+    assert ask_json(fleet, office.start(), *roster("c1"), code=1)["missing"] == ["c1"]
+
+
+def test_a_first_contact_does_not_vouch_while_all_the_others_are_silent(fleet, office, edition, roster):
+    box = fleet.machine("box").start()
+    box.stop()
+    box.start(peers=[office, box], listen=box.address).wait_for("complete")
+    ask(fleet, box, *roster("box"))
+    office.stop()
+    office.publish(edition(2))
+    assert ask(fleet, box, *roster("box"), code=1).stdout.startswith("UNCONFIRMED")

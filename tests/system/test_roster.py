@@ -123,12 +123,20 @@ def test_laptops_that_share_a_name_count_once(fleet, office):
     assert "a --name of its own" in view["summary"]
 
 
-def test_only_a_roster_tells_a_laptop_that_was_set_up_anew_from_a_second_one(fleet, office, roster):
+def test_a_laptop_that_was_set_up_anew_under_another_name_counts_once(fleet, office, roster):
     laptop = finish_and_leave(fleet, office, "old")
     shutil.rmtree(laptop.state)
     laptop.start("--name", "new", peers=[office]).wait_for("complete")
-    assert "only a head count" in ask(fleet, office, "--expect", "3").stdout
+    assert sorted(by_name(ask_json(fleet, office, "--expect", "3", code=1))) == ["new", "office"]
     assert ask_json(fleet, office, *roster("office\nnew\nthird\n"), code=1)["missing"] == ["third"]
+
+
+def test_a_laptop_whose_output_folder_was_copied_counts_once_it_has_run_again(fleet, office):
+    first, second = finish_and_leave(fleet, office, "first"), fleet.machine("second")
+    shutil.copytree(first.out, second.out, symlinks=True)
+    second.start(peers=[office]).wait_for("complete")
+    assert first.start("--name", "first", "--exit-when-complete", peers=[office]).wait_for_exit() == 0
+    ask(fleet, office, "--expect", "3")
 
 
 def test_a_roster_names_a_laptop_that_went_off_with_all_who_knew_of_it(fleet, office, roster):
