@@ -332,7 +332,9 @@ async function refresh() {
 
 function followAddress() {
   const given = new URLSearchParams(location.search);
-  if (GOAL.some((name) => given.get(name) !== query?.get(name))) showVerdict('counting', 'COUNTING', 'Asking the fleet.');
+  if (['GO', 'WITHDRAWN'].includes(byId('verdict').textContent) && GOAL.some((name) => given.get(name) !== query.get(name))) {
+    showVerdict('counting', 'COUNTING', 'Asking the fleet.');  // it was the answer to another question
+  }
   // Of a repeated one, the first counts.
   query = new URLSearchParams(PARAMETERS.filter((name) => given.has(name)).map((name) => [name, given.get(name)]));
   expectedAt.set(query.get('site'), query.get('expect'));
