@@ -1,5 +1,6 @@
 #include "records/snapshot.hpp"
 
+#include "bundle/names.hpp"
 #include "records/paths.hpp"
 #include "records/versions.hpp"
 
@@ -79,6 +80,13 @@ std::string base_of(const std::string& path) { return path + "-base"; }
 
 Status read_snapshot(disk::FileSystem& disk, const std::string& path, std::uint64_t offset, ByteSpan out) {
   return KESTREL_TRY(Snapshot::open(disk, path)).read(offset, out);
+}
+
+Result<SharedBytes> read_snapshot(disk::FileSystem& disk, const std::string& path, const bundle::Segment& segment) {
+  auto plain = std::make_shared<Bytes>(segment.plain.bytes);
+  KESTREL_TRY(read_snapshot(disk, path, segment.offset, *plain));
+  if (!segment.plain.matches(*plain)) return failure(Error::Kind::damaged, "{} is damaged", bundle::shown(path));
+  return plain;
 }
 
 Status link_snapshot(disk::FileSystem& disk, const std::string& from, const std::string& to) {

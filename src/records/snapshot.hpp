@@ -30,6 +30,8 @@ struct Snapshot {
 // These take the path of a snapshot.
 std::string base_of(const std::string& path);
 Status read_snapshot(disk::FileSystem& disk, const std::string& path, std::uint64_t offset, ByteSpan out);
+// Bytes that have passed the segment's hash.
+Result<SharedBytes> read_snapshot(disk::FileSystem& disk, const std::string& path, const bundle::Segment& segment);
 Status link_snapshot(disk::FileSystem& disk, const std::string& from, const std::string& to);
 Status remove_snapshot(disk::FileSystem& disk, const std::string& path);
 // Only the base and the runs.

@@ -69,7 +69,7 @@ class PartWriter {
 struct Load {
   std::string folder;
   Label label;
-  std::string top;  // of its files on this machine. Empty for its snapshot
+  std::string top;  // of its files on this machine
   bundle::Index index;
 
   [[nodiscard]] Bytes sealed_pages() const {
@@ -79,13 +79,11 @@ struct Load {
 
 Result<SharedBytes> read_segment(disk::FileSystem& disk, const ExportRequest& request, const Load& load,
                                  std::uint32_t at) {
-  if (!load.top.empty()) return bundle::read_segment(disk, load.top, load.index, at);
-  const bundle::Segment& segment = load.index.segments[at];
+  Result<SharedBytes> plain = bundle::read_segment(disk, load.top, load.index, at);
+  if (plain) return plain;
   const std::string path = records::snapshot_path(request.state, load.label.head.id());
-  auto plain = std::make_shared<Bytes>(segment.plain.bytes);
-  KESTREL_TRY(records::read_snapshot(disk, path, segment.offset, *plain));
-  if (!segment.plain.matches(*plain)) return failure(Error::Kind::damaged, "{} is damaged", shown(path));
-  return plain;
+  Result<SharedBytes> kept = records::read_snapshot(disk, path, load.index.segments[at]);
+  return kept ? kept : plain;
 }
 
 Status write_load(disk::FileSystem& disk, const ExportRequest& request, const Load& load) {
@@ -125,14 +123,17 @@ Status read_back(const ExportRequest& request, Parcel& parcel) {
 }
 
 // The newest version that is whole on this machine, with the place of its files.
-Result<records::VersionStatus> choose_version(disk::FileSystem& disk, const records::BundleStatus& status) {
+Result<records::VersionStatus> choose_version(disk::FileSystem& disk, const std::string& state,
+                                              const records::BundleStatus& status) {
   records::VersionStatus newest = status.newest;
   const auto in_its_tree = [&](records::VersionStatus version) {
     version.path = records::shown_top(disk, version.path);
     return version;
   };
   if (newest.place != records::VersionStatus::Place::staged || newest.head->withdrawn) return in_its_tree(newest);
-  if (!newest.origin.empty() && disk.stat(newest.origin)) {  // from where it is being copied to the output folder
+  // From there it is being copied to the output folder.
+  if (!newest.origin.empty() &&
+      (disk.stat(newest.origin) || !records::find_snapshot(disk, state, newest.head).empty())) {
     newest.path = newest.origin;
     return newest;
   }
@@ -199,12 +200,12 @@ Result<std::unique_ptr<Berth>> write_newest(disk::FileSystem& disk, const Export
                                             records::BundleStatus& status) {
   const std::string name = status.newest.head->name;
   for (int tries = 0; tries < kTriesMax; ++tries) {
-    const records::VersionStatus version = KESTREL_TRY(choose_version(disk, status));
+    const records::VersionStatus version = KESTREL_TRY(choose_version(disk, request.state, status));
     auto written = write_version(disk, request, version);
     if (written) return written;
     const auto now = verify::select(disk, request.state, request.fleet.publisher, name, request.words);
     if (!now || now->bundles.empty()) return written;
-    const auto next = choose_version(disk, now->bundles.front());
+    const auto next = choose_version(disk, request.state, now->bundles.front());
     if (!next || (next->head.id() == version.head.id() && next->path == version.path)) return written;
     status = now->bundles.front();
     if (const auto berth = Berth::take(disk, request, version.head)) KESTREL_TRY((*berth)->clear_unless_labelled());
@@ -223,7 +224,6 @@ std::vector<records::VersionStatus> find_others_standing(disk::FileSystem& disk,
     if (!newest.supersedes(head) || !ledger || !ledger->was_published_here()) continue;
     std::string& path = others.emplace_back(*ledger).path;
     if (!ledger->origin.empty()) path = ledger->origin;
-    if (!records::find_snapshot(disk, request.state, head).empty()) path.clear();
   }
   return others;
 }

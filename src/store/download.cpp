@@ -55,6 +55,7 @@ Download::Download(const Context& context, Account& account, History& history, s
   }
   stager_.files().begin(earlier ? &*earlier : nullptr);
   if (!earlier) return;
+  previous_ = history.previous(ledger_);
   linker_.emplace(context, *location_->index, stager_.files(), location_->top, std::move(*earlier));
   phase_ = Phase::linking;
 }
@@ -97,7 +98,11 @@ Result<Time> Download::step(Time now) {
     case Phase::linking:
       if (!KESTREL_TRY(linker_->step())) return now;
       linker_.reset();
-      phase_ = Phase::planning;
+      if (auto previous = std::exchange(previous_, {}); previous && !has_room_for_copies()) {
+        linker_.emplace(context_, *location_->index, stager_.files(), location_->top, std::move(*previous));
+      } else {
+        phase_ = Phase::planning;
+      }
       return now;
     case Phase::planning:
       if (KESTREL_TRY(stager_.plan_step())) phase_ = Phase::preparing;
@@ -127,6 +132,16 @@ Result<Time> Download::step(Time now) {
       return now;
   }
   return kNever;
+}
+
+bool Download::has_room_for_copies() {
+  const std::vector<bundle::Entry>& entries = location_->index->tree.entries();
+  const std::uint64_t block_bytes = context_.disk.space(context_.config.out).value_or(disk::Space{}).block_bytes;
+  Need need;
+  for (std::uint32_t at = 0; at < entries.size(); ++at) {
+    if (!stager_.files().linked(at)) need += {0, round_up(entries[at].size, block_bytes), 1};
+  }
+  return Room::Reservation(context_.room).would_fit(ledger_.head, need, false);
 }
 
 Result<Time> Download::take_turns(Time now) {

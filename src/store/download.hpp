@@ -65,6 +65,8 @@ class Download final : public Holding {
     relinking,  // a repair's first part, during which the installed tree still counts
   };
 
+  // Whether the files that are not linked would fit as copies.
+  bool has_room_for_copies();
   Result<Time> take_turns(Time now);
   Result<Time> survey(Time now);
   Result<Time> check(Time now);
@@ -115,6 +117,7 @@ class Download final : public Holding {
   Watcher watcher_;
   PutBack put_back_;
   std::optional<Linker> linker_;
+  std::optional<Earlier> previous_;  // until it has had its turn with the linker
   Phase phase_ = Phase::planning;
 
   std::deque<PutSegment> waiting_;  // for a repair to have somewhere to write them

@@ -289,7 +289,12 @@ std::optional<std::string> Keeper::find_difference(const std::string& top, Place
 }
 
 std::shared_ptr<Location> Keeper::offer(const std::string& top, const std::string& origin) {
-  return location_ = context_.server.offer(head().id(), index_, top, version_->folder(), origin);
+  location_ = context_.server.offer(head().id(), index_, top, version_->folder(), origin);
+  if (origin.empty()) return location_;
+  std::string snapshot = records::find_snapshot(context_.disk, context_.config.state, head());
+  const std::scoped_lock gate(location_->gate);
+  location_->snapshot = std::move(snapshot);
+  return location_;
 }
 
 Status Keeper::check_way(bool installed) const {
@@ -299,9 +304,12 @@ Status Keeper::check_way(bool installed) const {
 std::string Keeper::serve_origin() {
   const Ledger& ledger = version_->ledger();
   if (ledger.place == Place::published) account_->set_origin(ledger.path);
-  if (ledger.origin.empty() || ledger.in_out() || !context_.disk.stat(ledger.origin)) return "";
+  if (ledger.origin.empty() || ledger.in_out()) return "";
+  if (!context_.disk.stat(ledger.origin) &&
+      records::find_snapshot(context_.disk, context_.config.state, head()).empty())
+    return "";
   if (location_) return ledger.origin;
-  offer(ledger.origin);
+  offer(ledger.origin, ledger.origin);
   Bitmap all(ledger.held.size());
   all.set_range(0, all.size(), true);
   context_.outputs.notify(only_served(head().id(), *index_, all));
@@ -387,8 +395,13 @@ void Keeper::return_to_place() {
   const Ledger& ledger = version_->ledger();
   const Place place = lapsed_seed_.empty() ? Place::published : Place::seed;
   const std::string top = place == Place::seed ? lapsed_seed_ : ledger.origin;
-  if (!staging() || ledger.in_out() || ledger.saved_bytes > 0 || download_->held().count() > 0) return;
-  if (top.empty() || !location_->origin.empty() || find_difference(top, place) != "") return;
+  if (!staging() || ledger.in_out() || download_->held().count() > 0) return;
+  // A copy from the snapshot counts as saved from its start.
+  const bool is_needless = location_->origin.empty()
+                               ? ledger.saved_bytes == 0
+                               : problem_ && problem_->kind == Error::Kind::no_space && ledger.formers.empty() &&
+                                     exists(context_.disk, ledger.path) == false;
+  if (top.empty() || !is_needless || find_difference(top, place) != "") return;
   download_.reset();
   feed_.reset();
   lapsed_seed_.clear();
@@ -452,6 +465,7 @@ Result<Time> Keeper::step_holding(Time now) {
   if (download_ && completed() && !location_->origin.empty()) {
     const std::scoped_lock gate(location_->gate);
     location_->origin.clear();
+    location_->snapshot.clear();
   }
   // The previous version is kept only while nothing needs its room.
   const bool cramped = !next && next.error().kind == Error::Kind::no_space && staging();

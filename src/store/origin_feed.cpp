@@ -1,5 +1,7 @@
 #include "store/origin_feed.hpp"
 
+#include "records/snapshot.hpp"
+
 namespace kestrel::store {
 namespace {
 
@@ -12,7 +14,8 @@ OriginFeed::OriginFeed(const Context& context, const Ledger& ledger, std::shared
       overheard_{static_cast<const Shared&>(context), *this, context.server, context.proofs},
       ledger_(ledger),
       location_(std::move(location)),
-      reader_(context.disk, *location_->index, ledger.origin),
+      snapshot_(records::find_snapshot(context.disk, context.config.state, ledger.head)),
+      reader_(context.disk, *location_->index, ledger.origin, snapshot_),
       settled_(ledger.held.size()),
       taken_(settled_),
       offered_(settled_) {
@@ -59,6 +62,7 @@ Result<Time> OriginFeed::step(Time now, Download& download) {
   settled_.set(found->number);
   std::unique_lock gate(location_->gate);
   location_->origin = ledger_.origin;
+  location_->snapshot = snapshot_;
   gate.unlock();
   if (taken_.test(found->number)) KESTREL_TRY(download.put({ledger_.head.id(), found->number, found->plain}));
   if (!settled_.test(found->number)) return now;  // it has been turned down

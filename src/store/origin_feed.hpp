@@ -28,6 +28,7 @@ class OriginFeed final : private Outputs {
   Context overheard_;
   const Ledger& ledger_;
   std::shared_ptr<Location> location_;
+  std::string snapshot_;
   PutBack reader_;
   Bitmap settled_;  // all but the segments to look for
   Bitmap taken_;    // of the others, those that the Download would take

@@ -45,6 +45,31 @@ TEST(Assembler, TakesNoPacketThatItCannotUse) {
   EXPECT_EQ(bench.feed(1, 1), Outcome::unwanted);
 }
 
+TEST(Assembler, SavesWhatCameJustBeforeAPause) {
+  Workbench bench(3);
+  bench.feed(1, 3);
+  bench.assembler.on_hung(bench.slot, {.reason = "paused"});
+  for (int second = 0; second < 15; ++second) bench.assembler.save(bench.now += 1s);
+  EXPECT_EQ(bench.submitted<store::SavePackets>().at(0).packets.size(), 3);
+}
+
+TEST(Assembler, KeepsThePiecesOfTwoBundlesThatAreCorrectedTogether) {
+  Workbench bench(3);
+  const Version other(3, Workbench::kSegmentBytes, "other"), corrected(3, Workbench::kSegmentBytes, "maps", 2);
+  const auto plan = [&](wire::Slot slot, const Version& version) {
+    bench.assembler.open(slot, version.head);
+    bench.assembler.on_planned(slot, version.plan());
+    bench.assembler.carry_over(bench.now, slot);
+  };
+  plan(bench.slot + 1, other);
+  bench.feed(1, 3);
+  bench.assembler.accept(bench.now, {bench.slot + 1, 2}, bench.mix(2).view(), {});
+  bench.assembler.close(bench.slot);
+  bench.assembler.close(bench.slot + 1);
+  plan(bench.slot, corrected);
+  EXPECT_EQ(bench.feed(1, kSymbols - 3), Outcome::finished);
+}
+
 TEST(Assembler, OpensNoMoreSegmentsThanFitInMemoryHoweverManyAreSent) {
   Workbench bench(200, 1 << 20);
   for (std::uint32_t segment = 0; segment < 200; ++segment) bench.feed(segment, 1);

@@ -26,6 +26,19 @@ TEST(Places, ASeedThatStaysAwayIsFetchedButOneThatComesBackIsNot) {
   EXPECT_EQ(list_tree(peer.disk, "/out/maps"), folder_v1().listing);
 }
 
+TEST(Places, AFileThatACompleteSeedLosesIsFetched) {
+  Peer peer;
+  folder_v1().put(peer.disk, "/seed");
+  peer.config.seed_from = {"/seed"};
+  must(peer.start());
+  peer.offer(folder_v1());
+  ASSERT_TRUE(peer.complete(folder_v1()));
+  must(peer.disk.outside().remove("/seed/a/b/small"));
+  peer.run(10s);
+  ASSERT_TRUE(peer.complete(folder_v1(), 20s));
+  EXPECT_EQ(list_tree(peer.disk, "/out/maps"), folder_v1().listing);
+}
+
 TEST(Places, ASeedThatAProgramChangesIsNotMadeUpForByACopyElsewhere) {
   Peer peer;
   folder_v1().put(peer.disk, "/seed");

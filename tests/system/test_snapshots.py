@@ -2,7 +2,9 @@
 
 import fcntl
 import re
+import shutil
 import subprocess
+from pathlib import Path
 
 import pytest
 from harness import KESTREL, events_in, kestrel, snapshot, wait_until, write_random, write_tree
@@ -56,6 +58,62 @@ def test_a_publisher_fills_its_own_output_folder_though_the_folder_has_been_edit
     for machine in (office, laptop):
         machine.wait_for("complete")
         assert snapshot(machine.out / "maps") == signed
+
+
+@pytest.mark.parametrize("has_output", [False, True])
+def test_a_laptop_gets_what_was_signed_though_the_folder_has_been_deleted(fleet, tmp_path, has_output):
+    signed = snapshot(tree := write_tree(tmp_path / "tree"))
+    office = fleet.machine()
+    if has_output:
+        (office.out / "maps").mkdir(parents=True)
+    office.publish(tree)
+    shutil.rmtree(tree)
+    laptop = fleet.machine().start(peers=[office.start()])
+    for machine in [laptop, office] if has_output else [laptop]:
+        machine.wait_for("complete")
+        assert snapshot(machine.out / "maps") == signed
+
+
+def test_a_publisher_repairs_its_own_copy_from_the_snapshot(fleet, tmp_path):
+    signed = snapshot(tree := write_tree(tmp_path / "tree"))
+    office = fleet.machine()
+    (office.out / "maps").mkdir(parents=True)
+    office.publish(tree)
+    office.start().wait_for("complete")
+    shutil.rmtree(tree)
+    (office.out / "maps/maps/north.bin").unlink()
+    wait_until(lambda: len(office.events("complete")) == 2)
+    assert snapshot(office.out / "maps") == signed
+
+
+@pytest.mark.parametrize("change", [edit, shutil.rmtree])
+def test_a_stick_gets_what_was_signed_whatever_has_become_of_the_folder(fleet, tmp_path, change):
+    signed = snapshot(tree := write_tree(tmp_path / "tree"))
+    office, laptop = fleet.machine(), fleet.machine()
+    office.publish(tree)
+    change(tree)
+    kestrel("export", tmp_path / "stick", *office.places[:6])
+    kestrel("import", tmp_path / "stick", *laptop.places)
+    assert snapshot(laptop.out / "maps") == signed
+
+
+@pytest.mark.parametrize("then", ["publish", "withdraw"])
+def test_the_files_of_a_rollback_stay_while_the_publishers_command_reads_them(fleet, tmp_path, then):
+    began, go_on, office = tmp_path / "began", tmp_path / "go-on", fleet.machine()
+    for number in (1, 2):
+        office.publish(write_random(tmp_path / f"v{number}/roads", 1000, number).parent)
+    kestrel(*signing(office, "rollback", "maps"))
+    office.start("--on-complete", f"touch {began}; until test -e {go_on}; do sleep .05; done")
+    roads = Path(office.wait_for("complete", version=3)["path"]) / "roads"
+    wait_until(began.exists)
+    if then == "publish":
+        office.publish(write_random(tmp_path / "v4/roads", 1000, 4).parent)
+    else:
+        kestrel(*signing(office, "withdraw", "maps"))
+    wait_until(lambda: "is still running" in office.log() or not roads.exists())
+    assert roads.exists()
+    go_on.touch()
+    wait_until(lambda: not roads.exists())
 
 
 def test_a_version_that_is_mostly_fetched_is_finished_though_its_folder_is_edited(fleet, tmp_path):

@@ -178,6 +178,14 @@ Earlier History::shown(const Ledger& newest) {
                                                                                                  : Earlier{.top = path};
 }
 
+std::optional<Earlier> History::previous(const Ledger& newest) const {
+  const Ledger* shown = installed_before(newest.head);
+  const Ledger* before = shown != nullptr ? installed_before(shown->head) : nullptr;
+  if (before == nullptr || before->home.empty() || before->path != newest.path || withdrawn(*before, newest))
+    return std::nullopt;
+  return describe(before->top(), before);
+}
+
 std::optional<std::string> History::top_of(const VersionId& id, const Ledger& newest) const {
   const SavedVersion* version = find(id);
   if (version == nullptr) return std::nullopt;
@@ -271,6 +279,14 @@ Status History::settle_unless_full(const Ledger& newest) {
   return settled || settled.error().kind == Error::Kind::no_space ? Status{} : settled;
 }
 
+Status History::check_unread(const Ledger& ledger) const {
+  const std::string& name = ledger.head->name;
+  const auto& lock = context_.config.switch_lock;
+  const records::Past past(context_.disk, context_.config.state, name);
+  if (!lock || lock->is_free(name) || !context_.disk.stat(past.files_path(ledger.head->number))) return {};
+  return failure(Error::Kind::busy, "the --on-complete command for {} is still running", name);
+}
+
 Status History::drop(std::size_t at) {
   const SavedVersion& version = *versions_[at];
   const Ledger& ledger = version.ledger();
@@ -283,8 +299,10 @@ Status History::drop(std::size_t at) {
     KESTREL_TRY(disk::remove_tree(context_.disk, paths::staged(context_.config.out, ledger.head)));
   }
   const records::Past past(context_.disk, context_.config.state, ledger.head->name);
-  if (ledger.was_published_here() && context_.disk.stat(past.bytes_path(ledger.head->number)))
+  if (ledger.was_published_here() && context_.disk.stat(past.bytes_path(ledger.head->number))) {
+    KESTREL_TRY(check_unread(ledger));
     KESTREL_TRY(disk::remove_tree(context_.disk, past.files_path(ledger.head->number)));  // if `rollback` made it
+  }
   // A label without its ledger would tell of damage.
   if (const std::string label = paths::label(version.folder(), *ledger.head);
       KESTREL_TRY(exists(context_.disk, label))) {
@@ -348,7 +366,7 @@ Retention& History::retention(const Ledger& newest) {
 
 void History::restart_pruning() {
   if (retention_) retention_->stop();
-  swept_ = false;
+  swept_ = stripped_ = false;
 }
 
 Result<Time> History::prune_step(Time now, const Ledger& newest, const std::shared_ptr<const bundle::Index>& index,
@@ -356,6 +374,7 @@ Result<Time> History::prune_step(Time now, const Ledger& newest, const std::shar
   now_ = now;
   const Time next = KESTREL_TRY(retention(newest).step(now, index));
   if (next <= now) swept_ = false;
+  if (next > now && settled_ && !stripped_) KESTREL_TRY(strip_withdrawn(newest));
   if (next <= now || swept_ || !complete) return next;
   KESTREL_TRY(sweep(newest));
   return swept_ ? next : now;
@@ -380,6 +399,21 @@ bool History::make_room(const Ledger& newest, const std::shared_ptr<const bundle
   return free() > before || std::ranges::any_of(orphans(newest), removed);
 }
 
+// This does not wait for the target, which may never be complete.
+Status History::strip_withdrawn(const Ledger& newest) {
+  const std::uint64_t floor = newest.head->floor;
+  for (const auto& version : versions_) {
+    if (!withdrawn(version->ledger(), newest)) continue;
+    KESTREL_TRY(check_unread(version->ledger()));
+    KESTREL_TRY(disk::remove_tree(context_.disk, paths::staged(context_.config.out, version->head())));
+    KESTREL_TRY(strip(context_.disk, *version));
+  }
+  records::Past past(context_.disk, context_.config.state, newest.head->name);
+  if (floor > 0) KESTREL_TRY(past.drop_if([&](std::uint64_t number) { return number < floor; }));
+  stripped_ = true;
+  return {};
+}
+
 // Removes the records that no tree needs.
 Status History::sweep(const Ledger& newest) {
   KESTREL_TRY(disk::make_folders(context_.disk, paths::workshop(context_.config.out)));
@@ -398,17 +432,12 @@ Status History::sweep(const Ledger& newest) {
       continue;
     }
     KESTREL_TRY(disk::remove_tree(context_.disk, paths::staged(context_.config.out, ledger.head)));
-    if (withdrawn(ledger, newest)) KESTREL_TRY(strip(context_.disk, *versions_[at]));
   }
   for (std::size_t at = 0; newest.head->withdrawn && at < foreign(newest).size(); ++at)
     KESTREL_TRY(strip(context_.disk, *foreign(newest)[at]));
   for (const std::string& name : {newest.head->name, newest.head->name + std::string(records::kDraftBaseMark)}) {
     if (newest.head->withdrawn)
       records::drop_idle_draft(context_.disk, records::draft_path(paths::publisher(context_.config.state), name));
-  }
-  if (const std::uint64_t floor = newest.head->floor; floor > 0) {
-    records::Past past(context_.disk, context_.config.state, newest.head->name);
-    KESTREL_TRY(past.drop_if([&](std::uint64_t number) { return number < floor; }));
   }
   KESTREL_TRY(sweep_workshop(newest, homes));
   swept_ = true;

@@ -52,6 +52,8 @@ class History {
   [[nodiscard]] Earlier describe(const std::string& top, const Ledger* ledger) const;
   // What OUT/NAME shows, with which `newest` may share whole files. Those of older trees would bring their older dates.
   Earlier shown(const Ledger& newest);
+  // The tree that OUT/NAME showed before, if that is still here.
+  [[nodiscard]] std::optional<Earlier> previous(const Ledger& newest) const;
   // Where a version's files lie now, if it has any.
   [[nodiscard]] std::optional<std::string> top_of(const VersionId& id, const Ledger& newest) const;
   // Null if its pages are not all here.
@@ -97,6 +99,9 @@ class History {
   // Staged trees whose versions have no record.
   [[nodiscard]] std::vector<MarkedTree> orphans(const Ledger& newest) const;
   Retention& retention(const Ledger& newest);
+  // Fails with `busy` while a command may be reading the files that `rollback` made for that version.
+  [[nodiscard]] Status check_unread(const Ledger& ledger) const;
+  Status strip_withdrawn(const Ledger& newest);
   Status sweep(const Ledger& newest);
   Status sweep_workshop(const Ledger& newest, std::span<const Home> homes);
   Status drop(std::size_t at);
@@ -109,7 +114,7 @@ class History {
   std::optional<std::vector<std::unique_ptr<SavedVersion>>> foreign_;  // read when first needed
   Judgement judgement_;
   std::optional<Retention> retention_;
-  bool settled_ = false, swept_ = false;
+  bool settled_ = false, swept_ = false, stripped_ = false;
   Time now_ = kLongAgo;
 };
 

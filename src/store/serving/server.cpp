@@ -106,9 +106,7 @@ SharedBytes Server::read(Location& location, std::uint32_t segment) {
   }
   const std::shared_lock gate(location.gate);
   if (location.snapshot.empty()) return nullptr;
-  return records::read_snapshot(disk_, location.snapshot, wanted.offset, *plain) && wanted.plain.matches(*plain)
-             ? plain
-             : nullptr;
+  return records::read_snapshot(disk_, location.snapshot, wanted).value_or(nullptr);
 }
 
 SharedBytes Server::read(const VersionId& version, Location& location, std::uint32_t segment) {

@@ -12,12 +12,6 @@ namespace {
 
 constexpr Duration kPatience = 20s;
 
-// An empty folder is what an unmounted drive leaves.
-bool is_away(disk::FileSystem& disk, const std::string& top) {
-  const auto found = disk.stat(top);
-  return !found || (found->kind == disk::Kind::folder && disk.list(top).value_or(std::vector<disk::Entry>{}).empty());
-}
-
 // Stops a survey at its first finding, with an error that names it.
 class Inspector final : public inspect::Survey::Visitor {
  public:
@@ -129,7 +123,7 @@ bool Source::lapsed(Time now) const { return now - kPatience >= away_since_; }
 
 Result<Time> Source::step(Time now) {
   if (hung_) return now;
-  const auto away = [](Lookout& lookout) { return is_away(lookout.disk, lookout.location->top); };
+  const auto away = [place = place_](Lookout& lookout) { return lookout.is_away(place); };
   away_since_ = !complaint_.empty() && look(away).value_or(false) ? std::min(away_since_, now) : kNever;
   if (hung_) return now;
   if (proof_.written()) withdraw_completion();
@@ -203,10 +197,8 @@ Status Source::check(std::uint32_t segment) {
   return {};
 }
 
-// Files that are away lapse instead.
 bool Source::has_snapshot() const {
-  return !records::find_snapshot(context_.disk, context_.config.state, account_.version().head()).empty() &&
-         !is_away(context_.disk, location_->top);
+  return !records::find_snapshot(context_.disk, context_.config.state, account_.version().head()).empty();
 }
 
 // The Server learns of the snapshot only now, so that a neighbour's read still finds the first damage in the files.
@@ -239,6 +231,18 @@ void Source::complain(const std::string& problem, bool is_damage) {
           ? fmt::format("{}, so this is no whole copy of {}. {}", problem, version,
                         covered ? "What has changed is served from its snapshot" : "Only its sound parts are offered")
           : fmt::format("{} is served, but does not count as complete yet: {}", version, problem)});
+}
+
+// An empty folder is what an unmounted drive leaves. A publisher removes files for its next version.
+bool Source::Lookout::is_away(Place place) const {
+  const std::string& top = location->top;
+  const auto found = disk.stat(top);
+  if (!found || (found->kind == disk::Kind::folder && disk.list(top).value_or(std::vector<disk::Entry>{}).empty()))
+    return true;
+  const auto is_missing = [&](std::uint32_t entry) {
+    return !disk.stat(disk::join(top, location->index->tree.path(entry)));
+  };
+  return place == Place::seed && std::ranges::any_of(watcher.faults(), is_missing);
 }
 
 std::string Source::Lookout::inspect(Place place) {

@@ -35,8 +35,8 @@ class Source final : public Holding {
   }
   // It is disappointed because the seed has stopped answering.
   [[nodiscard]] bool hung() const { return hung_; }
-  // Whether the files have been away for more than a moment. Changed files do not lapse: a program may be reading
-  // them, and a copy elsewhere would hide that.
+  // Whether the files, or any of a seed's, have been away for more than a moment. Changed files do not lapse: a program
+  // may be reading them, and a copy elsewhere would hide that.
   [[nodiscard]] bool lapsed(Time now) const;
 
  private:
@@ -45,6 +45,7 @@ class Source final : public Holding {
     Lookout(const Context& context, const VersionId& version, std::shared_ptr<Location> place, bool may_outlast);
     // How the files differ from what was signed, as far as can be seen without reading them.
     std::string inspect(Place place);
+    [[nodiscard]] bool is_away(Place place) const;
 
     std::shared_ptr<disk::FileSystem> own_disk;
     disk::FileSystem& disk;

@@ -86,6 +86,13 @@ Result<std::uint64_t> Room::unreserved_bytes() {
   return free - std::min(free, std::max(reserved().disk_bytes, ballast_.bytes()));
 }
 
+void Room::correct_expected(const VersionId& version, std::uint64_t disk_bytes) {
+  const std::scoped_lock lock(mutex_);
+  for (auto& [reservation, share] : expected_) {
+    if (share.version == version) share.need.disk_bytes = disk_bytes;
+  }
+}
+
 Need Room::reserved() const {
   Need all;
   for (const auto& [reservation, share] : reserved_) all += share.need;

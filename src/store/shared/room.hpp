@@ -45,6 +45,9 @@ class Room {
   // Whether the state folder is on the same disk.
   [[nodiscard]] bool holds_records() const;
 
+  // Its index tells better what a version is expected to need. See Reservation::expect.
+  void correct_expected(const VersionId& version, std::uint64_t disk_bytes);
+
   // At the start: the last process's ballast may be all the room that there is for the records.
   void open();
   // The peer is ending. The ballast stays for its next start.

@@ -27,6 +27,11 @@ Bitmap find_zeros(const bundle::Index& index) {
 
 }  // namespace
 
+std::uint64_t Footprint::estimate(const Bitmap& held) {
+  block_bytes_ = context_.disk.space(context_.config.out).value_or(disk::Space{}).block_bytes;
+  return need(held, std::nullopt).disk_bytes;
+}
+
 Status Footprint::measure(const std::string& top) {
   const disk::Space space = KESTREL_TRY(context_.disk.space(context_.config.out));
   names_ = KESTREL_TRY(missing_names(top, space));

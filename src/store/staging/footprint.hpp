@@ -13,6 +13,8 @@ class Footprint {
   Footprint(const Context& context, const bundle::Index& index, const TreeWriter& files, std::string probe)
       : context_(context), index_(index), files_(files), probe_(std::move(probe)) {}
 
+  // The blocks of the missing segments, before anything is known of links and names.
+  std::uint64_t estimate(const Bitmap& held);
   // Looks at the disk, and at which of the tree's names `top` has already. Call it before the others.
   Status measure(const std::string& top);
   // Every name has been made since then.

@@ -58,6 +58,38 @@ void Forerunners::measure(const SavedVersion& version, const std::set<BlobRef>& 
   });
 }
 
+std::map<std::uint32_t, Forerunners::File> Forerunners::files_to_take_over() const {
+  std::map<std::uint32_t, File> files;
+  const std::vector<SavedVersion*> versions = history_.unfinished(target_);
+  if (versions.empty() || !context_.disk.may_lack_modes(context_.config.out)) return files;
+  const std::uint64_t free = context_.room.unreserved_bytes().value_or(UINT64_MAX);
+  for (const SavedVersion* version : versions) {
+    const auto index = history_.index_of(version->ledger());
+    for (std::uint32_t entry = 0; index && entry < index_.tree.entries().size(); ++entry) {
+      const bundle::Entry& wanted = index_.tree.entries()[entry];
+      const auto twin = wanted.size > free / 2 ? index->tree.find(index_.tree.path(entry)) : std::nullopt;
+      if (!twin) continue;
+      const bundle::Entry& had = index->tree.entries()[*twin];
+      const auto [first, end] = index_.segments_of(entry);
+      if (target_.held.find(true, first) < end) continue;
+      File file{disk::join(top_of(*version), index_.tree.path(entry)), {}, version};
+      for (std::uint32_t at = first; at < end; ++at) {
+        const bundle::Segment& segment = index_.segments[at];
+        if (segment.offset < wanted.offset || segment.end() > wanted.offset + std::min(wanted.size, had.size)) continue;
+        const std::uint64_t offset = had.offset + segment.offset - wanted.offset;
+        const std::uint32_t same = index->segment_at(offset);
+        const bundle::Segment& there = index->segments[same];
+        if (version->ledger().held.test(same) && there.offset == offset && there.plain == segment.plain)
+          file.segments.push_back(at);
+      }
+      const auto found = context_.disk.stat(file.path);
+      const std::size_t best = files.contains(entry) ? files.at(entry).segments.size() : 0;
+      if (found && found->names == 1 && file.segments.size() > best) files[entry] = std::move(file);
+    }
+  }
+  return files;
+}
+
 // The peer may yet fall back on that version, and its progress must not then have fallen unannounced.
 void Forerunners::announce(const SavedVersion& version) {
   if (announced_.insert(version.head().id()).second)

@@ -19,6 +19,17 @@ class Forerunners {
   };
   const Size& size();
 
+  // On a disk with no holes, a file can give up its room only as a whole. These are the ones that are too large to be
+  // there twice, with the segments that they have in the places where the target wants them.
+  struct File {
+    std::string path;
+    std::vector<std::uint32_t> segments;
+    const SavedVersion* version;
+  };
+  [[nodiscard]] std::map<std::uint32_t, File> files_to_take_over() const;
+  // Comes before a version loses anything.
+  void announce(const SavedVersion& version);
+
   // Frees what the target's durable ledger no longer lacks.
   Status drain();
   // Frees all, and leaves only their records.
@@ -28,7 +39,6 @@ class Forerunners {
   [[nodiscard]] std::string top_of(const SavedVersion& version) const;
   void measure(const SavedVersion& version, const std::set<BlobRef>& lacked, Size& size) const;
   [[nodiscard]] std::set<BlobRef> lacked() const;
-  void announce(const SavedVersion& version);
   Status drain(SavedVersion& version, const std::set<BlobRef>& lacked);
   // Frees the parts of a file that are not in `kept` segments.
   Status thin_out(const std::string& top, const bundle::Index& index, std::uint32_t entry, const Bitmap& kept) const;

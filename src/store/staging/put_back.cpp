@@ -7,6 +7,7 @@
 #include "bundle/stream.hpp"
 #include "disk/files.hpp"
 #include "inspect/proof.hpp"
+#include "records/snapshot.hpp"
 
 namespace kestrel::store {
 
@@ -40,8 +41,10 @@ std::optional<PutBack::Segment> PutBack::step(const Bitmap& held) {
   if (number == held.size()) return std::nullopt;
 
   const std::optional<std::uint64_t> files = digest(number);
-  if (!files || std::exchange(tried_[number], *files) == *files) return std::nullopt;
+  const std::uint64_t seen = files.value_or(1);
+  if ((!files && snapshot_.empty()) || std::exchange(tried_[number], seen) == seen) return std::nullopt;
   auto plain = bundle::read_segment(disk_, top_, index_, number);
+  if (!plain && !snapshot_.empty()) plain = records::read_snapshot(disk_, snapshot_, index_.segments[number]);
   return plain ? std::optional(Segment{number, std::move(*plain)}) : std::nullopt;
 }
 

@@ -18,8 +18,9 @@ class PutBack {
     SharedBytes plain;
   };
 
-  PutBack(disk::FileSystem& disk, const bundle::Index& index, std::string top)
-      : disk_(disk), index_(index), top_(std::move(top)) {}
+  // `snapshot` is the path of one, which is read for what the tree lacks.
+  PutBack(disk::FileSystem& disk, const bundle::Index& index, std::string top, std::string snapshot = "")
+      : disk_(disk), index_(index), top_(std::move(top)), snapshot_(std::move(snapshot)) {}
 
   void look_at(std::string top) { top_ = std::move(top); }
 
@@ -39,7 +40,7 @@ class PutBack {
 
   disk::FileSystem& disk_;
   const bundle::Index& index_;
-  std::string top_;
+  std::string top_, snapshot_;
   std::map<std::uint32_t, std::uint64_t> tried_;  // by segment: a digest of its files
   std::uint64_t tried_whole_ = 0;                 // the same, for all segments
   std::uint32_t next_ = 0;

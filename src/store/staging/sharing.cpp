@@ -60,6 +60,12 @@ Status share_or_write(disk::FileSystem& disk, disk::File& file, const bundle::Sl
   return disk::write_with_holes(file, slice.file_offset + end, bytes.subspan(end));
 }
 
+Status check_room_for_copy(disk::FileSystem& disk, disk::File& file, const std::string& from, const std::string& to) {
+  const std::uint64_t size = KESTREL_TRY(file.stat()).size, free = KESTREL_TRY(disk.free_bytes(disk::parent_of(to)));
+  if (size <= free || bytes_to_copy(file, size) <= free) return {};
+  return failure(Error::Kind::no_space, "there is no room for a copy of {}", bundle::shown(from));
+}
+
 Status copy_range(disk::File& from, disk::File& to, std::uint64_t offset, std::uint64_t size) {
   for (std::uint64_t done = 0; done < size; done += kPieceBytes) {
     Schedule::note_progress();
@@ -77,9 +83,7 @@ Status copy_file(disk::FileSystem& disk, const std::string& from, const std::str
   const disk::Stat stat = KESTREL_TRY(original->stat());
   const auto copy = KESTREL_TRY(disk.open(to, disk::Access::create_private));
   if (stat.size > 0 && !copy->clone(0, *original, 0, stat.size)) {
-    if (stat.size > KESTREL_TRY(disk.free_bytes(disk::parent_of(to)))) {
-      return failure(Error::Kind::no_space, "there is no room for a copy of {}", bundle::shown(from));
-    }
+    KESTREL_TRY(check_room_for_copy(disk, *original, from, to));
     KESTREL_TRY(copy_range(*original, *copy, 0, stat.size));
   }
   std::ignore = copy->set_modified(stat.modified_ns);

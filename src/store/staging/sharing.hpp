@@ -23,6 +23,8 @@ std::uint64_t shareable_bytes(const bundle::Slice& slice, const Origin& origin);
 
 // The most room that copy_range takes for the start of a file. This reads all of that.
 std::uint64_t bytes_to_copy(disk::File& file, std::uint64_t size);
+// Fails with `no_space` if a copy of the file at `from` would fill the disk of `to`.
+Status check_room_for_copy(disk::FileSystem& disk, disk::File& file, const std::string& from, const std::string& to);
 // Copies a range to the same place in another file, whose end it becomes. What cannot be read is left as zeros, and
 // runs of zeros take no room.
 Status copy_range(disk::File& from, disk::File& to, std::uint64_t offset, std::uint64_t size);

@@ -46,6 +46,7 @@ Stager::Stager(const Context& context, Account& account, History& history, Locat
   for (auto at = held_.find(true); at < held_.size(); at = held_.find(true, at + 1)) held_bytes_ += bytes_of(at);
   if (ledger_.place == Place::staged && !held_.all())
     salvage_.emplace(context, ledger_.head, location_, held_, std::move(copies));
+  if (salvage_ && ledger_.saved_bytes > 0) context.room.correct_expected(account.id(), footprint_.estimate(held_));
   if (salvage_) location_.novel = salvage_->novel(held_);
 }
 
@@ -223,6 +224,18 @@ bool Stager::has_taken_all() const {
   return planned_ && !copying() && unsynced_copies_.empty() && !(salvage_ && salvage_->is_deciding());
 }
 
+void Stager::take_over_files() {
+  for (const auto& [entry, file] : forerunners_.files_to_take_over()) {
+    if (files_.linked(entry)) continue;
+    forerunners_.announce(*file.version);
+    if (!files_.take_over(entry, file.path)) continue;
+    for (const std::uint32_t segment : file.segments) {
+      hold(segment);
+      unsynced_.push_back(segment);
+    }
+  }
+}
+
 Status Stager::release_forerunners() {
   if (draining_) KESTREL_TRY(has_taken_all() ? forerunners_.clear() : forerunners_.drain());
   if (!has_taken_all() || limited_) return {};
@@ -276,6 +289,7 @@ Result<bool> Stager::plan_step() {
   }
   if (!heir_->step()) return false;
   heir_.reset();
+  if (salvage_) take_over_files();
   const Bitmap none(held_.size());
   Planned planned{
       account_.id(), std::make_shared<const std::vector<BlobRef>>(index_.blobs()), held_, none, packets_.segments(),
@@ -289,6 +303,7 @@ Result<bool> Stager::plan_step() {
   context_.outputs.notify(std::move(planned));
   if (!lists.pages.empty()) context_.outputs.notify(std::move(lists));
   planned_ = true;
+  if (!unsynced_.empty()) std::ignore = commit();  // no other ledger has those segments any more
   return true;
 }
 

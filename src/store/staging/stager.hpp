@@ -83,6 +83,7 @@ class Stager {
   Status reserve(bool begun);
   // Whether it holds, durably, all that it can take whole from local files.
   [[nodiscard]] bool has_taken_all() const;
+  void take_over_files();
   Status release_forerunners();
   Status shorten_log(std::uint64_t bytes);
   // A staged segment has failed its check, and is lost.

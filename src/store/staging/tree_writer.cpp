@@ -193,6 +193,17 @@ Status TreeWriter::write(std::uint32_t segment, ByteView plain, const Origin* or
   return {};
 }
 
+Status TreeWriter::take_over(std::uint32_t entry, const std::string& path) {
+  KESTREL_TRY(entry == 0 ? mark() : prepare());
+  const std::uint32_t parent = index_.tree.entries()[entry].parent;
+  if (entry != 0) KESTREL_TRY(survey_.visit_path(location_.top, parent));
+  KESTREL_TRY(context_.disk.rename(path, path_of(entry)));
+  if (entry != 0) mark_folder(parent);
+  to_reshape_.insert(entry);
+  dirty_ = true;
+  return {};
+}
+
 bool TreeWriter::has_bytes(const std::string& top, const bundle::Slice& slice, ByteView bytes) const {
   Bytes found(bytes.size());
   const auto file = bundle::open_entry(context_.disk, top, index_.tree, slice.entry, disk::Access::read);
@@ -284,12 +295,21 @@ Result<std::unique_ptr<disk::File>> TreeWriter::open_to_write(std::uint32_t entr
 Status TreeWriter::unshare(std::uint32_t entry, disk::File& shared) {
   disk::FileSystem& disk = context_.disk;
   to_reshape_.insert(entry);  // so it counts as needing room
+  // Its other name may have gone with a version that made room.
+  if (const std::scoped_lock gate(location_.gate);
+      KESTREL_TRY(shared.stat()).names == 1 && shared.begin_lease() && shared.end_lease()) {
+    linked_.set(entry, false);
+    return {};
+  }
   const std::string spare = location_.top + std::string(paths::kCopySuffix);
   KESTREL_TRY(disk::remove_tree(disk, spare));
   const auto copy_over = [&]() -> Status {
     const auto copy = KESTREL_TRY(modes_.make_file(entry, disk::parent_of(spare), disk::name_of(spare)));
     const disk::Stat stat = KESTREL_TRY(shared.stat());
-    if (!copy->clone(0, shared, 0, stat.size)) KESTREL_TRY(copy_range(shared, *copy, 0, stat.size));
+    if (!copy->clone(0, shared, 0, stat.size)) {
+      KESTREL_TRY(check_room_for_copy(disk, shared, path_of(entry), spare));
+      KESTREL_TRY(copy_range(shared, *copy, 0, stat.size));
+    }
     KESTREL_TRY(copy->sync());
     KESTREL_TRY(disk.rename(spare, path_of(entry)));
     linked_.set(entry, false);

@@ -44,6 +44,8 @@ class TreeWriter : private inspect::Survey::Visitor {
   Status prepare();
   // Writes a segment, which is not durable before sync().
   Status write(std::uint32_t segment, ByteView plain, const Origin* origin = nullptr);
+  // Moves a file of another staged tree here, in place of any that there is.
+  Status take_over(std::uint32_t entry, const std::string& path);
   // This file has failed a check, or cannot be checked, so a link will not do for it.
   void distrust(std::uint32_t entry);
   // Calls `move`, which gives the top another name, and keeps the proof true across that.

@@ -1,0 +1,161 @@
+"""What is saved stays, and what fits goes ahead, on a disk with little room."""
+
+import shutil
+from contextlib import contextmanager
+
+import pytest
+from harness import kestrel, snapshot, wait_until, write_random
+from mounted import mounted, run
+from small_disk import SmallDisk
+from test_patched_updates import sprinkle, useful_bytes
+
+MB = 1_000_000
+
+
+@contextmanager
+def volume(point, megabytes, kind="tmpfs"):
+    point.mkdir(parents=True, exist_ok=True)
+    if kind == "tmpfs":
+        run("mount", "-t", "tmpfs", "-o", f"size={megabytes * MB}", "none", point)
+    else:
+        run("truncate", "-s", megabytes * MB, image := point.with_suffix(".image"))
+        run(f"mkfs.{kind}", "-q", image)
+        run("mount", "-o", "loop", image, point)
+    try:
+        yield
+    finally:
+        run("umount", "--lazy", point)
+
+
+def leave_free(folder, megabytes):
+    run("fallocate", "-l", shutil.disk_usage(folder).free - megabytes * MB, folder / "film")
+
+
+def spoil(path):
+    with path.open("r+b") as file:
+        file.write(b"spoilt")
+
+
+def completions(laptop, name="maps"):
+    return sum(event["name"] == name for event in laptop.events("complete"))
+
+
+@pytest.mark.parametrize("kind", ["ext4", "exfat"])
+def test_a_correction_keeps_what_is_decoded_where_only_one_copy_fits(fleet, held, tmp_path, kind):
+    tree = write_random(tmp_path / "tree/tiles", 36 * MB).parent
+    office, laptop = fleet.source(tree), fleet.machine()
+    link = held(office, 30 * MB)
+    with mounted(kind, laptop.out):
+        laptop.start(peers=[link])
+        link.wait_for_progress(laptop, lambda event: event["decoded_bytes"] > 20 * MB)
+        for machine in (laptop, office):
+            machine.stop()
+        decoded = laptop.status()[0]["decoded_bytes"]
+        write_random(tree / "z-notes", 100)
+        office.publish(tree)
+        link.hold(after=100_000)
+        office.start().wait_for("complete", version=2)
+        laptop.start(peers=[link]).wait_for(
+            "progress", lambda event: event["decoded_bytes"] > decoded - 3 * MB, version=2
+        )
+        link.release()
+        laptop.wait_for("complete", version=2)
+        laptop.verify()
+        laptop.stop()
+
+
+def test_a_bundle_that_cannot_fit_leaves_another_its_patches(fleet, tmp_path):
+    tiles = write_random(tmp_path / "tree/tiles", MB)
+    office, laptop = fleet.source(tiles.parent), fleet.machine()
+    laptop.state, laptop.out = tmp_path / "disk/state", tmp_path / "disk/out"
+    with volume(tmp_path / "disk", 100):
+        laptop.start(peers=[office]).wait_for("complete")
+        (tmp_path / "imagery").write_bytes(b"x" * 110 * MB)
+        for machine in (laptop, office):
+            machine.stop()
+        sprinkle(tiles, 1)
+        office.publish(tiles.parent)
+        office.start().wait_for("complete", version=2)
+        laptop.start(peers=[office]).wait_for("complete", version=2)
+        [patch] = laptop.state.glob("patches/maps/*/data")
+        office.publish(tmp_path / "imagery", "imagery")
+        laptop.wait_for_log("too full for imagery")
+        sprinkle(tiles, 2)
+        office.publish(tiles.parent)
+        laptop.wait_for("complete", version=3)
+        assert patch.exists()
+        laptop.stop()
+
+
+def test_a_rollback_needs_no_room_for_the_files_that_are_still_there(fleet, tmp_path):
+    tiles = write_random(tmp_path / "v1/tiles", 75 * MB)
+    office, laptop = fleet.source(tiles.parent), fleet.machine()
+    with volume(laptop.out, 146):
+        laptop.start(peers=[office]).wait_for("complete")
+        office.publish(write_random(tmp_path / "v2/tiles", 1000).parent, "maps", "--allow-shrink")
+        laptop.wait_for("complete", version=2)
+        laptop.stop()
+        dated = (laptop.out / "maps/tiles").stat().st_mtime
+        kestrel("rollback", "maps", "--key", fleet.key, *office.places[:6])
+        laptop.start(peers=[office]).wait_for("complete", version=3)
+        assert useful_bytes(laptop) < MB
+        assert snapshot(laptop.out / "maps") == snapshot(tiles.parent)
+        assert (laptop.out / "maps/tiles").stat().st_mtime > dated
+        laptop.stop()
+
+
+def test_a_repair_gets_the_room_of_another_bundles_previous_version(fleet, tmp_path):
+    office, laptop = fleet.source(write_random(tmp_path / "v1/a", 20 * MB).parent, name="tools"), fleet.machine()
+    (tiles := write_random(tmp_path / "maps/tiles", 0)).write_bytes(b"x" * 80 * MB)
+    with volume(laptop.out, 172):
+        laptop.start(peers=[office]).wait_for("complete")
+        office.publish(write_random(tmp_path / "v2/a", 1000).parent, "tools", "--allow-shrink")
+        laptop.wait_for("complete", version=2)
+        office.publish(tiles.parent)
+        laptop.wait_for("complete", name="maps")
+        spoil(laptop.out / "maps/tiles")
+        wait_until(lambda: completions(laptop) >= 2)
+        laptop.stop()
+
+
+def test_a_sparse_file_is_repaired_though_it_is_longer_than_the_disk(fleet, tmp_path):
+    run("truncate", "-s", 60 * MB, image := write_random(tmp_path / "tree/image", MB))
+    office, laptop = fleet.source(image.parent), fleet.machine()
+    with volume(laptop.out, 20):
+        laptop.start(peers=[office]).wait_for("complete")
+        spoil(laptop.out / "maps/image")
+        wait_until(lambda: completions(laptop) >= 2)
+        laptop.stop()
+
+
+def test_blocks_that_an_insertion_has_shifted_need_room_though_the_disk_can_share(fleet, tmp_path):
+    tiles = write_random(tmp_path / "tree/tiles", 30 * MB)
+    office, laptop = fleet.source(tiles.parent), fleet.machine()
+    with volume(laptop.out, 320, "btrfs"):
+        laptop.start(peers=[office]).wait_for("complete")
+        leave_free(laptop.out, 20)
+        tiles.write_bytes(b"new" + tiles.read_bytes())
+        office.publish(tiles.parent)
+        laptop.wait_for_log("too full for maps")
+        assert shutil.disk_usage(laptop.out).free > 15 * MB
+        laptop.stop()
+
+
+def test_a_restart_leaves_the_room_to_a_download_of_many_small_files(fleet, held, barrier, tmp_path):
+    for number in range(3000):
+        write_random(tmp_path / "forms" / str(number), 800, number)
+    source, laptop = fleet.source(tmp_path / "forms"), fleet.machine()
+    link = held(source, 1_000_000)
+    with SmallDisk(laptop.out, "20M") as disk:
+        laptop.launch([*disk.enter, *laptop.command(peers=[link])])
+        laptop.wait_for("progress", lambda event: event["saved_bytes"] > 0)
+        laptop.stop()
+        link.release()
+        source.publish(write_random(tmp_path / "film", 11_000_000), "film")
+        [staged] = disk.folder.glob(".kestrel/maps@" + "?" * 16)
+        with barrier.before("stat", laptop.out / ".kestrel" / staged.name / "0"):
+            laptop.launch([*disk.enter, *laptop.command(peers=[source])], env=barrier.env())
+            wait_until(lambda: "too full for film" in laptop.log() or laptop.events("complete"))
+            taken = laptop.events("complete")
+        laptop.stop()
+    assert not taken
