@@ -41,7 +41,7 @@ std::string base64_letters(ByteView bytes) {
   return letters_of(text);
 }
 
-constexpr std::size_t kPieceLetters = sizeof(std::uint64_t);
+constexpr std::size_t kPieceLetters = sizeof(std::uint64_t), kParts = 3;
 
 std::uint64_t piece_at(std::string_view letters, std::size_t at) {
   std::uint64_t piece = 0;
@@ -58,20 +58,29 @@ void SecretFinder::add(ByteView secret) {
     for (const char digit : hex) wide += std::string(nuls, '\0') + digit;
     return wide.substr(nuls);  // what is left is common to both byte orders
   };
+  const std::size_t first = forms_.size();
   forms_.push_back(hex);
   for (const std::string& text : {hex, widened(1), widened(3)}) {
     for (std::size_t skip = 0; skip < 3; ++skip) forms_.push_back(base64_letters(as_bytes(text).subspan(skip)));
   }
-  shortest_ = std::min(shortest_, hex.size());
-  for (const std::string& form : forms_) {
-    for (std::size_t at = 0; at + kPieceLetters <= form.size(); ++at) pieces_.insert(piece_at(form, at));
+  shortest_ = std::min(shortest_, hex.size() / kParts);
+  for (std::size_t form = first; form < forms_.size(); ++form) {
+    for (std::size_t at = 0; at + kPieceLetters <= forms_[form].size(); ++at)
+      pieces_.emplace(piece_at(forms_[form], at), Place{form, at});
   }
 }
 
-// A copy covers one of these pieces. That spares memmem, which is slow on a run of one letter.
-bool SecretFinder::may_be_in(std::string_view letters) const {
+// A part that counts covers one of these pieces, and is found by following the form from there in both directions.
+bool SecretFinder::is_among(std::string_view letters) const {
   for (std::size_t at = 0; at + kPieceLetters <= letters.size(); at += shortest_ - kPieceLetters) {
-    if (pieces_.contains(piece_at(letters, at))) return true;
+    for (auto [piece, end] = pieces_.equal_range(piece_at(letters, at)); piece != end; ++piece) {
+      const std::string_view form = forms_[piece->second.form];
+      const std::size_t place = piece->second.at, part = form.size() / kParts;
+      std::size_t back = 0;
+      while (back < std::min(at, place) && letters[at - back - 1] == form[place - back - 1]) ++back;
+      if (place - back + part <= form.size() && letters.substr(at - back, part) == form.substr(place - back, part))
+        return true;
+    }
   }
   return false;
 }
@@ -84,11 +93,7 @@ bool SecretFinder::is_in(ByteView bytes) const {
     while (start > 0 && !foreign(start - 1)) --start;
     while (place < bytes.size() && !foreign(place)) ++place;
     if (place < start + shortest_) continue;
-    const std::string letters = letters_of(bytes.subspan(start, place - start));
-    const auto found = [&](const std::string& form) {
-      return ::memmem(letters.data(), letters.size(), form.data(), form.size()) != nullptr;
-    };
-    if (may_be_in(letters) && std::ranges::any_of(forms_, found)) return true;
+    if (is_among(letters_of(bytes.subspan(start, place - start)))) return true;
   }
   return false;
 }

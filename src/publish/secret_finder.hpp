@@ -1,7 +1,7 @@
 // Recognises a secret's hex digits in the forms that editors, shells and mail programs give them.
 #pragma once
 
-#include <unordered_set>
+#include <unordered_map>
 
 #include "base/bytes.hpp"
 
@@ -9,6 +9,8 @@ namespace kestrel::publish {
 
 // The forms are UTF-8, UTF-16 and UTF-32 of either byte order and letter case, and base64. Each may be broken into
 // lines, which may be indented or quoted in a string.
+//
+// A database or a disk image keeps its content in pages, which may lie in any order. So any third of a form counts.
 class SecretFinder {
  public:
   static constexpr std::size_t kCopyBytesMax = 1024;  // ranges must overlap by this much
@@ -17,11 +19,14 @@ class SecretFinder {
   [[nodiscard]] bool is_in(ByteView bytes) const;
 
  private:
-  [[nodiscard]] bool may_be_in(std::string_view letters) const;
+  struct Place {
+    std::size_t form, at;
+  };
+  [[nodiscard]] bool is_among(std::string_view letters) const;
 
-  std::vector<std::string> forms_;            // each with no line breaks, NULs or capitals
-  std::unordered_set<std::uint64_t> pieces_;  // every eight letters in a row of those
-  std::size_t shortest_ = SIZE_MAX;
+  std::vector<std::string> forms_;                        // each with no line breaks, NULs or capitals
+  std::unordered_multimap<std::uint64_t, Place> pieces_;  // every eight letters in a row of those
+  std::size_t shortest_ = SIZE_MAX;                       // of the parts that count
 };
 
 }  // namespace kestrel::publish
