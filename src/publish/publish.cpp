@@ -18,6 +18,7 @@
 #include "records/patch_folder.hpp"
 #include "records/paths.hpp"
 #include "records/snapshot.hpp"
+#include "records/versions.hpp"
 #include "trust/records.hpp"
 
 namespace kestrel::publish {
@@ -151,6 +152,21 @@ Status sign_and_record(Lineage& lineage, const PublishRequest& request, const bu
   return lineage.record(*published.signed_head, index, top);
 }
 
+// Their indexes hold the files' names. A running peer removes its own, and needs that of each copy that it must still
+// remove.
+void drop_idle_versions(disk::FileSystem& disk, const PublishRequest& request) {
+  const auto versions = records::read_versions_named(disk, request.state, request.name, request.fleet());
+  if (!versions || records::peer_is_running(disk, request.state)) return;
+  for (const records::Ledger& ledger : versions->ledgers) {
+    const bool has_copy = ledger.place != records::Place::published || !ledger.left.empty() || !ledger.formers.empty();
+    if (ledger.head->name != request.name || ledger.head->withdrawn || has_copy) continue;
+    const std::string folder = records::paths::version(request.state, ledger.head.id());
+    std::ignore = disk.remove(records::paths::label(folder, *ledger.head));  // alone, it would tell of damage
+    std::ignore = disk.sync_folder(folder);
+    std::ignore = disk::remove_tree(disk, folder);
+  }
+}
+
 }  // namespace
 
 crypto::PublicKey PublishRequest::fleet() const { return trust ? trust->fleet() : crypto::public_key(key); }
@@ -258,8 +274,7 @@ Result<Published> publish(disk::FileSystem& disk, const PublishRequest& request,
 Result<Published> withdraw(disk::FileSystem& disk, const PublishRequest& request) {
   Lineage lineage = KESTREL_TRY(Lineage::open(disk, request));
   const std::optional<bundle::SignedHead>& newest = lineage.newest();
-  KESTREL_TRY(lineage.as_next({.withdrawn = true}));
-  if (!newest && !request.number) return lineage.unknown();
+  if (KESTREL_TRY(lineage.as_next({.withdrawn = true})).number == 1 && !request.number) return lineage.unknown();
   bundle::Built empty = KESTREL_TRY(bundle::build_empty());
   empty.head.withdrawn = true;
   const std::string top = KESTREL_TRY(disk.resolve(request.dry_run ? "/" : lineage.own_file("")));  // it is never read
@@ -285,7 +300,12 @@ Result<Published> withdraw(disk::FileSystem& disk, const PublishRequest& request
          give_room_up(disk, lineage.own_file(""), request.name)) {
     recorded = record();
   }
+  if (!recorded && recorded.error().kind == Error::Kind::no_space) {
+    drop_idle_versions(disk, request);
+    recorded = record();
+  }
   KESTREL_TRY(recorded);
+  drop_idle_versions(disk, request);
   records::drop_outdated_patches(disk, request.state, request.fleet(), unchanged ? **newest : published.head);
   std::ignore = disk.remove(memo_path(lineage, request.name));
   give_own_room_up(disk, lineage.own_file(""), request.name);

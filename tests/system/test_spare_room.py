@@ -6,7 +6,7 @@ import shutil
 import subprocess
 
 import pytest
-from harness import expect, kestrel, known_bug, write_random
+from harness import kestrel, write_random
 from small_disk import SmallDisk
 
 
@@ -88,7 +88,6 @@ def test_a_memo_gives_its_room_if_none_was_set_aside(office, disk, tmp_path):
     assert withdraws_with_no_room_set_aside(office, disk)
 
 
-@known_bug("withdraw fails on a disk that was already full when this release first ran")
 def test_a_small_bundle_can_be_withdrawn_though_no_room_was_set_aside(office, disk, publish):
     publish("maps")
-    expect(withdraws_with_no_room_set_aside(office, disk), "it found no room")
+    assert withdraws_with_no_room_set_aside(office, disk)
