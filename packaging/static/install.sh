@@ -22,8 +22,14 @@ if [ "$(id -u)" = 0 ]; then
 else
   prefix=$HOME/.local settings=${XDG_CONFIG_HOME:-$HOME/.config}/kestrel
 fi
+# A revocation changes the fleet file, but not the two keys that make the fleet.
+keys_in() {
+  tr '[:upper:]' '[:lower:]' <"$1" | sed -nE 's/^[^#=]*(publisher|secret)[^#=]*=[^0-9a-f]*([0-9a-f]{64}).*/\1 \2/p' | sort
+}
 if [ -f "$fleet" ] && [ -s "$settings/fleet.toml" ] && ! cmp -s "$fleet" "$settings/fleet.toml"; then
-  fail "this machine has another fleet file. To replace it, first move $settings/fleet.toml away"
+  [ "$(keys_in "$fleet")" = "$(keys_in "$settings/fleet.toml")" ] ||
+    fail "this machine has another fleet file. To replace it, first move $settings/fleet.toml away"
+  echo "This machine keeps its own fleet file, which is of the same fleet. To replace it, first move $settings/fleet.toml away."
 fi
 
 # No file gets its name before all of them are whole and on the disk.
