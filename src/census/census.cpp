@@ -373,9 +373,9 @@ void Census::request_head(Time now, const std::string& bundle) {
 }
 
 void Census::on(Time now, link::ConnectionId from, const HeadRequest& request) {
-  if (own_heads_ && own_heads_->contains(request.bundle)) {
-    neighbours_.send(now, from, HeadReply{own_heads_->at(request.bundle)});
-  }
+  if (!own_heads_) return;
+  for (auto [head, end] = own_heads_->equal_range(request.bundle); head != end; ++head)
+    neighbours_.send(now, from, HeadReply{head->second});
 }
 
 View Census::view(Time now) const {

@@ -113,7 +113,7 @@ struct PeerStatus {
   bool has_colleagues = false;                // another machine has published some version of these bundles
   bool has_lost_head = false;                 // a version that was signed here may be missing from that list
   std::set<std::string> published_elsewhere;  // the names of the heads that were not published here
-  std::shared_ptr<const std::map<std::string, Bytes>> signed_heads;  // those heads, by name
+  std::shared_ptr<const std::multimap<std::string, Bytes>> signed_heads;  // those heads, by name
 
   // Whether its list says more than its card.
   [[nodiscard]] bool needs_list() const { return unlisted > 0 || selective; }

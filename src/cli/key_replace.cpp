@@ -17,7 +17,7 @@ constexpr Duration kAwaitHeadsFor = 10s, kRequestEvery = 500ms;
 // The old key's versions, by what becomes of them.
 struct Legacy {
   std::vector<crypto::Hash> kept;
-  std::vector<std::string> kept_versions, dropped_versions;  // of the newest, in words
+  std::vector<std::string> kept_versions, dropped_versions;  // of those that stand, in words
 };
 
 class KeyReplace final : public Command {
@@ -89,27 +89,39 @@ class KeyReplace final : public Command {
     return failure(Error::Kind::bad_input, "--old must name one of the publishers' keys: {}", fmt::join(all, ", "));
   }
 
-  // The newest of each bundle that the fleet's cards name.
+  // Those that stand, of each bundle that the fleet's cards name. During a trial there are several.
   Result<std::vector<bundle::SignedHead>> ask_for_heads() {
     census::Census& census = deciding_.census();
+    std::vector<census::ListedHead> awaited;
+    std::set<census::SharedList> lists;
     std::set<std::string> names;
     for (const census::Row& row : census.view(host::now()).rows) {
-      for (const census::Holding& holding : row.status.holdings) names.insert(holding.bundle);
-      if (!row.status.list) continue;
-      for (const census::ListedHead& head : row.status.list->heads()) names.insert(head.bundle);
+      for (const census::Holding& holding : row.status.holdings) {
+        if (names.insert(holding.bundle).second) awaited.push_back({.bundle = holding.bundle});
+      }
+      if (row.status.list && lists.insert(row.status.list).second)
+        std::ranges::copy(row.status.list->heads(), std::back_inserter(awaited));
     }
     std::vector<bundle::SignedHead> heads;
     Time ask_at = kLongAgo;
     KESTREL_TRY(deciding_.watch_until(kAwaitHeadsFor, [&] {
       for (const Bytes& bytes : census.take_heads()) {
-        auto head = bundle::SignedHead::parse_any_signer(bytes, deciding_.fleet().publisher);
-        if (head) names.erase(heads.emplace_back(std::move(*head))->name);
+        auto parsed = bundle::SignedHead::parse_any_signer(bytes, deciding_.fleet().publisher);
+        if (!parsed) continue;
+        const bundle::Head& head = *heads.emplace_back(std::move(*parsed));
+        std::erase_if(awaited, [&](const census::ListedHead& it) {
+          const bool is_settled = it.number <= head.number && bundle::includes(head.audience, it.audience);
+          return it.bundle == head.name && (is_settled || it.number == 0);
+        });
       }
       if (const Time now = host::now(); now >= ask_at) {
         ask_at = now + kRequestEvery;
-        for (const std::string& one : names) census.request_head(now, one);
+        names.clear();
+        for (const census::ListedHead& one : awaited) {
+          if (names.insert(one.bundle).second) census.request_head(now, one.bundle);
+        }
       }
-      return names.empty();
+      return awaited.empty();
     }));
     return heads;
   }
@@ -131,6 +143,7 @@ class KeyReplace final : public Command {
     }
     std::erase_if(heads, [&](const bundle::SignedHead& head) { return head.signer() != old; });
     std::ranges::sort(heads, &bundle::SignedHead::supersedes);
+    bundle::StandingHeads standing;
 
     Legacy legacy;
     std::set<std::string> names;
@@ -138,7 +151,8 @@ class KeyReplace final : public Command {
     for (const bundle::SignedHead& head : heads) {
       const bool dropped = std::ranges::count(drop_, head->name) > 0;
       const bool kept = !dropped && (own.contains(head.id()) || std::ranges::count(keep_, head->name) > 0);
-      if (names.insert(head->name).second)
+      names.insert(head->name);
+      if (standing.add(head))
         (kept ? legacy.kept_versions : dropped ? legacy.dropped_versions : undecided).push_back(version_text(*head));
       if (!kept) continue;
       legacy.kept.push_back(head.id());

@@ -87,8 +87,8 @@ census::PeerStatus Holdings::describe(const std::vector<BundleStatus>& bundles, 
 
   if (!list_ || heads != heads_) {
     list_ = std::make_shared<const census::HeadList>(heads_ = std::move(heads));
-    signed_heads_ = std::make_shared<std::map<std::string, Bytes>>();
-    for (const bundle::SignedHead& head : known) signed_heads_->try_emplace(head->name, to_bytes(head.bytes()));
+    signed_heads_ = std::make_shared<std::multimap<std::string, Bytes>>();
+    for (const bundle::SignedHead& head : known) signed_heads_->emplace(head->name, to_bytes(head.bytes()));
   }
   status.signed_heads = signed_heads_;
   status.list = list_;

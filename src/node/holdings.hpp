@@ -39,7 +39,7 @@ class Holdings {
   std::map<std::string, records::Publication> publications_;
   std::vector<census::ListedHead> heads_;  // as they were last given, to tell when the list is out of date
   census::SharedList list_;
-  std::shared_ptr<std::map<std::string, Bytes>> signed_heads_;
+  std::shared_ptr<std::multimap<std::string, Bytes>> signed_heads_;
 };
 
 }  // namespace kestrel::node

@@ -1,7 +1,7 @@
 """Which versions of the old key stay valid after `key replace`."""
 
 from harness import wait_until
-from operating import event_of, publish, run_on
+from operating import enrol, event_of, publish, run_on
 
 
 def test_the_publishers_own_previous_version_can_still_be_gone_back_to(fleet, tmp_path):
@@ -11,3 +11,16 @@ def test_the_publishers_own_previous_version_can_still_be_gone_back_to(fleet, tm
     wait_until(lambda: not list(office.state.glob("versions/*/maps@1")))
     run_on(office, "key", "replace", key)
     assert event_of(office, "rollback", "maps", "--key", key)["content_of"] == 1
+
+
+def test_keep_on_a_blank_spare_keeps_the_trial_and_the_version_for_the_rest(fleet, tmp_path):
+    office = fleet.machine("office")
+    publish(office, 1)
+    box = enrol(fleet, "box").start(peers=[office.start()])
+    box.wait_for("complete")
+    publish(office, 2, "--to", "office")
+    wait_until(lambda: any(event.get("version") == 2 for event in box.status()))
+    office.stop()
+    done = event_of(fleet.machine(), "key", "replace", tmp_path / "new.key", "--keep", "maps", "--peer", box.address)
+    assert done["kept"] == ["maps v2", "maps v1"]
+    enrol(fleet, "new").start(peers=[box]).wait_for("complete", version=1)
