@@ -6,6 +6,7 @@
 #include "cli/cast_report.hpp"
 #include "cli/text.hpp"
 #include "cli/trust_service.hpp"
+#include "trust/records.hpp"
 
 namespace kestrel::cli {
 namespace {
@@ -101,6 +102,14 @@ std::vector<node::LogEvent> Diagnosis::review(Time now, const host::Health& heal
   } else {
     for (const std::string& pattern : peer.unmatched)
       observe("only " + pattern, Level::warning, bundle::unmatched_text(pattern));
+  }
+  if (peer.trust && peer.trust->rival_recovery()) {
+    observe(
+        "recovery", Level::warning,
+        fmt::format("this machine goes by the recovery key {}, and has met one that goes by {}: kestrel key init was "
+                    "run twice. Neither takes the keys that the other's adds or replaces. Give the publisher's "
+                    "fleet.toml to each machine where kestrel key list shows another than the publisher's",
+                    short_key(peer.trust->recovery().value()), short_key(*peer.trust->rival_recovery())));
   }
   if (now < stranger_at_ + kMemory) {
     observe("strangers", Level::warning,

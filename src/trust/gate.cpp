@@ -233,7 +233,8 @@ void Gate::require(Time now, const Basis& basis) {
 
 void Gate::adopt(Time now, ByteView records) {
   const Result<SharedRecords> merged = records_->merged(records);
-  if (!merged || (*merged)->summary() == records_->summary()) return;
+  if (!merged) return;
+  if ((*merged)->summary() == records_->summary() && (*merged)->rival_recovery() == records_->rival_recovery()) return;
   records_ = *merged;
   ++serial_;
   changed_at_ = now;
