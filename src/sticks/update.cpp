@@ -1,5 +1,7 @@
 #include "sticks/update.hpp"
 
+#include "bundle/audience.hpp"
+#include "bundle/names.hpp"
 #include "bundle/pages.hpp"
 #include "bundle/stream.hpp"
 #include "patch/plan.hpp"
@@ -72,18 +74,36 @@ Start find_start(disk::FileSystem& disk, const ExportRequest& request, const bun
     if (auto index = bundle::load_index(*general->head, general->pages))
       return {general->head->number, general->head.id(), std::move(*index)};
   }
-  const auto is_it = [&](const bundle::SignedHead& other) {
-    const auto& marks = head->ancestry.marks;
-    if (request.since > 0) return other->number == request.since;
-    return other->number < head->number && !marks.empty() && marks.front() == bundle::Ancestry::mark_of(other.id());
+  std::vector<records::Ledger> ledgers =
+      records::read_versions(disk, request.state, request.fleet.publisher).value_or(records::Versions{}).ledgers;
+  std::erase_if(ledgers, [&](const records::Ledger& it) { return it.head->name != head->name; });
+  std::ranges::sort(ledgers, &bundle::SignedHead::supersedes, &records::Ledger::head);  // a promotion before its trial
+  const auto start_at = [&](const bundle::SignedHead& base) {
+    auto index = records::read_index(disk, request.state, base);
+    return index ? Start{base->number, base.id(), std::move(*index)} : Start{base->number};
   };
-  const auto versions = records::read_versions(disk, request.state, request.fleet.publisher);
-  for (const records::Ledger& ledger : versions.value_or(records::Versions{}).ledgers) {
-    if (ledger.head->name != head->name || !is_it(ledger.head)) continue;
-    if (auto index = records::read_index(disk, request.state, ledger.head))
-      return {ledger.head->number, ledger.head.id(), std::move(*index)};
+  if (request.since > 0) {
+    const auto named = std::ranges::find(ledgers, request.since, [](const auto& it) { return it.head->number; });
+    return named != ledgers.end() ? start_at(named->head) : Start{request.since};
   }
-  return {request.since > 0 ? request.since : head->number - 1};
+  for (const bundle::Head* later = &*head;;) {
+    const auto before =
+        std::ranges::find_if(ledgers, [&](const auto& it) { return records::directly_precedes(it.head, *later); });
+    if (before == ledgers.end()) return {later->number - 1};
+    if (bundle::includes(before->head->audience, head->audience)) return start_at(before->head);
+    later = &*before->head;
+  }
+}
+
+Status write_label(disk::FileSystem& disk, const FleetKeys& fleet, const std::string& folder, const Label& label) {
+  const std::string path = disk::join(folder, kLabelFile);
+  const Bytes bytes = label.encode(fleet.secret, fleet.trust.get());
+  KESTREL_TRY(disk::replace_file(disk, path, bytes));
+  const auto file = KESTREL_TRY(disk.open(path, disk::Access::read));
+  Bytes again(bytes.size());
+  KESTREL_TRY(disk::read_back(disk, *file, 0, again));
+  if (again == bytes) return {};
+  return failure(Error::Kind::damaged, "{} is damaged", bundle::shown(path));
 }
 
 std::optional<Parcel> find_earlier_export(disk::FileSystem& disk, const ExportRequest& request,
@@ -94,6 +114,7 @@ std::optional<Parcel> find_earlier_export(disk::FileSystem& disk, const ExportRe
     const std::string folder = disk::join(request.to, entry.name);
     Result<Label> label = read_label(disk, folder, request.fleet);
     if (!label || !label->key || label->update || label->head->name != head->name) continue;
+    if (!bundle::includes(label->head->audience, head->audience)) continue;
     if (head->number > label->head->number && (!newest || label->head.supersedes(newest->head())))
       newest.emplace(disk, folder, std::move(*label), Parcel::Reading::from_medium);
   }

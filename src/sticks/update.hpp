@@ -15,11 +15,14 @@ struct Start {
   bundle::Index index;
 };
 
-// As far as this machine has records of it. Without `since`, it is the version that `head` replaces.
+// As far as this machine has records of it. Without `since`, it is the version that `head`'s machines had before.
 Start find_start(disk::FileSystem& disk, const ExportRequest& request, const bundle::SignedHead& head);
-// The newest whole export on the stick that is older than `head`.
+// The newest whole export on the stick that is older than `head`, and for all its machines.
 std::optional<Parcel> find_earlier_export(disk::FileSystem& disk, const ExportRequest& request,
                                           const bundle::SignedHead& head);
+
+// Seals it for today's members, and reads it back from the medium.
+Status write_label(disk::FileSystem& disk, const FleetKeys& fleet, const std::string& folder, const Label& label);
 
 // It takes this machine's patches if they lead all the way, and otherwise the segments that the start lacks.
 Result<Label::Update> plan_update(disk::FileSystem& disk, const ExportRequest& request, const bundle::SignedHead& head,
