@@ -1,0 +1,15 @@
+# `withdraw` failed on a disk that had filled before any room was set aside
+
+**Found by** an earlier test, which was expected to fail.
+
+**How it showed.** A small bundle could not be withdrawn.
+
+**Cause.** The withdrawal needs three blocks, and the bundle's memo gave one.
+
+**Fix.** As a last resort, with no peer running, it first removes the records of the versions that it is about to withdraw. If it still fails, the record of the last publication prevents a go, and gives the next try its number.
+
+**Test.** `test_a_small_bundle_can_be_withdrawn_though_no_room_was_set_aside`.
+
+**Cost.** After such a failure, that machine no longer serves the bundle.
+
+**What failed.** Removing only the index gave two blocks.
