@@ -191,6 +191,9 @@ Result<std::unique_ptr<Berth>> write_version(disk::FileSystem& disk, const Expor
   // Beside an earlier export, an update serves any machine too.
   std::optional<Parcel> earlier = find_earlier_export(disk, request, head);
   if (!earlier || !read_back(request, *earlier)) return whole;
+  const std::string& folder = earlier->folder();  // a machine may have been admitted since
+  const Label label = KESTREL_TRY(read_label(disk, folder, request.fleet));
+  KESTREL_TRY(write_label(disk, request.fleet, folder, label));
   return write_parcel(disk, request, version, index,
                       Start{earlier->head()->number, earlier->head().id(), KESTREL_TRY(earlier->read_index())});
 }
@@ -232,14 +235,7 @@ std::vector<records::VersionStatus> find_others_standing(disk::FileSystem& disk,
 Status read_back_and_label(disk::FileSystem& disk, const ExportRequest& request, const Berth& berth) {
   Parcel parcel(disk, berth.folder(), berth.label(), Parcel::Reading::from_medium);
   KESTREL_TRY(read_back(request, parcel));
-  const std::string path = disk::join(berth.folder(), kLabelFile);
-  const Bytes label = berth.label().encode(request.fleet.secret, request.fleet.trust.get());
-  KESTREL_TRY(disk::replace_file(disk, path, label));
-  const auto file = KESTREL_TRY(disk.open(path, disk::Access::read));
-  Bytes again(label.size());
-  KESTREL_TRY(disk::read_back(disk, *file, 0, again));
-  if (again == label) return {};
-  return failure(Error::Kind::damaged, "{} is damaged", shown(path));
+  return write_label(disk, request.fleet, berth.folder(), berth.label());
 }
 
 // Removing or writing over a file erases nothing on flash, so no change that export could make would help.
