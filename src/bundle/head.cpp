@@ -32,6 +32,7 @@ enum class Tag : std::uint8_t {
   outdated = 16,
   sizes = 17,
   duplicates = 18,
+  trials = 20,
   edits = 30,
   signer = 31,
   basis = 33
@@ -79,12 +80,16 @@ BlobRef read_page_field(Reader& value) {
   return page;
 }
 
+bool has_room(const Bytes& head, std::size_t more_bytes) {
+  return head.size() + more_bytes + sizeof(crypto::Signature) <= kHeadBytesMax;
+}
+
 // A version is whole without it, so it gives way in a head that is full. Returns whether it is written.
 bool write_page_field(Bytes& head, std::size_t bytes_after, Tag tag, const BlobRef& page, ByteView more = {}) {
   Bytes value = to_bytes(page.hash);
   Writer(value).varint(page.bytes);
   Writer(value).raw(more);
-  if (head.size() + 2 + value.size() + bytes_after + sizeof(crypto::Signature) > kHeadBytesMax) return false;
+  if (!has_room(head, 2 + value.size() + bytes_after)) return false;
   Writer out(head);
   write_field(out, tag, value);
   return true;
@@ -144,6 +149,9 @@ Decoded decode(ByteView bytes) {
           break;
         case Tag::duplicates:
           head.duplicates = read_page_field(value);
+          break;
+        case Tag::trials:
+          head.trials = value.varint(head.number);
           break;
         case Tag::edits:
           head.edits.emplace().page = read_page_field(value);
@@ -296,6 +304,14 @@ Result<SignedHead> SignedHead::sign(const Head& head, const crypto::Secret& publ
   if (head.basis != trust::Basis{}) write_field(last, Tag::basis, head.basis.encode());
   if (head.duplicates && !write_page_field(made.bytes_, last_fields.size(), Tag::duplicates, *head.duplicates))
     made.head_.duplicates.reset();
+  Bytes trials;
+  Writer trials_out(trials);
+  write_number_field(trials_out, Tag::trials, head.trials);
+  if (has_room(made.bytes_, trials.size() + last_fields.size())) {
+    out.raw(trials);
+  } else {
+    made.head_.trials = 0;
+  }
   if (head.edits && !write_page_field(made.bytes_, last_fields.size(), Tag::edits, head.edits->page, head.edits->base))
     made.head_.edits.reset();
   out.raw(last_fields);

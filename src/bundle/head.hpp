@@ -94,6 +94,7 @@ struct Head {
   Audience audience;
   std::optional<IndexEdits> edits;
   trust::Basis basis;
+  std::uint64_t trials = 0;  // how many numbers trials have taken since the last version for all machines
 
   // Earlier releases, whose heads have no salt, did not record them.
   [[nodiscard]] bool may_omit_handovers() const { return salt == 0 && number > 1; }

@@ -198,6 +198,8 @@ Result<bundle::Head> Lineage::as_next(bundle::Head head) const {
     if (request_.still_trusts(*newest_)) head.floor = (*newest_)->floor;
     head.ancestry = next_ancestry();
   }
+  const bool follows_trials = general() != nullptr && standing().size() > 1;
+  head.trials = follows_trials ? head.number - (*general())->number - 1 : 0;
   const bool hands_unknown = newest_ ? (*newest_)->may_omit_handovers() : head.number > 1;
   if (hands_unknown && head.ancestry.handovers.size() < bundle::kHandoversMax)
     head.ancestry.handovers.push_back(bundle::Ancestry::kUnknownHands);

@@ -76,6 +76,9 @@ std::optional<Earlier> find_way_back(disk::FileSystem& disk, const PublishReques
   if (earlier && !earlier->audience.empty()) return earlier;  // the trial that a rollback ended
   const bundle::SignedHead* general = lineage.general();
   if (general != nullptr && (!earlier || earlier->version.head.id() != general->id())) {
+    // The rest may have a later one, of which this machine has not heard.
+    const bool has_gap = (*general)->number + newest->trials + 1 < newest->number;
+    if (has_gap && !records::directly_precedes(*general, *newest)) return std::nullopt;
     std::optional<Indexed> indexed = read_indexed(disk, request.state, *general);
     earlier = indexed ? std::optional(Earlier{std::move(*indexed)}) : std::nullopt;
   }

@@ -21,7 +21,8 @@ bool is_parent(const bundle::VersionId& id, const bundle::Head& head) {
 }  // namespace
 
 bool directly_precedes(const bundle::SignedHead& earlier, const bundle::Head& later) {
-  if (earlier->number + 1 == later.number) return std::ranges::count(later.ancestry.marks, mark_of(earlier.id())) > 0;
+  if (earlier->number + later.trials + 1 == later.number)
+    return std::ranges::count(later.ancestry.marks, mark_of(earlier.id())) > 0;
   return earlier->number < later.number && is_parent(earlier.id(), later);
 }
 

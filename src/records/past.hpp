@@ -9,7 +9,7 @@
 
 namespace kestrel::records {
 
-// Whether the signed history shows that nothing came between the two, but for the trial that `later` promotes.
+// Whether the signed history shows that nothing came between the two, but for trials.
 bool directly_precedes(const bundle::SignedHead& earlier, const bundle::Head& later);
 
 struct Replaced {

@@ -1,5 +1,6 @@
 """`kestrel rollback` goes by the signed history, on whichever machine it is run."""
 
+import pytest
 from operating import event_of, publish, run_on
 
 
@@ -29,14 +30,16 @@ def test_files_that_were_only_packed_in_another_way_are_no_change(fleet, tmp_pat
     assert signed(office, "rollback")["content_of"] == 1
 
 
-def test_a_second_machine_undoes_a_promotion(fleet):
+@pytest.mark.parametrize("trials", [1, 3])
+def test_a_second_machine_undoes_a_promotion(fleet, trials):
     office = fleet.machine("office")
     publish(office, 1)
     deputy = fleet.machine("deputy").start(peers=[office.start()])
     deputy.wait_for("complete", version=1)
-    publish(office, 2, "--to", "office")
+    for trial in range(trials):
+        publish(office, 2 + trial, "--to", "office")
     signed(office, "promote")
-    deputy.wait_for("complete", version=2)
+    deputy.wait_for("complete", version=1 + trials)
     assert signed(deputy, "rollback")["content_of"] == 1
 
 
