@@ -7,9 +7,10 @@ namespace {
 
 constexpr double kIndexShareMax = 0.5, kAnnouncementShare = 0.01;
 constexpr Duration kAnnounceEvery = 100ms, kAnnounceGapMax = 900ms;
+constexpr double kCorrectionSpare = 16;  // packets, since chance matters more to a short segment
 constexpr Duration kRest = 4ms;
 
-double packets_of_page(const code::Layout& layout) { return std::ceil(Broadcast::kSurplus * (layout.symbols() + 2)); }
+double packets_of(const code::Layout& layout) { return std::ceil(Broadcast::kSurplus * (layout.symbols() + 2)); }
 
 }  // namespace
 
@@ -31,8 +32,14 @@ Broadcast::Broadcast(Time now, const Settings& settings, const link::Suite& suit
       announce_at_(now),
       bulletin_at_(now) {
   // It starts anywhere, or else a sender that is often restarted would never reach the last segments.
-  if (const std::uint32_t segments = head_->segment_count; segments > 0)
-    round_.emplace(stock_, segments, static_cast<std::uint32_t>(settings.salt % segments));
+  std::vector<std::uint32_t> segments(head_->segment_count);
+  for (std::uint64_t place = settings.salt / 2; std::uint32_t & segment : segments) segment = place++ % segments.size();
+  if (!segments.empty()) round_.emplace(stock_, std::move(segments));
+  if (!settings.corrected.empty()) correction_.emplace(stock_, settings.corrected);
+  for (const std::uint32_t segment : settings.corrected)
+    correction_left_ +=
+        kCorrectionSpare +
+        packets_of(*code::Layout::of(head_->geometry, assembler.at(settings.slot).blob_of(segment, false).bytes));
   for (const bundle::BlobRef& blob : *assembler.at(settings.slot).blobs) data_bytes_ += blob.bytes;
   bucket_.fill(now, settings.medium.rate, 0);
   read_pages(std::vector(index_.wanted().begin(), index_.wanted().end()));
@@ -49,7 +56,7 @@ void Broadcast::on_read(const store::BlobRead& read) {
   --reading_;
   if (!read.bytes) return;
   pages_.push_back({{.page = read.blob}, code::Layout::of(head_->geometry, read.blob.bytes), read.bytes});
-  index_bytes_ += packets_of_page(*pages_.back().layout) * rate::kPacketBytes;
+  index_bytes_ += packets_of(*pages_.back().layout) * rate::kPacketBytes;
   if (const auto more = index_.add(read.blob, read.bytes)) read_pages(*more);
 }
 
@@ -83,17 +90,17 @@ double Broadcast::send_index(Time now) {
   const auto& [blob, layout, bytes] = pages_[page_];
   const double sent =
       emitter_.send_data(now, {blob, *layout, page_packets_ % layout->groups()}, *bytes, rate::Half::neither);
-  if (++page_packets_ >= packets_of_page(*layout)) page_packets_ = 0, ++page_;
+  if (++page_packets_ >= packets_of(*layout)) page_packets_ = 0, ++page_;
   if (index_sent_) index_credit_ -= sent;
   return sent;
 }
 
 double Broadcast::send_data(Time now) {
-  const auto choice = round_->next(now);
+  const auto choice = (is_correcting() ? correction_ : round_)->next(now);
   if (!choice) return 0;
   const double sent = emitter_.send_data(now, *choice, stock_.bytes(choice->blob), rate::Half::neither);
   ++packets_;
-  data_bytes_sent_ += choice->layout.symbol_bytes();
+  is_correcting() ? --correction_left_ : data_bytes_sent_ += choice->layout.symbol_bytes();
   // A late listener waits for the index, and then for data that the index slows. Near this share the sum is least.
   index_credit_ += sent * std::min(std::sqrt(index_bytes_ / (kSurplus * data_bytes_)) / 2, kIndexShareMax);
   return sent;

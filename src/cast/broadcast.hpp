@@ -29,8 +29,9 @@ class Broadcast {
     wire::Slot slot;
     std::uint64_t salt;
     crypto::Secret announcement_key;
-    trust::BulletinWriter* bulletins;  // null in a fleet that has no trust records
-    double share_done = 0;             // of a pass that was interrupted, and that this one completes
+    trust::BulletinWriter* bulletins;      // null in a fleet that has no trust records
+    double share_done = 0;                 // of a pass that was interrupted, and that this one completes
+    std::vector<std::uint32_t> corrected;  // segments that are sent by themselves, before the pass
   };
 
   Broadcast(Time now, const Settings& settings, const link::Suite& suite, const assemble::Assembler& assembler,
@@ -46,6 +47,7 @@ class Broadcast {
   [[nodiscard]] const Invitation& invitation() const { return settings_.invitation; }
   [[nodiscard]] wire::Slot slot() const { return settings_.slot; }
   [[nodiscard]] double share_done() const;
+  [[nodiscard]] bool is_correcting() const { return correction_left_ > 0; }
   // Packets of segments since the last call.
   std::uint64_t take_packets() { return std::exchange(packets_, 0); }
 
@@ -71,6 +73,8 @@ class Broadcast {
   Cipher announcer_, bulletin_cipher_;
   Stock stock_;
   std::optional<BroadcastRound> round_;  // unless the version has no segment
+  std::optional<BroadcastRound> correction_;
+  double correction_left_ = 0;  // packets
   rate::Bucket bucket_;
 
   bundle::IndexAssembler index_;

@@ -18,13 +18,15 @@ double packets_per_copy(const code::Layout& layout) { return layout.symbols() + 
 
 }  // namespace
 
-BroadcastRound::BroadcastRound(Stock& stock, std::uint32_t segments, std::uint32_t first)
-    : stock_(stock), accounts_(segments), next_segment_(first), share_(least_share(segments)) {}
+BroadcastRound::BroadcastRound(Stock& stock, std::vector<std::uint32_t> segments)
+    : stock_(stock),
+      segments_(std::move(segments)),
+      accounts_(std::ranges::max(segments_) + 1),
+      share_(least_share(segments_.size())) {}
 
 void BroadcastRound::read_ahead(Time now) {
-  while (coming_.size() < kReadAheadMax && coming_.size() + turns_.size() < accounts_.size()) {
-    const Blob blob{next_segment_};
-    next_segment_ = (next_segment_ + 1) % static_cast<std::uint32_t>(accounts_.size());
+  while (coming_.size() < kReadAheadMax && coming_.size() + turns_.size() < segments_.size()) {
+    const Blob blob{segments_[next_++ % segments_.size()]};
     if (std::ranges::count(turns_, blob, &Turn::blob) + std::ranges::count(coming_, blob) > 0) continue;
     stock_.prepare(now, coming_.emplace_back(blob));
   }
@@ -48,14 +50,14 @@ void BroadcastRound::admit(Time now) {
   const double packets = share_ * packets_per_copy(*turns_.back().layout);
   accounts_[*blob.segment].owed += static_cast<float>(packets);
   planned_ += packets;
-  if (++admitted_ == accounts_.size()) end_round();
+  if (++admitted_ == segments_.size()) end_round();
 }
 
 // Where the disk is slow in places, the same few segments get the surplus in every round, and it is wasted. Longer
 // rounds waste less of it, but the last one overshoots more. The two costs are equal at about this share.
 void BroadcastRound::end_round() {
   const double wasted_copies = share_ * surplus_ / planned_;
-  share_ = std::clamp(std::max(std::sqrt(2 * wasted_copies), 0.8 * share_), least_share(accounts_.size()), kShareMax);
+  share_ = std::clamp(std::max(std::sqrt(2 * wasted_copies), 0.8 * share_), least_share(segments_.size()), kShareMax);
   admitted_ = 0;
   planned_ = surplus_ = 0;
 }

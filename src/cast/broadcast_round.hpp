@@ -13,8 +13,8 @@ namespace kestrel::cast {
 
 class BroadcastRound {
  public:
-  // Requires at least one segment.
-  BroadcastRound(Stock& stock, std::uint32_t segments, std::uint32_t first);
+  // Requires at least one segment. They take their turns in that order.
+  BroadcastRound(Stock& stock, std::vector<std::uint32_t> segments);
 
   // Valid until the next call. Nothing only until the first segment has been read: a slow disk makes turns longer.
   std::optional<Plan::Choice> next(Time now);
@@ -37,8 +37,9 @@ class BroadcastRound {
   void end_round();
 
   Stock& stock_;
+  std::vector<std::uint32_t> segments_;
   std::vector<Account> accounts_;  // by segment
-  std::uint32_t next_segment_;     // to read
+  std::size_t next_ = 0;           // of segments_, to read
   std::deque<Blob> coming_;
   std::deque<Turn> turns_;
   double clock_ = 0;

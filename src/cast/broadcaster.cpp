@@ -47,10 +47,26 @@ const catalogue::Version* Broadcaster::next_version(Time now) {
   });
 }
 
+// Listeners keep what they have of the other segments. So if these go first, corrections that come more often than a
+// pass lasts cannot keep them from a whole version. None if much has changed.
+std::vector<std::uint32_t> Broadcaster::corrected_segments(const assemble::Assembly& version) const {
+  const auto sent = sent_.find(version.head->name);
+  if (sent == sent_.end()) return {};
+  const std::set known(sent->second->begin(), sent->second->end());
+  std::vector<std::uint32_t> corrected;
+  for (std::uint32_t segment = 0; segment < version.blobs->size(); ++segment) {
+    if (!known.contains(version.blobs->at(segment))) corrected.push_back(segment);
+  }
+  if (2 * corrected.size() > version.blobs->size()) corrected.clear();
+  return corrected;
+}
+
 void Broadcaster::account(Time now, const Broadcast& pass) {
   Turn& turn = turns_[pass.slot()];
   const Duration elapsed = now - std::exchange(accounted_at_, now);
-  if (turn.passed_at == kLongAgo) jumped_[assembler_.at(pass.slot()).head->name] += elapsed;
+  const assemble::Assembly& version = assembler_.at(pass.slot());
+  if (turn.passed_at == kLongAgo) jumped_[version.head->name] += elapsed;
+  if (!pass.is_correcting()) sent_[version.head->name] = version.blobs;
   turn.share_done = pass.share_done();
 }
 
@@ -71,11 +87,11 @@ Time Broadcaster::poll(Time now) {
   accounted_at_ = now;
   const catalogue::Version* version = next_version(now);
   if (version == nullptr) return kNever;
-  pass_.emplace(
-      now,
-      Broadcast::Settings{medium_, invite_(version->slot), version->slot, link::first_word(suite_.fresh()),
-                          announcement_key_, bulletins_ ? &*bulletins_ : nullptr, turns_[version->slot].share_done},
-      suite_, assembler_, outputs_);
+  pass_.emplace(now,
+                Broadcast::Settings{medium_, invite_(version->slot), version->slot, link::first_word(suite_.fresh()),
+                                    announcement_key_, bulletins_ ? &*bulletins_ : nullptr,
+                                    turns_[version->slot].share_done, corrected_segments(assembler_.at(version->slot))},
+                suite_, assembler_, outputs_);
   return now;
 }
 

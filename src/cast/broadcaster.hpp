@@ -39,6 +39,7 @@ class Broadcaster {
 
   [[nodiscard]] std::vector<const catalogue::Version*> fit_versions() const;
   const catalogue::Version* next_version(Time now);
+  [[nodiscard]] std::vector<std::uint32_t> corrected_segments(const assemble::Assembly& version) const;
   // Notes what the pass has done since the last call.
   void account(Time now, const Broadcast& pass);
 
@@ -53,6 +54,8 @@ class Broadcaster {
   std::optional<Broadcast> pass_;
   std::map<wire::Slot, Turn> turns_;
   std::map<std::string, Duration> jumped_;  // by bundle: the time that its new versions have taken of this round
+  // By bundle: the segments of the version that listeners were last sent.
+  std::map<std::string, std::shared_ptr<const std::vector<bundle::BlobRef>>> sent_;
   Time round_began_at_ = kLongAgo, accounted_at_ = kLongAgo;
 };
 

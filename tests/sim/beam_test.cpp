@@ -145,6 +145,21 @@ TEST(Broadcast, GivesEachBundleItsTurnHoweverOftenAnotherIsPublished) {
   }
 }
 
+TEST(Broadcast, GivesAWholeVersionThoughEachIsCorrectedBeforeACopyHasBeenHeard) {
+  Scenario scenario = one_way(1, 1, 3);
+  scenario.hosts[0].broadcast_mbit = 2;
+  Trial trial(scenario);
+  trial.begin();
+  FileTree tree = trial.content.first();
+  const auto is_whole = [&] { return trial.checker(1).complete(trial.content.newest(RealContent::kName).head.id()); };
+  for (int corrections = 0; !trial.fleet.run_until(trial.fleet.now() + 11s, is_whole); ++corrections) {
+    ASSERT_LT(corrections, 3);
+    ++tree.at("").bytes.at(1'000'000);
+    ASSERT_TRUE(trial.publish(0, RealContent::kName, tree));
+  }
+  expect_settles(trial);
+}
+
 TEST(Broadcast, IsPassedOnByARelayWithLessMemoryThanTheBundle) {
   Scenario scenario = one_way(1, 2, 6);
   scenario.hosts[1].role = Role::relay;
