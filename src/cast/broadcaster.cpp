@@ -1,5 +1,7 @@
 #include "cast/broadcaster.hpp"
 
+#include "bundle/target.hpp"
+
 namespace kestrel::cast {
 
 constexpr int kPassesAheadMax = 2;  // of the largest bundle
@@ -16,12 +18,23 @@ void Broadcaster::renew_keys() {
   if (!records->bytes().empty()) bulletins_.emplace(records, announcement_key_);
 }
 
+// A version goes on being sent until it is withdrawn, or this peer has all of one that replaces it.
 std::vector<const catalogue::Version*> Broadcaster::fit_versions() const {
+  const auto is_whole = [&](const catalogue::Version& version) {
+    return !version.head->patch && version.head.validity(*catalogue_.records()) == trust::Validity::valid &&
+           assembler_.at(version.slot).holds_all();
+  };
   std::vector<const catalogue::Version*> fit;
   for (const catalogue::Version& version : catalogue_.versions()) {
-    if (version.head.validity(*catalogue_.records()) != trust::Validity::valid) continue;
-    const bool needed = &catalogue_.latest_of(version) == &version || catalogue_.standing().contains(version.head);
-    if (!version.head->patch && needed && assembler_.at(version.slot).holds_all()) fit.push_back(&version);
+    const auto withdraws = [&](const bundle::SignedHead& later) { return bundle::withdraws(later, version.head); };
+    const auto replaces = [&](const catalogue::Version& other) {
+      return other.head->name == version.head->name && is_whole(other) && bundle::replaces(other.head, version.head);
+    };
+    if (!is_whole(version)) continue;
+    if (catalogue_.standing().contains(version.head) ||
+        (std::ranges::none_of(catalogue_.standing().of(version.head->name), withdraws) &&
+         std::ranges::none_of(catalogue_.versions(), replaces)))
+      fit.push_back(&version);
   }
   return fit;
 }

@@ -60,7 +60,9 @@ class Casts {
   // Whether a cast from inside the site brings all of that version.
   [[nodiscard]] bool feeds_inside(wire::Slot slot) const { return following_.is_held_inside(polled_at_, slot); }
   [[nodiscard]] bool follows_inside(wire::Slot slot) const { return following_.is_followed(slot, Scope::lan); }
-  [[nodiscard]] bool hears_broadcast(wire::Slot slot) const { return following_.hears_broadcast(slot); }
+  // Bundles take turns on a broadcast, so one that has been heard there is likely to come again.
+  [[nodiscard]] bool was_broadcast(wire::Slot slot) const { return following_.was_broadcast(slot); }
+  [[nodiscard]] bool hears_broadcast() const { return following_.hears_broadcast(); }
   // Whether a cast inside the site has more to send than the channel carries.
   [[nodiscard]] bool is_channel_full(Time now) const {
     return sending_.fills_lan(now) || following_.part_inside(now) == site::InCast::behind;

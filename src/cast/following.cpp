@@ -98,6 +98,7 @@ void Following::quit(Time now, wire::Slot slot) {
 void Following::gather(Time now, Member& member) {
   Version& version = versions_[member.slot()];
   Collector& collector = member.collector();
+  version.broadcast |= member.one_way();
   version.received += member.take_packets();
   version.recoded += collector.take_recoded_packets();
   useful_packets_[scope_of(member.invitation().id) == Scope::lan] += collector.take_useful_packets();
@@ -240,9 +241,8 @@ bool Following::is_followed(wire::Slot slot, Scope scope) const {
   });
 }
 
-bool Following::hears_broadcast(wire::Slot slot) const {
-  return std::ranges::any_of(members_,
-                             [&](const auto& one) { return one.second.slot() == slot && one.second.one_way(); });
+bool Following::hears_broadcast() const {
+  return std::ranges::any_of(members_, [](const auto& one) { return one.second.one_way(); });
 }
 
 std::optional<CastId> Following::crowded_cast(Time now) const {

@@ -47,7 +47,10 @@ class Following {
   // Whether the LAN has just had a cast, or is about to.
   [[nodiscard]] bool awaits_inside(Time now) const { return sides_.front().wishes.is_shared(now); }
   [[nodiscard]] bool is_followed(wire::Slot slot, Scope scope) const;
-  [[nodiscard]] bool hears_broadcast(wire::Slot slot) const;
+  [[nodiscard]] bool was_broadcast(wire::Slot slot) const {
+    return versions_.contains(slot) && versions_.at(slot).broadcast;
+  }
+  [[nodiscard]] bool hears_broadcast() const;
   [[nodiscard]] bool follows_inside() const;
   [[nodiscard]] bool feeds_inside(wire::Slot slot) const;
   [[nodiscard]] bool is_held_inside(Time now, wire::Slot slot) const;
@@ -69,6 +72,7 @@ class Following {
     Time distrusted_until = kLongAgo;
     Duration distrust{};
     Time held_inside_at = kLongAgo;
+    bool broadcast = false;
   };
 
   Side& side(Scope scope) { return sides_.at(static_cast<std::size_t>(scope)); }

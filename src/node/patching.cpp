@@ -51,8 +51,8 @@ Activity activity_of(const assemble::Assembly& version, const catalogue::Catalog
 }
 
 Patching::Patching(const catalogue::Catalogue& catalogue, assemble::Assembler& assembler, const fetch::Fetcher& fetcher,
-                   serve::Announcer& announcer, serve::Outputs& outputs)
-    : catalogue_(catalogue), assembler_(assembler), fetcher_(fetcher), outputs_(outputs) {
+                   const cast::Casts& casts, serve::Announcer& announcer, serve::Outputs& outputs)
+    : catalogue_(catalogue), assembler_(assembler), fetcher_(fetcher), casts_(casts), outputs_(outputs) {
   announcer.set_has_named([&fetcher](link::ConnectionId connection, const bundle::VersionId& version) {
     return fetcher.parents().at(connection).offers.find(version) != nullptr;
   });
@@ -90,7 +90,7 @@ void Patching::review(Time now, const assemble::Assembly& version, Time& hopeful
   std::vector<bundle::SignedHead> out_of_reach;
   bool named = true;
   for (const assemble::Assembly* patch : patches_for(version, catalogue_, assembler_)) {
-    hopeful_at = std::max(hopeful_at, patch->gained_at);
+    if (patch->gained_at > hopeful_at) hopeful_at = patch->gained_at, retried_.erase(version.slot);
     if (!patch->lacking() || any_parent(now, patch->head.id(), &fetch::Offer::whole)) continue;
     out_of_reach.push_back(patch->head);
     named &= any_parent(now, patch->head.id(), [](const fetch::Offer&) { return true; });
@@ -104,7 +104,9 @@ void Patching::review(Time now, const assemble::Assembly& version, Time& hopeful
   const auto has_segments = [&](const fetch::Offer& offer) {
     return offers_any_of(offer, version) || (offer.relayed && offer.stage != wire::Stage::head);
   };
-  if (!barred && (out_of_reach.empty() || !any_parent(now, version.head.id(), has_segments))) hopeful_at = now;
+  const bool has_other_way =
+      version.takes_data() && (casts_.was_broadcast(version.slot) || any_parent(now, version.head.id(), has_segments));
+  if (!barred && (out_of_reach.empty() || !has_other_way)) hopeful_at = now;
   if (now - hopeful_at < (named && !barred ? kStarvedAfter : kUnnamedPatience)) return;
   outputs_.submit(store::ForgoPatches{version.head.id()});
   if (!barred) forgone_[version.slot] = std::move(out_of_reach);
@@ -116,14 +118,19 @@ void Patching::review(Time now) {
     return !catalogue_.versions().contains(entry.first) || !assembler_.at(entry.first).fetched;
   };
   std::erase_if(hopeful_at_, is_over);
+  std::erase_if(retried_, [&](wire::Slot slot) { return !catalogue_.versions().contains(slot); });
   for (auto& [slot, hopeful_at] : hopeful_at_) review(now, assembler_.at(slot), hopeful_at);
   // An outage must not turn a small update into a large one.
   std::erase_if(forgone_, [&](const auto& entry) {
     const auto is_back = [&](const bundle::SignedHead& patch) {
-      return any_parent(now, patch.id(), &fetch::Offer::whole);
+      // A relay holds only what is needed, so the one sign that it can get a patch again is that segments come.
+      const bool flows =
+          !retried_.contains(entry.first) && now - assembler_.at(entry.first).gained_at < kUnnamedPatience;
+      return any_parent(now, patch.id(),
+                        [&](const fetch::Offer& offer) { return offer.whole() || (offer.relayed && flows); });
     };
     const bool back = !is_over(entry) && std::ranges::all_of(entry.second, is_back);
-    if (back) tell_store(now, entry.second.back());
+    if (back) tell_store(now, entry.second.back()), retried_.insert(entry.first);
     return back || is_over(entry);
   });
 }

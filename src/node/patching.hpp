@@ -3,6 +3,7 @@
 
 #include <set>
 
+#include "cast/casts.hpp"
 #include "fetch/fetcher.hpp"
 #include "serve/announcer.hpp"
 #include "serve/uploader.hpp"
@@ -26,7 +27,7 @@ Activity activity_of(const assemble::Assembly& version, const catalogue::Catalog
 class Patching {
  public:
   Patching(const catalogue::Catalogue& catalogue, assemble::Assembler& assembler, const fetch::Fetcher& fetcher,
-           serve::Announcer& announcer, serve::Outputs& outputs);
+           const cast::Casts& casts, serve::Announcer& announcer, serve::Outputs& outputs);
 
   // A neighbour has named a patch. Its version waits at once, since the store may take a moment to answer.
   void on_head(Time now, const bundle::SignedHead& patch);
@@ -45,10 +46,12 @@ class Patching {
   const catalogue::Catalogue& catalogue_;
   assemble::Assembler& assembler_;
   const fetch::Fetcher& fetcher_;
+  const cast::Casts& casts_;
   serve::Outputs& outputs_;
   std::set<bundle::VersionId> heard_;
   std::map<wire::Slot, Time> hopeful_at_;  // of each deferred version: when its patches last seemed within reach
   std::map<wire::Slot, std::vector<bundle::SignedHead>> forgone_;  // by version: the patches that were not
+  std::set<wire::Slot> retried_;  // versions whose patches were taken up again, and have brought nothing since
 };
 
 }  // namespace kestrel::node

@@ -34,9 +34,10 @@ Swarm::Swarm(const Settings& settings, link::Endpoint& endpoint, Timers& timers,
       search_(endpoint, catalogue_, assembler_, fetcher_, Random::mix(~settings.seed), *this),
       needs_(settings.choice.is_relay(), assembler_, fetcher_.parents()) {
   if (settings.choice.is_relay())
-    relay_.emplace(relay::Relay::Peer{catalogue_, assembler_, fetcher_.parents(), uploader_, needs_,
-                                      [this](wire::Slot slot) { return casts_.hears_broadcast(slot); }},
-                   settings.relay_bytes);
+    relay_.emplace(
+        relay::Relay::Peer{catalogue_, assembler_, fetcher_.parents(), uploader_, needs_,
+                           [this](wire::Slot slot) { return casts_.was_broadcast(slot) && casts_.hears_broadcast(); }},
+        settings.relay_bytes);
   announcer_.set_way_of([this](wire::Slot slot) { return fetcher_.way(slot); });
   endpoint.up_cap().set_rate(caps_.up);
   timers_.set(Timer::upkeep, kNever);

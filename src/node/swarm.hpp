@@ -158,7 +158,7 @@ class Swarm final : wire::Transport, site::Outputs, assemble::Outputs, serve::Ou
   Beat beat_;
   Strain strain_;
   Targets targets_;
-  Patching patching_{catalogue_, assembler_, fetcher_, announcer_, *this};
+  Patching patching_{catalogue_, assembler_, fetcher_, casts_, announcer_, *this};
   cast::Casts casts_;
   Search search_;
   relay::Needs needs_;

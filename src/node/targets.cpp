@@ -105,6 +105,7 @@ std::map<std::string, Targets::Supplies> Targets::gather_supplies(const std::str
       if (offer.head.validity(*catalogue_.records()) == trust::Validity::retired) continue;
       Supply& supply = all[offer.head->name].try_emplace(offer.version, Supply{&offer.head}).first->second;
       supply.whole |= offer.whole() && parent.reliability.dependable();
+      supply.relayed |= offer.relayed && offer.stage != wire::Stage::head;
     }
   }
   return all;
@@ -212,7 +213,9 @@ void Targets::choose(Time now, const std::string& name, const Supplies& supplies
     const auto supply = supplies.find(head.id());
     // The newest spreads before anybody has all of it, so it is tried on trust.
     const bool trusted = head.id() == known.newest.id() && pursuit.starved != head.id();
-    candidates.push_back({&head, whole, trusted || (supply != supplies.end() && supply->second.whole)});
+    // So is an earlier one that a relay passes on, since that never has all of it.
+    const bool relayed = supply != supplies.end() && supply->second.relayed && head.id() != known.newest.id();
+    candidates.push_back({&head, whole, trusted || relayed || (supply != supplies.end() && supply->second.whole)});
   };
   const catalogue::Version* target = catalogue_.target_of(name);
   // The store may be about to open a version that is worth finishing. If it has none, it opens the first that it hears

@@ -64,6 +64,7 @@ class Targets {
   // What neighbours say of one version.
   struct Supply {
     const bundle::SignedHead* head;
+    bool relayed = false;
     bool whole = false;  // a dependable one holds all of it
   };
   using Supplies = std::map<bundle::VersionId, Supply>;

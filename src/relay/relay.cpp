@@ -2,12 +2,14 @@
 
 #include <cmath>
 
+#include "bundle/target.hpp"
+
 namespace kestrel::relay {
 namespace {
 
 using assemble::SegmentState;
 
-constexpr Duration kReviewEvery = 20ms;
+constexpr Duration kReviewEvery = 20ms, kSurveyEvery = 500ms;
 // So many segments are kept ahead of each neighbour, and as much again as was served in this time, which must outlast
 // the slowest way here. So the window doubles while the relay is the limit, and stays small where nobody fetches from
 // it.
@@ -55,7 +57,7 @@ const assemble::Assembly& Relay::assembly_of(const Version& version) const {
 
 std::vector<const wire::Marks*> Relay::offers_of(const Version& version) const {
   std::vector<const wire::Marks*> offers;
-  if (hears_broadcast_ && version.broadcast) offers.push_back(&*version.broadcast);
+  if (version.broadcast) offers.push_back(&*version.broadcast);
   for (const fetch::Parent& parent : peer_.parents) {
     const fetch::Offer* offer = parent.offers.find(version.depot.head().id());
     if (offer != nullptr && parent.reliability.dependable()) offers.push_back(&offer->marks);
@@ -67,7 +69,34 @@ bool Relay::is_current(const bundle::SignedHead& head) const {
   const std::span standing = peer_.catalogue.standing().of(head->name);
   // A patch may be named before its version is.
   if (head->patch && (standing.empty() || head->number > standing.front()->number)) return true;
-  return std::ranges::count(standing, head->patch ? head->patch->target : head.id(), &bundle::SignedHead::id) > 0;
+  return std::ranges::count(standing, head->patch ? head->patch->target : head.id(), &bundle::SignedHead::id) > 0 ||
+         is_stopgap(head);
+}
+
+// An earlier version that can be had here, while no neighbour has all of a later one. Of other relays only the one that
+// first named it counts, or two could keep it open for each other.
+bool Relay::is_stopgap(const bundle::SignedHead& head) const {
+  const std::span standing = peer_.catalogue.standing().of(head->name);
+  if (head->patch || head.validity(*peer_.catalogue.records()) != trust::Validity::valid ||
+      std::ranges::any_of(standing, [&](const auto& later) { return bundle::withdraws(later, head); }))
+    return false;
+  bool offered = false;
+  for (const fetch::Parent& parent : peer_.parents) {
+    for (const fetch::Offer& offer : parent.offers.all()) {
+      if (!parent.reliability.dependable() || offer.head->patch || offer.head->name != head->name) continue;
+      if (offer.whole() && bundle::replaces(offer.head, head)) return false;
+      offered |= offer.version == head.id() && (offer.whole() || (offer.relayed && offer.first));
+    }
+  }
+  return offered;
+}
+
+void Relay::open_stopgaps() {
+  for (const fetch::Parent& parent : peer_.parents) {
+    for (const fetch::Offer& offer : parent.offers.all()) {
+      if (!versions_.contains(offer.version) && is_stopgap(offer.head)) open(offer.head);
+    }
+  }
 }
 
 void Relay::note_served(Version& version, std::uint32_t segment) {
@@ -87,12 +116,12 @@ void Relay::note_uploads() {
   });
 }
 
-// Bundles take turns on a broadcast, so each is on offer for as long as any is heard.
 void Relay::note_broadcasts() {
-  hears_broadcast_ = false;
   for (auto& [id, version] : versions_) {
-    if (!peer_.hears_broadcast(assembly_of(version).slot)) continue;
-    hears_broadcast_ = true;
+    if (!peer_.hears_broadcast(assembly_of(version).slot)) {
+      version.broadcast.reset();
+      continue;
+    }
     if (const std::uint32_t segments = version.kept.size(); segments > 0 && !version.broadcast)
       version.broadcast.emplace(segments).apply({{}, wire::Mark::held, true, 0, segments});
   }
@@ -151,7 +180,7 @@ void Relay::order(Time now, Version& version, const Bitmap& needed, std::span<co
   const auto least = static_cast<double>(kSegmentsAhead * assembly_of(version).blob_bytes_mean);
   double room = std::min(least + version.flow_bytes, kWindowShareMax * static_cast<double>(bytes_max_));
   // A broadcast brings a little of every segment, so many take no longer than one.
-  if (hears_broadcast_ && version.broadcast) room = static_cast<double>(bytes_max_);
+  if (version.broadcast) room = static_cast<double>(bytes_max_);
   for (const Kept& kept : kept_) room -= kept.version == &version && needed.test(kept.segment) ? kept.bytes() : 0;
   // The first comes even if there is no room in the window, since an update may be able to use no other yet.
   bool is_first = true;
@@ -192,6 +221,7 @@ Time Relay::review(Time now) {
     const std::vector<const wire::Marks*> offers = offers_of(*version);
     for (const Bitmap* of_one : peer_.needs.of(assembly_of(*version).slot)) order(now, *version, *of_one, offers);
   }
+  if (now - surveyed_at_ >= kSurveyEvery) surveyed_at_ = now, open_stopgaps();
   return needed.empty() ? kNever : now + 5 * kReviewEvery;
 }
 

@@ -39,7 +39,7 @@ class Relay {
     Bitmap kept;                           // ordered, or here
     Bitmap served;                         // of those
     double flow_bytes = 0;                 // that have lately been served for the first time
-    std::optional<wire::Marks> broadcast;  // the offer of all segments, once it has been heard on a broadcast
+    std::optional<wire::Marks> broadcast;  // the offer of all segments, while a broadcast brings it
   };
   struct Kept {
     Version* version;
@@ -52,10 +52,12 @@ class Relay {
   [[nodiscard]] const assemble::Assembly& assembly_of(const Version& version) const;
   [[nodiscard]] std::vector<const wire::Marks*> offers_of(const Version& version) const;
   [[nodiscard]] bool is_current(const bundle::SignedHead& head) const;
+  [[nodiscard]] bool is_stopgap(const bundle::SignedHead& head) const;
   static void note_served(Version& version, std::uint32_t segment);
   void note_uploads();
   [[nodiscard]] bool is_needed(const Kept& kept) const;
   void note_broadcasts();
+  void open_stopgaps();
   void close_replaced();
   void cancel_orders(Time now);
   void order(Time now, Version& version, const Bitmap& needed, std::span<const wire::Marks* const> offers);
@@ -68,8 +70,7 @@ class Relay {
   std::map<bundle::VersionId, Version> versions_;
   std::list<Kept> kept_;  // oldest first
   std::set<std::pair<const Version*, std::uint32_t>> uploading_;
-  Time reviewed_at_ = kLongAgo;
-  bool hears_broadcast_ = false;
+  Time reviewed_at_ = kLongAgo, surveyed_at_ = kLongAgo;
 };
 
 }  // namespace kestrel::relay

@@ -1,4 +1,5 @@
 // Casts beyond the LAN: camps under one satellite beam, with a way back or with none. All times are virtual.
+#include "sim/faults/patching.hpp"
 #include "tests/sim/channel.hpp"
 
 namespace kestrel::sim {
@@ -157,6 +158,39 @@ TEST(Broadcast, GivesAWholeVersionThoughEachIsCorrectedBeforeACopyHasBeenHeard) 
     ++tree.at("").bytes.at(1'000'000);
     ASSERT_TRUE(trial.publish(0, RealContent::kName, tree));
   }
+  expect_settles(trial);
+}
+
+TEST(Broadcast, TakesThePlaceOfAPatchWhoseLinkHasFailed) {
+  Scenario scenario = one_way(1, 1, 2);
+  scenario.hosts[0].broadcast_mbit = 1;
+  scenario.hosts[0].up_cap_mbit = 1.5;
+  scenario.sites[1].link.one_way = false;
+  Trial trial(scenario);
+  trial.begin();
+  expect_settles(trial);
+  Random random(1);
+  ASSERT_TRUE(trial.publish(0, RealContent::kName, sprinkled(trial.content.first(), random, 2000, 400)));
+  trial.fleet.run_for(5s);
+  trial.fleet.apply({.action = Action::set, .sites = {1}, .to = {{&LinkSpec::one_way, 1}}});
+  expect_settles(trial, 2min);
+}
+
+TEST(Broadcast, GoesOnWithTheLastWholeVersionWhileTheNewestCannotBeHad) {
+  Scenario scenario = one_way(1, 1, 1);
+  scenario.hosts[1].start_s = 20;
+  scenario.add_hosts(1, {.group = "box", .link = scenario.hosts[0].link, .broadcast_mbit = 1});
+  scenario.hosts[0].broadcast_mbit = 0;
+  scenario.hosts[0].link.up_mbit = 2;
+  Trial trial(scenario);
+  trial.begin();
+  const bundle::VersionId first = trial.content.newest(RealContent::kName).head.id();
+  trial.fleet.run_for(12s);
+  Random random(1);
+  ASSERT_TRUE(trial.publish(0, RealContent::kName, make_tree(scenario.bundle, random)));
+  trial.fleet.run_for(2s);
+  trial.fleet.apply({.action = Action::kill, .for_s = 60, .hosts = {0}});
+  EXPECT_TRUE(trial.fleet.run_until(trial.fleet.now() + 50s, [&] { return trial.checker(1).complete(first); }));
   expect_settles(trial);
 }
 

@@ -1,6 +1,6 @@
 // Boxes that store nothing pass on bundles that are many times their memory.
 #include "sim/faults/patching.hpp"
-#include "tests/sim/fleets.hpp"
+#include "tests/sim/camp.hpp"
 
 namespace kestrel::sim {
 namespace {
@@ -88,6 +88,42 @@ TEST(Relays, PassOnAPatchAndNoMore) {
                                  sprinkled(line.trial.content.newest(RealContent::kName).tree, random, 50'000, 20)));
   expect_settles(line.trial);
   EXPECT_LT(line.copies_into(1), 0.05);
+}
+
+TEST(Relays, GoOnWithAPatchAfterAPauseOrAnOutage) {
+  for (const bool pause : {true, false}) {
+    Line line(1, 1);
+    expect_settles(line.trial);
+    line.fleet.network().start_clock(line.fleet.now());
+    Random random(1);
+    ASSERT_TRUE(line.trial.publish(0, RealContent::kName,
+                                   sprinkled(line.trial.content.newest(RealContent::kName).tree, random, 2000, 300)));
+    ASSERT_TRUE(line.fleet.run_until(line.fleet.now() + 1min, [&] { return line.copies_into(line.laptop) > 0.05; }));
+    pause ? steer(line.fleet, line.laptop, {.paused = true})
+          : line.fleet.apply({.action = Action::cut, .for_s = 25, .hosts = {0}});
+    line.fleet.run_for(25s);
+    steer(line.fleet, line.laptop, {});
+    expect_settles(line.trial);
+    EXPECT_LT(line.copies_into(line.laptop), 0.4) << (pause ? "pause" : "outage");
+  }
+}
+
+TEST(Relays, PassOnTheLastWholeVersionWhileNobodyHasTheNewest) {
+  // The first box is an ordinary one, and the laptop is late.
+  Line line(3, 1, [](Scenario& scenario) {
+    scenario.bundle.bytes /= 2;
+    scenario.hosts[1].role = Role::peer;
+    for (HostSpec& host : std::span(scenario.hosts).subspan(2)) host.start_s = 40;
+  });
+  const bundle::VersionId first = line.trial.content.newest(RealContent::kName).head.id();
+  line.fleet.run_for(30s);
+  Random random(1);
+  ASSERT_TRUE(line.trial.publish(0, RealContent::kName, make_tree(line.fleet.scenario().bundle, random)));
+  line.fleet.run_for(3s);
+  line.fleet.apply({.action = Action::kill, .for_s = 100, .hosts = {0}});
+  EXPECT_TRUE(
+      line.fleet.run_until(line.fleet.now() + 90s, [&] { return line.trial.checker(line.laptop).complete(first); }));
+  expect_settles(line.trial);
 }
 
 TEST(Relays, PassOnCompressedSegmentsAndTheirListsOfChunks) {
