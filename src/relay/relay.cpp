@@ -73,8 +73,7 @@ bool Relay::is_current(const bundle::SignedHead& head) const {
          is_stopgap(head);
 }
 
-// An earlier version that can be had here, while no neighbour has all of a later one. Of other relays only the one that
-// first named it counts, or two could keep it open for each other.
+// The last earlier version that can be had here, while no neighbour has all of a later one.
 bool Relay::is_stopgap(const bundle::SignedHead& head) const {
   const std::span standing = peer_.catalogue.standing().of(head->name);
   if (head->patch || head.validity(*peer_.catalogue.records()) != trust::Validity::valid ||
@@ -84,8 +83,9 @@ bool Relay::is_stopgap(const bundle::SignedHead& head) const {
   for (const fetch::Parent& parent : peer_.parents) {
     for (const fetch::Offer& offer : parent.offers.all()) {
       if (!parent.reliability.dependable() || offer.head->patch || offer.head->name != head->name) continue;
-      if (offer.whole() && bundle::replaces(offer.head, head)) return false;
-      offered |= offer.version == head.id() && (offer.whole() || (offer.relayed && offer.first));
+      if (!offer.whole() && (!offer.relayed || peer_.catalogue.standing().contains(offer.head))) continue;
+      if (bundle::replaces(offer.head, head)) return false;
+      offered |= offer.version == head.id();
     }
   }
   return offered;

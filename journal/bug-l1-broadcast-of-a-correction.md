@@ -1,0 +1,11 @@
+# Bug L1, on the sender's side: corrections kept a listener at 99%
+
+**Found by** a model testing delivery. Once listeners kept their packets across a correction, they still stopped at 99%.
+
+**Cause.** A broadcast sends a little of every segment in turn. So the one corrected segment needed a whole copy's time, and the next correction came first.
+
+**Fix.** If at most half of the segments have changed, those are sent by themselves before the pass.
+
+**Cost.** A listener that has nothing waits that much longer for the rest: at most half a pass.
+
+**Test.** `Broadcast.GivesAWholeVersionThoughEachIsCorrectedBeforeACopyHasBeenHeard`.
