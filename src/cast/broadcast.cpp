@@ -8,6 +8,7 @@ namespace {
 constexpr double kIndexShareMax = 0.5, kAnnouncementShare = 0.01;
 constexpr Duration kAnnounceEvery = 100ms, kAnnounceGapMax = 900ms;
 constexpr double kCorrectionSpare = 16;  // packets, since chance matters more to a short segment
+constexpr Duration kTurningTime = 4s;    // for which a listener may hope to finish the version before
 constexpr Duration kRest = 4ms;
 
 double packets_of(const code::Layout& layout) { return std::ceil(Broadcast::kSurplus * (layout.symbols() + 2)); }
@@ -96,11 +97,12 @@ double Broadcast::send_index(Time now) {
 }
 
 double Broadcast::send_data(Time now) {
-  const auto choice = (is_correcting() ? correction_ : round_)->next(now);
+  const bool corrects = is_correcting() && now >= began_at_ + kTurningTime;
+  const auto choice = (corrects ? correction_ : round_)->next(now);
   if (!choice) return 0;
   const double sent = emitter_.send_data(now, *choice, stock_.bytes(choice->blob), rate::Half::neither);
   ++packets_;
-  is_correcting() ? --correction_left_ : data_bytes_sent_ += choice->layout.symbol_bytes();
+  corrects ? --correction_left_ : data_bytes_sent_ += choice->layout.symbol_bytes();
   // A late listener waits for the index, and then for data that the index slows. Near this share the sum is least.
   index_credit_ += sent * std::min(std::sqrt(index_bytes_ / (kSurplus * data_bytes_)) / 2, kIndexShareMax);
   return sent;

@@ -31,7 +31,7 @@ class Broadcast {
     crypto::Secret announcement_key;
     trust::BulletinWriter* bulletins;      // null in a fleet that has no trust records
     double share_done = 0;                 // of a pass that was interrupted, and that this one completes
-    std::vector<std::uint32_t> corrected;  // segments that are sent by themselves, before the pass
+    std::vector<std::uint32_t> corrected;  // segments that are sent by themselves, early in the pass
   };
 
   Broadcast(Time now, const Settings& settings, const link::Suite& suite, const assemble::Assembler& assembler,
@@ -47,7 +47,7 @@ class Broadcast {
   [[nodiscard]] const Invitation& invitation() const { return settings_.invitation; }
   [[nodiscard]] wire::Slot slot() const { return settings_.slot; }
   [[nodiscard]] double share_done() const;
-  [[nodiscard]] bool is_correcting() const { return correction_left_ > 0; }
+  [[nodiscard]] bool is_correcting() const { return correction_left_ > 0 && share_done() < 1; }
   // Packets of segments since the last call.
   std::uint64_t take_packets() { return std::exchange(packets_, 0); }
 
