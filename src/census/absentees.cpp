@@ -16,8 +16,9 @@ Card card_of(const Entry& entry) { return Card::parse(*entry.card).value_or(Card
 
 bool may_lack_the_newest(const PeerStatus& status, const PeerStatus& own) {
   const auto is_passed = [&](const Holding& theirs) {
-    return std::ranges::any_of(
-        own.holdings, [&](const Holding& it) { return it.bundle == theirs.bundle && it.number > theirs.number; });
+    return std::ranges::any_of(own.holdings, [&](const Holding& it) {
+      return it.bundle == theirs.bundle && it.number > theirs.number && !it.limited;
+    });
   };
   return status.cloned || (status.holdings.empty() && !status.selective) || status.unlisted_unready > 0 ||
          !status.leftovers.empty() || !status.ignored.empty() ||
@@ -151,7 +152,9 @@ bool Absentees::hand_on(Time now, link::ConnectionId heir, std::size_t cards_max
 std::vector<Entry> Absentees::entries(Time now, const PeerStatus& own) const {
   std::vector<Entry> entries;
   for (const Absentee& absentee : all_) {
-    if (absentee.entry.gone_since > now - kAbsentFor || may_lack_the_newest(card_of(absentee.entry).status, own)) {
+    const bool is_last_keeper = absentee.takers.empty() || touch_.is_anchor();
+    if (is_last_keeper || absentee.entry.gone_since > now - kAbsentFor ||
+        may_lack_the_newest(card_of(absentee.entry).status, own)) {
       entries.push_back(absentee.entry);
     }
   }

@@ -40,8 +40,9 @@ class Absentees {
   // A last try, to the heirs.
   void leave(Time now);
 
-  // Each counts for a day. Bad news has no such end, since a watcher's own list has none: it counts for as long as it
-  // may be about a version that is still the newest in `own`.
+  // A watcher keeps a card for good, so the one that outdates it must last too. An anchor therefore forgets none, and
+  // any other peer only those that it has handed on, after a day. It keeps bad news while that may be about the newest
+  // version for all in `own`.
   [[nodiscard]] std::vector<Entry> entries(Time now, const PeerStatus& own) const;
 
  private:

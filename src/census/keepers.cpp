@@ -136,8 +136,9 @@ void Keepers::on(Time now, link::ConnectionId from, const Deposit& deposit) {
     return note_absent(now, {.card = deposit.card, .gone_since = neighbours_.remote(from).heard_at});
   }
   if (Kept& kept = kept_[from]; card->stamp.serial > kept.serial) {
-    const Kept before = std::exchange(kept, {deposit.card, card->stamp.serial, is_bad_news(card->status)});
-    if (before.bad_news || kept.bad_news) changed_();
+    const Kept before =
+        std::exchange(kept, {deposit.card, card->stamp.serial, is_bad_news(card->status), card->status.digest});
+    if (before.bad_news || kept.bad_news || before.digest != kept.digest) changed_();
     // Its own way to a watcher may be down just now, and its hand-overs may be lost.
     if (follows_bad_news || (before.card && has_lost_a_copy(*before.card, card->status)))
       note_absent(now, {.card = deposit.card, .gone_since = now});
@@ -242,8 +243,7 @@ Bytes Keepers::save(Time now) const {
   Saved saved;
   for (const Entry& entry : absent(now)) saved.items.push_back({entry});
   for (const auto& [connection, kept] : kept_) {
-    if (kept.bad_news)
-      saved.items.push_back({{.card = kept.card, .gone_since = neighbours_.remote(connection).heard_at}});
+    saved.items.push_back({{.card = kept.card, .gone_since = neighbours_.remote(connection).heard_at}});
   }
   return saved.encode(now);
 }

@@ -48,7 +48,7 @@ class Keepers {
   // The gone entries of the peers that this one speaks for.
   [[nodiscard]] std::vector<Entry> absent(Time now) const;
 
-  // What must outlast a restart: those entries, and any bad news of the neighbours that are here.
+  // What must outlast a restart: those entries, and the cards of the neighbours that are here.
   [[nodiscard]] Bytes save(Time now) const;
   // Speaks for the peers in what save() gave, `elapsed` ago.
   void restore(Time now, ByteView saved, Duration elapsed);
@@ -65,6 +65,7 @@ class Keepers {
     SharedBytes card;
     std::uint64_t serial = 0;
     bool bad_news = false;
+    ListDigest digest;
   };
 
   Time deposit_own(Time now);

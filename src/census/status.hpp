@@ -134,7 +134,7 @@ enum class Currency : std::uint8_t {
   unknown,    // no witness is in reach
   awaited,    // one is, or a neighbour knows more, and heads or an answer are on their way
   own_word,   // it has nobody to ask, and is a witness itself, as the publisher of all
-  confirmed,  // since it started, it has known all that a witness knew
+  confirmed,  // since it started, a witness has known just the heads that it has now
 };
 
 // A peer is called silent when there has been no news of it for this long.
@@ -163,7 +163,8 @@ struct View {
   bool full = false;        // cards were dropped for want of room
   bool has_source = false;  // a publisher or a first contact has just answered, so no newer version is out of sight
   std::vector<Row> waiting, revoked;              // these are not among the rows, and nothing that they say counts
-  std::map<std::uint64_t, std::uint64_t> floors;  // of the heads that the watcher has, by short id. No card gives them
+  std::map<std::uint64_t, std::uint64_t> floors;  // of the heads that the watcher has and trusts, by short id
+  bool has_retired_keys = false;                  // so a card may name a version that is a thief's
 };
 
 }  // namespace kestrel::census

@@ -44,7 +44,6 @@ void Witnesses::set_own(const PeerStatus& status) {
   sole_publisher_ = status.publisher && !status.has_colleagues;
   complete_ =
       !published_here_.empty() && !status.verified_at && std::ranges::all_of(status.holdings, &Holding::verified);
-  confirmed_ |= attested_.contains(own_.hash);
   if (complete_ && !was_complete) asked_at_ = kLongAgo;
 }
 
@@ -146,7 +145,6 @@ void Witnesses::on(Time now, link::ConnectionId from, const Testimony& testimony
   if (!role_.enquires || !is_witness(from, known, testimony) || vouched_at < started_at_) return;
   if (attested_.size() == kAttestedMax) attested_.clear();
   attested_.insert(testimony.digest.hash);
-  confirmed_ |= testimony.digest == own_;
 }
 
 // While it is fetching, it needs one word from each contact, which may be gone by the end.
@@ -186,7 +184,7 @@ void Witnesses::check_way(Time now) {
 }
 
 std::vector<link::Address> Witnesses::contacts_to_seek(Time now) {
-  const bool deferral_lapses = !confirmed_ && now < deferred_until_ && now + 2 * kSeekEvery > deferred_until_;
+  const bool deferral_lapses = !is_confirmed() && now < deferred_until_ && now + 2 * kSeekEvery > deferred_until_;
   if (!role_.enquires || !complete_ || (currency(now) != Currency::unknown && !deferral_lapses)) {
     seek_at_ = kNever;
     return {};
@@ -218,7 +216,7 @@ Currency Witnesses::currency(Time now) const {
     awaited |= known.word ? known.word->learning || is_witness(connection, known, *known.word)
                           : stands_for_contact(connection);
   }
-  if (confirmed_) return Currency::confirmed;
+  if (is_confirmed()) return Currency::confirmed;
   if (awaited) return Currency::awaited;
   const bool published_all = publisher_ && std::ranges::all_of(published_here_, std::identity{});
   return published_all && !role_.has_contacts ? Currency::own_word : Currency::unknown;

@@ -84,6 +84,7 @@ class Witnesses {
   [[nodiscard]] bool is_witness(link::ConnectionId connection, const Known& known, const Testimony& word) const;
   // Its latest testimony, if that is recent.
   [[nodiscard]] const Testimony* recent_word(Time now, link::ConnectionId connection) const;
+  [[nodiscard]] bool is_confirmed() const { return attested_.contains(own_.hash); }
   [[nodiscard]] Duration patience(link::ConnectionId connection) const;
 
   Neighbours& neighbours_;
@@ -95,7 +96,6 @@ class Witnesses {
   bool publisher_ = false, sole_publisher_ = false;  // of some of the heads, and of all their versions
   bool complete_ = false, unresolved_ = false, has_lost_head_ = false;
   std::set<crypto::Hash> attested_;  // by witnesses, since the start
-  bool confirmed_ = false;           // this peer has had one of those lists. It has only learnt more since
   Time started_at_ = kNever, asked_at_ = kLongAgo, seek_at_ = kNever;
   Time checks_until_ = kLongAgo;    // it has been asked, and so asks those through which it is in touch
   Time deferred_until_ = kLongAgo;  // a first contact is there, and has said to come back

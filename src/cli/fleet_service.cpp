@@ -11,6 +11,8 @@
 #include "host/patience.hpp"
 #include "records/state_folder.hpp"
 #include "store/shared/originals.hpp"
+#include "trust/gate.hpp"
+#include "verdict/inquiry.hpp"
 
 namespace kestrel::cli {
 namespace {
@@ -117,14 +119,15 @@ std::optional<node::NodeStatus> FleetService::status() {
 std::optional<census::View> FleetService::view(bool live) {
   struct News {
     Look look;
-    decltype(heads_) heads;
+    decltype(head_bytes_) heads;
+    trust::SharedRecords trust;
     std::optional<census::View> view;
     std::optional<Bytes> roster;
   };
   auto news = ask<News>([live, viewed = viewed_, saved = saved_](node::Node& node, Time now) {
     census::Census& census = node.census();
     census.watch(now, live);
-    News found{{census.refresh(now), now}, census.own_heads()};
+    News found{{census.refresh(now), now}, census.own_heads(), node.gate().records()};
     const auto outdates = [&](const Look& last, Duration lifetime) {
       return found.look.edition != last.edition || now - last.at >= lifetime;
     };
@@ -137,17 +140,17 @@ std::optional<census::View> FleetService::view(bool live) {
     saved_ = news->look;
     save(*news->roster);
   }
+  if (std::exchange(head_bytes_, news->heads) != news->heads) {
+    heads_.clear();
+    for (const auto& [name, bytes] : *head_bytes_) {
+      if (const auto head = bundle::SignedHead::parse_any_signer(bytes, fleet_))
+        heads_.try_emplace(census::short_id(head->id()), *head);
+    }
+  }
   if (news->view) {
     viewed_ = news->look;
-    news->view->floors = std::move(view_.floors);
     view_ = std::move(*news->view);
-  }
-  if (std::exchange(heads_, news->heads) != news->heads) {
-    view_.floors.clear();
-    for (const auto& [name, bytes] : *heads_) {
-      if (const auto head = bundle::SignedHead::parse_any_signer(bytes, fleet_))
-        view_.floors[census::short_id(head->id())] = (*head)->floor;
-    }
+    verdict::show_heads(view_, heads_, *news->trust);
   }
   return view_;
 }

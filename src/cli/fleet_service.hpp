@@ -42,7 +42,8 @@ class FleetService final : private console::Source {
   std::string roster_path_;
   KeptCards kept_;
   crypto::PublicKey fleet_;
-  decltype(census::PeerStatus::signed_heads) heads_;  // whose floors the view has
+  decltype(census::PeerStatus::signed_heads) head_bytes_;
+  verdict::Heads heads_;  // those, parsed
   struct Look {
     std::uint64_t edition = 0;  // of the cards
     Time at = kLongAgo;

@@ -16,13 +16,14 @@ namespace {
 // A link is slow if its peer gets under this share of the median rate, and will be long about it.
 constexpr double kSlowShare = 1.0 / 3, kSlowSecondsMin = 60;
 
-State shown_state(const Peer& peer, const Goal& goal, bool all_withdrawn) {
+State shown_state(const Peer& peer, const Standing& standing, const Goal& goal, bool all_withdrawn) {
   if (peer.row.status.cloned) return State::cloned;
   const auto is_left = [&](const census::Holding& holding) {
     return !holding.ready() && (goal.bundle.empty() || holding.bundle == goal.bundle);
   };
+  // A card from before a bundle cannot say that it never came.
   if (all_withdrawn && peer.own_state == State::no_bundle && std::ranges::none_of(peer.row.status.holdings, is_left) &&
-      peer.row.status.unlisted_unready == 0) {
+      peer.row.status.unlisted_unready == 0 && (peer.answers() || standing.withdrawals == standing.targets)) {
     return State::removed;
   }
   const bool unheard = peer.ready() ? goal.live && !peer.answers() : peer.row.silent();
@@ -43,7 +44,7 @@ void judge(Peer& peer, const Targets& targets, const Goal& goal, bool all_withdr
   peer.excuse = excuse_of(peer, standing, targets, goal);
   const bool is_second_hand = goal.live && peer.row.status.verified_at;
   peer.own_state = std::min(standing.state, is_second_hand ? State::checking : State::verified);
-  const State state = peer.state = shown_state(peer, goal, all_withdrawn);
+  const State state = peer.state = shown_state(peer, standing, goal, all_withdrawn);
   const double rate = standing.bytes_per_second;
 
   Tally& tally = peer.tally = {.peers = 1, .progress = standing.progress()};
@@ -162,6 +163,16 @@ std::vector<std::string> find_strangers(const std::vector<Version>& versions, co
   return {strangers.begin(), strangers.end()};
 }
 
+// A machine that went off before a key was replaced still calls that key's versions verified. Only a head names its
+// signer.
+std::vector<std::string> find_unproven(const std::vector<Version>& versions, const census::View& view) {
+  std::vector<std::string> bundles;
+  for (const Version& version : versions) {
+    if (view.has_retired_keys && version.latest && !view.floors.contains(version.id)) bundles.push_back(version.bundle);
+  }
+  return bundles;
+}
+
 // Of all bundles, in the goal or not. Only patterns need them.
 std::set<std::string> list_names(const std::vector<Peer>& peers, const Goal& goal) {
   std::set<std::string> names;
@@ -199,6 +210,7 @@ Assessment assess(census::View view, const Goal& goal) {
   drop_wiped(all);
   Goal with_forgotten = goal;
   std::ranges::copy_if(heard_of, std::back_inserter(with_forgotten.known), &Version::stands);
+  const std::vector<std::string> unproven = find_unproven(heard_of, view);
   const Targets targets(heard_of, names, std::move(view.floors), all.peers, goal);
   all.heads_needed = targets.heads_needed(all.peers);
   const bool all_withdrawn = !heard_of.empty() && std::ranges::none_of(heard_of, [](const Version& version) {
@@ -210,6 +222,8 @@ Assessment assess(census::View view, const Goal& goal) {
   all.in_touch = has_fresh_word(view, heard_of, goal);
   Doubts doubts = find_doubts(all.peers, targets, goal);
   doubts.callers_unheard = all.waiting.size() - std::ranges::count_if(all.waiting, is_forgotten) >= trust::kCallersMax;
+  doubts.unproven = unproven;
+  all.heads_needed.insert(unproven.begin(), unproven.end());
   explain(all.peers);
   if (!goal.site) doubts.strangers = find_strangers(heard_of, all);
   for (const Peer& peer : all.peers) {
@@ -224,8 +238,6 @@ Assessment assess(census::View view, const Goal& goal) {
                       std::tie(peer.row.status.site, peer.row.status.name, peer.row.id));
   });
   add_up(all);
-  all.withdrawn = all_withdrawn && !all.peers.empty() && all.missing.empty() && all.fleet.peers >= goal.expected &&
-                  std::ranges::all_of(all.peers, &Peer::finished);
   doubts.all_withdrawn = all_withdrawn;
   all.expected = std::max(goal.expected, goal.roster.empty() ? 0 : all.fleet.peers + all.missing.size());
 
@@ -233,6 +245,8 @@ Assessment assess(census::View view, const Goal& goal) {
   // lost cards never settles.
   if (view.settled || view.full) {
     decide(all, doubts, goal);
+    all.withdrawn = all_withdrawn && all.reasons.size() == 1 && !all.peers.empty() && all.missing.empty() &&
+                    all.fleet.peers >= goal.expected && std::ranges::all_of(all.peers, &Peer::finished);
   } else {
     all.summary = all.reached ? "The fleet is still answering." : "No other peer has answered yet.";
   }

@@ -33,6 +33,8 @@ struct Version {
   }
 };
 
+using Heads = std::map<std::uint64_t, bundle::SignedHead>;  // by short id
+
 struct Goal {
   // What the operator said.
   std::size_t expected = 0;                 // names that hold a copy; zero if the number is not known
@@ -45,9 +47,9 @@ struct Goal {
   std::set<std::string> passed_over;        // as RosterFile has them
 
   // What this machine has recorded, or has been shown.
-  std::vector<Version> known;                         // versions that exist, even if no peer has heard of them yet
-  std::vector<records::Publication> publications;     // made on this machine
-  std::map<std::uint64_t, bundle::SignedHead> heads;  // by short id: only a head shows what it has replaced
+  std::vector<Version> known;                      // versions that exist, even if no peer has heard of them yet
+  std::vector<records::Publication> publications;  // made on this machine
+  Heads heads;                                     // only a head shows what it has replaced
 
   // Without that there is no go, since nobody can list a machine that was never heard of.
   [[nodiscard]] bool says_who_must_hold() const { return expected > 0 || !roster.empty(); }

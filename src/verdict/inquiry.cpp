@@ -9,6 +9,13 @@ constexpr Duration kRequestEvery = 500ms;
 
 }  // namespace
 
+void show_heads(census::View& view, const Heads& heads, const trust::Records& trust) {
+  view.has_retired_keys = !trust.retired().empty();
+  for (const auto& [id, head] : heads) {
+    if (head.validity(trust) == trust::Validity::valid) view.floors[id] = head->floor;
+  }
+}
+
 Inquiry::Inquiry(Time now, Goal goal, Patience patience, const crypto::PublicKey& publisher)
     : goal_(std::move(goal)), patience_(patience), trust_(trust::Records::none(publisher)), began_at_(now) {}
 
@@ -36,7 +43,7 @@ Assessment Inquiry::look(Time now, census::Census& census) {
     if (head && head->validity(*trust_) == trust::Validity::valid) hear(*head);
   }
   census::View view = census.view(now);
-  for (const auto& [id, head] : goal_.heads) view.floors[id] = head->floor;
+  show_heads(view, goal_.heads, *trust_);
   Assessment fleet = assess(std::move(view), goal_);
   if (now - requested_at_ < kRequestEvery) return fleet;
   // Only its head tells whether another version has replaced one that was published here.

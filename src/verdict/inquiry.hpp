@@ -19,6 +19,9 @@ struct Patience {
 // Why a count has given no verdict.
 enum class Hitch : std::uint8_t { none, no_answer, no_turn, no_end };
 
+// Adds what only signed heads can tell.
+void show_heads(census::View& view, const Heads& heads, const trust::Records& trust);
+
 class Inquiry {
  public:
   Inquiry(Time now, Goal goal, Patience patience, const crypto::PublicKey& publisher);

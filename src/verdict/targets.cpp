@@ -14,6 +14,7 @@ double weight_of(const Version& version) {
 void add_unlisted(Standing& standing, const census::PeerStatus& status, const Standing& whole) {
   standing.state = std::min(standing.state, whole.state);
   standing.bundles = whole.bundles;
+  standing.withdrawals = whole.withdrawals;
   const double ready = 1 - static_cast<double>(status.unlisted_unready) / static_cast<double>(status.unlisted);
   standing.done_bytes += (whole.known_bytes - standing.known_bytes) * ready;
   if (status.unlisted_unready > 0 && standing.state == State::verified) standing.state = State::unlisted;
@@ -183,7 +184,7 @@ Standing Targets::judge(const std::vector<census::Holding>& holdings, const bund
       standing.holds_more |= holding.version_id == find(holding.bundle)->id;
       continue;
     }
-    standing.bundles += target->withdrawn ? 0 : 1;
+    ++(target->withdrawn ? standing.withdrawals : standing.bundles);
     // No machine goes back, so one that has a later version which is not for it, as its publisher does, is up to date.
     const auto is_held = [&](const Version* it) {
       return holding.number == it->number && holding.version_id == it->id;

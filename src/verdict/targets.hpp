@@ -9,11 +9,12 @@ namespace kestrel::verdict {
 
 struct Standing {
   State state = State::verified;
-  std::size_t targets = 0;  // bundles that have a version for it
-  double bytes = 0;         // of those
-  bool holds_more = false;  // it has the latest version of another too
-  std::size_t bundles = 0;  // how many of those that are not withdrawn it knows at all
-  double known_bytes = 0;   // of the targets that it knows
+  std::size_t targets = 0;      // bundles that have a version for it
+  double bytes = 0;             // of those
+  bool holds_more = false;      // it has the latest version of another too
+  std::size_t bundles = 0;      // how many of those that are not withdrawn it knows at all
+  std::size_t withdrawals = 0;  // and how many of the others
+  double known_bytes = 0;       // of the targets that it knows
   double done_bytes = 0, bytes_per_second = 0;
   double spared_bytes = 0;  // of the rest, which need not travel
 

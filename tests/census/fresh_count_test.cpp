@@ -201,11 +201,13 @@ TEST(Keeper, HandsItsCardsToAnyNeighbourWhenItStops) {
   EXPECT_EQ(fleet[0].census.keepers().absent(fleet.now()).size(), 2);
 }
 
-TEST(Keeper, ForgetsACopyAfterADayButALossOnlyOnceItsVersionIsPassed) {
-  Fleet fleet({.peers = 3, .sites = 1, .dials = 0, .loss = 0});
+TEST(Keeper, ForgetsACopyThatItHasHandedOnAfterADayButALossOnlyOnceItsVersionIsPassed) {
+  Fleet fleet({.peers = 4, .sites = 1, .dials = 0, .loss = 0});
+  fleet.publisher = 3;
   std::uint64_t newest = 1;
+  bool on_trial = false, in_touch = false;
   fleet.holdings = [&](std::uint32_t index, Time) {
-    return std::vector{Holding{.bundle = "maps", .number = newest, .verified = index != 1}};
+    return std::vector{Holding{.bundle = "maps", .number = newest, .verified = index != 1, .limited = on_trial}};
   };
   for (const std::uint32_t each : {1, 2}) fleet[each].endpoint.dial(fleet.now(), fleet.address_of(0));
   fleet.run_for(5s);
@@ -215,13 +217,20 @@ TEST(Keeper, ForgetsACopyAfterADayButALossOnlyOnceItsVersionIsPassed) {
   const auto kept_after = [&](Duration elapsed) {
     fleet.restart(0);
     fleet[0].census.keepers().restore(fleet.now(), saved, elapsed);
-    fleet.run_for(2s);
+    if (in_touch) fleet[0].endpoint.dial(fleet.now(), fleet.address_of(3));
+    fleet.run_for(20s);
     return fleet[0].census.keepers().absent(fleet.now()).size();
   };
+  EXPECT_EQ(kept_after(1000h), 2);
+  in_touch = true;
   EXPECT_EQ(kept_after(1h), 2);
   EXPECT_EQ(kept_after(1000h), 1);
   newest = 2;
   EXPECT_EQ(kept_after(1000h), 0);
+  on_trial = true;
+  EXPECT_EQ(kept_after(1000h), 1);
+  EXPECT_EQ(fleet[3].census.keepers().absent(fleet.now() + 1000h).size(),
+            fleet[3].census.keepers().absent(fleet.now()).size());
 }
 
 TEST(Keeper, SpeaksForACampThatLostItsPowerAllAtOnce) {

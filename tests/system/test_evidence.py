@@ -27,6 +27,13 @@ def roster(tmp_path):
     return write
 
 
+def age_cards(keeper, seconds):
+    """As if its date had been so much earlier when it stopped."""
+    [kept] = keeper.state.glob("kept-????????")
+    cards = kept.read_bytes()
+    kept.write_bytes((int.from_bytes(cards[:8], "little") - seconds).to_bytes(8, "little") + cards[8:])
+
+
 def sign(machine, *words):
     kestrel(*words, "--key", machine.fleet.key, *machine.places[:6])
 
@@ -183,8 +190,7 @@ def test_a_wrong_date_does_not_bring_back_a_wiped_laptops_copy(fleet, office, ro
     wait_until(lambda: new_id in kept.read_bytes())
     for machine in (laptop, office):
         machine.stop()
-    cards = kept.read_bytes()
-    kept.write_bytes((int.from_bytes(cards[:8], "little") - 3600).to_bytes(8, "little") + cards[8:])
+    age_cards(office, 3600)
     assert ask_json(fleet, office.start(), *roster("c1"), code=1)["missing"] == ["c1"]
 
 

@@ -1,5 +1,6 @@
 """What a laptop last said outlasts the peers that heard it, though nobody was watching."""
 
+import re
 import shutil
 import signal
 
@@ -10,13 +11,17 @@ from watching import ask_json, by_name, join
 
 # ruff: noqa: F811
 
+HOLDS_MAPS = re.compile(rb"(?s).{37}\x04maps.{9}[\x80-\xff]*[\x00-\x7f]\x01")  # a card, from the end of its name
 
-def wait_until_kept(keeper, times=1):
-    return wait_until(
-        lambda: [
-            it for it in keeper.state.glob("kept-*") if not it.suffix and it.read_bytes().count(b"laptop") >= times
-        ]
-    )[0]
+
+def wait_until_kept(keeper, losses=0):
+    """Until it has saved a card of the laptop's, and so many that have no verified maps."""
+
+    def has_enough(path):
+        cards = path.read_bytes().split(b"laptop")[1:]
+        return cards and sum(not HOLDS_MAPS.match(card) for card in cards) >= losses
+
+    return wait_until(lambda: [it for it in keeper.state.glob("kept-*") if not it.suffix and has_enough(it)])[0]
 
 
 def is_in_touch(machine):
@@ -180,7 +185,7 @@ def test_a_loss_that_is_found_at_a_start_is_handed_on_by_a_relay_that_publishes(
     (laptop.out / "maps").resolve().unlink()
     start_unfinished(laptop, camp)
     # What the camp keeps of a neighbour that is still here is not handed on unless that neighbour asks for it.
-    wait_until_kept(camp, times=2)
+    wait_until_kept(camp, losses=2)
     laptop.process.send_signal(signal.SIGSTOP)
     for kept in office.state.glob("kept-*"):
         kept.unlink()

@@ -1,0 +1,79 @@
+"""A laptop that is off is judged by its last card, and by what the fleet has learnt since."""
+
+import json
+
+import pytest
+from harness import wait_until
+from operating import publish, run_on
+from test_evidence import age_cards, roster  # noqa: F401
+from watching import ask, ask_json, get, join
+
+# ruff: noqa: F811
+
+TWO_DAYS_S = 48 * 3600
+
+
+@pytest.fixture
+def office(fleet):
+    machine = fleet.machine("office")
+    publish(machine, 1)
+    return machine.start()
+
+
+@pytest.fixture
+def laptop(fleet, office, roster):
+    """The watcher has its card, which says that it is ready."""
+    machine = fleet.machine("laptop").start(peers=[office])
+    ask(fleet, office, *roster("laptop"), "--wait")
+    return machine
+
+
+@pytest.mark.parametrize("office_stops_first", [True, False], ids=["keeper_stopped", "two_days"])
+def test_a_bundle_that_came_unwatched_is_not_taken_to_be_gone(fleet, office, laptop, roster, office_stops_first):
+    publish(office, 2, name="patients")
+    # Another watcher's count, whose list is not kept.
+    run_on(office, "fleet", *roster("laptop"), "--wait", env={"XDG_CACHE_HOME": str(office.folder)})
+    for machine in (office, laptop) if office_stops_first else (laptop, office):
+        machine.stop()
+    age_cards(office, 0 if office_stops_first else TWO_DAYS_S)
+    run_on(office.start(), "withdraw", "patients")
+    office.wait_for("withdrawn")
+    assert ask_json(fleet, office, *roster("laptop"), code=1)["verified"] == 0
+
+
+def test_a_card_from_before_a_bundle_does_not_say_that_it_has_gone(fleet, office, laptop, roster):
+    laptop.stop()
+    publish(office, 2, name="patients")
+    run_on(office, "withdraw", "patients")
+    office.wait_for("withdrawn")
+    view = ask_json(fleet, office, *roster("laptop"), "--bundle", "patients", code=1)
+    assert not view["withdrawn"]
+    assert "It may still be on: laptop." in view["summary"]
+
+
+def test_a_trial_for_another_machine_does_not_end_the_news_of_a_lost_copy(fleet, office, laptop, roster):
+    laptop.stop()
+    laptop.start("--on-complete", "false", peers=[office]).wait_for("hook")
+    run_on(office, "fleet", code=1, env={"XDG_CACHE_HOME": str(office.folder)})
+    for machine in (laptop, office):
+        machine.stop()
+    age_cards(office, TWO_DAYS_S)
+    publish(office, 2, "--to", "office")
+    office.start().wait_for("complete", version=2)
+    assert ask_json(fleet, office, *roster("laptop"), code=1)["verified"] == 0
+
+
+def test_a_dropped_version_gets_no_go_on_a_laptop_that_has_not_heard(fleet, office, laptop, roster):
+    laptop.stop()
+    keys = fleet.key.parent
+    run_on(office, "key", "replace", keys / "new.key", "--recovery", keys / "recovery.key", "--drop", "maps")
+    assert "a key that has been replaced" in ask(fleet, office, *roster("laptop"), code=1).stdout
+
+
+def test_nothing_is_called_withdrawn_before_the_fleet_has_answered(fleet, office):
+    run_on(office, "withdraw", "maps")
+    office.stop()
+    join(fleet, office.start("--http", "0"), "laptop")
+    wait_until(lambda: "kestrel_bundle_version{" in get(office, "metrics"))
+    first = wait_until(lambda: (view := json.loads(get(office, "fleet.json")))["states"]["removed"] and view)
+    assert not (first["withdrawn"] and first["verdict"] == "counting")
