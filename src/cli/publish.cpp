@@ -6,6 +6,7 @@
 #include "cli/audience_options.hpp"
 #include "cli/commands.hpp"
 #include "cli/cost.hpp"
+#include "cli/patterns.hpp"
 #include "cli/signing.hpp"
 #include "cli/text.hpp"
 #include "host/boot.hpp"
@@ -13,7 +14,6 @@
 #include "host/mounts.hpp"
 #include "host/system.hpp"
 #include "host/writers.hpp"
-#include "publish/patterns.hpp"
 #include "records/paths.hpp"
 
 namespace kestrel::cli {
@@ -50,7 +50,7 @@ class Publish final : public Command {
     if (signing_.peer) KESTREL_TRY(signing_.peer->check_can_read(input));
 
     Screen screen(signing_.json);
-    for (const std::string& pattern : KESTREL_TRY(publish::find_idle_patterns(signing_.disk, input, patterns_)))
+    for (const std::string& pattern : KESTREL_TRY(find_idle_patterns(signing_.disk, input, patterns_)))
       screen.warn(fmt::format("--exclude {} leaves nothing out", bundle::shown(pattern)));
     std::vector<std::string> sentences = remarks_on(input);
     JsonFields fields{{"links_left_out", input.scan.left_out.size()}, {"excluded", input.scan.excluded.size()}};
@@ -77,7 +77,7 @@ class Publish final : public Command {
  private:
   Result<publish::Input> inspect() {
     const std::string top = KESTREL_TRY(signing_.disk.resolve(request_.path));
-    request_.build.exclusions = publish::exclusions_for(signing_.disk, top, patterns_);
+    request_.build.exclusions = exclusions_for(signing_.disk, top, patterns_);
     publish::Input input =
         KESTREL_TRY(publish::inspect_input(signing_.disk, request_.path, request_.build.scan_options()));
     const auto excluded = [&](const host::Mount& mount) {

@@ -1,4 +1,4 @@
-#include "publish/patterns.hpp"
+#include "cli/patterns.hpp"
 
 #include <filesystem>
 
@@ -6,7 +6,7 @@
 #include "bundle/names.hpp"
 #include "disk/files.hpp"
 
-namespace kestrel::publish {
+namespace kestrel::cli {
 namespace {
 
 constexpr std::size_t kNone = std::string::npos;
@@ -28,9 +28,9 @@ std::vector<std::string> patterns_from_top(disk::FileSystem& disk, const std::st
   std::size_t slash = path.rfind('/', path.find_last_not_of('/'));
   while (slash > 0 && !disk.resolve(path.substr(0, slash))) slash = path.rfind('/', slash - 1);
   const std::string rest = path.substr(slash);
-  if (const std::optional<std::string> lead = place_in(disk, top, path.substr(0, slash + 1)))
+  if (const std::optional<std::string> lead = publish::place_in(disk, top, path.substr(0, slash + 1)))
     return {normal(exactly(*lead) + rest), normal(exactly(*lead + rest))};
-  if (const std::optional<std::string> linked = place_in(disk, top, path)) return {exactly(*linked)};
+  if (const std::optional<std::string> linked = publish::place_in(disk, top, path)) return {exactly(*linked)};
   return {};
 }
 
@@ -41,7 +41,8 @@ std::string loosened(std::string_view typed) {
   return normal(pattern.starts_with("~/") ? "/**" + pattern.substr(1) : pattern);
 }
 
-std::optional<std::string> find_near_miss(disk::FileSystem& disk, const Input& input, const std::string& typed) {
+std::optional<std::string> find_near_miss(disk::FileSystem& disk, const publish::Input& input,
+                                          const std::string& typed) {
   if (typed.find('[') != kNone) return std::nullopt;  // a set may be about letter case
   const std::string pattern = loosened(typed);
   bundle::Exclusions from_top, from_root;
@@ -79,7 +80,7 @@ bundle::Exclusions exclusions_for(disk::FileSystem& disk, const std::string& top
   return exclusions;
 }
 
-Result<std::vector<std::string>> find_idle_patterns(disk::FileSystem& disk, const Input& input,
+Result<std::vector<std::string>> find_idle_patterns(disk::FileSystem& disk, const publish::Input& input,
                                                     std::span<const std::string> patterns) {
   std::vector<std::string> idle;
   for (const std::string& pattern : patterns) {
@@ -96,4 +97,4 @@ Result<std::vector<std::string>> find_idle_patterns(disk::FileSystem& disk, cons
   return idle;
 }
 
-}  // namespace kestrel::publish
+}  // namespace kestrel::cli
