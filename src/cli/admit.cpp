@@ -32,6 +32,13 @@ class Admit final : public Command {
                        "delete `identity` from its state folder, and give it the current fleet.toml",
                        machine_text(machine));
       }
+      if (known.standing(machine) == trust::Standing::revoked && is_named_among(machine, words_)) {
+        return failure(
+            Error::Kind::bad_input,
+            "{} was revoked with a key that has since been replaced, and a spare may have its name. Give the "
+            "id of the machine that you mean",
+            machine_text(machine));
+      }
       if (!deciding_.records().lists(machine.id) || std::ranges::count(doubtful, machine.id) > 0)
         decision.listed.push_back(machine.id);
     }

@@ -18,6 +18,10 @@ std::string machine_text(const trust::Acquaintance& machine) {
   return machine.name.empty() ? short_key(machine.id) : fmt::format("{} ({})", machine.name, short_key(machine.id));
 }
 
+bool is_named_among(const trust::Acquaintance& machine, const std::vector<std::string>& words) {
+  return std::ranges::count(words, verdict::key_of(machine.name), verdict::key_of) > 0;
+}
+
 trust::Keys ids_of(const Machines& machines) {
   trust::Keys ids;
   std::ranges::transform(machines, std::back_inserter(ids), &trust::Acquaintance::id);

@@ -10,6 +10,7 @@ using Machines = std::vector<trust::Acquaintance>;
 
 // "laptop-7 (1a2b3c4d5e6f7a8b)".
 std::string machine_text(const trust::Acquaintance& machine);
+bool is_named_among(const trust::Acquaintance& machine, const std::vector<std::string>& words);
 trust::Keys ids_of(const Machines& machines);
 std::vector<std::string> hex_ids(const trust::Keys& ids);
 

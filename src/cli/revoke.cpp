@@ -3,7 +3,6 @@
 #include "cli/commands.hpp"
 #include "cli/deciding.hpp"
 #include "cli/papers.hpp"
-#include "verdict/roster.hpp"
 
 namespace kestrel::cli {
 namespace {
@@ -52,8 +51,7 @@ class Revoke final : public Command {
   // A member whose name nobody in reach knows may be a spare that has taken over a revoked machine's.
   [[nodiscard]] Status check_no_name_has_moved(const KnownMachines& known, const Machines& lost) const {
     const auto by_name = std::ranges::find_if(lost, [&](const trust::Acquaintance& machine) {
-      return known.standing(machine) == trust::Standing::revoked &&
-             std::ranges::count(words_, verdict::key_of(machine.name), verdict::key_of) > 0;
+      return known.standing(machine) == trust::Standing::revoked && is_named_among(machine, words_);
     });
     const trust::Key own = crypto::public_key(machine_identity(deciding_.state()).value_or(crypto::Secret{}));
     Machines nameless;
