@@ -41,6 +41,14 @@ Status record_decision(disk::FileSystem& disk, const std::string& state, const t
 Result<trust::SharedRecords> uphold_revocations(disk::FileSystem& disk, const std::string& state,
                                                 const trust::SharedRecords& records, const crypto::Secret& key,
                                                 bool dry_run) {
+  for (const records::TrustFile file : {records::TrustFile::heard, records::TrustFile::signed_here}) {
+    const std::string path = records::trust_path(state, records->fleet(), file);
+    if (!records::is_trust_file_damaged(disk, path, *records)) continue;
+    return failure(Error::Kind::bad_input,
+                   "{} is damaged or cannot be read, so a revoked machine could get this. Let a peer on this state "
+                   "folder hear from the fleet. If the file is still damaged a minute later, delete it",
+                   path);
+  }
   if (const std::string note = unheard_path(state, records->fleet()); disk.stat(note)) {
     return failure(Error::Kind::bad_input,
                    "a key was replaced here before this machine had heard of a revocation, so a lost laptop may be a "

@@ -5,6 +5,7 @@
 #include "cli/fleet_service.hpp"
 #include "console/roster_file.hpp"
 #include "disk/files.hpp"
+#include "host/clock.hpp"
 #include "records/trust_files.hpp"
 #include "trust/gate.hpp"
 
@@ -13,6 +14,7 @@ namespace {
 
 using records::TrustFile;
 
+constexpr Duration kReadEvery = 1min;
 constexpr std::size_t kMetBytesMax = std::size_t{trust::kAcquaintancesMax} * 256;
 
 std::string met_path(const std::string& state, const Fleet& fleet) {
@@ -69,12 +71,12 @@ TrustService::TrustService(host::Daemon& daemon, const std::string& state, const
     : daemon_(daemon),
       screen_(screen),
       state_(state),
+      heard_path_(records::trust_path(state, fleet.publisher, TrustFile::heard)),
       signed_path_(records::trust_path(state, fleet.publisher, TrustFile::signed_here)),
       met_path_(met_path(state, fleet)),
       met_(read_acquaintances(state, fleet)),
       saved_edition_(host::PosixFileSystem().stat(met_path_) ? met_.edition() : 0),
-      saved_(trust::Summary::of(
-          records::read_trust_file(disk_, records::trust_path(state, fleet.publisher, TrustFile::heard)))) {
+      is_behind_(records::is_trust_file_damaged(disk_, heard_path_, *daemon.idle_node().gate().records())) {
   daemon_.idle_node().gate().keep(&met_);
   daemon_.idle_node().census().set_card_listener([this](const census::Card& card) { met_.add(acquaintance_on(card)); });
 }
@@ -86,6 +88,7 @@ TrustService::~TrustService() {
 }
 
 void TrustService::review(const node::NodeStatus& peer) {
+  if (peer.neighbours > 0) is_behind_ = false;
   const bool changed = peer.trust != last_.trust;
   if (peer.standing != last_.standing && peer.standing != trust::Standing::admitted) screen_.warn(why_shut_out(peer));
   last_ = {
@@ -122,7 +125,15 @@ void TrustService::queue_work() {
 }
 
 void TrustService::save(const trust::SharedRecords& records) {
-  if (records->summary() == saved_ || records->bytes().empty()) return;
+  if (is_behind_ || records->bytes().empty()) return;
+  // Commands go by the file, so it must not stay damaged.
+  if (const disk::Stat found = disk_.stat(heard_path_).value_or(disk::Stat{});
+      found != heard_stat_ || host::now() >= read_at_) {
+    saved_ = trust::Summary::of(records::read_trust_file(disk_, heard_path_));
+    heard_stat_ = found;
+    read_at_ = host::now() + kReadEvery;
+  }
+  if (records->summary() == saved_) return;
   const Status saved = records::save_trust(disk_, state_, *records, TrustFile::heard);
   if (saved) saved_ = records->summary();
   if (!std::exchange(save_failed_, !saved) && !saved) screen_.warn(saved.error().message);

@@ -33,7 +33,7 @@ class TrustService {
 
   host::Daemon& daemon_;
   Screen& screen_;
-  std::string state_, signed_path_, met_path_;
+  std::string state_, heard_path_, signed_path_, met_path_;
   trust::Acquaintances met_;
   node::NodeStatus last_;  // only what concerns trust
   std::atomic<std::uint64_t> saved_edition_;
@@ -42,7 +42,10 @@ class TrustService {
   // The worker's.
   host::PosixFileSystem disk_;
   trust::Summary saved_;
-  disk::Stat signed_stat_;
+  disk::Stat heard_stat_, signed_stat_;
+  Time read_at_ = kLongAgo;
+  // Its file was damaged at the start. That stays so until a neighbour has been heard, and keeps commands from signing.
+  std::atomic<bool> is_behind_;
   bool save_failed_ = false;
   host::Worker worker_;  // last: its thread uses the rest
 };

@@ -71,6 +71,11 @@ trust::SharedRecords read_trust(disk::FileSystem& disk, const std::string& state
   return known;
 }
 
+bool is_trust_file_damaged(disk::FileSystem& disk, const std::string& path, const trust::Records& known) {
+  const Result<Bytes> bytes = disk::read_file(disk, path, trust::kRecordsBytesMax);
+  return bytes ? bytes->empty() || !known.merged(*bytes) : bytes.error().kind != Error::Kind::not_found;
+}
+
 Status save_trust(disk::FileSystem& disk, const std::string& state, const trust::Records& records, TrustFile file) {
   const std::string path = trust_path(state, records.fleet(), file);
   KESTREL_TRY(save_machines(disk, path + kVoidedSuffix, read_voided(disk, path, records)));

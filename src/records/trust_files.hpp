@@ -20,6 +20,8 @@ std::string trust_path(const std::string& state, const crypto::PublicKey& fleet,
 Bytes read_trust_file(disk::FileSystem& disk, const std::string& path);
 // `known`, with what both files add.
 trust::SharedRecords read_trust(disk::FileSystem& disk, const std::string& state, trust::SharedRecords known);
+// A missing one is not.
+bool is_trust_file_damaged(disk::FileSystem& disk, const std::string& path, const trust::Records& known);
 Status save_trust(disk::FileSystem& disk, const std::string& state, const trust::Records& records, TrustFile file);
 
 // A replacement voids the old key's revocations, and repeats only those that it has heard of. These are the others that
