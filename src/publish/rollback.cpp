@@ -101,6 +101,12 @@ Result<Published> foretell(const PublishRequest& request, const Lineage& lineage
   return published;
 }
 
+bool was_made_at(disk::FileSystem& disk, const Lineage& lineage, const std::string& path) {
+  const records::VersionStatus* newest = lineage.record();
+  const Result<std::string> top = disk.resolve(path);
+  return newest != nullptr && top && (newest->path == *top || newest->origin == *top);
+}
+
 }  // namespace
 
 Result<RolledBack> roll_back(disk::FileSystem& disk, PublishRequest request) {
@@ -108,6 +114,13 @@ Result<RolledBack> roll_back(disk::FileSystem& disk, PublishRequest request) {
   if (!lineage.newest()) return lineage.unknown();
   const bundle::SignedHead newest = *lineage.newest();
   records::Past past(disk, request.state, request.name);
+  // Whoever repeats a command that failed or was killed does not mean to undo it.
+  if (const auto content_of = past.unfinished(newest->number);
+      content_of && was_made_at(disk, lineage, past.files_path(newest->number))) {
+    KESTREL_TRY(lineage.reaffirm());
+    if (!request.dry_run) KESTREL_TRY(past.finish(newest->number));
+    return RolledBack{{.head = *newest, .signed_head = newest, .unchanged = true}, *content_of};
+  }
   const std::optional<Earlier> way_back = find_way_back(disk, request, lineage);
   const Lineage::Indexed* earlier = way_back ? &way_back->version : nullptr;
   if (earlier && !request.still_trusts(earlier->head)) {
@@ -152,10 +165,13 @@ Result<RolledBack> roll_back(disk::FileSystem& disk, PublishRequest request) {
     return RolledBack{std::move(*told), earlier->head->number};
   }
   Result<Input> input = restore(disk, request, *earlier, sources);
+  if (const Status noted = input ? past.note_unfinished(number, earlier->head->number) : Status{}; !noted)
+    input = tl::unexpected(noted.error());
   Result<Published> published = input ? publish(disk, request, std::move(*input), lineage) : explain(input.error());
   // A record that failed to sync may still be there, and its files must then stay.
   if (!published && lineage.refresh() && lineage.newest()->id() == newest.id())
     std::ignore = past.drop_if([&](std::uint64_t it) { return it == number; });
+  if (published) KESTREL_TRY(past.finish(number));
   return RolledBack{KESTREL_TRY(std::move(published)), earlier->head->number};
 }
 

@@ -11,6 +11,7 @@ namespace {
 
 constexpr std::string_view kFirstLine = "kestrel replaced 2\n", kFirstFormatsLine = "kestrel replaced 1\n";
 constexpr std::string_view kRecordName = "replaced";
+constexpr std::string_view kUnfinishedName = "unfinished", kUnfinishedLine = "kestrel unfinished 1\n";
 constexpr std::uint64_t kRecordBytesMax = 2ULL << 30, kTopBytesMax = 4096;
 constexpr auto mark_of = bundle::Ancestry::mark_of;
 
@@ -119,6 +120,27 @@ std::optional<Replaced> Past::before(const bundle::SignedHead& head, const crypt
     if (version->came_before(head)) return std::move(*version);
   }
   return std::nullopt;
+}
+
+Status Past::note_unfinished(std::uint64_t number, std::uint64_t content_of) {
+  Bytes note = to_bytes(as_bytes(kUnfinishedLine));
+  Writer(note).varint(content_of);
+  return disk::replace_file(disk_, disk::join(folder_of(number), kUnfinishedName), note);
+}
+
+std::optional<std::uint64_t> Past::unfinished(std::uint64_t number) const {
+  const Bytes note =
+      disk::read_file(disk_, disk::join(folder_of(number), kUnfinishedName), kTopBytesMax).value_or(Bytes{});
+  Reader in(note);
+  if (as_text(in.raw(kUnfinishedLine.size())) != kUnfinishedLine) return std::nullopt;
+  return in.varint();
+}
+
+// Once the note is gone, a failure would make the operator repeat the command.
+Status Past::finish(std::uint64_t number) {
+  KESTREL_TRY(disk::remove_tree(disk_, disk::join(folder_of(number), kUnfinishedName)));
+  std::ignore = disk_.sync_folder(folder_of(number));
+  return {};
 }
 
 Status Past::drop_if(const std::function<bool(std::uint64_t)>& goes) {

@@ -43,6 +43,10 @@ class Past {
   // Laid out as a snapshot, but it may have holes for the segments that its successor has too.
   [[nodiscard]] std::string bytes_path(std::uint64_t number) const;
   [[nodiscard]] std::string files_path(std::uint64_t number) const;
+  // From before a rollback signs that number until it has succeeded, a note says which version's content it has.
+  Status note_unfinished(std::uint64_t number, std::uint64_t content_of);
+  [[nodiscard]] std::optional<std::uint64_t> unfinished(std::uint64_t number) const;
+  Status finish(std::uint64_t number);
   // Removes the folders of some numbers, durably.
   Status drop_if(const std::function<bool(std::uint64_t number)>& goes);
 

@@ -79,6 +79,37 @@ TEST_F(GoingBack, NeverGivesATrialToTheRest) {
   EXPECT_THAT(roll_back(disk, asked), FailsWith("no record"));
 }
 
+TEST_F(GoingBack, ARepeatFinishesARollbackThatFailedAtAnyPoint) {
+  const bundle::Head good = publish_edition(1).head;
+  publish_edition(2);
+  must(disk.sync_all("/"));
+  const sim::DiskImage start = disk.snapshot();
+  for (std::uint64_t cut = 0;; cut += 2) {
+    SCOPED_TRACE(cut);
+    disk.restore(start);
+    disk.cut_power_after(cut);
+    if (roll_back(disk, asked)) break;
+    disk.restart();
+    ASSERT_EQ(must(roll_back(disk, asked)).published.head.root, good.root);
+  }
+}
+
+TEST_F(GoingBack, APublicationThatIsCutShortDuringATrialLeavesTheWayBack) {
+  publish_edition(1);
+  asked.audience = {"canary"};
+  const bundle::SignedHead trial = publish_edition(2).signed_head.value();
+  disk.put("/in/orders", noise(100, 3));
+  must(disk.sync_all("/"));
+  const sim::DiskImage start = disk.snapshot();
+  for (std::uint64_t cut = 0;; cut += 3) {
+    disk.restore(start);
+    disk.cut_power_after(cut);
+    if (publish(disk, asked)) break;
+    disk.restart();
+    ASSERT_TRUE(records::Past(disk, "/office", "kit").before(trial, publisher)) << cut;
+  }
+}
+
 TEST_F(GoingBack, TakesARecordOfTheFirstFormatThatTheHistoryBearsOut) {
   publish_edition(1);
   publish_edition(2);
