@@ -18,6 +18,7 @@
 #include "records/patch_folder.hpp"
 #include "records/paths.hpp"
 #include "records/snapshot.hpp"
+#include "records/trust_files.hpp"
 #include "records/versions.hpp"
 #include "trust/records.hpp"
 
@@ -58,6 +59,7 @@ Result<bundle::Built> read_input(disk::FileSystem& disk, const PublishRequest& r
                                  bundle::BuildOptions options, const Memo& memo, std::optional<SnapshotDraft>& draft) {
   SecretFinder finder;
   finder.add(request.key);
+  finder.add_key_file_of(request.fleet());
   if (request.fleet_secret) {
     finder.add(*request.fleet_secret);
     finder.add(key_file_mark(*request.fleet_secret));
@@ -144,6 +146,14 @@ Published as_unchanged(Published published, const bundle::SignedHead& newest) {
   published.unchanged = true;
   published.new_bytes = 0;
   return published;
+}
+
+// Reading the files and making the patch can take long.
+Status check_key_still_counts(disk::FileSystem& disk, const PublishRequest& request) {
+  if (!request.trust) return {};
+  if (!records::read_trust(disk, request.state, request.trust)->retired().contains(crypto::public_key(request.key)))
+    return {};
+  return failure(Error::Kind::bad_input, "the key has been replaced meanwhile: run this again with the new one");
 }
 
 Status sign_and_record(Lineage& lineage, const PublishRequest& request, const bundle::Index& index,
@@ -257,6 +267,7 @@ Result<Published> publish(disk::FileSystem& disk, const PublishRequest& request,
   if (const Status kept = request.snapshot ? way_back.keep(lineage, top) : Status{}; !kept)
     published.no_way_back = kept.error().message;
   const auto release = [&]() -> Status {
+    KESTREL_TRY(check_key_still_counts(disk, request));
     KESTREL_TRY(lineage.record(*published.signed_head, built.index, top));
     // A running peer removes each with its version, once nobody fetches that.
     if (lineage.peer() == nullptr)

@@ -2,6 +2,7 @@
 
 #include <openssl/evp.h>
 
+#include <charconv>
 #include <cstring>
 
 namespace kestrel::publish {
@@ -85,6 +86,16 @@ bool SecretFinder::is_among(std::string_view letters) const {
   return false;
 }
 
+// Only the value of a key file's setting is tried, since lists of hashes look the same and each try is slow.
+bool SecretFinder::is_key(ByteView before, std::string_view letters) const {
+  constexpr std::size_t kSettingBytesMax = 128;
+  crypto::Secret key{};
+  if (letters.size() != 2 * key.size()) return false;
+  if (!letters_of(before.last(std::min(before.size(), kSettingBytesMax))).ends_with("privatekey")) return false;
+  for (std::size_t at = 0; at < key.size(); ++at) std::from_chars(&letters[2 * at], &letters[2 * at] + 2, key[at], 16);
+  return crypto::public_key(key) == key_;
+}
+
 bool SecretFinder::is_in(ByteView bytes) const {
   const auto foreign = [&](std::size_t at) { return kMeanings[bytes[at]] == kForeign; };
   // A copy covers one of these places, and in most data the run of letters around each is far too short.
@@ -93,7 +104,8 @@ bool SecretFinder::is_in(ByteView bytes) const {
     while (start > 0 && !foreign(start - 1)) --start;
     while (place < bytes.size() && !foreign(place)) ++place;
     if (place < start + shortest_) continue;
-    if (is_among(letters_of(bytes.subspan(start, place - start)))) return true;
+    const std::string letters = letters_of(bytes.subspan(start, place - start));
+    if (is_among(letters) || is_key(bytes.first(start), letters)) return true;
   }
   return false;
 }

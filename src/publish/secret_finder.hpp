@@ -3,7 +3,7 @@
 
 #include <unordered_map>
 
-#include "base/bytes.hpp"
+#include "crypto/signature.hpp"
 
 namespace kestrel::publish {
 
@@ -16,6 +16,8 @@ class SecretFinder {
   static constexpr std::size_t kCopyBytesMax = 1024;  // ranges must overlap by this much
 
   void add(ByteView secret);
+  // For the first publisher's key, whose file has no mark if an earlier release made it.
+  void add_key_file_of(const crypto::PublicKey& key) { key_ = key; }
   [[nodiscard]] bool is_in(ByteView bytes) const;
 
  private:
@@ -23,10 +25,12 @@ class SecretFinder {
     std::size_t form, at;
   };
   [[nodiscard]] bool is_among(std::string_view letters) const;
+  [[nodiscard]] bool is_key(ByteView before, std::string_view letters) const;
 
   std::vector<std::string> forms_;                        // each with no line breaks, NULs or capitals
   std::unordered_multimap<std::uint64_t, Place> pieces_;  // every eight letters in a row of those
   std::size_t shortest_ = SIZE_MAX;                       // of the parts that count
+  crypto::PublicKey key_{};
 };
 
 }  // namespace kestrel::publish

@@ -1,6 +1,8 @@
 """Which versions of the old key stay valid after `key replace`."""
 
-from harness import wait_until
+from concurrent.futures import ThreadPoolExecutor
+
+from harness import wait_until, write_random
 from operating import enrol, event_of, publish, run_on
 
 
@@ -24,3 +26,12 @@ def test_keep_on_a_blank_spare_keeps_the_trial_and_the_version_for_the_rest(flee
     done = event_of(fleet.machine(), "key", "replace", tmp_path / "new.key", "--keep", "maps", "--peer", box.address)
     assert done["kept"] == ["maps v2", "maps v1"]
     enrol(fleet, "new").start(peers=[box]).wait_for("complete", version=1)
+
+
+def test_a_key_that_is_replaced_while_the_files_are_read_signs_nothing(fleet, barrier, tmp_path):
+    office, maps = fleet.machine("office").start(), write_random(tmp_path / "maps", 20_000)
+    with ThreadPoolExecutor() as pool, barrier.before("read", maps) as reading:
+        command = pool.submit(run_on, office, "publish", maps, "--name", "maps", code=2, under=barrier.under())
+        reading.wait()
+        run_on(office, "key", "replace", tmp_path / "new.key")
+    assert "replaced meanwhile" in command.result().stderr
