@@ -70,7 +70,7 @@ Label::Update by_segments(const bundle::Index& index, const Start& start) {
 Start find_start(disk::FileSystem& disk, const ExportRequest& request, const bundle::SignedHead& head) {
   // Most machines never had the trials in between.
   const auto general = records::Past(disk, request.state, head->name).before(head, request.fleet.publisher);
-  if (request.since == 0 && general && general->head->number + 1 < head->number) {
+  if (general && (request.since == 0 || request.since == general->head->number)) {
     if (auto index = bundle::load_index(*general->head, general->pages))
       return {general->head->number, general->head.id(), std::move(*index)};
   }
