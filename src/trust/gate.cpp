@@ -175,7 +175,10 @@ bool Gate::has_room_for_card(link::ConnectionId connection, ByteView message) {
 
 void Gate::on_caller(Time now, link::ConnectionId connection, ByteView message) {
   const Key& id = endpoint_.remote(connection).id;
-  if (standing_of(id, credentials_of(connection).ticket) != Standing::waiting) return;
+  const Standing standing = standing_of(id, credentials_of(connection).ticket);
+  // It may be a member that has been restored to its old identity. The records bound the number of those.
+  if (standing == Standing::revoked) inside_.on_caller(now, connection, message);
+  if (standing != Standing::waiting) return;
   if (!left_cards_.contains(id) && has_room_for_card(connection, message)) left_cards_.insert(id);
   if (left_cards_.contains(id)) inside_.on_caller(now, connection, message);
 }
@@ -274,7 +277,7 @@ Time Gate::poll(Time now) {
     review(now);
   }
   if (now >= tell_at_) tell(now);
-  const bool calls = standing_ == Standing::waiting && !lobby_.empty();
+  const bool calls = standing_ != Standing::admitted && !lobby_.empty();
   if (calls && now >= cards_at_) leave_cards(now);
   return std::min({tell_at_, calls ? cards_at_ : kNever, catch_up_.poll(now), canvass_.poll(now)});
 }

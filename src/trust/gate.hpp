@@ -17,11 +17,11 @@ constexpr std::size_t kCallersMax = 256;
 // The rest of the peer.
 class Inside : public link::Listener {
  public:
-  // A message on Channel::census from a machine that waits.
+  // A message on Channel::census from a machine that waits or is revoked.
   virtual void on_caller(Time /*now*/, link::ConnectionId /*connection*/, ByteView /*message*/) {}
   // The machine's name in such a message, or nothing.
   [[nodiscard]] virtual std::string name_on_card(ByteView /*message*/) const { return {}; }
-  // What this peer sends as that message while it waits itself. It may be empty.
+  // What this peer sends as that message while it is shut out itself. It may be empty.
   virtual Bytes calling_card(Time /*now*/) { return {}; }
 };
 

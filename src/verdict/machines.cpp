@@ -87,6 +87,12 @@ void drop_wiped(Assessment& all) {
   };
   for (const Peer& peer : all.peers) note_forerunners(peer.row);
   const auto waiting = latest_by_name(all.waiting), revoked = latest_by_name(all.revoked);
+  // A spare's predecessor was last heard before it. One that has called since may be the same laptop, restored.
+  const auto may_be_restored = [&](const census::Row& row) {
+    return !row.is_newcomer || std::ranges::any_of(all.revoked, [&](const census::Row& other) {
+      return other.unheard_for < row.unheard_for && key_of(other.status.name) == key_of(row.status.name);
+    });
+  };
 
   std::erase_if(all.peers, [&](const Peer& peer) {
     const census::Row& row = peer.row;
@@ -97,7 +103,7 @@ void drop_wiped(Assessment& all) {
     };
     const auto last = last_starts.find(census::short_id(row.id));
     return (last != last_starts.end() && row.starts <= last->second) || has_namesake(waiting) ||
-           (!row.is_newcomer && has_namesake(revoked));
+           (has_namesake(revoked) && may_be_restored(row));
   });
 }
 

@@ -111,3 +111,46 @@ def test_a_repeat_finishes_a_revocation_that_was_cut_short(fleet):
     run_on(office, *revoke)
     publish(office, 1)
     assert not draft.exists()
+
+
+def test_after_a_replacement_only_its_id_admits_a_revoked_laptop(fleet, office, tmp_path):
+    stolen, key = laptop(fleet, office, "stolen", "laptop-17"), tmp_path / "new.key"
+    run_on(office, "revoke", "laptop-17")
+    run_on(office, "key", "replace", key)
+    assert "a spare may have its name" in run_on(office, "admit", "laptop-17", "--key", key, code=2).stderr
+    assert revoked_on(office) == [id_of(stolen)]
+
+
+def test_a_damaged_trust_file_is_written_again_and_no_version_is_signed_meanwhile(fleet, office):
+    branch = laptop(fleet, office, "branch", "branch")
+    run_on(office, "revoke", LOST)
+    branch.wait_for("trust", revoked=1)
+    [record] = branch.state.glob("trust-????????")
+    sound = record.read_bytes()
+    record.write_bytes(sound[:-1])
+    wait_until(lambda: record.read_bytes() == sound)
+
+    branch.stop()
+    record.write_bytes(sound[:-1] + bytes([sound[-1] ^ 1]))
+    assert (
+        "is damaged"
+        in run_on(branch, "publish", office.folder / "maps-1", "--name", "notes", "--key", fleet.key, code=2).stderr
+    )
+    branch.start(peers=[office])
+    wait_until(lambda: record.read_bytes() == sound)
+
+
+def test_a_laptop_that_is_restored_to_its_revoked_identity_ends_the_go(fleet, office):
+    found = laptop(fleet, office, "found", "found")
+    found.stop()
+    run_on(office, "revoke", "found")
+    backup = (found.state / "identity").rename(found.folder / "identity")
+    shutil.copy(fleet.file, found.fleet.file)
+    found.start(peers=[office])
+    run_on(office, "fleet", "--wait", "--expect", 2)
+    found.stop()
+    run_on(office, "fleet", "--wait", "--expect", 2)
+    backup.replace(found.state / "identity")
+    found.start(peers=[office]).wait_for_log("has been revoked")
+    whatever_it_gives = ["sh", "-c", '"$@"; :', "-"]
+    wait_until(lambda: event_of(office, "fleet", "--expect", 2, under=whatever_it_gives)["verdict"] == "no_go")
