@@ -9,6 +9,7 @@
 #include "host/share_guard.hpp"
 #include "host/system.hpp"
 #include "host/waiter.hpp"
+#include "host/write_watch.hpp"
 
 namespace kestrel::cli {
 namespace {
@@ -103,8 +104,8 @@ void CompletionHook::send_errand(Work work, Answer answer) {
 
 void CompletionHook::prove(const bundle::SignedHead& head, const std::string& path,
                            std::optional<std::uint64_t> marks) {
-  copy_ = std::make_shared<verify::SteadyCopy>(state_, head, path, sleep_for,
-                                               std::bind_front(tell_peer_of_flaws, state_, head.id()));
+  copy_ = std::make_shared<verify::SteadyCopy>(
+      state_, head, path, sleep_for, std::bind_front(tell_peer_of_flaws, state_, head.id()), host::watch_writes);
   send_errand([this, marks] { return examine(copy_, &verify::SteadyCopy::prove, marks); }, &hooks::Runner::on_proven);
 }
 

@@ -412,6 +412,12 @@ void Keeper::return_to_place() {
 
 Status Keeper::leave_place_if_out_exists() {
   const std::string target = paths::installed(context_.config.out, head());
+  // The --on-complete command is given only what was signed, and a published folder may hold more.
+  if (context_.config.switch_lock && !completed() && version_->ledger().place == Place::published && check_way(false)) {
+    const std::string& top = location_->top;
+    copy_owed_ =
+        copy_owed_ || (find_difference(top, Place::seed) != "" && find_difference(top, Place::published) == "");
+  }
   const Result<bool> needed = copy_owed_ || location_->top == records::shown_top(context_.disk, target)
                                   ? copy_owed_
                                   : exists(context_.disk, target);

@@ -4,6 +4,7 @@
 #include "bundle/names.hpp"
 #include "disk/files.hpp"
 #include "inspect/proof.hpp"
+#include "records/paths.hpp"
 
 namespace kestrel::verify {
 namespace {
@@ -19,12 +20,16 @@ Status as_status(const std::vector<Difference>& differences) {
 }  // namespace
 
 SteadyCopy::Marks SteadyCopy::marks(disk::FileSystem& disk, const bundle::Tree& tree) const {
+  const bool has_inodes = !disk.may_lack_modes(tree_);  // others make their numbers up
   Marks all;
+  all.files.resize(tree.entries().size());
   for (std::uint32_t entry = 0; entry < tree.entries().size(); ++entry) {
     if (tree.entries()[entry].kind != bundle::Entry::Kind::file) continue;
     const disk::Stat stat = disk.stat(disk::join(tree_, tree.path(entry))).value_or(disk::Stat{});
-    all.written = Random::mix(Random::mix(all.written + stat.size) + static_cast<std::uint64_t>(stat.modified_ns));
-    all.touched += inspect::mark_of(entry, stat);
+    all.written = Random::mix(Random::mix(Random::mix(all.written + (has_inodes ? stat.inode : 0)) + stat.size) +
+                              static_cast<std::uint64_t>(stat.modified_ns));
+    all.files[entry] = {inspect::mark_of(entry, stat), Random::mix(Random::mix(stat.names) + stat.mode) + stat.group};
+    all.touched += all.files[entry].mark;
   }
   return all;
 }
@@ -37,6 +42,10 @@ Status SteadyCopy::check_dates(const Marks& now) const {
 Result<std::string> SteadyCopy::prove(disk::FileSystem& disk, std::optional<std::uint64_t> just_read) {
   const bundle::Index index = KESTREL_TRY(records::read_index(disk, state_, head_));
   tree_ = KESTREL_TRY(disk.resolve(path_));
+  // The other trees behind its door have names for the same files.
+  const std::string door = disk::parent_of(disk::parent_of(tree_));
+  const bool has_door = door == records::paths::door(disk::parent_of(disk::parent_of(door)), head_->name);
+  if (watch_) written_names_ = watch_(has_door ? door : tree_);
   proven_ = marks(disk, index.tree);
   KESTREL_TRY(as_status(proven_.touched == just_read ? compare_names(disk, tree_, index)
                                                      : compare(disk, tree_, index, {}, {}, pause_, on_flaws_)));
@@ -44,14 +53,29 @@ Result<std::string> SteadyCopy::prove(disk::FileSystem& disk, std::optional<std:
   return tree_;
 }
 
-// A writer can put a date back, but not a time of change. The peer's own links move that too, so it is only a reason to
-// read the bytes once more.
+// A writer can put the bytes and the date back, but not the time of change. A link or a chmod moves that too. The watch
+// tells them apart, and without it only one that shows in the file's attributes is believed.
+Status SteadyCopy::check_only_touched(const Marks& now, const bundle::Tree& tree) const {
+  const std::optional<std::set<std::string>> written = written_names_ ? written_names_() : std::nullopt;
+  for (std::uint32_t entry = 0; entry < now.files.size(); ++entry) {
+    const Marks::File &before = proven_.files[entry], &after = now.files[entry];
+    if (before.mark == after.mark) continue;
+    const std::string path = disk::join(tree_, tree.path(entry));
+    if (written ? written->contains(disk::name_of(path)) : before.attributes == after.attributes)
+      return failure(Error::Kind::damaged, "{} may have been written meanwhile", bundle::shown(path));
+  }
+  return {};
+}
+
 Status SteadyCopy::check_unchanged(disk::FileSystem& disk) {
   const bundle::Index index = KESTREL_TRY(records::read_index(disk, state_, head_));
   const Marks now = marks(disk, index.tree);
   KESTREL_TRY(check_dates(now));
-  return as_status(now.touched == proven_.touched ? compare_names(disk, tree_, index)
-                                                  : compare(disk, tree_, index, {}, {}, pause_, on_flaws_));
+  KESTREL_TRY(as_status(now.touched == proven_.touched ? compare_names(disk, tree_, index)
+                                                       : compare(disk, tree_, index, {}, {}, pause_, on_flaws_)));
+  Status untouched = check_only_touched(now, index.tree);
+  written_names_ = {};
+  return untouched;
 }
 
 }  // namespace kestrel::verify

@@ -5,14 +5,21 @@
 
 namespace kestrel::verify {
 
+// The last names of all files that have been written since a watch began. Nothing if it has lost track.
+using WrittenNames = std::function<std::optional<std::set<std::string>>()>;
+// Begins one at a file, or at all beneath a folder. The result is empty if it cannot.
+using WatchWrites = std::function<WrittenNames(const std::string& top)>;
+
 class SteadyCopy {
  public:
-  SteadyCopy(std::string state, bundle::SignedHead head, std::string path, Pause pause = {}, OnFlaws on_flaws = {})
+  SteadyCopy(std::string state, bundle::SignedHead head, std::string path, Pause pause = {}, OnFlaws on_flaws = {},
+             WatchWrites watch = {})
       : state_(std::move(state)),
         head_(std::move(head)),
         path_(std::move(path)),
         pause_(std::move(pause)),
-        on_flaws_(std::move(on_flaws)) {}
+        on_flaws_(std::move(on_flaws)),
+        watch_(std::move(watch)) {}
 
   // Thread-safe.
   [[nodiscard]] const std::string& path() const { return path_; }
@@ -26,17 +33,24 @@ class SteadyCopy {
  private:
   // Digests of what the disk says of all the files.
   struct Marks {
-    std::uint64_t written = 0;  // sizes and dates
+    std::uint64_t written = 0;  // inodes, sizes and dates
     std::uint64_t touched = 0;  // their inspect::mark_of, which another tree's links to them move too
+    struct File {
+      std::uint64_t mark = 0, attributes = 0;  // the second: its count of names, mode and group
+    };
+    std::vector<File> files;  // by entry
   };
   [[nodiscard]] Marks marks(disk::FileSystem& disk, const bundle::Tree& tree) const;
   [[nodiscard]] Status check_dates(const Marks& now) const;
+  [[nodiscard]] Status check_only_touched(const Marks& now, const bundle::Tree& tree) const;
 
   std::string state_;
   bundle::SignedHead head_;
   std::string path_, tree_;
   Pause pause_;
   OnFlaws on_flaws_;
+  WatchWrites watch_;
+  WrittenNames written_names_;
   Marks proven_;  // just before the reading
 };
 

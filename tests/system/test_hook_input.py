@@ -1,0 +1,41 @@
+"""An --on-complete command is given only what was signed, and counts only if it could read nothing else."""
+
+import shutil
+
+import pytest
+from harness import snapshot, wait_until, write_random
+
+
+def test_a_run_does_not_count_if_a_file_was_written_and_put_back_with_its_date(fleet, tmp_path):
+    signed = write_random(tmp_path / "tree/doses", 5000)
+    laptop, seen, saved = fleet.machine(), tmp_path / "seen", tmp_path / "saved"
+    hook = f"""cd {tmp_path}; touch began; until [ -e go ]; do sleep .01; done
+        cp "$KESTREL_PATH/doses" seen; touch read; until [ -e end ]; do sleep .01; done"""
+    laptop.start("--on-complete", hook, "--exit-when-complete", peers=[fleet.source(signed.parent)])
+    wait_until((tmp_path / "began").exists, "the command")
+    installed = laptop.out / "maps/doses"
+    shutil.copy2(installed, saved)
+    with installed.open("r+b", buffering=0) as file:
+        file.write(bytes(5000))
+        (tmp_path / "go").touch()
+        wait_until((tmp_path / "read").exists, "the command to read")
+        shutil.copy2(saved, installed)
+    (tmp_path / "end").touch()
+    assert laptop.wait_for_exit() != 0 or seen.read_bytes() == signed.read_bytes()
+
+
+@pytest.mark.parametrize("touch", ['chmod -R a+rX "$KESTREL_PATH"', 'cp -al "$KESTREL_PATH" copy; rm -r copy'])
+def test_a_run_that_only_touches_the_files_counts(fleet, tmp_path, touch):
+    source, laptop = fleet.source(write_random(tmp_path / "tree/doses", 5000).parent), fleet.machine()
+    laptop.start("--on-complete", f"cd {tmp_path}; {touch}", "--exit-when-complete", peers=[source])
+    assert laptop.wait_for_exit() == 0
+    assert len(laptop.events("hook")) == 1
+
+
+def test_a_publishers_command_is_not_given_what_was_excluded(fleet, tmp_path):
+    roads = write_random(tmp_path / "tree/roads", 5000)
+    write_random(tmp_path / "tree/secret/patients", 100)
+    publisher = fleet.machine()
+    publisher.publish(roads.parent, "maps", "--exclude", "secret")
+    publisher.start("--on-complete", f'cp -r "$KESTREL_PATH" {tmp_path}/handout').wait_for("hook", exit_code=0)
+    assert snapshot(tmp_path / "handout") == {"roads": snapshot(roads)}
