@@ -147,7 +147,11 @@ std::map<std::string, DiskSync> DiskSync::take_over(SyncLog& log) {
 }
 
 void DiskSync::begin(SyncLog& log, const std::string& run) {
-  auto disks = writable_disks(parse_mounts(read_mount_table()));
+  const std::vector<Mount> mounts = parse_mounts(read_mount_table());
+  for (const Mount& mount : mounts) {
+    if (!mount.disk_read_only) closed_.erase(mount.device);  // the program has made it writable
+  }
+  auto disks = writable_disks(mounts);
   std::erase_if(disks, [&](const auto& disk) { return closed_.contains(disk.first); });
   std::vector<std::string> names;
   names.reserve(disks.size());
