@@ -257,6 +257,8 @@ class FileSystem {
   [[nodiscard]] virtual bool is_mount_point(const std::string& /*path*/) { return false; }
   // Whether the mount that shows `path` is a sandbox's copy of one that is still there outside it.
   [[nodiscard]] virtual bool follows_outer_mount(const std::string& /*path*/) { return false; }
+  // With boot_id, it names one mounting of the file system that has `path`. 0 if the system does not tell.
+  [[nodiscard]] virtual std::uint64_t mount_id(const std::string& /*path*/) { return 0; }
   // Whom this process works as.
   [[nodiscard]] virtual User user() { return {}; }
   // Whether that user has joined this group since the process started, which therefore cannot give it to a file.

@@ -436,6 +436,13 @@ bool PosixFileSystem::follows_outer_mount(const std::string& path) {
   return holder != nullptr && std::ranges::none_of(mounts, is_loose);
 }
 
+std::uint64_t PosixFileSystem::mount_id(const std::string& path) {
+  constexpr unsigned kUniqueId = 0x4000;  // from Linux 6.8. The older kind may be given again to a later mount
+  struct statx found {};
+  return ::statx(AT_FDCWD, path.c_str(), AT_STATX_DONT_SYNC, STATX_MNT_ID | kUniqueId, &found) == 0 ? found.stx_mnt_id
+                                                                                                    : 0;
+}
+
 disk::User PosixFileSystem::user() { return {::geteuid(), ::getegid()}; }
 
 bool PosixFileSystem::lacks_until_restart(std::uint32_t group) { return host::lacks_until_restart(group); }

@@ -38,6 +38,7 @@ class PosixFileSystem final : public disk::FileSystem {
   void let_go(std::uint64_t device) override;
   bool is_mount_point(const std::string& path) override;
   bool follows_outer_mount(const std::string& path) override;
+  std::uint64_t mount_id(const std::string& path) override;
   disk::User user() override;
   bool lacks_until_restart(std::uint32_t group) override;
   std::uint32_t creation_mask() override;

@@ -7,9 +7,15 @@ namespace kestrel::records {
 namespace {
 
 constexpr std::size_t kMarkBytesMax = 5 + 8;
+constexpr std::uint8_t kHasVerdict = 1, kHasMounting = 2;
+constexpr std::int64_t kAgeMaxNs = std::chrono::nanoseconds(24h).count();  // a running peer reads every byte that often
 
 std::string bookmark_path(const std::string& state, const bundle::VersionId& version) {
   return disk::join(paths::version(state, version), "bookmark");
+}
+
+std::string flawed_path(const std::string& state, const bundle::VersionId& version) {
+  return disk::join(paths::version(state, version), "flawed");
 }
 
 }  // namespace
@@ -18,7 +24,12 @@ Bookmark Bookmark::parse(ByteView body) {
   Reader in(body);
   const auto time = [&] { return static_cast<std::int64_t>(in.fixed<std::uint64_t>()); };
   Bookmark bookmark;
-  if (in.varint(1) != 0) bookmark.verdict = Verdict{in.fixed<std::uint64_t>(), time(), time()};
+  const std::uint64_t parts = in.varint(kHasVerdict | kHasMounting);
+  if ((parts & kHasMounting) != 0) {
+    bookmark.mounting = in.fixed<std::uint64_t>();
+    bookmark.short_runs = in.varint32();
+  }
+  if ((parts & kHasVerdict) != 0) bookmark.verdict = Verdict{in.fixed<std::uint64_t>(), time(), time()};
   while (in.ok() && in.left() > 0) {
     const std::uint32_t segment = in.varint32();
     bookmark.read[segment] = in.fixed<std::uint64_t>();
@@ -31,7 +42,9 @@ void leave_bookmark(disk::FileSystem& disk, const std::string& state, const bund
   if (bookmark.read.empty() && !bookmark.verdict) return;
   Bytes body, framed;
   Writer out(body);
-  out.u8(bookmark.verdict ? 1 : 0);
+  out.u8(kHasMounting | (bookmark.verdict ? kHasVerdict : 0));
+  out.fixed(bookmark.mounting);
+  out.varint(bookmark.short_runs);
   if (bookmark.verdict) {
     out.fixed(bookmark.verdict->marks);
     out.fixed(static_cast<std::uint64_t>(bookmark.verdict->changed_ns));
@@ -46,19 +59,42 @@ void leave_bookmark(disk::FileSystem& disk, const std::string& state, const bund
   std::ignore = disk::replace_file(disk, bookmark_path(state, version), framed);
 }
 
+Bookmark read_bookmark(disk::FileSystem& disk, const std::string& state, const bundle::VersionId& version) {
+  const Records records(Records::Kind::bookmark, version);
+  return Bookmark::parse(records.read_last(disk, bookmark_path(state, version), Unreadable::skip).value_or(Bytes{}));
+}
+
 Result<Bookmark> take_bookmark(disk::FileSystem& disk, const std::string& state, const bundle::VersionId& version) {
   const std::string path = bookmark_path(state, version);
+  if (is_found_flawed(disk, state, version)) {
+    KESTREL_TRY(disk::remove_tree(disk, path));
+    KESTREL_TRY(disk.sync_folder(disk::parent_of(path)));
+    set_found_flawed(disk, state, version, false);
+  }
   if (!KESTREL_TRY(exists(disk, path))) return Bookmark{};
-  Bookmark bookmark = Bookmark::parse(
-      Records(Records::Kind::bookmark, version).read_last(disk, path, Unreadable::skip).value_or(Bytes{}));
+  Bookmark bookmark = read_bookmark(disk, state, version);
   const auto file = KESTREL_TRY(disk.open(path, disk::Access::write));
-  if (bookmark.verdict && bookmark.verdict->given_ns == 0)
-    bookmark.verdict->given_ns = KESTREL_TRY(file->stat()).modified_ns;
+  const std::int64_t left_ns = KESTREL_TRY(file->stat()).modified_ns;
+  if (bookmark.verdict && bookmark.verdict->given_ns == 0) bookmark.verdict->given_ns = left_ns;
   // Unlike a removal, this is done again after a failed sync. Nor does it need room.
   KESTREL_TRY(file->resize(0));
   KESTREL_TRY(file->sync());
+  const std::int64_t now_ns = KESTREL_TRY(file->stat()).changed_ns;
+  const std::int64_t since_ns = bookmark.verdict ? bookmark.verdict->given_ns : left_ns;
+  if (since_ns > now_ns || since_ns < now_ns - kAgeMaxNs) bookmark.mounting = 0;
   std::ignore = disk.remove(path);
   return bookmark;
+}
+
+bool is_found_flawed(disk::FileSystem& disk, const std::string& state, const bundle::VersionId& version) {
+  return disk.stat(flawed_path(state, version)).has_value();
+}
+
+void set_found_flawed(disk::FileSystem& disk, const std::string& state, const bundle::VersionId& version, bool flawed) {
+  if (is_found_flawed(disk, state, version) == flawed) return;
+  const std::string path = flawed_path(state, version);
+  if (flawed ? disk.open(path, disk::Access::create_private).has_value() : disk.remove(path).has_value())
+    std::ignore = disk.sync_folder(disk::parent_of(path));
 }
 
 }  // namespace kestrel::records

@@ -16,6 +16,9 @@ struct Bookmark {
 
   inspect::SegmentMarks read;  // by a check that is unfinished
   std::optional<Verdict> verdict;
+  // Names the time for which the copy's drive has been mounted without a break. 0 if the bookmark is over a day old.
+  std::uint64_t mounting = 0;
+  std::uint32_t short_runs = 0;  // in a row, that ended before the check had caught up
 
   // Empty if it is malformed.
   static Bookmark parse(ByteView body);
@@ -24,8 +27,16 @@ struct Bookmark {
 // A failure costs only another reading.
 void leave_bookmark(disk::FileSystem& disk, const std::string& state, const bundle::VersionId& version,
                     const Bookmark& bookmark);
+// Empty if there is none.
+Bookmark read_bookmark(disk::FileSystem& disk, const std::string& state, const bundle::VersionId& version);
 // Durably removes it, so that it serves one start: a power cut may keep a write and lose the times that tell of it.
 // Empty if there is none.
 Result<Bookmark> take_bookmark(disk::FileSystem& disk, const std::string& state, const bundle::VersionId& version);
+
+// Whether `verify` has found the copy to differ while no peer ran. The ledger then reads as incomplete, and the
+// bookmark as empty. Taking the bookmark ends this.
+bool is_found_flawed(disk::FileSystem& disk, const std::string& state, const bundle::VersionId& version);
+// As far as the disk allows.
+void set_found_flawed(disk::FileSystem& disk, const std::string& state, const bundle::VersionId& version, bool flawed);
 
 }  // namespace kestrel::records

@@ -4,6 +4,7 @@
 
 #include "bundle/names.hpp"
 #include "crypto/hash.hpp"
+#include "records/ledger.hpp"
 #include "records/paths.hpp"
 
 namespace kestrel::records {
@@ -12,6 +13,15 @@ namespace {
 constexpr std::size_t kSerialDigits = 6, kIdDigits = 10, kRandomDigits = 8;
 
 std::string out_of(const Home& home) { return disk::parent_of(disk::parent_of(disk::parent_of(home.folder))); }
+
+bool is_untrusted(disk::FileSystem& disk, const std::string& state, const Home& home) {
+  return std::ranges::any_of(disk.list(paths::versions(state)).value_or(std::vector<disk::Entry>{}),
+                             [&](const auto& it) {
+                               if (!it.name.starts_with(home.id_digits)) return false;
+                               const Result<Ledger> ledger = read_saved_ledger(disk, state, it.name);
+                               return ledger && !ledger->head.is_trusted();
+                             });
+}
 
 }  // namespace
 
@@ -34,10 +44,6 @@ std::optional<Home> Home::named(const std::string& out, const std::string& bundl
 std::string Home::name() const { return disk::name_of(folder); }
 
 bool Home::is_of(const bundle::VersionId& version) const { return to_hex(version).starts_with(id_digits); }
-
-bool Home::is_before(const bundle::SignedHead& head) const {
-  return number <= head->number && !is_of(head.id()) && !is_of({});
-}
 
 std::string Home::link() const {
   const std::string bundle_name = disk::name_of(top);
@@ -76,9 +82,11 @@ std::string shown_top(disk::FileSystem& disk, const std::string& path) {
   return home ? home->top : path;
 }
 
-Status check_not_set_back(disk::FileSystem& disk, const std::string& path, const bundle::SignedHead& head) {
+Status check_not_set_back(disk::FileSystem& disk, const std::string& state, const std::string& path,
+                          const bundle::SignedHead& head) {
   const std::optional<Home> home = KESTREL_TRY(linked_home(disk, path, head->name));
-  if (!home || !home->is_before(head)) return {};
+  if (!home || home->is_of(head.id()) || home->is_of({})) return {};
+  if (home->number > head->number && !(head.is_trusted() && is_untrusted(disk, state, *home))) return {};
   return failure(Error::Kind::damaged, "{} leads to the files of an earlier version", bundle::shown(path));
 }
 

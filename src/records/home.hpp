@@ -26,9 +26,6 @@ struct Home {
   static std::optional<Home> named(const std::string& out, const std::string& bundle_name, const std::string& name);
   [[nodiscard]] std::string name() const;
   [[nodiscard]] bool is_of(const bundle::VersionId& version) const;
-  // Whether its name says that it holds another version, and no later one. Its tree must then never pass for that of
-  // `head`, even with all of that version's files: the rest would seem to be a user's additions.
-  [[nodiscard]] bool is_before(const bundle::SignedHead& head) const;
   // The text of a link to its top, from the output folder.
   [[nodiscard]] std::string link() const;
   // A note about it in the workshop.
@@ -42,8 +39,10 @@ Result<std::optional<Home>> linked_home(disk::FileSystem& disk, const std::strin
                                         const std::string& bundle_name);
 // Where the files are that programs find at `path`, which is OUT/NAME. It follows only the peer's own link.
 std::string shown_top(disk::FileSystem& disk, const std::string& path);
-// Fails with `damaged` if `path`, which is OUT/NAME, leads to a home that is before `head`.
-Status check_not_set_back(disk::FileSystem& disk, const std::string& path, const bundle::SignedHead& head);
+// Fails with `damaged` if `path`, which is OUT/NAME, leads to the home of a version that `head` has replaced. That tree
+// must never pass for this version's, even with all of its files: the rest would seem to be a user's additions.
+Status check_not_set_back(disk::FileSystem& disk, const std::string& state, const std::string& path,
+                          const bundle::SignedHead& head);
 
 // The name of a home for that version. `number` is 0 for an adoptive one.
 std::string name_home(std::uint64_t number, std::uint32_t serial, const bundle::VersionId& id, ByteView seed);

@@ -1,6 +1,7 @@
 #include "records/ledger.hpp"
 
 #include "base/tagged.hpp"
+#include "records/bookmark.hpp"
 #include "records/earlier_switch.hpp"
 #include "records/paths.hpp"
 
@@ -238,6 +239,10 @@ Result<Ledger> read_saved_ledger(disk::FileSystem& disk, const std::string& stat
   const Bytes body = KESTREL_TRY(Records(Records::Kind::ledger, *id).read_last(disk, path, unreadable));
   Ledger ledger = KESTREL_TRY(Ledger::parse(body));
   if (ledger.head.id() != *id) return failure(Error::Kind::damaged, "{} belongs to another version", path);
+  if (ledger.complete && is_found_flawed(disk, state, *id)) {
+    ledger.complete = false;
+    ledger.problem = "verify has found its files to differ. The peer reads them again when it runs";
+  }
   return ledger;
 }
 

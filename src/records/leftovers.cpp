@@ -83,6 +83,12 @@ Result<bool> is_listed(disk::FileSystem& disk, const std::string& path) {
   return std::ranges::count(entries, disk::name_of(path), &disk::Entry::name) > 0;
 }
 
+Result<bool> has_files(disk::FileSystem& disk, const Home& home) {
+  std::vector<std::string> found;
+  KESTREL_TRY(add_files(disk, home.folder, found));
+  return !found.empty();
+}
+
 Status check_nothing_left(disk::FileSystem& disk, std::span<const std::string> places) {
   std::vector<std::string> left;
   for (const std::string& place : places) {

@@ -17,6 +17,8 @@ std::vector<std::string> list_aside(disk::FileSystem& disk, const std::string& o
 
 // Whether something has exactly this name. Where letter case is ignored, the path may lead to another bundle.
 Result<bool> is_listed(disk::FileSystem& disk, const std::string& path);
+// Whether anything but folders lies in it.
+Result<bool> has_files(disk::FileSystem& disk, const Home& home);
 
 // Of a withdrawn bundle that was installed at these `places`. Fails with `exists`, and names what is left.
 Status check_nothing_left(disk::FileSystem& disk, std::span<const std::string> places);

@@ -3,6 +3,7 @@
 #include "base/schedule.hpp"
 #include "bundle/names.hpp"
 #include "disk/files.hpp"
+#include "records/former_drives.hpp"
 #include "records/paths.hpp"
 #include "records/records.hpp"
 
@@ -58,7 +59,10 @@ std::optional<DriveRecord> DriveRecord::find_missing(disk::FileSystem& disk, con
 }
 
 Status DriveRecord::save(disk::FileSystem& disk, const std::string& state, const std::optional<DriveRecord>& record) {
-  if (record == read(disk, state)) return {};
+  const std::optional<DriveRecord> last = read(disk, state);
+  if (record == last) return {};
+  if (last && (!record || record->out != last->out))
+    KESTREL_TRY(records::FormerDrives(disk, state).add(last->out, last->mount_point));
   if (!record) return disk.remove(records::paths::drive(state));
   Bytes body, framed;
   for (const std::string& path : {record->given_out, record->out, record->mount_point}) {

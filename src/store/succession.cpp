@@ -173,6 +173,7 @@ bool Succession::handle(const Request& request) {
 
 void Succession::doubt(const Server::Doubt& doubt) {
   if (keeper_.ledger() == nullptr) return;
+  if (sentry_ && watched_ == doubt.version) sentry_->doubt(doubt.segment);
   is_target(doubt.version) ? keeper_.doubt(doubt.segment) : lender_.doubt(doubt, *keeper_.ledger());
 }
 

@@ -8,10 +8,12 @@
 #include "bundle/names.hpp"
 #include "bundle/scan.hpp"
 #include "bundle/stream.hpp"
+#include "bundle/target.hpp"
 #include "disk/database_log.hpp"
 #include "disk/files.hpp"
 #include "inspect/companions.hpp"
 #include "inspect/read_back.hpp"
+#include "records/bookmark.hpp"
 #include "records/leftovers.hpp"
 #include "records/paths.hpp"
 #include "records/report.hpp"
@@ -77,6 +79,7 @@ class Comparison {
     }
     const std::scoped_lock lock(mutex_);
     if (!checks) unchecked_.try_emplace(index_.slices(first).front().entry, checks.error().message);
+    if (!checks && !leased()) flawed_.push_back(first);
     for (std::uint32_t segment = first; checks && segment < end; ++segment) note(segment, (*checks)[segment - first]);
   }
 
@@ -240,8 +243,9 @@ Verdict judge(disk::FileSystem& disk, const VerifyRequest& request, const Subjec
       newest.place != Place::installed && !newest.complete && records::peer_is_running(disk, request.state);
   if (refused || !verdict.problem.empty() || (!subject.path.empty() && !subject.inode))
     add_problem(verdict, newest.problem);
+  if (!newest.head.is_trusted()) add_problem(verdict, fmt::format("it {}", bundle::kUntrustedText));
   if (subject.path.empty()) return verdict;
-  if (const Status own = records::check_not_set_back(disk, subject.path, head);
+  if (const Status own = records::check_not_set_back(disk, request.state, subject.path, head);
       !own && subject.top != subject.version->path)
     add_problem(verdict, own.error().message);
 
@@ -277,6 +281,16 @@ std::optional<Subject> look_again(disk::FileSystem& disk, const VerifyRequest& r
   return std::nullopt;
 }
 
+// A running peer is told, and reads the files itself.
+void record_finding(disk::FileSystem& disk, const VerifyRequest& request, const Subject& subject,
+                    const Verdict& verdict) {
+  if (!request.records_findings || subject.path.empty() || records::peer_is_running(disk, request.state)) return;
+  const auto folder_of = [&](const std::string& path) { return disk.resolve(disk::parent_of(path)).value_or(path); };
+  if (folder_of(subject.path) != folder_of(subject.version->path)) return;
+  if (verdict.ok() || verdict.faults() > 0)
+    records::set_found_flawed(disk, request.state, subject.version->head.id(), !verdict.ok());
+}
+
 Verdict verify_bundle(disk::FileSystem& disk, const VerifyRequest& request, Subject subject) {
   for (int attempt = 1;; ++attempt) {
     Verdict verdict = judge(disk, request, subject);
@@ -284,9 +298,10 @@ Verdict verify_bundle(disk::FileSystem& disk, const VerifyRequest& request, Subj
     const bool stands =
         verdict.ok() && verdict.differences.empty() && records::shown_top(disk, subject.path) == subject.top;
     const std::optional<Subject> now = stands ? std::nullopt : look_again(disk, request, verdict.head->name);
-    if (!now) return verdict;
-    if (now->same_as(subject) && !(now->between_names() && records::peer_is_running(disk, request.state)))
+    if (!now || (now->same_as(subject) && !(now->between_names() && records::peer_is_running(disk, request.state)))) {
+      record_finding(disk, request, subject, verdict);
       return verdict;
+    }
     if (attempt == kAttemptsMax) {
       verdict.differences.clear();
       verdict.problem = "it was replaced each time that it was being read: verify it again";

@@ -1,4 +1,4 @@
-// Reads every byte of this machine's bundles again. Writes nothing, and is safe while a peer runs.
+// Reads every byte of this machine's bundles again. It is safe while a peer runs.
 #pragma once
 
 #include "base/time.hpp"
@@ -26,7 +26,7 @@ std::string_view to_string(Difference::Kind kind);
 // Waits for that long. If it is empty, nothing is waited for.
 using Pause = std::function<void(Duration)>;
 
-// Is told which segments had wrong content, if any had.
+// Is told which segments had wrong content or could not be read, if any had.
 using OnFlaws = std::function<void(std::vector<std::uint32_t>)>;
 
 // In order of path. A missing or extra folder is named, and its contents are not.
@@ -47,6 +47,7 @@ struct VerifyRequest {
   Pause pause;
   std::function<void(const bundle::VersionId&, std::vector<std::uint32_t>)> on_flaws;
   std::vector<records::PeerWord> words;
+  bool records_findings = false;  // for a peer that is stopped. Nothing else is ever written
 };
 
 struct Verdict {

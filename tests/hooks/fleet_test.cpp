@@ -41,7 +41,7 @@ TEST_F(Commands, EachOfManySmallUpdatesGetsOneRunThoughItSharesFilesWithTreesTha
   EXPECT_EQ(laptop.machine.log, "");
 }
 
-TEST_F(Commands, ALaptopThatWasShutDownCountsWithItsEarlierSuccessWhileItIsReadAgain) {
+TEST_F(Commands, APeerThatIsRestartedCountsWithItsEarlierSuccessWhileItIsReadAgain) {
   start_laptop();
   ASSERT_TRUE(await_events(1));
   laptop.shut_down();

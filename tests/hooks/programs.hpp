@@ -50,7 +50,7 @@ class Program final : private sim::Tap {
   }
   void shut_down() {
     storage.close(now());
-    kill(true);
+    kill(false);
   }
   void freeze_for(Duration time) { host.pause_until(now() + time); }
 

@@ -3,6 +3,7 @@
 #include "bundle/build.hpp"
 #include "bundle/names.hpp"
 #include "inspect/proof.hpp"
+#include "records/former_drives.hpp"
 #include "records/leftovers.hpp"
 #include "records/paths.hpp"
 #include "store/installing/installer.hpp"
@@ -53,9 +54,48 @@ std::vector<std::string> Eviction::places(const Ledger& target) const {
   return found;
 }
 
+Status Eviction::check_nothing_left(const Ledger& target) {
+  const std::vector<std::string> all = places(target);
+  records::FormerDrives drives(context_.disk, context_.config.state);
+  KESTREL_TRY(records::check_nothing_left(context_.disk, all));
+  for (const std::string& former : std::span(all).subspan(1)) {
+    if (drives.check_in_sight(former) && records::check_nothing_left(context_.disk, {&former, 1}))
+      drives.note_cleared(former);
+  }
+  for (const std::string& former : std::span(all).subspan(1)) KESTREL_TRY(drives.check_in_sight(former));
+  return {};
+}
+
+Result<bool> Eviction::has_leftovers(const Ledger& target) {
+  disk::FileSystem& disk = context_.disk;
+  records::FormerDrives drives(disk, context_.config.state);
+  for (const std::string& place : places(target)) {
+    const std::string out = disk::parent_of(place);
+    if (out != context_.config.out) {
+      if (!drives.check_in_sight(place)) return true;
+      // A real tree has no name that would tell its version.
+      if (KESTREL_TRY(records::is_listed(disk, place)) && records::shown_top(disk, place) == place) return true;
+      if (records::check_nothing_left(disk, {&place, 1})) drives.note_cleared(place);
+    }
+    for (const Home& home : KESTREL_TRY(records::list_homes(disk, out, target.head->name))) {
+      if (is_withdrawn(history_, home, target) && KESTREL_TRY(records::has_files(disk, home))) return true;
+    }
+  }
+  return false;
+}
+
+// A withdrawal is itself incomplete while anything is left. A later version is not, so the Node must be told.
 Result<Time> Eviction::step(Time now, const Ledger& target) {
   if (now < look_at_) return look_at_;
-  if (!target.head->withdrawn && !history_.has_withdrawn(target)) {
+  Result<Time> next = clear_step(now, target);
+  if (next && *next <= now) return next;
+  const bool any = !target.head->withdrawn && next != kNever && has_leftovers(target).value_or(true);
+  if (std::exchange(told_of_leftovers_, any) != any) context_.outputs.notify(Leftovers{target.head->name, any});
+  return next;
+}
+
+Result<Time> Eviction::clear_step(Time now, const Ledger& target) {
+  if (!target.head->withdrawn && target.head->floor == 0 && !history_.has_withdrawn(target)) {
     visit_.reset();
     return kNever;
   }
@@ -70,7 +110,7 @@ Result<Time> Eviction::step(Time now, const Ledger& target) {
     Time& visit_at = visit_at_.try_emplace(place, kLongAgo).first->second;
     if (now < visit_at) continue;
     KESTREL_TRY(visit(place, target));
-    visit_at = now + kVisitEvery;
+    visit_at = now + (visit_ ? kVisitEvery : kLookEvery);  // its drive may be mounted at any moment
     return now;
   }
   return look_at_ = now + kLookEvery;
@@ -87,6 +127,7 @@ bool Eviction::prune_step(Time now, const Ledger& target) {
 Result<bool> Eviction::clear_own_folder(const Ledger& target) {
   const std::string path = paths::installed(context_.config.out, target.head);
   KESTREL_TRY(history_.settle_unless_full(target));
+  KESTREL_TRY(remove_staged(context_, target));
   bool taken = KESTREL_TRY(take_away_link(context_, target));
   const Ledger* recorded = history_.recorded_at_name(target);
   if (recorded == nullptr || !history_.withdrawn(*recorded, target)) return taken;
@@ -116,9 +157,8 @@ Result<bool> Eviction::take_away_link(const Context& context, const Ledger& targ
   const std::optional<Home> linked = KESTREL_TRY(records::linked_home(context.disk, path, target.head->name));
   if (!linked) return false;
   const Ledger* record = history_.record_of(*linked, target);
-  // A state folder that has been set back knows nothing of later versions, and a former folder may have a new owner.
-  const bool is_earlier = target.head->withdrawn && &context == &context_ && linked->number < target.head->number;
-  if (record != nullptr ? !history_.withdrawn(*record, target) : !is_earlier) return false;
+  // A former folder may have a new owner.
+  if (!is_withdrawn(history_, *linked, target) || (record == nullptr && &context != &context_)) return false;
   KESTREL_TRY(take_away(context, history_.describe(linked->top, record), target));
   return true;
 }
@@ -134,23 +174,26 @@ Status Eviction::take_away(const Context& context, const Earlier& shown, const L
   return {};
 }
 
+Status Eviction::remove_staged(const Context& context, const Ledger& target) {
+  const std::vector<const Ledger*> ledgers = history_.all_ledgers(target);
+  for (const MarkedTree& tree : list_never_installed(context, target.head->name)) {
+    const auto record = std::ranges::find(
+        ledgers, tree.top, [&](const Ledger* it) { return paths::staged(context.config.out, it->head); });
+    if (record != ledgers.end() ? history_.withdrawn(**record, target) : withdraws_number(target.head, tree.number))
+      KESTREL_TRY(disk::remove_tree(context.disk, tree.top));
+  }
+  return {};
+}
+
 Status Eviction::visit(const std::string& place, const Ledger& target) {
   auto lock = lock_former(context_.disk, place);
   if (!lock && lock.error().kind != Error::Kind::busy) return tl::unexpected(lock.error());
   if (!lock || !*lock) return {};
   const Context& former = visit_.emplace(context_, disk::parent_of(place), std::move(*lock), history_, target).context;
   const auto clear = [&]() -> Status {
-    const std::vector<const Ledger*> ledgers = history_.all_ledgers(target);
-    KESTREL_TRY(upgrade_workshop(former, target.head->name, ledgers));
+    KESTREL_TRY(upgrade_workshop(former, target.head->name, history_.all_ledgers(target)));
     KESTREL_TRY(take_away_link(former, target));
-    for (const MarkedTree& tree : list_never_installed(former, target.head->name)) {
-      const auto owns = [&](const Ledger* it) {
-        return paths::staged(former.config.out, it->head) == tree.top && history_.withdrawn(*it, target);
-      };
-      if ((target.head->withdrawn && tree.number < target.head->number) || std::ranges::any_of(ledgers, owns))
-        KESTREL_TRY(disk::remove_tree(former.disk, tree.top));
-    }
-    return {};
+    return remove_staged(former, target);
   };
   Status cleared = clear();
   if (!cleared) visit_.reset();

@@ -17,8 +17,8 @@ class Eviction {
   // Does one short piece of work, and returns when to come back. A later time than `now` says that all that may go has
   // gone. After a failure the next step tries again.
   Result<Time> step(Time now, const Ledger& target);
-  // OUT/NAME, and the same in each former output folder that no other peer has taken.
-  [[nodiscard]] std::vector<std::string> places(const Ledger& target) const;
+  // Of a target that is a withdrawal. Fails with `exists`, and names what is or may be left.
+  Status check_nothing_left(const Ledger& target);
 
  private:
   // Another output folder than the peer's, locked for as long as this lives.
@@ -33,8 +33,14 @@ class Eviction {
     Retention retention;
   };
 
+  // OUT/NAME, and the same in each former output folder that no other peer has taken.
+  [[nodiscard]] std::vector<std::string> places(const Ledger& target) const;
+  Result<Time> clear_step(Time now, const Ledger& target);
+  // Whether files of a version below the target's floor may still be here.
+  Result<bool> has_leftovers(const Ledger& target);
   // Returns whether it has begun to.
   Result<bool> clear_own_folder(const Ledger& target);
+  Status remove_staged(const Context& context, const Ledger& target);
   Status visit(const std::string& place, const Ledger& target);
   // Returns whether there was one.
   Result<bool> take_away_link(const Context& context, const Ledger& target);
@@ -49,6 +55,7 @@ class Eviction {
   std::optional<Visit> visit_;
   std::map<std::string, Time> visit_at_;  // by place
   bool pruning_ = true;                   // an earlier process may have left off
+  std::optional<bool> told_of_leftovers_;
   Time look_at_ = kLongAgo;
 };
 

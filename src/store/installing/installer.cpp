@@ -126,7 +126,9 @@ Status follow_name(const Context& context, Account& account) {
   const Ledger& ledger = account.ledger();
   if (!ledger.in_out() || ledger.is_pending()) return {};
   const std::optional<Home> linked = KESTREL_TRY(records::linked_home(context.disk, ledger.path, ledger.head->name));
-  const bool may_follow = linked && !linked->is_before(ledger.head);
+  Status own = records::check_not_set_back(context.disk, context.config.state, ledger.path, ledger.head);
+  if (!own && own.error().kind != Error::Kind::damaged) return own;
+  const bool may_follow = linked && own;
   if (ledger.home.empty() && (!linked || may_follow)) {  // OUT/NAME itself was the tree, and may have been adopted
     if (linked) account.set_home(linked->name());
     return {};

@@ -22,7 +22,8 @@ bool Judgement::is_spare(const Home& home, const Ledger& record, std::span<const
   if (record.unshown) return target_->place == Place::staged;  // which may reuse its bytes
   const Ledger* now = current();
   const auto rank = [&](const Home& it, const Ledger& of) {
-    return std::tuple(of.publisher == target_->publisher, of.head->number, of.home == it.name(), it.serial);
+    return std::tuple(of.publisher == target_->publisher, of.head.is_trusted(), of.head->number, of.home == it.name(),
+                      it.serial);
   };
   const bool is_damaged_copy = &record == now;
   if (is_damaged_copy && context_.disk.stat(home.top).value_or(disk::Stat{}).kind != disk::Kind::folder) return false;
@@ -33,14 +34,21 @@ bool Judgement::is_spare(const Home& home, const Ledger& record, std::span<const
   });
 }
 
+bool withdraws_number(const bundle::SignedHead& head, std::uint64_t number) {
+  return head.is_trusted() && number < (head->withdrawn ? head->number : head->floor);
+}
+
+// A tree that has no record may be of a later version, if the state folder has been set back.
+bool is_withdrawn(History& history, const Home& home, const Ledger& target) {
+  if (const Ledger* record = history.record_of(home, target)) return history.withdrawn(*record, target);
+  return (target.head->withdrawn || !home.adopted) && withdraws_number(target.head, home.number);
+}
+
 Fate Judgement::fate_of(const Home& home, std::span<const Home> all) {
   const bool is_former = out_ != context_.config.out;
   if (records::shown_top(context_.disk, paths::installed(out_, target_->head)) == home.top) return Fate::in_service;
   const Ledger* record = history_.record_of(home, *target_);
-  // A tree that has no record may be of a later version, if the state folder has been set back.
-  const bool is_earlier = home.number < target_->head->number;
-  if (record != nullptr ? history_.withdrawn(*record, *target_) : target_->head->withdrawn && is_earlier)
-    return Fate::withdrawn;
+  if (is_withdrawn(history_, home, *target_)) return Fate::withdrawn;
   if (is_former || target_->head->withdrawn) return Fate::in_service;
 
   for (const Ledger* ledger : {target_, current()}) {

@@ -11,6 +11,11 @@ namespace kestrel::store {
 
 class History;
 
+// Whether it forbids a version of which only the number is known.
+bool withdraws_number(const bundle::SignedHead& head, std::uint64_t number);
+// Whether a home holds a version that is withdrawn: by its record, or else by the number in its name.
+bool is_withdrawn(History& history, const Home& home, const Ledger& target);
+
 class Judgement final : public Retention::Judge {
  public:
   Judgement(const Context& context, History& history, std::string out)

@@ -1,5 +1,6 @@
 #include "store/installing/pruner.hpp"
 
+#include "base/random.hpp"
 #include "bundle/stream.hpp"
 #include "disk/database_log.hpp"
 #include "disk/databases.hpp"
@@ -7,12 +8,14 @@
 #include "disk/in_use.hpp"
 #include "inspect/dates.hpp"
 #include "inspect/proof.hpp"
+#include "records/bookmark.hpp"
 
 namespace kestrel::store {
 namespace {
 
 constexpr std::uint32_t kStepEntries = 256;
 constexpr std::size_t kWatchedMax = 64;
+constexpr std::uint64_t kSaveEveryBytesMax = 32 << 20, kSavesMin = 8;
 
 bool is_scrap(disk::FileSystem& disk, const std::string& path) {
   if (disk::principal_of(path) == path) return false;
@@ -35,7 +38,7 @@ Pruner::Pruner(const Context& context, Earlier tree, Others others, Goal goal, s
       survey_(disk_, index_.tree, *this),
       disposal_(disk_, tree_.top),
       findings_(index_.tree.entries().size(), Finding::sound),
-      digests_(findings_.size()),
+      marks_(findings_.size()),
       to_check_(static_cast<std::uint32_t>(index_.segments.size())) {}
 
 Result<bool> Pruner::step() {
@@ -50,11 +53,19 @@ Result<bool> Pruner::step() {
       begin(Stage::surveying);
       break;
     case Stage::surveying:
-      if (KESTREL_TRY(survey_.step(tree_.top))) begin(Stage::checking);
+      if (!KESTREL_TRY(survey_.step(tree_.top))) break;
+      keep_companions_of_work();
+      resume();
+      begin(Stage::checking);
       break;
     case Stage::checking:
+      if (early_ < passed_) {
+        remove_early();
+        break;
+      }
       if (next_ = to_check_.find(true, next_); next_ < to_check_.size()) {
-        KESTREL_TRY(check(next_++));
+        KESTREL_TRY(check(next_));
+        note_checked(next_++);
         break;
       }
       keep_companions_of_work();
@@ -107,7 +118,7 @@ bool Pruner::is_read_database(std::uint32_t entry, const disk::Stat& stat) {
 }
 
 Status Pruner::on_file(std::uint32_t entry, const disk::Stat& stat) {
-  digests_[entry] = inspect::Proof::digest(stat);
+  marks_[entry] = inspect::mark_of(entry, stat);
   if (other_name(entry, stat)) {
     findings_[entry] = Finding::shared;
     return {};
@@ -115,7 +126,9 @@ Status Pruner::on_file(std::uint32_t entry, const disk::Stat& stat) {
   if (stat.size != index_.tree.entries()[entry].size) return on_wrong(entry);
   if (!knows_file_system_) {
     const auto file = bundle::open_entry(disk_, tree_.top, index_.tree, entry, disk::Access::read);
-    if (!file || (*file)->hides_mapped_writes()) tree_.proven_ns = 0;
+    const bool dates_writes = file && !(*file)->hides_mapped_writes();
+    if (!dates_writes) tree_.proven_ns = 0;
+    times_show_writes_ = dates_writes && !disk_.may_lack_modes(tree_.top) && !inspect::coarsely_dated(stat);
     knows_file_system_ = true;
   }
   // Times can only put the reading off, until the pass that deletes.
@@ -164,14 +177,18 @@ Status Pruner::on_failure(std::uint32_t entry, const Error& error) {
   return on_missing(entry);
 }
 
+const bundle::Index& Pruner::with_slice_hashes() {
+  if (!with_slice_hashes_ && tree_.head) with_slice_hashes_ = records::read_index(disk_, state_, *tree_.head);
+  return with_slice_hashes_ && *with_slice_hashes_ ? **with_slice_hashes_ : index_;
+}
+
 Status Pruner::check(std::uint32_t segment) {
   const std::vector<bundle::Slice> slices = index_.slices(segment);
   const auto doubtful = [&](const bundle::Slice& slice) { return findings_[slice.entry] == Finding::doubtful; };
   if (std::ranges::none_of(slices, doubtful)) return {};
   inspect::SegmentCheck found = KESTREL_TRY(inspect::read_back(disk_, tree_.top, index_, segment));
   if (found.flaws.empty()) return {};
-  if (!with_slice_hashes_ && tree_.head) with_slice_hashes_ = records::read_index(disk_, state_, *tree_.head);
-  const bundle::Index& index = with_slice_hashes_ && *with_slice_hashes_ ? **with_slice_hashes_ : index_;
+  const bundle::Index& index = with_slice_hashes();
   if (index.slice_hashes.contains(segment)) found = KESTREL_TRY(inspect::read_back(disk_, tree_.top, index, segment));
   for (const bundle::Slice& slice : slices) {
     if (!doubtful(slice) || inspect::proves_right(index, segment, found, slice.entry) || is_in_newest(slice)) continue;
@@ -222,6 +239,55 @@ void Pruner::keep_companions_of_work() {
 
 // ---- Acting on it ----
 
+// A withdrawal must end even if the peer's runs are shorter than one pass, so what has passed goes now and then. One
+// file may take longer than a run too, and only for that one do times stand in for a reading.
+void Pruner::note_checked(std::uint32_t segment) {
+  unsaved_bytes_ += index_.segments[segment].plain.bytes;
+  if (goal_ != Goal::withdraw || !tree_.head ||
+      unsaved_bytes_ < std::min(kSaveEveryBytesMax, index_.tree.total_bytes() / kSavesMin))
+    return;
+  unsaved_bytes_ = 0;
+  const std::uint32_t in_hand = index_.slices(segment).back().entry, first = index_.segments_of(in_hand).first;
+  // Without a hash of its own part of that segment, it could no longer be proven once the files before it have gone.
+  if (index_.slices(first).size() == 1 || with_slice_hashes().slice_hashes.contains(first)) passed_ = in_hand;
+  records::Bookmark bookmark;
+  for (std::uint32_t at = first; times_show_writes_ && at <= segment; ++at) {
+    if (const auto mark = mark_of(at)) bookmark.read[at] = *mark;
+  }
+  records::leave_bookmark(disk_, state_, tree_.head->id(), bookmark);
+}
+
+std::optional<std::uint64_t> Pruner::mark_of(std::uint32_t segment) const {
+  const std::vector<bundle::Slice> slices = index_.slices(segment);
+  if (slices.size() != 1 || findings_[slices.front().entry] != Finding::doubtful) return std::nullopt;
+  return Random::mix(marks_[slices.front().entry]);  // so that no bookmark of the tree's time in service fits
+}
+
+void Pruner::resume() {
+  if (goal_ != Goal::withdraw || !tree_.head || !times_show_writes_) return;
+  const auto bookmark = records::read_bookmark(disk_, state_, tree_.head->id());
+  for (const auto& [segment, marks] : bookmark.read) {
+    if (segment < to_check_.size() && mark_of(segment) == marks) to_check_.set(segment, false);
+  }
+}
+
+// Databases and their logs wait for the end, since a change to one keeps them all.
+void Pruner::remove_early() {
+  std::vector<Disposal::Item> items;
+  for (const auto end = std::min(passed_, early_ + kStepEntries); early_ < end; ++early_) {
+    const std::string relative = index_.tree.path(early_);
+    const auto is_signed = [&](std::string_view suffix) {
+      return index_.tree.find(relative + std::string(suffix)).has_value();
+    };
+    if (findings_[early_] != Finding::doubtful || disk::principal_of(relative) != relative ||
+        std::ranges::any_of(disk::kCompanionSuffixes, is_signed))
+      continue;
+    note(choose(early_, items));
+    findings_[early_] = Finding::absent;
+  }
+  dispose_of(items);
+}
+
 void Pruner::remove_some_files() {
   const auto entries = static_cast<std::uint32_t>(findings_.size());
   std::vector<Disposal::Item> items;
@@ -258,7 +324,7 @@ Status Pruner::choose(std::uint32_t entry, std::vector<Disposal::Item>& items) {
   // On FUSE a writer shows only on the name that it opened.
   bool goes = !is_file ? disk_.read_link(path) == index_.tree.target(entry)
               : shared ? other && !(disk_.may_lack_modes(path) && disk::has_writer(disk_, path))
-                       : inspect::Proof::digest(*found) == digests_[entry] && !disk::has_writer(disk_, path);
+                       : inspect::mark_of(entry, *found) == marks_[entry] && !disk::has_writer(disk_, path);
   goes = goes && (principal == path || !disk::has_writer(disk_, principal));
   goes = goes && !(is_file && !shared && goal_ == Goal::prune && is_read_database(entry, *found));
   if (goes && is_file && !shared) KESTREL_TRY(check_writers_show(path));

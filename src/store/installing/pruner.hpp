@@ -60,11 +60,17 @@ class Pruner : private inspect::Survey::Visitor {
   std::optional<std::string> other_name(std::uint32_t entry, const disk::Stat& stat);
   bool is_read_database(std::uint32_t entry, const disk::Stat& stat);
   void sort_stranger(const std::string& path);
+  const bundle::Index& with_slice_hashes();
   Status check(std::uint32_t segment);
   // Whether the newest version was signed with these very bytes in the same place, as its tree can show.
   bool is_in_newest(const bundle::Slice& slice);
   void keep_companions_of_work();
   void begin(Stage stage);
+  void note_checked(std::uint32_t segment);
+  // Nothing unless the segment lies in one file, which may yet go.
+  [[nodiscard]] std::optional<std::uint64_t> mark_of(std::uint32_t segment) const;
+  void resume();
+  void remove_early();
   void remove_some_files();
   // Adds a file or link to `items`, if it is to go. A name of a shared file goes at once.
   Status choose(std::uint32_t entry, std::vector<Disposal::Item>& items);
@@ -80,7 +86,7 @@ class Pruner : private inspect::Survey::Visitor {
   Earlier tree_;
   const std::string& state_;
   const bundle::Index& index_;
-  std::optional<Result<bundle::Index>> with_slice_hashes_;  // read when a segment first fails
+  std::optional<Result<bundle::Index>> with_slice_hashes_;  // read when first needed
   Others others_;
   Goal goal_;
   std::string boot_memo_;
@@ -88,15 +94,17 @@ class Pruner : private inspect::Survey::Visitor {
   Disposal disposal_;
 
   Stage stage_ = Stage::recovering;
-  std::vector<Finding> findings_;       // by entry
-  std::vector<std::uint64_t> digests_;  // of each file as it was surveyed
-  Bitmap to_check_;                     // segments
+  std::vector<Finding> findings_;     // by entry
+  std::vector<std::uint64_t> marks_;  // of each file as it was surveyed
+  Bitmap to_check_;                   // segments
   std::set<std::string> work_;
   std::vector<std::string> scraps_;              // what SQLite's readers leave: an empty log, and its index
   std::optional<std::uint32_t> signed_segment_;  // the last one that is_in_newest has read
   SharedBytes signed_bytes_;                     // null unless it passed
   std::uint32_t next_ = 0;                       // in the stage's own list
-  bool knows_file_system_ = false;
+  std::uint32_t early_ = 0, passed_ = 0;  // the entries between these two have passed, and may go ahead of the rest
+  std::uint64_t unsaved_bytes_ = 0;       // checked since passed_ was set
+  bool knows_file_system_ = false, times_show_writes_ = false;
   std::optional<bool> outlasted_programs_;
   std::vector<std::string> in_use_;
   Status trouble_;

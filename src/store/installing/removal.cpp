@@ -1,6 +1,5 @@
 #include "store/installing/removal.hpp"
 
-#include "records/leftovers.hpp"
 #include "records/paths.hpp"
 
 namespace kestrel::store {
@@ -40,7 +39,7 @@ Result<Time> Removal::clear_step(Time now) {
     recorded_ = true;
   }
   if (KESTREL_TRY(history_.prune_step(now, ledger, empty_, true)) <= now) return now;
-  KESTREL_TRY(records::check_nothing_left(context_.disk, eviction_.places(ledger)));
+  KESTREL_TRY(eviction_.check_nothing_left(ledger));
   return look_at;
 }
 

@@ -45,7 +45,10 @@ class Scrubber {
   // Whether suspects go before the next survey, whose findings would only put their checks off. A copy that `counts` as
   // complete cannot wait long for one.
   [[nodiscard]] bool reads_first(Time now, bool counts) const;
-  void end_survey(Time next_at) { survey_at_ = next_at; }
+  void end_survey(Time next_at) {
+    survey_at_ = next_at;
+    caught_up_ = caught_up_ || !proof_.has_suspects();
+  }
 
   // Makes the segments that are not `held` suspects now and then, since the fault may pass. Returns when to come back.
   Time retry_failed(Time now, const Bitmap& held);
@@ -53,12 +56,15 @@ class Scrubber {
   Time scrub(Time now);
 
  private:
+  [[nodiscard]] std::uint64_t mounting() const;
+
   disk::FileSystem& disk_;
   const Location& location_;
   const bundle::Index& index_;
   inspect::Proof proof_;
   std::optional<records::Bookmark::Verdict> verdict_;
-  bool upheld_ = false;
+  bool upheld_ = false, caught_up_ = false;
+  std::uint32_t short_runs_ = 0;  // before this one
   Time survey_at_ = kLongAgo;
   std::uint32_t next_ = 0;  // segment
   Time due_at_ = kNever;

@@ -17,14 +17,17 @@ Sentry::Sentry(const Context& context, const Ledger& ledger, std::shared_ptr<con
     : context_(context),
       head_(ledger.head),
       path_(ledger.path),
+      own_top_(ledger.top()),
       location_{.index = std::move(index), .top = ledger.path},
       scrubber_(context.disk, location_, proof ? std::move(*proof) : inspect::Proof(*location_.index)),
       watcher_(context.disk, location_.index->tree, scrubber_.proof(), ledger.path),
       right_(ledger.held.size()) {
   right_.set_range(0, right_.size(), true);
   // Nothing writes to these files, so a bookmark that could not be removed does no harm.
-  if (const auto bookmark = records::take_bookmark(context.disk, context.config.state, head_.id()); bookmark && !proof)
-    scrubber_.proof().resume(bookmark->read);
+  if (auto bookmark = records::take_bookmark(context.disk, context.config.state, head_.id()); bookmark && !proof) {
+    bookmark->verdict.reset();
+    scrubber_.resume(*bookmark, ledger.proven_ns);
+  }
   scrubber_.proof().carry_on_from(ledger.proven_ns, ledger.stamps);
 }
 
@@ -41,16 +44,22 @@ Time Sentry::step(Time now) {
     return paused_until_ = now + watcher_.pause();
   }
   const bool checked = is_checked();
-  const bool blemished = checked && !watcher_.faults().empty();
+  const bool blemished = checked && (!watcher_.faults().empty() || watcher_.lacks_name());
   if (std::string problem = find_problem(); checked || !problem.empty()) tell(std::move(problem), blemished);
   return *next;
+}
+
+void Sentry::doubt(std::uint32_t segment) {
+  if (segment < right_.size() && right_.test(segment)) scrubber_.doubt(segment);
 }
 
 bool Sentry::is_checked() const { return scrubber_.surveyed_once() && scrubber_.proof().proven().all(); }
 
 Status Sentry::follow_name() {
-  watcher_.look_at(location_.top = records::shown_top(context_.disk, path_), false);
-  return records::check_not_set_back(context_.disk, path_, head_);
+  location_.top = records::shown_top(context_.disk, path_);
+  if (location_.top == path_ && context_.disk.stat(own_top_)) location_.top = own_top_;  // only the link is amiss
+  watcher_.look_at(location_.top, true);
+  return records::check_not_set_back(context_.disk, context_.config.state, path_, head_);
 }
 
 // The copy is about to be called complete, and reading it has taken time.
@@ -92,6 +101,7 @@ std::string Sentry::find_problem() const {
     return bundle::shown(disk::join(location_.top, location_.index->tree.path(entry)));
   };
   if (!wrong_.empty()) return not_whole(wrong_.begin()->second);
+  if (watcher_.lacks_name()) return not_whole(bundle::shown(path_) + " is missing");
   if (!watcher_.faults().empty()) {
     return not_whole(named(*watcher_.faults().begin()) + " is missing or changed, or has a database's log beside it");
   }

@@ -16,6 +16,8 @@ class Sentry {
 
   // Does one short piece of work, and returns when to come back.
   Time step(Time now);
+  // A read of this segment has failed.
+  void doubt(std::uint32_t segment);
   // The segment that the last step found wrong, if it did.
   [[nodiscard]] std::optional<std::uint32_t> failed() const { return failed_; }
   // Whether the ledger says something else than has been found.
@@ -36,7 +38,7 @@ class Sentry {
 
   const Context& context_;
   bundle::SignedHead head_;
-  std::string path_;
+  std::string path_, own_top_;
   Location location_;
   Scrubber scrubber_;
   inspect::Proofs::Member member_{context_.proofs, location_.index->tree, scrubber_.proof()};

@@ -17,6 +17,9 @@ Watcher::Watcher(disk::FileSystem& disk, const bundle::Tree& tree, inspect::Proo
 Result<bool> Watcher::step() {
   if (!survey_.under_way()) {
     modes_tried_ns_ = try_modes(disk_, disk::parent_of(name_), modes_tried_ns_);
+    // A file system that has shut down still gives names and times from its cache, but opens no file.
+    const auto lock = disk_.open(paths::lock(paths::workshop(disk::parent_of(name_))), disk::Access::read);
+    if (!lock && lock.error().kind == Error::Kind::io) return tl::unexpected(lock.error());
     changed_ns_ = 0;
     touches_ = 0;
     top_is_wrong_ = false;
@@ -38,7 +41,7 @@ Status Watcher::run() {
 
 void Watcher::look_at(std::string top, bool is_shown) {
   is_shown_ = is_shown;
-  lacks_name_ = false;
+  lacks_name_ = lacks_name_ && is_shown && !disk_.stat(name_);
   if (std::exchange(top_, std::move(top)) != top_) forget();
 }
 

@@ -1,0 +1,88 @@
+// What a start may take over once the machine has been off, and that work still ends if every run is short.
+#include "tests/store/harness.hpp"
+
+namespace kestrel::store {
+namespace {
+
+Release atlas(std::size_t count) {
+  Files files;
+  for (std::size_t i = 0; i < count; ++i) files[fmt::format("map{}", i)] = noise(8'000'001 / count, 100 + i);
+  return Release::make(files);
+}
+
+class BrokenRuns : public testing::TestWithParam<std::size_t> {
+ protected:
+  BrokenRuns() {
+    peer.offer(release);
+    must(peer.start());
+    EXPECT_TRUE(peer.complete(release));
+    peer.run(5s);
+    peer.shut_down();
+  }
+  // Returns whether the copy counted meanwhile.
+  bool short_run() {
+    const std::uint64_t before = peer.disk.counts().bytes_read_back;
+    must(peer.start());
+    peer.interrupts = [&] { return peer.disk.counts().bytes_read_back - before > release.bytes() / 3; };
+    peer.run(5s);
+    peer.interrupts = {};
+    const bool counted = peer.unchanged.has_value();
+    peer.shut_down();
+    return counted;
+  }
+
+  const Release release = atlas(GetParam()), withdrawal = Release::withdrawal(2);
+  Peer peer;
+};
+
+TEST_P(BrokenRuns, AWriteWhoseTimesAPowerCutLostIsFoundBeforeTheCopyCounts) {
+  EXPECT_TRUE(short_run());
+  peer.disk.flip("/out/maps/map0", 5);
+  peer.disk.cut_power(0);
+  must(peer.start());
+  peer.between_steps = [&] { EXPECT_FALSE(peer.unchanged); };
+  ASSERT_TRUE(peer.complete(release));
+  EXPECT_EQ(list_tree(peer.disk, "/out/maps"), release.listing);
+}
+
+TEST_P(BrokenRuns, SoIsDecayInADayWithNoRun) {
+  EXPECT_TRUE(short_run());
+  peer.disk.flip("/out/maps/map0", 5);
+  peer.disk.advance_clock(25h);
+  must(peer.start());
+  peer.between_steps = [&] { EXPECT_FALSE(peer.unchanged); };
+  ASSERT_TRUE(peer.complete(release));
+  EXPECT_EQ(list_tree(peer.disk, "/out/maps"), release.listing);
+}
+
+TEST_P(BrokenRuns, ACheckEndsThoughTheMachineIsOffAfterEachShortRun) {
+  for (int run = 0; run < 6 && peer.completions == 1; ++run) {
+    peer.disk.cut_power(0);
+    short_run();
+  }
+  EXPECT_EQ(peer.completions, 2);
+}
+
+TEST_P(BrokenRuns, SoDoesAWithdrawal) {
+  peer.offer(withdrawal);
+  for (int run = 0; run < 6; ++run) {
+    must(peer.disk.outside().sync_all("/out"));  // as a shutdown does
+    peer.disk.cut_power(0);
+    short_run();
+  }
+  EXPECT_THAT(peer.disk.files("/out/_versions"), testing::IsEmpty());
+}
+
+TEST_P(BrokenRuns, AWithdrawalKeepsAFileThatIsEditedBetweenTwoOfThem) {
+  const std::string path = fmt::format("{}/map{}", top_of(peer.disk, "/out/maps"), GetParam() / 2);
+  peer.offer(withdrawal);
+  short_run();
+  peer.disk.edit(path, 5, as_bytes("edited"), true);
+  for (int run = 0; run < 6; ++run) short_run();
+  EXPECT_THAT(peer.disk.files("/out/_versions"), testing::ElementsAre(path));
+}
+
+INSTANTIATE_TEST_SUITE_P(Files, BrokenRuns, testing::Values(1, 9));
+
+}  // namespace
+}  // namespace kestrel::store

@@ -1,0 +1,55 @@
+"""A copy that is known to be wrong, unreadable or out of its place does not count."""
+
+from harness import wait_until, write_random
+from mounted import run
+from test_medium import laptop_on, make_volume  # noqa: F401
+
+# ruff: noqa: F811
+
+
+def test_what_verify_finds_with_the_peer_stopped_holds_until_the_files_are_read_again(fleet, tmp_path):
+    signed = write_random(tmp_path / "tree/doses", 5000)
+    source, laptop = fleet.source(signed.parent), fleet.machine()
+    laptop.start(peers=[source]).wait_for("complete")
+    laptop.stop()
+    for seed, code in ((2, 1), (1, 0), (2, 1)):
+        write_random(laptop.out / "maps/doses", 5000, seed)
+        laptop.verify(code=code)
+        assert laptop.status()[0]["complete"] == (code == 0)
+    laptop.start(peers=[source]).wait_for("complete")
+    laptop.stop()
+    assert laptop.status()[0]["complete"]
+
+
+def test_a_copy_on_a_drive_that_has_shut_down_is_incomplete(make_volume, fleet, tmp_path):
+    (tmp_path / "tree").mkdir()
+    (tmp_path / "tree/flag").touch()  # which gives the patrol nothing to read
+    laptop = laptop_on(volume := make_volume(), fleet)
+    laptop.start(peers=[fleet.source(tmp_path / "tree")]).wait_for("complete")
+    wait_until(lambda: laptop.status()[0]["complete"])
+    volume.cut_power()
+    wait_until(lambda: not laptop.status()[0]["complete"], "the peer to notice")
+
+
+def test_a_commands_work_is_synced_on_a_disk_that_it_has_made_writable(make_volume, fleet, tmp_path):
+    signed, volume = write_random(tmp_path / "program", 5000), make_volume()
+    run("mount", "-o", "remount,ro", volume.folder)
+    hook = f'mount -o remount,rw {volume.folder} && cp "$KESTREL_PATH" {volume.folder}'
+    laptop = fleet.machine().start("--on-complete", hook, "--exit-when-complete", peers=[fleet.source(signed)])
+    assert laptop.wait_for_exit() == 0
+    volume.cut_power()
+    volume.unmount()
+    volume.mount()
+    assert (volume.folder / "maps").read_bytes() == signed.read_bytes()
+
+
+def test_the_link_is_made_again_while_an_update_cannot_be_had(fleet, held, tmp_path):
+    source, laptop = fleet.source(write_random(tmp_path / "tree/doses", 5000).parent), fleet.machine()
+    laptop.start(peers=[held(source, 500_000)]).wait_for("complete")
+    source.publish(write_random(tmp_path / "tree/tiles", 5_000_000).parent)
+    wait_until(lambda: laptop.status()[0]["version"] == 2)
+    for machine in (laptop, source):
+        machine.stop()
+    (laptop.out / "maps").rename(laptop.out / "maps-old")
+    laptop.start()
+    wait_until((laptop.out / "maps/doses").exists, "the link")
