@@ -21,6 +21,12 @@ Result<disk::Readers> readers_of(disk::FileSystem& disk, const std::string& fold
   return disk::Readers::of(KESTREL_TRY(permit_of(disk, folder)), true);
 }
 
+// A former output folder may have been closed to the peer itself.
+Result<bool> is_in_reach(disk::FileSystem& disk, const std::string& path) {
+  Result<bool> found = exists(disk, path);
+  return !found && found.error().kind == Error::Kind::denied ? false : found;
+}
+
 // Where there are no modes, a refusal is no failure.
 Status set_mode(disk::FileSystem& disk, const std::string& folder, std::uint32_t mode) {
   Status set = disk.set_folder_mode(folder, mode);
@@ -170,7 +176,7 @@ Result<Closings> find_closings(const Context& context, const std::string& bundle
   Inspection inspection(disk, tree);
   KESTREL_TRY(inspection.visit(""));
   Closings closings{inspection.found, inspection.is_intact()};
-  if (home && !closings.is_intact && KESTREL_TRY(exists(disk, home->memo(kClosedMemoSuffix))))
+  if (home && !closings.is_intact && KESTREL_TRY(is_in_reach(disk, home->memo(kClosedMemoSuffix))))
     closings.found.try_emplace({KESTREL_TRY(readers_of(disk, home->memo(kClosedMemoSuffix))), true}, tree.top);
   if (closings.found.empty()) return closings;
 
@@ -189,7 +195,7 @@ Result<Closings> find_closings(const Context& context, const std::string& bundle
   const std::string name = disk::join(out_of(tree.top), bundle_name);
   const bool may_be_pruned = !closings.is_intact && records::shown_top(disk, name) != tree.top;
   for (const std::string& folder : {home->folder, disk::parent_of(home->folder)}) {
-    if (folder == paths::door(context.config.out, bundle_name) || !KESTREL_TRY(exists(disk, folder))) continue;
+    if (folder == paths::door(context.config.out, bundle_name) || !KESTREL_TRY(is_in_reach(disk, folder))) continue;
     if (folder == home->folder && may_be_pruned) continue;
     const disk::Readers readers = KESTREL_TRY(readers_of(disk, folder)),
                         given = disk::Readers::of(closings.given, true);
