@@ -11,3 +11,5 @@
 **Test.** `test_way_back.py`, and `GoingBack.*` in `tests/publish/way_back_test.cpp`.
 
 **Cost.** The note has format 2. A machine that cannot prove the way back refuses, where it used to guess.
+
+**What failed.** The first fix took a head's parent for the fleet's last version. A model testing it restored a publisher, skipped numbers with `--number`, and went back to the restored content. Skipped numbers now leave a way back only if the peer had a neighbour then.

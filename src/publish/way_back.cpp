@@ -48,7 +48,7 @@ std::optional<Earlier> find_before(disk::FileSystem& disk, const PublishRequest&
   const auto parent = std::ranges::find_if(versions->ledgers, [&](const records::Ledger& ledger) {
     return ledger.head->audience.empty() && records::directly_precedes(ledger.head, *head);
   });
-  if (parent == versions->ledgers.end()) return std::nullopt;
+  if (parent == versions->ledgers.end() || records::has_unseen_between(*parent->head, *head)) return std::nullopt;
   std::optional<Indexed> earlier = read_indexed(disk, request.state, parent->head);
   if (!earlier) return std::nullopt;
   if (parent->head->total_bytes != head->total_bytes) return Earlier{std::move(*earlier)};
@@ -78,7 +78,7 @@ std::optional<Earlier> find_way_back(disk::FileSystem& disk, const PublishReques
   if (general != nullptr && (!earlier || earlier->version.head.id() != general->id())) {
     // The rest may have a later one, of which this machine has not heard.
     const bool has_gap = (*general)->number + newest->trials + 1 < newest->number;
-    if (has_gap && !records::directly_precedes(*general, *newest)) return std::nullopt;
+    if (has_gap || records::has_unseen_between(**general, *newest)) return std::nullopt;
     std::optional<Indexed> indexed = read_indexed(disk, request.state, *general);
     earlier = indexed ? std::optional(Earlier{std::move(*indexed)}) : std::nullopt;
   }
@@ -103,6 +103,11 @@ Status WayBack::keep(const Lineage& lineage, const std::string& top) {
   const bundle::SignedHead& newest = lineage.standing().front();
   std::optional<Earlier> noted = newest->audience.empty() ? std::nullopt : find_noted(disk_, request_, newest);
   if (noted && noted->version.head.id() != general->id()) noted.reset();
+  if (!noted && records::has_unseen_between(**general, *head_)) {
+    if (RunningPeer* peer = lineage.peer(); peer == nullptr || !peer->has_neighbours())
+      return failure(Error::Kind::not_found, "numbers are skipped, and the fleet may have a later version than v{}",
+                     (*general)->number);
+  }
   std::optional<Indexed> old = noted ? std::move(noted->version) : read_indexed(disk_, request_.state, *general);
   if (!old) return {};
   if (!KESTREL_TRY(changes_nothing(disk_, request_, *old, *head_, index_, top)))

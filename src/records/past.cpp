@@ -104,6 +104,7 @@ void Past::complete_first_format(Replaced& version, const bundle::SignedHead& he
   const std::vector<bundle::Ancestry::Mark>& marks = head->ancestry.marks;
   const auto place = std::ranges::find(marks, mark_of(version.head.id()));
   if (unnamed == version.successors.end() || unnamed->content != head->root.hash || place == marks.end()) return;
+  if (has_unseen_between(*version.head, *head)) return;
   const std::optional<Publication> last = read_publication(disk_, state_, bundle_name_);
   const bool signed_here = last && last->id == head.id() && !last->signed_elsewhere;
   const auto foreign = signed_here ? std::ranges::find_first_of(marks, head->ancestry.handovers) : marks.begin();

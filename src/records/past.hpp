@@ -12,6 +12,11 @@ namespace kestrel::records {
 // Whether the signed history shows that nothing came between the two, but for trials.
 bool directly_precedes(const bundle::SignedHead& earlier, const bundle::Head& later);
 
+// Whether a publisher skipped numbers between the two, which versions that it had not heard of may have.
+inline bool has_unseen_between(const bundle::Head& earlier, const bundle::Head& later) {
+  return earlier.number < later.unseen_up_to;
+}
+
 struct Replaced {
   // A version whose last change replaced this one.
   struct Successor {
