@@ -4,6 +4,7 @@
 #include "base/time.hpp"
 #include "bundle/fate.hpp"
 #include "bundle/names.hpp"
+#include "bundle/stream.hpp"
 #include "disk/files.hpp"
 #include "records/passed.hpp"
 #include "records/paths.hpp"
@@ -85,24 +86,25 @@ std::vector<std::string> seeds_in_the_way(disk::FileSystem& disk, const ImportRe
   return found;
 }
 
-// The whole export on the stick that an update starts from.
+// The content that an update starts from, where the store would not find it by itself.
 class Footing {
  public:
-  Footing(Parcel& parcel, bundle::Index index)
-      : parcel_(parcel), index_(std::make_shared<const bundle::Index>(std::move(index))) {
+  using ReadSegment = std::function<Result<SharedBytes>(const bundle::Index&, std::uint32_t)>;
+  Footing(const bundle::VersionId& base, bundle::Index index, ReadSegment read)
+      : base_(base), index_(std::make_shared<const bundle::Index>(std::move(index))), read_(std::move(read)) {
     for (std::uint32_t at = 0; at < index_->segments.size(); ++at) segments_.emplace(index_->segments[at].plain, at);
   }
 
   void offer(store::Config& config) {
-    const PlainStream stream(index_, std::bind_front(&Parcel::read_segment, &parcel_, std::cref(*index_)));
-    config.other_bases[parcel_.head().id()] = {index_, stream};
+    config.other_bases[base_] = {index_, PlainStream(index_, std::bind_front(read_, std::cref(*index_)))};
   }
   [[nodiscard]] bool has(const bundle::BlobRef& plain) const { return segments_.contains(plain); }
-  Result<SharedBytes> read(const bundle::BlobRef& plain) { return parcel_.read_segment(*index_, segments_.at(plain)); }
+  Result<SharedBytes> read(const bundle::BlobRef& plain) { return read_(*index_, segments_.at(plain)); }
 
  private:
-  Parcel& parcel_;
+  bundle::VersionId base_;
   std::shared_ptr<const bundle::Index> index_;
+  ReadSegment read_;
   std::map<bundle::BlobRef, std::uint32_t> segments_;
 };
 
@@ -308,6 +310,26 @@ bool can_take(disk::FileSystem& disk, const ImportRequest& request, const Parcel
          });
 }
 
+// A trial and its promotion have one content. They are the only two versions of an ancestry that share a number.
+std::optional<Footing> find_twin_of_base(disk::FileSystem& disk, const ImportRequest& request, const Parcel& parcel) {
+  const Label::Update& update = parcel.update().value();
+  std::map<std::uint64_t, bundle::VersionId> bases{{update.since, update.base}};
+  for (const bundle::SignedHead& patch : update.patches) bases.emplace(patch->number, patch->patch->target);
+  const auto is_ancestor = [&](const bundle::VersionId& id) {
+    return std::ranges::count(parcel.head()->ancestry.marks, bundle::Ancestry::mark_of(id)) > 0;
+  };
+  const auto versions = records::read_versions_named(disk, request.state, parcel.head()->name, request.fleet.publisher);
+  for (const records::Ledger& ledger : versions.value_or(records::Versions{}).ledgers) {
+    const auto base = bases.find(ledger.head->number);
+    if (base == bases.end() || base->second == ledger.head.id() || !ledger.in_out()) continue;
+    if (!is_ancestor(base->second) || !is_ancestor(ledger.head.id())) continue;
+    if (Result<bundle::Index> index = records::read_index(disk, request.state, ledger.head))
+      return Footing(base->second, std::move(*index),
+                     std::bind_front(bundle::read_segment, std::ref(disk), ledger.top()));
+  }
+  return std::nullopt;
+}
+
 // An update builds on the machine's version, on a whole export among `parcels`, or on another update there.
 Result<Carried> install(disk::FileSystem& disk, const ImportRequest& request, std::span<Parcel> parcels,
                         Parcel& parcel) {
@@ -321,8 +343,10 @@ Result<Carried> install(disk::FileSystem& disk, const ImportRequest& request, st
   };
   std::optional<Footing> footing;
   if (const auto whole = find_start(true); whole != parcels.end()) {
-    if (Result<bundle::Index> index = whole->read_index()) footing.emplace(*whole, std::move(*index));
+    if (Result<bundle::Index> index = whole->read_index())
+      footing.emplace(whole->head().id(), std::move(*index), std::bind_front(&Parcel::read_segment, &*whole));
   }
+  if (parcel.update() && !footing) footing = find_twin_of_base(disk, request, parcel);
   if (parcel.update() && !footing && !can_take(disk, request, parcel)) {
     const auto before = find_start(false);
     if (before == parcels.end()) {

@@ -19,3 +19,15 @@ def test_the_publisher_exports_one_without_a_patch_once_its_peer_has_dropped_the
     for stick in ("whole", "update"):
         run_on(far, "import", tmp_path / stick, "--out", far.out)
     assert snapshot(far.out / "maps") == snapshot(maps)
+
+
+def test_a_machine_that_has_the_trial_takes_an_update_from_its_promotion(fleet, tmp_path):
+    office, far, maps = fleet.machine("office"), fleet.machine("far"), tmp_path / "maps"
+    office.publish(edition(maps, 1), "maps", "--to", "far")
+    run_on(office, "export", tmp_path / "whole")
+    run_on(office, "promote", "maps")
+    office.publish(edition(maps, 2))
+    run_on(office, "export", tmp_path / "update", "--update")
+    for stick in ("whole", "update"):
+        run_on(far, "import", tmp_path / stick, "--out", far.out, "--name", "far")
+    assert snapshot(far.out / "maps") == snapshot(maps)
