@@ -168,7 +168,7 @@ std::vector<std::string> find_strangers(const std::vector<Version>& versions, co
 std::vector<std::string> find_unproven(const std::vector<Version>& versions, const census::View& view) {
   std::vector<std::string> bundles;
   for (const Version& version : versions) {
-    if (view.has_retired_keys && version.latest && !view.floors.contains(version.id)) bundles.push_back(version.bundle);
+    if (view.has_retired_keys && version.stands && !view.floors.contains(version.id)) bundles.push_back(version.bundle);
   }
   return bundles;
 }

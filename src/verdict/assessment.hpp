@@ -105,7 +105,7 @@ struct Assessment {
   std::vector<Peer> peers;           // by state, and then likewise
   std::vector<census::Row> waiting, revoked;  // those of the goal's site
   std::vector<census::Row> awaited;           // of those that wait, one for each name in the goal that no peer has
-  std::set<std::string> heads_needed;         // bundles whose latest head would settle a doubt
+  std::set<std::string> heads_needed;         // bundles whose heads would settle a doubt
 
   [[nodiscard]] bool has_all_rows() const { return verdict != Verdict::counting && !full; }
   [[nodiscard]] bool is_newest(const Version& version) const { return version.latest && in_touch; }

@@ -73,7 +73,7 @@ class Decision {
       object(Reason::unknown_version, "A peer knows of a version that has not reached this watcher.");
     }
     if (!doubts.unproven.empty() && all_.states.at(static_cast<std::size_t>(State::untrusted)) == 0) {
-      object(Reason::unknown_version, fmt::format("The latest version of {} may have been signed with a key that has "
+      object(Reason::unknown_version, fmt::format("A version of {} may have been signed with a key that has "
                                                   "been replaced. Publish or withdraw it with the new key.",
                                                   first_few(doubts.unproven)));
     }

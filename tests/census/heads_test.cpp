@@ -113,6 +113,14 @@ TEST_P(Witness, AContactWithOneMoreBundleIsAwaitedHoweverLongThatTakes) {
   EXPECT_EQ(after_a_while(), Currency::confirmed);
 }
 
+TEST_P(Witness, SaysNothingOfAVersionThatCameAfterItsWord) {
+  start({1});
+  connect(0, 1);
+  EXPECT_EQ(after_a_while(), Currency::confirmed);
+  lists[0] = list_of(8, 2);
+  EXPECT_NE(after_a_while(), Currency::confirmed);
+}
+
 TEST_P(Witness, ANeighbourThatIsJustAsOldIsNone) {
   start({3});
   set_contacts(1, {0, 2, 3});
