@@ -17,4 +17,7 @@ and judges a machine that is called so.
 
 **Cost.** None.
 
-**Left.** A title of one word, or such as `Convoy 7`, is still refused: see [roster.md](roster.md).
+**What failed.** A model testing the fixes sorted a list so that `Base Camp` stood above `Name`, and lost that machine
+as a title. A title now needs an empty row beneath it, which no sorting leaves.
+
+**Left.** A title with no such row, of one word, or such as `Convoy 7`, is still refused: see [roster.md](roster.md).

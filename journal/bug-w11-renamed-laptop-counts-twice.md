@@ -17,4 +17,8 @@ after its next start.
 **Not taken.** An address is reused by DHCP, and cloned disks share inode numbers and machine ids. Each would have
 merged honest laptops.
 
+**What failed.** The first fix dropped the old row whatever it lacked. A model testing the fixes copied an output
+folder, and got a go while the first laptop still had withdrawn files. Such a row now objects as before, and is dropped
+only if it would count.
+
 **Left.** If both folders are wiped, or the old identity only ran under an earlier release, no trace of it is left.

@@ -17,5 +17,7 @@ variants of two rosters none was misread, and 11 were refused with the cause.
 
 **Cost.** A row that was put out of use with `# ` inside quotation marks is now refused.
 
+**What failed.** The stricter reading at first also ignored a column `Site #`, as a model testing the fixes found.
+
 **Left.** A list whose first line is exactly a documented heading, such as `host`, loses a machine of that name if it
 has never been heard.

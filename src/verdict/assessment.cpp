@@ -150,7 +150,7 @@ std::vector<std::string> find_strangers(const std::vector<Version>& versions, co
     if (!trial.stands || trial.audience.empty() || std::ranges::any_of(versions, has_its_files)) continue;
     bundle::Audience words = trial.audience;
     const auto account_for = [&](const Peer& peer) {
-      if (words.empty() || peer.replaced) return;
+      if (words.empty() || peer.replaced || peer.wiped) return;
       if (const bundle::Choice choice = peer.choice(); choice.asks_for(trial.bundle))
         std::erase_if(words, [&](const std::string& word) { return choice.is_called(word); });
     };
@@ -207,7 +207,6 @@ Assessment assess(census::View view, const Goal& goal) {
   const std::set<std::string> names = list_names(all.peers, goal);
   const auto is_forgotten = [&](const census::Row& row) { return row.silent() && row.unheard_for > goal.forget_after; };
   std::erase_if(all.peers, [&](const Peer& peer) { return is_forgotten(peer.row); });
-  drop_wiped(all);
   Goal with_forgotten = goal;
   std::ranges::copy_if(heard_of, std::back_inserter(with_forgotten.known), &Version::stands);
   const std::vector<std::string> unproven = find_unproven(heard_of, view);
@@ -217,6 +216,7 @@ Assessment assess(census::View view, const Goal& goal) {
     return version.stands && !version.withdrawn;
   });
   for (Peer& peer : all.peers) judge(peer, targets, goal, all_withdrawn);
+  drop_wiped(all);
   choose_machines(all, goal);
   all.versions = without_ended(list_versions(all.peers, with_forgotten));
   all.in_touch = has_fresh_word(view, heard_of, goal);

@@ -52,6 +52,7 @@ struct Peer {
   State state = State::no_bundle;      // as it is shown
   Tally tally;
   bool replaced = false;         // its name belongs to another key
+  bool wiped = false;            // its machine may have another key now
   bool judged = false;           // it is in the goal, and still has its name
   bool stands_for_name = false;  // it is the worst off of the judged peers with that name
   Excuse excuse = Excuse::none;

@@ -94,17 +94,19 @@ void drop_wiped(Assessment& all) {
     });
   };
 
-  std::erase_if(all.peers, [&](const Peer& peer) {
+  for (Peer& peer : all.peers) {
     const census::Row& row = peer.row;
-    if (peer.answers() || !row.status.all_ready()) return false;
+    if (peer.answers()) continue;
     const auto has_namesake = [&](const auto& shut_out) {
       const auto other = shut_out.empty() ? shut_out.end() : shut_out.find(key_of(row.status.name));
       return other != shut_out.end() && !has_answered_since(row, *other->second);
     };
     const auto last = last_starts.find(census::short_id(row.id));
-    return (last != last_starts.end() && row.starts <= last->second) || has_namesake(waiting) ||
-           (has_namesake(revoked) && may_be_restored(row));
-  });
+    peer.wiped = (last != last_starts.end() && row.starts <= last->second) || has_namesake(waiting) ||
+                 (has_namesake(revoked) && may_be_restored(row));
+  }
+  std::erase_if(all.peers,
+                [](const Peer& peer) { return peer.wiped && (peer.finished() || peer.excuse != Excuse::none); });
 }
 
 void choose_machines(Assessment& all, const Goal& goal) {

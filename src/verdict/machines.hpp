@@ -9,8 +9,8 @@
 namespace kestrel::verdict {
 
 // A member that has been wiped may now be a machine that is shut out under its name, or a peer of any name in its
-// output folder. Its last card then claims a copy that is gone, or is another's. So such a peer is dropped, unless it
-// has been heard since.
+// output folder. Its last card then claims a copy that is gone, or is another's. So such a peer may prevent a go, but
+// is dropped if it would count, unless it has been heard since.
 void drop_wiped(Assessment& all);
 
 // Sets each peer's `replaced`, `judged` and `stands_for_name`, given its states. Each row of the roster is then judged,

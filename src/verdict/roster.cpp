@@ -11,6 +11,7 @@
 #include "bundle/letter_case.hpp"
 #include "bundle/names.hpp"
 #include "verdict/sheet.hpp"
+#include "verdict/sites.hpp"
 
 namespace kestrel::verdict {
 namespace {
@@ -38,11 +39,9 @@ std::string_view without_last(std::string_view text, std::string_view letters) {
   return text.substr(0, text.find_last_not_of(letters) + 1);
 }
 
-std::string heading_of(std::string_view cell) { return std::string(without_last(key_of(cell), " :")); }
-
 // Only "name" may stand apart from its noun, since laptop-s is a machine.
 bool heads_names(std::string_view cell, bool has_neighbours) {
-  const std::string heading = heading_of(cell);
+  const std::string heading(without_last(key_of(cell), " :"));
   std::string_view noun = has_neighbours ? without_last(heading, " #") : heading;
   if (has_neighbours && noun.starts_with('#')) noun.remove_prefix(1);
   if (noun.ends_with('s')) noun.remove_suffix(1);
@@ -99,7 +98,7 @@ Result<Table> under_headings(Sheet sheet, std::size_t place) {
   std::vector<std::string> candidates;
   for (std::size_t column = 0; column < table.width; ++column) {
     const std::string& cell = headings.cells[column];
-    if (heading_of(cell) == "site") {
+    if (site_key(cell) == "site") {
       if (table.site) return refusal("has two columns of sites, in line {}. Give one another heading", headings.line);
       table.site = column;
     }
@@ -191,7 +190,8 @@ Result<Machine> read_machine(const Table& table, SheetRow row) {
   return machine;
 }
 
-// Sorting can put a machine above the headings. So a title is one cell, with more words than any name has.
+// Sorting can put a machine above the headings. So a title is one cell with more words than any name has, and an empty
+// row parts it from them.
 Result<std::vector<std::string>> read_titles(const Table& table, const Roster& machines) {
   std::size_t words_max = 1;
   for (const Machine& machine : machines) words_max = std::max(words_max, count_words(machine.name));
@@ -199,7 +199,8 @@ Result<std::vector<std::string>> read_titles(const Table& table, const Roster& m
   for (const SheetRow& row : table.above) {
     // A spreadsheet may note its separator.
     if (&row == &table.above.back() || row.cells.back() == "sep=") continue;
-    if (filled(row) > 1 || count_words(row.cells.back()) <= words_max) {
+    const bool is_set_apart = row.line + 1 < table.above.back().line;
+    if (!is_set_apart || filled(row) > 1 || count_words(row.cells.back()) <= words_max) {
       return refusal(
           "is ambiguous: line {} may name a machine, but stands above the headings in line {}. Move it, or start it "
           "with \"# \"",

@@ -139,6 +139,14 @@ def test_a_laptop_whose_output_folder_was_copied_counts_once_it_has_run_again(fl
     ask(fleet, office, "--expect", "3")
 
 
+def test_a_laptop_whose_output_folder_was_copied_still_owes_the_next_version(fleet, office, tmp_path):
+    first, second = finish_and_leave(fleet, office, "first"), fleet.machine("second")
+    shutil.copytree(first.out, second.out, symlinks=True)
+    office.publish(write_random(tmp_path / "v2", 300_000, seed=2))
+    second.start(peers=[office]).wait_for("complete", version=2)
+    assert "(first)" in ask_json(fleet, office, "--expect", "2", code=1)["summary"]
+
+
 def test_a_roster_names_a_laptop_that_went_off_with_all_who_knew_of_it(fleet, office, roster):
     """No running machine has the fact that it finished."""
     camp = join(fleet, office, "camp")

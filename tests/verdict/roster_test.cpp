@@ -54,17 +54,22 @@ TEST(Roster, TakesNoLetteredMachineForAHeading) {
 }
 
 TEST(Roster, MayHaveATitleThatIsLongerThanAnyName) {
-  for (const char* file : {"Convoy roster,\n,\nName,Owner\nc1,Ada\nc2,\n", "Convoy roster\nAs of May 3\nName\nc1\nc2"})
+  for (const char* file :
+       {"Convoy roster,\n,\nName,Owner\nc1,Ada\nc2,\n", "Convoy roster\nAs of May 3\n\nName\nc1\nc2"})
     EXPECT_EQ(read(file), "c1/c2/") << file;
-  EXPECT_THAT(read("Triage tent,\nName,Owner\nSupply tent,Ada\n"), HasSubstr("line 1 may name a machine"));
+  EXPECT_THAT(read("Base Camp\nName\nTruck 8"), HasSubstr("line 1 may name a machine"));
+  EXPECT_THAT(read("Triage tent,\n,\nName,Owner\nSupply tent,Ada\n"), HasSubstr("line 1 may name a machine"));
 }
 
 TEST(Roster, SaysWhatItPassedOver) {
-  EXPECT_THAT(parse_roster(as_bytes("The convoy\nHostname\n# 3\n\"# 4\"\nc1"sv)).value().passed_over,
+  EXPECT_THAT(parse_roster(as_bytes("The convoy\n\nHostname\n# 3\n\"# 4\"\nc1"sv)).value().passed_over,
               testing::ElementsAre("# 3", "# 4", "hostname", "the convoy"));
 }
 
-TEST(Roster, MayGiveSites) { EXPECT_EQ(read("Site,Name\neast,c1\n,c2\n"), "c1@east/c2/"); }
+TEST(Roster, MayGiveSites) {
+  for (const std::string heading : {"Site", "Site #", "_site:"})
+    EXPECT_EQ(read(heading + ",Name\neast,c1\n,c2\n"), "c1@east/c2/");
+}
 
 TEST(Roster, IsRefusedWithTheCause) {
   const std::vector<std::pair<std::string_view, const char*>> cases{
