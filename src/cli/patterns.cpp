@@ -75,6 +75,7 @@ bundle::Exclusions exclusions_for(disk::FileSystem& disk, const std::string& top
     exclusions.add(pattern);
     add_by_way_of(fmt::format("{}/{}", top, pattern));
     const std::string first = pattern.substr(0, pattern.find('/'));
+    if (first == pattern || first.starts_with('*')) continue;  // no shell has completed that
     if (first.find_first_not_of('.') == kNone || !disk.stat(disk::join(top, first))) add_by_way_of(here / pattern);
   }
   return exclusions;

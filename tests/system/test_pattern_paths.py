@@ -18,7 +18,7 @@ def release(tmp_path, monkeypatch):
 def test_every_way_to_the_folder_goes_with_every_way_to_what_is_left_out(fleet, release, tmp_path):
     office = fleet.machine()
     ways = ["current", "current/.", tmp_path / "current", release, "releases/../current/"]
-    inside = ["camp//secret", "camp/./secret/", "here/secret", "camp/../camp/sec*", "shortcut"]
+    inside = ["camp//secret", "camp/./secret/", "here/secret", "camp/../camp/sec*", "./shortcut"]
     for path in ways:
         for pattern in [*(f"{way}/camp/secret" for way in ways), *inside]:
             added = office.publish(path, "maps", "--exclude", pattern)["added"]
@@ -32,6 +32,11 @@ def test_a_pattern_may_start_from_a_current_folder_inside_the_bundle(fleet, rele
 
 def test_a_pattern_that_only_just_misses_signs_nothing(fleet, release):
     office = fleet.machine()
-    for pattern in ("Secret", "camp\\secret", "releases/*/camp/secret", "~/camp/secret"):
+    for pattern in ("Secret", "shortcut", "camp\\secret", "releases/*/camp/secret", "~/camp/secret"):
         refusal = run_on(office, "publish", release, "--name", "maps", "--exclude", pattern, code=2).stderr
         assert "/camp/secret" in refusal.partition("may be meant for")[2]
+
+
+def test_a_pattern_that_begins_with_a_wildcard_starts_only_from_the_top(fleet, tmp_path, monkeypatch):
+    monkeypatch.chdir(make_files(tmp_path / "maps", ["camp/draft", "camp/north/draft"]) / "camp")
+    assert fleet.machine().publish("..", "maps", "--exclude", "*/draft")["added"] == ["camp/north/draft"]
