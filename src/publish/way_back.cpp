@@ -26,6 +26,7 @@ Result<bool> changes_nothing(disk::FileSystem& disk, const PublishRequest& reque
   const auto end = &bundle::Segment::end;
   if (std::ranges::equal(old.index.segments, index.segments, {}, end, end))
     return std::ranges::equal(old.index.segments, index.segments, {}, plain, plain);
+  if (top.empty()) return failure(Error::Kind::not_found, "the files are not at hand");
   const auto read = std::bind_front(bundle::read_stream, std::ref(disk), top, std::cref(index.tree));
   return KESTREL_TRY(find_changes(read, index, old.index, request.build.parallel)).none();
 }
@@ -40,23 +41,33 @@ std::optional<Earlier> find_noted(disk::FileSystem& disk, const PublishRequest& 
 }
 
 // A machine that did not sign a version may still have installed the one before it.
-std::optional<Earlier> find_before(disk::FileSystem& disk, const PublishRequest& request,
-                                   const bundle::SignedHead& head) {
-  std::optional<Earlier> noted = find_noted(disk, request, head);
+std::optional<Earlier> find_installed(disk::FileSystem& disk, const PublishRequest& request,
+                                      const bundle::SignedHead& head) {
   const auto versions = records::read_versions_named(disk, request.state, request.name, request.fleet());
-  if (noted || !versions) return noted;
+  if (!versions) return std::nullopt;
   const auto parent = std::ranges::find_if(versions->ledgers, [&](const records::Ledger& ledger) {
     return ledger.head->audience.empty() && records::directly_precedes(ledger.head, *head);
   });
   if (parent == versions->ledgers.end() || records::has_unseen_between(*parent->head, *head)) return std::nullopt;
   std::optional<Indexed> earlier = read_indexed(disk, request.state, parent->head);
-  if (!earlier) return std::nullopt;
-  if (parent->head->total_bytes != head->total_bytes) return Earlier{std::move(*earlier)};
-  const std::optional<Indexed> later = read_indexed(disk, request.state, head);
-  if (!later) return std::nullopt;
-  const Result<bool> same = changes_nothing(disk, request, *later, *parent->head, earlier->index, parent->top());
-  if (!same) return std::nullopt;
-  return *same ? find_before(disk, request, parent->head) : Earlier{std::move(*earlier)};
+  return earlier ? std::optional(Earlier{std::move(*earlier), {}, parent->in_out() ? parent->top() : ""})
+                 : std::nullopt;
+}
+
+// It passes over what changed no file. Earlier releases noted such a version too.
+std::optional<Earlier> find_before(disk::FileSystem& disk, const PublishRequest& request,
+                                   const bundle::SignedHead& head) {
+  std::optional<Earlier> earlier = find_noted(disk, request, head);
+  const bool is_noted = earlier.has_value();
+  if (!is_noted) earlier = find_installed(disk, request, head);
+  if (!earlier || earlier->version.head->total_bytes != head->total_bytes) return earlier;
+  const auto& [before, index] = earlier->version;
+  if (const std::optional<Indexed> later = read_indexed(disk, request.state, head)) {
+    const Result<bool> same = changes_nothing(disk, request, *later, *before, index,
+                                              is_noted ? "" : earlier->top);  // a published folder may have been edited
+    if (same) return *same ? find_before(disk, request, before) : earlier;
+  }
+  return is_noted ? earlier : std::nullopt;
 }
 
 // All who have had a version since the last one that was for every machine. The others need not be disturbed.

@@ -10,7 +10,7 @@ namespace kestrel::publish {
 struct Earlier {
   Lineage::Indexed version;
   bundle::Audience audience;  // the machines that go back to it
-  std::string top;            // where its files were, if it has no ledger any more
+  std::string top;            // where its files were
 };
 
 // While trials are on, it is what the rest of the fleet has. Otherwise it is what was there before the last change of

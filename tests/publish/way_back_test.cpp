@@ -118,6 +118,15 @@ TEST_F(GoingBack, TakesARecordOfTheFirstFormatThatTheHistoryBearsOut) {
   EXPECT_EQ(go_back(), 1);
 }
 
+TEST_F(GoingBack, RefusesARecordOfTheSameFilesAsEarlierReleasesKeptIt) {
+  const bundle::SignedHead packed = publish_edition(1).signed_head.value();
+  const bundle::Index index = must(records::read_index(disk, "/office", packed));
+  asked.priority = 1, asked.build.compress = false;
+  const bundle::SignedHead plain = publish_edition(1).signed_head.value();
+  must(records::Past(disk, "/office", "kit").note({packed, index.pages, {{.content = plain->root.hash}}}));
+  EXPECT_THAT(roll_back(disk, asked), FailsWith("no record"));
+}
+
 TEST_F(GoingBack, RefusesARecordThatIsOfAnEarlierVersionWithTheSameContent) {
   for (const bool first_format : {false, true}) {
     must(disk::remove_tree(disk, "/office"));
