@@ -87,6 +87,11 @@ std::span<const SignedHead> StandingHeads::of(const std::string& name) const {
   return found == heads_.end() ? std::span<const SignedHead>() : found->second;
 }
 
+const SignedHead* StandingHeads::for_all(const std::string& name) const {
+  const std::span heads = of(name);
+  return heads.empty() || !heads.back()->audience.empty() ? nullptr : &heads.back();
+}
+
 std::vector<SignedHead> StandingHeads::all() const {
   std::vector<SignedHead> all;
   for (const auto& [name, heads] : heads_) all.insert(all.end(), heads.begin(), heads.end());

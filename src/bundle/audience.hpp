@@ -69,6 +69,8 @@ class StandingHeads {
 
   // The newest first.
   [[nodiscard]] std::span<const SignedHead> of(const std::string& name) const;
+  // The one of those that is for all machines. Null if there is none.
+  [[nodiscard]] const SignedHead* for_all(const std::string& name) const;
   // By name, and then likewise.
   [[nodiscard]] std::vector<SignedHead> all() const;
   [[nodiscard]] std::set<std::string> names() const;

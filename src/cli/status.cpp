@@ -76,6 +76,19 @@ bool has_version(const records::Report& report, const std::string& name) {
   return std::ranges::any_of(report.bundles, [&](const auto& it) { return it.newest.head->name == name; });
 }
 
+// Empty unless this machine knows that the fleet ignored a publication or a withdrawal of that bundle.
+std::string ignored_text(disk::FileSystem& disk, const std::string& state, const std::string& name,
+                         const records::Report& report, std::span<const records::Publication> publications) {
+  for (const records::Publication& own : publications) {
+    const bundle::SignedHead* winner = own.bundle == name ? own.ignored_among(report.standing.of(name)) : nullptr;
+    if (winner != nullptr && (own.damaged || bundle::SignedHead::parse_any_signer(winner->bytes(), own.publisher)))
+      return own.complaint() + ". Publish again";
+  }
+  const bundle::SignedHead* general = report.standing.for_all(name);
+  const bool revived = general != nullptr && records::read_revivals(disk, state)[name] == general->id();
+  return revived ? fmt::format("{}. Publish or withdraw again", records::kRevivalComplaint) : "";
+}
+
 // Why a copy does not count for a go, even once it is complete. Empty if nothing is known against it.
 std::string obstacle_text(disk::FileSystem& disk, const std::string& state, const records::VersionStatus& version,
                           const records::Report& report, std::span<const records::Publication> publications) {
@@ -86,12 +99,9 @@ std::string obstacle_text(disk::FileSystem& disk, const std::string& state, cons
     if (own.lost && (own.bundle == head->name ? own.ignored_for(head) : !has_version(report, own.bundle)))
       return own.complaint() + ". Publish again";
   }
+  if (std::string ignored = ignored_text(disk, state, head->name, report, publications); !ignored.empty())
+    return ignored;
   if (!version.complete) return "";
-  const auto published = records::read_publication(disk, state, head->name);
-  if (published && (published->damaged || bundle::SignedHead::parse_any_signer(head.bytes(), published->publisher)) &&
-      published->ignored_for(head)) {
-    return published->complaint() + ". Publish again";
-  }
   return HookRecords(disk, state).owed(head) ? "its --on-complete command has not succeeded yet" : "";
 }
 
@@ -107,16 +117,21 @@ std::vector<records::DamagedRecord> damaged_or_lost(const records::Report& repor
   return records;
 }
 
-void show_passed(Screen& screen, const records::Report& report) {
+void show_passed(Screen& screen, const records::Report& report,
+                 const std::function<std::string(const std::string&)>& obstacle_of) {
   for (const bundle::SignedHead& head : report.for_others) {
     screen.result(version_event("skipped", *head, {{"reason", "to"}, {"to", head->audience}}),
                   fmt::format("{}: only for {}", version_text(*head), bundle::text_of(head->audience)));
   }
   for (const bundle::SignedHead& head : report.left_out) {
-    if (head->withdrawn) continue;
+    const std::string obstacle = obstacle_of(head->name);
+    if (head->withdrawn && obstacle.empty()) continue;
     screen.result(
-        version_event("skipped", *head, {{"reason", report.is_relay ? "relay" : "only"}, {"to", head->audience}}),
+        version_event(
+            "skipped", *head,
+            {{"reason", report.is_relay ? "relay" : "only"}, {"to", head->audience}, {"obstacle", or_null(obstacle)}}),
         fmt::format("{}: {}", version_text(*head), report.is_relay ? "passed on by this relay" : "left out by --only"));
+    if (!obstacle.empty()) screen.say(fmt::format("  no go: {}", obstacle));
   }
 }
 
@@ -249,7 +264,8 @@ class ShowStatus final : public Command {
     for (const records::DamagedRecord& record : damaged) show(screen, record, peer);
     for (const std::string& pattern : report.unmatched)
       show(screen, {.problem = bundle::unmatched_text(pattern)}, peer);
-    show_passed(screen, report);
+    show_passed(screen, report,
+                [&](const std::string& bundle) { return ignored_text(disk, state_, bundle, report, publications); });
     const bool none = report.bundles.empty() && damaged.empty();
     if (none) screen.say("No bundles yet.");
     for (const node::Cause& cause : peer.causes) {

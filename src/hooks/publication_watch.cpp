@@ -12,7 +12,7 @@ PublicationWatch::PublicationWatch(disk::FileSystem& disk, std::string state, co
 
 records::PublicationRecords PublicationWatch::read_all() {
   return {with_inferred(records::read_publications(disk_, state_, publisher_)),
-          records::read_all_heard(disk_, state_, publisher_)};
+          records::read_all_heard(disk_, state_, publisher_), revivals_ = records::read_revivals(disk_, state_)};
 }
 
 // Once a name has had a record, its ledger no longer stands in for one.
@@ -25,20 +25,22 @@ std::vector<records::Publication> PublicationWatch::with_inferred(std::vector<re
 }
 
 std::optional<PublicationWatch::Findings> PublicationWatch::review(Time now, const node::NodeStatus& peer) {
+  bundle::StandingHeads standing;
   std::vector<bundle::VersionId> heads;
-  std::vector<bundle::SignedHead> overriding, successors;
-  for (const node::BundleStatus& bundle : peer.bundles) {
-    heads.push_back(bundle.latest().id());
-    if (!std::ranges::binary_search(heads_, heads.back())) successors.push_back(bundle.latest());
-    if (bundle.obstacle == census::Obstacle::publication_ignored) overriding.push_back(bundle.latest());
-  }
+  const auto add = [&](const bundle::SignedHead& head) { standing.add(head), heads.push_back(head.id()); };
+  std::ranges::for_each(peer.bundles, add, &node::BundleStatus::head);
+  std::ranges::for_each(peer.passed, add);
   std::ranges::sort(heads);
+  const bool objects =
+      std::ranges::count(peer.bundles, census::Obstacle::publication_ignored, &node::BundleStatus::obstacle) > 0;
   // A new record mostly comes with a new head or repeat, and one that blocks a go may be deleted at any time.
-  const bool stale = heads != heads_ || !overriding.empty() || peer.repeats != repeats_;
+  const bool stale = heads != heads_ || objects || peer.repeats != repeats_ || peer.revivals != revivals_;
   if (!stale && !has_folder_changed(now)) return std::nullopt;
-  heads_ = std::move(heads);
   note_heard(peer.repeats);
-  return reread(overriding, successors);
+  if (peer.revivals != revivals_ && records::save_revivals(disk_, state_, peer.revivals)) revivals_ = peer.revivals;
+  Findings findings = reread(standing, peer.revivals, objects);
+  heads_ = std::move(heads);
+  return findings;
 }
 
 void PublicationWatch::note_heard(const std::vector<bundle::Repeat>& repeats) {
@@ -60,41 +62,49 @@ bool PublicationWatch::has_folder_changed(Time now) {
   return true;
 }
 
-PublicationWatch::Findings PublicationWatch::reread(const std::vector<bundle::SignedHead>& overriding,
-                                                    const std::vector<bundle::SignedHead>& successors) {
-  std::vector<records::Publication> publications = records::read_publications(disk_, state_, publisher_);
-  std::vector<bundle::Repeat> joinings;
-  for (const auto* heads : {&successors, &overriding}) {  // the latter in case the note could not be written
-    for (const bundle::SignedHead& head : *heads) {
-      const auto own = std::ranges::find(publications, head->name, &records::Publication::bundle);
-      if (own == publications.end()) continue;
-      if (const auto joining = own->joining(head)) joinings.push_back(*joining);
-      if (own->replaced || !own->is_replaced_by(*head)) continue;
-      own->replaced = records::note_replaced(disk_, state_, *own).has_value();
+void PublicationWatch::note_successors(records::Publication& own, std::span<const bundle::SignedHead> standing) {
+  for (const bundle::SignedHead& head : standing) {
+    if (own.replaced || !own.is_replaced_by(*head)) continue;
+    if (own.is_covered_by(*head)) {
+      own.replaced = records::note_replaced(disk_, state_, own).has_value();
+    } else if (!own.followed) {
+      own.followed = records::note_followed(disk_, state_, own).has_value();
     }
   }
-  std::vector<bundle::VersionId> confirmed;
-  std::vector<std::string> warnings;
-  for (const bundle::SignedHead& head : overriding) {
-    const auto own = std::ranges::find(publications, head->name, &records::Publication::bundle);
-    if (own == publications.end() || own->lost || !own->ignored_for(head)) continue;
-    confirmed.push_back(head.id());
-    if (std::ranges::count(warned_of_, head.id()) > 0) continue;
-    warnings.push_back(fmt::format(
-        "{}. Nothing shows that its {} v{} came later. There is no go until you publish or withdraw again, or "
-        "delete {} to accept the fleet's version",
-        own->complaint(), head->name, head->number, records::publication_path(state_, head->name)));
+}
+
+PublicationWatch::Findings PublicationWatch::reread(const bundle::StandingHeads& standing,
+                                                    const records::Revivals& revivals, bool objects) {
+  std::vector<records::Publication> publications = records::read_publications(disk_, state_, publisher_);
+  Findings findings;
+  std::vector<std::string> complaints;
+  for (records::Publication& own : publications) {
+    const std::span heads = standing.of(own.bundle);
+    if (!heads.empty() && own.prior_path.empty() &&
+        (objects || !std::ranges::binary_search(heads_, heads.front().id()))) {
+      if (const auto joining = own.joining(heads.front())) findings.records.heard.push_back(*joining);
+    }
+    note_successors(own, heads);
+    if (own.lost && objects) {
+      complaints.push_back(
+          fmt::format("{}. There is no go until another peer has it, or you publish or withdraw again, or delete {}",
+                      own.complaint(), own.path(state_)));
+    } else if (const bundle::SignedHead* winner = own.lost ? nullptr : own.ignored_among(heads)) {
+      complaints.push_back(fmt::format(
+          "{}. Nothing shows that its {} v{} came later. There is no go until you publish or withdraw again, or "
+          "delete {} to accept the fleet's version",
+          own.complaint(), own.bundle, (*winner)->number, own.path(state_)));
+    }
   }
-  for (const records::Publication& own : publications) {
-    if (!own.lost || overriding.empty()) continue;
-    confirmed.push_back(own.id);
-    if (std::ranges::count(warned_of_, own.id) > 0) continue;
-    warnings.push_back(
-        fmt::format("{}. There is no go until another peer has it, or you publish or withdraw again, or delete {}",
-                    own.complaint(), records::publication_path(state_, own.bundle)));
-  }
-  warned_of_ = std::move(confirmed);
-  return {{with_inferred(std::move(publications)), std::move(joinings)}, !warned_of_.empty(), std::move(warnings)};
+  for (const auto& [name, id] : revivals)
+    complaints.push_back(fmt::format("{}: {}. There is no go until it is published or withdrawn again", name,
+                                     records::kRevivalComplaint));
+  std::ranges::copy_if(complaints, std::back_inserter(findings.warnings),
+                       [&](const std::string& it) { return std::ranges::count(complaints_, it) == 0; });
+  complaints_ = std::move(complaints);
+  findings.any_ignored = !complaints_.empty();
+  findings.records.own = with_inferred(std::move(publications));
+  return findings;
 }
 
 }  // namespace kestrel::hooks

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "base/time.hpp"
+#include "bundle/audience.hpp"
 #include "node/events.hpp"
 
 namespace kestrel::hooks {
@@ -26,14 +27,17 @@ class PublicationWatch {
   std::vector<records::Publication> with_inferred(std::vector<records::Publication> recorded);
   bool has_folder_changed(Time now);
   void note_heard(const std::vector<bundle::Repeat>& repeats);
-  Findings reread(const std::vector<bundle::SignedHead>& overriding, const std::vector<bundle::SignedHead>& successors);
+  void note_successors(records::Publication& own, std::span<const bundle::SignedHead> standing);
+  // `objects` says that the peer calls some publication ignored.
+  Findings reread(const bundle::StandingHeads& standing, const records::Revivals& revivals, bool objects);
 
   disk::FileSystem& disk_;
   std::string state_;
   crypto::PublicKey publisher_;
   std::vector<bundle::VersionId> heads_;  // at the last review, sorted
   std::vector<bundle::Repeat> repeats_;   // at the last review
-  std::vector<bundle::VersionId> warned_of_;
+  records::Revivals revivals_;            // as saved
+  std::vector<std::string> complaints_;   // at the last reading
   std::vector<records::Publication> inferred_;
   disk::Stat folder_;
   Time read_until_ = kLongAgo;

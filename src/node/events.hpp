@@ -57,7 +57,6 @@ struct BundleStatus {
   std::optional<std::uint64_t> was_complete_at;
 
   [[nodiscard]] bool counts() const { return phase == Phase::complete || was_complete_at; }
-  [[nodiscard]] const bundle::SignedHead& latest() const { return later ? *later : head; }
 };
 
 struct NodeStatus {
@@ -74,9 +73,11 @@ struct NodeStatus {
   std::uint64_t buffer_drops = 0;            // datagrams for which this machine's receive buffer had no room
   std::optional<link::Address> narrow_path;  // a peer whose path to this one drops full-size packets
   bool paused = false;
-  std::vector<bundle::Repeat> repeats;  // of the newest versions, on any machine
-  bool passes_heads = false;            // it knows of versions that it does not install
-  std::vector<std::string> unmatched;   // patterns of --only
+  std::vector<bundle::Repeat> repeats;     // of the newest versions, on any machine
+  bool passes_heads = false;               // it knows of versions that it does not install
+  std::vector<bundle::SignedHead> passed;  // those that stand
+  records::Revivals revivals;
+  std::vector<std::string> unmatched;  // patterns of --only
   trust::SharedRecords trust;
   trust::Standing standing = trust::Standing::admitted;
   bool lacks_trust_records = false;  // under which one of its versions was signed, so it trades with nobody

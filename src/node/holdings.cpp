@@ -27,13 +27,41 @@ census::Holding holding_of(const census::ListedHead& head, const BundleStatus& s
 
 void Holdings::set_publications(const std::vector<records::Publication>& publications) {
   publications_.clear();
-  for (const records::Publication& publication : publications) publications_[publication.bundle] = publication;
+  for (const records::Publication& publication : publications) publications_.emplace(publication.bundle, publication);
 }
 
-census::Obstacle Holdings::obstacle(const bundle::SignedHead& head, const bundle::SignedHead& latest) const {
+void Holdings::add_revivals(const records::Revivals& revivals) {
+  const auto is_withdrawal = [](const auto& it) {
+    return it.second.kind == records::Publication::Kind::withdrawal && !it.second.replaced;
+  };
+  for (const auto& [name, id] : revivals) {
+    const auto own = publications_.equal_range(name);  // its signer has a record already
+    if (std::none_of(own.first, own.second, is_withdrawal)) revivals_[name] = id;
+  }
+}
+
+bool Holdings::settle_revivals(const bundle::StandingHeads& standing, const bundle::Repeats& repeats) {
+  const auto is_settled = [&](const auto& revival) {
+    const auto repeats_it = [&](const bundle::Repeat& it) {
+      return it.serial != 0 && it.version == bundle::Ancestry::mark_of(revival.second);
+    };
+    const bundle::SignedHead* general = standing.for_all(revival.first);
+    return (general != nullptr && general->id() != revival.second) ||
+           std::ranges::any_of(repeats.of(revival.first), repeats_it);
+  };
+  return std::erase_if(revivals_, is_settled) > 0;
+}
+
+bool Holdings::was_ignored(const std::string& name, const bundle::StandingHeads& standing) const {
+  const auto own = publications_.equal_range(name);
+  return revivals_.contains(name) || std::any_of(own.first, own.second, [&](const auto& it) {
+           return it.second.ignored_among(standing.of(name)) != nullptr;
+         });
+}
+
+census::Obstacle Holdings::obstacle(const bundle::SignedHead& head, const bundle::StandingHeads& standing) const {
   if (!head.is_trusted()) return census::Obstacle::untrusted;
-  const auto last = publications_.find(head->name);
-  if (last != publications_.end() && last->second.ignored_for(latest)) return census::Obstacle::publication_ignored;
+  if (was_ignored(head->name, standing)) return census::Obstacle::publication_ignored;
   // A bundle of which no version is left has no status of its own to say so.
   for (const auto& [name, own] : publications_) {
     if (own.lost && std::ranges::count(heads_, name, &census::ListedHead::bundle) == 0)
@@ -55,8 +83,13 @@ census::PeerStatus Holdings::describe(const std::vector<BundleStatus>& bundles, 
     heads.push_back(listed(head));
     status.selective |= !head->audience.empty();
     if (!is_latest) continue;
-    const auto published = publications_.find(head->name);
-    const bool is_own = published != publications_.end() && published->second.id == head.id();
+    if (const bundle::SignedHead* general = standing.for_all(head->name);
+        head.is_trusted() && was_ignored(head->name, standing))
+      status.ignored[head->name] = general != nullptr ? census::short_id(general->id()) : 0;
+    const auto own = publications_.equal_range(head->name);
+    const auto published =
+        std::find_if(own.first, own.second, [&](const auto& it) { return it.second.id == head.id(); });
+    const bool is_own = published != own.second;
     status.publisher |= is_own;
     if (!is_own) status.published_elsewhere.insert(head->name);
     status.has_colleagues |= !is_own || published->second.signed_elsewhere || head->may_have_changed_hands();
@@ -68,8 +101,7 @@ census::PeerStatus Holdings::describe(const std::vector<BundleStatus>& bundles, 
     if (bundle.was_complete_at)
       status.verified_at = std::min(status.verified_at.value_or(UINT64_MAX), *bundle.was_complete_at);
     if (newest.verified || !bundle.sound || bundle.sound->id() == bundle.head.id()) continue;
-    older.emplace_back(census::Holding::ready_copy(listed(*bundle.sound))).obstacle =
-        obstacle(*bundle.sound, *bundle.sound);
+    older.emplace_back(census::Holding::ready_copy(listed(*bundle.sound))).obstacle = obstacle(*bundle.sound, standing);
   }
   for (const auto& [name, own] : publications_) {
     const auto reaches_it = [&, &it = own](const census::ListedHead& head) {

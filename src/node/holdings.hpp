@@ -19,9 +19,12 @@ class Holdings {
     any ? void(leftovers_.insert(name)) : void(leftovers_.erase(name));
   }
   void set_publications(const std::vector<records::Publication>& publications);
+  void add_revivals(const records::Revivals& revivals);
+  // Forgets those that a publisher has since replaced or repeated. Returns whether there were any.
+  bool settle_revivals(const bundle::StandingHeads& standing, const bundle::Repeats& repeats);
+  [[nodiscard]] const records::Revivals& revivals() const { return revivals_; }
 
-  // `latest` is the head that a publication here may have lost to.
-  [[nodiscard]] census::Obstacle obstacle(const bundle::SignedHead& head, const bundle::SignedHead& latest) const;
+  [[nodiscard]] census::Obstacle obstacle(const bundle::SignedHead& head, const bundle::StandingHeads& standing) const;
   // Without a name or a site. It has the newest version of each bundle and, while that is on its way, the one that is
   // installed and sound.
   census::PeerStatus describe(const std::vector<BundleStatus>& bundles, const bundle::StandingHeads& standing);
@@ -32,11 +35,14 @@ class Holdings {
     census::Obstacle outcome = census::Obstacle::none;
   };
 
+  [[nodiscard]] bool was_ignored(const std::string& name, const bundle::StandingHeads& standing) const;
+
   bool has_hook_;
   std::vector<std::string> dropped_;  // as in Config
   std::set<std::string> leftovers_;
   std::map<std::string, Hook> hooks_;
-  std::map<std::string, records::Publication> publications_;
+  std::multimap<std::string, records::Publication> publications_;
+  records::Revivals revivals_;
   std::vector<census::ListedHead> heads_;  // as they were last given, to tell when the list is out of date
   census::SharedList list_;
   std::shared_ptr<std::multimap<std::string, Bytes>> signed_heads_;

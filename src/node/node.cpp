@@ -236,7 +236,7 @@ class Node::Parts final : trust::Inside, membership::Surroundings, Swarm::Surrou
     std::vector<BundleStatus> all = progress_.statuses(now);
     for (BundleStatus& bundle : all) {
       if (bundle.counts() || !bundle.head.is_trusted())
-        bundle.obstacle = holdings_.obstacle(bundle.head, bundle.latest());
+        bundle.obstacle = holdings_.obstacle(bundle.head, swarm_.catalogue().standing());
       if (bundle.phase == Phase::no_peers && membership_.awaits_turn()) bundle.phase = Phase::waiting;
     }
     return all;
@@ -280,6 +280,7 @@ class Node::Parts final : trust::Inside, membership::Surroundings, Swarm::Surrou
       if (!swarm_.catalogue().passed().empty()) census_.status_changed();
     }
     membership_.set_news_end(news_.end());
+    if (holdings_.settle_revivals(swarm_.catalogue().standing(), relay_.repeats())) census_.status_changed();
     relay_.erase_stale();
     const bool has_repeat = relay_.take_news();
     const census::Touch& touch = census_.touch();
@@ -381,6 +382,7 @@ void Node::add_repeat(const bundle::Repeat& repeat) { parts_->relay_.add(repeat)
 
 void Node::set_publications(const records::PublicationRecords& records) {
   parts_->holdings_.set_publications(records.own);
+  parts_->holdings_.add_revivals(records.revivals);
   for (const bundle::Repeat& repeat : records.heard) add_repeat(repeat);
   for (const records::Publication& own : records.own) {
     if (const auto repeat = own.repeat()) add_repeat(*repeat);
@@ -414,6 +416,7 @@ Time Node::poll(Time now) {
   if (parts.parting_) return parts.poll_parting(now);
   if (timers.repeat(Timer::standing, now, kReviewEvery)) parts.review(now);
   parts.swarm_.poll(now);
+  parts.holdings_.add_revivals(parts.swarm_.take_revivals());
   parts.membership_.set_link_rate(parts.swarm_.fetcher().downlink().link_rate().proven());
   parts.membership_.set_on_cast(parts.swarm_.casts().fills_channel(now), parts.swarm_.casts().awaits_key(now));
   parts.membership_.set_supply(now, parts.swarm_.fetcher().upstream().supplied, parts.swarm_.site().is_short(now));
@@ -448,6 +451,8 @@ NodeStatus Node::status(Time now) const {
   const catalogue::Catalogue& catalogue = swarm.catalogue();
   const fetch::Downlink& downlink = swarm.fetcher().downlink();
   const link::Counters& counters = parts_->endpoint_.counters();
+  std::vector<bundle::SignedHead> passed;
+  std::ranges::transform(catalogue.passed(), std::back_inserter(passed), [](const auto& it) { return it.second; });
   return {.id = parts_->endpoint_.id(),
           .bundles = parts_->bundles(now),
           .neighbours = static_cast<std::uint32_t>(parts_->membership_.contacts()),
@@ -468,6 +473,8 @@ NodeStatus Node::status(Time now) const {
           .paused = swarm.paused(),
           .repeats = parts_->relay_.repeats().of(""),
           .passes_heads = !catalogue.passed().empty(),
+          .passed = std::move(passed),
+          .revivals = parts_->holdings_.revivals(),
           .unmatched = catalogue.choice().unmatched(catalogue.standing().names()),
           .trust = parts_->gate_.records(),
           .standing = parts_->gate_.standing(),

@@ -143,9 +143,7 @@ std::vector<bundle::SignedHead> Lineage::standing_beside(const bundle::Head& nex
   return heads;
 }
 
-const bundle::SignedHead* Lineage::general() const {
-  return standing().empty() || !standing().back()->audience.empty() ? nullptr : &standing().back();
-}
+const bundle::SignedHead* Lineage::general() const { return standing_.for_all(request_.name); }
 
 const records::VersionStatus* Lineage::record() const {
   return recorded_ && recorded_->newest.head.id() == newest_->id() && recorded_->newest.head->number == highest_

@@ -2,6 +2,7 @@
 
 #include "publish/patching.hpp"
 #include "records/paths.hpp"
+#include "records/publications.hpp"
 #include "records/snapshot.hpp"
 
 namespace kestrel::publish {
@@ -31,7 +32,14 @@ Result<Published> promote(disk::FileSystem& disk, const PublishRequest& request)
   }
   if (trial->withdrawn) return failure(Error::Kind::bad_input, "{} has been withdrawn: publish it again", request.name);
   if (trial->audience.empty()) {
-    KESTREL_TRY(lineage.reaffirm());
+    const auto last = records::read_publication(disk, request.state, request.name);
+    if (last && last->publisher == request.fleet() && last->ignored_for(trial)) {
+      return failure(Error::Kind::bad_input,
+                     "{}, and has another {} v{} for all. To send your files, publish them again", last->complaint(),
+                     request.name, trial->number);
+    }
+    // Another machine's version may have undone something, and this command names no files to vouch for.
+    if (last && last->id == trial.id()) KESTREL_TRY(lineage.reaffirm());
     return Published{.head = *trial, .signed_head = trial, .unchanged = true};
   }
   const records::VersionStatus* record = lineage.record();

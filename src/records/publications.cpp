@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "bundle/audience.hpp"
 #include "disk/files.hpp"
 #include "records/paths.hpp"
 #include "records/versions.hpp"
@@ -10,12 +11,15 @@ namespace kestrel::records {
 namespace {
 
 constexpr std::string_view kFirstLine = "kestrel publication 2\n", kFirstLineOfFormat1 = "kestrel publication 1\n";
-constexpr std::string_view kLastEnding = ".last";
+constexpr std::string_view kFirstLineOfTrial = "kestrel publication 3\n";
+constexpr std::string_view kRevivalsFile = "revivals", kFirstLineOfRevivals = "kestrel revivals 1\n";
+constexpr std::string_view kLastEnding = ".last", kPriorEnding = ".prior";
 constexpr std::string_view kNextEnding = ".next";          // in force once its version has a ledger
 constexpr std::string_view kReplacedEnding = ".replaced";  // counts only while it says the same as the record
+constexpr std::string_view kFollowedEnding = ".followed";  // likewise
 constexpr std::string_view kHeardEnding = ".heard", kFirstLineOfHeard = "kestrel repeats 1\n";
 constexpr std::string_view kEarlierEnding = ".earlier", kFirstLineOfEarlier = "kestrel earlier repeats 1\n";
-constexpr std::uint64_t kRecordBytesMax = 1024;
+constexpr std::uint64_t kRecordBytesMax = 1024, kRevivalsBytesMax = 1 << 20;
 
 std::string path_in(const std::string& state, const std::string& bundle, std::string_view ending) {
   return disk::join(publications_folder(state), bundle + std::string(ending));
@@ -27,7 +31,7 @@ Publication::Kind kind_of(const bundle::Head& head) {
 }
 
 Bytes encode(const Publication& publication) {
-  Bytes record = to_bytes(as_bytes(kFirstLine));
+  Bytes record = to_bytes(as_bytes(publication.audience.empty() ? kFirstLine : kFirstLineOfTrial));
   Writer out(record);
   out.raw(publication.publisher);
   out.sized(as_bytes(publication.bundle));
@@ -39,6 +43,7 @@ Bytes encode(const Publication& publication) {
   out.u8(static_cast<std::uint8_t>(publication.kind));
   for (const std::uint64_t field : {publication.series, publication.serial, publication.salt}) out.varint(field);
   out.u8(publication.signed_elsewhere ? 1 : 0);
+  if (!publication.audience.empty()) out.sized(bundle::encode_words(publication.audience));
   out.raw(crypto::sha256(record));
   return record;
 }
@@ -50,6 +55,36 @@ std::optional<Publication> read_file(disk::FileSystem& disk, const std::string& 
   if (!record && record.error().kind == Error::Kind::not_found) return std::nullopt;
   const auto publication = record ? Publication::parse(*record) : std::nullopt;
   return publication && publication->bundle == bundle ? publication : Publication{.bundle = bundle, .damaged = true};
+}
+
+std::vector<Publication> read_priors(disk::FileSystem& disk, const std::string& state, const std::string& bundle,
+                                     std::span<const disk::Entry> entries) {
+  std::vector<Publication> priors;
+  for (const auto& [name, kind] : entries) {
+    if (!name.ends_with(kPriorEnding) || !name.starts_with(bundle + paths::kLabelMark)) continue;
+    std::optional<Publication> prior = read_file(disk, state, bundle, name.substr(bundle.size()));
+    if (!prior) continue;
+    prior->prior_path = disk::join(publications_folder(state), name);
+    prior->followed = true;
+    priors.push_back(std::move(*prior));
+  }
+  return priors;
+}
+
+Status keep_last_unless_covered(disk::FileSystem& disk, const std::string& state, const Publication& next) {
+  const std::optional<Publication> last = read_publication(disk, state, next.bundle);
+  if (!last || last->damaged || last->replaced || bundle::includes(next.audience, last->audience)) return {};
+  const std::string ending =
+      fmt::format("{}{}{}", paths::kLabelMark, to_hex(ByteView(last->id).first(8)), kPriorEnding);
+  return disk::replace_file(disk, path_in(state, next.bundle, ending), encode(*last));
+}
+
+Status drop_covered_priors(disk::FileSystem& disk, const std::string& state, const Publication& last) {
+  const std::vector<disk::Entry> entries = KESTREL_TRY(disk.list(publications_folder(state)));
+  for (const Publication& prior : read_priors(disk, state, last.bundle, entries)) {
+    if (bundle::includes(last.audience, prior.audience)) KESTREL_TRY(disk::remove_tree(disk, prior.prior_path));
+  }
+  return {};
 }
 
 void mark_lost(disk::FileSystem& disk, const std::string& state, const std::optional<crypto::PublicKey>& publisher,
@@ -66,7 +101,10 @@ void mark_lost(disk::FileSystem& disk, const std::string& state, const std::opti
 }  // namespace
 
 Publication Publication::of(const crypto::PublicKey& publisher, const bundle::SignedHead& head) {
-  return {publisher, head->name, head->number, head->total_bytes, head.id(), head->root.hash, kind_of(*head)};
+  Publication publication{publisher, head->name,      head->number,  head->total_bytes,
+                          head.id(), head->root.hash, kind_of(*head)};
+  publication.audience = head->audience;
+  return publication;
 }
 
 std::optional<Publication> Publication::infer(const crypto::PublicKey& publisher, const VersionStatus& version) {
@@ -81,7 +119,8 @@ std::optional<Publication> Publication::infer(const crypto::PublicKey& publisher
 std::optional<Publication> Publication::parse(ByteView record) {
   Reader in(record);
   const std::string_view first_line = as_text(in.raw(kFirstLine.size()));
-  if (first_line != kFirstLine && first_line != kFirstLineOfFormat1) return std::nullopt;
+  if (first_line != kFirstLine && first_line != kFirstLineOfFormat1 && first_line != kFirstLineOfTrial)
+    return std::nullopt;
   Publication publication{.publisher = in.array<sizeof(crypto::PublicKey)>(),
                           .bundle = std::string(as_text(in.sized(bundle::kBundleNameBytesMax))),
                           .number = in.varint(),
@@ -90,10 +129,14 @@ std::optional<Publication> Publication::parse(ByteView record) {
                           .content_hash = in.array<sizeof(crypto::Hash)>(),
                           .repeated = in.varint(1) == 1};
   publication.signed_elsewhere = publication.repeated;  // format 1 does not say
-  if (first_line == kFirstLine) {
+  if (first_line != kFirstLineOfFormat1) {
     publication.kind = static_cast<Kind>(in.varint(static_cast<std::uint8_t>(Kind::withdrawal)));
     for (std::uint64_t* field : {&publication.series, &publication.serial, &publication.salt}) *field = in.varint();
     publication.signed_elsewhere = in.varint(1) == 1;
+    if (first_line == kFirstLineOfTrial) {
+      Reader words(in.sized(bundle::kAudienceBytesMax));
+      publication.audience = bundle::read_words(words);
+    }
     const crypto::Hash sum = crypto::sha256(record.first(record.size() - in.left()));
     if (in.array<sizeof sum>() != sum) return std::nullopt;
   }
@@ -112,10 +155,25 @@ bool Publication::is_replaced_by(const bundle::Head& head) const {
   return repeated ? own && head.ancestry.has(own->id()) : head.ancestry.has(id);
 }
 
+bool Publication::is_covered_by(const bundle::Head& head) const { return bundle::includes(head.audience, audience); }
+
 bool Publication::ignored_for(const bundle::SignedHead& newest) const {
   if (lost && newest->number < number) return true;
   const bool same = newest->root.hash == content_hash && (kind == Kind::unknown || kind == kind_of(*newest));
-  return damaged || (!inferred && newest->number >= number && !same && !replaced && !is_replaced_by(*newest));
+  const bool came_later = replaced || (followed && !is_covered_by(*newest)) || is_replaced_by(*newest);
+  return damaged || (!inferred && newest->number >= number && !same && !came_later);
+}
+
+const bundle::SignedHead* Publication::ignored_among(std::span<const bundle::SignedHead> standing) const {
+  for (const bundle::SignedHead& head : standing) {
+    if (ignored_for(head)) return &head;
+    if (head.id() == id || is_covered_by(*head)) break;
+  }
+  return nullptr;
+}
+
+std::string Publication::path(const std::string& state) const {
+  return prior_path.empty() ? publication_path(state, bundle) : prior_path;
 }
 
 std::optional<bundle::Repeat> Publication::joining(const bundle::SignedHead& newest) const {
@@ -145,6 +203,7 @@ std::string publication_path(const std::string& state, const std::string& bundle
 
 Status note_publication(disk::FileSystem& disk, const std::string& state, const Publication& publication) {
   return note_publication(disk, state, publication, [&]() -> Status {  // it may be the same record once more
+    KESTREL_TRY(disk::remove_tree(disk, path_in(state, publication.bundle, kFollowedEnding)));
     return disk::remove_tree(disk, path_in(state, publication.bundle, kReplacedEnding));
   });
 }
@@ -153,6 +212,7 @@ Status note_publication(disk::FileSystem& disk, const std::string& state, const 
                         const std::function<Status()>& record_version) {
   KESTREL_TRY(
       disk::make_private_folder(disk, publications_folder(state)));  // its files' names are those of the bundles
+  KESTREL_TRY(keep_last_unless_covered(disk, state, publication));
   const std::string next = path_in(state, publication.bundle, kNextEnding);
   KESTREL_TRY(disk::replace_file(disk, next, encode(publication)));  // first, since a peer looks once it sees the head
   if (Status recorded = record_version(); !recorded) {
@@ -160,6 +220,7 @@ Status note_publication(disk::FileSystem& disk, const std::string& state, const 
     return recorded;
   }
   KESTREL_TRY(disk.rename(next, publication_path(state, publication.bundle)));
+  KESTREL_TRY(drop_covered_priors(disk, state, publication));
   return disk.sync_folder(publications_folder(state));
 }
 
@@ -217,7 +278,34 @@ std::vector<bundle::Ancestry::Mark> read_earlier_repeats(disk::FileSystem& disk,
 }
 
 Status note_replaced(disk::FileSystem& disk, const std::string& state, const Publication& publication) {
+  if (!publication.prior_path.empty()) return disk::remove_tree(disk, publication.prior_path);
   return disk::replace_file(disk, path_in(state, publication.bundle, kReplacedEnding), encode(publication));
+}
+
+Status note_followed(disk::FileSystem& disk, const std::string& state, const Publication& publication) {
+  return disk::replace_file(disk, path_in(state, publication.bundle, kFollowedEnding), encode(publication));
+}
+
+Revivals read_revivals(disk::FileSystem& disk, const std::string& state) {
+  const Bytes record = disk::read_file(disk, path_in(state, "", kRevivalsFile), kRevivalsBytesMax).value_or(Bytes{});
+  Reader in(record);
+  Revivals revivals;
+  if (as_text(in.raw(kFirstLineOfRevivals.size())) != kFirstLineOfRevivals) return revivals;
+  while (in.left() > 0) {
+    const std::string name(as_text(in.sized(bundle::kBundleNameBytesMax)));
+    revivals[name] = in.array<sizeof(bundle::VersionId)>();
+  }
+  return revivals;
+}
+
+Status save_revivals(disk::FileSystem& disk, const std::string& state, const Revivals& revivals) {
+  Bytes record = to_bytes(as_bytes(kFirstLineOfRevivals));
+  for (const auto& [name, id] : revivals) {
+    Writer(record).sized(as_bytes(name));
+    Writer(record).raw(id);
+  }
+  KESTREL_TRY(disk::make_private_folder(disk, publications_folder(state)));
+  return disk::replace_file(disk, path_in(state, "", kRevivalsFile), record);
 }
 
 std::optional<Publication> read_publication(disk::FileSystem& disk, const std::string& state,
@@ -227,7 +315,9 @@ std::optional<Publication> read_publication(disk::FileSystem& disk, const std::s
     publication = read_file(disk, state, bundle, kLastEnding);
   }
   if (!publication || publication->damaged) return publication;
+  const bool followed = read_file(disk, state, bundle, kFollowedEnding) == publication;
   publication->replaced = read_file(disk, state, bundle, kReplacedEnding) == publication;
+  publication->followed = followed;
   return publication;
 }
 
@@ -239,17 +329,26 @@ std::vector<Publication> read_publications(disk::FileSystem& disk, const std::st
     const Versions versions = read_versions(disk, state, publisher, IfDenied::leave_out).value_or(Versions{});
     for (const Ledger& ledger : versions.ledgers) names.insert(ledger.head->name);
   }
+  std::vector<disk::Entry> priors;
   for (const disk::Entry& entry : entries.value_or(std::vector<disk::Entry>{})) {
+    if (entry.name.ends_with(kPriorEnding))
+      names.insert(priors.emplace_back(entry).name.substr(0, entry.name.find(paths::kLabelMark)));
     for (const std::string_view ending : {kLastEnding, kNextEnding}) {
       if (entry.name.ends_with(ending)) names.insert(entry.name.substr(0, entry.name.size() - ending.size()));
     }
   }
   std::vector<Publication> publications;
   for (const std::string& name : names) {
-    auto publication = bundle::check_bundle_name(name) ? read_publication(disk, state, name) : std::nullopt;
-    if (!publication || (!publication->damaged && publisher && publication->publisher != *publisher)) continue;
-    publications.push_back(std::move(*publication));
+    if (!bundle::check_bundle_name(name)) continue;
+    const std::optional<Publication> last = read_publication(disk, state, name);
+    // A command that was cut short may have left one that the last covers.
+    std::ranges::copy_if(
+        read_priors(disk, state, name, priors), std::back_inserter(publications),
+        [&](const Publication& it) { return !last || !bundle::includes(last->audience, it.audience); });
+    if (last) publications.push_back(*last);
   }
+  std::erase_if(publications,
+                [&](const Publication& it) { return !it.damaged && publisher && it.publisher != *publisher; });
   mark_lost(disk, state, publisher, publications);
   return publications;
 }

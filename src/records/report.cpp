@@ -106,11 +106,9 @@ void follow_choice(Versions& versions, const Passed& passed, const bundle::Choic
   }
 }
 
-void apply_choice(Report& report, const Passed& passed, const bundle::Choice& choice) {
+void apply_choice(Report& report, const bundle::Choice& choice) {
   report.is_relay = choice.is_relay();
-  bundle::StandingHeads standing;
-  for (const bundle::SignedHead& head : passed.heads) standing.add(head);
-  for (const BundleStatus& bundle : report.bundles) standing.add(bundle.newest.head);
+  const bundle::StandingHeads& standing = report.standing;
   std::set<std::string> names = standing.names();
   for (const DamagedRecord& record : report.damaged) names.insert(record.name);
   report.unmatched = choice.unmatched(names);
@@ -158,7 +156,10 @@ Result<Report> read_report(disk::FileSystem& disk, const std::string& state,
   weigh_all(disk, state, versions.ledgers);
   follow_choice(versions, passed, choice);
 
-  Report report{group_by_name(std::move(versions.ledgers))};
+  Report report;
+  for (const bundle::SignedHead& head : passed.heads) report.standing.add(head);
+  for (const Ledger& ledger : versions.ledgers) report.standing.add(ledger.head);
+  report.bundles = group_by_name(std::move(versions.ledgers));
   const bool running = peer_is_running(disk, state);
   for (BundleStatus& bundle : report.bundles) {
     const auto settles = [&](const PeerWord& word) {  // a fault may be that the output folder hangs
@@ -179,7 +180,7 @@ Result<Report> read_report(disk::FileSystem& disk, const std::string& state,
   const auto older = std::ranges::unique(
       report.damaged, [](const auto& a, const auto& b) { return !a.name.empty() && a.name == b.name; });
   report.damaged.erase(older.begin(), older.end());
-  apply_choice(report, passed, choice);
+  apply_choice(report, choice);
   return report;
 }
 

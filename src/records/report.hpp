@@ -4,6 +4,7 @@
 // Unlike read_bundles it leaves out nothing that is known to be wrong, and a power cut takes back nothing that it says.
 #pragma once
 
+#include "bundle/audience.hpp"
 #include "records/ledger.hpp"
 #include "records/state_folder.hpp"
 
@@ -24,6 +25,7 @@ struct Report {
   std::vector<bundle::SignedHead> for_others;  // later than this machine's own version
   std::vector<std::string> unmatched;          // patterns of --only
   bool is_relay = false;
+  bundle::StandingHeads standing;
 };
 
 // What a running peer says from its memory of the newest version of one bundle.

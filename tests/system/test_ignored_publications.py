@@ -1,0 +1,90 @@
+"""No trial, pattern or repeated command hides that the fleet ignored a publication or a withdrawal."""
+
+import pytest
+from harness import wait_until
+from operating import event_of, publish, run_on
+from watching import own_cache  # noqa: F401
+
+
+def sign(machine, command, code=0):
+    return run_on(machine, command, "maps", "--key", machine.fleet.key, code=code)
+
+
+def obstacle(machine):
+    return " ".join(event.get("obstacle") or "" for event in machine.status())
+
+
+def verdict(asker, *options, code):
+    return event_of(asker, "fleet", "--peer", asker.address, "--live", "--expect", 2, *options, code=code)
+
+
+def expect_no_go(office, objector):
+    wait_until(lambda: "ignored" in obstacle(objector), "the objection")
+    assert "publication_ignored" in verdict(office, code=1)["reasons"]
+
+
+@pytest.fixture
+def apart(fleet):
+    """The office has v3 for all. The branch has had only v1, and is off."""
+    office, branch = fleet.machine("office"), fleet.machine("branch")
+    publish(office, 1)
+    branch.start(peers=[office.start()]).wait_for("complete")
+    branch.stop()
+    for seed in (2, 3):
+        publish(office, seed)
+    return office, branch
+
+
+def test_trials_after_a_publication_for_all_do_not_stand_in_for_it(apart):
+    office, branch = apart
+    fix = publish(branch, 12)
+    for seed in (13, 14):
+        publish(branch, seed, "--to", "branch")
+    branch.start(peers=[office]).wait_for_log("ignored v2")
+    expect_no_go(office, branch)
+    branch.publish(fix, "maps", "--allow-shrink")
+    verdict(office, "--wait", code=0)
+
+
+def test_nor_do_the_same_files_on_trial(apart):
+    office, branch = apart
+    publish(office, 12, "--to", "office")
+    publish(branch, 12)
+    branch.start(peers=[office]).wait_for_log("ignored v2")
+    expect_no_go(office, branch)
+
+
+def test_a_publisher_objects_though_it_leaves_that_bundle_out(apart):
+    office, branch = apart
+    publish(office, 1, name="orders")
+    publish(branch, 12)
+    branch.start("--only", "orders", peers=[office]).wait_for_log("ignored v2")
+    expect_no_go(office, branch)
+
+
+def test_promoting_again_does_not_accept_the_rival(apart):
+    office, branch = apart
+    publish(branch, 12, "--to", "branch")
+    sign(branch, "promote")
+    branch.start(peers=[office]).wait_for("complete", version=3)
+    assert "publish them again" in sign(branch, "promote", code=2).stderr
+    expect_no_go(office, branch)
+
+
+def test_a_laptop_objects_for_a_withdrawal_whose_signer_is_off(fleet):
+    office, branch, laptop = map(fleet.machine, ("office", "branch", "laptop"))
+    publish(office, 1)
+    laptop.start(peers=[office.start()]).wait_for("complete")
+    office.stop()
+    branch.start(peers=[laptop]).wait_for("complete")
+    sign(branch, "withdraw")
+    laptop.wait_for("withdrawn")
+    branch.stop()
+    revived = publish(office, 2)
+    office.start(peers=[laptop])
+    wait_until(lambda: "ignored" in obstacle(laptop), "the objection")
+    laptop.stop()
+    laptop.start(peers=[office]).wait_for("complete")
+    expect_no_go(office, laptop)
+    assert office.publish(revived)["unchanged"]
+    wait_until(lambda: not obstacle(laptop), "the end of the objection")
