@@ -14,8 +14,8 @@ constexpr std::string_view kAttemptsLine = "kestrel hook attempts 1\n";
 constexpr std::string_view kSuccessLine = "kestrel hook 2\n", kOldSuccessLine = "kestrel hook 1\n";
 constexpr std::uint64_t kRecordBytesMax = 256;
 
-Bytes success_record(const bundle::SignedHead& head) {
-  return to_bytes(as_bytes(fmt::format("{}{}\n", kSuccessLine, to_hex(head.id()))));
+Bytes success_record(const bundle::SignedHead& head, const std::string& home) {
+  return to_bytes(as_bytes(fmt::format("{}{}\n{}", kSuccessLine, to_hex(head.id()), home)));
 }
 
 }  // namespace
@@ -61,7 +61,15 @@ Bytes Records::read(const std::string& path) const {
 }
 
 bool Records::succeeded(const bundle::SignedHead& head) const {
-  return read(success_path(head->name)) == success_record(head);
+  const Bytes record = read(success_path(head->name)), in_any_home = success_record(head, "");
+  if (!as_text(record).starts_with(as_text(in_any_home))) return false;
+  const std::string home = record == in_any_home ? "" : home_of(head);
+  return home.empty() || record == success_record(head, home);
+}
+
+std::string Records::home_of(const bundle::SignedHead& head) const {
+  const auto ledger = records::read_ledger(disk_, state_, to_hex(head.id()));
+  return ledger ? ledger->home : "";
 }
 
 bool Records::owed(const bundle::SignedHead& head) const {
@@ -138,8 +146,8 @@ Status Records::save_attempts(const std::string& bundle, const Attempts& attempt
   return disk::replace_file(disk_, attempts_path(bundle), record);
 }
 
-Status Records::save_success(const bundle::SignedHead& head) {
-  KESTREL_TRY(disk::replace_file(disk_, success_path(head->name), success_record(head)));
+Status Records::save_success(const bundle::SignedHead& head, const std::string& home) {
+  KESTREL_TRY(disk::replace_file(disk_, success_path(head->name), success_record(head, home)));
   std::ignore = disk_.remove(attempts_path(head->name));  // it is not read while the other stands
   return {};
 }

@@ -34,11 +34,14 @@ class Records {
  public:
   Records(disk::FileSystem& disk, const std::string& state);
 
+  // In the home that the version has now. A repair gives it another, and leaves the one that the command saw damaged.
   [[nodiscard]] bool succeeded(const bundle::SignedHead& head) const;
   // Whether the peer has a command, or had one when it last ran, that has yet to succeed for this version.
   [[nodiscard]] bool owed(const bundle::SignedHead& head) const;
   // Whether the state folder knows this version to be withdrawn or untrusted.
   [[nodiscard]] bool is_barred(const bundle::SignedHead& head) const;
+  // The name of that version's home. Empty if it has none.
+  [[nodiscard]] std::string home_of(const bundle::SignedHead& head) const;
   // The last that was recorded for each bundle, by name.
   [[nodiscard]] std::map<std::string, Attempts> all_attempts() const;
   // None, if the record is missing, damaged or about another subject.
@@ -55,7 +58,7 @@ class Records {
   // These are durable.
   Status note_command();
   Status save_attempts(const std::string& bundle, const Attempts& attempts);
-  Status save_success(const bundle::SignedHead& head);
+  Status save_success(const bundle::SignedHead& head, const std::string& home);
 
  private:
   [[nodiscard]] std::string success_path(const std::string& bundle) const;

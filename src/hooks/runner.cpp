@@ -41,13 +41,20 @@ void Runner::on_complete(Time now, const node::CompleteEvent& event) {
     last->path = event.path;
     last->in_repair = false;
     if (last->flawed) last->due = now;
+    if (last->succeeded) take_up(now, *last);
     return;
   }
   std::erase(jobs_, last);
   if (event.head->withdrawn) return;
   Job& job =
       *jobs_.emplace_back(std::make_shared<Job>(Job{.head = event.head, .path = event.path, .marks = event.marks}));
-  if (records_.succeeded(job.head)) return report(job, Obstacle::none);
+  take_up(now, job);
+}
+
+void Runner::take_up(Time now, Job& job) {
+  const bool had_succeeded = std::exchange(job.succeeded, records_.succeeded(job.head));
+  if (job.succeeded) return report(job, Obstacle::none);
+  if (had_succeeded) report(job, Obstacle::hook_running);
   job.due = now;
 }
 
@@ -58,6 +65,7 @@ void Runner::on_status(const std::vector<node::BundleStatus>& bundles) {
       ports_.report(newest.head, Obstacle::none);
     if (!job) continue;
     job->in_repair = newest.head.id() == job->head.id() && newest.phase != node::Phase::complete;
+    job->disturbed |= job->in_repair;
     // The peer now tells of the flaw itself, and the command only waits for the repair.
     if (job->in_repair && job->flawed) report(*job, Obstacle::hook_running);
     if (!newest.head.is_trusted() || bundle::withdraws(newest.head, job->head)) std::erase(jobs_, job);
@@ -111,6 +119,7 @@ void Runner::begin_turn(Time now, const std::shared_ptr<Job>& job) {
   job->due = kNever;
   job->had_turn = true;
   job->flawed = false;
+  job->home = records_.home_of(head);
   // A bundle has one record, which an earlier version must not write from now on.
   successes_.remove_if([&](const Success& success) { return success.job->head->name == head->name; });
 
@@ -164,6 +173,7 @@ Status Runner::launch(Job& job, const std::string& tree) {
   const std::string boot = records_.boot_id();
   turn_.sync = ports_.watch_disks(tree, attempts.process != process_ && attempts.boot == boot);
   attempts.child = KESTREL_TRY(ports_.start(job.head, tree, attempts.count + 1));
+  job.disturbed = false;
   ++attempts.count;
   attempts.cut_short = true;
   attempts.process = process_;
@@ -183,9 +193,11 @@ void Runner::on_exit(Time now, int code) {
 
 void Runner::on_checked(Time now, const Status& unchanged) {
   Turn turn = end_turn();
-  if (!unchanged) {
+  if (!unchanged || turn.job->disturbed) {
     save_ending(*turn.job, false);
-    return fail(now, *turn.job, "its run does not count: " + unchanged.error().message);
+    return fail(
+        now, *turn.job,
+        "its run does not count: " + (unchanged ? "the copy was not whole all the while" : unchanged.error().message));
   }
   turn.sync->begin(turn.job->attempts.run_name());  // or a power cut could keep the record and lose the work
   successes_.push_back({std::move(turn), now, now});
@@ -212,10 +224,10 @@ bool Runner::settle(Time now, Success& success) {
     fail(now, job, "its run does not count: " + synced.error().message);
     return true;
   }
-  const Status saved = synced ? records_.save_success(job.head) : synced;
+  const Status saved = synced ? records_.save_success(job.head, job.home) : synced;
   if (saved) {
     ports_.announce(job.head, 0);
-    report(job, Obstacle::none);
+    take_up(now, job);
     return true;
   }
   success.synced = synced.has_value();

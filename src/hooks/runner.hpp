@@ -89,7 +89,10 @@ class Runner {
     bool had_turn = false;               // in this process
     bool flawed = false;                 // its last turn found the copy wrong, and ran nothing
     bool in_repair = false;              // the peer itself says that the copy is not whole
-    Time failed_at = kNever;             // first, in this process
+    bool disturbed = false;              // it has said so since the command began
+    bool succeeded = false;
+    std::string home;         // of the copy, at its last turn
+    Time failed_at = kNever;  // first, in this process
     Duration pause{};
     Attempts attempts;
   };
@@ -105,6 +108,7 @@ class Runner {
 
   Time await_strays(Time now);
   Time give_turns(Time now);
+  void take_up(Time now, Job& job);
   void begin_turn(Time now, const std::shared_ptr<Job>& job);
   [[nodiscard]] bool may_begin(const Job& job);
   Status launch(Job& job, const std::string& tree);

@@ -25,6 +25,12 @@ census::Holding holding_of(const census::ListedHead& head, const BundleStatus& s
 
 }  // namespace
 
+void Holdings::doubt_hook(const bundle::VersionId& version) {
+  std::erase_if(hooks_, [&](const auto& it) {
+    return it.second.version == version && it.second.outcome == census::Obstacle::none;
+  });
+}
+
 void Holdings::set_publications(const std::vector<records::Publication>& publications) {
   publications_.clear();
   for (const records::Publication& publication : publications) publications_.emplace(publication.bundle, publication);

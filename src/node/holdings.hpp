@@ -15,6 +15,8 @@ class Holdings {
       : has_hook_(has_hook), dropped_(std::move(dropped)) {}
 
   void set_hook(const bundle::SignedHead& head, census::Obstacle outcome) { hooks_[head->name] = {head.id(), outcome}; }
+  // Its copy is damaged, so a success counts again only once set_hook says so.
+  void doubt_hook(const bundle::VersionId& version);
   void set_leftovers(const std::string& name, bool any) {
     any ? void(leftovers_.insert(name)) : void(leftovers_.erase(name));
   }

@@ -403,6 +403,8 @@ void Node::notify(Time now, const store::Notice& notice) {
     for (const bundle::SignedHead& head : passed->heads) parts_->gate_.require(now, head->basis);
   }
   if (const auto* left = std::get_if<store::Leftovers>(&notice)) parts_->holdings_.set_leftovers(left->name, left->any);
+  if (const auto* lost = std::get_if<store::Lost>(&notice); lost != nullptr && lost->fetch)
+    parts_->holdings_.doubt_hook(lost->version);
   if (!parts_->swarm_.notify(now, notice) || !parts_->progress_.notify(now, notice)) return;
   parts_->census_.status_changed();
   parts_->timers_.set(Timer::standing, now);

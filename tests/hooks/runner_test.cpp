@@ -210,6 +210,16 @@ TEST_F(RunnerTest, ARunDoesNotCountIfItsFilesWereWrittenOrItsWorkWasLost) {
   EXPECT_THAT(machine.events, ElementsAre("maps 1: 0"));
 }
 
+TEST_F(RunnerTest, NorIfThePeerFoundTheCopyDamagedMeanwhile) {
+  complete(kMaps);
+  machine.run_for(500ms);
+  machine.runner->on_status({{.head = kMaps, .phase = node::Phase::checking}});
+  complete(kMaps);
+  machine.run_for(1h);
+  EXPECT_THAT(machine.runs, SizeIs(2));
+  EXPECT_THAT(machine.events, ElementsAre("maps 1: 0"));
+}
+
 TEST_F(RunnerTest, ARunThatCannotBeCountedDoesNotBeginAndASuccessThatCannotBeRecordedIsNotRepeated) {
   disk.options().write_failure = 1;
   complete(kMaps);
