@@ -163,6 +163,7 @@ class Run final : public Command, private host::Observer {
     daemon_.reset();  // last, since it keeps the state folder locked
     if (!screen_->drain_while_read([&] { return watch.signalled() ? kReaderHoldsStop : kReaderHoldsExit; })) {
       screen_->warn("standard output did not take all the events");
+      if (exit_when_complete_) return Exit::incomplete;
     }
     return !exit_when_complete_ || finish_.succeeded() ? Exit::done : Exit::incomplete;
   }
