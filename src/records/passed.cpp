@@ -53,7 +53,7 @@ Bytes Passed::encode() const {
 }
 
 Status Passed::save(disk::FileSystem& disk, const std::string& state) const {
-  if (only.empty() && heads.empty()) {
+  if (machine.empty() && only.empty() && heads.empty()) {
     KESTREL_TRY(disk::remove_tree(disk, path_in(state)));
     return disk.sync_folder(state);
   }

@@ -1,5 +1,4 @@
-// What the peer was last told to install, and the heads that it only passes on. A machine that installs every version
-// has no such record. See docs/formats/state.md.
+// What the peer was last told to install, and the heads that it only passes on. See docs/formats/state.md.
 #pragma once
 
 #include "bundle/audience.hpp"

@@ -143,6 +143,12 @@ Result<records::VersionStatus> choose_version(disk::FileSystem& disk, const std:
                  newest.head->name);
 }
 
+// An export that was there already may tell of a revocation that this machine has not heard of.
+FleetKeys with_records_of(const Label& label, FleetKeys fleet) {
+  if (label.trust) fleet.trust = label.trust;
+  return fleet;
+}
+
 // All but the label.
 Result<std::unique_ptr<Berth>> write_parcel(disk::FileSystem& disk, const ExportRequest& request,
                                             const records::VersionStatus& version, const bundle::Index& index,
@@ -193,7 +199,7 @@ Result<std::unique_ptr<Berth>> write_version(disk::FileSystem& disk, const Expor
   if (!earlier || !read_back(request, *earlier)) return whole;
   const std::string& folder = earlier->folder();  // a machine may have been admitted since
   const Label label = KESTREL_TRY(read_label(disk, folder, request.fleet));
-  KESTREL_TRY(write_label(disk, request.fleet, folder, label));
+  KESTREL_TRY(write_label(disk, with_records_of(label, request.fleet), folder, label));
   return write_parcel(disk, request, version, index,
                       Start{earlier->head()->number, earlier->head().id(), KESTREL_TRY(earlier->read_index())});
 }
@@ -218,15 +224,23 @@ Result<std::unique_ptr<Berth>> write_newest(disk::FileSystem& disk, const Export
 
 // While the newest version is for a few machines, the others need these.
 std::vector<records::VersionStatus> find_others_standing(disk::FileSystem& disk, const ExportRequest& request,
-                                                         const bundle::SignedHead& newest) {
-  if (newest->audience.empty()) return {};
+                                                         const records::VersionStatus& newest,
+                                                         const bundle::StandingHeads& standing, Outcome& outcome) {
   std::vector<records::VersionStatus> others;
-  const bundle::StandingHeads standing = records::read_standing_heads(disk, request.state, request.fleet.publisher);
-  for (const bundle::SignedHead& head : standing.of(newest->name)) {
+  for (const bundle::SignedHead& head : standing.of(newest.head->name)) {
+    if (!newest.head.supersedes(head)) continue;
     const auto ledger = records::read_ledger(disk, request.state, to_hex(head.id()));
-    if (!newest.supersedes(head) || !ledger || !ledger->was_published_here()) continue;
-    std::string& path = others.emplace_back(*ledger).path;
-    if (!ledger->origin.empty()) path = ledger->origin;
+    if (head->withdrawn) {
+      others.push_back({head});
+    } else if (ledger && ledger->whole() && (ledger->was_published_here() || newest.was_published_here())) {
+      others.emplace_back(*ledger).path = ledger->origin.empty() ? ledger->top() : ledger->origin;
+    } else if (newest.was_published_here() && head->audience.empty()) {
+      outcome.failed.push_back(
+          {Error::Kind::not_found,
+           fmt::format(
+               "{} v{} is for all machines outside the trial, but is not complete on this one, so it is not exported",
+               head->name, head->number)});
+    }
   }
   return others;
 }
@@ -235,7 +249,7 @@ std::vector<records::VersionStatus> find_others_standing(disk::FileSystem& disk,
 Status read_back_and_label(disk::FileSystem& disk, const ExportRequest& request, const Berth& berth) {
   Parcel parcel(disk, berth.folder(), berth.label(), Parcel::Reading::from_medium);
   KESTREL_TRY(read_back(request, parcel));
-  return write_label(disk, request.fleet, berth.folder(), berth.label());
+  return write_label(disk, with_records_of(berth.label(), request.fleet), berth.folder(), berth.label());
 }
 
 // Removing or writing over a file erases nothing on flash, so no change that export could make would help.
@@ -275,9 +289,17 @@ Result<Outcome> export_bundles(disk::FileSystem& disk, const ExportRequest& requ
   }
   std::vector<std::unique_ptr<Berth>> all;
   for (records::BundleStatus status : report.bundles) {
-    for (const records::VersionStatus& version : find_others_standing(disk, request, status.newest.head)) {
+    for (const records::VersionStatus& version :
+         find_others_standing(disk, request, status.newest, report.standing, outcome)) {
       auto written = write_version(disk, request, version);
       written ? all.push_back(std::move(*written)) : outcome.failed.push_back(written.error());
+    }
+    if (const bundle::SignedHead& own = status.newest.head; own.is_trusted() && !report.standing.contains(own)) {
+      outcome.failed.push_back(
+          {Error::Kind::not_found,
+           fmt::format("{} v{} is not exported, since a later version for other machines replaces it", own->name,
+                       own->number)});
+      continue;
     }
     auto written = write_newest(disk, request, status);
     if (!written) {

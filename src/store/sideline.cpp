@@ -23,7 +23,7 @@ Sideline::Sideline(disk::FileSystem& disk, const Config& config, const crypto::P
       choice_(config.machine, id, config.only),
       record_(config.only_name.empty() ? records::Passed::read(disk, config.state, config.publisher)
                                        : records::Passed{}),
-      unsaved_(record_.only != config.only || (!record_.machine.empty() && record_.machine != config.machine)) {
+      unsaved_(record_.only != config.only || (config.only_name.empty() && record_.machine != config.machine)) {
   record_.machine = config.machine;
   record_.only = config.only;
   save();

@@ -51,7 +51,23 @@ def test_the_publisher_of_a_trial_serves_the_rest_a_version_that_it_had_only_fet
         publish(branch, number, "--to", "canary")
         branch.wait_for("complete", version=number)
     new.start(peers=[branch]).wait_for("complete")
-    assert snapshot(new.out / "maps") == snapshot(first)
+    far = fleet.machine("far")
+    run_on(branch, "export", tmp_path / "stick")
+    run_on(far, "import", tmp_path / "stick", "--out", far.out)
+    assert snapshot(new.out / "maps") == snapshot(far.out / "maps") == snapshot(first)
+
+
+def test_a_stick_with_a_trial_carries_the_withdrawal_for_the_rest(fleet, tmp_path):
+    office, canary, far = map(fleet.machine, ("office", "canary", "far"))
+    publish(office, 1)
+    run_on(office, "export", tmp_path / "stick")
+    run_on(far, "import", tmp_path / "stick", "--out", far.out)
+    sign(office, "withdraw")
+    publish(office, 3, "--to", "canary")
+    assert canary.start("--exit-when-complete", peers=[office.start()]).wait_for_exit() == 0
+    run_on(canary, "export", tmp_path / "stick")
+    run_on(far, "import", tmp_path / "stick", "--out", far.out)
+    assert not (far.out / "maps").exists()
 
 
 def test_a_publisher_that_leaves_its_bundle_out_offers_no_outdated_or_withdrawn_version(fleet, tmp_path):
@@ -113,3 +129,13 @@ def test_import_passes_over_an_outdated_export_that_a_new_machine_cannot_open(fl
     new = enrol(fleet, "new", office.fleet.file)
     run_on(new, "import", tmp_path / "stick", "--out", new.out)
     assert snapshot(new.out / "maps") == snapshot(newest)
+
+
+def test_import_goes_by_the_name_of_a_peer_that_has_heard_of_no_trial(fleet, tmp_path):
+    office, laptop = fleet.machine("office"), fleet.machine("canary")
+    laptop.start().stop()
+    publish(office, 1)
+    trial = publish(office, 2, "--to", "canary")
+    run_on(office, "export", tmp_path / "stick")
+    run_on(laptop, "import", tmp_path / "stick", "--out", laptop.out)
+    assert snapshot(laptop.out / "maps") == snapshot(trial)
