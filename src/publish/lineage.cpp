@@ -77,6 +77,10 @@ bundle::Ancestry Lineage::next_ancestry() const {
       passed.push_back(own);
     }
   }
+  // A trial that was signed apart knows nothing of the version for the rest, but this one does.
+  for (const bundle::SignedHead& other : standing().subspan(1)) {
+    if (!(*newest_)->ancestry.has(other.id())) repeats.push_back(mark_of(other.id()));
+  }
   return (*newest_)->ancestry.after(newest_->id(), repeats, passed);
 }
 
