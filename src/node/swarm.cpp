@@ -313,7 +313,7 @@ bool Swarm::set_records(Time now, trust::SharedRecords records, trust::Standing 
 
 void Swarm::tell_store_of_trust() {
   const trust::SharedRecords& records = catalogue_.records();
-  if (told_store_ != records && !records->retired().empty()) submit(store::Trust{told_store_ = records});
+  if (told_store_ != records && !records->bytes().empty()) submit(store::Trust{told_store_ = records});
 }
 
 void Swarm::open_version(Time now, const store::Opened& opened) {

@@ -83,8 +83,7 @@ void BundleJobs::submit(Request request) {
 }
 
 void BundleJobs::notify(Notice notice) {
-  if (const auto* opened = std::get_if<Opened>(&notice); opened != nullptr && opened->head->patch)
-    on_patch_(opened->head.id(), *this);
+  if (const auto* opened = std::get_if<Opened>(&notice); opened != nullptr) on_patch_(opened->head.id(), *this);
   patches_.observe(notice);
   outputs_.notify(std::move(notice));
 }

@@ -35,7 +35,7 @@ struct Pass {
   std::string name;
   std::vector<bundle::SignedHead> heads;
 };
-// A key has been replaced, so weigh every head by these records. Until then the store goes by those on its disk.
+// Weigh every head by these records. Until then the store goes by those on its disk.
 struct Trust {
   trust::SharedRecords records;
 };

@@ -183,6 +183,7 @@ class Store::Parts {
   }
 
   void add(Ledger ledger) {
+    if (bundle_of(ledger.head.id()) != nullptr) return;  // its bundle has found it first
     const std::string& origin = ledger.place == Place::published ? ledger.path : ledger.origin;
     has_published_ |= !origin.empty();
     // Files that were moved out of the way of their own copy are not there any more.
@@ -203,10 +204,10 @@ class Store::Parts {
   // From now on, requests about this version go to its bundle.
   BundleJobs& route(const bundle::SignedHead& head) {
     known_.insert(to_hex(head.id()));
-    BundleJobs& bundle =
-        bundles_
-            .try_emplace(head->name, head->name, shared_, lanes_, outputs_, std::bind_front(&Parts::add_route, this))
-            .first->second;
+    const auto [entry, is_new] = bundles_.try_emplace(head->name, head->name, shared_, lanes_, outputs_,
+                                                      std::bind_front(&Parts::add_route, this));
+    BundleJobs& bundle = entry->second;
+    if (is_new) bundle.submit(Trust{trust_});
     add_route(head.id(), bundle);
     return bundle;
   }

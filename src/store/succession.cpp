@@ -4,6 +4,7 @@
 #include "bundle/target.hpp"
 #include "records/packet_log.hpp"
 #include "records/paths.hpp"
+#include "store/shown_head.hpp"
 
 namespace kestrel::store {
 namespace {
@@ -61,7 +62,24 @@ void Succession::learn(const bundle::SignedHead& head) {
                                               Ledger::empty(context_.config.publisher, head)));
 }
 
-void Succession::weigh_again(const trust::Records& trust) {
+// Whoever can write the output folder could sign a head with a key of their own, so one of an unknown key must wait.
+void Succession::learn_shown_head() {
+  const bundle::SignedHead& target = keeper_.ledger()->head;
+  const std::optional<bundle::SignedHead> head = read_shown_head(context_, target);
+  if (!head || head->validity(*trust_) != trust::Validity::valid || is_whole(head->id())) return;
+  shown_ = head;
+  if (!head->supersedes(target)) return;
+  context_.outputs.notify(
+      Remark{fmt::format("the output folder has version {} of {}, so version {} does not take its place",
+                         (*head)->number, target->name, target->number)});
+  learn(*head);
+  choose([&](const Ledger& ledger) { return ledger.head.id() == head->id(); });
+}
+
+void Succession::weigh_again() {
+  const trust::Records& trust = *trust_;
+  has_read_out_ = false;
+  if (shown_) shown_->weigh(trust);
   bool changed = keeper_.ledger() != nullptr && in_keeping_->edit().weigh(trust);
   std::vector<std::unique_ptr<SavedVersion>> others;
   for (const VersionId& id : history_.ids()) changed |= others.emplace_back(history_.take(id))->edit().weigh(trust);
@@ -72,6 +90,13 @@ void Succession::weigh_again(const trust::Records& trust) {
 void Succession::choose(const Test& obtainable, const std::optional<VersionId>& mending) {
   std::vector<bundle::Candidate> candidates;
   for (const Ledger* ledger : ledgers()) {
+    // One that has been installed may have lost its files or its record since.
+    const bool is_here = ledger->in_out() && ledger->path == paths::installed(context_.config.out, ledger->head);
+    const auto came_after = [&](const Ledger* other) {
+      const bool is_behind_out = shown_ && shown_->supersedes(ledger->head);
+      return other->head.supersedes(ledger->head) && (is_behind_out || (other->proven_ns != 0 && !is_here));
+    };
+    if (std::ranges::any_of(ledgers(), came_after)) continue;
     const bool to_mend = mending == ledger->head.id() && ledger->in_out();
     candidates.push_back({&ledger->head, ledger->whole() && !to_mend, obtainable(*ledger), ledger == keeper_.ledger()});
   }
@@ -159,7 +184,8 @@ bool Succession::handle(const Request& request) {
     learn(remember->head);
     choose([&](const Ledger& ledger) { return &ledger == target; }, mended_);
   } else if (const auto* trust = std::get_if<Trust>(&request)) {
-    weigh_again(*trust->records);
+    trust_ = trust->records;
+    weigh_again();
   } else if (const auto* serve = std::get_if<ServeFrom>(&request)) {
     serve_from(*serve);
   } else if (const auto* pin = std::get_if<Pin>(&request)) {
@@ -270,6 +296,8 @@ Time Succession::watch_installed(Time now) {
 
 Time Succession::step(Time now) {
   if (keeper_.ledger() == nullptr) return kNever;
+  if (keeper_.ready() && trust_ && !keeper_.ledger()->served_in_place() && !std::exchange(has_read_out_, true))
+    learn_shown_head();
   // The target's first pages are asked for before these syncs.
   if (keeper_.ready() && now >= record_at_) record_at_ = record_others() ? kNever : now + kRecordAgainAfter;
   if (record_at_ != kLongAgo) lend_others();
@@ -278,6 +306,7 @@ Time Succession::step(Time now) {
   const std::size_t versions = history_.versions().size();
   Time next = std::min({keeper_.step(now), lender_.step(now, *keeper_.ledger()), record_at_});
   if (keeper_.is_refused()) resumed_room_.release();
+  if (keeper_.completed() && !was_completed) note_shown_head(context_, *keeper_.ledger());
   // An update that is served in place after all does not renew its reservation.
   if (paused_ && is_target(*paused_) && keeper_.ledger()->served_in_place()) paused_room_.reset();
   if (keeper_.ledger()->whole() != was_whole && versions > 0) next = record_at_ = now;

@@ -41,7 +41,8 @@ class Succession {
   using Test = std::function<bool(const Ledger&)>;
 
   void learn(const bundle::SignedHead& head);
-  void weigh_again(const trust::Records& trust);
+  void weigh_again();
+  void learn_shown_head();
   void tell_if_overtaken(const bundle::SignedHead& published) const;
   void serve_from(const ServeFrom& request);
   [[nodiscard]] std::vector<const Ledger*> ledgers() const;
@@ -63,6 +64,9 @@ class Succession {
   Keeper keeper_;
   SavedVersion* in_keeping_ = nullptr;  // the keeper's
   Lender lender_;
+  trust::SharedRecords trust_;
+  std::optional<bundle::SignedHead> shown_;  // one that OUT/NAME leads to, though no ledger says so
+  bool has_read_out_ = false;
   std::optional<VersionId> mended_;  // the target, if it was installed already when it was chosen
   std::optional<VersionId> paused_;  // the update that has made way for it, until another version is the target
   std::optional<Room::Reservation> paused_room_;

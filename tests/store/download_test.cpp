@@ -323,7 +323,8 @@ TEST_F(Downloads, AVersionThatIsStillToBePrunedMakesRoomForTheNext) {
   const Release third = Release::make({{"", noise(300'000, 3)}}, 3);
   peer.disk.options().capacity_bytes += 200'000 - must(peer.disk.outside().free_bytes("/"));
   install(third);
-  EXPECT_THAT(peer.disk.files("/out"), ElementsAre("/out/.kestrel/lock", top_of(peer.disk, "/out/maps")));
+  EXPECT_THAT(peer.disk.files("/out"),
+              ElementsAre(testing::EndsWith(".head"), "/out/.kestrel/lock", top_of(peer.disk, "/out/maps")));
 }
 
 TEST_F(Downloads, WhatAUserAddedOrChangedStaysWhereItIsAndIsNamed) {

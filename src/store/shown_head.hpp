@@ -1,0 +1,14 @@
+// The output folder keeps the signed head of the version that OUT/NAME leads to. So a peer whose state folder is lost
+// or restored still knows that version, and does not put an earlier one in its place.
+#pragma once
+
+#include "store/shared/context.hpp"
+
+namespace kestrel::store {
+
+// Does what the disk allows.
+void note_shown_head(const Context& context, const Ledger& installed);
+// Of the bundle that `any` belongs to. Nothing if it is not on record, or is another fleet's. It has yet to be weighed.
+std::optional<bundle::SignedHead> read_shown_head(const Context& context, const bundle::SignedHead& any);
+
+}  // namespace kestrel::store

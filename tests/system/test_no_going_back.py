@@ -1,0 +1,33 @@
+"""A laptop keeps to the version that it had installed, though it loses that one's record or files."""
+
+import shutil
+
+from harness import snapshot, wait_until
+from operating import publish, versions_on
+
+
+def test_a_laptop_that_lost_its_state_folder_learns_its_version_from_the_output_folder(fleet):
+    office, stale, laptop = map(fleet.machine, ("office", "stale", "laptop"))
+    publish(office, 1)
+    stale.start(peers=[office.start()]).wait_for("complete")
+    stale.stop()
+    second = publish(office, 2)
+    assert laptop.start("--exit-when-complete", peers=[office]).wait_for_exit() == 0
+    office.stop()
+    shutil.rmtree(laptop.state)
+    laptop.start(peers=[stale.start()])
+    wait_until(lambda: versions_on(laptop) == {"maps": 2} or laptop.events("complete"))
+    assert snapshot(laptop.out / "maps") == snapshot(second)
+    office.start(peers=[laptop])
+    assert laptop.wait_for("complete")["version"] == 2
+
+
+def test_but_not_the_version_of_another_fleet(fleet, make_fleet):
+    office, laptop, other = fleet.machine("office"), fleet.machine("laptop"), make_fleet().machine("office")
+    publish(office, 1, "--number", 5)
+    assert laptop.start("--exit-when-complete", peers=[office.start()]).wait_for_exit() == 0
+    shutil.rmtree(laptop.state)
+    theirs = publish(other, 2)
+    laptop.fleet = other.fleet
+    laptop.start(peers=[other.start()]).wait_for("complete")
+    assert snapshot(laptop.out / "maps") == snapshot(theirs)
