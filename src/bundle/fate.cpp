@@ -4,7 +4,14 @@
 
 namespace kestrel::bundle {
 
+bool Outlook::is_in_doubt(const SignedHead& head) const {
+  return (held == nullptr || held->id() != head.id()) && std::ranges::any_of(known, [&](const SignedHead& it) {
+           return it->name == head->name && may_withdraw(it, head);
+         });
+}
+
 bool Outlook::takes(const SignedHead& head) const {
+  if (is_in_doubt(head)) return false;
   if (choice.takes(head)) return true;
   if (held == nullptr || !choice.asks_for(head->name)) return false;
   const auto is_same_for_all = [&](const SignedHead& it) {
@@ -24,7 +31,7 @@ const SignedHead* Outlook::successor_of(const SignedHead& head) const {
 }
 
 Fate Outlook::fate_of(const SignedHead& head) const {
-  if (!head.is_trusted()) return Fate::untrusted;
+  if (!head.is_trusted() || is_in_doubt(head)) return Fate::untrusted;
   if (std::ranges::any_of(known, [&](const SignedHead& it) { return it->name == head->name && withdraws(it, head); }))
     return Fate::withdrawn;
   if (!choice.asks_for(head->name)) return Fate::left_out;

@@ -7,7 +7,7 @@ namespace kestrel::bundle {
 
 // The first of these that applies.
 enum class Fate : std::uint8_t {
-  untrusted,
+  untrusted,   // or in doubt
   withdrawn,   // by any known head, even one that the machine does not take
   left_out,    // by --only
   for_others,  // by --to
@@ -21,6 +21,8 @@ struct Outlook {
   const Choice& choice;
   const SignedHead* held = nullptr;  // the newest version that it has installed or published, of the name in question
 
+  // See may_withdraw.
+  [[nodiscard]] bool is_in_doubt(const SignedHead& head) const;
   // A machine takes what it asks for and is named for. One that holds a trial for others, as its publisher does, also
   // takes the rollback that ends that trial, though no further trial.
   [[nodiscard]] bool takes(const SignedHead& head) const;

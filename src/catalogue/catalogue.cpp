@@ -1,6 +1,5 @@
 #include "catalogue/catalogue.hpp"
 
-#include "bundle/fate.hpp"
 #include "bundle/target.hpp"
 #include "trust/records.hpp"
 
@@ -66,19 +65,19 @@ std::optional<Catalogue::Verified> Catalogue::recognise(ByteView head_bytes) con
   return Verified{std::move(*parsed), true};
 }
 
-bool Catalogue::takes(const bundle::SignedHead& head) const {
-  bundle::Outlook outlook{standing_.of(head->name), choice_};
-  if (const auto known = bundles_.find(head->name); known != bundles_.end()) {
+bundle::Outlook Catalogue::outlook_on(const std::string& name) const {
+  bundle::Outlook outlook{standing_.of(name), choice_};
+  if (const auto known = bundles_.find(name); known != bundles_.end()) {
     for (const wire::Slot slot : known->second.open) {
       const Version& open = versions_.at(slot);
       if (open.whole && (outlook.held == nullptr || open.head.supersedes(*outlook.held))) outlook.held = &open.head;
     }
   }
-  return outlook.takes(head);
+  return outlook;
 }
 
 bool Catalogue::hear(const bundle::SignedHead& head) {
-  return !head->patch && head.is_trusted() && hear(head, takes(head));
+  return !head->patch && head.is_trusted() && !outlook_on(head->name).is_in_doubt(head) && hear(head, takes(head));
 }
 
 bool Catalogue::hear(const bundle::SignedHead& head, bool taken) {

@@ -4,7 +4,7 @@
 #include <map>
 
 #include "base/id_map.hpp"
-#include "bundle/audience.hpp"
+#include "bundle/fate.hpp"
 #include "wire/messages.hpp"
 
 namespace kestrel::catalogue {
@@ -60,7 +60,7 @@ class Catalogue {
   [[nodiscard]] const IdMap<wire::Slot, Version>& versions() const { return versions_; }
   [[nodiscard]] const std::map<std::string, Bundle>& bundles() const { return bundles_; }
   [[nodiscard]] const bundle::Choice& choice() const { return choice_; }
-  [[nodiscard]] bool takes(const bundle::SignedHead& head) const;
+  [[nodiscard]] bool takes(const bundle::SignedHead& head) const { return outlook_on(head->name).takes(head); }
   // Whether or not this machine takes them.
   [[nodiscard]] const bundle::StandingHeads& standing() const { return standing_; }
   // Whether it has no version open, and may be about to.
@@ -83,6 +83,7 @@ class Catalogue {
 
  private:
   bool hear(const bundle::SignedHead& head, bool taken);
+  [[nodiscard]] bundle::Outlook outlook_on(const std::string& name) const;
   bool weigh_again(const std::string& name);
   void review_passed(const std::string& name);
   [[nodiscard]] std::optional<Verified> recognise(ByteView head_bytes) const;

@@ -417,6 +417,11 @@ void drop_unwanted(disk::FileSystem& disk, const ImportRequest& request, std::ve
     const bundle::Fate fate = outlook.fate_of(head);
     if (fate == bundle::Fate::withdrawn) {
       outcome.outdated.push_back(outdated(parcel, **outlook.successor_of(head)));
+    } else if (fate == bundle::Fate::untrusted) {
+      outcome.outdated.push_back(
+          {Error::Kind::bad_input,
+           fmt::format("{} may have been withdrawn before a key was replaced: publish and export it again",
+                       shown(parcel.folder()))});
     } else if (fate == bundle::Fate::for_others) {
       outcome.outdated.push_back(
           {Error::Kind::bad_input,

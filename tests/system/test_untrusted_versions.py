@@ -2,7 +2,7 @@
 
 import pytest
 from harness import snapshot, wait_until
-from operating import enrol, publish, run_on
+from operating import enrol, event_of, publish, run_on, versions_on
 
 
 class Theft:
@@ -90,3 +90,24 @@ def test_any_trusted_version_takes_the_place_of_one_with_a_higher_number(fleet, 
     laptop.stop()
     assert laptop.start("--exit-when-complete", peers=[office]).wait_for_exit() == 0
     laptop.verify()
+
+
+def test_but_not_one_that_was_withdrawn_before_the_thief_published(fleet, tmp_path):
+    office, stale = enrol(fleet, "office").start(), enrol(fleet, "stale")
+    thief = enrol(fleet, "thief", key=tmp_path / "second.key").start(peers=[office])
+    publish(office, 1)
+    stale.start(peers=[office]).wait_for("complete")
+    stale.stop()
+    stolen = event_of(office, "key", "add", thief.fleet.key, "--recovery", fleet.key.with_name("recovery.key"))["id"]
+    thief.wait_for("trust", publishers=2)
+    run_on(office, "withdraw", "maps", "--key", fleet.key)
+    thief.wait_for("withdrawn")
+    publish(thief, 3)
+    office.wait_for("complete", version=3)
+    wait_until(lambda: len(list((office.state / "versions").iterdir())) == 1, "the pruning")
+    replace = ["--recovery", fleet.key.with_name("recovery.key"), "--old", stolen, "--drop", "maps"]
+    run_on(office, "key", "replace", tmp_path / "new.key", *replace)
+    stale.start(peers=[office]).wait_for("trust", replaced=1)
+    publish(stale, 9, name="last")
+    office.wait_for("complete", name="last")
+    assert versions_on(office) == {"maps": 3, "last": 1}
