@@ -165,12 +165,10 @@ std::vector<std::string> find_strangers(const std::vector<Version>& versions, co
 
 // A machine that went off before a key was replaced still calls that key's versions verified. Only a head names its
 // signer.
-std::vector<std::string> find_unproven(const std::vector<Version>& versions, const census::View& view) {
-  std::vector<std::string> bundles;
-  for (const Version& version : versions) {
-    if (view.has_retired_keys && version.stands && !view.floors.contains(version.id)) bundles.push_back(version.bundle);
-  }
-  return bundles;
+std::vector<Version> find_unproven(std::vector<Version> versions, const census::View& view) {
+  std::erase_if(versions,
+                [&](const Version& it) { return !view.has_retired_keys || !it.stands || view.floors.contains(it.id); });
+  return versions;
 }
 
 // Of all bundles, in the goal or not. Only patterns need them.
@@ -209,7 +207,7 @@ Assessment assess(census::View view, const Goal& goal) {
   std::erase_if(all.peers, [&](const Peer& peer) { return is_forgotten(peer.row); });
   Goal with_forgotten = goal;
   std::ranges::copy_if(heard_of, std::back_inserter(with_forgotten.known), &Version::stands);
-  const std::vector<std::string> unproven = find_unproven(heard_of, view);
+  const std::vector<Version> unproven = find_unproven(heard_of, view);
   const Targets targets(heard_of, names, std::move(view.floors), all.peers, goal);
   all.heads_needed = targets.heads_needed(all.peers);
   const bool all_withdrawn = !heard_of.empty() && std::ranges::none_of(heard_of, [](const Version& version) {
@@ -223,7 +221,7 @@ Assessment assess(census::View view, const Goal& goal) {
   Doubts doubts = find_doubts(all.peers, targets, goal);
   doubts.callers_unheard = all.waiting.size() - std::ranges::count_if(all.waiting, is_forgotten) >= trust::kCallersMax;
   doubts.unproven = unproven;
-  all.heads_needed.insert(unproven.begin(), unproven.end());
+  for (const Version& version : unproven) all.heads_needed.insert(version.bundle);
   explain(all.peers);
   if (!goal.site) doubts.strangers = find_strangers(heard_of, all);
   for (const Peer& peer : all.peers) {

@@ -73,9 +73,11 @@ class Decision {
       object(Reason::unknown_version, "A peer knows of a version that has not reached this watcher.");
     }
     if (!doubts.unproven.empty() && all_.states.at(static_cast<std::size_t>(State::untrusted)) == 0) {
-      object(Reason::unknown_version, fmt::format("A version of {} may have been signed with a key that has "
-                                                  "been replaced. Publish or withdraw it with the new key.",
-                                                  first_few(doubts.unproven)));
+      const auto text_of = [](const Version& it) { return fmt::format("{} v{}", it.bundle, it.number); };
+      object(Reason::unknown_version,
+             fmt::format("Perhaps signed with a key that has been replaced: {}. Publish with the new key and a higher "
+                         "--number, or revoke the machines that have it.",
+                         first_few(doubts.unproven, text_of)));
     }
     if (!doubts.strangers.empty()) {
       object(Reason::unknown_machine,

@@ -11,7 +11,7 @@ struct Doubts {
   bool publication_ignored = false, unknown_version = false;
   bool callers_unheard = false;        // so many machines wait that a peer may have had no room for the card of another
   std::vector<std::string> strangers;  // in an audience
-  std::vector<std::string> unproven;   // bundles of which a version in use may be a thief's
+  std::vector<Version> unproven;       // in use, and perhaps a thief's
 };
 Doubts find_doubts(const std::vector<Peer>& peers, const Targets& targets, const Goal& goal);
 

@@ -3,7 +3,7 @@
 import shutil
 
 import pytest
-from harness import kestrel, wait_until, write_random
+from harness import expect, kestrel, known_bug, wait_until, write_random
 from operating import enrol, id_of
 from watching import ask, ask_json, by_name, join, page_says
 
@@ -194,10 +194,23 @@ def test_a_wrong_date_does_not_bring_back_a_wiped_laptops_copy(fleet, office, ro
     assert ask_json(fleet, office.start(), *roster("c1"), code=1)["missing"] == ["c1"]
 
 
-def test_a_first_contact_does_not_vouch_while_all_the_others_are_silent(fleet, office, edition, roster):
-    box = fleet.machine("box").start()
-    box.stop()
-    box.start(peers=[office, box], listen=box.address).wait_for("complete")
+@pytest.fixture
+def box(fleet, office):
+    """The fleet's second first contact."""
+    machine = fleet.machine("box").start()
+    machine.stop()
+    machine.start(peers=[office, machine], listen=machine.address).wait_for("complete")
+    return machine
+
+
+@known_bug("a first contact in a camp that is cut off confirms old versions to --exit-when-complete")
+def test_a_first_contact_confirms_no_exit_while_all_the_others_are_silent(fleet, office, box, edition):
+    office.stop()
+    office.publish(edition(2))
+    expect(join(fleet, box, "laptop", "--exit-when-complete").wait_for_exit() == 1, "it exits with 0")
+
+
+def test_a_first_contact_does_not_vouch_while_all_the_others_are_silent(fleet, office, box, edition, roster):
     ask(fleet, box, *roster("box"))
     office.stop()
     office.publish(edition(2))
