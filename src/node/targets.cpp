@@ -175,8 +175,11 @@ const bundle::SignedHead* Targets::to_mend(Time now, const bundle::SignedHead& w
     // An update that can be had never waits for a repair that is stuck, or that has found more damage than it began
     // with.
     const bool supplied = has_holder(installed->head) || !assembly.blobs || !assembly.lacking();
-    const bool moving = supplied && kMendingBytesShare * lost_bytes <= pursuit.update_bytes && !assembly.blocked &&
-                        !pursuit.left_modified && now - pursuit.quiet_since < kStarvedAfter;
+    // What the store copies from local files, as from a former output folder, costs the link nothing.
+    const bool moving =
+        supplied &&
+        kMendingBytesShare * (assembly.fetched ? assembly.bytes_to_fetch() : lost_bytes) <= pursuit.update_bytes &&
+        !assembly.blocked && !pursuit.left_modified && now - pursuit.quiet_since < kStarvedAfter;
     if (now - pursuit.mending_since < kMendingLasts && ((starved && !pursuit.only_blemished) || moving))
       return &installed->head;
     if (starved) pursuit.starved.reset();

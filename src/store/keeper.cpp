@@ -349,6 +349,7 @@ Status Keeper::download() {
   if (ledger.place == Place::published && !origin.empty()) {
     account_->start_copy();
   } else if (own && !ledger.path.empty() && ledger.path != target) {
+    if (ledger.in_out()) KESTREL_TRY(history_.forget_replaced(ledger));
     move_out_folder();
   } else if (!own) {
     account_->start_afresh(fmt::format("{} no longer serves as this version", bundle::shown(ledger.path)));
@@ -522,10 +523,13 @@ void Keeper::note(const Status& status) {
   // A version that this disk refuses, or that cannot even begin, must not stand in the way of other bundles.
   const bool hopeless = error.kind == Error::Kind::bad_input || version_->ledger().saved_bytes == 0;
   if (download_ && hopeless && error.kind != Error::Kind::no_space) download_->give_up_room();
+  // Nothing is pruned meanwhile, so no other bundle may count on that.
+  if (error.kind != Error::Kind::no_space && error.kind != Error::Kind::busy && !removal_) history_.restart_pruning();
   if (!problem_) retry_at_ = kNever;
   // A switch or a withdrawal may be held by one file after another.
   const bool names_files = error.kind == Error::Kind::busy || error.kind == Error::Kind::exists;
-  const bool same = problem_ && problem_->kind == error.kind && (!names_files || problem_->message == error.message);
+  const bool same = problem_ && problem_->kind == error.kind && !problem_->message.empty() &&
+                    (!names_files || problem_->message == error.message);
   if (same && stage_ != Stage::refused) return;
   problem_ = error;
   context_.outputs.notify(Blocked{head().id(), problem_});
@@ -553,7 +557,7 @@ Status Keeper::recover() {
   }
   KESTREL_TRY(version_->make_folder());
   if (problem_->kind == Error::Kind::no_space && saved_ && download_ && !download_->install_unsynced()) {
-    make_room();
+    if (make_room()) problem_->message.clear();  // whose figures no longer hold
   }
   if (holding() != nullptr) KESTREL_TRY(holding()->recover());
   if (staging()) KESTREL_TRY(check_way(version_->ledger().in_out()));

@@ -61,7 +61,10 @@ Status locate(const Context& context, std::vector<Ledger>& ledgers, records::Unr
   if (Status there = check_out(); !there) {
     // What is published here needs no output folder, and has replaced the versions in doubt.
     const Ledger& newest = *std::ranges::min_element(ledgers, &bundle::SignedHead::supersedes, &Ledger::head);
-    return newest.place == Place::published && std::ranges::none_of(ledgers, &Ledger::switching) ? Status{} : there;
+    // The keeper finds out what has become of the switch of its copy.
+    const bool is_copied = !newest.origin.empty() && !newest.in_out() && !is_about_another_folder(context, newest);
+    const auto waits = [&](const Ledger& it) { return it.switching && &it != &newest; };
+    return (newest.place == Place::published || is_copied) && std::ranges::none_of(ledgers, waits) ? Status{} : there;
   }
   follow_moves(context, ledgers);
   for (auto ledger = ledgers.begin(); ledger != ledgers.end();) {

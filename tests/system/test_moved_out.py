@@ -5,7 +5,7 @@ import subprocess
 from contextlib import contextmanager
 
 import pytest
-from harness import WITHOUT_OVERRIDE, expect, kestrel, known_bug, wait_until, write_random
+from harness import WITHOUT_OVERRIDE, kestrel, status_text, wait_until, write_random
 from mounted import mounted, run
 from small_disk import SmallDisk
 from trees import kept, replaced
@@ -278,7 +278,6 @@ def test_a_publisher_serves_while_its_drive_is_away_though_it_once_had_another_f
     laptop.start(peers=[office]).wait_for("withdrawn" if withdraws else "complete", version=2 + withdraws)
 
 
-@known_bug("a publisher that was killed in the switch of its own copy serves nothing while its output drive is away")
 def test_a_publisher_that_was_killed_in_a_switch_serves_while_its_drive_is_away(fleet, barrier, tmp_path):
     first, office = fleet.source(write_random(tmp_path / "v1/a", 1000).parent), fleet.machine()
     office.out = tmp_path / "drive/out"
@@ -287,8 +286,39 @@ def test_a_publisher_that_was_killed_in_a_switch_serves_while_its_drive_is_away(
         first.stop()
         kill_in_switch(barrier, office, office, write_random(tmp_path / "v2/a", 1000, seed=2).parent)
     laptop = fleet.machine().start(peers=[office.start()])
-    wait_until(lambda: laptop.events("complete") or "maps is stuck: the drive" in office.log())
-    expect("maps is stuck: the drive" not in office.log(), "it waits for the drive")
+    laptop.wait_for("complete", version=2)
+
+
+def test_a_replaced_version_does_not_pass_for_installed_while_the_next_is_moved(fleet, tmp_path):
+    source, laptop = fleet.source(write_random(tmp_path / "tree/a", 1000).parent), fleet.machine()
+    laptop.start(peers=[source]).wait_for("complete")
+    source.publish(write_random(tmp_path / "tree/b", 1_000_000).parent)
+    laptop.wait_for("complete", version=2)
+    laptop.stop()
+    laptop.out = tmp_path / "new"
+    with SmallDisk(laptop.out) as disk:
+        write_random(disk.folder / "ballast", 3_500_000)
+        laptop.launch([*disk.enter, *laptop.command()])
+        laptop.wait_for_log("too full")
+        assert "v1" not in status_text(laptop)
+        disk.free()
+        assert laptop.wait_for("complete")["version"] == 2
+
+
+def test_the_installed_version_is_copied_to_a_new_folder_while_its_update_is_on_the_way(fleet, held, tmp_path):
+    source, laptop = fleet.source(write_random(tmp_path / "tree/a", 8_000_000).parent), fleet.machine()
+    (link := held(source)).release()
+    laptop.start(peers=[link]).wait_for("complete")
+    laptop.stop()
+    source.publish(write_random(tmp_path / "tree/b", 20_000_000, seed=2).parent)
+    link.hold(after=300_000)
+    laptop.start(peers=[link]).wait_for("progress", version=2)
+    laptop.stop()
+    laptop.out = tmp_path / "new"
+    laptop.start(peers=[link]).wait_for("complete", version=1, path=str(laptop.out / "maps"))
+    link.release()
+    laptop.wait_for("complete", version=2)
+    laptop.verify()
 
 
 def test_a_switch_in_a_former_folder_that_cannot_be_read_takes_the_peer_to_no_older_version(fleet, barrier, tmp_path):

@@ -132,6 +132,17 @@ void History::forget_name(const Ledger& newest) {
   }
 }
 
+Status History::forget_replaced(const Ledger& installed) {
+  for (const auto& version : versions_) {
+    const Ledger& ledger = version->ledger();
+    const bool is_here = ledger.path == paths::installed(context_.config.out, ledger.head);
+    if (is_here || !(ledger.in_out() || ledger.unshown) || !installed.head.supersedes(ledger.head)) continue;
+    Account(context_, *version).set_evicted();
+    KESTREL_TRY(save(*version));
+  }
+  return {};
+}
+
 std::set<std::string> History::places_elsewhere(const Ledger& ledger) const {
   std::set<std::string> places = ledger.left;
   const bool has_tree = ledger.in_out() || ledger.unshown || (ledger.place == Place::staged && ledger.stamp_ns != 0);
@@ -220,6 +231,9 @@ std::vector<bundle::LocalCopy> History::copies(const Ledger& newest, const std::
   };
   for (const auto& version : versions_) {
     const Ledger& ledger = version->ledger();
+    for (const records::Former& former : ledger.formers) {  // its move has been cut short
+      if (is_new(former.top)) copies.push_back({former.top, index_of(ledger), former.held});
+    }
     const std::string top = top_of(ledger.head.id(), newest).value_or("");
     if (ledger.held.count() == 0 || !is_new(top, ledger.place == Place::seed)) continue;
     // A publisher edits its files in place, and a seed may have been swapped for a newer one, so those are read afresh.
@@ -314,12 +328,6 @@ Status History::drop(std::size_t at) {
   return {};
 }
 
-Status History::save(SavedVersion& version) {
-  Status saved = version.save();
-  version.close();
-  return saved;
-}
-
 bool History::is_staged(const Ledger& ledger, const Ledger& newest) const {
   if (ledger.place != Place::staged || ledger.head->withdrawn) return false;
   if (!settled_ && (ledger.switching || ledger.in_out())) return false;  // an earlier release may have shown that tree
@@ -339,7 +347,7 @@ std::vector<SavedVersion*> History::unfinished(const Ledger& newest) const {
 Status History::drop_unfinished(const Ledger& newest, bool taken) {
   // The record of a repair, or of a move from another output folder, also says where the version's files lie.
   for (const auto& version : versions_) {
-    if (is_staged(version->ledger(), newest) && (version->ledger().in_out() || newest.head->withdrawn))
+    if (is_staged(version->ledger(), newest) && (version->ledger().in_out() || withdrawn(version->ledger(), newest)))
       KESTREL_TRY(disk::remove_tree(context_.disk, paths::staged(context_.config.out, version->head())));
   }
   std::vector<SavedVersion*> all = unfinished(newest);
@@ -347,9 +355,10 @@ Status History::drop_unfinished(const Ledger& newest, bool taken) {
   std::ranges::stable_sort(all, std::greater{}, [&](const SavedVersion* it) {
     return std::pair(kept_.contains(it->head().id()), it->ledger().saved_bytes > 0);
   });
-  const std::size_t kept = newest.head->withdrawn ? 0 : std::min(all.size(), kUnfinishedKeptMax);
-  for (const SavedVersion* version : std::span(all).subspan(kept)) {
-    if (!taken && version->ledger().saved_bytes > 0) continue;
+  std::size_t kept = 0;
+  for (const SavedVersion* version : all) {
+    const bool may_stay = !newest.head->withdrawn && !withdrawn(version->ledger(), newest);
+    if (may_stay && (++kept <= kUnfinishedKeptMax || (!taken && version->ledger().saved_bytes > 0))) continue;
     announce_loss(*version, version->ledger().saved_bytes,
                   fmt::format("a peer keeps at most {} other unfinished versions of a bundle, so its room is needed "
                               "for another version",

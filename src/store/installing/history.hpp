@@ -9,11 +9,12 @@
 
 #include "bundle/reuse.hpp"
 #include "store/installing/judgement.hpp"
+#include "store/shared/other_versions.hpp"
 #include "store/shared/staging_mark.hpp"
 
 namespace kestrel::store {
 
-class History {
+class History final : public OtherVersions {
  public:
   // Called just before an unfinished version loses so many of its saved bytes.
   using OnLoss = std::function<void(const SavedVersion&, std::uint64_t bytes, const std::string& reason)>;
@@ -24,9 +25,9 @@ class History {
   void add(std::unique_ptr<SavedVersion> version);
   // Requires that it is here.
   std::unique_ptr<SavedVersion> take(const VersionId& id);
-  [[nodiscard]] SavedVersion* find(const VersionId& id) const;
+  [[nodiscard]] SavedVersion* find(const VersionId& id) const override;
   // Both are newest first.
-  [[nodiscard]] const std::vector<std::unique_ptr<SavedVersion>>& versions() const { return versions_; }
+  [[nodiscard]] const std::vector<std::unique_ptr<SavedVersion>>& versions() const override { return versions_; }
   [[nodiscard]] std::vector<VersionId> ids() const;
   // All local files that may have bytes of `newest`, the likeliest first.
   [[nodiscard]] std::vector<bundle::LocalCopy> copies(const Ledger& newest,
@@ -34,8 +35,7 @@ class History {
 
   // The record of what OUT/NAME held when `head` was installed, or holds now if it is not.
   [[nodiscard]] const Ledger* installed_before(const bundle::SignedHead& head) const;
-  // Whether a head that is known here forbids this version.
-  [[nodiscard]] bool withdrawn(const Ledger& ledger, const Ledger& newest) const;
+  [[nodiscard]] bool withdrawn(const Ledger& ledger, const Ledger& newest) const override;
   [[nodiscard]] bool has_withdrawn(const Ledger& newest) const;
   // The record of the version that a home holds. Here and below it may be another publisher's, if the machine has moved
   // to a new fleet.
@@ -44,6 +44,9 @@ class History {
   const Ledger* recorded_at_name(const Ledger& newest);
   // From now on no withdrawn version's record has that name. This lasts if the disk allows.
   void forget_name(const Ledger& newest);
+  // The installed version is about to be staged in another output folder. Those that it has replaced must not then
+  // pass for installed.
+  Status forget_replaced(const Ledger& installed);
   // Where the bundle has been installed before the output folder was changed. Of withdrawn versions only.
   std::vector<std::string> former_places(const Ledger& newest);
   // Newest first, and then other publishers'.
@@ -56,8 +59,7 @@ class History {
   [[nodiscard]] std::optional<Earlier> previous(const Ledger& newest) const;
   // Where a version's files lie now, if it has any.
   [[nodiscard]] std::optional<std::string> top_of(const VersionId& id, const Ledger& newest) const;
-  // Null if its pages are not all here.
-  [[nodiscard]] std::shared_ptr<const bundle::Index> index_of(const Ledger& ledger) const;
+  [[nodiscard]] std::shared_ptr<const bundle::Index> index_of(const Ledger& ledger) const override;
   // The trees and records of these versions stay, for as long as there is room.
   void keep(std::set<VersionId> ids);
   [[nodiscard]] bool is_kept(const VersionId& id) const { return kept_.contains(id); }
@@ -66,17 +68,11 @@ class History {
   Status settle(const Ledger& newest);
   // The same before a removal, which must work on a full disk.
   Status settle_unless_full(const Ledger& newest);
-  // The unfinished versions that may lose what they have for the sake of `newest`, newest first. The latest head never
-  // does, and no later version does for an installed one.
-  [[nodiscard]] std::vector<SavedVersion*> unfinished(const Ledger& newest) const;
-  void announce_loss(const SavedVersion& version, std::uint64_t bytes, const std::string& reason) const {
+  [[nodiscard]] std::vector<SavedVersion*> unfinished(const Ledger& newest) const override;
+  void announce_loss(const SavedVersion& version, std::uint64_t bytes, const std::string& reason) const override {
     if (bytes > 0) on_loss_(version, bytes, reason);
   }
-  // Saves the ledger of one of these versions, and keeps no file open.
-  static Status save(SavedVersion& version);
-  // Leaves only a few of them. Until `newest` has `taken` all that it can use, only those go that have saved nothing.
-  // Its ledger must be durable.
-  Status drop_unfinished(const Ledger& newest, bool taken);
+  Status drop_unfinished(const Ledger& newest, bool taken) override;
 
   // Prunes a little of what installs have replaced, and returns when to come back. `index` is the newest version's.
   // Records go only if it is `complete`, and its ledger must then be durable.

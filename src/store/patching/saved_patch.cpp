@@ -183,6 +183,8 @@ Result<Time> SavedPatch::advance(Time now) {
     announce_plan();
     return now;
   }
+  // Neighbours are served by the file's name, which an open handle outlasts.
+  if (!doubts_.empty()) data_ = KESTREL_TRY(context_.disk.open(paths::patch_data(folder_), disk::Access::write));
   for (const std::uint32_t segment : std::exchange(doubts_, {})) {
     check(segment);
     if (!held_.test(segment)) context_.outputs.notify(Lost{head_.id(), {segment}, wanted_.test(segment)});

@@ -44,13 +44,18 @@ Time Sentry::step(Time now) {
     return paused_until_ = now + watcher_.pause();
   }
   const bool checked = is_checked();
-  const bool blemished = checked && (!watcher_.faults().empty() || watcher_.lacks_name());
+  const bool blemished = (checked && (!watcher_.faults().empty() || watcher_.lacks_name())) || is_left_behind();
   if (std::string problem = find_problem(); checked || !problem.empty()) tell(std::move(problem), blemished);
   return *next;
 }
 
 void Sentry::doubt(std::uint32_t segment) {
   if (segment < right_.size() && right_.test(segment)) scrubber_.doubt(segment);
+}
+
+bool Sentry::is_left_behind() const {
+  if (!is_checked() || path_ == paths::installed(context_.config.out, head_)) return false;
+  return Room::Reservation(context_.room).would_fit(head_, {.disk_bytes = head_->total_bytes}, false);
 }
 
 bool Sentry::is_checked() const { return scrubber_.surveyed_once() && scrubber_.proof().proven().all(); }

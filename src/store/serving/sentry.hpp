@@ -27,6 +27,8 @@ class Sentry {
   void leave_bookmark() const;
 
  private:
+  // Whether the copy lies in a former output folder, and would fit in the present one. Mending copies it there.
+  [[nodiscard]] bool is_left_behind() const;
   Status follow_name();
   Result<Time> look(Time now);
   Result<Time> look_once_more(Time now);

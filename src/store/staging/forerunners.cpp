@@ -20,7 +20,7 @@ std::set<BlobRef> Forerunners::lacked() const {
 }
 
 const Forerunners::Size& Forerunners::size() {
-  const std::vector<SavedVersion*> versions = history_.unfinished(target_);
+  const std::vector<SavedVersion*> versions = other_versions_.unfinished(target_);
   std::uint64_t saved_bytes = versions.size();
   for (const SavedVersion* version : versions) saved_bytes += version->ledger().saved_bytes;
   if (std::exchange(measured_at_saved_bytes_, saved_bytes) == saved_bytes && size_) return *size_;
@@ -34,7 +34,7 @@ void Forerunners::measure(const SavedVersion& version, const std::set<BlobRef>& 
   if (context_.room.holds_records())
     size.all.disk_bytes += records::PacketLog::size_in(context_.disk, version.folder());
   const std::string top = top_of(version);
-  const auto index = context_.disk.stat(top) ? history_.index_of(ledger) : nullptr;
+  const auto index = context_.disk.stat(top) ? other_versions_.index_of(ledger) : nullptr;
   if (!index) {
     size.all += freed_by_removing(context_.disk, top);
     return;
@@ -60,11 +60,11 @@ void Forerunners::measure(const SavedVersion& version, const std::set<BlobRef>& 
 
 std::map<std::uint32_t, Forerunners::File> Forerunners::files_to_take_over() const {
   std::map<std::uint32_t, File> files;
-  const std::vector<SavedVersion*> versions = history_.unfinished(target_);
+  const std::vector<SavedVersion*> versions = other_versions_.unfinished(target_);
   if (versions.empty() || !context_.disk.may_lack_modes(context_.config.out)) return files;
   const std::uint64_t free = context_.room.unreserved_bytes().value_or(UINT64_MAX);
   for (const SavedVersion* version : versions) {
-    const auto index = history_.index_of(version->ledger());
+    const auto index = other_versions_.index_of(version->ledger());
     for (std::uint32_t entry = 0; index && entry < index_.tree.entries().size(); ++entry) {
       const bundle::Entry& wanted = index_.tree.entries()[entry];
       const auto twin = wanted.size > free / 2 ? index->tree.find(index_.tree.path(entry)) : std::nullopt;
@@ -93,22 +93,22 @@ std::map<std::uint32_t, Forerunners::File> Forerunners::files_to_take_over() con
 // The peer may yet fall back on that version, and its progress must not then have fallen unannounced.
 void Forerunners::announce(const SavedVersion& version) {
   if (announced_.insert(version.head().id()).second)
-    history_.announce_loss(version, version.ledger().saved_bytes, "its room is needed for another version");
+    other_versions_.announce_loss(version, version.ledger().saved_bytes, "its room is needed for another version");
 }
 
 Status Forerunners::drain() {
-  for (SavedVersion* version : history_.unfinished(target_)) KESTREL_TRY(drain(*version, lacked()));
+  for (SavedVersion* version : other_versions_.unfinished(target_)) KESTREL_TRY(drain(*version, lacked()));
   return {};
 }
 
 Status Forerunners::clear() {
-  for (SavedVersion* version : history_.unfinished(target_)) KESTREL_TRY(drain(*version, {}));
+  for (SavedVersion* version : other_versions_.unfinished(target_)) KESTREL_TRY(drain(*version, {}));
   return {};
 }
 
 Status Forerunners::drain(SavedVersion& version, const std::set<BlobRef>& lacked) {
   const Ledger& ledger = version.ledger();
-  const auto index = lacked.empty() || ledger.held.count() == 0 ? nullptr : history_.index_of(ledger);
+  const auto index = lacked.empty() || ledger.held.count() == 0 ? nullptr : other_versions_.index_of(ledger);
   Bitmap kept(ledger.held.size());
   std::uint64_t kept_bytes = 0;
   std::set<std::uint32_t> entries;  // that lose something
@@ -125,13 +125,13 @@ Status Forerunners::drain(SavedVersion& version, const std::set<BlobRef>& lacked
   announce(version);
   Account(context_, version).set_held(kept, kept_bytes, 0);
   // On a full disk the ledger can be saved only afterwards. Until then a restart finds those segments lost.
-  const Status saved = History::save(version);
+  const Status saved = OtherVersions::save(version);
   KESTREL_TRY(records::PacketLog::remove(context_.disk, version.folder()));
   if (kept_bytes == 0) KESTREL_TRY(disk::remove_tree(context_.disk, top));
   for (const std::uint32_t entry : entries) {
     if (kept_bytes > 0) std::ignore = thin_out(top, *index, entry, kept);  // or it goes with the rest
   }
-  return saved ? saved : History::save(version);
+  return saved ? saved : OtherVersions::save(version);
 }
 
 Status Forerunners::thin_out(const std::string& top, const bundle::Index& index, std::uint32_t entry,

@@ -4,14 +4,14 @@
 // segments goes as soon as the download has it durably, or if it has no use for it.
 #pragma once
 
-#include "store/installing/history.hpp"
+#include "store/shared/other_versions.hpp"
 
 namespace kestrel::store {
 
 class Forerunners {
  public:
-  Forerunners(const Context& context, History& history, const Ledger& target, const bundle::Index& index)
-      : context_(context), history_(history), target_(target), index_(index) {}
+  Forerunners(const Context& context, OtherVersions& other_versions, const Ledger& target, const bundle::Index& index)
+      : context_(context), other_versions_(other_versions), target_(target), index_(index) {}
 
   struct Size {
     Need all;                     // what it frees to remove them
@@ -44,7 +44,7 @@ class Forerunners {
   Status thin_out(const std::string& top, const bundle::Index& index, std::uint32_t entry, const Bitmap& kept) const;
 
   const Context& context_;
-  History& history_;
+  OtherVersions& other_versions_;
   const Ledger& target_;
   const bundle::Index& index_;
   std::optional<Size> size_;

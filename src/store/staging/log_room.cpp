@@ -31,7 +31,8 @@ bool LogRoom::admits(const SavePackets& request) {
     bytes += kRecordsPerBlob * static_cast<double>(packet.payload.size());
   if (bytes > unmeasured_bytes_) {
     const double spare = spare_bytes();
-    if (bytes > spare) return false;
+    // Only another program leaves the disk with nothing. The write then fails, so that the user hears of it.
+    if (bytes > spare) return context_.disk.free_bytes(context_.config.state) == 0U;
     unmeasured_bytes_ = std::min(spare / kUnmeasuredShare, kUnmeasuredBytesMax);
   }
   unmeasured_bytes_ -= bytes;

@@ -15,12 +15,13 @@ std::uint64_t packet_bytes(const Ledger& ledger) { return ledger.saved_bytes - l
 
 }  // namespace
 
-PacketHeir::PacketHeir(const Context& context, History& history, const SavedVersion& version,
+PacketHeir::PacketHeir(const Context& context, OtherVersions& other_versions, const SavedVersion& version,
                        const bundle::Index& index, const Bitmap& finished, records::PacketLog& log, const LogRoom& room)
-    : context_(context), history_(history), version_(version), log_(log), room_(room) {
-  if (history.versions().empty() || version.ledger().in_out()) return;
+    : context_(context), other_versions_(other_versions), version_(version), log_(log), room_(room) {
+  if (other_versions.versions().empty() || version.ledger().in_out()) return;
   std::ignore = disk::remove_tree(context.disk, heir_path(version));  // its log is about to grow
-  for (const auto& other : history.versions()) {
+  for (const auto& other : other_versions.versions()) {
+    if (other_versions.withdrawn(other->ledger(), version.ledger())) continue;
     if (packet_bytes(other->ledger()) > 0 && other->head()->geometry == version.head()->geometry)
       others_.insert(others_.begin(), other->head().id());
   }
@@ -30,7 +31,7 @@ PacketHeir::PacketHeir(const Context& context, History& history, const SavedVers
 
 bool PacketHeir::step() {
   if (others_.empty() || wanted_.empty()) return true;
-  SavedVersion* other = history_.find(others_.back());
+  SavedVersion* other = other_versions_.find(others_.back());
   if (other == nullptr || !(giver_ ? take_some(*other) : open(*other))) giver_.reset();
   if (!giver_) others_.pop_back();
   return false;
@@ -39,7 +40,7 @@ bool PacketHeir::step() {
 Status PacketHeir::open(SavedVersion& other) {
   const VersionId& id = version_.head().id();
   if (disk::read_file(context_.disk, heir_path(other), id.size()) == to_bytes(id)) return {};
-  const auto index = history_.index_of(other.ledger());
+  const auto index = other_versions_.index_of(other.ledger());
   const auto is_wanted = [&](const bundle::Segment& it) { return wanted_.contains({it.blob, it.plain}); };
   if (!index || std::ranges::none_of(index->segments, is_wanted)) return {};
   Giver& giver = giver_.emplace(Giver{index, {context_.disk, other.folder(), other.head().id(), *index}});
@@ -50,10 +51,10 @@ Status PacketHeir::open(SavedVersion& other) {
   }
   if (giver.entries.empty() || room_.spare_bytes() >= kPlentiful * static_cast<double>(giver.log.file_bytes()))
     return {};
-  if (std::ranges::count(history_.unfinished(version_.ledger()), &other) == 0)
+  if (std::ranges::count(other_versions_.unfinished(version_.ledger()), &other) == 0)
     return failure(Error::Kind::no_space, "a later version keeps its packets");
   giver.moves = true;
-  history_.announce_loss(
+  other_versions_.announce_loss(
       other, packet_bytes(other.ledger()),
       fmt::format("its packets go to version {}, as far as that can use them", version_.head()->number));
   return {};
@@ -78,7 +79,7 @@ Status PacketHeir::take_some(SavedVersion& other) {
   giver_.reset();
   if (!moved) return disk::replace_file(context_.disk, heir_path(other), version_.head().id());
   Account(context_, other).forget_packets(packet_bytes(other.ledger()));
-  return History::save(other);
+  return OtherVersions::save(other);
 }
 
 }  // namespace kestrel::store

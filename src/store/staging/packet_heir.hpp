@@ -5,7 +5,7 @@
 // from the end of its log, which shrinks as this one grows. To do either twice does no harm.
 #pragma once
 
-#include "store/installing/history.hpp"
+#include "store/shared/other_versions.hpp"
 #include "store/staging/log_room.hpp"
 
 namespace kestrel::store {
@@ -13,8 +13,8 @@ namespace kestrel::store {
 class PacketHeir {
  public:
   // `log` has been loaded. It takes no packets for the segments that are `finished`.
-  PacketHeir(const Context& context, History& history, const SavedVersion& version, const bundle::Index& index,
-             const Bitmap& finished, records::PacketLog& log, const LogRoom& room);
+  PacketHeir(const Context& context, OtherVersions& other_versions, const SavedVersion& version,
+             const bundle::Index& index, const Bitmap& finished, records::PacketLog& log, const LogRoom& room);
 
   // Does a little, and returns whether all is done. What fails is left for the next start.
   bool step();
@@ -31,7 +31,7 @@ class PacketHeir {
   Status take_some(SavedVersion& other);
 
   const Context& context_;
-  History& history_;
+  OtherVersions& other_versions_;
   const SavedVersion& version_;
   records::PacketLog& log_;
   const LogRoom& room_;

@@ -28,11 +28,11 @@ constexpr int kFailedDrainsMax = 8;              // with no segment written betw
 
 }  // namespace
 
-Stager::Stager(const Context& context, Account& account, History& history, Location& location, Scrubber& scrubber,
-               std::vector<bundle::LocalCopy> copies)
+Stager::Stager(const Context& context, Account& account, OtherVersions& other_versions, Location& location,
+               Scrubber& scrubber, std::vector<bundle::LocalCopy> copies)
     : context_(context),
       account_(account),
-      history_(history),
+      other_versions_(other_versions),
       ledger_(account.ledger()),
       location_(location),
       index_(*location.index),
@@ -239,7 +239,7 @@ void Stager::take_over_files() {
 Status Stager::release_forerunners() {
   if (draining_) KESTREL_TRY(has_taken_all() ? forerunners_.clear() : forerunners_.drain());
   if (!has_taken_all() || limited_) return {};
-  limited_ = history_.drop_unfinished(ledger_, true).has_value();
+  limited_ = other_versions_.drop_unfinished(ledger_, true).has_value();
   return {};
 }
 
@@ -285,7 +285,7 @@ Result<bool> Stager::plan_step() {
     for (std::uint32_t at = 0; salvage_ && at < finished.size(); ++at) {
       if (salvage_->local().test(at)) finished.set(at);
     }
-    heir_.emplace(context_, history_, account_.version(), index_, finished, packets_, log_room_);
+    heir_.emplace(context_, other_versions_, account_.version(), index_, finished, packets_, log_room_);
   }
   if (!heir_->step()) return false;
   heir_.reset();

@@ -19,8 +19,8 @@ namespace kestrel::store {
 class Stager {
  public:
   // Carries on from the account's ledger. `copies` may have some of the bytes.
-  Stager(const Context& context, Account& account, History& history, Location& location, Scrubber& scrubber,
-         std::vector<bundle::LocalCopy> copies);
+  Stager(const Context& context, Account& account, OtherVersions& other_versions, Location& location,
+         Scrubber& scrubber, std::vector<bundle::LocalCopy> copies);
 
   // Each answers its request, even if it fails.
   Status put(const PutSegment& request);
@@ -94,7 +94,7 @@ class Stager {
 
   const Context& context_;
   Account& account_;
-  History& history_;
+  OtherVersions& other_versions_;
   const Ledger& ledger_;
   Location& location_;
   const bundle::Index& index_;
@@ -104,7 +104,7 @@ class Stager {
   records::PacketLog packets_;
   LogRoom log_room_{context_, index_, packets_};
   std::optional<PacketHeir> heir_;  // while planning
-  Forerunners forerunners_{context_, history_, ledger_, index_};
+  Forerunners forerunners_{context_, other_versions_, ledger_, index_};
   Room::Spare spare_packets_{context_.room, ledger_.head->name}, spare_forerunners_{context_.room, ledger_.head->name};
   bool draining_ = false;  // the reservation counts on the forerunners' room
   int failed_drains_ = 0;
