@@ -28,6 +28,11 @@ def snapshots(state):
     return found.stdout.splitlines()
 
 
+def remove_snapshots(machine):
+    for path in snapshots(machine.state):
+        Path(path).unlink()
+
+
 def edit(tree):
     write_random(tree / "maps/north.bin", 3_000_000, seed=7)
     (tree / "notes.txt").unlink()

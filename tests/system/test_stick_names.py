@@ -5,6 +5,7 @@ import subprocess
 
 import pytest
 from harness import KESTREL, events_in, kestrel, snapshot, write_random
+from test_snapshots import remove_snapshots
 
 
 def test_exports_never_differ_only_in_letter_case(fleet, tmp_path):
@@ -87,6 +88,7 @@ def test_an_export_that_failed_halfway_does_not_fail_the_next(fleet, barrier, tm
     with (tmp_path / "maps/a").open("r+b") as file:
         file.seek(99_000_000)  # past the first batch
         file.write(b"edited")
+    remove_snapshots(office)
     export, data = ["export", stick, *office.places[:6], "--name"], stick / "maps-v1.kestrel/data0000"
     with barrier.after("write", data) as stop:
         killed = subprocess.Popen([KESTREL, *export, "maps"], env=barrier.env())

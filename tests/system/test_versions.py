@@ -6,6 +6,7 @@ import shutil
 import pytest
 from harness import WITHOUT_OVERRIDE, kestrel, snapshot, wait_until, write_random, write_tree
 from held_link import HeldLink
+from test_snapshots import remove_snapshots
 from work import old_files, wait_for_kept, wait_for_no_go, withdraw
 
 
@@ -82,6 +83,7 @@ def test_a_head_without_a_holder_leaves_a_new_peer_with_the_older_version(fleet,
     new = write_random(tmp_path / "v2", 300_000, seed=2)
     source.publish(new)
     new.unlink()
+    remove_snapshots(source)
     source.start(peers=[holder])
     holder.wait_for("progress", version=2)
     source.stop()
@@ -122,6 +124,7 @@ def test_saved_packets_outlast_the_news_of_a_version_that_nobody_holds(fleet, tm
     source.stop()
     source.publish(write_random(tmp_path / "next/tiles", 1_000_000, seed=2).parent)
     shutil.rmtree(tmp_path / "next")
+    remove_snapshots(source)
     peer.start(peers=[source.start()]).wait_for("progress", version=2)
     peer.stop()
     assert not peer.events("discarded"), "the packets have been deleted"
