@@ -6,8 +6,10 @@
 
 **Cause.** A damaged file passed for no records, and the peer never looked at it again.
 
-**Fix.** No version is signed while either file is damaged. A running peer reads its file after each change and each minute, and writes it again. One that starts on a damaged file first hears a neighbour.
+**Fix.** No version is signed while either file is damaged. A running peer reads its file after each change and each minute, and writes it again. One that starts on a damaged file leaves it until its records are as long again, or a key has been replaced.
 
 **Test.** `test_a_damaged_trust_file_is_written_again_and_no_version_is_signed_meanwhile`.
 
 **Cost.** One small read each minute.
+
+**What failed.** At first any neighbour ended that wait. A model testing the fix made the revoked laptop that neighbour.

@@ -11,3 +11,5 @@
 **Test.** `test_way_back.py`, and `GoingBack.PassesOverTheSameFilesHoweverTheyWerePackedOrCut`.
 
 **Cost.** `publish` reads the last index once more.
+
+**What failed.** The first fix trusted the notes of earlier releases, which may name such a version. A model testing it showed that, so `rollback` now compares the two itself.

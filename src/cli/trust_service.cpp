@@ -75,8 +75,10 @@ TrustService::TrustService(host::Daemon& daemon, const std::string& state, const
       signed_path_(records::trust_path(state, fleet.publisher, TrustFile::signed_here)),
       met_path_(met_path(state, fleet)),
       met_(read_acquaintances(state, fleet)),
-      saved_edition_(host::PosixFileSystem().stat(met_path_) ? met_.edition() : 0),
-      is_behind_(records::is_trust_file_damaged(disk_, heard_path_, *daemon.idle_node().gate().records())) {
+      saved_edition_(host::PosixFileSystem().stat(met_path_) ? met_.edition() : 0) {
+  if (const trust::SharedRecords& records = daemon_.idle_node().gate().records();
+      records::is_trust_file_damaged(disk_, heard_path_, *records))
+    left_after_damage_ = records;
   daemon_.idle_node().gate().keep(&met_);
   daemon_.idle_node().census().set_card_listener([this](const census::Card& card) { met_.add(acquaintance_on(card)); });
 }
@@ -88,7 +90,6 @@ TrustService::~TrustService() {
 }
 
 void TrustService::review(const node::NodeStatus& peer) {
-  if (peer.neighbours > 0) is_behind_ = false;
   const bool changed = peer.trust != last_.trust;
   if (peer.standing != last_.standing && peer.standing != trust::Standing::admitted) screen_.warn(why_shut_out(peer));
   last_ = {
@@ -124,8 +125,20 @@ void TrustService::queue_work() {
       });
 }
 
+// A file that was damaged at the start keeps commands from signing, so it stays until all of it seems to be back.
+// Records only grow, unless a key is replaced.
+bool TrustService::is_behind_damaged_file(const trust::Records& records) {
+  if (!left_after_damage_) return false;
+  const Result<disk::Stat> file = disk_.stat(heard_path_);
+  const std::size_t size = records.bytes().size();
+  const bool is_back =
+      !file || size == file->size || size > std::max<std::size_t>(file->size, left_after_damage_->bytes().size());
+  if (is_back || records.retired() != left_after_damage_->retired()) left_after_damage_.reset();
+  return left_after_damage_ != nullptr;
+}
+
 void TrustService::save(const trust::SharedRecords& records) {
-  if (is_behind_ || records->bytes().empty()) return;
+  if (is_behind_damaged_file(*records) || records->bytes().empty()) return;
   // Commands go by the file, so it must not stay damaged.
   if (const disk::Stat found = disk_.stat(heard_path_).value_or(disk::Stat{});
       found != heard_stat_ || host::now() >= read_at_) {

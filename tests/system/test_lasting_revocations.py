@@ -122,8 +122,11 @@ def test_after_a_replacement_only_its_id_admits_a_revoked_laptop(fleet, office, 
 
 
 def test_a_damaged_trust_file_is_written_again_and_no_version_is_signed_meanwhile(fleet, office):
-    branch = laptop(fleet, office, "branch", "branch")
-    run_on(office, "revoke", LOST)
+    branch, lost = (laptop(fleet, office, name, name) for name in ("branch", "lost"))
+    run_on(office, "key", "add", office.folder / "second.key")
+    lost.wait_for("trust")
+    lost.stop()
+    run_on(office, "revoke", id_of(lost))
     branch.wait_for("trust", revoked=1)
     [record] = branch.state.glob("trust-????????")
     sound = record.read_bytes()
@@ -132,11 +135,14 @@ def test_a_damaged_trust_file_is_written_again_and_no_version_is_signed_meanwhil
 
     branch.stop()
     record.write_bytes(sound[:-1] + bytes([sound[-1] ^ 1]))
+    office.stop()
+    branch.start(peers=[lost.start()]).wait_for_log("connected to the fleet")
+    branch.stop()
     assert (
         "is damaged"
         in run_on(branch, "publish", office.folder / "maps-1", "--name", "notes", "--key", fleet.key, code=2).stderr
     )
-    branch.start(peers=[office])
+    branch.start(peers=[office.start()])
     wait_until(lambda: record.read_bytes() == sound)
 
 
