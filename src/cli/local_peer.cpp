@@ -52,8 +52,6 @@ std::vector<bundle::SignedHead> LocalPeer::heads(const std::string& name) {
   return heads;
 }
 
-bool LocalPeer::has_neighbours() { return status(name_).value_or(control::PeerStatus{}).neighbours > 0; }
-
 std::vector<bundle::Repeat> LocalPeer::exchange(const std::string& name, std::span<const bundle::Repeat> own) {
   if (!answers_) return {};
   const auto answer = control::ask(state_, control::ExchangeRepeats{name, {own.begin(), own.end()}}, kAnswerPatience);

@@ -12,7 +12,6 @@ class LocalPeer final : public publish::RunningPeer {
   LocalPeer(std::string state, const crypto::PublicKey& publisher, const std::string& name);
 
   std::vector<bundle::SignedHead> heads(const std::string& name) override;
-  bool has_neighbours() override;
   std::vector<bundle::Repeat> exchange(const std::string& name, std::span<const bundle::Repeat> own) override;
   Status serve_from(const bundle::SignedHead& head, const std::string& top) override;
 

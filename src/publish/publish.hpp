@@ -16,8 +16,6 @@ class RunningPeer {
   virtual ~RunningPeer() = default;
   // The heads of a name that it knows, which a full disk may have kept out of its records.
   virtual std::vector<bundle::SignedHead> heads(const std::string& name) = 0;
-  // If so, those are the fleet's too.
-  virtual bool has_neighbours() { return false; }
   // Has it pass these on to the fleet, and gives all that it knows of that name.
   virtual std::vector<bundle::Repeat> exchange(const std::string& /*name*/, std::span<const bundle::Repeat> /*own*/) {
     return {};

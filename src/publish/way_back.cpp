@@ -114,11 +114,9 @@ Status WayBack::keep(const Lineage& lineage, const std::string& top) {
   const bundle::SignedHead& newest = lineage.standing().front();
   std::optional<Earlier> noted = newest->audience.empty() ? std::nullopt : find_noted(disk_, request_, newest);
   if (noted && noted->version.head.id() != general->id()) noted.reset();
-  if (!noted && records::has_unseen_between(**general, *head_)) {
-    if (RunningPeer* peer = lineage.peer(); peer == nullptr || !peer->has_neighbours())
-      return failure(Error::Kind::not_found, "numbers are skipped, and the fleet may have a later version than v{}",
-                     (*general)->number);
-  }
+  if (records::has_unseen_between(**general, *head_))
+    return failure(Error::Kind::not_found, "numbers are skipped, and the fleet may have a later version than v{}",
+                   (*general)->number);
   std::optional<Indexed> old = noted ? std::move(noted->version) : read_indexed(disk_, request_.state, *general);
   if (!old) return {};
   if (!KESTREL_TRY(changes_nothing(disk_, request_, *old, *head_, index_, top)))
