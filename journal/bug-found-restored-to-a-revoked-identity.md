@@ -11,3 +11,5 @@
 **Test.** `test_a_laptop_that_is_restored_to_its_revoked_identity_ends_the_go`.
 
 **Cost.** A stolen laptop that calls keeps a spare with its name from counting while that is off. Nothing tells the two cases apart.
+
+**What failed.** We first compared the two ages exactly, but they travel in whole seconds, so a quick restore was missed.

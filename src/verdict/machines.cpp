@@ -87,10 +87,11 @@ void drop_wiped(Assessment& all) {
   };
   for (const Peer& peer : all.peers) note_forerunners(peer.row);
   const auto waiting = latest_by_name(all.waiting), revoked = latest_by_name(all.revoked);
+  constexpr Duration kAgeError = 3s;  // ages travel in whole seconds
   // A spare's predecessor was last heard before it. One that has called since may be the same laptop, restored.
   const auto may_be_restored = [&](const census::Row& row) {
     return !row.is_newcomer || std::ranges::any_of(all.revoked, [&](const census::Row& other) {
-      return other.unheard_for < row.unheard_for && key_of(other.status.name) == key_of(row.status.name);
+      return other.unheard_for < row.unheard_for + kAgeError && key_of(other.status.name) == key_of(row.status.name);
     });
   };
 
