@@ -46,6 +46,7 @@ def test_a_closing_that_the_peer_has_seen_outlasts_the_file(site, fate):
 def test_one_that_is_taken_back_closes_nothing(site):
     close_under_watch(site)
     run("setfacl", "-b", site.top / "about")
+    (site.top / "patients/list").touch()
     site.start().publish()
     assert site.can_read("about", user=ALICE)
 

@@ -170,8 +170,8 @@ def test_a_private_bundle_follows_its_files_to_another_group_only_if_all_have_go
     assert site.can_read("about", groups=[MEDICS]) == (part == "")
 
 
-@pytest.mark.parametrize("what", ["mine", "folder/mine"])
-def test_what_a_program_has_added_closes_nothing(site, what):
+@pytest.mark.parametrize("what", ["about", "mine", "folder/mine"])
+def test_what_a_program_has_saved_closes_nothing(site, what):
     site.start().publish()
     saved = write_random(site.folder / "saved" / what, 100)
     run("chown", "-R", PEER, site.folder / "saved")

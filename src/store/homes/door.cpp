@@ -1,6 +1,7 @@
 #include "store/homes/door.hpp"
 
 #include "bundle/names.hpp"
+#include "disk/in_use.hpp"
 #include "inspect/proof.hpp"
 #include "records/paths.hpp"
 #include "store/homes/homes.hpp"
@@ -10,7 +11,8 @@
 namespace kestrel::store {
 namespace {
 
-constexpr std::uint32_t kOpen = 0755, kPrivate = 0750, kClosed = 0700, kAllButOwner = 0077;
+constexpr std::uint32_t kOpen = 0755, kPrivate = 0750, kClosed = 0700, kAllButOwner = 0077, kWritable = 0222;
+constexpr std::size_t kClosersMax = 1000;
 
 Result<disk::Permit> permit_of(disk::FileSystem& disk, const std::string& path) {
   const disk::Stat stat = KESTREL_TRY(disk.stat(path));
@@ -99,15 +101,38 @@ Result<disk::Given> given_to(const Context& context, const Earlier& tree, const 
   return disk::Given::parse(body.value_or(Bytes{})).value_or(disk::Given{.is_private = tree.is_private});
 }
 
+// A note that lists texts, each ended by a zero.
+std::set<std::string> read_list(disk::FileSystem& disk, const std::string& memo) {
+  constexpr std::uint64_t kListBytesMax = 8 << 20;
+  const Bytes bytes = disk::read_file(disk, memo, kListBytesMax).value_or(Bytes{});
+  std::set<std::string> list;
+  for (std::string_view rest = as_text(bytes); rest.find('\0') != std::string_view::npos;
+       rest.remove_prefix(rest.find('\0') + 1))
+    list.emplace(rest.substr(0, rest.find('\0')));
+  return list;
+}
+
+Status save_list(disk::FileSystem& disk, const std::string& memo, const std::set<std::string>& list) {
+  if (list == read_list(disk, memo)) return {};
+  std::string text;
+  for (const std::string& item : list) text += item + '\0';
+  return list.empty() ? disk.remove(memo) : disk::replace_file(disk, memo, as_bytes(text));
+}
+
+std::string as_saved(const std::string& relative, const disk::Stat& stat) {
+  return fmt::format("{:o} {} {}", stat.mode, stat.group, relative);
+}
+
 // Finds whom the entries that the peer installed let in.
 class Inspection {
  public:
-  Inspection(disk::FileSystem& disk, const Earlier& tree) : disk_(disk), tree_(tree) {}
+  Inspection(disk::FileSystem& disk, const Earlier& tree, std::set<std::string> saved)
+      : disk_(disk), tree_(tree), saved_(std::move(saved)) {}
 
-  // One path for each different pair of readers and kind: whether it is a folder.
-  std::map<std::pair<disk::Readers, bool>, std::string> found;
+  // The first paths for each different pair of readers and kind: whether it is a folder.
+  std::map<std::pair<disk::Readers, bool>, std::vector<std::string>> found;
 
-  // Whether every signed file is still the one that the peer installed. Only then can a closing have been taken back.
+  // Whether every signed file is still the one that the peer installed.
   [[nodiscard]] bool is_intact() const {
     return tree_.index && std::ranges::count(tree_.index->tree.entries(), bundle::Entry::Kind::file,
                                              &bundle::Entry::kind) == stamped_files_;
@@ -128,37 +153,50 @@ class Inspection {
       const auto entries = disk_.list(path);
       if (!entries && entries.error().kind == Error::Kind::io) return tl::unexpected(entries.error());
       if (!entries && entries.error().kind == Error::Kind::denied && (installed || home_of(tree_.top)))
-        found.try_emplace({disk::Readers{}, true}, path);  // anything in it may be closed
+        found[{disk::Readers{}, true}].push_back(path);  // anything in it may be closed
       for (const disk::Entry& entry : entries.value_or(std::vector<disk::Entry>{}))
         installed = KESTREL_TRY(visit(disk::join(relative, entry.name))) || installed;
     }
-    if (!installed) return false;
+    if (!installed || (!saved_.empty() && saved_.contains(as_saved(relative, *stat)))) return false;
     const auto list = disk_.access_list(path);
     if (!list) return disk::means_absent(list.error()) ? Result<bool>(false) : tl::unexpected(list.error());
-    found.try_emplace({disk::Readers::of({stat->mode, stat->group, *list}, is_folder), is_folder}, path);
+    auto& paths = found[{disk::Readers::of({stat->mode, stat->group, *list}, is_folder), is_folder}];
+    if (paths.size() < kClosersMax) paths.push_back(path);
     return true;
   }
 
  private:
   disk::FileSystem& disk_;
   const Earlier& tree_;
+  std::set<std::string> saved_;
   std::ptrdiff_t stamped_files_ = 0;
 };
 
 // Whom one tree's entries let in, beside whom they were made to.
 struct Closings {
   decltype(Inspection::found) found;
-  bool is_intact = false;
+  bool rests_on_note = false;  // a closed entry has gone, and so cannot have been opened again
   disk::Permit given;
   std::vector<disk::Readers> also;  // which a door that is closed must match too
 
   // The path of an entry that shuts out somebody whom it was made for, and who gets `past` a folder above it.
   [[nodiscard]] std::optional<std::string> first(const std::optional<disk::Readers>& past = std::nullopt) const {
-    for (const auto& [entry, path] : found) {
+    for (const auto& [entry, paths] : found) {
       const disk::Readers made_for = disk::Readers::of(given, entry.second);
-      if (entry.first.shuts_out_any_of(made_for, past.value_or(made_for))) return path;
+      if (entry.first.shuts_out_any_of(made_for, past.value_or(made_for))) return paths.front();
     }
     return std::nullopt;
+  }
+  // All such entries, without the start `top`. Empty if they are too many.
+  [[nodiscard]] std::set<std::string> closers(const std::string& top) const {
+    std::set<std::string> list;
+    for (const auto& [entry, paths] : found) {
+      const disk::Readers made_for = disk::Readers::of(given, entry.second);
+      if (!entry.first.shuts_out_any_of(made_for, made_for)) continue;
+      if (paths.size() >= kClosersMax) return {};
+      for (const std::string& path : paths) list.insert(path.substr(std::min(path.size(), top.size())));
+    }
+    return list;
   }
   [[nodiscard]] std::vector<disk::Readers> all() const {
     std::vector<disk::Readers> readers;
@@ -169,15 +207,26 @@ struct Closings {
   }
 };
 
+bool closers_remain(disk::FileSystem& disk, const Home& home) {
+  const std::set<std::string> closers = read_list(disk, home.memo(kClosersMemoSuffix));
+  const auto is_own = [](const std::string& /*path*/, const disk::Stat& file) { return inspect::is_stamped(file); };
+  return !closers.empty() && std::ranges::all_of(closers, [&](const std::string& it) {
+    return disk::any_file(disk, home.top + it, is_own);
+  });
+}
+
 Result<Closings> find_closings(const Context& context, const std::string& bundle_name, const Earlier& tree) {
   disk::FileSystem& disk = context.disk;
   const std::optional<Home> home = home_of(tree.top);
   if (!home && shows_modes_of_mount(disk, disk::parent_of(tree.top))) return Closings{};
-  Inspection inspection(disk, tree);
+  Inspection inspection(disk, tree, home ? read_list(disk, home->memo(kSavedMemoSuffix)) : std::set<std::string>{});
   KESTREL_TRY(inspection.visit(""));
-  Closings closings{inspection.found, inspection.is_intact()};
-  if (home && !closings.is_intact && KESTREL_TRY(is_in_reach(disk, home->memo(kClosedMemoSuffix))))
-    closings.found.try_emplace({KESTREL_TRY(readers_of(disk, home->memo(kClosedMemoSuffix))), true}, tree.top);
+  Closings closings{inspection.found};
+  if (home && !inspection.is_intact() && KESTREL_TRY(is_in_reach(disk, home->memo(kClosedMemoSuffix))) &&
+      !closers_remain(disk, *home)) {
+    closings.rests_on_note = true;
+    closings.found[{KESTREL_TRY(readers_of(disk, home->memo(kClosedMemoSuffix))), true}].push_back(tree.top);
+  }
   if (closings.found.empty()) return closings;
 
   const auto [heritage, is_private] = KESTREL_TRY(given_to(context, tree, home));
@@ -193,23 +242,37 @@ Result<Closings> find_closings(const Context& context, const std::string& bundle
   if (!home) return closings;
   // The peer itself closes a home that it prunes.
   const std::string name = disk::join(out_of(tree.top), bundle_name);
-  const bool may_be_pruned = !closings.is_intact && records::shown_top(disk, name) != tree.top;
+  const bool may_be_pruned = !inspection.is_intact() && records::shown_top(disk, name) != tree.top;
   for (const std::string& folder : {home->folder, disk::parent_of(home->folder)}) {
     if (folder == paths::door(context.config.out, bundle_name) || !KESTREL_TRY(is_in_reach(disk, folder))) continue;
     if (folder == home->folder && may_be_pruned) continue;
     const disk::Readers readers = KESTREL_TRY(readers_of(disk, folder)),
                         given = disk::Readers::of(closings.given, true);
-    if (readers.shuts_out_any_of(given, given)) closings.found.try_emplace({readers, true}, folder);
+    if (readers.shuts_out_any_of(given, given)) closings.found[{readers, true}].push_back(folder);
   }
   return closings;
 }
 
 // The note is an empty folder that is closed as the door would be.
-Status save_closings(const Context& context, const std::string& bundle_name, const Earlier& tree,
-                     const std::string& note) {
+Status save_closings(const Context& context, const std::string& bundle_name, const Earlier& tree, const Home& home,
+                     const std::set<std::uint32_t>& saved_over) {
   disk::FileSystem& disk = context.disk;
+  std::set<std::string> saved = read_list(disk, home.memo(kSavedMemoSuffix));
+  std::set<std::string> known;
+  for (const std::string& item : saved) known.insert(item.substr(item.find(' ', item.find(' ') + 1) + 1));
+  for (const std::uint32_t entry : saved_over) {
+    const std::string relative = tree.index->tree.path(entry);
+    const auto file = disk.stat(disk::join(tree.top, relative));
+    if (file && (file->mode & kWritable) != 0 && !known.contains(relative)) saved.insert(as_saved(relative, *file));
+  }
+  KESTREL_TRY(save_list(disk, home.memo(kSavedMemoSuffix), saved));
+
+  const std::string note = home.memo(kClosedMemoSuffix);
   const Closings closings = KESTREL_TRY(find_closings(context, bundle_name, tree));
-  if (closings.is_intact) KESTREL_TRY(disk::remove_tree(disk, note));
+  if (!closings.rests_on_note) {
+    KESTREL_TRY(disk::remove_tree(disk, note));
+    KESTREL_TRY(save_list(disk, home.memo(kClosersMemoSuffix), closings.closers(tree.top)));
+  }
   if (!closings.first()) return {};
   if (!disk.stat(note)) KESTREL_TRY(make_with(context, bundle_name, note, {kOpen, disk.user().group}));
   KESTREL_TRY(close_to(disk, note, closings.all()));
@@ -273,10 +336,11 @@ Status close_door_to_match(const Context& context, const std::string& bundle_nam
   return sync_mode(disk, door);
 }
 
-void note_closings(const Context& context, const std::string& bundle_name, const Earlier& tree) {
+void note_closings(const Context& context, const std::string& bundle_name, const Earlier& tree,
+                   const std::set<std::uint32_t>& saved_over) {
   const std::optional<Home> home = home_of(tree.top);
   // The door needs no room.
-  if (home && !save_closings(context, bundle_name, tree, home->memo(kClosedMemoSuffix)))
+  if (home && !save_closings(context, bundle_name, tree, *home, saved_over))
     std::ignore = close_door_to_match(context, bundle_name, tree);
 }
 

@@ -15,7 +15,9 @@ Status make_behind_door(const Context& context, const std::string& folder, bool 
 // it. A tree in a former output folder brings its own door along. This examines every file, and takes no room.
 Status close_door_to_match(const Context& context, const std::string& bundle_name, const Earlier& tree);
 // Comes whenever the names or modes in a shown tree may have changed. Notes what is closed there, so that the door is
-// closed to match even if that entry has been removed or saved over by then.
-void note_closings(const Context& context, const std::string& bundle_name, const Earlier& tree);
+// closed to match even if that entry has been removed or saved over by then. Programs often save a file closed, so
+// one that the watch has seen `saved_over` closes no more than the file that it replaced, until it gets another mode.
+void note_closings(const Context& context, const std::string& bundle_name, const Earlier& tree,
+                   const std::set<std::uint32_t>& saved_over);
 
 }  // namespace kestrel::store

@@ -48,8 +48,9 @@ Result<bool> remove_if_vacant(disk::FileSystem& disk, const Home& home) {
   KESTREL_TRY(disk.sync_folder(home.folder));  // or a power cut could bring back what has just left it
   if (has_link) KESTREL_TRY(disk.remove(home.top));
   KESTREL_TRY(disk.remove(home.folder));
-  for (const std::string_view suffix : {paths::kBootMemoSuffix, paths::kDrainMemoSuffix, paths::kKeptMemoSuffix,
-                                        paths::kJoinedMemoSuffix, paths::kGivenMemoSuffix, kClosedMemoSuffix})
+  for (const std::string_view suffix :
+       {paths::kBootMemoSuffix, paths::kDrainMemoSuffix, paths::kKeptMemoSuffix, paths::kJoinedMemoSuffix,
+        paths::kGivenMemoSuffix, kClosedMemoSuffix, kClosersMemoSuffix, kSavedMemoSuffix})
     std::ignore = disk.remove(home.memo(suffix));
   for (const std::string_view log : disk::kLogSuffixes)
     std::ignore = disk.remove(home.memo(kLogMemoSuffix).append(log));

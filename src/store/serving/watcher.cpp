@@ -48,6 +48,8 @@ void Watcher::look_at(std::string top, bool is_shown) {
 void Watcher::forget() {
   survey_.rewind();
   closings_.clear();
+  inodes_.clear();
+  saved_over_.clear();
   faults_.clear();
   found_.clear();
 }
@@ -87,6 +89,9 @@ Status Watcher::on_folder(std::uint32_t /*entry*/, const disk::Stat& stat) {
 
 Status Watcher::on_file(std::uint32_t entry, const disk::Stat& stat) {
   touches_ += inspect::Proof::digest(stat) + stat.mode;
+  inodes_.resize(tree_.entries().size());
+  const auto inode = static_cast<std::uint32_t>(stat.inode), last = std::exchange(inodes_[entry], inode);
+  if (last != 0 && last != inode) saved_over_.insert(entry);
   const bool is_news = !proof_.as_last_seen(entry, stat);
   proof_.observe(entry, stat);
   KESTREL_TRY(look_for_hidden_writes(entry, stat, is_news));

@@ -33,6 +33,8 @@ class Watcher : private inspect::Survey::Visitor {
   [[nodiscard]] std::int64_t changed_ns() const { return changed_ns_; }
   // Whether a pass has found any file or folder touched since the last call, as by a change of who may read it.
   bool take_touched() { return std::exchange(told_touches_, touches_) != touches_; }
+  // The entries that it has seen become other files.
+  [[nodiscard]] const std::set<std::uint32_t>& saved_over() const { return saved_over_; }
   [[nodiscard]] Duration pause() const { return survey_.pause(); }
 
  private:
@@ -53,6 +55,8 @@ class Watcher : private inspect::Survey::Visitor {
   std::set<std::uint32_t> faults_, found_;  // the second in this pass
   std::int64_t changed_ns_ = 0, modes_tried_ns_ = 0;
   std::uint64_t touches_ = 0, told_touches_ = 0;  // sums over one pass
+  std::vector<std::uint32_t> inodes_;             // by entry: their low bits, or 0
+  std::set<std::uint32_t> saved_over_;
   bool top_is_wrong_ = false;
   std::optional<std::uint64_t> dating_device_;  // one on which every write moves a file's times
   std::vector<std::uint64_t> closings_;         // by entry, on any other
