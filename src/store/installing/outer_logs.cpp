@@ -29,7 +29,10 @@ Status copy_logs(disk::FileSystem& disk, const std::string& path, const Home& ho
   for (const std::string_view suffix : disk::kLogSuffixes) {
     const std::string log = path + std::string(suffix), copy = home.memo(kLogMemoSuffix).append(suffix);
     if (!inspect::is_companion(disk, log) || disk::is_empty_file(disk, log)) continue;
-    KESTREL_TRY(copy_file(disk, log, copy));
+    if (Status copied = copy_file(disk, log, copy); !copied) {
+      KESTREL_TRY(disk::remove_tree(disk, copy));
+      return copied.error().kind == Error::Kind::no_space ? Status{} : copied;  // a withdrawal must not wait for room
+    }
     const auto file = KESTREL_TRY(disk.open(copy, disk::Access::write));
     const disk::Stat database = KESTREL_TRY(disk.stat(path));
     KESTREL_TRY(file->set_modified(database.modified_ns));
