@@ -145,7 +145,7 @@ class Trial {
     const Job job = scene_.job;
     sim::MemoryDisk::Options options;
     options.exchanges = options.whole_syncs = scene_.disk == Disk::with_links;
-    options.loses_names = scene_.lone;  // the names within a staged folder are only synced again
+    options.loses_names = true;
     if (scene_.disk == Disk::no_links) options.lack_links();
     disk().options() = options;
     if (job == adoption || job == withdrawal_before_adoption) disk().options().lack_links();

@@ -62,6 +62,8 @@ void TreeWriter::begin(const Earlier* installed) {
 void TreeWriter::end() {
   dirty_ = too_many_ = false;
   files_synced_ = {};
+  names_in_doubt_ = false;
+  new_names_.clear();
   dirty_files_.clear();
   dirty_folders_.clear();
   replaced_.clear();
@@ -71,6 +73,7 @@ void TreeWriter::end() {
 
 void TreeWriter::note_link(std::uint32_t entry, const disk::Stat& before, const disk::Stat& after) {
   linked_.set(entry);
+  new_names_.insert(entry);
   to_reshape_.erase(entry);
   if (inspect::is_stamped(before)) account_.inherit_stamp(before.modified_ns);
   proof_.touched_by_store(entry, before, after);
@@ -199,6 +202,7 @@ Status TreeWriter::take_over(std::uint32_t entry, const std::string& path) {
   if (entry != 0) KESTREL_TRY(survey_.visit_path(location_.top, parent));
   KESTREL_TRY(context_.disk.rename(path, path_of(entry)));
   if (entry != 0) mark_folder(parent);
+  new_names_.insert(entry);
   to_reshape_.insert(entry);
   dirty_ = true;
   return {};
@@ -359,16 +363,35 @@ Status TreeWriter::sync() {
   }
   // Another bundle's sync of the file system may have met the failure of one of these writes.
   too_many_ = too_many_ || (can_sync_all_ && context_.whole_sync.failures() != failures_seen_);
-  Status synced = too_many_ ? context_.whole_sync.sync(disk::parent_of(location_.top), failures_seen_) : sync_each();
+  Status synced = names_in_doubt_ ? renew_names() : Status{};
+  if (synced)
+    synced = too_many_ ? context_.whole_sync.sync(disk::parent_of(location_.top), failures_seen_) : sync_each();
   dirty_files_.clear();
   if (!synced) to_reshape_.merge(shaped_);
   shaped_.clear();
+  names_in_doubt_ = !synced && synced.error().kind == Error::Kind::io;
   if (!synced) return synced;
+  new_names_.clear();
   dirty_folders_.clear();
   replaced_.clear();
   dirty_ = too_many_ = false;
   synced_once_ = true;
   failures_seen_ = context_.whole_sync.failures();
+  return {};
+}
+
+// A failed sync may have dropped new names for good, though the next one succeeds. So each is taken away and given
+// again.
+Status TreeWriter::renew_names() {
+  const std::string spare = location_.top + std::string(paths::kSpareSuffix);
+  const bool all_are_new = !synced_once_ && ledger_.held.count() == 0;  // the linker's folders too
+  const std::scoped_lock gate(location_.gate);
+  for (std::uint32_t entry = 0; entry < index_.tree.entries().size(); ++entry) {
+    if ((!all_are_new && !new_names_.contains(entry)) || !KESTREL_TRY(exists(context_.disk, path_of(entry)))) continue;
+    KESTREL_TRY(disk::remove_tree(context_.disk, spare));
+    KESTREL_TRY(context_.disk.rename(path_of(entry), spare));
+    KESTREL_TRY(context_.disk.rename(spare, path_of(entry)));
+  }
   return {};
 }
 
@@ -447,6 +470,7 @@ Status TreeWriter::on_missing(std::uint32_t entry) {
   const Entry& wanted = index_.tree.entries()[entry];
   const std::string path = path_of(entry);
   dirty_ = true;
+  new_names_.insert(entry);
   if (entry == 0) {
     synced_once_ = false;
   } else {

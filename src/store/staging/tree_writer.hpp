@@ -95,6 +95,7 @@ class TreeWriter : private inspect::Survey::Visitor {
   void close_files();
   void sync_files();
   Status sync_each();
+  Status renew_names();
   void mark_folder(std::uint32_t entry);
 
   const Context& context_;
@@ -132,6 +133,8 @@ class TreeWriter : private inspect::Survey::Visitor {
   std::uint64_t failures_seen_;  // of syncs of the whole file system
   std::map<std::uint32_t, std::unique_ptr<disk::File>> dirty_files_;
   std::set<std::uint32_t> dirty_folders_;
+  std::set<std::uint32_t> new_names_;   // since the last sync that worked
+  bool names_in_doubt_ = false;         // one has failed since
   std::set<std::uint32_t> replaced_;    // dirty files whose names may now lead to other files
   std::set<std::uint32_t> shaped_;      // files whose mode or size the next sync may have to keep
   std::set<std::uint32_t> to_reshape_;  // files whose mode or size may look right and yet not be durable
