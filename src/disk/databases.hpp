@@ -27,6 +27,7 @@ class Databases {
   // Looks at every file at or beneath the top. Later calls look only where names have changed since.
   Status refresh();
   [[nodiscard]] std::vector<Database> list(bool with_empty_files) const;
+  [[nodiscard]] const std::set<std::string>& blank_files() const { return empty_; }
 
  private:
   Status search_folders(std::vector<std::string> todo);

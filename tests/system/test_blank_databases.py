@@ -1,7 +1,7 @@
 """Whatever SQLite would open as a database gets no second name in an update, whatever its size."""
 
 import pytest
-from databases import make_database, program, rows_under
+from databases import Site, make_database, program, rows_under
 from harness import write_random
 
 
@@ -24,3 +24,13 @@ def test_programs_on_either_side_of_an_update_both_keep_their_rows(fleet, tmp_pa
         for writer in (new, old):
             writer.run("pragma wal_checkpoint(truncate)")
     assert rows_under(peer.out) == {"old", "new"}
+
+
+def test_an_open_blank_file_holds_an_update_that_has_a_file_of_its_name(fleet):
+    """SQLite before 3.39 would give it that file's log."""
+    site = Site(fleet)
+    with program(site.name / "visits"):
+        make_database(site.top / "visits")
+        site.publish()
+        site.wait_until_held(site.name / "visits")
+    site.peer.wait_for("complete", version=2)

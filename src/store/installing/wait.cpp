@@ -92,6 +92,16 @@ Result<bool> Wait::turns_to_write_ahead(std::span<const disk::Database> shown, c
   return false;
 }
 
+// A blank file may be a database to be, or a lock or a log that stays open for good. It counts if the next version has
+// a file there too, whose log its program would take for its own.
+void Wait::add_blank_files(std::vector<disk::Database>& shown, const std::string& top, const std::string& arriving) {
+  for (const std::string& path : searches_.at(top).blank_files()) {
+    if (arriving.empty() || !context_.disk.stat(arriving + path.substr(top.size()))) continue;
+    if (disk::has_writer(context_.disk, path) && std::ranges::count(shown, path, &disk::Database::path) == 0)
+      shown.push_back({path});
+  }
+}
+
 Status Wait::check_all_give_leases(std::span<const disk::Database> databases) {
   for (const disk::Database& database : databases) {
     if (disk::is_empty_file(context_.disk, database.path) || !disk::hides_writers(context_.disk, database.path))
@@ -140,6 +150,7 @@ Result<Leases> Wait::pass(const std::string& arriving, const std::string& way_ou
 
   std::vector<disk::Database> shown;
   if (known_by_name || context_.config.database_wait) shown = KESTREL_TRY(databases_in(top, known_by_name));
+  if (!known_by_name && context_.config.database_wait) add_blank_files(shown, top, arriving);
   if (draining) KESTREL_TRY(check_all_give_leases(shown));
   std::vector<disk::Database> all = KESTREL_TRY(in_replaced_trees({top, arriving, way_out}));
   all.insert(all.end(), shown.begin(), shown.end());

@@ -48,6 +48,7 @@ class Wait {
   Result<bool> turns_to_write_ahead(std::span<const disk::Database> shown, const std::string& shown_top,
                                     const std::string& arriving);
   Result<Leases> lease(std::span<const disk::Database> databases, disk::Bars bars);
+  void add_blank_files(std::vector<disk::Database>& shown, const std::string& top, const std::string& arriving);
   Status check_all_give_leases(std::span<const disk::Database> databases);
   [[nodiscard]] std::size_t leases_max() const;
   [[nodiscard]] bool is_draining(const Home& home) const;
