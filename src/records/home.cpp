@@ -82,9 +82,18 @@ std::string shown_top(disk::FileSystem& disk, const std::string& path) {
   return home ? home->top : path;
 }
 
+std::string origin_memo(const std::string& path) {
+  return disk::join(paths::workshop(disk::parent_of(path)), "_shown." + disk::name_of(path) + paths::kLabelMark);
+}
+
 Status check_not_set_back(disk::FileSystem& disk, const std::string& state, const std::string& path,
                           const bundle::SignedHead& head) {
-  const std::optional<Home> home = KESTREL_TRY(linked_home(disk, path, head->name));
+  constexpr std::uint64_t kMemoBytesMax = 256;
+  std::optional<Home> home = KESTREL_TRY(linked_home(disk, path, head->name));
+  if (!home && disk.stat(path)) {
+    const Bytes noted = disk::read_file(disk, origin_memo(path), kMemoBytesMax).value_or(Bytes{});
+    home = Home::named(disk::parent_of(path), head->name, std::string(as_text(noted)));
+  }
   if (!home || home->is_of(head.id()) || home->is_of({})) return {};
   if (home->number > head->number && !(head.is_trusted() && is_untrusted(disk, state, *home))) return {};
   return failure(Error::Kind::damaged, "{} leads to the files of an earlier version", bundle::shown(path));

@@ -245,8 +245,8 @@ Verdict judge(disk::FileSystem& disk, const VerifyRequest& request, const Subjec
     add_problem(verdict, newest.problem);
   if (!newest.head.is_trusted()) add_problem(verdict, fmt::format("it {}", bundle::kUntrustedText));
   if (subject.path.empty()) return verdict;
-  if (const Status own = records::check_not_set_back(disk, request.state, subject.path, head);
-      !own && subject.top != subject.version->path)
+  const bool in_place = subject.version->place >= Place::published && subject.top == subject.version->path;
+  if (const Status own = records::check_not_set_back(disk, request.state, subject.path, head); !own && !in_place)
     add_problem(verdict, own.error().message);
 
   const Result<bundle::Index> index = records::read_index(disk, request.state, head);

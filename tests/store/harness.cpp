@@ -262,6 +262,7 @@ std::vector<std::string> Peer::scraps() {
   std::vector<std::string> found = disk.files(config.out);
   std::erase_if(found, [&](const std::string& path) {
     return path == top || path.starts_with(top + '/') || path == disk::join(config.out, ".kestrel/lock") ||
+           (path == disk::join(config.out, ".kestrel/_shown.maps@") && disk.outside().stat(top)) ||
            std::ranges::any_of(homes, [&](const auto& home) { return is_note_about(home, path); }) ||
            std::ranges::binary_search(listed, path);
   });

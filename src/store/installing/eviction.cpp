@@ -128,6 +128,8 @@ Result<bool> Eviction::clear_own_folder(const Ledger& target) {
   const std::string path = paths::installed(context_.config.out, target.head);
   KESTREL_TRY(history_.settle_unless_full(target));
   KESTREL_TRY(remove_staged(context_, target));
+  if (!KESTREL_TRY(exists(context_.disk, path)))
+    KESTREL_TRY(disk::remove_tree(context_.disk, records::origin_memo(path)));
   bool taken = KESTREL_TRY(take_away_link(context_, target));
   const Ledger* recorded = history_.recorded_at_name(target);
   if (recorded == nullptr || !history_.withdrawn(*recorded, target)) return taken;

@@ -128,17 +128,17 @@ Status follow_name(const Context& context, Account& account) {
   const std::optional<Home> linked = KESTREL_TRY(records::linked_home(context.disk, ledger.path, ledger.head->name));
   Status own = records::check_not_set_back(context.disk, context.config.state, ledger.path, ledger.head);
   if (!own && own.error().kind != Error::Kind::damaged) return own;
-  const bool may_follow = linked && own;
-  if (ledger.home.empty() && (!linked || may_follow)) {  // OUT/NAME itself was the tree, and may have been adopted
+  if (ledger.home.empty() && own) {  // OUT/NAME itself was the tree, and may have been adopted
     if (linked) account.set_home(linked->name());
     return {};
   }
   const bool is_gone = ledger.home.empty() || !KESTREL_TRY(exists(context.disk, ledger.top()));
-  if (may_follow && !linked->is_of({}) &&
+  if (linked && own && !linked->is_of({}) &&
       (is_gone || (!linked->adopted && linked->serial > ledger.home_named(ledger.home).serial))) {
     account.set_home(linked->name());
   } else if (is_gone && KESTREL_TRY(exists(context.disk, ledger.path))) {
-    !linked&& has_only_signed_names(context, ledger) ? account.set_home("") : rebuild(account);
+    const bool may_be_own = !linked && own && has_only_signed_names(context, ledger);
+    may_be_own ? account.set_home("") : rebuild(account);
   }
   return {};
 }
