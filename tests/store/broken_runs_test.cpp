@@ -1,4 +1,6 @@
 // What a start may take over once the machine has been off, and that work still ends if every run is short.
+#include <gtest/gtest-spi.h>
+
 #include "tests/store/harness.hpp"
 
 namespace kestrel::store {
@@ -63,7 +65,16 @@ TEST_P(BrokenRuns, ACheckEndsThoughTheMachineIsOffAfterEachShortRun) {
   EXPECT_EQ(peer.completions, 2);
 }
 
-TEST_P(BrokenRuns, SoDoesAWithdrawal) {
+// A known issue. To end at all, such a check believes what it read before the machine was off.
+TEST_P(BrokenRuns, ButItThenMissesDecayInWhatItHasRead) {
+  for (int run = 0; run < 2; ++run) short_run();
+  peer.disk.flip("/out/maps/map0", 5);
+  peer.disk.cut_power(0);
+  must(peer.start());
+  EXPECT_NONFATAL_FAILURE(peer.complete(release), "");
+}
+
+TEST_P(BrokenRuns, AWithdrawalEndsInSuchRunsToo) {
   peer.offer(withdrawal);
   for (int run = 0; run < 6; ++run) {
     must(peer.disk.outside().sync_all("/out"));  // as a shutdown does
