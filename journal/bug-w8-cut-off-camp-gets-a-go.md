@@ -7,17 +7,19 @@
 **Cause.** Any record of a publication vouched for its bundle, and so did any first contact.
 
 **Fix.** A state folder vouches only for the latest version, and only if nobody else has published that bundle. A first
-contact, or one publisher among several, vouches only while some other first contact answers it, or there is no other.
+contact, or one publisher among several, vouches only while all other first contacts answer it, or one at another site
+does.
 
-**Test.** Three cases in `tests/system/test_evidence.py`, seen to fail on b96d476.
+**Test.** Four cases in `tests/system/test_evidence.py`, seen to fail on b96d476.
 
 **Cost.** With two first contacts, one of them off and the publisher off too, the verdict is UNCONFIRMED unless
 `--min-version` is given. One test in `test_last_word.py` had waited for just such a false go, and now names the
 version.
 
 **What failed.** At first no publisher with a colleague vouched if it had first contacts. A restored publisher looks
-like its own colleague, so three tests got no go beside a contact that answered.
+like its own colleague, so three tests got no go beside a contact that answered. Then any one contact was enough, and a
+model testing the fixes had two in one camp vouch for each other.
 
-**Left.** A camp that has the fleet's only first contact, or two of several, still gets a go. It receives the same
-packets whether the publisher is switched off or is cut off and has signed more. Only refusing every go while the
-publisher is off would close that. `--exit-when-complete` still takes the word of any one first contact.
+**Left.** A camp that has the fleet's only first contact still gets a go. It receives the same packets whether the
+publisher is switched off or is cut off and has signed more. Only refusing every go while the publisher is off would
+close that. `--exit-when-complete` still takes the word of any one first contact.

@@ -185,10 +185,13 @@ bool Census::is_source(Time now, const PeerStatus& status) const {
   const bool published_all = status.publisher && status.published_elsewhere.empty();
   if (published_all && !status.has_colleagues) return true;
   if (!published_all && !touch_.is_first_contact()) return false;
-  if (!touch_.has_other_contacts() && !witnesses_.has_unresolved_contacts()) return true;
-  return std::ranges::any_of(touch_.connected_contacts(), [&](link::ConnectionId contact) {
-    return neighbours_.remote(contact).unanswered_since > now - kLull - neighbours_.remote(contact).rtt;
+  std::vector<link::ConnectionId> answering = touch_.connected_contacts();
+  std::erase_if(answering, [&](link::ConnectionId contact) {
+    return neighbours_.remote(contact).unanswered_since <= now - kLull - neighbours_.remote(contact).rtt;
   });
+  if (touch_.are_all_other_contacts(answering) && !witnesses_.has_unresolved_contacts()) return true;
+  // One at this site would be cut off with it.
+  return std::ranges::any_of(answering, [&](link::ConnectionId contact) { return neighbours_.elsewhere(contact); });
 }
 
 bool Census::pass(Time now, ByteView card) {

@@ -126,9 +126,16 @@ bool Touch::is_first_contact() const {
          std::ranges::any_of(contacts_, [&](const link::Address& it) { return neighbours_.is_own(it); });
 }
 
-bool Touch::has_other_contacts() const {
-  return std::ranges::any_of(
-      contacts_, [&](const link::Address& it) { return !own_contacts_.contains(it) && !neighbours_.is_own(it); });
+bool Touch::are_all_other_contacts(std::span<const link::ConnectionId> connections) const {
+  return std::ranges::all_of(contacts_, [&](const link::Address& contact) {
+    const auto answerer = answerers_.find(contact);
+    const auto leads_there = [&](link::ConnectionId connection) {
+      const link::Remote& remote = neighbours_.remote(connection);
+      return remote.address == contact || (answerer != answerers_.end() && answerer->second == remote.id);
+    };
+    return own_contacts_.contains(contact) || neighbours_.is_own(contact) ||
+           std::ranges::any_of(connections, leads_there);
+  });
 }
 
 std::uint32_t Touch::hops() const {

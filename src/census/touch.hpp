@@ -41,8 +41,8 @@ class Touch {
   // It is a first contact of some peer, and has nobody further to ask.
   [[nodiscard]] bool is_last_contact() const { return last_contact_; }
   [[nodiscard]] const std::vector<link::Address>& contacts() const { return contacts_; }
-  // Whether some of them are not known to be this peer.
-  [[nodiscard]] bool has_other_contacts() const;
+  // Whether each of them is this peer, or is at the end of one of these.
+  [[nodiscard]] bool are_all_other_contacts(std::span<const link::ConnectionId> connections) const;
   // Its address as a first contact. The connection may go to another, such as the one on its LAN.
   [[nodiscard]] std::optional<link::Address> as_contact(link::ConnectionId connection) const;
   [[nodiscard]] bool is_contact(link::ConnectionId connection) const { return as_contact(connection).has_value(); }

@@ -12,14 +12,16 @@ constexpr std::size_t kNamesMax = 8;  // in one sentence
 
 bool ignores_a_publication(const Targets& targets, const Goal& goal) {
   return std::ranges::any_of(goal.publications, [&](const records::Publication& publication) {
-    const Version* target = targets.find(publication.bundle);
-    if (target == nullptr) return false;
-    if (publication.damaged) return true;
-    if (publication.replaced || target->number < publication.number || target->id == census::short_id(publication.id)) {
-      return false;
+    for (const Version* version : targets.standing(publication.bundle)) {
+      if (publication.damaged) return true;
+      if (publication.replaced || version->number < publication.number ||
+          version->id == census::short_id(publication.id))
+        break;
+      const auto head = goal.heads.find(version->id);
+      if (head == goal.heads.end() || publication.ignored_for(head->second)) return true;
+      if (publication.is_covered_by(*head->second)) break;
     }
-    const auto head = goal.heads.find(target->id);
-    return head == goal.heads.end() || publication.ignored_for(head->second);
+    return false;
   });
 }
 

@@ -58,8 +58,10 @@ Assessment Inquiry::look(Time now, census::Census& census) {
 }
 
 bool Inquiry::has_overtaken_own(const Version& version) const {
-  const auto own = std::ranges::find(goal_.publications, version.bundle, &records::Publication::bundle);
-  return version.latest && own != goal_.publications.end() && census::short_id(own->id) != version.id;
+  return version.stands && std::ranges::any_of(goal_.publications, [&](const records::Publication& own) {
+           return own.bundle == version.bundle && census::short_id(own.id) != version.id &&
+                  (version.latest || version.number >= own.number);
+         });
 }
 
 bool Inquiry::rests_on_own_records(const Assessment& fleet) const {

@@ -44,9 +44,15 @@ Targets::Targets(const std::vector<Version>& versions, std::set<std::string> nam
   }
 }
 
-const Version* Targets::find(std::string_view bundle) const {
+std::span<const Version* const> Targets::standing(std::string_view bundle) const {
   const auto named = by_name_.find(bundle);
-  return named == by_name_.end() ? nullptr : named->second.front();
+  if (named == by_name_.end()) return {};
+  return named->second;
+}
+
+const Version* Targets::find(std::string_view bundle) const {
+  const auto versions = standing(bundle);
+  return versions.empty() ? nullptr : versions.front();
 }
 
 // A version whose audience is not known counts as one for every machine. So does a trial, for a machine that has no

@@ -29,6 +29,8 @@ class Targets {
 
   // The latest.
   [[nodiscard]] const Version* find(std::string_view bundle) const;
+  // The latest first.
+  [[nodiscard]] std::span<const Version* const> standing(std::string_view bundle) const;
 
   [[nodiscard]] Standing judge(const Peer& peer) const;
   // Whether this peer knows of a version that may be in the goal, and that no card or list names.

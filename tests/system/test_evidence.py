@@ -4,7 +4,7 @@ import shutil
 
 import pytest
 from harness import expect, kestrel, known_bug, wait_until, write_random
-from operating import enrol, id_of
+from operating import enrol, event_of, id_of
 from watching import ask, ask_json, by_name, join, page_says
 
 
@@ -215,3 +215,24 @@ def test_a_first_contact_does_not_vouch_while_all_the_others_are_silent(fleet, o
     office.stop()
     office.publish(edition(2))
     assert ask(fleet, box, *roster("box"), code=1).stdout.startswith("UNCONFIRMED")
+
+
+@pytest.mark.parametrize(("other_site", "code"), [("camp", 1), ("depot", 0)])
+def test_two_first_contacts_vouch_for_each_other_only_from_different_sites(fleet, office, roster, other_site, code):
+    boxes = [fleet.machine(name).start() for name in ("a", "b")]
+    for machine, site in zip(boxes, ("camp", other_site), strict=True):
+        machine.stop()
+        machine.start("--site", site, peers=[office, *boxes], listen=machine.address).wait_for("complete")
+    ask(fleet, boxes[0], *roster("a\nb"), "--wait")
+    office.stop()
+    ask(fleet, boxes[0], *roster("a\nb"), *([] if code else ["--wait"]), code=code)
+
+
+def test_a_trial_hides_no_ignored_publication_from_a_publisher_whose_peer_is_off(fleet, office, edition, roster):
+    branch = fleet.machine()
+    office.publish(edition(2))
+    office.wait_for("complete", version=2)
+    branch.publish(edition(8))
+    branch.publish(edition(9), "maps", "--number", "3", "--to", "tester")
+    view = event_of(branch, "fleet", "--peer", office.address, *roster("office"), code=1)
+    assert "publication_ignored" in view["reasons"]
