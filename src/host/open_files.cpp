@@ -127,7 +127,9 @@ void OpenFiles::add_mappings(const std::string& process) {
     std::istringstream in(line);
     in >> skipped >> skipped >> skipped >> std::hex >> major >> colon >> minor >> std::dec >> inode >> std::ws;
     inodes_.emplace(makedev(major, minor), inode);
-    if (std::getline(in, path)) mapped_paths_.insert(std::move(path));
+    if (!std::getline(in, path)) continue;
+    handles_.emplace(std::pair(makedev(major, minor), name_without_case(path)), Handle{path, true});
+    mapped_paths_.insert(std::move(path));
   }
 }
 

@@ -117,7 +117,7 @@ void Proof::observe(std::uint32_t entry, const disk::Stat& stat) {
   const bool first_look = seen_[entry].mark == 0, written = may_be_written(entry, stat);
   const bool redated = written && content_digest(stat) != seen_[entry].content_digest;
   if (stat.size > 0 && (!is_stamped(stat) || (redated && coarsely_dated(stat)))) {
-    unsettled_[entry] |= redated;
+    unsettled_[entry] |= redated && !first_look;  // a copy of the whole tree has new dates too
   } else if (redated) {
     unsettled_.erase(entry);
   }

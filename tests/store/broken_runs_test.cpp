@@ -93,6 +93,21 @@ TEST_P(BrokenRuns, AWithdrawalKeepsAFileThatIsEditedBetweenTwoOfThem) {
   EXPECT_THAT(peer.disk.files("/out/_versions"), testing::ElementsAre(path));
 }
 
+TEST_P(BrokenRuns, AndOneWhoseWriteWasUnderWayWhenItWasRead) {
+  const std::string path = top_of(peer.disk, "/out/maps") + "/map0";
+  auto writer = must(peer.disk.outside().open(path, disk::Access::write));
+  peer.offer(withdrawal);
+  const std::uint64_t before = peer.disk.counts().bytes_read_back;
+  peer.between_steps = [&] {
+    if (!writer || peer.disk.counts().bytes_read_back - before < 200'000) return;
+    peer.disk.flip(path, 5);  // the end of a write moves no time
+    writer.reset();
+  };
+  must(peer.start());
+  peer.run(20s);
+  EXPECT_THAT(peer.disk.files("/out/_versions"), testing::ElementsAre(path));
+}
+
 INSTANTIATE_TEST_SUITE_P(Files, BrokenRuns, testing::Values(1, 9));
 
 }  // namespace

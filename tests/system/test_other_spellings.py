@@ -3,12 +3,14 @@
 import pytest
 from databases import Site, program
 from harness import wait_until, write_random
-from mounted import mounted
+from mounted import mapped, mounted
 from trees import files_under
 
 
-@pytest.mark.parametrize("spelling", ["maps/log.csv", "MAPS/Log.csv"])
-def test_a_file_that_is_open_for_writing_is_not_deleted(fleet, tmp_path, spelling):
+@pytest.mark.parametrize(
+    ("spelling", "maps"), [("maps/log.csv", False), ("MAPS/Log.csv", False), ("maps/log.csv", True)]
+)
+def test_a_file_that_is_open_for_writing_is_not_deleted(fleet, tmp_path, spelling, maps):
     tree = write_random(tmp_path / "tree/Log.csv", 1000).parent
     source, peer = fleet.source(write_random(tree / "A", 100).parent), fleet.machine()
 
@@ -17,7 +19,7 @@ def test_a_file_that_is_open_for_writing_is_not_deleted(fleet, tmp_path, spellin
 
     with mounted("exfat", peer.out):
         peer.start(peers=[source]).wait_for("complete")
-        with open(peer.out / spelling, "ab"):
+        with mapped(peer.out / spelling) if maps else open(peer.out / spelling, "ab"):
             source.publish(write_random(tree / "A", 100, seed=2).parent)
             peer.wait_for("complete", version=2)
             wait_until(lambda: "Log.csv" in str(peer.status()) or not left(), "the pruning")

@@ -19,6 +19,15 @@ def test_a_file_whose_write_may_be_under_way_counts_only_once_it_is_closed(fleet
     wait_until(lambda: len(peer.events("complete")) == 2, "the second reading")
 
 
+def test_one_that_only_has_another_date_at_the_start_counts_while_it_is_open(fleet, tmp_path):
+    peer = fleet.machine()
+    peer.start(peers=[fleet.source(write_random(tmp_path / "tree/tiles", 1000).parent)]).wait_for("complete")
+    peer.stop()
+    (peer.out / "maps/tiles").touch()
+    with open(peer.out / "maps/tiles", "r+b"):
+        peer.start().wait_for("complete")
+
+
 def test_a_mapped_file_on_an_overlay_in_memory_does_not_count_and_is_repaired(fleet, tmp_path):
     signed = write_random(tmp_path / "tree/tiles", 100_001)
     source, peer = fleet.source(signed.parent), fleet.machine()

@@ -139,6 +139,8 @@ Status Pruner::on_file(std::uint32_t entry, const disk::Stat& stat) {
     wait_for(path_of(entry));
     return on_missing(entry);
   }
+  // The reading could overtake a write that is under way, so the file then waits for another pass.
+  if (goal_ != Goal::list && disk::has_writer(disk_, path_of(entry))) marks_[entry] = 0;
   findings_[entry] = Finding::doubtful;
   const auto [first, end] = index_.segments_of(entry);
   for (std::uint32_t segment = first; segment < end; ++segment) to_check_.set(segment);
@@ -260,6 +262,7 @@ void Pruner::note_checked(std::uint32_t segment) {
 std::optional<std::uint64_t> Pruner::mark_of(std::uint32_t segment) const {
   const std::vector<bundle::Slice> slices = index_.slices(segment);
   if (slices.size() != 1 || findings_[slices.front().entry] != Finding::doubtful) return std::nullopt;
+  if (marks_[slices.front().entry] == 0) return std::nullopt;
   return Random::mix(marks_[slices.front().entry]);  // so that no bookmark of the tree's time in service fits
 }
 

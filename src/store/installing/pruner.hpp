@@ -95,7 +95,7 @@ class Pruner : private inspect::Survey::Visitor {
 
   Stage stage_ = Stage::recovering;
   std::vector<Finding> findings_;     // by entry
-  std::vector<std::uint64_t> marks_;  // of each file as it was surveyed
+  std::vector<std::uint64_t> marks_;  // of each file as it was surveyed, or 0 if it had a writer
   Bitmap to_check_;                   // segments
   std::set<std::string> work_;
   std::vector<std::string> scraps_;              // what SQLite's readers leave: an empty log, and its index
