@@ -17,5 +17,6 @@ cards on before it expects them to go.
 **Cost.** The publisher and the first contacts list up to 8,192 retired machines for good, so a head count needs
 `--forget` or a roster to leave them out.
 
-**Left.** A laptop that goes off with all who had its later card still counts by the earlier one, for the other bundles.
-Refusing that would block every go after any withdrawal until all packed laptops had been on again.
+**What failed.** At first only the question about the withdrawn bundle itself doubted an earlier card. A model testing
+the fixes had a laptop go off with its only keeper, and the plain question still gave a go. Every verdict now doubts
+that card. So after a withdrawal, packed laptops count only for another `--bundle` until they have been on again.

@@ -16,14 +16,13 @@ namespace {
 // A link is slow if its peer gets under this share of the median rate, and will be long about it.
 constexpr double kSlowShare = 1.0 / 3, kSlowSecondsMin = 60;
 
-State shown_state(const Peer& peer, const Standing& standing, const Goal& goal, bool all_withdrawn) {
+State shown_state(const Peer& peer, const Goal& goal, bool all_withdrawn) {
   if (peer.row.status.cloned) return State::cloned;
   const auto is_left = [&](const census::Holding& holding) {
     return !holding.ready() && (goal.bundle.empty() || holding.bundle == goal.bundle);
   };
-  // A card from before a bundle cannot say that it never came.
   if (all_withdrawn && peer.own_state == State::no_bundle && std::ranges::none_of(peer.row.status.holdings, is_left) &&
-      peer.row.status.unlisted_unready == 0 && (peer.answers() || standing.withdrawals == standing.targets)) {
+      peer.row.status.unlisted_unready == 0) {
     return State::removed;
   }
   const bool unheard = peer.ready() ? goal.live && !peer.answers() : peer.row.silent();
@@ -44,7 +43,7 @@ void judge(Peer& peer, const Targets& targets, const Goal& goal, bool all_withdr
   peer.excuse = excuse_of(peer, standing, targets, goal);
   const bool is_second_hand = goal.live && peer.row.status.verified_at;
   peer.own_state = std::min(standing.state, is_second_hand ? State::checking : State::verified);
-  const State state = peer.state = shown_state(peer, standing, goal, all_withdrawn);
+  const State state = peer.state = shown_state(peer, goal, all_withdrawn);
   const double rate = standing.bytes_per_second;
 
   Tally& tally = peer.tally = {.peers = 1, .progress = standing.progress()};

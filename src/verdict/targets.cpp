@@ -175,6 +175,9 @@ Standing Targets::judge(const Peer& peer) const {
     add_unlisted(standing, status,
                  is_common ? of_lists_.at(status.list) : judge(as_holdings(*status.list, choice), choice));
   }
+  // A card from before a bundle cannot say that it never came.
+  if (!peer.answers() && standing.withdrawals < load.all - load.live)
+    standing.state = std::min(standing.state, State::old_version);
   if (standing.bundles < load.live || !has_live_) standing.state = std::min(standing.state, State::no_bundle);
   return standing;
 }

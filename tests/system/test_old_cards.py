@@ -50,6 +50,9 @@ def test_a_card_from_before_a_bundle_does_not_say_that_it_has_gone(fleet, office
     view = ask_json(fleet, office, *roster("laptop"), "--bundle", "patients", code=1)
     assert not view["withdrawn"]
     assert "It may still be on: laptop." in view["summary"]
+    ask(fleet, office, *roster("laptop"), code=1)
+    assert laptop.start("--exit-when-complete", peers=[office]).wait_for_exit() == 0
+    ask(fleet, office, *roster("laptop"))
 
 
 def test_a_trial_for_another_machine_does_not_end_the_news_of_a_lost_copy(fleet, office, laptop, roster):

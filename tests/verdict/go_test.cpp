@@ -75,7 +75,10 @@ TEST(Go, NeedsEveryPeerThatIsHeardWhateverTheCount) {
 
 TEST(Go, AWithdrawnNameIsNeededByNobodyButMustBeGone) {
   const census::Row office = peer("office", {verified(), withdrawal(4, "aid")});
-  EXPECT_THAT(reasons({office, peer("new", {verified()}, 1h)}, {.expected = 2}), IsEmpty());
+  EXPECT_THAT(reasons({office, peer("new", {verified()})}, {.expected = 2}), IsEmpty());
+  const census::Row unheard = peer("new", {verified()}, 1h);  // it may have fetched aid since that card
+  EXPECT_THAT(reasons({office, unheard}, {.expected = 2}), Contains(Reason::silent_peer_not_ready));
+  EXPECT_THAT(reasons({office, unheard}, {.expected = 2, .bundle = "maps"}), IsEmpty());
   EXPECT_EQ(assess(settled({office}), {}).versions.size(), 1);
 
   const census::Row packed = peer("packed", {verified(), verified(3, "aid")}, 1h);
