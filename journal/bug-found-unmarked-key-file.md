@@ -11,3 +11,5 @@
 **Test.** `test_the_first_key_is_found_in_a_file_of_an_earlier_release_though_another_key_signs`.
 
 **Cost.** None that we measured.
+
+**Still open.** Bare base64, which `test_open_keys.py` shows.

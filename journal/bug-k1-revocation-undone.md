@@ -13,3 +13,5 @@
 **Cost.** A publisher that heard a thief's revocation which the replacement missed must admit that machine before it publishes. Until the next version or `revoke`, the lost laptop can fetch the versions that were kept.
 
 **What failed.** At first both commands refused at a gap. That held up the replacement of a stolen key during a partition. Peers cannot simply go on honouring a retired key's revocations, since a thief could then shut out the fleet.
+
+**Still open.** Until it is signed again, the revocation does not hold on any peer, which has no key to sign with. `test_open_keys.py` shows that. The signer's own peer could honour its list meanwhile.

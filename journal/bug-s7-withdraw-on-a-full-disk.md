@@ -13,3 +13,5 @@
 **Cost.** After such a failure, that machine no longer serves the bundle.
 
 **What failed.** Removing only the index gave two blocks.
+
+**Still open.** Beside a running peer those records are the peer's, so it must be stopped first. `test_open_keys.py` shows that.
