@@ -5,9 +5,8 @@
 namespace kestrel::bundle {
 
 bool Outlook::is_in_doubt(const SignedHead& head) const {
-  return (held == nullptr || held->id() != head.id()) && std::ranges::any_of(known, [&](const SignedHead& it) {
-           return it->name == head->name && may_withdraw(it, head);
-         });
+  return (held == nullptr || held->id() != head.id()) &&
+         std::ranges::any_of(known, [&](const SignedHead& it) { return it.casts_doubt_on(head); });
 }
 
 bool Outlook::takes(const SignedHead& head) const {

@@ -21,7 +21,7 @@ struct Outlook {
   const Choice& choice;
   const SignedHead* held = nullptr;  // the newest version that it has installed or published, of the name in question
 
-  // See may_withdraw.
+  // See SignedHead::casts_doubt_on.
   [[nodiscard]] bool is_in_doubt(const SignedHead& head) const;
   // A machine takes what it asks for and is named for. One that holds a trial for others, as its publisher does, also
   // takes the rollback that ends that trial, though no further trial.

@@ -336,6 +336,25 @@ bool SignedHead::weigh(const trust::Records& records, bool whole) {
   return std::exchange(weight_, weight) != weight;
 }
 
+bool SignedHead::casts_doubt_on(const SignedHead& other) const {
+  if (is_trusted() || !other.is_trusted() || other->name != head_.name ||
+      other->basis.replacements > head_.basis.replacements)
+    return false;
+  if (weight_ == Weight::none) return other->number < head_.floor;
+  SignedHead as_signed = *this;
+  as_signed.weight_ = Weight::trusted;
+  return as_signed.supersedes(other);
+}
+
+void SignedHead::spread_doubt(std::span<SignedHead* const> heads) {
+  for (const SignedHead* held : heads) {
+    if (held->weight_ != Weight::only_held) continue;
+    for (SignedHead* other : heads) {
+      if (held->casts_doubt_on(*other)) other->weight_ = Weight::none;
+    }
+  }
+}
+
 Result<SignedHead> SignedHead::parse(ByteView bytes, const crypto::PublicKey& publisher) {
   SignedHead head = KESTREL_TRY(parse_any_signer(bytes, publisher));
   if (head.signer_ != publisher) return not_signed();

@@ -130,6 +130,11 @@ class SignedHead {
   bool weigh(const trust::Records& records, bool whole = false);
   // Otherwise it is not fetched, installed or run, and it withdraws nothing.
   [[nodiscard]] bool is_trusted() const { return weight_ == Weight::trusted; }
+  // An untrusted version may be an honest one that the operator had not heard of, and so may its floor. So it gives way
+  // only to a higher number, or to what was signed after the key was replaced. This says that `other` is neither.
+  [[nodiscard]] bool casts_doubt_on(const SignedHead& other) const;
+  // After weighing all the heads of one name: those that a whole one casts doubt on become untrusted too.
+  static void spread_doubt(std::span<SignedHead* const> heads);
   // Only release 0.1.0 signed those.
   [[nodiscard]] bool has_first_format() const;
   // For two heads of one name, so that the whole fleet picks the same one: the higher number wins, then one that is not

@@ -30,13 +30,6 @@ inline bool withdraws(const SignedHead& later, const SignedHead& head) {
   return later.supersedes(head) && !may_precede(head, later);
 }
 
-// An untrusted head may have had its floor from an honest withdrawal. Nothing is removed for that, but an earlier
-// version below it is not fetched anew.
-inline bool may_withdraw(const SignedHead& untrusted, const SignedHead& head) {
-  return !untrusted.is_trusted() && head.is_trusted() && head->number < untrusted->floor &&
-         head->basis.replacements <= untrusted->basis.replacements;
-}
-
 // Whether `later` brings a bundle back for all, though its signer never knew of the withdrawal: it would have the
 // floor.
 inline bool revives(const SignedHead& later, const SignedHead& withdrawal) {

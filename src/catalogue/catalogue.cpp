@@ -30,6 +30,9 @@ bool Catalogue::weigh_again(const std::string& name) {
   }
   for (bundle::SignedHead* head : own) weigh(*head);
   if (!changed) return false;
+  std::vector<bundle::SignedHead*> all = own;
+  for (bundle::SignedHead& head : stood) all.push_back(&head);
+  bundle::SignedHead::spread_doubt(all);
 
   standing_.forget(name);
   ++newest_count_;
@@ -121,7 +124,10 @@ wire::Slot Catalogue::open_apart(const bundle::SignedHead& head) {
 wire::Slot Catalogue::open(const bundle::SignedHead& head, bool target) {
   const wire::Slot slot = open_apart(head);
   if (head->patch) return slot;
-  hear(head, true);
+  bundle::SignedHead& weighed = versions_.at(slot).head;
+  if (const auto known = bundles_.find(head->name); known != bundles_.end())
+    bundle::SignedHead::spread_doubt(std::array{&known->second.newest, &weighed});
+  hear(weighed, true);
   Bundle& bundle = bundles_.at(head->name);
   assert(!(target && bundle.target));
   bundle.open.push_back(slot);

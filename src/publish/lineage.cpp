@@ -173,6 +173,16 @@ tl::unexpected<Error> Lineage::unknown() const {
                  request_.name);
 }
 
+// An untrusted head's floor may be a thief's. It holds as far as it spares what was last signed here.
+std::uint64_t Lineage::floor() const {
+  const std::uint64_t newest = (*newest_)->floor;
+  if (request_.still_trusts(*newest_)) return newest;
+  const auto last = records::read_publication(disk_, request_.state, request_.name).value_or(records::Publication{});
+  if (last.publisher != request_.fleet()) return 0;
+  if (last.kind == records::Publication::Kind::withdrawal) return last.number;
+  return newest <= last.number ? newest : 0;
+}
+
 Result<bundle::Head> Lineage::as_next(bundle::Head head) const {
   const std::uint64_t next = highest_ + 1;
   head.name = request_.name;
@@ -197,7 +207,7 @@ Result<bundle::Head> Lineage::as_next(bundle::Head head) const {
   head.salt = request_.salt;
   head.priority = request_.priority.value_or(0);
   if (newest_) {
-    if (request_.still_trusts(*newest_)) head.floor = (*newest_)->floor;
+    head.floor = floor();
     head.ancestry = next_ancestry();
   }
   const bool follows_trials = general() != nullptr && standing().size() > 1;

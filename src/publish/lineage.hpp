@@ -61,6 +61,7 @@ class Lineage {
   // The latest of this machine's series, up to and including `last`.
   [[nodiscard]] std::vector<bundle::Ancestry::Mark> own_repeats(const bundle::Repeat& last) const;
   [[nodiscard]] std::uint64_t highest_lost() const;
+  [[nodiscard]] std::uint64_t floor() const;
 
   disk::FileSystem& disk_;
   const PublishRequest& request_;

@@ -45,11 +45,14 @@ Result<Versions> read_ledgers(disk::FileSystem& disk, const std::string& state, 
 
 void weigh_all(disk::FileSystem& disk, const std::string& state, std::span<Ledger> ledgers) {
   trust::SharedRecords trust;
+  std::map<crypto::PublicKey, std::vector<bundle::SignedHead*>> heads;
   for (Ledger& ledger : ledgers) {
     if (!trust || trust->fleet() != ledger.publisher)
       trust = read_trust(disk, state, trust::Records::none(ledger.publisher));
     ledger.weigh(*trust);
+    heads[ledger.publisher].push_back(&ledger.head);
   }
+  for (const auto& [fleet, its] : heads) bundle::SignedHead::spread_doubt(its);
 }
 
 Result<Versions> read_versions(disk::FileSystem& disk, const std::string& state,

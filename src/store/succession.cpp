@@ -76,25 +76,36 @@ void Succession::learn_shown_head() {
   choose([&](const Ledger& ledger) { return ledger.head.id() == head->id(); });
 }
 
-void Succession::weigh_again() {
-  const trust::Records& trust = *trust_;
-  has_read_out_ = false;
-  if (shown_) shown_->weigh(trust);
-  bool changed = keeper_.ledger() != nullptr && in_keeping_->edit().weigh(trust);
+bool Succession::weigh_again() {
   std::vector<std::unique_ptr<SavedVersion>> others;
-  for (const VersionId& id : history_.ids()) changed |= others.emplace_back(history_.take(id))->edit().weigh(trust);
+  std::vector<bundle::SignedHead*> heads;
+  bool changed = false;
+  const auto weigh = [&](SavedVersion& version) {
+    changed |= trust_ && version.edit().weigh(*trust_);
+    heads.push_back(&version.edit().head);
+  };
+  if (in_keeping_ != nullptr) weigh(*in_keeping_);
+  for (const VersionId& id : history_.ids()) weigh(*others.emplace_back(history_.take(id)));
+  bundle::SignedHead::spread_doubt(heads);
   for (auto& version : others) history_.add(std::move(version));  // in their new order
-  if (changed) choose([&](const Ledger& ledger) { return &ledger == keeper_.ledger(); }, mended_);
+  return changed;
+}
+
+void Succession::take(const Trust& news) {
+  trust_ = news.records;
+  has_read_out_ = false;
+  if (shown_) shown_->weigh(*trust_);
+  if (weigh_again()) choose([&](const Ledger& ledger) { return &ledger == keeper_.ledger(); }, mended_);
 }
 
 void Succession::choose(const Test& obtainable, const std::optional<VersionId>& mending) {
+  weigh_again();
   std::vector<bundle::Candidate> candidates;
   for (const Ledger* ledger : ledgers()) {
     // One that has been installed may have lost its files or its record since.
     const bool is_here = ledger->in_out() && ledger->path == paths::installed(context_.config.out, ledger->head);
     const auto came_after = [&](const Ledger* other) {
       const bool is_behind_out = shown_ && shown_->supersedes(ledger->head);
-      if (!ledger->whole() && other->whole() && bundle::may_withdraw(other->head, ledger->head)) return true;
       return other->head.supersedes(ledger->head) && (is_behind_out || (other->proven_ns != 0 && !is_here));
     };
     if (std::ranges::any_of(ledgers(), came_after)) continue;
@@ -185,8 +196,7 @@ bool Succession::handle(const Request& request) {
     learn(remember->head);
     choose([&](const Ledger& ledger) { return &ledger == target; }, mended_);
   } else if (const auto* trust = std::get_if<Trust>(&request)) {
-    trust_ = trust->records;
-    weigh_again();
+    take(*trust);
   } else if (const auto* serve = std::get_if<ServeFrom>(&request)) {
     serve_from(*serve);
   } else if (const auto* pin = std::get_if<Pin>(&request)) {

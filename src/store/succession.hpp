@@ -41,7 +41,9 @@ class Succession {
   using Test = std::function<bool(const Ledger&)>;
 
   void learn(const bundle::SignedHead& head);
-  void weigh_again();
+  // Returns whether a weight may have changed.
+  bool weigh_again();
+  void take(const Trust& news);
   void learn_shown_head();
   void tell_if_overtaken(const bundle::SignedHead& published) const;
   void serve_from(const ServeFrom& request);

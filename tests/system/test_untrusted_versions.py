@@ -70,10 +70,9 @@ def test_a_version_that_is_installed_is_not_run_and_counts_nowhere(theft):
     assert theft.laptop.start("--exit-when-complete", peers=[theft.office]).wait_for_exit() == 1
 
 
-@pytest.mark.parametrize("publishes_again", [False, True])
-def test_any_trusted_version_takes_the_place_of_one_with_a_higher_number(fleet, tmp_path, publishes_again):
+def test_only_a_version_from_after_the_replacement_takes_the_place_of_a_higher_number(fleet, tmp_path):
     office, laptop, thief = (enrol(fleet, name) for name in ("office", "laptop", "thief"))
-    honest = publish(office, 1)
+    publish(office, 1)
     laptop.start(peers=[office.start()]).wait_for("complete")
     laptop.stop()
     office.fleet.key = tmp_path / "new.key"
@@ -82,17 +81,19 @@ def test_any_trusted_version_takes_the_place_of_one_with_a_higher_number(fleet, 
     publish(thief, 2, "--number", 50)
     laptop.start(peers=[thief.start()]).wait_for("complete", version=50)
     thief.kill()
-    if publishes_again:
-        honest = publish(office, 3)
+    publish(office, 9, name="last")
     office.start(peers=[laptop])
-    laptop.wait_for("complete", version=1 + publishes_again)
+    laptop.wait_for("complete", name="last")
+    assert versions_on(laptop)["maps"] == 50
+    honest = publish(office, 3)
+    laptop.wait_for("complete", version=2)
     wait_until(lambda: snapshot(laptop.out / "maps") == snapshot(honest), "the office's files")
     laptop.stop()
     assert laptop.start("--exit-when-complete", peers=[office]).wait_for_exit() == 0
     laptop.verify()
 
 
-def test_but_not_one_that_was_withdrawn_before_the_thief_published(fleet, tmp_path):
+def test_a_version_that_was_withdrawn_before_the_theft_does_not_return(fleet, tmp_path):
     office, stale = enrol(fleet, "office").start(), enrol(fleet, "stale")
     thief = enrol(fleet, "thief", key=tmp_path / "second.key").start(peers=[office])
     publish(office, 1)
