@@ -14,7 +14,7 @@ from watching import ask_json, by_name, join
 HOLDS_MAPS = re.compile(rb"(?s).{37}\x04maps.{9}[\x80-\xff]*[\x00-\x7f]\x01")  # a card, from the end of its name
 
 
-def wait_until_kept(keeper, losses=0):
+def wait_until_kept(keeper, losses=1):
     """Until it has saved a card of the laptop's, and so many that have no verified maps."""
 
     def has_enough(path):
@@ -81,7 +81,7 @@ def test_a_finished_laptop_counts_after_its_only_keeper_has_left_too(fleet, offi
     laptop.stop()
     camp.stop()
     camp.start("--name", "camp", peers=[office.start("--name", "office")])
-    wait_until_kept(office)
+    wait_until_kept(office, losses=0)
     camp.wait_for("complete")  # or its own last word is that it is still checking
     camp.stop()
     assert by_name(ask_json(fleet, office, "--expect", "3"))["laptop"]["state"] == "verified"
