@@ -15,5 +15,9 @@ and `Corrections.ThatCannotFitAnywayDeleteNothing`.
 
 **Cost.** One more look at each file of a previous version.
 
+**What failed.** A model testing the fix found that the first measure of a previous version was wrong both ways. It
+counted a user's files and shared blocks, so `status` asked for too little. It left out files that an unfinished version
+had linked, so an update stayed stuck. Tests for a user's files and for links are in the same file.
+
 **What is left.** A previous version is measured by the lengths of its files, so one with holes or shared blocks may go
 in vain. Patches still go when under 1 MiB is free, even half-fetched ones.

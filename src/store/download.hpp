@@ -45,6 +45,8 @@ class Download final : public Holding {
   // Whether it lacks room by the peer's own reckoning, and not only by the disk's word.
   bool is_refused() { return linker_ ? linker_->is_refused() : stager_.is_refused(); }
   Result<bool> make_room() { return stager_.make_room(); }
+  // Other trees have gone.
+  void measure_again() { stager_.measure_again(); }
   void give_up_room() { stager_.give_up_room(); }
   // Whether the Node has been told which segments are held.
   [[nodiscard]] bool planned() const { return phase_ > Phase::planning; }

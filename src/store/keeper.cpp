@@ -539,12 +539,19 @@ void Keeper::note(const Status& status) {
 }
 
 bool Keeper::make_room() {
+  if (const auto bytes = context_.room.counted_on(head()->name).disk_bytes;
+      std::exchange(spare_bytes_, bytes) != bytes) {
+    download_->measure_again();
+    if (problem_) problem_->message.clear();  // whose figures no longer hold
+  }
   std::ignore = download_->check_space();
   if (saved_ && download_->make_room().value_or(false)) return true;
   // Where the disk refuses what the room has granted, nobody can tell how much is lacking.
   const bool state_is_full =
       !context_.room.holds_records() && context_.disk.free_bytes(context_.config.state).value_or(0) < kFullBelowBytes;
-  return history_.make_room(version_->ledger(), index_, !download_->is_refused() && !state_is_full);
+  const bool freed = history_.make_room(version_->ledger(), index_, !download_->is_refused() && !state_is_full);
+  if (freed) download_->measure_again();
+  return freed;
 }
 
 Status Keeper::recover() {
@@ -557,7 +564,7 @@ Status Keeper::recover() {
   }
   KESTREL_TRY(version_->make_folder());
   if (problem_->kind == Error::Kind::no_space && saved_ && download_ && !download_->install_unsynced()) {
-    if (make_room()) problem_->message.clear();  // whose figures no longer hold
+    make_room();
   }
   if (holding() != nullptr) KESTREL_TRY(holding()->recover());
   if (staging()) KESTREL_TRY(check_way(version_->ledger().in_out()));

@@ -198,5 +198,37 @@ TEST_F(PreviousVersions, GoForAnotherBundleOnlyOnceThatMakesItFit) {
   EXPECT_EQ(peer.replaced().size(), 0);
 }
 
+TEST_F(PreviousVersions, CountForNoRoomThatAUsersFilesKeep) {
+  const Release large = Release::make({{"", Bytes(70 << 20, 1)}}, 1, "large");
+  peer.disk.put(homes_in(peer.disk, "/out").front() + "/maps/film", noise(3'000'000, 3));
+  must(peer.start());
+  leave_free(65 << 20);
+  peer.run(3s);
+  peer.offer(large);
+  peer.run(5s);
+  leave_free(space().bytes + asked_for());
+  peer.run(10s);
+  EXPECT_FALSE(peer.blocked);
+}
+
+TEST_F(Rooms, AFileThatAPreviousAndAnUnfinishedVersionShareGoesWithBoth) {
+  const Bytes big(6 << 20, 1);
+  const std::array releases{Release::make({{"big", big}}, 1), Release::make({{"small", noise(10, 1)}}, 2),
+                            Release::make({{"big", big}, {"more", Bytes(60 << 20, 2)}}, 3),
+                            Release::make({{"other", Bytes(65 << 20, 3)}}, 4)};
+  peer.disk.options().reflinks = false;
+  for (const Release& release : std::span(releases).first(2)) {
+    peer.offer(release);
+    ASSERT_TRUE(peer.complete(release));
+  }
+  peer.puts_left = 0;
+  leave_free(66 << 20);
+  for (const Release& release : std::span(releases).last(2)) {
+    peer.offer(release);
+    peer.run(10s);
+  }
+  EXPECT_EQ(peer.blocked.value_or(Error{}).message, "");
+}
+
 }  // namespace
 }  // namespace kestrel::store

@@ -370,7 +370,12 @@ Status History::drop_unfinished(const Ledger& newest, bool taken) {
 
 Retention& History::retention(const Ledger& newest) {
   judgement_.set_target(newest);
-  return retention_ ? *retention_ : retention_.emplace(context_, context_.config.out, newest.head->name, judgement_);
+  if (!retention_) retention_.emplace(context_, context_.config.out, newest.head->name, judgement_);
+  std::vector<std::string> tops;
+  for (const SavedVersion* version : unfinished(newest))
+    tops.push_back(paths::staged(context_.config.out, version->head()));
+  retention_->set_unfinished(std::move(tops));
+  return *retention_;
 }
 
 void History::restart_pruning() {
@@ -399,13 +404,14 @@ bool History::make_room(const Ledger& newest, const std::shared_ptr<const bundle
     while (retention(newest).step(now_, index).value_or(kNever) <= now_) continue;
   };
   prune();  // which finds out what there is to spare
-  if (at_any_cost || retention_->is_called_for()) {
+  const bool called_for = retention_->is_called_for();
+  if (at_any_cost || called_for) {
     retention_->give_up();
     prune();
   }
   swept_ = false;
   const auto removed = [&](const MarkedTree& tree) { return disk::remove_tree(context_.disk, tree.top).has_value(); };
-  return free() > before || std::ranges::any_of(orphans(newest), removed);
+  return called_for || free() > before || std::ranges::any_of(orphans(newest), removed);
 }
 
 // This does not wait for the target, which may never be complete.

@@ -33,6 +33,8 @@ void Retention::stop() {
   listed_ = giving_up_ = false;
   spare_.withdraw();
   spare_room_ = {};
+  alike_bytes_ = 0;
+  to_offer_ = {};
 }
 
 void Retention::give_up() {
@@ -111,6 +113,29 @@ Pruner::Others Retention::others_than(const Home& home, std::span<const Home> ho
   return others;
 }
 
+void Retention::offer(const Earlier& tree, const bundle::Index* newest) {
+  std::set<BlobRef> lasting;
+  for (std::size_t at = 0; newest != nullptr && at < newest->segments.size(); ++at)
+    lasting.insert(newest->segments[at].plain);
+  const auto freed_by = [&](const std::string& path, const disk::Stat& file) -> std::optional<std::uint64_t> {
+    const std::string relative = path.substr(std::min(tree.top.size() + 1, path.size()));
+    const auto has_it = [&](const std::string& top) {
+      return context_.disk.stat(disk::join(top, relative)).value_or(disk::Stat{}).inode == file.inode;
+    };
+    const auto entry = relative.empty() ? 0 : tree.index->tree.find(relative);
+    if (!entry || (file.names > 1 && file.names > 1 + std::ranges::count_if(unfinished_, has_it))) return std::nullopt;
+    if (pruner_->work().contains(path)) return std::nullopt;
+    std::uint64_t alike = 0;
+    for (auto [at, end] = tree.index->segments_of(*entry); at < end; ++at) {
+      if (const BlobRef& plain = tree.index->segments[at].plain; lasting.contains(plain)) alike += plain.bytes;
+    }
+    alike_bytes_ += std::min(alike, file.size);
+    return file.size;
+  };
+  spare_room_ += freed_by_removing(context_.disk, tree.top, freed_by);
+  spare_.offer(Room::Spare::Kind::previous, spare_room_, alike_bytes_);
+}
+
 Result<bool> Retention::start_next(Time now, const std::shared_ptr<const bundle::Index>& newest) {
   const std::vector<Home> homes = KESTREL_TRY(records::list_homes(context_.disk, out_, name_));
   const auto next = std::ranges::find_if(homes, [&](const Home& home) { return !left_.contains(home.folder); });
@@ -132,8 +157,7 @@ Result<bool> Retention::start_next(Time now, const std::shared_ptr<const bundle:
   giving_up_ = giving_up_ || running_low(context_.disk, out_);
   // Without hard links each tree is a whole copy, which a stick can seldom spare.
   left.is_spare = fate == Fate::spare && tree.index && !giving_up_ && !context_.disk.may_lack_modes(out_);
-  if (left.is_spare)
-    spare_.offer(Room::Spare::Kind::previous, spare_room_ += freed_by_removing(context_.disk, next->top));
+  if (left.is_spare) to_offer_ = {tree, newest};
   const Pruner::Goal goal = left.goal = left.is_spare || fate == Fate::named ? Pruner::Goal::list
                                         : fate == Fate::withdrawn            ? Pruner::Goal::withdraw
                                                                              : Pruner::Goal::prune;
@@ -176,6 +200,7 @@ void Retention::end_pass(Time now, const Status& trouble) {
   look_at_ = now + kLookEvery;
   const bool refused = !trouble && trouble.error().kind == Error::Kind::denied;
   if (trouble || refused) list_work();
+  if (const auto [tree, newest] = std::exchange(to_offer_, {}); left.is_spare) offer(tree, newest.get());
   if (!trouble) {
     left.retry_at = now + (refused ? kRetryAfterRefusal : kRetryAfterFault);
     if (std::exchange(named_[home_.folder], trouble.error().message) != trouble.error().message) {

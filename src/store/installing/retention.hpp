@@ -33,6 +33,9 @@ class Retention {
   // `out` may be a former output folder.
   Retention(const Context& context, std::string out, std::string bundle_name, Judge& judge);
 
+  // The staged trees that would make room before a spare home does. They may have links to its files.
+  void set_unfinished(std::vector<std::string> tops) { unfinished_ = std::move(tops); }
+
   // Does a little, and returns when to come back. `newest` is the target's index, which is also tried for a tree that
   // has no record.
   Result<Time> step(Time now, const std::shared_ptr<const bundle::Index>& newest);
@@ -57,6 +60,7 @@ class Retention {
   // Returns whether the home needs a pass.
   Result<bool> tidy(const Home& home, Left& left);
   [[nodiscard]] Pruner::Others others_than(const Home& home, std::span<const Home> homes) const;
+  void offer(const Earlier& tree, const bundle::Index* newest);
   void end_glance(Time now);
   void end_pass(Time now, const Status& trouble);
   void list_work();
@@ -64,6 +68,7 @@ class Retention {
   const Context& context_;
   std::string out_, name_;
   Judge& judge_;
+  std::vector<std::string> unfinished_;
   std::optional<inspect::Glance> glance_;
   std::optional<Pruner> pruner_;
   Home home_;                                 // of that pruner
@@ -74,7 +79,9 @@ class Retention {
   bool listed_ = false;  // no home is waiting for its turn
   bool giving_up_ = false;
   Room::Spare spare_{context_.room, name_};
+  std::pair<Earlier, std::shared_ptr<const bundle::Index>> to_offer_;  // once its pass has found what is a user's
   Need spare_room_;
+  std::uint64_t alike_bytes_ = 0;
   Time look_at_ = kLongAgo;
 };
 

@@ -48,7 +48,7 @@ Need& Need::operator+=(const Need& more) {
   return *this;
 }
 
-Need freed_by_removing(disk::FileSystem& disk, const std::string& top, const TakenBytes& taken) {
+Need freed_by_removing(disk::FileSystem& disk, const std::string& top, const FreedBy& freed_by) {
   const std::uint64_t block_bytes = disk.space(disk::parent_of(top)).value_or(disk::Space{}).block_bytes;
   Need freed;
   for (std::vector<std::string> paths{top}; !paths.empty();) {
@@ -56,9 +56,9 @@ Need freed_by_removing(disk::FileSystem& disk, const std::string& top, const Tak
     const std::string path = std::move(paths.back());
     paths.pop_back();
     const Result<disk::Stat> found = disk.stat(path);
-    if (!found || (found->kind == disk::Kind::file && found->names > 1)) continue;
-    const bool has_holes = taken && found->kind == disk::Kind::file;
-    freed += {0, round_up(has_holes ? taken(path, found->size) : found->size, block_bytes), 1};
+    if (!found) continue;
+    if (const auto bytes = found->kind == disk::Kind::file ? freed_by(path, *found) : found->size)
+      freed += {0, round_up(*bytes, block_bytes), 1};
     if (found->kind != disk::Kind::folder) continue;
     for (const disk::Entry& entry : disk.list(path).value_or(std::vector<disk::Entry>{}))
       paths.push_back(disk::join(path, entry.name));
@@ -191,7 +191,7 @@ Status Room::Reservation::take(const bundle::SignedHead& head, const Need& need,
   room_.refused_.insert(this);
   Claim& claim = room_.claims_[this];
   claim = {head->name, wanted, beyond_spares.is_nothing() ? claim.refusals + 1 : 0};
-  if (!beyond_spares.is_nothing()) lack = beyond_spares;
+  if (const Need asked = unmet(wanted, free, room_.counted_on(head->name)); !asked.is_nothing()) lack = asked;
   if (lack.inodes > 0) {
     return failure(Error::Kind::no_space,
                    "the disk has too few inodes for {} version {}: it needs {} more files and folders in {}, and has "
@@ -263,11 +263,20 @@ Need Room::offered_to(const std::string& bundle) const {
   return all;
 }
 
-void Room::Spare::offer(Kind kind, const Need& freed) {
+Need Room::counted_on(const std::string& bundle) const {
+  Need all;
+  for (const Offer& offer : offers_to(bundle)) {
+    all += offer.freed;
+    if (shares_blocks_) all.disk_bytes -= std::min(offer.alike_bytes, offer.freed.disk_bytes);
+  }
+  return all;
+}
+
+void Room::Spare::offer(Kind kind, const Need& freed, std::uint64_t alike_bytes) {
   const std::scoped_lock lock(room_.offers_mutex_);
   std::erase_if(room_.offers_, [&](const Offer& it) { return it.spare == this; });
   is_offered_ = !freed.is_nothing();
-  if (is_offered_) room_.offers_.push_back({this, bundle_, kind, freed});
+  if (is_offered_) room_.offers_.push_back({this, bundle_, kind, freed, alike_bytes});
 }
 
 void Room::Spare::withdraw() {

@@ -30,10 +30,9 @@ struct Need {
   [[nodiscard]] bool is_nothing() const { return disk_bytes == 0 && inodes == 0; }
 };
 
-// What it frees to remove a file or a tree. A file that has another name frees nothing. `taken` gives the bytes that a
-// file of that length takes, if it may have holes.
-using TakenBytes = std::function<std::uint64_t(const std::string& path, std::uint64_t length)>;
-Need freed_by_removing(disk::FileSystem& disk, const std::string& top, const TakenBytes& taken = {});
+// What it frees to remove a file or a tree. `freed_by` gives the bytes for each file, or nothing if that one stays.
+using FreedBy = std::function<std::optional<std::uint64_t>(const std::string& path, const disk::Stat& file)>;
+Need freed_by_removing(disk::FileSystem& disk, const std::string& top, const FreedBy& freed_by);
 
 // Thread-safe.
 class Room {
@@ -47,6 +46,11 @@ class Room {
 
   // Its index tells better what a version is expected to need. See Reservation::expect.
   void correct_expected(const VersionId& version, std::uint64_t disk_bytes);
+
+  // What the spares would surely free for that bundle. The bytes that a refusal asks for allow for this.
+  [[nodiscard]] Need counted_on(const std::string& bundle) const;
+  // The disk has turned out to share blocks between files.
+  void note_sharing() { shares_blocks_ = true; }
 
   // At the start: the last process's ballast may be all the room that there is for the records.
   void open();
@@ -95,7 +99,8 @@ class Room {
     Spare& operator=(const Spare&) = delete;
     ~Spare() { withdraw(); }
 
-    void offer(Kind kind, const Need& freed);
+    // `alike_bytes` of it are in other files too, and so stay if the disk shares blocks.
+    void offer(Kind kind, const Need& freed, std::uint64_t alike_bytes = 0);
     void withdraw();
     // The bytes that a refused version still lacks, if this is to go for it.
     std::optional<std::uint64_t> called_for();
@@ -122,6 +127,7 @@ class Room {
     std::string bundle;
     Spare::Kind kind;
     Need freed;
+    std::uint64_t alike_bytes;
   };
 
   // These need the mutex.
@@ -142,8 +148,9 @@ class Room {
   std::map<const Reservation*, Share> reserved_, expected_;
   std::set<const Reservation*> refused_;
   std::map<const Reservation*, Claim> claims_;
-  bool held_records_ = false;        // at the last refusal
-  mutable std::mutex offers_mutex_;  // never held over a call to the disk
+  std::atomic<bool> shares_blocks_ = false;
+  std::atomic<bool> held_records_ = false;  // at the last refusal
+  mutable std::mutex offers_mutex_;         // never held over a call to the disk
   std::vector<Offer> offers_;
   disk::Ballast ballast_;
   std::atomic<bool> closed_ = false;

@@ -107,6 +107,7 @@ bool Footprint::shares_blocks(const Salvage& salvage) {
     const std::optional<Origin> origin = salvage.origin_of(at);
     if (origin && salvage.read_whole(at)) shares_blocks_ = can_share(context_.disk, probe_, *origin);
   }
+  if (shares_blocks_ == true) context_.room.note_sharing();
   return local.count() > 0 && shares_blocks_.value_or(false);
 }
 

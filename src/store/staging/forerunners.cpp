@@ -6,6 +6,18 @@
 #include "store/shared/account.hpp"
 
 namespace kestrel::store {
+namespace {
+
+// The file of `other` that has the same path, or else the same size, as one that has been renamed does.
+std::optional<std::uint32_t> find_twin(const bundle::Index& index, std::uint32_t entry, const bundle::Index& other) {
+  if (const auto same = other.tree.find(index.tree.path(entry))) return same;
+  if (const auto [first, end] = index.segments_of(entry); end - first < 3) return std::nullopt;  // not worth a search
+  const std::vector<bundle::Entry>& entries = other.tree.entries();
+  const auto found = std::ranges::find(entries, index.tree.entries()[entry].size, &bundle::Entry::size);
+  return found == entries.end() ? std::nullopt : std::optional(static_cast<std::uint32_t>(found - entries.begin()));
+}
+
+}  // namespace
 
 std::string Forerunners::top_of(const SavedVersion& version) const {
   return paths::staged(context_.config.out, version.head());
@@ -35,15 +47,11 @@ void Forerunners::measure(const SavedVersion& version, const std::set<BlobRef>& 
     size.all.disk_bytes += records::PacketLog::size_in(context_.disk, version.folder());
   const std::string top = top_of(version);
   const auto index = context_.disk.stat(top) ? other_versions_.index_of(ledger) : nullptr;
-  if (!index) {
-    size.all += freed_by_removing(context_.disk, top);
-    return;
-  }
   // Of the disks that may lack modes, most lack holes too. There a file takes its whole length, and goes as a whole.
   const bool has_holes = !context_.disk.may_lack_modes(top);
   std::map<std::string, std::uint64_t> written;
   std::set<std::string> useful;
-  for (auto at = ledger.held.find(true); at < ledger.held.size(); at = ledger.held.find(true, at + 1)) {
+  for (auto at = ledger.held.find(true); index && at < ledger.held.size(); at = ledger.held.find(true, at + 1)) {
     const BlobRef& plain = index->segments[at].plain;
     for (const bundle::Slice& slice : index->slices(at)) {
       const std::string path = disk::join(top, index->tree.path(slice.entry));
@@ -52,10 +60,13 @@ void Forerunners::measure(const SavedVersion& version, const std::set<BlobRef>& 
     }
     if (lacked.contains(plain)) size.overlap_bytes = std::max(size.overlap_bytes, std::uint64_t{2} * plain.bytes);
   }
-  size.all += freed_by_removing(context_.disk, top, [&](const std::string& path, std::uint64_t length) {
-    if (useful.contains(path)) size.overlap_bytes = std::max(size.overlap_bytes, length);
-    return has_holes ? std::min(length, written[path]) : length;
-  });
+  size.all += freed_by_removing(context_.disk, top,
+                                [&](const std::string& path, const disk::Stat& file) -> std::optional<std::uint64_t> {
+                                  if (file.names > 1) return std::nullopt;
+                                  if (useful.contains(path))
+                                    size.overlap_bytes = std::max(size.overlap_bytes, file.size);
+                                  return has_holes && index ? std::min(file.size, written[path]) : file.size;
+                                });
 }
 
 std::map<std::uint32_t, Forerunners::File> Forerunners::files_to_take_over() const {
@@ -67,12 +78,12 @@ std::map<std::uint32_t, Forerunners::File> Forerunners::files_to_take_over() con
     const auto index = other_versions_.index_of(version->ledger());
     for (std::uint32_t entry = 0; index && entry < index_.tree.entries().size(); ++entry) {
       const bundle::Entry& wanted = index_.tree.entries()[entry];
-      const auto twin = wanted.size > free / 2 ? index->tree.find(index_.tree.path(entry)) : std::nullopt;
+      const auto twin = wanted.size > free / 2 ? find_twin(index_, entry, *index) : std::nullopt;
       if (!twin) continue;
       const bundle::Entry& had = index->tree.entries()[*twin];
       const auto [first, end] = index_.segments_of(entry);
       if (target_.held.find(true, first) < end) continue;
-      File file{disk::join(top_of(*version), index_.tree.path(entry)), {}, version};
+      File file{disk::join(top_of(*version), index->tree.path(*twin)), {}, version};
       for (std::uint32_t at = first; at < end; ++at) {
         const bundle::Segment& segment = index_.segments[at];
         if (segment.offset < wanted.offset || segment.end() > wanted.offset + std::min(wanted.size, had.size)) continue;

@@ -18,6 +18,8 @@ class Forerunners {
     std::uint64_t overlap_bytes;  // what must be there twice while they are drained
   };
   const Size& size();
+  // Some of their files may have lost their other names.
+  void measure_again() { size_.reset(); }
 
   // On a disk with no holes, a file can give up its room only as a whole. These are the ones that are too large to be
   // there twice, with the segments that they have in the places where the target wants them.

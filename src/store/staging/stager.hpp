@@ -45,6 +45,7 @@ class Stager {
   // After a failure for lack of room: deletes what is called for of this version's packets and its forerunners.
   // Returns whether that was anything.
   Result<bool> make_room();
+  void measure_again() { forerunners_.measure_again(); }
 
   // Each of these does a little if it can, and returns when to come back.
   Result<Time> commit_step(Time now);
