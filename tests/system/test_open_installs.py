@@ -3,7 +3,7 @@
 import signal
 
 from databases import Program, Site, version_of
-from harness import expect, known_bug, write_random
+from harness import expect, known_bug, wait_until, write_random
 from mounted import mounted
 from work import WORK, holders
 
@@ -47,3 +47,16 @@ def test_an_edit_of_a_file_that_was_moved_out_of_the_previous_version_leaves_the
     peer.stop()
     previous.rename(tmp_path / "mine").write_bytes(WORK)
     expect((peer.out / "maps/form").read_bytes() == signed.read_bytes(), "programs read the edit until the repair")
+
+
+@known_bug("a peer that is killed before it has recorded a version forgets it")
+def test_a_version_that_status_has_shown_outlasts_a_kill(fleet, barrier, tmp_path):
+    source, peer = fleet.source(write_random(tmp_path / "v1", 1000)), fleet.machine()
+    peer.start(peers=[source], env=barrier.env()).wait_for("complete")
+    wait_until(lambda: peer.status()[0]["complete"])
+    with barrier.before("mkdir", peer.state / "versions/*") as recording:
+        source.publish(write_random(tmp_path / "v2", 1000, seed=2))
+        recording.wait()
+        wait_until(lambda: peer.status()[0]["version"] == 2, "status to show the new version")
+        peer.kill()
+    expect(not peer.status()[0]["complete"], "the old version passes again")
