@@ -48,9 +48,9 @@ class Program final : private sim::Tap {
     finish_.reset();
     completions_.clear();
   }
-  void shut_down() {
+  void shut_down(bool power_off = true) {
     storage.close(now());
-    kill(false);
+    kill(power_off);
   }
   void freeze_for(Duration time) { host.pause_until(now() + time); }
 
