@@ -1,7 +1,7 @@
 """No trial, pattern or repeated command hides that the fleet ignored a publication or a withdrawal."""
 
 import pytest
-from harness import wait_until
+from harness import expect, known_bug, wait_until
 from operating import event_of, publish, run_on
 from watching import own_cache  # noqa: F401
 
@@ -88,3 +88,17 @@ def test_a_laptop_objects_for_a_withdrawal_whose_signer_is_off(fleet):
     expect_no_go(office, laptop)
     assert office.publish(revived)["unchanged"]
     wait_until(lambda: not obstacle(laptop), "the end of the objection")
+
+
+@known_bug("only its signer objects when a version is replaced by a publisher who never saw it")
+def test_a_laptop_objects_for_a_fix_whose_signer_is_off(fleet, apart):
+    office, branch = apart
+    office.stop()
+    publish(branch, 12)
+    laptop = fleet.machine("laptop").start(peers=[branch.start()])
+    laptop.wait_for("complete", version=2)
+    for machine in (branch, laptop):
+        machine.stop()
+    code = laptop.start("--exit-when-complete", peers=[office.start()]).wait_for_exit()
+    assert laptop.events("complete")[-1]["version"] == 3
+    expect(code == 1, "the laptop counts, though it has lost the fix")

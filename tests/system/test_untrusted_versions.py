@@ -1,7 +1,7 @@
 """What a machine does with a thief's versions once it has heard that the key is replaced."""
 
 import pytest
-from harness import snapshot, wait_until
+from harness import expect, known_bug, snapshot, wait_until
 from operating import enrol, event_of, publish, run_on, versions_on
 
 
@@ -112,3 +112,12 @@ def test_a_version_that_was_withdrawn_before_the_theft_does_not_return(fleet, tm
     publish(stale, 9, name="last")
     office.wait_for("complete", name="last")
     assert versions_on(office) == {"maps": 3, "last": 1}
+
+
+@known_bug("programs are shown an untrusted version until its bundle is published or withdrawn")
+def test_a_bundle_that_only_the_thief_published_is_no_longer_shown(theft):
+    publish(theft.thief, 2, name="tools")
+    theft.laptop.wait_for("complete", name="tools")
+    theft.replace_key("--drop", "tools")
+    theft.finish_commands()
+    expect(not (theft.laptop.out / "tools").exists(), "the thief's files are still in the output folder")
