@@ -4,7 +4,7 @@
 
 **Cause.** A laptop with no way out could become the gateway: its own link had failed, or a neighbour that was frozen during a handshake had once
 seemed to be an outsider. Once it cast, nothing could remove it. Being on a cast reset each member's timer of starvation, members that left the
-dry cast still counted as awaiting one, and in a crowd members did not stand against a caster at all. Both scripts showed this one bug.
+dry cast still counted as awaiting one, and in a crowd members did not stand against a caster at all. There was a [second cause](bug-s1-needs-that-never-fit.md) too.
 
 **Fix.** A cast holds members back only while it brings them data (`Site::has_run_dry`). A peer that gets nothing, and that no outsider
 answers, ranks below every other candidate (`Site::is_stranded`).
@@ -16,3 +16,5 @@ answers, ranks below every other candidate (`Site::is_stranded`).
 
 **Wrong guesses.** Ending the resets alone took up to 48 s in a camp of six, because the job went from one stranded laptop to the next, and the box had to win a draw.
 The relay was suspected, but an ordinary box stalled too.
+
+**Still slow.** The worst of those 221 seeds took 86 s. After the faults, the source's rate stood at its least for about 50 s before it climbed. That was not traced further.

@@ -16,6 +16,7 @@ constexpr double kRunMax = 64;             // of lost packets. A longer one is a
 constexpr Counter kFirstReports = 2;       // which do not wait for a turn
 constexpr double kUsualReportBytes = 100;  // a longer report is followed by a longer rest
 constexpr Duration kRepeatAfter = 1s;      // to a caster that asks because it waits for its own source
+constexpr std::size_t kNeedsThatFit = 16;  // in any report
 // A member that is far from done saves up its needs for so long, and one report tells them all.
 constexpr double kSavingPackets = 1500;
 constexpr Duration kSavingMax = 800ms;
@@ -147,6 +148,10 @@ Time Member::poll(Time now, const Role& role) {
   if (report.in_turn) report.stretch = sensor_.stretch(now), wait_ = 2 * random_.uniform();
   const bool all = is_asked() || serial_ < kFirstReports;
   collector_.add_needs(report, all);
+  // An idle caster has none of those that came first, and the rest may never have fitted in a report.
+  if (idle() && report.needs.size() > kNeedsThatFit)
+    std::ranges::rotate(report.needs,
+                        report.needs.begin() + static_cast<std::ptrdiff_t>(random_.below(report.needs.size())));
   if (role.untouched && (all || report.in_turn)) collector_.add_runs(report);
   send(now, std::move(report));
   reported_at_ = now;

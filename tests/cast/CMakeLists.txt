@@ -1,1 +1,1 @@
-kestrel_test(cast kestrel_cast)
+kestrel_test(cast kestrel_cast kestrel_catalogue)
