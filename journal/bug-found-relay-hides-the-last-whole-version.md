@@ -12,3 +12,6 @@
 
 **Wrong guess.** Counting only the relay that first named a version would have kept two from holding it open for each other. But a relay often hears of
 a head before any offer, so the second in a row passed nothing on.
+
+**What failed.** A model testing the fix had two relays offer each other a version whose holder had gone. A laptop tried it for ever, and passed over an older
+one that it could get. It now tries each such offer only until that runs dry (`Relays.DoNotKeepALaptopFromAVersionThatCanBeHad`). That takes it 31 s, where b96d476 took 11.

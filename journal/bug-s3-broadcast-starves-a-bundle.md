@@ -11,3 +11,6 @@
 **Test.** `Broadcast.GivesEachBundleItsTurnHoweverOftenAnotherIsPublished`. The script's listener has everything after 23 s.
 
 **Wrong guess.** Resuming seemed to be all. But a bundle that is replaced before its own pass ends is always new, and would still starve the rest.
+
+**What failed.** A model testing the fix found that a version whose index outweighs all data used up that time by itself, and never got through its index.
+Only the time of a bundle's other versions now counts against it (`Broadcast.SendsAnIndexThatOutweighsAllData`).

@@ -9,3 +9,6 @@
 **Cost.** A bundle takes a pass for each 64 MB. A broadcast sends a little of every segment in turn, so a box cannot do better without a disk.
 
 **Test.** `Broadcast.IsPassedOnByARelayWithLessMemoryThanTheBundle`. The script's laptop finishes when the box has heard 1.4 copies.
+
+**What failed.** A model testing the fix found that a large bundle took all the memory, so that a small one missed its pass. Orders on a broadcast now
+give way to a version that has less of it (`Broadcast.OfALargeBundleLeavesARelayRoomForASmallOne`).

@@ -49,11 +49,13 @@ const catalogue::Version* Broadcaster::next_version(Time now) {
     longest = std::max(
         longest, from_seconds(Broadcast::kSurplus * static_cast<double>(version->head->total_bytes) / medium_.rate));
   const auto place = [&](const catalogue::Version* version) {
-    return jumped_[version->head->name] > kPassesAheadMax * longest ? kNever : turns_[version->slot].passed_at;
+    const Turn& turn = turns_[version->slot];
+    return jumped_[version->head->name] - turn.jumped > kPassesAheadMax * longest ? kNever : turn.passed_at;
   };
   if (std::ranges::all_of(fit, [&](const auto* version) { return place(version) > round_began_at_; })) {
     round_began_at_ = now;
     jumped_.clear();
+    for (auto& [slot, turn] : turns_) turn.jumped = {};
   }
   return std::ranges::min(fit, {}, [&](const catalogue::Version* version) {
     return std::tuple(place(version), ~version->head->priority, version->head->total_bytes);
@@ -78,7 +80,7 @@ void Broadcaster::account(Time now, const Broadcast& pass) {
   Turn& turn = turns_[pass.slot()];
   const Duration elapsed = now - std::exchange(accounted_at_, now);
   const assemble::Assembly& version = assembler_.at(pass.slot());
-  if (turn.passed_at == kLongAgo) jumped_[version.head->name] += elapsed;
+  if (turn.passed_at == kLongAgo) jumped_[version.head->name] += elapsed, turn.jumped += elapsed;
   if (!pass.is_correcting()) sent_[version.head->name] = version.blobs;
   turn.share_done = pass.share_done();
 }

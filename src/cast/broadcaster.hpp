@@ -35,6 +35,7 @@ class Broadcaster {
   struct Turn {
     Time passed_at = kLongAgo;
     double share_done = 0;  // of its next pass
+    Duration jumped{};      // its part of jumped_
   };
 
   [[nodiscard]] std::vector<const catalogue::Version*> fit_versions() const;

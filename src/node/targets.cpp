@@ -133,6 +133,7 @@ bundle::Candidate Targets::judge_target(Time now, const catalogue::Version& targ
   const bool is_newest = catalogue_.bundles().at(target.head->name).newest.id() == target.head.id();
   // When an older version runs dry too, the newest gets another try.
   if (is_newest || !obtainable) pursuit.starved.reset();
+  if (!obtainable) pursuit.ran_dry.insert(target.head.id());
   if (is_newest && !obtainable) pursuit.starved = target.head.id();
   // What is saved lags some seconds behind what has come.
   const std::uint64_t bytes = std::max(
@@ -217,7 +218,8 @@ void Targets::choose(Time now, const std::string& name, const Supplies& supplies
     // The newest spreads before anybody has all of it, so it is tried on trust.
     const bool trusted = head.id() == known.newest.id() && pursuit.starved != head.id();
     // So is an earlier one that a relay passes on, since that never has all of it.
-    const bool relayed = supply != supplies.end() && supply->second.relayed && head.id() != known.newest.id();
+    const bool relayed = supply != supplies.end() && supply->second.relayed && head.id() != known.newest.id() &&
+                         !pursuit.ran_dry.contains(head.id());
     candidates.push_back({&head, whole, trusted || relayed || (supply != supplies.end() && supply->second.whole)});
   };
   const catalogue::Version* target = catalogue_.target_of(name);

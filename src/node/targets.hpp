@@ -52,6 +52,7 @@ class Targets {
     Time quiet_since = kLongAgo;                 // it has wanted packets since, and has had none
     unsigned given_up = 0;                       // unfinished versions, since the last whole one
     std::optional<bundle::VersionId> starved;    // the newest, if it has been tried and nothing came
+    std::set<bundle::VersionId> ran_dry;         // since a relay may offer what it can no longer get
     Time mending_since = kLongAgo;               // the installed version
     std::uint64_t update_bytes = 0;              // that were left to fetch then
     std::optional<Pause> pause;                  // until an update is opened again

@@ -134,6 +134,7 @@ bool Relay::is_needed(const Kept& kept) const {
 
 void Relay::drop(std::list<Kept>::iterator kept) {
   bytes_ -= kept->bytes();
+  kept->version->bytes -= kept->bytes();
   kept->version->kept.set(kept->segment, false);
   kept->version->served.set(kept->segment, false);
   kept->version->depot.drop(kept->segment);
@@ -163,13 +164,15 @@ void Relay::cancel_orders(Time now) {
 }
 
 // A needed segment is served at least once before it goes, so neighbours that need different things cannot starve each
-// other.
-bool Relay::make_room(Time now, std::uint32_t bytes) {
+// other. But orders on a broadcast wait for a whole pass, and so give way to a version that has less of the memory.
+bool Relay::make_room(Time now, const Kept& order) {
+  const std::uint32_t bytes = order.bytes();
   for (auto next = kept_.begin(); next != kept_.end() && bytes_ + bytes > bytes_max_;) {
     const auto kept = next++;
     const bool spent =
         kept->version->served.test(kept->segment) || now - kept->since > kUnservedStays || !is_needed(*kept);
-    if (spent && assembly_of(*kept->version).segments[kept->segment] == SegmentState::held &&
+    const bool hogs = kept->version->broadcast && kept->version->bytes - kept->bytes() >= order.version->bytes + bytes;
+    if ((assembly_of(*kept->version).segments[kept->segment] == SegmentState::held ? spent : hogs) &&
         !uploading_.contains({kept->version, kept->segment}))
       drop(kept);
   }
@@ -189,9 +192,10 @@ void Relay::order(Time now, Version& version, const Bitmap& needed, std::span<co
       if (!std::exchange(is_first, false) && room <= 0) return;
       const Kept kept{&version, at / 64 * 64 + static_cast<std::uint32_t>(std::countr_zero(bits)), now};
       if (version.kept.test(kept.segment)) continue;
-      if (!make_room(now, kept.bytes())) return;
+      if (!make_room(now, kept)) return;
       kept_.push_back(kept);
       bytes_ += kept.bytes();
+      version.bytes += kept.bytes();
       room -= kept.bytes();
       version.kept.set(kept.segment);
       version.depot.order(kept.segment);

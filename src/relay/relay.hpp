@@ -38,6 +38,7 @@ class Relay {
     Depot depot;
     Bitmap kept;                           // ordered, or here
     Bitmap served;                         // of those
+    std::uint64_t bytes = 0;               // that are kept
     double flow_bytes = 0;                 // that have lately been served for the first time
     std::optional<wire::Marks> broadcast;  // the offer of all segments, while a broadcast brings it
   };
@@ -61,7 +62,7 @@ class Relay {
   void close_replaced();
   void cancel_orders(Time now);
   void order(Time now, Version& version, const Bitmap& needed, std::span<const wire::Marks* const> offers);
-  bool make_room(Time now, std::uint32_t bytes);
+  bool make_room(Time now, const Kept& order);
   void drop(std::list<Kept>::iterator kept);
 
   Peer peer_;

@@ -204,6 +204,33 @@ TEST(Broadcast, IsPassedOnByARelayWithLessMemoryThanTheBundle) {
   expect_settles(trial, from_seconds(5 * beam_s(scenario)));
 }
 
+TEST(Broadcast, OfALargeBundleLeavesARelayRoomForASmallOne) {
+  Scenario scenario = one_way(1, 2, 6);
+  scenario.hosts[0].broadcast_mbit = 1;
+  scenario.hosts[1].role = Role::relay;
+  scenario.hosts[1].relay_mb = 2.5;
+  Trial trial(scenario);
+  trial.fleet.network().reaches = [](std::uint32_t from, std::uint32_t to) { return from == 1 || to == 1; };
+  trial.begin();
+  trial.fleet.run_for(5s);
+  Random random(1);
+  ASSERT_TRUE(trial.publish(0, "records", make_tree({.bytes = 800'000}, random)));
+  const bundle::VersionId records = trial.content.newest("records").head.id();
+  EXPECT_TRUE(trial.fleet.run_until(trial.fleet.now() + 25s, [&] { return trial.checker(2).complete(records); }));
+}
+
+TEST(Broadcast, SendsAnIndexThatOutweighsAllData) {
+  Scenario scenario = one_way(1, 1, 0.005);
+  scenario.hosts[0].broadcast_mbit = 0.1;
+  Trial trial(scenario);
+  trial.begin();
+  FileTree names{{"", {.kind = disk::Kind::folder}}};
+  for (Random random(1); names.size() < 3000;)
+    names[fmt::format("/{:x}{:x}{:x}", random.next(), random.next(), random.next())] = {};
+  ASSERT_TRUE(trial.publish(0, "names", names));
+  expect_settles(trial, 2min);
+}
+
 TEST(Broadcast, IsMendedAmongTheLaptopsOfASite) {
   Scenario scenario = one_way(1, 4, 10);
   for (const std::uint32_t laptop : scenario.hosts_with(Role::peer)) scenario.hosts[laptop].link.loss_percent = 50;

@@ -159,6 +159,29 @@ TEST(Relays, ServeALateMemberOfTheirCast) {
   EXPECT_GT(packets.cast, packets.received / 2);
 }
 
+TEST(Relays, DoNotKeepALaptopFromAVersionThatCanBeHad) {
+  // Host 1 is an ordinary box, behind which stand two relays. The first laptop stays on the first version.
+  Line line(3, 2, [](Scenario& scenario) {
+    scenario.bundle.bytes /= 4;
+    scenario.hosts[1].role = Role::peer;
+    scenario.hosts.back().start_s = 70;
+  });
+  const bundle::VersionId first = line.trial.content.newest(RealContent::kName).head.id();
+  line.fleet.run_for(25s);
+  line.fleet.apply({.action = Action::kill, .for_s = 40, .hosts = {line.laptop}});
+  Random random(1);
+  for (const Duration spreads : {30s, 3s}) {
+    ASSERT_TRUE(line.trial.publish(0, RealContent::kName, make_tree(line.fleet.scenario().bundle, random)));
+    line.fleet.run_for(spreads);
+  }
+  line.fleet.apply({.action = Action::kill, .hosts = {0, 1}});
+  line.fleet.network().reaches = [](std::uint32_t, std::uint32_t) { return true; };
+  line.fleet.host(line.laptop + 1)
+      .set_contacts({line.fleet.network().address(3), line.fleet.network().address(line.laptop)});
+  EXPECT_TRUE(line.fleet.run_until(line.fleet.now() + 2min,
+                                   [&] { return line.trial.checker(line.laptop + 1).complete(first); }));
+}
+
 TEST(Relays, FetchLittleForALaptopThatDoesWithoutThem) {
   Scenario scenario = flat_fleet(1, 1, 4, kMb);
   LinkSpec trickle = scenario.hosts[0].link;
