@@ -16,4 +16,5 @@ own once that version has made room. That rollback now fetches 1.7 kB.
 
 **Cost.** A file that seems not to fit is read once more.
 
-**What is left.** A database is never linked, so a rollback on a tight disk fetches it again.
+**What is left.** A database is never linked, so a rollback on a tight disk fetches it again. That costs only
+the transfer, and `test_nor_for_a_database` is expected to fail. No fix was tried.

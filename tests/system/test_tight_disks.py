@@ -4,7 +4,7 @@ import shutil
 from contextlib import contextmanager
 
 import pytest
-from harness import kestrel, snapshot, wait_until, write_random
+from harness import expect, kestrel, known_bug, snapshot, wait_until, write_random
 from mounted import mounted, run
 from small_disk import SmallDisk
 from test_patched_updates import sprinkle, useful_bytes
@@ -87,21 +87,36 @@ def test_a_bundle_that_cannot_fit_leaves_another_its_patches(fleet, tmp_path):
         laptop.stop()
 
 
-def test_a_rollback_needs_no_room_for_the_files_that_are_still_there(fleet, tmp_path):
-    tiles = write_random(tmp_path / "v1/tiles", 75 * MB)
-    office, laptop = fleet.source(tiles.parent), fleet.machine()
+def roll_back_with_no_room_for_a_copy(fleet, tmp_path, name, size):
+    """Returns the bytes that the laptop fetches for it."""
+    tree = write_random(tmp_path / "v1" / name, size).parent
+    if name.endswith(".mbtiles"):
+        with (tree / name).open("r+b") as file:
+            file.write(b"SQLite format 3\0")
+    office, laptop = fleet.source(tree), fleet.machine()
     with volume(laptop.out, 146):
         laptop.start(peers=[office]).wait_for("complete")
-        office.publish(write_random(tmp_path / "v2/tiles", 1000).parent, "maps", "--allow-shrink")
+        office.publish(write_random(tmp_path / "v2" / name, 1000).parent, "maps", "--allow-shrink")
         laptop.wait_for("complete", version=2)
         laptop.stop()
-        dated = (laptop.out / "maps/tiles").stat().st_mtime
+        dated = (laptop.out / "maps" / name).stat().st_mtime
         kestrel("rollback", "maps", "--key", fleet.key, *office.places[:6])
         laptop.start(peers=[office]).wait_for("complete", version=3)
-        assert useful_bytes(laptop) < MB
-        assert snapshot(laptop.out / "maps") == snapshot(tiles.parent)
-        assert (laptop.out / "maps/tiles").stat().st_mtime > dated
+        assert snapshot(laptop.out / "maps") == snapshot(tree)
+        assert (laptop.out / "maps" / name).stat().st_mtime > dated
         laptop.stop()
+    return useful_bytes(laptop)
+
+
+def test_a_rollback_needs_no_room_for_the_files_that_are_still_there(fleet, tmp_path):
+    assert roll_back_with_no_room_for_a_copy(fleet, tmp_path, "tiles", 75 * MB) < MB
+
+
+@known_bug("with no room for a copy of a database, a rollback deletes the previous one and fetches it again")
+def test_nor_for_a_database(fleet, tmp_path):
+    expect(
+        roll_back_with_no_room_for_a_copy(fleet, tmp_path, "tiles.mbtiles", 18_310 * 4096) < MB, "it is fetched again"
+    )
 
 
 def test_a_repair_gets_the_room_of_another_bundles_previous_version(fleet, tmp_path):
