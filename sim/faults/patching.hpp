@@ -16,6 +16,8 @@ class Ambush final : public Tap {
   Ambush& operator=(const Ambush&) = delete;
   ~Ambush() override = default;
 
+  // The cuts that were due have been called off, so each host may get another.
+  void rearm() { armed_.clear(); }
   [[nodiscard]] int cuts() const { return static_cast<int>(struck_.size()); }
 
  private:

@@ -213,6 +213,7 @@ void run_trial(std::uint64_t seed, const SeedOptions& options, SeedOutcome& outc
   trial.fleet.run_until(end, [&] { return !trial.history.violations().empty(); });
   if (trial.history.violations().empty()) {
     faults.calm();
+    if (ambush) ambush->rearm();
     trial.settle(kCalmTimeMax);
   }
   if (patches) outcome.struck["patches"] = ambush->cuts();
