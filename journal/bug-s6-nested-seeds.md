@@ -6,4 +6,5 @@
 fix for stranded casters. In 1086 the last peer hears of the version only after 282 s, and then needs 17 s. In 1089 it hears after 55 s.
 Its only contact is the source, five or six lossy hops away, so we take the wait to be its first handshake. We did not confirm that.
 
-**Not changed.** Neither is a stall. The other half of this bug, that a peer nearly stalls above about 60% loss, has not been tried.
+**Not changed.** Neither is a stall. The other half of this bug, that a peer nearly stalls above about 60% loss, did not show in the one case that we tried:
+one peer with three sources, 16 MB at 40 Mbit/s. It took 1.5 to 1.7 times its bound at 65 and 70% loss, and 1.8 to 2.1 at 80%, on three seeds each.

@@ -1,4 +1,4 @@
-"""Known issues of installed files. See docs/known-issues.md."""
+"""Known issues of installed files. See README.md."""
 
 import signal
 

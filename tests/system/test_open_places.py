@@ -1,4 +1,4 @@
-"""Open bugs about the places that a version is served from or installed in. See docs/known-issues.md."""
+"""Open bugs about the places that a version is served from or installed in. See README.md."""
 
 import subprocess
 
