@@ -40,8 +40,8 @@ def completions(laptop, name="maps"):
     return sum(event["name"] == name for event in laptop.events("complete"))
 
 
-@pytest.mark.parametrize("kind", ["ext4", "exfat"])
-def test_a_correction_keeps_what_is_decoded_where_only_one_copy_fits(fleet, held, tmp_path, kind):
+@pytest.mark.parametrize(("kind", "name"), [("ext4", "tiles"), ("exfat", "tiles"), ("exfat", "renamed")])
+def test_a_correction_keeps_what_is_decoded_where_only_one_copy_fits(fleet, held, tmp_path, kind, name):
     tree = write_random(tmp_path / "tree/tiles", 36 * MB).parent
     office, laptop = fleet.source(tree), fleet.machine()
     link = held(office, 30 * MB)
@@ -52,7 +52,8 @@ def test_a_correction_keeps_what_is_decoded_where_only_one_copy_fits(fleet, held
             machine.stop()
         decoded = laptop.status()[0]["decoded_bytes"]
         write_random(tree / "z-notes", 100)
-        office.publish(tree)
+        (tree / "tiles").rename(tree / name)
+        office.publish(tree, "maps", "--allow-shrink")
         link.hold(after=100_000)
         office.start().wait_for("complete", version=2)
         laptop.start(peers=[link]).wait_for(
