@@ -108,6 +108,19 @@ TEST_P(BrokenRuns, AndOneWhoseWriteWasUnderWayWhenItWasRead) {
   EXPECT_THAT(peer.disk.files("/out/_versions"), testing::ElementsAre(path));
 }
 
+TEST_P(BrokenRuns, FilesThatStayDoNotUseUpEveryRunOfAWithdrawal) {
+  const std::size_t edited = (GetParam() + 1) / 2;
+  for (std::size_t i = 0; i < edited; ++i)
+    peer.disk.edit(fmt::format("/out/maps/map{}", i), 880'000, as_bytes("edited"));
+  peer.offer(withdrawal);
+  for (int run = 0; run < 6; ++run) {
+    short_run();
+    peer.disk.cut_power(0);
+  }
+  EXPECT_LE(peer.disk.files("/out/_versions").size(), edited + 1);
+  EXPECT_EQ(peer.kept().size(), edited);
+}
+
 INSTANTIATE_TEST_SUITE_P(Files, BrokenRuns, testing::Values(1, 9));
 
 }  // namespace

@@ -179,6 +179,12 @@ Status Pruner::on_failure(std::uint32_t entry, const Error& error) {
   return on_missing(entry);
 }
 
+void Pruner::note_changed(std::uint32_t entry) {
+  changed_.push_back(entry);
+  unsaved_bytes_ = kSaveEveryBytesMax;
+  std::ignore = on_wrong(entry);
+}
+
 const bundle::Index& Pruner::with_slice_hashes() {
   if (!with_slice_hashes_ && tree_.head) with_slice_hashes_ = records::read_index(disk_, state_, *tree_.head);
   return with_slice_hashes_ && *with_slice_hashes_ ? **with_slice_hashes_ : index_;
@@ -188,13 +194,15 @@ Status Pruner::check(std::uint32_t segment) {
   const std::vector<bundle::Slice> slices = index_.slices(segment);
   const auto doubtful = [&](const bundle::Slice& slice) { return findings_[slice.entry] == Finding::doubtful; };
   if (std::ranges::none_of(slices, doubtful)) return {};
-  inspect::SegmentCheck found = KESTREL_TRY(inspect::read_back(disk_, tree_.top, index_, segment));
+  const bundle::Index& first = goal_ == Goal::withdraw ? with_slice_hashes() : index_;
+  inspect::SegmentCheck found = KESTREL_TRY(inspect::read_back(disk_, tree_.top, first, segment));
   if (found.flaws.empty()) return {};
   const bundle::Index& index = with_slice_hashes();
-  if (index.slice_hashes.contains(segment)) found = KESTREL_TRY(inspect::read_back(disk_, tree_.top, index, segment));
+  if (&index != &first && index.slice_hashes.contains(segment))
+    found = KESTREL_TRY(inspect::read_back(disk_, tree_.top, index, segment));
   for (const bundle::Slice& slice : slices) {
     if (!doubtful(slice) || inspect::proves_right(index, segment, found, slice.entry) || is_in_newest(slice)) continue;
-    KESTREL_TRY(on_wrong(slice.entry));
+    note_changed(slice.entry);
   }
   return {};
 }
@@ -242,7 +250,7 @@ void Pruner::keep_companions_of_work() {
 // ---- Acting on it ----
 
 // A withdrawal must end even if the peer's runs are shorter than one pass, so what has passed goes now and then. One
-// file may take longer than a run too, and only for that one do times stand in for a reading.
+// file may take longer than a run too, so for those that cannot go yet, times stand in for the reading so far.
 void Pruner::note_checked(std::uint32_t segment) {
   unsaved_bytes_ += index_.segments[segment].plain.bytes;
   if (goal_ != Goal::withdraw || !tree_.head ||
@@ -252,25 +260,32 @@ void Pruner::note_checked(std::uint32_t segment) {
   const std::uint32_t in_hand = index_.slices(segment).back().entry, first = index_.segments_of(in_hand).first;
   // Without a hash of its own part of that segment, it could no longer be proven once the files before it have gone.
   if (index_.slices(first).size() == 1 || with_slice_hashes().slice_hashes.contains(first)) passed_ = in_hand;
-  records::Bookmark bookmark;
-  for (std::uint32_t at = first; times_show_writes_ && at <= segment; ++at) {
-    if (const auto mark = mark_of(at)) bookmark.read[at] = *mark;
+  if (!times_show_writes_) return;
+  records::Bookmark bookmark{{{0, segment}}};
+  for (std::uint32_t entry = 0; entry <= in_hand; ++entry) {
+    if (findings_[entry] == Finding::doubtful) bookmark.read[entry + 1] = Random::mix(marks_[entry]);
   }
+  for (const std::uint32_t entry : changed_) bookmark.read[entry + 1] = ~marks_[entry];
   records::leave_bookmark(disk_, state_, tree_.head->id(), bookmark);
 }
 
-std::optional<std::uint64_t> Pruner::mark_of(std::uint32_t segment) const {
-  const std::vector<bundle::Slice> slices = index_.slices(segment);
-  if (slices.size() != 1 || findings_[slices.front().entry] != Finding::doubtful) return std::nullopt;
-  if (marks_[slices.front().entry] == 0) return std::nullopt;
-  return Random::mix(marks_[slices.front().entry]);  // so that no bookmark of the tree's time in service fits
-}
-
+// The marks are disguised, so that no bookmark of the tree's time in service fits.
 void Pruner::resume() {
   if (goal_ != Goal::withdraw || !tree_.head || !times_show_writes_) return;
-  const auto bookmark = records::read_bookmark(disk_, state_, tree_.head->id());
-  for (const auto& [segment, marks] : bookmark.read) {
-    if (segment < to_check_.size() && mark_of(segment) == marks) to_check_.set(segment, false);
+  const inspect::SegmentMarks noted = records::read_bookmark(disk_, state_, tree_.head->id()).read;
+  if (!noted.contains(0)) return;
+  to_check_ = Bitmap(to_check_.size());
+  for (std::uint32_t entry = 0; entry < findings_.size(); ++entry) {
+    const auto is_noted_as = [&](std::uint64_t mark) {
+      return marks_[entry] != 0 && noted.contains(entry + 1) && noted.at(entry + 1) == mark;
+    };
+    if (findings_[entry] == Finding::doubtful && is_noted_as(~marks_[entry])) note_changed(entry);
+    if (findings_[entry] != Finding::doubtful) continue;
+    const bool has_passed = is_noted_as(Random::mix(marks_[entry]));
+    const auto [first, end] = index_.segments_of(entry);
+    for (std::uint32_t segment = first; segment < end; ++segment) {
+      if (!has_passed || segment > noted.at(0)) to_check_.set(segment);
+    }
   }
 }
 
@@ -289,6 +304,7 @@ void Pruner::remove_early() {
     findings_[early_] = Finding::absent;
   }
   dispose_of(items);
+  if (!items.empty()) note(disk_.sync_folder(disk::parent_of(tree_.top)));
 }
 
 void Pruner::remove_some_files() {

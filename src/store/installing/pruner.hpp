@@ -67,8 +67,7 @@ class Pruner : private inspect::Survey::Visitor {
   void keep_companions_of_work();
   void begin(Stage stage);
   void note_checked(std::uint32_t segment);
-  // Nothing unless the segment lies in one file, which may yet go.
-  [[nodiscard]] std::optional<std::uint64_t> mark_of(std::uint32_t segment) const;
+  void note_changed(std::uint32_t entry);
   void resume();
   void remove_early();
   void remove_some_files();
@@ -98,6 +97,7 @@ class Pruner : private inspect::Survey::Visitor {
   std::vector<std::uint64_t> marks_;  // of each file as it was surveyed, or 0 if it had a writer
   Bitmap to_check_;                   // segments
   std::set<std::string> work_;
+  std::vector<std::uint32_t> changed_;           // the entries among those that only a reading has shown to be
   std::vector<std::string> scraps_;              // what SQLite's readers leave: an empty log, and its index
   std::optional<std::uint32_t> signed_segment_;  // the last one that is_in_newest has read
   SharedBytes signed_bytes_;                     // null unless it passed
