@@ -32,6 +32,7 @@ def test_an_edited_file_prevents_a_go_after_its_name_is_published_again(fleet, t
     laptop.start(peers=[source]).wait_for("complete", version=3)
     [work] = wait_for_kept_work(laptop)
     assert not is_go(source)
+    assert "may be left in" in laptop.log()
     work.unlink()
     wait_until(lambda: is_go(source), "the go")
 

@@ -5,7 +5,7 @@ import signal
 from databases import Program, Site, version_of
 from harness import expect, known_bug, wait_until, write_random
 from mounted import mounted
-from work import WORK, holders
+from work import WORK, holders, withdraw
 
 
 @known_bug("a kill in the switch lets a program in between two versions, which SQLite before 3.39 mixes")
@@ -60,3 +60,18 @@ def test_a_version_that_status_has_shown_outlasts_a_kill(fleet, barrier, tmp_pat
         wait_until(lambda: peer.status()[0]["version"] == 2, "status to show the new version")
         peer.kill()
     expect(not peer.status()[0]["complete"], "the old version passes again")
+
+
+@known_bug("another drive at a former output folder's mount point passes for that one")
+def test_a_withdrawal_waits_for_the_former_drive_itself(fleet, tmp_path):
+    source, peer = fleet.source(write_random(tmp_path / "records", 1000)), fleet.machine()
+    with mounted("tmpfs", tmp_path / "stick"):
+        for out in ("stick/out", "new"):
+            peer.out = tmp_path / out
+            peer.start(peers=[source]).wait_for("complete")
+            peer.stop()
+    withdraw(source)
+    with mounted("tmpfs", tmp_path / "stick"):
+        peer.start(peers=[source])
+        wait_until(lambda: peer.events("withdrawn") or "is not mounted" in peer.log(), "the withdrawal")
+        expect(not peer.events("withdrawn"), "the files on the first drive count as gone")

@@ -66,22 +66,30 @@ Status Eviction::check_nothing_left(const Ledger& target) {
   return {};
 }
 
-Result<bool> Eviction::has_leftovers(const Ledger& target) {
+Status Eviction::check_no_leftovers(const Ledger& target) {
   disk::FileSystem& disk = context_.disk;
   records::FormerDrives drives(disk, context_.config.state);
+  const auto left_in = [&](const std::string& path) {
+    return failure(
+        Error::Kind::exists,
+        "files of a withdrawn version of {} may be left in {}, which prevents a go. Delete them, or move them away",
+        target.head->name, bundle::shown(path));
+  };
   for (const std::string& place : places(target)) {
     const std::string out = disk::parent_of(place);
     if (out != context_.config.out) {
-      if (!drives.check_in_sight(place)) return true;
+      KESTREL_TRY(drives.check_in_sight(place));
       // A real tree has no name that would tell its version.
-      if (KESTREL_TRY(records::is_listed(disk, place)) && records::shown_top(disk, place) == place) return true;
+      if (KESTREL_TRY(records::is_listed(disk, place)) && records::shown_top(disk, place) == place)
+        return left_in(place);
       if (records::check_nothing_left(disk, {&place, 1})) drives.note_cleared(place);
     }
     for (const Home& home : KESTREL_TRY(records::list_homes(disk, out, target.head->name))) {
-      if (is_withdrawn(history_, home, target) && KESTREL_TRY(records::has_files(disk, home))) return true;
+      if (is_withdrawn(history_, home, target) && KESTREL_TRY(records::has_files(disk, home)))
+        return left_in(home.folder);
     }
   }
-  return false;
+  return {};
 }
 
 // A withdrawal is itself incomplete while anything is left. A later version is not, so the Node must be told.
@@ -89,8 +97,11 @@ Result<Time> Eviction::step(Time now, const Ledger& target) {
   if (now < look_at_) return look_at_;
   Result<Time> next = clear_step(now, target);
   if (next && *next <= now) return next;
-  const bool any = !target.head->withdrawn && next != kNever && has_leftovers(target).value_or(true);
-  if (std::exchange(told_of_leftovers_, any) != any) context_.outputs.notify(Leftovers{target.head->name, any});
+  const Status clear = target.head->withdrawn || next == kNever ? Status{} : check_no_leftovers(target);
+  const std::string left = clear ? "" : clear.error().message;
+  if (std::exchange(told_of_leftovers_, left) == left) return next;
+  context_.outputs.notify(Leftovers{target.head->name, !clear});
+  if (!clear) context_.outputs.notify(Remark{left});
   return next;
 }
 

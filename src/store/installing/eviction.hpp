@@ -36,8 +36,8 @@ class Eviction {
   // OUT/NAME, and the same in each former output folder that no other peer has taken.
   [[nodiscard]] std::vector<std::string> places(const Ledger& target) const;
   Result<Time> clear_step(Time now, const Ledger& target);
-  // Whether files of a version below the target's floor may still be here.
-  Result<bool> has_leftovers(const Ledger& target);
+  // Fails, and says where, if files of a version below the target's floor may still be here.
+  Status check_no_leftovers(const Ledger& target);
   // Returns whether it has begun to.
   Result<bool> clear_own_folder(const Ledger& target);
   Status remove_staged(const Context& context, const Ledger& target);
@@ -55,7 +55,7 @@ class Eviction {
   std::optional<Visit> visit_;
   std::map<std::string, Time> visit_at_;  // by place
   bool pruning_ = true;                   // an earlier process may have left off
-  std::optional<bool> told_of_leftovers_;
+  std::optional<std::string> told_of_leftovers_;
   Time look_at_ = kLongAgo;
 };
 
