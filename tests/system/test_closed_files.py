@@ -2,6 +2,7 @@
 
 import os
 import shutil
+import signal
 
 import pytest
 from harness import wait_until, write_random
@@ -69,3 +70,16 @@ def test_a_closed_file_stays_closed_though_the_link_has_been_renamed(site, chang
         run("chmod", "-R", "a+rX", stick)
         run(*as_peer, site.program, "import", stick, *site.peer.places)
     assert not site.can_read("about")
+
+
+def test_a_save_that_gets_the_same_inode_again_closes_nothing(site):
+    site.start().publish()
+    site.peer.process.send_signal(signal.SIGSTOP)
+    os.waitpid(site.peer.process.pid, os.WUNTRACED)
+    draft = (site.top / "about").rename(site.top / "draft")
+    draft.chmod(0o600)
+    draft.write_text("mine")
+    draft.rename(site.top / "about")
+    site.peer.process.send_signal(signal.SIGCONT)
+    wait_for_repair(site)
+    assert site.can_read("about")

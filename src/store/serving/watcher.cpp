@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "base/random.hpp"
 #include "bundle/stream.hpp"
 #include "disk/database_log.hpp"
 #include "disk/files.hpp"
@@ -22,6 +23,7 @@ Result<bool> Watcher::step() {
     if (!lock && lock.error().kind == Error::Kind::io) return tl::unexpected(lock.error());
     changed_ns_ = 0;
     touches_ = 0;
+    relisted_.clear();
     top_is_wrong_ = false;
   }
   if (!KESTREL_TRY(survey_.step(top_))) return false;
@@ -48,7 +50,7 @@ void Watcher::look_at(std::string top, bool is_shown) {
 void Watcher::forget() {
   survey_.rewind();
   closings_.clear();
-  inodes_.clear();
+  identities_.clear();
   saved_over_.clear();
   faults_.clear();
   found_.clear();
@@ -82,16 +84,23 @@ Status Watcher::look_for_hidden_writes(std::uint32_t entry, const disk::Stat& st
   return {};
 }
 
-Status Watcher::on_folder(std::uint32_t /*entry*/, const disk::Stat& stat) {
+bool Watcher::is_other_than_before(std::uint32_t entry, std::uint64_t identity) {
+  identities_.resize(tree_.entries().size());
+  const std::uint32_t last = std::exchange(identities_[entry], static_cast<std::uint32_t>(identity));
+  return last != 0 && last != identities_[entry];
+}
+
+Status Watcher::on_folder(std::uint32_t entry, const disk::Stat& stat) {
+  if (is_other_than_before(entry, Random::mix(stat.modified_ns))) relisted_.insert(entry);
   touches_ += inspect::Proof::digest(stat) + stat.mode;
   return {};
 }
 
 Status Watcher::on_file(std::uint32_t entry, const disk::Stat& stat) {
   touches_ += inspect::Proof::digest(stat) + stat.mode;
-  inodes_.resize(tree_.entries().size());
-  const auto inode = static_cast<std::uint32_t>(stat.inode), last = std::exchange(inodes_[entry], inode);
-  if (last != 0 && last != inode) saved_over_.insert(entry);
+  // A second save may get the first inode's number again, and then only the folder tells.
+  const bool may_be_new = !inspect::is_stamped(stat) && relisted_.contains(tree_.entries()[entry].parent);
+  if (is_other_than_before(entry, stat.inode) || may_be_new) saved_over_.insert(entry);
   const bool is_news = !proof_.as_last_seen(entry, stat);
   proof_.observe(entry, stat);
   KESTREL_TRY(look_for_hidden_writes(entry, stat, is_news));
