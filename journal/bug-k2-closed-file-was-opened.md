@@ -9,5 +9,6 @@
   is stopped closes the door.
 - **Wrong turns:** At first such a save closed the door with the peer running too, and a closing could be taken back
   only in an untouched tree. A model testing the fixes found both.
+  Then two quick saves got the old inode number again, so a change in the folder now tells of a save too.
 - **Still open:** A file that is closed and then deleted before the peer has looked leaves no trace. One that is closed
   and saved over between two looks passes for a program's save.

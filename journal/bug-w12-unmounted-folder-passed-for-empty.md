@@ -7,4 +7,5 @@
   has once found that folder clear.
 - **Test:** `test_hidden_leftovers.py`.
 - **Cost:** A drive that is gone for good prevents a go until its note is removed.
-- **Still open:** A move made by an earlier release has no note.
+- **Still open:** A move made by an earlier release has no note. Another drive at the same mount point passes for that one
+  (`test_open_installs.py`).

@@ -123,11 +123,14 @@ std::string as_saved(const std::string& relative, const disk::Stat& stat) {
   return fmt::format("{:o} {} {}", stat.mode, stat.group, relative);
 }
 
+// A note takes only the peer's own files, since another may have been saved after the watch's last look.
+enum class Files : std::uint8_t { all, own };
+
 // Finds whom the entries that the peer installed let in.
 class Inspection {
  public:
-  Inspection(disk::FileSystem& disk, const Earlier& tree, std::set<std::string> saved)
-      : disk_(disk), tree_(tree), saved_(std::move(saved)) {}
+  Inspection(disk::FileSystem& disk, const Earlier& tree, std::set<std::string> saved, Files files)
+      : disk_(disk), tree_(tree), saved_(std::move(saved)), files_(files) {}
 
   // The first paths for each different pair of readers and kind: whether it is a folder.
   std::map<std::pair<disk::Readers, bool>, std::vector<std::string>> found;
@@ -148,7 +151,7 @@ class Inspection {
     const bool is_file = stat->kind == disk::Kind::file, is_stamped = is_file && inspect::is_stamped(*stat);
     if (is_stamped) ++stamped_files_;
     // An editor gives a closed file's mode to the one that it saves, so any file with a signed name counts.
-    bool installed = tree_.index ? is_folder || is_file : is_stamped;
+    bool installed = tree_.index ? is_folder || (files_ == Files::all ? is_file : is_stamped) : is_stamped;
     if (is_folder && !disk_.is_mount_point(path)) {
       const auto entries = disk_.list(path);
       if (!entries && entries.error().kind == Error::Kind::io) return tl::unexpected(entries.error());
@@ -169,6 +172,7 @@ class Inspection {
   disk::FileSystem& disk_;
   const Earlier& tree_;
   std::set<std::string> saved_;
+  Files files_;
   std::ptrdiff_t stamped_files_ = 0;
 };
 
@@ -215,11 +219,13 @@ bool closers_remain(disk::FileSystem& disk, const Home& home) {
   });
 }
 
-Result<Closings> find_closings(const Context& context, const std::string& bundle_name, const Earlier& tree) {
+Result<Closings> find_closings(const Context& context, const std::string& bundle_name, const Earlier& tree,
+                               Files files) {
   disk::FileSystem& disk = context.disk;
   const std::optional<Home> home = home_of(tree.top);
   if (!home && shows_modes_of_mount(disk, disk::parent_of(tree.top))) return Closings{};
-  Inspection inspection(disk, tree, home ? read_list(disk, home->memo(kSavedMemoSuffix)) : std::set<std::string>{});
+  Inspection inspection(disk, tree, home ? read_list(disk, home->memo(kSavedMemoSuffix)) : std::set<std::string>{},
+                        files);
   KESTREL_TRY(inspection.visit(""));
   Closings closings{inspection.found};
   if (home && !inspection.is_intact() && KESTREL_TRY(is_in_reach(disk, home->memo(kClosedMemoSuffix))) &&
@@ -268,7 +274,7 @@ Status save_closings(const Context& context, const std::string& bundle_name, con
   KESTREL_TRY(save_list(disk, home.memo(kSavedMemoSuffix), saved));
 
   const std::string note = home.memo(kClosedMemoSuffix);
-  const Closings closings = KESTREL_TRY(find_closings(context, bundle_name, tree));
+  const Closings closings = KESTREL_TRY(find_closings(context, bundle_name, tree, Files::own));
   if (!closings.rests_on_note) {
     KESTREL_TRY(disk::remove_tree(disk, note));
     KESTREL_TRY(save_list(disk, home.memo(kClosersMemoSuffix), closings.closers(tree.top)));
@@ -327,7 +333,7 @@ Status make_behind_door(const Context& context, const std::string& folder, bool 
 Status close_door_to_match(const Context& context, const std::string& bundle_name, const Earlier& tree) {
   disk::FileSystem& disk = context.disk;
   const std::string door = paths::door(context.config.out, bundle_name);
-  const Closings closings = KESTREL_TRY(find_closings(context, bundle_name, tree));
+  const Closings closings = KESTREL_TRY(find_closings(context, bundle_name, tree, Files::all));
   if (!closings.first()) return {};
   KESTREL_TRY(make_door(context, bundle_name));
   const std::optional<std::string> closed = closings.first(KESTREL_TRY(readers_of(disk, door)));
