@@ -6,10 +6,11 @@
 
 **Cause.** A damaged file passed for no records, and the peer never looked at it again.
 
-**Fix.** No version is signed while either file is damaged. A running peer reads its file after each change and each minute, and writes it again. One that starts on a damaged file leaves it until its records are as long again, or a key has been replaced.
+**Fix.** No version is signed while either file is damaged. A running peer reads its file after each change and each minute, and writes it again. One that starts on a damaged file sets it aside, where it counts until the operator deletes it or the records have its very length.
 
 **Test.** `test_a_damaged_trust_file_is_written_again_and_no_version_is_signed_meanwhile`.
 
 **Cost.** One small read each minute.
 
 **What failed.** At first any neighbour ended that wait. A model testing the fix made the revoked laptop that neighbour.
+Then the file stayed until the records were as long. A padded file was never saved again, and an empty one was passed at once.

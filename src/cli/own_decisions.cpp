@@ -41,8 +41,9 @@ Status record_decision(disk::FileSystem& disk, const std::string& state, const t
 Result<trust::SharedRecords> uphold_revocations(disk::FileSystem& disk, const std::string& state,
                                                 const trust::SharedRecords& records, const crypto::Secret& key,
                                                 bool dry_run) {
-  for (const records::TrustFile file : {records::TrustFile::heard, records::TrustFile::signed_here}) {
-    const std::string path = records::trust_path(state, records->fleet(), file);
+  const std::string heard = records::trust_path(state, records->fleet(), records::TrustFile::heard);
+  const std::string own = records::trust_path(state, records->fleet(), records::TrustFile::signed_here);
+  for (const std::string& path : {heard, own, damaged_copy_of(heard)}) {
     if (!records::is_trust_file_damaged(disk, path, *records)) continue;
     return failure(Error::Kind::bad_input,
                    "{} is damaged or cannot be read, so a revoked machine could get this. Let a peer on this state "

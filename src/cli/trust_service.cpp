@@ -3,6 +3,7 @@
 #include "census/census.hpp"
 #include "census/saved.hpp"
 #include "cli/fleet_service.hpp"
+#include "cli/own_decisions.hpp"
 #include "console/roster_file.hpp"
 #include "disk/files.hpp"
 #include "host/clock.hpp"
@@ -78,7 +79,7 @@ TrustService::TrustService(host::Daemon& daemon, const std::string& state, const
       saved_edition_(host::PosixFileSystem().stat(met_path_) ? met_.edition() : 0) {
   if (const trust::SharedRecords& records = daemon_.idle_node().gate().records();
       records::is_trust_file_damaged(disk_, heard_path_, *records))
-    left_after_damage_ = records;
+    std::ignore = disk_.rename(heard_path_, damaged_copy_of(heard_path_));
   daemon_.idle_node().gate().keep(&met_);
   daemon_.idle_node().census().set_card_listener([this](const census::Card& card) { met_.add(acquaintance_on(card)); });
 }
@@ -125,20 +126,8 @@ void TrustService::queue_work() {
       });
 }
 
-// A file that was damaged at the start keeps commands from signing, so it stays until all of it seems to be back.
-// Records only grow, unless a key is replaced.
-bool TrustService::is_behind_damaged_file(const trust::Records& records) {
-  if (!left_after_damage_) return false;
-  const Result<disk::Stat> file = disk_.stat(heard_path_);
-  const std::size_t size = records.bytes().size();
-  const bool is_back =
-      !file || size == file->size || size > std::max<std::size_t>(file->size, left_after_damage_->bytes().size());
-  if (is_back || records.retired() != left_after_damage_->retired()) left_after_damage_.reset();
-  return left_after_damage_ != nullptr;
-}
-
 void TrustService::save(const trust::SharedRecords& records) {
-  if (is_behind_damaged_file(*records) || records->bytes().empty()) return;
+  if (records->bytes().empty()) return;
   // Commands go by the file, so it must not stay damaged.
   if (const disk::Stat found = disk_.stat(heard_path_).value_or(disk::Stat{});
       found != heard_stat_ || host::now() >= read_at_) {
@@ -149,6 +138,9 @@ void TrustService::save(const trust::SharedRecords& records) {
   if (records->summary() == saved_) return;
   const Status saved = records::save_trust(disk_, state_, *records, TrustFile::heard);
   if (saved) saved_ = records->summary();
+  const std::string damaged = damaged_copy_of(heard_path_);  // only its length can show that all of it is back
+  if (saved && disk_.stat(damaged).value_or(disk::Stat{}).size == records->bytes().size())
+    std::ignore = disk_.remove(damaged);
   if (!std::exchange(save_failed_, !saved) && !saved) screen_.warn(saved.error().message);
 }
 

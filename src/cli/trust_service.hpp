@@ -28,7 +28,6 @@ class TrustService {
   void announce(const node::NodeStatus& peer);
   void queue_work();
   // On the worker's thread.
-  bool is_behind_damaged_file(const trust::Records& records);
   void save(const trust::SharedRecords& records);
   void read_signed();
 
@@ -45,7 +44,6 @@ class TrustService {
   trust::Summary saved_;
   disk::Stat heard_stat_, signed_stat_;
   Time read_at_ = kLongAgo;
-  trust::SharedRecords left_after_damage_;  // null unless the file is still as it was found, damaged
   bool save_failed_ = false;
   host::Worker worker_;  // last: its thread uses the rest
 };

@@ -243,7 +243,9 @@ Result<Published> publish(disk::FileSystem& disk, const PublishRequest& request,
                       old->head->is_private == built.head.is_private;
     const bool same_priority = request.priority.value_or((*newest)->priority) == (*newest)->priority;
     const bool reaches_them = bundle::includes((*newest)->audience, request.audience);
-    if (same && same_priority && reaches_them && request.still_trusts(*newest) && !request.number &&
+    // Only a version from after a replacement displaces what the old key signed.
+    const bool is_current = !request.trust || (*newest)->basis.replacements >= request.trust->basis().replacements;
+    if (same && same_priority && reaches_them && is_current && request.still_trusts(*newest) && !request.number &&
         KESTREL_TRY(hold_again(lineage, request, *old, top))) {
       KESTREL_TRY(lineage.reaffirm());
       if (!request.dry_run) set_room_aside(disk, lineage.own_file(""), request.name);

@@ -6,6 +6,7 @@
 #include "publish/lineage.hpp"
 #include "publish/segment_sources.hpp"
 #include "publish/way_back.hpp"
+#include "trust/records.hpp"
 
 namespace kestrel::publish {
 namespace {
@@ -120,6 +121,13 @@ Result<RolledBack> roll_back(disk::FileSystem& disk, PublishRequest request) {
     KESTREL_TRY(lineage.reaffirm());
     if (!request.dry_run) KESTREL_TRY(past.finish(newest->number));
     return RolledBack{{.head = *newest, .signed_head = newest, .unchanged = true}, *content_of};
+  }
+  if (request.trust && newest->basis.replacements < request.trust->basis().replacements &&
+      !request.trust->retired().contains(newest.signer())) {
+    return failure(Error::Kind::bad_input,
+                   "another key has been replaced since {} v{}, and may have signed the last change. Publish the files "
+                   "that you want instead",
+                   request.name, newest->number);
   }
   const std::optional<Earlier> way_back = find_way_back(disk, request, lineage);
   const Lineage::Indexed* earlier = way_back ? &way_back->version : nullptr;

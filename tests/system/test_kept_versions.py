@@ -35,3 +35,13 @@ def test_a_key_that_is_replaced_while_the_files_are_read_signs_nothing(fleet, ba
         reading.wait()
         run_on(office, "key", "replace", tmp_path / "new.key")
     assert "replaced meanwhile" in command.result().stderr
+
+
+def test_a_version_from_before_another_keys_replacement_is_signed_anew_and_not_undone(fleet, tmp_path):
+    office = fleet.machine("office").start()
+    publish(office, 1)
+    maps = publish(office, 2)
+    second = event_of(office, "key", "add", tmp_path / "second.key")["id"]
+    run_on(office, "key", "replace", tmp_path / "new.key", "--old", second[:16])
+    assert "another key has been replaced" in run_on(office, "rollback", "maps", code=2).stderr
+    assert office.publish(maps)["version"] == 3

@@ -134,7 +134,7 @@ def test_a_damaged_trust_file_is_written_again_and_no_version_is_signed_meanwhil
     wait_until(lambda: record.read_bytes() == sound)
 
     branch.stop()
-    record.write_bytes(sound[:-1] + bytes([sound[-1] ^ 1]))
+    record.write_bytes(b"")
     office.stop()
     branch.start(peers=[lost.start()]).wait_for_log("connected to the fleet")
     branch.stop()
