@@ -70,6 +70,10 @@ void CompletionHook::on_complete(const node::CompleteEvent& event) {
   mailbox_.post([this, event] { runner_->on_complete(host::now(), event); });
 }
 
+void CompletionHook::on_damage(const bundle::SignedHead& head) {
+  mailbox_.post([this, head] { runner_->on_damage(head); });
+}
+
 // They must not pile up while the state folder's disk hangs.
 void CompletionHook::on_tick(const std::vector<node::BundleStatus>& bundles) {
   if (status_waits_.exchange(true)) return;

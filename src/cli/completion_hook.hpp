@@ -26,6 +26,7 @@ class CompletionHook final : private hooks::Ports {
   void wind_down(std::function<void()> then);
 
   void on_complete(const node::CompleteEvent& event);
+  void on_damage(const bundle::SignedHead& head);
   void on_tick(const std::vector<node::BundleStatus>& bundles);
 
  private:

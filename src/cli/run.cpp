@@ -301,6 +301,8 @@ class Run final : public Command, private host::Observer {
     if (std::holds_alternative<node::LogEvent>(event)) trust_->review(status);
     const auto* done = std::get_if<node::CompleteEvent>(&event);
     if (done != nullptr && hook_) hook_->on_complete(*done);
+    if (const auto* loss = std::get_if<node::DiscardedEvent>(&event); loss != nullptr && hook_)
+      hook_->on_damage(loss->head);
     review_finish(status);  // there may be no further tick
   }
 

@@ -12,7 +12,7 @@ namespace {
 
 constexpr std::string_view kAttemptsLine = "kestrel hook attempts 1\n";
 constexpr std::string_view kSuccessLine = "kestrel hook 2\n", kOldSuccessLine = "kestrel hook 1\n";
-constexpr std::uint64_t kRecordBytesMax = 256;
+constexpr std::uint64_t kRecordBytesMax = 8192;
 
 Bytes success_record(const bundle::SignedHead& head, const std::string& home) {
   return to_bytes(as_bytes(fmt::format("{}{}\n{}", kSuccessLine, to_hex(head.id()), home)));
@@ -69,7 +69,12 @@ bool Records::succeeded(const bundle::SignedHead& head) const {
 
 std::string Records::home_of(const bundle::SignedHead& head) const {
   const auto ledger = records::read_ledger(disk_, state_, to_hex(head.id()));
-  return ledger ? ledger->home : "";
+  return ledger && !ledger->home.empty() ? ledger->top() : "";
+}
+
+void Records::name_home_of_success(const bundle::SignedHead& head) {
+  if (read(success_path(head->name)) != success_record(head, "")) return;
+  if (const std::string home = home_of(head); !home.empty()) std::ignore = save_success(head, home);
 }
 
 bool Records::owed(const bundle::SignedHead& head) const {

@@ -40,7 +40,7 @@ class Records {
   [[nodiscard]] bool owed(const bundle::SignedHead& head) const;
   // Whether the state folder knows this version to be withdrawn or untrusted.
   [[nodiscard]] bool is_barred(const bundle::SignedHead& head) const;
-  // The name of that version's home. Empty if it has none.
+  // The path of that version's installed tree. Empty if it has none.
   [[nodiscard]] std::string home_of(const bundle::SignedHead& head) const;
   // The last that was recorded for each bundle, by name.
   [[nodiscard]] std::map<std::string, Attempts> all_attempts() const;
@@ -52,6 +52,8 @@ class Records {
 
   // Before the store opens: takes over the successes that earlier releases recorded, where they can be believed.
   void upgrade(const std::function<std::optional<std::int64_t>(const std::string& path)>& birth_ns);
+  // Earlier releases recorded none, so the present one is taken.
+  void name_home_of_success(const bundle::SignedHead& head);
   // The peer has no command any more.
   void forget_command();
 

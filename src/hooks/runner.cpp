@@ -53,9 +53,16 @@ void Runner::on_complete(Time now, const node::CompleteEvent& event) {
 
 void Runner::take_up(Time now, Job& job) {
   const bool had_succeeded = std::exchange(job.succeeded, records_.succeeded(job.head));
-  if (job.succeeded) return report(job, Obstacle::none);
+  if (job.succeeded) {
+    records_.name_home_of_success(job.head);
+    return report(job, Obstacle::none);
+  }
   if (had_succeeded) report(job, Obstacle::hook_running);
   job.due = now;
+}
+
+void Runner::on_damage(const bundle::SignedHead& head) {
+  if (turn_.job && turn_.job->head.id() == head.id()) turn_.job->disturbed = true;
 }
 
 void Runner::on_status(const std::vector<node::BundleStatus>& bundles) {
@@ -65,7 +72,6 @@ void Runner::on_status(const std::vector<node::BundleStatus>& bundles) {
       ports_.report(newest.head, Obstacle::none);
     if (!job) continue;
     job->in_repair = newest.head.id() == job->head.id() && newest.phase != node::Phase::complete;
-    job->disturbed |= job->in_repair;
     // The peer now tells of the flaw itself, and the command only waits for the repair.
     if (job->in_repair && job->flawed) report(*job, Obstacle::hook_running);
     if (!newest.head.is_trusted() || bundle::withdraws(newest.head, job->head)) std::erase(jobs_, job);

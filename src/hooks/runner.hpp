@@ -64,6 +64,8 @@ class Runner {
   Runner(std::string command, std::uint64_t process, Records records, Hold& hold, Ports& ports);
 
   void on_complete(Time now, const node::CompleteEvent& event);
+  // The peer has found wrong or missing bytes in that version.
+  void on_damage(const bundle::SignedHead& head);
   void on_status(const std::vector<node::BundleStatus>& bundles);
   void on_proven(Time now, const Result<std::string>& tree);
   // With 128 plus a signal's number if one ended it.
@@ -89,7 +91,7 @@ class Runner {
     bool had_turn = false;               // in this process
     bool flawed = false;                 // its last turn found the copy wrong, and ran nothing
     bool in_repair = false;              // the peer itself says that the copy is not whole
-    bool disturbed = false;              // it has said so since the command began
+    bool disturbed = false;              // it has found damage since the command began
     bool succeeded = false;
     std::string home;         // of the copy, at its last turn
     Time failed_at = kNever;  // first, in this process

@@ -14,7 +14,8 @@ namespace kestrel::publish {
 namespace {
 
 using Mark = bundle::Ancestry::Mark;
-constexpr std::size_t kStandingMax = 8;  // of one name. Each keeps a snapshot, and every peer passes its head on
+constexpr std::size_t kStandingMax = 8;         // of one name. Each keeps a snapshot, and every peer passes its head on
+constexpr const char* kFloorEnding = ".floor";  // of the last head with a floor that was signed here
 constexpr auto mark_of = bundle::Ancestry::mark_of;
 
 // What stands for a machine among the handovers, given its last record. A repeat that went unheard has taken no place.
@@ -173,14 +174,17 @@ tl::unexpected<Error> Lineage::unknown() const {
                  request_.name);
 }
 
-// An untrusted head's floor may be a thief's. It holds as far as it spares what was last signed here.
+// An untrusted head's floor may be a thief's. It holds only if it spares what was last signed here for all.
 std::uint64_t Lineage::floor() const {
   const std::uint64_t newest = (*newest_)->floor;
   if (request_.still_trusts(*newest_)) return newest;
   const auto last = records::read_publication(disk_, request_.state, request_.name).value_or(records::Publication{});
   if (last.publisher != request_.fleet()) return 0;
   if (last.kind == records::Publication::Kind::withdrawal) return last.number;
-  return newest <= last.number ? newest : 0;
+  const Bytes noted =
+      disk::read_file(disk_, own_file(request_.name + kFloorEnding), bundle::kHeadBytesMax).value_or(Bytes{});
+  const auto own = bundle::SignedHead::parse_any_signer(noted, request_.fleet());
+  return std::max(own ? (*own)->floor : 0, last.audience.empty() && newest <= last.number ? newest : 0);
 }
 
 Result<bundle::Head> Lineage::as_next(bundle::Head head) const {
@@ -273,6 +277,8 @@ Status Lineage::record(const bundle::SignedHead& head, const bundle::Index& inde
   const crypto::PublicKey publisher = request_.fleet();
   return records::note_publication(disk_, request_.state, records::Publication::of(publisher, head), [&] {
     const Status recorded = records::record_publication(disk_, request_.state, publisher, head, index, top);
+    if (recorded && head->floor > 0 && !head->withdrawn)
+      std::ignore = disk::replace_file(disk_, own_file(request_.name + kFloorEnding), head.bytes());
     // A peer that has heard of a winner meanwhile drops the record as soon as it sees it.
     const bool dropped = !recorded && recorded.error().kind == Error::Kind::not_found && refresh() && newest_ &&
                          newest_->supersedes(head);

@@ -48,7 +48,8 @@ struct Ledger : VersionStatus {
   [[nodiscard]] Bytes encode() const;
 
   void hold_all();
-  bool weigh(const trust::Records& trust) { return head.weigh(trust, whole()); }
+  // One that was proven in a former output folder still counts as held.
+  bool weigh(const trust::Records& trust) { return head.weigh(trust, whole() || (proven_ns != 0 && !left.empty())); }
   // Whether this machine has had all of it, and so must never go back to an earlier version.
   [[nodiscard]] bool whole() const { return served_in_place() || in_out() || complete || !origin.empty(); }
   [[nodiscard]] bool served_in_place() const { return place == Place::published || place == Place::seed; }

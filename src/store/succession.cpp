@@ -67,6 +67,9 @@ void Succession::learn_shown_head() {
   const bundle::SignedHead& target = keeper_.ledger()->head;
   const std::optional<bundle::SignedHead> head = read_shown_head(context_, target);
   if (!head || head->validity(*trust_) != trust::Validity::valid || is_whole(head->id())) return;
+  // The folder may be a copy of another machine's.
+  const crypto::PublicKey id = records::read_own_id(context_.disk, context_.config.state).value_or(crypto::PublicKey{});
+  if (!bundle::Choice(context_.config.machine, id, {}).takes(*head)) return;
   shown_ = head;
   if (!head->supersedes(target)) return;
   context_.outputs.notify(

@@ -213,7 +213,9 @@ TEST_F(RunnerTest, ARunDoesNotCountIfItsFilesWereWrittenOrItsWorkWasLost) {
 TEST_F(RunnerTest, NorIfThePeerFoundTheCopyDamagedMeanwhile) {
   complete(kMaps);
   machine.run_for(500ms);
-  machine.runner->on_status({{.head = kMaps, .phase = node::Phase::checking}});
+  machine.runner->on_damage(kMaps);
+  machine.run_for(3s);
+  machine.runner->on_status({{.head = kMaps, .phase = node::Phase::checking}});  // which alone is no damage
   complete(kMaps);
   machine.run_for(1h);
   EXPECT_THAT(machine.runs, SizeIs(2));

@@ -31,3 +31,13 @@ def test_but_not_the_version_of_another_fleet(fleet, make_fleet):
     laptop.fleet = other.fleet
     laptop.start(peers=[other.start()]).wait_for("complete")
     assert snapshot(laptop.out / "maps") == snapshot(theirs)
+
+
+def test_nor_a_trial_for_the_machine_that_the_folder_was_copied_from(fleet):
+    office, canary, laptop = map(fleet.machine, ("office", "canary", "laptop"))
+    first = publish(office, 1)
+    publish(office, 2, "--to", "canary")
+    assert canary.start("--exit-when-complete", peers=[office.start()]).wait_for_exit() == 0
+    shutil.copytree(canary.out, laptop.out, symlinks=True)
+    assert laptop.start("--exit-when-complete", peers=[office]).wait_for_exit() == 0
+    assert snapshot(laptop.out / "maps") == snapshot(first)

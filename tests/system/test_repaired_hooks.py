@@ -15,3 +15,7 @@ def test_the_command_runs_again_for_the_folder_that_a_repair_has_made(fleet, tmp
     assert laptop.start(*options, "--exit-when-complete", peers=[office]).wait_for_exit() == 0
     assert snapshot(app.resolve()) == snapshot(folder)
     assert len(runs.read_text()) == 2
+
+    laptop.out = laptop.out.rename(tmp_path / "moved")
+    assert laptop.start(*options, "--exit-when-complete", peers=[office]).wait_for_exit() == 0
+    assert snapshot(app.resolve()) == snapshot(folder)
