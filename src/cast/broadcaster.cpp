@@ -4,7 +4,7 @@
 
 namespace kestrel::cast {
 
-constexpr int kPassesAheadMax = 2;  // of the largest bundle
+constexpr int kPassesAheadMax = 1;  // of the largest bundle, besides the version's own
 
 void Broadcaster::close(wire::Slot slot) {
   if (pass_ && pass_->slot() == slot) pass_.reset();
