@@ -8,6 +8,7 @@ constexpr std::size_t kPagesOpenMax = 256, kRecalledAheadMax = 64;
 constexpr std::ptrdiff_t kRipeRecallsMax = 8;
 // A piece that finishes sooner is written once, decoded. One that takes longer may have its packets logged first.
 constexpr Duration kSaveAfter = 3s, kSavePageAfter = 1s;
+constexpr Duration kTrickleGap = 400ms;  // between a page's packets, each of which is then logged at once
 constexpr Duration kLegacyLasts = 5min;
 constexpr Duration kSetAsideAfter = 10s;  // with no useful packet
 
@@ -368,7 +369,9 @@ Assembler::Outcome Assembler::accept(Time now, Piece& piece, code::PacketView pa
   if (!piece.decoder_.add(packet)) return Outcome::useless;
   Assembly& assembly = assemblies_.at(piece.slot());
   piece.provenance_.add(origin);
-  piece.began_at_ = std::min(piece.began_at_, now);
+  // On so thin a link, the last second or two may be all that a short run brings.
+  const bool trickles = piece.is_page() && piece.gained_at_ < now - kTrickleGap;
+  piece.began_at_ = trickles ? kLongAgo : std::min(piece.began_at_, now);
   piece.gained_at_ = assembly.gained_at = now;
   assembly.useful_packets += piece.is_page() ? 0 : 1;
   if (piece.decoder_.full()) {
@@ -377,6 +380,7 @@ Assembler::Outcome Assembler::accept(Time now, Piece& piece, code::PacketView pa
     return Outcome::finished;
   }
   offer(piece);
+  if (trickles) save_page(now, assembly, piece);
   return Outcome::gained;
 }
 
@@ -483,18 +487,19 @@ void Assembler::save_piece(Time now, const Assembly& assembly, Piece& piece) {
         store::SavePackets{assembly.head.id(), *piece.segment(), std::move(packets), piece.blob_id().plain});
 }
 
+void Assembler::save_page(Time now, const Assembly& assembly, Piece& page) {
+  if (page.segment()) return;  // a list of chunks is a few packets
+  if (auto packets = take_unsaved(now, page); !packets.empty())
+    outputs_.submit(store::SavePagePackets{assembly.head.id(), page.blob_, std::move(packets)});
+}
+
 void Assembler::save(Time now) {
   const auto is_stale = [&](const auto& entry) { return now - entry.second->gained_at_ > kLegacyLasts; };
   std::erase_if(legacies_, [&](const auto& it) { return std::ranges::all_of(it.second.pieces, is_stale); });
   for (Assembly& assembly : assemblies_) {
     // One that is paused or hung gains no more, and what it has gained must still be saved.
     if (!assembly.fetched || assembly.blocked) continue;
-    const bundle::VersionId& version = assembly.head.id();
-    for (const auto& page : assembly.pages) {
-      if (page->segment()) continue;  // a list of chunks is a few packets
-      if (auto packets = take_unsaved(now, *page); !packets.empty())
-        outputs_.submit(store::SavePagePackets{version, page->blob_, std::move(packets)});
-    }
+    for (const auto& page : assembly.pages) save_page(now, assembly, *page);
     for (Piece* piece : assembly.unsaved.choose(now, assembly.useful_packets, assembly.pieces))
       save_piece(now, assembly, *piece);
     if (assembly.takes_data()) set_aside(now, assembly);

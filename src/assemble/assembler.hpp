@@ -162,6 +162,7 @@ class Assembler {
   // Those that it has gained since the last call, if it has been open for a while.
   static std::vector<code::Packet> take_unsaved(Time now, Piece& piece);
   void save_piece(Time now, const Assembly& assembly, Piece& piece);
+  void save_page(Time now, const Assembly& assembly, Piece& page);
   // Puts idle pieces on the disk until one more fits in memory. Returns whether it does.
   bool make_room(Assembly& assembly);
   void finish(Time now, Assembly& assembly, Piece& piece);
