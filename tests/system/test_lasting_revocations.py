@@ -121,7 +121,8 @@ def test_after_a_replacement_only_its_id_admits_a_revoked_laptop(fleet, office, 
     assert revoked_on(office) == [id_of(stolen)]
 
 
-def test_a_damaged_trust_file_is_written_again_and_no_version_is_signed_meanwhile(fleet, office):
+@pytest.mark.parametrize("emptied", [False, True])
+def test_a_damaged_trust_file_is_written_again_and_no_version_is_signed_meanwhile(fleet, office, emptied):
     branch, lost = (laptop(fleet, office, name, name) for name in ("branch", "lost"))
     run_on(office, "key", "add", office.folder / "second.key")
     lost.wait_for("trust")
@@ -134,7 +135,7 @@ def test_a_damaged_trust_file_is_written_again_and_no_version_is_signed_meanwhil
     wait_until(lambda: record.read_bytes() == sound)
 
     branch.stop()
-    record.write_bytes(b"")
+    record.write_bytes(b"" if emptied else sound[:-1] + bytes([sound[-1] ^ 1]))
     office.stop()
     branch.start(peers=[lost.start()]).wait_for_log("connected to the fleet")
     branch.stop()
