@@ -47,6 +47,7 @@ std::vector<Lan::Segment> Lan::find_segments() const {
       if (is_wildcard(listening_) ? family_ == AF_INET && !own.is_v4() : own.ip != listening_.ip) continue;
       const Segment segment{.own = {own.ip, listening_.port},
                             .everyone = own.is_v4() ? broadcast_of(own, netmask) : kAllNodes,
+                            .netmask = netmask,
                             .interface = interface.index};
       if (segment.everyone.ip != own.ip) segments.push_back(segment);
     }
@@ -54,14 +55,30 @@ std::vector<Lan::Segment> Lan::find_segments() const {
   // One IPv6 address stands in where an interface has no IPv4 one, and a link-local one only where it has no other.
   std::ranges::stable_sort(segments, {},
                            [](const Segment& s) { return std::pair(!s.own.is_v4(), s.own.is_link_local()); });
+  // Machines whose IPv4 networks differ have no route to each other, except between their link-local addresses.
+  std::vector<Segment> detours;
+  for (const Segment& segment : segments) {
+    const link::Address& first = std::ranges::find(segments, segment.interface, &Segment::interface)->own;
+    if (first.is_v4() && !segment.own.is_v4() && segment.own.is_link_local())
+      detours.emplace_back(segment).usual = first;
+  }
   std::set<unsigned> covered;
   std::erase_if(segments, [&](const Segment& s) { return !covered.insert(s.interface).second && !s.own.is_v4(); });
+  std::ranges::copy(detours, std::back_inserter(segments));
   return segments;
 }
 
+bool Lan::is_on_own_network(const link::Address& address) const {
+  return std::ranges::any_of(segments_, [&](const Segment& segment) {
+    return segment.own.is_v4() && broadcast_of(address, segment.netmask) == segment.everyone;
+  });
+}
+
 std::vector<link::Address> Lan::own_addresses() const {
-  std::vector<link::Address> addresses(segments_.size());
-  std::ranges::transform(segments_, addresses.begin(), &Segment::own);
+  std::vector<link::Address> addresses;
+  for (const Segment& segment : segments_) {
+    if (!segment.usual) addresses.push_back(segment.own);
+  }
   return addresses;
 }
 
@@ -73,7 +90,8 @@ std::vector<link::Address> Lan::receive(Time now) {
     socklen_t from_size = sizeof from;
     const ssize_t size = ::recvfrom(fd(), buffer.data(), buffer.size(), 0, &from.any, &from_size);
     if (size < 0) break;
-    if (const auto address = beacons_.receive(now, ByteView(buffer).first(static_cast<std::size_t>(size)))) {
+    if (const auto address = beacons_.receive(now, ByteView(buffer).first(static_cast<std::size_t>(size)),
+                                              std::bind_front(&Lan::is_on_own_network, this))) {
       found.push_back(address->heard_from(from.address()));
     }
   }
@@ -95,7 +113,7 @@ Time Lan::poll(Time now) {
     for (const Segment& segment : segments_) {
       SocketAddress to = SocketAddress::of(segment.everyone, family_);
       if (!segment.everyone.is_v4()) to.v6.sin6_scope_id = segment.interface;
-      const Bytes beacon = beacons_.make(segment.own);
+      const Bytes beacon = beacons_.make(segment.own, segment.usual);
       const Fd sender = open_udp(family_);  // a shared one would fill up if one interface is stuck
       set_option(sender, SOL_SOCKET, SO_BROADCAST, 1);
       ::sendto(sender.get(), beacon.data(), beacon.size(), 0, &to.any, to.size());  // a refusal is like any other loss

@@ -25,14 +25,16 @@ class Lan {
  private:
   // One network, and this peer's address on it.
   struct Segment {
-    link::Address own, everyone;
+    link::Address own, everyone, netmask;
     unsigned interface = 0;
+    std::optional<link::Address> usual{};  // the IPv4 address that this stands in for, towards other IPv4 networks
     bool operator==(const Segment&) const = default;
   };
 
   Lan(const UdpSocket& peer, const link::Beacons& beacons)
       : listening_(peer.address), family_(peer.family), beacons_(beacons) {}
   [[nodiscard]] std::vector<Segment> find_segments() const;
+  [[nodiscard]] bool is_on_own_network(const link::Address& address) const;
 
   link::Address listening_;
   int family_;

@@ -34,24 +34,27 @@ bool Beacons::poll(Time now) {
   return needed;
 }
 
-Bytes Beacons::make(const Address& own) const {
+Bytes Beacons::make(const Address& own, const std::optional<Address>& usual) const {
   Bytes beacon;
   Writer out(beacon);
   out.u8(static_cast<std::uint8_t>(Kind::beacon));
   out.fixed(sender_);
   out.u8(sent_ <= kFirstBeacons ? 1 : 0);
   own.write(out);
+  if (usual) usual->write(out);
   const crypto::Hash mac = crypto::hmac(key_, beacon);
   out.raw(ByteView(mac).first(kMacBytes));
   return beacon;
 }
 
-std::optional<Address> Beacons::receive(Time now, ByteView datagram) {
+std::optional<Address> Beacons::receive(Time now, ByteView datagram,
+                                        const std::function<bool(const Address&)>& is_on_own_network) {
   Reader in(datagram);
   const auto kind = static_cast<Kind>(in.u8());
   const auto sender = in.fixed<std::uint64_t>();
   const bool is_new = in.u8() != 0;
   const Address address = Address::read(in);
+  if (in.left() > kMacBytes && (!is_on_own_network || is_on_own_network(Address::read(in)))) return std::nullopt;
   const ByteView claimed = in.raw(kMacBytes);
   if (!in.done() || kind != Kind::beacon || sender == sender_ || !address.is_unicast()) return std::nullopt;
   const crypto::Hash mac = crypto::hmac(key_, datagram.first(datagram.size() - kMacBytes));

@@ -3,8 +3,10 @@
 
 #include <optional>
 
+#include <functional>
 #include "base/random.hpp"
 #include "base/time.hpp"
+
 #include "crypto/hash.hpp"
 #include "crypto/signature.hpp"
 #include "link/address.hpp"
@@ -22,10 +24,11 @@ class Beacons {
   // Whether to send beacons now.
   bool poll(Time now);
   [[nodiscard]] Time due() const { return due_; }
-  // A beacon that says that this peer listens at `own`.
-  [[nodiscard]] Bytes make(const Address& own) const;
+  // A beacon that says that this peer listens at `own`. With `usual`, it is only for those on other networks than that.
+  [[nodiscard]] Bytes make(const Address& own, const std::optional<Address>& usual = {}) const;
   // Where another member of the fleet listens, if that is what the datagram says.
-  std::optional<Address> receive(Time now, ByteView datagram);
+  std::optional<Address> receive(Time now, ByteView datagram,
+                                 const std::function<bool(const Address&)>& is_on_own_network = {});
 
  private:
   [[nodiscard]] Duration within(Duration limit);

@@ -1,7 +1,7 @@
 """Peers on one LAN find each other with no contact. Every peer here runs in a network namespace of the test's own."""
 
 import pytest
-from harness import expect, known_bug, snapshot, wait_until, write_tree
+from harness import snapshot, write_tree
 
 
 @pytest.fixture
@@ -48,14 +48,13 @@ def test_peers_with_only_link_local_addresses_find_each_other(fleet, plug_in, bu
         assert_gets(machine, bundle)
 
 
-@known_bug("machines on one LAN whose IPv4 addresses are of different networks do not find each other")
-def test_peers_of_different_ipv4_networks_find_each_other(fleet, plug_in, bundle):
-    hosts, laptop = [plug_in("192.168.7.1/24"), plug_in("169.254.7.7/16")], fleet.machine()
-    for host, machine in zip(hosts, [publisher(fleet, bundle), laptop], strict=True):
-        host.count_udp("fib saddr type local udp dport 7399")  # a broadcast also comes back to its sender
-        host.start(machine)
-    wait_until(lambda: all(host.counted() >= 7 for host in hosts), "the first beacons")
-    expect(laptop.events("progress"), "they did not meet")
+@pytest.mark.parametrize("stray", ["169.254.7.7/16", "192.168.8.1/16", "fe80::2/64"])
+def test_peers_of_different_ipv4_networks_find_each_other(fleet, plug_in, bundle, stray):
+    hosts = [plug_in("192.168.7.1/24"), plug_in(stray)]
+    for number, host in enumerate(hosts, 1):
+        host.ip(f"address replace fe80::{number}/64 dev eth0 nodad")
+    hosts[0].start(publisher(fleet, bundle))
+    assert_gets(hosts[1].start(fleet.machine()), bundle)
 
 
 def test_a_link_local_contact_is_given_with_its_interface(fleet, plug_in, bundle):
