@@ -240,6 +240,7 @@ void Targets::choose(Time now, const std::string& name, const Supplies& supplies
   }
 
   const bundle::SignedHead& wanted = bundle::choose_target(candidates);
+  if (pursuit.starved == wanted.id()) pursuit.ran_dry.clear();  // nothing is left to try, so each has another go
   const bundle::SignedHead* mended = to_mend(now, wanted, pursuit, supplies);
   const bundle::SignedHead& chosen = mended != nullptr ? *mended : wanted;
   if (mended == nullptr) end_mending(now, pursuit);

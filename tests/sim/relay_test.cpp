@@ -126,6 +126,25 @@ TEST(Relays, PassOnTheLastWholeVersionWhileNobodyHasTheNewest) {
   expect_settles(line.trial);
 }
 
+TEST(Relays, GoOnWithTheLastWholeVersionAfterAnOutage) {
+  Line line(2, 1, [](Scenario& scenario) {
+    scenario.bundle.bytes /= 2;
+    scenario.hosts[1].role = Role::peer;
+    for (HostSpec& host : std::span(scenario.hosts).subspan(2)) host.start_s = 40;
+  });
+  const bundle::VersionId first = line.trial.content.newest(RealContent::kName).head.id();
+  const auto has_first = [&] { return line.trial.checker(line.laptop).complete(first); };
+  line.fleet.run_for(30s);
+  Random random(1);
+  ASSERT_TRUE(line.trial.publish(0, RealContent::kName, make_tree(line.fleet.scenario().bundle, random)));
+  line.fleet.run_for(3s);
+  line.fleet.apply({.action = Action::kill, .hosts = {0}});
+  ASSERT_TRUE(line.fleet.run_until(line.fleet.now() + 90s, [&] { return line.copies_into(line.laptop) > 0.15; }));
+  line.fleet.apply({.action = Action::cut, .for_s = 40, .hosts = {1}});
+  ASSERT_FALSE(line.fleet.run_until(line.fleet.now() + 40s, has_first));
+  EXPECT_TRUE(line.fleet.run_until(line.fleet.now() + 3min, has_first));
+}
+
 TEST(Relays, PassOnCompressedSegmentsAndTheirListsOfChunks) {
   Line line(1, 1, [](Scenario& scenario) { scenario.bundle.compressible_percent = 70; });
   expect_settles(line.trial);
