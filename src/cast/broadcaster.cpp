@@ -4,8 +4,6 @@
 
 namespace kestrel::cast {
 
-constexpr int kPassesAheadMax = 1;  // of the largest bundle, besides the version's own
-
 void Broadcaster::close(wire::Slot slot) {
   if (pass_ && pass_->slot() == slot) pass_.reset();
   turns_.erase(slot);
@@ -40,7 +38,7 @@ std::vector<const catalogue::Version*> Broadcaster::fit_versions() const {
 }
 
 // Those that have had no pass go first, the most urgent and then the smallest. Then the one that has waited longest.
-// Each has a pass in every round, so a bundle's new versions go first only for a limited time in each.
+// Each has a pass in every round, so a bundle's new versions go first only until they have had more than one.
 const catalogue::Version* Broadcaster::next_version(Time now) {
   const std::vector<const catalogue::Version*> fit = fit_versions();
   if (fit.empty()) return nullptr;
@@ -49,13 +47,15 @@ const catalogue::Version* Broadcaster::next_version(Time now) {
     longest = std::max(
         longest, from_seconds(Broadcast::kSurplus * static_cast<double>(version->head->total_bytes) / medium_.rate));
   const auto place = [&](const catalogue::Version* version) {
-    const Turn& turn = turns_[version->slot];
-    return jumped_[version->head->name] - turn.jumped > kPassesAheadMax * longest ? kNever : turn.passed_at;
+    Duration lead{};
+    for (const auto& [slot, taken] : jumped_[version->head->name]) {
+      if (slot != version->slot) lead += std::min(taken, longest);
+    }
+    return lead > longest ? kNever : turns_[version->slot].passed_at;
   };
   if (std::ranges::all_of(fit, [&](const auto* version) { return place(version) > round_began_at_; })) {
     round_began_at_ = now;
     jumped_.clear();
-    for (auto& [slot, turn] : turns_) turn.jumped = {};
   }
   return std::ranges::min(fit, {}, [&](const catalogue::Version* version) {
     return std::tuple(place(version), ~version->head->priority, version->head->total_bytes);
@@ -80,7 +80,7 @@ void Broadcaster::account(Time now, const Broadcast& pass) {
   Turn& turn = turns_[pass.slot()];
   const Duration elapsed = now - std::exchange(accounted_at_, now);
   const assemble::Assembly& version = assembler_.at(pass.slot());
-  if (turn.passed_at == kLongAgo) jumped_[version.head->name] += elapsed, turn.jumped += elapsed;
+  if (turn.passed_at == kLongAgo) jumped_[version.head->name][pass.slot()] += elapsed;
   if (!pass.is_correcting()) sent_[version.head->name] = version.blobs;
   turn.share_done = pass.share_done();
 }

@@ -35,7 +35,6 @@ class Broadcaster {
   struct Turn {
     Time passed_at = kLongAgo;
     double share_done = 0;  // of its next pass
-    Duration jumped{};      // its part of jumped_
   };
 
   [[nodiscard]] std::vector<const catalogue::Version*> fit_versions() const;
@@ -54,7 +53,8 @@ class Broadcaster {
   std::optional<trust::BulletinWriter> bulletins_;
   std::optional<Broadcast> pass_;
   std::map<wire::Slot, Turn> turns_;
-  std::map<std::string, Duration> jumped_;  // by bundle: the time that its new versions have taken of this round
+  // By bundle: the time that each of its new versions has taken of this round.
+  std::map<std::string, std::map<wire::Slot, Duration>> jumped_;
   // By bundle: the segments of the version that listeners were last sent.
   std::map<std::string, std::shared_ptr<const std::vector<bundle::BlobRef>>> sent_;
   Time round_began_at_ = kLongAgo, accounted_at_ = kLongAgo;

@@ -146,6 +146,27 @@ TEST(Broadcast, GivesEachBundleItsTurnHoweverOftenAnotherIsPublished) {
   }
 }
 
+TEST(Broadcast, SendsTheFirstCorrectionOfItsLargestBundleAtOnce) {
+  Scenario scenario = one_way(1, 1, 0.1);
+  scenario.hosts[0].broadcast_mbit = 0.8;
+  Trial trial(scenario);
+  trial.begin();
+  Random random(1);
+  FileTree records = make_tree({.bytes = 3'100'000}, random);
+  const auto arrives_within = [&](Duration limit) {
+    trial.storage(0).set_time(trial.fleet.now());
+    EXPECT_TRUE(trial.content.publish(trial.storage(0), "records", records, {}, 9));
+    const bundle::VersionId version = trial.content.newest("records").head.id();
+    trial.fleet.run_for(limit);
+    return trial.checker(1).complete(version);
+  };
+  for (const char* name : {"maps", "tiles"})
+    ASSERT_TRUE(trial.publish(0, name, make_tree({.bytes = 3'000'000}, random)));
+  arrives_within(70s);
+  records = make_tree({.bytes = 20'000}, random);
+  EXPECT_TRUE(arrives_within(15s));
+}
+
 TEST(Broadcast, GivesAWholeVersionThoughEachIsCorrectedBeforeACopyHasBeenHeard) {
   Scenario scenario = one_way(1, 1, 3);
   scenario.hosts[0].broadcast_mbit = 2;
