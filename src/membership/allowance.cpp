@@ -32,6 +32,10 @@ constexpr Duration kRampTime = 6s;  // for which rate control may call a link fu
 void Allowance::set_upload(Time now, const Upload& upload) {
   settle(now);
   const bool is_new_copy = upload.source_edition > upload_.source_edition;
+  const bool kept_crowd_waiting = is_first_copy() && short_for(now) > kRampTime;
+  first_copy_left_ -= upload.arrived_bytes - upload_.arrived_bytes;
+  // That crowd would otherwise be let in all at once.
+  if (kept_crowd_waiting && !is_first_copy() && !link_rate_) link_rate_ = kLaterShare * delivered_peak_, full_at_ = now;
   upload_ = upload;
   if (is_new_copy) {
     first_copy_left_ = kDeliveredForCopy * static_cast<double>(upload.source_bytes);
@@ -74,12 +78,14 @@ std::size_t Allowance::neighbours_affordable() const { return static_cast<std::s
 double Allowance::rate(Time now) const {
   const bool first_copy = first_copy_left_ > 0;
   const double link_share = link_rate_ ? kLaterShare * *link_rate_ : kUnlimited;
-  if (!first_copy) return link_share;
-  if (now - served_at_ <= kServingLasts) return kFirstCopyShare * upload_.delivered;
-  if (short_since_ == kNever) return std::min(link_share, advance() / to_seconds(kRefillTime));
+  if (now - served_at_ <= kServingLasts) return first_copy ? kFirstCopyShare * upload_.delivered : link_share;
+  const double refill = advance() / to_seconds(kRefillTime);
+  const double limit = std::max(link_share, refill);  // a flooded link seems to have next to no rate
+  if (!first_copy) return limit;
+  if (short_since_ == kNever) return refill;
   // A crowd that has only just come has had no time to ask.
   const double idle_seconds = to_seconds(now - std::max(served_at_, short_since_) - kServingLasts);
-  return std::min(link_share, kRateMin * std::pow(kIdleGrowth, std::min(idle_seconds, kIdleSecondsMax)));
+  return std::min(limit, kRateMin * std::pow(kIdleGrowth, std::min(idle_seconds, kIdleSecondsMax)));
 }
 
 void Allowance::settle(Time now) {
@@ -93,7 +99,6 @@ void Allowance::settle(Time now) {
   const double per_second = std::max(kRateMin, rate(now));
   const double earned = per_second == kUnlimited ? kUnlimited : per_second * seconds + kReceivedShare * received;
   credit_ = std::clamp(credit_ + earned - spent, -2 * kDebtShare * advance(), advance());
-  first_copy_left_ -= upload_.delivered * std::min(seconds, to_seconds(kServingLasts));
   if (credit_ <= 0) {
     short_since_ = std::min(short_since_, now);
     short_at_ = now;

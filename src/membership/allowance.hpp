@@ -11,13 +11,14 @@ namespace kestrel::membership {
 
 // How the rest of the peer is serving.
 struct Upload {
-  bool offers = false;     // it holds something
-  bool serving = false;    // some child is asking
-  bool full = false;       // it would refuse one more child outside its site
-  bool saturated = false;  // it sends as fast as rate control allows
-  bool starting = false;   // rate control has yet to find the link's limit
-  double child_link = 0;   // the mean rate of its children's own links, if known
-  double delivered = 0;    // bytes a second that have lately reached its children, by their reports
+  bool offers = false;       // it holds something
+  bool serving = false;      // some child is asking
+  bool full = false;         // it would refuse one more child outside its site
+  bool saturated = false;    // it sends as fast as rate control allows
+  bool starting = false;     // rate control has yet to find the link's limit
+  double child_link = 0;     // the mean rate of its children's own links, if known
+  double delivered = 0;      // bytes a second that have lately reached its children, by their reports
+  double arrived_bytes = 0;  // all that they have counted
   // Of the versions that it holds without having fetched them: their size, and a number that each new one raises.
   std::uint64_t source_bytes = 0, source_edition = 0;
 };

@@ -309,7 +309,8 @@ class Node::Parts final : trust::Inside, membership::Surroundings, Swarm::Surrou
                               .saturated = admission.children() > 0 && admission.saturated(false),
                               .starting = !admission.has_met_limit(false),
                               .child_link = admission.child_link(false),
-                              .delivered = swarm_.uploader().delivered()};
+                              .delivered = swarm_.uploader().delivered(),
+                              .arrived_bytes = swarm_.uploader().arrived_bytes()};
     for (const assemble::Assembly& assembly : swarm_.assembler().assemblies()) {
       upload.offers |= assembly.segments.marks()[wire::Mark::held].count() > 0 || !assembly.lacking();
       if (assembly.head->patch || !assembly.is_source()) continue;

@@ -33,6 +33,7 @@ void Outlet::on_feedback(Time now, FlowId id, Outflow& flow, Path& path, const F
   if (fresh.settled > flow.unsettled_) fresh = {};
   flow.unsettled_ -= fresh.settled;
   loss_.add(fresh);
+  arrived_bytes_ += fresh.received * flow.packet_bytes_;
   const double queue =
       path.outbound.on_data(now, sample.anchor->transit(), std::max(sample.link, through(now)), sample.anchor->small);
   // A much thinner link has a queue of its own, and so has one that lets packets go in slots. Its receiver sees to

@@ -52,6 +52,8 @@ class Outlet {
   [[nodiscard]] bool starting() const { return controller_.state() == Controller::State::start; }
   [[nodiscard]] double through(Time now) const { return gauge_.through(now); }
   [[nodiscard]] double delivered(Time now) const { return through(now) * (1 - loss_.loss().share); }
+  // All that the receivers have counted. A flooded queue makes the rate above far too high, but not this.
+  [[nodiscard]] double arrived_bytes() const { return arrived_bytes_; }
   // Whether flows have lately been kept waiting for the budget.
   [[nodiscard]] bool saturated() const { return waiting_ > 0.5; }
   // And whether the link is the reason, not a budget that has yet to grow.
@@ -63,7 +65,7 @@ class Outlet {
   LossMeter loss_;
   Bucket bucket_;
   bool spilled_ = true;  // since the last reading
-  double waiting_ = 0, packets_sent_ = 0;
+  double waiting_ = 0, packets_sent_ = 0, arrived_bytes_ = 0;
   double queued_link_ = 0;  // the rate of batches that met a queue, which no policer or shaper has let off
   // The latest delay that turned out to be the paths' own. Each flow that was running takes it with its next report.
   double longer_by_ = 0;

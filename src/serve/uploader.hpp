@@ -53,6 +53,9 @@ class Uploader {
   }
   [[nodiscard]] const Admission& admission() const { return admission_; }
   [[nodiscard]] double through() const { return serving_ ? admission_.through() : 0; }
+  [[nodiscard]] double arrived_bytes() const {
+    return admission_.outlet(false).arrived_bytes() + admission_.outlet(true).arrived_bytes();
+  }
   [[nodiscard]] double delivered() const { return serving_ ? admission_.delivered() : 0; }
 
  private:

@@ -67,14 +67,16 @@ TEST(Reachability, FollowsTheEvidenceAndForgetsItOnAnotherNetwork) {
 
 struct Allowed : ::testing::Test {
   // Sends as much as it may for so long, and gives the bytes.
-  double spend(Duration duration, const Upload& upload) {
+  double spend(Duration duration, Upload upload) {
     const std::uint64_t before = counters.control_bytes_sent;
     for (const Time end = now + duration; now < end; now += 2ms) {
+      upload.arrived_bytes = arrived_bytes += upload.delivered * to_seconds(2ms);
       allowance.set_upload(now, upload);
       for (int i = 0; i < 10'000 && allowance.has_credit(now); ++i) counters.control_bytes_sent += 100;
     }
     return static_cast<double>(counters.control_bytes_sent - before);
   }
+  double arrived_bytes = 0;
   link::Counters counters;
   Allowance allowance{counters};
   Time now{1h};

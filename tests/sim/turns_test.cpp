@@ -23,6 +23,21 @@ TEST(Turns, AFastSourceLendsPlacesUntilItsUplinkIsFull) {
   EXPECT_LT(summarise(fleet)["last_over_bound"], 4);
 }
 
+struct AThinContact : testing::TestWithParam<std::uint64_t> {};
+
+TEST_P(AThinContact, IsNotChokedByItsCrowd) {
+  Scenario scenario = flat_fleet(1, 250, 100, 0.04);
+  scenario.seed = GetParam();
+  scenario.deadline_s = 240;
+  scenario.sites[0].labelled = false;
+  scenario.hosts[0].link.up_mbit = 0.04;
+  scenario.hosts[0].link.loss_percent = 0;
+  Simulation fleet(scenario);
+  EXPECT_TRUE(fleet.prime() && fleet.finish());
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, AThinContact, testing::Range<std::uint64_t>(1, 5));
+
 TEST(Turns, ARestingCrowdWhoseNatsAllRebindHearsOfAnUpdate) {
   const Scenario scenario = crowd(2, 100, 0.02);
   Simulation fleet(scenario);
