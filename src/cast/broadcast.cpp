@@ -27,7 +27,6 @@ Broadcast::Broadcast(Time now, const Settings& settings, const link::Suite& suit
       emitter_(suite, settings.invitation, settings.medium.group, assembler.coder(), outputs),
       announcer_(announcement_cipher(suite, settings.announcement_key, settings.salt)),
       bulletin_cipher_(announcement_cipher(suite, settings.medium.fleet_secret, settings.salt)),
-      stock_(assembler, settings.slot, outputs, /*often=*/true),
       index_(*head_),
       began_at_(now),
       announce_at_(now),
@@ -35,8 +34,9 @@ Broadcast::Broadcast(Time now, const Settings& settings, const link::Suite& suit
   // It starts anywhere, or else a sender that is often restarted would never reach the last segments.
   std::vector<std::uint32_t> segments(head_->segment_count);
   for (std::uint64_t place = settings.salt / 2; std::uint32_t & segment : segments) segment = place++ % segments.size();
-  if (!segments.empty()) round_.emplace(stock_, std::move(segments));
-  if (!settings.corrected.empty()) correction_.emplace(stock_, settings.corrected);
+  const Stock stock(assembler, settings.slot, outputs, /*often=*/true);
+  if (!segments.empty()) round_.emplace(stock, std::move(segments));
+  if (!settings.corrected.empty()) correction_.emplace(stock, settings.corrected);
   for (const std::uint32_t segment : settings.corrected)
     correction_left_ +=
         kCorrectionSpare +
@@ -52,7 +52,8 @@ void Broadcast::read_pages(std::span<const bundle::BlobRef> pages) {
 }
 
 void Broadcast::on_read(const store::BlobRead& read) {
-  stock_.on_read(read);
+  if (round_) round_->stock().on_read(read);
+  if (correction_) correction_->stock().on_read(read);
   if (read.version != head_.id() || reading_ == 0 || !index_.wanted().contains(read.blob)) return;
   --reading_;
   if (!read.bytes) return;
@@ -98,9 +99,10 @@ double Broadcast::send_index(Time now) {
 
 double Broadcast::send_data(Time now) {
   const bool corrects = is_correcting() && now >= began_at_ + kTurningTime;
-  const auto choice = (corrects ? correction_ : round_)->next(now);
+  BroadcastRound& round = corrects ? *correction_ : *round_;
+  const auto choice = round.next(now);
   if (!choice) return 0;
-  const double sent = emitter_.send_data(now, *choice, stock_.bytes(choice->blob), rate::Half::neither);
+  const double sent = emitter_.send_data(now, *choice, round.stock().bytes(choice->blob), rate::Half::neither);
   ++packets_;
   corrects ? --correction_left_ : data_bytes_sent_ += choice->layout.symbol_bytes();
   // A late listener waits for the index, and then for data that the index slows. Near this share the sum is least.

@@ -71,7 +71,6 @@ class Broadcast {
   Outputs& outputs_;
   Emitter emitter_;
   Cipher announcer_, bulletin_cipher_;
-  Stock stock_;
   std::optional<BroadcastRound> round_;  // unless the version has no segment
   std::optional<BroadcastRound> correction_;
   double correction_left_ = 0;  // packets

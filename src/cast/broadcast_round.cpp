@@ -18,8 +18,8 @@ double packets_per_copy(const code::Layout& layout) { return layout.symbols() + 
 
 }  // namespace
 
-BroadcastRound::BroadcastRound(Stock& stock, std::vector<std::uint32_t> segments)
-    : stock_(stock),
+BroadcastRound::BroadcastRound(Stock stock, std::vector<std::uint32_t> segments)
+    : stock_(std::move(stock)),
       segments_(std::move(segments)),
       accounts_(std::ranges::max(segments_) + 1),
       share_(least_share(segments_.size())) {}

@@ -14,10 +14,11 @@ namespace kestrel::cast {
 class BroadcastRound {
  public:
   // Requires at least one segment. They take their turns in that order.
-  BroadcastRound(Stock& stock, std::vector<std::uint32_t> segments);
+  BroadcastRound(Stock stock, std::vector<std::uint32_t> segments);
 
   // Valid until the next call. Nothing only until the first segment has been read: a slow disk makes turns longer.
   std::optional<Plan::Choice> next(Time now);
+  [[nodiscard]] Stock& stock() { return stock_; }
 
  private:
   struct Turn {
@@ -36,7 +37,7 @@ class BroadcastRound {
   void admit(Time now);
   void end_round();
 
-  Stock& stock_;
+  Stock stock_;
   std::vector<std::uint32_t> segments_;
   std::vector<Account> accounts_;  // by segment
   std::size_t next_ = 0;           // of segments_, to read

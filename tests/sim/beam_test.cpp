@@ -182,6 +182,19 @@ TEST(Broadcast, GivesAWholeVersionThoughEachIsCorrectedBeforeACopyHasBeenHeard) 
   expect_settles(trial);
 }
 
+TEST(Broadcast, SendsACorrectionOfMoreSegmentsThanAlternate) {
+  Scenario scenario = one_way(1, 1, 8);
+  scenario.hosts[0].broadcast_mbit = 4;
+  Trial trial(scenario);
+  trial.begin();
+  trial.fleet.run_for(5s);
+  FileTree tree = trial.content.first();
+  for (std::size_t at = 0; at < scenario.bundle.bytes; at += 330'000) ++tree.at("").bytes.at(at);
+  ASSERT_TRUE(trial.publish(0, RealContent::kName, tree));
+  ASSERT_GT(trial.content.newest(RealContent::kName).head->segment_count, 48);
+  expect_settles(trial);
+}
+
 TEST(Broadcast, TakesThePlaceOfAPatchWhoseLinkHasFailed) {
   Scenario scenario = one_way(1, 1, 2);
   scenario.hosts[0].broadcast_mbit = 1;
