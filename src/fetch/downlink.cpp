@@ -12,14 +12,20 @@ constexpr double kUnusedSecondsMax = 0.3, kMakeUpSeconds = 10;
 
 }  // namespace
 
+void Downlink::on_datagram(Time now, std::size_t bytes, bool of_cast) {
+  link_rate_.on_datagram(now, bytes);
+  if (!caps_.exempt_site && !of_cast) other_bytes_ += static_cast<double>(bytes);
+}
+
 void Downlink::on_arrival(Time now, Parent& parent, const wire::DataHeader& header, std::uint32_t packet_bytes) {
   parent.neighbour->path().on_stamp(now, header.stamp);
   parent.inflow.on_data(now, header.label(), packet_bytes);
   bytes_received_ += packet_bytes;
+  if (!caps_.exempt_site) other_bytes_ -= packet_bytes;
 }
 
 void Downlink::on_report(bool near, std::uint32_t packet_bytes) {
-  if (caps_.apply(near)) report_bytes_ += packet_bytes / (1 - loss().share);
+  if (caps_.exempt_site && !near) other_bytes_ += packet_bytes;
 }
 
 void Downlink::update_grants(Time now, Parents& parents) {
@@ -44,8 +50,13 @@ void Downlink::update_grants(Time now, Parents& parents) {
   }
   link_rate_.review(now, intakes_.far);
   const double elapsed = to_seconds(now - std::exchange(updated_at_, now));
-  if (elapsed > 0) rate::smooth(report_rate_, std::exchange(report_bytes_, 0) / elapsed, elapsed, 1);
-  const double control_rate = report_rate_ + kIdleRate * static_cast<double>(parents.size());
+  if (elapsed > 0) {
+    // Data keeps half of the cap, so a burst of anything else is paid off over time.
+    const double arrives = 1 - loss().share, paid = std::clamp(other_bytes_, 0.0, arrives * caps_.down / 2 * elapsed);
+    other_bytes_ -= paid;
+    rate::smooth(other_rate_, paid / arrives / elapsed, elapsed, 1);
+  }
+  const double control_rate = other_rate_ + kIdleRate * static_cast<double>(parents.size());
   const double for_data = std::max(caps_.down / 2, caps_.down * (1 - kOtherShare) - control_rate);
   const double counted_inside = caps_.exempt_site ? stray_rate : intakes_.near.through();
   const double used = (intakes_.far.through() + counted_inside) / for_data;

@@ -392,7 +392,7 @@ void Node::set_publications(const records::PublicationRecords& records) {
 }
 
 void Node::receive(Time now, const link::Address& from, ByteSpan datagram, const link::Local& at) {
-  parts_->swarm_.on_datagram(now, datagram.size() + from.header_bytes());
+  parts_->swarm_.on_datagram(now, datagram.size() + from.header_bytes(), link::is_of_cast(datagram));
   if (!link::is_of_cast(datagram)) return parts_->endpoint_.receive(now, from, datagram, at);
   parts_->cast_.bytes_received += link::Sender::ip_bytes(from, datagram);
   parts_->swarm_.on_cast_datagram(now, from, datagram);
@@ -420,7 +420,7 @@ Time Node::poll(Time now) {
   if (timers.repeat(Timer::standing, now, kReviewEvery)) parts.review(now);
   parts.swarm_.poll(now);
   parts.holdings_.add_revivals(parts.swarm_.take_revivals());
-  parts.membership_.set_link_rate(parts.swarm_.fetcher().downlink().link_rate().proven());
+  parts.membership_.set_link_rate(parts.swarm_.fetcher().downlink().usable_rate());
   parts.membership_.set_on_cast(parts.swarm_.casts().fills_channel(now), parts.swarm_.casts().awaits_key(now));
   parts.membership_.set_supply(now, parts.swarm_.fetcher().upstream().supplied, parts.swarm_.site().is_short(now));
   parts.membership_.set_post(now, post_of(parts.swarm_.site(), now));

@@ -48,7 +48,7 @@ class Swarm final : wire::Transport, site::Outputs, assemble::Outputs, serve::Ou
   // A greeting's heads count even if its sender does not stay as a neighbour.
   void on_connected(Time now, link::ConnectionId connection, ByteView greeting, bool stays);
   // Of any kind and from anyone, with its headers.
-  void on_datagram(Time now, std::size_t bytes) { fetcher_.on_datagram(now, bytes); }
+  void on_datagram(Time now, std::size_t bytes, bool of_cast) { fetcher_.on_datagram(now, bytes, of_cast); }
   void on_message(Time now, link::ConnectionId connection,
                   ByteView message);  // Channel::data, report, site, cast, search
   void on_cast_datagram(Time now, const link::Address& from, ByteSpan datagram);

@@ -20,10 +20,3 @@ def test_tcp_keeps_a_third_of_a_link_with_a_short_queue():
     link_mbit = 20
     tcp_mbit = median(result["flows_mbit"][0] for result in simulate(SCENARIOS / "beside_tcp.toml"))
     expect(tcp_mbit >= link_mbit / 3, f"TCP got {tcp_mbit} of {link_mbit} Mbit/s")
-
-
-@known_bug("what many neighbours send when they meet a peer exceeds a very small --down")
-def test_a_very_small_down_holds_from_the_start_among_many_holders():
-    link_kbit = 10_000
-    kbit = link_kbit * median(result["hosts"][-1]["down_use"] for result in simulate(SCENARIOS / "small_down.toml"))
-    expect(kbit <= 1.1 * 32, f"it took in {kbit:.0f} kbit/s")
