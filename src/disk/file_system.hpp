@@ -105,6 +105,17 @@ class Barrier {
   virtual void keep_up(Duration time) = 0;
 };
 
+// While it exists, the barriers at its files outlast a kill of this process by a moment. If a program waits at one
+// then, a link that has just been changed is put back before that program is let through.
+class Heir {
+ public:
+  struct Will {
+    std::string link, old_text, new_text;
+    std::string spare;  // a name on the same file system that is free then, or has what `link` had
+  };
+  virtual ~Heir() = default;
+};
+
 // An open regular file. It outlives its name, as on POSIX.
 class File {
  public:
@@ -156,6 +167,11 @@ class File {
   [[nodiscard]] virtual bool has_other_handle() { return false; }
   // Raises a barrier at `files`, of which this is one. They must be open for reading, and outlast it.
   virtual std::unique_ptr<Barrier> bar(std::span<File* const> files, Bars bars) = 0;
+  // For barriers that are yet to be raised at `files`. It must end on this thread. Null if there can be none.
+  virtual std::unique_ptr<Heir> appoint_heir(std::span<File* const> /*files*/, Bars /*bars*/,
+                                             const Heir::Will& /*will*/) {
+    return nullptr;
+  }
 
   // A write through a memory mapping moves the file's times only if its page is clean. This cleans a range, so that the
   // next such write shows. It may use up this handle's notice of a failed write, so the handle must be for reading.
@@ -210,6 +226,8 @@ class FileSystem {
 
   // Describes a symbolic link itself, not its target.
   virtual Result<Stat> stat(const std::string& path) = 0;
+  // When it was made, by the clock of Stat::changed_ns. 0 if the file system does not tell.
+  [[nodiscard]] virtual std::int64_t born_ns(const std::string& /*path*/) { return 0; }
   // The absolute path of something that exists, with no symbolic links, "." or ".." in it.
   virtual Result<std::string> resolve(const std::string& path) = 0;
   // In no particular order, and without "." and "..".
@@ -259,6 +277,8 @@ class FileSystem {
   [[nodiscard]] virtual bool follows_outer_mount(const std::string& /*path*/) { return false; }
   // With boot_id, it names one mounting of the file system that has `path`. 0 if the system does not tell.
   [[nodiscard]] virtual std::uint64_t mount_id(const std::string& /*path*/) { return 0; }
+  // With born_ns of its root, it tells one file system from another. 0 unless it is the same at every mounting.
+  [[nodiscard]] virtual std::uint64_t volume_id(const std::string& /*path*/) { return 0; }
   // Whom this process works as.
   [[nodiscard]] virtual User user() { return {}; }
   // Whether that user has joined this group since the process started, which therefore cannot give it to a file.

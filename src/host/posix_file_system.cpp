@@ -149,6 +149,10 @@ class PosixFile final : public disk::File {
   std::unique_ptr<disk::Barrier> bar(std::span<File* const> files, disk::Bars bars) override {
     return raise_barrier(descriptors_of(files), bars);
   }
+  std::unique_ptr<disk::Heir> appoint_heir(std::span<File* const> files, disk::Bars bars,
+                                           const disk::Heir::Will& will) override {
+    return bequeath_barriers(descriptors_of(files), bars, will);
+  }
 
   void expose_mapped_writes(std::uint64_t offset, std::uint64_t size) override {
     if (file_system_type(fd_.get()) == OVERLAYFS_SUPER_MAGIC) {
@@ -290,6 +294,13 @@ Result<disk::Stat> PosixFileSystem::stat(const std::string& path) {
   SystemStat found{};
   KESTREL_TRY(check(::lstat(path.c_str(), &found), "find", path));
   return translate(found);
+}
+
+std::int64_t PosixFileSystem::born_ns(const std::string& path) {
+  struct statx found {};
+  const bool answered = ::statx(AT_FDCWD, path.c_str(), AT_SYMLINK_NOFOLLOW, STATX_BTIME, &found) == 0;
+  if (!answered || (found.stx_mask & STATX_BTIME) == 0) return 0;
+  return nanoseconds({found.stx_btime.tv_sec, found.stx_btime.tv_nsec});
 }
 
 Result<std::string> PosixFileSystem::resolve(const std::string& path) {
@@ -441,6 +452,13 @@ std::uint64_t PosixFileSystem::mount_id(const std::string& path) {
   struct statx found {};
   return ::statx(AT_FDCWD, path.c_str(), AT_STATX_DONT_SYNC, STATX_MNT_ID | kUniqueId, &found) == 0 ? found.stx_mnt_id
                                                                                                     : 0;
+}
+
+// The others make theirs from the device's number.
+std::uint64_t PosixFileSystem::volume_id(const std::string& path) {
+  struct statvfs found {};
+  const bool lasts = lies_on(path, std::array<std::uint32_t, 2>{EXT4_SUPER_MAGIC, BTRFS_SUPER_MAGIC});
+  return lasts && ::statvfs(path.c_str(), &found) == 0 ? found.f_fsid : 0;
 }
 
 disk::User PosixFileSystem::user() { return {::geteuid(), ::getegid()}; }

@@ -16,6 +16,8 @@ class PosixFileSystem final : public disk::FileSystem {
                                                    disk::Access access) override;
   std::vector<Result<disk::ReadBack>> read_medium(std::span<const disk::Range> ranges) override;
   Result<disk::Stat> stat(const std::string& path) override;
+  [[nodiscard]] std::int64_t born_ns(const std::string& path) override;
+  [[nodiscard]] std::uint64_t volume_id(const std::string& path) override;
   Result<std::string> resolve(const std::string& path) override;
   Result<std::vector<disk::Entry>> list(const std::string& folder) override;
   Result<std::string> read_link(const std::string& path) override;

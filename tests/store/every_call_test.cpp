@@ -198,8 +198,6 @@ class Trial {
       Random random(seed_);
       way = static_cast<Way>(random.below(3));
       disk().cut_power_after(random.below(12));
-      // A real file and its log take two renames. If the power goes between, a new file of that name gets the log.
-      log_may_part_ = way == Way::save && scene_.lone;
     }
     std::string path = way == Way::commit ? database_path() : plain_path();
     if (mishap == Mishap::write_by_real_path) {
@@ -311,7 +309,7 @@ class Trial {
 
   void expect_no_loss() {
     if (overran_a_save_) return;
-    EXPECT_EQ(user_.find_loss("/out", log_may_part_), std::nullopt);
+    EXPECT_EQ(user_.find_loss("/out"), std::nullopt);
   }
 
   void judge() {
@@ -350,7 +348,7 @@ class Trial {
   Files before_;
   std::string first_database_;
   std::size_t completions_ = 0;
-  bool had_all_bytes_ = false, user_wrote_ = false, just_saved_ = false, overran_a_save_ = false, log_may_part_ = false;
+  bool had_all_bytes_ = false, user_wrote_ = false, just_saved_ = false, overran_a_save_ = false;
   bool saved_in_old_tree_ = false;
   int calls_since_write_ = 0;
   std::uint64_t last_change_ = UINT64_MAX;

@@ -78,16 +78,12 @@ bool User::write(Program& program) {
   return true;
 }
 
-std::optional<std::string> User::find_loss(const std::string& folder, bool log_may_part) const {
+std::optional<std::string> User::find_loss(const std::string& folder) const {
   for (const Program& program : programs_) {
     std::vector<std::string> holders = disk_.files(folder);
     std::erase_if(holders, [&](const std::string& path) { return !has_all(disk_, path, program.marks); });
-    const auto is_log_of = [&](const std::string& file, const std::string& log) {
-      return log_may_part ? log.ends_with("-wal") : log == file + "-wal";
-    };
     const auto has_work = [&](const std::string& file) {
-      return !file.ends_with("-wal") &&
-             (program.way != Way::commit || std::ranges::any_of(holders, std::bind_front(is_log_of, file)));
+      return !file.ends_with("-wal") && (program.way != Way::commit || std::ranges::count(holders, file + "-wal") > 0);
     };
     if (!program.marks.empty() && std::ranges::none_of(holders, has_work)) return program.marks.front();
   }

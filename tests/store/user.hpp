@@ -24,7 +24,7 @@ class User {
   void finish();
 
   // The first mark that was synced and is in no file beneath `folder`, or whose log is not beside that file.
-  [[nodiscard]] std::optional<std::string> find_loss(const std::string& folder, bool log_may_part) const;
+  [[nodiscard]] std::optional<std::string> find_loss(const std::string& folder) const;
   [[nodiscard]] bool is_last_mark_gone(const std::string& folder) const;
   // What a file held before the first mark.
   static Bytes without_marks(Bytes bytes);

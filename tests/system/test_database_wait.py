@@ -201,19 +201,22 @@ def test_the_link_is_pointed_back_before_a_late_writer_is_let_through(fleet, bar
     site = Site(fleet, lone, journal, barrier.under())
 
     def meanwhile():
+        new, reader = site.database.resolve(), program(site.database, "ro")
         if killed:
             site.peer.kill()
-        return program(site.database), program(site.database, "ro")
+        return new, reader
 
-    late, (second, reader) = switch_with_a_late_writer(site, barrier, meanwhile)
-    with late.opened(), second, reader:
+    late, (new, reader) = switch_with_a_late_writer(site, barrier, meanwhile)
+    with late.opened(), reader:
+        assert version_of(site.database) == (2 if killed and lone else 1)
         if killed:
             site.start()
         else:
-            assert version_of(site.database) == 1
+            site.wait_until_held()
         late("old" * 3000)
-        second("new" * 3000)
-        assert (late.sees(), reader.sees()) == ((1, {"old" * 3000}), (2, {"new" * 3000}))
+        with program(new) as second:
+            second("new" * 3000)
+            assert (late.sees(), reader.sees()) == ((1, {"old" * 3000}), (2, {"new" * 3000}))
     site.update()
     assert site.settled_rows() == {"old" * 3000, "new" * 3000}
 
@@ -247,7 +250,7 @@ def test_what_is_written_to_the_new_tree_after_the_link_was_pointed_back_is_kept
 
 
 @pytest.mark.parametrize("lone", [False, True])
-def test_an_update_arrives_however_often_it_is_written_to_before_the_link_is_pointed_back(fleet, barrier, lone):
+def test_an_update_arrives_however_often_it_is_written_to_and_the_link_is_pointed_back(fleet, barrier, lone):
     site, rows = Site(fleet, lone, under=barrier.under()), {f"row {n}" for n in range(4)}
     before = barrier.before("exchange", site.name)
     site.update()
@@ -256,10 +259,14 @@ def test_an_update_arrives_however_often_it_is_written_to_before_the_link_is_poi
         with Program(site.database).at_a_lease(), barrier.after("exchange", site.name) as after:
             before.release()
             after.wait()
-            with program(site.database) as clerk:
-                clerk(row)
-                assert clerk.sees() == (2, {row})
+            new = site.database.resolve()
             before = barrier.before("exchange", site.name, skip=1)  # the exchange that points back
+            with barrier.before("unlink", site.peer.out / "_versions/maps/0-*") as tidying:
+                after.release()
+                tidying.wait()
+                with program(new) as clerk:
+                    clerk(row)
+                    assert clerk.sees() == (2, {row})
     before.release()
     assert site.settled_rows() == rows
 

@@ -1,25 +1,8 @@
 """Known issues of installed files. See README.md."""
 
-import signal
-
-from databases import Program, Site, version_of
 from harness import expect, known_bug, wait_until, write_random
 from mounted import mounted
 from work import WORK, holders, withdraw
-
-
-@known_bug("a kill in the switch lets a program in between two versions, which SQLite before 3.39 mixes")
-def test_a_program_that_comes_in_a_switch_that_is_killed_gets_the_file_that_its_path_names(fleet, barrier):
-    site = Site(fleet, journal="delete", under=barrier.under())
-    with barrier.after("exchange", site.name) as switched:
-        with barrier.before("exchange", site.name) as switching:
-            site.update()
-            switching.wait()
-            late = Program(site.database).at_a_lease()
-        switched.wait()
-        site.peer.stop(signal.SIGKILL)
-    with late.opened():
-        expect(late.run("pragma user_version") == [version_of(site.database)], "its path names another database")
 
 
 @known_bug("with no links, a file that is saved just as the new version takes its name is replaced")

@@ -1,7 +1,11 @@
 """A database and its log cannot move in one step, and no kill between the two costs a row."""
 
+import shutil
+from contextlib import nullcontext
+
 import pytest
 from databases import Site, commit_and_die, make_database, program, rows_under
+from harness import wait_until
 from mounted import mounted
 
 
@@ -20,6 +24,49 @@ def test_a_program_that_finds_the_log_without_its_file_destroys_no_row(fleet, ba
         site.start().wait_for_log('"maps-wal" was added or changed')
         peer.stop()
         assert rows_under(peer.out) == {"old"}
+
+
+@pytest.mark.parametrize("killed", [False, True])
+def test_nor_on_a_drive_with_no_room_for_a_copy_of_the_log(fleet, barrier, killed):
+    peer = fleet.machine()
+    with mounted("exfat", peer.out):
+        site = Site(fleet, lone=True, under=barrier.under(), peer=peer)
+        peer.stop()
+        commit_and_die(site.database, row := "long" * 750_000)
+        (peer.out / "photos").write_bytes(bytes(shutil.disk_usage(peer.out).free - 1_500_000))
+        site.withdraw()
+        if killed:
+            with barrier.after("rename", site.name) as moved:
+                site.start()
+                moved.wait()
+                peer.kill()
+            with program(site.database) as restarted:
+                assert restarted.sees() is None
+        site.start().wait_for_log('"maps-wal" was added or changed')
+        assert site.withdrawn_rows(made_anew=killed) == {row}
+        assert not list(peer.state.glob("*-wal"))
+
+
+@pytest.mark.parametrize("links", [False, True])
+def test_a_file_that_is_saved_after_a_kill_does_not_take_the_old_log(fleet, barrier, tmp_path, links):
+    peer = fleet.machine()
+    with nullcontext() if links else mounted("exfat", peer.out):
+        site = Site(fleet, lone=True, under=barrier.under(), peer=peer)
+        peer.stop()
+        if links:
+            site.make_real()
+        commit_and_die(site.database, "old")
+        site.update()
+        with barrier.after("rename exchange", site.name) as moved:
+            site.start()
+            moved.wait()
+            peer.kill()
+        with program(make_database(tmp_path / "mine", 5)) as writer:
+            writer("saved")
+        shutil.copyfile(tmp_path / "mine", peer.out / "draft").replace(site.name)
+        site.start()
+        wait_until(lambda: not (peer.out / "maps-wal").exists(), "the old log to leave")
+        assert site.settled_rows() == {"old", "saved"}
 
 
 @pytest.mark.parametrize("lone", [False, True])

@@ -1,6 +1,5 @@
 #include "store/homes/homes.hpp"
 
-#include "disk/database_log.hpp"
 #include "records/paths.hpp"
 #include "store/homes/door.hpp"
 
@@ -52,8 +51,6 @@ Result<bool> remove_if_vacant(disk::FileSystem& disk, const Home& home) {
        {paths::kBootMemoSuffix, paths::kDrainMemoSuffix, paths::kKeptMemoSuffix, paths::kJoinedMemoSuffix,
         paths::kGivenMemoSuffix, kClosedMemoSuffix, kClosersMemoSuffix, kSavedMemoSuffix})
     std::ignore = disk.remove(home.memo(suffix));
-  for (const std::string_view log : disk::kLogSuffixes)
-    std::ignore = disk.remove(home.memo(kLogMemoSuffix).append(log));
   return true;
 }
 

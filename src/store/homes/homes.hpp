@@ -7,8 +7,6 @@ namespace kestrel::store {
 
 // Of notes about a home: whom its tree has been closed to, by which entries, and which have been saved over.
 constexpr std::string_view kClosedMemoSuffix = ".closed", kClosersMemoSuffix = ".closers", kSavedMemoSuffix = ".saved";
-// Of copies of its lone file's logs, whose endings follow.
-constexpr std::string_view kLogMemoSuffix = ".log";
 
 // A name for a new tree of this version. Nothing is made but the door.
 Result<Home> choose_home(const Context& context, const bundle::SignedHead& head);

@@ -17,6 +17,47 @@ Status move_companions(disk::FileSystem& disk, const std::string& from, const st
   return disk.sync_folder(disk::parent_of(to));
 }
 
+// Where a log's copy may lie: on its own drive, or if that is full, in the state folder.
+std::array<std::string, 2> copies_of(const Context& context, const Home& home, std::string_view suffix) {
+  const std::string memo = home.memo(".log").append(suffix);
+  return {memo, disk::join(context.config.state, disk::name_of(memo))};
+}
+
+Status copy_dated(disk::FileSystem& disk, const std::string& log, const std::string& copy, std::int64_t modified_ns) {
+  if (Status copied = copy_file(disk, log, copy); !copied) {
+    KESTREL_TRY(disk::remove_tree(disk, copy));
+    return copied;
+  }
+  const auto file = KESTREL_TRY(disk.open(copy, disk::Access::write));
+  KESTREL_TRY(file->set_modified(modified_ns));
+  KESTREL_TRY(file->sync());
+  return disk.sync_folder(disk::parent_of(copy));
+}
+
+Result<bool> have_same_bytes(disk::FileSystem& disk, const std::string& first, const std::string& second) {
+  constexpr std::size_t kPieceBytes = 1 << 20;
+  const auto one = KESTREL_TRY(disk.open(first, disk::Access::read));
+  const auto other = KESTREL_TRY(disk.open(second, disk::Access::read));
+  Bytes ours(kPieceBytes), theirs(kPieceBytes);
+  for (std::uint64_t at = 0; !ours.empty() && ours == theirs; at += ours.size()) {
+    ours.resize(KESTREL_TRY(one->read(at, ours)));
+    theirs.resize(KESTREL_TRY(other->read(at, theirs)));
+  }
+  return ours == theirs;
+}
+
+// The copy proves whose log is `left` at the old name, even if another file has been saved beside it since.
+Status restore_log(disk::FileSystem& disk, const std::string& copy, const std::string& left, const std::string& log) {
+  const bool is_left = have_same_bytes(disk, copy, left).value_or(false) && !disk::has_handle(disk, left);
+  if (is_left || !disk.rename_to_free(copy, log)) {
+    const std::string draft = log + ".new";
+    KESTREL_TRY(disk::remove_tree(disk, draft));
+    if (!is_left) KESTREL_TRY(copy_file(disk, copy, draft));
+    KESTREL_TRY(disk.rename_to_free(is_left ? left : draft, log));
+  }
+  return disk.sync_folder(disk::parent_of(log));
+}
+
 }  // namespace
 
 bool awaits_logs(disk::FileSystem& disk, const Home& home) {
@@ -25,31 +66,36 @@ bool awaits_logs(disk::FileSystem& disk, const Home& home) {
 }
 
 // Each copy has the date of the file that it belongs to.
-Status copy_logs(disk::FileSystem& disk, const std::string& path, const Home& home) {
+Status copy_logs(const Context& context, const std::string& path, const Home& home) {
+  disk::FileSystem& disk = context.disk;
+  const disk::Stat database = KESTREL_TRY(disk.stat(path));
+  if (database.kind != disk::Kind::file) return {};
+  for (const Home& earlier : KESTREL_TRY(records::list_homes(disk, disk::parent_of(path), disk::name_of(path))))
+    KESTREL_TRY(settle_log_copies(context, path, earlier));
   for (const std::string_view suffix : disk::kLogSuffixes) {
-    const std::string log = path + std::string(suffix), copy = home.memo(kLogMemoSuffix).append(suffix);
+    const std::string log = path + std::string(suffix);
     if (!inspect::is_companion(disk, log) || disk::is_empty_file(disk, log)) continue;
-    if (Status copied = copy_file(disk, log, copy); !copied) {
-      KESTREL_TRY(disk::remove_tree(disk, copy));
-      return copied.error().kind == Error::Kind::no_space ? Status{} : copied;  // a withdrawal must not wait for room
-    }
-    const auto file = KESTREL_TRY(disk.open(copy, disk::Access::write));
-    const disk::Stat database = KESTREL_TRY(disk.stat(path));
-    KESTREL_TRY(file->set_modified(database.modified_ns));
-    KESTREL_TRY(file->sync());
-    KESTREL_TRY(disk.sync_folder(disk::parent_of(copy)));
+    const auto [near, far] = copies_of(context, home, suffix);
+    Status copied = copy_dated(disk, log, near, database.modified_ns);
+    if (!copied && copied.error().kind == Error::Kind::no_space)
+      copied = copy_dated(disk, log, far, database.modified_ns);
+    KESTREL_TRY(std::move(copied));
   }
   return {};
 }
 
-Status settle_log_copies(disk::FileSystem& disk, const Home& home) {
+Status settle_log_copies(const Context& context, const std::string& path, const Home& home) {
+  disk::FileSystem& disk = context.disk;
   for (const std::string_view suffix : disk::kLogSuffixes) {
-    const std::string log = home.top + std::string(suffix), copy = home.memo(kLogMemoSuffix).append(suffix);
-    if (!KESTREL_TRY(exists(disk, copy))) continue;
-    const bool is_needed = KESTREL_TRY(exists(disk, home.top)) && !KESTREL_TRY(exists(disk, log)) &&
-                           KESTREL_TRY(disk.stat(home.top)).modified_ns == KESTREL_TRY(disk.stat(copy)).modified_ns;
-    KESTREL_TRY(is_needed ? disk.rename_to_free(copy, log) : disk.remove(copy));
-    KESTREL_TRY(disk.sync_folder(disk::parent_of(copy)));
+    const std::string log = home.top + std::string(suffix), left = path + std::string(suffix);
+    for (const std::string& copy : copies_of(context, home, suffix)) {
+      if (!KESTREL_TRY(exists(disk, copy))) continue;
+      const bool is_needed = KESTREL_TRY(exists(disk, home.top)) && !KESTREL_TRY(exists(disk, log)) &&
+                             KESTREL_TRY(disk.stat(home.top)).modified_ns == KESTREL_TRY(disk.stat(copy)).modified_ns;
+      if (is_needed) KESTREL_TRY(restore_log(disk, copy, left, log));
+      KESTREL_TRY(disk::remove_tree(disk, copy));
+      KESTREL_TRY(disk.sync_folder(disk::parent_of(copy)));
+    }
   }
   return {};
 }

@@ -8,11 +8,11 @@ namespace kestrel::store {
 
 // Whether the file in this home has been OUT/NAME, and its logs may not have followed it yet.
 bool awaits_logs(disk::FileSystem& disk, const Home& home);
-// Comes before the file at `path` leaves it free, since SQLite deletes a log that it finds without its file. Durably
-// keeps a copy of each log until they have followed, if there is room.
-Status copy_logs(disk::FileSystem& disk, const std::string& path, const Home& home);
-// A copy takes the place of a log that did not arrive, unless the file has been written since. The others go.
-Status settle_log_copies(disk::FileSystem& disk, const Home& home);
+// Comes before anything leaves `path`. If that is a file, this durably keeps a copy of each log until they have
+// followed, since SQLite deletes a log that it finds without its file.
+Status copy_logs(const Context& context, const std::string& path, const Home& home);
+// Brings a log that was copied and did not arrive, unless the file has been written since. The copies then go.
+Status settle_log_copies(const Context& context, const std::string& path, const Home& home);
 // Durably. No program may have the file open, and no other file may have the name `path`, which is OUT/NAME.
 Status send_logs_after(disk::FileSystem& disk, const std::string& path, const Home& home);
 // Undoes that, before the file goes back.

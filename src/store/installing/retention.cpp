@@ -99,7 +99,7 @@ Result<bool> Retention::tidy(const Home& home, Left& left) {
     if (!left.in_use.empty()) return false;
     KESTREL_TRY(send_logs_after(disk, path, home));
   }
-  if (home.adopted) KESTREL_TRY(settle_log_copies(disk, home));
+  if (home.adopted) KESTREL_TRY(settle_log_copies(context_, path, home));
   return !KESTREL_TRY(remove_if_vacant(disk, home));
 }
 

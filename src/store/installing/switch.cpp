@@ -20,6 +20,13 @@ Result<std::optional<disk::Kind>> kind_at(disk::FileSystem& disk, const std::str
   return found ? std::optional(found->kind) : std::nullopt;
 }
 
+// A program saves a file by writing a draft beside it, and renaming that.
+Result<bool> may_be_saved_over(disk::FileSystem& disk, const std::string& link, const Home& linked) {
+  if (KESTREL_TRY(kind_at(disk, linked.top)) == disk::Kind::folder) return false;
+  const std::vector<disk::Entry> beside = KESTREL_TRY(disk.list(disk::parent_of(link)));
+  return std::ranges::count(beside, disk::Kind::file, &disk::Entry::kind) > 0;
+}
+
 // With no room for the note, the tree is believed as one of an earlier release is.
 Status note_origin(disk::FileSystem& disk, const std::string& path, const Home& home) {
   const std::string memo = records::origin_memo(path);
@@ -74,6 +81,11 @@ Result<Home> Switch::make_way_out(const Earlier& shown) {
   return make_adoptive_home(context_, head_->name, shown.top == path_ && shown.head ? &*shown.head : nullptr);
 }
 
+Result<bool> Switch::tidy(const Home& way_out) {
+  KESTREL_TRY(settle_log_copies(context_, path_, way_out));
+  return remove_if_vacant(disk_, way_out);
+}
+
 Status Switch::make_link_in(const Home& way_out, const std::string& text) {
   KESTREL_TRY(disk_.make_link(way_out.top, text));
   return disk_.sync_folder(way_out.folder);
@@ -120,14 +132,16 @@ Status Switch::show(const Earlier& shown, const Home& home, Location& location) 
 // Leaves either the new link at the name, or nothing.
 Status Switch::replace(const Earlier& shown, const Home& home) {
   const Home way_out = KESTREL_TRY(make_way_out(shown));
-  Leases leases;
   const auto change = [&]() -> Status {
     const bool links = KESTREL_TRY(has_links());
     if (links) KESTREL_TRY(make_link_in(way_out, home.link()));
     // No sync may come between this and the change, since a program that comes meanwhile undoes that.
-    leases = KESTREL_TRY(wait(home.top, way_out.top));
+    Leases leases = KESTREL_TRY(wait(home.top, way_out.top));
     if (!KESTREL_TRY(exists(disk_, path_))) return {};
+    KESTREL_TRY(copy_logs(context_, path_, way_out));
     if (!links) return move_out(way_out, leases);
+    if (auto barred = wait_.bar_successors(leases, home.top)) early_.emplace(std::move(*barred));
+    KESTREL_TRY(leases.check_unopposed());
     if (Status exchanged = disk_.exchange(way_out.top, path_); !is_unsupported(exchanged)) {
       KESTREL_TRY(std::move(exchanged));
       Status unopposed = leases.outlast_openers();
@@ -140,15 +154,24 @@ Status Switch::replace(const Earlier& shown, const Home& home) {
         std::ignore = send_logs_after(disk_, path_, way_out);  // or else the pruning does
       return unopposed;
     }
-    if (KESTREL_TRY(records::linked_home(disk_, path_, head_->name))) return rename_link_over(way_out, leases);
+    const std::optional<Home> linked = KESTREL_TRY(records::linked_home(disk_, path_, head_->name));
+    if (linked && !KESTREL_TRY(may_be_saved_over(disk_, path_, *linked))) return rename_link_over(way_out, leases);
     KESTREL_TRY(disk_.remove(way_out.top));
-    return move_out(way_out, leases);
+    return linked ? relink_in_two_steps(way_out, home) : move_out(way_out, leases);
   };
   Status changed = change();
-  if (!changed) leases = {};
+  if (changed || (early_ && early_->outlast_openers())) early_.reset();
   // A later sync would not make up for one of this home that has failed.
-  const Result<bool> tidied = remove_if_vacant(disk_, way_out);
+  const Result<bool> tidied = tidy(way_out);
   return changed && !tidied && tidied.error().kind == Error::Kind::io ? tl::unexpected(tidied.error()) : changed;
+}
+
+// The name is missing between two calls, where one rename would replace a saved file unseen. SQLite follows a link to
+// a file when it seeks the log, so no program is a reason to go back.
+Status Switch::relink_in_two_steps(const Home& way_out, const Home& home) {
+  KESTREL_TRY(disk_.rename(path_, way_out.top));
+  std::ignore = disk_.make_link(path_, home.link());  // or else show() does, and says why it cannot
+  return disk_.sync_folder(way_out.folder);
 }
 
 Status Switch::rename_link_over(const Home& way_out, Leases& leases) {
@@ -163,7 +186,6 @@ Status Switch::rename_link_over(const Home& way_out, Leases& leases) {
 
 // The name is missing from here on, and never a mix of both trees.
 Status Switch::move_out(const Home& way_out, Leases& leases) {
-  if (KESTREL_TRY(kind_at(disk_, path_)) == disk::Kind::file) KESTREL_TRY(copy_logs(disk_, path_, way_out));
   if (Status moved = disk_.rename(path_, way_out.top); !moved) {
     if (!is_unsupported(moved)) return moved;
     return failure(Error::Kind::bad_input,
@@ -208,9 +230,10 @@ Status Switch::take_away(const Earlier& shown) {
     Status gone = [&]() -> Status {
       const Home home = KESTREL_TRY(way_out);
       Leases leases = is_link ? Leases{} : KESTREL_TRY(wait("", home.top));
+      KESTREL_TRY(copy_logs(context_, path_, home));
       return move_out(home, leases);
     }();
-    if (way_out) std::ignore = remove_if_vacant(disk_, *way_out);
+    if (way_out) std::ignore = tidy(*way_out);
     if (!gone && gone.error().kind == Error::Kind::no_space && is_link) gone = disk_.remove(path_);
     KESTREL_TRY(std::move(gone));
     return disk_.sync_folder(context_.config.out);

@@ -33,9 +33,11 @@ class Switch {
   Result<bool> has_links();
   Result<Leases> wait(const std::string& arriving, const std::string& way_out = "");
   Result<Home> make_way_out(const Earlier& shown);
+  Result<bool> tidy(const Home& way_out);
   Status make_link_in(const Home& way_out, const std::string& text);
   Status replace(const Earlier& shown, const Home& home);
   Status rename_link_over(const Home& way_out, Leases& leases);
+  Status relink_in_two_steps(const Home& way_out, const Home& home);
   Status move_out(const Home& way_out, Leases& leases);
   Status take_free_name(const Home& home, Location& location);
   Status move_top(Location& location, const std::string& to);
@@ -45,6 +47,8 @@ class Switch {
   bundle::SignedHead head_;
   std::string path_;
   Wait wait_;
+  // At the new tree's databases. A program that has come in a switch which was taken back waits here for the next one.
+  std::optional<Leases> early_;
   std::optional<bool> has_links_;
   bool can_adopt_ = true;
 };

@@ -27,14 +27,36 @@ bool is_written(disk::FileSystem& disk, const disk::Database& database) {
 
 }  // namespace
 
-Status Leases::outlast_openers() {
-  bool any = false;
-  for (std::size_t at = 0; at < files_.size(); ++at) any = any || barrier_->found(at) == disk::Writers::none;
-  if (any) barrier_->keep_up(disk::kOpenGrace);
+Result<std::vector<disk::File*>> Leases::open(disk::FileSystem& disk, std::span<const disk::Database> databases) {
+  std::vector<disk::File*> files;
+  for (const disk::Database& database : databases) {
+    auto file = disk.open(database.path, disk::Access::read);
+    if (!file && file.error().kind == Error::Kind::io) return tl::unexpected(file.error());
+    if (!file) continue;
+    files.push_back(files_.emplace_back(std::move(*file)).get());
+    paths_.push_back(database.path);
+  }
+  return files;
+}
+
+std::optional<std::size_t> Leases::first_found(disk::Writers writers) const {
+  for (std::size_t at = 0; at < files_.size(); ++at) {
+    if (barrier_->found(at) == writers) return at;
+  }
+  return std::nullopt;
+}
+
+Status Leases::check_unopposed() {
   for (std::size_t at = 0; at < files_.size(); ++at) {
     if (barrier_->challenged(at)) return held_by(paths_[at], disk::Bars::everyone);
   }
   return {};
+}
+
+Status Leases::outlast_openers() {
+  KESTREL_TRY(check_unopposed());
+  if (first_found(disk::Writers::none)) barrier_->keep_up(disk::kOpenGrace);
+  return check_unopposed();
 }
 
 bool Wait::is_draining(const Home& home) const {
@@ -115,25 +137,20 @@ Status Wait::check_all_give_leases(std::span<const disk::Database> databases) {
   return {};
 }
 
-Result<Leases> Wait::lease(std::span<const disk::Database> databases, disk::Bars bars) {
+Result<Leases> Wait::lease(std::span<const disk::Database> databases, disk::Bars bars,
+                           const std::optional<disk::Heir::Will>& will) {
   Leases leases;
-  std::vector<disk::File*> files;
-  for (const disk::Database& database : databases) {
-    auto file = context_.disk.open(database.path, disk::Access::read);
-    if (!file && file.error().kind == Error::Kind::io) return tl::unexpected(file.error());
-    if (!file) continue;
-    files.push_back(leases.files_.emplace_back(std::move(*file)).get());
-    leases.paths_.push_back(database.path);
-  }
+  const std::vector<disk::File*> files = KESTREL_TRY(leases.open(context_.disk, databases));
+  // This is slow, so it comes before the leases: a program that meets them puts the switch off.
+  if (will && !files.empty()) leases.heir_ = files.front()->appoint_heir(files, bars, *will);
   for (int look = 1; !files.empty(); ++look) {
     leases.barrier_.reset();
     leases.barrier_ = files.front()->bar(files, bars);
-    std::size_t at = 0;
-    while (at < files.size() && leases.barrier_->found(at) != disk::Writers::some) ++at;
-    if (at == files.size()) break;
+    const std::optional<std::size_t> at = leases.first_found(disk::Writers::some);
+    if (!at) break;
     if (look == kLooksMax) {
-      holder_ = {leases.paths_[at], bars};
-      return tl::unexpected(held_by(leases.paths_[at], bars).error());
+      holder_ = {leases.paths_[*at], bars};
+      return tl::unexpected(held_by(leases.paths_[*at], bars).error());
     }
     leases.barrier_->keep_up(kLookEvery);
   }
@@ -164,7 +181,24 @@ Result<Leases> Wait::pass(const std::string& arriving, const std::string& way_ou
   std::span<const disk::Database> rest = all;
   for (; rest.size() > most; rest = rest.subspan(std::min(most, rest.size() - most)))
     KESTREL_TRY(lease(rest.first(std::min(most, rest.size() - most)), bars));
-  return lease(rest, bars);
+  const auto next = Home::named(context_.config.out, name_, disk::name_of(disk::parent_of(arriving)));
+  // Every SQLite follows a link to a file.
+  const bool is_folder = context_.disk.stat(top).value_or(disk::Stat{}).kind == disk::Kind::folder;
+  if (!linked || !is_folder || !next || way_out.empty()) return lease(rest, bars);
+  return lease(rest, bars, disk::Heir::Will{path, linked->link(), next->link(), way_out});
+}
+
+std::optional<Leases> Wait::bar_successors(const Leases& leaving, const std::string& arriving) {
+  const std::string top = records::shown_top(context_.disk, disk::join(context_.config.out, name_));
+  std::vector<disk::Database> successors;
+  for (const std::string& path : leaving.paths_) {
+    if (path.starts_with(top + '/')) successors.push_back({arriving + path.substr(top.size())});
+  }
+  Leases leases;
+  const auto files = leases.open(context_.disk, successors);
+  if (!files || files->empty()) return std::nullopt;
+  leases.barrier_ = files->front()->bar(*files, disk::Bars::writers);
+  return leases.first_found(disk::Writers::some) ? std::nullopt : std::optional(std::move(leases));
 }
 
 Status Wait::recheck() {

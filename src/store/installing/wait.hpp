@@ -13,15 +13,22 @@ namespace kestrel::store {
 // While these last, a program that would have held the switch waits in its call to open.
 class Leases {
  public:
-  // Fails with `busy` if a program has come, or does within kOpenGrace.
+  // Fails with `busy` if a program has come.
+  Status check_unopposed();
+  // The same, also if one comes within kOpenGrace.
   Status outlast_openers();
 
  private:
   friend class Wait;
 
+  // Leaves out those that are not there.
+  Result<std::vector<disk::File*>> open(disk::FileSystem& disk, std::span<const disk::Database> databases);
+  [[nodiscard]] std::optional<std::size_t> first_found(disk::Writers writers) const;
+
   std::vector<std::string> paths_;
   std::vector<std::unique_ptr<disk::File>> files_;
   std::unique_ptr<disk::Barrier> barrier_;
+  std::unique_ptr<disk::Heir> heir_;
 };
 
 class Wait {
@@ -32,6 +39,8 @@ class Wait {
   // `way_out` is the top in the home that has been made for what leaves, or empty.
   // `moves_files` says that a real OUT/NAME is to be moved, so that its paths come to mean other files.
   Result<Leases> pass(const std::string& arriving, const std::string& way_out, bool moves_files);
+  // Keeps writers from the files of `arriving` that take the places of those `leaving`. Nothing if one has a writer.
+  std::optional<Leases> bar_successors(const Leases& leaving, const std::string& arriving);
   // Fails as that did, if the same file still holds the switch. This is quick.
   Status recheck();
   // Comes just after an adoption. If no program has a database of that tree open, none knows it by its old path.
@@ -47,7 +56,8 @@ class Wait {
   Result<std::vector<disk::Database>> in_replaced_trees(const std::set<std::string>& other_tops);
   Result<bool> turns_to_write_ahead(std::span<const disk::Database> shown, const std::string& shown_top,
                                     const std::string& arriving);
-  Result<Leases> lease(std::span<const disk::Database> databases, disk::Bars bars);
+  Result<Leases> lease(std::span<const disk::Database> databases, disk::Bars bars,
+                       const std::optional<disk::Heir::Will>& will = {});
   void add_blank_files(std::vector<disk::Database>& shown, const std::string& top, const std::string& arriving);
   Status check_all_give_leases(std::span<const disk::Database> databases);
   [[nodiscard]] std::size_t leases_max() const;
