@@ -76,10 +76,19 @@ def test_a_save_that_gets_the_same_inode_again_closes_nothing(site):
     site.start().publish()
     site.peer.process.send_signal(signal.SIGSTOP)
     os.waitpid(site.peer.process.pid, os.WUNTRACED)
-    draft = (site.top / "about").rename(site.top / "draft")
-    draft.chmod(0o600)
-    draft.write_text("mine")
-    draft.rename(site.top / "about")
+    (site.top / "about").unlink()  # ext4 and XFS give the next file this number
+    os.chown(write_random(site.top / "about", 10), PEER, PEER)
+    (site.top / "about").chmod(0o600)
     site.peer.process.send_signal(signal.SIGCONT)
     wait_for_repair(site)
     assert site.can_read("about")
+
+
+def test_a_closed_file_that_is_edited_beside_a_new_name_is_not_taken_for_a_saved_one(site):
+    site.start().publish()
+    site.peer.process.send_signal(signal.SIGSTOP)
+    os.waitpid(site.peer.process.pid, os.WUNTRACED)
+    run("sh", "-ec", f"cd {site.top}; chmod 600 about; touch journal; echo row >>about; rm journal")
+    site.peer.process.send_signal(signal.SIGCONT)
+    wait_for_repair(site)
+    assert not site.can_read("about")

@@ -2,7 +2,6 @@
 
 #include <utility>
 
-#include "base/random.hpp"
 #include "bundle/stream.hpp"
 #include "disk/database_log.hpp"
 #include "disk/files.hpp"
@@ -21,9 +20,8 @@ Result<bool> Watcher::step() {
     // A file system that has shut down still gives names and times from its cache, but opens no file.
     const auto lock = disk_.open(paths::lock(paths::workshop(disk::parent_of(name_))), disk::Access::read);
     if (!lock && lock.error().kind == Error::Kind::io) return tl::unexpected(lock.error());
-    changed_ns_ = 0;
+    seen_until_ns_ = std::max(seen_until_ns_, std::exchange(changed_ns_, 0));
     touches_ = 0;
-    relisted_.clear();
     top_is_wrong_ = false;
   }
   if (!KESTREL_TRY(survey_.step(top_))) return false;
@@ -50,7 +48,7 @@ void Watcher::look_at(std::string top, bool is_shown) {
 void Watcher::forget() {
   survey_.rewind();
   closings_.clear();
-  identities_.clear();
+  inodes_.clear();
   saved_over_.clear();
   faults_.clear();
   found_.clear();
@@ -84,23 +82,22 @@ Status Watcher::look_for_hidden_writes(std::uint32_t entry, const disk::Stat& st
   return {};
 }
 
-bool Watcher::is_other_than_before(std::uint32_t entry, std::uint64_t identity) {
-  identities_.resize(tree_.entries().size());
-  const std::uint32_t last = std::exchange(identities_[entry], static_cast<std::uint32_t>(identity));
-  return last != 0 && last != identities_[entry];
+// A second save may get the first inode's number again, and then only its time of birth tells.
+bool Watcher::is_other_than_before(std::uint32_t entry, const disk::Stat& stat) {
+  inodes_.resize(tree_.entries().size());
+  const std::uint32_t last = std::exchange(inodes_[entry], static_cast<std::uint32_t>(stat.inode));
+  if (last != inodes_[entry]) return last != 0;
+  return stat.changed_ns > seen_until_ns_ && disk_.born_ns(disk::join(top_, tree_.path(entry))) > seen_until_ns_;
 }
 
-Status Watcher::on_folder(std::uint32_t entry, const disk::Stat& stat) {
-  if (is_other_than_before(entry, Random::mix(stat.modified_ns))) relisted_.insert(entry);
+Status Watcher::on_folder(std::uint32_t /*entry*/, const disk::Stat& stat) {
   touches_ += inspect::Proof::digest(stat) + stat.mode;
   return {};
 }
 
 Status Watcher::on_file(std::uint32_t entry, const disk::Stat& stat) {
   touches_ += inspect::Proof::digest(stat) + stat.mode;
-  // A second save may get the first inode's number again, and then only the folder tells.
-  const bool may_be_new = !inspect::is_stamped(stat) && relisted_.contains(tree_.entries()[entry].parent);
-  if (is_other_than_before(entry, stat.inode) || may_be_new) saved_over_.insert(entry);
+  if (is_other_than_before(entry, stat)) saved_over_.insert(entry);
   const bool is_news = !proof_.as_last_seen(entry, stat);
   proof_.observe(entry, stat);
   KESTREL_TRY(look_for_hidden_writes(entry, stat, is_news));

@@ -43,7 +43,7 @@ class Watcher : private inspect::Survey::Visitor {
   Status on_missing(std::uint32_t entry) override;
   Status on_wrong(std::uint32_t entry) override;
   Status on_stranger(const std::string& relative) override;
-  bool is_other_than_before(std::uint32_t entry, std::uint64_t identity);
+  bool is_other_than_before(std::uint32_t entry, const disk::Stat& stat);
   Status fault(std::uint32_t entry);
   Status look_for_hidden_writes(std::uint32_t entry, const disk::Stat& stat, bool is_news);
 
@@ -56,8 +56,8 @@ class Watcher : private inspect::Survey::Visitor {
   std::set<std::uint32_t> faults_, found_;  // the second in this pass
   std::int64_t changed_ns_ = 0, modes_tried_ns_ = 0;
   std::uint64_t touches_ = 0, told_touches_ = 0;  // sums over one pass
-  std::vector<std::uint32_t> identities_;         // by entry: from a file's inode or a folder's date, or 0
-  std::set<std::uint32_t> relisted_;              // folders whose names have changed since the last pass
+  std::vector<std::uint32_t> inodes_;             // by entry: the low half of a file's number, or 0
+  std::int64_t seen_until_ns_ = 0;                // the latest time of change that earlier passes have seen
   std::set<std::uint32_t> saved_over_;
   bool top_is_wrong_ = false;
   std::optional<std::uint64_t> dating_device_;  // one on which every write moves a file's times
