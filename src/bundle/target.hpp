@@ -30,13 +30,6 @@ inline bool withdraws(const SignedHead& later, const SignedHead& head) {
   return later.supersedes(head) && !may_precede(head, later);
 }
 
-// Whether `later` brings a bundle back for all, though its signer never knew of the withdrawal: it would have the
-// floor.
-inline bool revives(const SignedHead& later, const SignedHead& withdrawal) {
-  return withdrawal->withdrawn && withdrawal.is_trusted() && later.supersedes(withdrawal) && later->audience.empty() &&
-         std::max(later->floor, later->unseen_up_to) < withdrawal->floor;
-}
-
 // Whether to finish a version before turning to a newer one. `given_up` counts the versions that the machine has left
 // unfinished since it last had a whole one. Each doubles its resolve, so no pace of new versions can starve it.
 // `reused_bytes` are among those saved, but came from local files, and so were no effort.

@@ -87,9 +87,9 @@ bool Catalogue::hear(const bundle::SignedHead& head, bool taken) {
   const auto known = bundles_.find(head->name);
   const bool is_newest = taken && (known == bundles_.end() || head.supersedes(known->second.newest));
   if (is_newest) bundles_.try_emplace(head->name, Bundle{head}).first->second.newest = head;
-  if (std::ranges::any_of(standing_.of(head->name), [&](const auto& it) { return bundle::revives(head, it); }))
-    revivals_[head->name] = head.id();
+  const std::vector<bundle::Rivalry> rivalries = bundle::rivalries(head, standing_.of(head->name));
   const bool stands = standing_.add(head);
+  if (stands || slots_.contains(head.id())) rivalries_.insert(rivalries_.end(), rivalries.begin(), rivalries.end());
   newest_count_ += stands ? 1 : 0;
   if (is_newest || stands) review_passed(head->name);
   return is_newest;

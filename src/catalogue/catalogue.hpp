@@ -5,6 +5,7 @@
 
 #include "base/id_map.hpp"
 #include "bundle/fate.hpp"
+#include "bundle/rivalry.hpp"
 #include "wire/messages.hpp"
 
 namespace kestrel::catalogue {
@@ -71,8 +72,8 @@ class Catalogue {
   [[nodiscard]] const std::map<std::uint64_t, bundle::SignedHead>& passed() const { return passed_; }
   // Those of each name for which they have changed since the last call.
   std::map<std::string, std::vector<bundle::SignedHead>> take_passed_changes() { return std::exchange(changes_, {}); }
-  // Those that have undone a withdrawal since the last call. See bundle::revives.
-  std::map<std::string, bundle::VersionId> take_revivals() { return std::exchange(revivals_, {}); }
+  // Those of its standing and open versions that it has come to know since the last call.
+  std::vector<bundle::Rivalry> take_rivalries() { return std::exchange(rivalries_, {}); }
   [[nodiscard]] const Version* find(const bundle::VersionId& id) const;
   [[nodiscard]] const Version* target_of(const std::string& name) const;
   // By bundle, oldest first.
@@ -94,7 +95,7 @@ class Catalogue {
   std::map<std::uint64_t, bundle::SignedHead> passed_;
   std::map<std::string, std::vector<std::uint64_t>> passed_numbers_;  // by name
   std::map<std::string, std::vector<bundle::SignedHead>> changes_;
-  std::map<std::string, bundle::VersionId> revivals_;
+  std::vector<bundle::Rivalry> rivalries_;
   IdMap<wire::Slot, Version> versions_;
   std::map<bundle::VersionId, wire::Slot> slots_;
   std::map<std::string, Bundle> bundles_;

@@ -15,7 +15,7 @@
 #include "host/patience.hpp"
 #include "host/posix_file_system.hpp"
 #include "records/leftovers.hpp"
-#include "records/publications.hpp"
+#include "records/protests.hpp"
 #include "records/report.hpp"
 #include "records/stuck_list.hpp"
 
@@ -84,9 +84,12 @@ std::string ignored_text(disk::FileSystem& disk, const std::string& state, const
     if (winner != nullptr && (own.damaged || bundle::SignedHead::parse_any_signer(winner->bytes(), own.publisher)))
       return own.complaint() + ". Publish again";
   }
-  const bundle::SignedHead* general = report.standing.for_all(name);
-  const bool revived = general != nullptr && records::read_revivals(disk, state)[name] == general->id();
-  return revived ? fmt::format("{}. Publish or withdraw again", records::kRevivalComplaint) : "";
+  for (const records::Protest& protest : records::read_protests(disk, state)) {
+    if (protest.loser.bundle == name && !protest.is_own &&
+        protest.prevents_go(report.standing.of(name), records::read_heard(disk, state, name).of(name)))
+      return protest.complaint();
+  }
+  return "";
 }
 
 // Why a copy does not count for a go, even once it is complete. Empty if nothing is known against it.

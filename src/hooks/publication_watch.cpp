@@ -11,8 +11,10 @@ PublicationWatch::PublicationWatch(disk::FileSystem& disk, std::string state, co
       inferred_(records::infer_publications(disk_, state_, publisher_)) {}
 
 records::PublicationRecords PublicationWatch::read_all() {
+  protests_ = records::read_protests(disk_, state_);
+  std::erase_if(protests_, [&](const records::Protest& it) { return it.loser.publisher != publisher_; });
   return {with_inferred(records::read_publications(disk_, state_, publisher_)),
-          records::read_all_heard(disk_, state_, publisher_), revivals_ = records::read_revivals(disk_, state_)};
+          records::read_all_heard(disk_, state_, publisher_), protests_};
 }
 
 // Once a name has had a record, its ledger no longer stands in for one.
@@ -34,11 +36,11 @@ std::optional<PublicationWatch::Findings> PublicationWatch::review(Time now, con
   const bool objects =
       std::ranges::count(peer.bundles, census::Obstacle::publication_ignored, &node::BundleStatus::obstacle) > 0;
   // A new record mostly comes with a new head or repeat, and one that blocks a go may be deleted at any time.
-  const bool stale = heads != heads_ || objects || peer.repeats != repeats_ || peer.revivals != revivals_;
+  const bool stale = heads != heads_ || objects || peer.repeats != repeats_ || peer.protests != protests_;
   if (!stale && !has_folder_changed(now)) return std::nullopt;
   note_heard(peer.repeats);
-  if (peer.revivals != revivals_ && records::save_revivals(disk_, state_, peer.revivals)) revivals_ = peer.revivals;
-  Findings findings = reread(standing, peer.revivals, objects);
+  if (peer.protests != protests_ && records::save_protests(disk_, state_, peer.protests)) protests_ = peer.protests;
+  Findings findings = reread(standing, peer, objects);
   heads_ = std::move(heads);
   return findings;
 }
@@ -73,8 +75,8 @@ void PublicationWatch::note_successors(records::Publication& own, std::span<cons
   }
 }
 
-PublicationWatch::Findings PublicationWatch::reread(const bundle::StandingHeads& standing,
-                                                    const records::Revivals& revivals, bool objects) {
+PublicationWatch::Findings PublicationWatch::reread(const bundle::StandingHeads& standing, const node::NodeStatus& peer,
+                                                    bool objects) {
   std::vector<records::Publication> publications = records::read_publications(disk_, state_, publisher_);
   Findings findings;
   std::vector<std::string> complaints;
@@ -96,9 +98,10 @@ PublicationWatch::Findings PublicationWatch::reread(const bundle::StandingHeads&
           own.complaint(), own.bundle, (*winner)->number, own.path(state_)));
     }
   }
-  for (const auto& [name, id] : revivals)
-    complaints.push_back(fmt::format("{}: {}. There is no go until it is published or withdrawn again", name,
-                                     records::kRevivalComplaint));
+  for (const records::Protest& protest : peer.protests) {
+    if (!protest.is_own && protest.prevents_go(standing.of(protest.loser.bundle), peer.repeats))
+      complaints.push_back(protest.complaint());
+  }
   std::ranges::copy_if(complaints, std::back_inserter(findings.warnings),
                        [&](const std::string& it) { return std::ranges::count(complaints_, it) == 0; });
   complaints_ = std::move(complaints);

@@ -29,15 +29,15 @@ class PublicationWatch {
   void note_heard(const std::vector<bundle::Repeat>& repeats);
   void note_successors(records::Publication& own, std::span<const bundle::SignedHead> standing);
   // `objects` says that the peer calls some publication ignored.
-  Findings reread(const bundle::StandingHeads& standing, const records::Revivals& revivals, bool objects);
+  Findings reread(const bundle::StandingHeads& standing, const node::NodeStatus& peer, bool objects);
 
   disk::FileSystem& disk_;
   std::string state_;
   crypto::PublicKey publisher_;
-  std::vector<bundle::VersionId> heads_;  // at the last review, sorted
-  std::vector<bundle::Repeat> repeats_;   // at the last review
-  records::Revivals revivals_;            // as saved
-  std::vector<std::string> complaints_;   // at the last reading
+  std::vector<bundle::VersionId> heads_;    // at the last review, sorted
+  std::vector<bundle::Repeat> repeats_;     // at the last review
+  std::vector<records::Protest> protests_;  // as saved
+  std::vector<std::string> complaints_;     // at the last reading
   std::vector<records::Publication> inferred_;
   disk::Stat folder_;
   Time read_until_ = kLongAgo;

@@ -6,7 +6,7 @@
 #include "bundle/head.hpp"
 #include "cast/settings.hpp"
 #include "census/status.hpp"
-#include "records/publications.hpp"
+#include "records/protests.hpp"
 
 namespace kestrel::node {
 
@@ -76,7 +76,7 @@ struct NodeStatus {
   std::vector<bundle::Repeat> repeats;     // of the newest versions, on any machine
   bool passes_heads = false;               // it knows of versions that it does not install
   std::vector<bundle::SignedHead> passed;  // those that stand
-  records::Revivals revivals;
+  std::vector<records::Protest> protests;
   std::vector<std::string> unmatched;  // patterns of --only
   trust::SharedRecords trust;
   trust::Standing standing = trust::Standing::admitted;

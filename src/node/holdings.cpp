@@ -36,31 +36,42 @@ void Holdings::set_publications(const std::vector<records::Publication>& publica
   for (const records::Publication& publication : publications) publications_.emplace(publication.bundle, publication);
 }
 
-void Holdings::add_revivals(const records::Revivals& revivals) {
-  const auto is_withdrawal = [](const auto& it) {
-    return it.second.kind == records::Publication::Kind::withdrawal && !it.second.replaced;
-  };
-  for (const auto& [name, id] : revivals) {
-    const auto own = publications_.equal_range(name);  // its signer has a record already
-    if (std::none_of(own.first, own.second, is_withdrawal)) revivals_[name] = id;
-  }
+void Holdings::add_protest(const records::Protest& protest) {
+  records::add_protest(protests_, protest);
+  protested_.insert(protest.loser.bundle);  // until the review
 }
 
-bool Holdings::settle_revivals(const bundle::StandingHeads& standing, const bundle::Repeats& repeats) {
-  const auto is_settled = [&](const auto& revival) {
-    const auto repeats_it = [&](const bundle::Repeat& it) {
-      return it.serial != 0 && it.version == bundle::Ancestry::mark_of(revival.second);
-    };
-    const bundle::SignedHead* general = standing.for_all(revival.first);
-    return (general != nullptr && general->id() != revival.second) ||
-           std::ranges::any_of(repeats.of(revival.first), repeats_it);
-  };
-  return std::erase_if(revivals_, is_settled) > 0;
+std::vector<bundle::Repeat> Holdings::review_protests(const bundle::StandingHeads& standing,
+                                                      const bundle::Repeats& repeats) {
+  std::vector<bundle::Repeat> news;
+  protested_.clear();
+  for (records::Protest& protest : std::exchange(protests_, {})) {
+    const records::Publication& loser = protest.loser;
+    const std::span heads = standing.of(loser.bundle);
+    const std::vector<bundle::Repeat> heard = repeats.of(loser.bundle);
+    if (protest.is_settled(heads, heard)) continue;
+    const auto own = publications_.equal_range(loser.bundle);
+    const bool is_on_record = std::any_of(
+        own.first, own.second, [&](const auto& it) { return it.second.id == loser.id && !it.second.inferred; });
+    protest.is_own |= is_on_record;
+    if (protest.prevents_go(heads, heard)) {
+      if (protest.is_own && !is_on_record && !was_ignored(loser.bundle, standing)) {
+        news.push_back(bundle::protest_for(loser.id, heads.front(), bundle::ProtestStage::waived));
+        continue;
+      }
+      if (!protest.is_own) protested_.insert(loser.bundle);
+      const bundle::Repeat raised = bundle::protest_for(loser.id, heads.front(), bundle::ProtestStage::raised);
+      if (!bundle::is_protest_answered(loser.id, heads.front(), heard) && std::ranges::count(heard, raised) == 0)
+        news.push_back(raised);
+    }
+    protests_.push_back(std::move(protest));
+  }
+  return news;
 }
 
 bool Holdings::was_ignored(const std::string& name, const bundle::StandingHeads& standing) const {
   const auto own = publications_.equal_range(name);
-  return revivals_.contains(name) || std::any_of(own.first, own.second, [&](const auto& it) {
+  return protested_.contains(name) || std::any_of(own.first, own.second, [&](const auto& it) {
            return it.second.ignored_among(standing.of(name)) != nullptr;
          });
 }

@@ -21,10 +21,12 @@ class Holdings {
     any ? void(leftovers_.insert(name)) : void(leftovers_.erase(name));
   }
   void set_publications(const std::vector<records::Publication>& publications);
-  void add_revivals(const records::Revivals& revivals);
-  // Forgets those that a publisher has since replaced or repeated. Returns whether there were any.
-  bool settle_revivals(const bundle::StandingHeads& standing, const bundle::Repeats& repeats);
-  [[nodiscard]] const records::Revivals& revivals() const { return revivals_; }
+  void add_protest(const records::Protest& protest);
+  // Forgets those that are settled. Returns what the fleet has yet to be told of them.
+  std::vector<bundle::Repeat> review_protests(const bundle::StandingHeads& standing, const bundle::Repeats& repeats);
+  [[nodiscard]] const std::vector<records::Protest>& protests() const { return protests_; }
+  // The bundles for which one of them prevents a go.
+  [[nodiscard]] const std::set<std::string>& protested() const { return protested_; }
 
   [[nodiscard]] census::Obstacle obstacle(const bundle::SignedHead& head, const bundle::StandingHeads& standing) const;
   // Without a name or a site. It has the newest version of each bundle and, while that is on its way, the one that is
@@ -44,7 +46,8 @@ class Holdings {
   std::set<std::string> leftovers_;
   std::map<std::string, Hook> hooks_;
   std::multimap<std::string, records::Publication> publications_;
-  records::Revivals revivals_;
+  std::vector<records::Protest> protests_;
+  std::set<std::string> protested_;
   std::vector<census::ListedHead> heads_;  // as they were last given, to tell when the list is out of date
   census::SharedList list_;
   std::shared_ptr<std::multimap<std::string, Bytes>> signed_heads_;

@@ -280,13 +280,27 @@ class Node::Parts final : trust::Inside, membership::Surroundings, Swarm::Surrou
       if (!swarm_.catalogue().passed().empty()) census_.status_changed();
     }
     membership_.set_news_end(news_.end());
-    if (holdings_.settle_revivals(swarm_.catalogue().standing(), relay_.repeats())) census_.status_changed();
+    review_protests();
     relay_.erase_stale();
     const bool has_repeat = relay_.take_news();
     const census::Touch& touch = census_.touch();
     membership_.set_activity(now, {.busy = has_repeat || swarm_.assembler().wanting() || census_.is_busy(now),
                                    .is_first_contact = touch.is_named(),
                                    .hops = touch.in_touch() ? std::optional(touch.hops()) : std::nullopt});
+  }
+
+  void review_protests() {
+    const auto objected = holdings_.protested();
+    for (const bundle::Repeat& repeat : holdings_.review_protests(swarm_.catalogue().standing(), relay_.repeats()))
+      relay_.add(repeat);
+    if (holdings_.protested() != objected) census_.status_changed();
+  }
+
+  void take_rivalries() {
+    for (const bundle::Rivalry& rivalry : swarm_.take_rivalries()) {
+      holdings_.add_protest(records::Protest::of(gate_.records()->fleet(), rivalry));
+      review_protests();
+    }
   }
 
   [[nodiscard]] bool is_stale(const bundle::Repeat& repeat) const {
@@ -383,7 +397,7 @@ void Node::add_repeat(const bundle::Repeat& repeat) { parts_->relay_.add(repeat)
 
 void Node::set_publications(const records::PublicationRecords& records) {
   parts_->holdings_.set_publications(records.own);
-  parts_->holdings_.add_revivals(records.revivals);
+  for (const records::Protest& protest : records.protests) parts_->holdings_.add_protest(protest);
   for (const bundle::Repeat& repeat : records.heard) add_repeat(repeat);
   for (const records::Publication& own : records.own) {
     if (const auto repeat = own.repeat()) add_repeat(*repeat);
@@ -419,8 +433,8 @@ Time Node::poll(Time now) {
   if (parts.parting_) return parts.poll_parting(now);
   if (timers.repeat(Timer::standing, now, kReviewEvery)) parts.review(now);
   parts.swarm_.poll(now);
-  parts.holdings_.add_revivals(parts.swarm_.take_revivals());
   parts.membership_.set_link_rate(parts.swarm_.fetcher().downlink().usable_rate());
+  parts.take_rivalries();
   parts.membership_.set_on_cast(parts.swarm_.casts().fills_channel(now), parts.swarm_.casts().awaits_key(now));
   parts.membership_.set_supply(now, parts.swarm_.fetcher().upstream().supplied, parts.swarm_.site().is_short(now));
   parts.membership_.set_post(now, post_of(parts.swarm_.site(), now));
@@ -477,7 +491,7 @@ NodeStatus Node::status(Time now) const {
           .repeats = parts_->relay_.repeats().of(""),
           .passes_heads = !catalogue.passed().empty(),
           .passed = std::move(passed),
-          .revivals = parts_->holdings_.revivals(),
+          .protests = parts_->holdings_.protests(),
           .unmatched = catalogue.choice().unmatched(catalogue.standing().names()),
           .trust = parts_->gate_.records(),
           .standing = parts_->gate_.standing(),

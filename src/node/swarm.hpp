@@ -56,7 +56,7 @@ class Swarm final : wire::Transport, site::Outputs, assemble::Outputs, serve::Ou
   // A head from a contact that need not be a neighbour. Returns whether it is new here, and stands.
   bool on_news(Time now, const link::Remote& from, ByteView head);
   void on_closed(link::ConnectionId connection);
-  std::map<std::string, bundle::VersionId> take_revivals() { return catalogue_.take_revivals(); }
+  std::vector<bundle::Rivalry> take_rivalries() { return catalogue_.take_rivalries(); }
   // Returns whether any head now weighs otherwise.
   bool set_records(Time now, trust::SharedRecords records, trust::Standing standing);
   // LAN discovery has found a peer.

@@ -2,6 +2,7 @@
 
 #include <cctype>
 
+#include "bundle/rivalry.hpp"
 #include "disk/files.hpp"
 #include "records/passed.hpp"
 #include "records/paths.hpp"
@@ -269,7 +270,10 @@ Status Lineage::reaffirm() {
   KESTREL_TRY(records::note_publication(disk_, request_.state, publication));
   // To lack them can only prevent a go, after a restore from a backup.
   if (before) std::ignore = records::note_earlier_repeats(disk_, request_.state, *before, own_repeats(*before));
-  if (RunningPeer* running = peer()) running->exchange(request_.name, std::array{publication.repeat().value()});
+  std::vector<bundle::Repeat> news = bundle::answers_to(repeats_.of(request_.name));
+  if (peer() == nullptr) KESTREL_TRY(records::note_heard(disk_, request_.state, request_.name, news));
+  news.push_back(publication.repeat().value());
+  if (RunningPeer* running = peer()) running->exchange(request_.name, news);
   return {};
 }
 

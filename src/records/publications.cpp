@@ -12,14 +12,13 @@ namespace {
 
 constexpr std::string_view kFirstLine = "kestrel publication 2\n", kFirstLineOfFormat1 = "kestrel publication 1\n";
 constexpr std::string_view kFirstLineOfTrial = "kestrel publication 3\n";
-constexpr std::string_view kRevivalsFile = "revivals", kFirstLineOfRevivals = "kestrel revivals 1\n";
 constexpr std::string_view kLastEnding = ".last", kPriorEnding = ".prior";
 constexpr std::string_view kNextEnding = ".next";          // in force once its version has a ledger
 constexpr std::string_view kReplacedEnding = ".replaced";  // counts only while it says the same as the record
 constexpr std::string_view kFollowedEnding = ".followed";  // likewise
 constexpr std::string_view kHeardEnding = ".heard", kFirstLineOfHeard = "kestrel repeats 1\n";
 constexpr std::string_view kEarlierEnding = ".earlier", kFirstLineOfEarlier = "kestrel earlier repeats 1\n";
-constexpr std::uint64_t kRecordBytesMax = 1024, kRevivalsBytesMax = 1 << 20;
+constexpr std::uint64_t kRecordBytesMax = 1024;
 
 std::string path_in(const std::string& state, const std::string& bundle, std::string_view ending) {
   return disk::join(publications_folder(state), bundle + std::string(ending));
@@ -28,24 +27,6 @@ std::string path_in(const std::string& state, const std::string& bundle, std::st
 Publication::Kind kind_of(const bundle::Head& head) {
   if (head.withdrawn) return Publication::Kind::withdrawal;
   return head.is_private ? Publication::Kind::closed : Publication::Kind::open;
-}
-
-Bytes encode(const Publication& publication) {
-  Bytes record = to_bytes(as_bytes(publication.audience.empty() ? kFirstLine : kFirstLineOfTrial));
-  Writer out(record);
-  out.raw(publication.publisher);
-  out.sized(as_bytes(publication.bundle));
-  out.varint(publication.number);
-  out.varint(publication.total_bytes);
-  out.raw(publication.id);
-  out.raw(publication.content_hash);
-  out.u8(publication.repeated ? 1 : 0);
-  out.u8(static_cast<std::uint8_t>(publication.kind));
-  for (const std::uint64_t field : {publication.series, publication.serial, publication.salt}) out.varint(field);
-  out.u8(publication.signed_elsewhere ? 1 : 0);
-  if (!publication.audience.empty()) out.sized(bundle::encode_words(publication.audience));
-  out.raw(crypto::sha256(record));
-  return record;
 }
 
 // Nothing if there is no such file.
@@ -99,6 +80,24 @@ void mark_lost(disk::FileSystem& disk, const std::string& state, const std::opti
 }
 
 }  // namespace
+
+Bytes encode(const Publication& publication) {
+  Bytes record = to_bytes(as_bytes(publication.audience.empty() ? kFirstLine : kFirstLineOfTrial));
+  Writer out(record);
+  out.raw(publication.publisher);
+  out.sized(as_bytes(publication.bundle));
+  out.varint(publication.number);
+  out.varint(publication.total_bytes);
+  out.raw(publication.id);
+  out.raw(publication.content_hash);
+  out.u8(publication.repeated ? 1 : 0);
+  out.u8(static_cast<std::uint8_t>(publication.kind));
+  for (const std::uint64_t field : {publication.series, publication.serial, publication.salt}) out.varint(field);
+  out.u8(publication.signed_elsewhere ? 1 : 0);
+  if (!publication.audience.empty()) out.sized(bundle::encode_words(publication.audience));
+  out.raw(crypto::sha256(record));
+  return record;
+}
 
 Publication Publication::of(const crypto::PublicKey& publisher, const bundle::SignedHead& head) {
   Publication publication{publisher, head->name,      head->number,  head->total_bytes,
@@ -284,28 +283,6 @@ Status note_replaced(disk::FileSystem& disk, const std::string& state, const Pub
 
 Status note_followed(disk::FileSystem& disk, const std::string& state, const Publication& publication) {
   return disk::replace_file(disk, path_in(state, publication.bundle, kFollowedEnding), encode(publication));
-}
-
-Revivals read_revivals(disk::FileSystem& disk, const std::string& state) {
-  const Bytes record = disk::read_file(disk, path_in(state, "", kRevivalsFile), kRevivalsBytesMax).value_or(Bytes{});
-  Reader in(record);
-  Revivals revivals;
-  if (as_text(in.raw(kFirstLineOfRevivals.size())) != kFirstLineOfRevivals) return revivals;
-  while (in.left() > 0) {
-    const std::string name(as_text(in.sized(bundle::kBundleNameBytesMax)));
-    revivals[name] = in.array<sizeof(bundle::VersionId)>();
-  }
-  return revivals;
-}
-
-Status save_revivals(disk::FileSystem& disk, const std::string& state, const Revivals& revivals) {
-  Bytes record = to_bytes(as_bytes(kFirstLineOfRevivals));
-  for (const auto& [name, id] : revivals) {
-    Writer(record).sized(as_bytes(name));
-    Writer(record).raw(id);
-  }
-  KESTREL_TRY(disk::make_private_folder(disk, publications_folder(state)));
-  return disk::replace_file(disk, path_in(state, "", kRevivalsFile), record);
 }
 
 std::optional<Publication> read_publication(disk::FileSystem& disk, const std::string& state,

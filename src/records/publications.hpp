@@ -59,22 +59,8 @@ struct Publication {
   bool operator==(const Publication&) const = default;
 };
 
-// By name: the versions that this machine has seen undo a withdrawal, which their signers did not know of. The machine
-// that signed the withdrawal may be off, so each witness objects for it, until the bundle is published or withdrawn
-// again.
-using Revivals = std::map<std::string, bundle::VersionId>;
-constexpr std::string_view kRevivalComplaint =
-    "the fleet ignored a withdrawal, of which this version's publisher did not know";
-Revivals read_revivals(disk::FileSystem& disk, const std::string& state);
-// Durable. For the peer.
-Status save_revivals(disk::FileSystem& disk, const std::string& state, const Revivals& revivals);
-
-// What a running peer is told of these records.
-struct PublicationRecords {
-  std::vector<Publication> own;
-  std::vector<bundle::Repeat> heard;  // before it started, or made by joining()
-  Revivals revivals;                  // seen before it started
-};
+// For Publication::parse.
+Bytes encode(const Publication& publication);
 
 // All are durable. Only the command that publishes calls the first two, and only the peer the others.
 // For a version that is on record already.

@@ -8,6 +8,7 @@
 #include "disk/files.hpp"
 #include "records/passed.hpp"
 #include "records/paths.hpp"
+#include "records/protests.hpp"
 #include "records/report.hpp"
 #include "records/trust_files.hpp"
 #include "records/versions.hpp"
@@ -500,6 +501,9 @@ Result<Outcome> import_bundles(disk::FileSystem& disk, const ImportRequest& give
   KESTREL_TRY(take_trust_records(disk, request, parcels, outcome));
 
   drop_unwanted(disk, request, parcels, outcome);
+  std::vector<bundle::SignedHead> heads;
+  std::ranges::transform(parcels, std::back_inserter(heads), &Parcel::head);
+  KESTREL_TRY(records::note_protests(disk, request.state, request.fleet.publisher, heads));
   std::ranges::stable_sort(parcels, [](const Parcel& a, const Parcel& b) {
     if (a.head().id() == b.head().id()) return !a.update() && b.update();
     return a.head()->name != b.head()->name ? a.head()->name < b.head()->name : a.head().supersedes(b.head());

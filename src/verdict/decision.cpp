@@ -71,6 +71,10 @@ class Decision {
              "The fleet ignored a publication or a withdrawal, or nothing shows that its own version came later: make "
              "it again, beside a running peer.");
     }
+    if (!doubts.absent_objectors.empty()) {
+      say(fmt::format("Machines that are off said so: {}. Switch them on, or publish a version with a new --number.",
+                      first_few(doubts.absent_objectors)));
+    }
     if (doubts.unknown_version) {
       object(Reason::unknown_version, "A peer knows of a version that has not reached this watcher.");
     }
@@ -285,7 +289,10 @@ class Decision {
 Doubts find_doubts(const std::vector<Peer>& peers, const Targets& targets, const Goal& goal) {
   Doubts doubts{.publication_ignored = ignores_a_publication(targets, goal)};
   for (const Peer& peer : peers) {
-    doubts.publication_ignored |= !peer.replaced && targets.overrode_publication_of(peer);
+    if (!peer.replaced && targets.overrode_publication_of(peer)) {
+      doubts.publication_ignored = true;
+      if (!peer.answers()) doubts.absent_objectors.push_back(peer.row.status.name);
+    }
     doubts.unknown_version |= targets.outdone_by(peer);
   }
   return doubts;

@@ -1,7 +1,7 @@
 """No trial, pattern or repeated command hides that the fleet ignored a publication or a withdrawal."""
 
 import pytest
-from harness import expect, known_bug, wait_until
+from harness import kestrel, wait_until
 from operating import event_of, publish, run_on
 from watching import own_cache  # noqa: F401
 
@@ -90,7 +90,6 @@ def test_a_laptop_objects_for_a_withdrawal_whose_signer_is_off(fleet):
     wait_until(lambda: not obstacle(laptop), "the end of the objection")
 
 
-@known_bug("only its signer objects when a version is replaced by a publisher who never saw it")
 def test_a_laptop_objects_for_a_fix_whose_signer_is_off(fleet, apart):
     office, branch = apart
     office.stop()
@@ -101,4 +100,77 @@ def test_a_laptop_objects_for_a_fix_whose_signer_is_off(fleet, apart):
         machine.stop()
     code = laptop.start("--exit-when-complete", peers=[office.start()]).wait_for_exit()
     assert laptop.events("complete")[-1]["version"] == 3
-    expect(code == 1, "the laptop counts, though it has lost the fix")
+    assert code == 1
+
+
+def carry_fix(fleet, office, branch, *options):
+    """Returns a laptop that has had a fix from the branch. All three are then off."""
+    office.stop()
+    publish(branch, 12, *options)
+    laptop = fleet.machine("laptop").start(peers=[branch.start()])
+    laptop.wait_for("complete")
+    for machine in (branch, laptop):
+        machine.stop()
+    return laptop
+
+
+def test_only_a_publisher_who_has_heard_the_protest_ends_it(fleet, apart):
+    office, _ = apart
+    laptop = carry_fix(fleet, *apart)
+    expect_no_go(office.start(), laptop.start(peers=[office]))
+    for machine in (office, laptop):
+        machine.stop()
+    (office.state / "publications/maps.heard").unlink(missing_ok=True)
+    unaware = publish(office, 4)
+    laptop.start(peers=[office.start()]).wait_for("complete", version=4)
+    expect_no_go(office, laptop)
+    assert office.publish(unaware)["unchanged"]
+    (roster := fleet.folder / "roster").write_text("office\nlaptop\n")
+    verdict(office, "--wait", "--roster", roster, code=0)
+
+
+def test_the_signer_can_accept_the_fleets_version_for_all(fleet, apart):
+    office, branch = apart
+    laptop = carry_fix(fleet, *apart)
+    laptop.start(peers=[office.start()]).wait_for_log("ignored maps v2")
+    branch.start(peers=[office]).wait_for_log("ignored v2")
+    (branch.state / "publications/maps.last").unlink()
+    verdict(office, "--wait", code=0)
+
+
+def test_a_laptop_that_comes_back_after_the_fix_was_made_again_does_not_object(fleet, apart):
+    office, branch = apart
+    laptop = carry_fix(fleet, *apart)
+    branch.start(peers=[office.start()]).wait_for_log("ignored v2")
+    publish(branch, 12)
+    laptop.start(peers=[office]).wait_for("complete", version=4)
+    verdict(office, "--wait", code=0)
+
+
+def test_a_version_from_a_stick_is_protested_too(fleet, apart, tmp_path):
+    office, _ = apart
+    laptop = carry_fix(fleet, *apart)
+    (stick := tmp_path / "stick").mkdir()
+    run_on(office, "export", stick)
+    kestrel("import", stick, *laptop.places)
+    assert "ignored" in obstacle(laptop)
+    expect_no_go(office.start(), laptop.start(peers=[office]))
+
+
+@pytest.mark.parametrize("by_date", [False, True])
+def test_neither_many_versions_nor_numbers_by_date_hide_the_loss(fleet, apart, by_date):
+    office, _ = apart
+    laptop = carry_fix(fleet, *apart, *["--number", 20270101] * by_date)
+    if by_date:
+        publish(office, 4, "--number", 20270102)
+    else:
+        for seed in range(20, 54):
+            publish(office, seed)
+    expect_no_go(office.start(), laptop.start(peers=[office]))
+
+
+def test_a_laptop_that_is_only_far_behind_does_not_object(apart):
+    office, branch = apart
+    for seed in range(20, 54):
+        publish(office, seed)
+    assert branch.start("--exit-when-complete", peers=[office]).wait_for_exit() == 0

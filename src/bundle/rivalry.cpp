@@ -1,0 +1,77 @@
+#include "bundle/rivalry.hpp"
+
+namespace kestrel::bundle {
+namespace {
+
+using Mark = Ancestry::Mark;
+
+bool contains(const std::vector<Mark>& marks, const Mark& mark) { return std::ranges::count(marks, mark) > 0; }
+
+// A head names only so many ancestors, so that it lacks one proves nothing by itself.
+bool cannot_descend_from(const Head& later, const Head& head) {
+  const Ancestry &own = later.ancestry, &other = head.ancestry;
+  const bool names_all = own.marks.size() < kAncestorsMax && own.marks.size() + 1 >= later.number &&
+                         !contains(own.handovers, Ancestry::kUnknownHands);
+  const auto came_before = [&](const Mark& it) { return contains(other.marks, it); };
+  const auto was_passed = [&](const Mark& it) {
+    return (came_before(it) || contains(other.outdated, it)) && !contains(other.handovers, it);
+  };
+  return names_all || std::ranges::any_of(own.marks, came_before) || std::ranges::any_of(own.handovers, was_passed) ||
+         (!other.handovers.empty() && !later.may_have_changed_hands()) || (head.withdrawn && later.floor < head.floor);
+}
+
+// With --number, an operator says that there are versions which this machine has lost. Not so where all skip numbers.
+bool passes_on_purpose(const Head& later, const Head& head) {
+  return later.unseen_up_to >= head.number && (head.unseen_up_to == 0 || head.unseen_up_to + 1 < head.number);
+}
+
+bool overrules(const SignedHead& later, const SignedHead& head) {
+  return later->name == head->name && head.is_trusted() && later.supersedes(head) && !later->ancestry.has(head.id()) &&
+         !passes_on_purpose(*later, *head) && cannot_descend_from(*later, *head);
+}
+
+// Not the loser's own id, since a head that names that would end its signer's objection too.
+crypto::Hash protest_id(const VersionId& loser) { return crypto::sha256(loser); }
+
+bool is_at(const Repeat& repeat, ProtestStage stage) {
+  return repeat.serial == 0 && repeat.salt == static_cast<std::uint64_t>(stage);
+}
+
+}  // namespace
+
+std::vector<Rivalry> rivalries(const SignedHead& head, std::span<const SignedHead> others) {
+  std::vector<Rivalry> found;
+  for (const SignedHead& other : others) {
+    if (overrules(head, other)) found.push_back({head, other});
+    if (overrules(other, head)) found.push_back({other, head});
+  }
+  return found;
+}
+
+Repeat protest_for(const VersionId& loser, const SignedHead& newest, ProtestStage stage) {
+  const Mark version = Ancestry::mark_of(newest.id());
+  return {.bundle = newest->name,
+          .number = newest->number,
+          .version = version,
+          .series = Repeat::series_after(Ancestry::mark_of(protest_id(loser)), Reader(version).fixed<std::uint32_t>()),
+          .salt = static_cast<std::uint64_t>(stage)};
+}
+
+std::vector<Repeat> answers_to(std::span<const Repeat> repeats) {
+  std::vector<Repeat> answers;
+  for (const Repeat& repeat : repeats) {
+    if (is_at(repeat, ProtestStage::raised))
+      answers.emplace_back(repeat).salt = static_cast<std::uint64_t>(ProtestStage::answered);
+  }
+  return answers;
+}
+
+bool is_protest_answered(const VersionId& loser, const SignedHead& head, std::span<const Repeat> repeats) {
+  const crypto::Hash id = protest_id(loser);
+  return head->ancestry.has(id) || std::ranges::any_of(repeats, [&](const Repeat& it) {
+           const bool is_for_it = is_at(it, ProtestStage::answered) && it.version == Ancestry::mark_of(head.id());
+           return it.earlier() == Ancestry::mark_of(id) && (is_for_it || is_at(it, ProtestStage::waived));
+         });
+}
+
+}  // namespace kestrel::bundle
