@@ -1,5 +1,5 @@
 // Two versions of one name that were signed apart, and the protest on behalf of the one that lost. See
-// docs/formats/census.md.
+// docs/formats/swarm.md.
 #pragma once
 
 #include "bundle/repeats.hpp"
