@@ -84,6 +84,7 @@ void Host::run(Time begin, Time end) {
 }
 
 void Host::start() {
+  for (Tap* tap : taps) tap->on_boot(*this);
   const std::optional<crypto::Secret> identity = storage_->boot(now_, draw_secret());
   start_at_ = identity ? kNever : now_ + reboot_time;
   if (!identity) return;

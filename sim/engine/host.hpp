@@ -15,6 +15,8 @@ class Host;
 class Tap {
  public:
   virtual ~Tap() = default;
+  // Just before a start, while the host's `config` may still be changed.
+  virtual void on_boot(Host& /*host*/) {}
   virtual void on_start(Time /*now*/, Host& /*host*/) {}
   virtual void on_stop(Time /*now*/, Host& /*host*/) {}
   virtual void on_event(Time /*now*/, Host& /*host*/, const node::Event& /*event*/) {}

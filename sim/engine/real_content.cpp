@@ -3,6 +3,7 @@
 #include "bundle/chunk_list.hpp"
 #include "bundle/packing.hpp"
 #include "bundle/stream.hpp"
+#include "publish/promote.hpp"
 #include "publish/rollback.hpp"
 #include "records/patch_folder.hpp"
 #include "records/paths.hpp"
@@ -43,16 +44,12 @@ Release RealContent::publish(Time now, Storage& on) {
 Result<bundle::SignedHead> RealContent::publish(DiskStorage& on, const std::string& name, FileTree tree,
                                                 std::optional<std::uint64_t> number,
                                                 std::optional<std::uint32_t> priority) {
-  const publish::PublishRequest request{.path = fmt::format("/source/{}", publications_++),
-                                        .name = name,
-                                        .state = on.config.state,
-                                        .key = key,
-                                        .number = number,
-                                        .priority = priority,
-                                        .build = {.geometry = spec_.geometry, .segment_groups = spec_.segment_groups},
-                                        .allow_shrink = true,
-                                        .snapshot = true,
-                                        .trust = trust};
+  publish::PublishRequest request = request_for(on, name);
+  request.path = fmt::format("/source/{}", publications_++);
+  request.number = number;
+  request.priority = priority;
+  request.build = {.geometry = spec_.geometry, .segment_groups = spec_.segment_groups};
+  request.allow_shrink = true;
   write_tree(on.disk, request.path, tree);
   bundle::SignedHead head = *KESTREL_TRY(tree.empty() ? publish::withdraw(on.disk.outside(), request)
                                                       : publish::publish(on.disk.outside(), request))
@@ -71,13 +68,31 @@ Result<bundle::SignedHead> RealContent::publish(DiskStorage& on, const std::stri
 }
 
 Result<bundle::SignedHead> RealContent::roll_back(DiskStorage& on, const std::string& name) {
-  const publish::PublishRequest request{
-      .name = name, .state = on.config.state, .key = publisher_key(), .snapshot = true};
-  const auto done = KESTREL_TRY(publish::roll_back(on.disk.outside(), request));
-  const bundle::SignedHead& head = *done.published.signed_head;
+  const auto done = KESTREL_TRY(publish::roll_back(on.disk.outside(), request_for(on, name)));
+  return note_again(on, *done.published.signed_head, done.content_of);
+}
+
+Result<bundle::SignedHead> RealContent::promote(DiskStorage& on, const std::string& name) {
+  const auto done = KESTREL_TRY(publish::promote(on.disk.outside(), request_for(on, name)));
+  return note_again(on, *done.signed_head, done.head.number);
+}
+
+publish::PublishRequest RealContent::request_for(const DiskStorage& on, const std::string& name) const {
+  return {.name = name,
+          .state = on.config.state,
+          .key = key,
+          .audience = audience,
+          .snapshot = true,
+          .peer = peer,
+          .salt = salt,
+          .trust = trust};
+}
+
+bundle::SignedHead RealContent::note_again(DiskStorage& on, const bundle::SignedHead& head, std::uint64_t content_of) {
+  const std::string& name = head->name;
   const auto earlier = std::ranges::find_if(truths_, [&](const auto& it) {
     const bundle::Head& known = *it.second.head;
-    return known.name == name && known.number == done.content_of && known.root == head->root;
+    return known.name == name && known.number == content_of && known.root == head->root;
   });
   if (earlier == truths_.end()) throw std::logic_error("it went back to what was never published");
   Truth truth = earlier->second;

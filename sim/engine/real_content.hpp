@@ -2,6 +2,7 @@
 #pragma once
 
 #include "bundle/index.hpp"
+#include "publish/publish.hpp"
 #include "sim/engine/disk_storage.hpp"
 #include "sim/engine/file_tree.hpp"
 
@@ -33,7 +34,9 @@ class RealContent final : public Content {
                                      std::optional<std::uint32_t> priority = {});
   // Has that host go back to the previous content.
   Result<bundle::SignedHead> roll_back(DiskStorage& on, const std::string& name);
+  Result<bundle::SignedHead> promote(DiskStorage& on, const std::string& name);
 
+  [[nodiscard]] const std::map<bundle::VersionId, Truth>& patches() const { return patches_; }
   [[nodiscard]] const std::map<bundle::VersionId, Truth>& truths() const { return truths_; }
   // Of a version or a patch. A patch has no tree and no lists of chunks.
   [[nodiscard]] const Truth& truth(const bundle::VersionId& id) const {
@@ -43,11 +46,17 @@ class RealContent final : public Content {
   // The version of a name that the fleet must settle on.
   [[nodiscard]] const Truth& newest(const std::string& name) const;
 
-  // With which publish() signs.
+  // With which, and for whom, the commands sign. As in a PublishRequest.
   crypto::Secret key = publisher_key();
   trust::SharedRecords trust;
+  bundle::Audience audience;
+  std::uint64_t salt = 0;
+  publish::RunningPeer* peer = nullptr;
 
  private:
+  [[nodiscard]] publish::PublishRequest request_for(const DiskStorage& on, const std::string& name) const;
+  // `head` has the content of the version with that number.
+  bundle::SignedHead note_again(DiskStorage& on, const bundle::SignedHead& head, std::uint64_t content_of);
   void note_patches(DiskStorage& on, const std::string& name);
 
   BundleSpec spec_;

@@ -70,7 +70,9 @@ void Checker::on_event(Time now, Host& /*host*/, const node::Event& event) {
                      return;
                    }
                    reported_[discarded.head.id()].discarded_bytes += discarded.bytes;
-                   if (harmed_ || polluted() || is_crowded_out(discarded)) return;
+                   if (harmed_ || polluted() || is_crowded_out(discarded) || makes_room(discarded)) return;
+                   if (record_.forged.contains(discarded.head->name) && is_replaced(discarded, "had been withdrawn"))
+                     return;
                    history_.violation(now, host_, "promise 2: it discards sound data: {}", discarded.reason);
                  },
                  [&](const node::CompleteEvent& done) {
@@ -117,6 +119,8 @@ bool Checker::on_notice(Time now, Host& /*host*/, store::Notice& notice) {
                  [&](const store::Planned& plan) {
                    for (std::uint32_t segment = 0; segment < plan.segments->size(); ++segment) {
                      if (plan.held.test(segment)) known_[plan.version].held.insert(segment);
+                     // A patch is planned again when more of it is wanted, and keeps what it has in memory.
+                     if (truth(plan.version).head->patch && known_[plan.version].begun.contains(segment)) continue;
                      if (plan.saved.test(segment) && !plan.local.test(segment)) {
                        known_[plan.version].unrecalled.insert(segment);
                      }
@@ -155,6 +159,7 @@ void Checker::inspect(Time now, const store::Notice& notice) {
   if (progress == nullptr || progress->saved_bytes == 0 || harmed_ || !random_.chance(kRehearsedShare)) return;
   const auto copy = after_power_cut(storage_, random_);
   check_installs(now, copy->disk);
+  if (record_.forged.contains(truth(progress->version).head->name)) return;  // an untrusted version is not served
   const std::string problem = check_recovery(*copy, truth(progress->version), *progress, polluted());
   if (!problem.empty()) history_.violation(now, host_, "promise 2: after a power cut now: {}", problem);
 }
@@ -179,6 +184,7 @@ void Checker::run_commands(Time now) {
       expected.saved[version] =
           reported.saved_bytes - std::min(reported.saved_bytes, reported.discarded_bytes + reported.replaced_bytes);
   }
+  std::erase_if(expected.known, [&](const auto& entry) { return record_.forged.contains(entry.first); });
   const std::string problem =
       check_commands(storage_.disk, storage_.config, record_.content, expected, commands_random_);
   if (!problem.empty()) history_.violation(now, host_, "{}", problem);
@@ -235,8 +241,9 @@ void Checker::check_installs(Time now, MemoryDisk& disk) {
   for (const auto& [path, head] : installed_) {
     const FileTree found = read_tree(disk, path);
     const auto fits = [&, &old = head](const auto& entry) {
-      return !old.supersedes(entry.second.head) && entry.second.tree == found;
+      return may_follow(entry.second.head, old) && entry.second.tree == found;
     };
+    if (found.empty() && record_.forged.contains(head->name)) continue;
     if (std::ranges::any_of(record_.content.truths(), fits)) continue;
     history_.violation(now, host_, "{} is neither {} nor a newer version", path, version_name(head));
   }
@@ -278,7 +285,18 @@ void Checker::check_accusation(Time now, const node::CulpritEvent& culprit) {
 // Only a version that has a successor may lose sound data.
 bool Checker::is_replaced(const node::DiscardedEvent& discarded, std::string_view cause) const {
   return discarded.reason.find(cause) != std::string::npos &&
-         record_.content.newest(discarded.head->name).head.supersedes(discarded.head);
+         (record_.forged.contains(discarded.head->name) ||
+          record_.content.newest(discarded.head->name).head.supersedes(discarded.head));
+}
+
+bool Checker::may_follow(const bundle::SignedHead& head, const bundle::SignedHead& earlier) const {
+  return record_.forged.contains(earlier->name) || !earlier.supersedes(head);
+}
+
+// Where the disk is known to be small, the peer makes room before any write has failed.
+bool Checker::makes_room(const node::DiscardedEvent& discarded) const {
+  return tight_ && (is_replaced(discarded, "room is needed") || is_replaced(discarded, "packets go to") ||
+                    discarded.reason.find("the room of its packets") != std::string::npos);
 }
 
 // Its decoded bytes may go only from a full disk, or from one that has more unfinished versions than are kept.
@@ -290,6 +308,7 @@ bool Checker::is_crowded_out(const node::DiscardedEvent& discarded) const {
 
 // A peer may turn to an older version than one that it has begun, but not below that one's floor.
 void Checker::check_no_rollback(Time now, const bundle::SignedHead& head) {
+  if (record_.forged.contains(head->name)) return;
   bundle::SignedHead& newest = newest_.try_emplace(head->name, head).first->second;
   if (head.supersedes(newest)) newest = head;
   const auto finished = finished_.find(head->name);
@@ -316,9 +335,11 @@ void Checker::check_blob(Time now, const bundle::BlobRef& blob, const SharedByte
 }
 
 void Checker::check_resumes(Time now, const bundle::VersionId& version, std::uint32_t segment) {
-  const Known& known = known_[version];
+  Known& known = known_[version];
+  known.begun.insert(segment);
   if (known.held.contains(segment) || known.unrecalled.contains(segment)) {
-    history_.violation(now, host_, "promise 4: segment {} is fetched anew, whatever the disk has of it", segment);
+    history_.violation(now, host_, "promise 4: segment {} of {} is fetched anew, whatever the disk has of it", segment,
+                       version_name(truth(version).head));
   }
 }
 

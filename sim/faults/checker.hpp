@@ -16,6 +16,7 @@ struct Record {
   std::set<link::PeerId> ailing;  // whose disks have failed to store or to serve
   std::set<link::PeerId> accused;
   std::set<link::Address> strangers;
+  std::set<std::string> forged;  // the bundles of which a thief has signed a version, so that numbers tell no order
 };
 
 class Checker final : public Tap {
@@ -27,11 +28,14 @@ class Checker final : public Tap {
 
   // Stored bytes were harmed, or could not be read. The peer may discard from now on.
   void excuse_discards() { harmed_ = true; }
+  // Its disk has little room to spare, at least for a while.
+  void note_tight_disk() { tight_ = true; }
   [[nodiscard]] bool harmed() const { return harmed_; }
   // The peer's own records were lost or harmed, so it may have forgotten anything that it has reported.
   void forget_reports();
   // Whether the running peer has said that this version is complete, and has not taken that back.
   [[nodiscard]] bool complete(const bundle::VersionId& version) const { return complete_.contains(version); }
+  [[nodiscard]] const std::string& path_of(const bundle::VersionId& complete) const { return complete_.at(complete); }
   // Whether it is the latest to have been reported complete, even if a newer version has become the target since.
   [[nodiscard]] bool finished(const bundle::VersionId& version) const {
     return std::ranges::any_of(finished_, [&](const auto& entry) { return entry.second.id() == version; });
@@ -49,7 +53,7 @@ class Checker final : public Tap {
   };
   // What the running peer's store has told it of one version.
   struct Known {
-    std::set<std::uint32_t> held, unrecalled;
+    std::set<std::uint32_t> held, unrecalled, begun;
   };
 
   void on_start(Time now, Host& host) override;
@@ -74,6 +78,8 @@ class Checker final : public Tap {
   void check_installs(Time now, MemoryDisk& disk);
   [[nodiscard]] const Truth& truth(const bundle::VersionId& id) const { return record_.content.truth(id); }
   [[nodiscard]] bool is_replaced(const node::DiscardedEvent& discarded, std::string_view cause) const;
+  [[nodiscard]] bool may_follow(const bundle::SignedHead& head, const bundle::SignedHead& earlier) const;
+  [[nodiscard]] bool makes_room(const node::DiscardedEvent& discarded) const;
   [[nodiscard]] bool is_crowded_out(const node::DiscardedEvent& discarded) const;
   [[nodiscard]] std::string out_path(const bundle::SignedHead& head) const {
     return storage_.config.out + "/" + head->name;
@@ -86,7 +92,7 @@ class Checker final : public Tap {
   DiskStorage& storage_;
   Random random_, commands_random_;
   link::PeerId id_{};
-  bool harmed_ = false, records_harmed_ = false, was_full_ = false;
+  bool harmed_ = false, records_harmed_ = false, was_full_ = false, tight_ = false;
   std::map<bundle::VersionId, Reported> reported_;
   std::map<std::string, bundle::SignedHead> newest_;     // by name: the newest that it has reported progress of
   std::map<std::string, bundle::SignedHead> stuck_;      // by name: the newest that has met a full disk

@@ -63,13 +63,16 @@ Faults::Faults(Trial& trial, std::uint64_t seed)
       sources_(fleet_.scenario().hosts_with(Role::source)) {}
 
 void Faults::strike(const Kind& kind) {
-  Host& host = fleet_.host(trial_.honest()[random_.below(trial_.honest().size())]);
+  strike(kind, fleet_.host(trial_.honest()[random_.below(trial_.honest().size())]));
+}
+
+void Faults::strike(const Kind& kind, Host& host) {
   trial_.history.record(now(), host, "fault", {{"kind", kind.name}});
   trial_.storage(host.index()).set_time(now());
   (this->*kind.strike)(host);
 }
 
-void Faults::calm() {
+void Faults::end_all() {
   trial_.history.record(now(), fleet_.host(0), "calm");
   calm_ = true;
   programs_.calm();
@@ -83,6 +86,10 @@ void Faults::calm() {
     if (!host.running() || to_restart_.contains(index)) restart(host, 0s);
   }
   if (contacts_moved_) fleet_.refresh_contacts();
+}
+
+void Faults::calm() {
+  end_all();
   if (!publisher_harmed_) return;
   for (const std::string& name : trial_.names()) {
     const bundle::VersionId before = trial_.content.newest(name).head.id();
@@ -145,7 +152,7 @@ void Faults::short_runs(Host& host) {
 }
 
 void Faults::end_short_run(Host& host) {
-  if (trial_.checker(host.index()).complete(trial_.content.newest(RealContent::kName).head.id())) {
+  if (has_finished(host)) {
     on_briefly_.erase(host.index());
     return slow_down_reading(host, 0s);
   }

@@ -22,10 +22,17 @@ class Faults {
 
   // Strikes a random honest host now.
   void strike(const Kind& kind);
+  void strike(const Kind& kind, Host& host);
+  void end_all();
   // Ends every fault. Does what an operator would, too: publishes again if the newest version may be lost for good.
   void calm();
   // Once the fleet has settled: that all which programs wrote is still there.
   void check_writes() { programs_.check(); }
+
+  // Ends a host's short runs.
+  std::function<bool(const Host&)> has_finished = [this](const Host& host) {
+    return trial_.checker(host.index()).complete(trial_.content.newest(RealContent::kName).head.id());
+  };
 
  private:
   void kill(Host& host);

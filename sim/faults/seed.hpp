@@ -14,6 +14,7 @@ struct SeedOptions {
   bool on_channel = false;     // each site shares one, so its peers cast
   bool behind_relays = false;  // the camp is
   bool broadcast = false;      // as on_channel, and the first source broadcasts
+  bool mixed = false;          // see mixed.hpp. Such a seed chooses all for itself
 };
 
 struct SeedOutcome {

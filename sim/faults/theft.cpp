@@ -3,20 +3,17 @@
 #include "cast/messages.hpp"
 #include "crypto/aead.hpp"
 #include "link/datagram.hpp"
-#include "records/trust_files.hpp"
 #include "sim/engine/fleets.hpp"
 #include "sim/engine/real_content.hpp"
 #include "sim/engine/simulation.hpp"
 #include "sim/faults/heedless.hpp"
 #include "sim/faults/history.hpp"
+#include "sim/faults/trust_keeping.hpp"
 #include "sim/must.hpp"
 #include "sim/null_cipher.hpp"
-#include "trust/gate.hpp"
 
 namespace kestrel::sim {
 namespace {
-
-using records::TrustFile;
 
 // The hosts with a part to play. The branch is a second publisher. The sleeper is off throughout. The newcomer is
 // enrolled at the end, and the accomplice is a new identity with the stolen laptop's fleet file.
@@ -27,7 +24,6 @@ constexpr std::array kThieves{kStolen, kSecondStolen, kAccomplice};
 enum class Heedless : std::uint8_t { from_the_start, from_the_theft };
 
 constexpr std::size_t kSealHeaderBytes = link::kOverheadBytes - crypto::kTagBytes;
-constexpr Duration kSaveEvery = 700ms;  // so a crash can come between hearing records and saving them
 constexpr Duration kPatience = 15min;
 
 Scenario draw_fleet(Random& random, bool on_channel) {
@@ -142,24 +138,7 @@ class Theft final : Tap {
 
   DiskStorage& storage(std::uint32_t host) { return dynamic_cast<DiskStorage&>(fleet_.host(host).storage()); }
 
-  trust::SharedRecords records_of(std::uint32_t host) {
-    const Host& peer = fleet_.host(host);
-    return records::read_trust(storage(host).disk.outside(), storage(host).config.state,
-                               peer.running() ? peer.status().trust : trust::Records::none(Content::publisher()));
-  }
-
-  void save(std::uint32_t host, const trust::Records& records, TrustFile file) {
-    must(records::save_trust(storage(host).disk.outside(), storage(host).config.state, records, file));
-  }
-
-  void keep_saving() {
-    for (Host& host : fleet_.hosts()) {
-      const trust::SharedRecords heard = host.status().trust;
-      if (heard && std::exchange(host.config.papers.records, heard) != heard)
-        save(host.index(), *heard, TrustFile::heard);
-    }
-    fleet_.at(fleet_.now() + kSaveEvery, [this] { keep_saving(); });
-  }
+  trust::SharedRecords records_of(std::uint32_t host) { return trust_of(fleet_.host(host)); }
 
   void start(std::uint32_t index) {
     Host& host = fleet_.host(index);
@@ -174,11 +153,7 @@ class Theft final : Tap {
   crypto::Secret draw_secret() { return crypto::sha256(as_bytes(std::to_string(random_.next()))); }
 
   void decide(std::uint32_t host, const trust::Decision& decision) {
-    const trust::SharedRecords next =
-        must(records_of(host)->after(decision, decision.charter ? recovery_ : keys_[host]));
-    save(host, *next, TrustFile::signed_here);
-    fleet_.host(host).post(fleet_.now(),
-                           [&](node::Node& node, Time now) { node.gate().offer(now, to_bytes(next->bytes())); });
+    sign_decision(fleet_.now(), fleet_.host(host), decision, decision.charter ? recovery_ : keys_[host]);
     history_.record(fleet_.now(), fleet_.host(host), "decided");
   }
 
@@ -240,7 +215,7 @@ class Theft final : Tap {
   // ---- The story ----
 
   void begin() {
-    keep_saving();
+    keep_saving_trust(fleet_);
     publish(kOffice);
     decide(kOffice, {.charter = charter_, .publisher = crypto::public_key(keys_[kBranch])});
     for (const Host& host : fleet_.hosts()) {
@@ -248,7 +223,7 @@ class Theft final : Tap {
     }
     await_version();
     await_records();
-    fleet_.run_for(kSaveEvery);
+    fleet_.run_for(kTrustSavedEvery);
     for (Host& host : fleet_.hosts()) {
       if (host.running()) ids_[host.index()] = host.status().id, host.storage().remember();
     }
@@ -281,7 +256,7 @@ class Theft final : Tap {
     history_.record(fleet_.now(), host, "fault", {{"kind", fault}});
     host.kill(fleet_.now(), fault == "power_cut");
     if (fault == "rollback") host.storage().roll_back();
-    if (fault == "lost_records") save(index, trust::Records(Content::publisher()), TrustFile::heard);
+    if (fault == "lost_records") must(save_heard(host, trust::Records(Content::publisher())));
     fleet_.at(fleet_.now() + from_seconds(2 * random_.uniform()), [this, index] { start(index); });
   }
 

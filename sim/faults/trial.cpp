@@ -138,11 +138,15 @@ bool Trial::settle(Duration limit) {
       history.violation(fleet.now(), fleet.host(host), "promise 4: it never finishes {}", version_name(*head));
     }
   }
+  check_end();
+  return history.violations().empty();
+}
+
+void Trial::check_end() {
   for (const std::uint32_t host : honest_) {
     checkers_[host].check_no_failed_segments(fleet.now());
     check_untouched(host);
   }
-  return history.violations().empty();
 }
 
 // A peer writes in its state and output folders alone.

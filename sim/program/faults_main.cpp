@@ -19,7 +19,7 @@ struct Options {
   std::uint32_t count = 1;
   unsigned threads = std::thread::hardware_concurrency();
   std::vector<std::string> only;
-  bool on_channel = false, behind_relays = false, broadcast = false;
+  bool on_channel = false, behind_relays = false, broadcast = false, mixed = false;
   std::string histories;
   bool fail_fast = false;
 };
@@ -45,8 +45,9 @@ int run(const Options& options) {
     crash_note = fmt::format("seed {}: crashed\n", seed);
     std::ofstream history;
     if (!options.histories.empty()) history.open(fmt::format("{}/{}.jsonl", options.histories, seed));
-    const SeedOutcome outcome = run_seed(seed, {options.only, history.is_open() ? &history : nullptr,
-                                                options.on_channel, options.behind_relays, options.broadcast});
+    const SeedOutcome outcome =
+        run_seed(seed, {options.only, history.is_open() ? &history : nullptr, options.on_channel, options.behind_relays,
+                        options.broadcast, options.mixed});
 
     const std::scoped_lock guard(mutex);
     for (const auto& [name, count] : outcome.struck) struck[name] += count;
@@ -85,6 +86,8 @@ int main(int argc, char** argv) {
   app.add_option("--only", options.only, "Only these situations")
       ->delimiter(',')
       ->check(CLI::IsMember(kestrel::sim::situations()));
+  app.add_flag("--mixed", options.mixed, "Run the mixed seeds, in which the features meet each other")
+      ->excludes("--broadcast", "--on-channel", "--behind-relays", "--only");
   app.add_option("--histories", options.histories, "Write each seed's history to SEED.jsonl in this folder")
       ->check(CLI::ExistingDirectory);
   app.add_flag("--fail-fast", options.fail_fast, "Start no more seeds after a failure");

@@ -1,0 +1,255 @@
+#include "sim/faults/mixed.hpp"
+
+#include "sim/faults/faults.hpp"
+#include "sim/faults/outcome.hpp"
+
+namespace kestrel::sim {
+
+namespace {
+
+constexpr std::uint32_t kOffice = Operators::kOffice;
+constexpr std::array kNames{RealContent::kName, "maps", "maps-north", "orders"};
+constexpr Duration kLookEvery = 2s;
+// Bundles this small are read in one call, which outlasts a short run. So of several copies only one has a turn in it.
+constexpr Duration kShortRunsOutlastStorm = 3min;
+constexpr Duration kAfterwards = 40s;  // for which the fleet must stay as it is
+
+// Faults by what they need of their host. Any machine can have the first, and a relay has no others.
+constexpr std::array kOutages{"kill",        "power_cut",   "pause",           "cut",
+                              "partition",   "mischief",    "clock_jump",      "long_sleep",
+                              "nat_forgets", "nat_rebinds", "fleet_power_cut", "lose_contacts"};
+constexpr std::array kMishaps{"kill_in_call", "power_cut_in_call", "failed_writes", "full_disk", "short_runs"};
+constexpr std::array kHarms{"clean_stop", "rollback", "wipe", "rot", "live_edit"};
+
+struct Deed {
+  const char* name;
+  bool (Operators::*run)(std::uint32_t host, const std::string& name);
+  double chance;  // that a seed has it
+};
+constexpr auto kDeeds = std::to_array<Deed>({{"update", &Operators::update, 0.8},
+                                             {"patch", &Operators::patch, 0.6},
+                                             {"hurry", &Operators::hurry, 0.3},
+                                             {"trial", &Operators::try_out, 0.6},
+                                             {"promote", &Operators::promote, 0.5},
+                                             {"going_back", &Operators::roll_back, 0.6},
+                                             {"withdraw", &Operators::withdraw, 0.25}});
+
+class Mixed {
+ public:
+  Mixed(std::uint64_t seed, std::ostream* history)
+      : dice_(Random::mix(~seed)), trial_(draw_scenario(seed), history), faults_(trial_, dice_.next()) {}
+
+  SeedOutcome run() {
+    vary_disks(trial_, dice_);
+    choose_bundles();
+    trial_.begin();
+    operators_.note_first_versions();
+    faults_.has_finished = [this, end = fleet_.now() + storm_ + kShortRunsOutlastStorm](const Host& host) {
+      return fleet_.now() > end || outcome_.unreported(host).empty();
+    };
+    tighten_disks();
+    plan_deeds();
+    plan_faults();
+    if (stolen_) plan_theft(*stolen_);
+    if (pass(storm_ + (dice_.chance(0.15) ? 2min : 0s))) settle();
+    result_.struck["casts"] = trial_.casts().sent > 0 ? 1 : 0;
+    result_.violations = trial_.history.violations();
+    return result_;
+  }
+
+ private:
+  bool arises(const std::string& situation, double chance) {
+    const bool drawn = dice_.chance(chance);
+    if (drawn) ++result_.struck[situation];
+    return drawn;
+  }
+
+  // ---- The fleet ----
+
+  Scenario draw_scenario(std::uint64_t seed) {
+    Scenario scenario = draw_fleet(seed, seconds_, dice_);
+    if (arises("installed", 0.5)) scenario.bundle.changed_percent = dice_.log_between(2, 50);
+    if (arises("relays", 0.35)) add_relays(scenario, seconds_, dice_);
+    if (arises("channels", 0.4)) {
+      add_channels(scenario, dice_);
+      if (arises("gateway", 0.25)) add_gateway(scenario, dice_);
+      if (arises("broadcasts", 0.4)) add_broadcast(scenario, dice_);
+    }
+    if (arises("nats", 0.2)) add_nats(scenario, dice_);
+    return scenario;
+  }
+
+  // The first peer is left for the thief.
+  std::optional<std::uint32_t> draw_branch() {
+    std::vector<std::uint32_t> hosts = trial_.honest();
+    std::erase_if(hosts, [&](std::uint32_t host) { return host == kOffice || host == peers_.front(); });
+    return arises("second_publisher", 0.4) ? std::optional(dice_.among(hosts)) : std::nullopt;
+  }
+
+  void choose_bundles() {
+    const bool some_choose = arises("only", 0.4);
+    for (Host& host : fleet_.hosts()) {
+      std::vector<std::string>& only = host.config.only;
+      if (some_choose && host.spec().role == Role::peer && host.index() != branch_ && dice_.chance(0.5)) {
+        only = {dice_.chance(0.3) ? "maps*" : dice_.among(names_)};
+        if (fleet_.scenario().bundle.changed_percent || dice_.chance(0.3)) only.insert(only.begin(), "b*");
+      }
+      store::Config& store = trial_.storage(host.index()).config;
+      store.only = only;
+      store.machine = host.spec().name;
+      trial_.history.record(fleet_.now(), host, "machine", {{"site", host.spec().site}, {"only", only}});
+    }
+    trial_.history.record(fleet_.now(), fleet_.host(kOffice), "fleet", result_.struck);
+  }
+
+  void tighten_disks() {
+    if (!arises("tight_disks", 0.4)) return;
+    for (const std::uint32_t host : peers_) {
+      if (host == branch_ || host == stolen_ || !dice_.chance(0.5)) continue;
+      trial_.checker(host).note_tight_disk();
+      MemoryDisk& disk = trial_.storage(host).disk;
+      disk.options().leases = true;  // or else a replaced version stays until the machine is restarted
+      const double bytes = outcome_.room_needed(fleet_.host(host)) * dice_.log_between(0.7, 1.5);
+      tight_[host] = disk.options().capacity_bytes =
+          std::max<std::uint64_t>(disk.snapshot().used_bytes(), std::llround(bytes));
+    }
+  }
+
+  // Their users free what the manual asks for, and no more. Files that were harmed are kept, and take room too.
+  void make_room() {
+    for (auto& [host, bytes] : tight_) {
+      const std::uint64_t needed = keeps_harmed_files_.contains(host) ? MemoryDisk::Options{}.capacity_bytes
+                                                                      : outcome_.room_needed(fleet_.host(host));
+      if (needed > bytes) trial_.history.record(fleet_.now(), fleet_.host(host), "room", {{"bytes", needed}});
+      trial_.storage(host).disk.options().capacity_bytes = bytes = std::max(bytes, needed);
+    }
+  }
+
+  // ---- The storm ----
+
+  Time draw_moment() { return fleet_.now() + Duration{dice_.below(storm_.count())}; }
+
+  // Corrections come in runs, for one bundle and close together.
+  void plan_deeds() {
+    std::vector<Deed> deeds;
+    std::ranges::copy_if(kDeeds, std::back_inserter(deeds),
+                         [&](const Deed& deed) { return dice_.chance(deed.chance); });
+    const auto plan = [&](Time when, Deed deed, const std::string& name) {
+      const std::uint32_t host = branch_ && dice_.chance(0.4) ? *branch_ : kOffice;
+      fleet_.at(std::min(when, fleet_.now() + storm_), [this, deed, host, name] {
+        if ((operators_.*deed.run)(host, name)) ++result_.struck[deed.name];
+      });
+    };
+    for (const std::string& name : std::span(names_).subspan(1))
+      plan(dice_.chance(0.5) ? fleet_.now() : draw_moment(), kDeeds.front(), name);
+    for (std::uint32_t runs = deeds.empty() ? 0 : dice_.from(1, 6); runs > 0; --runs) {
+      const std::string name = dice_.among(names_);
+      Time when = draw_moment();
+      for (std::uint32_t left = dice_.one_of({1, 1, 2, 3, 6}); left > 0; --left) {
+        plan(when, dice_.among(deeds), name);
+        when += from_seconds(dice_.log_between(0.05, seconds_));
+      }
+    }
+  }
+
+  // After a theft the office's disk may have the only copy of a decision, and the thief's is none of our business.
+  void plan_faults() {
+    std::vector<std::uint32_t> all = trial_.honest();
+    std::ranges::copy(fleet_.scenario().hosts_with(Role::relay), std::back_inserter(all));
+    std::vector<std::uint32_t> harmable = trial_.honest();
+    const bool spares_publishers = dice_.chance(0.6);
+    std::erase_if(harmable, [&](std::uint32_t host) {
+      return host == stolen_ || (host == kOffice && stolen_) ||
+             (spares_publishers && (host == kOffice || host == branch_));
+    });
+    std::vector<std::pair<std::string_view, const std::vector<std::uint32_t>*>> kinds;
+    const double variety = dice_.log_between(0.1, 0.7);
+    const auto choose = [&](std::span<const char* const> names, const std::vector<std::uint32_t>& hosts,
+                            double weight) {
+      for (const char* name : names) {
+        if (dice_.chance(weight * variety)) kinds.emplace_back(name, &hosts);
+      }
+    };
+    choose(kOutages, all, 0.7);
+    choose(kMishaps, trial_.honest(), 1);
+    choose(kHarms, harmable, 1);
+    for (std::uint32_t left = kinds.empty() ? 0 : dice_.from(2, 20); left > 0; --left) {
+      const auto [name, hosts] = dice_.among(kinds);
+      const std::uint32_t host = dice_.among(*hosts);
+      if (name == "full_disk" && tight_.contains(host)) continue;  // which would end with a large one
+      if (name == "full_disk") trial_.checker(host).note_tight_disk();
+      if (hosts == &harmable && name != "rollback") keeps_harmed_files_.insert(host);
+      ++result_.struck[std::string(name)];
+      const Faults::Kind& kind = *std::ranges::find(Faults::kinds(), name, &Faults::Kind::name);
+      fleet_.at(draw_moment(), [this, &kind, host] { faults_.strike(kind, fleet_.host(host)); });
+    }
+  }
+
+  void plan_theft(std::uint32_t stolen) {
+    const auto [theft, answer] = std::minmax({draw_moment(), draw_moment()});
+    if (arises("stolen_key", 0.5))
+      fleet_.at(theft, [this, stolen, name = dice_.among(names_)] { operators_.forge(stolen, name); });
+    fleet_.at(answer, [this, stolen] { operators_.shut_out(stolen); });
+  }
+
+  // ---- The calm ----
+
+  // False once a promise is broken.
+  bool pass(Duration time) {
+    return !fleet_.run_until(fleet_.now() + time, [&] { return !trial_.history.violations().empty(); });
+  }
+
+  // By host. The disks are read only once all have reported.
+  std::map<std::uint32_t, std::string> differences() {
+    std::map<std::uint32_t, std::string> found;
+    for (const auto look : {&Outcome::unreported, &Outcome::misplaced}) {
+      for (const Host& host : fleet_.hosts()) {
+        if (host.spec().role == Role::bystander || host.index() == stolen_) continue;
+        if (std::string text = (outcome_.*look)(host); !text.empty()) found[host.index()] = std::move(text);
+      }
+      if (!found.empty()) break;
+    }
+    return found;
+  }
+
+  void settle() {
+    const Time calm_at = fleet_.now();
+    faults_.end_all();
+    operators_.follow_manual();
+    const auto await_model = [&] {
+      while (fleet_.now() < calm_at + kCalmTimeMax && !differences().empty()) {
+        make_room();
+        if (!pass(kLookEvery)) return false;
+      }
+      return true;
+    };
+    if (!await_model()) return;
+    result_.calm_s = to_seconds(fleet_.now() - calm_at);
+    if (!pass(kAfterwards) || !await_model()) return;
+    for (const auto& [host, text] : differences())
+      trial_.history.violation(fleet_.now(), fleet_.host(host), "{}", text);
+    trial_.check_end();
+  }
+
+  SeedOutcome result_;
+  Dice dice_;
+  double seconds_ = dice_.log_between(3, 15);  // about what the first bundle would take without faults
+  Duration storm_ = from_seconds(seconds_ * dice_.log_between(1, 8));
+  Trial trial_;
+  Faults faults_;
+  Simulation& fleet_ = trial_.fleet;
+  std::vector<std::uint32_t> peers_ = fleet_.scenario().hosts_with(Role::peer);
+  std::vector<std::string> names_{kNames.begin(), kNames.begin() + dice_.from(1, kNames.size())};
+  std::optional<std::uint32_t> branch_ = draw_branch();
+  std::optional<std::uint32_t> stolen_ = arises("theft", 0.3) ? std::optional(peers_.front()) : std::nullopt;
+  Operators operators_{trial_, dice_.next(), branch_};
+  Outcome outcome_{trial_, operators_};
+  std::map<std::uint32_t, std::uint64_t> tight_;  // the size of each such host's disk
+  std::set<std::uint32_t> keeps_harmed_files_;
+};
+
+}  // namespace
+
+SeedOutcome run_mixed(std::uint64_t seed, std::ostream* history) { return Mixed(seed, history).run(); }
+
+}  // namespace kestrel::sim

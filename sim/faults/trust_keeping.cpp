@@ -1,0 +1,46 @@
+#include "sim/faults/trust_keeping.hpp"
+
+#include <utility>
+
+#include "records/trust_files.hpp"
+#include "sim/engine/disk_storage.hpp"
+#include "sim/must.hpp"
+#include "trust/gate.hpp"
+
+namespace kestrel::sim {
+
+namespace {
+
+DiskStorage& storage_of(Host& host) { return dynamic_cast<DiskStorage&>(host.storage()); }
+
+Status save(Host& host, const trust::Records& records, records::TrustFile file) {
+  return records::save_trust(storage_of(host).disk.outside(), storage_of(host).config.state, records, file);
+}
+
+}  // namespace
+
+trust::SharedRecords trust_of(Host& host) {
+  return records::read_trust(storage_of(host).disk.outside(), storage_of(host).config.state,
+                             host.running() ? host.status().trust : trust::Records::none(Content::publisher()));
+}
+
+Status save_heard(Host& host, const trust::Records& records) { return save(host, records, records::TrustFile::heard); }
+
+void keep_saving_trust(Simulation& fleet) {
+  for (Host& host : fleet.hosts()) {
+    const trust::SharedRecords heard = host.status().trust;
+    if (heard && heard != host.config.papers.records && save_heard(host, *heard)) host.config.papers.records = heard;
+  }
+  fleet.at(fleet.now() + kTrustSavedEvery, [&fleet] { keep_saving_trust(fleet); });
+}
+
+void sign_decision(Time now, Host& host, const trust::Decision& decision, const crypto::Secret& key) {
+  const trust::SharedRecords next = must(trust_of(host)->after(decision, key));
+  std::uint64_t& capacity = storage_of(host).disk.options().capacity_bytes;
+  const std::uint64_t before = std::exchange(capacity, MemoryDisk::Options{}.capacity_bytes);
+  must(save(host, *next, records::TrustFile::signed_here));
+  capacity = before;
+  host.post(now, [&](node::Node& node, Time own) { node.gate().offer(own, to_bytes(next->bytes())); });
+}
+
+}  // namespace kestrel::sim

@@ -1,0 +1,19 @@
+// What the programs around a peer do with the trust records. The hosts must have real stores.
+#pragma once
+
+#include "sim/engine/simulation.hpp"
+#include "trust/records.hpp"
+
+namespace kestrel::sim {
+
+constexpr Duration kTrustSavedEvery = 700ms;  // so a crash can come between hearing records and saving them
+
+// Those on its disk, and those that its running peer has heard.
+trust::SharedRecords trust_of(Host& host);
+Status save_heard(Host& host, const trust::Records& records);
+// From now on.
+void keep_saving_trust(Simulation& fleet);
+// Records it on that host, even if the disk is full, and tells its peer.
+void sign_decision(Time now, Host& host, const trust::Decision& decision, const crypto::Secret& key);
+
+}  // namespace kestrel::sim
