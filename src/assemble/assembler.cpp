@@ -497,18 +497,29 @@ void Assembler::save(Time now) {
   const auto is_stale = [&](const auto& entry) { return now - entry.second->gained_at_ > kLegacyLasts; };
   std::erase_if(legacies_, [&](const auto& it) { return std::ranges::all_of(it.second.pieces, is_stale); });
   for (Assembly& assembly : assemblies_) {
+    if (!assembly.fetched) continue;
     // One that is paused or hung gains no more, and what it has gained must still be saved.
-    if (!assembly.fetched || assembly.blocked) continue;
-    for (const auto& page : assembly.pages) save_page(now, assembly, *page);
-    for (Piece* piece : assembly.unsaved.choose(now, assembly.useful_packets, assembly.pieces))
-      save_piece(now, assembly, *piece);
-    if (assembly.takes_data()) set_aside(now, assembly);
+    if (!assembly.blocked) {
+      for (const auto& page : assembly.pages) save_page(now, assembly, *page);
+      for (Piece* piece : assembly.unsaved.choose(now, assembly.useful_packets, assembly.pieces))
+        save_piece(now, assembly, *piece);
+    }
+    if (now - assembly.gained_at >= kSetAsideAfter)
+      assembly.takes_data() ? set_aside(now, assembly) : give_way(assembly);
   }
+}
+
+// Its disk may take nothing for days. What it could not save is lost, but was never reported.
+void Assembler::give_way(Assembly& assembly) const {
+  const auto needs_room = [&] {
+    return !room().for_unfinished && std::ranges::any_of(assemblies_, &Assembly::wanting);
+  };
+  while (!assembly.pieces.empty() && !disk_behind() && needs_room())
+    settle(assembly, assembly.pieces.begin()->first, SegmentState::saved);
 }
 
 // Pieces that nobody can add to must not keep others out for good, whether those wait on the disk or in another bundle.
 void Assembler::set_aside(Time now, Assembly& assembly) const {
-  if (now - assembly.gained_at < kSetAsideAfter) return;
   if (assembly.segments.saved().count() == 0 && room().for_unfinished) return;
   std::vector<std::shared_ptr<Piece>> stuck;
   for (const auto& [segment, piece] : assembly.pieces) {

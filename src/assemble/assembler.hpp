@@ -170,6 +170,7 @@ class Assembler {
   void start_over(Time now, Assembly& assembly, Piece& piece);
   // Closes a spoilt piece, and has the store drop its packets.
   void discard(Assembly& assembly, Piece& piece);
+  void give_way(Assembly& assembly) const;
   void set_aside(Time now, Assembly& assembly) const;
 
   Settings settings_;

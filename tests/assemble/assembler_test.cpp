@@ -76,6 +76,30 @@ TEST(Assembler, OpensNoMoreSegmentsThanFitInMemoryHoweverManyAreSent) {
   EXPECT_EQ(bench.assembler.at(bench.slot).pieces.size(), 96);
 }
 
+TEST(Assembler, ABundleWhoseDiskTakesNothingGivesUpItsMemoryToOthers) {
+  for (const bool hangs : {false, true}) {
+    Workbench bench(200, 1 << 20);
+    for (std::uint32_t segment = 0; segment < 200; ++segment) bench.feed(segment, 1);
+    ASSERT_FALSE(bench.assembler.room().for_whole);
+    hangs ? bench.assembler.on_hung(bench.slot, {"maps", "it hangs"})
+          : bench.assembler.on_blocked(bench.slot, {bench.version.head.id(), Error{Error::Kind::no_space, "full"}});
+    const Version other(3, Workbench::kSegmentBytes, "other");
+    bench.assembler.open(bench.slot + 1, other.head);
+    bench.assembler.on_planned(bench.slot + 1, other.plan());
+    bench.assembler.save(bench.now + 11s);
+    EXPECT_TRUE(bench.assembler.room().for_unfinished);
+  }
+}
+
+TEST(Assembler, ButKeepsItsUnsavedPacketsWhileMemoryIsPlentiful) {
+  Workbench bench(3);
+  bench.feed(1, 3);
+  bench.assembler.on_blocked(bench.slot, {bench.version.head.id(), Error{Error::Kind::no_space, "full"}});
+  bench.assembler.save(bench.now + 1h);
+  bench.assembler.on_blocked(bench.slot, {bench.version.head.id()});
+  EXPECT_EQ(bench.feed(1, kSymbols - 3), Outcome::finished);
+}
+
 TEST(Unsaved, LetsAPieceThatIsAboutToFinishWaitOnlyWhileMuchFlows) {
   Workbench bench(2);
   bench.feed(0, 1);
