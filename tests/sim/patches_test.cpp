@@ -180,6 +180,24 @@ TEST(Patches, AreTakenUpAgainAfterAnOutageOfTheirOnlyHolder) {
   EXPECT_LT(it.received(), kMb * 1e6 / 2);
 }
 
+TEST(Patches, ThatHaveBegunOutlastARepairOfTheInstalledVersion) {
+  Updated it(flat_fleet(1, 2, 1, kMb, 0));
+  const bundle::VersionId first = it.trial.content.newest(RealContent::kName).head.id();
+  it.publish(sprinkled(it.newest(), it.random, 100));
+  MemoryDisk& disk = it.trial.storage(kLaptop).disk;
+  it.fleet.network().start_clock(it.fleet.now());
+  it.fleet.host(kLaptop).start_at(it.fleet.now());
+  ASSERT_TRUE(it.fleet.run_until(it.fleet.now() + 1min, [&] { return it.received() > it.patch_bytes() / 5; }));
+  it.fleet.host(0).kill(it.fleet.now());
+  it.fleet.host(2).start_at(it.fleet.now());
+  it.fleet.run_for(30s);
+
+  it.trial.checker(kLaptop).excuse_discards();
+  disk.edit(disk.files(top_of(disk, "/out/bundle")).front(), 0, as_bytes("spoilt"));
+  EXPECT_FALSE(it.fleet.run_until(it.fleet.now() + 2min, [&] { return disk.files(it.patches()).empty(); }));
+  EXPECT_EQ(first_difference(it.trial.content.truth(first).tree, read_tree(disk, "/out/bundle")), "");
+}
+
 TEST(Patches, WhatTheDiskLosesOfTheirWorkIsFetched) {
   Updated it;
   it.publish(sprinkled(it.newest(), it.random, 50'000));

@@ -278,7 +278,9 @@ void Patches::tidy() {
   remove_if([&](const SavedPatch& patch) {
     if (run_ && run_->uses(patch)) return false;
     // Neighbours would wait in vain for the rest of one that this peer has done without.
-    const bool declined = complete_ == target_->head.id() && 2 * patch.bytes_missing() > patch.head()->total_bytes;
+    // One that leads further only waits, during a repair or while nobody holds the newest version.
+    const bool declined = complete_ == target_->head.id() && patch.head()->number <= target_->head->number &&
+                          2 * patch.bytes_missing() > patch.head()->total_bytes;
     return declined || patch.awaits_index() ||
            std::ranges::count(outdated, patch.head().id(), &bundle::SignedHead::id) > 0;
   });
