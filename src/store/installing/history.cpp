@@ -189,12 +189,18 @@ Earlier History::shown(const Ledger& newest) {
                                                                                                  : Earlier{.top = path};
 }
 
-std::optional<Earlier> History::previous(const Ledger& newest) const {
+std::optional<Earlier> History::previous(const Ledger& newest) {
   const Ledger* shown = installed_before(newest.head);
   const Ledger* before = shown != nullptr ? installed_before(shown->head) : nullptr;
   if (before == nullptr || before->home.empty() || before->path != newest.path || withdrawn(*before, newest))
     return std::nullopt;
-  return describe(before->top(), before);
+  Earlier tree = describe(before->top(), before);
+  const auto homes =
+      records::list_homes(context_.disk, context_.config.out, newest.head->name).value_or(std::vector<Home>{});
+  const auto home = std::ranges::find(homes, tree.top, &Home::top);
+  judgement_.set_target(newest);
+  tree.is_spare = home != homes.end() && judgement_.fate_of(*home, homes) == Fate::spare;
+  return tree;
 }
 
 std::optional<std::string> History::top_of(const VersionId& id, const Ledger& newest) const {

@@ -56,7 +56,7 @@ class History final : public OtherVersions {
   // What OUT/NAME shows, with which `newest` may share whole files. Those of older trees would bring their older dates.
   Earlier shown(const Ledger& newest);
   // The tree that OUT/NAME showed before, if that is still here.
-  [[nodiscard]] std::optional<Earlier> previous(const Ledger& newest) const;
+  std::optional<Earlier> previous(const Ledger& newest);
   // Where a version's files lie now, if it has any.
   [[nodiscard]] std::optional<std::string> top_of(const VersionId& id, const Ledger& newest) const;
   [[nodiscard]] std::shared_ptr<const bundle::Index> index_of(const Ledger& ledger) const override;

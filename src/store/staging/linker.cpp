@@ -112,7 +112,9 @@ Result<bool> Linker::link() {
   disk::File& file = *candidate_->file;
   const std::string source = path_in(from_.top);
   if (file.writers() == disk::Writers::some || KESTREL_TRY(disk::unfolded_log(disk_, source))) return false;
-  if (disk::may_be_database(disk_, source, candidate_->stat.size)) return false;
+  // A database must never have two names, since each would have its own log.
+  const bool moves = disk::may_be_database(disk_, source, candidate_->stat.size);
+  if (moves && !(from_.is_spare && is_left_alone())) return false;
   if (disk::principal_of(source) != source) return false;  // nor may two databases share a log that was signed
   if (entry_ != 0) KESTREL_TRY(make_folders(tree_.entries()[entry_].parent));  // which shows whether modes work
   const Modes::Wanted wanted = KESTREL_TRY(files_.modes().wanted(entry_));
@@ -125,15 +127,27 @@ Result<bool> Linker::link() {
 
   if (!from_.index) KESTREL_TRY(file.sync());  // no record says that it is durable
   const disk::Stat before = KESTREL_TRY(file.stat());
-  Status linked = disk_.make_hard_link(path_in(top_), source);
+  Status linked = moves ? disk_.rename_to_free(source, path_in(top_)) : disk_.make_hard_link(path_in(top_), source);
   if (!linked && linked.error().kind == Error::Kind::exists) return true;  // the survey names such a clash of names
   if (!linked && (linked.error().kind == Error::Kind::io || linked.error().kind == Error::Kind::no_space)) {
     return tl::unexpected(linked.error());
   }
   if (!linked) return false;
+  if (moves && !is_left_alone()) {
+    KESTREL_TRY(disk_.rename_to_free(path_in(top_), source));
+    return false;
+  }
   if (before.mode != read_only.mode) std::ignore = file.set_mode(read_only.mode);  // or the tree writer copies it
   files_.note_link(entry_, before, file.stat().value_or(disk::Stat{}));
   return true;
+}
+
+bool Linker::is_left_alone() const {
+  disk::File& file = *candidate_->file;
+  if (file.writers() != disk::Writers::none || file.has_other_handle()) return false;
+  const disk::Stat now = file.stat().value_or(disk::Stat{});
+  return now.names == 1 && now.modified_ns == candidate_->stat.modified_ns &&
+         inspect::untouched(candidate_->stat, from_.stamps, from_.proven_ns);
 }
 
 Status Linker::check_room(std::uint64_t size) {

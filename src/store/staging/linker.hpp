@@ -36,8 +36,11 @@ class Linker {
   Status check_room(std::uint64_t size);
   // False if the installed tree has no such file to go on with.
   Result<bool> pick();
-  // False if this file must not, or cannot, have a second name.
+  // False if this file must not, or cannot, have a second name. A database is moved instead, but only from a spare
+  // tree.
   Result<bool> link();
+  // Whether it is proven that no program has the file open, or has changed it.
+  [[nodiscard]] bool is_left_alone() const;
   Status make_folders(std::uint32_t folder);
   [[nodiscard]] bool known_to_match(const bundle::Segment& segment) const;
   [[nodiscard]] std::string path_in(const std::string& top) const { return disk::join(top, tree_.path(entry_)); }
