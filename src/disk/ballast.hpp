@@ -18,6 +18,7 @@ class Ballast {
   std::uint64_t measure();
   // As last measured or set.
   [[nodiscard]] std::uint64_t bytes() const { return bytes_.value_or(0); }
+  [[nodiscard]] bool is_behind() const { return bytes() < to_write_up_to_; }
   void resize(std::uint64_t bytes);
   // Writes up to that much of what `resize` has left to be written.
   void catch_up(std::uint64_t bytes_max);

@@ -13,7 +13,6 @@ ALLOWED = {
     "test_field.py": (1, "the length of a pause"),
     "test_hidden_writers.py": (1, "nothing must happen, and the peer does not show its looks"),
     "test_last_word.py": (1, "a slow disk"),
-    "test_open_places.py": (1, "an open bug, in which nothing happens"),
     "test_updates.py": (1, "the length of an outage"),
 }
 

@@ -1,13 +1,15 @@
 """What is saved stays, and what fits goes ahead, on a disk with little room."""
 
 import shutil
+import subprocess
 from contextlib import contextmanager
 
 import pytest
-from harness import expect, kestrel, known_bug, snapshot, wait_until, write_random
+from harness import kestrel, snapshot, wait_until, write_random
 from mounted import mounted, run
 from small_disk import SmallDisk
 from test_patched_updates import sprinkle, useful_bytes
+from test_room import begin_both
 
 MB = 1_000_000
 
@@ -113,11 +115,8 @@ def test_a_rollback_needs_no_room_for_the_files_that_are_still_there(fleet, tmp_
     assert roll_back_with_no_room_for_a_copy(fleet, tmp_path, "tiles", 75 * MB) < MB
 
 
-@known_bug("with no room for a copy of a database, a rollback deletes the previous one and fetches it again")
 def test_nor_for_a_database(fleet, tmp_path):
-    expect(
-        roll_back_with_no_room_for_a_copy(fleet, tmp_path, "tiles.mbtiles", 18_310 * 4096) < MB, "it is fetched again"
-    )
+    assert roll_back_with_no_room_for_a_copy(fleet, tmp_path, "tiles.mbtiles", 18_310 * 4096) < MB
 
 
 def test_a_repair_gets_the_room_of_another_bundles_previous_version(fleet, tmp_path):
@@ -175,3 +174,21 @@ def test_a_restart_leaves_the_room_to_a_download_of_many_small_files(fleet, held
             taken = laptop.events("complete")
         laptop.stop()
     assert not taken
+
+
+def test_one_of_two_bundles_finishes_on_exfat_when_the_room_for_both_is_taken_early(fleet, held, tmp_path):
+    source, laptop = fleet.machine(), fleet.machine()
+    for name in ("maps", "books"):
+        for number in range(30):
+            write_random(tmp_path / name / str(number), 600_000, f"{name} {number}")
+        source.publish(tmp_path / name, name)
+    link = held(source.start())
+    with mounted("exfat", laptop.out):
+        begin_both(laptop, laptop.command(peers=[link]), link, total=0)
+        laptop.stop()
+        link.release()
+        subprocess.run(["sh", "-c", 'cat /dev/zero > "$0"', laptop.out / "film"], capture_output=True, check=False)
+        laptop.start(peers=[source])
+        wait_until(lambda: laptop.events("complete") or laptop.log().count("is too full") >= 2)
+        laptop.stop()
+    assert laptop.events("complete")

@@ -10,9 +10,10 @@ namespace {
 constexpr std::uint64_t kRecordInodes = 16;
 // Added to what the user is asked to free, since the records grow a little before the next attempt.
 constexpr Need kSlack{.disk_bytes = 64 << 10, .inodes = 8};
-// A ballast that must be written grows by this much for each byte that is staged. It is whole once about an eighth of
-// two equal versions has come.
+// A ballast that must be written is whole before a version begins. When it has to grow later, it does so by this much
+// for each byte that is staged.
 constexpr std::uint64_t kBallastPace = 4;
+constexpr std::uint64_t kBallastStepBytes = 4 << 20;
 // A few seconds' worth. By then every bundle has made its offer, and a spare that was called for has had time to go.
 constexpr int kPatientRefusals = 12;
 
@@ -135,7 +136,8 @@ void Room::fit_ballast() {
   }
   if (needs.size() < 2) return ballast_.resize(0);
   const std::uint64_t least = std::ranges::min(needs), wanted = least + bytes_for_records(least);
-  if (wanted > ballast_.bytes() || ballast_.bytes() > reserved().disk_bytes) ballast_.resize(wanted);
+  if (wanted > ballast_.bytes() || ballast_.is_behind() || ballast_.bytes() > reserved().disk_bytes)
+    ballast_.resize(wanted);
 }
 
 bool Room::holds_records() const {
@@ -234,6 +236,13 @@ Status Room::Reservation::use(std::uint64_t disk_bytes) {
   if (room_.ballast_.bytes() > room_.reserved().disk_bytes) room_.fit_ballast();
   if (!room_.closed_) room_.ballast_.catch_up(kBallastPace * disk_bytes);
   return {};
+}
+
+bool Room::Reservation::write_ballast() {
+  const std::scoped_lock lock(room_.mutex_);
+  if (room_.closed_ || !room_.reserved_.contains(this)) return false;
+  room_.ballast_.catch_up(kBallastStepBytes);
+  return room_.ballast_.is_behind();
 }
 
 bool Room::Reservation::is_doubtful() {

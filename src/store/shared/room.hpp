@@ -79,6 +79,8 @@ class Room {
     void release();
     // That much of it is about to be written. Fails with `no_space` if this version has been refused.
     Status use(std::uint64_t disk_bytes);
+    // Writes a little of a ballast that must be written, and returns whether any is left.
+    bool write_ballast();
     // Whether the shares no longer all fit, so that this one must be renewed before it is used.
     bool is_doubtful();
 

@@ -287,7 +287,7 @@ Result<bool> Stager::plan_step() {
     }
     heir_.emplace(context_, other_versions_, account_.version(), index_, finished, packets_, log_room_);
   }
-  if (!heir_->step()) return false;
+  if (!heir_->step() || takes_room_first()) return false;
   heir_.reset();
   if (salvage_) take_over_files();
   const Bitmap none(held_.size());
@@ -305,6 +305,17 @@ Result<bool> Stager::plan_step() {
   planned_ = true;
   if (!unsynced_.empty()) std::ignore = commit();  // no other ledger has those segments any more
   return true;
+}
+
+// Where room can be taken only by writing it, that comes before the fetch. Otherwise another program could leave two
+// versions begun, and room for neither.
+bool Stager::takes_room_first() {
+  if (!std::exchange(asked_early_, true) && salvage_ && context_.disk.may_lack_modes(context_.config.out) &&
+      footprint_.measure(location_.top)) {
+    const Need need = footprint_.need(held_, std::nullopt);
+    if (reservation_.would_fit(ledger_.head, need, false)) std::ignore = reservation_.renew(ledger_.head, need, false);
+  }
+  return reservation_.write_ballast();
 }
 
 Status Stager::prepare() {
