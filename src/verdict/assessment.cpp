@@ -203,6 +203,10 @@ Assessment assess(census::View view, const Goal& goal) {
   const std::vector<Version> heard_of = list_versions(all.peers, goal);
   const std::set<std::string> names = list_names(all.peers, goal);
   const auto is_forgotten = [&](const census::Row& row) { return row.silent() && row.unheard_for > goal.forget_after; };
+  std::vector<census::Row> forgotten;
+  for (const Peer& peer : all.peers) {
+    if (is_forgotten(peer.row)) forgotten.push_back(peer.row);
+  }
   std::erase_if(all.peers, [&](const Peer& peer) { return is_forgotten(peer.row); });
   Goal with_forgotten = goal;
   std::ranges::copy_if(heard_of, std::back_inserter(with_forgotten.known), &Version::stands);
@@ -214,12 +218,15 @@ Assessment assess(census::View view, const Goal& goal) {
   });
   for (Peer& peer : all.peers) judge(peer, targets, goal, all_withdrawn);
   drop_wiped(all);
-  choose_machines(all, goal);
+  choose_machines(all, goal, forgotten);
   all.versions = without_ended(list_versions(all.peers, with_forgotten));
   all.in_touch = has_fresh_word(view, heard_of, goal);
   Doubts doubts = find_doubts(all.peers, targets, goal);
   doubts.callers_unheard = all.waiting.size() - std::ranges::count_if(all.waiting, is_forgotten) >= trust::kCallersMax;
   doubts.unproven = unproven;
+  for (const census::Row& row : all.awaited) {
+    if (goal.roster.empty() && !is_forgotten(row)) doubts.uninformed.push_back(row.status.name);
+  }
   for (const Version& version : unproven) all.heads_needed.insert(version.bundle);
   explain(all.peers);
   if (!goal.site) doubts.strangers = find_strangers(heard_of, all);
@@ -243,7 +250,8 @@ Assessment assess(census::View view, const Goal& goal) {
   if (view.settled || view.full) {
     decide(all, doubts, goal);
     all.withdrawn = all_withdrawn && all.reasons.size() == 1 && !all.peers.empty() && all.missing.empty() &&
-                    all.fleet.peers >= goal.expected && std::ranges::all_of(all.peers, &Peer::finished);
+                    doubts.uninformed.empty() && all.fleet.peers >= goal.expected &&
+                    std::ranges::all_of(all.peers, &Peer::finished);
   } else {
     all.summary = all.reached ? "The fleet is still answering." : "No other peer has answered yet.";
   }

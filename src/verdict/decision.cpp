@@ -46,7 +46,7 @@ class Decision {
 
   void make(const Doubts& doubts) {
     if (doubts.all_withdrawn) {
-      count_removals();
+      count_removals(doubts);
     } else if (wanted_.empty()) {
       object(Reason::no_bundle, "No peer has the bundle, or knows of it.");
     } else {
@@ -128,7 +128,7 @@ class Decision {
     return fmt::format("all {} bundles", wanted_.size());
   }
 
-  void count_removals() {
+  void count_removals(const Doubts& doubts) {
     object(Reason::no_bundle,
            fmt::format("{} has been withdrawn, so there is nothing to hold. It is gone from {} of {} machines.",
                        goal_.bundle.empty() ? "Every bundle" : goal_.bundle,
@@ -136,6 +136,7 @@ class Decision {
                        std::max(all_.expected, all_.fleet.peers)));
     auto left = names_of([](const Peer& peer) { return !peer.finished(); });
     std::ranges::transform(all_.missing, std::back_inserter(left), &Machine::name);
+    left.insert(left.end(), doubts.uninformed.begin(), doubts.uninformed.end());
     if (!left.empty()) say(fmt::format("It may still be on: {}.", first_few(left)));
   }
 

@@ -36,12 +36,24 @@ void choose(const Keys& keys) {
   }
 }
 
-Sites sites_of(const std::string& site, const Roster& roster, const std::map<std::string, Keys>& by_name) {
+// A machine that counts for nothing still says where it is.
+Sites sites_of(const Goal& goal, const std::map<std::string, Keys>& by_name, std::span<const census::Row> waiting,
+               std::span<const census::Row> forgotten) {
   std::map<std::string, Sites::Labels> reported;
+  const auto add = [&](const census::Row& row) { reported[key_of(row.status.name)].insert(site_key(row.status.site)); };
   for (const auto& [name, keys] : by_name) {
-    for (const Peer* peer : keys) reported[name].insert(site_key(peer->row.status.site));
+    for (const Peer* peer : keys) add(peer->row);
   }
-  return {site, roster, std::move(reported)};
+  const auto may_be_here = [site = site_key(*goal.site)](const census::Row& row) {
+    return row.status.site.empty() || site_key(row.status.site) == site;
+  };
+  for (const census::Row& row : waiting) {
+    if (may_be_here(row)) add(row);
+  }
+  for (const census::Row& row : forgotten) {
+    if (may_be_here(row) && !by_name.contains(key_of(row.status.name))) add(row);
+  }
+  return {*goal.site, goal.roster, std::move(reported)};
 }
 
 // With no roster, all names. What a roster's reader took for a heading or a comment is a row if a machine has that
@@ -110,13 +122,13 @@ void drop_wiped(Assessment& all) {
                 [](const Peer& peer) { return peer.wiped && (peer.finished() || peer.excuse != Excuse::none); });
 }
 
-void choose_machines(Assessment& all, const Goal& goal) {
+void choose_machines(Assessment& all, const Goal& goal, std::span<const census::Row> forgotten) {
   std::map<std::string, Keys> by_name;
   for (Peer& peer : all.peers) by_name[key_of(peer.row.status.name)].push_back(&peer);
   for (auto& [name, keys] : by_name) drop_replaced(keys);
 
   using Place = Sites::Place;
-  const auto sites = goal.site ? std::optional(sites_of(*goal.site, goal.roster, by_name)) : std::nullopt;
+  const auto sites = goal.site ? std::optional(sites_of(goal, by_name, all.waiting, forgotten)) : std::nullopt;
   Roster nowhere;
   for (const Machine& machine : rows_of(goal, by_name)) {
     const Place place = sites ? sites->place_of(machine) : Place::here;

@@ -15,6 +15,6 @@ void drop_wiped(Assessment& all);
 
 // Sets each peer's `replaced`, `judged` and `stands_for_name`, given its states. Each row of the roster is then judged,
 // missing or elsewhere.
-void choose_machines(Assessment& all, const Goal& goal);
+void choose_machines(Assessment& all, const Goal& goal, std::span<const census::Row> forgotten);
 
 }  // namespace kestrel::verdict

@@ -164,10 +164,13 @@ bool is_label(std::string_view text) {
 }
 
 Result<Machine> read_machine(const Table& table, SheetRow row) {
-  if (is_comment(row.cells[0])) {
+  // Where rows are numbered as in "#1", "# 2" may be one of them.
+  const bool has_lookalike =
+      table.name > 0 && row.cells[0].starts_with('#') && table.sheet.last_wide_comment > table.above.back().line;
+  if (is_comment(row.cells[0]) || has_lookalike) {
     return refusal(
         "is ambiguous: line {} could be a comment or a machine. Delete the line, or put an apostrophe before its \"#\"",
-        row.line);
+        has_lookalike ? table.sheet.last_wide_comment : row.line);
   }
   if (row.cells.size() > table.width) {
     return refusal(
@@ -226,6 +229,8 @@ Result<RosterFile> parse_roster(ByteView file) {
     const std::size_t line = row.line;
     Machine machine = KESTREL_TRY(read_machine(table, std::move(row)));
     if (const auto [first, is_new] = lines.try_emplace(key_of(machine.name), line); !is_new) {
+      // `kestrel fleet --csv` has a row for each peer that has a name.
+      if (!table.above.empty() && std::ranges::count(table.above.back().cells, "silent_s") > 0) continue;
       return refusal("has the name {} twice, in lines {} and {}. Each machine needs a name of its own",
                      bundle::shown(machine.name), first->second, line);
     }
@@ -236,7 +241,7 @@ Result<RosterFile> parse_roster(ByteView file) {
   read.machines = std::move(roster);
   std::vector<std::string>& others = table.sheet.comments;
   others.insert(others.end(), read.titles.begin(), read.titles.end());
-  if (table.width == 1 && !table.above.empty()) others.push_back(table.above.back().cells[0]);
+  if (!table.above.empty()) others.push_back(table.above.back().cells[table.name]);
   for (const std::string& other : others) {
     if (!lines.contains(key_of(other))) read.passed_over.insert(key_of(other));
   }

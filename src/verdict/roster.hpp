@@ -27,7 +27,7 @@ std::string key_of(std::string_view label);
 struct RosterFile {
   Roster machines;  // never none, and no name twice
   std::vector<std::string> titles;
-  // The keys of its titles, its comments and a list's heading, any of which could be a machine's name after all.
+  // The keys of its titles, its comments and its heading of names, any of which could be a machine's name after all.
   std::set<std::string> passed_over;
 };
 

@@ -89,6 +89,7 @@ std::optional<Sheet> split_sheet(std::string_view text, char separator) {
     text.remove_prefix(line.size());
     if (splitter.between_rows && is_comment(line)) {  // its quotation marks need not pair
       splitter.sheet.comments.emplace_back(line.substr(0, line.find(separator)));
+      if (line.find(separator) != std::string_view::npos) splitter.sheet.last_wide_comment = splitter.row.line;
       continue;
     }
     if (std::exchange(splitter.between_rows, false)) row = rest;

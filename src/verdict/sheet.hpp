@@ -17,6 +17,7 @@ struct SheetRow {
 struct Sheet {
   std::vector<SheetRow> rows;
   std::vector<std::string> comments;  // up to the first separator
+  std::size_t last_wide_comment = 0;  // the line of the last that has the separator
 };
 
 inline bool is_comment(std::string_view text) { return text.starts_with("# "); }

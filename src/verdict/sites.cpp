@@ -1,26 +1,13 @@
 #include "verdict/sites.hpp"
 
 #include <algorithm>
-#include <cctype>
 #include <utility>
+
+#include "census/site_key.hpp"
 
 namespace kestrel::verdict {
 
-std::string site_key(std::string_view label) {
-  std::string key;
-  bool after_digit = false, after_gap = false;
-  for (const unsigned char letter : key_of(label)) {
-    if (std::isspace(letter) != 0 || std::ispunct(letter) != 0) {
-      after_gap = true;
-      continue;
-    }
-    const bool is_digit = std::isdigit(letter) != 0;
-    if (std::exchange(after_gap, false) && after_digit && is_digit) key += ' ';  // ward 1-1 is not ward 11
-    after_digit = is_digit;
-    key += static_cast<char>(letter);
-  }
-  return key.empty() ? key_of(label) : key;
-}
+std::string site_key(std::string_view label) { return census::site_key(key_of(label)); }
 
 Sites::Sites(std::string_view site, const Roster& roster, std::map<std::string, Labels> reported)
     : site_(site_key(site)), reported_(std::move(reported)), words_{site_} {
