@@ -161,7 +161,7 @@ void Census::sample(Time now) {
   spacing_ = std::min(spacing_of_looks(status.holdings.size()), kSampleEvery);
   lists_.set_own(status.list);
   own_heads_ = status.signed_heads;
-  if (status.publisher) touch_.become_anchor();
+  touch_.set_publisher(status.publisher, status.publisher && status.published_elsewhere.empty());
   witnesses_.set_own(status);
   status.source = is_source(now, status);
   status.forerunners = forerunners_;

@@ -15,7 +15,17 @@ void Touch::set_contacts(std::vector<link::Address> contacts) {
   changed_ = true;
 }
 
-void Touch::become_anchor() { changed_ |= !std::exchange(anchor_, true); }
+void Touch::set_publisher(bool of_any, bool of_all) {
+  has_published_ |= of_any;
+  published_all_ = of_all;
+  review_anchor();
+}
+
+void Touch::review_anchor() {
+  const bool anchor = last_contact_ ||
+                      (has_published_ && (published_all_ || named_ || !has_contacts_ || !connected_contacts().empty()));
+  changed_ |= std::exchange(anchor_, anchor) != anchor;
+}
 
 void Touch::on_reached(const link::Address& address, const link::PeerId& peer) {
   if (std::ranges::count(contacts_, address) == 0) return;
@@ -50,7 +60,7 @@ void Touch::on(Time now, link::ConnectionId from, const Bearing& bearing) {
   const auto is_this_peer = [&](const link::Address& it) { return it == bearing.as_contact || neighbours_.is_own(it); };
   if (bearing.as_contact && (!has_contacts_ || std::ranges::any_of(contacts_, is_this_peer))) {
     last_contact_ = true;
-    become_anchor();
+    review_anchor();
   }
   if (bearing.heard == known.own.serial) {
     known.own.unconfirmed = false;

@@ -1,9 +1,10 @@
 // Whether this peer is in touch with the fleet: whether a chain of connections leads from it to an *anchor*. A camp
 // that is cut off together still has neighbours, but no such chain.
 //
-// An anchor is a peer that has had its own publication among its heads, or a first contact of others that has nobody
-// further to ask: it has no first contacts, or is on its own list of them. Each peer tells its neighbours its distance
-// from one when that changes, as in distance-vector routing, so an idle fleet sends nothing.
+// An anchor is a first contact of others that has nobody further to ask: it has no first contacts, or is on its own
+// list of them. So is a publisher, unless it depends on its first contacts for other bundles, and reaches none. Each
+// peer tells its neighbours its distance from one when that changes, as in distance-vector routing, so an idle fleet
+// sends nothing.
 #pragma once
 
 #include <map>
@@ -21,7 +22,8 @@ class Touch {
   // It has first contacts, even if their addresses are not known yet.
   void expect_contacts() { has_contacts_ = true; }
   void set_contacts(std::vector<link::Address> contacts);
-  void become_anchor();
+  // It has published one of its heads, or all of them.
+  void set_publisher(bool of_any, bool of_all);
 
   void on_reached(const link::Address& address, const link::PeerId& peer);
   void on_connected(link::ConnectionId connection);
@@ -50,6 +52,8 @@ class Touch {
   [[nodiscard]] std::vector<link::ConnectionId> nearer() const;
   [[nodiscard]] std::vector<link::ConnectionId> connected_contacts() const;
   [[nodiscard]] bool is_anchor() const { return anchor_; }
+  // Whether it is an anchor whenever it can reach a first contact.
+  [[nodiscard]] bool is_last_keeper() const { return last_contact_ || has_published_; }
   [[nodiscard]] bool is_anchor(link::ConnectionId connection) const { return known_.at(connection).hops == 0; }
   // Whether it is one with nobody further to ask, or will be as soon as any peer dials it.
   [[nodiscard]] bool is_first_contact() const;
@@ -64,6 +68,7 @@ class Touch {
     bool dormant = false, woken = false;
   };
 
+  void review_anchor();
   void set_hops(Known& known, std::uint32_t hops);
   void tell(Time now, link::ConnectionId connection, Known& known);
 
@@ -74,6 +79,7 @@ class Touch {
   std::map<link::ConnectionId, Known> known_;
   std::array<std::uint32_t, Bearing::kCutOff> at_hops_{};  // how many neighbours are so far from an anchor
   bool has_contacts_ = false, anchor_ = false, named_ = false;
+  bool has_published_ = false, published_all_ = false;
   bool last_contact_ = false;  // it is an anchor as a first contact
   bool changed_ = false;       // some neighbour may have to be told something new
   Time polled_at_ = kLongAgo, repeat_at_ = kNever;

@@ -1,0 +1,40 @@
+"""A camp that has lost its way out does not take its own machines for the fleet."""
+
+import pytest
+from harness import wait_until
+from operating import publish
+from test_evidence import roster  # noqa: F401
+from watching import ask_json, get
+
+# ruff: noqa: F811
+
+
+@pytest.fixture
+def camp(fleet):
+    office = fleet.machine("office")
+    publish(office, 1)
+    office.start()
+    laptops = [fleet.machine(name).start("--http", "0", peers=[office]) for name in "ab"]
+    for laptop in laptops:
+        laptop.wait_for("complete")
+    return office, *laptops
+
+
+def test_a_bundle_of_its_own_does_not_keep_a_camp_in_touch(camp):
+    office, a, b = camp
+    publish(b, 2, name="notes")
+    a.wait_for("complete", name="notes")
+    wait_until(lambda: "kestrel_neighbours 2" in get(a, "metrics") and a.status()[0]["in_touch"])
+    office.stop()
+    wait_until(lambda: not any(machine.status()[0]["in_touch"] for machine in (a, b)))
+
+
+@pytest.mark.parametrize("other_label", [("--site", "camp-north"), ()])
+def test_first_contacts_in_one_camp_do_not_vouch_for_each_other(fleet, camp, roster, other_label):
+    _, a, b = camp
+    for machine in camp:
+        machine.stop()
+    a.start("--site", "Camp North", peers=camp, listen=a.address)
+    b.start(*other_label, peers=camp, listen=b.address)
+    view = wait_until(lambda: (it := ask_json(fleet, a, *roster("a", "b"), "--live", code=1))["verified"] == 2 and it)
+    assert view["verdict"] == "unconfirmed"
