@@ -16,6 +16,7 @@ constexpr std::size_t kSignatureBytes = sizeof(crypto::Signature);
 constexpr std::size_t kFrameBytesMax = 1 + sizeof(link::PeerId) + kStampBytesMax + kSignatureBytes;
 constexpr std::size_t kCountsBytesMax = 10 + 10 + 1;
 constexpr std::size_t kFieldsBytesMax = 512;  // past which lists of bundles shrink to kManyDropped
+constexpr std::size_t kSignersMax = 4;
 
 // A holding's standing.
 constexpr unsigned kVerified = 1, kWithdrawn = 2, kObstacleShift = 2, kLimited = 0x40, kHasSaving = 0x80;
@@ -33,7 +34,8 @@ enum class Tag : std::uint8_t {
   dropped = 20,
   leftovers = 21,
   ignored = 22,
-  forerunners = 23
+  forerunners = 23,
+  signers = 24
 };
 
 // A pulse's unit: the low 7 bits of progress; its high 4 bits and the phase; the rate and "another unit follows".
@@ -137,6 +139,9 @@ Bytes write_tagged(const PeerStatus& status, std::size_t list_bytes_max) {
   Writer list(forerunners);
   write_forerunners(list, status.forerunners);
   if (!forerunners.empty()) write_field(out, Tag::forerunners, forerunners);
+  Bytes signers;
+  for (const std::uint32_t signer : status.signers) Writer(signers).fixed(signer);
+  if (!signers.empty() && status.signers.size() <= kSignersMax) write_field(out, Tag::signers, signers);
   return fields;
 }
 
@@ -177,6 +182,9 @@ void read_tagged(PeerStatus& status, Tag tag, Reader& value) {
       break;
     case Tag::forerunners:
       status.forerunners = read_forerunners(value);
+      break;
+    case Tag::signers:
+      while (value.left() > 0) status.signers.insert(value.fixed<std::uint32_t>());
       break;
     case Tag::selective:
       status.selective = true;

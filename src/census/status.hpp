@@ -85,6 +85,8 @@ struct Forerunner {
 };
 constexpr std::size_t kForerunnersMax = 3;
 
+inline std::uint32_t signer_mark(const crypto::PublicKey& key) { return Reader(key).fixed<std::uint32_t>(); }
+
 struct PeerStatus {
   std::string name, site;
   std::vector<Holding> holdings;  // the newest of each name. Earlier versions that are still installed may follow
@@ -106,6 +108,7 @@ struct PeerStatus {
   // that it has heard of, or 0.
   std::map<std::string, std::uint64_t> ignored;
   std::vector<Forerunner> forerunners;
+  std::set<std::uint32_t> signers;  // of all its heads, as signer_mark gives them. None if it does not say
   // Not on the card.
   std::optional<Readings> readings;           // in the pulse
   SharedList list;                            // the one that has this digest, where it is known
@@ -164,7 +167,9 @@ struct View {
   bool has_source = false;  // a publisher or a first contact has just answered, so no newer version is out of sight
   std::vector<Row> waiting, revoked;              // these are not among the rows, and nothing that they say counts
   std::map<std::uint64_t, std::uint64_t> floors;  // of the heads that the watcher has and trusts, by short id
-  bool has_retired_keys = false;                  // so a card may name a version that is a thief's
+  std::set<std::uint32_t> retired_signers;        // with any, a card may name a version that is a thief's
+  std::set<std::uint64_t> kept;                   // those keys' versions that are valid all the same
+  std::set<std::string> renewed;  // the bundles that have a version for all from after the last replacement
 };
 
 }  // namespace kestrel::census

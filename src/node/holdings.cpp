@@ -98,6 +98,7 @@ census::PeerStatus Holdings::describe(const std::vector<BundleStatus>& bundles, 
   for (const bundle::SignedHead& head : known) {
     const bool is_latest = heads.empty() || heads.back().bundle != head->name;
     heads.push_back(listed(head));
+    status.signers.insert(census::signer_mark(head.signer()));
     status.selective |= !head->audience.empty();
     if (!is_latest) continue;
     if (const bundle::SignedHead* general = standing.for_all(head->name);

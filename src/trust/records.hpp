@@ -49,6 +49,8 @@ class Records {
   [[nodiscard]] const std::optional<Key>& rival_recovery() const { return rival_recovery_; }
   [[nodiscard]] const std::set<Key>& publishers() const { return publishers_; }
   [[nodiscard]] const std::set<Key>& retired() const { return retired_; }
+  // The heads of those keys that stay valid.
+  [[nodiscard]] const std::set<crypto::Hash>& kept() const { return kept_; }
 
   // Until the first policy, the fleet's secret alone admits a machine.
   [[nodiscard]] bool is_open() const { return policies_.empty(); }

@@ -165,9 +165,28 @@ std::vector<std::string> find_strangers(const std::vector<Version>& versions, co
 // A machine that went off before a key was replaced still calls that key's versions verified. Only a head names its
 // signer.
 std::vector<Version> find_unproven(std::vector<Version> versions, const census::View& view) {
-  std::erase_if(versions,
-                [&](const Version& it) { return !view.has_retired_keys || !it.stands || view.floors.contains(it.id); });
+  std::erase_if(versions, [&](const Version& it) {
+    return view.retired_signers.empty() || !it.stands || view.floors.contains(it.id);
+  });
   return versions;
+}
+
+// A card may show that by itself. A thief's number then tells no order, and nor does the height of a list that has it.
+std::set<std::uint64_t> discount_dropped(std::vector<Peer>& peers, const census::View& view) {
+  std::set<std::uint64_t> dropped;
+  for (Peer& peer : peers) {
+    census::PeerStatus& status = peer.row.status;
+    if (status.signers.empty() || !std::ranges::includes(view.retired_signers, status.signers)) continue;
+    const auto weigh = [&](const std::string& bundle, std::uint64_t id) {
+      if (!view.renewed.contains(bundle) || view.kept.contains(id) || view.floors.contains(id)) return;
+      dropped.insert(id);
+      status.digest.height = 0;
+    };
+    for (const census::Holding& holding : status.holdings) weigh(holding.bundle, holding.version_id);
+    if (!status.list) continue;
+    for (const census::ListedHead& head : status.list->heads()) weigh(head.bundle, census::short_id(head.id));
+  }
+  return dropped;
 }
 
 // Of all bundles, in the goal or not. Only patterns need them.
@@ -192,12 +211,13 @@ std::string_view name_of(Reason reason) {
   return kNames.at(static_cast<std::size_t>(reason));
 }
 
-Assessment assess(census::View view, const Goal& goal) {
+Assessment assess(census::View view, Goal goal) {
   Assessment all{.reached = view.reached, .refused = view.refused, .overdue = view.overdue, .full = view.full};
   all.waiting = std::move(view.waiting);
   all.revoked = std::move(view.revoked);
   all.peers.reserve(view.rows.size());
   for (census::Row& row : view.rows) all.peers.push_back({.row = std::move(row)});
+  goal.dropped = discount_dropped(all.peers, view);
 
   // Any peer may tell which versions there are, though only some are judged, and some are forgotten.
   const std::vector<Version> heard_of = list_versions(all.peers, goal);

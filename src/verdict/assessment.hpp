@@ -112,6 +112,6 @@ struct Assessment {
   [[nodiscard]] bool is_newest(const Version& version) const { return version.latest && in_touch; }
 };
 
-Assessment assess(census::View view, const Goal& goal);
+Assessment assess(census::View view, Goal goal);
 
 }  // namespace kestrel::verdict

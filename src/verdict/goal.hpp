@@ -50,6 +50,7 @@ struct Goal {
   std::vector<Version> known;                      // versions that exist, even if no peer has heard of them yet
   std::vector<records::Publication> publications;  // made on this machine
   Heads heads;                                     // only a head shows what it has replaced
+  std::set<std::uint64_t> dropped;                 // versions that cards name, and that are untrusted and replaced
 
   // Without that there is no go, since nobody can list a machine that was never heard of.
   [[nodiscard]] bool says_who_must_hold() const { return expected > 0 || !roster.empty(); }

@@ -10,9 +10,13 @@ constexpr Duration kRequestEvery = 500ms;
 }  // namespace
 
 void show_heads(census::View& view, const Heads& heads, const trust::Records& trust) {
-  view.has_retired_keys = !trust.retired().empty();
+  for (const trust::Key& key : trust.retired()) view.retired_signers.insert(census::signer_mark(key));
+  for (const crypto::Hash& id : trust.kept()) view.kept.insert(census::short_id(id));
+  const std::uint32_t replacements = trust.basis().replacements;
   for (const auto& [id, head] : heads) {
-    if (head.validity(trust) == trust::Validity::valid) view.floors[id] = head->floor;
+    if (head.validity(trust) != trust::Validity::valid) continue;
+    view.floors[id] = head->floor;
+    if (head->audience.empty() && head->basis.replacements == replacements) view.renewed.insert(head->name);
   }
 }
 

@@ -8,7 +8,7 @@ namespace {
 
 class Count {
  public:
-  explicit Count(const Goal& goal) : bundle_(goal.bundle) {
+  explicit Count(const Goal& goal) : bundle_(goal.bundle), dropped_(goal.dropped) {
     for (const Version& known : goal.known) add(known);
   }
 
@@ -30,7 +30,7 @@ class Count {
 
  private:
   void add(const Version& more) {
-    if (!bundle_.empty() && more.bundle != bundle_) return;
+    if ((!bundle_.empty() && more.bundle != bundle_) || dropped_.contains(more.id)) return;
     const auto [place, is_new] =
         found_.try_emplace({more.bundle, ~more.number, more.total_bytes == 0, more.limited, ~more.id}, more);
     if (is_new) return;
@@ -41,6 +41,7 @@ class Count {
   }
 
   std::string bundle_;
+  std::set<std::uint64_t> dropped_;
   std::map<std::tuple<std::string, std::uint64_t, bool, bool, std::uint64_t>, Version> found_;
 };
 

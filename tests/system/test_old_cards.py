@@ -1,10 +1,9 @@
 """A laptop that is off is judged by its last card, and by what the fleet has learnt since."""
 
 import json
-import subprocess
 
 import pytest
-from harness import KESTREL, expect, known_bug, wait_until, write_random
+from harness import wait_until, write_random
 from operating import publish, run_on
 from test_evidence import age_cards, roster  # noqa: F401
 from watching import ask, ask_json, get, join
@@ -74,7 +73,6 @@ def test_a_dropped_version_gets_no_go_on_a_laptop_that_has_not_heard(fleet, offi
     assert "a key that has been replaced" in ask(fleet, office, *roster("laptop"), code=1).stdout
 
 
-@known_bug("a dropped version with a high number prevents a go while a machine that has it is off")
 def test_a_dropped_version_on_a_machine_outside_the_roster_prevents_no_go(fleet, office, laptop, roster):
     office.stop()
     publish(laptop, 9, "--number", "9")
@@ -84,8 +82,8 @@ def test_a_dropped_version_on_a_machine_outside_the_roster_prevents_no_go(fleet,
     fleet.key = keys / "new.key"
     run_on(office.start(), "key", "replace", fleet.key, "--recovery", keys / "recovery.key")
     office.wait_for("complete", version=office.publish(write_random(office.folder / "sound", 20_000))["version"])
-    said = subprocess.run([KESTREL, "fleet", *office.places[:6], *roster("office")], capture_output=True, check=False)
-    expect(said.returncode == 0, "there is no go")
+    run_on(office, "fleet", *roster("office"))
+    run_on(office, "fleet", *roster("office", "laptop"), code=1)
 
 
 def test_nothing_is_called_withdrawn_before_the_fleet_has_answered(fleet, office):
