@@ -286,6 +286,11 @@ void Following::add_to(Time now, wire::Slot slot, Tally& tally) const {
   if (const auto found = versions_.find(slot); found != versions_.end())
     tally.received = found->second.received, tally.recoded = found->second.recoded;
   if (is_followed(slot, Scope::lan) || is_followed(slot, Scope::routed)) tally.part = Part::member;
+  constexpr double kPacketsMin = 100;  // to tell the loss by
+  for (const auto& [id, member] : members_) {
+    if (member.slot() == slot && member.follows() && member.hearing().sent >= kPacketsMin)
+      tally.loss = member.hearing().share;
+  }
   if (!trusts(now, slot)) tally.obstacle = Obstacle::spoilt;
   for (const Side& each : sides_) {
     if (tally.obstacle == Obstacle::none) tally.obstacle = each.wishes.obstacle(now, slot);

@@ -49,6 +49,7 @@ class Member {
   [[nodiscard]] bool ended() const { return tick_.stage == Tick::Stage::ended; }
   [[nodiscard]] bool silent(Time now) const;
   [[nodiscard]] Collector& collector() { return collector_; }
+  [[nodiscard]] Hearing hearing() const { return sensor_.hearing(); }
   wire::Neighbour::Hearing take_hearing() { return std::exchange(hearing_, {}); }
   // Data packets of segments since the last call.
   std::uint64_t take_packets() { return std::exchange(packets_, 0); }

@@ -39,6 +39,7 @@ struct Tally {
   std::uint32_t members = 0;             // of the casts that this peer sends
   std::uint64_t received = 0, sent = 0;  // packets of segments
   std::uint64_t recoded = 0;             // of those received
+  std::optional<double> loss;            // of a cast that this peer follows
 };
 
 using NetworkId = std::uint64_t;

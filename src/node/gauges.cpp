@@ -11,6 +11,14 @@ constexpr double kCapShareMin = 0.7, kHungerMax = 0.5, kSenderShareMin = 2.0 / 3
 
 double through_of(const fetch::Parent& parent) { return parent.active() ? parent.inflow.through() : 0; }
 
+std::optional<double> cast_loss(const Swarm& swarm) {
+  std::optional<double> loss;
+  for (const assemble::Assembly& assembly : swarm.assembler().assemblies()) {
+    if (assembly.lacking()) loss = std::max(loss, swarm.casts().tally(assembly.slot).loss);
+  }
+  return loss;
+}
+
 }  // namespace
 
 void Gauges::review(Time now) {
@@ -29,8 +37,10 @@ void Gauges::review(Time now) {
     if (through_of(parent) > (busiest == nullptr ? 0 : through_of(*busiest))) busiest = &parent;
   }
   weigh_bottleneck(elapsed);
+  const std::optional<double> of_cast = cast_loss(swarm_);
+  if (of_cast) readings_.loss = of_cast;
   if (busiest == nullptr) return;
-  readings_.loss = swarm_.fetcher().downlink().intake(busiest->near).measured_loss();
+  if (!of_cast) readings_.loss = swarm_.fetcher().downlink().intake(busiest->near).measured_loss();
   readings_.round_trip = busiest->path().rtt_min();
   follow_sender(now, *busiest, through);
 }
