@@ -218,7 +218,7 @@ TEST(Keeper, ForgetsACopyThatItHasHandedOnAfterADayButALossOnlyOnceItsVersionIsP
     fleet.restart(0);
     fleet[0].census.keepers().restore(fleet.now(), saved, elapsed);
     if (in_touch) fleet[0].endpoint.dial(fleet.now(), fleet.address_of(3));
-    fleet.run_for(20s);
+    fleet.run_for(2s);
     return fleet[0].census.keepers().absent(fleet.now()).size();
   };
   EXPECT_EQ(kept_after(1000h), 2);
