@@ -108,7 +108,9 @@ struct PeerStatus {
   // that it has heard of, or 0.
   std::map<std::string, std::uint64_t> ignored;
   std::vector<Forerunner> forerunners;
-  std::set<std::uint32_t> signers;  // of all its heads, as signer_mark gives them. None if it does not say
+  // Of its heads, as signer_mark gives them: by the low half of the version's short id, or under 0 if one key signed
+  // all.
+  std::map<std::uint32_t, std::uint32_t> signers;
   // Not on the card.
   std::optional<Readings> readings;           // in the pulse
   SharedList list;                            // the one that has this digest, where it is known

@@ -95,10 +95,13 @@ census::PeerStatus Holdings::describe(const std::vector<BundleStatus>& bundles, 
   std::vector<census::ListedHead> heads;
   std::vector<census::Holding> older;
   const std::vector<bundle::SignedHead> known = standing.all();
+  const bool has_one_signer =
+      std::ranges::adjacent_find(known, std::not_equal_to{}, &bundle::SignedHead::signer) == known.end();
   for (const bundle::SignedHead& head : known) {
     const bool is_latest = heads.empty() || heads.back().bundle != head->name;
     heads.push_back(listed(head));
-    status.signers.insert(census::signer_mark(head.signer()));
+    status.signers[has_one_signer ? 0 : static_cast<std::uint32_t>(census::short_id(head.id()))] =
+        census::signer_mark(head.signer());
     status.selective |= !head->audience.empty();
     if (!is_latest) continue;
     if (const bundle::SignedHead* general = standing.for_all(head->name);

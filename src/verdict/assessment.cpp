@@ -176,11 +176,15 @@ std::set<std::uint64_t> discount_dropped(std::vector<Peer>& peers, const census:
   std::set<std::uint64_t> dropped;
   for (Peer& peer : peers) {
     census::PeerStatus& status = peer.row.status;
-    if (status.signers.empty() || !std::ranges::includes(view.retired_signers, status.signers)) continue;
+    const bool has_one_signer = status.signers.contains(0);
     const auto weigh = [&](const std::string& bundle, std::uint64_t id) {
-      if (!view.renewed.contains(bundle) || view.kept.contains(id) || view.floors.contains(id)) return;
+      const auto signer = status.signers.find(has_one_signer ? 0 : static_cast<std::uint32_t>(id));
+      if (signer == status.signers.end() || !view.retired_signers.contains(signer->second) || view.kept.contains(id) ||
+          !view.renewed.contains(bundle))
+        return;
       dropped.insert(id);
-      status.digest.height = 0;
+      if (has_one_signer || status.list)
+        status.digest.height = 0;  // or it may have a sound version that nobody else has
     };
     for (const census::Holding& holding : status.holdings) weigh(holding.bundle, holding.version_id);
     if (!status.list) continue;

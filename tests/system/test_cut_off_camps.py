@@ -36,5 +36,5 @@ def test_first_contacts_in_one_camp_do_not_vouch_for_each_other(fleet, camp, ros
         machine.stop()
     a.start("--site", "Camp North", peers=camp, listen=a.address)
     b.start(*other_label, peers=camp, listen=b.address)
-    view = wait_until(lambda: (it := ask_json(fleet, a, *roster("a", "b"), "--live", code=1))["verified"] == 2 and it)
+    view = wait_until(lambda: (it := ask_json(fleet, a, *roster("a\nb"), "--live", code=1))["verified"] == 2 and it)
     assert view["verdict"] == "unconfirmed"

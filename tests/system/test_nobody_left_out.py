@@ -39,7 +39,7 @@ def test_a_laptop_that_waits_is_at_the_site_that_it_reports(fleet, office, roste
     ready = settle(office, "a", "north")
     set_up_anew_after_a_revocation(office, settle(office, "b", "depot"), "north")
     ready.wait_for("complete", version=2)
-    ask(fleet, office, *roster("a", "b"), "--site", "north", code=1)
+    ask(fleet, office, *roster("a\nb"), "--site", "north", code=1)
 
 
 def test_a_bundle_has_not_gone_while_a_laptop_waits(fleet, office):
@@ -56,18 +56,18 @@ def test_a_bundle_has_not_gone_while_a_laptop_waits(fleet, office):
 def test_a_forgotten_laptop_is_missing_at_the_site_that_it_reported(fleet, office, roster):
     _, moved, _ = (settle(office, *each) for each in (("a", "north"), ("b", "north"), ("d", "depot")))
     moved.stop()
-    rows = roster("name,site", "a,north", "b,depot", "d,depot")
+    rows = roster("name,site\na,north\nb,depot\nd,depot")
     wait_until(lambda: ask_json(fleet, office, "--forget", "1s", code=1)["known"] == 3)
     assert ask_json(fleet, office, *rows, "--site", "north", "--forget", "1s", code=1)["missing"] == ["b"]
 
 
 def test_a_first_row_is_no_heading_if_a_machine_has_that_name(fleet, office, roster):
     settle(office, "laptop", "north", "--on-complete", "false")
-    ask(fleet, office, *roster("laptop,north", "office,north"), code=1)
+    ask(fleet, office, *roster("laptop,north\noffice,north"), code=1)
 
 
 def test_a_numbered_row_is_not_taken_for_a_comment(fleet, office, roster):
-    assert "line 3 could be a comment" in ask(fleet, office, *roster("No.,Name", "#1,office", "# 2,b"), code=2).stderr
+    assert "line 3 could be a comment" in ask(fleet, office, *roster("No.,Name\n#1,office\n# 2,b"), code=2).stderr
 
 
 def test_a_list_of_unfinished_namesakes_can_be_the_next_roster(fleet, office, roster):
@@ -75,4 +75,4 @@ def test_a_list_of_unfinished_namesakes_can_be_the_next_roster(fleet, office, ro
         settle(office, folder, "north", "--name", "twin", "--on-complete", "false")
     rows = ask(fleet, office, "--csv", "--unfinished", code=1).stdout.splitlines()
     assert len(rows) == 3
-    assert ask_json(fleet, office, *roster(*rows), code=1)["expected"] == 1
+    assert ask_json(fleet, office, *roster("\n".join(rows)), code=1)["expected"] == 1

@@ -83,7 +83,7 @@ def test_a_dropped_version_on_a_machine_outside_the_roster_prevents_no_go(fleet,
     run_on(office.start(), "key", "replace", fleet.key, "--recovery", keys / "recovery.key")
     office.wait_for("complete", version=office.publish(write_random(office.folder / "sound", 20_000))["version"])
     run_on(office, "fleet", *roster("office"))
-    run_on(office, "fleet", *roster("office", "laptop"), code=1)
+    run_on(office, "fleet", *roster("office\nlaptop"), code=1)
 
 
 def test_nothing_is_called_withdrawn_before_the_fleet_has_answered(fleet, office):
