@@ -11,12 +11,11 @@ Catalogue::Catalogue(const crypto::PublicKey& publisher, bundle::Choice choice)
 std::set<std::string> Catalogue::set_records(trust::SharedRecords records) {
   records_ = std::move(records);
   std::set<std::string> names = standing_.names();
-  std::erase_if(names, [&](const std::string& name) { return !weigh_again(name); });
+  std::erase_if(names, [&](const std::string& name) { return !weigh_again(name, false); });
   return names;
 }
 
-bool Catalogue::weigh_again(const std::string& name) {
-  bool changed = false;
+bool Catalogue::weigh_again(const std::string& name, bool changed) {
   const auto weigh = [&](bundle::SignedHead& head) {
     const Version* open = find(head.id());
     changed |= head.weigh(*records_, open != nullptr && open->whole);
@@ -140,7 +139,7 @@ wire::Slot Catalogue::open(const bundle::SignedHead& head, bool target) {
 void Catalogue::set_whole(wire::Slot slot) {
   Version& version = versions_.at(slot);
   version.whole = true;
-  if (!version.head.is_trusted()) weigh_again(version.head->name);
+  if (!version.head.is_trusted()) weigh_again(version.head->name, true);
   if (target_of(version.head->name) == &version) bundles_.at(version.head->name).wanted = true;
 }
 

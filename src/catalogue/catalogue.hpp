@@ -85,7 +85,8 @@ class Catalogue {
  private:
   bool hear(const bundle::SignedHead& head, bool taken);
   [[nodiscard]] bundle::Outlook outlook_on(const std::string& name) const;
-  bool weigh_again(const std::string& name);
+  // Returns whether the order of that name's heads may be another. `changed` says so beforehand.
+  bool weigh_again(const std::string& name, bool changed);
   void review_passed(const std::string& name);
   [[nodiscard]] std::optional<Verified> recognise(ByteView head_bytes) const;
 

@@ -159,7 +159,7 @@ std::optional<Leftovers> find_leftovers(const records::BundleStatus& bundle) {
 }
 
 JsonValue number_or_null(const std::optional<records::VersionStatus>& version) {
-  return version ? JsonValue{version->head->number} : JsonValue{};
+  return version && version->head.is_trusted() ? JsonValue{version->head->number} : JsonValue{};
 }
 
 std::string state_text(const records::VersionStatus& version) {
@@ -205,7 +205,8 @@ void show(Screen& screen, const records::BundleStatus& bundle, const std::string
     screen.say(fmt::format("  v{} is fetched first: {}", first->head->number, state_text(*first)));
   }
   if (const auto& older = bundle.installed; older && !head.withdrawn) {
-    screen.say(fmt::format("  v{} stays installed until then: {}", older->head->number, older->path));
+    const char* fate = older->head.is_trusted() ? "stays installed until then" : "is untrusted, and is only kept";
+    screen.say(fmt::format("  v{} {}: {}", older->head->number, fate, older->path));
   }
   for (const std::string& file : kept) screen.say(fmt::format("  kept: {}", file));
   for (const std::string& folder : aside) screen.say(fmt::format("  set aside: {}", folder));

@@ -9,7 +9,7 @@ census::ListedHead listed(const bundle::SignedHead& head) {
 
 census::Holding holding_of(const census::ListedHead& head, const BundleStatus& status) {
   census::Holding holding = census::Holding::ready_copy(head);
-  if (status.counts()) {
+  if (status.counts() || !status.head.is_trusted()) {
     holding.obstacle = status.obstacle;
     return holding;
   }

@@ -83,6 +83,7 @@ std::vector<BundleStatus> group_by_name(std::vector<Ledger> ledgers) {
     const bool staged = version.place == Place::staged, installed = version.place == Place::installed;
     const std::string out = (staged || installed) && !version.path.empty() ? disk::parent_of(version.path) : "";
     if (staged) version.path.clear();
+    if (installed && !version.head.is_trusted()) version.path = ledger.top();  // it loses OUT/NAME
     auto known = std::ranges::find(bundles, version.head->name, [](auto& b) { return b.newest.head->name; });
     const auto withdraws = [&](const Ledger& other) {
       return other.head->name == version.head->name && bundle::withdraws(other.head, version.head);

@@ -72,13 +72,14 @@ std::vector<std::string> seeds_in_use(disk::FileSystem& disk, const Parcel& parc
 }
 
 // The peer's seeds that the install would touch: those of its settings, and those that it has served from.
-std::vector<std::string> seeds_in_the_way(disk::FileSystem& disk, const ImportRequest& request, const Parcel& parcel) {
+std::vector<std::string> seeds_in_the_way(disk::FileSystem& disk, const ImportRequest& request,
+                                          const bundle::SignedHead& head) {
   std::vector<std::string> seeds = request.seeds, found;
   const auto versions = records::read_versions(disk, request.state, request.fleet.publisher);
   for (const records::Ledger& ledger : versions.value_or(records::Versions{}).ledgers) {
     if (ledger.place == records::Place::seed) seeds.push_back(ledger.path);
   }
-  const std::string target = records::paths::installed(disk.resolve(request.out).value_or(request.out), parcel.head());
+  const std::string target = records::paths::installed(disk.resolve(request.out).value_or(request.out), head);
   for (const std::string& seed : seeds) {
     const Result<std::string> path = disk.resolve(seed);
     if (path && (records::paths::within(*path, target) || records::paths::within(target, *path)))
@@ -109,6 +110,37 @@ class Footing {
   std::map<bundle::BlobRef, std::uint32_t> segments_;
 };
 
+struct Inbox : store::Outputs {
+  explicit Inbox(const ImportRequest& import) : request(import) {}
+  // A loss is passed on at once, since the store saves the lower totals as soon as this returns.
+  void notify(store::Notice notice) override {
+    if (const auto* opened = std::get_if<store::Opened>(&notice)) heads.emplace(opened->head.id(), opened->head);
+    if (const auto* loss = std::get_if<store::Discarded>(&notice); loss != nullptr && request.discarded) {
+      request.discarded(*heads.at(loss->version), loss->bytes, loss->reason);
+    }
+    if (const auto* remark = std::get_if<store::Remark>(&notice); remark != nullptr && request.remark) {
+      request.remark(remark->message);
+    }
+    notices.push_back(std::move(notice));
+  }
+  void wake(store::Lane /*lane*/) override { woken = true; }
+  const ImportRequest& request;
+  std::map<bundle::VersionId, bundle::SignedHead> heads;
+  std::deque<store::Notice> notices;
+  bool woken = false;
+};
+
+store::Config config_for(const ImportRequest& request, const std::string& name) {
+  return {.state = request.state,
+          .out = request.out,
+          .publisher = request.fleet.publisher,
+          .fresh_identity = request.fresh_identity,
+          .only_name = name,
+          .switch_lock = request.switch_lock,
+          .open_files_max = request.open_files_max,
+          .machine = request.machine};
+}
+
 // Plays the swarm's part for a store, for one version.
 class Importer {
  public:
@@ -124,16 +156,9 @@ class Importer {
         puts_(contents_.segments.size()) {}
 
   Result<Carried> run() {
-    store::Config config{.state = request_.state,
-                         .out = request_.out,
-                         .publisher = request_.fleet.publisher,
-                         .seed_from = seeds_in_use(disk_, parcel_, known_),
-                         .fresh_identity = request_.fresh_identity,
-                         .only_name = parcel_.head()->name};
-    config.open_files_max = request_.open_files_max;
-    config.switch_lock = request_.switch_lock;
-    config.machine = request_.machine;
-    std::ranges::copy(seeds_in_the_way(disk_, request_, parcel_), std::back_inserter(config.seed_from));
+    store::Config config = config_for(request_, parcel_.head()->name);
+    config.seed_from = seeds_in_use(disk_, parcel_, known_);
+    std::ranges::copy(seeds_in_the_way(disk_, request_, parcel_.head()), std::back_inserter(config.seed_from));
     if (footing_) footing_->offer(config);
     store_ = KESTREL_TRY(store::Store::open(disk_, config, inbox_));
     for (Parcel& patch : parcel_.patches()) {
@@ -151,26 +176,6 @@ class Importer {
   }
 
  private:
-  struct Inbox : store::Outputs {
-    explicit Inbox(const ImportRequest& import) : request(import) {}
-    // A loss is passed on at once, since the store saves the lower totals as soon as this returns.
-    void notify(store::Notice notice) override {
-      if (const auto* opened = std::get_if<store::Opened>(&notice)) heads.emplace(opened->head.id(), opened->head);
-      if (const auto* loss = std::get_if<store::Discarded>(&notice); loss != nullptr && request.discarded) {
-        request.discarded(*heads.at(loss->version), loss->bytes, loss->reason);
-      }
-      if (const auto* remark = std::get_if<store::Remark>(&notice); remark != nullptr && request.remark) {
-        request.remark(remark->message);
-      }
-      notices.push_back(std::move(notice));
-    }
-    void wake(store::Lane /*lane*/) override { woken = true; }
-    const ImportRequest& request;
-    std::map<bundle::VersionId, bundle::SignedHead> heads;
-    std::deque<store::Notice> notices;
-    bool woken = false;
-  };
-
   Status feed() {
     for (Time last_put = now_; !installed_at_;) {
       inbox_.woken = false;
@@ -469,6 +474,19 @@ Status take_trust_records(disk::FileSystem& disk, const ImportRequest& request, 
   return {};
 }
 
+// The stick may have brought word of a replaced key, and the machine may never run a peer.
+Status hide_untrusted(disk::FileSystem& disk, const ImportRequest& request) {
+  const auto bundles = records::read_bundles(disk, request.state, request.fleet.publisher);
+  for (const records::BundleStatus& here : bundles.value_or(std::vector<records::BundleStatus>{})) {
+    if (here.installed.value_or(here.newest).head.is_trusted()) continue;
+    Inbox inbox(request);
+    store::Config config = config_for(request, here.newest.head->name);
+    config.seed_from = seeds_in_the_way(disk, request, here.newest.head);
+    KESTREL_TRY(store::Store::open(disk, config, inbox))->flush(Time{}, store::Pruning::leave);
+  }
+  return {};
+}
+
 }  // namespace
 
 Result<Outcome> import_bundles(disk::FileSystem& disk, const ImportRequest& given) {
@@ -499,6 +517,7 @@ Result<Outcome> import_bundles(disk::FileSystem& disk, const ImportRequest& give
                    shown(request.state));
   }
   KESTREL_TRY(take_trust_records(disk, request, parcels, outcome));
+  KESTREL_TRY(hide_untrusted(disk, request));
 
   drop_unwanted(disk, request, parcels, outcome);
   std::vector<bundle::SignedHead> heads;

@@ -361,7 +361,7 @@ Status Keeper::download() {
   account_->set_place(ledger.place, target);
   const std::string top = installed ? ledger.top() : paths::staged(context_.config.out, head());
   std::optional<Earlier> earlier;
-  if (!installed && context_.disk.stat(target)) earlier = history_.shown(ledger);
+  if (!installed) earlier = context_.disk.stat(target) ? history_.shown(ledger) : history_.hidden(ledger);
   offer(top, origin);
   if (!ledger.origin.empty()) feed_.emplace(context_, ledger, location_);
   download_.emplace(feed_ ? feed_->context() : context_, *account_, history_, location_, std::move(copies),
@@ -419,6 +419,7 @@ Status Keeper::leave_place_if_out_exists() {
     copy_owed_ =
         copy_owed_ || (find_difference(top, Place::seed) != "" && find_difference(top, Place::published) == "");
   }
+  copy_owed_ = copy_owed_ || history_.hidden(version_->ledger());
   const Result<bool> needed = copy_owed_ || location_->top == records::shown_top(context_.disk, target)
                                   ? copy_owed_
                                   : exists(context_.disk, target);

@@ -60,13 +60,25 @@ std::vector<Ledger> Sideline::sift(const std::string& name, std::vector<Ledger> 
   for (const Ledger& ledger : found) here_.emplace(name, ledger.head);
   std::vector<Ledger>& all = left_out_[name];
   std::ranges::move(found, std::back_inserter(all));
-  return tended || std::ranges::any_of(all, &Ledger::is_always_tended) ? std::exchange(all, {}) : std::vector<Ledger>{};
+  const auto needs_work = [](const Ledger& it) {
+    return it.is_always_tended() || (it.in_out() && !it.head.is_trusted());
+  };
+  return tended || std::ranges::any_of(all, needs_work) ? std::exchange(all, {}) : std::vector<Ledger>{};
 }
 
 std::vector<Ledger> Sideline::release(const bundle::SignedHead& head) {
   std::vector<Ledger> ledgers = sift(head->name, {}, true);
   if (auto own = for_others_.extract(head.id())) ledgers.push_back(std::move(own.mapped()));
   return ledgers;
+}
+
+std::vector<std::vector<Ledger>> Sideline::release_untrusted(const trust::Records& trust) {
+  std::vector<std::vector<Ledger>> bundles;
+  for (auto& [name, ledgers] : left_out_) {
+    for (Ledger& ledger : ledgers) ledger.weigh(trust);
+    bundles.push_back(sift(name, {}, false));
+  }
+  return bundles;
 }
 
 bool Sideline::must_adopt(const bundle::SignedHead& head) const {

@@ -1,5 +1,5 @@
 // What this machine knows of and does not install: the heads that it only passes on, and the versions that it fetched
-// before its name or its --only changed. Those are left as they are, unless they are withdrawn.
+// before its name or its --only changed. Those are left as they are, unless they are withdrawn or untrusted.
 #pragma once
 
 #include "records/passed.hpp"
@@ -25,6 +25,8 @@ class Sideline {
   std::vector<Ledger> sift(const std::string& name, std::vector<Ledger> found, bool tended);
   // Those to work on, now that the store has been given this head.
   std::vector<Ledger> release(const bundle::SignedHead& head);
+  // Those of each bundle that is left out, and whose installed version programs must no longer be shown.
+  std::vector<std::vector<Ledger>> release_untrusted(const trust::Records& trust);
   // A head of a bundle that is left out, which must become the target all the same since it withdraws what is here.
   [[nodiscard]] bool must_adopt(const bundle::SignedHead& head) const;
 

@@ -127,6 +127,7 @@ class Store::Parts {
     for (const Trust& news : trusts_.take_all()) {
       trust_ = news.records;
       for (auto& [name, bundle] : bundles_) bundle.submit(news);
+      for (std::vector<Ledger>& ledgers : sideline_.release_untrusted(*trust_)) hand_over(std::move(ledgers));
     }
   }
 

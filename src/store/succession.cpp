@@ -66,10 +66,16 @@ void Succession::learn(const bundle::SignedHead& head) {
 void Succession::learn_shown_head() {
   const bundle::SignedHead& target = keeper_.ledger()->head;
   const std::optional<bundle::SignedHead> head = read_shown_head(context_, target);
-  if (!head || head->validity(*trust_) != trust::Validity::valid || is_whole(head->id())) return;
+  if (!head || head->validity(*trust_) == trust::Validity::early || is_whole(head->id())) return;
   // The folder may be a copy of another machine's.
   const crypto::PublicKey id = records::read_own_id(context_.disk, context_.config.state).value_or(crypto::PublicKey{});
   if (!bundle::Choice(context_.config.machine, id, {}).takes(*head)) return;
+  if (head->validity(*trust_) == trust::Validity::retired) {  // nobody will offer it, so its files cannot be checked
+    learn(*head);
+    Account(context_, *history_.find(head->id()))
+        .set_place(Place::installed, paths::installed(context_.config.out, *head));
+    return choose([&](const Ledger& ledger) { return &ledger == keeper_.ledger(); }, mended_);
+  }
   shown_ = head;
   if (!head->supersedes(target)) return;
   context_.outputs.notify(
@@ -118,10 +124,14 @@ void Succession::choose(const Test& obtainable, const std::optional<VersionId>& 
   const VersionId chosen = bundle::choose_target(candidates).id();
   record_at_ = kLongAgo;
   history_.restart_pruning();
-  if (!newest().head.is_trusted() && !newest().whole()) {
+  quarantine_.review();
+  if (!newest().head.is_trusted()) {
+    if (const Ledger* target = keeper_.ledger()) context_.outputs.notify(Lost{target->head.id(), {}, false});
     release_target();
     lender_.close_all_but({chosen});
-    return lender_.lend(*history_.find(chosen), newest());  // so that the Node can say why the bundle is missing
+    if (newest().was_published_here() || bundle::Choice({}, {}, context_.config.only).asks_for(newest().head->name))
+      lender_.lend(*history_.find(chosen), newest());  // so that the Node can say why the bundle is missing
+    return;
   }
   if (is_target(chosen)) return;
   keep_room(history_.find(chosen)->ledger());
@@ -147,8 +157,8 @@ void Succession::release_target() {
     if (ledger.whole() && !ledger.in_out() && completed) {  // nothing watches files that were served in place
       context_.outputs.notify(Watched{ledger.head.id(), ledger.head, false});
     }
-    if (ledger.place == Place::published) tell_if_overtaken(old.version->head());
     history_.add(std::move(old.version));
+    if (ledger.place == Place::published) tell_if_overtaken(ledger.head);
   }
 }
 
@@ -284,7 +294,7 @@ void Succession::lend_others() {
 Time Succession::watch_installed(Time now) {
   const Ledger& target = *keeper_.ledger();
   const Ledger* ledger = target.in_out() || keeper_.completed() ? nullptr : history_.installed_before(target.head);
-  if (ledger == nullptr || history_.withdrawn(*ledger, target)) {
+  if (ledger == nullptr || !ledger->head.is_trusted() || history_.withdrawn(*ledger, target)) {
     sentry_.reset();
     watched_.reset();
     return kNever;
@@ -308,17 +318,23 @@ Time Succession::watch_installed(Time now) {
   return next;
 }
 
+Time Succession::hide_untrusted(Time now) {
+  if (!trust_ || history_.versions().empty()) return kNever;
+  return quarantine_.step(now, target() != nullptr ? *target() : history_.versions().front()->ledger(), *trust_);
+}
+
 Time Succession::step(Time now) {
-  if (keeper_.ledger() == nullptr) return kNever;
-  if (keeper_.ready() && trust_ && !keeper_.ledger()->served_in_place() && !std::exchange(has_read_out_, true))
-    learn_shown_head();
+  const bool may_install = target() != nullptr && keeper_.ready() && !target()->served_in_place();
+  if (may_install && trust_ && !std::exchange(has_read_out_, true)) learn_shown_head();
+  const Time hide_at = hide_untrusted(now);
+  if (target() == nullptr) return hide_at;
   // The target's first pages are asked for before these syncs.
   if (keeper_.ready() && now >= record_at_) record_at_ = record_others() ? kNever : now + kRecordAgainAfter;
   if (record_at_ != kLongAgo) lend_others();
   const bool was_completed = keeper_.completed();
   const bool was_whole = keeper_.ledger()->whole();
   const std::size_t versions = history_.versions().size();
-  Time next = std::min({keeper_.step(now), lender_.step(now, *keeper_.ledger()), record_at_});
+  Time next = std::min({keeper_.step(now), lender_.step(now, *keeper_.ledger()), record_at_, hide_at});
   if (keeper_.is_refused()) resumed_room_.release();
   if (keeper_.completed() && !was_completed) note_shown_head(context_, *keeper_.ledger());
   // An update that is served in place after all does not renew its reservation.
@@ -333,6 +349,7 @@ Time Succession::step(Time now) {
 }
 
 bool Succession::close_step(Time now, Pruning pruning) {
+  hide_untrusted(now);
   if (keeper_.ledger() == nullptr) return false;
   if (!keeper_.ready()) keeper_.step(now);
   if (std::exchange(record_at_, kNever) != kNever) std::ignore = record_others();

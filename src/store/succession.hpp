@@ -3,6 +3,7 @@
 
 #include "store/keeper.hpp"
 #include "store/lender.hpp"
+#include "store/quarantine.hpp"
 #include "store/serving/sentry.hpp"
 
 namespace kestrel::store {
@@ -13,13 +14,14 @@ class Succession {
       : context_(context),
         history_(context, std::bind_front(&Succession::announce_loss, this)),
         keeper_(context, history_),
-        lender_(context, history_) {}
+        lender_(context, history_),
+        quarantine_(context, history_) {}
 
   // Versions that have been found on the disk.
   void add(std::vector<Ledger> found);
   // Where the target's files are, as far as is known.
   [[nodiscard]] std::string path() const { return keeper_.path(); }
-  // Null if there is no target, as when no version is trusted or whole.
+  // Null if there is no target, as when no version is trusted.
   [[nodiscard]] const Ledger* target() const { return keeper_.ledger(); }
   [[nodiscard]] bool is_target(const VersionId& version) const;
   // Of a version other than the target.
@@ -60,12 +62,14 @@ class Succession {
   void lend_others();
   // Looks after the version that programs read while the target is not yet in its place.
   Time watch_installed(Time now);
+  Time hide_untrusted(Time now);
 
   const Context& context_;
   History history_;
   Keeper keeper_;
   SavedVersion* in_keeping_ = nullptr;  // the keeper's
   Lender lender_;
+  Quarantine quarantine_;
   trust::SharedRecords trust_;
   std::optional<bundle::SignedHead> shown_;  // one that OUT/NAME leads to, though no ledger says so
   bool has_read_out_ = false;

@@ -1,7 +1,13 @@
 """What a machine does with a thief's versions once it has heard that the key is replaced."""
 
+import os
+import shutil
+from contextlib import nullcontext
+from pathlib import Path
+
 import pytest
-from harness import expect, known_bug, snapshot, wait_until
+from harness import snapshot, wait_until, write_random
+from mounted import mounted
 from operating import enrol, event_of, publish, run_on, versions_on
 
 
@@ -114,10 +120,96 @@ def test_a_version_that_was_withdrawn_before_the_theft_does_not_return(fleet, tm
     assert versions_on(office) == {"maps": 3, "last": 1}
 
 
-@known_bug("programs are shown an untrusted version until its bundle is published or withdrawn")
-def test_a_bundle_that_only_the_thief_published_is_no_longer_shown(theft):
+def wait_until_hidden(machine, name):
+    wait_until(lambda: not os.path.lexists(machine.out / name), f"{name} to leave the output folder")
+
+
+@pytest.mark.parametrize("options", [[], ["--only", "maps"]], ids=["taken", "left_out"])
+def test_a_bundle_that_only_the_thief_published_is_hidden_until_it_is_withdrawn(theft, options):
+    theft.released.touch()
     publish(theft.thief, 2, name="tools")
     theft.laptop.wait_for("complete", name="tools")
+    theft.laptop.stop()
+    theft.laptop.start(*options, peers=[theft.office])
     theft.replace_key("--drop", "tools")
-    theft.finish_commands()
-    expect(not (theft.laptop.out / "tools").exists(), "the thief's files are still in the output folder")
+    wait_until_hidden(theft.laptop, "tools")
+    assert snapshot(theft.laptop.out / "maps") == theft.honest
+    run_on(theft.office, "withdraw", "tools", "--key", theft.key)
+    wait_until(lambda: not list(theft.laptop.out.glob("_versions/tools/*/tools")), "the removal")
+
+
+@pytest.mark.parametrize("drive", [None, "exfat"])
+def test_a_hidden_version_keeps_a_users_work_and_returns_once_it_is_signed_again(fleet, tmp_path, drive):
+    office, branch, laptop = (enrol(fleet, name) for name in ("office", "branch", "laptop"))
+    folder = write_random(tmp_path / "forms/blank", 2_000_000).parent
+    branch.publish(folder)
+    branch.start(peers=[office.start()])
+    office.wait_for("complete")
+    branch.stop()
+    with mounted(drive, laptop.out) if drive else nullcontext():
+        laptop.start(peers=[office]).wait_for("complete")
+        (laptop.out / "maps/filled").write_text("a patient")
+        office.fleet.key = tmp_path / "new.key"
+        recovery = fleet.key.with_name("recovery.key")
+        run_on(office, "key", "replace", office.fleet.key, "--recovery", recovery, "--drop", "maps")
+        for machine in (office, laptop):
+            wait_until_hidden(machine, "maps")
+        laptop.kill()
+        laptop.start(peers=[office])
+        wait_until(lambda: "are kept in" in (laptop.status()[0]["problem"] or ""))
+        [status] = laptop.status()
+        kept = Path(status["path"])
+        assert not status["complete"]
+        assert (kept / "blank").read_bytes() == (folder / "blank").read_bytes()
+
+        office.publish(folder)
+        for machine in (office, laptop):
+            machine.wait_for("complete", version=2)
+            assert (machine.out / "maps/blank").read_bytes() == (folder / "blank").read_bytes()
+        assert laptop.events("progress")[-1]["packets_received"] < 100
+        laptop.stop()
+        assert laptop.start("--exit-when-complete", peers=[office]).wait_for_exit() == 0
+        assert (kept / "filled").read_text() == "a patient"
+
+
+def test_an_import_that_brings_word_of_the_replacement_hides_it_too(theft, tmp_path):
+    theft.released.touch()
+    publish(theft.thief, 2, name="tools")
+    theft.laptop.wait_for("hook", name="tools")
+    theft.office.wait_for("complete", name="tools")
+    theft.laptop.stop()
+    theft.thief.stop()
+    run_on(theft.office, "key", "replace", theft.key, "--recovery", theft.recovery, "--drop", "tools")
+    (stick := tmp_path / "stick").mkdir()
+    run_on(theft.office, "export", stick, "--name", "maps")
+    run_on(theft.laptop, "import", stick, "--out", theft.laptop.out)
+    assert not os.path.lexists(theft.laptop.out / "tools")
+
+
+@pytest.mark.parametrize("had_heard", [False])
+def test_a_laptop_that_lost_its_state_does_not_go_back_behind_an_untrusted_version(fleet, tmp_path, had_heard):
+    office, laptop, branch = (enrol(fleet, name) for name in ("office", "laptop", "branch"))
+    publish(office, 1)
+    laptop.start(peers=[office.start()]).wait_for("complete")
+    laptop.stop()
+    office.fleet.key = tmp_path / "new.key"
+    run_on(office, "key", "replace", office.fleet.key, "--recovery", fleet.key.with_name("recovery.key"))
+    office.stop()
+    later = publish(branch, 2, "--number", 5)
+    laptop.start(peers=[branch.start()]).wait_for("complete", version=5)
+    branch.kill()
+    laptop.stop()
+    office.start()
+    if had_heard:
+        wait_until_hidden(laptop.start(peers=[office]), "maps")
+        laptop.stop()
+    shutil.rmtree(laptop.state)
+    shutil.copy(office.fleet.file, laptop.fleet.file)
+    laptop.start(peers=[office])
+    wait_until(lambda: laptop.events("complete") or "are kept in" in str(laptop.status()))
+    assert not laptop.events("complete")
+    assert snapshot(Path(laptop.status()[0]["path"])) == snapshot(later)
+    wait_until(lambda: "untrusted" in str(event_of(office, "fleet", "--expect", 9, code=1)["peers"]))
+    honest = publish(office, 3)
+    laptop.wait_for("complete", version=2)
+    assert snapshot(laptop.out / "maps") == snapshot(honest)

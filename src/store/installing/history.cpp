@@ -189,6 +189,14 @@ Earlier History::shown(const Ledger& newest) {
                                                                                                  : Earlier{.top = path};
 }
 
+std::optional<Earlier> History::hidden(const Ledger& newest) const {
+  const Ledger* last = newest.in_out() ? nullptr : installed_before(newest.head);
+  if (last == nullptr || last->head.is_trusted() || last->home.empty() || withdrawn(*last, newest) ||
+      last->path != paths::installed(context_.config.out, newest.head))
+    return std::nullopt;
+  return describe(last->top(), last);
+}
+
 std::optional<Earlier> History::previous(const Ledger& newest) {
   const Ledger* shown = installed_before(newest.head);
   const Ledger* before = shown != nullptr ? installed_before(shown->head) : nullptr;
@@ -251,6 +259,7 @@ std::vector<bundle::LocalCopy> History::copies(const Ledger& newest, const std::
   }
   std::vector<std::string> others = seeds;
   others.push_back(records::shown_top(context_.disk, paths::installed(out, newest.head)));
+  if (const std::optional<Earlier> tree = hidden(newest)) others.push_back(tree->top);
   if (newest.place != Place::published) others.push_back(newest.top());
   if (newest.stamp_ns == 0 && !newest.in_out()) {  // its ledger may have been lost
     others.push_back(paths::staged(out, newest.head));

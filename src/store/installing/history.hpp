@@ -55,6 +55,8 @@ class History final : public OtherVersions {
   [[nodiscard]] Earlier describe(const std::string& top, const Ledger* ledger) const;
   // What OUT/NAME shows, with which `newest` may share whole files. Those of older trees would bring their older dates.
   Earlier shown(const Ledger& newest);
+  // The tree that it would show, if that version were trusted. See quarantine.hpp.
+  [[nodiscard]] std::optional<Earlier> hidden(const Ledger& newest) const;
   // The tree that OUT/NAME showed before, if that is still here.
   std::optional<Earlier> previous(const Ledger& newest);
   // Where a version's files lie now, if it has any.

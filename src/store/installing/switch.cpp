@@ -1,7 +1,6 @@
 #include "store/installing/switch.hpp"
 
 #include "bundle/names.hpp"
-#include "bundle/target.hpp"
 #include "disk/in_use.hpp"
 #include "inspect/companions.hpp"
 #include "inspect/proof.hpp"
@@ -50,8 +49,6 @@ Status Switch::held_by_hook() const {
 }
 
 Status Switch::holding_hook(bool installs, const std::function<Status()>& change) {
-  if (!head_.is_trusted())
-    return failure(Error::Kind::bad_input, "version {} of {} {}", head_->number, head_->name, bundle::kUntrustedText);
   const auto& lock = context_.config.switch_lock;
   if (lock && !lock->try_lock(head_->name)) return held_by_hook();
   Status changed = change();
