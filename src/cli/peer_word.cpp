@@ -1,6 +1,12 @@
 #include "cli/peer_word.hpp"
 
+#include <thread>
+
+#include "host/clock.hpp"
 #include "host/control_socket.hpp"
+#include "host/posix_file_system.hpp"
+#include "records/paths.hpp"
+#include "records/stuck_list.hpp"
 
 namespace kestrel::cli {
 namespace {
@@ -15,6 +21,23 @@ std::string fault_in(node::Phase phase) {
   return phase == node::Phase::modified ? "a program has changed its files. The peer's log names them" : "";
 }
 
+// What a command has shown must outlast a kill of the peer. But if the disk takes nothing, it is still shown.
+void await_records(const std::string& state, std::span<const records::PeerWord> words) {
+  constexpr Duration kLookEvery = 10ms;
+  host::PosixFileSystem disk;
+  const auto is_recorded = [&](const records::PeerWord& word) {
+    const bundle::VersionId id = crypto::sha256(word.head);
+    const auto ledger = disk.stat(records::paths::ledger(records::paths::version(state, id)));
+    return ledger || ledger.error().kind != Error::Kind::not_found ||
+           std::ranges::any_of(records::StuckList::read(disk, state).entries,
+                               [&](const auto& it) { return it.head.id() == id; });
+  };
+  const Time until = host::now() + kPatience;
+  for (const records::PeerWord& word : words) {
+    while (!word.complete && host::now() < until && !is_recorded(word)) std::this_thread::sleep_for(kLookEvery);
+  }
+}
+
 }  // namespace
 
 std::vector<records::PeerWord> ask_peer(const std::string& state) {
@@ -26,6 +49,7 @@ std::vector<records::PeerWord> ask_peer(const std::string& state) {
   for (const auto& version : status->versions) {
     words.push_back({version.head, version.phase == node::Phase::complete, fault_in(version.phase)});
   }
+  await_records(state, words);
   return words;
 }
 

@@ -45,7 +45,7 @@ Ledger* ledger_for(Versions& versions, const crypto::PublicKey& publisher, const
 void add_stuck(Versions& versions, const StuckList::Content& stuck) {
   for (const auto& [head, problem] : stuck.entries) {
     Ledger* ledger = ledger_for(versions, stuck.publisher, head, problem);
-    if (ledger == nullptr) continue;
+    if (ledger == nullptr || problem.empty()) continue;
     ledger->complete = false;
     ledger->problem = problem;
   }

@@ -91,6 +91,16 @@ void StuckList::clear(const bundle::SignedHead& head) {
   if (erase_up_to(head) || !saved_) save();
 }
 
+void StuckList::note_heard(std::span<const bundle::SignedHead> heads) {
+  const std::scoped_lock lock(mutex_);
+  const std::size_t before = content_.entries.size();
+  for (const bundle::SignedHead& head : heads) {
+    const auto covers = [&](const Entry& it) { return it.head->name == head->name && !head.supersedes(it.head); };
+    if (std::ranges::none_of(content_.entries, covers)) content_.entries.push_back({head, ""});
+  }
+  if (content_.entries.size() != before) save();
+}
+
 void StuckList::set_hung(const std::string& name, std::optional<Entry> entry) {
   const std::scoped_lock lock(mutex_);
   hung_.erase(name);

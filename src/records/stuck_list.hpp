@@ -40,6 +40,8 @@ class StuckList {
   // Each takes the place of what was listed for this version, and for earlier ones of its name.
   void set(const bundle::SignedHead& head, const std::string& problem);
   void clear(const bundle::SignedHead& head);
+  // Lists versions that have no ledger yet, with no problem.
+  void note_heard(std::span<const bundle::SignedHead> heads);
   // Lists a bundle for as long as a call about it hangs, whatever its ledgers take meanwhile. No entry ends that.
   void set_hung(const std::string& name, std::optional<Entry> entry);
   // Fails while a later version than `head` is listed only in memory, because of a fault of the disk.

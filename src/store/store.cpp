@@ -18,6 +18,8 @@ constexpr int kIdlePollFactor = 5;
 // A look lists every version, so the pause grows with each so many bundles.
 constexpr int kBundlesPerPoll = 100;
 
+constexpr Duration kLedgerPatience = 500ms;  // well within the time for which `status` waits for a record
+
 constexpr Duration kReviewEvery = 2s;
 
 // An exit does not wait for a step that has taken this long. To leave it unfinished equals a kill.
@@ -100,7 +102,12 @@ class Store::Parts {
     look_at_ = now + spacing_of_looks(bundles_.size());
     claim_.show_running();
     take_passes();
-    std::ranges::move(heads_.take_all(), std::back_inserter(heard_));
+    for (Head& heard : heads_.take_all()) {
+      if (bundles_.contains(heard.head->name) && !heard.head->patch && !known_.contains(to_hex(heard.head.id())))
+        unrecorded_.emplace(now + kLedgerPatience, heard.head);
+      heard_.push_back(std::move(heard));
+    }
+    list_unrecorded(now);
     take_trust();  // which may have come just before those heads
     const bool patient = now - kUnreadablePatience < unreadable_since_;
     const bool all_read = read_new_ledgers(patient ? records::Unreadable::fail : records::Unreadable::skip);
@@ -119,8 +126,19 @@ class Store::Parts {
       }
     }
     if (lanes_.closing.load()) return kNever;
-    return now +
-           config_.publish_poll * (has_published_ ? 1 : kIdlePollFactor) * (1 + std::ssize(bundles_) / kBundlesPerPoll);
+    const Duration pause =
+        config_.publish_poll * (has_published_ ? 1 : kIdlePollFactor) * (1 + std::ssize(bundles_) / kBundlesPerPoll);
+    return std::min(now + pause, unrecorded_.empty() ? kNever : unrecorded_.begin()->first);
+  }
+
+  // A bundle's job may be held up for long. After a kill meanwhile, its old version must not pass for the newest.
+  void list_unrecorded(Time now) {
+    std::vector<bundle::SignedHead> heads;
+    while (!unrecorded_.empty() && (unrecorded_.begin()->first <= now || lanes_.closing.load())) {
+      bundle::SignedHead head = std::move(unrecorded_.extract(unrecorded_.begin()).mapped());
+      if (!shared_.disk.stat(paths::ledger(paths::version(config_.state, head.id())))) heads.push_back(std::move(head));
+    }
+    if (!heads.empty()) stuck_.note_heard(heads);
   }
 
   void take_trust() {
@@ -249,7 +267,8 @@ class Store::Parts {
   std::map<std::string, std::vector<Ledger>> found_;  // these three wait while a ledger is unreadable
   std::vector<Head> heard_;
   std::vector<bundle::SignedHead> passed_;
-  std::set<std::string> known_, reported_;  // folders of versions
+  std::multimap<Time, bundle::SignedHead> unrecorded_;  // updates, by when each should have a ledger
+  std::set<std::string> known_, reported_;              // folders of versions
   Time unreadable_since_ = kNever, look_at_ = kLongAgo;
   bool has_looked_ = false, has_published_ = false, was_unlisted_ = false;
 };

@@ -32,19 +32,6 @@ def test_an_edit_of_a_file_that_was_moved_out_of_the_previous_version_leaves_the
     expect((peer.out / "maps/form").read_bytes() == signed.read_bytes(), "programs read the edit until the repair")
 
 
-@known_bug("a peer that is killed before it has recorded a version forgets it")
-def test_a_version_that_status_has_shown_outlasts_a_kill(fleet, barrier, tmp_path):
-    source, peer = fleet.source(write_random(tmp_path / "v1", 1000)), fleet.machine()
-    peer.start(peers=[source], env=barrier.env()).wait_for("complete")
-    wait_until(lambda: peer.status()[0]["complete"])
-    with barrier.before("mkdir", peer.state / "versions/*") as recording:
-        source.publish(write_random(tmp_path / "v2", 1000, seed=2))
-        recording.wait()
-        wait_until(lambda: peer.status()[0]["version"] == 2, "status to show the new version")
-        peer.kill()
-    expect(not peer.status()[0]["complete"], "the old version passes again")
-
-
 @known_bug("another drive at a former output folder's mount point passes for that one")
 def test_a_withdrawal_waits_for_the_former_drive_itself(fleet, tmp_path):
     source, peer = fleet.source(write_random(tmp_path / "records", 1000)), fleet.machine()

@@ -1,0 +1,18 @@
+"""A version that a machine has heard of is on record before it is shown."""
+
+from harness import wait_until, write_random
+
+
+def test_a_version_that_status_has_shown_outlasts_a_kill(fleet, barrier, tmp_path):
+    source, peer = fleet.source(write_random(tmp_path / "v1", 1000)), fleet.machine()
+    peer.start(peers=[source], env=barrier.env()).wait_for("complete")
+    wait_until(lambda: peer.status()[0]["complete"])
+    with barrier.before("mkdir", peer.state / "versions/*") as recording:
+        source.publish(write_random(tmp_path / "v2", 1000, seed=2))
+        recording.wait()
+        wait_until(lambda: peer.status()[0]["version"] == 2, "status to show the new version")
+        peer.kill()
+    assert [(status["version"], status["complete"]) for status in peer.status()] == [(2, False)]
+    peer.verify(code=1)
+    assert peer.start("--exit-when-complete", peers=[source]).wait_for_exit() == 0
+    peer.verify()
