@@ -85,13 +85,16 @@ void Witnesses::on(Time now, link::ConnectionId from, const Question& question) 
     }
   }
   testimony.dates = dates(now, question.stamp);
+  const std::optional<std::uint32_t> source_age_ms = testimony.dates.source_age_ms;
+  testimony.cut_off |= misses_contacts(now) && (!source_age_ms || *source_age_ms * 1ms > kAsksPerAnswer * kAskEvery);
   neighbours_.send(now, from, testimony);
 }
 
 // A peer that is itself asking is no source, or its neighbours would only hand its own word back.
 Testimony::Dates Witnesses::dates(Time now, std::uint64_t stamp) const {
   if (sole_publisher_) return {stamp, 0, {{0, 0}}};
-  Time source_at = touch_.is_last_contact() && (publisher_ || !role_.enquires) ? now : kLongAgo;
+  Time source_at =
+      touch_.is_last_contact() && (publisher_ || !role_.enquires) && !misses_contacts(now) ? now : kLongAgo;
   const std::vector<link::ConnectionId> ways = touch_.nearer();
   for (const auto& [connection, known] : known_) {
     if (!known.word || known.word->learning || known.word->digest != own_) continue;
@@ -150,9 +153,7 @@ void Witnesses::on(Time now, link::ConnectionId from, const Testimony& testimony
 // While it is fetching, it needs one word from each contact, which may be gone by the end.
 Time Witnesses::poll(Time now) {
   started_at_ = std::min(started_at_, now);
-  // An anchor has no way to check. If it is no source either, only its first contacts can tell.
-  const bool is_dead_end = touch_.in_touch() && !touch_.has_nearer() && !touch_.has_nobody_to_ask() && !sole_publisher_;
-  const bool relays = now < relays_until_ || ((role_.enquires || is_dead_end) && now < checks_until_);
+  const bool relays = now < relays_until_ || ((role_.enquires || needs_contacts()) && now < checks_until_);
   const bool checks = now < checks_until_ || (role_.enquires && !role_.has_contacts && attested_.empty());
   if (!role_.enquires && !checks) return kNever;
   if (now < asked_at_ + kAskEvery) return asked_at_ + kAskEvery;
@@ -185,7 +186,8 @@ void Witnesses::check_way(Time now) {
 
 std::vector<link::Address> Witnesses::contacts_to_seek(Time now) {
   const bool deferral_lapses = !is_confirmed() && now < deferred_until_ && now + 2 * kSeekEvery > deferred_until_;
-  if (!role_.enquires || !complete_ || (currency(now) != Currency::unknown && !deferral_lapses)) {
+  const bool for_itself = role_.enquires && complete_ && (currency(now) == Currency::unknown || deferral_lapses);
+  if (!for_itself && !(now < checks_until_ && misses_contacts(now))) {
     seek_at_ = kNever;
     return {};
   }
@@ -200,6 +202,23 @@ std::vector<link::Address> Witnesses::absent_contacts() const {
   std::erase_if(missing, [&](const link::Address& address) { return neighbours_.is_own(address); });
   for (const auto& [connection, known] : known_) std::erase(missing, touch_.as_contact(connection));
   return missing;
+}
+
+bool Witnesses::bring_all_news(std::span<const link::ConnectionId> answering) const {
+  if (touch_.are_all_other_contacts(answering) && !unresolved_) return true;
+  // One at this site would be cut off with it.
+  return std::ranges::any_of(answering, [&](link::ConnectionId contact) { return neighbours_.elsewhere(contact); });
+}
+
+bool Witnesses::misses_contacts(Time now) const {
+  if (!needs_contacts()) return false;
+  std::vector<link::ConnectionId> answering;
+  for (const auto& [connection, known] : known_) {
+    const Testimony* word = recent_word(now, connection);
+    if (word != nullptr && word->digest.height <= own_.height && touch_.is_contact(connection))
+      answering.push_back(connection);
+  }
+  return !bring_all_news(answering);
 }
 
 bool Witnesses::is_clear(Time now, link::ConnectionId way) const {

@@ -9,7 +9,8 @@
 // What a witness only remembers counts for nothing. Its list must have been given by a *source*, which is the only
 // publisher, first contacts that have published all the heads between them, or a first contact with nobody further to
 // ask, since this peer started. So a peer that is asked asks those through which it is in touch, who do the same, and
-// each says how old the source's word is.
+// each says how old the source's word is. Any source but the only publisher must also hear its own first contacts, or
+// it may be cut off with its camp.
 #pragma once
 
 #include <map>
@@ -56,6 +57,8 @@ class Witnesses {
 
   // Whether it asks, for itself or for a neighbour.
   [[nodiscard]] bool is_asking(Time now) const { return role_.enquires || now < checks_until_; }
+  // Whether these first contacts, which answer, would bring it all that another machine publishes.
+  [[nodiscard]] bool bring_all_news(std::span<const link::ConnectionId> answering) const;
   [[nodiscard]] Currency currency(Time now) const;
 
  private:
@@ -77,6 +80,9 @@ class Witnesses {
   // When the publishers of all the heads had that neighbour's list. `own_at` stands for what was published here.
   [[nodiscard]] Time all_at(const Known& known, RunTimes Known::*runs, Time own_at) const;
   [[nodiscard]] std::vector<link::Address> absent_contacts() const;
+  // It is an anchor, but only its own first contacts can show that it has missed nothing.
+  [[nodiscard]] bool needs_contacts() const { return touch_.is_anchor() && !sole_publisher_; }
+  [[nodiscard]] bool misses_contacts(Time now) const;
   void check_way(Time now);
   // Whether its latest testimony shows that no news is held up behind it.
   [[nodiscard]] bool is_clear(Time now, link::ConnectionId way) const;

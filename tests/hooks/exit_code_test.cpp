@@ -95,7 +95,7 @@ TEST_F(ExitCode, NorWhileAnotherContactsNameGivesNoAddress) {
   relay.start({.contacts = {&relay}, .unresolved = true});
   laptop.start({.exits = true, .contacts = {&relay}});
   EXPECT_EQ(fleet.exit_of(laptop, 10s), std::nullopt);
-  EXPECT_EQ(fleet.exit_of(laptop), 0);
+  EXPECT_EQ(fleet.exit_of(laptop), 1);
 }
 
 TEST_F(ExitCode, ThePublisherOfOneBundleDoesNotVouchForAnother) {

@@ -3,7 +3,7 @@
 import shutil
 
 import pytest
-from harness import expect, kestrel, known_bug, wait_until, write_random
+from harness import kestrel, wait_until, write_random
 from operating import enrol, event_of, id_of
 from watching import ask, ask_json, by_name, join, page_says
 
@@ -203,11 +203,11 @@ def box(fleet, office):
     return machine
 
 
-@known_bug("a first contact in a camp that is cut off confirms old versions to --exit-when-complete")
 def test_a_first_contact_confirms_no_exit_while_all_the_others_are_silent(fleet, office, box, edition):
+    assert join(fleet, box, "early", "--exit-when-complete").wait_for_exit() == 0
     office.stop()
     office.publish(edition(2))
-    expect(join(fleet, box, "laptop", "--exit-when-complete").wait_for_exit() == 1, "it exits with 0")
+    assert join(fleet, box, "laptop", "--exit-when-complete").wait_for_exit() == 1
 
 
 def test_a_first_contact_does_not_vouch_while_all_the_others_are_silent(fleet, office, box, edition, roster):

@@ -234,7 +234,7 @@ def test_two_publishers_confirm_together_in_a_fleet_without_first_contacts(fleet
     assert machine.start(EXIT).wait_for_exit() == 0
 
 
-def test_a_relay_that_has_just_started_confirms_nothing_while_a_contacts_name_gives_no_address(
+def test_a_relay_confirms_nothing_while_a_contacts_name_gives_no_address(
     fleet, office, laptop, gate, tmp_path
 ):
     relay = join(fleet, office, "relay")
@@ -244,12 +244,10 @@ def test_a_relay_that_has_just_started_confirms_nothing_while_a_contacts_name_gi
     (names := tmp_path / "nsswitch.conf").write_text("hosts: files\n")
     without_dns = ["unshare", "-m", "sh", "-c", f'mount --bind {names} /etc/nsswitch.conf && exec "$@"', "sh"]
     laptop.start(EXIT, "--on-complete", until(gate), peers=[relay])
-    began = time.monotonic()
     relay.launch([*without_dns, *relay.command(peers=["office.invalid:7400", relay], listen=relay.address)])
     laptop.wait_for_log("connected to the fleet")
     gate.touch()
-    assert laptop.wait_for_exit() == 0
-    assert time.monotonic() - began > 10, "it confirmed at once"  # a busy machine can only end it later
+    assert laptop.wait_for_exit() == 1
 
 
 def test_a_withdrawal_that_comes_while_the_peer_leaves_gives_no_0(fleet, office, barrier):
