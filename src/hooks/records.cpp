@@ -13,6 +13,7 @@ namespace {
 constexpr std::string_view kAttemptsLine = "kestrel hook attempts 1\n";
 constexpr std::string_view kSuccessLine = "kestrel hook 2\n", kOldSuccessLine = "kestrel hook 1\n";
 constexpr std::uint64_t kRecordBytesMax = 8192;
+constexpr std::size_t kIdDigits = 2 * sizeof(bundle::VersionId);
 
 Bytes success_record(const bundle::SignedHead& head, const std::string& home) {
   return to_bytes(as_bytes(fmt::format("{}{}\n{}", kSuccessLine, to_hex(head.id()), home)));
@@ -69,7 +70,31 @@ bool Records::succeeded(const bundle::SignedHead& head) const {
 
 std::string Records::home_of(const bundle::SignedHead& head) const {
   const auto ledger = records::read_ledger(disk_, state_, to_hex(head.id()));
-  return ledger && !ledger->home.empty() ? ledger->top() : "";
+  return ledger ? ledger->top() : "";
+}
+
+bool Records::caused_repair(const bundle::SignedHead& head) const {
+  constexpr std::uint32_t kRestores = 3;  // the store makes no more
+  constexpr std::chrono::nanoseconds kSoon = 5min;
+  const Bytes record = read(success_path(head->name)), in_any_home = success_record(head, "");
+  const auto success = disk_.stat(success_path(head->name));
+  if (!success || !as_text(record).starts_with(as_text(in_any_home))) return false;
+  const std::string earlier(as_text(record).substr(in_any_home.size()));
+  const auto ledger = records::read_ledger(disk_, state_, to_hex(head.id()));
+  if (!ledger || !records::paths::within(earlier, disk::parent_of(ledger->path))) return false;
+  const auto index = records::read_index(disk_, state_, head, records::SliceHashes::leave);
+  return index && std::ranges::any_of(ledger->restored, [&](const auto& restored) {
+           if (restored.second < kRestores || restored.first >= index->tree.entries().size()) return false;
+           const auto file = disk_.stat(disk::join(earlier, index->tree.path(restored.first)));
+           return file && !inspect::is_stamped(*file) && file->modified_ns < success->modified_ns + kSoon.count();
+         });
+}
+
+// Each peer writes the list of what is stuck when it starts.
+Duration Records::pause_since_attempts(const std::string& bundle) const {
+  const auto before = disk_.stat(attempts_path(bundle)), after = disk_.stat(records::paths::stuck(state_));
+  if (!before || !after) return {};
+  return std::chrono::duration_cast<Duration>(std::chrono::nanoseconds(after->modified_ns - before->modified_ns));
 }
 
 void Records::name_home_of_success(const bundle::SignedHead& head) {
@@ -117,6 +142,14 @@ void Records::upgrade(const std::function<std::optional<std::int64_t>(const std:
     } else {
       std::ignore = disk_.remove(path);
     }
+  }
+  // Before any repair. But a real OUT/NAME is yet to be given its home.
+  for (const std::string& bundle : bundles_with(".done")) {
+    const std::string record(as_text(read(success_path(bundle))));
+    if (record.size() != kSuccessLine.size() + kIdDigits + 1) continue;
+    const auto ledger = records::read_saved_ledger(disk_, state_, record.substr(kSuccessLine.size(), kIdDigits));
+    if (ledger && (!ledger->home.empty() || ledger->served_in_place()))
+      std::ignore = save_success(ledger->head, ledger->top());
   }
 }
 

@@ -21,7 +21,7 @@ struct Attempts {
   std::uint32_t count = 0;
   std::uint32_t stops = 0;    // how many of them, in a row, may have stopped the peer or the machine
   bool cut_short = false;     // the last has not ended, or did not end by itself
-  std::uint64_t process = 0;  // a random number, of the peer that began it
+  std::uint64_t process = 0;  // a random number, of the peer that began it. 0 once that has exited by itself
   std::string boot;           // in which it began
   Process child;
 
@@ -40,7 +40,12 @@ class Records {
   [[nodiscard]] bool owed(const bundle::SignedHead& head) const;
   // Whether the state folder knows this version to be withdrawn or untrusted.
   [[nodiscard]] bool is_barred(const bundle::SignedHead& head) const;
-  // The path of that version's installed tree. Empty if it has none.
+  // Whether the command has succeeded in an earlier home, and seems itself to have caused the repair since: one signed
+  // file has had to be restored time after time, and was changed there soon after the run.
+  [[nodiscard]] bool caused_repair(const bundle::SignedHead& head) const;
+  // From the last record of its attempts until this peer started, by the calendar.
+  [[nodiscard]] Duration pause_since_attempts(const std::string& bundle) const;
+  // The path of that version's files, whether installed or served in place. Empty if it is not known.
   [[nodiscard]] std::string home_of(const bundle::SignedHead& head) const;
   // The last that was recorded for each bundle, by name.
   [[nodiscard]] std::map<std::string, Attempts> all_attempts() const;
@@ -52,7 +57,7 @@ class Records {
 
   // Before the store opens: takes over the successes that earlier releases recorded, where they can be believed.
   void upgrade(const std::function<std::optional<std::int64_t>(const std::string& path)>& birth_ns);
-  // Earlier releases recorded none, so the present one is taken.
+  // Earlier releases recorded none, so the first that is known is taken.
   void name_home_of_success(const bundle::SignedHead& head);
   // The peer has no command any more.
   void forget_command();

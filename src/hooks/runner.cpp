@@ -52,8 +52,18 @@ void Runner::on_complete(Time now, const node::CompleteEvent& event) {
 }
 
 void Runner::take_up(Time now, Job& job) {
-  const bool had_succeeded = std::exchange(job.succeeded, records_.succeeded(job.head));
+  const std::string home = records_.home_of(job.head);
+  // The record may have become unreadable.
+  const bool had_succeeded =
+      std::exchange(job.succeeded, (job.succeeded && job.home == home) || records_.succeeded(job.head));
+  if (!job.succeeded && records_.caused_repair(job.head) && records_.save_success(job.head, home)) {
+    job.succeeded = true;
+    warn(job,
+         "a signed file is changed after each of its runs, so it is not run for this repair. What it has set up "
+         "still uses the changed copy, which status lists as kept");
+  }
   if (job.succeeded) {
+    job.home = home;
     records_.name_home_of_success(job.head);
     return report(job, Obstacle::none);
   }
@@ -72,6 +82,7 @@ void Runner::on_status(const std::vector<node::BundleStatus>& bundles) {
       ports_.report(newest.head, Obstacle::none);
     if (!job) continue;
     job->in_repair = newest.head.id() == job->head.id() && newest.phase != node::Phase::complete;
+    job->disturbed |= job->in_repair && newest.phase == node::Phase::disk_error;
     // The peer now tells of the flaw itself, and the command only waits for the repair.
     if (job->in_repair && job->flawed) report(*job, Obstacle::hook_running);
     if (!newest.head.is_trusted() || bundle::withdraws(newest.head, job->head)) std::erase(jobs_, job);
@@ -90,6 +101,7 @@ Time Runner::poll(Time now) {
   if (!has_stopped_) return next;
   // A success that is not on record by then is left to the next start.
   stop_by_ = std::min(stop_by_, now + kSyncHoldsStop);
+  if (!was_stopped_) note_own_exit();
   has_stopped_ = std::ranges::all_of(successes_, [&](const Success& success) {
     return success.synced || now >= std::max(stop_by_, success.since + kSyncHoldsTurn);
   });
@@ -131,7 +143,9 @@ void Runner::begin_turn(Time now, const std::shared_ptr<Job>& job) {
 
   Attempts& attempts = job->attempts = records_.attempts(head->name, crypto::hmac(head.id(), as_bytes(command_)));
   const bool restarted = attempts.count > 0 && attempts.process != process_;
-  if (restarted && (attempts.cut_short || attempts.boot != records_.boot_id())) ++attempts.stops;
+  // A machine that only has scheduled runs may be switched off between them.
+  const bool rested = attempts.process == 0 && records_.pause_since_attempts(head->name) > kOutlivedAfter;
+  if (restarted && (attempts.cut_short || (attempts.boot != records_.boot_id() && !rested))) ++attempts.stops;
   // Failures that were long ago stopped nothing.
   if (job->failed_at != kNever && now - job->failed_at > kOutlivedAfter) attempts.stops = 0;
 
@@ -222,6 +236,16 @@ void Runner::save_ending(Job& job, bool by_a_stop) {
     warn(job, saved.error().message);
 }
 
+// The peer has outlived these failures, even those by a signal.
+void Runner::note_own_exit() {
+  for (const std::shared_ptr<Job>& job : jobs_) {
+    if (job->succeeded || job->attempts.process != process_ || std::ranges::count(successes_, job, &Turn::job) > 0)
+      continue;
+    job->attempts.process = 0;
+    save_ending(*job, false);
+  }
+}
+
 bool Runner::settle(Time now, Success& success) {
   Job& job = *success.job;
   const Status synced = success.sync->result();
@@ -233,6 +257,7 @@ bool Runner::settle(Time now, Success& success) {
   const Status saved = synced ? records_.save_success(job.head, job.home) : synced;
   if (saved) {
     ports_.announce(job.head, 0);
+    job.succeeded = true;
     take_up(now, job);
     return true;
   }

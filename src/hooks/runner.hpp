@@ -91,7 +91,7 @@ class Runner {
     bool had_turn = false;               // in this process
     bool flawed = false;                 // its last turn found the copy wrong, and ran nothing
     bool in_repair = false;              // the peer itself says that the copy is not whole
-    bool disturbed = false;              // it has found damage since the command began
+    bool disturbed = false;              // it has found damage, or lost the drive, since the command began
     bool succeeded = false;
     std::string home;         // of the copy, at its last turn
     Time failed_at = kNever;  // first, in this process
@@ -116,6 +116,7 @@ class Runner {
   Status launch(Job& job, const std::string& tree);
   Turn end_turn();
   void save_ending(Job& job, bool by_a_stop);
+  void note_own_exit();
   // Returns whether that is the end of it.
   bool settle(Time now, Success& success);
   void fail(Time now, Job& job, std::string_view reason);

@@ -222,6 +222,26 @@ TEST_F(RunnerTest, NorIfThePeerFoundTheCopyDamagedMeanwhile) {
   EXPECT_THAT(machine.events, ElementsAre("maps 1: 0"));
 }
 
+TEST_F(RunnerTest, NorIfItsDriveWasAwayMeanwhile) {
+  complete(kMaps);
+  machine.run_for(500ms);
+  machine.runner->on_status({{.head = kMaps, .phase = node::Phase::disk_error}});
+  complete(kMaps);
+  machine.run_for(1h);
+  EXPECT_THAT(machine.runs, SizeIs(2));
+  EXPECT_THAT(machine.events, ElementsAre("maps 1: 0"));
+}
+
+TEST_F(RunnerTest, ASuccessIsNotRepeatedBecauseItsRecordCannotBeRead) {
+  complete(kMaps);
+  machine.run_for(1min);
+  disk.put("/state/hooks/maps.done", {});
+  complete(kMaps);
+  machine.run_for(1min);
+  EXPECT_THAT(machine.runs, SizeIs(1));
+  EXPECT_EQ(standing(), Obstacle::none);
+}
+
 TEST_F(RunnerTest, ARunThatCannotBeCountedDoesNotBeginAndASuccessThatCannotBeRecordedIsNotRepeated) {
   disk.options().write_failure = 1;
   complete(kMaps);

@@ -1,5 +1,6 @@
 """What an --on-complete command has set up leads to whole files after a repair too."""
 
+import pytest
 from harness import snapshot, wait_until, write_random
 
 
@@ -19,3 +20,35 @@ def test_the_command_runs_again_for_the_folder_that_a_repair_has_made(fleet, tmp
     laptop.out = laptop.out.rename(tmp_path / "moved")
     assert laptop.start(*options, "--exit-when-complete", peers=[office]).wait_for_exit() == 0
     assert snapshot(app.resolve()) == snapshot(folder)
+
+
+@pytest.mark.parametrize("copy", ["seed", "of_an_earlier_release"])
+def test_and_for_the_folder_that_takes_the_place_of_any_other_copy(fleet, tmp_path, copy):
+    folder = write_random(tmp_path / "maps/roads", 20_000).parent
+    office, app = fleet.source(folder), tmp_path / "app"
+    options = ["--on-complete", f'ln -sfn "$KESTREL_PATH" {app}', "--exit-when-complete"]
+    if copy == "seed":
+        options += ["--seed-from", write_random(tmp_path / "seed/roads", 20_000).parent]
+    laptop = fleet.machine()
+    assert laptop.start(*options, peers=[office]).wait_for_exit() == 0
+    if copy != "seed":
+        record = laptop.state / "hooks/maps.done"
+        record.write_text(record.read_text().removesuffix(str(app.resolve())))
+    (app / "roads").unlink()
+    assert laptop.start(*options, peers=[office]).wait_for_exit() == 0
+    assert snapshot(app.resolve()) == snapshot(folder)
+
+
+def test_a_command_whose_program_changes_a_signed_file_does_not_use_up_the_repairs(fleet, tmp_path):
+    folder = write_random(tmp_path / "maps/roads", 20_000).parent
+    office, laptop, started = fleet.source(folder), fleet.machine(), tmp_path / "started"
+    options = ["--on-complete", f'ln -s "$KESTREL_PATH" {started}', "--exit-when-complete"]
+    changed = []
+    for _ in range(5):
+        assert laptop.start(*options, peers=[office]).wait_for_exit() == 0
+        if started.exists():
+            changed.append(started.resolve() / "roads")
+            changed[-1].write_text("the program has started")
+            started.unlink()
+    assert snapshot(laptop.out / "maps") == snapshot(folder)
+    assert [path.read_text() for path in changed] == ["the program has started"] * 3
