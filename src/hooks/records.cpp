@@ -70,7 +70,10 @@ bool Records::succeeded(const bundle::SignedHead& head) const {
 
 std::string Records::home_of(const bundle::SignedHead& head) const {
   const auto ledger = records::read_ledger(disk_, state_, to_hex(head.id()));
-  return ledger ? ledger->top() : "";
+  if (!ledger) return "";
+  if (!ledger->home.empty() || ledger->served_in_place()) return ledger->top();
+  const Result<Bytes> origin = disk::read_file(disk_, records::origin_memo(ledger->path), kRecordBytesMax);
+  return origin ? fmt::format("{}\n{}", ledger->path, as_text(*origin)) : ledger->path;
 }
 
 bool Records::caused_repair(const bundle::SignedHead& head) const {
@@ -81,13 +84,18 @@ bool Records::caused_repair(const bundle::SignedHead& head) const {
   if (!success || !as_text(record).starts_with(as_text(in_any_home))) return false;
   const std::string earlier(as_text(record).substr(in_any_home.size()));
   const auto ledger = records::read_ledger(disk_, state_, to_hex(head.id()));
-  if (!ledger || !records::paths::within(earlier, disk::parent_of(ledger->path))) return false;
+  if (!ledger || ledger->restored.empty()) return false;
+  const std::string out = disk::parent_of(ledger->path);
+  if (!records::paths::within(earlier, out)) return false;
   const auto index = records::read_index(disk_, state_, head, records::SliceHashes::leave);
-  return index && std::ranges::any_of(ledger->restored, [&](const auto& restored) {
-           if (restored.second < kRestores || restored.first >= index->tree.entries().size()) return false;
-           const auto file = disk_.stat(disk::join(earlier, index->tree.path(restored.first)));
-           return file && !inspect::is_stamped(*file) && file->modified_ns < success->modified_ns + kSoon.count();
-         });
+  std::vector<records::Home> homes = records::list_homes(disk_, out, head->name).value_or(std::vector<records::Home>{});
+  std::erase_if(homes, [&](const records::Home& it) { return it.top == ledger->top() || !disk_.stat(it.top); });
+  if (!index || homes.empty()) return false;
+  return std::ranges::any_of(ledger->restored, [&](const auto& restored) {
+    if (restored.second < kRestores || restored.first >= index->tree.entries().size()) return false;
+    const auto file = disk_.stat(disk::join(homes.back().top, index->tree.path(restored.first)));
+    return file && !inspect::is_stamped(*file) && std::abs(file->modified_ns - success->modified_ns) < kSoon.count();
+  });
 }
 
 // Each peer writes the list of what is stuck when it starts.

@@ -45,7 +45,8 @@ class Records {
   [[nodiscard]] bool caused_repair(const bundle::SignedHead& head) const;
   // From the last record of its attempts until this peer started, by the calendar.
   [[nodiscard]] Duration pause_since_attempts(const std::string& bundle) const;
-  // The path of that version's files, whether installed or served in place. Empty if it is not known.
+  // The path of that version's files, whether installed or served in place. Where there are no links, the name of the
+  // home that they came from follows. Empty if it is not known.
   [[nodiscard]] std::string home_of(const bundle::SignedHead& head) const;
   // The last that was recorded for each bundle, by name.
   [[nodiscard]] std::map<std::string, Attempts> all_attempts() const;

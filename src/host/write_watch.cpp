@@ -5,6 +5,7 @@
 
 #include <cstring>
 #include <filesystem>
+#include <map>
 
 #include "disk/files.hpp"
 #include "host/fd.hpp"
@@ -14,39 +15,50 @@ namespace {
 
 namespace fs = std::filesystem;
 
-bool watch_all(int events, const std::string& top) {
-  if (::inotify_add_watch(events, top.c_str(), IN_MODIFY) < 0) return false;
+using Watches = std::map<int, std::string>;  // their paths
+
+std::optional<Watches> watch_all(int events, const std::string& top) {
+  Watches watches;
+  const auto add = [&](const std::string& path) {
+    const int watch = ::inotify_add_watch(events, path.c_str(),
+                                          IN_MODIFY | IN_MOVED_FROM | IN_MOVE_SELF | IN_DELETE | IN_DONT_FOLLOW);
+    if (watch >= 0) watches.emplace(watch, path);
+    return watch >= 0;
+  };
+  if (!add(top)) return std::nullopt;
   std::error_code error;
-  if (!fs::is_directory(top, error)) return true;
+  if (!fs::is_directory(top, error)) return watches;
   for (fs::recursive_directory_iterator it(top, fs::directory_options::skip_permission_denied, error);
        !error && it != end(it); it.increment(error)) {
     if (std::error_code gone; !it->is_directory(gone)) continue;
-    if (::inotify_add_watch(events, it->path().c_str(), IN_MODIFY | IN_DONT_FOLLOW) < 0 && errno == ENOSPC)
-      return false;
+    if (!add(it->path().native()) && errno == ENOSPC) return std::nullopt;
   }
-  return !error;
+  return error ? std::nullopt : std::optional(std::move(watches));
 }
 
-std::optional<std::set<std::string>> read_names(int events, const std::string& top) {
-  std::set<std::string> names;
+std::optional<verify::Changes> read_changes(int events, const Watches& watches) {
+  verify::Changes changes;
   std::string batch(64 << 10, '\0');
   for (ssize_t size = 0; (size = ::read(events, batch.data(), batch.size())) > 0;) {
     inotify_event event{};
     for (std::size_t at = 0; at < static_cast<std::size_t>(size); at += sizeof event + event.len) {
       std::memcpy(&event, &batch[at], sizeof event);
-      if ((event.mask & IN_Q_OVERFLOW) != 0) return std::nullopt;
-      if ((event.mask & IN_MODIFY) != 0) names.insert(event.len == 0 ? disk::name_of(top) : &batch[at + sizeof event]);
+      if (!watches.contains(event.wd)) return std::nullopt;  // the queue has overflowed
+      const std::string path = disk::join(watches.at(event.wd), event.len == 0 ? "" : &batch[at + sizeof event]);
+      if ((event.mask & IN_MODIFY) != 0) changes.written.insert(path);
+      if ((event.mask & (IN_MOVED_FROM | IN_MOVE_SELF | IN_DELETE)) != 0) changes.removed.insert(path);
     }
   }
-  return names;
+  return changes;
 }
 
 }  // namespace
 
-verify::WrittenNames watch_writes(const std::string& top) {
+verify::ReadChanges watch_writes(const std::string& top) {
   const auto events = std::make_shared<Fd>(::inotify_init1(IN_NONBLOCK | IN_CLOEXEC));
-  if (!watch_all(events->get(), top)) return {};
-  return [events, top] { return read_names(events->get(), top); };
+  std::optional<Watches> watches = watch_all(events->get(), top);
+  if (!watches) return {};
+  return [events, watches = std::move(*watches)] { return read_changes(events->get(), watches); };
 }
 
 }  // namespace kestrel::host

@@ -6,6 +6,6 @@
 namespace kestrel::host {
 
 // As verify::WatchWrites. Each folder takes one of the user's inotify watches, for as long as the result lasts.
-verify::WrittenNames watch_writes(const std::string& top);
+verify::ReadChanges watch_writes(const std::string& top);
 
 }  // namespace kestrel::host

@@ -45,7 +45,7 @@ Result<std::string> SteadyCopy::prove(disk::FileSystem& disk, std::optional<std:
   // The other trees behind its door have names for the same files.
   const std::string door = disk::parent_of(disk::parent_of(tree_));
   const bool has_door = door == records::paths::door(disk::parent_of(disk::parent_of(door)), head_->name);
-  if (watch_) written_names_ = watch_(has_door ? door : tree_);
+  if (watch_) read_changes_ = watch_(has_door ? door : tree_);
   proven_ = marks(disk, index.tree);
   KESTREL_TRY(as_status(proven_.touched == just_read ? compare_names(disk, tree_, index)
                                                      : compare(disk, tree_, index, {}, {}, pause_, on_flaws_)));
@@ -55,13 +55,21 @@ Result<std::string> SteadyCopy::prove(disk::FileSystem& disk, std::optional<std:
 
 // A writer can put the bytes and the date back, but not the time of change. A link or a chmod moves that too. The watch
 // tells them apart, and without it only one that shows in the file's attributes is believed.
-Status SteadyCopy::check_only_touched(const Marks& now, const bundle::Tree& tree) const {
-  const std::optional<std::set<std::string>> written = written_names_ ? written_names_() : std::nullopt;
+Status SteadyCopy::check_only_touched(disk::FileSystem& disk, const Marks& now, const bundle::Tree& tree) const {
+  const std::optional<Changes> changes = read_changes_ ? read_changes_() : std::nullopt;
+  // By last name, since another tree may have the same file. The inode is 0 if that name has gone.
+  std::set<std::pair<std::string, std::uint64_t>> written;
+  const auto inode_of = [&](const std::string& path) { return disk.stat(path).value_or(disk::Stat{}).inode; };
+  for (const std::string& path : changes.value_or(Changes{}).written)
+    written.emplace(disk::name_of(path), inode_of(path));
   for (std::uint32_t entry = 0; entry < now.files.size(); ++entry) {
+    const std::string path = disk::join(tree_, tree.path(entry)), name = disk::name_of(path);
+    if (changes && changes->removed.contains(path))
+      return failure(Error::Kind::damaged, "{} was away meanwhile", bundle::shown(path));
     const Marks::File &before = proven_.files[entry], &after = now.files[entry];
     if (before.mark == after.mark) continue;
-    const std::string path = disk::join(tree_, tree.path(entry));
-    if (written ? written->contains(disk::name_of(path)) : before.attributes == after.attributes)
+    if (changes ? written.contains({name, 0}) || written.contains({name, inode_of(path)})
+                : before.attributes == after.attributes)
       return failure(Error::Kind::damaged, "{} may have been written meanwhile", bundle::shown(path));
   }
   return {};
@@ -73,8 +81,8 @@ Status SteadyCopy::check_unchanged(disk::FileSystem& disk) {
   KESTREL_TRY(check_dates(now));
   KESTREL_TRY(as_status(now.touched == proven_.touched ? compare_names(disk, tree_, index)
                                                        : compare(disk, tree_, index, {}, {}, pause_, on_flaws_)));
-  Status untouched = check_only_touched(now, index.tree);
-  written_names_ = {};
+  Status untouched = check_only_touched(disk, now, index.tree);
+  read_changes_ = {};
   return untouched;
 }
 

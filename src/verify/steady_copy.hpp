@@ -5,10 +5,13 @@
 
 namespace kestrel::verify {
 
-// The last names of all files that have been written since a watch began. Nothing if it has lost track.
-using WrittenNames = std::function<std::optional<std::set<std::string>>()>;
+struct Changes {
+  std::set<std::string> written, removed;  // paths. What is moved counts as removed
+};
+// Those since a watch began. Nothing if it has lost track.
+using ReadChanges = std::function<std::optional<Changes>()>;
 // Begins one at a file, or at all beneath a folder. The result is empty if it cannot.
-using WatchWrites = std::function<WrittenNames(const std::string& top)>;
+using WatchWrites = std::function<ReadChanges(const std::string& top)>;
 
 class SteadyCopy {
  public:
@@ -42,7 +45,7 @@ class SteadyCopy {
   };
   [[nodiscard]] Marks marks(disk::FileSystem& disk, const bundle::Tree& tree) const;
   [[nodiscard]] Status check_dates(const Marks& now) const;
-  [[nodiscard]] Status check_only_touched(const Marks& now, const bundle::Tree& tree) const;
+  [[nodiscard]] Status check_only_touched(disk::FileSystem& disk, const Marks& now, const bundle::Tree& tree) const;
 
   std::string state_;
   bundle::SignedHead head_;
@@ -50,7 +53,7 @@ class SteadyCopy {
   Pause pause_;
   OnFlaws on_flaws_;
   WatchWrites watch_;
-  WrittenNames written_names_;
+  ReadChanges read_changes_;
   Marks proven_;  // just before the reading
 };
 

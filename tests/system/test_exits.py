@@ -6,7 +6,6 @@ import os
 import signal
 import socket
 import subprocess
-import time
 
 import pytest
 from commands_that_wait import gate, until  # noqa: F401
@@ -234,9 +233,7 @@ def test_two_publishers_confirm_together_in_a_fleet_without_first_contacts(fleet
     assert machine.start(EXIT).wait_for_exit() == 0
 
 
-def test_a_relay_confirms_nothing_while_a_contacts_name_gives_no_address(
-    fleet, office, laptop, gate, tmp_path
-):
+def test_a_relay_confirms_nothing_while_a_contacts_name_gives_no_address(fleet, office, laptop, gate, tmp_path):
     relay = join(fleet, office, "relay")
     relay.wait_for("complete")
     relay.stop()
