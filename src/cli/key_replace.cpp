@@ -6,6 +6,7 @@
 #include "host/clock.hpp"
 #include "records/past.hpp"
 #include "records/patch_folder.hpp"
+#include "records/publications.hpp"
 #include "records/trust_files.hpp"
 #include "records/versions.hpp"
 
@@ -31,7 +32,7 @@ class KeyReplace final : public Command {
     options.list("keep", "NAME", keep_, parse_text,
                  "The old key's versions of this bundle are yours, and stay valid. May be repeated");
     options.list("drop", "NAME", drop_, parse_text,
-                 "They may be a thief's, so no more machines take them. May be repeated");
+                 "They may be a thief's, so no machine takes or shows them. May be repeated");
     deciding_.describe(options);
   }
 
@@ -62,7 +63,9 @@ class KeyReplace final : public Command {
     for (const std::string& version : legacy.kept_versions) screen.say(fmt::format("{} stays valid.", version));
     for (const std::string& version : legacy.dropped_versions)
       screen.say(
-          fmt::format("{} is untrusted. It stays where it is installed, until you publish or withdraw it.", version));
+          fmt::format("{} is untrusted. Machines keep its files, but no longer show them to programs. Publish or "
+                      "withdraw that bundle.",
+                      version));
     if (!decision.revoked.empty()) {
       screen.say(fmt::format("Still revoked: {}. If a thief revoked any, see kestrel key list and kestrel admit.",
                              counted(decision.revoked.size(), "machine")));
@@ -150,15 +153,23 @@ class KeyReplace final : public Command {
     std::vector<std::string> undecided;
     for (const bundle::SignedHead& head : heads) {
       const bool dropped = std::ranges::count(drop_, head->name) > 0;
-      const bool kept = !dropped && (own.contains(head.id()) || std::ranges::count(keep_, head->name) > 0);
+      const bool stands = standing.add(head);
+      const bool kept = !dropped && (own.contains(head.id()) || (stands && std::ranges::count(keep_, head->name) > 0));
       names.insert(head->name);
-      if (standing.add(head))
+      if (stands)
         (kept ? legacy.kept_versions : dropped ? legacy.dropped_versions : undecided).push_back(version_text(*head));
       if (!kept) continue;
       legacy.kept.push_back(head.id());
       for (const records::PatchIndex& patch : records::read_patch_indexes(disk, deciding_.state(), head->name, fleet)) {
         if (patch.head->patch->target == head.id()) legacy.kept.push_back(patch.head.id());
       }
+    }
+    // Machines that never got the version after it go on using what was last signed here, even with --drop.
+    for (const records::Publication& last : records::read_publications(disk, deciding_.state(), fleet)) {
+      const std::span its = standing.of(last.bundle);
+      if (!last.damaged && !last.signed_elsewhere && !its.empty() &&
+          std::ranges::count(its, last.id, &bundle::SignedHead::id) + std::ranges::count(legacy.kept, last.id) == 0)
+        legacy.kept.push_back(last.id);
     }
     for (const std::string& one : keep_) {
       if (!names.contains(one))
