@@ -4,6 +4,7 @@ namespace kestrel::cast {
 namespace {
 
 constexpr std::size_t kBatchPacketsMax = 256, kPacketsMax = 16384;
+constexpr std::uint64_t kOwnBytesMin = 8 << 20;
 constexpr Counter kTurnOverAfter = 256;  // packets with none of that segment
 
 }  // namespace
@@ -12,7 +13,13 @@ bool BroadcastSpool::takes(std::uint32_t segment) const {
   using assemble::SegmentState;
   const SegmentState state = assembly_.segments[segment];
   return !assembly_.relayed && (state == SegmentState::wanted || state == SegmentState::saved) &&
-         (batches_.contains(segment) || !assembler_.room().for_unfinished);
+         (batches_.contains(segment) || !fits_in_memory());
+}
+
+// A tight disk takes no spooled packets, so a bundle that had no memory either would never come.
+bool BroadcastSpool::fits_in_memory() const {
+  const assemble::Assembler::Room room = assembler_.room();
+  return assembly_.pieces.size() * assembly_.blob_bytes_mean < kOwnBytesMin ? room.for_whole : room.for_unfinished;
 }
 
 std::shared_ptr<const code::Layout> BroadcastSpool::layout(std::uint32_t segment) const {

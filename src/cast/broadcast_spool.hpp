@@ -29,6 +29,8 @@ class BroadcastSpool {
   // By counter, since one packet may be heard on two interfaces.
   using Batch = std::map<Counter, code::Packet>;
 
+  [[nodiscard]] bool fits_in_memory() const;
+
   assemble::Assembler& assembler_;
   const assemble::Assembly& assembly_;
   std::map<std::uint32_t, Batch> batches_;  // by segment
