@@ -6,10 +6,8 @@
 
 **Cause.** Other keys were found only by a mark, which the files of earlier releases lack.
 
-**Fix.** The value of any `private-key` setting is held against the fleet's public key. That covers each width of text and all archives, though not bare base64.
+**Fix.** The value of any `private-key` setting is held against the fleet's public key. That covers each width of text and all archives. Bare base64 was fixed later: a run of it that holds the setting's name is decoded and searched.
 
 **Test.** `test_the_first_key_is_found_in_a_file_of_an_earlier_release_though_another_key_signs`.
 
 **Cost.** None that we measured.
-
-**Still open.** Bare base64, which `test_open_keys.py` shows.

@@ -21,14 +21,17 @@ constexpr std::array<char, 256> kMeanings = [] {
   return meanings;
 }();
 
-std::string letters_of(ByteView bytes) {
+enum class Case : std::uint8_t { lower, kept };
+
+std::string letters_of(ByteView bytes, Case letter_case = Case::lower) {
   std::string letters(bytes.size(), kForeign);
   char* end = letters.data();
   bool escaped = false;  // a quoted string spells its line breaks and tabs with letters
   for (const std::uint8_t byte : bytes) {
     if (byte == 0) continue;
     const bool spelt = escaped && (byte == 'n' || byte == 'r' || byte == 't');
-    if (kMeanings[byte] > kFiller && !spelt) *end++ = kMeanings[byte];
+    if (kMeanings[byte] > kFiller && !spelt)
+      *end++ = letter_case == Case::kept ? static_cast<char>(byte) : kMeanings[byte];
     escaped = byte == '\\';
   }
   letters.resize(end - letters.data());
@@ -40,6 +43,18 @@ std::string base64_letters(ByteView bytes) {
   Bytes text(bytes.size() / 3 * 4 + 1);
   EVP_EncodeBlock(text.data(), bytes.data(), static_cast<int>(bytes.size() / 3 * 3));
   return letters_of(text);
+}
+
+// For each width of text, and each place at which it can begin.
+std::vector<std::string> base64_forms(const std::string& text) {
+  std::vector<std::string> forms;
+  for (const std::size_t nuls : {0, 1, 3}) {
+    std::string wide;
+    for (const char letter : text) wide += std::string(nuls, '\0') + letter;
+    // Without its first NULs, it is common to both byte orders.
+    for (std::size_t skip = 0; skip < 3; ++skip) forms.push_back(base64_letters(as_bytes(wide).subspan(nuls + skip)));
+  }
+  return forms;
 }
 
 constexpr std::size_t kPieceLetters = sizeof(std::uint64_t), kParts = 3;
@@ -54,16 +69,9 @@ std::uint64_t piece_at(std::string_view letters, std::size_t at) {
 
 void SecretFinder::add(ByteView secret) {
   const std::string hex = to_hex(secret);
-  const auto widened = [&](std::size_t nuls) {
-    std::string wide;
-    for (const char digit : hex) wide += std::string(nuls, '\0') + digit;
-    return wide.substr(nuls);  // what is left is common to both byte orders
-  };
   const std::size_t first = forms_.size();
   forms_.push_back(hex);
-  for (const std::string& text : {hex, widened(1), widened(3)}) {
-    for (std::size_t skip = 0; skip < 3; ++skip) forms_.push_back(base64_letters(as_bytes(text).subspan(skip)));
-  }
+  std::ranges::copy(base64_forms(hex), std::back_inserter(forms_));
   shortest_ = std::min(shortest_, hex.size() / kParts);
   for (std::size_t form = first; form < forms_.size(); ++form) {
     for (std::size_t at = 0; at + kPieceLetters <= forms_[form].size(); ++at)
@@ -96,6 +104,21 @@ bool SecretFinder::is_key(ByteView before, std::string_view letters) const {
   return crypto::public_key(key) == key_;
 }
 
+// A key that is known only by its public half has no forms to look for, but its setting's name has.
+bool SecretFinder::encodes_key(ByteView run, std::string_view letters) const {
+  static const std::vector<std::string> kSetting = base64_forms("private-key");
+  if (std::ranges::none_of(kSetting, [&](const auto& form) { return letters.find(form) != std::string_view::npos; }))
+    return false;
+  const std::string text = letters_of(run, Case::kept) + "AAA";
+  for (std::size_t skip = 0; skip < 4; ++skip) {
+    const std::size_t groups = (text.size() - skip) / 4;
+    Bytes decoded(3 * groups);
+    EVP_DecodeBlock(decoded.data(), as_bytes(text).subspan(skip).data(), static_cast<int>(4 * groups));
+    if (is_in(decoded)) return true;
+  }
+  return false;
+}
+
 bool SecretFinder::is_in(ByteView bytes) const {
   const auto foreign = [&](std::size_t at) { return kMeanings[bytes[at]] == kForeign; };
   // A copy covers one of these places, and in most data the run of letters around each is far too short.
@@ -104,8 +127,9 @@ bool SecretFinder::is_in(ByteView bytes) const {
     while (start > 0 && !foreign(start - 1)) --start;
     while (place < bytes.size() && !foreign(place)) ++place;
     if (place < start + shortest_) continue;
-    const std::string letters = letters_of(bytes.subspan(start, place - start));
-    if (is_among(letters) || is_key(bytes.first(start), letters)) return true;
+    const ByteView run = bytes.subspan(start, place - start);
+    const std::string letters = letters_of(run);
+    if (is_among(letters) || is_key(bytes.first(start), letters) || encodes_key(run, letters)) return true;
   }
   return false;
 }

@@ -26,6 +26,7 @@ class SecretFinder {
   };
   [[nodiscard]] bool is_among(std::string_view letters) const;
   [[nodiscard]] bool is_key(ByteView before, std::string_view letters) const;
+  [[nodiscard]] bool encodes_key(ByteView run, std::string_view letters) const;
 
   std::vector<std::string> forms_;                        // each with no line breaks, NULs or capitals
   std::unordered_multimap<std::uint64_t, Place> pieces_;  // every eight letters in a row of those

@@ -1,7 +1,5 @@
 """What is still wrong with keys, revocations and withdrawals. These are open bugs."""
 
-import base64
-import re
 
 from harness import expect, known_bug, write_random
 from operating import enrol, event_of, run_on
@@ -18,15 +16,6 @@ def test_a_revocation_holds_on_its_signer_from_the_moment_that_a_replacement_arr
     run_on(box, "key", "replace", tmp_path / "new.key")
     office.start(peers=[box]).wait_for("trust", replaced=1)
     expect(event_of(office, "key", "list")["revoked"] == [lost], "it is no longer revoked")
-
-
-@known_bug("the key file of an earlier release is not found as base64, if another key signs")
-def test_an_unmarked_key_is_found_as_base64(fleet, tmp_path):
-    office, second, mail = fleet.machine().start(), tmp_path / "second.key", tmp_path / "mail"
-    run_on(office, "key", "add", second)
-    mail.write_bytes(base64.encodebytes(re.sub(rb"#.*\n", b"", fleet.key.read_bytes())))
-    done = run_on(office, "publish", mail, "--name", "maps", "--key", second, under=WHATEVER_IT_GIVES)
-    expect("Published" not in done.stdout, "it was published")
 
 
 @known_bug("withdraw fails beside a running peer, on a disk that was full before any room was set aside")

@@ -1,5 +1,6 @@
 """`publish` finds a secret that the end of a page has split, in any kind of file, and a key that is not at hand."""
 
+import base64
 import gzip
 import re
 
@@ -24,7 +25,9 @@ def test_the_first_key_is_found_in_a_file_of_an_earlier_release_though_another_k
     office, second, copy = fleet.machine().start(), tmp_path / "second.key", tmp_path / "backup"
     run_on(office, "key", "add", second)
     unmarked = re.sub(r"#.*\n", "", fleet.key.read_text())
-    for content in (unmarked.encode(), unmarked.encode("utf-32"), gzip.compress(unmarked.encode())):
+    plain = [unmarked.encode(), unmarked.encode("utf-32")]
+    mailed = [b"Subject: old key\n\n" + base64.encodebytes(b" " * shift + text) for text in plain for shift in range(3)]
+    for content in (*plain, *mailed, gzip.compress(unmarked.encode())):
         copy.write_bytes(content)
         assert "the secret in" in run_on(office, "publish", copy, "--name", "maps", "--key", second, code=2).stderr
     copy.write_text(f'private-key = "{"ab" * 32}"')
