@@ -114,7 +114,8 @@ std::optional<Parcel> find_earlier_export(disk::FileSystem& disk, const ExportRe
     const std::string folder = disk::join(request.to, entry.name);
     Result<Label> label = read_label(disk, folder, request.fleet);
     if (!label || !label->key || label->update || label->head->name != head->name) continue;
-    if (!bundle::includes(label->head->audience, head->audience)) continue;
+    if (!bundle::includes(label->head->audience, head->audience) || label->head->number < head->floor) continue;
+    if (!check_trusted(label->head, request.fleet)) continue;
     if (head->number > label->head->number && (!newest || label->head.supersedes(newest->head())))
       newest.emplace(disk, folder, std::move(*label), Parcel::Reading::from_medium);
   }

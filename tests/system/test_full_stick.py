@@ -32,3 +32,13 @@ def test_the_earlier_export_is_sealed_again_for_a_machine_that_has_been_admitted
         run_on(office, "export", stick, under=disk.enter)
         run_on(far, "import", stick, "--out", far.out, under=disk.enter)
     assert snapshot(far.out / "maps") == snapshot(maps)
+
+
+def test_an_update_does_not_build_on_a_withdrawn_version(fleet, tmp_path):
+    office, maps, stick = fleet.machine("office"), tmp_path / "maps", tmp_path / "stick"
+    with SmallDisk(stick, "3500k") as disk:
+        office.publish(edition(maps, 1))
+        run_on(office, "export", stick, under=disk.enter)
+        run_on(office, "withdraw", "maps")
+        office.publish(edition(maps, 2))
+        assert "larger disk" in run_on(office, "export", stick, under=disk.enter, code=2).stderr
