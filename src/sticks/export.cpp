@@ -232,9 +232,9 @@ std::vector<records::VersionStatus> find_others_standing(disk::FileSystem& disk,
     const auto ledger = records::read_ledger(disk, request.state, to_hex(head.id()));
     if (head->withdrawn) {
       others.push_back({head});
-    } else if (ledger && ledger->whole() && (ledger->was_published_here() || newest.was_published_here())) {
+    } else if (ledger && ledger->whole()) {
       others.emplace_back(*ledger).path = ledger->origin.empty() ? ledger->top() : ledger->origin;
-    } else if (newest.was_published_here() && head->audience.empty()) {
+    } else if (head->audience.empty()) {
       outcome.failed.push_back(
           {Error::Kind::not_found,
            fmt::format(

@@ -5,10 +5,10 @@
 #include "bundle/fate.hpp"
 #include "bundle/names.hpp"
 #include "bundle/stream.hpp"
+#include "bundle/target.hpp"
 #include "disk/files.hpp"
 #include "records/passed.hpp"
 #include "records/paths.hpp"
-#include "records/protests.hpp"
 #include "records/report.hpp"
 #include "records/trust_files.hpp"
 #include "records/versions.hpp"
@@ -124,6 +124,13 @@ struct Inbox : store::Outputs {
     notices.push_back(std::move(notice));
   }
   void wake(store::Lane /*lane*/) override { woken = true; }
+  // Returns when the store next has work.
+  Time step(store::Store& store, Time now) {
+    woken = false;
+    Time next = kNever;
+    for (const store::Lane lane : store::kLanes) next = std::min(next, store.step(lane, now));
+    return woken ? now : std::max(next, now);
+  }
   const ImportRequest& request;
   std::map<bundle::VersionId, bundle::SignedHead> heads;
   std::deque<store::Notice> notices;
@@ -178,15 +185,13 @@ class Importer {
  private:
   Status feed() {
     for (Time last_put = now_; !installed_at_;) {
-      inbox_.woken = false;
-      Time next = kNever;
-      for (const store::Lane lane : store::kLanes) next = std::min(next, store_->step(lane, now_));
+      const Time next = inbox_.step(*store_, now_);
       for (; !inbox_.notices.empty(); inbox_.notices.pop_front()) hear(inbox_.notices.front());
       // When it tries again, the store gives up what it no longer needs.
       if (blocked_ && (blocked_->kind != Error::Kind::no_space || next > blocked_at_ + kRoomPatience)) {
         return tl::unexpected(*blocked_);
       }
-      const bool idle = next > now_ && !inbox_.woken && !installed_at_;
+      const bool idle = next > now_ && !installed_at_;
       if (deferred_ && idle && !blocked_) {
         store_->submit(store::ForgoPatches{parcel_.head().id()});  // the rest of them is damaged
       } else if (!blocked_ && !storing_ && !deferred_ && !wanted_.empty()) {
@@ -444,13 +449,9 @@ void drop_unwanted(disk::FileSystem& disk, const ImportRequest& request, std::ve
 }
 
 // Before any version is installed. One export's records may void another's version.
-Status take_trust_records(disk::FileSystem& disk, const ImportRequest& request, std::vector<Parcel>& parcels,
-                          Outcome& outcome) {
-  if (parcels.empty()) return {};
-  FleetKeys fleet = request.fleet;
-  fleet.trust = parcels.front().trust();
-  for (const Parcel& parcel : parcels) fleet.trust = KESTREL_TRY(fleet.trust->merged(parcel.trust()->bytes()));
-  if (!fleet.trust->covers({fleet.replacements})) {
+Status take_trust_records(disk::FileSystem& disk, const ImportRequest& request, const FleetKeys& fleet,
+                          std::vector<Parcel>& parcels, Outcome& outcome) {
+  if (!parcels.empty() && !fleet.trust->covers({fleet.replacements})) {
     return failure(
         Error::Kind::denied,
         "the fleet file tells of a replaced key, and {} is from before that, so it may be a thief's. Let this "
@@ -474,15 +475,27 @@ Status take_trust_records(disk::FileSystem& disk, const ImportRequest& request, 
   return {};
 }
 
-// The stick may have brought word of a replaced key, and the machine may never run a peer.
-Status hide_untrusted(disk::FileSystem& disk, const ImportRequest& request) {
+// Word of a replaced key or a withdrawal counts even if nothing is installed, since the machine may never run a peer.
+Status take_away_ended(disk::FileSystem& disk, const ImportRequest& request,
+                       std::span<const bundle::SignedHead> heads) {
   const auto bundles = records::read_bundles(disk, request.state, request.fleet.publisher);
   for (const records::BundleStatus& here : bundles.value_or(std::vector<records::BundleStatus>{})) {
-    if (here.installed.value_or(here.newest).head.is_trusted()) continue;
+    const bundle::SignedHead held = here.installed.value_or(here.newest).head;
+    const bundle::SignedHead* ending = nullptr;
+    for (const bundle::SignedHead& head : heads) {
+      const bool ends = head->name == held->name && !held->withdrawn && bundle::withdraws(head, held);
+      if (ends && (ending == nullptr || ending->supersedes(head))) ending = &head;
+    }
+    if (held.is_trusted() && ending == nullptr) continue;
     Inbox inbox(request);
-    store::Config config = config_for(request, here.newest.head->name);
-    config.seed_from = seeds_in_the_way(disk, request, here.newest.head);
-    KESTREL_TRY(store::Store::open(disk, config, inbox))->flush(Time{}, store::Pruning::leave);
+    store::Config config = config_for(request, held->name);
+    config.seed_from = seeds_in_the_way(disk, request, held);
+    const auto store = KESTREL_TRY(store::Store::open(disk, config, inbox));
+    if (ending != nullptr) {
+      store->submit(store::Adopt{*ending});
+      for (Time now{}; now < Time{kRoomPatience};) now = inbox.step(*store, now);
+    }
+    store->flush(Time{}, ending != nullptr ? store::Pruning::finish : store::Pruning::leave);
   }
   return {};
 }
@@ -493,9 +506,11 @@ Result<Outcome> import_bundles(disk::FileSystem& disk, const ImportRequest& give
   const ImportRequest request = with_peers_choice(disk, given);
   Outcome outcome;
   std::vector<Parcel> parcels;
+  FleetKeys informed = request.fleet;
+  if (!informed.trust) informed.trust = trust::Records::none(informed.publisher);
   std::map<std::string, Error> unlabelled;  // by folder
   for (const std::string& folder : KESTREL_TRY(find_folders(disk, request))) {
-    Result<Label> label = read_label(disk, folder, request.fleet);
+    Result<Label> label = read_label(disk, folder, request.fleet, &informed.trust);
     if (label) parcels.emplace_back(disk, folder, std::move(*label));
     if (!label) unlabelled.emplace(folder, label.error());
   }
@@ -516,13 +531,12 @@ Result<Outcome> import_bundles(disk::FileSystem& disk, const ImportRequest& give
     return failure(Error::Kind::busy, "a peer is running on {}: stop it, import, and start it again",
                    shown(request.state));
   }
-  KESTREL_TRY(take_trust_records(disk, request, parcels, outcome));
-  KESTREL_TRY(hide_untrusted(disk, request));
-
-  drop_unwanted(disk, request, parcels, outcome);
+  KESTREL_TRY(take_trust_records(disk, request, informed, parcels, outcome));
+  KESTREL_TRY(take_away_ended(disk, request, {}));
   std::vector<bundle::SignedHead> heads;
   std::ranges::transform(parcels, std::back_inserter(heads), &Parcel::head);
-  KESTREL_TRY(records::note_protests(disk, request.state, request.fleet.publisher, heads));
+
+  drop_unwanted(disk, request, parcels, outcome);
   std::ranges::stable_sort(parcels, [](const Parcel& a, const Parcel& b) {
     if (a.head().id() == b.head().id()) return !a.update() && b.update();
     return a.head()->name != b.head()->name ? a.head()->name < b.head()->name : a.head().supersedes(b.head());
@@ -532,6 +546,7 @@ Result<Outcome> import_bundles(disk::FileSystem& disk, const ImportRequest& give
         std::ranges::find_if(next, parcels.end(), [&](auto& it) { return it.head()->name != next->head()->name; });
     KESTREL_TRY(import_newest_sound(disk, request, {std::exchange(next, end), end}, outcome));
   }
+  KESTREL_TRY(take_away_ended(disk, request, heads));
   return outcome;
 }
 

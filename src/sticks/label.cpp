@@ -75,7 +75,7 @@ Result<Label> parse_update(ByteView content, const crypto::Secret& key, const Fl
 }
 
 // The checksum at its end tells damage from another fleet's secret.
-Result<Label> parse_sealed(ByteView bytes, Reader& in, FleetKeys& fleet) {
+Result<Label> parse_sealed(ByteView bytes, Reader& in, FleetKeys& fleet, trust::SharedRecords* heard) {
   std::optional<crypto::Secret> key;
   bool is_of_fleet = false;
   for (std::uint64_t left = in.varint(in.left()); left > 0 && in.ok(); --left) {
@@ -85,7 +85,11 @@ Result<Label> parse_sealed(ByteView bytes, Reader& in, FleetKeys& fleet) {
     if (!plain) continue;
     is_of_fleet = true;
     Reader content(*plain);
-    if (kind == kWithRecords) fleet.trust = KESTREL_TRY(fleet.trust->merged(content.sized()));
+    if (kind == kWithRecords) {
+      const ByteView records = content.sized();
+      fleet.trust = KESTREL_TRY(fleet.trust->merged(records));
+      if (heard != nullptr) *heard = KESTREL_TRY((*heard)->merged(records));
+    }
     key = content_key(content.rest(), fleet);
   }
   const ByteView sealed_head = in.sized();
@@ -127,7 +131,7 @@ Status check_trusted(const bundle::SignedHead& head, const FleetKeys& fleet) {
                      : "needs trust records that this machine lacks: let its peer hear from the fleet first");
 }
 
-Result<Label> Label::parse(ByteView bytes, FleetKeys fleet) {
+Result<Label> Label::parse(ByteView bytes, FleetKeys fleet, trust::SharedRecords* heard) {
   if (!fleet.trust) fleet.trust = trust::Records::none(fleet.publisher);
   Reader in(bytes);
   if (in.array<kMagic.size()>() != kMagic) return damaged();
@@ -139,7 +143,7 @@ Result<Label> Label::parse(ByteView bytes, FleetKeys fleet) {
   }
   if (format < kClearFormat) return damaged();
   Label label = format == kClearFormat ? Label{KESTREL_TRY(parse_head(in.rest(), fleet))}
-                                       : KESTREL_TRY(parse_sealed(bytes, in, fleet));
+                                       : KESTREL_TRY(parse_sealed(bytes, in, fleet, heard));
   if (label.head->patch) return damaged();
   label.trust = fleet.trust;
   return label;

@@ -39,8 +39,8 @@ struct Label {
   // A key belongs to one version, so each of these nonces only ever seals one text. A segment's nonce is its number.
   static constexpr std::uint64_t kIndexNonce = std::uint64_t{1} << 63, kHeadNonce = kIndexNonce + 1;
 
-  // Fails with `denied` if it is sound, but another fleet's.
-  static Result<Label> parse(ByteView bytes, FleetKeys fleet);
+  // Fails with `denied` if it is sound, but another fleet's or sealed for others. Even then, `heard` gains its records.
+  static Result<Label> parse(ByteView bytes, FleetKeys fleet, trust::SharedRecords* heard = nullptr);
   // Whether it has format 1, even if it is cut short or another fleet's.
   static bool is_in_the_clear(ByteView bytes);
   [[nodiscard]] bool has(std::uint32_t segment) const { return !update || update->segments.test(segment); }

@@ -54,12 +54,13 @@ std::uint64_t stored_bytes(const Label& label) {
   return label.head->total_bytes + label.head->segment_count * tag_bytes(label);
 }
 
-Result<Label> read_label(disk::FileSystem& disk, const std::string& folder, const FleetKeys& fleet) {
+Result<Label> read_label(disk::FileSystem& disk, const std::string& folder, const FleetKeys& fleet,
+                         trust::SharedRecords* heard) {
   const Result<Bytes> bytes = disk::read_file(disk, disk::join(folder, kLabelFile), kLabelBytesMax);
   if (!bytes && bytes.error().kind == Error::Kind::not_found) {
     return failure(Error::Kind::damaged, "the export {} was cut short: export it again", shown(folder));
   }
-  Result<Label> label = Label::parse(KESTREL_TRY(bytes), fleet);
+  Result<Label> label = Label::parse(KESTREL_TRY(bytes), fleet, heard);
   if (!label) return failure(label.error().kind, "cannot use {}: {}", shown(folder), label.error().message);
   return label;
 }

@@ -28,7 +28,8 @@ std::vector<bundle::Slice> parts_of(std::uint64_t offset, std::uint64_t size);
 std::uint64_t stored_bytes(const Label& label);
 
 // Fails with `damaged` if there is none, as in an export that was cut short.
-Result<Label> read_label(disk::FileSystem& disk, const std::string& folder, const FleetKeys& fleet);
+Result<Label> read_label(disk::FileSystem& disk, const std::string& folder, const FleetKeys& fleet,
+                         trust::SharedRecords* heard = nullptr);
 // Whether `folder` has a label of format 1.
 bool is_in_the_clear(disk::FileSystem& disk, const std::string& folder);
 

@@ -1,0 +1,34 @@
+"""A stick carries every version that some machine needs, and each counts even where it is not installed."""
+
+import pytest
+from harness import snapshot
+from operating import publish, run_on
+
+
+@pytest.mark.parametrize(
+    ("exporting", "importing", "code"), [([], ["--only", "other"], 0), (["--update"], [], 1)], ids=["only", "update"]
+)
+def test_a_version_that_is_not_installed_still_withdraws_an_earlier_one(fleet, tmp_path, exporting, importing, code):
+    office, laptop = fleet.machine("office"), fleet.machine("laptop")
+    secret = publish(office, 1).read_bytes()
+    run_on(office, "export", tmp_path / "first")
+    run_on(laptop, "import", tmp_path / "first", "--out", laptop.out)
+    run_on(office, "withdraw", "maps")
+    for seed, name in [(2, "maps"), (3, "maps"), (4, "other")]:
+        publish(office, seed, name=name)
+    run_on(office, "export", tmp_path / "second", *exporting)
+    run_on(laptop, "import", tmp_path / "second", "--out", laptop.out, *importing, code=code)
+    assert secret not in [path.read_bytes() for path in laptop.out.rglob("*") if path.is_file()]
+
+
+def test_a_trials_machine_exports_the_version_for_the_rest_or_says_that_it_cannot(fleet, tmp_path):
+    office, canary, late, far = (fleet.machine(name) for name in ("office", "canary", "late", "far"))
+    general = publish(office, 1)
+    canary.start(peers=[office.start()]).wait_for("complete")
+    publish(office, 2, "--to", "canary", "--to", "late")
+    for machine in (canary, late.start(peers=[office])):
+        machine.wait_for("complete", version=2)
+    assert "outside the trial" in run_on(late, "export", tmp_path / "short", code=1).stderr
+    run_on(canary, "export", tmp_path / "stick")
+    run_on(far, "import", tmp_path / "stick", "--out", far.out)
+    assert snapshot(far.out / "maps") == snapshot(general)
