@@ -1,6 +1,5 @@
 """What is still wrong with keys, revocations and withdrawals. These are open bugs."""
 
-
 from harness import expect, known_bug, write_random
 from operating import enrol, event_of, run_on
 from small_disk import SmallDisk
