@@ -18,7 +18,7 @@ TEST(LinkRate, IsTheClosestThatDatagramsHaveCome) {
 }
 
 TEST_F(Fetching, AThinLinkStartsWithOneParentAndAsksNoMoreOfItThanItCarries) {
-  for (int datagram = 0; datagram < 10; ++datagram) fetcher.on_datagram(now += 100ms, 800);
+  for (int datagram = 0; datagram < 10; ++datagram) fetcher.on_datagram(now += 100ms, 800, false);
   for (const StubNeighbour* stub : {&a, &b}) says(*stub, Mark::held, 0, 4);
   fetcher.plan(now, {});
   ASSERT_EQ(fetcher.active_parents(), 1);
