@@ -13,6 +13,7 @@
 #include "host/clock.hpp"
 #include "host/parallel.hpp"
 #include "host/system.hpp"
+#include "publish/own_salt.hpp"
 #include "records/state_folder.hpp"
 #include "records/trust_files.hpp"
 
@@ -102,6 +103,7 @@ Status Signing::read_keys() {
   request.secrets = {key_path_, fleet_path_};
   request.fleet_secret = fleet.secret;
   request.salt = host::random_seed();
+  request.salt = publish::as_own_salt(disk, request.state, request.salt).value_or(request.salt);
   request.date_ms = host::calendar_ms();
   request.build.parallel = host::parallel_for;
   return bundle::check_bundle_name(request.name);

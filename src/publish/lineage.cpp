@@ -4,6 +4,7 @@
 
 #include "bundle/rivalry.hpp"
 #include "disk/files.hpp"
+#include "publish/own_salt.hpp"
 #include "records/passed.hpp"
 #include "records/paths.hpp"
 #include "records/publications.hpp"
@@ -64,6 +65,8 @@ std::optional<bundle::VersionId> Lineage::last_signed_here() const {
 bundle::Ancestry Lineage::next_ancestry() const {
   std::vector<Mark> repeats, passed;
   if (const auto id = last_signed_here()) passed.push_back(mark_of(*id));
+  if (as_own_salt(disk_, request_.state, (*newest_)->salt) == (*newest_)->salt)
+    passed.push_back(mark_of(newest_->id()));
   const auto last = records::read_publication(disk_, request_.state, request_.name);
   const std::optional<bundle::Repeat> latest = last ? last->repeat() : std::nullopt;
   for (const bundle::Repeat& repeat : repeats_.of(request_.name)) {
