@@ -9,6 +9,8 @@ namespace {
 constexpr Duration kStarvedAfter = 10s;
 // One that no neighbour even names is not worth waiting for that long, if there is a newer one.
 constexpr Duration kUnnamedPatience = 3s;
+// An older version that the store cannot finish keeps the newest from another try for this long.
+constexpr Duration kBlockedPatience = 1min;
 // A repair of the installed version gets this long, and then the newest gets another try.
 constexpr Duration kMendingLasts = 10min;
 // It interrupts an update that can be had only if it is this many times smaller, and for at most that share of the
@@ -119,6 +121,8 @@ bundle::Candidate Targets::judge_target(Time now, const catalogue::Version& targ
   const bool cut_off = fetcher_.parents().empty() && now - broadcast_at_ > kStarvedAfter;
   const bool excused = !activity.wanting || planning || assembler_.disk_behind() || cut_off;
   pursuit.quiet_since = excused ? now : std::max(pursuit.quiet_since, activity.gained_at);
+  pursuit.cut_off_since = cut_off && assembly.lacking() ? std::min(pursuit.cut_off_since, now) : kNever;
+  pursuit.blocked_since = assembly.blocked ? std::min(pursuit.blocked_since, now) : kNever;
   const Duration quiet = now - pursuit.quiet_since;
   // After a pause the store would do all this again.
   const bool listing = assembly.blobs && assembly.wants_pages() && now - assembly.gained_at < kStarvedAfter;
@@ -132,7 +136,7 @@ bundle::Candidate Targets::judge_target(Time now, const catalogue::Version& targ
   const bool obtainable = quiet < kStarvedAfter || (named && supply->second.whole);
   const bool is_newest = catalogue_.bundles().at(target.head->name).newest.id() == target.head.id();
   // When an older version runs dry too, the newest gets another try.
-  if (is_newest || !obtainable) pursuit.starved.reset();
+  if (is_newest || !obtainable || pursuit.blocked_since <= now - kBlockedPatience) pursuit.starved.reset();
   if (!obtainable) pursuit.ran_dry.insert(target.head.id());
   if (is_newest && !obtainable) pursuit.starved = target.head.id();
   // What is saved lags some seconds behind what has come.
@@ -191,7 +195,7 @@ const bundle::SignedHead* Targets::to_mend(Time now, const bundle::SignedHead& w
   pursuit.update_bytes = bytes_to_fetch(wanted);
   const bool small =
       std::max(kMendingShare * assembly.blob_bytes_mean, kMendingBytesShare * lost_bytes) < pursuit.update_bytes;
-  const bool urgent = starved && !held.all();
+  const bool urgent = held.all() ? pursuit.cut_off_since <= now - kStarvedAfter : starved;
   const bool too_soon = pursuit.planning_since != kNever || now < pursuit.may_mend_at;
   if (!urgent && (too_soon || !small)) return nullptr;
   pursuit.blemished.reset();

@@ -57,6 +57,8 @@ class Targets {
     std::uint64_t update_bytes = 0;              // that were left to fetch then
     std::optional<Pause> pause;                  // until an update is opened again
     Time planning_since = kNever;                // the store has been searching local files for the update
+    Time cut_off_since = kNever;                 // with no neighbour and no broadcast
+    Time blocked_since = kNever;                 // the store has not been taking the target's data
     Time may_mend_at = kLongAgo;                 // at the cost of an update that can be had
     bool left_modified = false;                  // the store does not repair it, because of a program
     std::optional<bundle::VersionId> blemished;  // the installed version, if its repair needs no neighbour

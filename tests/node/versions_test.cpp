@@ -79,6 +79,21 @@ TEST(Versions, APeerFallsBackOnAnOlderOneOnlyOnceTheNewestHasRunDry) {
   EXPECT_EQ(rig.subject.take<store::Adopt>().at(0).head.id(), kNew.head.id());
 }
 
+TEST(Versions, TheNewestGetsAnotherTryWhileTheOlderOneIsBlocked) {
+  Rig rig;
+  rig.subject.notify(store::Opened{kNew.head});
+  rig.a.offer(kOld);
+  pass(rig, 12s);
+  ASSERT_THAT(rig.subject.take<store::FallBack>(), SizeIs(1));
+  rig.subject.notify(store::Lent{kNew.head.id(), false});
+  rig.subject.open(kOld, kOld.plan());
+  rig.subject.notify(store::Blocked{kOld.head.id(), Error{Error::Kind::exists, "something is in the way"}});
+  pass(rig, 50s);
+  EXPECT_THAT(rig.subject.take<store::Adopt>(), IsEmpty());
+  pass(rig, 15s);
+  EXPECT_EQ(rig.subject.take<store::Adopt>().at(0).head.id(), kNew.head.id());
+}
+
 TEST(Versions, TheNewestIsAdoptedAgainIfItOpenedOnlyAfterAFallBackWasRequested) {
   Rig rig;
   rig.subject.notify(store::Opened{kNew.head});

@@ -1,6 +1,6 @@
-"""A version that a machine has heard of is on record before it is shown."""
+"""A version that a machine has only heard of."""
 
-from harness import wait_until, write_random
+from harness import kestrel, wait_until, write_random
 
 
 def test_a_version_that_status_has_shown_outlasts_a_kill(fleet, barrier, tmp_path):
@@ -16,3 +16,16 @@ def test_a_version_that_status_has_shown_outlasts_a_kill(fleet, barrier, tmp_pat
     peer.verify(code=1)
     assert peer.start("--exit-when-complete", peers=[source]).wait_for_exit() == 0
     peer.verify()
+
+
+def test_the_link_is_made_again_while_a_laptop_is_alone_with_only_the_head_of_an_update(fleet, tmp_path):
+    source, peer = fleet.source(write_random(tmp_path / "v1", 1000)), fleet.machine()
+    peer.start(peers=[source]).wait_for("complete")
+    places = ["--config", "/dev/null", "--state", peer.state]
+    kestrel("pause", *places)
+    source.publish(write_random(tmp_path / "v2", 1000, seed=2))
+    wait_until(lambda: peer.status()[0]["version"] == 2, "status to show the new version")
+    source.stop()
+    kestrel("resume", *places)
+    (peer.out / "maps").unlink()
+    wait_until((peer.out / "maps").exists, "the link")
