@@ -20,9 +20,10 @@ struct Candidate {
 constexpr std::string_view kUntrustedText =
     "is untrusted, since the key that signed it has been replaced. A publisher must publish it again";
 
-// Whether a version may still be installed by a machine that knows of a later one.
+// Whether a version may still be installed by a machine that knows of a later one. An untrusted version's number tells
+// nothing, so only its own floor can show that it came after a withdrawal.
 inline bool may_precede(const SignedHead& head, const SignedHead& later) {
-  return !later.is_trusted() || (!later->withdrawn && head->number >= later->floor);
+  return !later.is_trusted() || (!later->withdrawn && (head.is_trusted() ? head->number : head->floor) >= later->floor);
 }
 
 // Whether knowing of `later` forbids a version.

@@ -20,6 +20,9 @@ bool Judgement::is_named_by_link(const Home& home) const {
 bool Judgement::is_spare(const Home& home, const Ledger& record, std::span<const Home> all) {
   if (record.home == home.name() && history_.is_kept(record.head.id())) return true;
   if (record.unshown) return target_->place == Place::staged;  // which may reuse its bytes
+  // A withdrawal may lie between them.
+  if (record.head->number <= target_->head->unseen_up_to && !target_->head->ancestry.has(record.head.id()))
+    return false;
   const Ledger* now = current();
   const auto rank = [&](const Home& it, const Ledger& of) {
     return std::tuple(of.publisher == target_->publisher, of.head.is_trusted(), of.head->number, of.home == it.name(),

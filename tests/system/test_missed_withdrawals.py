@@ -1,0 +1,57 @@
+"""A laptop that was off keeps its version as the previous one, unless a withdrawal may have come in between."""
+
+import shutil
+
+import pytest
+from operating import enrol, publish, run_on, versions_on
+
+
+def test_a_withdrawal_reaches_an_untrusted_version_with_a_higher_number(fleet, tmp_path):
+    office, laptop, lost = (enrol(fleet, name) for name in ("office", "laptop", "lost"))
+    publish(lost, 1, "--number", 5)
+    laptop.start(peers=[lost.start()]).wait_for("complete")
+    withdrawn = (laptop.out / "maps").resolve()
+    lost.kill()
+    laptop.stop()
+    office.start().fleet.key = tmp_path / "new.key"
+    run_on(office, "key", "replace", office.fleet.key, "--recovery", fleet.key.with_name("recovery.key"))
+    publish(office, 2)
+    run_on(office, "withdraw", "maps", "--key", office.fleet.key)
+    publish(office, 3)
+    shutil.copy(office.fleet.file, laptop.fleet.file)
+    assert laptop.start("--exit-when-complete", peers=[office]).wait_for_exit() == 0
+    assert not withdrawn.exists()
+
+
+def test_and_a_version_that_a_publisher_with_no_records_has_passed_over(fleet):
+    office, laptop = fleet.machine("office"), fleet.machine("laptop")
+    publish(office, 1)
+    assert laptop.start("--exit-when-complete", peers=[office.start()]).wait_for_exit() == 0
+    withdrawn = (laptop.out / "maps").resolve()
+    run_on(office, "withdraw", "maps", "--key", fleet.key)
+    office.stop()
+    shutil.rmtree(office.state)
+    publish(office, 2, "--number", 10)
+    assert laptop.start("--exit-when-complete", peers=[office.start()]).wait_for_exit() == 0
+    assert not withdrawn.exists()
+
+
+@pytest.mark.parametrize("by_the_office", [False, True])
+def test_a_new_key_upholds_the_offices_withdrawal_and_not_the_thiefs(fleet, tmp_path, by_the_office):
+    office, laptop, thief = (enrol(fleet, name) for name in ("office", "laptop", "thief"))
+    publish(office, 1)
+    assert laptop.start("--exit-when-complete", peers=[office.start()]).wait_for_exit() == 0
+    first = (laptop.out / "maps").resolve()
+    if by_the_office:
+        run_on(office, "withdraw", "maps", "--key", fleet.key)
+    publish(office, 2)
+    thief.start(peers=[office]).wait_for("complete")
+    run_on(thief, "withdraw", "maps", "--key", fleet.key)
+    office.wait_for("withdrawn", version=versions_on(thief)["maps"])
+    thief.kill()
+    office.fleet.key = tmp_path / "new.key"
+    recovery = fleet.key.with_name("recovery.key")
+    run_on(office, "key", "replace", office.fleet.key, "--recovery", recovery, "--drop", "maps")
+    publish(office, 3)
+    assert laptop.start("--exit-when-complete", peers=[office]).wait_for_exit() == 0
+    assert first.exists() != by_the_office
