@@ -222,7 +222,8 @@ class Run final : public Command, private host::Observer {
     for (const auto& left : store.left_in_out) config_.node.dropped.push_back(left.first);
     const auto versions = records::read_versions(disk_, store.state, store.publisher);
     for (const records::Ledger& ledger : versions.value_or(records::Versions{}).ledgers) {
-      if (!choice.asks_for(ledger.head->name)) config_.node.dropped.push_back(ledger.head->name);
+      if (!choice.asks_for(ledger.head->name) && !(ledger.head->withdrawn && ledger.complete))
+        config_.node.dropped.push_back(ledger.head->name);
     }
   }
 

@@ -258,7 +258,10 @@ std::vector<BundleStatus> Progress::statuses(Time now) const {
   const catalogue::Catalogue& catalogue = swarm_.catalogue();
   std::vector<BundleStatus> all;
   for (const auto& [name, known] : catalogue.bundles()) {
-    if (!known.wanted) continue;
+    // Nothing that comes later for a bundle that is left out would take an untrusted version's place.
+    const bool is_past = !known.newest.is_trusted() && !catalogue.choice().asks_for(name) &&
+                         !catalogue.standing().contains(known.newest);
+    if (!known.wanted || is_past) continue;
     const catalogue::Version* newest = catalogue.find(known.newest.id());
     BundleStatus& entry = all.emplace_back(newest != nullptr ? status(now, swarm_.assembler().at(newest->slot))
                                                              : BundleStatus{known.newest});

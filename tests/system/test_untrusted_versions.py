@@ -213,3 +213,20 @@ def test_a_laptop_that_lost_its_state_does_not_go_back_behind_an_untrusted_versi
     honest = publish(office, 3)
     laptop.wait_for("complete", version=2)
     assert snapshot(laptop.out / "maps") == snapshot(honest)
+
+
+def test_an_old_withdrawal_of_a_bundle_that_is_left_out_prevents_no_go(fleet, tmp_path):
+    office, laptop = enrol(fleet, "office"), enrol(fleet, "laptop")
+    publish(office, 1)
+    publish(office, 2, name="forms")
+    laptop.start(peers=[office.start()]).wait_for("complete", name="maps")
+    run_on(office, "withdraw", "maps", "--key", fleet.key)
+    laptop.wait_for("withdrawn")
+    laptop.stop()
+    publish(office, 3)
+    office.fleet.key = tmp_path / "new.key"
+    recovery = fleet.key.with_name("recovery.key")
+    run_on(office, "key", "replace", office.fleet.key, "--recovery", recovery, "--drop", "maps")
+    publish(office, 4)
+    assert laptop.start("--only", "forms", "--exit-when-complete", peers=[office]).wait_for_exit() == 0
+    run_on(office, "fleet", "--expect", 2, "--wait")
