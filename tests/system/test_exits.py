@@ -1,6 +1,7 @@
 """An exit code of 0 needs a confirmation, and a peer that ends has said all that it had to say."""
 
 import contextlib
+import fcntl
 import json
 import os
 import signal
@@ -186,6 +187,15 @@ def test_no_event_is_joined_to_a_line_that_was_cut(office, laptop, tmp_path, lef
     lines = path.read_text().splitlines()
     assert lines[: 1 + len(kept)] == ["earlier", *kept]
     assert json.loads(lines[1 + len(kept)])["event"] == "listening"
+
+
+def test_a_peer_whose_events_are_never_read_gives_1(office, laptop):
+    reader, writer = os.pipe()
+    with open(reader, "rb"), open(writer, "wb", buffering=0) as pipe:
+        pipe.write(b"\n" * fcntl.fcntl(pipe, fcntl.F_GETPIPE_SZ))
+        laptop.launch(laptop.command(EXIT, peers=[office]), stdout=pipe)
+        assert laptop.wait_for_exit() == 1
+    assert "did not take all the events" in laptop.log()
 
 
 def test_a_peer_whose_events_cannot_be_written_gives_1(office, laptop):
