@@ -8,4 +8,4 @@
 - **Cost.** A command can now succeed twice for one version: once for each folder.
 - **Wrong guess.** The saved ledger does not yet name the new home when `complete` is printed, so the output folder has to be asked.
 - **What failed.** At first any moment of being incomplete voided a run, so a command that only opened a database on tmpfs never counted. The home's name alone also missed a moved output folder. A model testing the fix found both.
-- **Open, and caused by this fix.** If the command starts a program that later changes a signed file, repairs and runs follow each other. After the third repair the copy stays modified, with no go. Before, there was one repair and a go, though the program's folder was no longer the signed one. A model testing the fix found it.
+- **It caused** [another bug](bug-hook-and-repairs-feed-each-other.md).

@@ -22,4 +22,8 @@ model testing the fixes had two in one camp vouch for each other.
 
 **Left.** A camp that has the fleet's only first contact still gets a go. It receives the same packets whether the
 publisher is switched off or is cut off and has signed more. Only refusing every go while the publisher is off would
-close that. `--exit-when-complete` still takes the word of any one first contact.
+close that.
+
+**The exit code.** `--exit-when-complete` went on taking the word of any one first contact. An anchor other than the only
+publisher now asks its own first contacts, and testifies that it is cut off unless the same rule holds. So with the
+publisher and one relay as first contacts, and the publisher off, the code is now 1. Two tests had asserted that false 0.
