@@ -192,11 +192,12 @@ class Theft final : Tap {
 
   void replace_key() {
     trust::Decision decision = policy_of(kOffice);
-    decision.listed.push_back(ids_[kSleeper]);
+    decision.revoked = records_of(kOffice)->revoked();
     decision.charter = charter_;
     decision.retired = Content::publisher();
     decision.publisher = crypto::public_key(keys_[kOffice] = draw_secret());
     decide(kOffice, decision);
+    decide(kOffice, {.listed = {ids_[kSleeper]}});
   }
 
   void publish(std::uint32_t host, std::optional<std::uint64_t> number = std::nullopt) {

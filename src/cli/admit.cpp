@@ -1,6 +1,5 @@
 #include "cli/commands.hpp"
 #include "cli/deciding.hpp"
-#include "records/trust_files.hpp"
 
 namespace kestrel::cli {
 namespace {
@@ -21,12 +20,10 @@ class Admit final : public Command {
     KESTREL_TRY(deciding_.hear_fleet());
     const KnownMachines known = KESTREL_TRY(deciding_.count_machines());
     const Machines machines = KESTREL_TRY(known.find(words_, trust::Standing::admitted));
-    host::PosixFileSystem disk;
-    const trust::Keys doubtful =
-        records::find_voided_revocations(disk, deciding_.state(), deciding_.records()).doubtful;
+    const trust::Records& records = deciding_.records();
     trust::Decision decision;
     for (const trust::Acquaintance& machine : machines) {
-      if (deciding_.records().is_revoked_for_good(machine.id)) {
+      if (records.is_revoked_for_good(machine.id)) {
         return failure(Error::Kind::bad_input,
                        "{} is revoked, and somebody may have copied its identity. If you have it back, stop its peer, "
                        "delete `identity` from its state folder, and give it the current fleet.toml",
@@ -39,7 +36,8 @@ class Admit final : public Command {
             "id of the machine that you mean",
             machine_text(machine));
       }
-      if (!deciding_.records().lists(machine.id) || std::ranges::count(doubtful, machine.id) > 0)
+      // Machines out of reach may uphold a revocation by a key that has been replaced.
+      if (!records.lists(machine.id) || (!records.retired().empty() && !records.has_ruled_on(machine.id)))
         decision.listed.push_back(machine.id);
     }
     std::string_view verb = deciding_.dry_run() ? "Would admit" : "Admitted";

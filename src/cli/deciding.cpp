@@ -139,7 +139,7 @@ Status Deciding::create_key_file(const std::string& path, const std::string& tex
 Status Deciding::decide(trust::Decision decision) {
   decision.charter = charter_;
   const trust::Keys revoked = charter_ ? trust::Keys{} : decision.revoked;  // a replacement repeats a thief's too
-  const trust::SharedRecords next = KESTREL_TRY(records().after(std::move(decision), key_));
+  trust::SharedRecords next = KESTREL_TRY(records().after(std::move(decision), key_));
   if (next->summary() == records().summary())
     return failure(Error::Kind::bad_input, "the fleet does not take {} any more: it has another key", key_path_);
   if (has_missed_one_) {
@@ -148,6 +148,9 @@ Status Deciding::decide(trust::Decision decision) {
   if (dry_run_) return {};
   // The fleet file must go on showing that. After a replacement no basis can, so a note takes its place.
   const bool replaces_key = next->basis().replacements > records().basis().replacements;
+  // A thief may have revoked this machine somewhere out of reach, where that would be upheld.
+  if (const auto own = machine_identity(state()); replaces_key && own && next->lists(crypto::public_key(*own)))
+    next = KESTREL_TRY(next->after({.listed = {crypto::public_key(*own)}, .charter = charter_}, key_));
   const bool keeps_file = has_missed_one_ && !replaces_key;
   if (keeps_file) {
     troubles_.push_back(fmt::format("{} is unchanged. {} once this machine has heard", way_.fleet_path, kRevokeAgain));

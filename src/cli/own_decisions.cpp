@@ -41,9 +41,7 @@ Status record_decision(disk::FileSystem& disk, const std::string& state, const t
 Result<trust::SharedRecords> uphold_revocations(disk::FileSystem& disk, const std::string& state,
                                                 const trust::SharedRecords& records, const crypto::Secret& key,
                                                 bool dry_run) {
-  const std::string heard = records::trust_path(state, records->fleet(), records::TrustFile::heard);
-  const std::string own = records::trust_path(state, records->fleet(), records::TrustFile::signed_here);
-  for (const std::string& path : {heard, own, damaged_copy_of(heard)}) {
+  for (const std::string& path : records::trust_paths(state, records->fleet())) {
     if (!records::is_trust_file_damaged(disk, path, *records)) continue;
     return failure(Error::Kind::bad_input,
                    "{} is damaged or cannot be read, so a revoked machine could get this. Let a peer on this state "
@@ -58,11 +56,12 @@ Result<trust::SharedRecords> uphold_revocations(disk::FileSystem& disk, const st
   }
   const records::VoidedRevocations voided = records::find_voided_revocations(disk, state, *records);
   if (!voided.doubtful.empty()) {
-    return failure(Error::Kind::bad_input,
-                   "a key was replaced on a machine that had not heard of all its revocations, so these machines are "
-                   "members again: {}. Give each that is lost to kestrel revoke, and each that a thief revoked to "
-                   "kestrel admit",
-                   fmt::join(hex_ids(voided.doubtful), " "));
+    return failure(
+        Error::Kind::bad_input,
+        "a key was replaced on a machine that had not heard of all its revocations, so these machines are "
+        "members again elsewhere: {}. Give each that is lost to kestrel revoke, and each that a thief revoked to "
+        "kestrel admit",
+        fmt::join(hex_ids(voided.doubtful), " "));
   }
   if (voided.own.empty()) return records;
   // It is a policy, since only those are named in a head. The join key is from after the loss, and can stay.

@@ -13,9 +13,6 @@ Status record_decision(disk::FileSystem& disk, const std::string& state, const t
 // A key has been replaced here while a revocation was missing. Only the operator can now tell whom that shut out.
 Status note_unheard_revocation(disk::FileSystem& disk, const std::string& state, const trust::Key& fleet);
 
-// Where a peer puts a trust file that it finds damaged at its start. No version is signed while that is there.
-inline std::string damaged_copy_of(const std::string& path) { return path + ".damaged"; }
-
 // Before a version is signed, so that it reaches no machine which this one knew to be revoked. It signs this machine's
 // own revocations again if a replacement of their key has voided them, and fails if others may have been a thief's.
 Result<trust::SharedRecords> uphold_revocations(disk::FileSystem& disk, const std::string& state,

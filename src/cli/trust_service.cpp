@@ -1,9 +1,11 @@
 #include "cli/trust_service.hpp"
 
+#include <fmt/format.h>
+
 #include "census/census.hpp"
 #include "census/saved.hpp"
 #include "cli/fleet_service.hpp"
-#include "cli/own_decisions.hpp"
+#include "cli/known_machines.hpp"
 #include "console/roster_file.hpp"
 #include "disk/files.hpp"
 #include "host/clock.hpp"
@@ -77,10 +79,11 @@ TrustService::TrustService(host::Daemon& daemon, const std::string& state, const
       met_path_(met_path(state, fleet)),
       met_(read_acquaintances(state, fleet)),
       saved_edition_(host::PosixFileSystem().stat(met_path_) ? met_.edition() : 0) {
-  if (const trust::SharedRecords& records = daemon_.idle_node().gate().records();
-      records::is_trust_file_damaged(disk_, heard_path_, *records))
-    std::ignore = disk_.rename(heard_path_, damaged_copy_of(heard_path_));
-  daemon_.idle_node().gate().keep(&met_);
+  trust::Gate& gate = daemon_.idle_node().gate();
+  if (const auto saved = records::take_over_trust(disk_, state, gate.records());
+      saved->summary() != gate.records()->summary())
+    gate.offer(host::now(), to_bytes(saved->bytes()));  // the first reading has failed
+  gate.keep(&met_);
   daemon_.idle_node().census().set_card_listener([this](const census::Card& card) { met_.add(acquaintance_on(card)); });
 }
 
@@ -100,6 +103,13 @@ void TrustService::review(const node::NodeStatus& peer) {
 }
 
 void TrustService::announce(const node::NodeStatus& peer) {
+  if (const trust::Keys upheld = peer.trust->upheld(); !upheld.empty()) {
+    screen_.warn(
+        fmt::format("a key was replaced by a machine that had not heard it revoke {}. They stay shut out here. Have a "
+                    "publisher give "
+                    "each that is lost to kestrel revoke, and each that a thief revoked to kestrel admit",
+                    fmt::join(hex_ids(upheld), " ")));
+  }
   screen_.result({{"event", "trust"},
                   {"id", to_hex(peer.id)},
                   {"standing", std::string(name_of(peer.standing))},
@@ -119,7 +129,8 @@ void TrustService::queue_work() {
   worker_.post(
       [this, records = node.gate().records(), met = saves_met ? met_.save() : Bytes{}, edition = met_.edition()] {
         save(records);
-        read_signed();
+        take_up(signed_path_, signed_stat_);
+        take_up(records::damaged_copy_of(heard_path_), damaged_stat_);
         if (!met.empty() && disk::replace_file(disk_, met_path_, met, disk::Access::create_private))
           saved_edition_ = edition;
         --queued_;
@@ -138,18 +149,18 @@ void TrustService::save(const trust::SharedRecords& records) {
   if (records->summary() == saved_) return;
   const Status saved = records::save_trust(disk_, state_, *records, TrustFile::heard);
   if (saved) saved_ = records->summary();
-  const std::string damaged = damaged_copy_of(heard_path_);  // only its length can show that all of it is back
+  const std::string damaged = records::damaged_copy_of(heard_path_);  // only its length can show that all of it is back
   if (saved && disk_.stat(damaged).value_or(disk::Stat{}).size == records->bytes().size())
     std::ignore = disk_.remove(damaged);
   if (!std::exchange(save_failed_, !saved) && !saved) screen_.warn(saved.error().message);
 }
 
-void TrustService::read_signed() {
-  const disk::Stat found = disk_.stat(signed_path_).value_or(disk::Stat{});
-  if (found == signed_stat_) return;
-  Bytes bytes = records::read_trust_file(disk_, signed_path_);
+void TrustService::take_up(const std::string& path, disk::Stat& last) {
+  const disk::Stat found = disk_.stat(path).value_or(disk::Stat{});
+  if (found == last) return;
+  Bytes bytes = records::read_trust_file(disk_, path);
   if (bytes.empty()) return;
-  signed_stat_ = found;
+  last = found;
   daemon_.post([held = std::move(bytes)](node::Node& node, Time now) { node.gate().offer(now, held); });
 }
 

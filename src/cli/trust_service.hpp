@@ -29,7 +29,7 @@ class TrustService {
   void queue_work();
   // On the worker's thread.
   void save(const trust::SharedRecords& records);
-  void read_signed();
+  void take_up(const std::string& path, disk::Stat& last);
 
   host::Daemon& daemon_;
   Screen& screen_;
@@ -42,7 +42,7 @@ class TrustService {
   // The worker's.
   host::PosixFileSystem disk_;
   trust::Summary saved_;
-  disk::Stat heard_stat_, signed_stat_;
+  disk::Stat heard_stat_, signed_stat_, damaged_stat_;
   Time read_at_ = kLongAgo;
   bool save_failed_ = false;
   host::Worker worker_;  // last: its thread uses the rest

@@ -37,6 +37,13 @@ std::set<trust::Key> read_voided(disk::FileSystem& disk, const std::string& path
   return machines;
 }
 
+// Null if the file is damaged or cannot be read.
+trust::SharedRecords with_file(disk::FileSystem& disk, const std::string& path, const trust::Records& known) {
+  const Result<Bytes> bytes = disk::read_file(disk, path, trust::kRecordsBytesMax);
+  if (bytes ? bytes->empty() : bytes.error().kind != Error::Kind::not_found) return nullptr;
+  return known.merged(bytes ? ByteView(*bytes) : ByteView{}).value_or(nullptr);
+}
+
 }  // namespace
 
 Result<SavedIdentity> read_identity(disk::FileSystem& disk, const std::string& state) {
@@ -65,20 +72,40 @@ Bytes read_trust_file(disk::FileSystem& disk, const std::string& path) {
   return disk::read_file(disk, path, trust::kRecordsBytesMax).value_or(Bytes{});
 }
 
+std::array<std::string, 3> trust_paths(const std::string& state, const crypto::PublicKey& fleet) {
+  const std::string heard = trust_path(state, fleet, TrustFile::heard);
+  return {heard, trust_path(state, fleet, TrustFile::signed_here), damaged_copy_of(heard)};
+}
+
 trust::SharedRecords read_trust(disk::FileSystem& disk, const std::string& state, trust::SharedRecords known) {
-  for (const TrustFile file : {TrustFile::heard, TrustFile::signed_here})
-    known = known->merged(read_trust_file(disk, trust_path(state, known->fleet(), file))).value_or(known);
-  return known;
+  const auto paths = trust_paths(state, known->fleet());
+  for (const std::string& path : paths) {
+    if (trust::SharedRecords more = with_file(disk, path, *known)) known = std::move(more);
+  }
+  if (known->retired().empty()) return known;
+  trust::Keys voided;
+  for (const std::string& path : paths) std::ranges::copy(read_voided(disk, path, *known), std::back_inserter(voided));
+  if (voided.empty()) return known;
+  const SavedIdentity own = read_identity(disk, state).value_or(SavedIdentity{});
+  return known->upholding(voided, crypto::public_key(own.key.value_or(crypto::Secret{})));
 }
 
 bool is_trust_file_damaged(disk::FileSystem& disk, const std::string& path, const trust::Records& known) {
-  const Result<Bytes> bytes = disk::read_file(disk, path, trust::kRecordsBytesMax);
-  return bytes ? bytes->empty() || !known.merged(*bytes) : bytes.error().kind != Error::Kind::not_found;
+  return with_file(disk, path, known) == nullptr;
+}
+
+trust::SharedRecords take_over_trust(disk::FileSystem& disk, const std::string& state, trust::SharedRecords known) {
+  const std::string heard = trust_path(state, known->fleet(), TrustFile::heard);
+  trust::SharedRecords more = with_file(disk, heard, *known);
+  if (!more) std::ignore = disk.rename(heard, damaged_copy_of(heard));
+  return read_trust(disk, state, more ? std::move(more) : std::move(known));
 }
 
 Status save_trust(disk::FileSystem& disk, const std::string& state, const trust::Records& records, TrustFile file) {
   const std::string path = trust_path(state, records.fleet(), file);
-  KESTREL_TRY(save_machines(disk, path + kVoidedSuffix, read_voided(disk, path, records)));
+  std::set<trust::Key> voided = read_voided(disk, path, records);
+  std::ranges::copy(records.upheld(), std::inserter(voided, voided.end()));
+  KESTREL_TRY(save_machines(disk, path + kVoidedSuffix, voided));
   return disk::replace_file(disk, path, records.bytes());
 }
 
@@ -86,12 +113,9 @@ VoidedRevocations find_voided_revocations(disk::FileSystem& disk, const std::str
                                           const trust::Records& records) {
   const std::string signed_here = trust_path(state, records.fleet(), TrustFile::signed_here);
   const std::set<trust::Key> own = read_machines(disk, signed_here + kOwnSuffix);
-  std::set<trust::Key> all = read_voided(disk, signed_here, records);
-  all.merge(read_voided(disk, trust_path(state, records.fleet(), TrustFile::heard), records));
   VoidedRevocations voided;
-  for (const trust::Key& machine : all) {
-    if (records.lists(machine)) (own.contains(machine) ? voided.own : voided.doubtful).push_back(machine);
-  }
+  for (const trust::Key& machine : records.upheld())
+    (own.contains(machine) ? voided.own : voided.doubtful).push_back(machine);
   return voided;
 }
 

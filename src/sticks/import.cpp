@@ -460,7 +460,7 @@ Status take_trust_records(disk::FileSystem& disk, const ImportRequest& request, 
   }
   if (fleet.trust->summary() != (request.fleet.trust ? request.fleet.trust->summary() : trust::Summary{})) {
     KESTREL_TRY(disk::make_folders(disk, request.state));
-    KESTREL_TRY(records::save_trust(disk, request.state, *records::read_trust(disk, request.state, fleet.trust),
+    KESTREL_TRY(records::save_trust(disk, request.state, *records::take_over_trust(disk, request.state, fleet.trust),
                                     records::TrustFile::heard));
   }
   std::multimap<std::string, Error> untrusted;  // by name

@@ -78,7 +78,17 @@ Result<SharedRecords> Records::with(std::vector<SharedEntry> entries) const {
   if (next->entries_.size() > kEntriesMax || next->bytes_.size() > kRecordsBytesMax) return too_large();
   next->summary_ = Summary::of(next->bytes_);
   next->settle_machines();
+  std::ranges::remove_copy_if(upheld_, std::inserter(next->upheld_, next->upheld_.end()),
+                              std::bind_front(&Records::has_ruled_on, next));
   return SharedRecords(next);
+}
+
+SharedRecords Records::upholding(const Keys& revoked, const Key& own) const {
+  const auto next = std::make_shared<Records>(*this);
+  std::ranges::remove_copy_if(revoked, std::inserter(next->upheld_, next->upheld_.end()),
+                              std::bind_front(&Records::has_ruled_on, this));
+  if (next->upheld_.contains(own)) next->upheld_.clear();
+  return next;
 }
 
 void Records::settle_keys() {
@@ -149,10 +159,11 @@ bool Records::passes(const Key& machine, const std::optional<Key>& join) const {
 
 Standing Records::standing(const Key& machine, const std::optional<Ticket>& ticket) const {
   const auto is_member = [&](const Key& key) {
-    return !revoked_.contains(key) && (let_in_.contains(key) || passes(key));
+    return !revoked_.contains(key) && !upheld_.contains(key) && (let_in_.contains(key) || passes(key));
   };
   if (is_member(machine)) return Standing::admitted;
-  if (revoked_.contains(machine) || revoked_by_retired_.contains(machine)) return Standing::revoked;
+  if (revoked_.contains(machine) || revoked_by_retired_.contains(machine) || upheld_.contains(machine))
+    return Standing::revoked;
   if (!ticket) return Standing::waiting;
   const Key& voucher = ticket->voucher;
   const bool counts =
@@ -178,6 +189,13 @@ Keys Records::revoked() const {
   Keys machines;
   std::ranges::set_union(revoked_, revoked_by_retired_, std::back_inserter(machines));
   std::erase_if(machines, [&](const Key& machine) { return lists(machine); });
+  std::ranges::inplace_merge(machines, machines.insert(machines.end(), upheld_.begin(), upheld_.end()));
+  return machines;
+}
+
+Keys Records::upheld() const {
+  Keys machines;
+  std::ranges::copy_if(upheld_, std::back_inserter(machines), [&](const Key& machine) { return passes(machine); });
   return machines;
 }
 

@@ -1,5 +1,6 @@
 // All the operator's decisions that one machine knows, and what follows from them: who may publish, who is admitted,
-// and which heads count. That depends only on the set of entries, never on the order in which they came.
+// and which heads count. That depends only on the set of entries, never on the order in which they came. But
+// a machine may uphold a revocation whose entry has gone.
 #pragma once
 
 #include <set>
@@ -37,6 +38,11 @@ class Records {
   // With one more decision, whose serial, epoch and earlier policies are filled in.
   [[nodiscard]] Result<SharedRecords> after(Decision decision, const crypto::Secret& key) const;
 
+  // A replacement drops the old key's entries, and repeats only the revocations that it has heard of. With this,
+  // machines that were once known to be revoked stay so here, until an entry rules on them. If `own` is among them,
+  // this is the lost machine or they are a thief's, so none does.
+  [[nodiscard]] SharedRecords upholding(const Keys& revoked, const Key& own) const;
+
   [[nodiscard]] ByteView bytes() const { return bytes_; }
   [[nodiscard]] const Summary& summary() const { return summary_; }
   // Whether those records are the start of these, and so have nothing to add.
@@ -66,6 +72,8 @@ class Records {
   [[nodiscard]] Keys revoked() const;
   // False if only a key that has since been replaced revoked it. A thief may have done that.
   [[nodiscard]] bool is_revoked_for_good(const Key& machine) const { return revoked_.contains(machine); }
+  // Those that only upholding() keeps from being listed.
+  [[nodiscard]] Keys upheld() const;
   // Whether an entry revokes or admits that very machine, as opposed to listing it among all that were known.
   [[nodiscard]] bool has_ruled_on(const Key& machine) const {
     return revoked_.contains(machine) || revoked_by_retired_.contains(machine) || let_in_.contains(machine);
@@ -103,7 +111,7 @@ class Records {
   std::uint32_t epoch_ = 0;
   std::uint32_t replacements_ = 0;  // entries. Two may retire one key, and either may void a policy
   std::vector<Policy> policies_;
-  std::set<Key> let_in_, revoked_, revoked_by_retired_;
+  std::set<Key> let_in_, revoked_, revoked_by_retired_, upheld_;
 };
 
 }  // namespace kestrel::trust

@@ -55,7 +55,7 @@ def test_a_key_is_replaced_where_its_revocation_is_unheard_of(fleet, office, tmp
     assert "Would admit" in run_on(branch, "admit", id_of(lost), "--key", key, "--dry-run").stdout
     fleet.key = branch.fleet.key = key
     publish(office, 2)
-    branch.wait_for("trust", replaced=1, revoked=2)
+    wait_until(lambda: [event["revoked"] for event in branch.events("trust") if event["replaced"]] == [2, 2])
     publish(branch, 1, name="notes")
     box.wait_for("complete", version=2)
     lost.start(peers=[box]).wait_for_log("has been revoked")
@@ -161,3 +161,54 @@ def test_a_laptop_that_is_restored_to_its_revoked_identity_ends_the_go(fleet, of
     found.start(peers=[office]).wait_for_log("has been revoked")
     whatever_it_gives = ["sh", "-c", '"$@"; :', "-"]
     wait_until(lambda: event_of(office, "fleet", "--expect", 2, under=whatever_it_gives)["verdict"] == "no_go")
+
+
+def test_a_machine_that_heard_of_a_revocation_upholds_it_though_the_replacement_had_not(fleet, office, tmp_path):
+    key = tmp_path / "new.key"
+    box, branch, lost = (laptop(fleet, office, name, name) for name in ("box", "branch", "lost"))
+    run_on(office, "revoke", OTHER)
+    box.wait_for("trust", revoked=1)
+    box.stop()
+    lost.stop()
+    run_on(office, "revoke", id_of(lost), id_of(box))
+    branch.wait_for("trust", revoked=3)
+    branch.stop()
+    office.stop()
+    run_on(box.start(), "key", "replace", key, "--keep", "maps", "--recovery", fleet.key.with_name("recovery.key"))
+    for machine in (office, branch):
+        machine.start(peers=[box]).wait_for("trust", replaced=1)
+        machine.stop()
+        assert set(revoked_on(machine)) == {OTHER, id_of(lost)}  # the recovery key has spoken for the box
+    branch.start().wait_for("trust", replaced=1, revoked=2)
+    branch.wait_for_log("stay shut out here")
+    branch.stop()
+
+    run_on(box, "admit", id_of(lost), "--key", key)
+    branch.start(peers=[box]).wait_for("trust", replaced=1, revoked=1)
+    assert revoked_on(branch) == [OTHER]
+
+
+def test_a_trust_file_that_was_set_aside_counts_once_it_can_be_read(fleet, office):
+    branch = laptop(fleet, office, "branch", "branch")
+    run_on(office, "revoke", LOST)
+    branch.wait_for("trust", revoked=1)
+    branch.stop()
+    office.stop()
+    [record] = branch.state.glob("trust-????????")
+    record.rename(f"{record}.damaged")
+    assert revoked_on(branch) == [LOST]
+    branch.start().wait_for("trust", revoked=1)
+
+
+def test_an_older_stick_does_not_pass_for_the_repair_of_a_trust_file(fleet, office, tmp_path):
+    branch = laptop(fleet, office, "branch", "branch")
+    run_on(office, "revoke", OTHER)
+    run_on(office, "export", tmp_path / "stick")
+    run_on(office, "revoke", LOST)
+    branch.wait_for("trust", revoked=2)
+    branch.stop()
+    [record] = branch.state.glob("trust-????????")
+    record.write_bytes(record.read_bytes()[:-1])
+    run_on(branch, "import", tmp_path / "stick", "--out", branch.out)
+    refused = run_on(branch, "publish", office.folder / "maps-1", "--name", "notes", "--key", fleet.key, code=2)
+    assert "is damaged" in refused.stderr
