@@ -26,24 +26,29 @@ bool passes_on_purpose(const Head& later, const Head& head) {
 }
 
 bool overrules(const SignedHead& later, const SignedHead& head) {
+  const bool is_denied = head->audience.empty() && head->number + later->trials >= later->number;
   return later->name == head->name && head.is_trusted() && later.supersedes(head) && !later->ancestry.has(head.id()) &&
-         !passes_on_purpose(*later, *head) && cannot_descend_from(*later, *head);
+         (is_denied || !passes_on_purpose(*later, *head)) && cannot_descend_from(*later, *head);
 }
 
 // Not the loser's own id, since a head that names that would end its signer's objection too.
 crypto::Hash protest_id(const VersionId& loser) { return crypto::sha256(loser); }
 
+}  // namespace
+
 bool is_at(const Repeat& repeat, ProtestStage stage) {
   return repeat.serial == 0 && repeat.salt == static_cast<std::uint64_t>(stage);
 }
 
-}  // namespace
+bool is_protest_against(const SignedHead& head, const Repeat& repeat) {
+  return repeat.serial == 0 && repeat.salt != 0 && repeat.version == Ancestry::mark_of(head.id());
+}
 
 std::vector<Rivalry> rivalries(const SignedHead& head, std::span<const SignedHead> others) {
   std::vector<Rivalry> found;
   for (const SignedHead& other : others) {
-    if (overrules(head, other)) found.push_back({head, other});
-    if (overrules(other, head)) found.push_back({other, head});
+    if (overrules(head, other)) found.push_back({head, other, passes_on_purpose(*head, *other)});
+    if (overrules(other, head)) found.push_back({other, head, passes_on_purpose(*other, *head)});
   }
   return found;
 }

@@ -26,7 +26,16 @@ class Rollback final : public Command {
     Screen screen(signing_.json);
     signing_.show_progress(screen);
     signing_.request.snapshot = true;
-    const publish::RolledBack done = KESTREL_TRY(publish::roll_back(signing_.disk, signing_.request));
+    Exit exit = Exit::done;
+    KESTREL_TRY(publish::roll_back(signing_.disk, signing_.request, [&](const publish::RolledBack& done) {
+      exit = report(screen, done);
+      return exit == Exit::done && host::output_status();
+    }));
+    return exit;
+  }
+
+ private:
+  Exit report(Screen& screen, const publish::RolledBack& done) {
     const bundle::Head& head = done.published.head;
     return signing_.report(
         screen, "published", done.published,
@@ -36,7 +45,6 @@ class Rollback final : public Command {
          fmt::format("Content hash: {}", content_hash(head))});
   }
 
- private:
   Signing signing_;
 };
 

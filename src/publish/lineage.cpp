@@ -6,6 +6,7 @@
 #include "disk/files.hpp"
 #include "publish/own_salt.hpp"
 #include "records/passed.hpp"
+#include "records/past.hpp"
 #include "records/paths.hpp"
 #include "records/publications.hpp"
 #include "records/report.hpp"
@@ -18,6 +19,7 @@ namespace {
 using Mark = bundle::Ancestry::Mark;
 constexpr std::size_t kStandingMax = 8;         // of one name. Each keeps a snapshot, and every peer passes its head on
 constexpr const char* kFloorEnding = ".floor";  // of the last head with a floor that was signed here
+constexpr const char* kStampEnding = ".stamp";  // of the state folder, when it last signed a version
 constexpr auto mark_of = bundle::Ancestry::mark_of;
 
 // What stands for a machine among the handovers, given its last record. A repeat that went unheard has taken no place.
@@ -70,7 +72,7 @@ bundle::Ancestry Lineage::next_ancestry() const {
   const auto last = records::read_publication(disk_, request_.state, request_.name);
   const std::optional<bundle::Repeat> latest = last ? last->repeat() : std::nullopt;
   for (const bundle::Repeat& repeat : repeats_.of(request_.name)) {
-    if (repeat.version != mark_of(newest_->id())) continue;
+    if (repeat.version != mark_of(newest_->id()) || is_at(repeat, bundle::ProtestStage::passed)) continue;
     repeats.push_back(repeat.mark());
     if (repeat.earlier() != repeat.mark()) passed.push_back(repeat.earlier());
     if (latest && repeat.series == latest->series && repeat.serial < latest->serial) passed.push_back(repeat.mark());
@@ -154,6 +156,24 @@ std::vector<bundle::SignedHead> Lineage::standing_beside(const bundle::Head& nex
 
 const bundle::SignedHead* Lineage::general() const { return standing_.for_all(request_.name); }
 
+bool Lineage::has_overruled_a_version() const {
+  return std::ranges::any_of(repeats_.of(request_.name), std::bind_front(bundle::is_protest_against, *newest_));
+}
+
+std::optional<std::uint64_t> Lineage::unfinished_rollback() const {
+  const records::VersionStatus* newest = record();
+  if (newest == nullptr) return std::nullopt;
+  const records::Past past(disk_, request_.state, request_.name);
+  const Result<std::string> top = disk_.resolve(past.files_path(newest->head->number));
+  const bool was_made_there = top && (newest->path == *top || newest->origin == *top);
+  return was_made_there ? past.unfinished(newest->head->number) : std::nullopt;
+}
+
+bool Lineage::is_current() const {
+  return request_.still_trusts(*newest_) &&
+         (!request_.trust || (*newest_)->basis.replacements >= request_.trust->basis().replacements);
+}
+
 const records::VersionStatus* Lineage::record() const {
   return recorded_ && recorded_->newest.head.id() == newest_->id() && recorded_->newest.head->number == highest_
              ? &recorded_->newest
@@ -181,7 +201,9 @@ tl::unexpected<Error> Lineage::unknown() const {
 // An untrusted head's floor may be a thief's. It holds only if it spares what was last signed here for all.
 std::uint64_t Lineage::floor() const {
   const std::uint64_t newest = (*newest_)->floor;
-  if (request_.still_trusts(*newest_)) return newest;
+  // A trial may have been signed without word of a withdrawal.
+  const bundle::SignedHead& oldest = standing().back();
+  if (request_.still_trusts(*newest_)) return std::max(newest, request_.still_trusts(oldest) ? oldest->floor : 0);
   const auto last = records::read_publication(disk_, request_.state, request_.name).value_or(records::Publication{});
   if (last.publisher != request_.fleet()) return 0;
   if (last.kind == records::Publication::Kind::withdrawal) return last.number;
@@ -189,6 +211,24 @@ std::uint64_t Lineage::floor() const {
       disk::read_file(disk_, own_file(request_.name + kFloorEnding), bundle::kHeadBytesMax).value_or(Bytes{});
   const auto own = bundle::SignedHead::parse_any_signer(noted, request_.fleet());
   return std::max(own ? (*own)->floor : 0, last.audience.empty() && newest <= last.number ? newest : 0);
+}
+
+// No copy of a file can have its time of change, and the lock's file never changes.
+Bytes Lineage::stamp() const {
+  const disk::Stat lock = disk_.stat(own_file(request_.name + ".lock")).value_or(disk::Stat{});
+  return to_bytes(as_bytes(fmt::format("kestrel stamp 1\n{}\n", lock.changed_ns)));
+}
+
+// 0 unless it can vouch that no version for all has one. A backup does not know which numbers were used after it.
+std::uint64_t Lineage::numbers_since_general(std::uint64_t number) const {
+  const bundle::SignedHead* last = general();
+  if (last == nullptr || number <= (*last)->number || records::has_unseen_between(**last, **newest_)) return 0;
+  if (number > (*newest_)->number + 1) {
+    const Result<Bytes> noted = disk::read_file(disk_, own_file(request_.name + kStampEnding), bundle::kHeadBytesMax);
+    const bool is_copy = noted ? *noted != stamp() : noted.error().kind != Error::Kind::not_found;
+    if (is_copy || highest_ > (*newest_)->number) return 0;
+  }
+  return number - (*last)->number - 1;
 }
 
 Result<bundle::Head> Lineage::as_next(bundle::Head head) const {
@@ -205,7 +245,7 @@ Result<bundle::Head> Lineage::as_next(bundle::Head head) const {
                    request_.name, *twin_);
   }
   head.audience = request_.audience;
-  if (standing_beside(head).size() >= kStandingMax) {
+  if (standing_beside(head).size() >= kStandingMax && !request_.undoes) {
     return failure(Error::Kind::bad_input,
                    "{} has {} versions for different machines already. Name the machines of an earlier one too, or "
                    "send one version to all",
@@ -218,8 +258,7 @@ Result<bundle::Head> Lineage::as_next(bundle::Head head) const {
     head.floor = floor();
     head.ancestry = next_ancestry();
   }
-  const bool follows_trials = general() != nullptr && standing().size() > 1;
-  head.trials = follows_trials ? head.number - (*general())->number - 1 : 0;
+  head.trials = numbers_since_general(head.number);
   const bool hands_unknown = newest_ ? (*newest_)->may_omit_handovers() : head.number > 1;
   if (hands_unknown && head.ancestry.handovers.size() < bundle::kHandoversMax)
     head.ancestry.handovers.push_back(bundle::Ancestry::kUnknownHands);
@@ -240,6 +279,8 @@ Result<bundle::Head> Lineage::as_promoted() const {
   bundle::Head head = **newest_;
   head.basis = KESTREL_TRY(basis());
   head.audience.clear();
+  head.floor = floor();
+  head.trials = numbers_since_general(head.number);
   head.salt = request_.salt;
   head.priority = request_.priority.value_or(head.priority);
   head.ancestry = next_ancestry();
@@ -286,6 +327,8 @@ Status Lineage::record(const bundle::SignedHead& head, const bundle::Index& inde
     const Status recorded = records::record_publication(disk_, request_.state, publisher, head, index, top);
     if (recorded && head->floor > 0 && !head->withdrawn)
       std::ignore = disk::replace_file(disk_, own_file(request_.name + kFloorEnding), head.bytes());
+    if (recorded && !head->withdrawn)
+      std::ignore = disk::replace_file(disk_, own_file(request_.name + kStampEnding), stamp());
     // A peer that has heard of a winner meanwhile drops the record as soon as it sees it.
     const bool dropped = !recorded && recorded.error().kind == Error::Kind::not_found && refresh() && newest_ &&
                          newest_->supersedes(head);

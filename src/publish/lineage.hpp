@@ -32,6 +32,13 @@ class Lineage {
   // The newest version that is for every machine.
   [[nodiscard]] const bundle::SignedHead* general() const;
 
+  // Whether some machine has seen a version lose to the newest, whose publisher did not know of it.
+  [[nodiscard]] bool has_overruled_a_version() const;
+  // If a rollback signed the newest version here and did not end well: the number of the one whose content it has.
+  [[nodiscard]] std::optional<std::uint64_t> unfinished_rollback() const;
+  // Whether the newest version is trusted, and displaces all that replaced keys have signed. Requires a newest().
+  [[nodiscard]] bool is_current() const;
+
   // For a command that needs a newest().
   [[nodiscard]] tl::unexpected<Error> unknown() const;
 
@@ -62,6 +69,8 @@ class Lineage {
   [[nodiscard]] std::vector<bundle::Ancestry::Mark> own_repeats(const bundle::Repeat& last) const;
   [[nodiscard]] std::uint64_t highest_lost() const;
   [[nodiscard]] std::uint64_t floor() const;
+  [[nodiscard]] std::uint64_t numbers_since_general(std::uint64_t number) const;
+  [[nodiscard]] Bytes stamp() const;
 
   disk::FileSystem& disk_;
   const PublishRequest& request_;

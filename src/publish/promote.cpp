@@ -1,6 +1,7 @@
 #include "publish/promote.hpp"
 
 #include "publish/patching.hpp"
+#include "publish/way_back.hpp"
 #include "records/paths.hpp"
 #include "records/publications.hpp"
 #include "records/snapshot.hpp"
@@ -56,6 +57,8 @@ Result<Published> promote(disk::FileSystem& disk, const PublishRequest& request)
   if (request.dry_run) return published;
   const bundle::SignedHead head = KESTREL_TRY(request.sign(published.head));
   published.signed_head = head;
+  WayBack way_back(disk, request, head, index);  // the rest may have got another version since the trial was signed
+  if (const Status kept = way_back.keep(lineage, top); !kept) published.no_way_back = kept.error().message;
   published.has_snapshot = KESTREL_TRY(hand_on_snapshot(disk, request.state, trial, head));
   if (const Status handed = hand_on_patch(disk, request, lineage, head); !handed)
     published.patch.problem = handed.error().message;
@@ -67,6 +70,7 @@ Result<Published> promote(disk::FileSystem& disk, const PublishRequest& request)
     return tl::unexpected(recorded.error());
   }
   if (lineage.peer() == nullptr) records::drop_snapshots(disk, request.state, request.name, std::span(&head, 1));
+  way_back.trim();
   return published;
 }
 

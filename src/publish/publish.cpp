@@ -162,6 +162,15 @@ Status sign_and_record(Lineage& lineage, const PublishRequest& request, const bu
   return lineage.record(*published.signed_head, index, top);
 }
 
+// A peer may be serving a rollback's files, and removes them itself.
+void drop_kept_bytes(disk::FileSystem& disk, const PublishRequest& request) {
+  records::drop_snapshots(disk, request.state, request.name);
+  records::Past past(disk, request.state, request.name);
+  std::ignore = past.drop_if([&](std::uint64_t number) {
+    return !disk.stat(past.files_path(number)) || !records::peer_is_running(disk, request.state);
+  });
+}
+
 // Their indexes hold the files' names. A running peer removes its own, and needs that of each copy that it must still
 // remove.
 void drop_idle_versions(disk::FileSystem& disk, const PublishRequest& request) {
@@ -243,9 +252,7 @@ Result<Published> publish(disk::FileSystem& disk, const PublishRequest& request,
                       old->head->is_private == built.head.is_private;
     const bool same_priority = request.priority.value_or((*newest)->priority) == (*newest)->priority;
     const bool reaches_them = bundle::includes((*newest)->audience, request.audience);
-    // Only a version from after a replacement displaces what the old key signed.
-    const bool is_current = !request.trust || (*newest)->basis.replacements >= request.trust->basis().replacements;
-    if (same && same_priority && reaches_them && is_current && request.still_trusts(*newest) && !request.number &&
+    if (same && same_priority && reaches_them && lineage.is_current() && !request.number &&
         KESTREL_TRY(hold_again(lineage, request, *old, top))) {
       KESTREL_TRY(lineage.reaffirm());
       if (!request.dry_run) set_room_aside(disk, lineage.own_file(""), request.name);
@@ -253,7 +260,8 @@ Result<Published> publish(disk::FileSystem& disk, const PublishRequest& request,
       return as_unchanged(std::move(published), *newest);
     }
     if (!request.allow_shrink) KESTREL_TRY(check_not_shrunk(published, novelty, **newest, old));
-  } else if (published.files == 0 && published.head.number > 1 && !request.allow_shrink) {
+  } else if (published.files == 0 && !request.allow_shrink &&
+             (published.head.number > 1 || published.head.basis.replacements > 0)) {
     return failure(Error::Kind::bad_input,
                    "{} holds no files, and would replace whatever the fleet has of {}. Check that it is the right "
                    "folder, and that its drive is mounted. If you mean it, add --allow-shrink",
@@ -293,31 +301,23 @@ Result<Published> withdraw(disk::FileSystem& disk, const PublishRequest& request
   const std::string top = KESTREL_TRY(disk.resolve(request.dry_run ? "/" : lineage.own_file("")));  // it is never read
   Published published = KESTREL_TRY(describe(disk, request, top, empty.index, lineage.newest_indexed()));
   if (newest) published.previous_number = (*newest)->number;
-  const bool unchanged = newest && (*newest)->withdrawn && request.still_trusts(*newest) && !request.number;
+  const bool unchanged = newest && (*newest)->withdrawn && lineage.is_current() && !request.number;
   if (!unchanged) published.head = KESTREL_TRY(lineage.as_next(empty.head));
   if (request.dry_run) return unchanged ? as_unchanged(std::move(published), *newest) : published;
 
   SnapshotDraft::sweep(disk, lineage.own_file(""));
-  records::drop_snapshots(disk, request.state, request.name);  // first, since that makes room for the record
   drop_patch_draft(disk, lineage, request.name);
-  records::Past past(disk, request.state, request.name);
-  // A peer may be serving a rollback's files, and removes them itself.
-  std::ignore = past.drop_if([&](std::uint64_t number) {
-    return !disk.stat(past.files_path(number)) || !records::peer_is_running(disk, request.state);
-  });
   const auto record = [&] {
     return unchanged ? lineage.reaffirm() : sign_and_record(lineage, request, empty.index, top, published);
   };
   Status recorded = record();
-  while (!recorded && recorded.error().kind == Error::Kind::no_space &&
-         give_room_up(disk, lineage.own_file(""), request.name)) {
-    recorded = record();
-  }
-  if (!recorded && recorded.error().kind == Error::Kind::no_space) {
-    drop_idle_versions(disk, request);
-    recorded = record();
-  }
+  const auto lacks_room = [&] { return !recorded && recorded.error().kind == Error::Kind::no_space; };
+  if (lacks_room() && give_own_room_up(disk, lineage.own_file(""), request.name)) recorded = record();
+  if (lacks_room()) drop_kept_bytes(disk, request), recorded = record();
+  while (lacks_room() && give_room_up(disk, lineage.own_file(""), request.name)) recorded = record();
+  if (lacks_room()) drop_idle_versions(disk, request), recorded = record();
   KESTREL_TRY(recorded);
+  drop_kept_bytes(disk, request);
   drop_idle_versions(disk, request);
   records::drop_outdated_patches(disk, request.state, request.fleet(), unchanged ? **newest : published.head);
   std::ignore = disk.remove(memo_path(lineage, request.name));

@@ -44,6 +44,7 @@ struct PublishRequest {
   std::function<Time()> clock;  // without one, only a small change waits for its patch
   bool allow_shrink = false;    // signs even a version that drops most of the one before
   bool snapshot = false;        // keeps one if it fits. See records/snapshot.hpp
+  bool undoes = false;          // roll_back() sets it
   bool dry_run = false;         // finds out all that can be said of the version, but signs and writes nothing
   std::uint64_t shared_snapshot_bytes_min = 32 << 20;  // a smaller one is quickly written whole
   RunningPeer* peer = nullptr;

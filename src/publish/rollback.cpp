@@ -102,26 +102,14 @@ Result<Published> foretell(const PublishRequest& request, const Lineage& lineage
   return published;
 }
 
-bool was_made_at(disk::FileSystem& disk, const Lineage& lineage, const std::string& path) {
-  const records::VersionStatus* newest = lineage.record();
-  const Result<std::string> top = disk.resolve(path);
-  return newest != nullptr && top && (newest->path == *top || newest->origin == *top);
+tl::unexpected<Error> no_record(const bundle::Head& newest) {
+  return failure(Error::Kind::not_found, "{} of what {} had before v{}: publish the earlier files again",
+                 newest.withdrawn ? "a withdrawal leaves no copy" : "this machine has no record", newest.name,
+                 newest.number);
 }
 
-}  // namespace
-
-Result<RolledBack> roll_back(disk::FileSystem& disk, PublishRequest request) {
-  Lineage lineage = KESTREL_TRY(Lineage::open(disk, request));
-  if (!lineage.newest()) return lineage.unknown();
-  const bundle::SignedHead newest = *lineage.newest();
-  records::Past past(disk, request.state, request.name);
-  // Whoever repeats a command that failed or was killed does not mean to undo it.
-  if (const auto content_of = past.unfinished(newest->number);
-      content_of && was_made_at(disk, lineage, past.files_path(newest->number))) {
-    KESTREL_TRY(lineage.reaffirm());
-    if (!request.dry_run) KESTREL_TRY(past.finish(newest->number));
-    return RolledBack{{.head = *newest, .signed_head = newest, .unchanged = true}, *content_of};
-  }
+Status check_may_be_undone(const PublishRequest& request, const Lineage& lineage) {
+  const bundle::SignedHead& newest = *lineage.newest();
   if (request.trust && newest->basis.replacements < request.trust->basis().replacements &&
       !request.trust->retired().contains(newest.signer())) {
     return failure(Error::Kind::bad_input,
@@ -129,28 +117,46 @@ Result<RolledBack> roll_back(disk::FileSystem& disk, PublishRequest request) {
                    "that you want instead",
                    request.name, newest->number);
   }
-  const std::optional<Earlier> way_back = find_way_back(disk, request, lineage);
-  const Lineage::Indexed* earlier = way_back ? &way_back->version : nullptr;
-  if (earlier && !request.still_trusts(earlier->head)) {
+  if (!newest->audience.empty() || !lineage.has_overruled_a_version()) return {};
+  return failure(
+      Error::Kind::not_found,
+      "{} v{} took the place of a version or withdrawal that its publisher did not know of. Publish the files "
+      "that you want instead",
+      request.name, newest->number);
+}
+
+Status check_may_come_back(const PublishRequest& request, const Lineage& lineage, const bundle::SignedHead& earlier) {
+  if (!request.still_trusts(earlier)) {
     return failure(Error::Kind::bad_input,
                    "{} v{} was signed with a key that has been replaced, and was not kept, so it may be a thief's. "
                    "Publish the files that you want instead",
-                   request.name, earlier->head->number);
+                   request.name, earlier->number);
   }
-  if (!earlier || earlier->head->withdrawn || earlier->head->number < newest->floor) {
-    return failure(Error::Kind::not_found, "{} of what {} had before v{}: publish the earlier files again",
-                   newest->withdrawn ? "a withdrawal leaves no copy" : "this machine has no record", request.name,
-                   newest->number);
-  }
+  if (earlier->withdrawn || earlier->number < KESTREL_TRY(lineage.as_next({})).floor)
+    return no_record(**lineage.newest());
+  return {};
+}
 
+// `request` is the lineage's.
+Result<RolledBack> sign_again(disk::FileSystem& disk, PublishRequest& request, Lineage& lineage,
+                              const Earlier& way_back) {
+  const bundle::SignedHead newest = *lineage.newest();
+  const Lineage::Indexed* earlier = &way_back.version;
+  records::Past past(disk, request.state, request.name);
   const std::optional<Lineage::Indexed> last = lineage.newest_indexed();
   SegmentSources sources(disk, request.state);
   if (last) sources.add_recorded(last->head, last->index);
-  sources.add_stream(past.bytes_path(earlier->head->number), earlier->index);
-  sources.add_recorded(earlier->head, earlier->index);
-  sources.add_files(way_back->top, earlier->index);
+  const auto add_sources = [&](const Earlier& it) {
+    sources.add_stream(past.bytes_path(it.version.head->number), it.version.index);
+    sources.add_recorded(it.version.head, it.version.index);
+    sources.add_files(it.top, it.version.index);
+  };
+  add_sources(way_back);
+  // Of a trial, only what the rest of the fleet lacks has been kept.
+  const auto general = earlier->head->audience.empty() ? std::nullopt : find_noted(disk, request, newest);
+  if (general) add_sources(*general);
 
-  request.audience = way_back->audience;
+  request.audience = way_back.audience;
   const std::uint64_t number = KESTREL_TRY(lineage.as_next({})).number;
   request.number = number;  // so it fails if another version comes first
   request.path = past.files_path(number);
@@ -179,8 +185,39 @@ Result<RolledBack> roll_back(disk::FileSystem& disk, PublishRequest request) {
   // A record that failed to sync may still be there, and its files must then stay.
   if (!published && lineage.refresh() && lineage.newest()->id() == newest.id())
     std::ignore = past.drop_if([&](std::uint64_t it) { return it == number; });
-  if (published) KESTREL_TRY(past.finish(number));
   return RolledBack{KESTREL_TRY(std::move(published)), earlier->head->number};
+}
+
+}  // namespace
+
+Result<RolledBack> roll_back(disk::FileSystem& disk, PublishRequest request,
+                             const std::function<bool(const RolledBack&)>& tell) {
+  request.audience.clear();
+  request.undoes = true;
+  Lineage lineage = KESTREL_TRY(Lineage::open(disk, request));
+  if (!lineage.newest()) return lineage.unknown();
+  const bundle::SignedHead newest = *lineage.newest();
+  // Whoever repeats a command that failed or was killed does not mean to undo it.
+  const std::optional<std::uint64_t> unfinished = lineage.unfinished_rollback();
+  if (!unfinished) KESTREL_TRY(check_may_be_undone(request, lineage));
+  const std::vector<Earlier> steps = find_way_back(disk, request, lineage);
+  for (const Earlier& step : steps) KESTREL_TRY(check_may_come_back(request, lineage, step.version.head));
+
+  RolledBack done{{.head = *newest, .signed_head = newest, .unchanged = true}, unfinished.value_or(0)};
+  if (steps.empty()) {
+    if (!unfinished) return no_record(*newest);
+    KESTREL_TRY(lineage.reaffirm());
+    if (tell && !tell(done)) return done;
+  }
+  for (const Earlier& step : steps) {
+    if (&step != &steps.front()) KESTREL_TRY(lineage.refresh());
+    done = KESTREL_TRY(sign_again(disk, request, lineage, step));
+    if (tell && !tell(done)) return done;
+    request.number = done.published.head.number + 1;
+  }
+  if (!request.dry_run)
+    KESTREL_TRY(records::Past(disk, request.state, request.name).finish(done.published.head.number));
+  return done;
 }
 
 }  // namespace kestrel::publish

@@ -31,13 +31,10 @@ Result<bool> changes_nothing(disk::FileSystem& disk, const PublishRequest& reque
   return KESTREL_TRY(find_changes(read, index, old.index, request.build.parallel)).none();
 }
 
-std::optional<Earlier> find_noted(disk::FileSystem& disk, const PublishRequest& request,
-                                  const bundle::SignedHead& head) {
-  const auto noted = records::Past(disk, request.state, request.name).before(head, request.fleet());
-  if (!noted) return std::nullopt;
-  auto index = bundle::load_index(*noted->head, noted->pages);
+std::optional<Earlier> earlier_of(const records::Replaced& noted) {
+  auto index = bundle::load_index(*noted.head, noted.pages);
   if (!index) return std::nullopt;
-  return Earlier{{noted->head, std::move(*index)}, noted->head->audience, noted->top};
+  return Earlier{{noted.head, std::move(*index)}, noted.head->audience, noted.top};
 }
 
 // A machine that did not sign a version may still have installed the one before it.
@@ -78,13 +75,10 @@ bundle::Audience machines_on_trial(const Lineage& lineage) {
   return bundle::as_set(all, bundle::kAudienceBytesMax).value_or(bundle::Audience{});
 }
 
-}  // namespace
-
-std::optional<Earlier> find_way_back(disk::FileSystem& disk, const PublishRequest& request, const Lineage& lineage) {
+std::optional<Earlier> find_what_the_rest_has(disk::FileSystem& disk, const PublishRequest& request,
+                                              const Lineage& lineage) {
   const bundle::SignedHead& newest = lineage.newest().value();
-  if (newest->audience.empty()) return find_before(disk, request, newest);
   std::optional<Earlier> earlier = find_noted(disk, request, newest);
-  if (earlier && !earlier->audience.empty()) return earlier;  // the trial that a rollback ended
   const bundle::SignedHead* general = lineage.general();
   if (general != nullptr && (!earlier || earlier->version.head.id() != general->id())) {
     // The rest may have a later one, of which this machine has not heard.
@@ -97,6 +91,32 @@ std::optional<Earlier> find_way_back(disk::FileSystem& disk, const PublishReques
   return earlier;
 }
 
+}  // namespace
+
+std::optional<Earlier> find_noted(disk::FileSystem& disk, const PublishRequest& request,
+                                  const bundle::SignedHead& head) {
+  const auto noted = records::Past(disk, request.state, request.name).before(head, request.fleet());
+  return noted ? earlier_of(*noted) : std::nullopt;
+}
+
+std::vector<Earlier> find_way_back(disk::FileSystem& disk, const PublishRequest& request, const Lineage& lineage) {
+  const bundle::SignedHead& newest = lineage.newest().value();
+  const records::Past past(disk, request.state, request.name);
+  const bool is_unfinished = lineage.unfinished_rollback().has_value();
+  std::vector<Earlier> steps;
+  for (const records::Replaced& trial :
+       is_unfinished ? past.due_after(newest->number, request.fleet()) : past.ended_by(newest, request.fleet())) {
+    std::optional<Earlier> earlier = earlier_of(trial);
+    if (!earlier) return {};
+    steps.push_back(std::move(*earlier));
+  }
+  if (is_unfinished || !steps.empty()) return steps;
+  std::optional<Earlier> earlier =
+      newest->audience.empty() ? find_before(disk, request, newest) : find_what_the_rest_has(disk, request, lineage);
+  if (earlier) steps.push_back(std::move(*earlier));
+  return steps;
+}
+
 WayBack::WayBack(disk::FileSystem& disk, const PublishRequest& request, const bundle::SignedHead& head,
                  const bundle::Index& index)
     : disk_(disk),
@@ -106,27 +126,44 @@ WayBack::WayBack(disk::FileSystem& disk, const PublishRequest& request, const bu
       past_(disk, request.state, request.name),
       needed_{head->number} {}
 
-// A version that only some machines got is passed over, since the rest must not "go back" to it. Only a version that
-// ends the last trial, for just its machines, leads back to that.
+// A version that only some machines got is passed over, since the rest must not "go back" to it.
 Status WayBack::keep(const Lineage& lineage, const std::string& top) {
+  for (const bundle::SignedHead& head : lineage.standing_beside(*head_)) needed_.insert(head->number);
+  for (const records::Replaced& trial : past_.due_after(head_->number, request_.fleet()))
+    needed_.insert({trial.head->number, past_.unfinished(head_->number).value_or(0)});
   const bundle::SignedHead* general = lineage.general();
   if (general == nullptr || (*general)->withdrawn) return {};
   const bundle::SignedHead& newest = lineage.standing().front();
   std::optional<Earlier> noted = newest->audience.empty() ? std::nullopt : find_noted(disk_, request_, newest);
   if (noted && noted->version.head.id() != general->id()) noted.reset();
   if (records::has_unseen_between(**general, *head_))
-    return failure(Error::Kind::not_found, "numbers are skipped, and the fleet may have a later version than v{}",
+    return failure(Error::Kind::not_found,
+                   "numbers were skipped on a state folder that had been restored or copied, and the fleet may have a "
+                   "later version than v{}",
                    (*general)->number);
+  std::optional<records::Replaced> earlier = past_.before(*general, request_.fleet());
+  if (lineage.has_overruled_a_version()) earlier.reset();
+  if (earlier && !head_->audience.empty()) needed_.insert(earlier->head->number);  // the trials may come to nothing
   std::optional<Indexed> old = noted ? std::move(noted->version) : read_indexed(disk_, request_.state, *general);
   if (!old) return {};
   if (!KESTREL_TRY(changes_nothing(disk_, request_, *old, *head_, index_, top)))
     return keep_replaced(std::move(*old), noted ? &newest : nullptr);
-  if (auto earlier = past_.before(*general, request_.fleet())) KESTREL_TRY(note(std::move(*earlier), general));
+  if (earlier) KESTREL_TRY(note(std::move(*earlier), general));
+  return keep_ended_trials(lineage, top);
+}
 
-  if (head_->audience.empty() || lineage.standing_beside(*head_).size() > 1) return {};
-  old = read_indexed(disk_, request_.state, newest);
-  if (!old || KESTREL_TRY(changes_nothing(disk_, request_, *old, *head_, index_, top))) return {};
-  return keep_replaced(std::move(*old), nullptr);
+// Only a version that ends them all, for just their machines, leads back to them. A rollback is for all machines if it
+// has no room for so many names.
+Status WayBack::keep_ended_trials(const Lineage& lineage, const std::string& top) {
+  if (head_->audience.empty() ? !request_.undoes : lineage.standing_beside(*head_).size() > 1) return {};
+  bool changes_any = false;  // from there on each counts, since it may take machines from an earlier one
+  for (std::size_t at = lineage.standing().size() - 1; at-- > 0;) {
+    std::optional<Indexed> trial = read_indexed(disk_, request_.state, lineage.standing()[at]);
+    if (!trial) continue;
+    changes_any = changes_any || !KESTREL_TRY(changes_nothing(disk_, request_, *trial, *head_, index_, top));
+    if (changes_any) KESTREL_TRY(keep_replaced(std::move(*trial), nullptr));
+  }
+  return {};
 }
 
 Status WayBack::note(records::Replaced replaced, const bundle::SignedHead* former) {
@@ -136,34 +173,34 @@ Status WayBack::note(records::Replaced replaced, const bundle::SignedHead* forme
   return past_.note(replaced);
 }
 
-Status WayBack::keep_replaced(Indexed old, const bundle::SignedHead* former) {
-  old_ = std::move(old);
-  for (const bundle::Segment& segment : old_->index.segments) dropped_.emplace(segment.plain, segment.offset);
-  for (const bundle::Segment& segment : index_.segments) dropped_.erase(segment.plain);
-  for (const auto& [plain, offset] : dropped_) dropped_bytes_ += plain.bytes;
-  const auto record = records::read_ledger(disk_, request_.state, to_hex(old_->head.id()));
+Status WayBack::keep_replaced(Indexed version, const bundle::SignedHead* former) {
+  Old old{std::move(version)};
+  for (const bundle::Segment& segment : old.index.segments) old.dropped.emplace(segment.plain, segment.offset);
+  for (const bundle::Segment& segment : index_.segments) old.dropped.erase(segment.plain);
+  for (const auto& [plain, offset] : old.dropped) old.dropped_bytes += plain.bytes;
+  const auto record = records::read_ledger(disk_, request_.state, to_hex(old.head.id()));
   const bool has_files = record && (record->served_in_place() || record->in_out());
-  KESTREL_TRY(
-      note({old_->head, old_->index.pages, {}, has_files ? record->path : "", record && record->was_published_here()},
-           former));
-  const std::string path = past_.bytes_path(old_->head->number);
+  KESTREL_TRY(note(
+      {old.head, old.index.pages, {}, has_files ? record->path : "", record && record->was_published_here()}, former));
+  const std::string path = past_.bytes_path(old.head->number);
   KESTREL_TRY(records::remove_snapshot(disk_, path));
-  const std::string snapshot = records::find_snapshot(disk_, request_.state, old_->head);
-  is_linked_ = !snapshot.empty() && records::link_snapshot(disk_, snapshot, path);
-  return is_linked_ ? disk_.sync_folder(disk::parent_of(path)) : copy_dropped();
+  const std::string snapshot = records::find_snapshot(disk_, request_.state, old.head);
+  if (snapshot.empty() || !records::link_snapshot(disk_, snapshot, path)) return copy_dropped(old);
+  linked_.push_back(std::move(old));
+  return disk_.sync_folder(disk::parent_of(path));
 }
 
-Status WayBack::copy_dropped() {
-  const std::string path = past_.bytes_path(old_->head->number);
+Status WayBack::copy_dropped(const Old& old) {
+  const std::string path = past_.bytes_path(old.head->number);
   // Of the disks that may lack modes, most lack holes too.
-  const std::uint64_t bytes = disk_.may_lack_modes(request_.state) ? old_->head->total_bytes : dropped_bytes_;
+  const std::uint64_t bytes = disk_.may_lack_modes(request_.state) ? old.head->total_bytes : old.dropped_bytes;
   if (KESTREL_TRY(disk_.free_bytes(request_.state)) < SnapshotDraft::room_needed(bytes, bytes))
     return failure(Error::Kind::no_space, "the state folder's disk is too full");
   SegmentSources sources(disk_, request_.state);
-  sources.add_stream(path, old_->index);
-  sources.add_recorded(old_->head, old_->index);
+  sources.add_stream(path, old.index);
+  sources.add_recorded(old.head, old.index);
   const auto fill = [&](disk::File& file) -> Status {
-    for (const auto& [plain, offset] : dropped_) {
+    for (const auto& [plain, offset] : old.dropped) {
       const Bytes segment = KESTREL_TRY(sources.read(plain));
       KESTREL_TRY(file.write(offset, segment));
     }
@@ -183,10 +220,11 @@ void WayBack::trim() {
            });
   };
   std::ignore = past_.drop_if([&](std::uint64_t it) { return !needed_.contains(it) && !is_served(it); });
-  if (!is_linked_) return;
-  // A copy, since the peer may still serve the snapshot to those who are finishing that version.
-  if (2 * dropped_bytes_ <= old_->head->total_bytes) std::ignore = copy_dropped();
-  if (!is_served(old_->head->number)) std::ignore = disk::remove_tree(disk_, past_.files_path(old_->head->number));
+  for (const Old& old : linked_) {
+    // A copy, since the peer may still serve the snapshot to those who are finishing that version.
+    if (2 * old.dropped_bytes <= old.head->total_bytes) std::ignore = copy_dropped(old);
+    if (!is_served(old.head->number)) std::ignore = disk::remove_tree(disk_, past_.files_path(old.head->number));
+  }
 }
 
 }  // namespace kestrel::publish

@@ -13,9 +13,13 @@ struct Earlier {
   std::string top;            // where its files were
 };
 
-// While trials are on, it is what the rest of the fleet has. Otherwise it is what was there before the last change of
-// files or privacy. Nothing unless this machine's records prove that. Requires a newest().
-std::optional<Earlier> find_way_back(disk::FileSystem& disk, const PublishRequest& request, const Lineage& lineage);
+// While trials are on, it is what the rest of the fleet has. After their end, it is each of them, oldest first.
+// Otherwise it is what was there before the last change of files or privacy. Empty unless this machine's records prove
+// that. Requires a newest().
+std::vector<Earlier> find_way_back(disk::FileSystem& disk, const PublishRequest& request, const Lineage& lineage);
+// What all machines had before that version's last change, if this machine has noted it.
+std::optional<Earlier> find_noted(disk::FileSystem& disk, const PublishRequest& request,
+                                  const bundle::SignedHead& head);
 
 // It never fails a publication.
 class WayBack {
@@ -31,21 +35,25 @@ class WayBack {
   void trim();
 
  private:
+  // A version that the new one changes.
+  struct Old : Lineage::Indexed {
+    std::map<bundle::BlobRef, std::uint64_t> dropped;  // its segments that the new version lacks, and their offsets
+    std::uint64_t dropped_bytes = 0;
+  };
+
   // A `former` successor stays one, since the new version may never come on record.
   Status note(records::Replaced replaced, const bundle::SignedHead* former);
-  Status keep_replaced(Lineage::Indexed old, const bundle::SignedHead* former);
-  Status copy_dropped();
+  Status keep_replaced(Lineage::Indexed version, const bundle::SignedHead* former);
+  Status keep_ended_trials(const Lineage& lineage, const std::string& top);
+  Status copy_dropped(const Old& old);
 
   disk::FileSystem& disk_;
   const PublishRequest& request_;
   const bundle::SignedHead& head_;
   const bundle::Index& index_;
   records::Past past_;
-  std::set<std::uint64_t> needed_;                    // the numbers whose folders stay
-  std::optional<Lineage::Indexed> old_;               // if the new version changes one
-  std::map<bundle::BlobRef, std::uint64_t> dropped_;  // its segments that the new version lacks, and their offsets
-  std::uint64_t dropped_bytes_ = 0;
-  bool is_linked_ = false;
+  std::set<std::uint64_t> needed_;  // the numbers whose folders stay
+  std::vector<Old> linked_;         // those whose whole snapshot it has kept
 };
 
 }  // namespace kestrel::publish

@@ -28,9 +28,10 @@ bool directly_precedes(const bundle::SignedHead& earlier, const bundle::Head& la
 }
 
 bool Replaced::came_before(const bundle::SignedHead& later) const {
-  if (!head->audience.empty() && later->audience.empty()) return false;  // most machines never had it
+  const bool is_promotion_of_its_end = !head->audience.empty() && later->audience.empty();
   return std::ranges::any_of(successors, [&](const Successor& one) {
-    return one.id == later.id() || (is_parent(one.id, *later) && one.content == later->root.hash);
+    return one.id == later.id() ||
+           (!is_promotion_of_its_end && is_parent(one.id, *later) && one.content == later->root.hash);
   });
 }
 
@@ -112,15 +113,40 @@ void Past::complete_first_format(Replaced& version, const bundle::SignedHead& he
   version.was_published_here = foreign > place;
 }
 
-std::optional<Replaced> Past::before(const bundle::SignedHead& head, const crypto::PublicKey& publisher) const {
+std::vector<Replaced> Past::all(const crypto::PublicKey& publisher) const {
+  std::vector<Replaced> versions;
   for (const std::uint64_t number : numbers().value_or(std::vector<std::uint64_t>{})) {
     const Result<Bytes> record = disk::read_file(disk_, disk::join(folder_of(number), kRecordName), kRecordBytesMax);
     Result<Replaced> version = record ? Replaced::parse(*record, publisher) : tl::unexpected(record.error());
-    if (!version) continue;
-    complete_first_format(*version, head);
-    if (version->came_before(head)) return std::move(*version);
+    if (version) versions.insert(versions.begin(), std::move(*version));
   }
-  return std::nullopt;
+  return versions;
+}
+
+std::optional<Replaced> Past::before(const bundle::SignedHead& head, const crypto::PublicKey& publisher) const {
+  std::optional<Replaced> latest;
+  for (Replaced& version : all(publisher)) {
+    complete_first_format(version, head);
+    if (version.head->audience.empty() && version.came_before(head)) latest = std::move(version);
+  }
+  return latest;
+}
+
+std::vector<Replaced> Past::ended_by(const bundle::SignedHead& head, const crypto::PublicKey& publisher) const {
+  std::vector<Replaced> trials = all(publisher);
+  std::erase_if(trials, [&](const Replaced& it) { return it.head->audience.empty() || !it.came_before(head); });
+  return trials;
+}
+
+std::vector<Replaced> Past::due_after(std::uint64_t number, const crypto::PublicKey& publisher) const {
+  const std::optional<std::uint64_t> content_of = unfinished(number);
+  std::vector<Replaced> trials = content_of ? all(publisher) : std::vector<Replaced>{};
+  const auto back = std::ranges::find(trials, content_of, [](const Replaced& it) { return it.head->number; });
+  if (back == trials.end() || back->head->audience.empty()) return {};
+  std::erase_if(trials, [&, ends = back->successors](const Replaced& it) {
+    return it.head->audience.empty() || it.head->number <= content_of || it.successors != ends;
+  });
+  return trials;
 }
 
 Status Past::note_unfinished(std::uint64_t number, std::uint64_t content_of) {

@@ -12,9 +12,9 @@ namespace kestrel::records {
 // Whether the signed history shows that nothing came between the two, but for trials.
 bool directly_precedes(const bundle::SignedHead& earlier, const bundle::Head& later);
 
-// Whether a publisher skipped numbers between the two, which versions that it had not heard of may have.
+// Whether a publisher skipped numbers between the two, and could not rule out that versions have them.
 inline bool has_unseen_between(const bundle::Head& earlier, const bundle::Head& later) {
-  return earlier.number < later.unseen_up_to;
+  return earlier.number < later.unseen_up_to && earlier.number + later.trials + 1 != later.number;
 }
 
 struct Replaced {
@@ -22,6 +22,7 @@ struct Replaced {
   struct Successor {
     bundle::VersionId id{};  // all zeros in a record of format 1
     crypto::Hash content{};
+    bool operator==(const Successor&) const = default;
   };
 
   bundle::SignedHead head;
@@ -42,9 +43,16 @@ class Past {
 
   // Durable.
   Status note(const Replaced& version);
-  // What was there before that version's last change, if that is on record.
+  // What all machines had before that version's last change, if that is on record.
   [[nodiscard]] std::optional<Replaced> before(const bundle::SignedHead& head,
                                                const crypto::PublicKey& publisher) const;
+  // The trials that it ended, oldest first.
+  [[nodiscard]] std::vector<Replaced> ended_by(const bundle::SignedHead& head,
+                                               const crypto::PublicKey& publisher) const;
+  // If that number is an unfinished rollback that brought one of those back: the later ones.
+  [[nodiscard]] std::vector<Replaced> due_after(std::uint64_t number, const crypto::PublicKey& publisher) const;
+  // Lowest number first.
+  [[nodiscard]] std::vector<Replaced> all(const crypto::PublicKey& publisher) const;
   // Laid out as a snapshot, but it may have holes for the segments that its successor has too.
   [[nodiscard]] std::string bytes_path(std::uint64_t number) const;
   [[nodiscard]] std::string files_path(std::uint64_t number) const;

@@ -19,7 +19,7 @@ bool has_lost_to(const Protest& protest, const bundle::SignedHead& head, std::sp
 }  // namespace
 
 Protest Protest::of(const crypto::PublicKey& publisher, const bundle::Rivalry& rivalry) {
-  return {Publication::of(publisher, rivalry.loser), rivalry.winner->basis.replacements};
+  return {Publication::of(publisher, rivalry.loser), rivalry.winner->basis.replacements, false, rivalry.is_on_purpose};
 }
 
 bool Protest::prevents_go(std::span<const bundle::SignedHead> standing, std::span<const bundle::Repeat> repeats) const {
@@ -79,7 +79,8 @@ Status note_protests(disk::FileSystem& disk, const std::string& state, const cry
   const std::size_t before = protests.size();
   for (const bundle::SignedHead& head : heads) {
     for (const bundle::Rivalry& rivalry : bundle::rivalries(head, standing.of(head->name))) {
-      if (rivalry.winner.id() == head.id()) add_protest(protests, Protest::of(publisher, rivalry));
+      if (rivalry.winner.id() == head.id() && !rivalry.is_on_purpose)
+        add_protest(protests, Protest::of(publisher, rivalry));
     }
   }
   return protests.size() == before ? Status{} : save_protests(disk, state, protests);

@@ -1,6 +1,9 @@
 """`kestrel rollback` goes by the signed history, on whichever machine it is run."""
 
+import shutil
+
 import pytest
+from harness import snapshot, wait_until
 from operating import event_of, publish, run_on
 
 
@@ -52,11 +55,126 @@ def test_the_files_that_a_rollback_made_are_not_published_from_the_state_folder(
     assert "lies in the state folder" in run_on(office, "publish", made, "--name", "stable", code=2).stderr
 
 
-def test_numbers_that_are_skipped_leave_no_way_back(fleet):
-    office = fleet.machine("office")
-    publish(office, 1)
+def backup_of(fleet, machine):
+    restored = fleet.machine()
+    shutil.copytree(machine.state, restored.state)
+    return restored
+
+
+def test_numbers_that_a_restored_publisher_skips_leave_no_way_back(fleet):
+    original = fleet.machine("office")
+    publish(original, 1)
+    office = backup_of(fleet, original)
     fleet.machine().start(peers=[office.start()]).wait_for("complete")
     publish(office, 2, "--number", 4)
     assert "no record of what maps had before v4" in run_on(office, "rollback", "maps", code=2).stderr
     publish(office, 3)
     assert signed(office, "rollback")["content_of"] == 4
+
+
+@pytest.mark.parametrize("trial", [(), ("--to", "tester")])
+def test_a_fleet_that_numbers_by_date_goes_back_on_either_machine(fleet, trial):
+    office = fleet.machine("office")
+    publish(office, 1, "--number", 20270101)
+    deputy = fleet.machine("deputy").start(peers=[office.start()])
+    deputy.wait_for("complete")
+    publish(office, 2, "--number", 20270108, *trial)
+    if trial:
+        assert event_of(office, "rollback", "maps", "--dry-run")["content_of"] == 20270101
+        signed(office, "promote")
+    deputy.wait_for("complete", version=20270108)
+    assert event_of(deputy, "rollback", "maps", "--dry-run")["content_of"] == 20270101
+    assert signed(office, "rollback")["content_of"] == 20270101
+
+
+@pytest.mark.parametrize("lost, number", [(None, 2), (2, 10), (20270101, 20270108)])
+def test_no_rollback_passes_over_what_the_publisher_overruled_unawares(fleet, lost, number):
+    office = fleet.machine("office")
+    publish(office, 1)
+    deputy = fleet.machine("deputy").start(peers=[office.start()])
+    deputy.wait_for("complete")
+    office.stop()
+    if lost:
+        publish(deputy, 2, "--number", lost)
+    else:
+        signed(deputy, "withdraw")
+    publish(office, 3, "--number", number)
+    office.start(peers=[deputy])
+    wait_until((office.state / "publications/maps.heard").exists)
+    assert "did not know of" in run_on(office, "rollback", "maps", code=2).stderr
+
+
+def test_a_promotion_is_not_undone_to_what_the_fleet_had_before_a_withdrawal(fleet):
+    office = fleet.machine("office")
+    publish(office, 1)
+    deputy = fleet.machine("deputy").start(peers=[office.start()])
+    deputy.wait_for("complete")
+    office.stop()
+    signed(deputy, "withdraw")
+    for edition in (2, 3):
+        publish(office, edition, "--to", "tester")
+    office.start(peers=[deputy])
+    wait_until(lambda: (passed := office.state / "passed").exists() and b"KSHD" in passed.read_bytes())
+    signed(office, "promote")
+    run_on(office, "rollback", "maps", code=2)
+
+
+@pytest.mark.parametrize("others", [0, 4])
+def test_a_second_rollback_brings_back_every_trial(fleet, others):
+    """With more names than one version has room for, the first rollback is for all machines."""
+    office, *laptops = map(fleet.machine, ("office", "rest", "north", "south"))
+    publish(office, 0)
+    editions = [publish(office, 1)]
+    for edition, name in enumerate(("north", "south"), 2):
+        names = [name, *(f"{name * 10}-{other}" for other in range(others))]
+        editions.append(publish(office, edition, *(f"--to={name}" for name in names)))
+    office.start()
+    for _ in range(2):
+        signed(office, "rollback")
+    for laptop, edition in zip(laptops, editions, strict=True):
+        assert laptop.start("--exit-when-complete", peers=[office]).wait_for_exit() == 0
+        assert snapshot(laptop.out / "maps") == snapshot(edition)
+    assert signed(office, "rollback")["content_of"] == (5 if others else 2)
+
+
+def test_a_rollback_that_could_not_tell_of_its_success_is_finished_by_its_repeat(fleet):
+    office = fleet.machine()
+    for edition in (1, 2):
+        publish(office, edition)
+    run_on(office, "rollback", "maps", code=1, under=["sh", "-c", '"$@" >/dev/full', "-"])
+    assert signed(office, "rollback")["content_of"] == 1
+    assert signed(office, "rollback")["content_of"] == 2
+
+
+def test_a_trial_that_came_to_nothing_leaves_the_way_back(fleet):
+    office = fleet.machine()
+    for edition in (1, 2):
+        publish(office, edition)
+    publish(office, 3, "--to", "tester")
+    for command in ("rollback", "promote"):
+        signed(office, command)
+    assert signed(office, "rollback")["content_of"] == 1
+
+
+def test_a_rollbacks_files_stay_while_the_rest_of_the_fleet_needs_them(fleet):
+    office = fleet.machine()
+    for edition in (1, 2):
+        publish(office, edition)
+    signed(office, "rollback")
+    for kept in office.state.glob("versions/*/snapshot"):
+        kept.unlink()
+    publish(office, 3, "--to", "tester")
+    signed(office, "rollback")
+    run_on(office, "export", office.folder / "stick")
+    fleet.machine().start(peers=[office.start()]).wait_for("complete", version=3)
+
+
+def test_a_withdrawal_that_fails_leaves_the_way_back(fleet):
+    office = fleet.machine()
+    for edition in (1, 2):
+        publish(office, edition).unlink()
+    obstacle = office.state / "publications/maps.next"
+    (obstacle / "folder").mkdir(parents=True)
+    run_on(office, "withdraw", "maps", code=2)
+    shutil.rmtree(obstacle)
+    assert signed(office, "rollback")["content_of"] == 1
