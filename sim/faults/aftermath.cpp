@@ -37,6 +37,8 @@ std::unique_ptr<DiskStorage> after_power_cut(DiskStorage& storage, Random& rando
   auto copy = std::make_unique<DiskStorage>(0, random.next());
   copy->config = storage.config;
   copy->disk.options().exchanges = storage.disk.options().exchanges;
+  if (!storage.disk.options().links) copy->disk.options().lack_links();
+  copy->disk.options().modes = storage.disk.options().modes;
   copy->disk.restore(storage.disk.snapshot());
   copy->disk.advance_clock(24h * 365);
   copy->halt(true);
@@ -58,6 +60,8 @@ std::string check_recovery(DiskStorage& copy, const RealContent::Truth& truth, c
     if (opened.target && opened.head->name == truth.head->name && opened.head.supersedes(truth.head)) return "";
   }
   probe.supply_pages(truth);
+  // It first removes what has been withdrawn, and says nothing meanwhile.
+  if (truth.head->floor > 0) probe.settle(5s), probe.supply_pages(truth);
   for (const auto& discarded : probe.all<store::Discarded>()) {
     if (discarded.version == reported.version) return "it discards: " + discarded.reason;
   }

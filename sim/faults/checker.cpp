@@ -69,10 +69,10 @@ void Checker::on_event(Time now, Host& /*host*/, const node::Event& event) {
                      reported_[discarded.head.id()].replaced_bytes += discarded.bytes;
                      return;
                    }
+                   const bool for_room = makes_room(discarded);
                    reported_[discarded.head.id()].discarded_bytes += discarded.bytes;
-                   if (harmed_ || polluted() || is_crowded_out(discarded) || makes_room(discarded)) return;
-                   if (record_.forged.contains(discarded.head->name) && is_replaced(discarded, "had been withdrawn"))
-                     return;
+                   if (harmed_ || polluted() || is_crowded_out(discarded) || for_room) return;
+                   if (is_withdrawn(discarded)) return;
                    history_.violation(now, host_, "promise 2: it discards sound data: {}", discarded.reason);
                  },
                  [&](const node::CompleteEvent& done) {
@@ -115,6 +115,7 @@ bool Checker::on_notice(Time now, Host& /*host*/, store::Notice& notice) {
                    known_.erase(opened.head.id());
                    complete_.erase(opened.head.id());
                  },
+                 [&](const store::Discarded& gone) { discarding_.erase(gone.version); },
                  [&](const store::Lent& lent) { complete_.erase(lent.version); },
                  [&](const store::Planned& plan) {
                    for (std::uint32_t segment = 0; segment < plan.segments->size(); ++segment) {
@@ -151,10 +152,14 @@ bool Checker::on_notice(Time now, Host& /*host*/, store::Notice& notice) {
 void Checker::inspect(Time now, const store::Notice& notice) {
   if (const auto* completed = std::get_if<store::Completed>(&notice)) check_completed(now, *completed);
   if (const auto* copy = std::get_if<store::Unchanged>(&notice)) check_unchanged(now, copy->version);
+  if (const auto* gone = std::get_if<store::Discarded>(&notice)) discarding_.insert(gone->version);
   if (const auto* lost = std::get_if<store::Lost>(&notice)) counted_.erase(lost->version);
   const auto* watched = std::get_if<store::Watched>(&notice);
   if (watched != nullptr && watched->sound) check_completed(now, {watched->version, watched->path});
-  if (commands_random_.chance(kQuestionedShare)) run_commands(now);
+  if (commands_random_.chance(kQuestionedShare) && now >= question_at_) {
+    question_at_ = now + record_.between_questions;
+    run_commands(now);
+  }
   const auto* progress = std::get_if<store::Progress>(&notice);
   if (progress == nullptr || progress->saved_bytes == 0 || harmed_ || !random_.chance(kRehearsedShare)) return;
   const auto copy = after_power_cut(storage_, random_);
@@ -180,7 +185,7 @@ void Checker::run_commands(Time now) {
       expected.known.insert_or_assign(name, head);
   }
   for (const auto& [version, reported] : reported_) {
-    if (!harmed_ && !polluted())
+    if (!harmed_ && !polluted() && !discarding_.contains(version))
       expected.saved[version] =
           reported.saved_bytes - std::min(reported.saved_bytes, reported.discarded_bytes + reported.replaced_bytes);
   }
@@ -243,7 +248,8 @@ void Checker::check_installs(Time now, MemoryDisk& disk) {
     const auto fits = [&, &old = head](const auto& entry) {
       return may_follow(entry.second.head, old) && entry.second.tree == found;
     };
-    if (found.empty() && record_.forged.contains(head->name)) continue;
+    // Without links, the name is missing for a moment in each switch.
+    if (found.empty() && (record_.forged.contains(head->name) || !storage_.disk.options().links)) continue;
     if (std::ranges::any_of(record_.content.truths(), fits)) continue;
     history_.violation(now, host_, "{} is neither {} nor a newer version", path, version_name(head));
   }
@@ -289,14 +295,26 @@ bool Checker::is_replaced(const node::DiscardedEvent& discarded, std::string_vie
           record_.content.newest(discarded.head->name).head.supersedes(discarded.head));
 }
 
+bool Checker::is_withdrawn(const node::DiscardedEvent& discarded) const {
+  return is_replaced(discarded, "had been withdrawn") &&
+         std::ranges::any_of(record_.content.truths(), [&](const auto& entry) {
+           const bundle::Head& head = *entry.second.head;
+           return head.withdrawn && head.name == discarded.head->name && head.number > discarded.head->number;
+         });
+}
+
 bool Checker::may_follow(const bundle::SignedHead& head, const bundle::SignedHead& earlier) const {
   return record_.forged.contains(earlier->name) || !earlier.supersedes(head);
 }
 
-// Where the disk is known to be small, the peer makes room before any write has failed.
+// Where the disk is known to be small, the peer makes room before any write has failed. One that was too full to record
+// such a loss finds it again.
 bool Checker::makes_room(const node::DiscardedEvent& discarded) const {
-  return tight_ && (is_replaced(discarded, "room is needed") || is_replaced(discarded, "packets go to") ||
-                    discarded.reason.find("the room of its packets") != std::string::npos);
+  const auto before = reported_.find(discarded.head.id());
+  const bool is_announced = before != reported_.end() && before->second.discarded_bytes >= discarded.bytes;
+  return tight_ &&
+         (is_announced || is_replaced(discarded, "room is needed") || is_replaced(discarded, "packets go to") ||
+          discarded.reason.find("the room of its packets") != std::string::npos);
 }
 
 // Its decoded bytes may go only from a full disk, or from one that has more unfinished versions than are kept.

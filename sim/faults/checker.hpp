@@ -17,6 +17,7 @@ struct Record {
   std::set<link::PeerId> accused;
   std::set<link::Address> strangers;
   std::set<std::string> forged;  // the bundles of which a thief has signed a version, so that numbers tell no order
+  Duration between_questions{};  // at least, of those that `status` and `verify` put to one host by chance
 };
 
 class Checker final : public Tap {
@@ -78,6 +79,7 @@ class Checker final : public Tap {
   void check_installs(Time now, MemoryDisk& disk);
   [[nodiscard]] const Truth& truth(const bundle::VersionId& id) const { return record_.content.truth(id); }
   [[nodiscard]] bool is_replaced(const node::DiscardedEvent& discarded, std::string_view cause) const;
+  [[nodiscard]] bool is_withdrawn(const node::DiscardedEvent& discarded) const;
   [[nodiscard]] bool may_follow(const bundle::SignedHead& head, const bundle::SignedHead& earlier) const;
   [[nodiscard]] bool makes_room(const node::DiscardedEvent& discarded) const;
   [[nodiscard]] bool is_crowded_out(const node::DiscardedEvent& discarded) const;
@@ -91,6 +93,7 @@ class Checker final : public Tap {
   Host& host_;
   DiskStorage& storage_;
   Random random_, commands_random_;
+  Time question_at_ = kLongAgo;
   link::PeerId id_{};
   bool harmed_ = false, records_harmed_ = false, was_full_ = false, tight_ = false;
   std::map<bundle::VersionId, Reported> reported_;
@@ -99,6 +102,7 @@ class Checker final : public Tap {
   std::map<std::string, bundle::SignedHead> finished_;   // by name: the latest that it has reported complete
   std::map<std::string, bundle::SignedHead> installed_;  // by path
   std::map<bundle::VersionId, std::string> counted_;  // to paths: what was complete, and was not taken back in any run
+  std::set<bundle::VersionId> discarding_;  // the store has announced a loss, and the peer has yet to hear of it
   // These are about the running peer alone.
   std::map<bundle::VersionId, std::string> checked_, complete_;  // to paths: by the store, and by the peer
   std::map<bundle::VersionId, Known> known_;

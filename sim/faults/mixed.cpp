@@ -1,7 +1,9 @@
 #include "sim/faults/mixed.hpp"
 
+#include "disk/files.hpp"
 #include "sim/faults/faults.hpp"
 #include "sim/faults/outcome.hpp"
+#include "sim/must.hpp"
 
 namespace kestrel::sim {
 
@@ -40,7 +42,9 @@ class Mixed {
       : dice_(Random::mix(~seed)), trial_(draw_scenario(seed), history), faults_(trial_, dice_.next()) {}
 
   SeedOutcome run() {
+    trial_.record.between_questions = 2s;  // a broadcaster's store gives notices without end
     vary_disks(trial_, dice_);
+    if (has("fat")) format_as_fat();
     choose_bundles();
     trial_.begin();
     operators_.note_first_versions();
@@ -48,9 +52,13 @@ class Mixed {
       return fleet_.now() > end || outcome_.unreported(host).empty();
     };
     tighten_disks();
+    if (has("broadcasts") && !has("relays") && !branch_ && !stolen_ && arises("listeners", 0.7))
+      fleet_.apply({.action = Action::set, .sites = {1}, .to = {{&LinkSpec::one_way, 1}}});
+    plan_wider_choices();
     plan_deeds();
     plan_faults();
     if (stolen_) plan_theft(*stolen_);
+    if (!has("full_disk") && arises("deleted_folders", 0.2)) plan_deletions();
     if (pass(storm_ + (dice_.chance(0.15) ? 2min : 0s))) settle();
     result_.struck["casts"] = trial_.casts().sent > 0 ? 1 : 0;
     result_.violations = trial_.history.violations();
@@ -64,6 +72,8 @@ class Mixed {
     return drawn;
   }
 
+  [[nodiscard]] bool has(const std::string& situation) const { return result_.struck.contains(situation); }
+
   // ---- The fleet ----
 
   Scenario draw_scenario(std::uint64_t seed) {
@@ -76,6 +86,13 @@ class Mixed {
       if (arises("broadcasts", 0.4)) add_broadcast(scenario, dice_);
     }
     if (arises("nats", 0.2)) add_nats(scenario, dice_);
+    if (arises("fat", 0.15)) scenario.bundle.files = 1;  // a folder would have a link
+    if (arises("caps", 0.2)) {
+      for (HostSpec& host : scenario.hosts) {
+        if (dice_.chance(0.3)) host.up_cap_mbit = host.link.up_mbit * dice_.log_between(0.3, 1);
+        if (dice_.chance(0.3)) host.down_cap_mbit = host.link.down_mbit * dice_.log_between(0.3, 1);
+      }
+    }
     return scenario;
   }
 
@@ -84,6 +101,16 @@ class Mixed {
     std::vector<std::uint32_t> hosts = trial_.honest();
     std::erase_if(hosts, [&](std::uint32_t host) { return host == kOffice || host == peers_.front(); });
     return arises("second_publisher", 0.4) ? std::optional(dice_.among(hosts)) : std::nullopt;
+  }
+
+  void format_as_fat() {
+    for (const std::uint32_t host : peers_) {
+      if (host == branch_ || host == stolen_ || dice_.chance(0.4)) continue;
+      MemoryDisk::Options& options = trial_.storage(host).disk.options();
+      options.lack_links();
+      options.modes = false;
+      options.clock_tick = 2s;
+    }
   }
 
   void choose_bundles() {
@@ -128,6 +155,30 @@ class Mixed {
   // ---- The storm ----
 
   Time draw_moment() { return fleet_.now() + Duration{dice_.below(storm_.count())}; }
+
+  void plan_wider_choices() {
+    for (const std::uint32_t index : peers_) {
+      if (fleet_.host(index).config.only.empty() || !arises("wider_choice", 0.3)) continue;
+      fleet_.at(draw_moment(), [this, &host = fleet_.host(index)] {
+        trial_.history.record(fleet_.now(), host, "machine", {{"only", "*"}});
+        host.kill(fleet_.now());
+        host.config.only = trial_.storage(host.index()).config.only = {};
+        host.start_at(fleet_.now());
+      });
+    }
+  }
+
+  // The office then has only its snapshots, and no longer counts as complete.
+  void plan_deletions() {
+    excused_.insert(kOffice);
+    trial_.checker(kOffice).excuse_discards();
+    for (const Time when : {draw_moment(), fleet_.now() + storm_}) {
+      fleet_.at(when, [this] {
+        trial_.history.record(fleet_.now(), fleet_.host(kOffice), "harm", {{"path", "/source"}});
+        must(disk::remove_tree(trial_.storage(kOffice).disk.outside(), "/source"));
+      });
+    }
+  }
 
   // Corrections come in runs, for one bundle and close together.
   void plan_deeds() {
@@ -178,6 +229,7 @@ class Mixed {
       const std::uint32_t host = dice_.among(*hosts);
       if (name == "full_disk" && tight_.contains(host)) continue;  // which would end with a large one
       if (name == "full_disk") trial_.checker(host).note_tight_disk();
+      if (hosts == &harmable) harmed_.insert(fleet_.host(host).spec().name);
       if (hosts == &harmable && name != "rollback") keeps_harmed_files_.insert(host);
       ++result_.struck[std::string(name)];
       const Faults::Kind& kind = *std::ranges::find(Faults::kinds(), name, &Faults::Kind::name);
@@ -186,6 +238,7 @@ class Mixed {
   }
 
   void plan_theft(std::uint32_t stolen) {
+    excused_.insert(stolen);
     const auto [theft, answer] = std::minmax({draw_moment(), draw_moment()});
     if (arises("stolen_key", 0.5))
       fleet_.at(theft, [this, stolen, name = dice_.among(names_)] { operators_.forge(stolen, name); });
@@ -204,7 +257,7 @@ class Mixed {
     std::map<std::uint32_t, std::string> found;
     for (const auto look : {&Outcome::unreported, &Outcome::misplaced}) {
       for (const Host& host : fleet_.hosts()) {
-        if (host.spec().role == Role::bystander || host.index() == stolen_) continue;
+        if (host.spec().role == Role::bystander || excused_.contains(host.index())) continue;
         if (std::string text = (outcome_.*look)(host); !text.empty()) found[host.index()] = std::move(text);
       }
       if (!found.empty()) break;
@@ -212,13 +265,27 @@ class Mixed {
     return found;
   }
 
+  void leave_once_others_hold_all() {
+    std::vector<std::uint32_t> others = trial_.honest();
+    std::erase_if(others, [&](std::uint32_t host) { return host == kOffice || host == stolen_; });
+    if (fleet_.host(kOffice).gone() || !outcome_.have_all_between_them(others)) return;
+    trial_.history.record(fleet_.now(), fleet_.host(kOffice), "left");
+    result_.struck["office_leaves"] = 1;
+    excused_.insert(kOffice);
+    fleet_.host(kOffice).kill(fleet_.now());
+  }
+
   void settle() {
     const Time calm_at = fleet_.now();
     faults_.end_all();
-    operators_.follow_manual();
+    operators_.follow_manual(harmed_);
+    // Some NATs cannot reach each other, and the fleet needs a first contact.
+    const bool office_leaves =
+        !has("nats") && !has("listeners") && fleet_.scenario().hosts_with(Role::source).size() > 1 && dice_.chance(0.6);
     const auto await_model = [&] {
       while (fleet_.now() < calm_at + kCalmTimeMax && !differences().empty()) {
         make_room();
+        if (office_leaves) leave_once_others_hold_all();
         if (!pass(kLookEvery)) return false;
       }
       return true;
@@ -226,8 +293,13 @@ class Mixed {
     if (!await_model()) return;
     result_.calm_s = to_seconds(fleet_.now() - calm_at);
     if (!pass(kAfterwards) || !await_model()) return;
-    for (const auto& [host, text] : differences())
+    for (const auto& [host, text] : differences()) {
+      MemoryDisk& disk = trial_.storage(host).disk;
+      for (const std::string& path : disk.files())
+        trial_.history.record(fleet_.now(), fleet_.host(host), "file",
+                              {{"path", path}, {"bytes", disk.outside().stat(path)->size}});
       trial_.history.violation(fleet_.now(), fleet_.host(host), "{}", text);
+    }
     trial_.check_end();
   }
 
@@ -245,7 +317,8 @@ class Mixed {
   Operators operators_{trial_, dice_.next(), branch_};
   Outcome outcome_{trial_, operators_};
   std::map<std::uint32_t, std::uint64_t> tight_;  // the size of each such host's disk
-  std::set<std::uint32_t> keeps_harmed_files_;
+  std::set<std::uint32_t> keeps_harmed_files_, excused_;
+  std::set<std::string> harmed_;
 };
 
 }  // namespace

@@ -33,7 +33,8 @@ std::uint64_t Bundle::highest_number() const {
 std::vector<Version> Bundle::due(const std::string& machine) const {
   std::vector<Version> best;
   for (const Version& version : versions_) {
-    const bool ends_its_trial = version.is_rollback && !best.empty() && !best.front().to.empty();
+    const bool ends_its_trial = version.is_rollback && !best.empty() && !best.front().to.empty() &&
+                                std::ranges::includes(version.to, best.front().to);
     if (!version.to.empty() && !version.to.contains(machine) && version.signer != machine && !ends_its_trial) continue;
     if (!best.empty() && rank(version) > rank(best.front())) best.clear();
     if (best.empty() || rank(version) == rank(best.front())) best.push_back(version);

@@ -77,7 +77,12 @@ FileTree Operators::last_files(const std::string& name) {
   BundleSpec spec = trial_.fleet.scenario().bundle;
   spec.bytes = std::llround(spec.bytes * dice_.log_between(0.05, 1));
   spec.files = dice_.one_of({1, 4, 12});
-  return make_tree(spec, dice_);
+  FileTree tree = make_tree(spec, dice_);
+  const auto has_links = [&](std::uint32_t host) { return trial_.storage(host).disk.options().links; };
+  if (std::ranges::all_of(trial_.honest(), has_links)) return tree;
+  std::erase_if(tree, [](const auto& item) { return item.second.kind == disk::Kind::link; });
+  for (auto& [path, item] : tree) item.executable = false;
+  return tree;
 }
 
 FileTree Operators::changed_files(const std::string& name) {
@@ -234,17 +239,13 @@ void Operators::shut_out(std::uint32_t stolen) {
   decide(decision);
 }
 
-void Operators::follow_manual() {
+void Operators::follow_manual(const std::set<std::string>& harmed) {
   const trust::SharedRecords records = trust_of(trial_.fleet.host(kOffice));
   for (Host& host : trial_.fleet.hosts()) {
     if (!join_ || host.index() == revoked_ || host.spec().role == Role::bystander) continue;
     if (host.running() && records->lists(host.status().id)) continue;
     host.config.papers.join = join_;
     if (host.running()) host.kill(now()), host.start_at(now());
-  }
-  std::set<std::string> harmed;
-  for (const auto& [host, key] : keys_) {
-    if (trial_.checker(host).harmed()) harmed.insert(trial_.fleet.host(host).spec().name);
   }
   for (const auto& [name, bundle] : bundles_) {
     const auto may_be_lost = [&](const model::Version& version) { return harmed.contains(version.signer); };

@@ -40,7 +40,7 @@ class Operators final : Tap {
   void shut_out(std::uint32_t stolen);
   // What the manual asks for afterwards: the current fleet file for each machine that has lost its identity, and a new
   // version of each bundle that the thief signed, or that a harmed publisher may have lost.
-  void follow_manual();
+  void follow_manual(const std::set<std::string>& harmed);
 
   [[nodiscard]] const std::map<std::string, Bundle>& bundles() const { return bundles_; }
   [[nodiscard]] const FileTree& files(model::Content content) const { return trees_[content]; }

@@ -5,7 +5,7 @@ namespace kestrel::sim {
 namespace {
 
 constexpr std::uint64_t kBlockBytes = 4096;
-constexpr std::uint64_t kRecordsBytes = 128 << 10, kRecordsOfVersionBytes = 20 << 10;
+constexpr std::uint64_t kRecordsBytes = 128 << 10, kRecordsOfVersionBytes = 16 << 10, kLedgerBytesMax = 256 << 10;
 constexpr std::size_t kVersionsOnRecordMax = 7;  // the target, the installed one, the previous one and four unfinished
 constexpr std::size_t kTraceBytes = 48;
 
@@ -69,6 +69,17 @@ std::string Outcome::misplaced(const Host& host) const {
   return "";
 }
 
+bool Outcome::have_all_between_them(const std::vector<std::uint32_t>& hosts) const {
+  return std::ranges::all_of(operators_.bundles(), [&](const auto& bundle) {
+    std::set<std::size_t> needed, held;
+    for (const std::uint32_t host : hosts) {
+      for (const model::Version& version : due(trial_.fleet.host(host), bundle.first)) needed.insert(version.serial);
+      if (const auto version = reported(trial_.fleet.host(host), bundle.first)) held.insert(version->serial);
+    }
+    return needed == held;
+  });
+}
+
 // Looks for the start of each file that the bundle has ever had.
 std::string Outcome::find_trace(const Host& host, const std::string& name) const {
   std::set<std::string_view> starts;
@@ -92,6 +103,10 @@ std::string Outcome::find_trace(const Host& host, const std::string& name) const
 // room for records too.
 std::uint64_t Outcome::room_needed(const Host& host) const {
   std::uint64_t kept = kRecordsBytes;
+  // A ledger grows up to a fixed size, which is large only beside bundles as small as these.
+  for (const std::string& path : disk(host).files("/state/versions")) {
+    if (path.ends_with("/ledger")) kept += std::min(disk(host).outside().stat(path)->size, kLedgerBytesMax);
+  }
   std::uint64_t beside = 0;
   std::uint64_t largest = 0;
   for (const auto& [name, bundle] : operators_.bundles()) {

@@ -1,0 +1,47 @@
+// The features together, under faults. Replay a seed with kestrel-faults --mixed --seed N.
+#include <gmock/gmock.h>
+
+#include "sim/faults/model.hpp"
+#include "sim/faults/seed.hpp"
+
+namespace kestrel::sim {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+#ifdef NDEBUG
+constexpr int kSeeds = 40;
+#else
+constexpr int kSeeds = 4;  // sanitizers make each seed several times dearer
+#endif
+
+class MixedSeed : public testing::TestWithParam<int> {};
+TEST_P(MixedSeed, EndsAsTheModelSays) { EXPECT_THAT(run_seed(GetParam(), {.mixed = true}).violations, IsEmpty()); }
+INSTANTIATE_TEST_SUITE_P(Each, MixedSeed, testing::Range(1, kSeeds + 1), testing::PrintToStringParamName());
+
+std::vector<model::Content> due(const model::Bundle& bundle, const std::string& machine) {
+  std::vector<model::Content> contents;
+  for (const model::Version& version : bundle.due(machine)) contents.push_back(version.content);
+  return contents;
+}
+
+TEST(Model, GivesATrialOnlyToItsMachinesAndItsPublisherUntilItIsPromoted) {
+  model::Bundle maps;
+  maps.add({.number = 1, .content = 1, .signer = "office"});
+  maps.add({.number = 2, .content = 2, .signer = "office", .to = {"tester"}});
+  EXPECT_THAT(due(maps, "tester"), ElementsAre(2));
+  EXPECT_THAT(due(maps, "office"), ElementsAre(2));
+  EXPECT_THAT(due(maps, "laptop"), ElementsAre(1));
+  maps.add({.number = 2, .content = 2, .signer = "office"});
+  EXPECT_THAT(due(maps, "laptop"), ElementsAre(2));
+}
+
+TEST(Model, LetsARollbackGoOnlyToWhatTheFleetHadBeforeItsLastChange) {
+  model::Bundle maps;
+  for (const model::Content content : {1, 2, 3, 3}) maps.add({.number = maps.highest_number() + 1, .content = content});
+  for (const model::Content content : {0, 1, 2, 3, 4}) EXPECT_EQ(maps.may_go_back_to(content, 5), content == 2);
+}
+
+}  // namespace
+}  // namespace kestrel::sim
