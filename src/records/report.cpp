@@ -43,6 +43,11 @@ Ledger* ledger_for(Versions& versions, const crypto::PublicKey& publisher, const
 }
 
 void add_stuck(Versions& versions, const StuckList::Content& stuck) {
+  for (Ledger& ledger : std::span(versions.ledgers).first(stuck.is_full() ? versions.ledgers.size() : 0)) {
+    if (std::exchange(ledger.complete, false))
+      ledger.problem =
+          "so many versions are stuck that a newer one of this bundle may not be on record. Free some room";
+  }
   for (const auto& [head, problem] : stuck.entries) {
     Ledger* ledger = ledger_for(versions, stuck.publisher, head, problem);
     if (ledger == nullptr || problem.empty()) continue;

@@ -38,6 +38,13 @@ Bytes StuckList::Content::encode() const {
   }
 }
 
+bool StuckList::Content::is_full() const {
+  constexpr std::size_t kLengthsBytes = 3;  // of a head, and of an empty problem
+  std::size_t bytes = publisher.size() + bundle::kHeadBytesMax + kLengthsBytes;
+  for (const Entry& entry : entries) bytes += entry.head.bytes().size() + kLengthsBytes;
+  return bytes > kBodyBytesMax;
+}
+
 StuckList::Content StuckList::Content::parse(ByteView body) {
   Reader in(body);
   Content content{in.array<sizeof(crypto::PublicKey)>()};

@@ -26,6 +26,8 @@ class StuckList {
 
     // Cuts the problems short, and then leaves out entries, until it fits the file.
     [[nodiscard]] Bytes encode() const;
+    // Whether it has no room for another head, and so may have left some out.
+    [[nodiscard]] bool is_full() const;
     // Empty if it is malformed.
     static Content parse(ByteView body);
   };

@@ -1,6 +1,7 @@
 // Room is reserved across bundles, in blocks and inodes.
 #include <regex>
 
+#include "records/report.hpp"
 #include "store/shared/room.hpp"
 #include "tests/store/harness.hpp"
 
@@ -167,6 +168,23 @@ TEST_F(Rooms, ABundleMayNotTakeTheLastBlocksFromTheRecords) {
   peer.run(3s);
   ASSERT_TRUE(peer.blocked);
   EXPECT_THAT(peer.blocked->message, HasSubstr("kept for other bundles and for the peer's records"));
+}
+
+TEST_F(Rooms, NoOldVersionPassesForCompleteHoweverManyUpdatesAFullDiskCannotRecord) {
+  std::deque<Release> releases;
+  const auto offer_all = [&](std::uint64_t number) {
+    for (int i = 0; i < 200; ++i)
+      peer.offer(releases.emplace_back(Release::make({{"", noise(10, number)}}, number, fmt::format("{:064}", i))));
+    peer.run(10s);
+  };
+  offer_all(1);
+  ASSERT_EQ(peer.completions, 200);
+  leave_free(0);
+  offer_all(2);
+  peer.stop();
+  const records::Report report = must(records::read_report(peer.disk.outside(), "/state"));
+  EXPECT_EQ(report.bundles.size(), 200);
+  EXPECT_EQ(std::ranges::count_if(report.bundles, [](const auto& it) { return it.newest.complete; }), 0);
 }
 
 class PreviousVersions : public Rooms {
