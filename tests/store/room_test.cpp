@@ -187,6 +187,30 @@ TEST_F(Rooms, NoOldVersionPassesForCompleteHoweverManyUpdatesAFullDiskCannotReco
   EXPECT_EQ(std::ranges::count_if(report.bundles, [](const auto& it) { return it.newest.complete; }), 0);
 }
 
+TEST_F(Rooms, WhatAKilledPeerWroteOfAReplacedVersionWithoutRecordingItMakesRoomToo) {
+  const Release first = Release::make({{"", noise(2'000'000, 1)}}, 1);
+  const Release second = Release::make({{"", noise(2'000'000, 2)}}, 2);
+  leave_free(2'900'000);
+  peer.puts_left = 1;
+  peer.offer(first);
+  peer.run(5s);
+  const std::string ledger = fmt::format("/state/versions/{}/ledger", to_hex(first.head.id()));
+  const Bytes last_commit = peer.disk.get(ledger).value();
+  peer.puts_left = first.index.segments.size() * 2 / 3;
+  must(peer.start());
+  peer.run(5s);
+  peer.stop();
+  peer.disk.put(ledger, last_commit);
+  peer.forget_history();
+  must(peer.start());
+  peer.puts_left = 0;
+  peer.offer(second);
+  peer.run(1s);
+  peer.puts_left = SIZE_MAX;
+  must(peer.start());
+  EXPECT_TRUE(peer.complete(second));
+}
+
 class PreviousVersions : public Rooms {
  protected:
   PreviousVersions() {

@@ -112,6 +112,20 @@ Status Forerunners::drain() {
   return {};
 }
 
+void Forerunners::drop_unrecorded() {
+  if (std::exchange(dropped_unrecorded_, true)) return;
+  size_.reset();
+  for (const SavedVersion* version : other_versions_.unfinished(target_)) {
+    const Bitmap& held = version->ledger().held;
+    const std::string top = top_of(*version);
+    const auto index = context_.disk.stat(top) ? other_versions_.index_of(version->ledger()) : nullptr;
+    for (std::uint32_t entry = 0; index && entry < index->tree.entries().size(); ++entry) {
+      const auto [first, end] = index->segments_of(entry);
+      if (first < end && held.find(false, first) < end) std::ignore = thin_out(top, *index, entry, held);
+    }
+  }
+}
+
 Status Forerunners::clear() {
   for (SavedVersion* version : other_versions_.unfinished(target_)) KESTREL_TRY(drain(*version, {}));
   return {};

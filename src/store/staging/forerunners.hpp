@@ -36,6 +36,8 @@ class Forerunners {
   Status drain();
   // Frees all, and leaves only their records.
   Status clear();
+  // Frees what a killed peer wrote of them and never recorded, which size() does not count. Only the first call acts.
+  void drop_unrecorded();
 
  private:
   [[nodiscard]] std::string top_of(const SavedVersion& version) const;
@@ -52,6 +54,7 @@ class Forerunners {
   std::optional<Size> size_;
   std::uint64_t measured_at_saved_bytes_ = 0;  // of them all
   std::set<VersionId> announced_;
+  bool dropped_unrecorded_ = false;
 };
 
 }  // namespace kestrel::store

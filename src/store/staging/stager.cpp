@@ -257,6 +257,7 @@ Status Stager::shorten_log(std::uint64_t bytes) {
 
 Result<bool> Stager::make_room() {
   if (!planned_ || ledger_.place != Place::staged) return false;
+  forerunners_.drop_unrecorded();
   // An earlier release let the log fill a state folder's own disk, where nothing else can make room for the ledger.
   const bool fills_state = packets_.file_bytes() > index_.tree.total_bytes() / kUsualLogShare + kLogCutBytes &&
                            !context_.room.holds_records() &&
