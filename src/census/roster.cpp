@@ -15,6 +15,8 @@ constexpr std::uint32_t kOnlookerBit = 1;
 
 PeerStatus status_on(const SharedBytes& card) { return Card::parse(*card).value_or(Card{}).status; }
 
+std::pair<std::string, std::string> labels_of(const PeerStatus& status) { return {status.name, status.site}; }
+
 void keep_worst(PeerStatus& status, const PeerStatus& other) {
   for (Holding& holding : status.holdings) {
     if (holding.ready()) holding.verified = other.bears_out(holding, status.digest);
@@ -136,7 +138,10 @@ void Roster::drop_outdated(Time now, Known& known) {
 
 // A run that is heard may be a clone's, or one before a restart that its branch has yet to miss.
 bool Roster::stands(Time now, const Known& known, const Run& run) {
-  const auto outdates_it = [&](const Run& other) { return &other != &run && other.stamp.outdates(run.stamp); };
+  const auto outdates_it = [&](const Run& other) {
+    return &other != &run && other.stamp.outdates(run.stamp) &&
+           !(run.stamp.lineage.cloned && labels_of(status_on(run.card)) != labels_of(status_on(other.card)));
+  };
   return now - run.present_at < kPresentFor || std::ranges::none_of(known.runs, outdates_it);
 }
 
@@ -178,6 +183,13 @@ std::vector<Row> Roster::rows(Time now) const {
                     .answer_number = known.answer_number,
                     .news_number = news_number,
                     .starts = starts});
+    std::set listed{labels_of(rows.back().status)};
+    for (const Run* run : std::span(runs).subspan(1)) {  // each clone is judged under its own name, and at its own site
+      const PeerStatus twin = status_on(run->card);
+      if (!twin.cloned || !listed.insert(labels_of(twin)).second) continue;
+      rows.push_back(rows.back());
+      std::tie(rows.back().status.name, rows.back().status.site) = labels_of(twin);
+    }
   }
   return rows;
 }

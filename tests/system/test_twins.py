@@ -62,6 +62,18 @@ def test_clones_that_ran_together_prevent_a_go_until_both_have_new_identities(fl
     assert ask_json(fleet, office, "--expect", "3", "--wait")["verified"] == 3
 
 
+def test_each_clone_is_judged_under_its_own_name(fleet, office):
+    laptop, spare = fleet.machine(), fleet.machine()
+    finish(laptop, office)
+    copy_disk(laptop, spare)
+    for each, name in [(laptop, "laptop"), (spare, "spare")]:
+        each.start("--name", name, peers=[office])
+    wait_until(lambda: states(fleet, office).items() >= {("laptop", "cloned"), ("spare", "cloned")})
+    for each in (laptop, spare):
+        each.stop()
+    assert states(fleet, office).items() >= {("laptop", "cloned"), ("spare", "cloned")}
+
+
 def test_an_image_of_a_running_laptop_does_not_speak_for_it(fleet, office, cache):
     colleague, spare = join(fleet, office, "colleague"), fleet.machine()
     laptop = fleet.machine().start("--name", "laptop", peers=[office, colleague])

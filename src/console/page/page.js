@@ -220,7 +220,7 @@ function machineRow(machine, state, ...cells) {
   const name = cell(named(machine.name, 'unnamed'));
   name.dataset.id = machine.id.slice(0, 6);
   name.title = machine.id;
-  const made = row(machine.id, name, state, cell(named(machine.site, '–')), ...cells);
+  const made = row([machine.id, machine.name, machine.site].join(), name, state, cell(named(machine.site, '–')), ...cells);
   const headings = document.querySelectorAll('#peers-card th');
   while (made.cells.length < headings.length) made.append(element('td', headings[made.cells.length].className, '–'));
   for (const each of [...made.cells].slice(2)) {  // for a narrow screen, which has no room for the headings
