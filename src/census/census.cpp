@@ -1,7 +1,6 @@
 #include "census/census.hpp"
 
 #include "base/overloaded.hpp"
-#include "census/site_key.hpp"
 #include "crypto/hash.hpp"
 
 #include "base/spacing.hpp"
@@ -190,13 +189,7 @@ bool Census::is_source(Time now, const PeerStatus& status) const {
   std::erase_if(answering, [&](link::ConnectionId contact) {
     return neighbours_.remote(contact).unanswered_since <= now - kLull - neighbours_.remote(contact).rtt;
   });
-  if (touch_.are_all_other_contacts(answering) && !witnesses_.has_unresolved_contacts()) return true;
-  // One at this site would be cut off with it, and a machine with no label may be anywhere.
-  return std::ranges::any_of(answering, [&](link::ConnectionId contact) {
-    const std::string& site = neighbours_.remote(contact).site;
-    return !site.empty() && !status.site.empty() &&
-           site_key(site) != site_key(status.site.substr(0, link::kSiteBytesMax));
-  });
+  return witnesses_.bring_all_news(answering);
 }
 
 bool Census::pass(Time now, ByteView card) {

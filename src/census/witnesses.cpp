@@ -2,6 +2,8 @@
 
 #include <ranges>
 
+#include "census/site_key.hpp"
+
 namespace kestrel::census {
 namespace {
 
@@ -206,8 +208,12 @@ std::vector<link::Address> Witnesses::absent_contacts() const {
 
 bool Witnesses::bring_all_news(std::span<const link::ConnectionId> answering) const {
   if (touch_.are_all_other_contacts(answering) && !unresolved_) return true;
-  // One at this site would be cut off with it.
-  return std::ranges::any_of(answering, [&](link::ConnectionId contact) { return neighbours_.elsewhere(contact); });
+  // One at this site would be cut off with it, and a machine with no label may be anywhere.
+  const std::string own = site_key(neighbours_.site().substr(0, link::kSiteBytesMax));
+  return !own.empty() && std::ranges::any_of(answering, [&](link::ConnectionId contact) {
+    const std::string site = site_key(neighbours_.remote(contact).site);
+    return !site.empty() && site != own;
+  });
 }
 
 bool Witnesses::misses_contacts(Time now) const {

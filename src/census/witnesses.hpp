@@ -35,7 +35,7 @@ class Witnesses {
     unresolved_ = role.has_contacts;
     if (role.has_contacts) touch_.expect_contacts();
   }
-  [[nodiscard]] bool has_unresolved_contacts() const { return unresolved_; }
+
   // `unresolved` says that there are others, whose names have given no address yet.
   void set_contacts(std::vector<link::Address> contacts, bool unresolved = false) {
     unresolved_ = unresolved;
