@@ -167,9 +167,11 @@ void Controller::watch_rival() {
     try_to_compete();
 }
 
-bool Controller::try_to_compete() {
+bool Controller::try_to_compete(bool overflowed) {
   const bool squeezed = capacity_ < (spell_.unanswered > 1 ? 1.93 : 0.8) * share_beside_tcp_ * link_;
-  if (!squeezed || !knows_link() || !overflow_.link_is_clean()) return false;
+  // On a short queue, TCP loses too much to squeeze anybody.
+  const bool contested = overflowed && end_ == End::downlink && latest_.through < kAloneShare * link_;
+  if (!(squeezed || contested) || !knows_link() || !overflow_.link_is_clean()) return false;
   ceiling_.lift();
   trial_.reset();
   enter(State::compete);
@@ -265,7 +267,7 @@ void Controller::cut(double share) {
   deaf_until_ = clock_ + latest_.round + kFeedbackDelay;  // what is on its way was sent before the cut
   idle_rounds_ = 0;
   if (state_ == State::start) enter(State::cruise);
-  if (again && queue_peak_ > target() && try_to_compete()) return;
+  if (again && queue_peak_ > target() / 2 && try_to_compete(true)) return;
   // Steering can see a queue this long, and needs no ceiling.
   if (queue_peak_ > 2 * target() && spell_.unanswered == 0) return trial_.reset();
   target_.narrow(std::min(queue_peak_, target()));

@@ -67,7 +67,8 @@ class Controller {
   std::optional<double> drain();
   std::optional<double> end_spell();
   void watch_rival();
-  bool try_to_compete();
+  // `overflowed` says that the link has just done so, and not for the first time.
+  bool try_to_compete(bool overflowed = false);
   std::optional<double> compete();
   void watch_overflow();
   void revise_cut();

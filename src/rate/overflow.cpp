@@ -7,7 +7,7 @@ namespace {
 
 constexpr double kExcessMin = 0.01;   // less is not worth a cut
 constexpr double kSurvivalMin = 0.2;  // a link that loses more is taken for flooded
-constexpr double kCleanSurvival = 0.88;
+constexpr double kCleanSurvival = 0.88, kSpotlessSurvival = 0.95;
 constexpr double kBlockPackets = 64, kBlockKept = 0.98;
 // Jitter smears one burst into scattered losses, so a shortfall must last this long, or this many packets.
 constexpr double kProofSeconds = 0.15, kProofPackets = 2000;
@@ -78,7 +78,9 @@ std::optional<double> OverflowDetector::by_skew() const {
     const double excess = kSkewGain * sum.skew / (sum.received + sum.skew + 1);
     // Skew understates a flood, of which the shortfall is the better measure.
     const double seen = std::max(window.run_on(), window.survival()) + std::sqrt(window.run_on_variance());
-    if (excess > kExcessMin) return std::clamp(std::min(1 - excess, seen / best_.survival()), 0.2, 1.0);
+    // On a link that loses next to nothing itself, even the least overflow starves TCP.
+    if (excess > kExcessMin || best_.survival() > kSpotlessSurvival)
+      return std::clamp(std::min(1 - excess, seen / best_.survival()), 0.2, 1.0);
   }
   return std::nullopt;
 }

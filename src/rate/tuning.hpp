@@ -84,6 +84,7 @@ constexpr double kFlowPatience = 4;   // after which a flow's own delay counts a
 constexpr double kShareBesideTcp = 0.44;
 constexpr double kRivalQueue = 0.07;  // more than peers keep. It shows a rival once the share has been small
 constexpr double kSqueezeTime = 1;    // for this long
+constexpr double kAloneShare = 0.9;   // a link that overflows while a peer has less of it has another user
 constexpr double kRivalGoneAfter = 4;
 constexpr double kRivalLossMax = 0.3;  // TCP never causes more
 
