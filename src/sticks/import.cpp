@@ -9,6 +9,7 @@
 #include "disk/files.hpp"
 #include "records/passed.hpp"
 #include "records/paths.hpp"
+#include "records/protests.hpp"
 #include "records/report.hpp"
 #include "records/trust_files.hpp"
 #include "records/versions.hpp"
@@ -405,6 +406,12 @@ Status import_newest_sound(disk::FileSystem& disk, const ImportRequest& request,
   return {};
 }
 
+std::vector<bundle::SignedHead> heads_of(std::span<const Parcel> parcels) {
+  std::vector<bundle::SignedHead> heads;
+  std::ranges::transform(parcels, std::back_inserter(heads), &Parcel::head);
+  return heads;
+}
+
 ImportRequest with_peers_choice(disk::FileSystem& disk, ImportRequest request) {
   const records::Passed passed = records::Passed::read(disk, request.state, request.fleet.publisher);
   if (request.machine.empty()) request.machine = passed.machine.empty() ? request.host_name : passed.machine;
@@ -533,10 +540,10 @@ Result<Outcome> import_bundles(disk::FileSystem& disk, const ImportRequest& give
   }
   KESTREL_TRY(take_trust_records(disk, request, informed, parcels, outcome));
   KESTREL_TRY(take_away_ended(disk, request, {}));
-  std::vector<bundle::SignedHead> heads;
-  std::ranges::transform(parcels, std::back_inserter(heads), &Parcel::head);
+  const std::vector<bundle::SignedHead> heads = heads_of(parcels);
 
   drop_unwanted(disk, request, parcels, outcome);
+  KESTREL_TRY(records::note_protests(disk, request.state, request.fleet.publisher, heads_of(parcels)));
   std::ranges::stable_sort(parcels, [](const Parcel& a, const Parcel& b) {
     if (a.head().id() == b.head().id()) return !a.update() && b.update();
     return a.head()->name != b.head()->name ? a.head()->name < b.head()->name : a.head().supersedes(b.head());
