@@ -19,6 +19,23 @@ Bytes success_record(const bundle::SignedHead& head, const std::string& home) {
   return to_bytes(as_bytes(fmt::format("{}{}\n{}", kSuccessLine, to_hex(head.id()), home)));
 }
 
+std::string home_in(disk::FileSystem& disk, const records::Ledger& ledger) {
+  if (!ledger.home.empty() || ledger.served_in_place()) return ledger.top();
+  const Result<Bytes> origin = disk::read_file(disk, records::origin_memo(ledger.path), kRecordBytesMax);
+  return origin ? fmt::format("{}\n{}", ledger.path, as_text(*origin)) : ledger.path;
+}
+
+// Whether the peer put the version in its present home after that date. Programs may move the date of the home's
+// folder, and a copy that of the link, so both must say so.
+bool placed_after(disk::FileSystem& disk, const records::Ledger& ledger, std::int64_t date_ns) {
+  const auto is_later = [&](const std::string& path) {
+    return disk.stat(path).value_or(disk::Stat{}).modified_ns > date_ns;
+  };
+  if (ledger.home.empty()) return !ledger.served_in_place() && is_later(records::origin_memo(ledger.path));
+  const records::Home home = ledger.home_named(ledger.home);
+  return !home.adopted && is_later(home.folder) && is_later(ledger.path);
+}
+
 }  // namespace
 
 std::optional<Attempts> Attempts::parse(ByteView record) {
@@ -64,16 +81,15 @@ Bytes Records::read(const std::string& path) const {
 bool Records::succeeded(const bundle::SignedHead& head) const {
   const Bytes record = read(success_path(head->name)), in_any_home = success_record(head, "");
   if (!as_text(record).starts_with(as_text(in_any_home))) return false;
-  const std::string home = record == in_any_home ? "" : home_of(head);
-  return home.empty() || record == success_record(head, home);
+  const auto ledger = records::read_ledger(disk_, state_, to_hex(head.id()));
+  if (record != in_any_home) return ledger && record == success_record(head, home_in(disk_, *ledger));
+  const Result<disk::Stat> file = disk_.stat(success_path(head->name));
+  return file && !(ledger && placed_after(disk_, *ledger, file->modified_ns));
 }
 
 std::string Records::home_of(const bundle::SignedHead& head) const {
   const auto ledger = records::read_ledger(disk_, state_, to_hex(head.id()));
-  if (!ledger) return "";
-  if (!ledger->home.empty() || ledger->served_in_place()) return ledger->top();
-  const Result<Bytes> origin = disk::read_file(disk_, records::origin_memo(ledger->path), kRecordBytesMax);
-  return origin ? fmt::format("{}\n{}", ledger->path, as_text(*origin)) : ledger->path;
+  return ledger ? home_in(disk_, *ledger) : "";
 }
 
 bool Records::caused_repair(const bundle::SignedHead& head) const {
@@ -106,7 +122,7 @@ Duration Records::pause_since_attempts(const std::string& bundle) const {
 }
 
 void Records::name_home_of_success(const bundle::SignedHead& head) {
-  if (read(success_path(head->name)) != success_record(head, "")) return;
+  if (read(success_path(head->name)) != success_record(head, "") || !succeeded(head)) return;
   if (const std::string home = home_of(head); !home.empty()) std::ignore = save_success(head, home);
 }
 
@@ -156,8 +172,7 @@ void Records::upgrade(const std::function<std::optional<std::int64_t>(const std:
     const std::string record(as_text(read(success_path(bundle))));
     if (record.size() != kSuccessLine.size() + kIdDigits + 1) continue;
     const auto ledger = records::read_saved_ledger(disk_, state_, record.substr(kSuccessLine.size(), kIdDigits));
-    if (ledger && (!ledger->home.empty() || ledger->served_in_place()))
-      std::ignore = save_success(ledger->head, ledger->top());
+    if (ledger && (!ledger->home.empty() || ledger->served_in_place())) name_home_of_success(ledger->head);
   }
 }
 

@@ -35,6 +35,7 @@ class Records {
   Records(disk::FileSystem& disk, const std::string& state);
 
   // In the home that the version has now. A repair gives it another, and leaves the one that the command saw damaged.
+  // A record that names no home speaks for one that the version had by its date.
   [[nodiscard]] bool succeeded(const bundle::SignedHead& head) const;
   // Whether the peer has a command, or had one when it last ran, that has yet to succeed for this version.
   [[nodiscard]] bool owed(const bundle::SignedHead& head) const;
@@ -58,7 +59,7 @@ class Records {
 
   // Before the store opens: takes over the successes that earlier releases recorded, where they can be believed.
   void upgrade(const std::function<std::optional<std::int64_t>(const std::string& path)>& birth_ns);
-  // Earlier releases recorded none, so the first that is known is taken.
+  // Earlier releases recorded none, so the one for which the record counts is written into it.
   void name_home_of_success(const bundle::SignedHead& head);
   // The peer has no command any more.
   void forget_command();
