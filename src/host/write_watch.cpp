@@ -19,13 +19,14 @@ using Watches = std::map<int, std::string>;  // their paths
 
 std::optional<Watches> watch_all(int events, const std::string& top) {
   Watches watches;
-  const auto add = [&](const std::string& path) {
-    const int watch = ::inotify_add_watch(events, path.c_str(),
-                                          IN_MODIFY | IN_MOVED_FROM | IN_MOVE_SELF | IN_DELETE | IN_DONT_FOLLOW);
+  const auto add = [&](const std::string& path, std::uint32_t of_contents = IN_MODIFY | IN_MOVED_FROM | IN_DELETE) {
+    const int watch = ::inotify_add_watch(events, path.c_str(), of_contents | IN_MOVE_SELF | IN_DONT_FOLLOW);
     if (watch >= 0) watches.emplace(watch, path);
     return watch >= 0;
   };
   if (!add(top)) return std::nullopt;
+  for (fs::path above = fs::path(top).parent_path(); above.has_relative_path(); above = above.parent_path())
+    add(above.native(), 0);
   std::error_code error;
   if (!fs::is_directory(top, error)) return watches;
   for (fs::recursive_directory_iterator it(top, fs::directory_options::skip_permission_denied, error);
@@ -46,7 +47,7 @@ std::optional<verify::Changes> read_changes(int events, const Watches& watches) 
       if (!watches.contains(event.wd)) return std::nullopt;  // the queue has overflowed
       const std::string path = disk::join(watches.at(event.wd), event.len == 0 ? "" : &batch[at + sizeof event]);
       if ((event.mask & IN_MODIFY) != 0) changes.written.insert(path);
-      if ((event.mask & (IN_MOVED_FROM | IN_MOVE_SELF | IN_DELETE)) != 0) changes.removed.insert(path);
+      if ((event.mask & (IN_MOVED_FROM | IN_MOVE_SELF | IN_DELETE | IN_UNMOUNT)) != 0) changes.removed.insert(path);
     }
   }
   return changes;

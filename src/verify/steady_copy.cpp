@@ -21,7 +21,7 @@ Status as_status(const std::vector<Difference>& differences) {
 
 SteadyCopy::Marks SteadyCopy::marks(disk::FileSystem& disk, const bundle::Tree& tree) const {
   const bool has_inodes = !disk.may_lack_modes(tree_);  // others make their numbers up
-  Marks all;
+  Marks all{.mount = disk.mount_id(tree_)};
   all.files.resize(tree.entries().size());
   for (std::uint32_t entry = 0; entry < tree.entries().size(); ++entry) {
     if (tree.entries()[entry].kind != bundle::Entry::Kind::file) continue;
@@ -57,6 +57,12 @@ Result<std::string> SteadyCopy::prove(disk::FileSystem& disk, std::optional<std:
 // tells them apart, and without it only one that shows in the file's attributes is believed.
 Status SteadyCopy::check_only_touched(disk::FileSystem& disk, const Marks& now, const bundle::Tree& tree) const {
   const std::optional<Changes> changes = read_changes_ ? read_changes_() : std::nullopt;
+  const auto was_away = [&](const std::string& path) {
+    return failure(Error::Kind::damaged, "{} was away meanwhile", bundle::shown(path));
+  };
+  if (now.mount != proven_.mount ||
+      (changes && std::ranges::any_of(changes->removed, std::bind_front(records::paths::within, tree_))))
+    return was_away(tree_);
   // By last name, since another tree may have the same file. The inode is 0 if that name has gone.
   std::set<std::pair<std::string, std::uint64_t>> written;
   const auto inode_of = [&](const std::string& path) { return disk.stat(path).value_or(disk::Stat{}).inode; };
@@ -64,8 +70,7 @@ Status SteadyCopy::check_only_touched(disk::FileSystem& disk, const Marks& now, 
     written.emplace(disk::name_of(path), inode_of(path));
   for (std::uint32_t entry = 0; entry < now.files.size(); ++entry) {
     const std::string path = disk::join(tree_, tree.path(entry)), name = disk::name_of(path);
-    if (changes && changes->removed.contains(path))
-      return failure(Error::Kind::damaged, "{} was away meanwhile", bundle::shown(path));
+    if (changes && changes->removed.contains(path)) return was_away(path);
     const Marks::File &before = proven_.files[entry], &after = now.files[entry];
     if (before.mark == after.mark) continue;
     if (changes ? written.contains({name, 0}) || written.contains({name, inode_of(path)})

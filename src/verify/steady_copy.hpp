@@ -6,11 +6,11 @@
 namespace kestrel::verify {
 
 struct Changes {
-  std::set<std::string> written, removed;  // paths. What is moved counts as removed
+  std::set<std::string> written, removed;  // paths. What is moved or unmounted counts as removed
 };
 // Those since a watch began. Nothing if it has lost track.
 using ReadChanges = std::function<std::optional<Changes>()>;
-// Begins one at a file, or at all beneath a folder. The result is empty if it cannot.
+// Begins one at a file, or at all beneath a folder, and at the way there. The result is empty if it cannot.
 using WatchWrites = std::function<ReadChanges(const std::string& top)>;
 
 class SteadyCopy {
@@ -38,6 +38,7 @@ class SteadyCopy {
   struct Marks {
     std::uint64_t written = 0;  // inodes, sizes and dates
     std::uint64_t touched = 0;  // their inspect::mark_of, which another tree's links to them move too
+    std::uint64_t mount = 0;    // that shows them
     struct File {
       std::uint64_t mark = 0, attributes = 0;  // the second: its count of names, mode and group
     };

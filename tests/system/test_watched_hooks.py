@@ -2,17 +2,32 @@
 
 import pytest
 from harness import write_random
+from small_disk import SmallDisk
 
 
 @pytest.mark.parametrize(
     ("command", "code"),
     [
         ("mv north $AWAY && mv $AWAY north", 1),
+        ("mv $OUT $AWAY && mv $AWAY $OUT", 1),
+        ("mkdir $OUT/mine && mv $OUT/mine $AWAY", 0),
         ("ln north/roads $AWAY && echo >> roads", 0),
     ],
-    ids=["a_folder_is_away", "a_namesake_is_written"],
+    ids=["a_folder_is_away", "the_output_folder_is_away", "a_neighbour_is_moved", "a_namesake_is_written"],
 )
 def test_only_a_change_to_what_was_signed_does(fleet, tmp_path, command, code):
     office = fleet.source(write_random(tmp_path / "maps/north/roads", 1000).parents[1])
-    hook = f'AWAY={tmp_path}/away; cd "$KESTREL_PATH" && {command}'
-    assert fleet.machine().start("--on-complete", hook, "--exit-when-complete", peers=[office]).wait_for_exit() == code
+    laptop = fleet.machine()
+    hook = f'OUT={laptop.out} AWAY={tmp_path}/away; cd "$KESTREL_PATH" && {command}'
+    assert laptop.start("--on-complete", hook, "--exit-when-complete", peers=[office]).wait_for_exit() == code
+
+
+def test_so_does_a_moment_without_their_drive(fleet, tmp_path):
+    office, laptop, drive = fleet.source(write_random(tmp_path / "maps", 1000)), fleet.machine(), tmp_path / "drive"
+    plug_in = f"mount --bind {drive} {laptop.out}"
+    hook = f"echo >> {tmp_path}/runs; [ $KESTREL_ATTEMPT != 1 ] || (umount -l {laptop.out} && {plug_in})"
+    with SmallDisk(drive, "64M") as disk:
+        prepare = ["sh", "-ec", f'mkdir -p {laptop.out}; {plug_in}; exec "$@" 9< {laptop.out}', "sh"]
+        laptop.launch([*disk.enter, *prepare, *laptop.command("--on-complete", hook, peers=[office])])
+        assert laptop.wait_for("hook")["exit_code"] == 0
+    assert len((tmp_path / "runs").read_text()) == 2
