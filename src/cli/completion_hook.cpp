@@ -116,19 +116,26 @@ void CompletionHook::prove(const bundle::SignedHead& head, const std::string& pa
 // The details go in the environment, so no name is ever read as part of a command.
 Result<hooks::Process> CompletionHook::start(const bundle::SignedHead& head, const std::string& tree,
                                              std::uint32_t attempt) {
+  const host::Fd log = log_relays_.open();
   child_.emplace(KESTREL_TRY(host::Child::start(
       {.arguments = {"/bin/sh", "-c", std::string(kLauncher), "sh", command_, std::to_string(host::given_file_limit())},
        .environment = {"KESTREL_NAME=" + head->name, fmt::format("KESTREL_VERSION={}", head->number),
                        "KESTREL_PATH=" + tree, "KESTREL_CONTENT_HASH=" + content_hash(*head),
                        fmt::format("KESTREL_ATTEMPT={}", attempt)},
-       .awaits_line = true})));
+       .awaits_line = true,
+       .log_fd = log ? log.get() : STDERR_FILENO})));
   const auto id = static_cast<std::uint32_t>(child_->id());
   return hooks::Process{id, host::start_of_process(id).value_or(0)};
 }
 
 void CompletionHook::let_go() {
   child_->send_line();
-  send_errand([this] { return child_->wait().code; }, &hooks::Runner::on_exit);
+  const auto wait = [this] {
+    const int code = child_->wait().code;
+    log_relays_.settle();
+    return code;
+  };
+  send_errand(wait, &hooks::Runner::on_exit);
 }
 
 void CompletionHook::check_unchanged() {

@@ -7,6 +7,7 @@
 #include "hooks/runner.hpp"
 #include "host/child.hpp"
 #include "host/disk_sync.hpp"
+#include "host/log_relay.hpp"
 #include "host/mailbox.hpp"
 #include "host/posix_file_system.hpp"
 #include "host/worker.hpp"
@@ -62,6 +63,7 @@ class CompletionHook final : private hooks::Ports {
   bool closing_ = false;
   // The driver's too, but for the time of an errand.
   std::shared_ptr<verify::SteadyCopy> copy_;
+  host::LogRelays log_relays_;
   std::optional<host::Child> child_;
 
   host::Worker errands_, driver_;  // last: their threads use the rest

@@ -19,7 +19,7 @@ class HookHold final : public hooks::Hold {
 
   void take_over(const hooks::Records& records) {
     for (const auto& [name, attempts] : records.all_attempts()) {
-      if (still_runs(attempts)) Hold::take_over(name);
+      if (still_runs(attempts)) Hold::take_over(name, host::time_of_ticks(attempts.child.start));
     }
   }
 };

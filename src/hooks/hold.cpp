@@ -11,10 +11,10 @@ bool Hold::take(const bundle::SignedHead& head) {
   return true;
 }
 
-void Hold::take_over(const std::string& name) {
+void Hold::take_over(const std::string& name, Time began) {
   const std::scoped_lock lock(mutex_);
   name_ = name;
-  until_ = clock_() + kLongest;
+  until_ = began + kLongest;
 }
 
 void Hold::release() {

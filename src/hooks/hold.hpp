@@ -22,7 +22,7 @@ class Hold : public store::SwitchLock {
   // For one bundle at a time. False during a switch, and once the name leads to a later version.
   [[nodiscard]] bool take(const bundle::SignedHead& head);
   // For a command that has outlived its peer. Before the store opens.
-  void take_over(const std::string& name);
+  void take_over(const std::string& name, Time began);
   void release();
 
   bool try_lock(const std::string& name) override;

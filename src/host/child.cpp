@@ -44,6 +44,7 @@ int spawn(const Child::Launch& launch, const Fd& input, int output_fd, pid_t& id
   } else {
     ::posix_spawn_file_actions_addopen(&files, STDIN_FILENO, "/dev/null", O_RDONLY, 0);
   }
+  ::posix_spawn_file_actions_adddup2(&files, launch.log_fd, STDERR_FILENO);
   if (!launch.error_file.empty()) {
     ::posix_spawn_file_actions_addopen(&files, STDERR_FILENO, launch.error_file.c_str(), O_WRONLY | O_CREAT | O_TRUNC,
                                        0644);
@@ -151,6 +152,11 @@ Child::Ending Child::wait() {
           .cpu = duration_of(usage.ru_utime) + duration_of(usage.ru_stime)};
 }
 
+bool Child::has_ended() const {
+  siginfo_t ending{};
+  return ::waitid(P_PID, static_cast<id_t>(id_), &ending, WEXITED | WNOHANG | WNOWAIT) < 0 || ending.si_signo != 0;
+}
+
 // See proc(5). The fields that count follow the program's name, which may hold any letters.
 std::optional<std::uint64_t> start_of_process(std::uint32_t id) {
   constexpr int kFieldsBetween = 18;
@@ -161,6 +167,10 @@ std::optional<std::uint64_t> start_of_process(std::uint32_t id) {
   for (int field = 0; field < kFieldsBetween; ++field) in >> skipped;
   std::uint64_t start = 0;
   return in >> start && state != "Z" ? std::optional(start) : std::nullopt;
+}
+
+Time time_of_ticks(std::uint64_t ticks) {
+  return Time(Duration(1s) / ::sysconf(_SC_CLK_TCK) * static_cast<std::int64_t>(ticks));
 }
 
 }  // namespace kestrel::host

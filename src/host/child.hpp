@@ -1,6 +1,8 @@
 // Other programs, started by this one.
 #pragma once
 
+#include <unistd.h>
+
 #include <csignal>
 #include <optional>
 #include <string>
@@ -19,7 +21,8 @@ class Child {
     std::vector<std::string> environment;  // NAME=value, on top of this process's
     bool capture_output = false;           // for read_lines. Otherwise it joins this process's standard error
     std::string error_file;                // takes its standard error, if set
-    bool awaits_line = false;              // its standard input is for send_line. Otherwise that is empty
+    bool awaits_line = false;              // its standard input is for send_line or take_input. Otherwise it is empty
+    int log_fd = STDERR_FILENO;            // what stands for this process's standard error
   };
   struct Ending {
     int code = 0;  // 128 plus the signal's number if one ended it, as in a shell
@@ -41,6 +44,7 @@ class Child {
 
   // Sends an empty line, and ends its input.
   void send_line();
+  Fd take_input() { return std::move(input_); }
   // As /proc lists it. Only before wait.
   [[nodiscard]] int id() const;
 
@@ -49,6 +53,10 @@ class Child {
   void ask_to_stop() const;
   // Only once.
   Ending wait();
+  // Whether wait would return at once.
+  [[nodiscard]] bool has_ended() const;
+  // Lets it outlive this object.
+  void leave() { id_ = 0; }
 
  private:
   Child(int id, Fd input, Fd output) : id_(id), input_(std::move(input)), output_(std::move(output)) {}
@@ -60,5 +68,7 @@ class Child {
 
 // In ticks since the machine started, which tells it from another process with that id. Nothing if it has ended.
 std::optional<std::uint64_t> start_of_process(std::uint32_t id);
+// The same moment by now().
+Time time_of_ticks(std::uint64_t ticks);
 
 }  // namespace kestrel::host

@@ -272,6 +272,16 @@ TEST_F(RunnerTest, ACommandThatOutlivesItsPeerKeepsItsFilesAndIsWaitedFor) {
   EXPECT_THAT(machine.events, ElementsAre("maps 1: 0"));
 }
 
+TEST_F(RunnerTest, RestartsDoNotLengthenItsHold) {
+  machine.run_time = 1h;
+  complete(kMaps);
+  machine.run_for(Hold::kLongest - 1min);
+  restart();
+  EXPECT_FALSE(machine.hold->is_free("maps"));
+  machine.run_for(2min);
+  EXPECT_TRUE(machine.hold->is_free("maps"));
+}
+
 TEST_F(RunnerTest, ASyncOutlivesItsPeerButNotAPowerCut) {
   machine.sync_time = 1min;
   complete(kMaps);

@@ -24,7 +24,7 @@ class ScriptedMachine final : private Ports {
   // A new one for each peer, to give to its store.
   std::shared_ptr<Hold> make_hold() {
     hold = std::make_shared<Hold>([this] { return now; });
-    if (is_busy()) hold->take_over(runs.back().head->name);
+    if (is_busy()) hold->take_over(runs.back().head->name, runs.back().began);
     return hold;
   }
   void start_peer() { runner.emplace(command, ++peers_, Records(disk_, kState), *hold, static_cast<Ports&>(*this)); }

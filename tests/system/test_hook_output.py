@@ -1,0 +1,38 @@
+"""What an --on-complete command prints reaches the log, whose reader has no hold on the command."""
+
+import fcntl
+import os
+import subprocess
+
+import pytest
+from commands_that_wait import gate, until  # noqa: F401
+from harness import write_random
+
+# ruff: noqa: F811
+
+
+@pytest.fixture
+def office(fleet, tmp_path):
+    return fleet.source(write_random(tmp_path / "maps", 1000))
+
+
+@pytest.mark.parametrize("reader", ["stalled", "gone"])
+def test_a_command_succeeds_though_nobody_reads_the_log(fleet, office, reader):
+    reading, writing = os.pipe()
+    with open(reading, "rb") as outlet, open(writing, "wb", buffering=0) as log:
+        log.write(b"\n" * fcntl.fcntl(log, fcntl.F_GETPIPE_SZ))
+        if reader == "gone":
+            outlet.close()
+        options = ["--on-complete", "seq 50000 && seq 50000 >&2", "--exit-when-complete"]
+        assert fleet.machine().start(*options, peers=[office], stderr=log).wait_for_exit() == 0
+
+
+def test_a_pipe_gets_every_line_also_from_a_program_that_outlives_the_peer(fleet, office, gate):
+    hook = f"echo first; ({until(gate)}; seq 50000; printf last >&2) &"
+    laptop = fleet.machine()
+    laptop.start("--on-complete", hook, "--exit-when-complete", peers=[office], stderr=subprocess.PIPE, text=True)
+    assert laptop.wait_for_exit() == 0
+    gate.touch()
+    lines = laptop.process.communicate()[1].splitlines()
+    assert "first" in lines
+    assert lines[-50001:] == [*map(str, range(1, 50001)), "last"]
