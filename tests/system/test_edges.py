@@ -69,14 +69,14 @@ def test_a_camp_that_is_cut_off_together_says_since_when(fleet, office):
     wait_until(lambda: all(machine.status()[0]["in_touch"] for machine in camp))
 
 
-@pytest.mark.parametrize(("on_its_own_list", "code"), [(False, 1), (True, 0)])
-def test_a_first_contact_that_is_cut_off_confirms_nothing(fleet, office, dead_contact, on_its_own_list, code):
+@pytest.mark.parametrize("on_its_own_list", [False, True])
+def test_a_first_contact_that_is_cut_off_confirms_nothing(fleet, office, dead_contact, on_its_own_list):
     relay = join(fleet, office, "relay")
     relay.wait_for("complete")
     office.stop()
     relay.stop()
     relay.start(peers=[dead_contact, *[relay.address] * on_its_own_list], listen=relay.address)
-    assert fleet.machine().start("--exit-when-complete", peers=[relay]).wait_for_exit() == code
+    assert fleet.machine().start("--exit-when-complete", peers=[relay]).wait_for_exit() == 1
 
 
 @as_root
