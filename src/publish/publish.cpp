@@ -171,18 +171,18 @@ void drop_kept_bytes(disk::FileSystem& disk, const PublishRequest& request) {
   });
 }
 
-// Their indexes hold the files' names. A running peer removes its own, and needs that of each copy that it must still
-// remove.
+// Their indexes hold the files' names. A peer needs that of each copy that it must still remove.
 void drop_idle_versions(disk::FileSystem& disk, const PublishRequest& request) {
   const auto versions = records::read_versions_named(disk, request.state, request.name, request.fleet());
-  if (!versions || records::peer_is_running(disk, request.state)) return;
+  if (!versions) return;
   for (const records::Ledger& ledger : versions->ledgers) {
     const bool has_copy = ledger.place != records::Place::published || !ledger.left.empty() || !ledger.formers.empty();
     if (ledger.head->name != request.name || ledger.head->withdrawn || has_copy) continue;
     const std::string folder = records::paths::version(request.state, ledger.head.id());
     std::ignore = disk.remove(records::paths::label(folder, *ledger.head));  // alone, it would tell of damage
     std::ignore = disk.sync_folder(folder);
-    std::ignore = disk::remove_tree(disk, folder);
+    const auto log = disk.open(records::paths::ledger(folder), disk::Access::write);
+    if (disk::remove_tree(disk, folder) && log) std::ignore = (*log)->resize(0);  // a peer may have it open
   }
 }
 
@@ -318,7 +318,7 @@ Result<Published> withdraw(disk::FileSystem& disk, const PublishRequest& request
   if (lacks_room()) drop_idle_versions(disk, request), recorded = record();
   KESTREL_TRY(recorded);
   drop_kept_bytes(disk, request);
-  drop_idle_versions(disk, request);
+  if (!records::peer_is_running(disk, request.state)) drop_idle_versions(disk, request);  // a peer removes its own
   records::drop_outdated_patches(disk, request.state, request.fleet(), unchanged ? **newest : published.head);
   std::ignore = disk.remove(memo_path(lineage, request.name));
   give_own_room_up(disk, lineage.own_file(""), request.name);

@@ -7,6 +7,7 @@ import subprocess
 
 import pytest
 from harness import kestrel, write_random
+from operating import run_on
 from small_disk import SmallDisk
 
 
@@ -91,3 +92,17 @@ def test_a_memo_gives_its_room_if_none_was_set_aside(office, disk, tmp_path):
 def test_a_small_bundle_can_be_withdrawn_though_no_room_was_set_aside(office, disk, publish):
     publish("maps")
     assert withdraws_with_no_room_set_aside(office, disk)
+
+
+def test_a_small_bundle_is_withdrawn_from_a_full_disk_beside_a_peer(fleet, tmp_path):
+    office = fleet.machine()
+    with SmallDisk(office.state) as disk:
+        run_on(office, "publish", write_random(tmp_path / "v1", 100_000), "--name", "maps", under=disk.enter)
+        office.launch([*disk.enter, *office.command()])
+        office.address = office.wait_for("listening")["address"]
+        laptop = fleet.machine().start(peers=[office])
+        laptop.wait_for("complete")
+        (disk.folder / "publisher/maps.spare").unlink()
+        disk.fill()
+        run_on(office, "withdraw", "maps", under=disk.enter)
+        laptop.wait_for("withdrawn")
