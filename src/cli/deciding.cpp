@@ -138,8 +138,7 @@ Status Deciding::create_key_file(const std::string& path, const std::string& tex
 // That file comes next, while this process may still be root.
 Status Deciding::decide(trust::Decision decision) {
   decision.charter = charter_;
-  const trust::Keys revoked = charter_ ? trust::Keys{} : decision.revoked;  // a replacement repeats a thief's too
-  trust::SharedRecords next = KESTREL_TRY(records().after(std::move(decision), key_));
+  trust::SharedRecords next = KESTREL_TRY(records().after(decision, key_));
   if (next->summary() == records().summary())
     return failure(Error::Kind::bad_input, "the fleet does not take {} any more: it has another key", key_path_);
   if (has_missed_one_) {
@@ -178,7 +177,7 @@ Status Deciding::decide(trust::Decision decision) {
     troubles_.push_back(fmt::format("another revocation was made at the same time, and both hold. {}", kRevokeAgain));
     renewed_ = false;
   }
-  if (const Status recorded = record(next, revoked, has_missed_one_ && replaces_key); !recorded)
+  if (const Status recorded = record(next, decision, has_missed_one_ && replaces_key); !recorded)
     troubles_.push_back(fmt::format("it is not on record on this machine: {}", recorded.error().message));
   return {};
 }
@@ -188,10 +187,10 @@ Status Deciding::rewrite_fleet_file() const {
   return rewrite_secret_file(way_.fleet_path, fleet_.with_trust_settings(text));
 }
 
-Status Deciding::record(const trust::SharedRecords& records, const trust::Keys& revoked, bool voids_unheard) {
+Status Deciding::record(const trust::SharedRecords& records, const trust::Decision& decision, bool voids_unheard) {
   KESTREL_TRY(enter_state(disk_, state()));
   if (voids_unheard) KESTREL_TRY(note_unheard_revocation(disk_, state(), fleet_.publisher));
-  return record_decision(disk_, state(), records, revoked);
+  return record_decision(disk_, state(), records, decision);
 }
 
 // ---- Reporting ----

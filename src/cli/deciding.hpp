@@ -49,7 +49,7 @@ class Deciding {
  private:
   Status read_key(const trust::Records& records);
   Status rewrite_fleet_file() const;
-  Status record(const trust::SharedRecords& records, const trust::Keys& revoked, bool voids_unheard);
+  Status record(const trust::SharedRecords& records, const trust::Decision& decision, bool voids_unheard);
 
   Signer signer_;
   Onlooking way_;

@@ -48,6 +48,7 @@ class KeyReplace final : public Command {
     // The old key's decisions go with it, so this one repeats them.
     const trust::Records& records = deciding_.records();
     const Machines newcomers = known.newcomers_and_lapsed();
+    const Machines strangers = let_in_elsewhere(known, old);
     trust::Decision decision{.listed = records.members(),
                              .revoked = records.revoked(),
                              .publisher = id,
@@ -71,13 +72,18 @@ class KeyReplace final : public Command {
                              counted(decision.revoked.size(), "machine")));
     }
     deciding_.say_newcomers(newcomers);
+    if (!strangers.empty())
+      screen.say(
+          "These stay members, though the old key may have let them in elsewhere. Revoke any that is not yours:");
+    for (const trust::Acquaintance& machine : strangers) screen.say("  " + machine_text(machine));
     return deciding_.report("key_replaced", {{"id", to_hex(id)},
                                              {"key", path_},
                                              {"replaced", to_hex(old)},
                                              {"kept", legacy.kept_versions},
                                              {"dropped", legacy.dropped_versions},
                                              {"revoked", hex_ids(decision.revoked)},
-                                             {"listed", hex_ids(ids_of(newcomers))}});
+                                             {"listed", hex_ids(ids_of(newcomers))},
+                                             {"listed_elsewhere", hex_ids(ids_of(strangers))}});
   }
 
  private:
@@ -90,6 +96,17 @@ class KeyReplace final : public Command {
     }
     if (fitting.size() == 1) return fitting.front();
     return failure(Error::Kind::bad_input, "--old must name one of the publishers' keys: {}", fmt::join(all, ", "));
+  }
+
+  [[nodiscard]] Machines let_in_elsewhere(const KnownMachines& known, const trust::Key& old) const {
+    host::PosixFileSystem disk;
+    const std::set<trust::Key> own = records::read_listed_here(disk, deciding_.state(), deciding_.fleet().publisher);
+    const trust::Keys ids = deciding_.records().members_only_by(old);
+    Machines found;
+    std::ranges::copy_if(known.all(), std::back_inserter(found), [&](const trust::Acquaintance& machine) {
+      return std::ranges::binary_search(ids, machine.id) && !own.contains(machine.id);
+    });
+    return found;
   }
 
   // Those that stand, of each bundle that the fleet's cards name. During a trial there are several.
@@ -147,21 +164,34 @@ class KeyReplace final : public Command {
     std::erase_if(heads, [&](const bundle::SignedHead& head) { return head.signer() != old; });
     std::ranges::sort(heads, &bundle::SignedHead::supersedes);
     bundle::StandingHeads standing;
+    std::set<std::string> disowned(drop_.begin(), drop_.end());  // with no other machine's version for --drop to mean
+    for (const bundle::SignedHead& head : heads) {
+      if (standing.add(head) && !own.contains(head.id())) disowned.erase(head->name);
+    }
+    heads.erase(std::ranges::unique(heads, {}, &bundle::SignedHead::id).begin(), heads.end());
 
     Legacy legacy;
     std::set<std::string> names;
     std::vector<std::string> undecided;
     for (const bundle::SignedHead& head : heads) {
       const bool dropped = std::ranges::count(drop_, head->name) > 0;
-      const bool stands = standing.add(head);
-      const bool kept = !dropped && (own.contains(head.id()) || (stands && std::ranges::count(keep_, head->name) > 0));
+      const bool stands = standing.contains(head);
+      const bool kept = own.contains(head.id()) ? !disowned.contains(head->name)
+                                                : stands && !dropped && std::ranges::count(keep_, head->name) > 0;
       names.insert(head->name);
       if (stands)
         (kept ? legacy.kept_versions : dropped ? legacy.dropped_versions : undecided).push_back(version_text(*head));
-      if (!kept) continue;
-      legacy.kept.push_back(head.id());
-      for (const records::PatchIndex& patch : records::read_patch_indexes(disk, deciding_.state(), head->name, fleet)) {
-        if (patch.head->patch->target == head.id()) legacy.kept.push_back(patch.head.id());
+      if (kept) own.insert(head.id());
+    }
+    for (const std::string& one : names) {
+      if (disowned.contains(one)) continue;
+      std::vector<bundle::VersionId> ids = records::Past(disk, deciding_.state(), one).signed_with(old);
+      for (const bundle::SignedHead& head : heads) {
+        if (head->name == one && own.contains(head.id())) ids.push_back(head.id());
+      }
+      std::ranges::copy(ids, std::back_inserter(legacy.kept));
+      for (const records::PatchIndex& patch : records::read_patch_indexes(disk, deciding_.state(), one, fleet)) {
+        if (std::ranges::count(ids, patch.head->patch->target) > 0) legacy.kept.push_back(patch.head.id());
       }
     }
     // Machines that never got the version after it go on using what was last signed here, even with --drop.

@@ -27,7 +27,7 @@ Status note_unheard_revocation(disk::FileSystem& disk, const std::string& state,
 }
 
 Status record_decision(disk::FileSystem& disk, const std::string& state, const trust::SharedRecords& records,
-                       const trust::Keys& revoked) {
+                       const trust::Decision& decision) {
   KESTREL_TRY(disk::make_folders(disk, state));
   const auto lock = KESTREL_TRY(disk.open(disk::join(state, "trust.lock"), disk::Access::create));
   for (const Time began_at = host::now(); !lock->lock() && host::now() - began_at < kAwaitLockFor;)
@@ -35,7 +35,7 @@ Status record_decision(disk::FileSystem& disk, const std::string& state, const t
   KESTREL_TRY(lock->lock());
   KESTREL_TRY(
       records::save_trust(disk, state, *records::read_trust(disk, state, records), records::TrustFile::signed_here));
-  return records::note_own_revocations(disk, state, records->fleet(), revoked);
+  return records::note_own_decision(disk, state, records->fleet(), decision);
 }
 
 Result<trust::SharedRecords> uphold_revocations(disk::FileSystem& disk, const std::string& state,

@@ -6,9 +6,9 @@
 
 namespace kestrel::cli {
 
-// Durable. `revoked` are the machines that the operator has just shut out. A running peer takes it up by itself.
+// Durable. A running peer takes it up by itself.
 Status record_decision(disk::FileSystem& disk, const std::string& state, const trust::SharedRecords& records,
-                       const trust::Keys& revoked);
+                       const trust::Decision& decision);
 
 // A key has been replaced here while a revocation was missing. Only the operator can now tell whom that shut out.
 Status note_unheard_revocation(disk::FileSystem& disk, const std::string& state, const trust::Key& fleet);

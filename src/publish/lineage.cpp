@@ -327,8 +327,10 @@ Status Lineage::record(const bundle::SignedHead& head, const bundle::Index& inde
     const Status recorded = records::record_publication(disk_, request_.state, publisher, head, index, top);
     if (recorded && head->floor > 0 && !head->withdrawn)
       std::ignore = disk::replace_file(disk_, own_file(request_.name + kFloorEnding), head.bytes());
-    if (recorded && !head->withdrawn)
+    if (recorded && !head->withdrawn) {
       std::ignore = disk::replace_file(disk_, own_file(request_.name + kStampEnding), stamp());
+      std::ignore = records::Past(disk_, request_.state, request_.name).note_signed(head);
+    }
     // A peer that has heard of a winner meanwhile drops the record as soon as it sees it.
     const bool dropped = !recorded && recorded.error().kind == Error::Kind::not_found && refresh() && newest_ &&
                          newest_->supersedes(head);

@@ -13,6 +13,9 @@ constexpr std::string_view kFirstLine = "kestrel replaced 2\n", kFirstFormatsLin
 constexpr std::string_view kRecordName = "replaced";
 constexpr std::string_view kUnfinishedName = "unfinished", kUnfinishedLine = "kestrel unfinished 1\n";
 constexpr std::uint64_t kRecordBytesMax = 2ULL << 30, kTopBytesMax = 4096;
+constexpr std::string_view kSignedLine = "kestrel signed 1\n";
+constexpr const char* kSignedEnding = "-ids";
+constexpr std::size_t kSignedMax = 128;
 constexpr auto mark_of = bundle::Ancestry::mark_of;
 
 bool is_parent(const bundle::VersionId& id, const bundle::Head& head) {
@@ -168,6 +171,25 @@ Status Past::finish(std::uint64_t number) {
   KESTREL_TRY(disk::remove_tree(disk_, disk::join(folder_of(number), kUnfinishedName)));
   std::ignore = disk_.sync_folder(folder_of(number));
   return {};
+}
+
+Status Past::note_signed(const bundle::SignedHead& head) {
+  std::vector<bundle::VersionId> ids = signed_with(head.signer());
+  ids.push_back(head.id());
+  Bytes note = to_bytes(as_bytes(kSignedLine));
+  Writer out(note);
+  out.raw(head.signer());
+  for (const bundle::VersionId& id : std::span(ids).last(std::min(ids.size(), kSignedMax))) out.raw(id);
+  return disk::replace_file(disk_, folder_ + kSignedEnding, note);
+}
+
+std::vector<bundle::VersionId> Past::signed_with(const crypto::PublicKey& key) const {
+  const Bytes note = disk::read_file(disk_, folder_ + kSignedEnding, kRecordBytesMax).value_or(Bytes{});
+  Reader in(note);
+  std::vector<bundle::VersionId> ids;
+  if (as_text(in.raw(kSignedLine.size())) != kSignedLine || in.array<sizeof key>() != key) return ids;
+  while (in.left() >= sizeof(bundle::VersionId)) ids.push_back(in.array<sizeof(bundle::VersionId)>());
+  return ids;
 }
 
 Status Past::drop_if(const std::function<bool(std::uint64_t)>& goes) {

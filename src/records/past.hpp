@@ -60,6 +60,10 @@ class Past {
   Status note_unfinished(std::uint64_t number, std::uint64_t content_of);
   [[nodiscard]] std::optional<std::uint64_t> unfinished(std::uint64_t number) const;
   Status finish(std::uint64_t number);
+  // The latest versions that were signed here, which a replacement of their key keeps valid. Laptops and sticks may
+  // have any.
+  Status note_signed(const bundle::SignedHead& head);
+  [[nodiscard]] std::vector<bundle::VersionId> signed_with(const crypto::PublicKey& key) const;
   // Removes the folders of some numbers, durably.
   Status drop_if(const std::function<bool(std::uint64_t number)>& goes);
 

@@ -7,7 +7,7 @@ namespace kestrel::records {
 namespace {
 
 constexpr std::string_view kMachinesLine = "kestrel machines 1\n";
-constexpr const char *kVoidedSuffix = ".voided", *kOwnSuffix = ".revoked";
+constexpr const char *kVoidedSuffix = ".voided", *kOwnSuffix = ".revoked", *kListedSuffix = ".listed";
 
 std::set<trust::Key> read_machines(disk::FileSystem& disk, const std::string& path) {
   const Bytes bytes = read_trust_file(disk, path);
@@ -119,12 +119,22 @@ VoidedRevocations find_voided_revocations(disk::FileSystem& disk, const std::str
   return voided;
 }
 
-Status note_own_revocations(disk::FileSystem& disk, const std::string& state, const crypto::PublicKey& fleet,
-                            const trust::Keys& machines) {
-  const std::string path = trust_path(state, fleet, TrustFile::signed_here) + kOwnSuffix;
-  std::set<trust::Key> all = read_machines(disk, path);
-  all.insert(machines.begin(), machines.end());
-  return save_machines(disk, path, all);
+Status note_own_decision(disk::FileSystem& disk, const std::string& state, const crypto::PublicKey& fleet,
+                         const trust::Decision& decision) {
+  if (decision.charter) return {};  // a replacement repeats a thief's too
+  const auto add = [&](const char* suffix, const trust::Keys& machines) {
+    const std::string path = trust_path(state, fleet, TrustFile::signed_here) + suffix;
+    std::set<trust::Key> all = read_machines(disk, path);
+    all.insert(machines.begin(), machines.end());
+    return save_machines(disk, path, all);
+  };
+  KESTREL_TRY(add(kOwnSuffix, decision.revoked));
+  return add(kListedSuffix, decision.listed);
+}
+
+std::set<trust::Key> read_listed_here(disk::FileSystem& disk, const std::string& state,
+                                      const crypto::PublicKey& fleet) {
+  return read_machines(disk, trust_path(state, fleet, TrustFile::signed_here) + kListedSuffix);
 }
 
 Status check_has_heard(const trust::Records& records, const trust::Basis& basis, std::string_view what) {

@@ -41,8 +41,9 @@ struct VoidedRevocations {
 VoidedRevocations find_voided_revocations(disk::FileSystem& disk, const std::string& state,
                                           const trust::Records& records);
 // For the writer of TrustFile::signed_here.
-Status note_own_revocations(disk::FileSystem& disk, const std::string& state, const crypto::PublicKey& fleet,
-                            const trust::Keys& machines);
+Status note_own_decision(disk::FileSystem& disk, const std::string& state, const crypto::PublicKey& fleet,
+                         const trust::Decision& decision);
+std::set<trust::Key> read_listed_here(disk::FileSystem& disk, const std::string& state, const crypto::PublicKey& fleet);
 
 // Fails unless the records cover the basis of `what`.
 Status check_has_heard(const trust::Records& records, const trust::Basis& basis, std::string_view what);

@@ -185,6 +185,16 @@ Keys Records::members() const {
   return machines;
 }
 
+Keys Records::members_only_by(const Key& signer) const {
+  std::set<Key> by_others;
+  for (const SharedEntry& entry : entries_) {
+    if (entry->signer != signer) by_others.insert(entry->listed.begin(), entry->listed.end());
+  }
+  Keys machines = members();
+  std::erase_if(machines, [&](const Key& it) { return by_others.contains(it) && !revoked_by_retired_.contains(it); });
+  return machines;
+}
+
 Keys Records::revoked() const {
   Keys machines;
   std::ranges::set_union(revoked_, revoked_by_retired_, std::back_inserter(machines));

@@ -67,6 +67,8 @@ class Records {
   // The machines that need no ticket.
   [[nodiscard]] bool lists(const Key& machine) const { return !is_open() && standing(machine) == Standing::admitted; }
   [[nodiscard]] Keys members() const;
+  // Those that no other signer has listed.
+  [[nodiscard]] Keys members_only_by(const Key& signer) const;
   // Those that some entry lists and none revokes, even if another policy leaves them out.
   [[nodiscard]] Keys ever_listed() const;
   [[nodiscard]] Keys revoked() const;

@@ -45,3 +45,40 @@ def test_a_version_from_before_another_keys_replacement_is_signed_anew_and_not_u
     run_on(office, "key", "replace", tmp_path / "new.key", "--old", second[:16])
     assert "another key has been replaced" in run_on(office, "rollback", "maps", code=2).stderr
     assert office.publish(maps)["version"] == 3
+
+
+def test_an_export_of_the_publishers_own_older_version_stays_valid(fleet, tmp_path):
+    office, stick = fleet.machine("office").start(), tmp_path / "stick"
+    laptop = enrol(fleet, "laptop").start("--only", "notes", peers=[office])
+    for edition in (1, 2, 3):
+        publish(office, edition)
+        if edition == 1:
+            run_on(office, "export", stick)
+    wait_until(lambda: not list(office.state.glob("versions/*/maps@1")))
+    run_on(office, "key", "replace", tmp_path / "new.key")
+    laptop.wait_for("trust", replaced=1)
+    laptop.stop()
+    (laptop.state / "passed").unlink()  # it has heard of no later version
+    run_on(laptop, "import", stick, "--out", laptop.out)
+
+
+def test_keep_does_not_cover_a_version_that_it_did_not_name(fleet, tmp_path):
+    thief, key = enrol(fleet, "thief"), tmp_path / "new.key"
+    publish(thief, 1)
+    office = fleet.machine("office").start(peers=[thief.start()])
+    office.wait_for("complete")
+    thief.stop()
+    publish(office, 2)
+    assert event_of(office, "key", "replace", key, "--keep", "maps")["kept"] == ["maps v2"]
+    assert "may be a thief's" in run_on(office, "rollback", "maps", "--key", key, code=2).stderr
+
+
+def test_a_thiefs_trial_is_dropped_without_the_version_for_the_rest(fleet, tmp_path):
+    office = fleet.machine("office")
+    publish(office, 1)
+    thief = enrol(fleet, "thief").start(peers=[office.start()])
+    thief.wait_for("complete")
+    publish(thief, 2, "--to", "thief")
+    wait_until(lambda: any(event.get("version") == 2 for event in office.status()))
+    done = event_of(office, "key", "replace", tmp_path / "new.key", "--drop", "maps")
+    assert (done["kept"], done["dropped"]) == (["maps v1"], ["maps v2"])

@@ -212,3 +212,13 @@ def test_an_older_stick_does_not_pass_for_the_repair_of_a_trust_file(fleet, offi
     run_on(branch, "import", tmp_path / "stick", "--out", branch.out)
     refused = run_on(branch, "publish", office.folder / "maps-1", "--name", "notes", "--key", fleet.key, code=2)
     assert "is damaged" in refused.stderr
+
+
+def test_a_replacement_names_the_machines_that_the_old_key_let_in_elsewhere(fleet, office, tmp_path):
+    spy = "ef" * 32
+    run_on(office, "revoke", LOST)
+    run_on(office, "admit", OTHER)
+    run_on(enrol(fleet, "thief"), "admit", spy, "--key", fleet.key, "--peer", office.address)
+    said = run_on(office, "key", "replace", tmp_path / "new.key").stdout
+    assert spy[:16] in said
+    assert OTHER[:16] not in said
