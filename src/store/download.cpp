@@ -99,6 +99,7 @@ Result<Time> Download::step(Time now) {
       if (!KESTREL_TRY(linker_->step())) return now;
       linker_.reset();
       if (auto previous = std::exchange(previous_, {}); previous && !has_room_for_copies()) {
+        previous->is_spare = previous->is_spare && previous->index && has_room_for_copies(&previous->index->tree);
         linker_.emplace(context_, *location_->index, stager_.files(), location_->top, std::move(*previous));
       } else {
         phase_ = Phase::planning;
@@ -134,11 +135,13 @@ Result<Time> Download::step(Time now) {
   return kNever;
 }
 
-bool Download::has_room_for_copies() {
+bool Download::has_room_for_copies(const bundle::Tree* taken) {
   const std::vector<bundle::Entry>& entries = location_->index->tree.entries();
   const std::uint64_t block_bytes = context_.disk.space(context_.config.out).value_or(disk::Space{}).block_bytes;
   Need need;
   for (std::uint32_t at = 0; at < entries.size(); ++at) {
+    const auto twin = taken != nullptr ? taken->find(location_->index->tree.path(at)) : std::nullopt;
+    if (twin && taken->entries()[*twin].size == entries[at].size) continue;
     if (!stager_.files().linked(at)) need += {0, round_up(entries[at].size, block_bytes), 1};
   }
   return Room::Reservation(context_.room).would_fit(ledger_.head, need, false);

@@ -67,8 +67,8 @@ class Download final : public Holding {
     relinking,  // a repair's first part, during which the installed tree still counts
   };
 
-  // Whether the files that are not linked would fit as copies.
-  bool has_room_for_copies();
+  // Whether the files that are not linked, and that `taken` does not seem to have, would fit as copies.
+  bool has_room_for_copies(const bundle::Tree* taken = nullptr);
   Result<Time> take_turns(Time now);
   Result<Time> survey(Time now);
   Result<Time> check(Time now);

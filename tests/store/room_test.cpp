@@ -253,6 +253,23 @@ TEST_F(PreviousVersions, CountForNoRoomThatAUsersFilesKeep) {
   EXPECT_FALSE(peer.blocked);
 }
 
+TEST_F(Rooms, APreviousVersionKeepsItsDatabaseFromAVersionThatWouldStillNotFit) {
+  const Bytes records = database(1, 1 << 20);
+  const std::array releases{Release::make({{"records", records}}, 1), Release::make({{"small", noise(10, 1)}}, 2),
+                            Release::make({{"records", records}, {"film", Bytes(70 << 20, 2)}}, 3)};
+  peer.disk.options().reflinks = false;
+  for (const Release& release : std::span(releases).first(2)) {
+    peer.offer(release);
+    ASSERT_TRUE(peer.complete(release));
+    peer.run(5s);
+  }
+  leave_free(66 << 20);
+  peer.offer(releases[2]);
+  peer.run(10s);
+  ASSERT_TRUE(peer.blocked);
+  EXPECT_TRUE(peer.disk.get(homes_in(peer.disk, "/out").front() + "/maps/records") == records);
+}
+
 TEST_F(Rooms, AFileThatAPreviousAndAnUnfinishedVersionShareGoesWithBoth) {
   const Bytes big(6 << 20, 1);
   const std::array releases{Release::make({{"big", big}}, 1), Release::make({{"small", noise(10, 1)}}, 2),
