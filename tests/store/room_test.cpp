@@ -1,6 +1,7 @@
 // Room is reserved across bundles, in blocks and inodes.
 #include <regex>
 
+#include "records/paths.hpp"
 #include "records/report.hpp"
 #include "store/shared/room.hpp"
 #include "tests/store/harness.hpp"
@@ -187,27 +188,42 @@ TEST_F(Rooms, NoOldVersionPassesForCompleteHoweverManyUpdatesAFullDiskCannotReco
   EXPECT_EQ(std::ranges::count_if(report.bundles, [](const auto& it) { return it.newest.complete; }), 0);
 }
 
-TEST_F(Rooms, WhatAKilledPeerWroteOfAReplacedVersionWithoutRecordingItMakesRoomToo) {
+// The peer was killed before it had recorded most of what it wrote, on a disk with room for one copy.
+class UnrecordedWrites : public Rooms {
+ protected:
+  UnrecordedWrites() {
+    leave_free(2'900'000);
+    peer.puts_left = 1;
+    peer.offer(first);
+    peer.run(5s);
+    const std::string ledger = fmt::format("/state/versions/{}/ledger", to_hex(first.head.id()));
+    const Bytes last_commit = peer.disk.get(ledger).value();
+    peer.puts_left = first.index.segments.size() * 2 / 3;
+    must(peer.start());
+    peer.run(5s);
+    peer.stop();
+    missing_bytes = first.bytes() - peer.progress(first).decoded_bytes;
+    peer.disk.put(ledger, last_commit);
+    // Segments come in any order, which leaves holes.
+    peer.disk.edit(records::paths::staged("/out", first.head), first.bytes() - 1, as_bytes("x"));
+    peer.forget_history();
+    peer.puts_left = SIZE_MAX;
+    must(peer.start());
+  }
+
   const Release first = Release::make({{"", noise(2'000'000, 1)}}, 1);
+  std::uint64_t missing_bytes = 0;
+};
+
+TEST_F(UnrecordedWrites, DoNotKeepTheirOwnVersionOut) {
+  ASSERT_LT(missing_bytes, first.bytes() - 500'000);
+  leave_free(missing_bytes + 200'000);
+  EXPECT_TRUE(peer.complete(first));
+}
+
+TEST_F(UnrecordedWrites, NorItsCorrection) {
   const Release second = Release::make({{"", noise(2'000'000, 2)}}, 2);
-  leave_free(2'900'000);
-  peer.puts_left = 1;
-  peer.offer(first);
-  peer.run(5s);
-  const std::string ledger = fmt::format("/state/versions/{}/ledger", to_hex(first.head.id()));
-  const Bytes last_commit = peer.disk.get(ledger).value();
-  peer.puts_left = first.index.segments.size() * 2 / 3;
-  must(peer.start());
-  peer.run(5s);
-  peer.stop();
-  peer.disk.put(ledger, last_commit);
-  peer.forget_history();
-  must(peer.start());
-  peer.puts_left = 0;
   peer.offer(second);
-  peer.run(1s);
-  peer.puts_left = SIZE_MAX;
-  must(peer.start());
   EXPECT_TRUE(peer.complete(second));
 }
 

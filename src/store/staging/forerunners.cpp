@@ -113,16 +113,11 @@ Status Forerunners::drain() {
 }
 
 void Forerunners::drop_unrecorded() {
-  if (std::exchange(dropped_unrecorded_, true)) return;
   size_.reset();
   for (const SavedVersion* version : other_versions_.unfinished(target_)) {
-    const Bitmap& held = version->ledger().held;
-    const std::string top = top_of(*version);
-    const auto index = context_.disk.stat(top) ? other_versions_.index_of(version->ledger()) : nullptr;
-    for (std::uint32_t entry = 0; index && entry < index->tree.entries().size(); ++entry) {
-      const auto [first, end] = index->segments_of(entry);
-      if (first < end && held.find(false, first) < end) std::ignore = thin_out(top, *index, entry, held);
-    }
+    const auto index = context_.disk.stat(top_of(*version)) ? other_versions_.index_of(version->ledger()) : nullptr;
+    for (std::uint32_t entry = 0; index && entry < index->tree.entries().size(); ++entry)
+      std::ignore = thin_out(top_of(*version), *index, entry, version->ledger().held);
   }
 }
 
@@ -165,8 +160,9 @@ Status Forerunners::thin_out(const std::string& top, const bundle::Index& index,
   const auto open = [&](disk::Access access) {
     return bundle::open_entry(context_.disk, top, index.tree, entry, access);
   };
-  auto file = KESTREL_TRY(open(disk::Access::read));
   const auto [first, end] = index.segments_of(entry);
+  if (first == end || kept.find(false, first) >= end) return {};
+  auto file = KESTREL_TRY(open(disk::Access::read));
   if (kept.find(true, first) >= end) return context_.disk.remove(disk::join(top, index.tree.path(entry)));
   // It may be a link to an installed file, or have been one when a program opened it.
   const disk::Stat stat = KESTREL_TRY(file->stat());

@@ -36,16 +36,16 @@ class Forerunners {
   Status drain();
   // Frees all, and leaves only their records.
   Status clear();
-  // Frees what a killed peer wrote of them and never recorded, which size() does not count. Only the first call acts.
+  // Frees what a killed peer wrote of them and never recorded, which size() does not count.
   void drop_unrecorded();
+  // Frees all of one staged file but the `kept` segments.
+  Status thin_out(const std::string& top, const bundle::Index& index, std::uint32_t entry, const Bitmap& kept) const;
 
  private:
   [[nodiscard]] std::string top_of(const SavedVersion& version) const;
   void measure(const SavedVersion& version, const std::set<BlobRef>& lacked, Size& size) const;
   [[nodiscard]] std::set<BlobRef> lacked() const;
   Status drain(SavedVersion& version, const std::set<BlobRef>& lacked);
-  // Frees the parts of a file that are not in `kept` segments.
-  Status thin_out(const std::string& top, const bundle::Index& index, std::uint32_t entry, const Bitmap& kept) const;
 
   const Context& context_;
   OtherVersions& other_versions_;
@@ -54,7 +54,6 @@ class Forerunners {
   std::optional<Size> size_;
   std::uint64_t measured_at_saved_bytes_ = 0;  // of them all
   std::set<VersionId> announced_;
-  bool dropped_unrecorded_ = false;
 };
 
 }  // namespace kestrel::store

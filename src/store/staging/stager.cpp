@@ -255,9 +255,19 @@ Status Stager::shorten_log(std::uint64_t bytes) {
   return packets_.cut(size);
 }
 
+// What an earlier process wrote and never recorded takes room that nothing accounts for.
+void Stager::drop_unrecorded() {
+  forerunners_.drop_unrecorded();
+  if (scrubber_.surveyed_once() || files_.dirty() || ledger_.in_out()) return;  // it has fitted since, or is a repair
+  for (std::uint32_t entry = 0; entry < index_.tree.entries().size(); ++entry) {
+    if (!files_.linked(entry)) std::ignore = forerunners_.thin_out(location_.top, index_, entry, held_);
+  }
+  measured_ = false;
+}
+
 Result<bool> Stager::make_room() {
   if (!planned_ || ledger_.place != Place::staged) return false;
-  forerunners_.drop_unrecorded();
+  if (!std::exchange(dropped_unrecorded_, true)) drop_unrecorded();
   // An earlier release let the log fill a state folder's own disk, where nothing else can make room for the ledger.
   const bool fills_state = packets_.file_bytes() > index_.tree.total_bytes() / kUsualLogShare + kLogCutBytes &&
                            !context_.room.holds_records() &&
