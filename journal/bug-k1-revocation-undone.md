@@ -6,12 +6,15 @@
 
 **Cause.** A retired key's entries are dropped, and the replacement repeats only what it knows. And a new policy overwrote the line of `fleet.toml` that showed the gap.
 
-**Fix.** A state folder notes each revocation that it loses with a key. Before it signs a version, it signs its own again with the new key, and refuses while another's is undecided. At a gap, `revoke` still signs, but leaves `fleet.toml` alone. `key replace` leaves a note that stops `publish`.
+**Fix.** Each machine that had heard of a revocation upholds it when its entry goes with a key, until a publisher revokes or admits that laptop. Before it signs a version, it signs its own again
+with the new key, and refuses while another's is undecided. At a gap, `revoke` still signs, but leaves `fleet.toml` alone. `key replace` leaves a note that stops `publish`.
 
 **Test.** `test_lasting_revocations.py`.
 
-**Cost.** A publisher that heard a thief's revocation which the replacement missed must admit that machine before it publishes. Until the next version or `revoke`, the lost laptop can fetch the versions that were kept.
+**Cost.** A thief's revocation that the replacement missed looks just the same, so it holds too where it was heard, until `admit`. Two rules bound that. The replacement lets in the machine that makes it.
+And a machine that is itself among those revoked upholds none, so revoking the whole fleet gains a thief nothing.
 
-**What failed.** At first both commands refused at a gap. That held up the replacement of a stolen key during a partition. Peers cannot simply go on honouring a retired key's revocations, since a thief could then shut out the fleet.
+**What failed.** At first both commands refused at a gap. That held up the replacement of a stolen key during a partition. Then only publishers remembered, and the laptop was a member until their next version.
+Passing the dropped entry on would tell the other machines, but 0.3.0 drops it, so its records would never agree with ours, and it would get no cast's key.
 
-**Still open.** Until it is signed again, the revocation does not hold on any peer, which has no key to sign with. `test_open_keys.py` shows that. The signer's own peer could honour its list meanwhile.
+**A test that changed.** The `stolen_key` fault had the replacement list a machine that the thief had revoked, which the command never does. It now repeats the revocation and admits the machine, as the manual says.

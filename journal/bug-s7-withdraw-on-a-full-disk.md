@@ -6,12 +6,11 @@
 
 **Cause.** The withdrawal needs three blocks, and the bundle's memo gave one.
 
-**Fix.** As a last resort, with no peer running, it first removes the records of the versions that it is about to withdraw. If it still fails, the record of the last publication prevents a go, and gives the next try its number.
+**Fix.** As a last resort, it first removes the records of the versions that it is about to withdraw. If it still fails, the record of the last publication prevents a go, and gives the next try its number.
 
 **Test.** `test_a_small_bundle_can_be_withdrawn_though_no_room_was_set_aside`.
 
 **Cost.** After such a failure, that machine no longer serves the bundle.
 
-**What failed.** Removing only the index gave two blocks.
-
-**Still open.** Beside a running peer those records are the peer's, so it must be stopped first. `test_open_keys.py` shows that.
+**What failed.** Removing only the index gave two blocks. Beside a running peer, removing the records gave too little, since it has the ledger open. So that file is emptied too:
+`test_a_small_bundle_is_withdrawn_from_a_full_disk_beside_a_peer`.

@@ -12,4 +12,4 @@
 
 **Cost.** The note has format 2. A machine that cannot prove the way back refuses, where it used to guess.
 
-**What failed.** The first fix took a head's parent for the fleet's last version. A model testing it restored a publisher, skipped numbers with `--number`, and went back to the restored content. Skipped numbers now leave no way back. We first excused a publisher whose peer had a neighbour, but that can be a new laptop.
+**What failed.** The first fix took a head's parent for the fleet's last version. A model testing it restored a publisher, skipped numbers with `--number`, and went back to the restored content. Numbers that a restored publisher skips now [leave no way back](bug-new-numbered-version-had-no-way-back.md). We first excused a publisher whose peer had a neighbour, but that can be a new laptop.

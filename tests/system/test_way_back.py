@@ -153,6 +153,8 @@ def test_a_trial_that_came_to_nothing_leaves_the_way_back(fleet):
     publish(office, 3, "--to", "tester")
     for command in ("rollback", "promote"):
         signed(office, command)
+    [label] = office.state.glob("versions/*/maps@1")
+    shutil.rmtree(label.parent)  # as a running peer does
     assert signed(office, "rollback")["content_of"] == 1
 
 

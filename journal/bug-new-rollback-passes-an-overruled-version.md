@@ -1,0 +1,16 @@
+# `rollback` brought back withdrawn or stale files
+
+**Found by** a model testing the operator's tools.
+
+**How it showed.** A publisher that was restored or cut off signed a version, which beat one that it had not heard of. Later, in touch, it rolled that back, and the fleet got what came before both, with a go.
+
+**Cause.** The way back was noted at signing, and never looked at again. A promotion took its trial's note and floor.
+
+**Fix.** `rollback` refuses a version against which any machine has protested. `promote` works out the way back and the floor afresh.
+
+**Test.** `test_no_rollback_passes_over_what_the_publisher_overruled_unawares` and `test_a_promotion_is_not_undone_to_what_the_fleet_had_before_a_withdrawal`.
+
+**Cost.** One more kind of protest, which prevents no go.
+
+**Still open.** A `rollback` that is signed before the publisher has heard anything goes by its old records, and can win the tie. There is then no go. Refusing on every copied state folder
+would stop a publisher that has only moved, and has no network. `test_open_rollbacks.py` shows it.
