@@ -67,9 +67,14 @@ Result<bundle::SignedHead> RealContent::publish(DiskStorage& on, const std::stri
   return head;
 }
 
-Result<bundle::SignedHead> RealContent::roll_back(DiskStorage& on, const std::string& name) {
-  const auto done = KESTREL_TRY(publish::roll_back(on.disk.outside(), request_for(on, name)));
-  return note_again(on, *done.published.signed_head, done.content_of);
+Result<bundle::SignedHead> RealContent::roll_back(DiskStorage& on, const std::string& name,
+                                                  std::vector<bundle::SignedHead>* all) {
+  const auto note = [&](const publish::RolledBack& step) {
+    const bundle::SignedHead head = note_again(on, *step.published.signed_head, step.content_of);
+    if (all != nullptr && !step.published.unchanged) all->push_back(head);
+    return true;
+  };
+  return *KESTREL_TRY(publish::roll_back(on.disk.outside(), request_for(on, name), note)).published.signed_head;
 }
 
 Result<bundle::SignedHead> RealContent::promote(DiskStorage& on, const std::string& name) {

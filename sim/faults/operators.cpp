@@ -184,14 +184,16 @@ bool Operators::promote(std::uint32_t host, const std::string& name) {
 }
 
 bool Operators::roll_back(std::uint32_t host, const std::string& name) {
-  const auto head = run(host, "rollback", [&](DiskStorage& on) { return trial_.content.roll_back(on, name); });
-  if (!head) return false;
-  const model::Content content = content_of(trial_.content.truth(head->id()).tree);
-  if (!trial_.record.forged.contains(name) && !bundles_[name].model.may_go_back_to(content, (*head)->number))
-    trial_.history.violation(now(), trial_.fleet.host(host), "{} goes back to the wrong files", version_name(*head));
-  const bundle::Audience& to = (*head)->audience;
-  note(host, *head, {.content = content, .to = {to.begin(), to.end()}, .is_rollback = true});
-  return true;
+  std::vector<bundle::SignedHead> heads;
+  run(host, "rollback", [&](DiskStorage& on) { return trial_.content.roll_back(on, name, &heads); });
+  const model::Bundle before = bundles_[name].model;
+  for (const bundle::SignedHead& head : heads) {
+    const model::Content content = content_of(trial_.content.truth(head.id()).tree);
+    if (!trial_.record.forged.contains(name) && !before.may_go_back_to(content, heads.front()->number))
+      trial_.history.violation(now(), trial_.fleet.host(host), "{} goes back to the wrong files", version_name(head));
+    note(host, head, {.content = content, .to = {head->audience.begin(), head->audience.end()}, .is_rollback = true});
+  }
+  return !heads.empty();
 }
 
 // ---- Keys ----
