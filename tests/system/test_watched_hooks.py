@@ -1,7 +1,7 @@
 """Which changes during a run of the --on-complete command keep that run from counting."""
 
 import pytest
-from harness import write_random
+from harness import expect, known_bug, write_random
 from small_disk import SmallDisk
 
 
@@ -31,3 +31,14 @@ def test_so_does_a_moment_without_their_drive(fleet, tmp_path):
         laptop.launch([*disk.enter, *prepare, *laptop.command("--on-complete", hook, peers=[office])])
         assert laptop.wait_for("hook")["exit_code"] == 0
     assert len((tmp_path / "runs").read_text()) == 2
+
+
+@known_bug("a mount that comes and goes between two of the peer's looks leaves no trace")
+def test_and_a_moment_under_another_mount(fleet, tmp_path):
+    office, laptop = fleet.source(write_random(tmp_path / "maps", 1000)), fleet.machine()
+    cover = f"kill -STOP $PPID; mount -t tmpfs none {laptop.out}; umount -l {laptop.out}; kill -CONT $PPID"
+    hook = f"echo >> {tmp_path}/runs; [ $KESTREL_ATTEMPT != 1 ] || {{ {cover}; }}"
+    with SmallDisk(tmp_path / "drive") as disk:
+        laptop.launch([*disk.enter, *laptop.command("--on-complete", hook, peers=[office])])
+        laptop.wait_for("hook", exit_code=0)
+    expect(len((tmp_path / "runs").read_text()) == 2, "the first run counted")
