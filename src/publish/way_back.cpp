@@ -183,9 +183,10 @@ Status WayBack::keep_replaced(Indexed version, const bundle::SignedHead* former)
   KESTREL_TRY(note(
       {old.head, old.index.pages, {}, has_files ? record->path : "", record && record->was_published_here()}, former));
   const std::string path = past_.bytes_path(old.head->number);
-  KESTREL_TRY(records::remove_snapshot(disk_, path));
   const std::string snapshot = records::find_snapshot(disk_, request_.state, old.head);
-  if (snapshot.empty() || !records::link_snapshot(disk_, snapshot, path)) return copy_dropped(old);
+  if (snapshot.empty()) return copy_dropped(old);  // what a trial has kept may be the only source
+  KESTREL_TRY(records::remove_snapshot(disk_, path));
+  if (!records::link_snapshot(disk_, snapshot, path)) return copy_dropped(old);
   linked_.push_back(std::move(old));
   return disk_.sync_folder(disk::parent_of(path));
 }

@@ -1,6 +1,7 @@
 // Which version a rollback goes back to.
 #include "bundle/pages.hpp"
 #include "publish/rollback.hpp"
+#include "records/passed.hpp"
 #include "records/past.hpp"
 #include "tests/publish/office.hpp"
 
@@ -91,6 +92,31 @@ TEST_F(GoingBack, ARepeatFinishesARollbackThatFailedAtAnyPoint) {
     if (roll_back(disk, asked)) break;
     disk.restart();
     ASSERT_EQ(must(roll_back(disk, asked)).published.head.root, good.root);
+  }
+}
+
+TEST_F(GoingBack, ARepeatBringsBackTheTrialsThatAFailureLeftOut) {
+  publish_edition(1);
+  std::map<bundle::Audience, bundle::BlobRef> trials;
+  for (const char* machine : {"north", "south"}) {
+    asked.audience = {machine};
+    trials.emplace(asked.audience, publish_edition(2 + trials.size()).head.root);
+  }
+  go_back();
+  must(disk.sync_all("/"));
+  const sim::DiskImage start = disk.snapshot();
+  for (std::uint64_t cut = 0;; cut += 7) {
+    SCOPED_TRACE(cut);
+    disk.restore(start);
+    disk.cut_power_after(cut);
+    if (roll_back(disk, asked)) break;
+    disk.restart();
+    go_back();
+    std::map<bundle::Audience, bundle::BlobRef> back;
+    for (const bundle::SignedHead& head : records::read_standing_heads(disk, "/office", publisher).all()) {
+      if (head->audience.size() == 1) back.emplace(head->audience, head->root);
+    }
+    ASSERT_EQ(back, trials);
   }
 }
 

@@ -180,3 +180,16 @@ def test_a_withdrawal_that_fails_leaves_the_way_back(fleet):
     run_on(office, "withdraw", "maps", code=2)
     shutil.rmtree(obstacle)
     assert signed(office, "rollback")["content_of"] == 1
+
+
+@pytest.mark.parametrize("trials", [1, 2])
+def test_what_a_trial_has_kept_outlasts_the_earlier_files(fleet, trials):
+    office = fleet.machine()
+    first = publish(office, 1)
+    [kept] = office.state.glob("versions/*/snapshot")
+    kept.unlink()
+    for trial in range(trials):
+        publish(office, 2 + trial, "--to", "tester")
+        first.unlink(missing_ok=True)
+    signed(office, "promote")
+    assert signed(office, "rollback")["content_of"] == 1
