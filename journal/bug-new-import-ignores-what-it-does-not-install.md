@@ -8,7 +8,8 @@ that the laptop could not use. And a thief's version was installed, beside an ex
 **Fix.** The records of every label count. After the installs, the store is told of any head that withdraws what is still here.
 
 **What failed.** Closing the store at once did not make it remove anything. It must be run until it is idle.
-We also settled a merge of this change by taking our whole side, which dropped the noting of protests. A model testing the fixes found that.
+We also settled a merge of this change by taking our whole side, which dropped the noting of protests. A model testing the fixes found that,
+and that a trial for others, once told to the store, kept out the version for all. `import` now passes over such a head.
 
 **Cost.** After `import --only`, `status` lists such a bundle as incomplete unless the peer has the same `--only`.
 

@@ -26,7 +26,7 @@ constexpr Duration kPatience = 10min;      // of that clock, with no segment put
 constexpr Duration kRoomPatience = 20s;    // likewise, with the disk full
 constexpr int kPutsMax = 3;                // of one segment
 
-// The newest version of a bundle that the machine knows.
+// The newest version of a bundle that the machine knows, other than a trial for others that it does not hold.
 using Known = std::optional<records::VersionStatus>;
 
 Result<std::vector<std::string>> find_folders(disk::FileSystem& disk, const ImportRequest& request) {
@@ -48,11 +48,19 @@ Result<std::vector<std::string>> find_folders(disk::FileSystem& disk, const Impo
   return folders;
 }
 
+bundle::Choice choice_of(disk::FileSystem& disk, const ImportRequest& request) {
+  return {request.machine, records::read_own_id(disk, request.state).value_or(crypto::PublicKey{}), request.only};
+}
+
 Result<Known> find_known(disk::FileSystem& disk, const ImportRequest& request, const std::string& name) {
   KESTREL_TRY(records::check_state_format(disk, request.state));
   const auto bundles = records::read_bundles(disk, request.state, request.fleet.publisher);
   for (const records::BundleStatus& here : bundles.value_or(std::vector<records::BundleStatus>{})) {
-    if (here.newest.head->name == name) return Known(here.newest);
+    if (here.newest.head->name != name) continue;
+    const bool is_own = here.newest.place != records::VersionStatus::Place::staged ||
+                        here.newest.was_published_here() ||
+                        choice_of(disk, request).is_among(here.newest.head->audience);
+    return is_own ? Known(here.newest) : here.installed;
   }
   return Known();
 }
@@ -423,8 +431,7 @@ ImportRequest with_peers_choice(disk::FileSystem& disk, ImportRequest request) {
 void drop_unwanted(disk::FileSystem& disk, const ImportRequest& request, std::vector<Parcel>& parcels,
                    Outcome& outcome) {
   const crypto::PublicKey& fleet = request.fleet.publisher;
-  const bundle::Choice choice(request.machine, records::read_own_id(disk, request.state).value_or(crypto::PublicKey{}),
-                              request.only);
+  const bundle::Choice choice = choice_of(disk, request);
   const auto ledgers = records::read_versions(disk, request.state, fleet).value_or(records::Versions{}).ledgers;
   std::vector<bundle::SignedHead> known = records::read_known_heads(disk, request.state, fleet);
   std::ranges::transform(parcels, std::back_inserter(known), &Parcel::head);

@@ -21,6 +21,22 @@ def test_a_version_that_is_not_installed_still_withdraws_an_earlier_one(fleet, t
     assert secret not in [path.read_bytes() for path in laptop.out.rglob("*") if path.is_file()]
 
 
+def test_a_trial_for_others_withdraws_a_version_and_keeps_out_none(fleet, tmp_path):
+    office, laptop = fleet.machine("office"), fleet.machine("laptop")
+    importing = ["--out", laptop.out, "--name", "laptop"]
+    publish(office, 1)
+    run_on(office, "export", tmp_path / "first")
+    run_on(laptop, "import", tmp_path / "first", *importing)
+    run_on(office, "withdraw", "maps")
+    general = publish(office, 2)
+    publish(office, 3, "--to", "canary")
+    run_on(office, "export", tmp_path / "second")
+    run_on(laptop, "import", next(tmp_path.glob("second/maps-v4*")), *importing, code=2)
+    assert not (laptop.out / "maps").exists()
+    run_on(laptop, "import", tmp_path / "second", *importing)
+    assert snapshot(laptop.out / "maps") == snapshot(general)
+
+
 def test_a_trials_machine_exports_the_version_for_the_rest_or_says_that_it_cannot(fleet, tmp_path):
     office, canary, late, far = (fleet.machine(name) for name in ("office", "canary", "late", "far"))
     general = publish(office, 1)
