@@ -18,6 +18,8 @@ A capped peer also met as many neighbours as its whole link could afford.
 though we did not count them. The debt is not paid off there either, probably because grants have a floor.
 A capped peer could ask not to be dialled, but a fleet in which all are capped would then have no neighbours, so we did not try that.
 
+The debt had no bound at first, and a model testing the fix saw a peer that had been serving fetch at half its cap. It now ends after about 20 s.
+
 **Cost.** At 128 kbit/s the bundle takes 26 s for 22. A capped peer has fewer neighbours.
 
 **Tests.** `test_down_covers_the_meeting_of_many_holders` in `tests/system/test_small_caps.py` passes.

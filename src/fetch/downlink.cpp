@@ -9,6 +9,7 @@ constexpr double kOverLinkRate = 1.05;  // at the start, so that a thin link is 
 constexpr double kPageRate = 7 * rate::kPacketBytes;  // for each packet: enough for a page to fit the opening burst
 // Parents fall short of their grants now and then, and never pass them. So what is left of a cap is slowly made up.
 constexpr double kUnusedSecondsMax = 0.3, kMakeUpSeconds = 10;
+constexpr double kDebtSecondsMax = 10;  // of a cap. That is paid off within the 20 s over which a cap is judged
 
 }  // namespace
 
@@ -53,7 +54,7 @@ void Downlink::update_grants(Time now, Parents& parents) {
   if (elapsed > 0) {
     // Data keeps half of the cap, so a burst of anything else is paid off over time.
     const double arrives = 1 - loss().share, paid = std::clamp(other_bytes_, 0.0, arrives * caps_.down / 2 * elapsed);
-    other_bytes_ -= paid;
+    other_bytes_ = std::min(other_bytes_ - paid, kDebtSecondsMax * caps_.down);
     rate::smooth(other_rate_, paid / arrives / elapsed, elapsed, 1);
   }
   const double control_rate = other_rate_ + kIdleRate * static_cast<double>(parents.size());
