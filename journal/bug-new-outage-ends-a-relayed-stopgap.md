@@ -8,4 +8,7 @@
 
 **Cost.** A laptop that can get nothing changes its target every few seconds.
 
+**Wrong guess.** The test failed after an unrelated change, and we looked for a second stall. The laptop had finished. The test had asked for a flag
+that is cleared as soon as the newest version is the target again, and now asks which version was last completed.
+
 **Test.** `Relays.GoOnWithTheLastWholeVersionAfterAnOutage` in `tests/sim/relay_test.cpp`.
