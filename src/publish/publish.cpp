@@ -182,7 +182,8 @@ void drop_idle_versions(disk::FileSystem& disk, const PublishRequest& request) {
     std::ignore = disk.remove(records::paths::label(folder, *ledger.head));  // alone, it would tell of damage
     std::ignore = disk.sync_folder(folder);
     const auto log = disk.open(records::paths::ledger(folder), disk::Access::write);
-    if (disk::remove_tree(disk, folder) && log) std::ignore = (*log)->resize(0);  // a peer may have it open
+    if (disk::remove_tree(disk, folder) && disk.sync_folder(disk::parent_of(folder)) && log)
+      std::ignore = (*log)->resize(0);  // a peer may have it open
   }
 }
 
