@@ -20,9 +20,9 @@ bool cannot_descend_from(const Head& later, const Head& head) {
          (!other.handovers.empty() && !later.may_have_changed_hands()) || (head.withdrawn && later.floor < head.floor);
 }
 
-// With --number, an operator says that there are versions which this machine has lost. Not so where all skip numbers.
+// With --number, an operator says that there are versions which this machine has lost. Not so where that is a habit.
 bool passes_on_purpose(const Head& later, const Head& head) {
-  return later.unseen_up_to >= head.number && (head.unseen_up_to == 0 || head.unseen_up_to + 1 < head.number);
+  return later.unseen_up_to >= head.number && head.unseen_up_to == 0;
 }
 
 bool overrules(const SignedHead& later, const SignedHead& head) {

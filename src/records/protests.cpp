@@ -79,8 +79,8 @@ Status note_protests(disk::FileSystem& disk, const std::string& state, const cry
   const std::size_t before = protests.size();
   for (const bundle::SignedHead& head : heads) {
     for (const bundle::Rivalry& rivalry : bundle::rivalries(head, standing.of(head->name))) {
-      if (rivalry.winner.id() == head.id() && !rivalry.is_on_purpose)
-        add_protest(protests, Protest::of(publisher, rivalry));
+      const Protest protest = Protest::of(publisher, rivalry);
+      if (!protest.is_on_purpose && protest.prevents_go({&head, 1}, {})) add_protest(protests, protest);
     }
   }
   return protests.size() == before ? Status{} : save_protests(disk, state, protests);

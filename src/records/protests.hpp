@@ -32,7 +32,7 @@ void add_protest(std::vector<Protest>& protests, Protest protest);
 std::vector<Protest> read_protests(disk::FileSystem& disk, const std::string& state);
 // Durable. For whoever has claimed the state folder.
 Status save_protests(disk::FileSystem& disk, const std::string& state, std::span<const Protest> protests);
-// Likewise, against heads that are about to be recorded while no peer runs.
+// Likewise, against heads that are about to be recorded.
 Status note_protests(disk::FileSystem& disk, const std::string& state, const crypto::PublicKey& publisher,
                      std::span<const bundle::SignedHead> heads);
 

@@ -169,6 +169,25 @@ def test_neither_many_versions_nor_numbers_by_date_hide_the_loss(fleet, apart, b
     expect_no_go(office.start(), laptop.start(peers=[office]))
 
 
+def test_a_number_by_date_does_not_hide_a_fix_with_the_next_number(fleet):
+    office, branch = fleet.machine("office"), fleet.machine("branch")
+    publish(office, 1, "--number", 20270101)
+    branch.start(peers=[office.start()]).wait_for("complete")
+    branch.stop()
+    laptop = carry_fix(fleet, office, branch)
+    publish(office, 2, "--number", 20270108)
+    expect_no_go(office.start(), laptop.start(peers=[office]))
+
+
+def test_a_protest_is_saved_by_the_time_that_the_winner_is_complete(fleet, apart):
+    office, _ = apart
+    laptop = carry_fix(fleet, *apart)
+    office.start().wait_for("complete")
+    laptop.start(peers=[office]).wait_for("complete", version=3)
+    laptop.kill()
+    assert "ignored" in obstacle(laptop)
+
+
 def test_a_laptop_that_is_only_far_behind_does_not_object(apart):
     office, branch = apart
     for seed in range(20, 54):
