@@ -6,5 +6,5 @@
 - **Fix.** A record stays until a later publication covers its audience, and is judged against each standing head down to the one for its machines. The card carries the complaint whatever the machine holds. A machine that sees a withdrawal undone by a head without its floor objects too. `promote` refuses a rival.
 - **Test.** `tests/system/test_ignored_publications.py`.
 - **Cost.** A trial's record has a new format. After an ignored withdrawal, deleting the signer's record is not enough: the bundle must be published or withdrawn again.
-- **Still open.** If the signer of an ordinary version stays off, and a publisher who never saw it replaces it, nobody objects. One test there shows that.
+- **Fixed later.** If the signer of an ordinary version stayed off, [nobody objected](bug-w18-version-overruled-while-its-signer-was-off.md).
 - **Found on the way.** A new version named only the newest head's ancestors, so it raised a false alarm at the signer of the version for the rest.

@@ -1,7 +1,7 @@
 """A camp that has lost its way out does not take its own machines for the fleet."""
 
 import pytest
-from harness import wait_until
+from harness import expect, known_bug, wait_until
 from operating import publish
 from test_evidence import roster  # noqa: F401
 from watching import ask_json, get
@@ -38,3 +38,17 @@ def test_first_contacts_in_one_camp_do_not_vouch_for_each_other(fleet, camp, ros
     b.start(*other_label, peers=camp, listen=b.address)
     view = wait_until(lambda: (it := ask_json(fleet, a, *roster("a\nb"), "--live", code=1))["verified"] == 2 and it)
     assert view["verdict"] == "unconfirmed"
+
+
+@known_bug("a publisher that is some peer's first contact passes for headquarters")
+def test_nor_does_a_bundle_of_the_camps_own_first_contact(fleet):
+    office = fleet.machine("office")
+    publish(office, 1)
+    box = fleet.machine("box").start(peers=[office.start()])
+    box.wait_for("complete")
+    publish(box, 2, name="notes")
+    office.stop()
+    laptop = fleet.machine("laptop").start(peers=[box])
+    laptop.wait_for("complete")
+    wait_until(lambda: laptop.status()[0]["in_touch"] or "has a way to the publisher" in laptop.log())
+    expect(not laptop.status()[0]["in_touch"], "it says that it is in touch")
