@@ -4,6 +4,7 @@
 #include "bundle/target.hpp"
 #include "records/packet_log.hpp"
 #include "records/paths.hpp"
+#include "records/protests.hpp"
 #include "store/shown_head.hpp"
 
 namespace kestrel::store {
@@ -58,6 +59,10 @@ void Succession::tell_if_overtaken(const bundle::SignedHead& published) const {
 
 void Succession::learn(const bundle::SignedHead& head) {
   if (is_target(head.id()) || history_.find(head.id()) != nullptr) return;
+  // The peer saves its protests too, but the loser's record might be gone by then.
+  const auto is_rival = [&](const Ledger* it) { return !bundle::rivalries(head, {&it->head, 1}).empty(); };
+  if (std::ranges::any_of(ledgers(), is_rival))
+    std::ignore = records::note_protests(context_.disk, context_.config.state, context_.config.publisher, {&head, 1});
   history_.add(std::make_unique<SavedVersion>(context_.disk, context_.config.state,
                                               Ledger::empty(context_.config.publisher, head)));
 }
