@@ -46,7 +46,7 @@ struct BundleStatus {
   PacketCounts packets;
   std::uint8_t saving = 0;                             // as in census::Holding
   census::Obstacle obstacle = census::Obstacle::none;  // to counting it for a go, once it is complete
-  // The version that programs read, if it has been checked and is still whole. It may be older than `head`.
+  // Unless `head` is complete: the version that programs read, if it has been checked and is still whole.
   std::optional<bundle::SignedHead> sound;
   bool counted = true;  // otherwise the store has not said what is saved, and the two totals mean nothing
   cast::Part cast = cast::Part::none;

@@ -257,6 +257,7 @@ BundleStatus Progress::status(Time now, const assemble::Assembly& assembly) cons
 std::vector<BundleStatus> Progress::statuses(Time now) const {
   const catalogue::Catalogue& catalogue = swarm_.catalogue();
   std::vector<BundleStatus> all;
+  all.reserve(catalogue.bundles().size());
   for (const auto& [name, known] : catalogue.bundles()) {
     // Nothing that comes later for a bundle that is left out would take an untrusted version's place.
     const bool is_past = !known.newest.is_trusted() && !catalogue.choice().asks_for(name) &&
@@ -267,6 +268,7 @@ std::vector<BundleStatus> Progress::statuses(Time now) const {
                                                              : BundleStatus{known.newest});
     if (const bundle::SignedHead& last = catalogue.standing().of(name).front(); last.id() != known.newest.id())
       entry.later = last;
+    if (entry.phase == Phase::complete && newest != nullptr && known.target == newest->slot) continue;
     if (const auto copy = sound_.find(name); copy != sound_.end() && !hung_.contains(name)) {
       if (bundle::may_precede(copy->second, known.newest))
         entry.sound.emplace(copy->second).weigh(*catalogue.records(), true);
