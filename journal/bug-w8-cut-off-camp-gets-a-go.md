@@ -27,3 +27,6 @@ close that.
 **The exit code.** `--exit-when-complete` went on taking the word of any one first contact. An anchor other than the only
 publisher now asks its own first contacts, and testifies that it is cut off unless the same rule holds. So with the
 publisher and one relay as first contacts, and the publisher off, the code is now 1. Two tests had asserted that false 0.
+
+That rule first took a contact's own IPv6 address, which nobody could reach, for a second contact that was silent. A model
+testing the fix found it. One family of a name's addresses is now enough (`tests/system/test_confirmers.py`).

@@ -137,7 +137,7 @@ bool Touch::is_first_contact() const {
 }
 
 bool Touch::are_all_other_contacts(std::span<const link::ConnectionId> connections) const {
-  return std::ranges::all_of(contacts_, [&](const link::Address& contact) {
+  const auto is_reached = [&](const link::Address& contact) {
     const auto answerer = answerers_.find(contact);
     const auto leads_there = [&](link::ConnectionId connection) {
       const link::Remote& remote = neighbours_.remote(connection);
@@ -145,6 +145,15 @@ bool Touch::are_all_other_contacts(std::span<const link::ConnectionId> connectio
     };
     return own_contacts_.contains(contact) || neighbours_.is_own(contact) ||
            std::ranges::any_of(connections, leads_there);
+  };
+  // A name's IPv4 and IPv6 addresses are those of the same machines, and a network may carry only one kind.
+  const auto is_reached_otherwise = [&](const link::Address& contact, std::vector<link::Address> name) {
+    if (std::ranges::count(name, contact) == 0) return false;
+    std::erase_if(name, [&](const link::Address& it) { return it.is_v4() == contact.is_v4(); });
+    return !name.empty() && std::ranges::all_of(name, is_reached);
+  };
+  return std::ranges::all_of(contacts_, [&](const link::Address& contact) {
+    return is_reached(contact) || std::ranges::any_of(names_, std::bind_front(is_reached_otherwise, contact));
   });
 }
 

@@ -22,6 +22,8 @@ class Touch {
   // It has first contacts, even if their addresses are not known yet.
   void expect_contacts() { has_contacts_ = true; }
   void set_contacts(std::vector<link::Address> contacts);
+  // The addresses of each first contact's name.
+  void set_names(std::vector<std::vector<link::Address>> names) { names_ = std::move(names); }
   // It has published one of its heads, or all of them.
   void set_publisher(bool of_any, bool of_all);
 
@@ -74,6 +76,7 @@ class Touch {
 
   Neighbours& neighbours_;
   std::vector<link::Address> contacts_;
+  std::vector<std::vector<link::Address>> names_;
   std::set<link::Address> own_contacts_;             // those by which another peer has reached this one
   std::map<link::Address, link::PeerId> answerers_;  // of the latest dial to each of them
   std::map<link::ConnectionId, Known> known_;

@@ -42,6 +42,7 @@ class Witnesses {
     role_.has_contacts |= !contacts.empty();
     touch_.set_contacts(std::move(contacts));
   }
+  void set_names(std::vector<std::vector<link::Address>> names) { touch_.set_names(std::move(names)); }
   void set_own(const PeerStatus& status);
 
   void on_reached(const link::Address& address, const link::PeerId& peer) { touch_.on_reached(address, peer); }

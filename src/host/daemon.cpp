@@ -169,7 +169,10 @@ Cadence::Turn Daemon::take_turn(bool lan_ready) {
   if (lan_ready) {
     for (const link::Address& nearby : lan_->receive(now)) node_->add_nearby(nearby);
   }
-  if (resolver_.take_change()) node_->set_contacts(now, resolver_.addresses(), resolver_.has_unresolved());
+  if (resolver_.take_change()) {
+    node_->census().witnesses().set_names(resolver_.by_name());
+    node_->set_contacts(now, resolver_.addresses(), resolver_.has_unresolved());
+  }
   const Time lan_due = lan_ ? lan_->poll(now) : kNever;
   if (lan_ && lan_->take_change()) node_->set_own_addresses(lan_->own_addresses());
   const Time node_due = node_->poll(now);

@@ -47,6 +47,13 @@ std::vector<link::Address> Resolver::addresses() const {
   return all;
 }
 
+std::vector<std::vector<link::Address>> Resolver::by_name() const {
+  std::vector<std::vector<link::Address>> names;
+  names.reserve(contacts_.size());
+  for (const auto& [place, contact] : contacts_) names.push_back(contact.addresses);
+  return names;
+}
+
 std::vector<HostPort> Resolver::besides(const std::vector<link::Address>& addresses) const {
   std::vector<HostPort> places;
   for (const auto& [place, contact] : contacts_) {

@@ -23,6 +23,7 @@ class Resolver {
   bool take_change() { return std::exchange(changed_, false); }
   // A name that stops resolving keeps its last addresses.
   [[nodiscard]] std::vector<link::Address> addresses() const;
+  [[nodiscard]] std::vector<std::vector<link::Address>> by_name() const;
   // The contacts that have none of these addresses.
   [[nodiscard]] std::vector<HostPort> besides(const std::vector<link::Address>& addresses) const;
   // Whether some name has given no address yet.

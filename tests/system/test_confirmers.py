@@ -135,3 +135,15 @@ def test_a_blank_machine_that_took_a_bundle_over_confirms_only_as_a_first_contac
     standby.publish(write_random(tmp_path / "v5", 1000), "maps", "--number", "5")
     assert exit_beside(fleet, standby.start(), dead_contact) == 1, "it gave 0 on a second publisher's word"
     assert exit_beside(fleet, standby, standby) == 0
+
+
+def test_a_first_contact_does_not_miss_its_own_address_of_another_family(fleet, office, tmp_path):
+    box = join(fleet, office, "box")
+    box.wait_for("complete")
+    box.stop()
+    office.stop()
+    (hosts := tmp_path / "hosts").write_text("127.0.0.1 box\n::1 box\n")
+    with_hosts = ["unshare", "-m", "sh", "-c", f'mount --bind {hosts} /etc/hosts && exec "$@"', "sh"]
+    box.launch([*with_hosts, *box.command(peers=[box.address.replace("127.0.0.1", "box")], listen=box.address)])
+    box.wait_for("complete")
+    assert fleet.machine().start(EXIT, peers=[box]).wait_for_exit() == 0
