@@ -72,7 +72,9 @@ std::vector<bundle::SignedHead> outdated_patches(std::span<const bundle::SignedH
   for (std::uint64_t bytes = 0; kept < std::min(patches.size(), kChainMax) && !newest.withdrawn; ++kept) {
     const bundle::Head& patch = *patches[patches.size() - 1 - kept];
     bytes += patch.total_bytes;
-    if ((kept > 0 && bytes > newest.total_bytes / 2) || patch.number < newest.floor) break;
+    // Numbers may begin again once a key is replaced.
+    const std::uint64_t number = patch.basis.replacements < newest.basis.replacements ? 0 : patch.number;
+    if ((kept > 0 && bytes > newest.total_bytes / 2) || number < newest.floor) break;
   }
   return {patches.begin(), patches.end() - static_cast<std::ptrdiff_t>(kept)};
 }

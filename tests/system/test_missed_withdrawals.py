@@ -3,16 +3,24 @@
 import shutil
 
 import pytest
+from harness import write_random
 from operating import enrol, publish, run_on, versions_on
 
 
 def test_a_withdrawal_reaches_an_untrusted_version_with_a_higher_number(fleet, tmp_path):
     office, laptop, lost = (enrol(fleet, name) for name in ("office", "laptop", "lost"))
-    publish(lost, 1, "--number", 5)
+    lost.publish(maps := write_random(tmp_path / "maps", 3_000_000), "maps", "--number", 4)
     laptop.start(peers=[lost.start()]).wait_for("complete")
+    edited = bytearray(maps.read_bytes())
+    edited[::3000] = bytes(1000)
+    (maps := tmp_path / "edited").write_bytes(edited)
+    lost.publish(maps)
+    laptop.wait_for("complete", version=5)
     withdrawn = (laptop.out / "maps").resolve()
     lost.kill()
     laptop.stop()
+    shutil.copytree(lost.state / "patches", laptop.state / "patches", dirs_exist_ok=True)  # as on a thin link
+    [patch] = laptop.state.glob("patches/maps/*/data")
     office.start().fleet.key = tmp_path / "new.key"
     run_on(office, "key", "replace", office.fleet.key, "--recovery", fleet.key.with_name("recovery.key"))
     publish(office, 2)
@@ -21,6 +29,7 @@ def test_a_withdrawal_reaches_an_untrusted_version_with_a_higher_number(fleet, t
     shutil.copy(office.fleet.file, laptop.fleet.file)
     assert laptop.start("--exit-when-complete", peers=[office]).wait_for_exit() == 0
     assert not withdrawn.exists()
+    assert not patch.exists()
 
 
 def test_and_a_version_that_a_publisher_with_no_records_has_passed_over(fleet):
