@@ -104,6 +104,7 @@ std::string obstacle_text(disk::FileSystem& disk, const std::string& state, cons
   }
   if (std::string ignored = ignored_text(disk, state, head->name, report, publications); !ignored.empty())
     return ignored;
+  if (std::string left = records::read_leftovers(disk, state, head.id()); !left.empty()) return left;
   if (!version.complete) return "";
   return HookRecords(disk, state).owed(head) ? "its --on-complete command has not succeeded yet" : "";
 }

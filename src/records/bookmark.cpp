@@ -66,11 +66,6 @@ Bookmark read_bookmark(disk::FileSystem& disk, const std::string& state, const b
 
 Result<Bookmark> take_bookmark(disk::FileSystem& disk, const std::string& state, const bundle::VersionId& version) {
   const std::string path = bookmark_path(state, version);
-  if (is_found_flawed(disk, state, version)) {
-    KESTREL_TRY(disk::remove_tree(disk, path));
-    KESTREL_TRY(disk.sync_folder(disk::parent_of(path)));
-    set_found_flawed(disk, state, version, false);
-  }
   if (!KESTREL_TRY(exists(disk, path))) return Bookmark{};
   Bookmark bookmark = read_bookmark(disk, state, version);
   const auto file = KESTREL_TRY(disk.open(path, disk::Access::write));
@@ -93,6 +88,7 @@ bool is_found_flawed(disk::FileSystem& disk, const std::string& state, const bun
 void set_found_flawed(disk::FileSystem& disk, const std::string& state, const bundle::VersionId& version, bool flawed) {
   if (is_found_flawed(disk, state, version) == flawed) return;
   const std::string path = flawed_path(state, version);
+  if (flawed) std::ignore = disk.remove(bookmark_path(state, version));
   if (flawed ? disk.open(path, disk::Access::create_private).has_value() : disk.remove(path).has_value())
     std::ignore = disk.sync_folder(disk::parent_of(path));
 }

@@ -33,8 +33,8 @@ Bookmark read_bookmark(disk::FileSystem& disk, const std::string& state, const b
 // Empty if there is none.
 Result<Bookmark> take_bookmark(disk::FileSystem& disk, const std::string& state, const bundle::VersionId& version);
 
-// Whether `verify` has found the copy to differ while no peer ran. The ledger then reads as incomplete, and the
-// bookmark as empty. Taking the bookmark ends this.
+// Whether `verify` has found the copy to differ while no peer ran. The bookmark has then gone, and the ledger reads as
+// incomplete. This lasts until the ledger has been saved again.
 bool is_found_flawed(disk::FileSystem& disk, const std::string& state, const bundle::VersionId& version);
 // As far as the disk allows.
 void set_found_flawed(disk::FileSystem& disk, const std::string& state, const bundle::VersionId& version, bool flawed);

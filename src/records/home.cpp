@@ -4,7 +4,7 @@
 
 #include "bundle/names.hpp"
 #include "crypto/hash.hpp"
-#include "records/ledger.hpp"
+#include "records/dropped.hpp"
 #include "records/paths.hpp"
 
 namespace kestrel::records {
@@ -86,16 +86,34 @@ std::string origin_memo(const std::string& path) {
   return disk::join(paths::workshop(disk::parent_of(path)), "_shown." + disk::name_of(path) + paths::kLabelMark);
 }
 
+Status note_origin(disk::FileSystem& disk, const std::string& path, const Home& home, const bundle::SignedHead& head) {
+  const std::string memo = origin_memo(path);
+  Status noted = disk::replace_file(disk, memo, as_bytes(home.name() + '\n' + std::string(as_text(head.bytes()))));
+  if (noted || noted.error().kind != Error::Kind::no_space) return noted;
+  KESTREL_TRY(disk::remove_tree(disk, memo));
+  return disk.sync_folder(disk::parent_of(memo));
+}
+
+Origin read_origin(disk::FileSystem& disk, const std::string& path) {
+  constexpr std::uint64_t kNameBytesMax = 256;
+  const Bytes noted = disk::read_file(disk, origin_memo(path), kNameBytesMax + bundle::kHeadBytesMax).value_or(Bytes{});
+  const auto end = std::ranges::find(noted, '\n');
+  return {Home::named(disk::parent_of(path), disk::name_of(path), std::string(noted.begin(), end)),
+          end == noted.end() ? Bytes{} : Bytes(end + 1, noted.end())};
+}
+
 Status check_not_set_back(disk::FileSystem& disk, const std::string& state, const std::string& path,
                           const bundle::SignedHead& head) {
-  constexpr std::uint64_t kMemoBytesMax = 256;
   std::optional<Home> home = KESTREL_TRY(linked_home(disk, path, head->name));
-  if (!home && disk.stat(path)) {
-    const Bytes noted = disk::read_file(disk, origin_memo(path), kMemoBytesMax).value_or(Bytes{});
-    home = Home::named(disk::parent_of(path), head->name, std::string(as_text(noted)));
+  const bool is_real = !home && disk.stat(path);
+  if (is_real) home = read_origin(disk, path).home;
+  bool is_earlier = home && !home->is_of(head.id()) && !home->is_of({}) &&
+                    (home->number <= head->number || (head.is_trusted() && is_untrusted(disk, state, *home)));
+  if (is_real && !is_earlier && (!home || home->number <= head->number)) {
+    const Result<Ledger> ledger = read_ledger(disk, state, to_hex(head.id()));
+    is_earlier = ledger && has_dropped_file(disk, state, path, *ledger);
   }
-  if (!home || home->is_of(head.id()) || home->is_of({})) return {};
-  if (home->number > head->number && !(head.is_trusted() && is_untrusted(disk, state, *home))) return {};
+  if (!is_earlier) return {};
   return failure(Error::Kind::damaged, "{} leads to the files of an earlier version", bundle::shown(path));
 }
 

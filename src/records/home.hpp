@@ -39,8 +39,15 @@ Result<std::optional<Home>> linked_home(disk::FileSystem& disk, const std::strin
                                         const std::string& bundle_name);
 // Where the files are that programs find at `path`, which is OUT/NAME. It follows only the peer's own link.
 std::string shown_top(disk::FileSystem& disk, const std::string& path);
-// Where there are no links, this file has the name of the home that the tree at `path` came from.
+// Where there are no links, this file says where the tree at `path` came from.
 std::string origin_memo(const std::string& path);
+struct Origin {
+  std::optional<Home> home;
+  Bytes head;  // as signed
+};
+// With no room for the note there is none, as with an earlier release.
+Status note_origin(disk::FileSystem& disk, const std::string& path, const Home& home, const bundle::SignedHead& head);
+Origin read_origin(disk::FileSystem& disk, const std::string& path);
 // Fails with `damaged` if `path`, which is OUT/NAME, has the tree of a version that `head` has replaced. That tree
 // must never pass for this version's, even with all of its files: the rest would seem to be a user's additions.
 Status check_not_set_back(disk::FileSystem& disk, const std::string& state, const std::string& path,

@@ -27,6 +27,10 @@ Status add_files(disk::FileSystem& disk, const std::string& top, std::vector<std
   return {};
 }
 
+std::string note_path(const std::string& state, const bundle::VersionId& version) {
+  return disk::join(paths::version(state, version), "leftovers");
+}
+
 }  // namespace
 
 std::vector<std::string> read_kept(disk::FileSystem& disk, const Home& home) {
@@ -108,6 +112,19 @@ Status check_nothing_left(disk::FileSystem& disk, std::span<const std::string> p
                  "{} has been withdrawn, but the peer leaves what is in use, and what it cannot prove to be its own "
                  "untouched files: {}{}. Delete them, or move them away",
                  disk::name_of(places.front()), named, left.size() > kNamedMax ? " and more" : "");
+}
+
+std::string read_leftovers(disk::FileSystem& disk, const std::string& state, const bundle::VersionId& version) {
+  const Records records(Records::Kind::leftovers, version);
+  return std::string(as_text(records.read_last(disk, note_path(state, version), Unreadable::skip).value_or(Bytes{})));
+}
+
+void note_leftovers(disk::FileSystem& disk, const std::string& state, const bundle::VersionId& version,
+                    const std::string& why) {
+  const std::string path = note_path(state, version);
+  Bytes framed;
+  if (!why.empty()) Records(Records::Kind::leftovers, version).append(framed, as_bytes(why));
+  std::ignore = why.empty() ? disk::remove_tree(disk, path) : disk::replace_file(disk, path, framed);
 }
 
 }  // namespace kestrel::records

@@ -23,4 +23,10 @@ Result<bool> has_files(disk::FileSystem& disk, const Home& home);
 // Of a withdrawn bundle that was installed at these `places`. Fails with `exists`, and names what is left.
 Status check_nothing_left(disk::FileSystem& disk, std::span<const std::string> places);
 
+// For `status`: why withdrawn files keep this later version from a go, as the peer last found. Empty if they do not.
+std::string read_leftovers(disk::FileSystem& disk, const std::string& state, const bundle::VersionId& version);
+// As far as the disk allows.
+void note_leftovers(disk::FileSystem& disk, const std::string& state, const bundle::VersionId& version,
+                    const std::string& why);
+
 }  // namespace kestrel::records

@@ -38,6 +38,8 @@ class Records {
     kept = 16,
     heritage,
     bookmark,
+    dropped,
+    leftovers,
     passed = 24
   };
   static constexpr std::size_t kHeaderBytes = 16;

@@ -46,7 +46,8 @@ Download::Download(const Context& context, Account& account, History& history, s
       scrubber_(context.disk, *location_),
       stager_(context, account, history, *location_, scrubber_, std::move(copies)),
       installer_(context, account, history, *location_),
-      watcher_(context.disk, location_->index->tree, scrubber_.proof(), ledger_.path),
+      watcher_(context.disk, location_->index->tree, scrubber_.proof(), ledger_.path,
+               [this] { return installer_.is_set_back(); }),
       put_back_(context.disk, *location_->index, ledger_.top()) {
   scrubber_.resume(bookmark, installed() ? ledger_.proven_ns : 0);
   if (installed()) {

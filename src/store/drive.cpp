@@ -34,6 +34,7 @@ std::optional<DriveRecord> DriveRecord::parse(ByteView body) {
   Reader in(body);
   DriveRecord record;
   for (std::string* path : {&record.given_out, &record.out, &record.mount_point}) *path = as_text(in.sized());
+  if (in.left() > 0) record.number = in.fixed<std::uint64_t>();
   return in.done() ? std::optional(record) : std::nullopt;
 }
 
@@ -58,16 +59,24 @@ std::optional<DriveRecord> DriveRecord::find_missing(disk::FileSystem& disk, con
   return DriveRecord{given_out, out, record->mount_point};
 }
 
-Status DriveRecord::save(disk::FileSystem& disk, const std::string& state, const std::optional<DriveRecord>& record) {
+Status DriveRecord::save(disk::FileSystem& disk, const std::string& state, std::optional<DriveRecord> record) {
   const std::optional<DriveRecord> last = read(disk, state);
+  records::FormerDrives drives(disk, state);
+  const auto identify = [&](const DriveRecord& it) {
+    const std::uint64_t known = last && last->out == it.out ? last->number : 0;
+    const bool is_here = mounted_at(disk, it.mount_point) && disk.stat(records::paths::workshop(it.out));
+    return is_here ? drives.identify(it.out, it.mount_point, known) : known;
+  };
+  if (record) record->number = identify(*record);
   if (record == last) return {};
   if (last && (!record || record->out != last->out))
-    KESTREL_TRY(records::FormerDrives(disk, state).add(last->out, last->mount_point));
+    KESTREL_TRY(drives.add(last->out, last->mount_point, last->number != 0 ? last->number : identify(*last)));
   if (!record) return disk.remove(records::paths::drive(state));
   Bytes body, framed;
   for (const std::string& path : {record->given_out, record->out, record->mount_point}) {
     Writer(body).sized(as_bytes(path));
   }
+  Writer(body).fixed(record->number);
   records::Records(records::Records::Kind::drive).append(framed, body, records::kSturdyCopies);
   return disk::replace_file(disk, records::paths::drive(state), framed, disk::Access::create_private);
 }

@@ -16,9 +16,10 @@ namespace kestrel::store {
 
 // What the state folder remembers of the drive, for a start at which it is away.
 struct DriveRecord {
-  std::string given_out;    // as the user wrote it, which may be a link to the drive
-  std::string out;          // resolved
-  std::string mount_point;  // empty for the system's own disk, of which nothing is saved
+  std::string given_out;     // as the user wrote it, which may be a link to the drive
+  std::string out;           // resolved
+  std::string mount_point;   // empty for the system's own disk, of which nothing is saved
+  std::uint64_t number = 0;  // from FormerDrives::identify. save() finds it
   bool operator==(const DriveRecord&) const = default;
 
   static std::optional<DriveRecord> parse(ByteView body);
@@ -28,7 +29,7 @@ struct DriveRecord {
   static std::optional<DriveRecord> find_missing(disk::FileSystem& disk, const std::string& state,
                                                  const std::string& given_out, const std::string& out);
   static std::optional<DriveRecord> read(disk::FileSystem& disk, const std::string& state);
-  static Status save(disk::FileSystem& disk, const std::string& state, const std::optional<DriveRecord>& record);
+  static Status save(disk::FileSystem& disk, const std::string& state, std::optional<DriveRecord> record);
 };
 
 class Drive final : public disk::FileSystem {

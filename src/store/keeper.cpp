@@ -53,6 +53,7 @@ Keeper::Released Keeper::release() {
   index_fetch_.reset();
   account_.reset();
   index_.reset();
+  withheld_.clear();
   problem_.reset();
   return {std::move(version_), std::move(location_), std::move(proof)};
 }
@@ -113,6 +114,11 @@ void Keeper::take(const Recall& request) {
 
 void Keeper::doubt(std::uint32_t segment) {
   if (holding() != nullptr) holding()->doubt(segment);
+  // No doubt is settled while it is blocked, and a peer that offers what it cannot give is named as a culprit.
+  if (problem_ && download_ && download_->held().test(segment) && withheld_.insert(segment).second) {
+    download_->withdraw_completion();
+    context_.outputs.notify(Lost{head().id(), {segment}, false});
+  }
   if (feed_ && !download_->held().test(segment)) feed_->doubt(segment);
 }
 
@@ -574,6 +580,9 @@ Status Keeper::recover() {
 }
 
 void Keeper::unblock() {
+  std::erase_if(withheld_, [&](std::uint32_t segment) { return !download_ || !download_->held().test(segment); });
+  if (!withheld_.empty()) context_.outputs.notify(Held{head().id(), {withheld_.begin(), withheld_.end()}});
+  withheld_.clear();
   problem_.reset();
   context_.outputs.notify(Blocked{head().id(), std::nullopt});
   account_->record_problem("");

@@ -127,8 +127,9 @@ class Keeper {
   std::string eviction_problem_;  // the last one told
 
   std::optional<Error> problem_;
-  Time retry_at_ = kNever;         // set by the first step after a failure
-  std::uint64_t spare_bytes_ = 0;  // that the room counted on at the last try
+  std::set<std::uint32_t> withheld_;  // segments that could not be read during that
+  Time retry_at_ = kNever;            // set by the first step after a failure
+  std::uint64_t spare_bytes_ = 0;     // that the room counted on at the last try
   Time unblocked_at_ = kLongAgo;
   Duration backoff_{};
 };

@@ -20,11 +20,25 @@ void note_shown_head(const Context& context, const Ledger& installed) {
 }
 
 std::optional<bundle::SignedHead> read_shown_head(const Context& context, const bundle::SignedHead& any) {
-  const auto home =
-      records::linked_home(context.disk, paths::installed(context.config.out, any), any->name).value_or(std::nullopt);
-  if (!home) return std::nullopt;
-  auto head = bundle::SignedHead::parse_any_signer(read_memo(context, *home), context.config.publisher);
-  return head && home->is_of(head->id()) && (*head)->name == any->name ? std::optional(std::move(*head)) : std::nullopt;
+  disk::FileSystem& disk = context.disk;
+  const std::string path = paths::installed(context.config.out, any);
+  const auto parse = [&](const std::optional<Home>& home, ByteView bytes) {
+    auto head = bundle::SignedHead::parse_any_signer(bytes, context.config.publisher);
+    const bool fits = head && home && home->is_of(head->id()) && (*head)->name == any->name;
+    return fits ? std::optional(std::move(*head)) : std::nullopt;
+  };
+  if (const auto linked = records::linked_home(disk, path, any->name).value_or(std::nullopt))
+    return parse(linked, read_memo(context, *linked));
+  const records::Origin origin = records::read_origin(disk, path);
+  if (disk.stat(path)) return parse(origin.home, origin.head);
+
+  std::optional<bundle::SignedHead> last;
+  for (const Home& home : records::list_homes(disk, context.config.out, any->name).value_or(std::vector<Home>{})) {
+    for (const Bytes& noted : {read_memo(context, home), origin.head}) {
+      if (auto head = parse(home, noted); head && disk.stat(home.top)) last = std::move(head);
+    }
+  }
+  return last;
 }
 
 }  // namespace kestrel::store

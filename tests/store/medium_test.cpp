@@ -106,6 +106,12 @@ TEST_F(Medium, AFileMovesOffASectorThatCannotBeRead) {
   EXPECT_FALSE(peer.blocked);
   EXPECT_EQ(peer.disk.files("/out/.kestrel/bad").size(), 1);
   expect_right_after_power_cut(folder_v1());
+
+  const Release withdrawal = Release::withdrawal(2);
+  peer.offer(withdrawal);
+  must(peer.start());
+  ASSERT_TRUE(peer.complete(withdrawal));
+  EXPECT_THAT(peer.disk.files("/out/.kestrel/bad"), testing::IsEmpty()) << "withdrawn bytes are left";
 }
 
 TEST_F(Medium, ASectorThatGoesBadInAnInstalledFileCostsOneSegment) {

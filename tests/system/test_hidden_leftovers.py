@@ -3,6 +3,7 @@
 import re
 import shutil
 import subprocess
+from contextlib import contextmanager
 
 import pytest
 from harness import KESTREL, wait_until, write_random
@@ -33,8 +34,10 @@ def test_an_edited_file_prevents_a_go_after_its_name_is_published_again(fleet, t
     [work] = wait_for_kept_work(laptop)
     assert not is_go(source)
     assert "may be left in" in laptop.log()
+    assert "may be left in" in laptop.status()[0]["obstacle"]
     work.unlink()
     wait_until(lambda: is_go(source), "the go")
+    assert not laptop.status()[0]["obstacle"]
 
 
 @pytest.mark.parametrize("remedy", ["mount", "give up"])
@@ -64,6 +67,52 @@ def test_a_former_output_folder_whose_drive_is_away_is_not_taken_for_empty(fleet
             shutil.rmtree(re.search('gone for good, remove "(.*)"', status["problem"])[1])
         laptop.stop()
         laptop.start().wait_for("withdrawn")
+
+
+@pytest.mark.parametrize("kind", ["tmpfs", "ext4", "exfat"])
+def test_nor_is_it_if_another_drive_is_mounted_there(fleet, tmp_path, kind):
+    source, laptop = fleet.source(write_random(tmp_path / "v1/records", 1000).parent), fleet.machine()
+    own, other, point = tmp_path / "own", tmp_path / "other", tmp_path / "stick"
+    point.mkdir()
+
+    @contextmanager
+    def plugged_in(drive):
+        run("mount", "--bind", drive, point)
+        try:
+            yield
+        finally:
+            laptop.stop()
+            run("umount", "--lazy", point)
+
+    with mounted(kind, own), mounted(kind, other):
+        with plugged_in(own):
+            for laptop.out in (point / "out", tmp_path / "new"):
+                laptop.start(peers=[source]).wait_for("complete")
+                laptop.stop()
+        withdraw(source)
+        (other / "out/.kestrel").mkdir(parents=True)
+        with plugged_in(other):
+            laptop.start(peers=[source])
+            wait_until(lambda: laptop.events("withdrawn") or "is not mounted" in laptop.log(), "the withdrawal")
+            assert not laptop.events("withdrawn")
+        # Where the drive itself can be known, its owner may have deleted the whole folder.
+        shutil.rmtree(own / ("out/maps" if kind == "exfat" else "out"))
+        with plugged_in(own):
+            laptop.start(peers=[source]).wait_for("withdrawn")
+
+
+def test_status_names_that_drive_after_the_name_is_published_again(fleet, tmp_path):
+    source, laptop = fleet.source(write_random(tmp_path / "v1/records", 1000).parent), fleet.machine()
+    with mounted("tmpfs", tmp_path / "stick"):
+        for laptop.out in (tmp_path / "stick/out", tmp_path / "new"):
+            laptop.start(peers=[source]).wait_for("complete")
+            laptop.stop()
+    withdraw(source)
+    source.publish(write_random(tmp_path / "v3/corrected", 1000, 3).parent)
+    source.wait_for("complete", version=3)
+    laptop.start(peers=[source]).wait_for("complete", version=3)
+    laptop.wait_for_log("is not mounted")
+    assert str(tmp_path / "stick/out") in laptop.status()[0]["obstacle"]
 
 
 def test_a_half_fetched_version_goes_before_the_next_one_of_its_name_is_whole(fleet, held, tmp_path):

@@ -21,6 +21,22 @@ def test_what_verify_finds_with_the_peer_stopped_holds_until_the_files_are_read_
     assert laptop.status()[0]["complete"]
 
 
+def test_that_finding_stays_until_the_ledger_has_it_also_while_an_update_waits(fleet, held, barrier, tmp_path):
+    source, laptop = fleet.source(write_random(tmp_path / "tree/doses", 5000).parent), fleet.machine()
+    laptop.start(peers=[held(source, 500_000)]).wait_for("complete")
+    source.publish(write_random(tmp_path / "other/tiles", 5_000_000).parent)
+    wait_until(lambda: len(list(laptop.state.glob("versions/*/ledger"))) == 2, "the update to be on record")
+    for machine in (laptop, source):
+        machine.stop()
+    write_random(laptop.out / "maps/doses", 5000, 2)
+    laptop.verify(code=1)
+    [mark] = laptop.state.glob("versions/*/flawed")
+    with barrier.after("unlink", mark) as unmarked:
+        laptop.start(env=barrier.env())
+        unmarked.wait()
+        assert b"maps/doses" in mark.with_name("ledger").read_bytes()
+
+
 def test_a_copy_on_a_drive_that_has_shut_down_is_incomplete(make_volume, fleet, tmp_path):
     (tmp_path / "tree").mkdir()
     (tmp_path / "tree/flag").touch()  # which gives the patrol nothing to read

@@ -186,7 +186,7 @@ def test_an_import_that_brings_word_of_the_replacement_hides_it_too(theft, tmp_p
     assert not os.path.lexists(theft.laptop.out / "tools")
 
 
-@pytest.mark.parametrize("had_heard", [False])
+@pytest.mark.parametrize("had_heard", [False, True])
 def test_a_laptop_that_lost_its_state_does_not_go_back_behind_an_untrusted_version(fleet, tmp_path, had_heard):
     office, laptop, branch = (enrol(fleet, name) for name in ("office", "laptop", "branch"))
     publish(office, 1)

@@ -7,6 +7,7 @@
 #include "records/leftovers.hpp"
 #include "records/paths.hpp"
 #include "store/installing/installer.hpp"
+#include "store/staging/bad_blocks.hpp"
 #include "store/upgrade/upgrade.hpp"
 
 namespace kestrel::store {
@@ -100,6 +101,7 @@ Result<Time> Eviction::step(Time now, const Ledger& target) {
   const Status clear = target.head->withdrawn || next == kNever ? Status{} : check_no_leftovers(target);
   const std::string left = clear ? "" : clear.error().message;
   if (std::exchange(told_of_leftovers_, left) == left) return next;
+  records::note_leftovers(context_.disk, context_.config.state, target.head.id(), left);
   context_.outputs.notify(Leftovers{target.head->name, !clear});
   if (!clear) context_.outputs.notify(Remark{left});
   return next;
@@ -195,7 +197,7 @@ Status Eviction::remove_staged(const Context& context, const Ledger& target) {
     if (record != ledgers.end() ? history_.withdrawn(**record, target) : withdraws_number(target.head, tree.number))
       KESTREL_TRY(disk::remove_tree(context.disk, tree.top));
   }
-  return {};
+  return release_bad_blocks(context, target.head->name, std::bind_front(withdraws_number, std::cref(target.head)));
 }
 
 Status Eviction::visit(const std::string& place, const Ledger& target) {

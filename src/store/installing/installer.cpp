@@ -1,20 +1,12 @@
 #include "store/installing/installer.hpp"
 
 #include "bundle/names.hpp"
-#include "disk/in_use.hpp"
+#include "records/dropped.hpp"
 #include "records/paths.hpp"
 #include "store/homes/door.hpp"
 
 namespace kestrel::store {
 namespace {
-
-// Somebody has put a real tree at OUT/NAME. With other files than this version's, it may be a copy of an earlier one.
-bool has_only_signed_names(const Context& context, const Ledger& ledger) {
-  const auto index = records::read_index(context.disk, context.config.state, ledger.head, records::SliceHashes::leave);
-  return index && !disk::any_file(context.disk, ledger.path, [&](const std::string& path, const disk::Stat& /*stat*/) {
-           return path != ledger.path && !index->tree.find(path.substr(ledger.path.size() + 1));
-         });
-}
 
 // Begins a repair that has nothing yet. The version stays the installed one, so the peer goes back to no other, and
 // its staging takes what bytes it can from the tree that has its name.
@@ -63,7 +55,22 @@ Status Installer::approach() {
   return close_door_for_unlinked(context_, history_, history_.recorded_at_name(ledger_));
 }
 
+Status Installer::note_dropped() {
+  const Ledger* before = history_.installed_before(ledger_.head);
+  const auto index = before != nullptr && !ledger_.in_out() ? history_.index_of(*before) : nullptr;
+  if (!index) return {};
+  Status noted = records::note_dropped(context_.disk, context_.config.state, ledger_.head, location_.index->tree,
+                                       before->head, index->tree);
+  return noted || noted.error().kind == Error::Kind::no_space ? Status{} : noted;
+}
+
+bool Installer::is_set_back() const {
+  const Status own = records::check_not_set_back(context_.disk, context_.config.state, ledger_.path, ledger_.head);
+  return !own && own.error().kind == Error::Kind::damaged;
+}
+
 Status Installer::foretell() {
+  KESTREL_TRY(note_dropped());
   account_.set_arriving(KESTREL_TRY(choose_home(context_, ledger_.head)).name());
   return {};
 }
@@ -137,7 +144,8 @@ Status follow_name(const Context& context, Account& account) {
       (is_gone || (!linked->adopted && linked->serial > ledger.home_named(ledger.home).serial))) {
     account.set_home(linked->name());
   } else if (is_gone && KESTREL_TRY(exists(context.disk, ledger.path))) {
-    const bool may_be_own = !linked && own && has_only_signed_names(context, ledger);
+    const bool may_be_own =
+        !linked && own && !records::has_dropped_file(context.disk, context.config.state, ledger.path, ledger);
     may_be_own ? account.set_home("") : rebuild(account);
   }
   return {};

@@ -26,6 +26,8 @@ class Installer {
   Status show();
   // Whether the tree is placed, and has yet to be shown.
   [[nodiscard]] bool is_pending() const { return account_.ledger().is_pending(); }
+  // Whether OUT/NAME has an earlier version's tree.
+  [[nodiscard]] bool is_set_back() const;
   // A sync has failed, so a power cut may bring back any earlier state of the names.
   [[nodiscard]] bool is_unsynced() const { return unsynced_; }
   // Comes before a repair takes the staged name.
@@ -35,6 +37,7 @@ class Installer {
 
  private:
   Result<const Earlier*> shown();
+  Status note_dropped();
   Status move_to(const std::string& top);
   Status sync_place();
 

@@ -26,15 +26,6 @@ Result<bool> may_be_saved_over(disk::FileSystem& disk, const std::string& link, 
   return std::ranges::count(beside, disk::Kind::file, &disk::Entry::kind) > 0;
 }
 
-// With no room for the note, the tree is believed as one of an earlier release is.
-Status note_origin(disk::FileSystem& disk, const std::string& path, const Home& home) {
-  const std::string memo = records::origin_memo(path);
-  Status noted = disk::replace_file(disk, memo, as_bytes(home.name()));
-  if (noted || noted.error().kind != Error::Kind::no_space) return noted;
-  KESTREL_TRY(disk::remove_tree(disk, memo));
-  return disk.sync_folder(disk::parent_of(memo));
-}
-
 }  // namespace
 
 Switch::Switch(const Context& context, const bundle::SignedHead& head)
@@ -203,7 +194,7 @@ Status Switch::take_free_name(const Home& home, Location& location) {
   Status taken = disk_.make_link(path_, home.link());
   if (is_unsupported(taken)) {
     taken = clear_logs(context_, path_);
-    if (taken) taken = note_origin(disk_, path_, home);
+    if (taken) taken = records::note_origin(disk_, path_, home, head_);
     if (taken) taken = move_top(location, path_);
   }
   if (taken || taken.error().kind != Error::Kind::exists) return taken;

@@ -11,8 +11,15 @@
 
 namespace kestrel::store {
 
-Watcher::Watcher(disk::FileSystem& disk, const bundle::Tree& tree, inspect::Proof& proof, std::string name)
-    : disk_(disk), tree_(tree), proof_(proof), name_(std::move(name)), top_(name_), survey_(disk, tree, *this) {}
+Watcher::Watcher(disk::FileSystem& disk, const bundle::Tree& tree, inspect::Proof& proof, std::string name,
+                 std::function<bool()> is_set_back)
+    : disk_(disk),
+      tree_(tree),
+      proof_(proof),
+      name_(std::move(name)),
+      top_(name_),
+      is_set_back_(std::move(is_set_back)),
+      survey_(disk, tree, *this) {}
 
 Result<bool> Watcher::step() {
   if (!survey_.under_way()) {
@@ -21,6 +28,7 @@ Result<bool> Watcher::step() {
     const auto lock = disk_.open(paths::lock(paths::workshop(disk::parent_of(name_))), disk::Access::read);
     if (!lock && lock.error().kind == Error::Kind::io) return tl::unexpected(lock.error());
     seen_until_ns_ = std::max(seen_until_ns_, std::exchange(changed_ns_, 0));
+    KESTREL_TRY(look_for_earlier_tree());  // here, since nothing slow may follow a pass
     touches_ = 0;
     top_is_wrong_ = false;
   }
@@ -52,6 +60,13 @@ void Watcher::forget() {
   saved_over_.clear();
   faults_.clear();
   found_.clear();
+}
+
+Status Watcher::look_for_earlier_tree() {
+  if (!is_shown_ || top_ != name_ || !is_set_back_ || touches_ == own_touches_) return {};
+  if (is_set_back_()) return fault(0);
+  own_touches_ = touches_;
+  return {};
 }
 
 Status Watcher::fault(std::uint32_t entry) {

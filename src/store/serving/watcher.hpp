@@ -12,8 +12,10 @@ namespace kestrel::store {
 
 class Watcher : private inspect::Survey::Visitor {
  public:
-  // Tells `proof` what it sees. `name` is OUT/NAME, or else the top itself.
-  Watcher(disk::FileSystem& disk, const bundle::Tree& tree, inspect::Proof& proof, std::string name);
+  // Tells `proof` what it sees. `name` is OUT/NAME, or else the top itself. Where no link vouches for the tree,
+  // `is_set_back` is asked whenever that has been touched.
+  Watcher(disk::FileSystem& disk, const bundle::Tree& tree, inspect::Proof& proof, std::string name,
+          std::function<bool()> is_set_back = {});
 
   // Carries on, and returns whether that ended a pass.
   Result<bool> step();
@@ -44,6 +46,7 @@ class Watcher : private inspect::Survey::Visitor {
   Status on_wrong(std::uint32_t entry) override;
   Status on_stranger(const std::string& relative) override;
   bool is_other_than_before(std::uint32_t entry, const disk::Stat& stat);
+  Status look_for_earlier_tree();
   Status fault(std::uint32_t entry);
   Status look_for_hidden_writes(std::uint32_t entry, const disk::Stat& stat, bool is_news);
 
@@ -51,13 +54,14 @@ class Watcher : private inspect::Survey::Visitor {
   const bundle::Tree& tree_;
   inspect::Proof& proof_;
   std::string name_, top_;
+  std::function<bool()> is_set_back_;
   bool is_shown_ = false, lacks_name_ = false;
   inspect::Survey survey_;
   std::set<std::uint32_t> faults_, found_;  // the second in this pass
   std::int64_t changed_ns_ = 0, modes_tried_ns_ = 0;
-  std::uint64_t touches_ = 0, told_touches_ = 0;  // sums over one pass
-  std::vector<std::uint32_t> inodes_;             // by entry: the low half of a file's number, or 0
-  std::int64_t seen_until_ns_ = 0;                // the latest time of change that earlier passes have seen
+  std::uint64_t touches_ = 0, told_touches_ = 0, own_touches_ = 0;  // sums over one pass
+  std::vector<std::uint32_t> inodes_;                               // by entry: the low half of a file's number, or 0
+  std::int64_t seen_until_ns_ = 0;  // the latest time of change that earlier passes have seen
   std::set<std::uint32_t> saved_over_;
   bool top_is_wrong_ = false;
   std::optional<std::uint64_t> dating_device_;  // one on which every write moves a file's times

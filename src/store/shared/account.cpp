@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "records/bookmark.hpp"
 #include "records/page_file.hpp"
 #include "records/report.hpp"
 
@@ -126,6 +127,7 @@ Status Account::save() {
   }
   Status saved = version_.save();
   if (saved) context_.stuck.clear(version_.head());
+  if (saved) records::set_found_flawed(context_.disk, context_.config.state, id(), false);
   // A full disk may have taken one copy of the record, or have had these totals before. `status` then shows them.
   if (!saved && !records::totals_are_durable(context_.disk, context_.config.state, ledger_)) return saved;
   saved_bytes_ = ledger_.saved_bytes;

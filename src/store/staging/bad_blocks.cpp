@@ -1,5 +1,7 @@
 #include "store/staging/bad_blocks.hpp"
 
+#include <charconv>
+
 #include "bundle/stream.hpp"
 #include "records/paths.hpp"
 
@@ -25,19 +27,20 @@ Status copy_held(const bundle::Index& index, std::uint32_t entry, const Bitmap& 
 }
 
 // Gives back all of the file at `path` but the bad slice.
-Status keep_only(disk::FileSystem& disk, const std::string& path, const bundle::Slice& bad, const std::string& folder) {
+Status keep_only(disk::FileSystem& disk, const std::string& path, const bundle::Slice& bad, const std::string& prefix) {
   const auto file = KESTREL_TRY(disk.open(path, disk::Access::write));
   const disk::Stat stat = KESTREL_TRY(file->stat());
   if (stat.names > 1) return failure(Error::Kind::busy, "{} is an installed file too", path);
   KESTREL_TRY(file->resize(bad.file_offset + bad.size));
   KESTREL_TRY(file->punch_hole(0, bad.file_offset));
-  std::ignore = disk.make_private_folder(folder);
-  return disk.rename(path, disk::join(folder, std::to_string(stat.inode)));
+  std::ignore = disk.make_private_folder(disk::parent_of(prefix));
+  return disk.rename(path, prefix + std::to_string(stat.inode));
 }
 
 }  // namespace
 
-Status move_off_bad_blocks(const Context& context, Location& location, const bundle::Slice& bad, const Bitmap& held) {
+Status move_off_bad_blocks(const Context& context, const bundle::Head& head, Location& location,
+                           const bundle::Slice& bad, const Bitmap& held) {
   disk::FileSystem& disk = context.disk;
   const bundle::Index& index = *location.index;
   const std::string path = disk::join(location.top, index.tree.path(bad.entry)), spare = location.top + ".spare";
@@ -51,8 +54,25 @@ Status move_off_bad_blocks(const Context& context, Location& location, const bun
   };
   KESTREL_TRY(disk::remove_tree(disk, spare));
   Status moved = move();
-  if (!moved || !keep_only(disk, spare, bad, paths::bad_blocks(context.config.out))) std::ignore = disk.remove(spare);
+  if (!moved || !keep_only(disk, spare, bad, paths::label(paths::bad_blocks(context.config.out), head) + '.'))
+    std::ignore = disk.remove(spare);
   return moved;
+}
+
+Status release_bad_blocks(const Context& context, const std::string& bundle_name,
+                          const std::function<bool(std::uint64_t)>& is_withdrawn) {
+  const std::string folder = paths::bad_blocks(context.config.out);
+  if (!KESTREL_TRY(exists(context.disk, folder))) return {};
+  for (const disk::Entry& entry : KESTREL_TRY(context.disk.list(folder))) {
+    const std::string_view name = entry.name;
+    if (const std::size_t mark = name.find(paths::kLabelMark); mark != std::string_view::npos) {
+      std::uint64_t number = 0;
+      std::from_chars(name.substr(mark + 1).begin(), name.end(), number);
+      if (name.substr(0, mark) != bundle_name || !is_withdrawn(number)) continue;
+    }
+    KESTREL_TRY(disk::remove_tree(context.disk, disk::join(folder, name)));
+  }
+  return {};
 }
 
 }  // namespace kestrel::store

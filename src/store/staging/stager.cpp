@@ -468,7 +468,8 @@ void Stager::strike(std::uint32_t segment, const std::vector<inspect::Flaw>& fla
   const std::string damage = inspect::describe(context_.disk, location_.top, index_.tree, flaws);
   if (strikes <= kStrikesBeforeRest && ++moves_ <= kMovesMax && commit()) {
     context_.outputs.notify(Remark{damage + ", though it was written twice. Trying another place on the disk"});
-    for (const bundle::Slice& slice : bad) std::ignore = move_off_bad_blocks(context_, location_, slice, held_);
+    for (const bundle::Slice& slice : bad)
+      std::ignore = move_off_bad_blocks(context_, *account_.ledger().head, location_, slice, held_);
     return;
   }
   if (rest_until_ != kNever || strikes <= kStrikesBeforeRest) return;

@@ -1,11 +1,8 @@
-"""Open bugs in what a peer offers."""
+"""A holder offers only what it can read."""
 
-from contextlib import suppress
-
-from harness import WITHOUT_OVERRIDE, expect, known_bug, write_random
+from harness import WITHOUT_OVERRIDE, wait_until, write_random
 
 
-@known_bug("a holder offers the files of a folder that it may not enter, and is named as a culprit")
 def test_a_holder_that_may_not_enter_one_folder_does_not_offer_its_files(fleet, tmp_path):
     for seed, folder in enumerate(("north", "south")):
         write_random(tmp_path / "maps" / folder / "a", 6_000_000, seed)
@@ -18,6 +15,13 @@ def test_a_holder_that_may_not_enter_one_folder_does_not_offer_its_files(fleet, 
     (holder.out / "maps/south").chmod(0)
     holder.wait_for("progress", phase="disk error")
     late = fleet.machine().start(peers=[holder.wait_for("listening")["address"]])
-    with suppress(AssertionError):
-        late.wait_for("culprit")
-    expect(not late.events("culprit"), "it goes on offering what it cannot read")
+
+    def has_all_that_is_offered():
+        return any(
+            it["phase"] == "no peer has it" and it["decoded_bytes"] > 4_000_000 for it in late.events("progress")
+        )
+
+    wait_until(lambda: late.events("culprit") or has_all_that_is_offered())
+    (holder.out / "maps/south").chmod(0o755)
+    late.wait_for("complete")
+    assert not late.events("culprit")
