@@ -297,6 +297,7 @@ Result<disk::Stat> PosixFileSystem::stat(const std::string& path) {
 }
 
 std::int64_t PosixFileSystem::born_ns(const std::string& path) {
+  if (lies_on(path, std::array<std::uint32_t, 1>{OVERLAYFS_SUPER_MAGIC})) return 0;  // a first change makes it anew
   struct statx found {};
   const bool answered = ::statx(AT_FDCWD, path.c_str(), AT_SYMLINK_NOFOLLOW, STATX_BTIME, &found) == 0;
   if (!answered || (found.stx_mask & STATX_BTIME) == 0) return 0;

@@ -1,5 +1,6 @@
 #include "records/bookmark.hpp"
 
+#include "crypto/hash.hpp"
 #include "records/paths.hpp"
 #include "records/records.hpp"
 
@@ -19,6 +20,18 @@ std::string flawed_path(const std::string& state, const bundle::VersionId& versi
 }
 
 }  // namespace
+
+std::uint64_t mounting_of(disk::FileSystem& disk, const std::string& top) {
+  const crypto::Hash hash = crypto::sha256(as_bytes(fmt::format("{} {}", disk.boot_id(), disk.mount_id(top))));
+  return Reader(hash).fixed<std::uint64_t>() | 1;
+}
+
+// A drive that has lost power may have kept a write without its times, and one that has lain idle may have decayed.
+// Then all is read again, unless the runs have proved too short for that ever to end.
+bool Bookmark::may_resume(std::uint64_t now) const {
+  constexpr std::uint32_t kFreshStartsMax = 2;
+  return mounting == now || short_runs >= kFreshStartsMax;
+}
 
 Bookmark Bookmark::parse(ByteView body) {
   Reader in(body);

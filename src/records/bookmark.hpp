@@ -20,9 +20,14 @@ struct Bookmark {
   std::uint64_t mounting = 0;
   std::uint32_t short_runs = 0;  // in a row, that ended before the check had caught up
 
+  // Whether `read` may stand in for a reading, on a drive whose mounting_of is now this.
+  [[nodiscard]] bool may_resume(std::uint64_t now) const;
   // Empty if it is malformed.
   static Bookmark parse(ByteView body);
 };
+
+// For Bookmark::mounting. Never 0.
+std::uint64_t mounting_of(disk::FileSystem& disk, const std::string& top);
 
 // A failure costs only another reading.
 void leave_bookmark(disk::FileSystem& disk, const std::string& state, const bundle::VersionId& version,

@@ -241,7 +241,7 @@ Result<Time> Download::survey(Time now) {
   if (!KESTREL_TRY(installed() ? watcher_.step() : stager_.files().survey_step())) return now;
   if (installed() && watcher_.take_touched())
     note_closings(context_, ledger_.head->name, Earlier::of(context_.disk, location_->top, ledger_, location_->index),
-                  watcher_.saved_over());
+                  watcher_.take_saved_over());
   if (!scrubber_.surveyed_once() && ledger_.complete && !damaged() && !must_show())
     scrubber_.uphold_verdict(context_.outputs, account_.id());
   scrubber_.end_survey(now + watcher_.pause() - now.time_since_epoch() % kSurveyGrid);
@@ -456,7 +456,7 @@ Status Download::begin_repair(Damage damage) {
   KESTREL_TRY(commit());  // first, so that a restart does not take the new tree for one that was replaced
   KESTREL_TRY(disk::make_folders(context_.disk, paths::workshop(context_.config.out)));
   Earlier damaged = Earlier::of(context_.disk, location_->top, ledger_, location_->index);
-  if (watcher_.take_touched()) note_closings(context_, ledger_.head->name, damaged, watcher_.saved_over());
+  if (watcher_.take_touched()) note_closings(context_, ledger_.head->name, damaged, watcher_.take_saved_over());
   put_back_.look_at(damaged.top);
   stager_.files().begin(&damaged);
   linker_.emplace(context_, *location_->index, stager_.files(), paths::staged(context_.config.out, ledger_.head),

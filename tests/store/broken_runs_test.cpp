@@ -93,6 +93,17 @@ TEST_P(BrokenRuns, AWithdrawalKeepsAFileThatIsEditedBetweenTwoOfThem) {
   EXPECT_THAT(peer.disk.files("/out/_versions"), testing::ElementsAre(path));
 }
 
+TEST_P(BrokenRuns, AndOneWhoseTimesAPowerCutLost) {
+  const std::string path = fmt::format("{}/map{}", top_of(peer.disk, "/out/maps"), GetParam() / 2);
+  peer.offer(withdrawal);
+  short_run();
+  peer.disk.flip(path, 5);
+  peer.disk.cut_power(0);
+  must(peer.start());
+  peer.run(5s);
+  EXPECT_THAT(peer.disk.files("/out/_versions"), testing::ElementsAre(path));
+}
+
 TEST_P(BrokenRuns, AndOneWhoseWriteWasUnderWayWhenItWasRead) {
   const std::string path = top_of(peer.disk, "/out/maps") + "/map0";
   auto writer = must(peer.disk.outside().open(path, disk::Access::write));

@@ -22,7 +22,7 @@ from harness import KESTREL, wait_until
 
 # "exchange" swaps two names, "unlink" removes folders too, and "read" and "write" are those at an offset.
 CALLS = {"open", "close", "read", "write", "fsync", "syncfs", "chmod", "flock", "lease", "unlease", "stat", "list"}
-CALLS |= {"mkdir", "unlink", "symlink", "link", "rename", "exchange", "bind", "setrlimit"}
+CALLS |= {"mkdir", "unlink", "symlink", "link", "rename", "exchange", "bind", "setrlimit", "getlease"}
 
 
 class Stop:

@@ -73,6 +73,7 @@ Word between_stops(Call make, const char* call, Place first = {}, Place second =
 }
 
 const char* kind_of_fcntl(Word command, Word type) {
+  if (static_cast<int>(command) == F_GETLEASE) return "getlease";
   if (static_cast<int>(command) != F_SETLEASE) return nullptr;
   return static_cast<int>(type) == F_UNLCK ? "unlease" : "lease";
 }

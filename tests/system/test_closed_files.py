@@ -92,3 +92,17 @@ def test_a_closed_file_that_is_edited_beside_a_new_name_is_not_taken_for_a_saved
     site.peer.process.send_signal(signal.SIGCONT)
     wait_for_repair(site)
     assert not site.can_read("about")
+
+
+def test_nor_is_a_closing_that_comes_after_a_save_taken_for_part_of_it(site):
+    site.start().publish()
+    site.source.stop()
+    run("sed", "-i", "1s/^/x/", site.top / "about")
+    # Each of these is noted in a later look than the last.
+    for mode in (0o600, 0o444):
+        (site.top / "patients/list").chmod(mode)
+        wait_until(lambda mode=mode: bool(list(site.peer.out.glob(".kestrel/*.closers"))) == (mode == 0o600))
+    (site.top / "about").chmod(0o600)
+    site.source.start(peers=[site.peer.wait_for("listening")["address"]])
+    wait_for_repair(site)
+    assert not site.can_read("about")

@@ -27,11 +27,19 @@ def test_a_program_that_finds_the_log_without_its_file_destroys_no_row(fleet, ba
 
 
 @pytest.mark.parametrize("killed", [False, True])
-def test_nor_on_a_drive_with_no_room_for_a_copy_of_the_log(fleet, barrier, killed):
-    peer = fleet.machine()
-    with mounted("exfat", peer.out):
+@pytest.mark.parametrize("kind", ["exfat", "tmpfs"])
+def test_nor_on_a_drive_with_no_room_for_a_copy_of_the_log(fleet, barrier, tmp_path, kind, killed):
+    peer, drive = fleet.machine(), tmp_path / "drive"
+    peer.out = drive / "out"
+    if kind == "tmpfs":
+        peer.state = drive / "state"
+    with mounted(kind, drive):
         site = Site(fleet, lone=True, under=barrier.under(), peer=peer)
         peer.stop()
+        if kind == "tmpfs":
+            site.make_real()
+            site.start().wait_for("complete")
+            peer.stop()
         commit_and_die(site.database, row := "long" * 750_000)
         (peer.out / "photos").write_bytes(bytes(shutil.disk_usage(peer.out).free - 1_500_000))
         site.withdraw()

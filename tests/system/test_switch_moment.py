@@ -50,6 +50,27 @@ def test_so_do_programs_that_come_on_either_side_of_it(fleet, barrier):
         assert early.run("pragma user_version") == [version_of(site.database)] == [2]
 
 
+def test_one_that_comes_later_by_the_old_real_path_does_not_take_the_link_from_another(fleet, barrier):
+    site = Site(fleet, under=barrier.under())
+    old = site.database.resolve()
+    with barrier.after("getlease", old, skip=1) as looked:  # once before the switch, and once after it
+        site.update()
+        looked.wait()
+        late, early = Program(old).at_a_lease(), Program(site.database).at_a_lease()
+    with late.opened():
+        assert version_of(site.database) == 2
+        with early:
+            assert early.run("pragma user_version") == [2]
+
+
+def test_a_shared_file_that_passes_for_a_database_does_not_hold_the_switch(fleet):
+    write_random(fleet.folder / "tree/field", 1001).with_name("field-journal").touch()
+    site = Site(fleet, journal="delete")
+    site.journal = "wal"  # so that readers count too
+    site.update()
+    assert site.settled_rows() == set()
+
+
 def test_a_file_that_is_saved_over_the_link_is_kept_where_names_cannot_be_exchanged(fleet, barrier, tmp_path):
     source, peer = fleet.source(write_random(tmp_path / "v1", 1000)), fleet.machine()
     with mounted("ntfs", peer.out):

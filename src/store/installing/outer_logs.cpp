@@ -23,15 +23,12 @@ std::array<std::string, 2> copies_of(const Context& context, const Home& home, s
   return {memo, disk::join(context.config.state, disk::name_of(memo))};
 }
 
-Status copy_dated(disk::FileSystem& disk, const std::string& log, const std::string& copy, std::int64_t modified_ns) {
+Status copy_whole(disk::FileSystem& disk, const std::string& log, const std::string& copy) {
   if (Status copied = copy_file(disk, log, copy); !copied) {
     KESTREL_TRY(disk::remove_tree(disk, copy));
     return copied;
   }
-  const auto file = KESTREL_TRY(disk.open(copy, disk::Access::write));
-  KESTREL_TRY(file->set_modified(modified_ns));
-  KESTREL_TRY(file->sync());
-  return disk.sync_folder(disk::parent_of(copy));
+  return {};
 }
 
 Result<bool> have_same_bytes(disk::FileSystem& disk, const std::string& first, const std::string& second) {
@@ -76,10 +73,16 @@ Status copy_logs(const Context& context, const std::string& path, const Home& ho
     const std::string log = path + std::string(suffix);
     if (!inspect::is_companion(disk, log) || disk::is_empty_file(disk, log)) continue;
     const auto [near, far] = copies_of(context, home, suffix);
-    Status copied = copy_dated(disk, log, near, database.modified_ns);
-    if (!copied && copied.error().kind == Error::Kind::no_space)
-      copied = copy_dated(disk, log, far, database.modified_ns);
-    KESTREL_TRY(std::move(copied));
+    Status copied = copy_whole(disk, log, near);
+    const bool is_full = !copied && copied.error().kind == Error::Kind::no_space;
+    const bool is_far = is_full && copy_whole(disk, log, far);
+    const bool is_linked = is_full && !is_far && disk.make_hard_link(near, log);  // which outlasts a deletion too
+    if (!copied && !is_far && !is_linked) return copied;
+    const std::string& copy = is_far ? far : near;
+    const auto file = KESTREL_TRY(disk.open(copy, is_linked ? disk::Access::read : disk::Access::write));
+    KESTREL_TRY(file->set_modified(database.modified_ns));
+    KESTREL_TRY(file->sync());
+    KESTREL_TRY(disk.sync_folder(disk::parent_of(copy)));
   }
   return {};
 }

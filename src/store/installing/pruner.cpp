@@ -261,7 +261,8 @@ void Pruner::note_checked(std::uint32_t segment) {
   // Without a hash of its own part of that segment, it could no longer be proven once the files before it have gone.
   if (index_.slices(first).size() == 1 || with_slice_hashes().slice_hashes.contains(first)) passed_ = in_hand;
   if (!times_show_writes_) return;
-  records::Bookmark bookmark{{{0, segment}}};
+  records::Bookmark bookmark{
+      .read = {{0, segment}}, .mounting = records::mounting_of(disk_, tree_.top), .short_runs = short_runs_ + 1};
   for (std::uint32_t entry = 0; entry <= in_hand; ++entry) {
     if (findings_[entry] == Finding::doubtful) bookmark.read[entry + 1] = Random::mix(marks_[entry]);
   }
@@ -272,8 +273,10 @@ void Pruner::note_checked(std::uint32_t segment) {
 // The marks are disguised, so that no bookmark of the tree's time in service fits.
 void Pruner::resume() {
   if (goal_ != Goal::withdraw || !tree_.head || !times_show_writes_) return;
-  const inspect::SegmentMarks noted = records::read_bookmark(disk_, state_, tree_.head->id()).read;
-  if (!noted.contains(0)) return;
+  const records::Bookmark bookmark = records::read_bookmark(disk_, state_, tree_.head->id());
+  const inspect::SegmentMarks& noted = bookmark.read;
+  short_runs_ = bookmark.short_runs;
+  if (!noted.contains(0) || !bookmark.may_resume(records::mounting_of(disk_, tree_.top))) return;
   to_check_ = Bitmap(to_check_.size());
   for (std::uint32_t entry = 0; entry < findings_.size(); ++entry) {
     const auto is_noted_as = [&](std::uint64_t mark) {

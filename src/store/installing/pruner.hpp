@@ -104,6 +104,7 @@ class Pruner : private inspect::Survey::Visitor {
   std::uint32_t next_ = 0;                       // in the stage's own list
   std::uint32_t early_ = 0, passed_ = 0;  // the entries between these two have passed, and may go ahead of the rest
   std::uint64_t unsaved_bytes_ = 0;       // checked since passed_ was set
+  std::uint32_t short_runs_ = 0;          // before this one, that ended in the pass
   bool knows_file_system_ = false, times_show_writes_ = false;
   std::optional<bool> outlasted_programs_;
   std::vector<std::string> in_use_;

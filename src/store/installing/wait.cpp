@@ -5,6 +5,7 @@
 #include "disk/in_use.hpp"
 #include "inspect/dates.hpp"
 #include "inspect/proof.hpp"
+#include "inspect/survey.hpp"
 #include "records/paths.hpp"
 
 namespace kestrel::store {
@@ -192,7 +193,11 @@ std::optional<Leases> Wait::bar_successors(const Leases& leaving, const std::str
   const std::string top = records::shown_top(context_.disk, disk::join(context_.config.out, name_));
   std::vector<disk::Database> successors;
   for (const std::string& path : leaving.paths_) {
-    if (path.starts_with(top + '/')) successors.push_back({arriving + path.substr(top.size())});
+    if (!path.starts_with(top + '/')) continue;
+    std::string next = arriving + path.substr(top.size());
+    // Opening a file that both trees share would break the peer's own lease.
+    if (!inspect::same_file(context_.disk, context_.disk.stat(path).value_or(disk::Stat{}), next))
+      successors.push_back({std::move(next)});
   }
   Leases leases;
   const auto files = leases.open(context_.disk, successors);

@@ -3,7 +3,6 @@
 #include <utility>
 
 #include "bundle/stream.hpp"
-#include "crypto/hash.hpp"
 
 namespace kestrel::store {
 namespace {
@@ -25,20 +24,12 @@ Scrubber::Scrubber(disk::FileSystem& disk, const Location& location)
 Scrubber::Scrubber(disk::FileSystem& disk, const Location& location, inspect::Proof proof)
     : disk_(disk), location_(location), index_(*location.index), proof_(std::move(proof)) {}
 
-std::uint64_t Scrubber::mounting() const {
-  const crypto::Hash hash =
-      crypto::sha256(as_bytes(fmt::format("{} {}", disk_.boot_id(), disk_.mount_id(location_.top))));
-  return Reader(hash).fixed<std::uint64_t>() | 1;
-}
+std::uint64_t Scrubber::mounting() const { return records::mounting_of(disk_, location_.top); }
 
-// A drive that has lost power may have kept a write without its times, and one that has lain idle may have decayed.
-// Then all is read again, unless the runs have proved too short for that ever to end.
 void Scrubber::resume(const records::Bookmark& bookmark, std::int64_t proven_ns) {
-  constexpr std::uint32_t kFreshStartsMax = 2;
-  const bool is_unbroken = bookmark.mounting != 0 && bookmark.mounting == mounting();
   short_runs_ = bookmark.short_runs;
-  if (is_unbroken) verdict_ = bookmark.verdict;
-  if (is_unbroken || short_runs_ >= kFreshStartsMax) proof_.resume(bookmark.read);
+  if (bookmark.mounting == mounting()) verdict_ = bookmark.verdict;
+  if (bookmark.may_resume(mounting())) proof_.resume(bookmark.read);
   proof_.carry_on_from(verdict_ ? verdict_->changed_ns : proven_ns);
 }
 

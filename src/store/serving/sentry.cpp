@@ -81,7 +81,8 @@ Result<Time> Sentry::look(Time now) {
     if (!KESTREL_TRY(watcher_.step())) return now;
     scrubber_.end_survey(now + watcher_.pause());
     if (watcher_.take_touched() && path_ == paths::installed(context_.config.out, head_))
-      note_closings(context_, head_->name, {location_.top, location_.index, head_->is_private}, watcher_.saved_over());
+      note_closings(context_, head_->name, {location_.top, location_.index, head_->is_private},
+                    watcher_.take_saved_over());
     return now;
   }
   if (!proof.has_suspects()) {

@@ -35,8 +35,8 @@ class Watcher : private inspect::Survey::Visitor {
   [[nodiscard]] std::int64_t changed_ns() const { return changed_ns_; }
   // Whether a pass has found any file or folder touched since the last call, as by a change of who may read it.
   bool take_touched() { return std::exchange(told_touches_, touches_) != touches_; }
-  // The entries that it has seen become other files.
-  [[nodiscard]] const std::set<std::uint32_t>& saved_over() const { return saved_over_; }
+  // The entries that it has seen become other files since the last call.
+  std::set<std::uint32_t> take_saved_over() { return std::exchange(saved_over_, {}); }
   [[nodiscard]] Duration pause() const { return survey_.pause(); }
 
  private:
