@@ -1,9 +1,9 @@
-"""What is still wrong with `rollback`. This is an open bug."""
+"""What is still wrong with `rollback`. These are open bugs."""
 
 import shutil
 
 from harness import expect, known_bug
-from operating import event_of, publish
+from operating import event_of, publish, run_on
 
 
 @known_bug("a restored publisher that rolls back before it has heard from the fleet goes by its backup")
@@ -14,3 +14,13 @@ def test_a_restored_publisher_signs_no_content_from_two_changes_ago(fleet):
     shutil.copytree(office.state, restored.state)
     publish(office, 3)
     expect(event_of(restored, "rollback", "maps")["content_of"] != 1, "it signed the content of version 1")
+
+
+@known_bug("the first version that skips numbers after the state folder has moved cannot be rolled back")
+def test_a_publisher_that_has_only_moved_goes_back_over_skipped_numbers(fleet):
+    office, moved = fleet.machine(), fleet.machine()
+    publish(office, 1, "--number", 20270101)
+    shutil.copytree(office.state, moved.state)
+    publish(moved, 2, "--number", 20270108)
+    done = run_on(moved, "rollback", "maps", under=["sh", "-c", '"$@"; :', "-"])
+    expect("Published" in done.stdout, "it refused")
