@@ -183,8 +183,10 @@ std::optional<double> Controller::compete() {
   std::optional<double> delay;
   const double queue = latest_.queue;
   if (clock_ - spell_.began > std::max(2.0, 3 * latest_.round)) {
-    if (binding_ && spell_.queue_max - spell_.queue_min < kFlatQueue / 2) delay = queue;
-    spell_ = {clock_, queue, queue, queue, capacity_};
+    // In one turn, a rival's growth can just make up for what this rate gives way.
+    const bool flat = binding_ && spell_.queue_max - spell_.queue_min < kFlatQueue / 2;
+    if (flat && spell_.unanswered > 0) delay = queue;
+    spell_ = {clock_, queue, queue, queue, capacity_, flat ? 1 : 0};
     yielding_ = !yielding_;
   }
   capacity_ = rate_ = share_beside_tcp_ * link_ * (yielding_ ? 0.85 : 1);
