@@ -13,8 +13,8 @@ namespace kestrel::host {
 namespace {
 
 constexpr Duration kSettleTimeMax = 50ms, kLookEvery = 5ms;
-// For a reader that has stopped: while the program waits too, and once it has ended.
-constexpr Duration kPatience = 2s, kLastPatience = 1min;
+constexpr Duration kWaitInAllMax = 3s;    // for the reader, while the program waits too
+constexpr Duration kLastPatience = 1min;  // with a reader that has stopped, once the program has ended
 
 }  // namespace
 
@@ -40,14 +40,17 @@ void relay_log() {
   BackgroundOutput log(Stream::err);
   std::array<char, 64 << 10> piece{};
   std::string line;
-  bool is_read = true;
+  Duration waited{};
   for (ssize_t size = 0;
        (size = uninterrupted([&] { return ::read(STDIN_FILENO, piece.data(), piece.size()); })) > 0;) {
     for (const char letter : std::span(piece).first(static_cast<std::size_t>(size))) {
       line += letter;
       if (letter == '\n' || line.size() == piece.size()) log.write(std::exchange(line, {}));
     }
-    is_read = is_read && log.drain_while_read([] { return kPatience; });
+    if (waited > kWaitInAllMax) continue;
+    const Time start = now();
+    log.drain();
+    waited += now() - start;
   }
   if (!line.empty()) log.write(line + '\n');
   log.drain_while_read([] { return kLastPatience; });

@@ -6,7 +6,7 @@ import subprocess
 
 import pytest
 from commands_that_wait import gate, until  # noqa: F401
-from harness import write_random
+from harness import wait_until, write_random
 
 # ruff: noqa: F811
 
@@ -25,6 +25,13 @@ def test_a_command_succeeds_though_nobody_reads_the_log(fleet, office, reader):
             outlet.close()
         options = ["--on-complete", "seq 50000 && seq 50000 >&2", "--exit-when-complete"]
         assert fleet.machine().start(*options, peers=[office], stderr=log).wait_for_exit() == 0
+
+
+def test_or_though_its_reader_is_far_too_slow(fleet, office):
+    laptop = fleet.machine().start("--on-complete", "seq 200000", peers=[office], stderr=subprocess.PIPE, bufsize=0)
+    with laptop.process.stderr as log:
+        wait_until(lambda: log.read(10) and laptop.events("hook"), "the command's end")
+    assert laptop.events("hook")[0]["exit_code"] == 0
 
 
 def test_a_pipe_gets_every_line_also_from_a_program_that_outlives_the_peer(fleet, office, gate):
