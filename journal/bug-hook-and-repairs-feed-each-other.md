@@ -3,7 +3,5 @@
 - **Found by** a model testing the fix that runs the command again after a repair.
 - **How it showed.** The command started a program that changed a signed file. Repairs and runs followed each other, and after the third repair the copy stayed modified, with no go.
 - **Cause.** Every repair ran the command again, even the last one that the peer would make.
-- **Fix.** The third repair of one file does not run it, if that file was changed within five minutes of the last run. `OUT/NAME` stays as signed, the program keeps its own copy, and the log says so.
-- **Test.** `tests/system/test_repaired_hooks.py`.
-- **Cost.** The command still runs three times. A person who edits the same file three times, the last just after a run, looks the same to the peer. The machine then counts, though what the command set up leads to that person's copy.
-- **Not chosen.** Stopping at the second repair would take two slips in a row for a program. Decay and deleted files are never counted, so they always run the command.
+- **What failed.** The third repair of one file did not run the command, if that file had changed within five minutes of the last run. A model testing that fix saved a file three times by hand, and got a go while the application still read the edit. That is worse than a true no go, so the fix was undone.
+- **Still open.** `test_a_command_whose_program_changes_a_signed_file_does_not_use_up_the_repairs` in `tests/system/test_repaired_hooks.py` shows it. The test after it guards against that wrong go.

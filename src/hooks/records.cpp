@@ -92,28 +92,6 @@ std::string Records::home_of(const bundle::SignedHead& head) const {
   return ledger ? home_in(disk_, *ledger) : "";
 }
 
-bool Records::caused_repair(const bundle::SignedHead& head) const {
-  constexpr std::uint32_t kRestores = 3;  // the store makes no more
-  constexpr std::chrono::nanoseconds kSoon = 5min;
-  const Bytes record = read(success_path(head->name)), in_any_home = success_record(head, "");
-  const auto success = disk_.stat(success_path(head->name));
-  if (!success || !as_text(record).starts_with(as_text(in_any_home))) return false;
-  const std::string earlier(as_text(record).substr(in_any_home.size()));
-  const auto ledger = records::read_ledger(disk_, state_, to_hex(head.id()));
-  if (!ledger || ledger->restored.empty()) return false;
-  const std::string out = disk::parent_of(ledger->path);
-  if (!records::paths::within(earlier, out)) return false;
-  const auto index = records::read_index(disk_, state_, head, records::SliceHashes::leave);
-  std::vector<records::Home> homes = records::list_homes(disk_, out, head->name).value_or(std::vector<records::Home>{});
-  std::erase_if(homes, [&](const records::Home& it) { return it.top == ledger->top() || !disk_.stat(it.top); });
-  if (!index || homes.empty()) return false;
-  return std::ranges::any_of(ledger->restored, [&](const auto& restored) {
-    if (restored.second < kRestores || restored.first >= index->tree.entries().size()) return false;
-    const auto file = disk_.stat(disk::join(homes.back().top, index->tree.path(restored.first)));
-    return file && !inspect::is_stamped(*file) && std::abs(file->modified_ns - success->modified_ns) < kSoon.count();
-  });
-}
-
 // Each peer writes the list of what is stuck when it starts.
 Duration Records::pause_since_attempts(const std::string& bundle) const {
   const auto before = disk_.stat(attempts_path(bundle)), after = disk_.stat(records::paths::stuck(state_));

@@ -41,9 +41,6 @@ class Records {
   [[nodiscard]] bool owed(const bundle::SignedHead& head) const;
   // Whether the state folder knows this version to be withdrawn or untrusted.
   [[nodiscard]] bool is_barred(const bundle::SignedHead& head) const;
-  // Whether the command has succeeded in an earlier home, and seems itself to have caused the repair since: one signed
-  // file has had to be restored time after time, and was changed there soon after the run.
-  [[nodiscard]] bool caused_repair(const bundle::SignedHead& head) const;
   // From the last record of its attempts until this peer started, by the calendar.
   [[nodiscard]] Duration pause_since_attempts(const std::string& bundle) const;
   // The path of that version's files, whether installed or served in place. Where there are no links, the name of the

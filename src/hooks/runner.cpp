@@ -56,12 +56,6 @@ void Runner::take_up(Time now, Job& job) {
   // The record may have become unreadable.
   const bool had_succeeded =
       std::exchange(job.succeeded, (job.succeeded && job.home == home) || records_.succeeded(job.head));
-  if (!job.succeeded && records_.caused_repair(job.head) && records_.save_success(job.head, home)) {
-    job.succeeded = true;
-    warn(job,
-         "a signed file is changed after each of its runs, so it is not run for this repair. What it has set up "
-         "still uses the changed copy, which status lists as kept");
-  }
   if (job.succeeded) {
     job.home = home;
     records_.name_home_of_success(job.head);
