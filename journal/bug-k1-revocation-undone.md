@@ -17,4 +17,6 @@ And a machine that is itself among those revoked upholds none, so revoking the w
 **What failed.** At first both commands refused at a gap. That held up the replacement of a stolen key during a partition. Then only publishers remembered, and the laptop was a member until their next version.
 Passing the dropped entry on would tell the other machines, but 0.3.0 drops it, so its records would never agree with ours, and it would get no cast's key.
 
+A model testing the fix revoked a laptop again that had been admitted after an earlier replacement. That replacement's old word passed for a ruling, so now it counts only while it shuts the laptop out.
+
 **A test that changed.** The `stolen_key` fault had the replacement list a machine that the thief had revoked, which the command never does. It now repeats the revocation and admits the machine, as the manual says.

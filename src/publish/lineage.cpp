@@ -213,10 +213,11 @@ std::uint64_t Lineage::floor() const {
   return std::max(own ? (*own)->floor : 0, last.audience.empty() && newest <= last.number ? newest : 0);
 }
 
-// No copy of a file can have its time of change, and the lock's file never changes.
+// No copy of a file can have its time of change. This one differs after each version, so no restore can leave it be.
 Bytes Lineage::stamp() const {
-  const disk::Stat lock = disk_.stat(own_file(request_.name + ".lock")).value_or(disk::Stat{});
-  return to_bytes(as_bytes(fmt::format("kestrel stamp 1\n{}\n", lock.changed_ns)));
+  const disk::Stat ids =
+      disk_.stat(records::Past(disk_, request_.state, request_.name).signed_path()).value_or(disk::Stat{});
+  return to_bytes(as_bytes(fmt::format("kestrel stamp 1\n{}\n", ids.changed_ns)));
 }
 
 // 0 unless it can vouch that no version for all has one. A backup does not know which numbers were used after it.
@@ -225,8 +226,7 @@ std::uint64_t Lineage::numbers_since_general(std::uint64_t number) const {
   if (last == nullptr || number <= (*last)->number || records::has_unseen_between(**last, **newest_)) return 0;
   if (number > (*newest_)->number + 1) {
     const Result<Bytes> noted = disk::read_file(disk_, own_file(request_.name + kStampEnding), bundle::kHeadBytesMax);
-    const bool is_copy = noted ? *noted != stamp() : noted.error().kind != Error::Kind::not_found;
-    if (is_copy || highest_ > (*newest_)->number) return 0;
+    if (!noted || *noted != stamp() || highest_ > (*newest_)->number) return 0;
   }
   return number - (*last)->number - 1;
 }
@@ -327,10 +327,8 @@ Status Lineage::record(const bundle::SignedHead& head, const bundle::Index& inde
     const Status recorded = records::record_publication(disk_, request_.state, publisher, head, index, top);
     if (recorded && head->floor > 0 && !head->withdrawn)
       std::ignore = disk::replace_file(disk_, own_file(request_.name + kFloorEnding), head.bytes());
-    if (recorded && !head->withdrawn) {
+    if (recorded && records::Past(disk_, request_.state, request_.name).note_signed(head))
       std::ignore = disk::replace_file(disk_, own_file(request_.name + kStampEnding), stamp());
-      std::ignore = records::Past(disk_, request_.state, request_.name).note_signed(head);
-    }
     // A peer that has heard of a winner meanwhile drops the record as soon as it sees it.
     const bool dropped = !recorded && recorded.error().kind == Error::Kind::not_found && refresh() && newest_ &&
                          newest_->supersedes(head);

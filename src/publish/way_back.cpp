@@ -138,8 +138,8 @@ Status WayBack::keep(const Lineage& lineage, const std::string& top) {
   if (noted && noted->version.head.id() != general->id()) noted.reset();
   if (records::has_unseen_between(**general, *head_))
     return failure(Error::Kind::not_found,
-                   "numbers were skipped on a state folder that had been restored or copied, and the fleet may have a "
-                   "later version than v{}",
+                   "numbers were skipped in this state folder's first version since it was made, restored or upgraded, "
+                   "and the fleet may have a later one than v{}",
                    (*general)->number);
   std::optional<records::Replaced> earlier = past_.before(*general, request_.fleet());
   if (lineage.has_overruled_a_version()) earlier.reset();

@@ -15,7 +15,7 @@ constexpr std::string_view kUnfinishedName = "unfinished", kUnfinishedLine = "ke
 constexpr std::uint64_t kRecordBytesMax = 2ULL << 30, kTopBytesMax = 4096;
 constexpr std::string_view kSignedLine = "kestrel signed 1\n";
 constexpr const char* kSignedEnding = "-ids";
-constexpr std::size_t kSignedMax = 128;
+constexpr std::size_t kSignedMax = 128, kSignedBytes = sizeof(crypto::PublicKey) + sizeof(bundle::VersionId);
 constexpr auto mark_of = bundle::Ancestry::mark_of;
 
 bool is_parent(const bundle::VersionId& id, const bundle::Head& head) {
@@ -173,22 +173,33 @@ Status Past::finish(std::uint64_t number) {
   return {};
 }
 
+std::string Past::signed_path() const { return folder_ + kSignedEnding; }
+
+Bytes Past::read_signed() const {
+  const Bytes note = disk::read_file(disk_, signed_path(), kRecordBytesMax).value_or(Bytes{});
+  if (!as_text(note).starts_with(kSignedLine)) return {};
+  const ByteView entries = ByteView(note).subspan(kSignedLine.size());
+  return to_bytes(entries.first(entries.size() / kSignedBytes * kSignedBytes));
+}
+
 Status Past::note_signed(const bundle::SignedHead& head) {
-  std::vector<bundle::VersionId> ids = signed_with(head.signer());
-  ids.push_back(head.id());
+  const Bytes earlier = read_signed();
   Bytes note = to_bytes(as_bytes(kSignedLine));
   Writer out(note);
+  out.raw(ByteView(earlier).last(std::min(earlier.size(), (kSignedMax - 1) * kSignedBytes)));
   out.raw(head.signer());
-  for (const bundle::VersionId& id : std::span(ids).last(std::min(ids.size(), kSignedMax))) out.raw(id);
-  return disk::replace_file(disk_, folder_ + kSignedEnding, note);
+  out.raw(head.id());
+  return disk::replace_file(disk_, signed_path(), note);
 }
 
 std::vector<bundle::VersionId> Past::signed_with(const crypto::PublicKey& key) const {
-  const Bytes note = disk::read_file(disk_, folder_ + kSignedEnding, kRecordBytesMax).value_or(Bytes{});
-  Reader in(note);
+  const Bytes entries = read_signed();
   std::vector<bundle::VersionId> ids;
-  if (as_text(in.raw(kSignedLine.size())) != kSignedLine || in.array<sizeof key>() != key) return ids;
-  while (in.left() >= sizeof(bundle::VersionId)) ids.push_back(in.array<sizeof(bundle::VersionId)>());
+  for (Reader in(entries); in.left() > 0;) {
+    const crypto::PublicKey signer = in.array<sizeof key>();
+    const bundle::VersionId id = in.array<sizeof(bundle::VersionId)>();
+    if (signer == key) ids.push_back(id);
+  }
   return ids;
 }
 

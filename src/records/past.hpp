@@ -64,11 +64,13 @@ class Past {
   // have any.
   Status note_signed(const bundle::SignedHead& head);
   [[nodiscard]] std::vector<bundle::VersionId> signed_with(const crypto::PublicKey& key) const;
+  [[nodiscard]] std::string signed_path() const;
   // Removes the folders of some numbers, durably.
   Status drop_if(const std::function<bool(std::uint64_t number)>& goes);
 
  private:
   [[nodiscard]] std::string folder_of(std::uint64_t number) const;
+  [[nodiscard]] Bytes read_signed() const;
   // Highest first.
   [[nodiscard]] Result<std::vector<std::uint64_t>> numbers() const;
   void complete_first_format(Replaced& version, const bundle::SignedHead& head) const;

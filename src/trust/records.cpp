@@ -196,11 +196,10 @@ Keys Records::members_only_by(const Key& signer) const {
 }
 
 Keys Records::revoked() const {
-  Keys machines;
-  std::ranges::set_union(revoked_, revoked_by_retired_, std::back_inserter(machines));
-  std::erase_if(machines, [&](const Key& machine) { return lists(machine); });
-  std::ranges::inplace_merge(machines, machines.insert(machines.end(), upheld_.begin(), upheld_.end()));
-  return machines;
+  std::set<Key> all = upheld_;
+  std::ranges::set_union(revoked_, revoked_by_retired_, std::inserter(all, all.end()));
+  std::erase_if(all, [&](const Key& machine) { return lists(machine); });
+  return {all.begin(), all.end()};
 }
 
 Keys Records::upheld() const {

@@ -78,7 +78,8 @@ class Records {
   [[nodiscard]] Keys upheld() const;
   // Whether an entry revokes or admits that very machine, as opposed to listing it among all that were known.
   [[nodiscard]] bool has_ruled_on(const Key& machine) const {
-    return revoked_.contains(machine) || revoked_by_retired_.contains(machine) || let_in_.contains(machine);
+    return revoked_.contains(machine) || let_in_.contains(machine) ||
+           (revoked_by_retired_.contains(machine) && !passes(machine));
   }
 
   [[nodiscard]] Basis basis() const;

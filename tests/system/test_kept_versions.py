@@ -54,8 +54,12 @@ def test_an_export_of_the_publishers_own_older_version_stays_valid(fleet, tmp_pa
         publish(office, edition)
         if edition == 1:
             run_on(office, "export", stick)
+    [first] = event_of(office, "key", "list")["publishers"]
+    fleet.key = tmp_path / "spare.key"
+    run_on(office, "key", "add", fleet.key)
+    publish(office, 4)
     wait_until(lambda: not list(office.state.glob("versions/*/maps@1")))
-    run_on(office, "key", "replace", tmp_path / "new.key")
+    run_on(office, "key", "replace", tmp_path / "new.key", "--old", first)
     laptop.wait_for("trust", replaced=1)
     laptop.stop()
     (laptop.state / "passed").unlink()  # it has heard of no later version

@@ -222,3 +222,17 @@ def test_a_replacement_names_the_machines_that_the_old_key_let_in_elsewhere(flee
     said = run_on(office, "key", "replace", tmp_path / "new.key").stdout
     assert spy[:16] in said
     assert OTHER[:16] not in said
+
+
+def test_a_second_revocation_holds_though_an_earlier_replacement_repeated_the_first(fleet, office, tmp_path):
+    box, second, third = laptop(fleet, office, "box", "box"), tmp_path / "second.key", tmp_path / "third.key"
+    run_on(office, "revoke", LOST)
+    run_on(office, "key", "replace", second)
+    run_on(office, "admit", LOST, "--key", second)
+    box.wait_for("trust", replaced=1, revoked=0)
+    box.stop()
+    run_on(office, "revoke", LOST, "--key", second)
+    office.stop()
+    run_on(box.start(), "key", "replace", third, "--recovery", fleet.key.with_name("recovery.key"))
+    office.start(peers=[box]).wait_for("trust", replaced=2)
+    assert revoked_on(office) == [LOST]

@@ -193,3 +193,20 @@ def test_what_a_trial_has_kept_outlasts_the_earlier_files(fleet, trials):
         first.unlink(missing_ok=True)
     signed(office, "promote")
     assert signed(office, "rollback")["content_of"] == 1
+
+
+@pytest.mark.parametrize("is_of_an_earlier_release", [False, True])
+def test_a_restore_that_leaves_unchanged_files_alone_is_noticed(fleet, is_of_an_earlier_release):
+    office = fleet.machine()
+    publish(office, 1)
+    backup = {path: path.read_bytes() for path in office.state.rglob("*") if path.is_file()}
+    publish(office, 2)
+    [label] = office.state.glob("versions/*/maps@2")
+    shutil.rmtree(label.parent)
+    for path, content in backup.items():
+        if not path.exists() or path.read_bytes() != content:
+            path.write_bytes(content)
+    if is_of_an_earlier_release:
+        (office.state / "publisher/maps.stamp").unlink()
+    publish(office, 3, "--number", 10)
+    assert "no record of what maps had before v10" in run_on(office, "rollback", "maps", code=2).stderr
