@@ -179,7 +179,7 @@ void Checker::note_full_disk(const store::Blocked& blocked) {
 }
 
 void Checker::run_commands(Time now) {
-  Expected expected{.harmed = harmed_, .known = newest_};
+  Expected expected{.harmed = harmed_, .known = newest_, .forged = record_.forged};
   for (const auto& [name, head] : stuck_) {
     if (!expected.known.contains(name) || head.supersedes(expected.known.at(name)))
       expected.known.insert_or_assign(name, head);

@@ -76,7 +76,8 @@ std::string check_verdict(const verify::Verdict& verdict, const Report& report, 
     // The checks that place the blame are short, and may fall on a neighbour of the file that is wrong.
     if (found == wanted || verdict.differences.size() == 1) return "verify blames the sound " + difference.path;
   }
-  if (expected.harmed || !of_newest || !newest.complete || !newest.head.is_trusted() || verdict.ok()) return "";
+  if (expected.harmed || !of_newest || !newest.complete || expected.forged.contains(newest.head->name) || verdict.ok())
+    return "";
   return fmt::format("status calls {} complete, and verify fails it: {}", verdict.path,
                      verdict.differences.empty() ? verdict.problem : verdict.differences.front().path);
 }

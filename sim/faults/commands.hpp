@@ -10,6 +10,7 @@ struct Expected {
   bool harmed = false;                               // its files may have changed unknown to the peer
   std::map<std::string, bundle::SignedHead> known;   // by name: no older version may be given as the newest
   std::map<bundle::VersionId, std::uint64_t> saved;  // the least progress that may be shown
+  std::set<std::string> forged;  // such a bundle may be complete and yet untrusted, or hidden from programs
 };
 
 // Says what is wrong with their answers, or gives "". `disk` is left as it is.
