@@ -218,7 +218,7 @@ class Mixed {
     const auto choose = [&](std::span<const char* const> names, const std::vector<std::uint32_t>& hosts,
                             double weight) {
       for (const char* name : names) {
-        if (dice_.chance(weight * variety)) kinds.emplace_back(name, &hosts);
+        if (dice_.chance(weight * variety) && !hosts.empty()) kinds.emplace_back(name, &hosts);
       }
     };
     choose(kOutages, all, 0.7);
