@@ -16,17 +16,22 @@ void Lender::lend(const SavedVersion& version, const Ledger& target) {
   const VersionId& id = ledger.head.id();
   const auto [loan, added] = loans_.try_emplace(id);
   if (added) context_.outputs.notify(Opened{.head = ledger.head, .whole = ledger.whole(), .target = false});
-  if (loan->second.location || loan->second.unreadable || ledger.held.count() == 0) return;
+  if (loan->second.location || loan->second.unreadable) return;
+  // The published files have all that a publisher's unfinished copy lacks.
+  const std::string origin = ledger.in_out() ? "" : ledger.origin;
+  Bitmap held = ledger.held;
+  if (!origin.empty()) held.set_range(0, held.size(), true);
+  if (held.count() == 0) return;
   const auto index = history_.index_of(ledger);
   const std::optional<std::string> top = index ? history_.top_of(id, target) : std::nullopt;
   loan->second.unreadable = !top;
   if (!top) return;
-  loan->second.location = context_.server.offer(id, index, *top, version.folder());
+  loan->second.location = context_.server.offer(id, index, *top, version.folder(), origin);
   if (ledger.place == Place::seed) {
     const std::scoped_lock gate(loan->second.location->gate);
     loan->second.location->guard = context_.config.seed_guard;
   }
-  context_.outputs.notify(only_served(id, *index, ledger.held));
+  context_.outputs.notify(only_served(id, *index, held));
   use_snapshot(ledger.head, *loan->second.location);
 }
 
