@@ -129,8 +129,10 @@ std::map<std::string_view, std::uint64_t> Targets::idle_copies(const census::Pee
 // A machine that has heard of a withdrawal says itself what is left. For one that has not, only the floor can tell.
 bool Targets::may_keep_withdrawn(const census::PeerStatus& status) const {
   const auto in_goal = [&](const std::string& name) { return name == census::kManyDropped || by_name_.contains(name); };
+  const bool may_omit_leftovers = status.signers.empty();  // as an earlier release does
   const auto is_withdrawn = [&](const std::string& name) {
-    return by_name_.contains(name) && by_name_.at(name).back()->withdrawn;
+    const auto versions = standing(name);
+    return !versions.empty() && (may_omit_leftovers ? versions.back() : versions.front())->withdrawn;
   };
   const auto is_being_removed = [&](const census::Holding& it) {
     return it.withdrawn && !it.verified && in_goal(it.bundle);
