@@ -8,5 +8,8 @@
 
 **Test.** `Rooms.NoOldVersionPassesForCompleteHoweverManyUpdatesAFullDiskCannotRecord`.
 
+**What failed.** A model testing the fix restarted the peer with `--only`. The other bundles' entries then kept the list full for good. A peer that
+starts with a full list now drops the versions that it does not take.
+
 **Cost.** Bundles that are up to date are shown as incomplete too, until the list has room. A peer that is restarted, given room and cut off
 from the fleet still forgets the versions that were left out, until it hears of them again.

@@ -186,6 +186,13 @@ TEST_F(Rooms, NoOldVersionPassesForCompleteHoweverManyUpdatesAFullDiskCannotReco
   const records::Report report = must(records::read_report(peer.disk.outside(), "/state"));
   EXPECT_EQ(report.bundles.size(), 200);
   EXPECT_EQ(std::ranges::count_if(report.bundles, [](const auto& it) { return it.newest.complete; }), 0);
+
+  // Nor may bundles that are no longer wanted keep the list full.
+  Peer next;
+  next.disk.restore(peer.disk.snapshot());
+  next.config.only = {releases.front().head->name};
+  must(next.start());
+  EXPECT_FALSE(records::StuckList::read(next.disk, "/state").is_full());
 }
 
 // The peer was killed before it had recorded most of what it wrote, on a disk with room for one copy.
