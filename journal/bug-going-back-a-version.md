@@ -9,3 +9,4 @@
 - **Not chosen.** The number in the home's name would have shut a laptop out of a new fleet.
 - **What failed.** The store read the learnt version's ledger as a second version, and the download stalled. Every version that is opened is now routed.
 - **Also.** A model testing the fix copied a tester's output folder to another laptop, which then took the trial. Only a head that is meant for the machine is learnt now.
+- **Later.** With no links, the note beside `OUT/NAME` now has the head too. See `test_restored_out.py`.

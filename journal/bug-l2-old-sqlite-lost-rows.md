@@ -8,5 +8,10 @@
   for every empty file was rejected, since locks and logs stay open for good.
 - **Test:** `test_blank_databases.py` shows the wait. No test runs an old SQLite.
 - **Cost:** Such a file can hold an update.
-- **Still open:** A kill in the switch lets in a program that was waiting at the lease (`test_open_installs.py`). A
-  guard would have to outlast the process, and none was built. Four recorded rows are still not traced.
+- **Second fix:** A kill let in a program that waited at the old lease. A child now keeps the leases and puts the link
+  back. Going back also stranded a writer of the new tree, so those wait at a lease too. See `test_switch_moment.py`.
+  It costs a fork for each switch of a folder with a database.
+- **Wrong turn:** A program that came by the old real path took the link from a waiting one. It now gives way.
+- **Still open:** Programs on both sides of the exchange need two links at once, and a lease holds one for only 45 s.
+  Readers of the new tree are not held at all (`test_open_installs.py`). Peer and child can be killed together. Leaving
+  the name free between the versions would end all three, and break the switch in one step. It was not built.

@@ -9,4 +9,7 @@
 - **Test:** `test_parted_logs.py`.
 - **Cost:** One copy of the log.
 - **Wrong turns:** On a full drive the copy held up a withdrawal, so it is now skipped there.
-- **Still open:** That kill on a full drive. The loss through a connection from before the upgrade was not reproduced.
+- **Second fix:** On a full drive the copy goes to the state folder, or is a hard link. A model testing the fix found
+  that a failed copy held up an exchange, which needs none.
+- **Still open:** With no links and no room on either disk, the switch waits. The loss through a connection from before
+  the upgrade was not reproduced.

@@ -7,5 +7,7 @@
   has once found that folder clear.
 - **Test:** `test_hidden_leftovers.py`.
 - **Cost:** A drive that is gone for good prevents a go until its note is removed.
-- **Still open:** A move made by an earlier release has no note. Another drive at the same mount point passes for that one
+- **Second fix:** The note has the drive's number, so another drive does not pass. FAT has none and gets a mark, so there
+  a deleted folder prevents a go until the note is removed. `status` names the drive under a republished name too.
+- **Still open:** A move made by an earlier release has no note. Nor has a drive that was swapped under the same `--out`
   (`test_open_installs.py`).

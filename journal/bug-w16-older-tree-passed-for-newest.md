@@ -9,5 +9,8 @@
 - **Cost:** A `discarded` event, and an update's work.
 - **Wrong turns:** Refusing every real folder broke the tests of adoption, so one with only signed names is still taken.
   The first fix missed drives with no links.
-- **Still open:** A backup from an earlier release of a drive with no links has no note, and passes. With the peer
-  stopped, `verify` passes a backup whose links were replaced by copies, until the peer runs.
+- **Second fix:** A backup may have no note, or a newer one. So the state folder lists files that each version dropped,
+  and a real folder with an old one of those is an earlier version's. A model testing the fix put such a file back by hand,
+  and the copy was discarded. The list now counts only for a version that adds no name.
+- **Still open:** A version that an earlier release installed has no list. A backup from two versions ago can pass for one
+  that brought back some of its files.

@@ -10,3 +10,6 @@
   loses one of them.
 - **Still open:** If two runs in a row are too short, readings are kept whatever their age. Such a laptop can either
   believe old readings or never finish. Before Linux 6.8 a new mount may get the ID of the last one.
+- **Why no program can do both:** Take the run that reports `complete`. It is too short to read everything, so some
+  segment was last read before the machine was off. A second laptop differs only by decay there meanwhile. Each call of
+  that run gives both the same answer, so either both report `complete`, or the sound one never does.

@@ -66,10 +66,11 @@ Status FormerDrives::add(const std::string& out, const std::string& mount_point,
 Status FormerDrives::check_in_sight(const std::string& place) {
   const std::string out = disk::parent_of(place), note = note_of(out);
   if (!KESTREL_TRY(exists(disk_, note)) || disk_.stat(cleared_mark(place)) || is_mounted(out)) return {};
-  return failure(Error::Kind::exists,
-                 "{} has been withdrawn, but the drive with its former output folder {} is not mounted at {}. Mount "
-                 "it, and the peer removes the files. If it is gone for good, remove {}",
-                 disk::name_of(place), bundle::shown(out), bundle::shown(mount_point_in(note)), bundle::shown(note));
+  return failure(
+      Error::Kind::exists,
+      "{} has been withdrawn, but the drive with its former output folder {} is not mounted at {}. Mount "
+      "it, and the peer removes the files. If the folder has been deleted, or the drive is gone for good, remove {}",
+      disk::name_of(place), bundle::shown(out), bundle::shown(mount_point_in(note)), bundle::shown(note));
 }
 
 void FormerDrives::note_cleared(const std::string& place) {

@@ -6,7 +6,7 @@ import signal
 
 import pytest
 from harness import wait_until, write_random
-from mounted import run
+from mounted import mounted, run
 from test_door import wait_for_repair
 from users import ALICE, BOB, PEER, site  # noqa: F401
 
@@ -73,15 +73,21 @@ def test_a_closed_file_stays_closed_though_the_link_has_been_renamed(site, chang
 
 
 def test_a_save_that_gets_the_same_inode_again_closes_nothing(site):
-    site.start().publish()
-    site.peer.process.send_signal(signal.SIGSTOP)
-    os.waitpid(site.peer.process.pid, os.WUNTRACED)
-    (site.top / "about").unlink()  # ext4 and XFS give the next file this number
-    os.chown(write_random(site.top / "about", 10), PEER, PEER)
-    (site.top / "about").chmod(0o600)
-    site.peer.process.send_signal(signal.SIGCONT)
-    wait_for_repair(site)
-    assert site.can_read("about")
+    with mounted("ext4", site.peer.out):
+        os.chown(site.peer.out, PEER, PEER)
+        site.start().publish()
+        site.peer.process.send_signal(signal.SIGSTOP)
+        os.waitpid(site.peer.process.pid, os.WUNTRACED)
+        inode = (about := site.top / "about").stat().st_ino
+        about.unlink()
+        drafts = [write_random(site.top / f"draft{number}", 10) for number in range(30)]
+        [draft] = [path for path in drafts if path.stat().st_ino == inode]
+        os.chown(draft, PEER, PEER)
+        draft.rename(about).chmod(0o600)
+        site.peer.process.send_signal(signal.SIGCONT)
+        wait_for_repair(site)
+        assert site.can_read("about")
+        site.peer.stop()
 
 
 def test_a_closed_file_that_is_edited_beside_a_new_name_is_not_taken_for_a_saved_one(site):

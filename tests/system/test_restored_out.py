@@ -71,16 +71,19 @@ def test_so_it_does_on_a_drive_with_no_links(fleet, tmp_path, way):
         peer.stop()
 
 
-def test_but_a_program_may_make_a_removed_file_anew(fleet, tmp_path):
+@pytest.mark.parametrize("date", ["next minute", "yesterday"])
+def test_but_a_removed_file_may_be_made_anew_or_put_back_beside_new_ones(fleet, tmp_path, date):
     cache = write_random(write_random(tmp_path / "tree/roads", 100_001).with_name("cache"), 100)
     source, peer = fleet.source(cache.parent), fleet.machine()
     with mounted("exfat", peer.out):
         peer.start(peers=[source]).wait_for("complete")
         cache.unlink()
+        if date == "yesterday":
+            write_random(cache.with_name("new"), 100)
         source.publish(cache.parent)
         peer.wait_for("complete", version=2)
         peer.stop()
-        run("touch", "-d", "next minute", made := write_random(peer.out / "maps/cache", 100))
+        run("touch", "-d", date, made := write_random(peer.out / "maps/cache", 100))
         peer.verify()
         peer.start(peers=[source]).wait_for("complete", version=2)
         assert made.exists()

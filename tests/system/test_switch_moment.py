@@ -46,8 +46,13 @@ def test_so_do_programs_that_come_on_either_side_of_it(fleet, barrier):
         site.wait_until_held()
         early.at_a_lease()
         assert late.run("pragma user_version") == [version_of(site.database)] == [1]
+        late("old")
     with early.opened():
         assert early.run("pragma user_version") == [version_of(site.database)] == [2]
+        early("new")
+        assert early.sees() == (2, {"new"})
+    site.update()
+    assert site.settled_rows() == {"old", "new"}
 
 
 def test_one_that_comes_later_by_the_old_real_path_does_not_take_the_link_from_another(fleet, barrier):

@@ -112,7 +112,7 @@ Status Watcher::on_folder(std::uint32_t /*entry*/, const disk::Stat& stat) {
 
 Status Watcher::on_file(std::uint32_t entry, const disk::Stat& stat) {
   touches_ += inspect::Proof::digest(stat) + stat.mode;
-  if (is_other_than_before(entry, stat)) saved_over_.insert(entry);
+  if (is_other_than_before(entry, stat) && !inspect::is_stamped(stat)) saved_over_.insert(entry);
   const bool is_news = !proof_.as_last_seen(entry, stat);
   proof_.observe(entry, stat);
   KESTREL_TRY(look_for_hidden_writes(entry, stat, is_news));
