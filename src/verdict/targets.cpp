@@ -163,7 +163,7 @@ Standing Targets::judge(const Peer& peer) const {
   const bool is_common = status.only.empty() && !status.selective && !has_audience_;
   const bundle::Choice choice = is_common ? bundle::Choice() : peer.choice();
   const Load load = is_common ? common_ : load_of(choice);
-  Standing standing = judge(status.holdings, choice);
+  Standing standing = judge(status.holdings, choice, status.list && status.digest.height == height_);
   standing.targets = load.all;
   standing.bytes = load.bytes;
   if (may_keep_withdrawn(status)) standing.state = std::min(standing.state, State::old_version);
@@ -184,7 +184,8 @@ Standing Targets::judge(const Peer& peer) const {
   return standing;
 }
 
-Standing Targets::judge(const std::vector<census::Holding>& holdings, const bundle::Choice& choice) const {
+Standing Targets::judge(const std::vector<census::Holding>& holdings, const bundle::Choice& choice,
+                        bool knows_all) const {
   Standing standing;
   std::set<std::string_view> seen;  // a name's first holding is its newest
   for (const census::Holding& holding : holdings) {
@@ -201,8 +202,10 @@ Standing Targets::judge(const std::vector<census::Holding>& holdings, const bund
       return holding.number == it->number && holding.version_id == it->id;
     };
     const std::vector<const Version*>& all = by_name_.at(holding.bundle);
-    const bool current =
-        std::ranges::find_if(all, is_held) <= std::ranges::find(all, target) && holding.number >= number_min_;
+    // Even if a further trial has replaced that one. It would have taken a rollback.
+    const bool keeps_trial = knows_all && holding.limited && holding.number > target->number;
+    const bool current = (keeps_trial || std::ranges::find_if(all, is_held) <= std::ranges::find(all, target)) &&
+                         holding.number >= number_min_;
     if (!current && !(holding.withdrawn && target->withdrawn)) {
       standing.state = std::min(standing.state, State::old_version);
       continue;
