@@ -15,3 +15,7 @@
 - **Still open:** Programs on both sides of the exchange need two links at once, and a lease holds one for only 45 s.
   Readers of the new tree are not held at all (`test_open_installs.py`). Peer and child can be killed together. Leaving
   the name free between the versions would end all three, and break the switch in one step. It was not built.
+- **Measured** with four writers on SQLite 3.38.5, on a loaded machine. In 320 plain updates no row was lost, before the
+  second fix (6,071 rows) or after it (6,212). With the peer held briefly on both sides of each exchange, 9 of 496 rows were
+  lost before and 4 of 516 after, in 20 updates with a kill. With no kill, 106 of 998 were lost before and 49 of 1,931
+  after. Those losses were not traced.
