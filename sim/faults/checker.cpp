@@ -261,6 +261,8 @@ void Checker::check_progress(Time now, const node::BundleStatus& status) {
     history_.violation(now, host_, "{} decoded and {} saved bytes", status.decoded_bytes, status.saved_bytes);
   }
   Reported& before = reported_[status.head.id()];
+  // Once a thief's version is untrusted, one that was complete and has been removed since may be fetched again.
+  if (record_.forged.contains(status.head->name) && before.decoded_bytes == status.head->total_bytes) before = {};
   const auto fall = [](std::uint64_t from, std::uint64_t to) { return from - std::min(from, to); };
   const std::uint64_t saved_fall = fall(before.saved_bytes, status.saved_bytes);
   if (std::max(fall(saved_fall, before.replaced_bytes), fall(before.decoded_bytes, status.decoded_bytes)) >
