@@ -14,4 +14,5 @@ version, and did not count among what the removal of a replaced version would fr
 
 **Cost.** One pass over the unfinished files, only after a refusal. Where there are no holes, only files with no recorded segment are freed.
 
-**Wrong guess.** The first fix dealt only with forerunners. Two more seeds then showed a version kept out by its own writes.
+**Wrong guess.** The first fix dealt only with forerunners. Two more seeds then showed a version kept out by its own writes. A later one showed the same after a failed
+sync, with no restart: `Rooms.WhatAFailedSyncHasLostTakesNoRoomFromItsVersion`.

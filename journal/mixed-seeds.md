@@ -32,3 +32,8 @@ Of the first 200 seeds, 38 failed. Most were these:
 ## On b96d476
 
 Seeds 16, 17 and 21 of the first 40 fail there, each with a machine that never finishes. They were not traced.
+
+## Still failing
+
+In about one seed of 2,000, a publisher withdraws a bundle while its peer is copying a version from the snapshot. The peer then announces
+that saved data "was damaged or missing". That version has been withdrawn, so only the reason is wrong.

@@ -195,6 +195,21 @@ TEST_F(Rooms, NoOldVersionPassesForCompleteHoweverManyUpdatesAFullDiskCannotReco
   EXPECT_FALSE(records::StuckList::read(next.disk, "/state").is_full());
 }
 
+TEST_F(Rooms, WhatAFailedSyncHasLostTakesNoRoomFromItsVersion) {
+  const Release release = Release::make({{"a", noise(1'000'000, 1)}, {"b", noise(1'000'000, 2)}});
+  leave_free(2'700'000);
+  peer.puts_left = 0;
+  peer.offer(release);
+  peer.run(5s);
+  peer.disk.options().sync_failure = 1;
+  for (std::uint32_t at = 0; at < release.blobs.size(); at += 2)
+    peer.store().submit(PutSegment{release.head.id(), at, release.blobs[at]});
+  peer.run(5s);
+  peer.disk.options().sync_failure = 0;
+  peer.run(1min);
+  EXPECT_FALSE(peer.blocked) << peer.blocked->message;
+}
+
 // The peer was killed before it had recorded most of what it wrote, on a disk with room for one copy.
 class UnrecordedWrites : public Rooms {
  protected:

@@ -175,6 +175,7 @@ void Stager::lose(const std::vector<std::uint32_t>& segments, const std::string&
 
 Status Stager::sync_data() {
   Status synced = files_.sync();
+  lost_writes_ |= !synced && !unsynced_.empty();
   if (!synced) lose(unsynced_, synced.error().message);
   for (const std::uint32_t segment : std::exchange(unsynced_copies_, {})) {
     if (!synced && salvage_) salvage_->copy_again(segment);
@@ -255,10 +256,11 @@ Status Stager::shorten_log(std::uint64_t bytes) {
   return packets_.cut(size);
 }
 
-// What an earlier process wrote and never recorded takes room that nothing accounts for.
+// What an earlier process wrote and never recorded, or a failed sync has lost, takes room that nothing accounts for.
 void Stager::drop_unrecorded() {
   forerunners_.drop_unrecorded();
-  if (scrubber_.surveyed_once() || files_.dirty() || ledger_.in_out()) return;  // it has fitted since, or is a repair
+  if (files_.dirty() || ledger_.in_out()) return;
+  if (!std::exchange(lost_writes_, false) && scrubber_.surveyed_once()) return;  // it has fitted since
   for (std::uint32_t entry = 0; entry < index_.tree.entries().size(); ++entry) {
     if (!files_.linked(entry)) std::ignore = forerunners_.thin_out(location_.top, index_, entry, held_);
   }
@@ -267,7 +269,7 @@ void Stager::drop_unrecorded() {
 
 Result<bool> Stager::make_room() {
   if (!planned_ || ledger_.place != Place::staged) return false;
-  if (!std::exchange(dropped_unrecorded_, true)) drop_unrecorded();
+  if (!std::exchange(dropped_unrecorded_, true) || (lost_writes_ && !files_.dirty())) drop_unrecorded();
   // An earlier release let the log fill a state folder's own disk, where nothing else can make room for the ledger.
   const bool fills_state = packets_.file_bytes() > index_.tree.total_bytes() / kUsualLogShare + kLogCutBytes &&
                            !context_.room.holds_records() &&

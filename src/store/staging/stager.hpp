@@ -109,7 +109,7 @@ class Stager {
   std::optional<PacketHeir> heir_;  // while planning
   Forerunners forerunners_{context_, other_versions_, ledger_, index_};
   Room::Spare spare_packets_{context_.room, ledger_.head->name}, spare_forerunners_{context_.room, ledger_.head->name};
-  bool dropped_unrecorded_ = false;
+  bool dropped_unrecorded_ = false, lost_writes_ = false;
   bool asked_early_ = false;  // for room, before the plan
   bool draining_ = false;     // the reservation counts on the forerunners' room
   int failed_drains_ = 0;
