@@ -19,4 +19,9 @@ Passing the dropped entry on would tell the other machines, but 0.3.0 drops it, 
 
 A model testing the fix revoked a laptop again that had been admitted after an earlier replacement. That replacement's old word passed for a ruling, so now it counts only while it shuts the laptop out.
 
+The same tester had a thief revoke the publisher, which then upheld nothing and signed. `publish` now goes by all that the machine has heard.
+
+**Still open.** A camp that heard a thief revoke its only source stays cut off until `admit`, and only its own log says why. It holds just the entries that it would hold had the operator revoked that source,
+so ending this stall brings the leak back. `test_open_keys.py` shows it.
+
 **A test that changed.** The `stolen_key` fault had the replacement list a machine that the thief had revoked, which the command never does. It now repeats the revocation and admits the machine, as the manual says.

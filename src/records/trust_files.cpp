@@ -37,6 +37,13 @@ std::set<trust::Key> read_voided(disk::FileSystem& disk, const std::string& path
   return machines;
 }
 
+trust::Keys read_all_voided(disk::FileSystem& disk, const std::string& state, const trust::Records& records) {
+  const trust::Keys upheld = records.upheld();
+  std::set<trust::Key> all(upheld.begin(), upheld.end());
+  for (const std::string& path : trust_paths(state, records.fleet())) all.merge(read_voided(disk, path, records));
+  return {all.begin(), all.end()};
+}
+
 // Null if the file is damaged or cannot be read.
 trust::SharedRecords with_file(disk::FileSystem& disk, const std::string& path, const trust::Records& known) {
   const Result<Bytes> bytes = disk::read_file(disk, path, trust::kRecordsBytesMax);
@@ -78,13 +85,11 @@ std::array<std::string, 3> trust_paths(const std::string& state, const crypto::P
 }
 
 trust::SharedRecords read_trust(disk::FileSystem& disk, const std::string& state, trust::SharedRecords known) {
-  const auto paths = trust_paths(state, known->fleet());
-  for (const std::string& path : paths) {
+  for (const std::string& path : trust_paths(state, known->fleet())) {
     if (trust::SharedRecords more = with_file(disk, path, *known)) known = std::move(more);
   }
   if (known->retired().empty()) return known;
-  trust::Keys voided;
-  for (const std::string& path : paths) std::ranges::copy(read_voided(disk, path, *known), std::back_inserter(voided));
+  const trust::Keys voided = read_all_voided(disk, state, *known);
   if (voided.empty()) return known;
   const SavedIdentity own = read_identity(disk, state).value_or(SavedIdentity{});
   return known->upholding(voided, crypto::public_key(own.key.value_or(crypto::Secret{})));
@@ -114,7 +119,8 @@ VoidedRevocations find_voided_revocations(disk::FileSystem& disk, const std::str
   const std::string signed_here = trust_path(state, records.fleet(), TrustFile::signed_here);
   const std::set<trust::Key> own = read_machines(disk, signed_here + kOwnSuffix);
   VoidedRevocations voided;
-  for (const trust::Key& machine : records.upheld())
+  // Also those that this machine does not uphold, since it is among them.
+  for (const trust::Key& machine : records.upholding(read_all_voided(disk, state, records), {})->upheld())
     (own.contains(machine) ? voided.own : voided.doubtful).push_back(machine);
   return voided;
 }

@@ -236,3 +236,24 @@ def test_a_second_revocation_holds_though_an_earlier_replacement_repeated_the_fi
     run_on(box.start(), "key", "replace", third, "--recovery", fleet.key.with_name("recovery.key"))
     office.start(peers=[box]).wait_for("trust", replaced=2)
     assert revoked_on(office) == [LOST]
+
+
+def test_a_publisher_that_a_thief_has_revoked_still_signs_its_own_revocation_again(fleet, office, tmp_path):
+    box, key = laptop(fleet, office, "box", "box"), tmp_path / "new.key"
+    thief = laptop(fleet, office, "thief", "thief")
+    run_on(office, "revoke", OTHER)
+    run_on(office, "admit", LOST)
+    box.wait_for("trust", members=4)
+    box.stop()
+    run_on(office, "revoke", LOST)
+    run_on(thief, "revoke", id_of(office), "--key", fleet.key, "--peer", office.address)
+    office.wait_for("trust", standing="revoked")
+    thief.stop()
+    office.stop()
+    run_on(box.start(), "key", "replace", key, "--keep", "maps", "--recovery", fleet.key.with_name("recovery.key"))
+    office.start(peers=[box]).wait_for("trust", replaced=1)
+    publishing = ("publish", office.folder / "maps-1", "--name", "notes", "--key", key)
+    assert id_of(office) in run_on(office, *publishing, code=2).stderr
+    run_on(office, "admit", id_of(office), "--key", key)
+    run_on(office, *publishing)
+    assert revoked_on(office) == [LOST, OTHER]

@@ -1,7 +1,7 @@
-"""What is still wrong with keys. This is an open bug."""
+"""What is still wrong with keys. These are open bugs."""
 
 from harness import expect, known_bug, wait_until
-from operating import enrol, publish, run_on
+from operating import enrol, event_of, id_of, publish, run_on
 
 
 @known_bug("key replace voids the publisher's own older versions, if an earlier release signed them")
@@ -20,3 +20,19 @@ def test_a_laptop_that_is_two_versions_behind_keeps_its_files(fleet, tmp_path):
     run_on(laptop, "import", stick, "--out", laptop.out, under=["sh", "-c", '"$@"; :', "-"])
     assert (laptop.out / "notes").exists()
     expect((laptop.out / "maps").exists(), "its programs no longer find version 1")
+
+
+@known_bug("a thief's revocation that key replace had not heard of holds where it was heard, until admit")
+def test_a_replacement_ends_a_thiefs_revocation_that_it_had_not_heard_of(fleet, tmp_path):
+    box = fleet.machine("box").start()
+    office, laptop = (enrol(fleet, name).start(peers=[box]) for name in ("office", "laptop"))
+    publish(box, 1)
+    for machine in (office, laptop):
+        machine.wait_for("complete")
+    office.stop()
+    box.stop()
+    run_on(enrol(fleet, "thief"), "revoke", id_of(office), "--key", fleet.key, "--peer", laptop.address)
+    laptop.stop()
+    run_on(box.start(), "key", "replace", tmp_path / "new.key")
+    laptop.start(peers=[box]).wait_for("trust", replaced=1)
+    expect(event_of(laptop, "key", "list")["revoked"] == [], "it still shuts the office out")
