@@ -80,6 +80,11 @@ std::vector<bundle::SignedHead> StuckList::heads() const {
   return heads;
 }
 
+bool StuckList::is_full() const {
+  const std::scoped_lock lock(mutex_);
+  return content_.is_full();
+}
+
 bool StuckList::erase_up_to(const bundle::SignedHead& head) {
   return std::erase_if(content_.entries, [&](const Entry& entry) {
            return entry.head->name == head->name && !entry.head.supersedes(head);

@@ -39,6 +39,7 @@ class StuckList {
   StuckList(disk::FileSystem& disk, const std::string& state, const crypto::PublicKey& publisher);
 
   [[nodiscard]] std::vector<bundle::SignedHead> heads() const;
+  [[nodiscard]] bool is_full() const;
   // Each takes the place of what was listed for this version, and for earlier ones of its name.
   void set(const bundle::SignedHead& head, const std::string& problem);
   void clear(const bundle::SignedHead& head);

@@ -43,7 +43,7 @@ class Store::Parts {
         shared_{disk, config_, whole_sync_, originals_, room_, stuck_, installed_},
         look_job_(lanes_.work.add({[this](Time now) { return look(now); }})) {
     // A version that is not taken never gets a ledger, and would keep the list full for good.
-    const bool is_crowded = config_.only_name.empty() && records::StuckList::read(disk, config_.state).is_full();
+    const bool is_crowded = config_.only_name.empty() && stuck_.is_full();
     for (const bundle::SignedHead& head : stuck_.heads()) {
       const bool is_taken = sideline_.choice().takes(head) || head->withdrawn;
       if (is_taken) heard_.push_back({head, Adopt{head}});
