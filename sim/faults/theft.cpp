@@ -192,7 +192,7 @@ class Theft final : Tap {
 
   void replace_key() {
     trust::Decision decision = policy_of(kOffice);
-    decision.revoked = records_of(kOffice)->revoked();
+    decision.listed.push_back(ids_[kSleeper]);
     decision.charter = charter_;
     decision.retired = Content::publisher();
     decision.publisher = crypto::public_key(keys_[kOffice] = draw_secret());
