@@ -52,7 +52,8 @@ void Allowance::set_upload(Time now, const Upload& upload) {
 }
 
 // A crowd's own handshakes show a fast link seconds before rate control has found it.
-void Allowance::on_reply_delivered(Time now) {
+void Allowance::on_reply_delivered(Time now, const link::PeerId& caller) {
+  if (const auto excused = excused_.find(caller); excused != excused_.end()) excused->second.met = true;
   const double kept = std::exp(-to_seconds(now - std::exchange(replied_at_, now)) / kReplyMemorySeconds);
   replies_rate_ = kept * replies_rate_ + kReplyBytes / kReplyMemorySeconds;
   raise_peak(replies_rate_);
@@ -116,6 +117,7 @@ bool Allowance::excuses(Time now, const link::PeerId& caller) {
   std::erase_if(excused_, [&](const auto& entry) { return now > entry.second.since + kExcuseMemory; });
   if (excused_.size() > kExcusedMax) return false;  // it is a crowd after all
   Excused& excused = excused_.try_emplace(caller, Excused{now}).first->second;
+  if (std::exchange(excused.met, false)) excused.since = now;
   if (now > excused.since + kExcuseLasts || now < excused.answered_at + kExcusedGap) return false;
   excused.answered_at = now;
   return true;

@@ -29,7 +29,7 @@ class Allowance {
 
   void set_upload(Time now, const Upload& upload);
   // A dialler has shown that a reply reached it.
-  void on_reply_delivered(Time now);
+  void on_reply_delivered(Time now, const link::PeerId& caller);
   // For what can wait: handshakes, dials and gossip.
   bool has_credit(Time now);
   // For what is small and tells many what they need to know: deferrals and news. They may run up a debt.
@@ -63,6 +63,7 @@ class Allowance {
   Time settled_at_ = kLongAgo, served_at_ = kLongAgo;
   struct Excused {
     Time since, answered_at = kLongAgo;
+    bool met = false;  // so its next dial is a new one, as after a restart
   };
   std::map<link::PeerId, Excused> excused_;
   Time short_since_ = kNever, short_at_ = kLongAgo;

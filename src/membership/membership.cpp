@@ -208,7 +208,7 @@ void Membership::on_deferred(Time now, const link::Address& address, Duration wa
 bool Membership::on_connected(Time now, link::ConnectionId connection) {
   const link::Remote& remote = endpoint_.remote(connection);
   const Dialler::Origin origin = dialler_.on_connected(now, remote);
-  if (!remote.dialled) allowance_.on_reply_delivered(now);
+  if (!remote.dialled) allowance_.on_reply_delivered(now, remote.id);
   const bool pressing =
       origin.dialled_lately || remote.dialled || ((remote.note & kInsists) != 0 && others_.waiting == 0);
   const bool stays = make_room(now, remote, pressing);

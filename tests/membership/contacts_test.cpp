@@ -102,6 +102,13 @@ TEST_F(Allowed, AFewCallersAreAnsweredWithoutCreditAndACrowdIsNot) {
   EXPECT_EQ(answers_to(20), 20 * 17) << "twice a second for 8 s";
 }
 
+TEST_F(Allowed, ALoneCallerIsAnsweredHoweverOftenItRestarts) {
+  for (int life = 0; life < 20; ++life, now += 2s) {
+    ASSERT_TRUE(allowance.excuses(now, {1})) << life;
+    allowance.on_reply_delivered(now, {1});
+  }
+}
+
 TEST_F(Allowed, TheCensusCostsNothing) {
   allowance.set_upload(now, source);
   counters.control_bytes_sent = counters.census_bytes_sent = 1'000'000'000;
