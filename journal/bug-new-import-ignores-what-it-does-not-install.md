@@ -10,6 +10,7 @@ that the laptop could not use. And a thief's version was installed, beside an ex
 **What failed.** Closing the store at once did not make it remove anything. It must be run until it is idle.
 We also settled a merge of this change by taking our whole side, which dropped the noting of protests. A model testing the fixes found that,
 and that a trial for others, once told to the store, kept out the version for all. `import` now passes over such a head.
+A second model found that `verify` and `export` still took it for the machine's own, so it is also recorded as passed.
 
 **Cost.** After `import --only`, `status` lists such a bundle as incomplete unless the peer has the same `--only`.
 

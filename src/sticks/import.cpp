@@ -489,6 +489,17 @@ Status take_trust_records(disk::FileSystem& disk, const ImportRequest& request, 
   return {};
 }
 
+// Or `status`, `verify` and `export` would take it for this machine's version.
+Status note_as_passed(disk::FileSystem& disk, const ImportRequest& request, const bundle::SignedHead& head) {
+  records::Passed passed = records::Passed::read(disk, request.state, request.fleet.publisher);
+  if (std::ranges::count(passed.heads, head.id(), &bundle::SignedHead::id) > 0) return {};
+  passed.publisher = request.fleet.publisher;
+  passed.machine = request.machine;
+  passed.heads.insert(std::ranges::lower_bound(passed.heads, head->name, {}, [](const auto& it) { return it->name; }),
+                      head);
+  return passed.save(disk, request.state);
+}
+
 // Word of a replaced key or a withdrawal counts even if nothing is installed, since the machine may never run a peer.
 Status take_away_ended(disk::FileSystem& disk, const ImportRequest& request,
                        std::span<const bundle::SignedHead> heads) {
@@ -501,6 +512,8 @@ Status take_away_ended(disk::FileSystem& disk, const ImportRequest& request,
       if (ends && (ending == nullptr || ending->supersedes(head))) ending = &head;
     }
     if (held.is_trusted() && ending == nullptr) continue;
+    if (ending != nullptr && !choice_of(disk, request).is_among((*ending)->audience))
+      KESTREL_TRY(note_as_passed(disk, request, *ending));
     Inbox inbox(request);
     store::Config config = config_for(request, held->name);
     config.seed_from = seeds_in_the_way(disk, request, held);

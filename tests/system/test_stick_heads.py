@@ -35,6 +35,8 @@ def test_a_trial_for_others_withdraws_a_version_and_keeps_out_none(fleet, tmp_pa
     assert not (laptop.out / "maps").exists()
     run_on(laptop, "import", tmp_path / "second", *importing)
     assert snapshot(laptop.out / "maps") == snapshot(general)
+    laptop.verify()
+    run_on(laptop, "export", tmp_path / "third")
 
 
 def test_a_trials_machine_exports_the_version_for_the_rest_or_says_that_it_cannot(fleet, tmp_path):
