@@ -196,7 +196,7 @@ Result<Claim> Claim::take(disk::FileSystem& disk, Config& config) {
   if (!config.only_name.empty() && DriveRecord::read(disk, config.state)) return claim;
   // A drive that has the state folder too takes this record with it. A full disk must not keep a peer from serving.
   const bool apart = drive && !drive->mount_point.empty() && !records::paths::within(config.state, drive->mount_point);
-  std::ignore = DriveRecord::save(disk, config.state, apart ? drive : std::nullopt);
+  std::ignore = DriveRecord::save(disk, config.state, apart ? drive : std::nullopt, /*answers=*/!hung);
   return claim;
 }
 

@@ -59,12 +59,13 @@ std::optional<DriveRecord> DriveRecord::find_missing(disk::FileSystem& disk, con
   return DriveRecord{given_out, out, record->mount_point};
 }
 
-Status DriveRecord::save(disk::FileSystem& disk, const std::string& state, std::optional<DriveRecord> record) {
+Status DriveRecord::save(disk::FileSystem& disk, const std::string& state, std::optional<DriveRecord> record,
+                         bool answers) {
   const std::optional<DriveRecord> last = read(disk, state);
   records::FormerDrives drives(disk, state);
   const auto identify = [&](const DriveRecord& it) {
     const std::uint64_t known = last && last->out == it.out ? last->number : 0;
-    const bool is_here = mounted_at(disk, it.mount_point) && disk.stat(records::paths::workshop(it.out));
+    const bool is_here = answers && mounted_at(disk, it.mount_point) && disk.stat(records::paths::workshop(it.out));
     return is_here ? drives.identify(it.out, it.mount_point, known) : known;
   };
   if (record) record->number = identify(*record);

@@ -29,7 +29,7 @@ struct DriveRecord {
   static std::optional<DriveRecord> find_missing(disk::FileSystem& disk, const std::string& state,
                                                  const std::string& given_out, const std::string& out);
   static std::optional<DriveRecord> read(disk::FileSystem& disk, const std::string& state);
-  static Status save(disk::FileSystem& disk, const std::string& state, std::optional<DriveRecord> record);
+  static Status save(disk::FileSystem& disk, const std::string& state, std::optional<DriveRecord> record, bool answers);
 };
 
 class Drive final : public disk::FileSystem {

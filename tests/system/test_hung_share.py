@@ -1,6 +1,7 @@
 """A share that stops answering holds up only the bundles that lie on it."""
 
 import os
+import signal
 import subprocess
 from pathlib import Path
 
@@ -244,3 +245,20 @@ def test_a_share_that_hung_at_the_first_start_is_missed_once_it_is_unmounted(fle
         laptop.kill()
     laptop.start(peers=[source]).wait_for_log(f'is not mounted at "{share}"')
     assert list(share.iterdir()) == []
+
+
+def test_a_peer_starts_though_the_mounted_share_of_its_output_folder_hangs(fleet, tmp_path, share):
+    peer = fleet.machine()
+    peer.out = share / "out"
+    for folder in (share, tmp_path / "server"):
+        folder.mkdir()
+    with subprocess.Popen(["bindfs", "-f", tmp_path / "server", share]) as server:
+        try:
+            wait_until(share.is_mount)
+            peer.start().stop()
+            server.send_signal(signal.SIGSTOP)
+            peer.start().wait_for_log("does not answer")
+        finally:
+            server.kill()
+            subprocess.run(["umount", "--lazy", share], check=True)
+        peer.kill()
