@@ -90,6 +90,17 @@ def test_a_save_that_gets_the_same_inode_again_closes_nothing(site):
         site.peer.stop()
 
 
+def test_nor_does_one_with_the_whole_seconds_of_an_archive(site):
+    site.start().publish()
+    draft = write_random(site.top / "draft", 10)
+    os.chown(draft, PEER, PEER)
+    os.utime(draft, (1_700_000_000, 1_700_000_000))
+    draft.chmod(0o600)
+    draft.rename(site.top / "about")
+    wait_for_repair(site)
+    assert site.can_read("about")
+
+
 def test_a_closed_file_that_is_edited_beside_a_new_name_is_not_taken_for_a_saved_one(site):
     site.start().publish()
     site.peer.process.send_signal(signal.SIGSTOP)

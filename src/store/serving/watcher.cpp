@@ -100,7 +100,11 @@ Status Watcher::look_for_hidden_writes(std::uint32_t entry, const disk::Stat& st
 // A second save may get the first inode's number again, and then only its time of birth tells.
 bool Watcher::is_other_than_before(std::uint32_t entry, const disk::Stat& stat) {
   inodes_.resize(tree_.entries().size());
+  dates_.resize(inodes_.size());
   const std::uint32_t last = std::exchange(inodes_[entry], static_cast<std::uint32_t>(stat.inode));
+  // An overlay copies a file up at a chmod, and keeps its date.
+  const auto date = static_cast<std::uint32_t>(stat.modified_ns);
+  if (std::exchange(dates_[entry], date) == date) return false;
   if (last != inodes_[entry]) return last != 0;
   return stat.changed_ns > seen_until_ns_ && disk_.born_ns(disk::join(top_, tree_.path(entry))) > seen_until_ns_;
 }
@@ -112,7 +116,7 @@ Status Watcher::on_folder(std::uint32_t /*entry*/, const disk::Stat& stat) {
 
 Status Watcher::on_file(std::uint32_t entry, const disk::Stat& stat) {
   touches_ += inspect::Proof::digest(stat) + stat.mode;
-  if (is_other_than_before(entry, stat) && !inspect::is_stamped(stat)) saved_over_.insert(entry);
+  if (is_other_than_before(entry, stat)) saved_over_.insert(entry);
   const bool is_news = !proof_.as_last_seen(entry, stat);
   proof_.observe(entry, stat);
   KESTREL_TRY(look_for_hidden_writes(entry, stat, is_news));

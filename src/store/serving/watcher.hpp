@@ -60,7 +60,7 @@ class Watcher : private inspect::Survey::Visitor {
   std::set<std::uint32_t> faults_, found_;  // the second in this pass
   std::int64_t changed_ns_ = 0, modes_tried_ns_ = 0;
   std::uint64_t touches_ = 0, told_touches_ = 0, own_touches_ = 0;  // sums over one pass
-  std::vector<std::uint32_t> inodes_;                               // by entry: the low half of a file's number, or 0
+  std::vector<std::uint32_t> inodes_, dates_;                       // by entry: the low half of a file's number, or 0
   std::int64_t seen_until_ns_ = 0;  // the latest time of change that earlier passes have seen
   std::set<std::uint32_t> saved_over_;
   bool top_is_wrong_ = false;
