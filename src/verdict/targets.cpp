@@ -129,10 +129,8 @@ std::map<std::string_view, std::uint64_t> Targets::idle_copies(const census::Pee
 // A machine that has heard of a withdrawal says itself what is left. For one that has not, only the floor can tell.
 bool Targets::may_keep_withdrawn(const census::PeerStatus& status) const {
   const auto in_goal = [&](const std::string& name) { return name == census::kManyDropped || by_name_.contains(name); };
-  const bool may_omit_leftovers = status.signers.empty();  // as an earlier release does
   const auto is_withdrawn = [&](const std::string& name) {
-    const auto versions = standing(name);
-    return !versions.empty() && (may_omit_leftovers ? versions.back() : versions.front())->withdrawn;
+    return by_name_.contains(name) && by_name_.at(name).back()->withdrawn;
   };
   const auto is_being_removed = [&](const census::Holding& it) {
     return it.withdrawn && !it.verified && in_goal(it.bundle);
@@ -163,7 +161,7 @@ Standing Targets::judge(const Peer& peer) const {
   const bool is_common = status.only.empty() && !status.selective && !has_audience_;
   const bundle::Choice choice = is_common ? bundle::Choice() : peer.choice();
   const Load load = is_common ? common_ : load_of(choice);
-  Standing standing = judge(status.holdings, choice, status.list && status.digest.height == height_);
+  Standing standing = judge(status.holdings, choice);
   standing.targets = load.all;
   standing.bytes = load.bytes;
   if (may_keep_withdrawn(status)) standing.state = std::min(standing.state, State::old_version);
@@ -184,8 +182,7 @@ Standing Targets::judge(const Peer& peer) const {
   return standing;
 }
 
-Standing Targets::judge(const std::vector<census::Holding>& holdings, const bundle::Choice& choice,
-                        bool knows_all) const {
+Standing Targets::judge(const std::vector<census::Holding>& holdings, const bundle::Choice& choice) const {
   Standing standing;
   std::set<std::string_view> seen;  // a name's first holding is its newest
   for (const census::Holding& holding : holdings) {
@@ -202,10 +199,8 @@ Standing Targets::judge(const std::vector<census::Holding>& holdings, const bund
       return holding.number == it->number && holding.version_id == it->id;
     };
     const std::vector<const Version*>& all = by_name_.at(holding.bundle);
-    // Even if a further trial has replaced that one. It would have taken a rollback.
-    const bool keeps_trial = knows_all && holding.limited && holding.number > target->number;
-    const bool current = (keeps_trial || std::ranges::find_if(all, is_held) <= std::ranges::find(all, target)) &&
-                         holding.number >= number_min_;
+    const bool current =
+        std::ranges::find_if(all, is_held) <= std::ranges::find(all, target) && holding.number >= number_min_;
     if (!current && !(holding.withdrawn && target->withdrawn)) {
       standing.state = std::min(standing.state, State::old_version);
       continue;

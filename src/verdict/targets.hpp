@@ -52,8 +52,7 @@ class Targets {
   // The bundles of which it has a copy that it does not keep up, each with the highest number that it surely knew.
   [[nodiscard]] std::map<std::string_view, std::uint64_t> idle_copies(const census::PeerStatus& status) const;
   [[nodiscard]] bool needs_list(const census::PeerStatus& status) const;
-  [[nodiscard]] Standing judge(const std::vector<census::Holding>& holdings, const bundle::Choice& choice,
-                               bool knows_all = false) const;
+  [[nodiscard]] Standing judge(const std::vector<census::Holding>& holdings, const bundle::Choice& choice) const;
   [[nodiscard]] const Version* target_of(std::string_view bundle, const bundle::Choice& choice) const;
   [[nodiscard]] Load load_of(const bundle::Choice& choice) const;
 

@@ -32,6 +32,10 @@ def event_of(machine, *words, **options):
     return events_in(run_on(machine, *words, "--json", **options).stdout)[-1]
 
 
+def gives_a_go(machine, *options):
+    return run_on(machine, "fleet", *options, under=["sh", "-c", '"$@" >&2; echo $?', "sh"]).stdout == "0\n"
+
+
 def id_of(machine):
     return event_of(machine, "key", "list")["id"]
 

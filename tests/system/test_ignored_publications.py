@@ -23,8 +23,7 @@ def expect_no_go(office, objector):
     assert "publication_ignored" in verdict(office, code=1)["reasons"]
 
 
-@pytest.fixture
-def apart(fleet):
+def set_apart(fleet):
     """The office has v3 for all. The branch has had only v1, and is off."""
     office, branch = fleet.machine("office"), fleet.machine("branch")
     publish(office, 1)
@@ -33,6 +32,11 @@ def apart(fleet):
     for seed in (2, 3):
         publish(office, seed)
     return office, branch
+
+
+@pytest.fixture
+def apart(fleet):
+    return set_apart(fleet)
 
 
 def test_trials_after_a_publication_for_all_do_not_stand_in_for_it(apart):
@@ -196,13 +200,15 @@ def test_a_laptop_that_is_only_far_behind_does_not_object(apart):
 
 
 @known_bug("the answer to a protest does not cover the loser's own ancestors")
-def test_nor_does_one_that_comes_back_with_an_earlier_fix(fleet, apart):
-    office, branch = apart
-    laptop = carry_fix(fleet, *apart)
-    publish(branch, 13)
-    publish(office, 4)
-    branch.start(peers=[office.start()]).wait_for_log("ignored v3")
-    publish(branch, 13)
-    office.wait_for("complete", version=5)
-    laptop.start(peers=[office]).wait_for("complete", version=5)
-    expect("ignored" not in obstacle(laptop), "it objects")
+def test_nor_does_one_that_comes_back_with_an_earlier_fix(make_fleet):
+    for _ in range(6):  # it shows in most fleets, but not in all
+        fleet = make_fleet()
+        office, branch = set_apart(fleet)
+        laptop = carry_fix(fleet, office, branch)
+        publish(branch, 13)
+        publish(office, 4)
+        branch.start(peers=[office.start()]).wait_for_log("ignored v3")
+        publish(branch, 13)
+        office.wait_for("complete", version=5)
+        laptop.start(peers=[office]).wait_for("complete", version=5)
+        expect("ignored" not in obstacle(laptop), "it objects")

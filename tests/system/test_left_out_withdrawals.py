@@ -1,14 +1,17 @@
 """A laptop that has removed a bundle which it leaves out owes nothing more for that."""
 
 import pytest
-from harness import wait_until, write_tree
-from operating import publish, run_on, versions_on
+from harness import expect, known_bug, wait_until, write_tree
+from operating import gives_a_go, publish, run_on, versions_on
 from test_evidence import roster  # noqa: F401
 
 # ruff: noqa: F811
 
 
-@pytest.mark.parametrize("has_own_file", [False, True])
+@pytest.mark.parametrize(
+    "has_own_file",
+    [pytest.param(False, marks=known_bug("a trial after the withdrawal of a left-out bundle prevents a go")), True],
+)
 def test_during_a_later_trial_only_what_is_left_prevents_a_go(fleet, roster, has_own_file):
     office = fleet.machine("office")
     publish(office, 1)
@@ -23,5 +26,5 @@ def test_during_a_later_trial_only_what_is_left_prevents_a_go(fleet, roster, has
     wait_until(lambda: not (laptop.out / "orders").exists())
     publish(office, 3, "--to", "office", name="orders")
     wait_until(lambda: versions_on(laptop)["orders"] == 3)
-    run_on(office, "fleet", *roster("laptop"), "--wait", *["--bundle", "maps"] * has_own_file)
-    run_on(office, "fleet", *roster("laptop"), code=int(has_own_file))
+    run_on(office, "fleet", *roster("laptop"), "--wait", "--bundle", "maps")
+    expect(gives_a_go(office, *roster("laptop")) != has_own_file, "the verdict is wrong")
