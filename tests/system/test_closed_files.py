@@ -5,7 +5,7 @@ import shutil
 import signal
 
 import pytest
-from harness import wait_until, write_random
+from harness import expect, known_bug, wait_until, write_random
 from mounted import mounted, run
 from test_door import wait_for_repair
 from users import ALICE, BOB, PEER, site  # noqa: F401
@@ -42,6 +42,16 @@ def test_a_closing_that_the_peer_has_seen_outlasts_the_file(site, fate):
     wait_for_repair(site.start())
     assert not site.can_read("about", user=ALICE)
     assert site.can_read("about", user=BOB)
+
+
+@known_bug("a file with an even second for its date passes for the peer's own, and undoes a closing")
+def test_also_if_a_file_from_an_archive_takes_its_place(site):
+    close_under_watch(site)
+    (site.top / "about").unlink()
+    os.chown(write_random(site.top / "about", 10), PEER, PEER)
+    os.utime(site.top / "about", (1_700_000_000, 1_700_000_000))
+    wait_for_repair(site.start())
+    expect(not site.can_read("about", user=ALICE), "it is open again")
 
 
 def test_one_that_is_taken_back_closes_nothing(site):
