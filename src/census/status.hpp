@@ -99,8 +99,8 @@ struct PeerStatus {
   std::vector<std::string> only;        // its patterns
   bool selective = false;               // its list has an audience, or a head that is not among its holdings
   std::optional<trust::Ticket> ticket;  // by which it is admitted, unless it is listed
-  // Set while some verified copy is being read again after a start: when it last counted by a finished check. In
-  // seconds since 1970 by the peer's own clock, and only ever shown.
+  // Release 0.3.0 calls a copy verified while it reads that again after a start, and then gives the Unix time of its
+  // last finished check. Such a machine does not count.
   std::optional<std::uint64_t> verified_at;
   std::vector<std::string> dropped;    // bundles that it still has, though its patterns leave them out. Or kManyDropped
   std::vector<std::string> leftovers;  // bundles of which it has, or may have, files that it knows to be withdrawn

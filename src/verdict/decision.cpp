@@ -1,6 +1,6 @@
 #include "verdict/decision.hpp"
 
-#include <fmt/chrono.h>
+#include <fmt/format.h>
 
 #include "base/words.hpp"
 #include "verdict/causes.hpp"
@@ -140,20 +140,6 @@ class Decision {
     if (!left.empty()) say(fmt::format("It may still be on: {}.", first_few(left)));
   }
 
-  void count_rereading() {
-    std::size_t machines = 0;
-    std::uint64_t earliest = UINT32_MAX;
-    for (const Peer& peer : all_.peers) {
-      if (!peer.stands_for_name || peer.state != State::verified || !peer.row.status.verified_at) continue;
-      ++machines;
-      earliest = std::min(earliest, *peer.row.status.verified_at);
-    }
-    if (machines == 0) return;
-    say(fmt::format(
-        "Restarted, and counted by their last check until the next has ended: {}, the oldest as of {:%F %H:%M} UTC.",
-        machines, fmt::gmtime(static_cast<std::time_t>(earliest))));
-  }
-
   void count() {
     const std::size_t needed = all_.expected > 0 ? all_.expected : all_.fleet.peers, verified = all_.fleet.verified;
     const bool by_roster = !goal_.roster.empty() && needed == all_.fleet.peers + all_.missing.size();
@@ -171,7 +157,6 @@ class Decision {
                       verified - off.machines, off.machines,
                       latest == earliest ? latest : fmt::format("{} to {}", latest, earliest)));
     }
-    count_rereading();
   }
 
   // Every machine that was asked about, and that has no row.

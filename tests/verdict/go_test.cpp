@@ -177,11 +177,11 @@ TEST(Go, TheLowestVersionThatCountsIsNotTakenForOneThatExists) {
   EXPECT_THAT(reasons(rows, {.expected = 1, .bundle = "maps", .version = 7}), IsEmpty());
 }
 
-TEST(Go, ARestartedMachineCountsByItsLastCheckExceptInALiveCount) {
+TEST(Go, ARestartedMachineOfAnEarlierReleaseDoesNotCountByItsLastCheck) {
   census::Row row = peer("laptop", {verified()});
   row.status.verified_at = 1'800'000'000;
-  EXPECT_THAT(reasons({row}, {.expected = 1}), IsEmpty());
-  EXPECT_THAT(assess(settled({row}), {.expected = 1}).summary, HasSubstr("1, the oldest as of 2027-01-15 08:00 UTC"));
+  EXPECT_THAT(reasons({row}, {.expected = 1}), Contains(Reason::too_few));
+  EXPECT_EQ(assess(settled({row}), {.expected = 1}).peers.at(0).state, State::checking);
   EXPECT_THAT(reasons({row}, {.expected = 1, .live = true}), Contains(Reason::too_few));
 }
 
