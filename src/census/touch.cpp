@@ -15,16 +15,28 @@ void Touch::set_contacts(std::vector<link::Address> contacts) {
   changed_ = true;
 }
 
-void Touch::set_publisher(bool of_any, bool of_all) {
-  has_published_ |= of_any;
-  published_all_ = of_all;
+void Touch::set_publisher(bool is_one, bool has_colleagues) {
+  has_published_ |= is_one;
+  sole_publisher_ = is_one && !has_colleagues;
   review_anchor();
 }
 
 void Touch::review_anchor() {
-  const bool anchor = last_contact_ ||
-                      (has_published_ && (published_all_ || named_ || !has_contacts_ || !connected_contacts().empty()));
+  const bool anchor = last_contact_ || sole_publisher_ || (has_published_ && hears_its_colleagues());
   changed_ |= std::exchange(anchor_, anchor) != anchor;
+}
+
+// Two that are each other's first contacts must not vouch for each other while a third is missing.
+bool Touch::hears_its_colleagues() const {
+  std::vector<link::ConnectionId> equals;
+  for (const link::ConnectionId contact : connected_contacts()) {
+    if (known_.at(contact).names_this_peer) {
+      equals.push_back(contact);
+    } else if (is_anchor(contact)) {
+      return true;
+    }
+  }
+  return !has_contacts_ || (!contacts_.empty() && are_all_other_contacts(equals));
 }
 
 void Touch::on_reached(const link::Address& address, const link::PeerId& peer) {
@@ -51,6 +63,7 @@ void Touch::on(Time now, link::ConnectionId from, const Bearing& bearing) {
   Known& known = known_.at(from);
   if (bearing.serial >= known.own.heard) {
     known.own.heard = bearing.serial;
+    known.names_this_peer = bearing.as_contact.has_value();
     set_hops(known, bearing.hops);
   }
   named_ |= bearing.as_contact.has_value();

@@ -2,7 +2,7 @@
 // that is cut off together still has neighbours, but no such chain.
 //
 // An anchor is a first contact of others that has nobody further to ask: it has no first contacts, or is on its own
-// list of them. So is a publisher, unless it depends on its first contacts for other bundles, and reaches none. Each
+// list of them. So is the only publisher, and one of several while its first contacts bring it the others' news. Each
 // peer tells its neighbours its distance from one when that changes, as in distance-vector routing, so an idle fleet
 // sends nothing.
 #pragma once
@@ -24,8 +24,8 @@ class Touch {
   void set_contacts(std::vector<link::Address> contacts);
   // The addresses of each first contact's name.
   void set_names(std::vector<std::vector<link::Address>> names) { names_ = std::move(names); }
-  // It has published one of its heads, or all of them.
-  void set_publisher(bool of_any, bool of_all);
+  // As PeerStatus has them.
+  void set_publisher(bool is_one, bool has_colleagues);
 
   void on_reached(const link::Address& address, const link::PeerId& peer);
   void on_connected(link::ConnectionId connection);
@@ -68,9 +68,11 @@ class Touch {
     Time repeat_at = kNever;
     Duration gap{};
     bool dormant = false, woken = false;
+    bool names_this_peer = false;  // as one of its first contacts
   };
 
   void review_anchor();
+  [[nodiscard]] bool hears_its_colleagues() const;
   void set_hops(Known& known, std::uint32_t hops);
   void tell(Time now, link::ConnectionId connection, Known& known);
 
@@ -82,7 +84,7 @@ class Touch {
   std::map<link::ConnectionId, Known> known_;
   std::array<std::uint32_t, Bearing::kCutOff> at_hops_{};  // how many neighbours are so far from an anchor
   bool has_contacts_ = false, anchor_ = false, named_ = false;
-  bool has_published_ = false, published_all_ = false;
+  bool has_published_ = false, sole_publisher_ = false;
   bool last_contact_ = false;  // it is an anchor as a first contact
   bool changed_ = false;       // some neighbour may have to be told something new
   Time polled_at_ = kLongAgo, repeat_at_ = kNever;

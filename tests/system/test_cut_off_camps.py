@@ -1,7 +1,7 @@
 """A camp that has lost its way out does not take its own machines for the fleet."""
 
 import pytest
-from harness import expect, known_bug, wait_until
+from harness import wait_until
 from operating import publish
 from test_evidence import roster  # noqa: F401
 from watching import ask_json, get
@@ -40,15 +40,32 @@ def test_first_contacts_in_one_camp_do_not_vouch_for_each_other(fleet, camp, ros
     assert view["verdict"] == "unconfirmed"
 
 
-@known_bug("a publisher that is some peer's first contact passes for headquarters")
-def test_nor_does_a_bundle_of_the_camps_own_first_contact(fleet):
+@pytest.mark.parametrize("name", ["notes", "maps"])
+@pytest.mark.parametrize("publisher", ["box", "laptop"])
+def test_nor_does_a_publication_at_or_behind_the_camps_own_first_contact(fleet, publisher, name):
     office = fleet.machine("office")
     publish(office, 1)
     box = fleet.machine("box").start(peers=[office.start()])
     box.wait_for("complete")
-    publish(box, 2, name="notes")
-    office.stop()
     laptop = fleet.machine("laptop").start(peers=[box])
     laptop.wait_for("complete")
-    wait_until(lambda: laptop.status()[0]["in_touch"] or "has a way to the publisher" in laptop.log())
-    expect(not laptop.status()[0]["in_touch"], "it says that it is in touch")
+    signer, other = (box, laptop) if publisher == "box" else (laptop, box)
+    publish(signer, 2, name=name)
+    other.wait_for("complete", name=name, version=2 if name == "maps" else 1)
+    ask_json(fleet, office, "--expect", "3", "--wait")
+    wait_until(lambda: all(machine.status()[0]["in_touch"] for machine in (box, laptop)))
+    office.stop()
+    wait_until(lambda: not any(machine.status()[0]["in_touch"] for machine in (box, laptop)))
+
+
+@pytest.mark.parametrize("has_third_contact", [False, True])
+def test_two_publishers_are_in_touch_through_each_other_only_with_no_third_contact(fleet, camp, has_third_contact):
+    office, a, b = camp
+    for machine, other, name in ((a, b, "notes"), (b, a, "forms")):
+        machine.stop()
+        publish(machine, 2, name=name)
+        machine.start(peers=[other, office] if has_third_contact else [other], listen=machine.address)
+    ask_json(fleet, office, "--expect", "3", "--wait", "--live")
+    office.stop()
+    ask_json(fleet, a, code=1)
+    wait_until(lambda: all(machine.status()[0]["in_touch"] != has_third_contact for machine in (a, b)))
