@@ -7,4 +7,4 @@
 - **Test.** `tests/system/test_watched_hooks.py`, and `NorIfItsDriveWasAwayMeanwhile` in `tests/hooks/runner_test.cpp`.
 - **Cost.** One more watch for each folder above the bundle. A command that itself unmounts and mounts the bundle's drive never counts.
 - **What failed.** The peer's own word that the drive was away missed every absence between two of its looks.
-- **Still open.** A mount that covers the files and is gone again between two looks is unseen, as `test_and_a_moment_under_another_mount` shows. No fix was tried: voiding a run for any change of mounts would fail every command that mounts a disk. By the code so is, before Linux 6.8, a bind mount that comes back as quickly under its old number.
+- **It left** [a mount that covers the files for a moment](bug-new-hook-counted-under-another-mount.md).

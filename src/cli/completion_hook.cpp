@@ -32,11 +32,12 @@ class DiskSync final : public hooks::Sync {
 void sleep_for(Duration pause) { std::this_thread::sleep_for(pause); }
 
 // A share that hangs must not hold up the commands of other bundles. The look is then left behind, with its copy.
-template <class Value, class... More>
+template <class Value, class Parameter, class Argument>
 Result<Value> examine(const std::shared_ptr<verify::SteadyCopy>& copy,
-                      Result<Value> (verify::SteadyCopy::*look)(disk::FileSystem&, More...), More... more) {
+                      Result<Value> (verify::SteadyCopy::*look)(disk::FileSystem&, Parameter),
+                      const Argument& argument) {
   const auto found = std::make_shared<Result<Value>>();
-  if (host::while_it_answers(copy->path(), [=](disk::FileSystem& disk) { *found = (*copy.*look)(disk, more...); }))
+  if (host::while_it_answers(copy->path(), [=](disk::FileSystem& disk) { *found = (*copy.*look)(disk, argument); }))
     return *found;
   return failure(Error::Kind::io, "{} does not answer: check its drive or share", bundle::shown(copy->path()));
 }
@@ -129,8 +130,11 @@ Result<hooks::Process> CompletionHook::start(const bundle::SignedHead& head, con
 }
 
 void CompletionHook::let_go() {
-  child_->send_line();
   const auto wait = [this] {
+    mounts_.emplace(copy_->tree());
+    child_->send_line();
+    while (!child_->has_ended()) mounts_->await_change();
+    mounts_->finish();
     const int code = child_->wait().code;
     log_relays_.settle();
     return code;
@@ -139,7 +143,13 @@ void CompletionHook::let_go() {
 }
 
 void CompletionHook::check_unchanged() {
-  send_errand([this] { return examine(copy_, &verify::SteadyCopy::check_unchanged); }, &hooks::Runner::on_checked);
+  const auto check = [this]() -> Status {
+    const Status unchanged = examine(copy_, &verify::SteadyCopy::check_unchanged, mounts_->changed());
+    if (!unchanged) return failure(Error::Kind::damaged, "{}", unchanged.error().message);
+    if (!mounts_->has_missed_any()) return {};
+    return failure(Error::Kind::busy, "a mount came and went too fast to see whether it covered the files");
+  };
+  send_errand(check, &hooks::Runner::on_checked);
 }
 
 std::unique_ptr<hooks::Sync> CompletionHook::watch_disks(const std::string& tree, bool resumes) {

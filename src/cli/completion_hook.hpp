@@ -9,6 +9,7 @@
 #include "host/disk_sync.hpp"
 #include "host/log_relay.hpp"
 #include "host/mailbox.hpp"
+#include "host/mount_watch.hpp"
 #include "host/posix_file_system.hpp"
 #include "host/worker.hpp"
 #include "verify/steady_copy.hpp"
@@ -65,6 +66,7 @@ class CompletionHook final : private hooks::Ports {
   std::shared_ptr<verify::SteadyCopy> copy_;
   host::LogRelays log_relays_;
   std::optional<host::Child> child_;
+  std::optional<host::MountWatch> mounts_;
 
   host::Worker errands_, driver_;  // last: their threads use the rest
 };

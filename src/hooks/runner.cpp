@@ -207,11 +207,20 @@ void Runner::on_exit(Time now, int code) {
 
 void Runner::on_checked(Time now, const Status& unchanged) {
   Turn turn = end_turn();
-  if (!unchanged || turn.job->disturbed) {
-    save_ending(*turn.job, false);
+  Job& job = *turn.job;
+  const bool is_unsure = !unchanged && unchanged.error().kind == Error::Kind::busy;
+  if ((!unchanged && !is_unsure) || job.disturbed) {
+    save_ending(job, false);
     return fail(
-        now, *turn.job,
+        now, job,
         "its run does not count: " + (unchanged ? "the copy was not whole all the while" : unchanged.error().message));
+  }
+  // Twice in a row, it is the way of this command or machine, as with a remount that changes nothing.
+  job.in_doubt = is_unsure && !job.in_doubt;
+  if (job.in_doubt) {
+    save_ending(job, false);
+    job.due = now;
+    return warn(job, unchanged.error().message + ". It will run once more");
   }
   turn.sync->begin(turn.job->attempts.run_name());  // or a power cut could keep the record and lose the work
   successes_.push_back({std::move(turn), now, now});
@@ -264,6 +273,7 @@ bool Runner::settle(Time now, Success& success) {
 }
 
 void Runner::fail(Time now, Job& job, std::string_view reason) {
+  job.in_doubt = false;
   job.failed_at = std::min(job.failed_at, now);
   job.pause = std::clamp(2 * job.pause, kFirstPause, kPauseMax);
   job.due = now + job.pause;

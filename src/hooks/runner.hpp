@@ -33,7 +33,8 @@ class Ports {
   // Answered by on_exit.
   virtual void let_go() = 0;
   virtual void abandon() = 0;
-  // Finds out whether the tree has been written since it was proven. Answered by on_checked.
+  // Finds out whether the tree has been written since it was proven. Answered by on_checked, with `busy` if
+  // nothing shows, but the machine was too busy to be sure.
   virtual void check_unchanged() = 0;
 
   // Before a run. `resumes` says that an earlier peer has run the command since the machine started.
@@ -92,6 +93,7 @@ class Runner {
     bool flawed = false;                 // its last turn found the copy wrong, and ran nothing
     bool in_repair = false;              // the peer itself says that the copy is not whole
     bool disturbed = false;              // it has found damage, or lost the drive, since the command began
+    bool in_doubt = false;               // its last run is repeated only to be sure
     bool succeeded = false;
     std::string home;         // of the copy, at its last turn
     Time failed_at = kNever;  // first, in this process

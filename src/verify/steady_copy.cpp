@@ -80,8 +80,16 @@ Status SteadyCopy::check_only_touched(disk::FileSystem& disk, const Marks& now, 
   return {};
 }
 
-Status SteadyCopy::check_unchanged(disk::FileSystem& disk) {
+Status SteadyCopy::check_unchanged(disk::FileSystem& disk, const std::set<std::string>& mount_points) {
   const bundle::Index index = KESTREL_TRY(records::read_index(disk, state_, head_));
+  for (const std::string& point : mount_points) {
+    for (std::uint32_t entry = 0; entry < index.tree.entries().size(); ++entry) {
+      const std::string path = disk::join(tree_, index.tree.path(entry));
+      if (path == point ? index.tree.entries()[entry].kind == bundle::Entry::Kind::file
+                        : records::paths::within(path, point))
+        return failure(Error::Kind::damaged, "a mount came or went at {} meanwhile", bundle::shown(point));
+    }
+  }
   const Marks now = marks(disk, index.tree);
   KESTREL_TRY(check_dates(now));
   KESTREL_TRY(as_status(now.touched == proven_.touched ? compare_names(disk, tree_, index)

@@ -30,8 +30,10 @@ class SteadyCopy {
   // Returns the tree to which the path leads now, after reading every byte of it. An extra file is no fault.
   // Files that still have the marks with which the store has just read them are not read again.
   Result<std::string> prove(disk::FileSystem& disk, std::optional<std::uint64_t> just_read = std::nullopt);
-  // Fails if a file of that tree has been written since, even with the right bytes.
-  Status check_unchanged(disk::FileSystem& disk);
+  [[nodiscard]] const std::string& tree() const { return tree_; }
+  // Fails if a file of that tree has been written since, even with the right bytes, or lies beneath a point at which a
+  // mount has come or gone.
+  Status check_unchanged(disk::FileSystem& disk, const std::set<std::string>& mount_points = {});
 
  private:
   // Digests of what the disk says of all the files.

@@ -1,7 +1,7 @@
 """Which changes during a run of the --on-complete command keep that run from counting."""
 
 import pytest
-from harness import expect, known_bug, write_random
+from harness import write_random
 from small_disk import SmallDisk
 
 
@@ -33,7 +33,6 @@ def test_so_does_a_moment_without_their_drive(fleet, tmp_path):
     assert len((tmp_path / "runs").read_text()) == 2
 
 
-@known_bug("a mount that comes and goes between two of the peer's looks leaves no trace")
 def test_and_a_moment_under_another_mount(fleet, tmp_path):
     office, laptop = fleet.source(write_random(tmp_path / "maps", 1000)), fleet.machine()
     cover = f"kill -STOP $PPID; mount -t tmpfs none {laptop.out}; umount -l {laptop.out}; kill -CONT $PPID"
@@ -41,4 +40,22 @@ def test_and_a_moment_under_another_mount(fleet, tmp_path):
     with SmallDisk(tmp_path / "drive") as disk:
         laptop.launch([*disk.enter, *laptop.command("--on-complete", hook, peers=[office])])
         laptop.wait_for("hook", exit_code=0)
-    expect(len((tmp_path / "runs").read_text()) == 2, "the first run counted")
+    assert len((tmp_path / "runs").read_text()) == 2
+
+
+@pytest.mark.parametrize(
+    "command",
+    [
+        "mount -t tmpfs none $STICK && cp -r . $STICK && umount $STICK",
+        "mount -t tmpfs none empty && umount -l empty",
+        "mount -o remount,rw $STICK",
+    ],
+    ids=["elsewhere", "on_an_empty_folder", "that_changes_nothing"],
+)
+def test_a_command_succeeds_with_a_mount_that_covers_no_file(fleet, tmp_path, command):
+    (tmp_path / "maps/empty").mkdir(parents=True)
+    office, laptop = fleet.source(write_random(tmp_path / "maps/roads", 1000).parent), fleet.machine()
+    options = ["--on-complete", f'STICK={tmp_path}/drive; cd "$KESTREL_PATH" && {command}', "--exit-when-complete"]
+    with SmallDisk(tmp_path / "drive") as disk:
+        laptop.launch([*disk.enter, *laptop.command(*options, peers=[office])])
+        assert laptop.wait_for_exit() == 0
