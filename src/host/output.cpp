@@ -129,13 +129,19 @@ struct BackgroundOutput::Shared {
   bool no_room = false;  // for the first text
   bool lost = false;     // a text could not be written, and never will be
 
-  bool push(std::string text, std::size_t bytes_max) {
-    const std::lock_guard lock(mutex);
-    if (bytes > bytes_max) return false;
+  std::size_t dropped = 0;  // texts after the first, of which the reader has yet to be told
+
+  void push(std::string text) {
     bytes += text.size();
     texts.push_back(std::move(text));
     changed.notify_all();
-    return true;
+  }
+
+  // A log's last lines say how things ended.
+  void drop_older_half() {
+    auto end = texts.begin() + 1;
+    for (; end != texts.end() && bytes > kWaitingBytesMax / 2; ++end, ++dropped) bytes -= end->size();
+    texts.erase(texts.begin() + 1, end);
   }
 
   void run() {
@@ -162,6 +168,11 @@ struct BackgroundOutput::Shared {
       }
       bytes -= text.size();
       texts.pop_front();
+      if (dropped > 0) {
+        texts.push_front(fmt::format("warning: {} lines are missing here, since the log was read too slowly\n",
+                                     std::exchange(dropped, 0)));
+        bytes += texts.front().size();
+      }
       if (texts.empty()) changed.notify_all();
     }
   }
@@ -198,8 +209,21 @@ bool BackgroundOutput::drain_while_read(const std::function<Duration()>& patienc
   return !shared_->lost;
 }
 
-void BackgroundOutput::write(std::string text) { shared_->push(std::move(text), kWaitingBytesMax); }
+void BackgroundOutput::write(std::string text) {
+  const std::lock_guard lock(shared_->mutex);
+  if (shared_->bytes > kWaitingBytesMax && shared_->fd == static_cast<int>(Stream::out)) {
+    shared_->lost = true;
+    return;
+  }
+  if (shared_->bytes > kWaitingBytesMax) shared_->drop_older_half();
+  shared_->push(std::move(text));
+}
 
-bool BackgroundOutput::offer(std::string text) { return shared_->push(std::move(text), kOfferedBytesMax); }
+bool BackgroundOutput::offer(std::string text) {
+  const std::lock_guard lock(shared_->mutex);
+  if (shared_->bytes > kOfferedBytesMax) return false;
+  shared_->push(std::move(text));
+  return true;
+}
 
 }  // namespace kestrel::host

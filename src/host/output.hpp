@@ -32,7 +32,8 @@ class BackgroundOutput {
   // Drains first.
   ~BackgroundOutput();
 
-  // From any thread. Dropped only if megabytes are already waiting.
+  // From any thread. If megabytes are already waiting, standard output loses it. Standard error loses older texts
+  // instead, and says so.
   void write(std::string text);
   // For text that later text will outdate. Returns false, and drops it, if the reader is behind.
   bool offer(std::string text);

@@ -2,6 +2,7 @@
 
 import fcntl
 import os
+import re
 import subprocess
 
 import pytest
@@ -43,3 +44,13 @@ def test_a_pipe_gets_every_line_also_from_a_program_that_outlives_the_peer(fleet
     lines = laptop.process.communicate()[1].splitlines()
     assert "first" in lines
     assert lines[-50001:] == [*map(str, range(1, 50001)), "last"]
+
+
+def test_a_reader_that_is_megabytes_behind_gets_the_last_lines_and_a_count_of_the_rest(fleet, office):
+    hook = "seq -f 'line %070g' 100000; echo the error"
+    laptop = fleet.machine().start("--on-complete", hook, peers=[office], stderr=subprocess.PIPE, text=True)
+    laptop.wait_for("hook")
+    laptop.process.terminate()
+    log = laptop.process.communicate()[1]
+    assert "the error" in log.splitlines()
+    assert log.count("line 0") + sum(map(int, re.findall(r"(\d+) lines are missing", log))) == 100000
