@@ -9,7 +9,11 @@
   `verify` and `export` wait up to 2 s for one of the two records before they show a version.
 - **Test:** `tests/system/test_heard_versions.py`.
 - **Cost:** That wait. Listing every head at once would have cost each update four more syncs.
-- **Left:** If the state folder's disk takes nothing for those 2 s, the version is shown all the same, and a kill then
-  forgets it. Hiding it would pass the old one for even longer.
+- **The rest:** If the state folder's disk took nothing for those 2 s, a kill still forgot the version. Now the command
+  that shows it first notes the head in shared memory, and later commands of that user add it until it is on record.
+- **What would not do:** To hide such a version breaks the promise that a disk which takes no writes shows it, and passes
+  the old one for even longer.
+- **What no fix can reach:** After a restart of the machine, the disk is byte for byte that of a peer that never heard of
+  the version. `status` then says since when the machine has been out of touch.
 - **Not reproduced:** `complete` while `verify` fails on FUSE. They agreed in 12 cases on bindfs that refused, ignored
   or altered changes of mode, also at b96d476.

@@ -4,7 +4,9 @@
 
 #include "host/clock.hpp"
 #include "host/control_socket.hpp"
+#include "host/memory_note.hpp"
 #include "host/posix_file_system.hpp"
+#include "host/system.hpp"
 #include "records/paths.hpp"
 #include "records/stuck_list.hpp"
 
@@ -21,35 +23,49 @@ std::string fault_in(node::Phase phase) {
   return phase == node::Phase::modified ? "a program has changed its files. The peer's log names them" : "";
 }
 
-// What a command has shown must outlast a kill of the peer. But if the disk takes nothing, it is still shown.
-void await_records(const std::string& state, std::span<const records::PeerWord> words) {
+bool is_recorded(disk::FileSystem& disk, const std::string& state, const records::PeerWord& word) {
+  const bundle::VersionId id = crypto::sha256(word.head);
+  const auto ledger = disk.stat(records::paths::ledger(records::paths::version(state, id)));
+  return ledger || ledger.error().kind != Error::Kind::not_found ||
+         std::ranges::any_of(records::StuckList::read(disk, state).entries,
+                             [&](const auto& it) { return it.head.id() == id; });
+}
+
+// What a command has shown must outlast a kill of the peer. If the disk takes nothing, the command keeps that head in
+// the machine's memory, and later ones add it to the peer's words until it is on record.
+void make_lasting(const std::string& state, std::vector<records::PeerWord>& words) {
   constexpr Duration kLookEvery = 10ms;
   host::PosixFileSystem disk;
-  const auto is_recorded = [&](const records::PeerWord& word) {
-    const bundle::VersionId id = crypto::sha256(word.head);
-    const auto ledger = disk.stat(records::paths::ledger(records::paths::version(state, id)));
-    return ledger || ledger.error().kind != Error::Kind::not_found ||
-           std::ranges::any_of(records::StuckList::read(disk, state).entries,
-                               [&](const auto& it) { return it.head.id() == id; });
-  };
+  const std::string lock = records::paths::lock(disk.resolve(state).value_or(state));
+  const host::MemoryNote note(fmt::format("{} {}", lock, host::birth_ns(lock).value_or(0)));
+  const Bytes noted = note.read();
+  std::vector<records::PeerWord> earlier;
+  for (Reader in(noted); in.left() > 0;) earlier.push_back({to_bytes(in.sized())});
+  std::erase_if(earlier, [&](const records::PeerWord& word) { return is_recorded(disk, state, word); });
+  if (earlier.empty() && !noted.empty()) note.remove();
+
   const Time until = host::now() + kPatience;
   for (const records::PeerWord& word : words) {
-    while (!word.complete && host::now() < until && !is_recorded(word)) std::this_thread::sleep_for(kLookEvery);
+    if (std::erase_if(earlier, [&](const auto& it) { return it.head == word.head; }) > 0 || word.complete) continue;
+    while (host::now() < until && !is_recorded(disk, state, word)) std::this_thread::sleep_for(kLookEvery);
+    if (is_recorded(disk, state, word)) continue;
+    Bytes entry;
+    Writer(entry).sized(word.head);
+    note.append(entry);
   }
+  words.insert(words.end(), earlier.begin(), earlier.end());
 }
 
 }  // namespace
 
 std::vector<records::PeerWord> ask_peer(const std::string& state) {
   const auto answer = host::control::ask(state, host::control::AskStatus{}, kPatience);
-  const auto* status = answer ? std::get_if<host::control::PeerStatus>(&*answer) : nullptr;
-  if (status == nullptr) return {};
   std::vector<records::PeerWord> words;
-  words.reserve(status->versions.size());
-  for (const auto& version : status->versions) {
-    words.push_back({version.head, version.phase == node::Phase::complete, fault_in(version.phase)});
+  if (const auto* status = answer ? std::get_if<host::control::PeerStatus>(&*answer) : nullptr) {
+    for (const auto& version : status->versions)
+      words.push_back({version.head, version.phase == node::Phase::complete, fault_in(version.phase)});
   }
-  await_records(state, words);
+  make_lasting(state, words);
   return words;
 }
 

@@ -1,6 +1,9 @@
 """A version that a machine has only heard of."""
 
+import subprocess
+
 from harness import kestrel, wait_until, write_random
+from operating import publish, versions_on
 
 
 def test_a_version_that_status_has_shown_outlasts_a_kill(fleet, barrier, tmp_path):
@@ -29,3 +32,23 @@ def test_the_link_is_made_again_while_a_laptop_is_alone_with_only_the_head_of_an
     kestrel("resume", *places)
     (peer.out / "maps").unlink()
     wait_until((peer.out / "maps").exists, "the link")
+
+
+def test_a_version_that_status_has_shown_outlasts_a_kill_on_a_disk_that_takes_nothing(fleet):
+    office, laptop = fleet.machine("office"), fleet.machine("laptop")
+    publish(office, 1)
+    laptop.start(peers=[office.start()]).wait_for("complete")
+    wait_until(lambda: laptop.status()[0]["complete"])
+    records = [laptop.state / "stuck", laptop.state / "versions"]
+    try:
+        for path in records:
+            subprocess.run(["mount", "--bind", "-o", "ro", path, path], check=True)
+        publish(office, 2)
+        wait_until(lambda: versions_on(laptop) == {"maps": 2}, "status to show the new version")
+        laptop.kill()
+    finally:
+        subprocess.run(["umount", "--lazy", *records], check=True)
+    assert versions_on(laptop) == {"maps": 2}
+    laptop.verify(code=1)
+    assert laptop.start("--exit-when-complete", peers=[office]).wait_for_exit() == 0
+    laptop.verify()
