@@ -1,5 +1,6 @@
 #include <fmt/format.h>
 
+#include "bundle/forebears.hpp"
 #include "cli/commands.hpp"
 #include "cli/deciding.hpp"
 #include "cli/text.hpp"
@@ -170,6 +171,7 @@ class KeyReplace final : public Command {
     }
     heads.erase(std::ranges::unique(heads, {}, &bundle::SignedHead::id).begin(), heads.end());
 
+    const std::set<bundle::VersionId> signed_here = own;
     Legacy legacy;
     std::set<std::string> names;
     std::vector<std::string> undecided;
@@ -190,6 +192,10 @@ class KeyReplace final : public Command {
         if (head->name == one && own.contains(head.id())) ids.push_back(head.id());
       }
       std::ranges::copy(ids, std::back_inserter(legacy.kept));
+      for (const bundle::SignedHead& head : heads) {
+        if (head->name == one && signed_here.contains(head.id()))
+          std::ranges::copy(bundle::tokens_of_forebears(head, ids), std::back_inserter(legacy.kept));
+      }
       for (const records::PatchIndex& patch : records::read_patch_indexes(disk, deciding_.state(), one, fleet)) {
         if (std::ranges::count(ids, patch.head->patch->target) > 0) legacy.kept.push_back(patch.head.id());
       }

@@ -1,5 +1,6 @@
 #include "store/quarantine.hpp"
 
+#include "bundle/forebears.hpp"
 #include "bundle/names.hpp"
 #include "records/leftovers.hpp"
 #include "store/installing/switch.hpp"
@@ -16,7 +17,7 @@ Time Quarantine::step(Time now, const Ledger& newest, const trust::Records& trus
     const Ledger& ledger = version->ledger();
     if (!ledger.in_out() || ledger.head.validity(trust) != trust::Validity::retired) continue;
     if (ledger.path != paths::installed(context_.config.out, ledger.head)) continue;
-    if (history_.recorded_at_name(newest) != &ledger) continue;
+    if (history_.recorded_at_name(newest) != &ledger || bundle::is_forebear(ledger.head, trust)) continue;
     const Status hidden = hide(*version, newest);
     if (!hidden) due_ = now + kTryAgainAfter;
     const std::string problem =

@@ -1,25 +1,7 @@
 """What is still wrong with keys. These are open bugs."""
 
-from harness import expect, known_bug, wait_until
+from harness import expect, known_bug
 from operating import enrol, event_of, id_of, publish, run_on
-
-
-@known_bug("key replace voids the publisher's own older versions, if an earlier release signed them")
-def test_a_laptop_that_is_two_versions_behind_keeps_its_files(fleet, tmp_path):
-    office, laptop, stick = fleet.machine("office"), enrol(fleet, "laptop"), tmp_path / "stick"
-    publish(office, 1)
-    laptop.start(peers=[office.start()]).wait_for("complete")
-    laptop.stop()
-    for edition in (2, 3):
-        publish(office, edition)
-    publish(office, 4, name="notes")
-    wait_until(lambda: not list(office.state.glob("versions/*/maps@1")))
-    (office.state / "publisher/maps.past-ids").unlink()  # earlier releases wrote none
-    run_on(office, "key", "replace", tmp_path / "new.key")
-    run_on(office, "export", stick, "--name", "notes")
-    run_on(laptop, "import", stick, "--out", laptop.out, under=["sh", "-c", '"$@"; :', "-"])
-    assert (laptop.out / "notes").exists()
-    expect((laptop.out / "maps").exists(), "its programs no longer find version 1")
 
 
 @known_bug("a thief's revocation that key replace had not heard of holds where it was heard, until admit")
