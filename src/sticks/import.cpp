@@ -14,6 +14,7 @@
 #include "records/trust_files.hpp"
 #include "records/versions.hpp"
 #include "sticks/update.hpp"
+#include "store/shown_head.hpp"
 #include "store/store.hpp"
 
 namespace kestrel::sticks {
@@ -500,6 +501,19 @@ Status note_as_passed(disk::FileSystem& disk, const ImportRequest& request, cons
   return passed.save(disk, request.state);
 }
 
+// A store finds such a version by itself, and hides it.
+Status hide_unrecorded(disk::FileSystem& disk, const ImportRequest& request, const trust::Records& trust) {
+  const auto heads = store::read_retired_heads(disk, config_for(request, ""), trust);
+  for (const bundle::SignedHead& head : heads.value_or(std::vector<bundle::SignedHead>{})) {
+    if (records::read_saved_ledger(disk, request.state, to_hex(head.id()))) continue;
+    Inbox inbox(request);
+    store::Config config = config_for(request, head->name);
+    config.seed_from = seeds_in_the_way(disk, request, head);
+    KESTREL_TRY(store::Store::open(disk, config, inbox))->flush(Time{}, store::Pruning::leave);
+  }
+  return {};
+}
+
 // Word of a replaced key or a withdrawal counts even if nothing is installed, since the machine may never run a peer.
 Status take_away_ended(disk::FileSystem& disk, const ImportRequest& request,
                        std::span<const bundle::SignedHead> heads) {
@@ -543,8 +557,10 @@ Result<Outcome> import_bundles(disk::FileSystem& disk, const ImportRequest& give
   }
   for (const auto& [folder, error] : unlabelled) {
     const std::string name = disk::name_of(folder);
-    const auto later =
-        std::ranges::find_if(parcels, [&](Parcel& it) { return names_earlier_parcel(name, *it.head()); });
+    const auto later = std::ranges::find_if(parcels, [&](const Parcel& it) {
+      return names_earlier_parcel(name, *it.head()) && choice_of(disk, request).is_among(it.head()->audience) &&
+             check_trusted(it.head(), informed);
+    });
     if (later != parcels.end()) {
       const char* fault = error.kind == Error::Kind::damaged ? "is damaged or cut short" : "cannot be opened";
       outcome.outdated.push_back(
@@ -559,6 +575,7 @@ Result<Outcome> import_bundles(disk::FileSystem& disk, const ImportRequest& give
                    shown(request.state));
   }
   KESTREL_TRY(take_trust_records(disk, request, informed, parcels, outcome));
+  KESTREL_TRY(hide_unrecorded(disk, request, *informed.trust));
   KESTREL_TRY(take_away_ended(disk, request, {}));
   const std::vector<bundle::SignedHead> heads = heads_of(parcels);
 

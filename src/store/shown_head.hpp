@@ -9,7 +9,11 @@ namespace kestrel::store {
 // Does what the disk allows.
 void note_shown_head(const Context& context, const Ledger& installed);
 // If OUT/NAME is absent, it is the last one shown whose tree is still there.
-// Of the bundle that `any` belongs to. Nothing if it is not on record, or is another fleet's. It has yet to be weighed.
-std::optional<bundle::SignedHead> read_shown_head(const Context& context, const bundle::SignedHead& any);
+// Nothing if it is not on record, or is another fleet's. It has yet to be weighed.
+std::optional<bundle::SignedHead> read_shown_head(disk::FileSystem& disk, const Config& config,
+                                                  const std::string& name);
+// The same of all bundles, but only those that went with a replaced key.
+Result<std::vector<bundle::SignedHead>> read_retired_heads(disk::FileSystem& disk, const Config& config,
+                                                           const trust::Records& trust);
 
 }  // namespace kestrel::store

@@ -8,6 +8,7 @@
 #include "records/trust_files.hpp"
 #include "store/bundle_jobs.hpp"
 #include "store/claim.hpp"
+#include "store/shown_head.hpp"
 #include "store/sideline.hpp"
 
 namespace kestrel::store {
@@ -41,7 +42,8 @@ class Store::Parts {
         installed_(disk, config_.state),
         sideline_(disk, config_, crypto::public_key(claim_.identity()), outputs),
         shared_{disk, config_, whole_sync_, originals_, room_, stuck_, installed_},
-        look_job_(lanes_.work.add({[this](Time now) { return look(now); }})) {
+        look_job_(lanes_.work.add({[this](Time now) { return look(now); }})),
+        search_job_(lanes_.work.add({[this](Time now) { return search_out(now); }})) {
     // A version that is not taken never gets a ledger, and would keep the list full for good.
     const bool is_crowded = config_.only_name.empty() && stuck_.is_full();
     for (const bundle::SignedHead& head : stuck_.heads()) {
@@ -50,6 +52,7 @@ class Store::Parts {
       if (!is_taken && is_crowded) stuck_.clear(head);
     }
     lanes_.work.wake(look_job_);
+    ask_for_search();
     lanes_.work.wake(lanes_.work.add({[this](Time now) { return review_claim(now); }}));
     lanes_.work.wake(lanes_.work.add({[this](Time /*now*/) {
       room_.open();
@@ -124,7 +127,8 @@ class Store::Parts {
       }
       for (Head& heard : std::exchange(heard_, {})) {
         heard.head.weigh(*trust_);
-        if (!concerns(heard.head) || !heard.head.is_trusted()) continue;
+        const bool may_be_in_out = std::holds_alternative<Remember>(heard.request);
+        if (!concerns(heard.head) || !(heard.head.is_trusted() || may_be_in_out)) continue;
         hand_over(sideline_.release(heard.head));
         route(heard.head).submit(std::move(heard.request));
       }
@@ -150,7 +154,25 @@ class Store::Parts {
       trust_ = news.records;
       for (auto& [name, bundle] : bundles_) bundle.submit(news);
       for (std::vector<Ledger>& ledgers : sideline_.release_untrusted(*trust_)) hand_over(std::move(ledgers));
+      ask_for_search();
     }
+  }
+
+  void ask_for_search() {
+    if (trust_->retired().empty()) return;
+    searches_.push({trust_});
+    lanes_.work.wake(search_job_);
+  }
+
+  // After the loss of the state folder, only the output folder may know of an untrusted version. That may hang.
+  Time search_out(Time now) {
+    for (const Trust& news : searches_.take_all()) search_by_ = news.records;
+    if (!search_by_) return kNever;
+    const auto heads = read_retired_heads(shared_.disk, config_, *search_by_);
+    if (!heads) return lanes_.closing.load() ? kNever : now + kReviewEvery;
+    search_by_.reset();
+    for (const bundle::SignedHead& head : *heads) submit(Remember{head});
+    return kNever;
   }
 
   void take_passes() {
@@ -257,10 +279,11 @@ class Store::Parts {
   InstalledTrees installed_;
   Sideline sideline_;
   Shared shared_;
-  Schedule::JobId look_job_;
+  Schedule::JobId look_job_, search_job_;
   Inbox<Head> heads_;
   Inbox<Pass> passes_;
-  Inbox<Trust> trusts_;
+  Inbox<Trust> trusts_, searches_;
+  trust::SharedRecords search_by_;  // that job's own, until it has succeeded
   std::mutex mutex_;
   std::map<VersionId, BundleJobs*> routes_;
 

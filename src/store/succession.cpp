@@ -35,6 +35,10 @@ bool Succession::is_whole(const VersionId& version) const {
   return found != nullptr && found->ledger().whole();
 }
 
+bool Succession::is_retired(const bundle::SignedHead& head) const {
+  return trust_ && head.validity(*trust_) == trust::Validity::retired;
+}
+
 // ---- Choosing the target ----
 
 void Succession::add(std::vector<Ledger> found) {
@@ -68,19 +72,19 @@ void Succession::learn(const bundle::SignedHead& head) {
 }
 
 // Whoever can write the output folder could sign a head with a key of their own, so one of an unknown key must wait.
-void Succession::learn_shown_head() {
-  const bundle::SignedHead& target = keeper_.ledger()->head;
-  const std::optional<bundle::SignedHead> head = read_shown_head(context_, target);
+void Succession::learn_shown_head(const std::string& name) {
+  const std::optional<bundle::SignedHead> head = read_shown_head(context_.disk, context_.config, name);
   if (!head || head->validity(*trust_) == trust::Validity::early || is_whole(head->id())) return;
-  // The folder may be a copy of another machine's.
-  const crypto::PublicKey id = records::read_own_id(context_.disk, context_.config.state).value_or(crypto::PublicKey{});
-  if (!bundle::Choice(context_.config.machine, id, {}).takes(*head)) return;
-  if (head->validity(*trust_) == trust::Validity::retired) {  // nobody will offer it, so its files cannot be checked
+  if (is_retired(*head)) {  // nobody will offer it, so its files cannot be checked
     learn(*head);
     Account(context_, *history_.find(head->id()))
         .set_place(Place::installed, paths::installed(context_.config.out, *head));
     return choose([&](const Ledger& ledger) { return &ledger == keeper_.ledger(); }, mended_);
   }
+  // The folder may be a copy of another machine's.
+  const crypto::PublicKey id = records::read_own_id(context_.disk, context_.config.state).value_or(crypto::PublicKey{});
+  if (keeper_.ledger() == nullptr || !bundle::Choice(context_.config.machine, id, {}).takes(*head)) return;
+  const bundle::SignedHead& target = keeper_.ledger()->head;
   shown_ = head;
   if (!head->supersedes(target)) return;
   context_.outputs.notify(
@@ -210,7 +214,10 @@ bool Succession::handle(const Request& request) {
     if (target == nullptr || adopt->head.supersedes(target->head)) aim_at(adopt->head);
   } else if (const auto* fall_back = std::get_if<FallBack>(&request)) {
     aim_at(fall_back->head);
-  } else if (const auto* remember = std::get_if<Remember>(&request)) {
+  } else if (const auto* remember = std::get_if<Remember>(&request);
+             remember != nullptr && is_retired(remember->head)) {
+    learn_shown_head(remember->head->name);
+  } else if (remember != nullptr) {
     learn(remember->head);
     choose([&](const Ledger& ledger) { return &ledger == target; }, mended_);
   } else if (const auto* trust = std::get_if<Trust>(&request)) {
@@ -330,7 +337,7 @@ Time Succession::hide_untrusted(Time now) {
 
 Time Succession::step(Time now) {
   const bool may_install = target() != nullptr && keeper_.ready() && !target()->served_in_place();
-  if (may_install && trust_ && !std::exchange(has_read_out_, true)) learn_shown_head();
+  if (may_install && trust_ && !std::exchange(has_read_out_, true)) learn_shown_head(target()->head->name);
   const Time hide_at = hide_untrusted(now);
   if (target() == nullptr) return hide_at;
   // The target's first pages are asked for before these syncs.

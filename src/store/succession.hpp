@@ -42,11 +42,12 @@ class Succession {
  private:
   using Test = std::function<bool(const Ledger&)>;
 
+  [[nodiscard]] bool is_retired(const bundle::SignedHead& head) const;
   void learn(const bundle::SignedHead& head);
   // Returns whether a weight may have changed.
   bool weigh_again();
   void take(const Trust& news);
-  void learn_shown_head();
+  void learn_shown_head(const std::string& name);
   void tell_if_overtaken(const bundle::SignedHead& published) const;
   void serve_from(const ServeFrom& request);
   [[nodiscard]] std::vector<const Ledger*> ledgers() const;

@@ -265,7 +265,8 @@ TEST(Damage, ALostStateFolderCostsNoDownload) {
     EXPECT_TRUE(peer.complete(file_v1()));
     peer.run(1s);
     EXPECT_LE(peer.puts, file_v1().blobs.size() + 1);
-    EXPECT_THAT(peer.disk.files("/out"), ElementsAre("/out/.kestrel/lock", top_of(peer.disk, "/out/maps")));
+    const std::string note = must(records::linked_home(peer.disk.outside(), "/out/maps", "maps")).value().memo(".head");
+    EXPECT_THAT(peer.disk.files("/out"), ElementsAre(note, "/out/.kestrel/lock", top_of(peer.disk, "/out/maps")));
   }
 }
 

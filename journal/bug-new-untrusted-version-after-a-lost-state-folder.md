@@ -1,0 +1,9 @@
+# An untrusted version stayed shown after the state folder was lost
+
+- **Found by** the model that made the first fix.
+- **How it showed.** After `key replace`, a wiped laptop went on showing a thief's version 1, or a bundle that nobody else had.
+- **Cause.** The output folder was asked only about bundles that the fleet named, and kept no head of a version 1.
+- **Fix.** It keeps every installed head. Once a key is replaced, the peer and `import` read those of all its bundles.
+- **Test.** `tests/system/test_untrusted_without_records.py`.
+- **Cost.** Two more syncs and one small file for the first version of a bundle.
+- **Wrong guess.** A request's head is a copy that has not been weighed, so the first try took the thief's for trusted.
