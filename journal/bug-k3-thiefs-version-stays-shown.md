@@ -9,4 +9,4 @@
 - **Wrong guess.** `--drop` used to drop the publisher's own version too, which had done little harm. With hiding, laptops that never got the thief's version lost their honest one. What was last signed on the replacing machine now stays valid, unless it is the newest.
 - **What failed.** At first any trusted version could take that place. A model testing the fix broke it in four ways: a withdrawn version came back from a stale laptop; a restored publisher's `key replace` sent the fleet back to v1; the thief's tree passed for the older version; and the command did not run again. An untrusted version may be honest, so it now casts doubt on every lower one from before the replacement.
 - **Also.** A new version first inherited an untrusted floor, and then none, which forgot an honest withdrawal. It now keeps what its machine's own last record vouches for.
-- **Open.** It stays shown in a former output folder, and after the state folder is lost if it is a version 1 or no neighbour names its bundle. We had no time for those: see `tests/system/test_open_untrusted.py`.
+- **It left** [one whose records were lost](bug-new-untrusted-version-after-a-lost-state-folder.md), and one in a former output folder.

@@ -4,6 +4,8 @@
 
 #include "bundle/fate.hpp"
 #include "bundle/names.hpp"
+#include "bundle/target.hpp"
+#include "records/leftovers.hpp"
 #include "records/passed.hpp"
 #include "records/paths.hpp"
 #include "records/stuck_list.hpp"
@@ -111,6 +113,22 @@ void follow_choice(Versions& versions, const Passed& passed, const bundle::Choic
   }
 }
 
+// A trial for others may have withdrawn the machine's version. That is then told of only while files of it are left.
+void drop_removed(disk::FileSystem& disk, const std::string& state, std::vector<Ledger>& ledgers,
+                  const Passed& passed) {
+  for (const bundle::SignedHead& head : passed.heads) {
+    const auto is_removed = [&](const Ledger& it) {
+      return it.unshown && !it.whole() && it.head->name == head->name && bundle::withdraws(head, it.head);
+    };
+    for (Ledger& ledger : ledgers) {
+      if (!is_removed(ledger)) continue;
+      ledger.saved_bytes = ledger.decoded_bytes = 0;
+      ledger.problem = read_leftovers(disk, state, head.id());
+    }
+    std::erase_if(ledgers, [&](const Ledger& it) { return is_removed(it) && it.problem.empty(); });
+  }
+}
+
 void apply_choice(Report& report, const bundle::Choice& choice) {
   report.is_relay = choice.is_relay();
   const bundle::StandingHeads& standing = report.standing;
@@ -160,6 +178,7 @@ Result<Report> read_report(disk::FileSystem& disk, const std::string& state,
   const bundle::Choice choice(passed.machine, read_own_id(disk, state).value_or(crypto::PublicKey{}), passed.only);
   weigh_all(disk, state, versions.ledgers);
   follow_choice(versions, passed, choice);
+  drop_removed(disk, state, versions.ledgers, passed);
 
   Report report;
   for (const bundle::SignedHead& head : passed.heads) report.standing.add(head);

@@ -39,6 +39,25 @@ def test_a_trial_for_others_withdraws_a_version_and_keeps_out_none(fleet, tmp_pa
     run_on(laptop, "export", tmp_path / "third")
 
 
+@pytest.mark.parametrize("edited", [False, True])
+def test_the_version_that_it_withdraws_is_told_of_only_while_a_file_is_left(fleet, tmp_path, edited):
+    office, laptop = fleet.machine("office"), fleet.machine("laptop")
+    importing = ["--out", laptop.out, "--name", "laptop"]
+    publish(office, 1)
+    publish(office, 2, name="notes")
+    run_on(office, "export", tmp_path / "first")
+    run_on(laptop, "import", tmp_path / "first", *importing)
+    if edited:
+        (laptop.out / "maps").write_text("mine")
+    run_on(office, "withdraw", "maps")
+    publish(office, 3, "--to", "canary")
+    run_on(office, "export", tmp_path / "second")
+    run_on(laptop, "import", next(tmp_path.glob("second/maps-v3*")), *importing, code=2)
+    told = [event for event in laptop.status() if (event["event"], event["name"]) == ("status", "maps")]
+    assert [(event["saved_bytes"], "_versions/maps" in event["problem"]) for event in told] == [(0, True)] * edited
+    laptop.verify(code=int(edited))
+
+
 def test_a_trials_machine_exports_the_version_for_the_rest_or_says_that_it_cannot(fleet, tmp_path):
     office, canary, late, far = (fleet.machine(name) for name in ("office", "canary", "late", "far"))
     general = publish(office, 1)
@@ -50,3 +69,14 @@ def test_a_trials_machine_exports_the_version_for_the_rest_or_says_that_it_canno
     run_on(canary, "export", tmp_path / "stick")
     run_on(far, "import", tmp_path / "stick", "--out", far.out)
     assert snapshot(far.out / "maps") == snapshot(general)
+
+
+@pytest.mark.parametrize(("machine", "code"), [("laptop", 1), ("canary", 0)])
+def test_a_trial_makes_up_for_a_damaged_export_only_on_its_own_machines(fleet, tmp_path, machine, code):
+    office, laptop, stick = fleet.machine("office"), fleet.machine(machine), tmp_path / "stick"
+    publish(office, 1)
+    publish(office, 2, "--to", "canary")
+    publish(office, 3, name="notes")
+    run_on(office, "export", stick)
+    (stick / "maps-v1.kestrel/head").unlink()
+    run_on(laptop, "import", stick, "--out", laptop.out, "--name", machine, code=code)
