@@ -74,11 +74,7 @@ Result<OwnRecords> read_own_records(const std::string& state, const crypto::Publ
   const auto report = records::read_report(disk, state, publisher);
   if (!report && report.error().kind == Error::Kind::not_found) return OwnRecords{};  // a machine that only watches
   if (!report) return tl::unexpected(report.error());  // a go might be for an older version than is published here
-  OwnRecords records{.publications = records::read_publications(disk, state, publisher)};
-  for (const records::BundleStatus& status : report->bundles) records.heads.push_back(status.newest.head);
-  for (const auto* passed : {&report->left_out, &report->for_others})
-    records.heads.insert(records.heads.end(), passed->begin(), passed->end());
-  return records;
+  return OwnRecords{report->standing.all(), records::read_publications(disk, state, publisher)};
 }
 
 class ShowFleet final : public Command {

@@ -201,7 +201,7 @@ Standing Targets::judge(const std::vector<census::Holding>& holdings, const bund
     const std::vector<const Version*>& all = by_name_.at(holding.bundle);
     const bool current =
         std::ranges::find_if(all, is_held) <= std::ranges::find(all, target) && holding.number >= number_min_;
-    if (!current && !(holding.withdrawn && target->withdrawn)) {
+    if (!current) {
       standing.state = std::min(standing.state, State::old_version);
       continue;
     }

@@ -55,6 +55,25 @@ def test_a_card_from_before_a_bundle_does_not_say_that_it_has_gone(fleet, office
     ask(fleet, office, *roster("laptop"))
 
 
+def test_nor_does_one_from_after_an_earlier_withdrawal_of_that_name(fleet, office, laptop, roster):
+    publish(office, 2, name="patients")
+    run_on(office, "withdraw", "patients")
+    laptop.wait_for("withdrawn")
+    ask(fleet, office, *roster("laptop"), "--wait")
+    laptop.stop()
+    publish(office, 3, name="patients")
+    run_on(office, "withdraw", "patients")
+    office.wait_for("withdrawn", version=4)
+    assert ask_json(fleet, office, *roster("laptop"), code=1)["verified"] == 0
+
+
+def test_a_trial_does_not_hide_a_version_that_has_not_left_its_publisher(office, laptop, roster):
+    office.stop()
+    publish(office, 2)
+    publish(office, 3, "--to", "office")
+    assert event_of(office, "fleet", "--peer", laptop.address, *roster("laptop"), code=1)["verified"] == 0
+
+
 def test_a_trial_for_another_machine_does_not_end_the_news_of_a_lost_copy(fleet, office, laptop, roster):
     laptop.stop()
     laptop.start("--on-complete", "false", peers=[office]).wait_for("hook")
