@@ -152,7 +152,7 @@ bool Absentees::hand_on(Time now, link::ConnectionId heir, std::size_t cards_max
 std::vector<Entry> Absentees::entries(Time now, const PeerStatus& own) const {
   std::vector<Entry> entries;
   for (const Absentee& absentee : all_) {
-    const bool is_last_keeper = absentee.takers.empty() || touch_.is_last_keeper();
+    const bool is_last_keeper = absentee.takers.empty() || touch_.is_anchor();
     if (is_last_keeper || absentee.entry.gone_since > now - kAbsentFor ||
         may_lack_the_newest(card_of(absentee.entry).status, own)) {
       entries.push_back(absentee.entry);

@@ -160,7 +160,7 @@ void Census::sample(Time now) {
   spacing_ = std::min(spacing_of_looks(status.holdings.size()), kSampleEvery);
   lists_.set_own(status.list);
   own_heads_ = status.signed_heads;
-  touch_.set_publisher(status.publisher, status.has_colleagues);
+  touch_.set_own(status, id_);
   witnesses_.set_own(status);
   status.source = is_source(now, status);
   status.forerunners = forerunners_;

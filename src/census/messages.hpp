@@ -136,12 +136,17 @@ struct HeadReply {
 // How far its sender is from an anchor. See touch.hpp.
 struct Bearing {
   static constexpr std::uint32_t kCutOff = 16;
+  // Hops, by source: kOfAll, or else a publisher's tag in the upper half, and the number of its bundles in the lower.
+  using Sources = std::map<std::uint64_t, std::uint32_t>;
+  static constexpr std::uint64_t kOfAll = 0;
+  static constexpr std::size_t kSourcesMax = 32;
 
   std::uint32_t serial = 0;  // rises when the sender has something new to say
   std::uint32_t heard = 0;   // the receiver's serial, as the sender last had it
   std::uint32_t hops = kCutOff;
   bool unconfirmed = false;                 // answer it
   std::optional<link::Address> as_contact;  // the receiver is a first contact of the sender's, at this address
+  std::optional<Sources> sources;           // without them, its anchor is a source of all
 };
 
 using Message = std::variant<Offer, Seek, Report, Ack, Deposit, Receipt, HandoverReceipt, ListRequest, ListPage,

@@ -118,6 +118,8 @@ struct PeerStatus {
   bool has_colleagues = false;                // another machine has published some version of these bundles
   bool has_lost_head = false;                 // a version that was signed here may be missing from that list
   std::set<std::string> published_elsewhere;  // the names of the heads that were not published here
+  // How many other names there are, and of how many of those it knows no other publisher.
+  std::uint32_t published_here = 0, published_only_here = 0;
   std::shared_ptr<const std::multimap<std::string, Bytes>> signed_heads;  // those heads, by name
 
   // Whether its list says more than its card.

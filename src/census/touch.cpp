@@ -6,6 +6,10 @@ namespace {
 constexpr Duration kPollEvery = 100ms;  // at the most, since a first contact has thousands of neighbours
 constexpr Duration kGapMin = 300ms, kGapMax = 10s;
 
+Bearing::Sources of_all(std::uint32_t hops) {
+  return hops < Bearing::kCutOff ? Bearing::Sources{{Bearing::kOfAll, hops}} : Bearing::Sources{};
+}
+
 }  // namespace
 
 void Touch::set_contacts(std::vector<link::Address> contacts) {
@@ -15,28 +19,46 @@ void Touch::set_contacts(std::vector<link::Address> contacts) {
   changed_ = true;
 }
 
-void Touch::set_publisher(bool is_one, bool has_colleagues) {
-  has_published_ |= is_one;
-  sole_publisher_ = is_one && !has_colleagues;
-  review_anchor();
+void Touch::set_own(const PeerStatus& status, const link::PeerId& id) {
+  changed_ |= status.publisher && !std::exchange(has_published_, true);
+  bundles_ = status.published_here + status.published_elsewhere.size();
+  std::optional<std::uint64_t> source;
+  if (status.publisher && !status.has_colleagues) {
+    source = Bearing::kOfAll;
+  } else if (status.publisher) {
+    const std::uint32_t own = has_only_equals_to_ask() ? status.published_here : status.published_only_here;
+    if (own > 0) source = short_id(id) << 32 | own;
+  }
+  changed_ |= std::exchange(own_source_, source) != source;
 }
 
-void Touch::review_anchor() {
-  const bool anchor = last_contact_ || sole_publisher_ || (has_published_ && hears_its_colleagues());
-  changed_ |= std::exchange(anchor_, anchor) != anchor;
+// It reaches all its first contacts, if it has any, and is one of theirs.
+bool Touch::has_only_equals_to_ask() const {
+  std::vector<link::ConnectionId> equals = connected_contacts();
+  std::erase_if(equals, [&](link::ConnectionId contact) { return !known_.at(contact).names_this_peer; });
+  return !has_contacts_ || (!contacts_.empty() && are_all_other_contacts(equals));
 }
 
-// Two that are each other's first contacts must not vouch for each other while a third is missing.
-bool Touch::hears_its_colleagues() const {
-  std::vector<link::ConnectionId> equals;
-  for (const link::ConnectionId contact : connected_contacts()) {
-    if (known_.at(contact).names_this_peer) {
-      equals.push_back(contact);
-    } else if (is_anchor(contact)) {
-      return true;
+Bearing::Sources Touch::find_sources() const {
+  if (last_contact_ || own_source_ == Bearing::kOfAll) return of_all(0);
+  Bearing::Sources found;
+  for (const auto& [connection, known] : known_) {
+    for (const auto& [source, hops] : known.sources) {
+      if (hops + 1 == Bearing::kCutOff) continue;
+      std::uint32_t& least = found.try_emplace(source, hops + 1).first->second;
+      least = std::min(least, hops + 1);
     }
   }
-  return !has_contacts_ || (!contacts_.empty() && are_all_other_contacts(equals));
+  if (found.contains(Bearing::kOfAll)) return of_all(found[Bearing::kOfAll]);
+  if (own_source_) found[*own_source_] = 0;
+  while (found.size() > Bearing::kSourcesMax) found.erase(found.begin());
+  return found;
+}
+
+bool Touch::in_touch() const {
+  std::size_t covered = 0;
+  for (const auto& [source, hops] : sources_) covered += static_cast<std::uint32_t>(source);
+  return sources_.contains(Bearing::kOfAll) || covered >= std::max<std::size_t>(bundles_, 1);
 }
 
 void Touch::on_reached(const link::Address& address, const link::PeerId& peer) {
@@ -54,7 +76,8 @@ void Touch::on_connected(link::ConnectionId connection) {
 void Touch::on_dormant(link::ConnectionId connection) {
   Known& known = known_.at(connection);
   set_hops(known, Bearing::kCutOff);
-  known.dormant = true;
+  known.sources.clear();
+  known.dormant = changed_ = true;
 }
 
 void Touch::on_closed(link::ConnectionId connection) { known_.erase(connection); }
@@ -65,16 +88,16 @@ void Touch::on(Time now, link::ConnectionId from, const Bearing& bearing) {
     known.own.heard = bearing.serial;
     known.names_this_peer = bearing.as_contact.has_value();
     set_hops(known, bearing.hops);
+    const Bearing::Sources sources = bearing.sources.value_or(of_all(bearing.hops));
+    changed_ |= std::exchange(known.sources, sources) != sources;
   }
   named_ |= bearing.as_contact.has_value();
   if (bearing.as_contact && std::ranges::count(contacts_, *bearing.as_contact) > 0)
     own_contacts_.insert(*bearing.as_contact);
   // A machine may know its own name by another address than others do.
   const auto is_this_peer = [&](const link::Address& it) { return it == bearing.as_contact || neighbours_.is_own(it); };
-  if (bearing.as_contact && (!has_contacts_ || std::ranges::any_of(contacts_, is_this_peer))) {
-    last_contact_ = true;
-    review_anchor();
-  }
+  if (bearing.as_contact && (!has_contacts_ || std::ranges::any_of(contacts_, is_this_peer)))
+    changed_ |= !std::exchange(last_contact_, true);
   if (bearing.heard == known.own.serial) {
     known.own.unconfirmed = false;
     known.repeat_at = kNever;
@@ -92,11 +115,17 @@ Time Touch::poll(Time now) {
   changed_ = false;
   repeat_at_ = kNever;
   const std::uint32_t own_hops = hops();
+  sources_ = find_sources();
+  const bool goes_without_saying = sources_ == of_all(own_hops);
   for (auto& [connection, known] : known_) {
     if (known.dormant) continue;
     const link::Remote& remote = neighbours_.remote(connection);
     const auto as_contact = this->as_contact(connection);
-    if (std::exchange(known.woken, false) || known.own.hops != own_hops || known.own.as_contact != as_contact) {
+    const bool tells_sources = !goes_without_saying && (remote.capabilities & link::kKnowsSources) != 0;
+    const auto sources = tells_sources ? std::optional(sources_) : std::nullopt;
+    if (std::exchange(known.woken, false) || known.own.hops != own_hops || known.own.as_contact != as_contact ||
+        known.own.sources != sources) {
+      known.own.sources = sources;
       known.own.hops = own_hops;
       known.own.as_contact = as_contact;
       tell(now, connection, known);
@@ -171,7 +200,7 @@ bool Touch::are_all_other_contacts(std::span<const link::ConnectionId> connectio
 }
 
 std::uint32_t Touch::hops() const {
-  if (anchor_) return 0;
+  if (is_anchor()) return 0;
   const auto nearest = std::ranges::find_if(at_hops_, [](std::uint32_t count) { return count > 0; }) - at_hops_.begin();
   return std::min(static_cast<std::uint32_t>(nearest) + 1, Bearing::kCutOff);
 }

@@ -1,10 +1,11 @@
-// Whether this peer is in touch with the fleet: whether a chain of connections leads from it to an *anchor*. A camp
-// that is cut off together still has neighbours, but no such chain.
+// Where this peer stands in the fleet. Each peer tells its neighbours its distances when they change, as in
+// distance-vector routing, so an idle fleet sends nothing.
 //
-// An anchor is a first contact of others that has nobody further to ask: it has no first contacts, or is on its own
-// list of them. So is the only publisher, and one of several while its first contacts bring it the others' news. Each
-// peer tells its neighbours its distance from one when that changes, as in distance-vector routing, so an idle fleet
-// sends nothing.
+// News of peers goes towards an *anchor*: a publisher, or a first contact of others that has nobody further to ask,
+// since it has no first contacts or is on its own list of them.
+//
+// A peer is *in touch* if chains of connections lead from it to a *source* of each of its bundles. That is such a first
+// contact, or the bundle's only publisher. A camp that is cut off together still has neighbours, and perhaps an anchor.
 #pragma once
 
 #include <map>
@@ -24,8 +25,7 @@ class Touch {
   void set_contacts(std::vector<link::Address> contacts);
   // The addresses of each first contact's name.
   void set_names(std::vector<std::vector<link::Address>> names) { names_ = std::move(names); }
-  // As PeerStatus has them.
-  void set_publisher(bool is_one, bool has_colleagues);
+  void set_own(const PeerStatus& status, const link::PeerId& id);
 
   void on_reached(const link::Address& address, const link::PeerId& peer);
   void on_connected(link::ConnectionId connection);
@@ -39,8 +39,9 @@ class Touch {
   [[nodiscard]] std::uint32_t hops() const;
   // Whether some peer has had this one as a first contact.
   [[nodiscard]] bool is_named() const { return named_; }
-  [[nodiscard]] bool in_touch() const { return hops() < Bearing::kCutOff; }
-  [[nodiscard]] bool may_have_missed_news() const { return has_contacts_ && !in_touch(); }
+  [[nodiscard]] bool is_anchored() const { return hops() < Bearing::kCutOff; }
+  [[nodiscard]] bool in_touch() const;
+  [[nodiscard]] bool may_have_missed_news() const { return has_contacts_ && !is_anchored(); }
   [[nodiscard]] bool has_nobody_to_ask() const { return last_contact_ || !has_contacts_; }
   // It is a first contact of some peer, and has nobody further to ask.
   [[nodiscard]] bool is_last_contact() const { return last_contact_; }
@@ -53,26 +54,25 @@ class Touch {
   // The neighbours that are nearer to an anchor. A dead link shows only after a while, so they may be gone.
   [[nodiscard]] std::vector<link::ConnectionId> nearer() const;
   [[nodiscard]] std::vector<link::ConnectionId> connected_contacts() const;
-  [[nodiscard]] bool is_anchor() const { return anchor_; }
-  // Whether it is an anchor whenever it can reach a first contact.
-  [[nodiscard]] bool is_last_keeper() const { return last_contact_ || has_published_; }
+  [[nodiscard]] bool is_anchor() const { return last_contact_ || has_published_; }
   [[nodiscard]] bool is_anchor(link::ConnectionId connection) const { return known_.at(connection).hops == 0; }
   // Whether it is one with nobody further to ask, or will be as soon as any peer dials it.
   [[nodiscard]] bool is_first_contact() const;
-  [[nodiscard]] bool has_nearer() const { return !anchor_ && in_touch(); }
+  [[nodiscard]] bool has_nearer() const { return !is_anchor() && is_anchored(); }
 
  private:
   struct Known {
     Bearing own;  // as it was last sent
     std::uint32_t hops = Bearing::kCutOff;
+    Bearing::Sources sources;
     Time repeat_at = kNever;
     Duration gap{};
     bool dormant = false, woken = false;
     bool names_this_peer = false;  // as one of its first contacts
   };
 
-  void review_anchor();
-  [[nodiscard]] bool hears_its_colleagues() const;
+  [[nodiscard]] bool has_only_equals_to_ask() const;
+  [[nodiscard]] Bearing::Sources find_sources() const;
   void set_hops(Known& known, std::uint32_t hops);
   void tell(Time now, link::ConnectionId connection, Known& known);
 
@@ -83,8 +83,11 @@ class Touch {
   std::map<link::Address, link::PeerId> answerers_;  // of the latest dial to each of them
   std::map<link::ConnectionId, Known> known_;
   std::array<std::uint32_t, Bearing::kCutOff> at_hops_{};  // how many neighbours are so far from an anchor
-  bool has_contacts_ = false, anchor_ = false, named_ = false;
-  bool has_published_ = false, sole_publisher_ = false;
+  bool has_contacts_ = false, named_ = false;
+  bool has_published_ = false;
+  std::optional<std::uint64_t> own_source_;  // as a publisher
+  std::size_t bundles_ = 0;
+  Bearing::Sources sources_;   // at the last poll
   bool last_contact_ = false;  // it is an anchor as a first contact
   bool changed_ = false;       // some neighbour may have to be told something new
   Time polled_at_ = kLongAgo, repeat_at_ = kNever;

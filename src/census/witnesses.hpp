@@ -81,8 +81,8 @@ class Witnesses {
   // When the publishers of all the heads had that neighbour's list. `own_at` stands for what was published here.
   [[nodiscard]] Time all_at(const Known& known, RunTimes Known::*runs, Time own_at) const;
   [[nodiscard]] std::vector<link::Address> absent_contacts() const;
-  // It is an anchor or a publisher, but only its own first contacts can show that it has missed nothing.
-  [[nodiscard]] bool needs_contacts() const { return (touch_.is_anchor() || publisher_) && !sole_publisher_; }
+  // It is an anchor, but only its own first contacts can show that it has missed nothing.
+  [[nodiscard]] bool needs_contacts() const { return touch_.is_anchor() && !sole_publisher_; }
   [[nodiscard]] bool misses_contacts(Time now) const;
   void check_way(Time now);
   // Whether its latest testimony shows that no news is held up behind it.

@@ -118,6 +118,11 @@ census::PeerStatus Holdings::describe(const std::vector<BundleStatus>& bundles, 
     status.publisher |= is_own;
     if (!is_own) status.published_elsewhere.insert(head->name);
     status.has_colleagues |= !is_own || published->second.signed_elsewhere || head->may_have_changed_hands();
+    if (!is_own) continue;
+    ++status.published_here;
+    const auto is_unknown = [](const bundle::Ancestry::Mark& it) { return it == bundle::Ancestry::kUnknownHands; };
+    if (!published->second.signed_elsewhere && std::ranges::all_of(head->ancestry.handovers, is_unknown))
+      ++status.published_only_here;
   }
   status.selective |= heads.size() != bundles.size();
   for (const BundleStatus& bundle : bundles) {

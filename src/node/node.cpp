@@ -286,7 +286,7 @@ class Node::Parts final : trust::Inside, membership::Surroundings, Swarm::Surrou
     const census::Touch& touch = census_.touch();
     membership_.set_activity(now, {.busy = has_repeat || swarm_.assembler().wanting() || census_.is_busy(now),
                                    .is_first_contact = touch.is_named(),
-                                   .hops = touch.in_touch() ? std::optional(touch.hops()) : std::nullopt});
+                                   .hops = touch.is_anchored() ? std::optional(touch.hops()) : std::nullopt});
   }
 
   void review_protests() {

@@ -91,6 +91,7 @@ class Fleet {
   // If set, it is what the peer's holdings and digest come from.
   std::function<SharedList(std::uint32_t index)> lists;
   std::optional<std::uint32_t> publisher;
+  bool has_colleagues = false;
   std::optional<link::Address> alias;  // a second address of the peer whose index it ends with
   // May change a message as it arrives, as bad memory would.
   std::function<void(std::uint32_t index, Bytes& message)> garble;
@@ -190,7 +191,10 @@ class Fleet {
   }
 
   PeerStatus status_of(std::uint32_t index, Time now) const {
-    PeerStatus status{.name = name_of(index), .site = site_of(index), .publisher = index == publisher};
+    PeerStatus status{.name = name_of(index),
+                      .site = site_of(index),
+                      .publisher = index == publisher,
+                      .has_colleagues = has_colleagues};
     if (readings) status.readings = readings(index, now);
     if (lists) {
       status.list = lists(index);

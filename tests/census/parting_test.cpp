@@ -44,6 +44,17 @@ TEST_F(LastWord, ALostCopyGetsThereWhileItsKeepersStillRun) {
   EXPECT_TRUE(publisher_speaks_for_it());
 }
 
+TEST_F(LastWord, EvenToOneOfSeveralPublishersWhoseFirstContactIsOff) {
+  fleet_.has_colleagues = true;
+  fleet_[0].census.witnesses().set_role({.has_contacts = true});
+  fleet_.run_for(1min);
+  loser_ = far_;
+  fleet_[far_].census.status_changed();
+  fleet_.run_for(30s);
+  EXPECT_TRUE(publisher_speaks_for_it());
+  EXPECT_FALSE(fleet_[far_].census.touch().in_touch());
+}
+
 TEST_F(LastWord, AndSoDoesItsRepair) {
   for (const std::uint32_t loser : {far_, UINT32_MAX}) {
     loser_ = loser;

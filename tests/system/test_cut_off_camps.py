@@ -61,7 +61,7 @@ def test_nor_does_a_publication_at_or_behind_the_camps_own_first_contact(fleet, 
 @pytest.mark.parametrize("has_third_contact", [False, True])
 def test_two_publishers_are_in_touch_through_each_other_only_with_no_third_contact(fleet, camp, has_third_contact):
     office, a, b = camp
-    for machine, other, name in ((a, b, "notes"), (b, a, "forms")):
+    for machine, other, name in ((a, b, "maps"), (b, a, "forms")):
         machine.stop()
         publish(machine, 2, name=name)
         machine.start(peers=[other, office] if has_third_contact else [other], listen=machine.address)
@@ -69,3 +69,16 @@ def test_two_publishers_are_in_touch_through_each_other_only_with_no_third_conta
     office.stop()
     ask_json(fleet, a, code=1)
     wait_until(lambda: all(machine.status()[0]["in_touch"] != has_third_contact for machine in (a, b)))
+
+
+def test_the_publishers_of_all_bundles_keep_a_laptop_in_touch_without_its_first_contact(fleet, camp):
+    office, a, b = camp
+    absent = fleet.machine().start()
+    absent.stop()
+    publish(b, 2, name="notes")
+    for machine in camp:
+        machine.stop()
+    a.start(peers=[machine.start(peers=[absent]) for machine in (office, b)]).wait_for("complete", name="notes")
+    wait_until(lambda: all(machine.status()[0]["in_touch"] for machine in camp))
+    office.stop()
+    wait_until(lambda: not any(machine.status()[0]["in_touch"] for machine in (a, b)))
