@@ -6,16 +6,20 @@
 - **Cause:** An empty file held an update only if it had a database's name.
 - **Fix:** It also does if it has a writer and the next version has a file there. That run then lost nothing. Holding
   for every empty file was rejected, since locks and logs stay open for good.
-- **Test:** `test_blank_databases.py` shows the wait. No test runs an old SQLite.
+- **Test:** `test_blank_databases.py` shows the wait.
 - **Cost:** Such a file can hold an update.
 - **Second fix:** A kill let in a program that waited at the old lease. A child now keeps the leases and puts the link
   back. Going back also stranded a writer of the new tree, so those wait at a lease too. See `test_switch_moment.py`.
   It costs a fork for each switch of a folder with a database.
-- **Wrong turn:** A program that came by the old real path took the link from a waiting one. It now gives way.
-- **Still open:** Programs on both sides of the exchange need two links at once, and a lease holds one for only 45 s.
-  Readers of the new tree are not held at all (`test_open_installs.py`). Peer and child can be killed together. Leaving
-  the name free between the versions would end all three, and break the switch in one step. It was not built.
-- **Measured** with four writers on SQLite 3.38.5, on a loaded machine. In 320 plain updates no row was lost, before the
-  second fix (6,071 rows) or after it (6,212). With the peer held briefly on both sides of each exchange, 9 of 496 rows were
-  lost before and 4 of 516 after, in 20 updates with a kill. With no kill, 106 of 998 were lost before and 49 of 1,931
-  after. Those losses were not traced.
+- **Traced:** With four writers on 3.38.5 and the peer held around each exchange, 75 of 1,673 rows were still lost. Each
+  mixed program had the new database and the old link. It had waited at the new tree's lease, and was let go when a later
+  version replaced that tree, or the peer was killed. The kernel would also let it go after 45 s.
+- **Third fix:** SQLite's own lock holds such a program, readers too, and a process of its own keeps that lock for as long
+  as it is needed. The same run then lost none of 1,179 rows, and mixed nothing. The tests now make SQLite seek its log
+  as the old one does.
+- **Its cost:** A connection that was made in a switch which went back gets "database is locked" until that version is
+  shown. If a later one overtakes it, that lasts until it is closed, whatever its SQLite. A peer that is not root reads
+  each database in WAL mode once more.
+- **Wrong turn:** The second fix let a switch stand if the program at the old database showed late. That program may
+  have come by the link, so the rule has gone.
+- **What no process can cover:** A kill of the peer together with its children, while a program depends on them.

@@ -107,11 +107,20 @@ class Barrier {
 
 // While it exists, the barriers at its files outlast a kill of this process by a moment. If a program waits at one
 // then, a link that has just been changed is put back before that program is let through.
+//
+// Programs wait at the successors too. If the link goes back, SQLite finds one that has been opened meanwhile locked,
+// until it is closed or a switch to it has stood. That holds whatever becomes of this object or this process.
 class Heir {
  public:
+  // A database that the new link leads to.
+  struct Successor {
+    std::string path;
+    Bars bars;
+  };
   struct Will {
     std::string link, old_text, new_text;
     std::string spare;  // a name on the same file system that is free then, or has what `link` had
+    std::vector<Successor> successors;
   };
   virtual ~Heir() = default;
 };
@@ -228,6 +237,8 @@ class FileSystem {
   virtual Result<Stat> stat(const std::string& path) = 0;
   // When it was made, by the clock of Stat::changed_ns. 0 if the file system does not tell.
   [[nodiscard]] virtual std::int64_t born_ns(const std::string& /*path*/) { return 0; }
+  // Stays the same for one file, and differs for one that takes its name, even with its inode. 0 if nothing tells.
+  [[nodiscard]] virtual std::uint64_t identity(const std::string& /*path*/, const Stat& found) { return found.inode; }
   // The absolute path of something that exists, with no symbolic links, "." or ".." in it.
   virtual Result<std::string> resolve(const std::string& path) = 0;
   // In no particular order, and without "." and "..".

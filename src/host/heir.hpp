@@ -5,10 +5,10 @@
 
 namespace kestrel::host {
 
-// Starts a child that keeps only these descriptors. If this process dies, the child carries out `will` as soon as a
-// program `waits` at one of them, and ends within kOpenGrace. `waits` may only make system calls. The result must be
-// destroyed on the same thread, and is null if there is no process to spare.
-std::unique_ptr<disk::Heir> appoint_heir(std::vector<int> fds, const std::function<bool(int)>& waits,
+// Starts a child that keeps only these descriptors, and fences at the successors. If this process dies, the child puts
+// the link back if a program `waits` at one of the descriptors within kOpenGrace. `waits` may only make system calls.
+// The result must be destroyed on the same thread, and is null if there is no process to spare.
+std::unique_ptr<disk::Heir> appoint_heir(const std::vector<int>& fds, const std::function<bool(int)>& waits,
                                          const disk::Heir::Will& will);
 
 }  // namespace kestrel::host

@@ -11,6 +11,7 @@
 #include <thread>
 
 #include "host/fd.hpp"
+#include "host/fence.hpp"
 #include "host/heir.hpp"
 #include "host/open_files.hpp"
 #include "host/system.hpp"
@@ -102,16 +103,15 @@ bool meets_lock(int fd, short type) {
   return ::fcntl(fd, F_OFD_GETLK, &lock) == 0 && lock.l_type != F_UNLCK;
 }
 
-int lease_type(disk::Bars bars) { return bars == disk::Bars::writers ? F_RDLCK : F_WRLCK; }
-
 class Leases final : public disk::Barrier {
  public:
   Leases(std::vector<int> fds, disk::Bars bars)
-      : fds_(std::move(fds)), type_(lease_type(bars)), found_(fds_.size(), Writers::unknown) {
+      : fds_(std::move(fds)), type_(lock_type(bars)), found_(fds_.size(), Writers::unknown) {
     for (std::size_t file = 0; file < fds_.size(); ++file) {
       const Sight sight = sight_of(fds_[file]);
       const Lease lease = take_lease(fds_[file], sight, type_);
       if (lease == Lease::granted) found_[file] = Writers::none;
+      if (lease == Lease::refused && is_fenced(fds_[file], disk::Bars::everyone)) continue;  // it can do no harm
       // On a share, a lock may show a program of another machine.
       if (lease != Lease::refused && (sight == Sight::all || !meets_lock(fds_[file], F_RDLCK))) continue;
       release();
@@ -178,10 +178,10 @@ std::unique_ptr<disk::Barrier> raise_barrier(std::vector<int> fds, disk::Bars ba
 // The heir is not told which leases were granted, so it asks for each again.
 std::unique_ptr<disk::Heir> bequeath_barriers(std::vector<int> fds, disk::Bars bars, const disk::Heir::Will& will) {
   std::erase_if(fds, [](int fd) { return sight_of(fd) == Sight::none; });
-  const auto waits = [type = lease_type(bars)](int fd) {
+  const auto waits = [type = lock_type(bars)](int fd) {
     return ::fcntl(fd, F_SETLEASE, type) == 0 ? ::fcntl(fd, F_GETLEASE) != type : errno == EAGAIN;
   };
-  return fds.empty() ? nullptr : appoint_heir(std::move(fds), waits, will);
+  return fds.empty() ? nullptr : appoint_heir(fds, waits, will);
 }
 
 }  // namespace kestrel::host

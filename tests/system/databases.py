@@ -47,13 +47,23 @@ for line in sys.stdin:
         print("null", flush=True)
 database.close()"""
 
+# Before 3.39, SQLite resolved no link to a folder, and so sought a database's log by the path that it was given.
+AS_OLD_SQLITE = """import _sqlite3, ctypes as c
+library = c.CDLL(_sqlite3.__file__)
+library.sqlite3_vfs_find.restype = c.POINTER(c.c_void_p)
+vfs = library.sqlite3_vfs_find(None)
+set_system_call = c.CFUNCTYPE(c.c_int, c.c_void_p, c.c_char_p, c.c_void_p)(vfs[18])
+assert set_system_call(vfs, b"lstat", c.CDLL(None).stat) == 0
+"""
+
 
 class Program:
     """Another process with one connection, which may still be waiting in its call to open. See `program`."""
 
-    def __init__(self, path, mode="rwc", folder=None):
+    def __init__(self, path, mode="rwc", folder=None, old=False):
+        script = AS_OLD_SQLITE + CONNECTION if old else CONNECTION
         pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True}
-        self.process = subprocess.Popen([sys.executable, "-c", CONNECTION, path, mode], cwd=folder, **pipes)
+        self.process = subprocess.Popen([sys.executable, "-c", script, path, mode], cwd=folder, **pipes)
         self._is_open = False
 
     def opened(self):
@@ -71,6 +81,12 @@ class Program:
         print(statement, file=self.opened().process.stdin, flush=True)
         rows = json.loads(self.process.stdout.readline())
         return rows and [row[0] for row in rows]
+
+    def is_refused(self, statement="insert into note values('refused')"):
+        self.run("pragma busy_timeout=0")
+        rows = self.run(statement)
+        self.run("pragma busy_timeout=100000")
+        return rows is None
 
     def __call__(self, text):
         """Commits a row."""

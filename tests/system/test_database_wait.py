@@ -191,7 +191,7 @@ def switch_with_a_late_writer(site, barrier, meanwhile, companions=()):
             before.wait()
             late = Program(site.database).at_a_lease()
         after.wait()
-        assert version_of(site.database) == 2
+        assert site.name.resolve().parent.name.startswith("2-")
         return late, meanwhile()
 
 
@@ -201,22 +201,29 @@ def test_the_link_is_pointed_back_before_a_late_writer_is_let_through(fleet, bar
     site = Site(fleet, lone, journal, barrier.under())
 
     def meanwhile():
-        new, reader = site.database.resolve(), program(site.database, "ro")
+        second, reader = Program(site.database), Program(site.database, "ro")
+        second.opened() if lone else second.at_a_lease()
+        reader.opened() if lone or journal == "delete" else reader.at_a_lease()
         if killed:
             site.peer.kill()
-        return new, reader
+        return second, reader
 
-    late, (new, reader) = switch_with_a_late_writer(site, barrier, meanwhile)
-    with late.opened(), reader:
+    late, (second, reader) = switch_with_a_late_writer(site, barrier, meanwhile)
+    with late.opened(), second, reader:
         assert version_of(site.database) == (2 if killed and lone else 1)
         if killed:
             site.start()
         else:
             site.wait_until_held()
         late("old" * 3000)
-        with program(new) as second:
+        if lone:  # whose log every SQLite seeks beside the file itself
             second("new" * 3000)
-            assert (late.sees(), reader.sees()) == ((1, {"old" * 3000}), (2, {"new" * 3000}))
+        assert late.sees() == (1, {"old" * 3000})
+        if not lone:
+            assert second.is_refused()
+            late.close()
+            second("new" * 3000)
+        assert second.sees() == reader.sees() == (2, {"new" * 3000})
     site.update()
     assert site.settled_rows() == {"old" * 3000, "new" * 3000}
 
@@ -259,12 +266,12 @@ def test_an_update_arrives_however_often_it_is_written_to_and_the_link_is_pointe
         with Program(site.database).at_a_lease(), barrier.after("exchange", site.name) as after:
             before.release()
             after.wait()
-            new = site.database.resolve()
+            new, by_link = site.database.resolve(), program(site.database) if lone else None
             before = barrier.before("exchange", site.name, skip=1)  # the exchange that points back
             with barrier.before("unlink", site.peer.out / "_versions/maps/0-*") as tidying:
                 after.release()
                 tidying.wait()
-                with program(new) as clerk:
+                with by_link or program(new) as clerk:
                     clerk(row)
                     assert clerk.sees() == (2, {row})
     before.release()

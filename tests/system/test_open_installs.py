@@ -1,9 +1,7 @@
 """Known issues of installed files. See README.md."""
 
-from databases import Site, program, version_of
 from harness import expect, known_bug, wait_until, write_random
 from mounted import mounted
-from test_switch_moment import switched_under_a_program
 from work import WORK, holders, withdraw
 
 
@@ -32,15 +30,6 @@ def test_an_edit_of_a_file_that_was_moved_out_of_the_previous_version_leaves_the
     peer.stop()
     previous.rename(tmp_path / "mine").write_bytes(WORK)
     expect((peer.out / "maps/form").read_bytes() == signed.read_bytes(), "programs read the edit until the repair")
-
-
-@known_bug("a switch that is taken back leaves a reader between two versions, which SQLite before 3.39 mixes")
-def test_a_reader_that_comes_in_such_a_switch_gets_the_file_that_its_path_names(fleet, barrier):
-    site = Site(fleet, journal="delete", under=barrier.under())
-    with switched_under_a_program(site, barrier) as late:
-        reader = program(site.database, "ro")
-    with late.opened(), reader:
-        expect(reader.run("pragma user_version") == [version_of(site.database)], "its path names another database")
 
 
 @known_bug("a drive that was swapped for another under the same --out is forgotten")

@@ -7,7 +7,7 @@ from contextlib import contextmanager, nullcontext
 
 import pytest
 from databases import Program, Site, version_of
-from harness import write_random
+from harness import WITHOUT_OVERRIDE, wait_until, write_random
 from mounted import mounted
 from work import WORK, holders
 
@@ -19,7 +19,7 @@ def switched_under_a_program(site, barrier, call="exchange"):
         with barrier.before(call, site.name) as switching:
             site.update()
             switching.wait()
-            late = Program(site.database).at_a_lease()
+            late = Program(site.database, old=True).at_a_lease()
         switched.wait()
         yield late
 
@@ -38,34 +38,65 @@ def test_a_program_that_comes_in_a_switch_that_is_killed_gets_the_file_that_its_
         assert site.settled_rows() == {"old"}
 
 
-def test_so_do_programs_that_come_on_either_side_of_it(fleet, barrier):
-    site = Site(fleet, under=barrier.under())
+@pytest.mark.parametrize("journal", ["wal", "delete"])
+@pytest.mark.parametrize("peer", ["runs on", "is killed", "is stopped", "is not root"])
+def test_so_do_programs_that_come_on_either_side_of_it(fleet, barrier, peer, journal):
+    site = Site(fleet, journal=journal, under=[*barrier.under(), *(WITHOUT_OVERRIDE if "root" in peer else [])])
     with switched_under_a_program(site, barrier) as late:
-        early = Program(site.database).at_a_lease()
-    with late.opened():
-        site.wait_until_held()
-        early.at_a_lease()
-        assert late.run("pragma user_version") == [version_of(site.database)] == [1]
-        late("old")
-    with early.opened():
-        assert early.run("pragma user_version") == [version_of(site.database)] == [2]
+        early = Program(site.database, old=True).at_a_lease()
+        if "killed" in peer:
+            site.peer.kill()
+    with early:
+        with late.opened():
+            if "stopped" in peer:
+                site.peer.stop()
+            assert late.run("pragma user_version") == [version_of(site.database)] == [1]
+            late.run("begin")
+            late("old")
+            assert early.is_refused()
+            assert journal == "delete" or early.is_refused("select * from note")
+            assert late.run("commit") is not None
+        if site.peer.process.poll() is not None:
+            site.start()
         early("new")
+        assert version_of(site.database) == 2
         assert early.sees() == (2, {"new"})
+        assert site.database.stat().st_mode & 0o777 == 0o444
     site.update()
     assert site.settled_rows() == {"old", "new"}
 
 
-def test_one_that_comes_later_by_the_old_real_path_does_not_take_the_link_from_another(fleet, barrier):
+@pytest.mark.parametrize("mode", ["rw", "ro"])
+def test_one_whose_version_is_overtaken_stays_locked_out_and_holds_nothing_up(fleet, barrier, mode):
+    site = Site(fleet, under=barrier.under())
+    with switched_under_a_program(site, barrier) as late:
+        early = Program(site.database, mode, old=True).at_a_lease()
+    with early:
+        with late:
+            late("old")
+            site.update()
+            wait_until(lambda: site.peer.status()[0]["version"] == 3)
+        site.peer.wait_for("complete", version=3)
+        with Program(site.database, old=True) as clerk:
+            clerk("new")
+            assert early.is_refused("select * from note")
+    site.update()
+    assert site.settled_rows() == {"old", "new"}
+
+
+def test_the_link_goes_back_for_one_that_is_slow_to_show_too(fleet, barrier):
+    """Nothing tells it from one that has followed the old link, and was held up in its call to open."""
     site = Site(fleet, under=barrier.under())
     old = site.database.resolve()
     with barrier.after("getlease", old, skip=1) as looked:  # once before the switch, and once after it
         site.update()
         looked.wait()
-        late, early = Program(old).at_a_lease(), Program(site.database).at_a_lease()
-    with late.opened():
-        assert version_of(site.database) == 2
-        with early:
-            assert early.run("pragma user_version") == [2]
+        late, early = Program(old).at_a_lease(), Program(site.database, old=True).at_a_lease()
+    with early:
+        with late.opened():
+            assert version_of(site.database) == 1
+            assert early.is_refused()
+        assert early.run("pragma user_version") == [version_of(site.database)] == [2]
 
 
 def test_a_shared_file_that_passes_for_a_database_does_not_hold_the_switch(fleet):

@@ -128,11 +128,10 @@ Status Switch::replace(const Earlier& shown, const Home& home) {
     if (!KESTREL_TRY(exists(disk_, path_))) return {};
     Status copied = copy_logs(context_, path_, way_out);  // an exchange can do without, as it leaves no name free
     if (!links) return copied ? move_out(way_out, leases) : copied;
-    if (auto barred = wait_.bar_successors(leases, home.top)) early_.emplace(std::move(*barred));
     KESTREL_TRY(leases.check_unopposed());
     if (Status exchanged = disk_.exchange(way_out.top, path_); !is_unsupported(exchanged)) {
       KESTREL_TRY(std::move(exchanged));
-      Status unopposed = check_may_stand(leases);
+      Status unopposed = leases.outlast_openers();
       // Only moving it again could make a real file's move durable after a failed sync.
       if (unopposed && KESTREL_TRY(kind_at(disk_, way_out.top)) != disk::Kind::link)
         unopposed = disk_.sync_folder(way_out.folder);
@@ -149,18 +148,9 @@ Status Switch::replace(const Earlier& shown, const Home& home) {
     return linked ? relink_in_two_steps(way_out, home) : move_out(way_out, leases);
   };
   Status changed = change();
-  if (changed || (early_ && early_->outlast_openers())) early_.reset();
   // A later sync would not make up for one of this home that has failed.
   const Result<bool> tidied = tidy(way_out);
   return changed && !tidied && tidied.error().kind == Error::Kind::io ? tl::unexpected(tidied.error()) : changed;
-}
-
-// A program that shows at an old database only after the first look has nearly always come by its real path, and needs
-// no link. So it gives way to one that waits at a new database.
-Status Switch::check_may_stand(Leases& leases) {
-  KESTREL_TRY(leases.check_unopposed());
-  Status unopposed = leases.outlast_openers();
-  return early_ && !early_->check_unopposed() ? Status{} : unopposed;
 }
 
 // The name is missing between two calls, where one rename would replace a saved file unseen. SQLite follows a link to
@@ -174,7 +164,7 @@ Status Switch::relink_in_two_steps(const Home& way_out, const Home& home) {
 Status Switch::rename_link_over(const Home& way_out, Leases& leases) {
   const std::string before = KESTREL_TRY(disk_.read_link(path_));
   KESTREL_TRY(disk_.rename(way_out.top, path_));
-  Status unopposed = check_may_stand(leases);
+  Status unopposed = leases.outlast_openers();
   if (unopposed) return {};
   KESTREL_TRY(make_link_in(way_out, before));
   KESTREL_TRY(disk_.rename(way_out.top, path_));

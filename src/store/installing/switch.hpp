@@ -36,8 +36,6 @@ class Switch {
   Result<bool> tidy(const Home& way_out);
   Status make_link_in(const Home& way_out, const std::string& text);
   Status replace(const Earlier& shown, const Home& home);
-  // Comes just after the link has changed. Fails with `busy` if it must go back.
-  Status check_may_stand(Leases& leases);
   Status rename_link_over(const Home& way_out, Leases& leases);
   Status relink_in_two_steps(const Home& way_out, const Home& home);
   Status move_out(const Home& way_out, Leases& leases);
@@ -49,8 +47,6 @@ class Switch {
   bundle::SignedHead head_;
   std::string path_;
   Wait wait_;
-  // At the new tree's databases. A program that has come in a switch which was taken back waits here for the next one.
-  std::optional<Leases> early_;
   std::optional<bool> has_links_;
   bool can_adopt_ = true;
 };

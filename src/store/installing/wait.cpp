@@ -4,8 +4,6 @@
 #include "disk/database_log.hpp"
 #include "disk/in_use.hpp"
 #include "inspect/dates.hpp"
-#include "inspect/proof.hpp"
-#include "inspect/survey.hpp"
 #include "records/paths.hpp"
 
 namespace kestrel::store {
@@ -27,18 +25,6 @@ bool is_written(disk::FileSystem& disk, const disk::Database& database) {
 }
 
 }  // namespace
-
-Result<std::vector<disk::File*>> Leases::open(disk::FileSystem& disk, std::span<const disk::Database> databases) {
-  std::vector<disk::File*> files;
-  for (const disk::Database& database : databases) {
-    auto file = disk.open(database.path, disk::Access::read);
-    if (!file && file.error().kind == Error::Kind::io) return tl::unexpected(file.error());
-    if (!file) continue;
-    files.push_back(files_.emplace_back(std::move(*file)).get());
-    paths_.push_back(database.path);
-  }
-  return files;
-}
 
 std::optional<std::size_t> Leases::first_found(disk::Writers writers) const {
   for (std::size_t at = 0; at < files_.size(); ++at) {
@@ -141,7 +127,14 @@ Status Wait::check_all_give_leases(std::span<const disk::Database> databases) {
 Result<Leases> Wait::lease(std::span<const disk::Database> databases, disk::Bars bars,
                            const std::optional<disk::Heir::Will>& will) {
   Leases leases;
-  const std::vector<disk::File*> files = KESTREL_TRY(leases.open(context_.disk, databases));
+  std::vector<disk::File*> files;
+  for (const disk::Database& database : databases) {
+    auto file = context_.disk.open(database.path, disk::Access::read);
+    if (!file && file.error().kind == Error::Kind::io) return tl::unexpected(file.error());
+    if (!file) continue;
+    files.push_back(leases.files_.emplace_back(std::move(*file)).get());
+    leases.paths_.push_back(database.path);
+  }
   // This is slow, so it comes before the leases: a program that meets them puts the switch off.
   if (will && !files.empty()) leases.heir_ = files.front()->appoint_heir(files, bars, *will);
   for (int look = 1; !files.empty(); ++look) {
@@ -185,25 +178,26 @@ Result<Leases> Wait::pass(const std::string& arriving, const std::string& way_ou
   const auto next = Home::named(context_.config.out, name_, disk::name_of(disk::parent_of(arriving)));
   // Every SQLite follows a link to a file.
   const bool is_folder = context_.disk.stat(top).value_or(disk::Stat{}).kind == disk::Kind::folder;
-  if (!linked || !is_folder || !next || way_out.empty()) return lease(rest, bars);
-  return lease(rest, bars, disk::Heir::Will{path, linked->link(), next->link(), way_out});
+  if (!linked || !is_folder || !next || way_out.empty() || rest.empty()) return lease(rest, bars);
+  return lease(
+      rest, bars,
+      disk::Heir::Will{path, linked->link(), next->link(), way_out, KESTREL_TRY(successors(shown, top, arriving))});
 }
 
-std::optional<Leases> Wait::bar_successors(const Leases& leaving, const std::string& arriving) {
-  const std::string top = records::shown_top(context_.disk, disk::join(context_.config.out, name_));
-  std::vector<disk::Database> successors;
-  for (const std::string& path : leaving.paths_) {
-    if (!path.starts_with(top + '/')) continue;
-    std::string next = arriving + path.substr(top.size());
+// A reader takes any write-ahead log that it finds for its own, but is only refused at another file's journal.
+Result<std::vector<disk::Heir::Successor>> Wait::successors(std::span<const disk::Database> shown,
+                                                            const std::string& top, const std::string& arriving) {
+  std::map<std::string, bool> write_ahead;
+  for (const disk::Database& it : shown) write_ahead[arriving + it.path.substr(top.size())] = it.write_ahead;
+  for (const disk::Database& it : KESTREL_TRY(databases_in(arriving, false))) write_ahead[it.path] |= it.write_ahead;
+  std::vector<disk::Heir::Successor> found;
+  for (auto it = write_ahead.rbegin(); it != write_ahead.rend() && found.size() < leases_max(); ++it) {
     // Opening a file that both trees share would break the peer's own lease.
-    if (!inspect::same_file(context_.disk, context_.disk.stat(path).value_or(disk::Stat{}), next))
-      successors.push_back({std::move(next)});
+    const auto file = context_.disk.stat(it->first);
+    if (file && file->kind == disk::Kind::file && file->names == 1)
+      found.push_back({it->first, it->second ? disk::Bars::everyone : disk::Bars::writers});
   }
-  Leases leases;
-  const auto files = leases.open(context_.disk, successors);
-  if (!files || files->empty()) return std::nullopt;
-  leases.barrier_ = files->front()->bar(*files, disk::Bars::writers);
-  return leases.first_found(disk::Writers::some) ? std::nullopt : std::optional(std::move(leases));
+  return found;
 }
 
 Status Wait::recheck() {

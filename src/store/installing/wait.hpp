@@ -21,8 +21,6 @@ class Leases {
  private:
   friend class Wait;
 
-  // Leaves out those that are not there.
-  Result<std::vector<disk::File*>> open(disk::FileSystem& disk, std::span<const disk::Database> databases);
   [[nodiscard]] std::optional<std::size_t> first_found(disk::Writers writers) const;
 
   std::vector<std::string> paths_;
@@ -39,8 +37,6 @@ class Wait {
   // `way_out` is the top in the home that has been made for what leaves, or empty.
   // `moves_files` says that a real OUT/NAME is to be moved, so that its paths come to mean other files.
   Result<Leases> pass(const std::string& arriving, const std::string& way_out, bool moves_files);
-  // Keeps writers from the files of `arriving` that take the places of those `leaving`. Nothing if one has a writer.
-  std::optional<Leases> bar_successors(const Leases& leaving, const std::string& arriving);
   // Fails as that did, if the same file still holds the switch. This is quick.
   Status recheck();
   // Comes just after an adoption. If no program has a database of that tree open, none knows it by its old path.
@@ -56,6 +52,8 @@ class Wait {
   Result<std::vector<disk::Database>> in_replaced_trees(const std::set<std::string>& other_tops);
   Result<bool> turns_to_write_ahead(std::span<const disk::Database> shown, const std::string& shown_top,
                                     const std::string& arriving);
+  Result<std::vector<disk::Heir::Successor>> successors(std::span<const disk::Database> shown, const std::string& top,
+                                                        const std::string& arriving);
   Result<Leases> lease(std::span<const disk::Database> databases, disk::Bars bars,
                        const std::optional<disk::Heir::Will>& will = {});
   void add_blank_files(std::vector<disk::Database>& shown, const std::string& top, const std::string& arriving);
