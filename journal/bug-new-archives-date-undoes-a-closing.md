@@ -1,12 +1,12 @@
-# A file from an archive undoes a closing (open)
+# A file from an archive undid a closing
 
-**Found by** a model testing the latest fixes. A file was closed with `chmod 600`, and `tar` then put another in its place. The repaired copy was open to all.
-
-**Cause,** from reading. `closers_remain` takes any file whose date is an even second for the peer's own, so the closing seems to have been taken back.
-For a short while, [another bug](bug-new-untarred-file-closes-the-door.md) hid this for files of mode 0600.
-
-**Not tried.** Asking for one of the version's own stamps, wherever `is_stamped` is asked now.
-
-The same model saw a closing lost on an overlay, when the `chmod` and an edit fell between two looks and passed for a save. That has no test.
-
-**Test.** `test_also_if_a_file_from_an_archive_takes_its_place` is expected to fail.
+- **Found by:** a model testing the latest fixes.
+- **How it showed:** A file was closed with `chmod 600`, and `tar` then put another in its place. The repaired copy was open
+  to all. So it was on an overlay after a `chmod` and an edit. A closed save that kept the date closed the whole bundle.
+- **Cause:** Three places guessed from dates whether a file was still the same one.
+- **Fix:** The file system says so, by the file's handle. Only the very file that was closed can take that back, and only
+  one that is surely another counts as a save. Where nothing tells, the door closes.
+- **Test:** `test_closed_files.py`.
+- **Cost:** A few calls for each file at the first look. On an overlay, a closed save closes the door if the old file had two
+  names, or its inode is used again. An overlay makes a file with two names anew at a `chmod`, just as a save does.
+- **Wrong guess:** Asking for one of the version's own dates would not do, since `cp -p` and `touch -r` keep those.

@@ -24,6 +24,7 @@
 #include <cstring>
 #include <thread>
 
+#include "crypto/hash.hpp"
 #include "disk/files.hpp"
 #include "host/access.hpp"
 #include "host/boot.hpp"
@@ -302,6 +303,18 @@ std::int64_t PosixFileSystem::born_ns(const std::string& path) {
   const bool answered = ::statx(AT_FDCWD, path.c_str(), AT_SYMLINK_NOFOLLOW, STATX_BTIME, &found) == 0;
   if (!answered || (found.stx_mask & STATX_BTIME) == 0) return 0;
   return nanoseconds({found.stx_btime.tv_sec, found.stx_btime.tv_nsec});
+}
+
+std::uint64_t PosixFileSystem::identity(const std::string& path, const disk::Stat& found) {
+  // At its first change, a file that has several names in a lower layer becomes another.
+  if (lies_on(path, std::array<std::uint32_t, 1>{OVERLAYFS_SUPER_MAGIC}))
+    return found.names > 1 && found.kind == Kind::file ? 0 : found.inode;
+  // A handle has the inode's generation. Those of FUSE and FAT change with the cache, or with the file's place.
+  alignas(file_handle) std::array<std::uint8_t, sizeof(file_handle) + MAX_HANDLE_SZ> bytes{};
+  auto* handle = new (bytes.data()) file_handle{MAX_HANDLE_SZ};
+  if (int mount = 0; may_lack_modes(path) || ::name_to_handle_at(AT_FDCWD, path.c_str(), handle, &mount, 0) < 0)
+    return found.inode + static_cast<std::uint64_t>(born_ns(path));
+  return Reader(crypto::sha256(bytes)).fixed<std::uint64_t>() | 1;
 }
 
 Result<std::string> PosixFileSystem::resolve(const std::string& path) {

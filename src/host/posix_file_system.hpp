@@ -16,6 +16,7 @@ class PosixFileSystem final : public disk::FileSystem {
                                                    disk::Access access) override;
   std::vector<Result<disk::ReadBack>> read_medium(std::span<const disk::Range> ranges) override;
   Result<disk::Stat> stat(const std::string& path) override;
+  [[nodiscard]] std::uint64_t identity(const std::string& path, const disk::Stat& found) override;
   [[nodiscard]] std::int64_t born_ns(const std::string& path) override;
   [[nodiscard]] std::uint64_t volume_id(const std::string& path) override;
   Result<std::string> resolve(const std::string& path) override;

@@ -82,6 +82,9 @@ class Drive final : public disk::FileSystem {
   bool follows_outer_mount(const std::string& path) override { return disk_.follows_outer_mount(path); }
   std::uint64_t mount_id(const std::string& path) override { return disk_.mount_id(path); }
   std::int64_t born_ns(const std::string& path) override { return disk_.born_ns(path); }
+  std::uint64_t identity(const std::string& path, const disk::Stat& found) override {
+    return disk_.identity(path, found);
+  }
   std::uint64_t volume_id(const std::string& path) override { return disk_.volume_id(path); }
   disk::User user() override { return disk_.user(); }
   bool lacks_until_restart(std::uint32_t group) override { return disk_.lacks_until_restart(group); }

@@ -5,7 +5,7 @@ import shutil
 import signal
 
 import pytest
-from harness import expect, known_bug, wait_until, write_random
+from harness import wait_until, write_random
 from mounted import mounted, run
 from test_door import wait_for_repair
 from users import ALICE, BOB, PEER, site  # noqa: F401
@@ -15,6 +15,13 @@ from users import ALICE, BOB, PEER, site  # noqa: F401
 
 def notes(site):
     return [note for note in site.peer.out.glob(".kestrel/*.closed") if os.listxattr(note)]
+
+
+def between_two_looks(site, script):
+    site.peer.process.send_signal(signal.SIGSTOP)
+    os.waitpid(site.peer.process.pid, os.WUNTRACED)
+    run("sh", "-ec", f"cd {site.top}; {script}")
+    site.peer.process.send_signal(signal.SIGCONT)
 
 
 def close_under_watch(site):
@@ -44,14 +51,40 @@ def test_a_closing_that_the_peer_has_seen_outlasts_the_file(site, fate):
     assert site.can_read("about", user=BOB)
 
 
-@known_bug("a file with an even second for its date passes for the peer's own, and undoes a closing")
-def test_also_if_a_file_from_an_archive_takes_its_place(site):
+@pytest.mark.parametrize("date", ["an even second", "that of the closed file"])
+def test_also_if_a_file_from_an_archive_takes_its_place(site, date):
     close_under_watch(site)
+    date_ns = (site.top / "about").stat().st_mtime_ns if "closed" in date else 1_700_000_000 * 10**9
     (site.top / "about").unlink()
     os.chown(write_random(site.top / "about", 10), PEER, PEER)
-    os.utime(site.top / "about", (1_700_000_000, 1_700_000_000))
+    os.utime(site.top / "about", ns=(date_ns, date_ns))
     wait_for_repair(site.start())
-    expect(not site.can_read("about", user=ALICE), "it is open again")
+    assert not site.can_read("about", user=ALICE)
+
+
+def test_also_if_it_was_edited_before_the_peer_looked(site):
+    site.start().publish()
+    site.source.stop()
+    between_two_looks(site, f"setfacl -m user:{ALICE}:- about; echo note >>about")
+    wait_until(lambda: notes(site), "the peer to see the closing")
+    (site.top / "about").unlink()
+    site.source.start(peers=[site.peer.wait_for("listening")["address"]])
+    wait_for_repair(site)
+    assert not site.can_read("about", user=ALICE)
+
+
+def test_a_closed_file_that_an_overlay_has_copied_is_not_taken_for_a_saved_one(site):
+    site.start().publish()
+    site.peer.stop()
+    os.link((site.top / "about").resolve(), site.peer.out / "second name")
+    lower = site.peer.out.rename(site.peer.out.with_name("lower"))
+    with mounted("overlay", site.peer.out, lower):
+        os.chown(site.peer.out, PEER, PEER)
+        site.start().peer.wait_for("complete")
+        between_two_looks(site, "chmod 600 about; echo note >>about")
+        wait_for_repair(site)
+        assert not site.can_read("about")
+        site.peer.stop()
 
 
 def test_one_that_is_taken_back_closes_nothing(site):
@@ -111,12 +144,16 @@ def test_nor_does_one_with_the_whole_seconds_of_an_archive(site):
     assert site.can_read("about")
 
 
+def test_nor_does_one_that_keeps_the_date(site):
+    site.start().publish()
+    between_two_looks(site, f"umask 077; echo mine >draft; chown {PEER} draft; touch -r about draft; mv draft about")
+    wait_for_repair(site)
+    assert site.can_read("about")
+
+
 def test_a_closed_file_that_is_edited_beside_a_new_name_is_not_taken_for_a_saved_one(site):
     site.start().publish()
-    site.peer.process.send_signal(signal.SIGSTOP)
-    os.waitpid(site.peer.process.pid, os.WUNTRACED)
-    run("sh", "-ec", f"cd {site.top}; chmod 600 about; touch journal; echo row >>about; rm journal")
-    site.peer.process.send_signal(signal.SIGCONT)
+    between_two_looks(site, "chmod 600 about; touch journal; echo row >>about; rm journal")
     wait_for_repair(site)
     assert not site.can_read("about")
 

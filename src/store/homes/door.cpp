@@ -123,19 +123,25 @@ std::string as_saved(const std::string& relative, const disk::Stat& stat) {
   return fmt::format("{:o} {} {}", stat.mode, stat.group, relative);
 }
 
-// A note takes only the peer's own files, since another may have been saved after the watch's last look.
-enum class Files : std::uint8_t { all, own };
+// Tells an entry from any that takes its name, as far as the file system can.
+std::string as_closer(disk::FileSystem& disk, const std::string& top, const std::string& rest) {
+  const disk::Stat stat = disk.stat(top + rest).value_or(disk::Stat{});
+  return fmt::format("{:x}.{:x}.{:x} {}", disk.identity(top + rest, stat), stat.inode,
+                     stat.kind == disk::Kind::file ? stat.modified_ns : 0, rest);
+}
 
 // Finds whom the entries that the peer installed let in.
 class Inspection {
  public:
-  Inspection(disk::FileSystem& disk, const Earlier& tree, std::set<std::string> saved, Files files)
-      : disk_(disk), tree_(tree), saved_(std::move(saved)), files_(files) {}
+  Inspection(disk::FileSystem& disk, const Earlier& tree, std::set<std::string> saved, std::int64_t until_ns)
+      : disk_(disk), tree_(tree), saved_(std::move(saved)), until_ns_(until_ns) {}
 
   // The first paths for each different pair of readers and kind: whether it is a folder.
   std::map<std::pair<disk::Readers, bool>, std::vector<std::string>> found;
+  bool is_partial = false;  // a file has been left out, since it has changed after `until_ns`
+  std::uint64_t sum = 0;    // of the inodes and dates of all signed files
 
-  // Whether every signed file is still the one that the peer installed.
+  // Whether every signed file still seems to be the one that the peer installed.
   [[nodiscard]] bool is_intact() const {
     return tree_.index && std::ranges::count(tree_.index->tree.entries(), bundle::Entry::Kind::file,
                                              &bundle::Entry::kind) == stamped_files_;
@@ -151,7 +157,12 @@ class Inspection {
     const bool is_file = stat->kind == disk::Kind::file, is_stamped = is_file && inspect::is_stamped(*stat);
     if (is_stamped) ++stamped_files_;
     // An editor gives a closed file's mode to the one that it saves, so any file with a signed name counts.
-    bool installed = tree_.index ? is_folder || (files_ == Files::all ? is_file : is_stamped) : is_stamped;
+    bool installed = tree_.index ? is_folder || is_file : is_stamped;
+    if (is_file) sum += inspect::Proof::digest({.inode = stat->inode, .modified_ns = stat->modified_ns});
+    if (is_file && stat->changed_ns > until_ns_) {
+      is_partial = true;
+      return false;
+    }
     if (is_folder && !disk_.is_mount_point(path)) {
       const auto entries = disk_.list(path);
       if (!entries && entries.error().kind == Error::Kind::io) return tl::unexpected(entries.error());
@@ -172,13 +183,15 @@ class Inspection {
   disk::FileSystem& disk_;
   const Earlier& tree_;
   std::set<std::string> saved_;
-  Files files_;
+  std::int64_t until_ns_;
   std::ptrdiff_t stamped_files_ = 0;
 };
 
 // Whom one tree's entries let in, beside whom they were made to.
 struct Closings {
   decltype(Inspection::found) found;
+  bool is_partial = false;
+  std::string sum;
   bool rests_on_note = false;  // a closed entry has gone, and so cannot have been opened again
   disk::Permit given;
   std::vector<disk::Readers> also;  // which a door that is closed must match too
@@ -191,14 +204,15 @@ struct Closings {
     }
     return std::nullopt;
   }
-  // All such entries, without the start `top`. Empty if they are too many.
-  [[nodiscard]] std::set<std::string> closers(const std::string& top) const {
+  // All such entries. If they are too many, the sum stands for them.
+  [[nodiscard]] std::set<std::string> closers(disk::FileSystem& disk, const std::string& top) const {
     std::set<std::string> list;
     for (const auto& [entry, paths] : found) {
       const disk::Readers made_for = disk::Readers::of(given, entry.second);
       if (!entry.first.shuts_out_any_of(made_for, made_for)) continue;
-      if (paths.size() >= kClosersMax) return {};
-      for (const std::string& path : paths) list.insert(path.substr(std::min(path.size(), top.size())));
+      if (paths.size() >= kClosersMax) return {sum};
+      for (const std::string& path : paths)
+        list.insert(as_closer(disk, top, path.substr(std::min(path.size(), top.size()))));
     }
     return list;
   }
@@ -211,25 +225,25 @@ struct Closings {
   }
 };
 
-bool closers_remain(disk::FileSystem& disk, const Home& home) {
+// Only the very entries that were closed can take that back.
+bool closers_remain(disk::FileSystem& disk, const Home& home, const std::string& sum) {
   const std::set<std::string> closers = read_list(disk, home.memo(kClosersMemoSuffix));
-  const auto is_own = [](const std::string& /*path*/, const disk::Stat& file) { return inspect::is_stamped(file); };
   return !closers.empty() && std::ranges::all_of(closers, [&](const std::string& it) {
-    return disk::any_file(disk, home.top + it, is_own);
+    return it == sum || it == as_closer(disk, home.top, it.substr(it.find(' ') + 1));
   });
 }
 
 Result<Closings> find_closings(const Context& context, const std::string& bundle_name, const Earlier& tree,
-                               Files files) {
+                               std::int64_t until_ns) {
   disk::FileSystem& disk = context.disk;
   const std::optional<Home> home = home_of(tree.top);
   if (!home && shows_modes_of_mount(disk, disk::parent_of(tree.top))) return Closings{};
   Inspection inspection(disk, tree, home ? read_list(disk, home->memo(kSavedMemoSuffix)) : std::set<std::string>{},
-                        files);
+                        until_ns);
   KESTREL_TRY(inspection.visit(""));
-  Closings closings{inspection.found};
-  if (home && !inspection.is_intact() && KESTREL_TRY(is_in_reach(disk, home->memo(kClosedMemoSuffix))) &&
-      !closers_remain(disk, *home)) {
+  Closings closings{inspection.found, inspection.is_partial, fmt::format("{:x}", inspection.sum)};
+  if (home && KESTREL_TRY(is_in_reach(disk, home->memo(kClosedMemoSuffix))) &&
+      !closers_remain(disk, *home, closings.sum)) {
     closings.rests_on_note = true;
     closings.found[{KESTREL_TRY(readers_of(disk, home->memo(kClosedMemoSuffix))), true}].push_back(tree.top);
   }
@@ -261,12 +275,12 @@ Result<Closings> find_closings(const Context& context, const std::string& bundle
 
 // The note is an empty folder that is closed as the door would be.
 Status save_closings(const Context& context, const std::string& bundle_name, const Earlier& tree, const Home& home,
-                     const std::set<std::uint32_t>& saved_over) {
+                     const Saves& saves) {
   disk::FileSystem& disk = context.disk;
   std::set<std::string> saved = read_list(disk, home.memo(kSavedMemoSuffix));
   std::set<std::string> known;
   for (const std::string& item : saved) known.insert(item.substr(item.find(' ', item.find(' ') + 1) + 1));
-  for (const std::uint32_t entry : saved_over) {
+  for (const std::uint32_t entry : saves.entries) {
     const std::string relative = tree.index->tree.path(entry);
     const auto file = disk.stat(disk::join(tree.top, relative));
     if (file && (file->mode & kWritable) != 0 && !known.contains(relative)) saved.insert(as_saved(relative, *file));
@@ -274,10 +288,10 @@ Status save_closings(const Context& context, const std::string& bundle_name, con
   KESTREL_TRY(save_list(disk, home.memo(kSavedMemoSuffix), saved));
 
   const std::string note = home.memo(kClosedMemoSuffix);
-  const Closings closings = KESTREL_TRY(find_closings(context, bundle_name, tree, Files::own));
-  if (!closings.rests_on_note) {
+  const Closings closings = KESTREL_TRY(find_closings(context, bundle_name, tree, saves.seen_until_ns));
+  if (!closings.rests_on_note && !(closings.is_partial && !closings.first())) {
     KESTREL_TRY(disk::remove_tree(disk, note));
-    KESTREL_TRY(save_list(disk, home.memo(kClosersMemoSuffix), closings.closers(tree.top)));
+    KESTREL_TRY(save_list(disk, home.memo(kClosersMemoSuffix), closings.closers(disk, tree.top)));
   }
   if (!closings.first()) return {};
   if (!disk.stat(note)) KESTREL_TRY(make_with(context, bundle_name, note, {kOpen, disk.user().group}));
@@ -333,7 +347,7 @@ Status make_behind_door(const Context& context, const std::string& folder, bool 
 Status close_door_to_match(const Context& context, const std::string& bundle_name, const Earlier& tree) {
   disk::FileSystem& disk = context.disk;
   const std::string door = paths::door(context.config.out, bundle_name);
-  const Closings closings = KESTREL_TRY(find_closings(context, bundle_name, tree, Files::all));
+  const Closings closings = KESTREL_TRY(find_closings(context, bundle_name, tree, INT64_MAX));
   if (!closings.first()) return {};
   KESTREL_TRY(make_door(context, bundle_name));
   const std::optional<std::string> closed = closings.first(KESTREL_TRY(readers_of(disk, door)));
@@ -342,11 +356,10 @@ Status close_door_to_match(const Context& context, const std::string& bundle_nam
   return sync_mode(disk, door);
 }
 
-void note_closings(const Context& context, const std::string& bundle_name, const Earlier& tree,
-                   const std::set<std::uint32_t>& saved_over) {
+void note_closings(const Context& context, const std::string& bundle_name, const Earlier& tree, const Saves& saves) {
   const std::optional<Home> home = home_of(tree.top);
   // The door needs no room.
-  if (home && !save_closings(context, bundle_name, tree, *home, saved_over))
+  if (home && !save_closings(context, bundle_name, tree, *home, saves))
     std::ignore = close_door_to_match(context, bundle_name, tree);
 }
 

@@ -7,6 +7,12 @@
 
 namespace kestrel::store {
 
+// What the watch over a tree has seen.
+struct Saves {
+  std::set<std::uint32_t> entries;  // that have surely become other files
+  std::int64_t seen_until_ns = 0;   // it knows nothing of a file with a later time of change
+};
+
 // Durably, unless it is there. It also takes over what an earlier release recorded of the bundle's access.
 Status make_door(const Context& context, const std::string& bundle_name);
 // Makes a home's folder. Fails with `exists` if that is there. The caller syncs.
@@ -16,8 +22,7 @@ Status make_behind_door(const Context& context, const std::string& folder, bool 
 Status close_door_to_match(const Context& context, const std::string& bundle_name, const Earlier& tree);
 // Comes whenever the names or modes in a shown tree may have changed. Notes what is closed there, so that the door is
 // closed to match even if that entry has been removed or saved over by then. Programs often save a file closed, so
-// one that the watch has seen `saved_over` closes no more than the file that it replaced, until it gets another mode.
-void note_closings(const Context& context, const std::string& bundle_name, const Earlier& tree,
-                   const std::set<std::uint32_t>& saved_over);
+// one that the watch has seen saved over closes no more than the file that it replaced, until it gets another mode.
+void note_closings(const Context& context, const std::string& bundle_name, const Earlier& tree, const Saves& saves);
 
 }  // namespace kestrel::store

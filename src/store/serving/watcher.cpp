@@ -27,7 +27,7 @@ Result<bool> Watcher::step() {
     // A file system that has shut down still gives names and times from its cache, but opens no file.
     const auto lock = disk_.open(paths::lock(paths::workshop(disk::parent_of(name_))), disk::Access::read);
     if (!lock && lock.error().kind == Error::Kind::io) return tl::unexpected(lock.error());
-    seen_until_ns_ = std::max(seen_until_ns_, std::exchange(changed_ns_, 0));
+    changed_ns_ = 0;
     KESTREL_TRY(look_for_earlier_tree());  // here, since nothing slow may follow a pass
     touches_ = 0;
     top_is_wrong_ = false;
@@ -56,7 +56,7 @@ void Watcher::look_at(std::string top, bool is_shown) {
 void Watcher::forget() {
   survey_.rewind();
   closings_.clear();
-  inodes_.clear();
+  files_.clear();
   saved_over_.clear();
   faults_.clear();
   found_.clear();
@@ -97,16 +97,14 @@ Status Watcher::look_for_hidden_writes(std::uint32_t entry, const disk::Stat& st
   return {};
 }
 
-// A second save may get the first inode's number again, and then only its time of birth tells.
 bool Watcher::is_other_than_before(std::uint32_t entry, const disk::Stat& stat) {
-  inodes_.resize(tree_.entries().size());
-  dates_.resize(inodes_.size());
-  const std::uint32_t last = std::exchange(inodes_[entry], static_cast<std::uint32_t>(stat.inode));
-  // An overlay copies a file up at a chmod, and keeps its date.
-  const auto date = static_cast<std::uint32_t>(stat.modified_ns);
-  if (std::exchange(dates_[entry], date) == date) return false;
-  if (last != inodes_[entry]) return last != 0;
-  return stat.changed_ns > seen_until_ns_ && disk_.born_ns(disk::join(top_, tree_.path(entry))) > seen_until_ns_;
+  files_.resize(tree_.entries().size());
+  Known& known = files_[entry];
+  const auto looks = static_cast<std::uint32_t>(inspect::Proof::digest(stat) + stat.mode);
+  if (std::exchange(known.looks, looks) == looks) return false;
+  const auto identity = static_cast<std::uint32_t>(disk_.identity(disk::join(top_, tree_.path(entry)), stat));
+  const std::uint32_t last = std::exchange(known.identity, identity);
+  return last != 0 && identity != 0 && last != identity;
 }
 
 Status Watcher::on_folder(std::uint32_t /*entry*/, const disk::Stat& stat) {

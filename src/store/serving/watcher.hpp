@@ -7,6 +7,7 @@
 
 #include "inspect/proof.hpp"
 #include "inspect/survey.hpp"
+#include "store/homes/door.hpp"
 
 namespace kestrel::store {
 
@@ -35,11 +36,15 @@ class Watcher : private inspect::Survey::Visitor {
   [[nodiscard]] std::int64_t changed_ns() const { return changed_ns_; }
   // Whether a pass has found any file or folder touched since the last call, as by a change of who may read it.
   bool take_touched() { return std::exchange(told_touches_, touches_) != touches_; }
-  // The entries that it has seen become other files since the last call.
-  std::set<std::uint32_t> take_saved_over() { return std::exchange(saved_over_, {}); }
+  // Since the last call.
+  Saves take_saved_over() { return {std::exchange(saved_over_, {}), changed_ns_}; }
   [[nodiscard]] Duration pause() const { return survey_.pause(); }
 
  private:
+  struct Known {
+    std::uint32_t looks = 0, identity = 0;  // the low half of each
+  };
+
   Status on_file(std::uint32_t entry, const disk::Stat& stat) override;
   Status on_folder(std::uint32_t entry, const disk::Stat& stat) override;
   Status on_missing(std::uint32_t entry) override;
@@ -60,8 +65,7 @@ class Watcher : private inspect::Survey::Visitor {
   std::set<std::uint32_t> faults_, found_;  // the second in this pass
   std::int64_t changed_ns_ = 0, modes_tried_ns_ = 0;
   std::uint64_t touches_ = 0, told_touches_ = 0, own_touches_ = 0;  // sums over one pass
-  std::vector<std::uint32_t> inodes_, dates_;                       // by entry: the low half of a file's number, or 0
-  std::int64_t seen_until_ns_ = 0;  // the latest time of change that earlier passes have seen
+  std::vector<Known> files_;                                        // by entry
   std::set<std::uint32_t> saved_over_;
   bool top_is_wrong_ = false;
   std::optional<std::uint64_t> dating_device_;  // one on which every write moves a file's times
