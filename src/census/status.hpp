@@ -169,10 +169,10 @@ struct View {
   bool overdue = false;     // it has not settled within its time limit. It still may
   bool full = false;        // cards were dropped for want of room
   bool has_source = false;  // a publisher or a first contact has just answered, so no newer version is out of sight
-  std::vector<Row> waiting, revoked;              // these are not among the rows, and nothing that they say counts
-  std::map<std::uint64_t, std::uint64_t> floors;  // of the heads that the watcher has and trusts, by short id
-  std::set<std::uint32_t> retired_signers;        // with any, a card may name a version that is a thief's
-  std::set<std::uint64_t> kept;                   // those keys' versions that are valid all the same
+  std::vector<Row> waiting, revoked;                  // these are not among the rows, and nothing that they say counts
+  std::map<std::uint64_t, bundle::SignedHead> heads;  // that the watcher has and trusts, by short id
+  std::set<std::uint32_t> retired_signers;            // with any, a card may name a version that is a thief's
+  std::set<std::uint64_t> kept;                       // those keys' versions that are valid all the same
   std::set<std::string> renewed;  // the bundles that have a version for all from after the last replacement
 };
 

@@ -141,11 +141,16 @@ census::PeerStatus Holdings::describe(const std::vector<BundleStatus>& bundles, 
   }
   status.holdings.insert(status.holdings.end(), older.begin(), older.end());
   for (const std::string& name : dropped_) {  // one that is being withdrawn has a holding
-    if (std::ranges::count(status.holdings, name, &census::Holding::bundle) == 0) status.dropped.push_back(name);
+    if (std::ranges::count(status.holdings, name, &census::Holding::bundle) > 0) continue;
+    status.dropped.push_back(name);
+    const bundle::SignedHead* general = standing.for_all(name);
+    if (general != nullptr && (*general)->withdrawn && !leftovers_.contains(name)) status.leftovers.push_back(name);
   }
   status.dropped =
       bundle::as_set(status.dropped, census::kDroppedBytesMax).value_or(std::vector<std::string>{census::kManyDropped});
-  status.leftovers.assign(leftovers_.begin(), leftovers_.end());
+  for (const auto& [name, any] : leftovers_) {
+    if (any) status.leftovers.push_back(name);
+  }
 
   if (!list_ || heads != heads_) {
     list_ = std::make_shared<const census::HeadList>(heads_ = std::move(heads));

@@ -17,9 +17,7 @@ class Holdings {
   void set_hook(const bundle::SignedHead& head, census::Obstacle outcome) { hooks_[head->name] = {head.id(), outcome}; }
   // Its copy is damaged, so a success counts again only once set_hook says so.
   void doubt_hook(const bundle::VersionId& version);
-  void set_leftovers(const std::string& name, bool any) {
-    any ? void(leftovers_.insert(name)) : void(leftovers_.erase(name));
-  }
+  void set_leftovers(const std::string& name, bool any) { leftovers_[name] = any; }
   void set_publications(const std::vector<records::Publication>& publications);
   void add_protest(const records::Protest& protest);
   // Forgets those that are settled. Returns what the fleet has yet to be told of them.
@@ -42,8 +40,8 @@ class Holdings {
   [[nodiscard]] bool was_ignored(const std::string& name, const bundle::StandingHeads& standing) const;
 
   bool has_hook_;
-  std::vector<std::string> dropped_;  // as in Config
-  std::set<std::string> leftovers_;
+  std::vector<std::string> dropped_;       // as in Config
+  std::map<std::string, bool> leftovers_;  // of the bundles for which the store has looked
   std::map<std::string, Hook> hooks_;
   std::multimap<std::string, records::Publication> publications_;
   std::vector<records::Protest> protests_;

@@ -165,7 +165,7 @@ std::vector<std::string> find_strangers(const std::vector<Version>& versions, co
 // signer.
 std::vector<Version> find_unproven(std::vector<Version> versions, const census::View& view) {
   std::erase_if(versions, [&](const Version& it) {
-    return view.retired_signers.empty() || !it.stands || view.floors.contains(it.id);
+    return view.retired_signers.empty() || !it.stands || view.heads.contains(it.id);
   });
   return versions;
 }
@@ -234,7 +234,7 @@ Assessment assess(census::View view, Goal goal) {
   Goal with_forgotten = goal;
   std::ranges::copy_if(heard_of, std::back_inserter(with_forgotten.known), &Version::stands);
   const std::vector<Version> unproven = find_unproven(heard_of, view);
-  const Targets targets(heard_of, names, std::move(view.floors), all.peers, goal);
+  const Targets targets(heard_of, names, std::move(view.heads), all.peers, goal);
   all.heads_needed = targets.heads_needed(all.peers);
   const bool all_withdrawn = !heard_of.empty() && std::ranges::none_of(heard_of, [](const Version& version) {
     return version.stands && !version.withdrawn;

@@ -15,7 +15,7 @@ void show_heads(census::View& view, const Heads& heads, const trust::Records& tr
   const std::uint32_t replacements = trust.basis().replacements;
   for (const auto& [id, head] : heads) {
     if (head.validity(trust) != trust::Validity::valid) continue;
-    view.floors[id] = head->floor;
+    view.heads.emplace(id, head);
     if (head->audience.empty() && head->basis.replacements == replacements) view.renewed.insert(head->name);
   }
 }

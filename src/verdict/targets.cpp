@@ -22,12 +22,9 @@ void add_unlisted(Standing& standing, const census::PeerStatus& status, const St
 
 }  // namespace
 
-Targets::Targets(const std::vector<Version>& versions, std::set<std::string> names,
-                 decltype(census::View::floors) floors, const std::vector<Peer>& peers, const Goal& goal)
-    : one_bundle_(!goal.bundle.empty()),
-      number_min_(goal.version),
-      names_(std::move(names)),
-      floors_(std::move(floors)) {
+Targets::Targets(const std::vector<Version>& versions, std::set<std::string> names, Heads heads,
+                 const std::vector<Peer>& peers, const Goal& goal)
+    : one_bundle_(!goal.bundle.empty()), number_min_(goal.version), names_(std::move(names)), heads_(std::move(heads)) {
   for (const Version& version : versions) {
     if (!version.stands) continue;
     by_name_[version.bundle].push_back(&version);
@@ -104,24 +101,29 @@ bool Targets::needs_list(const census::PeerStatus& status) const {
   return status.unlisted > 0 && !(one_bundle_ && std::ranges::any_of(status.holdings, in_goal));
 }
 
-std::map<std::string_view, std::uint64_t> Targets::idle_copies(const census::PeerStatus& status) const {
-  std::map<std::string_view, std::uint64_t> copies;
+std::map<const Version*, std::uint64_t> Targets::idle_copies(const census::PeerStatus& status) const {
+  std::map<const Version*, std::uint64_t> copies;
   if (status.only.empty() && status.dropped.empty()) return copies;
-  const auto known_number = [&](const Version& latest) -> std::uint64_t {
-    if (!status.list) return status.digest.height < height_ ? 0 : latest.number;
-    const auto& heads = status.list->heads();
-    const auto head = std::ranges::lower_bound(heads, latest.bundle, {}, &census::ListedHead::bundle);
-    return head != heads.end() && head->bundle == latest.bundle ? head->number : 0;
+  // A trial may have been signed without word of a withdrawal, so it does not speak for a version for all.
+  const auto known_number = [&](const Version& version) -> std::uint64_t {
+    if (!status.list) return status.digest.height < height_ || !version.latest ? 0 : version.number;
+    for (const census::ListedHead& head :
+         std::ranges::equal_range(status.list->heads(), version.bundle, {}, &census::ListedHead::bundle)) {
+      if (version.limited || head.audience.empty()) return head.number;
+    }
+    return 0;
   };
   for (const std::string& name : status.dropped) {
     const auto [first, last] =
         name == census::kManyDropped ? std::pair(by_name_.begin(), by_name_.end()) : by_name_.equal_range(name);
-    for (auto named = first; named != last; ++named) copies[named->first] = known_number(*named->second.front());
+    for (auto named = first; named != last; ++named) {
+      for (const Version* version : named->second) copies[version] = known_number(*version);
+    }
   }
   const bundle::Choice choice({}, {}, status.only);
   for (const census::Holding& holding : status.holdings) {  // it was published there
-    if (!holding.withdrawn && by_name_.contains(holding.bundle) && !choice.asks_for(holding.bundle))
-      copies[holding.bundle] = holding.number;
+    if (holding.withdrawn || choice.asks_for(holding.bundle)) continue;
+    for (const Version* version : standing(holding.bundle)) copies[version] = holding.number;
   }
   return copies;
 }
@@ -129,16 +131,15 @@ std::map<std::string_view, std::uint64_t> Targets::idle_copies(const census::Pee
 // A machine that has heard of a withdrawal says itself what is left. For one that has not, only the floor can tell.
 bool Targets::may_keep_withdrawn(const census::PeerStatus& status) const {
   const auto in_goal = [&](const std::string& name) { return name == census::kManyDropped || by_name_.contains(name); };
-  const auto is_withdrawn = [&](const std::string& name) {
-    return by_name_.contains(name) && by_name_.at(name).back()->withdrawn;
+  const auto is_withdrawn = [&](const std::string& name) {  // earlier releases name neither signers nor leftovers
+    return status.signers.empty() && by_name_.contains(name) && by_name_.at(name).back()->withdrawn;
   };
   const auto is_being_removed = [&](const census::Holding& it) {
     return it.withdrawn && !it.verified && in_goal(it.bundle);
   };
   const auto is_below_floor = [&](const auto& copy) {
-    const Version& latest = *find(copy.first);
-    const auto floor = floors_.find(latest.id);
-    return copy.second < (floor == floors_.end() ? latest.number : floor->second);
+    const auto head = heads_.find(copy.first->id);
+    return copy.second < (head == heads_.end() ? copy.first->number : head->second->floor);
   };
   return std::ranges::any_of(status.leftovers, in_goal) || std::ranges::any_of(status.dropped, is_withdrawn) ||
          std::ranges::any_of(status.holdings, is_being_removed) ||
@@ -148,9 +149,8 @@ bool Targets::may_keep_withdrawn(const census::PeerStatus& status) const {
 std::set<std::string> Targets::heads_needed(const std::vector<Peer>& peers) const {
   std::set<std::string> names;
   for (const Peer& peer : peers) {
-    for (const auto& [name, number] : idle_copies(peer.row.status)) {
-      if (const Version& latest = *find(name); number < latest.number && !floors_.contains(latest.id))
-        names.emplace(name);
+    for (const auto& [version, number] : idle_copies(peer.row.status)) {
+      if (number < version->number && !heads_.contains(version->id)) names.insert(version->bundle);
     }
   }
   return names;

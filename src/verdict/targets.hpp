@@ -24,7 +24,7 @@ struct Standing {
 class Targets {
  public:
   // `versions` must outlive it, and only these peers may be judged. `names` are those that a pattern may match.
-  Targets(const std::vector<Version>& versions, std::set<std::string> names, decltype(census::View::floors) floors,
+  Targets(const std::vector<Version>& versions, std::set<std::string> names, Heads heads,
           const std::vector<Peer>& peers, const Goal& goal);
 
   // The latest.
@@ -49,8 +49,9 @@ class Targets {
     double bytes = 0;
   };
 
-  // The bundles of which it has a copy that it does not keep up, each with the highest number that it surely knew.
-  [[nodiscard]] std::map<std::string_view, std::uint64_t> idle_copies(const census::PeerStatus& status) const;
+  // The versions whose floors may forbid a copy that it does not keep up, each with the highest number that it surely
+  // knew.
+  [[nodiscard]] std::map<const Version*, std::uint64_t> idle_copies(const census::PeerStatus& status) const;
   [[nodiscard]] bool needs_list(const census::PeerStatus& status) const;
   [[nodiscard]] Standing judge(const std::vector<census::Holding>& holdings, const bundle::Choice& choice) const;
   [[nodiscard]] const Version* target_of(std::string_view bundle, const bundle::Choice& choice) const;
@@ -59,7 +60,7 @@ class Targets {
   bool one_bundle_;
   std::uint64_t number_min_;
   std::set<std::string> names_;
-  decltype(census::View::floors) floors_;
+  Heads heads_;
   std::map<std::string_view, std::vector<const Version*>> by_name_;  // the latest first
   bool has_audience_ = false, has_live_ = false;
   Load common_;                                      // of a machine that has no patterns, and that no audience names

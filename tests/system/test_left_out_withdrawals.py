@@ -1,17 +1,14 @@
 """A laptop that has removed a bundle which it leaves out owes nothing more for that."""
 
 import pytest
-from harness import expect, known_bug, wait_until, write_tree
-from operating import gives_a_go, publish, run_on, versions_on
+from harness import wait_until, write_tree
+from operating import event_of, publish, run_on, versions_on
 from test_evidence import roster  # noqa: F401
 
 # ruff: noqa: F811
 
 
-@pytest.mark.parametrize(
-    "has_own_file",
-    [pytest.param(False, marks=known_bug("a trial after the withdrawal of a left-out bundle prevents a go")), True],
-)
+@pytest.mark.parametrize("has_own_file", [False, True])
 def test_during_a_later_trial_only_what_is_left_prevents_a_go(fleet, roster, has_own_file):
     office = fleet.machine("office")
     publish(office, 1)
@@ -26,5 +23,28 @@ def test_during_a_later_trial_only_what_is_left_prevents_a_go(fleet, roster, has
     wait_until(lambda: not (laptop.out / "orders").exists())
     publish(office, 3, "--to", "office", name="orders")
     wait_until(lambda: versions_on(laptop)["orders"] == 3)
-    run_on(office, "fleet", *roster("laptop"), "--wait", "--bundle", "maps")
-    expect(gives_a_go(office, *roster("laptop")) != has_own_file, "the verdict is wrong")
+    run_on(office, "fleet", *roster("laptop"), "--wait", *["--bundle", "maps"] * has_own_file)
+    run_on(office, "fleet", *roster("laptop"), code=int(has_own_file))
+
+
+@pytest.mark.parametrize("is_published_again", [False, True])
+def test_a_trial_that_knew_of_no_withdrawal_does_not_excuse_a_laptop_that_is_off(fleet, roster, is_published_again):
+    office = fleet.machine("office")
+    publish(office, 1)
+    publish(office, 2, name="orders")
+    office.start()
+    branch, laptop = (fleet.machine(name).start(peers=[office]) for name in ("branch", "laptop"))
+    run_on(office, "fleet", "--expect", 3, "--wait")
+    for machine in (office, laptop):
+        machine.stop()
+    publish(branch, 3, "--to", "branch", "--number", 5, name="orders")
+    laptop.start("--only", "maps", peers=[branch]).wait_for("complete")
+    wait_until(lambda: versions_on(laptop)["orders"] == 5)
+    for machine in (laptop, branch):
+        machine.stop()
+    run_on(office, "withdraw", "orders")
+    if is_published_again:
+        publish(office, 4, name="orders")
+    branch.start(peers=[office.start()])
+    run_on(office, "fleet", *roster("laptop\nbranch"), "--wait", "--bundle", "maps")
+    assert event_of(office, "fleet", *roster("laptop"), code=1)["verified"] == 0
