@@ -16,7 +16,7 @@ constexpr std::size_t kSignatureBytes = sizeof(crypto::Signature);
 constexpr std::size_t kFrameBytesMax = 1 + sizeof(link::PeerId) + kStampBytesMax + kSignatureBytes;
 constexpr std::size_t kCountsBytesMax = 10 + 10 + 1;
 constexpr std::size_t kFieldsBytesMax = 512;  // past which lists of bundles shrink to kManyDropped
-constexpr std::size_t kSignersMax = 12;
+constexpr std::size_t kSignersBytesMax = 128;
 
 // A holding's standing.
 constexpr unsigned kVerified = 1, kWithdrawn = 2, kObstacleShift = 2, kLimited = 0x40, kHasSaving = 0x80;
@@ -35,7 +35,7 @@ enum class Tag : std::uint8_t {
   leftovers = 21,
   ignored = 22,
   forerunners = 23,
-  signers = 24
+  signers = 25
 };
 
 // A pulse's unit: the low 7 bits of progress; its high 4 bits and the phase; the rate and "another unit follows".
@@ -140,11 +140,11 @@ Bytes write_tagged(const PeerStatus& status, std::size_t list_bytes_max) {
   write_forerunners(list, status.forerunners);
   if (!forerunners.empty()) write_field(out, Tag::forerunners, forerunners);
   Bytes signers;
-  for (const auto& [version, signer] : status.signers) {
-    Writer(signers).varint(version);
+  for (const auto& [signer, bits] : status.signers) {
     Writer(signers).fixed(signer);
+    Writer(signers).sized(bits);
   }
-  if (!signers.empty() && status.signers.size() <= kSignersMax) write_field(out, Tag::signers, signers);
+  if (!signers.empty() && signers.size() <= kSignersBytesMax) write_field(out, Tag::signers, signers);
   return fields;
 }
 
@@ -187,7 +187,7 @@ void read_tagged(PeerStatus& status, Tag tag, Reader& value) {
       status.forerunners = read_forerunners(value);
       break;
     case Tag::signers:
-      while (value.left() > 0) status.signers.insert({value.varint32(), value.fixed<std::uint32_t>()});
+      while (value.left() > 0) status.signers.insert({value.fixed<std::uint32_t>(), to_bytes(value.sized())});
       break;
     case Tag::selective:
       status.selective = true;

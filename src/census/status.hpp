@@ -108,9 +108,9 @@ struct PeerStatus {
   // that it has heard of, or 0.
   std::map<std::string, std::uint64_t> ignored;
   std::vector<Forerunner> forerunners;
-  // Of its heads, as signer_mark gives them: by the low half of the version's short id, or under 0 if one key signed
-  // all.
-  std::map<std::uint32_t, std::uint32_t> signers;
+  // For each key, as signer_mark gives it, a bit for each head of its list, which is set if that key signed it. One
+  // that signed all has no bits.
+  std::map<std::uint32_t, Bytes> signers;
   // Not on the card.
   std::optional<Readings> readings;           // in the pulse
   SharedList list;                            // the one that has this digest, where it is known
@@ -122,6 +122,12 @@ struct PeerStatus {
   std::uint32_t published_here = 0, published_only_here = 0;
   std::shared_ptr<const std::multimap<std::string, Bytes>> signed_heads;  // those heads, by name
 
+  [[nodiscard]] bool was_signed_by(std::size_t place, std::uint32_t signer) const {
+    const auto found = signers.find(signer);
+    if (found == signers.end()) return false;
+    const Bytes& bits = found->second;
+    return bits.empty() || (place / 8 < bits.size() && (bits[place / 8] >> place % 8 & 1) != 0);
+  }
   // Whether its list says more than its card.
   [[nodiscard]] bool needs_list() const { return unlisted > 0 || selective; }
   [[nodiscard]] bool all_ready() const {

@@ -23,6 +23,18 @@ census::Holding holding_of(const census::ListedHead& head, const BundleStatus& s
   return holding;
 }
 
+std::map<std::uint32_t, Bytes> signers_of(const census::HeadList& list, const bundle::StandingHeads& standing) {
+  std::map<std::uint32_t, Bytes> signers;
+  for (std::size_t place = 0; const census::ListedHead& head : list.heads()) {
+    const auto found = std::ranges::find(standing.of(head.bundle), head.id, &bundle::SignedHead::id);
+    Bytes& bits = signers[census::signer_mark(found->signer())];
+    bits.resize(place / 8 + 1);
+    bits.back() |= 1 << place++ % 8;
+  }
+  if (signers.size() == 1) signers.begin()->second.clear();
+  return signers;
+}
+
 }  // namespace
 
 void Holdings::doubt_hook(const bundle::VersionId& version) {
@@ -99,13 +111,9 @@ census::PeerStatus Holdings::describe(const std::vector<BundleStatus>& bundles, 
   std::vector<census::ListedHead> heads;
   std::vector<census::Holding> older;
   const std::vector<bundle::SignedHead> known = standing.all();
-  const bool has_one_signer =
-      std::ranges::adjacent_find(known, std::not_equal_to{}, &bundle::SignedHead::signer) == known.end();
   for (const bundle::SignedHead& head : known) {
     const bool is_latest = heads.empty() || heads.back().bundle != head->name;
     heads.push_back(listed(head));
-    status.signers[has_one_signer ? 0 : static_cast<std::uint32_t>(census::short_id(head.id()))] =
-        census::signer_mark(head.signer());
     status.selective |= !head->audience.empty();
     if (!is_latest) continue;
     if (const bundle::SignedHead* general = standing.for_all(head->name);
@@ -159,6 +167,7 @@ census::PeerStatus Holdings::describe(const std::vector<BundleStatus>& bundles, 
   }
   status.signed_heads = signed_heads_;
   status.list = list_;
+  status.signers = signers_of(*list_, standing);
   status.digest = list_->digest();
   return status;
 }

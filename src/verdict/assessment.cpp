@@ -173,21 +173,29 @@ std::vector<Version> find_unproven(std::vector<Version> versions, const census::
 // A card may show that by itself. A thief's number then tells no order, and nor does the height of a list that has it.
 std::set<std::uint64_t> discount_dropped(std::vector<Peer>& peers, const census::View& view) {
   std::set<std::uint64_t> dropped;
+  if (view.retired_signers.empty()) return dropped;
   for (Peer& peer : peers) {
     census::PeerStatus& status = peer.row.status;
-    const bool has_one_signer = status.signers.contains(0);
-    const auto weigh = [&](const std::string& bundle, std::uint64_t id) {
-      const auto signer = status.signers.find(has_one_signer ? 0 : static_cast<std::uint32_t>(id));
-      if (signer == status.signers.end() || !view.retired_signers.contains(signer->second) || view.kept.contains(id) ||
+    const auto weigh = [&](const std::string& bundle, std::uint64_t id, std::size_t place) {
+      const auto signed_it = [&](std::uint32_t signer) { return status.was_signed_by(place, signer); };
+      if (std::ranges::none_of(view.retired_signers, signed_it) || view.kept.contains(id) ||
           !view.renewed.contains(bundle))
         return;
       dropped.insert(id);
-      if (has_one_signer || status.list)
-        status.digest.height = 0;  // or it may have a sound version that nobody else has
+      status.digest.height = 0;
     };
-    for (const census::Holding& holding : status.holdings) weigh(holding.bundle, holding.version_id);
-    if (!status.list) continue;
-    for (const census::ListedHead& head : status.list->heads()) weigh(head.bundle, census::short_id(head.id));
+    std::map<std::string, std::uint64_t> newest;  // which is its list, unless it needs one
+    for (const census::Holding& holding : status.holdings) {
+      newest.emplace(holding.bundle, holding.version_id);
+      weigh(holding.bundle, holding.version_id, SIZE_MAX);
+    }
+    std::size_t place = 0;
+    if (status.list) {
+      for (const census::ListedHead& head : status.list->heads())
+        weigh(head.bundle, census::short_id(head.id), place++);
+    } else if (!status.needs_list()) {
+      for (const auto& [bundle, id] : newest) weigh(bundle, id, place++);
+    }
   }
   return dropped;
 }

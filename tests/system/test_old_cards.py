@@ -1,10 +1,9 @@
 """A laptop that is off is judged by its last card, and by what the fleet has learnt since."""
 
 import json
-import subprocess
 
 import pytest
-from harness import KESTREL, expect, known_bug, wait_until, write_random
+from harness import wait_until, write_random
 from operating import event_of, publish, run_on
 from test_evidence import age_cards, roster  # noqa: F401
 from watching import ask, ask_json, get, join
@@ -106,7 +105,6 @@ def test_a_dropped_version_on_a_machine_outside_the_roster_prevents_no_go(fleet,
     run_on(office, "fleet", *roster("office\nlaptop"), code=1)
 
 
-@known_bug("a card names the signers of only 12 heads")
 def test_nor_does_one_among_many_bundles_of_two_keys(fleet, office, laptop, roster):
     keys, stolen = fleet.key.parent, fleet.key
     [old] = event_of(office, "key", "list")["publishers"]
@@ -123,9 +121,26 @@ def test_nor_does_one_among_many_bundles_of_two_keys(fleet, office, laptop, rost
     fleet.key = keys / "new.key"
     run_on(office.start(), "key", "replace", fleet.key, "--old", old, "--recovery", keys / "recovery.key")
     publish(office, 2)
-    wait_until(lambda: len({event["name"] for event in office.events("complete")}) == 13)
-    said = subprocess.run([KESTREL, "fleet", *office.places[:6], *roster("office")], capture_output=True, check=False)
-    expect(b"a key that has been replaced" not in said.stdout, "the thief's version prevents a go")
+    office.wait_for("complete", version=2)
+    run_on(office, "fleet", *roster("office"), "--wait")
+    run_on(office, "fleet", *roster("office\nlaptop"), code=1)
+
+
+def test_but_one_of_a_key_that_was_not_replaced_does(fleet, office, laptop, roster):
+    keys = fleet.key.parent
+    publish(office, 1, name="forms")
+    [old] = event_of(office, "key", "list")["publishers"]
+    fleet.key = keys / "second.key"
+    run_on(office, "key", "add", fleet.key, "--recovery", keys / "recovery.key")
+    ask(fleet, office, *roster("laptop"), "--wait")
+    office.stop()
+    publish(laptop, 9, "--number", "9")
+    ask(fleet, laptop, *roster("laptop"), "--bundle", "maps", "--min-version", 9, "--wait")
+    laptop.stop()
+    run_on(office.start(), "key", "replace", keys / "new.key", "--old", old, "--recovery", keys / "recovery.key")
+    publish(office, 2)
+    office.wait_for("complete", version=2)
+    assert "maps v9" in run_on(office, "fleet", *roster("office"), code=1).stdout
 
 
 def test_nothing_is_called_withdrawn_before_the_fleet_has_answered(fleet, office):
