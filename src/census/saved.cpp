@@ -11,13 +11,15 @@ Bytes Saved::encode(Time now) const {
   Bytes bytes = to_bytes(as_bytes(kMagic));
   Writer out(bytes);
   challenge.write(out);
-  for (const auto& [entry, answer_number, news_number] : items) {
-    out.sized(*entry.card);
-    out.sized(entry.pulse);
-    out.varint(seconds_gone(now, entry));
-    out.varint(answer_number);
-    out.varint(news_number);
-  }
+  const auto write = [&](const Item& item) {
+    out.sized(*item.entry.card);
+    out.sized(item.entry.pulse);
+    out.varint(seconds_gone(now, item.entry));
+    out.varint(item.answer_number);
+    out.varint(item.news_number);
+  };
+  std::ranges::for_each(items, write);
+  for (const link::PeerId& id : namesakes) write({{std::make_shared<const Bytes>(), to_bytes(id)}});
   return bytes;
 }
 
@@ -34,7 +36,12 @@ Saved Saved::parse(Time now, ByteView bytes, Duration elapsed) {
                .gone_since = now - elapsed - std::chrono::seconds(in.varint32())},
               has_numbers ? in.varint32() : 0,
               has_numbers ? in.varint32() : 0};
-    if (in.ok()) saved.items.push_back(std::move(item));
+    if (!in.ok()) break;
+    if (item.entry.card->empty()) {
+      saved.namesakes.insert(Reader(item.entry.pulse).array<sizeof(link::PeerId)>());
+    } else {
+      saved.items.push_back(std::move(item));
+    }
   }
   return saved;
 }

@@ -13,6 +13,7 @@ struct Saved {
 
   Challenge challenge;  // the watcher's latest. Its number is 0 if there has been none
   std::vector<Item> items;
+  std::set<link::PeerId> namesakes;  // see Row::has_namesake
 
   [[nodiscard]] Bytes encode(Time now) const;
   // What was encoded `elapsed` ago, up to any damage to its frame. The entries are gone, and their cards unchecked.

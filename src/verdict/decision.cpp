@@ -223,7 +223,9 @@ class Decision {
     std::ranges::sort(shared);
     shared.erase(std::ranges::unique(shared).begin(), shared.end());
     if (!shared.empty()) {
-      say(fmt::format("Counted once, though several peers have the name: {}. Each machine needs a --name of its own.",
+      say(
+          fmt::format("Counted once, though several peers have the name: {}. Each machine needs a --name of its own. "
+                      "To leave out a retired one, use --forget.",
                       first_few(shared)));
     }
   }

@@ -18,7 +18,8 @@ void drop_replaced(Keys& keys) {
   for (Peer* peer : keys) {
     // One that has answered this count may only be between two links.
     const bool is_there = peer->answers() || (peer->row.answered && !peer->row.silent());
-    peer->replaced = !is_there && has_answered_since(owner->row, peer->row);
+    const bool is_another = peer->row.has_namesake && owner->row.has_namesake && !peer->wiped;
+    peer->replaced = !is_there && !is_another && has_answered_since(owner->row, peer->row);
   }
   std::erase_if(keys, [](const Peer* peer) { return peer->replaced; });
 }

@@ -1,7 +1,8 @@
 // Which peers stand for the operator's machines.
 //
 // A machine is its name. One that has lost its state folder comes back with a new key, and the name then belongs to the
-// key that this watcher last heard answer. Where that leaves several keys, the name counts once, for the worst of them.
+// key that this watcher last heard answer, unless it has heard both run together. Where that leaves several keys, the
+// name counts once, for the worst of them.
 #pragma once
 
 #include "verdict/assessment.hpp"

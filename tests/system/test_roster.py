@@ -7,6 +7,7 @@ import shutil
 import pytest
 from harness import kestrel, wait_until, write_random
 from held_link import HeldLink
+from operating import gives_a_go
 from watching import ask, ask_json, by_name, get, join, own_cache  # noqa: F401
 
 
@@ -121,6 +122,22 @@ def test_laptops_that_share_a_name_count_once(fleet, office):
     view = ask_json(fleet, office, "--expect", "3", code=1)
     assert view["verified"] == 2
     assert "a --name of its own" in view["summary"]
+
+
+def test_switching_an_unready_namesake_off_gives_no_go(fleet, office, roster):
+    join(fleet, office, "debian").wait_for("complete")
+    failing = fleet.machine()
+
+    def count_after_it_has_run():  # the watcher must have asked both while both ran
+        failing.start("--name", "Debian", "--on-complete", "false", peers=[office]).wait_for("complete")
+        ask(fleet, office, *roster("debian"), code=1)
+        failing.stop()
+        return gives_a_go(office, *roster("debian"))
+
+    wait_until(lambda: not count_after_it_has_run())
+    assert "a --name of its own" in ask(fleet, office, *roster("debian"), code=1).stdout
+    failing.start("--name", "other", peers=[office])
+    ask(fleet, office, *roster("debian"), "--wait")
 
 
 def test_a_laptop_that_was_set_up_anew_under_another_name_counts_once(fleet, office, roster):

@@ -1,0 +1,42 @@
+// Two machines with one name are told from one that was wiped.
+#include <gmock/gmock.h>
+
+#include "tests/census/fleet.hpp"
+
+namespace kestrel::census::testing {
+namespace {
+
+class OneName : public ::testing::TestWithParam<std::uint64_t> {
+ protected:
+  OneName() { fleet_.run_for(1min); }
+
+  auto namesakes_after(Duration duration) {
+    fleet_[0].census.watch(fleet_.now());
+    fleet_.run_for(duration);
+    const View view = fleet_[0].census.view(fleet_.now());
+    return std::ranges::count_if(view.rows, &Row::has_namesake);
+  }
+
+  Fleet fleet_{{.peers = 12, .sites = 1, .seed = GetParam()}};
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, OneName, ::testing::Values(1, 2, 3, 4, 5));
+
+TEST_P(OneName, OnTwoMachinesAtOnceIsKnownAlsoAfterTheWatchersRestart) {
+  fleet_.names[5] = 4;
+  EXPECT_EQ(namesakes_after(30s), 2);
+  const Bytes saved = fleet_[0].census.save(fleet_.now());
+  fleet_.kill(5);
+  fleet_.restart(0);
+  fleet_[0].census.restore(fleet_.now(), saved, 0s);
+  EXPECT_EQ(namesakes_after(30s), 2);
+}
+
+TEST_P(OneName, OnAMachineThatIsWipedInNoTimeIsNotShared) {
+  namesakes_after(GetParam() * 1s);
+  fleet_.keys[4] = 99;
+  fleet_.restart(4);
+  EXPECT_EQ(namesakes_after(1min), 0);
+}
+
+}  // namespace
+}  // namespace kestrel::census::testing
