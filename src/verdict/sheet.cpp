@@ -6,6 +6,7 @@
 #include <array>
 #include <locale>
 #include <memory>
+#include <ranges>
 #include <utility>
 
 namespace kestrel::verdict {
@@ -51,8 +52,17 @@ struct Splitter {
   }
 };
 
+// A lone quotation mark in the first line, if the later ones could be rows.
+bool starts_with_ditto_mark(std::string_view row, char separator) {
+  const std::string_view line = row.substr(0, row.find_first_of("\r\n"));
+  const auto is_ditto = [](auto cell) { return without_margins({cell.begin(), cell.end()}) == "\""; };
+  return row.find(separator, line.size()) != std::string_view::npos &&
+         std::ranges::any_of(std::views::split(line, separator), is_ditto);
+}
+
 // Without this, a cell such as `"Bertha" has a new disk` takes in all rows up to the next quotation mark.
 bool is_strictly_quoted(std::string_view row, char separator) {
+  if (starts_with_ditto_mark(row, separator)) return false;
   csv_parser parser{};
   csv_init(&parser, CSV_STRICT);
   const std::unique_ptr<csv_parser, decltype(&csv_free)> owner(&parser, &csv_free);

@@ -86,6 +86,8 @@ TEST(Roster, IsRefusedWithTheCause) {
       {"name,owner\nc1,Ada\n,Bo\n", "no machine's name in line 3"},
       {"owner,name\nDoe, J,c1\n", "more cells in line 2"},
       {"name,note\nc1,\"open\nc2,x\n", "never closed"},
+      {"name,driver\nc1,Ada\nc2,\"\nc3,\"\n", "never closed"},
+      {"site;name\neast;c1\n\";c2\n\";c3\n", "never closed"},
       {"c1\n\xc9"
        "cole\n",
        "line 2, which is not one line of UTF-8"},
