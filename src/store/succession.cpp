@@ -12,6 +12,7 @@ namespace {
 
 constexpr Duration kRecordAgainAfter = 1s;  // a failure
 constexpr Duration kWatchAtLeastEvery = 100ms;
+constexpr Duration kOutageKeepsRoom = 10min;
 
 }  // namespace
 
@@ -186,6 +187,17 @@ void Succession::keep_room(const Ledger& next) {
   paused_room_->take_over(*paused_);
 }
 
+// An installed version cannot make room. So an older one that stands in must leave enough for the rest of the newest,
+// unless that has been away so long that any files are better than none.
+void Succession::keep_room_in_outage(Time now) {
+  const Ledger& last = newest();
+  if (last.saved_bytes > std::exchange(newest_saved_bytes_, last.saved_bytes)) gained_at_ = now;
+  if (&last == target() || target()->whole() || last.saved_bytes == 0 || gained_at_ < now - kOutageKeepsRoom)
+    return outage_room_.reset();
+  if (!outage_room_)
+    outage_room_.emplace(context_.room).expect(last.head.id(), last.head->total_bytes - last.decoded_bytes);
+}
+
 void Succession::serve_from(const ServeFrom& request) {
   const VersionId& id = request.head.id();
   learn(request.head);
@@ -282,7 +294,6 @@ void Succession::lend_others() {
   const bundle::SignedHead& last = newest().head;
   const std::vector<std::string>& seeds = context_.config.seed_from;
   std::set<VersionId> lent, kept;
-  const bool is_publisher = std::ranges::any_of(ledgers(), &Ledger::was_published_here);
   bool has_whole = keeper_.ledger()->in_out() || keeper_.completed();
   for (const auto& version : history_.versions()) {
     const Ledger& ledger = version->ledger();
@@ -292,8 +303,7 @@ void Succession::lend_others() {
     if (ledger.place == Place::seed && std::ranges::count(seeds, ledger.path) == 0) continue;
     // While the later versions are for a few machines, the others still need this one.
     const auto replaces_it = [&](const Ledger* other) { return bundle::replaces(other->head, ledger.head); };
-    if (pinned_.contains(id) || (is_publisher && ledger.whole() && std::ranges::none_of(ledgers(), replaces_it)))
-      kept.insert(id);
+    if (pinned_.contains(id) || (ledger.whole() && std::ranges::none_of(ledgers(), replaces_it))) kept.insert(id);
     const bool paused = ledger.waiting && ledger.saved_bytes > 0 && ledger.head.supersedes(keeper_.ledger()->head);
     if (id != last.id() && !latest_whole && !paused && !kept.contains(id)) continue;
     lent.insert(id);
@@ -343,6 +353,7 @@ Time Succession::step(Time now) {
   // The target's first pages are asked for before these syncs.
   if (keeper_.ready() && now >= record_at_) record_at_ = record_others() ? kNever : now + kRecordAgainAfter;
   if (record_at_ != kLongAgo) lend_others();
+  keep_room_in_outage(now);
   const bool was_completed = keeper_.completed();
   const bool was_whole = keeper_.ledger()->whole();
   const std::size_t versions = history_.versions().size();

@@ -57,6 +57,7 @@ class Succession {
   void release_target();
   // Comes before the target changes. A download keeps its room over a restart, and over a pause for a repair.
   void keep_room(const Ledger& next);
+  void keep_room_in_outage(Time now);
   // Brings the records of the other versions into line with the target.
   Status record_others();
   void announce_loss(const SavedVersion& version, std::uint64_t bytes, const std::string& reason);
@@ -76,7 +77,9 @@ class Succession {
   bool has_read_out_ = false;
   std::optional<VersionId> mended_;  // the target, if it was installed already when it was chosen
   std::optional<VersionId> paused_;  // the update that has made way for it, until another version is the target
-  std::optional<Room::Reservation> paused_room_;
+  std::optional<Room::Reservation> paused_room_, outage_room_;
+  std::uint64_t newest_saved_bytes_ = UINT64_MAX;
+  Time gained_at_ = kLongAgo;
   Room::Reservation resumed_room_{context_.room};
   std::optional<Sentry> sentry_;
   std::optional<VersionId> watched_;  // it has no sentry if its index is lost

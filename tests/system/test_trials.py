@@ -51,6 +51,14 @@ def test_the_rest_get_the_tried_bytes_only_after_promote(fleet, trial):
     ask_json(fleet, trial.office, "--expect", 3, "--min-version", 2, "--wait")
 
 
+def test_a_newcomer_gets_the_earlier_version_from_a_machine_on_trial(fleet, trial):
+    for machine in (trial.office, trial.other, trial.canary):
+        machine.stop()
+    laptop = fleet.machine("newcomer").start(peers=[trial.canary.start()])
+    laptop.wait_for("complete", version=1)
+    assert snapshot(laptop.out / "maps") == trial.first
+
+
 def test_a_newcomer_gets_the_earlier_version_from_the_publisher_alone(fleet, tmp_path):
     folder, office = tmp_path / "maps", fleet.machine()
     first = edit(folder, 1)

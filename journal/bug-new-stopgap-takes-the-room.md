@@ -1,0 +1,9 @@
+# An older version took the newest one's room
+
+- **Found by** a model testing the core.
+- **How it showed.** A new laptop with room for one and a half copies lost its link for 30 s, and installed an older version from a neighbour. The newest then never fitted.
+- **Cause.** A version lost its reservation when the peer fell back from it.
+- **Fix.** It keeps the room for its rest until it has gained nothing for 10 minutes.
+- **Test.** `tests/store/stopgap_test.cpp`.
+- **Cost.** Such a laptop is without files for up to 10 minutes longer.
+- **What would not do.** Without an end, or with one that each restart renews, a head that nobody holds would leave it with no files for good. So a longer outage or a restart still lets the older version in, and `status` then says how much to free.
