@@ -2,6 +2,7 @@
 
 import pytest
 from harness import expect, known_bug, snapshot, wait_until, write_random
+from mounted import mounted
 
 
 def test_the_command_runs_again_for_the_folder_that_a_repair_has_made(fleet, tmp_path):
@@ -37,6 +38,16 @@ def test_and_for_the_folder_that_takes_the_place_of_any_other_copy(fleet, tmp_pa
     (app / "roads").unlink()
     assert laptop.start(*options, peers=[office]).wait_for_exit() == 0
     assert snapshot(app.resolve()) == snapshot(folder)
+
+
+def test_and_on_a_drive_with_no_links_where_the_new_folder_has_the_same_path(fleet, tmp_path):
+    office, laptop = fleet.source(write_random(tmp_path / "maps/roads", 20_000).parent), fleet.machine()
+    options = ["--on-complete", 'echo built > "$KESTREL_PATH/index"', "--exit-when-complete"]
+    with mounted("exfat", laptop.out):
+        assert laptop.start(*options, peers=[office]).wait_for_exit() == 0
+        (laptop.out / "maps/roads").unlink()
+        assert laptop.start(*options, peers=[office]).wait_for_exit() == 0
+        assert (laptop.out / "maps/index").exists()
 
 
 @known_bug("a command whose program changes a signed file uses up the repairs")
