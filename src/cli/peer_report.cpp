@@ -29,64 +29,63 @@ std::string links_line(const node::NodeStatus& peer) {
 
 }  // namespace
 
-void PeerReport::on_listening(Time now, const link::Address& address, const std::string& fingerprint) {
-  screen_.result(stamped(now, {{"event", "listening"}, {"address", address.text()}, {"fingerprint", fingerprint}}), "");
+void PeerReport::on_listening(const link::Address& address, const std::string& fingerprint) {
+  screen_.result({{"event", "listening"}, {"address", address.text()}, {"fingerprint", fingerprint}}, "");
   screen_.inform(fmt::format("listening on UDP {} in fleet {}", address.text(), fingerprint));
   contact_.emplace(state_);
-  for (const JsonFields& event : unheard_.left_over()) announce_loss(now, event);
+  for (const JsonFields& event : unheard_.left_over()) announce_loss(event);
   unheard_.settle();
 }
 
-void PeerReport::announce_loss(Time now, const JsonFields& event) {
-  screen_.result(stamped(now, event), "");
+void PeerReport::announce_loss(const JsonFields& event) {
+  screen_.result(event, "");
   unheard_.add(event);
 }
 
 void PeerReport::on_event(Time now, const node::Event& event, const node::NodeStatus& status) {
   const auto discarded = [&](const node::DiscardedEvent& loss) {
-    announce_loss(now, discarded_event(*loss.head, loss.bytes, loss.reason));
+    announce_loss(discarded_event(*loss.head, loss.bytes, loss.reason));
     screen_.warn(fmt::format("{}: discarded {}: {}", version_text(*loss.head), size_text(loss.bytes), loss.reason));
   };
   const auto complete = [&](const node::CompleteEvent& done) {
     last_message_.clear();
     if (done.head->withdrawn) {
-      return screen_.result(stamped(now, version_event("withdrawn", *done.head, {})),
+      return screen_.result(version_event("withdrawn", *done.head, {}),
                             fmt::format("{} has been withdrawn, and is no longer installed", done.head->name));
     }
-    screen_.result(stamped(now, complete_event(*done.head, done.path)),
+    screen_.result(complete_event(*done.head, done.path),
                    fmt::format("{} is complete and verified: {}", version_text(*done.head), done.path));
   };
   const auto culprit = [&](const node::CulpritEvent& caught) {
     const std::string id = to_hex(caught.peer), address = caught.address.text();
-    screen_.result(stamped(now, {{"event", "culprit"}, {"peer", id}, {"address", address}, {"reason", caught.reason}}),
-                   "");
+    screen_.result({{"event", "culprit"}, {"peer", id}, {"address", address}, {"reason", caught.reason}}, "");
     screen_.warn(fmt::format("peer {:.8} at {}: {}", id, address, caught.reason));
   };
   std::visit(
-      Overloaded{[&](const node::ProgressEvent& progress) { on_progress(now, progress.status, status); },
+      Overloaded{[&](const node::ProgressEvent& progress) { on_progress(progress.status, status); },
                  [&](const node::LogEvent& note) { log_unless_repeated(now, note); }, discarded, complete, culprit},
       event);
 }
 
-void PeerReport::on_progress(Time now, const node::BundleStatus& bundle, const node::NodeStatus& peer) {
-  screen_.passing(stamped(now, version_event("progress", *bundle.head,
-                                             {{"saved_bytes", bundle.saved_bytes},
-                                              {"decoded_bytes", bundle.decoded_bytes},
-                                              {"total_bytes", bundle.head->total_bytes},
-                                              {"packets_received", bundle.packets.received},
-                                              {"packets_innovative", bundle.packets.innovative},
-                                              {"packets_recoded", bundle.packets.recoded},
-                                              {"packets_cast", bundle.packets.cast},
-                                              {"packets_sent", bundle.packets.sent},
-                                              {"bytes_per_second", std::round(bundle.bytes_per_second)},
-                                              {"phase", std::string(phase_text(bundle.phase))},
-                                              {"on_cast", bundle.cast == cast::Part::member},
-                                              {"neighbours", std::uint64_t{peer.neighbours}},
-                                              {"parents", std::uint64_t{peer.parents}},
-                                              {"loss", peer.loss},
-                                              {"data_bytes_sent", peer.data_bytes_sent},
-                                              {"control_bytes_sent", peer.control_bytes_sent},
-                                              {"bytes_received", peer.bytes_received}})));
+void PeerReport::on_progress(const node::BundleStatus& bundle, const node::NodeStatus& peer) {
+  screen_.passing(version_event("progress", *bundle.head,
+                                {{"saved_bytes", bundle.saved_bytes},
+                                 {"decoded_bytes", bundle.decoded_bytes},
+                                 {"total_bytes", bundle.head->total_bytes},
+                                 {"packets_received", bundle.packets.received},
+                                 {"packets_innovative", bundle.packets.innovative},
+                                 {"packets_recoded", bundle.packets.recoded},
+                                 {"packets_cast", bundle.packets.cast},
+                                 {"packets_sent", bundle.packets.sent},
+                                 {"bytes_per_second", std::round(bundle.bytes_per_second)},
+                                 {"phase", std::string(phase_text(bundle.phase))},
+                                 {"on_cast", bundle.cast == cast::Part::member},
+                                 {"neighbours", std::uint64_t{peer.neighbours}},
+                                 {"parents", std::uint64_t{peer.parents}},
+                                 {"loss", peer.loss},
+                                 {"data_bytes_sent", peer.data_bytes_sent},
+                                 {"control_bytes_sent", peer.control_bytes_sent},
+                                 {"bytes_received", peer.bytes_received}}));
 }
 
 void PeerReport::on_tick(Time now, const host::Health& health) {
@@ -131,11 +130,6 @@ void PeerReport::log(const node::LogEvent& note) {
   } else {
     screen_.inform(note.message);
   }
-}
-
-JsonFields PeerReport::stamped(Time now, JsonFields fields) const {
-  fields.emplace_back("uptime_s", to_seconds(now - started_at_));
-  return fields;
 }
 
 }  // namespace kestrel::cli

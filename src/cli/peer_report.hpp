@@ -9,28 +9,23 @@ namespace kestrel::cli {
 
 class PeerReport final : public host::Observer {
  public:
-  PeerReport(Screen& screen, const std::string& state, Diagnosis diagnosis, Time started_at)
-      : screen_(screen),
-        state_(state),
-        unheard_(state, screen),
-        diagnosis_(std::move(diagnosis)),
-        started_at_(started_at) {}
+  PeerReport(Screen& screen, const std::string& state, Diagnosis diagnosis)
+      : screen_(screen), state_(state), unheard_(state, screen), diagnosis_(std::move(diagnosis)) {}
 
   // Call these two while the state folder is locked.
   void on_stopping() { contact_.reset(); }
-  void on_listening(Time now, const link::Address& address, const std::string& fingerprint);
+  void on_listening(const link::Address& address, const std::string& fingerprint);
   void on_event(Time now, const node::Event& event, const node::NodeStatus& status) override;
   void on_tick(Time now, const host::Health& health) override;
   void await_output() override { unheard_.settle(); }
   [[nodiscard]] const Diagnosis& diagnosis() const { return diagnosis_; }
 
  private:
-  void on_progress(Time now, const node::BundleStatus& bundle, const node::NodeStatus& peer);
-  void announce_loss(Time now, const JsonFields& event);
+  void on_progress(const node::BundleStatus& bundle, const node::NodeStatus& peer);
+  void announce_loss(const JsonFields& event);
   void log_unless_repeated(Time now, const node::LogEvent& note);
   void log(const node::LogEvent& note);
   void draw(Time now);
-  [[nodiscard]] JsonFields stamped(Time now, JsonFields fields) const;
 
   Screen& screen_;
   std::string state_;
@@ -38,7 +33,7 @@ class PeerReport final : public host::Observer {
   std::optional<ContactKeeper> contact_;
   LastContact last_contact_;
   Diagnosis diagnosis_;
-  Time started_at_, ticked_at_ = kLongAgo, logged_at_ = kLongAgo;
+  Time ticked_at_ = kLongAgo, logged_at_ = kLongAgo;
   std::string last_message_;  // of the node's own
   Time last_message_at_ = kLongAgo;
   node::NodeStatus status_;  // as of the last tick

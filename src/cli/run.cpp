@@ -127,12 +127,13 @@ class Run final : public Command, private host::Observer {
     host::StopSignals signals;
     if (parent_ != 0) host::stop_with_parent(static_cast<int>(parent_));
     screen_.emplace(json_, Screen::Mode::daemon);
+    screen_->count_uptime_from(started_at);
     if (config_.store.hung_out) {
       screen_->warn(fmt::format("--out: {} does not answer: check its drive or share. Bundles wait until it does",
                                 bundle::shown(config_.store.out)));
     }
     KESTREL_TRY(drop_missing_seeds(fleet));
-    report_.emplace(*screen_, config_.store.state, Diagnosis(config_.contacts, fleet.fingerprint()), started_at);
+    report_.emplace(*screen_, config_.store.state, Diagnosis(config_.contacts, fleet.fingerprint()));
     config_.node.has_hook = !hook_command_.empty();
     if (config_.node.has_hook) {
       config_.store.switch_lock = hold_;
@@ -145,7 +146,7 @@ class Run final : public Command, private host::Observer {
     if (!daemon_) return exit_when_complete_ ? Exit::incomplete : Exit::done;
     start_helpers();
 
-    report_->on_listening(host::now(), daemon_->address(), fleet.fingerprint());
+    report_->on_listening(daemon_->address(), fleet.fingerprint());
     trust_.emplace(*daemon_, config_.store.state, fleet, *screen_);
     page_.emplace(*daemon_, config_.store, fleet, *screen_);
     if (http_) KESTREL_TRY(page_->serve(*http_));

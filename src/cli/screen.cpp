@@ -30,8 +30,13 @@ Screen::~Screen() {
   if (!live_text_.empty()) write(Stream::err, eraser());
 }
 
+std::string Screen::event_text(JsonFields fields) const {
+  if (started_at_) fields.emplace_back("uptime_s", to_seconds(host::now() - *started_at_));
+  return json_text(fields);
+}
+
 void Screen::result(const JsonFields& fields, std::string_view sentence) {
-  if (json_ && !fields.empty()) print(Stream::out, json_text(fields));
+  if (json_ && !fields.empty()) print(Stream::out, event_text(fields));
   if (!sentence.empty()) say(sentence);
 }
 
@@ -41,7 +46,7 @@ void Screen::say(std::string_view line) {
 
 void Screen::passing(const JsonFields& fields) {
   if (json_ && out_) {
-    out_->offer(json_text(fields) + '\n');
+    out_->offer(event_text(fields) + '\n');
   } else {
     result(fields, "");
   }

@@ -21,6 +21,8 @@ class Screen {
   // Erases the live lines.
   ~Screen();
 
+  // Each event then ends with `uptime_s`. Call it before any other thread prints.
+  void count_uptime_from(Time start) { started_at_ = start; }
   // Something that happened, for a script or for a person. Nothing is printed for an empty form.
   void result(const JsonFields& fields, std::string_view sentence);
   // A line of a result for people. Nothing is printed with --json.
@@ -42,6 +44,7 @@ class Screen {
   bundle::OnProgress progress_bar(std::string label);
 
  private:
+  [[nodiscard]] std::string event_text(JsonFields fields) const;
   void log(std::string_view level, std::string_view message);
   void print(host::Stream stream, const std::string& line);
   [[nodiscard]] std::string eraser() const;
@@ -49,6 +52,7 @@ class Screen {
 
   const bool json_, timestamps_, live_, shares_terminal_;
   std::optional<host::BackgroundOutput> out_, err_;
+  std::optional<Time> started_at_;
   std::mutex mutex_;
   std::string live_text_;
 };

@@ -54,3 +54,8 @@ def test_a_reader_that_is_megabytes_behind_gets_the_last_lines_and_a_count_of_th
     log = laptop.process.communicate()[1]
     assert "the error" in log.splitlines()
     assert log.count("line 0") + sum(map(int, re.findall(r"(\d+) lines are missing", log))) == 100000
+
+
+def test_its_event_has_the_uptime_as_all_the_peers_do(fleet, office):
+    laptop = fleet.machine().start("--on-complete", "true", peers=[office])
+    assert laptop.wait_for("hook")["uptime_s"] >= laptop.wait_for("complete")["uptime_s"]
