@@ -4,6 +4,7 @@
 #include "bundle/stream.hpp"
 #include "bundle/target.hpp"
 #include "disk/files.hpp"
+#include "records/bookmark.hpp"
 #include "records/home.hpp"
 #include "records/passed.hpp"
 #include "records/paths.hpp"
@@ -86,6 +87,16 @@ Result<SharedBytes> read_segment(disk::FileSystem& disk, const ExportRequest& re
   return kept ? kept : plain;
 }
 
+// A running peer reads the segment itself. A drive that is away, or a file that this user may not read, is no finding.
+void tell_of_flaw(disk::FileSystem& disk, const ExportRequest& request, const Load& load, std::uint32_t segment,
+                  const Error& error) {
+  if (request.on_flaws) request.on_flaws(load.label.head.id(), {segment});
+  const bool differs =
+      (error.kind == Error::Kind::damaged || error.kind == Error::Kind::not_found) && disk.stat(load.top);
+  if (differs && !records::peer_is_running(disk, request.state))
+    records::set_found_flawed(disk, request.state, load.label.head.id(), true);
+}
+
 Status write_load(disk::FileSystem& disk, const ExportRequest& request, const Load& load) {
   KESTREL_TRY(disk::make_folders(disk, load.folder));
   PartWriter writer(disk, load.folder, stored_bytes(load.label));
@@ -98,7 +109,7 @@ Status write_load(disk::FileSystem& disk, const ExportRequest& request, const Lo
     const auto read = [&](std::size_t i) -> Status {
       const std::uint32_t segment = segments[first + i];
       Result<SharedBytes> plain = read_segment(disk, request, load, segment);
-      if (!plain && request.on_flaws) request.on_flaws(load.label.head.id(), {segment});
+      if (!plain) tell_of_flaw(disk, request, load, segment, plain.error());
       batch[i] = seal(load.label.key.value(), segment, *KESTREL_TRY(std::move(plain)));
       return {};
     };

@@ -386,12 +386,13 @@ Result<Carried> install(disk::FileSystem& disk, const ImportRequest& request, st
 Status import_newest_sound(disk::FileSystem& disk, const ImportRequest& request, std::span<Parcel> parcels,
                            Outcome& outcome) {
   const std::string& name = parcels.front().head()->name;
-  Known known = KESTREL_TRY(find_known(disk, request, name));
+  const Known known = KESTREL_TRY(find_known(disk, request, name));
   std::optional<bundle::SignedHead> newest = known ? std::optional(known->head) : std::nullopt;
   const records::Report report =
       records::read_report(disk, request.state, request.fleet.publisher).value_or(records::Report{});
   const auto damaged = std::ranges::find(report.damaged, name, &records::DamagedRecord::name);
   bool installed = false;
+  std::vector<std::pair<bundle::VersionId, Error>> failures;
   for (Parcel& parcel : parcels) {
     if (damaged != report.damaged.end() && damaged->number > parcel.head()->number) {
       outcome.outdated.push_back(outdated(parcel, {.name = name, .number = damaged->number}));
@@ -408,9 +409,12 @@ Status import_newest_sound(disk::FileSystem& disk, const ImportRequest& request,
       newest = parcel.head();
       outcome.carried.push_back(std::move(*carried));
     } else {
-      outcome.failed.push_back(carried.error());
-      known = KESTREL_TRY(find_known(disk, request, name));
+      failures.emplace_back(parcel.head().id(), carried.error());
     }
+  }
+  for (const auto& [version, error] : failures) {
+    // An update for machines with another version is no fault.
+    if (!installed || version != newest->id() || error.kind != Error::Kind::not_found) outcome.failed.push_back(error);
   }
   return {};
 }

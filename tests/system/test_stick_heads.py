@@ -1,7 +1,7 @@
 """A stick carries every version that some machine needs, and each counts even where it is not installed."""
 
 import pytest
-from harness import snapshot
+from harness import snapshot, write_random
 from operating import publish, run_on
 
 
@@ -80,3 +80,37 @@ def test_a_trial_makes_up_for_a_damaged_export_only_on_its_own_machines(fleet, t
     run_on(office, "export", stick)
     (stick / "maps-v1.kestrel/head").unlink()
     run_on(laptop, "import", stick, "--out", laptop.out, "--name", machine, code=code)
+
+
+def test_an_update_for_other_machines_fails_no_import(fleet, tmp_path):
+    office, laptop = fleet.machine("office"), fleet.machine("laptop")
+    folder = write_random(tmp_path / "maps/roads", 500_000).parent
+    for number in range(1, 12):
+        (folder / "edition").write_text(str(number))
+        office.publish(folder)
+        if number == 9:
+            run_on(office, "export", tmp_path / "first")
+    for since in (9, 10):  # the second has the first name
+        run_on(office, "export", tmp_path / "second", "--since", since)
+    for stick in ("first", "second"):
+        run_on(laptop, "import", tmp_path / stick, "--out", laptop.out)
+    assert snapshot(laptop.out / "maps") == snapshot(folder)
+
+
+@pytest.mark.parametrize("fault", ["edited", "away"])
+def test_a_copy_that_an_export_finds_to_differ_stops_counting_though_no_peer_runs(fleet, tmp_path, fault):
+    office, laptop = fleet.machine("office"), fleet.machine("laptop")
+    publish(office, 1)
+    run_on(office, "export", tmp_path / "first")
+    run_on(laptop, "import", tmp_path / "first", "--out", laptop.out)
+    if fault == "edited":
+        write_random(laptop.out / "maps", 20_000, seed=2)
+    else:
+        laptop.out.rename(tmp_path / "away")
+    run_on(laptop, "export", tmp_path / "second", under=["sh", "-c", '! "$@"', "-"])
+    assert laptop.status()[0]["complete"] == (fault == "away")
+    if fault == "edited":
+        run_on(laptop, "import", tmp_path / "first", "--out", laptop.out)
+    else:
+        (tmp_path / "away").rename(laptop.out)
+    run_on(laptop, "export", tmp_path / "second")
