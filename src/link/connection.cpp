@@ -165,7 +165,9 @@ std::optional<Trouble> Connection::on_signal(Time now, ByteView message) {
     signal_at_ = remote_.heard_at;
   } else if (kind == Signal::ping) {
     signal(Signal::pong, token);
-    if (token == kSizeToken && in.u8() == 1) return Trouble::narrow_path;  // which only the sender can find out
+    if (token != kSizeToken) return std::nullopt;
+    told_narrow_ = in.u8() == 1;  // which only the sender can find out
+    if (told_narrow_) return Trouble::narrow_path;
   } else if (kind == Signal::pong && token == 0) {
     exemption_.on_answer(now);
   } else if (kind == Signal::pong && move_ && token == move_->token) {

@@ -44,6 +44,8 @@ class Connection {
 
   [[nodiscard]] State state() const { return state_; }
   [[nodiscard]] bool is_doubted() const { return doubting_; }
+  // Whether its path drops full datagrams, in either direction.
+  [[nodiscard]] bool is_narrow() const { return told_narrow_ || size_check_.too_narrow(); }
   [[nodiscard]] ConnectionId id() const { return id_; }
   [[nodiscard]] ConnectionId remote_id() const { return remote_id_; }
   [[nodiscard]] std::uint64_t run() const { return run_; }
@@ -106,6 +108,7 @@ class Connection {
   State state_;
   std::uint8_t goodbyes_ = 0;
   bool ever_heard_ = false, challenged_ = false, doubting_ = false, waking_ = false, stopping_ = false;
+  bool told_narrow_ = false;
 };
 
 }  // namespace kestrel::link

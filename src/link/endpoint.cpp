@@ -211,6 +211,7 @@ bool Endpoint::receive_reply(Time now, ByteView datagram) {
   if (Connection* forgotten = find(agreement->doubted)) retire(now, *forgotten);
   for (Connection* other : connections_to(agreement->remote.id)) {
     if (other->run() != agreement->hello.run || !is_open(*other) || other->is_doubted()) continue;
+    if (other->is_narrow() && other->remote().address != agreement->remote.address) continue;
     // The same peer under another address, or it dialled first. If it has dropped that connection, a ping tells.
     other->check(now);
     schedule(*other);

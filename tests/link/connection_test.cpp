@@ -203,5 +203,22 @@ TEST_F(Connected, ReportsAPathThatDropsFullDatagramsOnce) {
   EXPECT_THAT(a.troubles, ElementsAre(Trouble::narrow_path));
 }
 
+TEST_F(Connected, LeavesANarrowPathForAnotherAtWhichTheSenderAnswers) {
+  const std::map<Address, Address> wide{{a.address(), address_of(6)}, {b->address(), address_of(7)}};
+  net.filter = [&](Datagram& datagram) {
+    if (wide.contains(datagram.to)) return datagram.bytes.size() <= 1000;
+    datagram.to = datagram.from == a.address() ? b->address() : a.address();
+    datagram.from = wide.at(datagram.from);
+    return true;
+  };
+  stream(kMessageBytesMax, 30s);
+  ASSERT_TRUE(b->messages.empty());
+  b->endpoint.dial(net.now, wide.at(a.address()), {});
+  b->attend();
+  stream(kMessageBytesMax, 30s);
+  EXPECT_GE(b->messages.size(), 270U);
+  EXPECT_TRUE(joined(a, *b));
+}
+
 }  // namespace
 }  // namespace kestrel::link::testing
