@@ -9,12 +9,11 @@ namespace kestrel::records {
 namespace {
 
 std::string packets_path(const std::string& folder) { return disk::join(folder, "page-packets"); }
+std::string lists_path(const std::string& folder) { return disk::join(folder, "lists"); }
 
-}  // namespace
-
-Result<StoredPages> read_pages(disk::FileSystem& disk, const std::string& state, const bundle::VersionId& version) {
+Result<StoredPages> read_file(disk::FileSystem& disk, const std::string& path, const bundle::VersionId& version) {
   StoredPages stored;
-  const auto file = disk.open(paths::pages(paths::version(state, version)), disk::Access::read);
+  const auto file = disk.open(path, disk::Access::read);
   if (!file && file.error().kind == Error::Kind::not_found) return stored;
   if (!file) return tl::unexpected(file.error());
   stored.sound = KESTREL_TRY(
@@ -23,6 +22,12 @@ Result<StoredPages> read_pages(disk::FileSystem& disk, const std::string& state,
         if (!bytes) bytes = std::make_shared<const Bytes>(to_bytes(page));
       }));
   return stored;
+}
+
+}  // namespace
+
+Result<StoredPages> read_pages(disk::FileSystem& disk, const std::string& state, const bundle::VersionId& version) {
+  return read_file(disk, paths::pages(paths::version(state, version)), version);
 }
 
 Status save_pages(disk::FileSystem& disk, SavedVersion& version, const bundle::Pages& pages) {
@@ -78,6 +83,19 @@ PacketsOfPages ArrivingPages::read_packets() const {
   });
   return saved;
 }
+
+void ArrivingPages::add_list(ByteView list) {
+  std::ignore = append(lists_path(version_.folder()), Records::Kind::page, list);
+}
+
+bundle::Pages ArrivingPages::read_lists() const {
+  const auto stored = read_file(disk_, lists_path(version_.folder()), version_.head().id()).value_or(StoredPages{});
+  bundle::Pages lists;
+  for (const auto& [name, list] : stored.pages) lists[bundle::BlobRef::short_of(*list)] = list;
+  return lists;
+}
+
+void ArrivingPages::remove_lists() { std::ignore = disk::remove_tree(disk_, lists_path(version_.folder())); }
 
 Status ArrivingPages::append(const std::string& path, Records::Kind kind, ByteView body) {
   Bytes framed;

@@ -27,8 +27,8 @@ struct PagePackets {
 };
 using PacketsOfPages = std::map<bundle::BlobRef, std::vector<code::Packet>>;
 
-// What has come of an index that is still arriving. It counts for no progress, and its loss costs only its fetch, so
-// the disk's failures are ignored.
+// What has come of an index that is still arriving, and of an update's lists of chunks. It counts for no progress, and
+// its loss costs only its fetch, so the disk's failures are ignored.
 class ArrivingPages {
  public:
   ArrivingPages(disk::FileSystem& disk, const SavedVersion& version) : disk_(disk), version_(version) {}
@@ -36,6 +36,9 @@ class ArrivingPages {
   void add_page(ByteView page);
   void add_packets(const bundle::BlobRef& page, std::span<const code::Packet> packets);
   [[nodiscard]] PacketsOfPages read_packets() const;
+  void add_list(ByteView list);
+  [[nodiscard]] bundle::Pages read_lists() const;
+  void remove_lists();
   [[nodiscard]] bool unsynced() const { return !unsynced_.empty(); }
   void sync();
 

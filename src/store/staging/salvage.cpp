@@ -5,6 +5,7 @@ namespace {
 
 // A plan that leaves nothing undecided tells truly whether a patch pays. But the link is idle until it is made.
 constexpr std::uint64_t kDecidedFirstBytesMax = 128 << 20;
+constexpr Duration kSyncDelay = 1s;
 
 Bitmap complement(const Bitmap& set) {
   Bitmap others(set.size());
@@ -33,12 +34,15 @@ std::vector<bundle::LocalCopy> all_copies(const Context& context, const bundle::
 
 }  // namespace
 
-Salvage::Salvage(const Context& context, const bundle::SignedHead& head, const Location& location, const Bitmap& held,
+Salvage::Salvage(const Context& context, const SavedVersion& version, const Location& location, const Bitmap& held,
                  std::vector<bundle::LocalCopy> copies)
     : context_(context),
-      version_(head.id()),
+      version_(version.head().id()),
       index_(location.index),
-      reuse_(context.disk, index_, complement(held), all_copies(context, *head, location, held, std::move(copies))) {}
+      reuse_(context.disk, index_, complement(held),
+             all_copies(context, *version.head(), location, held, std::move(copies))),
+      arriving_(context.disk, version),
+      saved_lists_(arriving_.read_lists()) {}
 
 bool Salvage::planned() const {
   return reuse_.planned() && (!reuse_.can_decide() || decided_bytes_ > kDecidedFirstBytesMax);
@@ -65,7 +69,9 @@ PagesWanted Salvage::start(Planned& plan) {
 
 void Salvage::want_list(std::uint32_t segment, PagesWanted& wanted) {
   const BlobRef& list = index_->segments[segment].chunk_list;
-  if (reuse_.reusable().test(segment) && lists_.try_emplace(list).second) wanted.pages.push_back({list, segment});
+  if (!reuse_.reusable().test(segment) || !lists_.try_emplace(list).second) return;
+  if (const auto saved = saved_lists_.extract(list)) return put_list(list, saved.mapped());
+  wanted.pages.push_back({list, segment});
 }
 
 bool Salvage::step() {
@@ -99,11 +105,12 @@ void Salvage::settle(std::uint32_t segment, bool held) {
   if (std::erase_if(waiting_, answered) > 0) context_.outputs.notify(Recalled{version_, segment});
 }
 
-void Salvage::put_list(const BlobRef& page, const SharedBytes& bytes) {
+void Salvage::put_list(const BlobRef& page, const SharedBytes& bytes, bool has_room) {
   const auto list = lists_.find(page);
   if (list == lists_.end()) return;
   list->second = bytes ? bytes : std::make_shared<const Bytes>();  // which lists nothing
   if (bytes) context_.server.offer_list(version_, page, bytes);
+  if (bytes && has_room) arriving_.add_list(*bytes);
 }
 
 void Salvage::recall(Recalled answer) {
@@ -121,8 +128,10 @@ void Salvage::hurry(std::uint32_t segment) {
 }
 
 Time Salvage::poll(Time now) {
+  if (now >= sync_at_) arriving_.sync();
+  sync_at_ = arriving_.unsynced() ? std::min(sync_at_, now + kSyncDelay) : kNever;
   const auto next = std::ranges::find_if(waiting_, [&](const Recalled& answer) { return ready(answer.segment); });
-  if (next == waiting_.end() || !reuse_.surveyed()) return kNever;
+  if (next == waiting_.end() || !reuse_.surveyed()) return sync_at_;
   const SharedBytes& list = lists_.at(index_->segments[next->segment].chunk_list);
   for (bundle::Reuse::Range& range : reuse_.read_parts(next->segment, *list)) {
     next->known.push_back({range.offset, std::move(range.bytes)});

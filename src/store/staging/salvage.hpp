@@ -4,6 +4,7 @@
 #include <deque>
 
 #include "bundle/reuse.hpp"
+#include "records/page_file.hpp"
 #include "store/serving/server.hpp"
 #include "store/shared/context.hpp"
 #include "store/staging/sharing.hpp"
@@ -13,7 +14,7 @@ namespace kestrel::store {
 class Salvage {
  public:
   // `location` is where the version is staged, and has the `held` segments. It and the other bundles join `copies`.
-  Salvage(const Context& context, const bundle::SignedHead& head, const Location& location, const Bitmap& held,
+  Salvage(const Context& context, const SavedVersion& version, const Location& location, const Bitmap& held,
           std::vector<bundle::LocalCopy> copies);
 
   // Call step() until planned(), then start() once.
@@ -37,7 +38,9 @@ class Salvage {
   // A failed sync has lost its copy.
   void copy_again(std::uint32_t segment) { reuse_.unsettle(segment); }
 
-  void put_list(const BlobRef& page, const SharedBytes& bytes);
+  // If the disk `has_room`, the list is kept there for the next process, until `end`.
+  void put_list(const BlobRef& page, const SharedBytes& bytes, bool has_room = false);
+  void end() { arriving_.remove_lists(); }
   // Takes an answer that lacks only `known`, and sends it once the segment's list of chunks is here.
   void recall(Recalled answer);
   // Sends that answer now, if its list is what it waits for.
@@ -54,6 +57,9 @@ class Salvage {
   std::shared_ptr<const bundle::Index> index_;
   bundle::Reuse reuse_;
   std::map<BlobRef, SharedBytes> lists_;  // null while wanted
+  records::ArrivingPages arriving_;
+  bundle::Pages saved_lists_;  // by an earlier process
+  Time sync_at_ = kNever;
   std::deque<Recalled> waiting_;
   bool started_ = false;
   std::uint64_t decided_bytes_ = 0;

@@ -45,7 +45,7 @@ Stager::Stager(const Context& context, Account& account, OtherVersions& other_ve
       held_(ledger_.held) {
   for (auto at = held_.find(true); at < held_.size(); at = held_.find(true, at + 1)) held_bytes_ += bytes_of(at);
   if (ledger_.place == Place::staged && !held_.all())
-    salvage_.emplace(context, ledger_.head, location_, held_, std::move(copies));
+    salvage_.emplace(context, account.version(), location_, held_, std::move(copies));
   if (salvage_ && ledger_.saved_bytes > 0) context.room.correct_expected(account.id(), footprint_.estimate(held_));
   if (salvage_) location_.novel = salvage_->novel(held_);
 }
@@ -112,7 +112,7 @@ void Stager::recall(const Recall& request) {
 }
 
 void Stager::put(const PutPage& request) {
-  if (salvage_) salvage_->put_list(request.page, request.bytes);
+  if (salvage_) salvage_->put_list(request.page, request.bytes, request.page.bytes < log_room_.spare_bytes());
 }
 
 void Stager::doubt(std::uint32_t segment) {
@@ -216,6 +216,7 @@ Status Stager::commit() {
   unsaved_ = false;
   slices_.save();
   KESTREL_TRY(packets_.compact(held_));
+  if (salvage_ && held_.all()) salvage_->end();
   return release_forerunners();
 }
 
