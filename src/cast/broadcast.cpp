@@ -5,11 +5,10 @@
 namespace kestrel::cast {
 namespace {
 
-constexpr double kIndexShareMax = 0.5, kAnnouncementShare = 0.01;
-constexpr Duration kAnnounceEvery = 100ms, kAnnounceGapMax = 900ms;
+constexpr double kIndexShareMax = 0.5;
+constexpr Duration kAnnounceGapMax = 900ms;
 constexpr double kCorrectionSpare = 16;  // packets, since chance matters more to a short segment
 constexpr Duration kTurningTime = 4s;    // for which a listener may hope to finish the version before
-constexpr Duration kRest = 4ms;
 
 double packets_of(const code::Layout& layout) { return std::ceil(Broadcast::kSurplus * (layout.symbols() + 2)); }
 
@@ -26,11 +25,9 @@ Broadcast::Broadcast(Time now, const Settings& settings, const link::Suite& suit
       outputs_(outputs),
       emitter_(suite, settings.invitation, settings.medium.group, assembler.coder(), outputs),
       announcer_(announcement_cipher(suite, settings.announcement_key, settings.salt)),
-      bulletin_cipher_(announcement_cipher(suite, settings.medium.fleet_secret, settings.salt)),
       index_(*head_),
       began_at_(now),
-      announce_at_(now),
-      bulletin_at_(now) {
+      announce_at_(now) {
   // It starts anywhere, or else a sender that is often restarted would never reach the last segments.
   std::vector<std::uint32_t> segments(head_->segment_count);
   for (std::uint64_t place = settings.salt / 2; std::uint32_t & segment : segments) segment = place++ % segments.size();
@@ -74,18 +71,6 @@ void Broadcast::announce(Time now) {
                                             kAnnounceEvery, kAnnounceGapMax);
 }
 
-// A small fleet's go round no faster than the announcements do.
-void Broadcast::send_bulletins(Time now) {
-  trust::BulletinWriter& writer = *settings_.bulletins;
-  for (bulletin_at_ = std::max(bulletin_at_, now - kRest); bulletin_at_ <= now;) {
-    const Envelope envelope{link::Kind::cast_bulletin, invitation().id, bulletins_++, settings_.salt};
-    const double bytes = emitter_.send(bulletin_cipher_.seal(envelope, writer.next()));
-    bucket_.spend(bytes);
-    bulletin_at_ += std::max(from_seconds(bytes / kAnnouncementShare / settings_.medium.rate),
-                             kAnnounceEvery / static_cast<int>(writer.size()));
-  }
-}
-
 double Broadcast::send_index(Time now) {
   if (page_ == pages_.size() && reading_ == 0) page_ = 0, index_sent_ = true;
   if (page_ == pages_.size()) return 0;
@@ -120,7 +105,6 @@ bool Broadcast::is_over(Time now) const {
 
 Time Broadcast::poll(Time now) {
   if (is_over(now)) return kNever;
-  if (settings_.bulletins != nullptr) send_bulletins(now);
   if (now >= announce_at_) announce(now);
   const double rate = settings_.medium.rate;
   bucket_.fill(now, rate, std::max(3 * to_seconds(kRest) * rate, rate::kPacketBytes));

@@ -5,7 +5,6 @@
 #include "bundle/pages.hpp"
 #include "cast/broadcast_round.hpp"
 #include "cast/emitter.hpp"
-#include "trust/bulletins.hpp"
 
 namespace kestrel::cast {
 
@@ -16,7 +15,8 @@ class Broadcast {
  public:
   // Packets for each symbol, in one pass. At 35% loss that is about enough, and another version can have its turn.
   static constexpr double kSurplus = 1.75;
-  static constexpr Duration kPassMin = 2s;
+  static constexpr Duration kPassMin = 2s, kAnnounceEvery = 100ms, kRest = 4ms;
+  static constexpr double kAnnouncementShare = 0.01;
 
   struct Medium {
     link::Address group;
@@ -29,7 +29,6 @@ class Broadcast {
     wire::Slot slot;
     std::uint64_t salt;
     crypto::Secret announcement_key;
-    trust::BulletinWriter* bulletins;      // null in a fleet that has no trust records
     double share_done = 0;                 // of a pass that was interrupted, and that this one completes
     std::vector<std::uint32_t> corrected;  // segments that are sent by themselves, early in the pass
   };
@@ -41,6 +40,8 @@ class Broadcast {
   ~Broadcast() = default;
 
   void on_read(const store::BlobRead& read);
+  // Something else has taken that much of the rate.
+  void spend(double bytes) { bucket_.spend(bytes); }
   // Returns when to call again: kNever once the pass is over.
   Time poll(Time now);
 
@@ -60,7 +61,6 @@ class Broadcast {
 
   void read_pages(std::span<const bundle::BlobRef> pages);
   void announce(Time now);
-  void send_bulletins(Time now);
   // Each returns the size of the IP packet, or zero if it has none to send yet.
   double send_index(Time now);
   double send_data(Time now);
@@ -70,7 +70,7 @@ class Broadcast {
   const bundle::SignedHead& head_;
   Outputs& outputs_;
   Emitter emitter_;
-  Cipher announcer_, bulletin_cipher_;
+  Cipher announcer_;
   std::optional<BroadcastRound> round_;  // unless the version has no segment
   std::optional<BroadcastRound> correction_;
   double correction_left_ = 0;  // packets
@@ -85,8 +85,8 @@ class Broadcast {
   bool index_sent_ = false;         // once
   double index_credit_ = 0;         // in bytes. Data earns it
 
-  Counter announcements_ = 0, bulletins_ = 0;
-  Time began_at_, announce_at_, bulletin_at_;
+  Counter announcements_ = 0;
+  Time began_at_, announce_at_;
   double data_bytes_ = 0, data_bytes_sent_ = 0;
   std::uint64_t packets_ = 0;
 };

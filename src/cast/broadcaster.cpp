@@ -10,10 +10,9 @@ void Broadcaster::close(wire::Slot slot) {
 }
 
 void Broadcaster::renew_keys() {
-  const trust::SharedRecords& records = catalogue_.records();
   pass_.reset();
-  if (!records->is_open()) announcement_key_ = suite_.fresh();
-  if (!records->bytes().empty()) bulletins_.emplace(records, announcement_key_);
+  news_.set_records(catalogue_.records());
+  listed_at_ = kLongAgo;
 }
 
 // A version goes on being sent until it is withdrawn, or this peer has all of one that replaces it.
@@ -85,7 +84,31 @@ void Broadcaster::account(Time now, const Broadcast& pass) {
   turn.share_done = pass.share_done();
 }
 
+// While an earlier version for the same machines is being sent, a later head would only turn listeners away from it.
+std::vector<bundle::SignedHead> Broadcaster::heads_without_pass() const {
+  const std::vector<const catalogue::Version*> fit = fit_versions();
+  std::vector<bundle::SignedHead> heads = catalogue_.standing().all();
+  std::erase_if(heads, [&](const bundle::SignedHead& head) {
+    return head.validity(*catalogue_.records()) != trust::Validity::valid ||
+           std::ranges::any_of(fit, [&](const catalogue::Version* sent) {
+             return sent->head->name == head->name &&
+                    (sent->head.id() == head.id() || bundle::replaces(head, sent->head));
+           });
+  });
+  return heads;
+}
+
 Time Broadcaster::poll(Time now) {
+  if (now >= listed_at_ + 1s) {
+    listed_at_ = now;
+    news_.set_heads(heads_without_pass());
+  }
+  const Time news_due = paused_ ? kNever : news_.poll(now);
+  if (const double bytes = news_.take_bytes(); pass_) pass_->spend(bytes);
+  return std::min({listed_at_ + 1s, news_due, poll_passes(now)});
+}
+
+Time Broadcaster::poll_passes(Time now) {
   // Listeners keep what they have heard of a pass, so a new version need not wait hours for its end.
   if (pass_ && now >= accounted_at_ + 1s) {
     account(now, *pass_);
@@ -102,11 +125,11 @@ Time Broadcaster::poll(Time now) {
   accounted_at_ = now;
   const catalogue::Version* version = next_version(now);
   if (version == nullptr) return kNever;
-  pass_.emplace(now,
-                Broadcast::Settings{medium_, invite_(version->slot), version->slot, link::first_word(suite_.fresh()),
-                                    announcement_key_, bulletins_ ? &*bulletins_ : nullptr,
-                                    turns_[version->slot].share_done, corrected_segments(assembler_.at(version->slot))},
-                suite_, assembler_, outputs_);
+  pass_.emplace(
+      now,
+      Broadcast::Settings{medium_, invite_(version->slot), version->slot, link::first_word(suite_.fresh()), news_.key(),
+                          turns_[version->slot].share_done, corrected_segments(assembler_.at(version->slot))},
+      suite_, assembler_, outputs_);
   return now;
 }
 

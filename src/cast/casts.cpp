@@ -24,6 +24,12 @@ crypto::Cipher cheapest_cipher(const fetch::Fetcher& fetcher) {
              : crypto::Cipher::chacha20_poly1305;
 }
 
+// A broadcast never ends, so it must leave a part of --up to the peer's connections.
+double broadcast_rate(const Settings& settings, const site::Caps& caps) {
+  constexpr double kShareOfCapMax = 0.75;
+  return std::min(settings.broadcast_bits_per_second / 8, kShareOfCapMax * caps.up);
+}
+
 }  // namespace
 
 Casts::Casts(const Settings& settings, const site::Caps& caps, const link::EndpointConfig& link,
@@ -42,9 +48,9 @@ Casts::Casts(const Settings& settings, const site::Caps& caps, const link::Endpo
                [this](Scope scope, wire::Slot slot) { return invite(scope, slot, cheapest_cipher(peer_.fetcher)); }) {
   if (!settings.group || settings.broadcast_bits_per_second == 0) return;
   broadcaster_.emplace(
-      Broadcast::Medium{*settings.group, std::min(settings.broadcast_bits_per_second / 8, caps.up), fleet_secret_},
-      view.catalogue, assembler, *suite_,
-      [this](wire::Slot slot) { return invite(Scope::routed, slot, crypto::Cipher::chacha20_poly1305); }, outputs);
+      Broadcast::Medium{*settings.group, broadcast_rate(settings, caps), fleet_secret_}, view.catalogue, assembler,
+      *suite_, [this](wire::Slot slot) { return invite(Scope::routed, slot, crypto::Cipher::chacha20_poly1305); },
+      outputs);
 }
 
 Invitation Casts::invite(Scope scope, wire::Slot slot, crypto::Cipher cipher) {
@@ -83,7 +89,7 @@ bool Casts::receive(Time now, const link::Address& from, ByteSpan datagram) {
     Bid* bid = sending_.find(envelope->id);
     return bid != nullptr && bid->caster() != nullptr && bid->caster()->on_report(now, from, *envelope, datagram);
   }
-  if (own_invitation(envelope->id) != nullptr) return true;
+  if (own_invitation(envelope->id) != nullptr || (broadcaster_ && broadcaster_->news_id() == envelope->id)) return true;
   if (envelope->kind == link::Kind::cast_bulletin) return on_bulletin(now, *envelope, datagram);
   if (envelope->kind == link::Kind::cast_announcement) return on_announcement(now, from, *envelope, datagram);
   if (!envelope->is_tick() && !lacks_any() && keyring_.has_key(envelope->id)) return true;
@@ -143,11 +149,11 @@ Bytes Casts::open_announcement(const Envelope& envelope, ByteView datagram) cons
 }
 
 bool Casts::on_announcement(Time now, const link::Address& from, const Envelope& envelope, ByteSpan datagram) {
-  if (keyring_.has_key(envelope.id)) return true;
   const Bytes message = open_announcement(envelope, datagram);
   const auto heard = Announcement::parse(message);
-  if (!heard || heard->invitation.id != envelope.id) return false;
+  if (!heard || heard->invitation.id != envelope.id) return keyring_.has_key(envelope.id);
   peer_.outputs.on_announced(now, from, heard->head);
+  if (keyring_.has_key(envelope.id)) return true;
   if (peer_.catalogue.is_early(heard->head)) return true;  // it could not tell whom to pass the key on to
   // The Keyring keeps the first packets while the store opens a version that is new.
   if (peer_.catalogue.find(heard->invitation.version) != nullptr ||
@@ -210,7 +216,7 @@ void Casts::set_caps(Time now, const site::Caps& caps) {
     if (broadcaster_) broadcaster_->close(version.slot);
   }
   peer_.caps = caps;
-  if (broadcaster_) broadcaster_->set_rate(std::min(settings_.broadcast_bits_per_second / 8, caps.up));
+  if (broadcaster_) broadcaster_->set_rate(broadcast_rate(settings_, caps));
 }
 
 void Casts::renew_keys(Time now, bool admitted) {

@@ -107,7 +107,7 @@ class Swarm final : wire::Transport, site::Outputs, assemble::Outputs, serve::Ou
     return surroundings_.on_bulletin(now, bulletin);
   }
   void on_announced(Time now, const link::Address& from, ByteView head) override {
-    targets_.on_broadcast(now);
+    if (const auto verified = catalogue_.verify(head)) targets_.on_broadcast(now, verified->head);
     on_news(now, {.address = from}, head);
   }
   void listen(bool on) override { surroundings_.listen(on); }

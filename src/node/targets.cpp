@@ -99,18 +99,25 @@ void Targets::on_completed(Time now, const bundle::SignedHead& head) {
 
 std::map<std::string, Targets::Supplies> Targets::gather_supplies(const std::string* name) const {
   std::map<std::string, Supplies> all;
+  const auto add = [&](const bundle::SignedHead& head, bool whole, bool passed_on) {
+    if (head->patch || (name != nullptr ? head->name != *name : !pursuits_.contains(head->name))) return;
+    if (!catalogue_.takes(head) || head.validity(*catalogue_.records()) == trust::Validity::retired) return;
+    Supply& supply = all[head->name].try_emplace(head.id(), Supply{&head}).first->second;
+    supply.whole |= whole;
+    supply.passed_on |= passed_on;
+  };
   for (const fetch::Parent& parent : fetcher_.parents()) {
-    for (const fetch::Offer& offer : parent.offers.all()) {
-      if (offer.head->patch) continue;
-      if (name != nullptr ? offer.head->name != *name : !pursuits_.contains(offer.head->name)) continue;
-      if (!catalogue_.takes(offer.head)) continue;
-      if (offer.head.validity(*catalogue_.records()) == trust::Validity::retired) continue;
-      Supply& supply = all[offer.head->name].try_emplace(offer.version, Supply{&offer.head}).first->second;
-      supply.whole |= offer.whole() && parent.reliability.dependable();
-      supply.relayed |= offer.relayed && offer.stage != wire::Stage::head;
-    }
+    for (const fetch::Offer& offer : parent.offers.all())
+      add(offer.head, offer.whole() && parent.reliability.dependable(),
+          offer.relayed && offer.stage != wire::Stage::head);
   }
+  for (const auto& [id, broadcast] : on_air_) add(broadcast.head, false, true);
   return all;
+}
+
+bool Targets::may_be_passed_on(const bundle::SignedHead& head, const Pursuit& pursuit, const Supplies& supplies) {
+  const auto supply = supplies.find(head.id());
+  return supply != supplies.end() && supply->second.passed_on && !pursuit.ran_dry.contains(head.id());
 }
 
 bundle::Candidate Targets::judge_target(Time now, const catalogue::Version& target, Pursuit& pursuit,
@@ -118,7 +125,7 @@ bundle::Candidate Targets::judge_target(Time now, const catalogue::Version& targ
   const assemble::Assembly& assembly = assembler_.at(target.slot);
   const bool planning = target.stage != wire::Stage::head && (!assembly.blobs || assembly.awaits_store());
   const Activity activity = activity_of(assembly, catalogue_, assembler_);
-  const bool cut_off = fetcher_.parents().empty() && now - broadcast_at_ > kStarvedAfter;
+  const bool cut_off = fetcher_.parents().empty() && on_air_.empty();
   const bool excused = !activity.wanting || planning || assembler_.disk_behind() || cut_off;
   pursuit.quiet_since = excused ? now : std::max(pursuit.quiet_since, activity.gained_at);
   pursuit.cut_off_since = cut_off && assembly.lacking() ? std::min(pursuit.cut_off_since, now) : kNever;
@@ -191,12 +198,14 @@ const bundle::SignedHead* Targets::to_mend(Time now, const bundle::SignedHead& w
     return nullptr;
   }
   if (!assembly.blobs || assembly.segments.hidden()) return nullptr;
-  if (held.all() ? pursuit.blemished != installed->head.id() : !has_holder(installed->head)) return nullptr;
+  const bool too_soon = pursuit.planning_since != kNever || now < pursuit.may_mend_at;
+  const bool obtainable =
+      has_holder(installed->head) || (starved && !too_soon && may_be_passed_on(installed->head, pursuit, supplies));
+  if (held.all() ? pursuit.blemished != installed->head.id() : !obtainable) return nullptr;
   pursuit.update_bytes = bytes_to_fetch(wanted);
   const bool small =
       std::max(kMendingShare * assembly.blob_bytes_mean, kMendingBytesShare * lost_bytes) < pursuit.update_bytes;
   const bool urgent = held.all() ? pursuit.cut_off_since <= now - kStarvedAfter : starved;
-  const bool too_soon = pursuit.planning_since != kNever || now < pursuit.may_mend_at;
   if (!urgent && (too_soon || !small)) return nullptr;
   pursuit.blemished.reset();
   pursuit.only_blemished = held.all();
@@ -221,10 +230,8 @@ void Targets::choose(Time now, const std::string& name, const Supplies& supplies
     const auto supply = supplies.find(head.id());
     // The newest spreads before anybody has all of it, so it is tried on trust.
     const bool trusted = head.id() == known.newest.id() && pursuit.starved != head.id();
-    // So is an earlier one that a relay passes on, since that never has all of it.
-    const bool relayed = supply != supplies.end() && supply->second.relayed && head.id() != known.newest.id() &&
-                         !pursuit.ran_dry.contains(head.id());
-    candidates.push_back({&head, whole, trusted || relayed || (supply != supplies.end() && supply->second.whole)});
+    const bool passed_on = head.id() != known.newest.id() && may_be_passed_on(head, pursuit, supplies);
+    candidates.push_back({&head, whole, trusted || passed_on || (supply != supplies.end() && supply->second.whole)});
   };
   const catalogue::Version* target = catalogue_.target_of(name);
   // The store may be about to open a version that is worth finishing. If it has none, it opens the first that it hears
@@ -263,6 +270,7 @@ void Targets::choose(Time now, const std::string& name, const Supplies& supplies
 }
 
 void Targets::review(Time now) {
+  std::erase_if(on_air_, [&](const auto& entry) { return now - entry.second.heard_at > kUnnamedPatience; });
   if (!pursuits_.empty()) {
     std::map<std::string, Supplies> supplies = gather_supplies(nullptr);
     for (const auto& [name, pursuit] : pursuits_) choose(now, name, supplies[name]);

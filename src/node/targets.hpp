@@ -25,8 +25,8 @@ class Targets {
   void on_modified(const bundle::SignedHead& head, bool stands);
   void on_watched(const store::Watched& watched);
   void on_completed(Time now, const bundle::SignedHead& head);
-  // A broadcast has been heard, so this peer is not cut off even if it has no neighbour.
-  void on_broadcast(Time now) { broadcast_at_ = now; }
+  // A broadcast of that version has been heard, so this peer is not cut off even if it has no neighbour.
+  void on_broadcast(Time now, const bundle::SignedHead& head) { on_air_.insert_or_assign(head.id(), OnAir{head, now}); }
   // This peer sends or follows a cast inside its site.
   void on_cast(Time now) { cast_at_ = now; }
 
@@ -64,16 +64,22 @@ class Targets {
     std::optional<bundle::VersionId> blemished;  // the installed version, if its repair needs no neighbour
     bool only_blemished = false;                 // that is why it is being mended
   };
-  // What neighbours say of one version.
+  struct OnAir {
+    bundle::SignedHead head;
+    Time heard_at;
+  };
+  // What neighbours and broadcasts say of one version.
   struct Supply {
     const bundle::SignedHead* head;
-    bool relayed = false;
-    bool whole = false;  // a dependable one holds all of it
+    bool passed_on = false;  // by a relay or a broadcast. Only trying tells whether it comes
+    bool whole = false;      // a dependable neighbour holds all of it
   };
   using Supplies = std::map<bundle::VersionId, Supply>;
 
   // By name: of that bundle, or of all that are pursued if it is null.
   [[nodiscard]] std::map<std::string, Supplies> gather_supplies(const std::string* name) const;
+  // Whether a relay or a broadcast is worth a try for that version.
+  static bool may_be_passed_on(const bundle::SignedHead& head, const Pursuit& pursuit, const Supplies& supplies);
   bundle::Candidate judge_target(Time now, const catalogue::Version& target, Pursuit& pursuit,
                                  const Supplies& supplies) const;
   // The installed version, if it is damaged and is to be the target in place of `wanted`.
@@ -92,7 +98,8 @@ class Targets {
   serve::Outputs& outputs_;
   std::map<std::string, Pursuit> pursuits_;
   std::set<bundle::VersionId> pinned_;
-  Time broadcast_at_ = kLongAgo, cast_at_ = kLongAgo;
+  std::map<bundle::VersionId, OnAir> on_air_;
+  Time cast_at_ = kLongAgo;
 };
 
 }  // namespace kestrel::node

@@ -12,6 +12,22 @@ double mbit_in(Simulation& fleet, std::uint32_t host) {
   return matrix::mbit_over(fleet, fleet.network().access(host).down, 20s);
 }
 
+TEST(CappedBroadcaster, StillServesItsNeighbours) {
+  Scenario scenario = flat_fleet(1, 1, 10, 1, 0);
+  scenario.payloads = true;
+  scenario.multicast = Multicast::routed;
+  scenario.sites.push_back({.name = "out of the beam", .link = {.multicast_loss_percent = 100}});
+  scenario.hosts[1].site = 1;
+  scenario.hosts[1].start_s = 5;
+  scenario.hosts[0].broadcast_mbit = 2;
+  scenario.hosts[0].up_cap_mbit = 1;
+  scenario.deadline_s = 120;
+  Simulation fleet(scenario);
+  ASSERT_TRUE(fleet.prime());
+  EXPECT_LT(matrix::mbit_over(fleet, fleet.network().access(0).up, 20s), 1.04);
+  EXPECT_TRUE(fleet.finish());
+}
+
 // Either the source's --up or the laptop's --down is 2 Mbit/s, on a far faster link.
 class ExemptSite : public testing::TestWithParam<bool> {
  protected:

@@ -1,10 +1,12 @@
 """One-way broadcasts over the kernel's own multicast, between namespaces that have no way out."""
 
+import os
 import signal
 
 import pytest
-from harness import kestrel, snapshot, status_text, write_random
+from harness import kestrel, snapshot, status_text, wait_until, write_random
 from held_link import HeldHost
+from operating import run_on
 
 GROUP = "239.74.0.1"
 SEGMENT_PACKETS = "udp length 1190"  # the packets of the index are longer
@@ -71,6 +73,41 @@ def test_a_bundle_with_repeated_bytes_arrives(fleet, lab, tmp_path):
     beam.listen()
     beam.send()
     beam.wait_for_all()
+
+
+def deliver(beam):
+    beam.plug()
+    beam.listen()
+    beam.send()
+    beam.wait_for_all()
+
+
+def test_listeners_hear_of_a_replaced_key_that_leaves_no_version(beam, fleet, tmp_path):
+    deliver(beam)
+    run_on(
+        beam.source,
+        "key",
+        "replace",
+        tmp_path / "new.key",
+        "--recovery",
+        fleet.key.with_name("recovery.key"),
+        "--drop",
+        "maps",
+        under=beam.office.enter,
+    )
+    wait_until(lambda: not os.path.lexists(beam.laptop.out / "maps"), "the version to be hidden")
+
+
+def test_and_of_a_withdrawal_whose_next_version_the_sender_lacks(beam, fleet, tmp_path):
+    deliver(beam)
+    office, beam.source = beam.source, fleet.machine()
+    office.stop()
+    run_on(office, "withdraw", "maps", "--key", fleet.key)
+    office.publish(write_random(tmp_path / "next", 20_000_000, seed=2))
+    beam.office.start(office, "--no-lan", "--up", "100kbit", listen="127.0.0.1:7401")
+    beam.send("--peer", "127.0.0.1:7401")
+    wait_until(lambda: not os.path.lexists(beam.laptop.out / "maps"), "the version to be removed")
+    assert not beam.source.events("complete")
 
 
 def test_what_was_heard_before_both_ends_were_killed_still_counts(beam):

@@ -1,0 +1,74 @@
+// While nobody has the newest version, a relay or a broadcast serves as well as a holder of the one before.
+#include "records/paths.hpp"
+#include "sim/faults/patching.hpp"
+#include "tests/sim/fleets.hpp"
+
+namespace kestrel::sim {
+namespace {
+
+constexpr std::uint32_t kOffice = 0, kBox = 1, kRelay = 2, kLaptop = 3;
+
+// The box has version 1, and either broadcasts it or lies beyond the relay.
+struct Outage {
+  explicit Outage(bool broadcasts, double laptop_start_s = 0) : trial(scenario_of(broadcasts, laptop_start_s)) {
+    fleet.network().reaches = [this, broadcasts](std::uint32_t from, std::uint32_t to) {
+      if (from == kOffice || to == kOffice) return true;
+      return joined && (broadcasts ? from == kBox && to == kLaptop : from == kRelay || to == kRelay);
+    };
+    trial.begin();
+    const RealContent::Truth& truth = trial.content.newest(RealContent::kName);
+    first = truth.head.id();
+    largest_file =
+        std::ranges::max_element(truth.tree, {}, [](const auto& item) { return item.second.bytes.size(); })->first;
+    const auto address = [&](std::uint32_t host) { return fleet.network().address(host); };
+    fleet.host(kRelay).set_contacts({address(kBox)});
+    fleet.host(kLaptop).set_contacts({address(kOffice), address(kRelay)});
+    fleet.run_for(40s);
+    Random random(1);
+    EXPECT_TRUE(trial.publish(kOffice, RealContent::kName, make_tree(fleet.scenario().bundle, random)));
+    fleet.run_for(2s);
+    fleet.apply({.action = Action::kill, .hosts = {kOffice}});
+    fleet.apply({.action = Action::kill, .for_s = 1, .hosts = {kRelay}});
+    joined = true;
+  }
+  static Scenario scenario_of(bool broadcasts, double laptop_start_s) {
+    Scenario scenario = flat_fleet(1, 3, 4, 3);
+    scenario.payloads = true;
+    scenario.bundle.files = 4;
+    scenario.hosts[kRelay].role = Role::relay;
+    scenario.hosts[kLaptop].start_s = laptop_start_s;
+    if (broadcasts) scenario.multicast = Multicast::routed, scenario.hosts[kBox].broadcast_mbit = 2;
+    return scenario;
+  }
+
+  Trial trial;
+  Simulation& fleet = trial.fleet;
+  bundle::VersionId first{};
+  std::string largest_file;
+  bool joined = false;
+};
+
+TEST(PassedOnVersions, RepairTheInstalledOne) {
+  for (const bool broadcasts : {false, true}) {
+    Outage outage(broadcasts);
+    ASSERT_TRUE(outage.trial.checker(kLaptop).finished(outage.first));
+    MemoryDisk& disk = outage.trial.storage(kLaptop).disk;
+    const std::string path = disk::join("/out", RealContent::kName) + outage.largest_file;
+    outage.trial.checker(kLaptop).excuse_discards();
+    ASSERT_TRUE(disk.remove(path));
+    EXPECT_TRUE(outage.fleet.run_until(outage.fleet.now() + 5min, [&] { return disk.stat(path).has_value(); }))
+        << broadcasts;
+    EXPECT_THAT(outage.trial.history.violations(), testing::IsEmpty());
+  }
+}
+
+TEST(PassedOnVersions, AreTakenByAListenerThatHasHeardOfANewerOne) {
+  Outage outage(true, 40.5);
+  ASSERT_EQ(outage.fleet.host(kLaptop).status().bundles.at(0).head->number, 2);
+  const auto has_first = [&] { return outage.trial.checker(kLaptop).finished(outage.first); };
+  EXPECT_TRUE(outage.fleet.run_until(outage.fleet.now() + 2min, has_first));
+  EXPECT_THAT(outage.trial.history.violations(), testing::IsEmpty());
+}
+
+}  // namespace
+}  // namespace kestrel::sim
