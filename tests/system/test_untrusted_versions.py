@@ -6,7 +6,7 @@ from contextlib import nullcontext
 from pathlib import Path
 
 import pytest
-from harness import snapshot, wait_until, write_random
+from harness import expect, known_bug, snapshot, wait_until, write_random
 from mounted import mounted
 from operating import enrol, event_of, publish, run_on, versions_on
 
@@ -170,6 +170,16 @@ def test_a_hidden_version_keeps_a_users_work_and_returns_once_it_is_signed_again
         laptop.stop()
         assert laptop.start("--exit-when-complete", peers=[office]).wait_for_exit() == 0
         assert (kept / "filled").read_text() == "a patient"
+
+
+@known_bug("a laptop that had a thief's version gets the valid one back only when that is published again")
+def test_the_version_before_a_dropped_one_returns(theft):
+    theft.released.touch()
+    publish(theft.thief, 2)
+    theft.laptop.wait_for("hook", version=2)
+    theft.replace_key("--drop", "maps")
+    theft.finish_commands()
+    expect(theft.status()["version"] == 1, "it has no files until the office publishes")
 
 
 def test_an_import_that_brings_word_of_the_replacement_hides_it_too(theft, tmp_path):
