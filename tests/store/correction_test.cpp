@@ -136,6 +136,16 @@ TEST_F(Corrections, KeepThemWhereOnlyOneLogFits) {
   EXPECT_GT(peer.recalled_packets * 1152, first.bytes() * 4 / 10);
 }
 
+TEST_F(Corrections, OutlastAnEarlierWithdrawalThatIsHeardOfLate) {
+  const Release withdrawal = Release::withdrawal(1), begun = second.with_floor(1), last = maps(3, 2).with_floor(1);
+  begin(begun, segments / 2);
+  begin(last, 0);
+  peer.send(withdrawal, FallBack{withdrawal.head});
+  peer.run(5s);
+  peer.send(begun, FallBack{begun.head});
+  EXPECT_EQ(finish(begun), segments - segments / 2);
+}
+
 using PacketLogs = Corrections;
 
 TEST_F(PacketLogs, NeverTakeTheRoomOfTheFiles) {

@@ -372,14 +372,13 @@ Status History::drop_unfinished(const Ledger& newest, bool taken) {
   });
   std::size_t kept = 0;
   for (const SavedVersion* version : all) {
-    const bool may_stay = !newest.head->withdrawn && !withdrawn(version->ledger(), newest);
-    if (may_stay && (++kept <= kUnfinishedKeptMax || (!taken && version->ledger().saved_bytes > 0))) continue;
-    announce_loss(
-        *version, version->ledger().saved_bytes,
-        !may_stay ? "it had been withdrawn"
-                  : fmt::format("a peer keeps at most {} other unfinished versions of a bundle, so its room is needed "
+    if (!withdrawn(version->ledger(), newest)) {
+      if (++kept <= kUnfinishedKeptMax || (!taken && version->ledger().saved_bytes > 0)) continue;
+      announce_loss(*version, version->ledger().saved_bytes,
+                    fmt::format("a peer keeps at most {} other unfinished versions of a bundle, so its room is needed "
                                 "for another version",
                                 kUnfinishedKeptMax));
+    }
     KESTREL_TRY(drop(std::ranges::find(versions_, version, &std::unique_ptr<SavedVersion>::get) - versions_.begin()));
   }
   return {};
