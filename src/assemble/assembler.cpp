@@ -98,8 +98,8 @@ void Assembler::on_planned(wire::Slot slot, const store::Planned& planned) {
   for (std::uint32_t segment = 0; segment < assembly.segments.size(); ++segment) {
     const SegmentState state = state_of(segment);
     const bool wanted = state == SegmentState::wanted || state == SegmentState::saved;
-    const bool stays = assembly.head->patch &&
-                       ((wanted && assembly.segments.has_piece(segment)) || is_unwritten(planned.version, segment));
+    const bool is_begun = assembly.segments.has_piece(segment) || assembly.segments[segment] == SegmentState::saved;
+    const bool stays = assembly.head->patch && ((wanted && is_begun) || is_unwritten(planned.version, segment));
     if (!stays) settle(assembly, segment, state);
     blob_bytes += assembly.blob_of(segment, false).bytes;
   }

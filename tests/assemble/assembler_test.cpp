@@ -70,6 +70,19 @@ TEST(Assembler, KeepsThePiecesOfTwoBundlesThatAreCorrectedTogether) {
   EXPECT_EQ(bench.feed(1, kSymbols - 3), Outcome::finished);
 }
 
+TEST(Assembler, RecallsAPatchsPacketsThoughANewPlanHasOvertakenThem) {
+  Workbench bench(3);
+  bundle::Head head = *bench.version.head;
+  head.patch = bundle::PatchHead{.table_bytes = 1};
+  bench.version.head = bundle::SignedHead::sign(head, kPublisherKey).value();
+  bench.assembler.close(bench.slot);
+  bench.assembler.open(bench.slot, bench.version.head);
+  bench.assembler.on_planned(bench.slot, bench.version.plan());
+  bench.assembler.spool(bench.now, bench.slot, 1, {bench.mix(1)});
+  bench.assembler.on_planned(bench.slot, bench.version.plan());
+  EXPECT_EQ(bench.state(1), SegmentState::saved);
+}
+
 TEST(Assembler, OpensNoMoreSegmentsThanFitInMemoryHoweverManyAreSent) {
   Workbench bench(200, 1 << 20);
   for (std::uint32_t segment = 0; segment < 200; ++segment) bench.feed(segment, 1);

@@ -131,7 +131,7 @@ void SavedPatch::want(const patch::RangeSet& ranges) {
   if (!planned_) return void(ranges_wanted_ = ranges);
   const Bitmap before = std::exchange(wanted_, segments_of(ranges));
   for (auto at = before.find_difference(wanted_); at < held_.size(); at = before.find_difference(wanted_, at + 1)) {
-    if (!held_.test(at)) return announce_plan();
+    if (!held_.test(at)) return announce_plan(before);
   }
 }
 
@@ -143,11 +143,13 @@ void SavedPatch::check(std::uint32_t segment) {
   held_.set(segment, read(wanted.offset, plain) && wanted.plain.matches(plain));
 }
 
-// The Node leaves alone the segments that are said to be local.
-void SavedPatch::announce_plan() {
+// The Node leaves alone the segments that are said to be local, and knows itself what is saved of those that it
+// fetches.
+void SavedPatch::announce_plan(const Bitmap& in_hand) {
   Planned planned = only_served(head_.id(), *index_, held_);
   for (auto at = wanted_.find(false); at < wanted_.size(); at = wanted_.find(false, at + 1)) planned.local.set(at);
   planned.saved = packets_->segments();
+  for (auto at = in_hand.find(true); at < in_hand.size(); at = in_hand.find(true, at + 1)) planned.saved.set(at, false);
   context_.outputs.notify(std::move(planned));
 }
 
@@ -180,7 +182,7 @@ Result<Time> SavedPatch::advance(Time now) {
     planned_ = true;
     fetched_.began_at = now;
     wanted_ = segments_of(std::exchange(ranges_wanted_, {}));
-    announce_plan();
+    announce_plan(Bitmap(held_.size()));
     return now;
   }
   // Neighbours are served by the file's name, which an open handle outlasts.

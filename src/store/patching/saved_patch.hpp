@@ -64,7 +64,7 @@ class SavedPatch {
   Status open();
   [[nodiscard]] Bitmap segments_of(const patch::RangeSet& ranges) const;
   void check(std::uint32_t segment);
-  void announce_plan();
+  void announce_plan(const Bitmap& in_hand);
   Status commit();
 
   const Context& context_;
