@@ -60,8 +60,6 @@ std::string check_recovery(DiskStorage& copy, const RealContent::Truth& truth, c
     if (opened.target && opened.head->name == truth.head->name && opened.head.supersedes(truth.head)) return "";
   }
   probe.supply_pages(truth);
-  // It first removes what has been withdrawn, and says nothing meanwhile.
-  if (truth.head->floor > 0) probe.settle(5s), probe.supply_pages(truth);
   for (const auto& discarded : probe.all<store::Discarded>()) {
     if (discarded.version == reported.version) return "it discards: " + discarded.reason;
   }

@@ -72,7 +72,6 @@ void Checker::on_event(Time now, Host& /*host*/, const node::Event& event) {
                    const bool for_room = makes_room(discarded);
                    reported_[discarded.head.id()].discarded_bytes += discarded.bytes;
                    if (harmed_ || polluted() || is_crowded_out(discarded) || for_room) return;
-                   if (is_withdrawn(discarded)) return;
                    history_.violation(now, host_, "promise 2: it discards sound data: {}", discarded.reason);
                  },
                  [&](const node::CompleteEvent& done) {
@@ -115,13 +114,10 @@ bool Checker::on_notice(Time now, Host& /*host*/, store::Notice& notice) {
                    known_.erase(opened.head.id());
                    complete_.erase(opened.head.id());
                  },
-                 [&](const store::Discarded& gone) { discarding_.erase(gone.version); },
                  [&](const store::Lent& lent) { complete_.erase(lent.version); },
                  [&](const store::Planned& plan) {
                    for (std::uint32_t segment = 0; segment < plan.segments->size(); ++segment) {
                      if (plan.held.test(segment)) known_[plan.version].held.insert(segment);
-                     // A patch is planned again when more of it is wanted, and keeps what it has in memory.
-                     if (truth(plan.version).head->patch && known_[plan.version].begun.contains(segment)) continue;
                      if (plan.saved.test(segment) && !plan.local.test(segment)) {
                        known_[plan.version].unrecalled.insert(segment);
                      }
@@ -152,7 +148,6 @@ bool Checker::on_notice(Time now, Host& /*host*/, store::Notice& notice) {
 void Checker::inspect(Time now, const store::Notice& notice) {
   if (const auto* completed = std::get_if<store::Completed>(&notice)) check_completed(now, *completed);
   if (const auto* copy = std::get_if<store::Unchanged>(&notice)) check_unchanged(now, copy->version);
-  if (const auto* gone = std::get_if<store::Discarded>(&notice)) discarding_.insert(gone->version);
   if (const auto* lost = std::get_if<store::Lost>(&notice)) counted_.erase(lost->version);
   const auto* watched = std::get_if<store::Watched>(&notice);
   if (watched != nullptr && watched->sound) check_completed(now, {watched->version, watched->path});
@@ -185,7 +180,7 @@ void Checker::run_commands(Time now) {
       expected.known.insert_or_assign(name, head);
   }
   for (const auto& [version, reported] : reported_) {
-    if (!harmed_ && !polluted() && !discarding_.contains(version))
+    if (!harmed_ && !polluted())
       expected.saved[version] =
           reported.saved_bytes - std::min(reported.saved_bytes, reported.discarded_bytes + reported.replaced_bytes);
   }
@@ -231,6 +226,11 @@ void Checker::check_unchanged(Time now, const bundle::VersionId& version) {
                                   : difference(wanted.tree, read_tree(storage_.disk, counted->second));
   if (!problem.empty())
     history_.violation(now, host_, "{} keeps its verdict, but {}", version_name(wanted.head), problem);
+}
+
+bool Checker::holds(const bundle::VersionId& version) const {
+  return finished(version) && counted_.contains(version) &&
+         difference(truth(version).tree, read_tree(storage_.disk, counted_.at(version))).empty();
 }
 
 void Checker::check_files(Time now, const bundle::VersionId& version) {
@@ -297,14 +297,6 @@ bool Checker::is_replaced(const node::DiscardedEvent& discarded, std::string_vie
           record_.content.newest(discarded.head->name).head.supersedes(discarded.head));
 }
 
-bool Checker::is_withdrawn(const node::DiscardedEvent& discarded) const {
-  return is_replaced(discarded, "had been withdrawn") &&
-         std::ranges::any_of(record_.content.truths(), [&](const auto& entry) {
-           const bundle::Head& head = *entry.second.head;
-           return head.withdrawn && head.name == discarded.head->name && head.number > discarded.head->number;
-         });
-}
-
 bool Checker::may_follow(const bundle::SignedHead& head, const bundle::SignedHead& earlier) const {
   return record_.forged.contains(earlier->name) || !earlier.supersedes(head);
 }
@@ -355,8 +347,7 @@ void Checker::check_blob(Time now, const bundle::BlobRef& blob, const SharedByte
 }
 
 void Checker::check_resumes(Time now, const bundle::VersionId& version, std::uint32_t segment) {
-  Known& known = known_[version];
-  known.begun.insert(segment);
+  const Known& known = known_[version];
   if (known.held.contains(segment) || known.unrecalled.contains(segment)) {
     history_.violation(now, host_, "promise 4: segment {} of {} is fetched anew, whatever the disk has of it", segment,
                        version_name(truth(version).head));

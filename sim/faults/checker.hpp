@@ -41,6 +41,8 @@ class Checker final : public Tap {
   [[nodiscard]] bool finished(const bundle::VersionId& version) const {
     return std::ranges::any_of(finished_, [&](const auto& entry) { return entry.second.id() == version; });
   }
+  // Whether it has finished that version, has not taken that back, and has its files.
+  [[nodiscard]] bool holds(const bundle::VersionId& version) const;
   // That the files of a complete version are still right.
   void check_files(Time now, const bundle::VersionId& version);
   void check_no_failed_segments(Time now);
@@ -54,7 +56,7 @@ class Checker final : public Tap {
   };
   // What the running peer's store has told it of one version.
   struct Known {
-    std::set<std::uint32_t> held, unrecalled, begun;
+    std::set<std::uint32_t> held, unrecalled;
   };
 
   void on_start(Time now, Host& host) override;
@@ -79,7 +81,6 @@ class Checker final : public Tap {
   void check_installs(Time now, MemoryDisk& disk);
   [[nodiscard]] const Truth& truth(const bundle::VersionId& id) const { return record_.content.truth(id); }
   [[nodiscard]] bool is_replaced(const node::DiscardedEvent& discarded, std::string_view cause) const;
-  [[nodiscard]] bool is_withdrawn(const node::DiscardedEvent& discarded) const;
   [[nodiscard]] bool may_follow(const bundle::SignedHead& head, const bundle::SignedHead& earlier) const;
   [[nodiscard]] bool makes_room(const node::DiscardedEvent& discarded) const;
   [[nodiscard]] bool is_crowded_out(const node::DiscardedEvent& discarded) const;
@@ -102,7 +103,6 @@ class Checker final : public Tap {
   std::map<std::string, bundle::SignedHead> finished_;   // by name: the latest that it has reported complete
   std::map<std::string, bundle::SignedHead> installed_;  // by path
   std::map<bundle::VersionId, std::string> counted_;  // to paths: what was complete, and was not taken back in any run
-  std::set<bundle::VersionId> discarding_;  // the store has announced a loss, and the peer has yet to hear of it
   // These are about the running peer alone.
   std::map<bundle::VersionId, std::string> checked_, complete_;  // to paths: by the store, and by the peer
   std::map<bundle::VersionId, Known> known_;

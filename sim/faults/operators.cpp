@@ -2,6 +2,7 @@
 
 #include "sim/faults/patching.hpp"
 #include "sim/faults/trust_keeping.hpp"
+#include "sim/must.hpp"
 
 namespace kestrel::sim {
 
@@ -204,7 +205,18 @@ void Operators::decide(trust::Decision decision) {
   if (decision.publisher)
     decision.charter = trust::sign_charter(Content::publisher_key(), crypto::public_key(recovery_));
   Host& office = trial_.fleet.host(kOffice);
-  sign_decision(now(), office, decision, decision.charter ? recovery_ : keys_[kOffice]);
+  const auto sign = [&] {
+    return sign_decision(now(), office, decision, decision.charter ? recovery_ : keys_[kOffice]);
+  };
+  const Bytes before = to_bytes(trust_of(office)->bytes());
+  Status done = sign();
+  // A full disk refuses the command. Its user then frees a block, and tries again.
+  for (; is_refused_for_room(office, done); done = sign()) {
+    if (to_bytes(trust_of(office)->bytes()) != before)
+      trial_.history.violation(now(), office, "a command that was refused has changed the trust records");
+    trial_.storage(kOffice).disk.options().capacity_bytes += SparseBytes::kBlockBytes;
+  }
+  must(std::move(done));
   trial_.history.record(now(), office, "decided",
                         {{"revokes", !decision.revoked.empty()}, {"replaces", decision.retired.has_value()}});
 }

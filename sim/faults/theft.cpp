@@ -153,7 +153,7 @@ class Theft final : Tap {
   crypto::Secret draw_secret() { return crypto::sha256(as_bytes(std::to_string(random_.next()))); }
 
   void decide(std::uint32_t host, const trust::Decision& decision) {
-    sign_decision(fleet_.now(), fleet_.host(host), decision, decision.charter ? recovery_ : keys_[host]);
+    must(sign_decision(fleet_.now(), fleet_.host(host), decision, decision.charter ? recovery_ : keys_[host]));
     history_.record(fleet_.now(), fleet_.host(host), "decided");
   }
 

@@ -1,7 +1,5 @@
 #include "sim/faults/trust_keeping.hpp"
 
-#include <utility>
-
 #include "records/trust_files.hpp"
 #include "sim/engine/disk_storage.hpp"
 #include "sim/must.hpp"
@@ -24,23 +22,30 @@ trust::SharedRecords trust_of(Host& host) {
                              host.running() ? host.status().trust : trust::Records::none(Content::publisher()));
 }
 
+bool is_refused_for_room(Host& host, const Status& saved) {
+  return !saved && saved.error().kind == Error::Kind::no_space &&
+         storage_of(host).disk.options().capacity_bytes != MemoryDisk::Options{}.capacity_bytes;
+}
+
 Status save_heard(Host& host, const trust::Records& records) { return save(host, records, records::TrustFile::heard); }
 
 void keep_saving_trust(Simulation& fleet) {
   for (Host& host : fleet.hosts()) {
     const trust::SharedRecords heard = host.status().trust;
-    if (heard && heard != host.config.papers.records && save_heard(host, *heard)) host.config.papers.records = heard;
+    if (!heard || heard == host.config.papers.records) continue;
+    const Status saved = save_heard(host, *heard);
+    if (is_refused_for_room(host, saved)) continue;
+    must(Status(saved));
+    host.config.papers.records = heard;
   }
   fleet.at(fleet.now() + kTrustSavedEvery, [&fleet] { keep_saving_trust(fleet); });
 }
 
-void sign_decision(Time now, Host& host, const trust::Decision& decision, const crypto::Secret& key) {
+Status sign_decision(Time now, Host& host, const trust::Decision& decision, const crypto::Secret& key) {
   const trust::SharedRecords next = must(trust_of(host)->after(decision, key));
-  std::uint64_t& capacity = storage_of(host).disk.options().capacity_bytes;
-  const std::uint64_t before = std::exchange(capacity, MemoryDisk::Options{}.capacity_bytes);
-  must(save(host, *next, records::TrustFile::signed_here));
-  capacity = before;
+  KESTREL_TRY(save(host, *next, records::TrustFile::signed_here));
   host.post(now, [&](node::Node& node, Time own) { node.gate().offer(own, to_bytes(next->bytes())); });
+  return {};
 }
 
 }  // namespace kestrel::sim

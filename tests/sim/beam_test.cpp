@@ -224,7 +224,7 @@ TEST(Broadcast, GoesOnWithTheLastWholeVersionWhileTheNewestCannotBeHad) {
   ASSERT_TRUE(trial.publish(0, RealContent::kName, make_tree(scenario.bundle, random)));
   trial.fleet.run_for(2s);
   trial.fleet.apply({.action = Action::kill, .for_s = 60, .hosts = {0}});
-  EXPECT_TRUE(trial.fleet.run_until(trial.fleet.now() + 50s, [&] { return trial.checker(1).finished(first); }));
+  EXPECT_TRUE(trial.fleet.run_until(trial.fleet.now() + 50s, [&] { return trial.checker(1).holds(first); }));
   expect_settles(trial);
 }
 

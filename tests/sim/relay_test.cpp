@@ -122,7 +122,7 @@ TEST(Relays, PassOnTheLastWholeVersionWhileNobodyHasTheNewest) {
   line.fleet.run_for(3s);
   line.fleet.apply({.action = Action::kill, .for_s = 100, .hosts = {0}});
   EXPECT_TRUE(
-      line.fleet.run_until(line.fleet.now() + 90s, [&] { return line.trial.checker(line.laptop).finished(first); }));
+      line.fleet.run_until(line.fleet.now() + 90s, [&] { return line.trial.checker(line.laptop).holds(first); }));
   expect_settles(line.trial);
 }
 
@@ -133,7 +133,7 @@ TEST(Relays, GoOnWithTheLastWholeVersionAfterAnOutage) {
     for (HostSpec& host : std::span(scenario.hosts).subspan(2)) host.start_s = 40;
   });
   const bundle::VersionId first = line.trial.content.newest(RealContent::kName).head.id();
-  const auto has_first = [&] { return line.trial.checker(line.laptop).finished(first); };
+  const auto has_first = [&] { return line.trial.checker(line.laptop).holds(first); };
   line.fleet.run_for(30s);
   Random random(1);
   ASSERT_TRUE(line.trial.publish(0, RealContent::kName, make_tree(line.fleet.scenario().bundle, random)));
@@ -197,8 +197,8 @@ TEST(Relays, DoNotKeepALaptopFromAVersionThatCanBeHad) {
   line.fleet.network().reaches = [](std::uint32_t, std::uint32_t) { return true; };
   line.fleet.host(line.laptop + 1)
       .set_contacts({line.fleet.network().address(3), line.fleet.network().address(line.laptop)});
-  EXPECT_TRUE(line.fleet.run_until(line.fleet.now() + 2min,
-                                   [&] { return line.trial.checker(line.laptop + 1).finished(first); }));
+  EXPECT_TRUE(
+      line.fleet.run_until(line.fleet.now() + 2min, [&] { return line.trial.checker(line.laptop + 1).holds(first); }));
 }
 
 TEST(Relays, FetchLittleForALaptopThatDoesWithoutThem) {

@@ -245,6 +245,16 @@ TEST_F(UnrecordedWrites, DoNotKeepTheirOwnVersionOut) {
 
 TEST_F(UnrecordedWrites, NorItsCorrection) {
   const Release second = Release::make({{"", noise(2'000'000, 2)}}, 2);
+  peer.puts_left = 0;
+  peer.offer(second);
+  peer.run(1s);
+  peer.puts_left = SIZE_MAX;
+  must(peer.start());
+  EXPECT_TRUE(peer.complete(second));
+}
+
+TEST_F(UnrecordedWrites, NorOneThatIsFetchedWithNoRestart) {
+  const Release second = Release::make({{"", noise(2'000'000, 2)}}, 2);
   peer.offer(second);
   EXPECT_TRUE(peer.complete(second));
 }

@@ -22,6 +22,9 @@ def test_a_holder_that_may_not_enter_one_folder_does_not_offer_its_files(fleet, 
         )
 
     wait_until(lambda: late.events("culprit") or has_all_that_is_offered())
+    for reports in range(120):  # each comes a second after the last
+        wait_until(lambda least=reports: late.events("culprit") or len(late.events("progress")) > least)
+    assert not late.events("culprit")
     (holder.out / "maps/south").chmod(0o755)
     late.wait_for("complete")
     assert not late.events("culprit")
