@@ -14,6 +14,7 @@ static_assert(bundle::kSegmentsMax < kPlainBit);
 constexpr std::uint64_t kSlackShare = 32;
 constexpr std::uint64_t kSlackBytesMin = 64 << 10;
 constexpr std::uint64_t kSlackBytesMax = 64 << 20;
+constexpr std::uint64_t kBlockBytes = 4096;
 
 std::string log_path(const std::string& folder) { return disk::join(folder, "packets"); }
 
@@ -88,10 +89,11 @@ Status PacketLog::load(const Bitmap& finished) {
   KESTREL_TRY(records_.scan(*file_, Unreadable::skip, [&](std::uint64_t offset, ByteView body) {
     Schedule::note_progress();
     const auto record = PacketRecord::parse(body);
-    if (!record || record->segment >= finished.size() || finished.test(record->segment)) return;
+    if (!record || record->segment >= finished.size()) return;
     if (record->packets.empty()) {
       extents_.erase(record->segment);
-    } else {
+      burials_[offset] = offset + Records::kHeaderBytes + body.size();
+    } else if (!finished.test(record->segment)) {
       add(record->segment, extent_of(offset, Records::kHeaderBytes + body.size(), record->packets, record->plain));
     }
   }));
@@ -136,7 +138,9 @@ std::uint64_t PacketLog::discard(std::uint32_t segment) {
 }
 
 Status PacketLog::bury(std::uint32_t segment) {
-  if (forgotten_.contains(segment)) KESTREL_TRY(write(segment, {}, false));
+  if (!forgotten_.contains(segment)) return {};
+  const Extent burial = KESTREL_TRY(write(segment, {}, false));
+  burials_[burial.offset] = burial.offset + burial.bytes;
   forgotten_.erase(segment);
   return {};
 }
@@ -229,8 +233,38 @@ Status PacketLog::cut(std::uint64_t size) {
   if (size >= file_bytes()) return {};
   KESTREL_TRY(file_->resize(size));
   file_bytes_ = size;
+  burials_.erase(burials_.lower_bound(size), burials_.end());
+  std::erase_if(holes_, [&](const auto& hole) { return hole.second > size; });
   unsynced_ = true;
   return {};
+}
+
+PacketLog::Runs PacketLog::dead_runs() const {
+  Runs kept = burials_, dead;
+  for (const auto& [segment, extent] : entries()) kept[extent.offset] = extent.offset + extent.bytes;
+  kept[file_bytes()] = file_bytes();
+  std::uint64_t from = 0;
+  for (const auto& [start, end] : kept) {
+    if (const std::uint64_t to = start / kBlockBytes * kBlockBytes; from < to) dead[from] = to;
+    from = std::max(from, round_up(end, kBlockBytes));
+  }
+  return dead;
+}
+
+Status PacketLog::free_dead() {
+  if (!file_) return {};
+  Runs dead = dead_runs();
+  for (const auto& [start, end] : dead) {
+    if (!holes_.contains(start) || holes_.at(start) != end) KESTREL_TRY(file_->punch_hole(start, end - start));
+  }
+  holes_ = std::move(dead);
+  return {};
+}
+
+std::uint64_t PacketLog::taken_bytes() const {
+  std::uint64_t bytes = file_bytes();
+  for (const auto& [start, end] : holes_) bytes -= end - start;
+  return bytes;
 }
 
 bool PacketLog::has_room_for_copy() const {
@@ -257,6 +291,7 @@ Status PacketLog::compact(const Bitmap& finished) {
   if (!finished.all()) return has_room_for_copy() ? rewrite() : Status{};
   file_.reset();
   forgotten_.clear();
+  burials_ = holes_ = {};
   unsynced_ = needs_rewrite_ = may_be_nameless_ = false;
   return disk::remove_tree(disk_, path_);
 }
@@ -285,6 +320,7 @@ Status PacketLog::rewrite() {
   file_bytes_ = size;
   extents_ = std::move(moved);
   forgotten_.clear();
+  burials_ = holes_ = {};
   unsynced_ = needs_rewrite_ = may_be_nameless_ = false;
   return {};
 }
@@ -292,12 +328,16 @@ Status PacketLog::rewrite() {
 // Every byte is written as it reads, so a torn write harms none that was durable.
 Status PacketLog::rewrite_in_place() {
   constexpr std::uint64_t kPieceBytes = 256 << 10;
-  for (std::uint64_t offset = 0; offset < file_bytes_; offset += kPieceBytes) {
+  Runs dead = dead_runs();  // which may be holes
+  dead[file_bytes_] = file_bytes_;
+  for (std::uint64_t offset = 0; offset < file_bytes_;) {
     Schedule::note_progress();
-    Bytes piece(std::min(kPieceBytes, file_bytes_ - offset));
+    const auto [dead_from, dead_to] = *dead.lower_bound(offset);
+    Bytes piece(std::min(kPieceBytes, dead_from - offset));
     const auto read = read_patiently(*file_, offset, piece);
     if (!read && read.error().kind != Error::Kind::damaged) return tl::unexpected(read.error());
     if (read) KESTREL_TRY(file_->write(offset, piece));
+    offset = offset + piece.size() == dead_from ? dead_to : offset + piece.size();
   }
   KESTREL_TRY(file_->sync());
   KESTREL_TRY(disk_.sync_folder(disk::parent_of(path_)));

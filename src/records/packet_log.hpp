@@ -84,6 +84,10 @@ class PacketLog {
   // Appends a record of another version's log, unless it is here already. That segment must have the same blob.
   Status copy(PacketLog& from, const Extent& extent, std::uint32_t segment);
   [[nodiscard]] std::uint64_t file_bytes() const { return file_ ? file_bytes_ : 0; }
+  // Makes holes of the records that no longer count, which needs no room.
+  Status free_dead();
+  // Of file_bytes, all but those holes.
+  [[nodiscard]] std::uint64_t taken_bytes() const;
   // Stops counting what lies beyond that size.
   void forget_beyond(std::uint64_t size);
   // Frees the room of what has been forgotten so. It needs none itself.
@@ -91,6 +95,7 @@ class PacketLog {
 
  private:
   using Extents = std::map<std::uint32_t, std::vector<Extent>>;
+  using Runs = std::map<std::uint64_t, std::uint64_t>;  // to their ends
 
   Result<Extent> write(std::uint32_t segment, std::span<const code::Packet> packets, bool plain);
   void add(std::uint32_t segment, const Extent& extent);
@@ -98,6 +103,8 @@ class PacketLog {
   Result<Bytes> read_record(const Extent& extent);
   [[nodiscard]] std::uint64_t counted(std::uint32_t segment, const std::vector<Extent>& extents) const;
   [[nodiscard]] bool has_room_for_copy() const;
+  // The whole blocks that hold nothing of use.
+  [[nodiscard]] Runs dead_runs() const;
   Status rewrite();
   Status rewrite_in_place();
 
@@ -108,6 +115,8 @@ class PacketLog {
   std::unique_ptr<disk::File> file_;
   std::uint64_t file_bytes_ = 0;
   Extents extents_;
+  Runs burials_;  // the records that cancel others, which a power cut may bring back out of a hole
+  Runs holes_;
   std::set<std::uint32_t> forgotten_;  // finished or discarded segments whose records are still in the file
   bool unsynced_ = false;
   bool needs_rewrite_ = false;    // no sync of this file can be trusted to keep it as it reads now

@@ -167,5 +167,35 @@ TEST_F(PacketLogs, GiveUpOnlyWhatTheFilesLackOnceAnotherProgramHasTakenRoom) {
   EXPECT_GT(peer.recalled_packets * 1152, first.bytes() / 10);
 }
 
+TEST_F(PacketLogs, GiveTheirRoomToTheFilesAsTheyAreDecoded) {
+  begin(first, 0);
+  save_halves(first);
+  peer.leave_free(first.bytes() * 7 / 10);
+  for (int restarts = 0; restarts < 3; ++restarts) {
+    must(peer.start());
+    begin(first, segments / 4);
+  }
+  finish(first);
+  EXPECT_THAT(peer.discards, IsEmpty());
+}
+
+TEST_F(PacketLogs, OfTheUsualSizeStayThoughAnotherProgramFillsTheDisk) {
+  begin(first, segments - 1);
+  for (int times = 0; times < 60; ++times) save_halves(first);
+  peer.leave_free(8192);
+  must(peer.start());
+  peer.run(1min);
+  EXPECT_THAT(peer.discards, IsEmpty());
+}
+
+TEST_F(PacketLogs, ThatFillTheDiskLoseOnlyEnoughForTheFirstSegments) {
+  begin(first, 0);
+  for (int times = 0; times < 3; ++times) save_halves(first);
+  peer.leave_free(0);
+  must(peer.start());
+  finish(first);
+  EXPECT_GT(peer.recalled_packets * 1152, first.bytes() * 9 / 10);
+}
+
 }  // namespace
 }  // namespace kestrel::store

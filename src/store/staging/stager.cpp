@@ -126,8 +126,8 @@ Status Stager::write(std::uint32_t segment, ByteView plain, const Origin* origin
   // What a version that cannot finish writes until its next commit may be all the room that a smaller one needs.
   if (reservation_.is_doubtful()) KESTREL_TRY(check_space());
   const std::uint64_t disk_bytes = footprint_.disk_bytes_of(segment);
-  // The forerunners give up the room of what has been copied only once that is durable.
-  if (draining_ && !unsynced_copies_.empty() &&
+  // The forerunners and the log give up the room of a segment only once that is durable.
+  if (((draining_ && !unsynced_copies_.empty()) || (draining_log_ && !unsynced_.empty())) &&
       KESTREL_TRY(context_.disk.free_bytes(context_.config.out)) < 2 * disk_bytes + unsynced_bytes_) {
     KESTREL_TRY(commit());
     KESTREL_TRY(reserve(true));
@@ -245,6 +245,28 @@ Status Stager::release_forerunners() {
   return {};
 }
 
+std::uint64_t Stager::log_excess() const {
+  const std::uint64_t taken = packets_.taken_bytes();
+  return taken - std::min(taken, index_.tree.total_bytes() / kUsualLogShare + kLogCutBytes);
+}
+
+// Of the disks that may lack modes, most lack holes too.
+bool Stager::log_has_holes() const { return !context_.disk.may_lack_modes(context_.config.state); }
+
+// A segment's packets give their room to the next segments once it is durable.
+bool Stager::count_on_log(Need& need, bool begun) {
+  const auto fits = [&](const Need& it) { return reservation_.would_fit(ledger_.head, it, begun); };
+  if (packets_.file_bytes() == 0 || fits(need) || !context_.room.holds_records() || !log_has_holes()) return false;
+  if ((discarded_.empty() && !packets_.free_dead()) || fits(need)) return false;
+  const auto largest = std::ranges::max(index_.segments, {}, [](const auto& it) { return it.plain.bytes; });
+  Need less = need;
+  less.disk_bytes -= std::min(need.disk_bytes, packets_.size().record_bytes);
+  less.disk_bytes += std::uint64_t{2} * largest.plain.bytes;
+  if (!fits(less)) return false;
+  need = less;
+  return true;
+}
+
 Status Stager::shorten_log(std::uint64_t bytes) {
   const std::uint64_t size = packets_.file_bytes() - std::min(bytes, packets_.file_bytes());
   packets_.forget_beyond(size);
@@ -272,12 +294,11 @@ Result<bool> Stager::make_room() {
   if (!planned_ || ledger_.place != Place::staged) return false;
   if (!std::exchange(dropped_unrecorded_, true) || (lost_writes_ && !files_.dirty())) drop_unrecorded();
   // An earlier release let the log fill a state folder's own disk, where nothing else can make room for the ledger.
-  const bool fills_state = packets_.file_bytes() > index_.tree.total_bytes() / kUsualLogShare + kLogCutBytes &&
-                           !context_.room.holds_records() &&
+  const bool fills_state = log_excess() > 0 && !context_.room.holds_records() &&
                            context_.disk.free_bytes(context_.config.state).value_or(kLogCutBytes) < kLogCutBytes / 2;
   if (const auto bytes = spare_packets_.called_for(); bytes || fills_state) {
     spare_packets_.withdraw();
-    KESTREL_TRY(shorten_log(bytes.value_or(0) + kLogCutBytes));
+    KESTREL_TRY(shorten_log((log_has_holes() ? 0 : bytes.value_or(0)) + kLogCutBytes));
     return true;
   }
   // The disk may be one that cannot make holes.
@@ -371,7 +392,8 @@ Status Stager::reserve(bool begun) {
     spare.disk_bytes -= given;
   }
   spare_forerunners_.offer(are_of_use ? unfinished_in_use : unfinished, spare);
-  spare_packets_.offer(packets, {.disk_bytes = packets_.file_bytes()});
+  draining_log_ = count_on_log(need, begun);
+  spare_packets_.offer(packets, {.disk_bytes = log_excess()});
   draining_ = false;
   KESTREL_TRY(reservation_.renew(ledger_.head, need, begun));
   draining_ = drains;

@@ -88,6 +88,11 @@ class Stager {
   [[nodiscard]] bool has_taken_all() const;
   void take_over_files();
   Status release_forerunners();
+  // What the log takes beyond the room that every version leaves for the records.
+  [[nodiscard]] std::uint64_t log_excess() const;
+  [[nodiscard]] bool log_has_holes() const;
+  // Lowers `need` by what the log will give up, if only that makes it fit. Returns whether it has.
+  bool count_on_log(Need& need, bool begun);
   Status shorten_log(std::uint64_t bytes);
   // A staged segment has failed its check, and is lost.
   void strike(std::uint32_t segment, const std::vector<inspect::Flaw>& flaws, Time now);
@@ -110,8 +115,9 @@ class Stager {
   Forerunners forerunners_{context_, other_versions_, ledger_, index_};
   Room::Spare spare_packets_{context_.room, ledger_.head->name}, spare_forerunners_{context_.room, ledger_.head->name};
   bool dropped_unrecorded_ = false, lost_writes_ = false;
-  bool asked_early_ = false;  // for room, before the plan
-  bool draining_ = false;     // the reservation counts on the forerunners' room
+  bool asked_early_ = false;   // for room, before the plan
+  bool draining_ = false;      // the reservation counts on the forerunners' room
+  bool draining_log_ = false;  // or on that of the saved packets
   int failed_drains_ = 0;
   bool limited_ = false;  // the surplus of unfinished versions has been dropped
   Footprint footprint_;
