@@ -307,8 +307,7 @@ bool Checker::makes_room(const node::DiscardedEvent& discarded) const {
   const auto before = reported_.find(discarded.head.id());
   const bool is_announced = before != reported_.end() && before->second.discarded_bytes >= discarded.bytes;
   return tight_ &&
-         (is_announced || is_replaced(discarded, "room is needed") || is_replaced(discarded, "packets go to") ||
-          discarded.reason.find("the room of its packets") != std::string::npos);
+         (is_announced || is_replaced(discarded, "room is needed") || is_replaced(discarded, "packets go to"));
 }
 
 // Its decoded bytes may go only from a full disk, or from one that has more unfinished versions than are kept.

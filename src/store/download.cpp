@@ -2,6 +2,7 @@
 
 #include <cassert>
 
+#include "base/schedule.hpp"
 #include "bundle/names.hpp"
 #include "disk/in_use.hpp"
 #include "inspect/dates.hpp"
@@ -100,7 +101,6 @@ Result<Time> Download::step(Time now) {
       if (!KESTREL_TRY(linker_->step())) return now;
       linker_.reset();
       if (auto previous = std::exchange(previous_, {}); previous && !has_room_for_copies()) {
-        previous->is_spare = previous->is_spare && previous->index && has_room_for_copies(&previous->index->tree);
         linker_.emplace(context_, *location_->index, stager_.files(), location_->top, std::move(*previous));
       } else {
         phase_ = Phase::planning;
@@ -136,16 +136,25 @@ Result<Time> Download::step(Time now) {
   return kNever;
 }
 
-bool Download::has_room_for_copies(const bundle::Tree* taken) {
+bool Download::has_room_for_copies() {
   const std::vector<bundle::Entry>& entries = location_->index->tree.entries();
   const std::uint64_t block_bytes = context_.disk.space(context_.config.out).value_or(disk::Space{}).block_bytes;
   Need need;
   for (std::uint32_t at = 0; at < entries.size(); ++at) {
-    const auto twin = taken != nullptr ? taken->find(location_->index->tree.path(at)) : std::nullopt;
-    if (twin && taken->entries()[*twin].size == entries[at].size) continue;
     if (!stager_.files().linked(at)) need += {0, round_up(entries[at].size, block_bytes), 1};
   }
   return Room::Reservation(context_.room).would_fit(ledger_.head, need, false);
+}
+
+void Download::inherit(const Earlier& tree, const std::string& boot_memo) {
+  if (phase_ != Phase::preparing || installed() || ledger_.in_out()) return;
+  const auto freed_by = [](const std::string& /*path*/, const disk::Stat& file) {
+    return file.names == 1 ? std::optional(file.size) : std::nullopt;
+  };
+  if (!stager_.would_fit_with(freed_by_removing(context_.disk, tree.top, freed_by))) return;
+  Linker linker(context_, *location_->index, stager_.files(), location_->top, tree);
+  linker.move_databases(boot_memo);
+  while (!linker.step().value_or(true)) Schedule::note_progress();
 }
 
 Result<Time> Download::take_turns(Time now) {

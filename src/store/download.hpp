@@ -45,6 +45,8 @@ class Download final : public Holding {
   // Whether it lacks room by the peer's own reckoning, and not only by the disk's word.
   bool is_refused() { return linker_ ? linker_->is_refused() : stager_.is_refused(); }
   Result<bool> make_room() { return stager_.make_room(); }
+  // Takes its files out of a tree that is about to be pruned, if it lacks room and will then have enough.
+  void inherit(const Earlier& tree, const std::string& boot_memo);
   // Other trees have gone.
   void measure_again() { stager_.measure_again(); }
   void give_up_room() { stager_.give_up_room(); }
@@ -67,8 +69,8 @@ class Download final : public Holding {
     relinking,  // a repair's first part, during which the installed tree still counts
   };
 
-  // Whether the files that are not linked, and that `taken` does not seem to have, would fit as copies.
-  bool has_room_for_copies(const bundle::Tree* taken = nullptr);
+  // Whether the files that are not linked would fit as copies.
+  bool has_room_for_copies();
   Result<Time> take_turns(Time now);
   Result<Time> survey(Time now);
   Result<Time> check(Time now);

@@ -23,6 +23,12 @@ constexpr std::uint64_t kFullBelowBytes = 1 << 20;
 
 }  // namespace
 
+Keeper::Keeper(const Context& context, History& history) : context_(context), history_(history) {
+  history.set_heir([this](const Earlier& tree, const std::string& boot_memo) {
+    if (download_) download_->inherit(tree, boot_memo);
+  });
+}
+
 void Keeper::begin(std::unique_ptr<SavedVersion> version) {
   assert(!version_);
   version_ = std::move(version);

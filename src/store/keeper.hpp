@@ -18,7 +18,7 @@ class Keeper {
     std::optional<inspect::Proof> proof;  // of the tree that OUT/NAME shows, by that location's index
   };
 
-  Keeper(const Context& context, History& history) : context_(context), history_(history) {}
+  Keeper(const Context& context, History& history);
 
   // Requires that there is no target. The next step opens this one.
   void begin(std::unique_ptr<SavedVersion> version);

@@ -197,18 +197,12 @@ std::optional<Earlier> History::hidden(const Ledger& newest) const {
   return describe(last->top(), last);
 }
 
-std::optional<Earlier> History::previous(const Ledger& newest) {
+std::optional<Earlier> History::previous(const Ledger& newest) const {
   const Ledger* shown = installed_before(newest.head);
   const Ledger* before = shown != nullptr ? installed_before(shown->head) : nullptr;
   if (before == nullptr || before->home.empty() || before->path != newest.path || withdrawn(*before, newest))
     return std::nullopt;
-  Earlier tree = describe(before->top(), before);
-  const auto homes =
-      records::list_homes(context_.disk, context_.config.out, newest.head->name).value_or(std::vector<Home>{});
-  const auto home = std::ranges::find(homes, tree.top, &Home::top);
-  judgement_.set_target(newest);
-  tree.is_spare = home != homes.end() && judgement_.fate_of(*home, homes) == Fate::spare;
-  return tree;
+  return describe(before->top(), before);
 }
 
 std::optional<std::string> History::top_of(const VersionId& id, const Ledger& newest) const {
@@ -386,7 +380,7 @@ Status History::drop_unfinished(const Ledger& newest, bool taken) {
 
 Retention& History::retention(const Ledger& newest) {
   judgement_.set_target(newest);
-  if (!retention_) retention_.emplace(context_, context_.config.out, newest.head->name, judgement_);
+  if (!retention_) retention_.emplace(context_, context_.config.out, newest.head->name, judgement_, heir_);
   std::vector<std::string> tops;
   for (const SavedVersion* version : unfinished(newest))
     tops.push_back(paths::staged(context_.config.out, version->head()));

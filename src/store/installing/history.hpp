@@ -58,7 +58,7 @@ class History final : public OtherVersions {
   // The tree that it would show, if that version were trusted. See quarantine.hpp.
   [[nodiscard]] std::optional<Earlier> hidden(const Ledger& newest) const;
   // The tree that OUT/NAME showed before, if that is still here.
-  std::optional<Earlier> previous(const Ledger& newest);
+  std::optional<Earlier> previous(const Ledger& newest) const;
   // Where a version's files lie now, if it has any.
   [[nodiscard]] std::optional<std::string> top_of(const VersionId& id, const Ledger& newest) const;
   [[nodiscard]] std::shared_ptr<const bundle::Index> index_of(const Ledger& ledger) const override;
@@ -83,6 +83,7 @@ class History final : public OtherVersions {
   // Prunes every replaced tree at once, and the previous version if the room calls for that, or if `at_any_cost`.
   // Returns whether that has freed anything.
   bool make_room(const Ledger& newest, const std::shared_ptr<const bundle::Index>& index, bool at_any_cost);
+  void set_heir(Retention::Heir heir) { heir_ = std::move(heir); }
   // The output folder has changed, so prune_step must start afresh.
   void restart_pruning();
 
@@ -107,6 +108,7 @@ class History final : public OtherVersions {
   const Context& context_;
   mutable std::map<VersionId, std::weak_ptr<const bundle::Index>> indexes_;  // so that none is in memory twice
   OnLoss on_loss_;
+  Retention::Heir heir_;
   std::vector<std::unique_ptr<SavedVersion>> versions_;  // newest first
   std::set<VersionId> kept_;
   std::optional<std::vector<std::unique_ptr<SavedVersion>>> foreign_;  // read when first needed

@@ -23,8 +23,8 @@ bool running_low(disk::FileSystem& disk, const std::string& out) {
 
 }  // namespace
 
-Retention::Retention(const Context& context, std::string out, std::string bundle_name, Judge& judge)
-    : context_(context), out_(std::move(out)), name_(std::move(bundle_name)), judge_(judge) {}
+Retention::Retention(const Context& context, std::string out, std::string bundle_name, Judge& judge, Heir heir)
+    : context_(context), out_(std::move(out)), name_(std::move(bundle_name)), judge_(judge), heir_(std::move(heir)) {}
 
 void Retention::stop() {
   glance_.reset();
@@ -163,6 +163,7 @@ Result<bool> Retention::start_next(Time now, const std::shared_ptr<const bundle:
                                                                              : Pruner::Goal::prune;
   if (goal != Pruner::Goal::list || (judge_.is_private() && !tree.is_private))
     std::ignore = context_.disk.set_folder_mode(next->folder, 0700);
+  if (goal == Pruner::Goal::prune && tree.index && heir_) heir_(tree, next->memo(paths::kBootMemoSuffix));
   if (!tree.index) tree = {.top = tree.top, .index = newest};
   Pruner::Others others = others_than(*next, homes);
   others.newest = newest;

@@ -30,8 +30,11 @@ class Retention {
     virtual bool is_private() = 0;
   };
 
+  // It may take files from a tree that is about to be pruned. The memo is for disk::has_outlasted_programs.
+  using Heir = std::function<void(const Earlier& tree, const std::string& boot_memo)>;
+
   // `out` may be a former output folder.
-  Retention(const Context& context, std::string out, std::string bundle_name, Judge& judge);
+  Retention(const Context& context, std::string out, std::string bundle_name, Judge& judge, Heir heir = {});
 
   // The staged trees that would make room before a spare home does. They may have links to its files.
   void set_unfinished(std::vector<std::string> tops) { unfinished_ = std::move(tops); }
@@ -68,6 +71,7 @@ class Retention {
   const Context& context_;
   std::string out_, name_;
   Judge& judge_;
+  Heir heir_;
   std::vector<std::string> unfinished_;
   std::optional<inspect::Glance> glance_;
   std::optional<Pruner> pruner_;

@@ -14,7 +14,6 @@ struct Earlier {
   inspect::Stamps stamps;
   std::int64_t proven_ns = 0;  // 0 where the file system's times are not to be trusted
   std::optional<bundle::SignedHead> head;
-  bool is_spare = false;  // it is kept only while there is room
 
   static Earlier of(disk::FileSystem& disk, std::string top, const Ledger& ledger,
                     std::shared_ptr<const bundle::Index> index) {

@@ -173,6 +173,14 @@ bool Room::Reservation::is_refused() {
   return room_.refused_.contains(this);
 }
 
+bool Room::Reservation::would_fit_with(Need freed) {
+  const std::scoped_lock lock(room_.mutex_);
+  const auto claim = room_.claims_.find(this);
+  if (claim == room_.claims_.end()) return false;
+  freed += room_.offered_to(claim->second.bundle);
+  return unmet(claim->second.wanted, room_.space_with_ballast().value_or(disk::Space{}), freed).is_nothing();
+}
+
 Status Room::Reservation::take(const bundle::SignedHead& head, const Need& need, bool begun, bool for_records) {
   const std::string& out = room_.config_.out;
   const disk::Space free = KESTREL_TRY(room_.space_with_ballast());

@@ -72,6 +72,8 @@ class Room {
     // Whether `renew` would succeed. This changes nothing.
     bool would_fit(const bundle::SignedHead& head, const Need& need, bool begun);
     bool is_refused();
+    // Whether it has been refused, and lacks no more than that and the spares.
+    bool would_fit_with(Need freed);
     // Keeps the share of a version that is about to pause, until that renews it.
     void take_over(const VersionId& version);
     // Keeps that much from versions that have not begun, until one that an earlier process began has renewed its share.

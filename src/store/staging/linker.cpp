@@ -47,7 +47,7 @@ Result<bool> Linker::try_entry() {
   if (!candidate_) {
     if (const auto staged = disk_.stat(path_in(top_)); staged && !damaged_) {  // by an earlier process
       if (staged->kind == disk::Kind::file && staged->names > 1) files_.note_link(entry_, *staged, *staged);
-      return true;
+      return !pick_staged(*staged);
     }
     if (!KESTREL_TRY(pick())) return true;
   }
@@ -56,6 +56,7 @@ Result<bool> Linker::try_entry() {
     return may_link && KESTREL_TRY(link()) ? true : copy_more();
   }
   if (candidate_->done_bytes < wanted.size) return match_more();
+  if (candidate_->is_staged) return files_.note_link(entry_, candidate_->stat, candidate_->stat), true;
   if (!KESTREL_TRY(link())) files_.keep_date(entry_, from_.top, candidate_->stat.modified_ns);
   return true;
 }
@@ -73,7 +74,15 @@ Result<bool> Linker::pick() {
   return true;
 }
 
+bool Linker::pick_staged(const disk::Stat& staged) {
+  if (files_.linked(entry_) || !files_.may_be_inherited(entry_, staged)) return false;
+  auto file = bundle::open_entry(disk_, top_, tree_, entry_, disk::Access::read);
+  if (file && (*file)->sync()) candidate_ = Candidate{.file = std::move(*file), .stat = staged, .is_staged = true};
+  return candidate_.has_value();
+}
+
 bool Linker::known_to_match(const bundle::Segment& segment) const {
+  if (candidate_->is_staged) return false;
   if (!from_.index || !inspect::untouched(candidate_->stat, from_.stamps, from_.proven_ns)) return false;
   const auto twin = from_.index->tree.find(tree_.path(entry_));
   if (!twin) return false;
@@ -95,7 +104,10 @@ Result<bool> Linker::match_more() {
   if (!matches) {
     Bytes bytes(size);
     cost_ += size;
-    matches = disk::read_exactly(*candidate_->file, candidate_->done_bytes, bytes).has_value();
+    // A sync of a staged file may have failed, and left its bytes in the cache alone.
+    matches = candidate_->is_staged
+                  ? disk::read_back(disk_, *candidate_->file, candidate_->done_bytes, bytes).has_value()
+                  : disk::read_exactly(*candidate_->file, candidate_->done_bytes, bytes).has_value();
     if (size == segment.plain.bytes) {
       matches = matches && segment.plain.matches(bytes);
     } else {
@@ -114,7 +126,7 @@ Result<bool> Linker::link() {
   if (file.writers() == disk::Writers::some || KESTREL_TRY(disk::unfolded_log(disk_, source))) return false;
   // A database must never have two names, since each would have its own log.
   const bool moves = disk::may_be_database(disk_, source, candidate_->stat.size);
-  if (moves && !(from_.is_spare && is_left_alone())) return false;
+  if (moves && (boot_memo_.empty() || !is_left_alone())) return false;
   if (disk::principal_of(source) != source) return false;  // nor may two databases share a log that was signed
   if (entry_ != 0) KESTREL_TRY(make_folders(tree_.entries()[entry_].parent));  // which shows whether modes work
   const Modes::Wanted wanted = KESTREL_TRY(files_.modes().wanted(entry_));
@@ -144,7 +156,9 @@ Result<bool> Linker::link() {
 
 bool Linker::is_left_alone() const {
   disk::File& file = *candidate_->file;
-  if (file.writers() != disk::Writers::none || file.has_other_handle()) return false;
+  const disk::Writers writers = file.writers();
+  if (writers == disk::Writers::some || file.has_other_handle()) return false;
+  if (writers == disk::Writers::unknown && !disk::has_outlasted_programs(disk_, boot_memo_)) return false;
   const disk::Stat now = file.stat().value_or(disk::Stat{});
   return now.names == 1 && now.modified_ns == candidate_->stat.modified_ns &&
          inspect::untouched(candidate_->stat, from_.stamps, from_.proven_ns);

@@ -16,6 +16,9 @@ class Linker {
   Linker(const Context& context, const bundle::Index& index, TreeWriter& files, std::string top, Earlier installed,
          std::optional<std::set<std::uint32_t>> damaged = std::nullopt);
 
+  // That tree is about to be pruned, so its databases may leave it. The memo is for disk::has_outlasted_programs.
+  void move_databases(std::string boot_memo) { boot_memo_ = std::move(boot_memo); }
+
   // Does a little, and returns whether all is done. It may be called again after a failure.
   Result<bool> step();
   // Whether a repair waits for room.
@@ -27,6 +30,7 @@ class Linker {
     std::unique_ptr<disk::File> file, copy;
     disk::Stat stat;
     std::uint64_t done_bytes = 0;  // matched, or copied
+    bool is_staged = false;        // an earlier process may have taken it from a tree that has gone since
   };
 
   // Each returns whether it is done with the entry.
@@ -36,8 +40,8 @@ class Linker {
   Status check_room(std::uint64_t size);
   // False if the installed tree has no such file to go on with.
   Result<bool> pick();
-  // False if this file must not, or cannot, have a second name. A database is moved instead, but only from a spare
-  // tree.
+  bool pick_staged(const disk::Stat& staged);
+  // False if this file must not, or cannot, have a second name. A database may be moved instead.
   Result<bool> link();
   // Whether it is proven that no program has the file open, or has changed it.
   [[nodiscard]] bool is_left_alone() const;
@@ -52,6 +56,7 @@ class Linker {
   TreeWriter& files_;
   std::string top_;
   Earlier from_;
+  std::string boot_memo_;
   bool is_original_;                                // that tree has been published, or is a seed
   std::optional<std::set<std::uint32_t>> damaged_;  // in a repair
   Bitmap made_;                                     // folders

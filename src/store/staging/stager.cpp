@@ -1,6 +1,8 @@
 #include "store/staging/stager.hpp"
 
+#include "base/schedule.hpp"
 #include "bundle/packing.hpp"
+#include "bundle/stream.hpp"
 #include "records/paths.hpp"
 #include "store/serving/shelf.hpp"
 #include "store/staging/bad_blocks.hpp"
@@ -236,6 +238,18 @@ void Stager::take_over_files() {
       unsynced_.push_back(segment);
     }
   }
+  // The tree that these came from has gone.
+  for (auto at = held_.find(false); at < held_.size(); at = held_.find(false, at + 1)) {
+    if (salvage_->local().test(at) || !lies_in_links(at)) continue;
+    Schedule::note_progress();
+    if (!bundle::read_segment(context_.disk, location_.top, index_, at)) continue;
+    hold(at);
+    unsynced_.push_back(at);
+  }
+}
+
+bool Stager::lies_in_links(std::uint32_t segment) const {
+  return std::ranges::all_of(index_.slices(segment), [&](const bundle::Slice& it) { return files_.linked(it.entry); });
 }
 
 Status Stager::release_forerunners() {
@@ -245,9 +259,8 @@ Status Stager::release_forerunners() {
   return {};
 }
 
-std::uint64_t Stager::log_excess() const {
-  const std::uint64_t taken = packets_.taken_bytes();
-  return taken - std::min(taken, index_.tree.total_bytes() / kUsualLogShare + kLogCutBytes);
+bool Stager::is_log_large() const {
+  return packets_.taken_bytes() > index_.tree.total_bytes() / kUsualLogShare + kLogCutBytes;
 }
 
 // Of the disks that may lack modes, most lack holes too.
@@ -294,7 +307,7 @@ Result<bool> Stager::make_room() {
   if (!planned_ || ledger_.place != Place::staged) return false;
   if (!std::exchange(dropped_unrecorded_, true) || (lost_writes_ && !files_.dirty())) drop_unrecorded();
   // An earlier release let the log fill a state folder's own disk, where nothing else can make room for the ledger.
-  const bool fills_state = log_excess() > 0 && !context_.room.holds_records() &&
+  const bool fills_state = is_log_large() && !context_.room.holds_records() &&
                            context_.disk.free_bytes(context_.config.state).value_or(kLogCutBytes) < kLogCutBytes / 2;
   if (const auto bytes = spare_packets_.called_for(); bytes || fills_state) {
     spare_packets_.withdraw();
@@ -393,7 +406,7 @@ Status Stager::reserve(bool begun) {
   }
   spare_forerunners_.offer(are_of_use ? unfinished_in_use : unfinished, spare);
   draining_log_ = count_on_log(need, begun);
-  spare_packets_.offer(packets, {.disk_bytes = log_excess()});
+  spare_packets_.offer(packets, {.disk_bytes = is_log_large() ? packets_.taken_bytes() : 0});
   draining_ = false;
   KESTREL_TRY(reservation_.renew(ledger_.head, need, begun));
   draining_ = drains;
@@ -428,8 +441,7 @@ Result<Time> Stager::copy_local(Time now) {
   if (!copying()) return kNever;
   const std::uint32_t segment = salvage_->local().find(true);
   // A segment that lies wholly in linked files is there already, and one read both finds and proves that.
-  const auto linked = [&](const bundle::Slice& slice) { return files_.linked(slice.entry); };
-  if (std::ranges::all_of(index_.slices(segment), linked)) {
+  if (lies_in_links(segment)) {
     if (const Time steady_at = scrubber_.proof().steady_at(now); now < steady_at) return steady_at;
     KESTREL_TRY(check(segment));
     if (scrubber_.proof().proven().test(segment)) hold(segment);

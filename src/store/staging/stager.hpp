@@ -42,6 +42,7 @@ class Stager {
   Status check_space();
   // Whether that has failed.
   bool is_refused() { return reservation_.is_refused(); }
+  bool would_fit_with(const Need& freed) { return reservation_.would_fit_with(freed); }
   // After a failure for lack of room: deletes what is called for of this version's packets and its forerunners.
   // Returns whether that was anything.
   Result<bool> make_room();
@@ -87,9 +88,10 @@ class Stager {
   // Whether it holds, durably, all that it can take whole from local files.
   [[nodiscard]] bool has_taken_all() const;
   void take_over_files();
+  [[nodiscard]] bool lies_in_links(std::uint32_t segment) const;
   Status release_forerunners();
-  // What the log takes beyond the room that every version leaves for the records.
-  [[nodiscard]] std::uint64_t log_excess() const;
+  // Whether the log takes more than the room that every version leaves for the records.
+  [[nodiscard]] bool is_log_large() const;
   [[nodiscard]] bool log_has_holes() const;
   // Lowers `need` by what the log will give up, if only that makes it fit. Returns whether it has.
   bool count_on_log(Need& need, bool begun);

@@ -72,12 +72,19 @@ void TreeWriter::end() {
 }
 
 void TreeWriter::note_link(std::uint32_t entry, const disk::Stat& before, const disk::Stat& after) {
+  dirty_ = true;
   linked_.set(entry);
   new_names_.insert(entry);
   to_reshape_.erase(entry);
   if (inspect::is_stamped(before)) account_.inherit_stamp(before.modified_ns);
   proof_.touched_by_store(entry, before, after);
   context_.proofs.note_touch(index_.tree.path(entry), before, after);
+}
+
+bool TreeWriter::may_be_inherited(std::uint32_t entry, const disk::Stat& stat) const {
+  const auto [first, end] = index_.segments_of(entry);
+  return stat.size == index_.tree.entries()[entry].size && inspect::is_stamped(stat) &&
+         stat.modified_ns != ledger_.stamp_ns && first < end && ledger_.held.find(false, first) < end;
 }
 
 void TreeWriter::keep_date(std::uint32_t entry, const std::string& top, std::int64_t modified_ns) {

@@ -28,6 +28,8 @@ class TreeWriter : private inspect::Survey::Visitor {
   void end();
   // From the linker: the staged file is now a hard link, which took it from `before` to `after`.
   void note_link(std::uint32_t entry, const disk::Stat& before, const disk::Stat& after);
+  // Whether a staged file that the ledger lacks part of has its whole length, and the date of another version.
+  [[nodiscard]] bool may_be_inherited(std::uint32_t entry, const disk::Stat& stat) const;
   // From the linker: the file seems to be as it is under `top`, and so keeps that date for as long as it does.
   void keep_date(std::uint32_t entry, const std::string& top, std::int64_t modified_ns);
   // From the linker: it has given a copy this date.
