@@ -558,7 +558,7 @@ bool Keeper::make_room() {
     if (problem_) problem_->message.clear();  // whose figures no longer hold
   }
   std::ignore = download_->check_space();
-  if (saved_ && download_->make_room().value_or(false)) return true;
+  if (is_on_record() && download_->make_room().value_or(false)) return true;
   // Where the disk refuses what the room has granted, nobody can tell how much is lacking.
   const bool state_is_full =
       !context_.room.holds_records() && context_.disk.free_bytes(context_.config.state).value_or(0) < kFullBelowBytes;
@@ -576,7 +576,7 @@ Status Keeper::recover() {
     return made;
   }
   KESTREL_TRY(version_->make_folder());
-  if (problem_->kind == Error::Kind::no_space && saved_ && download_ && !download_->install_unsynced()) {
+  if (problem_->kind == Error::Kind::no_space && is_on_record() && download_ && !download_->install_unsynced()) {
     make_room();
   }
   if (holding() != nullptr) KESTREL_TRY(holding()->recover());

@@ -94,6 +94,7 @@ class Keeper {
   Result<Time> step_holding(Time now);
   // After a failure for lack of room. Returns whether it has freed any.
   bool make_room();
+  [[nodiscard]] bool is_on_record() const { return saved_ || version_->ledger().saved_bytes > 0; }
   Status recover();
 
   Holding* holding();
