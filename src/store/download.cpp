@@ -246,7 +246,10 @@ bool Download::installed_seems_whole() {
 
 Result<Time> Download::survey(Time now) {
   if (scrubber_.reads_first(now, ledger_.complete)) return kNever;
-  if (now < scrubber_.survey_at()) return scrubber_.survey_at();
+  // Other work may take longer than the pause between two surveys, and the checks must still get their turn.
+  const Time due =
+      std::exchange(just_surveyed_, false) ? std::max(scrubber_.survey_at(), now + 1ms) : scrubber_.survey_at();
+  if (now < due) return due;
   if (!KESTREL_TRY(installed() ? watcher_.step() : stager_.files().survey_step())) return now;
   if (installed() && watcher_.take_touched())
     note_closings(context_, ledger_.head->name, Earlier::of(context_.disk, location_->top, ledger_, location_->index),
@@ -254,6 +257,7 @@ Result<Time> Download::survey(Time now) {
   if (!scrubber_.surveyed_once() && ledger_.complete && !damaged() && !must_show())
     scrubber_.uphold_verdict(context_.outputs, account_.id());
   scrubber_.end_survey(now + watcher_.pause() - now.time_since_epoch() % kSurveyGrid);
+  just_surveyed_ = true;
   // Pruning moves the time of change of each file that an earlier tree shared.
   if (completed() && !damaged() && stager_.whole() && account_.note_proven(watcher_.changed_ns()))
     stager_.mark_unsaved();

@@ -123,6 +123,7 @@ class Download final : public Holding {
   std::optional<Linker> linker_;
   std::optional<Earlier> previous_;  // until it has had its turn with the linker
   Phase phase_ = Phase::planning;
+  bool just_surveyed_ = false;
 
   std::deque<PutSegment> waiting_;  // for a repair to have somewhere to write them
   std::uint64_t waiting_bytes_ = 0;
