@@ -446,8 +446,12 @@ Result<Time> Stager::copy_local(Time now) {
     KESTREL_TRY(check(segment));
     if (scrubber_.proof().proven().test(segment)) hold(segment);
   }
-  if (const SharedBytes plain = held_.test(segment) ? nullptr : salvage_->read_whole(segment)) {
-    const std::optional<Origin> origin = salvage_->origin_of(segment);
+  SharedBytes plain = held_.test(segment) ? nullptr : salvage_->read_whole(segment);
+  const std::optional<Origin> origin = plain ? salvage_->origin_of(segment) : std::nullopt;
+  // A later publication may have removed the snapshot.
+  if (!plain && !held_.test(segment) && !location_.origin.empty())
+    plain = bundle::read_segment(context_.disk, location_.origin, index_, segment).value_or(nullptr);
+  if (plain) {
     Status written = write(segment, *plain, origin ? &*origin : nullptr);
     if (!written && written.error().kind == Error::Kind::no_space) footprint_.stop_counting_on_sharing();
     KESTREL_TRY(std::move(written));
