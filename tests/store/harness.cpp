@@ -196,6 +196,7 @@ bool Peer::complete(const Release& release, Duration patience) {
 }
 
 void Peer::fetch(Transfer& transfer) {
+  if (transfer.release != nullptr && unheld.contains(transfer.release->head.id())) return;
   if (transfer.wanted.empty() || transfer.blocked || transfer.lent) return;
   const Release& release = *transfer.release;
   const std::uint32_t segment = transfer.wanted.front();

@@ -63,6 +63,7 @@ class Peer : private Outputs {
   Config config{.state = "/state", .out = "/out", .publisher = publisher(), .fresh_identity = {7}};
   std::size_t puts_left = SIZE_MAX;  // after these, segments get their packets but are not finished
   std::set<std::string> tolerated;   // paths that a user has added to a bundle
+  std::set<VersionId> unheld;        // versions of which only the index comes
   std::function<void()> between_steps;
   std::function<bool()> interrupts;  // ends `run` between two steps
   bool meddled = false;  // a user has written in the midst of this step, perhaps after the store's last look

@@ -49,6 +49,28 @@ TEST_F(Rooms, OfTwoBundlesThatDoNotBothFitOneInstallsAndTheOtherFollowsOnceThere
   EXPECT_TRUE(peer.complete(second));
 }
 
+TEST_F(Rooms, ABundleThatGainsNothingGivesItsRoomOnlyToAMoreUrgentOne) {
+  const Release begun = Release::make({{"", noise(2'000'000, 1)}}, 1, "begun");
+  const Release ordinary = Release::make({{"", noise(1'000'000, 2)}}, 1, "ordinary");
+  Release urgent = Release::make({{"", noise(1'000'000, 3)}}, 1, "urgent");
+  bundle::Head head = *urgent.head;
+  head.priority = 9;
+  urgent.head = must(bundle::SignedHead::sign(head, kKey));
+  leave_free(2'700'000);
+  peer.unheld.insert(begun.head.id());
+  peer.offer(begun);
+  peer.run(2s);
+  peer.store().submit(PutSegment{begun.head.id(), 0, begun.blobs[0]});
+  peer.offer(ordinary);
+  EXPECT_FALSE(peer.complete(ordinary));
+  peer.offer(urgent);
+  EXPECT_TRUE(peer.complete(urgent));
+  leave_free(4'000'000);
+  peer.unheld.clear();
+  EXPECT_TRUE(peer.complete(begun));
+  EXPECT_THAT(peer.discards, testing::IsEmpty());
+}
+
 TEST_F(Rooms, WhenAnotherProgramTakesTheRoomForOneTheOtherStillInstalls) {
   const Release first = Release::make({{"", noise(2'000'000, 1)}}, 1, "first");
   const Release second = Release::make({{"", noise(2'000'000, 2)}}, 1, "second");

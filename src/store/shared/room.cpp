@@ -100,12 +100,13 @@ Need Room::reserved() const {
   return all;
 }
 
-Need Room::kept_from(const VersionId& version, const Need& need, std::uint64_t free_bytes, bool begun,
+Need Room::kept_from(const bundle::SignedHead& head, const Need& need, std::uint64_t free_bytes, bool begun,
                      bool for_records) const {
   Need kept;
   for (const auto* shares : {&reserved_, &expected_}) {
     for (const auto& [reservation, share] : *shares) {
-      const bool counts = share.version != version && (!begun || shares == &reserved_);
+      const bool counts =
+          share.version != head.id() && share.yields_above >= head->priority && (!begun || shares == &reserved_);
       if (counts && share.need.disk_bytes <= free_bytes) kept += share.need;
     }
   }
@@ -153,6 +154,11 @@ void Room::Reservation::release() {
   if (room_.reserved_.erase(this) > 0) room_.fit_ballast();
 }
 
+void Room::Reservation::yield_above(std::uint32_t priority) {
+  const std::scoped_lock lock(room_.mutex_);
+  if (const auto own = room_.reserved_.find(this); own != room_.reserved_.end()) own->second.yields_above = priority;
+}
+
 Status Room::Reservation::renew(const bundle::SignedHead& head, const Need& need, bool begun) {
   const bool for_records = !begun && room_.holds_records();
   const std::scoped_lock lock(room_.mutex_);
@@ -165,7 +171,7 @@ bool Room::Reservation::would_fit(const bundle::SignedHead& head, const Need& ne
   const bool for_records = !begun && room_.holds_records();
   const std::scoped_lock lock(room_.mutex_);
   const disk::Space free = room_.space_with_ballast().value_or(disk::Space{});
-  return unmet(beside(need, room_.kept_from(head.id(), need, free.bytes, begun, for_records)), free).is_nothing();
+  return unmet(beside(need, room_.kept_from(head, need, free.bytes, begun, for_records)), free).is_nothing();
 }
 
 bool Room::Reservation::is_refused() {
@@ -187,12 +193,17 @@ Status Room::Reservation::take(const bundle::SignedHead& head, const Need& need,
   for (auto* shares : {&room_.reserved_, &room_.expected_})
     std::erase_if(*shares, [&](const auto& entry) { return entry.second.version == head.id(); });
   room_.refuse_all_over(free.bytes);
-  const Need kept = room_.kept_from(head.id(), need, free.bytes, begun, for_records), wanted = beside(need, kept);
+  const Need kept = room_.kept_from(head, need, free.bytes, begun, for_records), wanted = beside(need, kept);
   Need lack = unmet(wanted, free);
   if (lack.is_nothing()) {
     room_.refused_.erase(this);
     room_.claims_.erase(this);
     room_.reserved_[this] = {head.id(), need};
+    for (const auto& [reservation, share] : std::map(room_.reserved_)) {
+      if (share.yields_above >= head->priority || room_.reserved().disk_bytes <= free.bytes) continue;
+      room_.refused_.insert(reservation);
+      room_.reserved_.erase(reservation);
+    }
     return {};
   }
 

@@ -79,6 +79,8 @@ class Room {
     // Keeps that much from versions that have not begun, until one that an earlier process began has renewed its share.
     void expect(const VersionId& version, std::uint64_t disk_bytes);
     void release();
+    // Until the next renewal, a version with a higher priority may take this share.
+    void yield_above(std::uint32_t priority);
     // That much of it is about to be written. Fails with `no_space` if this version has been refused.
     Status use(std::uint64_t disk_bytes);
     // Writes a little of a ballast that must be written, and returns whether any is left.
@@ -119,6 +121,7 @@ class Room {
   struct Share {
     VersionId version;
     Need need;
+    std::uint32_t yields_above = UINT32_MAX;  // a priority
   };
 
   struct Claim {
@@ -135,7 +138,7 @@ class Room {
   };
 
   // These need the mutex.
-  [[nodiscard]] Need kept_from(const VersionId& version, const Need& need, std::uint64_t free_bytes, bool begun,
+  [[nodiscard]] Need kept_from(const bundle::SignedHead& head, const Need& need, std::uint64_t free_bytes, bool begun,
                                bool for_records) const;
   // In the order in which they go.
   [[nodiscard]] std::vector<Offer> offers_to(const std::string& bundle) const;

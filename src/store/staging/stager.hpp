@@ -143,6 +143,8 @@ class Stager {
   bool measured_ = false;  // and nothing has been reserved since, so the footprint still holds
   bool planned_ = false;
   bool unsaved_ = true;  // the ledger is behind
+  std::optional<std::uint64_t> saved_bytes_seen_;
+  Time gained_at_;
   Time commit_at_ = kNever;
   std::optional<Time> committed_at_;  // until the next step tells how long that took
   Duration commit_delay_{};
