@@ -5,7 +5,9 @@ namespace kestrel::sim {
 namespace {
 
 TEST(ASlowDiskLikeFat, ProvesAnUpdateThoughASurveyIsAlwaysDue) {
-  Trial trial(flat_fleet(1, 1, 0.1, 1, 0));
+  Scenario scenario = flat_fleet(1, 1, 1, 0.1, 0);
+  scenario.bundle.segment_groups = 1;
+  Trial trial(scenario);
   MemoryDisk::Options& options = trial.storage(1).disk.options();
   options.lack_links();
   options.modes = false;
