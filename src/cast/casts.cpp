@@ -210,6 +210,9 @@ void Casts::close(Time now, wire::Slot slot) {
 
 // A cast's pace and its members were settled under the caps before.
 void Casts::set_caps(Time now, const site::Caps& caps) {
+  // Members never stand against a caster, so one that is slowed down must give them their chance.
+  const bool slows = caps.down < peer_.caps.down || (caps.apply(true) && caps.up < peer_.caps.up);
+  if (casting() || !slows) sending_.stand_back(now, slows);
   for (const catalogue::Version& version : peer_.catalogue.versions()) {
     following_.quit(now, version.slot);
     sending_.quit(now, version.slot);

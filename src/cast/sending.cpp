@@ -4,13 +4,14 @@ namespace kestrel::cast {
 namespace {
 
 constexpr std::size_t kActiveMax = 8;
-constexpr Duration kLinger = 1s;  // since a gateway may be out of office for a moment
+constexpr Duration kLinger = 1s;       // since a gateway may be out of office for a moment
+constexpr Duration kSuccession = 30s;  // in which a site finds another gateway, and that begins to cast
 
 }  // namespace
 
 bool Sending::is_eligible(Scope scope, wire::Slot slot) const {
   const assemble::Assembly& assembly = peer_.assembler.at(slot);
-  if (assembly.segments.hidden()) return false;
+  if (assembly.segments.hidden() || (scope == Scope::lan && stands_back_until_ != kLongAgo)) return false;
   if (assembly.holds_all()) return scope == Scope::lan || peer_.settings.broadcast_bits_per_second == 0;
   return scope == Scope::lan && assembly.fetched && (peer_.site.leads() || !assembly.lacking());
 }
@@ -30,7 +31,8 @@ void Sending::on_wish(Time now, link::ConnectionId connection, const Wish& wish)
 
 void Sending::volunteer(Time now) {
   const auto mate = std::ranges::find_if(peer_.fetcher.parents(), &fetch::Parent::near);
-  if (mate == peer_.fetcher.parents().end() || active() > 0 || !peer_.site.represents(now)) return;
+  if (mate == peer_.fetcher.parents().end() || active() > 0 || now < stands_back_until_ || !peer_.site.represents(now))
+    return;
   const auto wanted = std::ranges::find_if(peer_.assembler.assemblies(), &assemble::Assembly::wanting);
   if (wanted == peer_.assembler.assemblies().end()) return;
   bid_for(Scope::lan, *mate, wanted->slot).volunteer(now, *mate);
@@ -112,7 +114,12 @@ void Sending::inherit_pace(Place place, Caster& caster) const {
   }
 }
 
+void Sending::stand_back(Time now, bool stands_back) {
+  stands_back_until_ = stands_back ? now + kSuccession : kLongAgo;
+}
+
 Time Sending::poll(Time now) {
+  if (now >= stands_back_until_) stands_back_until_ = kLongAgo;
   if (active() == 0) return kNever;
   Time due = kNever;
   for (auto& [key, entry] : bids_) {

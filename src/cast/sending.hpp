@@ -14,6 +14,8 @@ class Sending {
   // It leads a crowd whose wishes would be slow to get through.
   void volunteer(Time now);
   void on_rival(Time now, const link::Address& from, wire::Slot slot, MemberId rival, const Call& call);
+  // While it stands back it sends no cast on a LAN. That ends by itself.
+  void stand_back(Time now, bool stands_back);
   void on_read(const store::BlobRead& read);
   void on_opened(Time now, wire::Slot slot);
   // Another holder's cast of that version has got so far.
@@ -76,6 +78,7 @@ class Sending {
   std::map<Place, Channel> channels_;
   std::map<std::pair<Place, wire::Slot>, Entry> bids_;
   std::map<wire::Slot, Version> versions_;
+  Time stands_back_until_ = kLongAgo;
 };
 
 }  // namespace kestrel::cast

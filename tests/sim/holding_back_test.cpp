@@ -37,6 +37,22 @@ TEST_P(OnOneChannel, AnUrgentBundleThatTricklesInLeavesTheRestToOthers) {
   EXPECT_THAT(camp.trial.history.violations(), testing::IsEmpty());
 }
 
+TEST_P(OnOneChannel, ACasterThatIsGivenALowCapMakesWay) {
+  for (const census::Limits& limits : {census::Limits{.up = 8000}, census::Limits{.down = 4000}}) {
+    Camp camp({.seed = seed, .box = Role::peer, .laptops = 7, .mb = 8});
+    for (const std::uint32_t host : camp.trial.honest()) camp.ways_in.insert(host);
+    camp.fleet.run_for(12s);
+    ASSERT_THAT(casters(camp.fleet), testing::SizeIs(1));
+    const std::uint32_t caster = casters(camp.fleet).front();
+    steer(camp.fleet, caster, limits);
+    const bundle::VersionId maps = camp.trial.content.newest(RealContent::kName).head.id();
+    const auto is_done = [&](std::uint32_t host) { return host == caster || camp.trial.checker(host).complete(maps); };
+    EXPECT_TRUE(camp.fleet.run_until(camp.fleet.now() + 3min, [&] {
+      return std::ranges::all_of(camp.trial.honest(), is_done);
+    })) << limits.up;
+  }
+}
+
 TEST_P(OnOneChannel, PausedLaptopsFreeTheChannelAndResumeWhereTheyWere) {
   Scenario scenario = one_channel(5, 100);
   scenario.seed = seed;
