@@ -182,6 +182,7 @@ void Census::sample(Time now) {
 
 // What another machine publishes comes by way of the first contacts.
 bool Census::is_source(Time now, const PeerStatus& status) const {
+  if (status.has_lost_head) return false;
   const bool published_all = status.publisher && status.published_elsewhere.empty();
   if (published_all && !status.has_colleagues) return true;
   if (!published_all && !touch_.is_first_contact()) return false;

@@ -143,9 +143,10 @@ census::PeerStatus Holdings::describe(const std::vector<BundleStatus>& bundles, 
   }
   for (const auto& [name, own] : publications_) {
     const auto reaches_it = [&, &it = own](const census::ListedHead& head) {
-      return head.bundle == it.bundle && head.number >= it.number;
+      return head.bundle == it.bundle && head.number >= it.number &&
+             (it.lost || bundle::includes(head.audience, it.audience));
     };
-    status.has_lost_head |= own.damaged || (own.lost && std::ranges::none_of(heads, reaches_it));
+    status.has_lost_head |= own.damaged || (!own.replaced && std::ranges::none_of(heads, reaches_it));
   }
   status.holdings.insert(status.holdings.end(), older.begin(), older.end());
   for (const std::string& name : dropped_) {  // one that is being withdrawn has a holding
