@@ -147,7 +147,6 @@ bool Checker::on_notice(Time now, Host& /*host*/, store::Notice& notice) {
 
 void Checker::inspect(Time now, const store::Notice& notice) {
   if (const auto* completed = std::get_if<store::Completed>(&notice)) check_completed(now, *completed);
-  if (const auto* copy = std::get_if<store::Unchanged>(&notice)) check_unchanged(now, copy->version);
   if (const auto* lost = std::get_if<store::Lost>(&notice)) counted_.erase(lost->version);
   const auto* watched = std::get_if<store::Watched>(&notice);
   if (watched != nullptr && watched->sound) check_completed(now, {watched->version, watched->path});
@@ -214,18 +213,6 @@ void Checker::check_completed(Time now, const store::Completed& completed) {
   if (!harmed_) compare(medium, "with nothing unsynced kept, ");
   checked_[completed.version] = counted_[completed.version] = completed.path;
   if (path == in_out) installed_.insert_or_assign(path, wanted.head);
-}
-
-// A disk that has been set back is as it was when its copy did count.
-void Checker::check_unchanged(Time now, const bundle::VersionId& version) {
-  const Truth& wanted = truth(version);
-  const auto counted = counted_.find(version);
-  if (counted == counted_.end() && records_harmed_) return;
-  const std::string problem = counted == counted_.end()
-                                  ? "it did not count at its last stop"
-                                  : difference(wanted.tree, read_tree(storage_.disk, counted->second));
-  if (!problem.empty())
-    history_.violation(now, host_, "{} keeps its verdict, but {}", version_name(wanted.head), problem);
 }
 
 bool Checker::holds(const bundle::VersionId& version) const {

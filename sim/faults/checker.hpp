@@ -68,7 +68,6 @@ class Checker final : public Tap {
 
   void inspect(Time now, const store::Notice& notice);
   void check_completed(Time now, const store::Completed& completed);
-  void check_unchanged(Time now, const bundle::VersionId& version);
   void check_progress(Time now, const node::BundleStatus& status);
   void check_accusation(Time now, const node::CulpritEvent& culprit);
   void check_no_rollback(Time now, const bundle::SignedHead& head);

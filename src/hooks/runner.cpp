@@ -72,8 +72,6 @@ void Runner::on_damage(const bundle::SignedHead& head) {
 void Runner::on_status(const std::vector<node::BundleStatus>& bundles) {
   for (const node::BundleStatus& newest : bundles) {
     const std::shared_ptr<Job> job = job_of(newest.head->name);
-    if (!job && newest.was_complete_at && looked_up_.insert(newest.head.id()).second && records_.succeeded(newest.head))
-      ports_.report(newest.head, Obstacle::none);
     if (!job) continue;
     job->in_repair = newest.head.id() == job->head.id() && newest.phase != node::Phase::complete;
     job->disturbed |= job->in_repair && newest.phase == node::Phase::disk_error;

@@ -133,7 +133,6 @@ class Runner {
   Hold& hold_;
   Ports& ports_;
   std::vector<std::shared_ptr<Job>> jobs_;  // one for each name, in order of arrival
-  std::set<bundle::VersionId> looked_up_;   // while they were being read again
   std::vector<Attempts> strays_;            // earlier peers' commands that have not ended
   Turn turn_;                               // empty between turns
   std::list<Success> successes_;

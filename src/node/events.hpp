@@ -53,10 +53,6 @@ struct BundleStatus {
   std::uint32_t cast_members = 0;  // if it is the caster
   cast::Obstacle cast_obstacle = cast::Obstacle::none;
   std::optional<bundle::SignedHead> later;  // the newest of that name, if it is for other machines
-  // Set while an unchanged copy is read again after a start, and counts for a go meanwhile. In seconds since 1970.
-  std::optional<std::uint64_t> was_complete_at;
-
-  [[nodiscard]] bool counts() const { return phase == Phase::complete || was_complete_at; }
 };
 
 struct NodeStatus {

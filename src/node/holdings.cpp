@@ -9,7 +9,7 @@ census::ListedHead listed(const bundle::SignedHead& head) {
 
 census::Holding holding_of(const census::ListedHead& head, const BundleStatus& status) {
   census::Holding holding = census::Holding::ready_copy(head);
-  if (status.counts() || !status.head.is_trusted()) {
+  if (status.phase == Phase::complete || !status.head.is_trusted()) {
     holding.obstacle = status.obstacle;
     return holding;
   }
@@ -136,8 +136,6 @@ census::PeerStatus Holdings::describe(const std::vector<BundleStatus>& bundles, 
   for (const BundleStatus& bundle : bundles) {
     const census::Holding& newest = status.holdings.emplace_back(holding_of(listed(bundle.head), bundle));
     status.selective |= bundle.later.has_value();
-    if (bundle.was_complete_at)
-      status.verified_at = std::min(status.verified_at.value_or(UINT64_MAX), *bundle.was_complete_at);
     if (newest.verified || !bundle.sound || bundle.sound->id() == bundle.head.id()) continue;
     older.emplace_back(census::Holding::ready_copy(listed(*bundle.sound))).obstacle = obstacle(*bundle.sound, standing);
   }

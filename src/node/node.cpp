@@ -235,7 +235,7 @@ class Node::Parts final : trust::Inside, membership::Surroundings, Swarm::Surrou
   [[nodiscard]] std::vector<BundleStatus> bundles(Time now) const {
     std::vector<BundleStatus> all = progress_.statuses(now);
     for (BundleStatus& bundle : all) {
-      if (bundle.counts() || !bundle.head.is_trusted())
+      if (bundle.phase == Phase::complete || !bundle.head.is_trusted())
         bundle.obstacle = holdings_.obstacle(bundle.head, swarm_.catalogue().standing());
       if (bundle.phase == Phase::no_peers && membership_.awaits_turn()) bundle.phase = Phase::waiting;
     }

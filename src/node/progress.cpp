@@ -99,13 +99,12 @@ void Progress::announce(Time now, const bundle::SignedHead& head, const std::str
 
 bool Progress::take(Time now, const assemble::Assembly& assembly, const store::Notice& notice) {
   Record& record = records_.at(assembly.slot);
-  const bool was_complete = record.complete, was_unchanged = record.was_complete_at.has_value();
+  const bool was_complete = record.complete;
   note_patches(record, assembly);
   std::visit(Overloaded{
                  [&](const store::Progress& progress) { record.durable = progress; },
                  [&](const store::Lost&) {
                    record.complete = false;
-                   record.was_complete_at.reset();
                    doubt(assembly.head);
                  },
                  [&](const store::Modified& modified) { record.modified = modified.stands; },
@@ -119,17 +118,12 @@ bool Progress::take(Time now, const assemble::Assembly& assembly, const store::N
                    sound_.insert_or_assign(assembly.head->name, assembly.head);
                    announce(now, assembly.head, completed.path, completed.marks);
                  },
-                 [&](const store::Unchanged& copy) {
-                   record.was_complete_at =
-                       std::max<std::int64_t>(std::chrono::nanoseconds(copy.complete_at_ns) / 1s, 1);
-                 },
                  [&](const store::Blocked& blocked) {
                    if (blocked.reason) ports_.emit(LogEvent{LogEvent::Level::warning, blocked.reason->message});
                  },
                  [](const auto&) {},
              },
              notice);
-  if (record.was_complete_at.has_value() != was_unchanged) return was_unchanged || !has_many_under_way();
   return record.complete != was_complete && (was_complete || !has_many_under_way());
 }
 
@@ -249,8 +243,7 @@ BundleStatus Progress::status(Time now, const assemble::Assembly& assembly) cons
           .counted = record.durable.has_value(),
           .cast = cast.part,
           .cast_members = cast.members,
-          .cast_obstacle = cast.obstacle,
-          .was_complete_at = its_phase == Phase::checking ? record.was_complete_at : std::nullopt};
+          .cast_obstacle = cast.obstacle};
 }
 
 // While an older version is fetched first, its phase says what holds the newest up.
@@ -274,7 +267,6 @@ std::vector<BundleStatus> Progress::statuses(Time now) const {
         entry.sound.emplace(copy->second).weigh(*catalogue.records(), true);
     }
     if (newest != nullptr && known.target == newest->slot) continue;
-    entry.was_complete_at.reset();
     entry.phase = hung_.contains(name) ? Phase::disk_error : Phase::indexing;
     if (!known.target) continue;
     const assemble::Assembly& target = swarm_.assembler().at(*known.target);

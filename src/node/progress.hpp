@@ -28,7 +28,6 @@ class Progress {
     Time opened_at = kLongAgo;
     std::optional<store::Progress> durable;  // nothing is reported before the store has said what it has
     bool complete = false;
-    std::optional<std::uint64_t> was_complete_at;
     bool modified = false;
     double bytes_per_second = 0;
     std::uint64_t innovative = 0;  // at the last tick

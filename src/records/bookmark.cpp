@@ -35,14 +35,13 @@ bool Bookmark::may_resume(std::uint64_t now) const {
 
 Bookmark Bookmark::parse(ByteView body) {
   Reader in(body);
-  const auto time = [&] { return static_cast<std::int64_t>(in.fixed<std::uint64_t>()); };
   Bookmark bookmark;
   const std::uint64_t parts = in.varint(kHasVerdict | kHasMounting);
   if ((parts & kHasMounting) != 0) {
     bookmark.mounting = in.fixed<std::uint64_t>();
     bookmark.short_runs = in.varint32();
   }
-  if ((parts & kHasVerdict) != 0) bookmark.verdict = Verdict{in.fixed<std::uint64_t>(), time(), time()};
+  if ((parts & kHasVerdict) != 0) return {};  // of 0.3.0, whose copy counted while it was read again
   while (in.ok() && in.left() > 0) {
     const std::uint32_t segment = in.varint32();
     bookmark.read[segment] = in.fixed<std::uint64_t>();
@@ -52,17 +51,12 @@ Bookmark Bookmark::parse(ByteView body) {
 
 void leave_bookmark(disk::FileSystem& disk, const std::string& state, const bundle::VersionId& version,
                     const Bookmark& bookmark) {
-  if (bookmark.read.empty() && !bookmark.verdict) return;
+  if (bookmark.read.empty()) return;
   Bytes body, framed;
   Writer out(body);
-  out.u8(kHasMounting | (bookmark.verdict ? kHasVerdict : 0));
+  out.u8(kHasMounting);
   out.fixed(bookmark.mounting);
   out.varint(bookmark.short_runs);
-  if (bookmark.verdict) {
-    out.fixed(bookmark.verdict->marks);
-    out.fixed(static_cast<std::uint64_t>(bookmark.verdict->changed_ns));
-    out.fixed(static_cast<std::uint64_t>(bookmark.verdict->given_ns));
-  }
   for (const auto& [segment, marks] : bookmark.read) {
     if (body.size() + kMarkBytesMax > Records::kBodyBytesMax) break;
     out.varint(segment);
@@ -83,13 +77,11 @@ Result<Bookmark> take_bookmark(disk::FileSystem& disk, const std::string& state,
   Bookmark bookmark = read_bookmark(disk, state, version);
   const auto file = KESTREL_TRY(disk.open(path, disk::Access::write));
   const std::int64_t left_ns = KESTREL_TRY(file->stat()).modified_ns;
-  if (bookmark.verdict && bookmark.verdict->given_ns == 0) bookmark.verdict->given_ns = left_ns;
   // Unlike a removal, this is done again after a failed sync. Nor does it need room.
   KESTREL_TRY(file->resize(0));
   KESTREL_TRY(file->sync());
   const std::int64_t now_ns = KESTREL_TRY(file->stat()).changed_ns;
-  const std::int64_t since_ns = bookmark.verdict ? bookmark.verdict->given_ns : left_ns;
-  if (since_ns > now_ns || since_ns < now_ns - kAgeMaxNs) bookmark.mounting = 0;
+  if (left_ns > now_ns || left_ns < now_ns - kAgeMaxNs) bookmark.mounting = 0;
   std::ignore = disk.remove(path);
   return bookmark;
 }

@@ -6,16 +6,7 @@
 namespace kestrel::records {
 
 struct Bookmark {
-  // The copy counted as complete.
-  struct Verdict {
-    std::uint64_t marks = 0;      // of all its files
-    std::int64_t changed_ns = 0;  // the latest time of change among them
-    // When a process that had read every byte last stood by it, by the clock that dates files. 0 is when it is saved.
-    std::int64_t given_ns = 0;
-  };
-
   inspect::SegmentMarks read;  // by a check that is unfinished
-  std::optional<Verdict> verdict;
   // Names the time for which the copy's drive has been mounted without a break. 0 if the bookmark is over a day old.
   std::uint64_t mounting = 0;
   std::uint32_t short_runs = 0;  // in a row, that ended before the check had caught up

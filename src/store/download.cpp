@@ -79,7 +79,7 @@ Status Download::put(const PutSegment& request) {
 }
 
 void Download::withdraw_completion() {
-  if (scrubber_.drop_verdict() || completed()) context_.outputs.notify(Lost{account_.id()});
+  if (completed()) context_.outputs.notify(Lost{account_.id()});
   if (completed()) phase_ = Phase::verifying;
   if (ledger_.complete) stager_.mark_unsaved();
   account_.set_complete(false);
@@ -162,10 +162,7 @@ Result<Time> Download::take_turns(Time now) {
   const auto take_turn = [&](const auto& task) -> Status {
     if (next <= now) return {};
     const Result<Time> due = task();
-    if (!held().all()) {  // the stager's Lost has said so
-      scrubber_.drop_verdict();
-      if (completed()) phase_ = Phase::verifying;
-    }
+    if (!held().all() && completed()) phase_ = Phase::verifying;  // the stager's Lost has said so
     if (!due || !watcher_.faults().empty() || watcher_.lacks_name() || unread() || scrubber_.proof().written())
       withdraw_completion();
     next = std::min(next, KESTREL_TRY(Result<Time>(due)));
@@ -254,8 +251,6 @@ Result<Time> Download::survey(Time now) {
   if (installed() && watcher_.take_touched())
     note_closings(context_, ledger_.head->name, Earlier::of(context_.disk, location_->top, ledger_, location_->index),
                   watcher_.take_saved_over());
-  if (!scrubber_.surveyed_once() && ledger_.complete && !damaged() && !must_show())
-    scrubber_.uphold_verdict(context_.outputs, account_.id());
   scrubber_.end_survey(now + watcher_.pause() - now.time_since_epoch() % kSurveyGrid);
   just_surveyed_ = true;
   // Pruning moves the time of change of each file that an earlier tree shared.

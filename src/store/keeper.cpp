@@ -284,9 +284,7 @@ Status Keeper::hold() {
 }
 
 Result<records::Bookmark> Keeper::take_bookmark() {
-  records::Bookmark bookmark = KESTREL_TRY(records::take_bookmark(context_.disk, context_.config.state, head().id()));
-  if (!version_->ledger().complete) bookmark.verdict.reset();
-  return bookmark;
+  return records::take_bookmark(context_.disk, context_.config.state, head().id());
 }
 
 std::optional<std::string> Keeper::find_difference(const std::string& top, Place place) {
@@ -521,9 +519,7 @@ void Keeper::flush() {
 
 void Keeper::leave_bookmark() {
   if (holding() == nullptr || (problem_ && problem_->kind == Error::Kind::io)) return;
-  records::Bookmark bookmark = holding()->bookmark();
-  if (problem_) bookmark.verdict.reset();
-  records::leave_bookmark(context_.disk, context_.config.state, head().id(), bookmark);
+  records::leave_bookmark(context_.disk, context_.config.state, head().id(), holding()->bookmark());
 }
 
 // ---- Failures ----

@@ -247,12 +247,6 @@ struct Completed {
   // write.
   std::optional<std::uint64_t> marks;
 };
-// The copy counted as complete when the peer was last stopped, and no name or time has changed since. It is being read
-// again. This stands until a Completed, Lost or Opened.
-struct Unchanged {
-  VersionId version;
-  std::int64_t complete_at_ns;  // since 1970, by this machine's clock
-};
 // About the version that was last Completed, or is in OUT/NAME, while it is not the target: it has been found right,
 // or it no longer counts. Until the first of these, what was last said of it stands.
 struct Watched {
@@ -284,8 +278,8 @@ struct Remark {
   std::string message;
 };
 
-using Notice = std::variant<Opened, Passed, Lent, Closed, PagesWanted, Indexed, Planned, Deferred, Held, Lost, Modified,
-                            Stored, Recalled, BlobRead, Progress, Discarded, Completed, Unchanged, Watched, Blocked,
-                            Hung, Leftovers, Remark>;
+using Notice =
+    std::variant<Opened, Passed, Lent, Closed, PagesWanted, Indexed, Planned, Deferred, Held, Lost, Modified, Stored,
+                 Recalled, BlobRead, Progress, Discarded, Completed, Watched, Blocked, Hung, Leftovers, Remark>;
 
 }  // namespace kestrel::store

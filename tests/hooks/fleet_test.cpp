@@ -44,21 +44,19 @@ TEST_F(Commands, EachOfManySmallUpdatesGetsOneRunThoughItSharesFilesWithTreesTha
 bool counts(auto& laptop) {
   const std::vector<node::BundleStatus> bundles =
       laptop.host.running() ? laptop.host.status().bundles : std::vector<node::BundleStatus>{};
-  return !bundles.empty() && bundles[0].counts() && bundles[0].obstacle == census::Obstacle::none;
+  return !bundles.empty() && bundles[0].phase == node::Phase::complete && bundles[0].obstacle == census::Obstacle::none;
 }
 
-TEST_F(Commands, APeerThatIsRestartedCountsWithItsEarlierSuccessWhileItIsReadAgain) {
+TEST_F(Commands, APeerThatIsRestartedCountsWithItsEarlierSuccessOnlyOnceItHasBeenReadAgain) {
   start_laptop();
   ASSERT_TRUE(await_events(1));
   laptop.shut_down(false);
   laptop.storage.read_back_s_per_byte = 1e-4;
   start_laptop();
   ASSERT_TRUE(fleet.run_until([&] { return counts(laptop); }));
-  EXPECT_EQ(laptop.host.status().bundles.at(0).phase, node::Phase::checking);
-  EXPECT_THAT(laptop.completed, ElementsAre(1));
+  EXPECT_EQ(laptop.host.status().bundles.at(0).phase, node::Phase::complete);
   fleet.run_for(2min);
   EXPECT_THAT(laptop.completed, ElementsAre(1, 1));
-  EXPECT_FALSE(laptop.host.status().bundles.at(0).was_complete_at);
   EXPECT_THAT(laptop.machine.runs, SizeIs(1));
 }
 

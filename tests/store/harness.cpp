@@ -139,7 +139,6 @@ void Peer::stop() {
   requests_.clear();
   transfers_.clear();
   blocked.reset();
-  unchanged.reset();
   disk.restart();
 }
 
@@ -345,7 +344,6 @@ void Peer::hear(const Lost& notice) {
   Transfer& transfer = transfers_.at(notice.version);
   (notice.fetch ? lost : given_up) += notice.segments.size();
   transfer.completed = false;
-  unchanged.reset();
   for (const std::uint32_t segment : notice.segments) {
     transfer.held.set(segment, false);
     if (!notice.fetch) continue;

@@ -72,7 +72,6 @@ class Peer : private Outputs {
   std::vector<std::string> remarks;
   std::vector<Discarded> discards;
   std::optional<Error> blocked;
-  std::optional<Unchanged> unchanged;  // while it stands
   std::size_t completions = 0, puts = 0, lost = 0, given_up = 0, discards_at_completion = 0;
   std::size_t modifications = 0;
   std::uint64_t recalled_packets = 0, recalled_bytes = 0, put_bytes = 0, lists_wanted = 0;
@@ -147,7 +146,6 @@ class Peer : private Outputs {
   void hear(const Progress& notice);
   void hear(const Discarded& notice);
   void hear(const Completed& notice);
-  void hear(const Unchanged& notice) { unchanged = notice; }
   void hear(const Watched& /*notice*/) {}
   void hear(const Blocked& notice);
   void hear(const Passed& /*notice*/) {}

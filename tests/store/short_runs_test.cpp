@@ -69,7 +69,6 @@ TEST_F(ShortRuns, AFileThatIsWrittenAfterItsReadingIsReadAgainThoughItsDateIsPut
   peer.shut_down();
   peer.disk.edit("/out/maps/map0", 5, as_bytes("edited"), true);
   begin_check();
-  EXPECT_FALSE(peer.unchanged);
   ASSERT_TRUE(peer.complete(atlas()));
   EXPECT_EQ(peer.lost, 1);
 }
@@ -79,46 +78,8 @@ TEST_F(ShortRuns, NothingIsTakenOverWhereTimesAreCoarse) {
   install();
   peer.shut_down();
   begin_check();
-  EXPECT_FALSE(peer.unchanged);
   peer.shut_down();
   EXPECT_GE(read_to_complete(), 1);
-}
-
-TEST_F(ShortRuns, AVerdictKeepsItsDateOverCleanStopsAndEndsWithAKill) {
-  install();
-  peer.shut_down();
-  begin_check();
-  const std::int64_t date_ns = peer.unchanged.value().complete_at_ns;
-  peer.shut_down();
-  peer.disk.advance_clock(1h);
-  begin_check();
-  EXPECT_EQ(peer.unchanged.value().complete_at_ns, date_ns);
-  begin_check();
-  EXPECT_FALSE(peer.unchanged);
-}
-
-TEST_F(ShortRuns, AVerdictEndsWhenDecayIsFoundAndDoesNotComeBack) {
-  install();
-  peer.shut_down();
-  peer.disk.flip("/out/maps/map5", 5);
-  peer.puts_left = 0;
-  begin_check();
-  EXPECT_TRUE(peer.unchanged);
-  peer.run(100ms);
-  EXPECT_FALSE(peer.unchanged);
-  peer.shut_down();
-  begin_check();
-  EXPECT_FALSE(peer.unchanged);
-}
-
-TEST_F(ShortRuns, NoVerdictIsKeptOnceAnyNameHasGone) {
-  install();
-  for (const char* path : {"/out/maps", "/out/maps/map3"}) {
-    peer.shut_down();
-    must(peer.disk.outside().remove(path));
-    peer.between_steps = [&] { EXPECT_FALSE(peer.unchanged) << path; };
-    read_to_complete();
-  }
 }
 
 using ReadingOnce = ShortRuns;

@@ -1,7 +1,7 @@
 """A peer that is told to stop carries on with its check."""
 
 import pytest
-from harness import write_random
+from harness import kestrel, write_random
 from mounted import mounted
 
 SIZE = 20_000_000
@@ -32,3 +32,13 @@ def test_a_check_that_could_not_end_is_not_begun_again(installed, barrier, tmp_p
     with barrier.before("close", (laptop.out / "maps/tiles").resolve(), skip=8):
         laptop.start(env=barrier.env()).wait_for("complete")
     assert (laptop.out / "maps/tiles").read_bytes() == (tmp_path / "tree/tiles").read_bytes()
+
+
+def test_a_restarted_peer_gets_no_go_until_it_has_read_every_byte(installed, barrier):
+    source, laptop = installed
+    go = ["fleet", *source.places[:6], "--expect", "2"]
+    with barrier.before("close", (laptop.out / "maps/tiles").resolve(), skip=8) as reading:
+        laptop.start(peers=[source], env=barrier.env())
+        reading.wait()
+        kestrel(*go, code=1)
+    kestrel(*go, "--wait")

@@ -28,19 +28,8 @@ std::uint64_t Scrubber::mounting() const { return records::mounting_of(disk_, lo
 
 void Scrubber::resume(const records::Bookmark& bookmark, std::int64_t proven_ns) {
   short_runs_ = bookmark.short_runs;
-  if (bookmark.mounting == mounting()) verdict_ = bookmark.verdict;
   if (bookmark.may_resume(mounting())) proof_.resume(bookmark.read);
-  proof_.carry_on_from(verdict_ ? verdict_->changed_ns : proven_ns);
-}
-
-void Scrubber::uphold_verdict(Outputs& outputs, const VersionId& version) {
-  upheld_ = verdict_ && verdict_->marks == proof_.first_marks() && !proof_.written();
-  upheld_ ? outputs.notify(Unchanged{version, verdict_->given_ns}) : verdict_.reset();
-}
-
-bool Scrubber::drop_verdict() {
-  verdict_.reset();
-  return std::exchange(upheld_, false);
+  proof_.carry_on_from(proven_ns);
 }
 
 std::optional<std::uint64_t> Scrubber::marks() const {
@@ -48,12 +37,8 @@ std::optional<std::uint64_t> Scrubber::marks() const {
 }
 
 records::Bookmark Scrubber::bookmark(bool completed) const {
-  using Verdict = records::Bookmark::Verdict;
-  const std::optional<std::uint64_t> all = marks();
-  if (!all) return {};
-  if (completed) return {.verdict = Verdict{*all, proof_.changed_ns()}, .mounting = mounting()};
-  return {proof_.segment_marks(), upheld_ ? Verdict{*all, proof_.changed_ns(), verdict_->given_ns} : verdict_,
-          mounting(), caught_up_ ? 0 : short_runs_ + 1};
+  if (completed || !marks()) return {};
+  return {proof_.segment_marks(), mounting(), caught_up_ ? 0 : short_runs_ + 1};
 }
 
 Result<inspect::SegmentCheck> Scrubber::check(std::uint32_t segment, const inspect::OnPass& on_pass) {

@@ -18,11 +18,6 @@ class Scrubber {
 
   // Before the first look. `proven_ns` is as for Proof::carry_on_from.
   void resume(const records::Bookmark& bookmark, std::int64_t proven_ns);
-  [[nodiscard]] bool has_verdict() const { return verdict_.has_value(); }
-  // Call when the first survey has found no fault. Sends Unchanged, if it has borne out the bookmark's verdict.
-  void uphold_verdict(Outputs& outputs, const VersionId& version);
-  // Returns whether it had been upheld.
-  bool drop_verdict();
   // A check that has `completed` is not resumed, so the next start begins another.
   [[nodiscard]] records::Bookmark bookmark(bool completed) const;
   // For Completed.
@@ -62,8 +57,7 @@ class Scrubber {
   const Location& location_;
   const bundle::Index& index_;
   inspect::Proof proof_;
-  std::optional<records::Bookmark::Verdict> verdict_;
-  bool upheld_ = false, caught_up_ = false;
+  bool caught_up_ = false;
   std::uint32_t short_runs_ = 0;  // before this one
   Time survey_at_ = kLongAgo;
   std::uint32_t next_ = 0;  // segment

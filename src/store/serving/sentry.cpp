@@ -24,10 +24,8 @@ Sentry::Sentry(const Context& context, const Ledger& ledger, std::shared_ptr<con
       right_(ledger.held.size()) {
   right_.set_range(0, right_.size(), true);
   // Nothing writes to these files, so a bookmark that could not be removed does no harm.
-  if (auto bookmark = records::take_bookmark(context.disk, context.config.state, head_.id()); bookmark && !proof) {
-    bookmark->verdict.reset();
+  if (auto bookmark = records::take_bookmark(context.disk, context.config.state, head_.id()); bookmark && !proof)
     scrubber_.resume(*bookmark, ledger.proven_ns);
-  }
   scrubber_.proof().carry_on_from(ledger.proven_ns, ledger.stamps);
 }
 

@@ -151,18 +151,10 @@ Result<Time> Source::step(Time now) {
   } else if (const auto round_done = look([](Lookout& lookout) { return lookout.watcher.step(); });
              round_done && round_done->value_or(true)) {
     if (!*round_done) withdraw_completion();
-    const bool was_first = !scrubber_.surveyed_once();
     scrubber_.end_survey(now + watcher_.pause());
-    if (was_first) uphold_verdict();
   }
   if (!hung_ && !watcher_.faults().empty()) withdraw_completion();  // and finish() says why
   return now;
-}
-
-void Source::uphold_verdict() {
-  if (!scrubber_.has_verdict() || !recorded_complete()) return;
-  if (look([place = place_](Lookout& lookout) { return lookout.inspect(place); }) != "") return withdraw_completion();
-  scrubber_.uphold_verdict(context_.outputs, account_.id());
 }
 
 records::Bookmark Source::bookmark() {
@@ -213,8 +205,7 @@ bool Source::can_serve_from_snapshot(std::uint32_t segment) {
 void Source::withdraw_completion() {
   in_doubt_ = true;
   unsaved_ = unsaved_ || recorded_complete();
-  const bool was_upheld = scrubber_.drop_verdict();
-  if (std::exchange(completed_, false) || was_upheld) context_.outputs.notify(Lost{account_.id(), {}, false});
+  if (std::exchange(completed_, false)) context_.outputs.notify(Lost{account_.id(), {}, false});
 }
 
 void Source::complain(const std::string& problem, bool is_damage) {

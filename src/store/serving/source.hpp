@@ -63,7 +63,6 @@ class Source final : public Holding {
   [[nodiscard]] bool has_snapshot() const;
   // For a segment that the files have lost.
   bool can_serve_from_snapshot(std::uint32_t segment);
-  void uphold_verdict();
   Status finish();
   [[nodiscard]] bool recorded_complete() const {
     return account_.ledger().place == place_ && account_.ledger().complete;
