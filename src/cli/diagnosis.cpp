@@ -103,6 +103,7 @@ std::vector<node::LogEvent> Diagnosis::review(Time now, const host::Health& heal
     for (const std::string& pattern : peer.unmatched)
       observe("only " + pattern, Level::warning, bundle::unmatched_text(pattern));
   }
+  if (const std::string upheld = upheld_text(peer); !upheld.empty()) standing_.push_back({"", upheld});
   if (peer.trust && peer.trust->rival_recovery()) {
     observe(
         "recovery", Level::warning,

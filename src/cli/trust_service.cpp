@@ -70,6 +70,15 @@ std::string why_shut_out(const node::NodeStatus& peer) {
          "carries on once it meets a peer that has them";
 }
 
+std::string upheld_text(const node::NodeStatus& peer) {
+  const trust::Keys upheld = peer.trust ? peer.trust->upheld() : trust::Keys{};
+  if (upheld.empty()) return "";
+  return fmt::format(
+      "a key was replaced by a machine that had not heard it revoke {}. They stay shut out here. Have a publisher give "
+      "each that is lost to kestrel revoke, and each that a thief revoked to kestrel admit",
+      fmt::join(hex_ids(upheld), " "));
+}
+
 TrustService::TrustService(host::Daemon& daemon, const std::string& state, const Fleet& fleet, Screen& screen)
     : daemon_(daemon),
       screen_(screen),
@@ -103,13 +112,7 @@ void TrustService::review(const node::NodeStatus& peer) {
 }
 
 void TrustService::announce(const node::NodeStatus& peer) {
-  if (const trust::Keys upheld = peer.trust->upheld(); !upheld.empty()) {
-    screen_.warn(
-        fmt::format("a key was replaced by a machine that had not heard it revoke {}. They stay shut out here. Have a "
-                    "publisher give "
-                    "each that is lost to kestrel revoke, and each that a thief revoked to kestrel admit",
-                    fmt::join(hex_ids(upheld), " ")));
-  }
+  if (const std::string upheld = upheld_text(peer); !upheld.empty()) screen_.warn(upheld);
   screen_.result({{"event", "trust"},
                   {"id", to_hex(peer.id)},
                   {"standing", std::string(name_of(peer.standing))},

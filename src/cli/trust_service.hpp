@@ -14,6 +14,8 @@ trust::Acquaintances read_acquaintances(const std::string& state, const Fleet& f
 
 // Empty unless the peer trades with nobody because of its trust records.
 std::string why_shut_out(const node::NodeStatus& peer);
+// Empty unless it shuts machines out on the word of a replaced key alone.
+std::string upheld_text(const node::NodeStatus& peer);
 
 // Make it before Daemon::run, and destroy it after that and before the Daemon.
 class TrustService {

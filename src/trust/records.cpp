@@ -87,7 +87,7 @@ SharedRecords Records::upholding(const Keys& revoked, const Key& own) const {
   const auto next = std::make_shared<Records>(*this);
   std::ranges::remove_copy_if(revoked, std::inserter(next->upheld_, next->upheld_.end()),
                               std::bind_front(&Records::has_ruled_on, this));
-  if (next->upheld_.contains(own)) next->upheld_.clear();
+  next->upheld_.erase(own);
   return next;
 }
 

@@ -39,8 +39,8 @@ class Records {
   [[nodiscard]] Result<SharedRecords> after(Decision decision, const crypto::Secret& key) const;
 
   // A replacement drops the old key's entries, and repeats only the revocations that it has heard of. With this,
-  // machines that were once known to be revoked stay so here, until an entry rules on them. If `own` is among them,
-  // this is the lost machine or they are a thief's, so none does.
+  // machines that were once known to be revoked stay so here, until an entry rules on them. It is for the others
+  // to shut `own` out.
   [[nodiscard]] SharedRecords upholding(const Keys& revoked, const Key& own) const;
 
   [[nodiscard]] ByteView bytes() const { return bytes_; }

@@ -257,3 +257,24 @@ def test_a_publisher_that_a_thief_has_revoked_still_signs_its_own_revocation_aga
     run_on(office, "admit", id_of(office), "--key", key)
     run_on(office, *publishing)
     assert revoked_on(office) == [LOST, OTHER]
+
+
+def test_a_box_that_a_thief_has_revoked_still_gives_the_lost_laptop_nothing(fleet, office, tmp_path):
+    lost, camp, signer = (laptop(fleet, office, name, name) for name in ("lost", "camp", "signer"))
+    for machine in (lost, office):
+        machine.stop()
+    for machine in (lost, camp):
+        run_on(signer, "revoke", id_of(machine), "--key", fleet.key, "--peer", camp.address)
+    camp.wait_for("trust", revoked=2)
+    signer.stop()
+    camp.stop()
+    run_on(office.start(), "key", "replace", tmp_path / "new.key")
+    fleet.key = tmp_path / "new.key"
+    publish(office, 2)
+    camp.start(peers=[office]).wait_for("complete", version=2)
+    office.stop()
+    camp.wait_for("trust", replaced=1)
+    assert revoked_on(camp) == [id_of(lost)]
+    lost.start(peers=[camp]).wait_for("trust", replaced=1)
+    wait_until(lambda: id_of(lost) in run_on(camp, "status").stdout)
+    assert versions_on(lost) == {"maps": 1}
