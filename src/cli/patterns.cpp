@@ -34,27 +34,37 @@ std::vector<std::string> patterns_from_top(disk::FileSystem& disk, const std::st
   return {};
 }
 
-// It overlooks letter case, the slashes of Windows, and a "~" that no shell has expanded.
-std::string loosened(std::string_view typed) {
-  std::string pattern = bundle::fold_case(typed);
+// Whether the part of a pattern that leads from `here` into the bundle is also the name of a folder in the bundle.
+bool begins_with_own_folder(disk::FileSystem& disk, const std::string& top, const std::filesystem::path& here,
+                            const std::string& pattern) {
+  for (std::size_t end = pattern.find('/', 1); end != kNone; end = pattern.find('/', end + 1)) {
+    const std::string lead = pattern.substr(0, end + 1);
+    if (publish::place_in(disk, top, here / lead)) return disk.stat(fmt::format("{}/{}", top, lead)).has_value();
+  }
+  return false;
+}
+
+// It overlooks the slashes of Windows, and a "~" that no shell has expanded.
+std::string loosened(std::string pattern) {
   std::ranges::replace(pattern, '\\', '/');
   return normal(pattern.starts_with("~/") ? "/**" + pattern.substr(1) : pattern);
 }
 
 std::optional<std::string> find_near_miss(disk::FileSystem& disk, const publish::Input& input,
                                           const std::string& typed) {
-  if (typed.find('[') != kNone) return std::nullopt;  // a set may be about letter case
-  const std::string pattern = loosened(typed);
+  const bool has_set = typed.find('[') != kNone;  // which may be about letter case
+  const auto fold = [&](const std::string& text) { return has_set ? text : bundle::fold_case(text); };
+  const std::string pattern = loosened(fold(typed));
   bundle::Exclusions from_top, from_root;
   const std::filesystem::path here = disk.resolve(".").value_or("/");
   from_top.add(pattern);
-  for (const std::string& one : patterns_from_top(disk, input.top, here / typed)) from_top.add(bundle::fold_case(one));
+  for (const std::string& one : patterns_from_top(disk, input.top, here / typed)) from_top.add(fold(one));
   if (pattern.find('/') < pattern.find_last_not_of('/') && !pattern.starts_with('*'))
-    from_root.add(normal(std::filesystem::path(exactly(bundle::fold_case(here.native()))) / pattern));
+    from_root.add(normal(std::filesystem::path(exactly(fold(here.native()))) / pattern));
   const bundle::Tree& tree = input.scan.tree;
-  const std::string top = bundle::fold_case(input.top);
+  const std::string top = fold(input.top);
   for (std::uint32_t at = 1; at < tree.entries().size(); ++at) {
-    const std::string path = bundle::fold_case(tree.path(at));
+    const std::string path = fold(tree.path(at));
     const bool is_folder = tree.entries()[at].kind != bundle::Entry::Kind::file;  // a shell ends a link with '/' too
     if (from_top.match(path, is_folder) || from_root.match(disk::join(top, path).substr(1), is_folder))
       return tree.path(at);
@@ -76,7 +86,8 @@ bundle::Exclusions exclusions_for(disk::FileSystem& disk, const std::string& top
     add_by_way_of(fmt::format("{}/{}", top, pattern));
     const std::string first = pattern.substr(0, pattern.find('/'));
     if (first == pattern || first.starts_with('*')) continue;  // no shell has completed that
-    if (first.find_first_not_of('.') == kNone || !disk.stat(disk::join(top, first))) add_by_way_of(here / pattern);
+    if (first == "." || first == ".." || !begins_with_own_folder(disk, top, here, pattern))
+      add_by_way_of(here / pattern);
   }
   return exclusions;
 }

@@ -40,3 +40,28 @@ def test_a_pattern_that_only_just_misses_signs_nothing(fleet, release):
 def test_a_pattern_that_begins_with_a_wildcard_starts_only_from_the_top(fleet, tmp_path, monkeypatch):
     monkeypatch.chdir(make_files(tmp_path / "maps", ["camp/draft", "camp/north/draft"]) / "camp")
     assert fleet.machine().publish("..", "maps", "--exclude", "*/draft")["added"] == ["camp/north/draft"]
+
+
+@pytest.mark.parametrize(("path", "namesake"), [("app", "app"), ("data/maps", "data/tiles")])
+def test_only_a_folder_with_the_whole_leading_path_takes_a_pattern_for_itself(
+    fleet, tmp_path, monkeypatch, path, namesake
+):
+    make_files(tmp_path / path, [namesake, "licence.c"])
+    monkeypatch.chdir(tmp_path)
+    assert fleet.machine().publish(path, "maps", "--exclude", f"{path}/*.[ch]")["added"] == [namesake]
+
+
+def test_a_set_that_would_match_by_the_other_reading_signs_nothing(fleet, tmp_path, monkeypatch):
+    make_files(tmp_path / "app", ["app/main", "licence.c"])
+    monkeypatch.chdir(tmp_path)
+    refusal = run_on(fleet.machine(), "publish", "app", "--name", "app", "--exclude", "app/*.[ch]", code=2).stderr
+    assert "/licence.c" in refusal
+
+
+def test_a_path_from_the_top_is_not_also_read_from_the_root(fleet, tmp_path):
+    top = tmp_path / "srv"
+    inner = top.relative_to("/")
+    make_files(top, ["cache/tiles", f"{inner}/cache/junk", f"{inner}/main"])
+    assert fleet.machine().publish(top, "maps", "--exclude", top / "cache")["added"] == sorted(
+        ["cache/tiles", f"{inner}/main"]
+    )
