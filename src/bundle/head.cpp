@@ -33,6 +33,7 @@ enum class Tag : std::uint8_t {
   sizes = 17,
   duplicates = 18,
   trials = 20,
+  restores = 22,
   edits = 30,
   signer = 31,
   basis = 33
@@ -152,6 +153,9 @@ Decoded decode(ByteView bytes) {
           break;
         case Tag::trials:
           head.trials = value.varint(head.number);
+          break;
+        case Tag::restores:
+          head.restores = value.varint();
           break;
         case Tag::edits:
           head.edits.emplace().page = read_page_field(value);
@@ -304,13 +308,12 @@ Result<SignedHead> SignedHead::sign(const Head& head, const crypto::Secret& publ
   if (head.basis != trust::Basis{}) write_field(last, Tag::basis, head.basis.encode());
   if (head.duplicates && !write_page_field(made.bytes_, last_fields.size(), Tag::duplicates, *head.duplicates))
     made.head_.duplicates.reset();
-  Bytes trials;
-  Writer trials_out(trials);
-  write_number_field(trials_out, Tag::trials, head.trials);
-  if (has_room(made.bytes_, trials.size() + last_fields.size())) {
-    out.raw(trials);
-  } else {
-    made.head_.trials = 0;
+  for (const auto& [tag, number] : {std::pair{Tag::trials, &Head::trials}, std::pair{Tag::restores, &Head::restores}}) {
+    const std::size_t before = made.bytes_.size();
+    write_number_field(out, tag, head.*number);
+    if (has_room(made.bytes_, last_fields.size())) continue;
+    made.bytes_.resize(before);
+    made.head_.*number = 0;
   }
   if (head.edits && !write_page_field(made.bytes_, last_fields.size(), Tag::edits, head.edits->page, head.edits->base))
     made.head_.edits.reset();

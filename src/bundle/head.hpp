@@ -94,7 +94,8 @@ struct Head {
   Audience audience;
   std::optional<IndexEdits> edits;
   trust::Basis basis;
-  std::uint64_t trials = 0;  // how many numbers trials have taken since the last version for all machines
+  std::uint64_t trials = 0;    // how many numbers trials have taken since the last version for all machines
+  std::uint64_t restores = 0;  // of a rollback: the number of the version whose content it has
 
   // Earlier releases, whose heads have no salt, did not record them.
   [[nodiscard]] bool may_omit_handovers() const { return salt == 0 && number > 1; }

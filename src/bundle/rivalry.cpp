@@ -20,15 +20,21 @@ bool cannot_descend_from(const Head& later, const Head& head) {
          (!other.handovers.empty() && !later.may_have_changed_hands()) || (head.withdrawn && later.floor < head.floor);
 }
 
-// With --number, an operator says that there are versions which this machine has lost. Not so where that is a habit.
-bool passes_on_purpose(const Head& later, const Head& head) {
-  return later.unseen_up_to >= head.number && head.unseen_up_to == 0;
+// With a bundle's first --number, an operator says that this machine has lost versions of its own, not a colleague's.
+bool passes_on_purpose(const SignedHead& later, const SignedHead& head) {
+  const bool has_same_key = later.signer() == head.signer() || later->basis.replacements > head->basis.replacements;
+  return later->unseen_up_to >= head->number && head->unseen_up_to == 0 && has_same_key &&
+         std::ranges::all_of(head->ancestry.handovers, std::bind_front(contains, std::cref(later->ancestry.handovers)));
+}
+
+// Whether `later` says that no version for all has that number.
+bool denies(const Head& later, const Head& head) {
+  return head.audience.empty() && head.number + later.trials >= later.number;
 }
 
 bool overrules(const SignedHead& later, const SignedHead& head) {
-  const bool is_denied = head->audience.empty() && head->number + later->trials >= later->number;
-  return later->name == head->name && head.is_trusted() && later.supersedes(head) && !later->ancestry.has(head.id()) &&
-         (is_denied || !passes_on_purpose(*later, *head)) && cannot_descend_from(*later, *head);
+  return was_signed_without(later, head) &&
+         (denies(*later, *head) || !passes_on_purpose(later, head) || goes_back_past(later, head));
 }
 
 // Not the loser's own id, since a head that names that would end its signer's objection too.
@@ -44,11 +50,23 @@ bool is_protest_against(const SignedHead& head, const Repeat& repeat) {
   return repeat.serial == 0 && repeat.salt != 0 && repeat.version == Ancestry::mark_of(head.id());
 }
 
+bool Rivalry::is_over_a_skipped_number() const { return loser->number < winner->number && denies(*winner, *loser); }
+
+bool was_signed_without(const SignedHead& later, const SignedHead& head) {
+  return later->name == head->name && head.is_trusted() && later.supersedes(head) && !later->ancestry.has(head.id()) &&
+         cannot_descend_from(*later, *head);
+}
+
+bool goes_back_past(const SignedHead& later, const SignedHead& head) {
+  return later->restores != 0 && later->restores < head->number && later->root != head->root &&
+         was_signed_without(later, head);
+}
+
 std::vector<Rivalry> rivalries(const SignedHead& head, std::span<const SignedHead> others) {
   std::vector<Rivalry> found;
   for (const SignedHead& other : others) {
-    if (overrules(head, other)) found.push_back({head, other, passes_on_purpose(*head, *other)});
-    if (overrules(other, head)) found.push_back({other, head, passes_on_purpose(*other, *head)});
+    if (overrules(head, other)) found.push_back({head, other});
+    if (overrules(other, head)) found.push_back({other, head});
   }
   return found;
 }

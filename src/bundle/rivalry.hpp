@@ -8,19 +8,29 @@ namespace kestrel::bundle {
 
 struct Rivalry {
   SignedHead winner, loser;
-  bool is_on_purpose = false;  // its publisher skipped that number, though it took it for unused
+
+  // The winner's publisher took it for unused.
+  [[nodiscard]] bool is_over_a_skipped_number() const;
 };
 
 // Those between a head and the others of its name, where the two heads prove that the winner's publisher never knew of
 // the loser.
 std::vector<Rivalry> rivalries(const SignedHead& head, std::span<const SignedHead> others);
 
+// Whether the two heads prove that `later` wins, and that its publisher never knew of `head`.
+bool was_signed_without(const SignedHead& later, const SignedHead& head);
+// Whether `later` is a rollback that would undo `head` too, though its publisher never knew of that.
+bool goes_back_past(const SignedHead& later, const SignedHead& head);
+// Why a machine does not take such a version, after its name.
+constexpr std::string_view kGoesBackTooFarText =
+    "is a rollback whose publisher did not know of a version that this machine has. A publisher must publish the files "
+    "that the fleet should have";
+
 // A later stage outdates an earlier one.
 enum class ProtestStage : std::uint8_t {
   raised = 1,
   answered,  // a publisher who had heard it has published the winner again
   waived,    // by the loser's own publisher
-  passed,    // the loser was passed on purpose. It only keeps a rollback from passing it too
 };
 bool is_at(const Repeat& repeat, ProtestStage stage);
 // At any stage.

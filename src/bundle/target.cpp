@@ -4,6 +4,8 @@
 #include <cassert>
 #include <cmath>
 
+#include "bundle/rivalry.hpp"
+
 namespace kestrel::bundle {
 
 bool is_worth_finishing(const Head& head, std::uint64_t saved_bytes, unsigned given_up, std::uint64_t reused_bytes) {
@@ -31,6 +33,8 @@ const SignedHead& choose_target(std::span<const Candidate> candidates) {
   const auto newest_that = [&](auto fits) {
     const SignedHead* newest = nullptr;
     for (const Candidate& one : candidates) {
+      const auto is_undone = [&](const Candidate& it) { return it.whole && goes_back_past(*one.head, *it.head); };
+      if (std::ranges::any_of(candidates, is_undone)) continue;
       if (fits(one) && (newest == nullptr || one.head->supersedes(*newest))) newest = one.head;
     }
     return newest;

@@ -88,7 +88,10 @@ bool Catalogue::hear(const bundle::SignedHead& head, bool taken) {
   if (is_newest) bundles_.try_emplace(head->name, Bundle{head}).first->second.newest = head;
   const std::vector<bundle::Rivalry> rivalries = bundle::rivalries(head, standing_.of(head->name));
   const bool stands = standing_.add(head);
-  if (stands || slots_.contains(head.id())) rivalries_.insert(rivalries_.end(), rivalries.begin(), rivalries.end());
+  // A neighbour of an earlier release makes no protest, and `rollback` must learn that a skipped number was in use.
+  std::ranges::copy_if(rivalries, std::back_inserter(rivalries_), [&](const bundle::Rivalry& it) {
+    return stands || slots_.contains(head.id()) || it.is_over_a_skipped_number();
+  });
   newest_count_ += stands ? 1 : 0;
   if (is_newest || stands) review_passed(head->name);
   return is_newest;

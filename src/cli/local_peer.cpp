@@ -59,6 +59,8 @@ std::vector<bundle::Repeat> LocalPeer::exchange(const std::string& name, std::sp
   return known != nullptr ? known->repeats : std::vector<bundle::Repeat>{};
 }
 
+bool LocalPeer::is_in_touch() { return status(name_).value_or(control::PeerStatus{}).neighbours > 0; }
+
 // It counts once the peer's own record says so.
 Status LocalPeer::serve_from(const bundle::SignedHead& head, const std::string& top) {
   if (answers_) KESTREL_TRY(control::ask(state_, control::ServeFrom{to_bytes(head.bytes()), top}, kAnswerPatience));

@@ -13,6 +13,7 @@ class LocalPeer final : public publish::RunningPeer {
 
   std::vector<bundle::SignedHead> heads(const std::string& name) override;
   std::vector<bundle::Repeat> exchange(const std::string& name, std::span<const bundle::Repeat> own) override;
+  bool is_in_touch() override;
   Status serve_from(const bundle::SignedHead& head, const std::string& top) override;
 
   // Fails if it may be of a release that cannot read what this one records, and so would vouch for the old version.

@@ -62,10 +62,6 @@ std::vector<bundle::Repeat> Holdings::review_protests(const bundle::StandingHead
     const std::span heads = standing.of(loser.bundle);
     const std::vector<bundle::Repeat> heard = repeats.of(loser.bundle);
     if (protest.is_settled(heads, heard)) continue;
-    if (protest.is_on_purpose) {
-      if (!heads.empty()) news.push_back(bundle::protest_for(loser.id, heads.front(), bundle::ProtestStage::passed));
-      continue;
-    }
     const auto own = publications_.equal_range(loser.bundle);
     const bool is_on_record = std::any_of(
         own.first, own.second, [&](const auto& it) { return it.second.id == loser.id && !it.second.inferred; });

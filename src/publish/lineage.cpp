@@ -20,6 +20,7 @@ using Mark = bundle::Ancestry::Mark;
 constexpr std::size_t kStandingMax = 8;         // of one name. Each keeps a snapshot, and every peer passes its head on
 constexpr const char* kFloorEnding = ".floor";  // of the last head with a floor that was signed here
 constexpr const char* kStampEnding = ".stamp";  // of the state folder, when it last signed a version
+constexpr std::string_view kStampLine = "kestrel stamp 2\n";
 constexpr auto mark_of = bundle::Ancestry::mark_of;
 
 // What stands for a machine among the handovers, given its last record. A repeat that went unheard has taken no place.
@@ -72,7 +73,7 @@ bundle::Ancestry Lineage::next_ancestry() const {
   const auto last = records::read_publication(disk_, request_.state, request_.name);
   const std::optional<bundle::Repeat> latest = last ? last->repeat() : std::nullopt;
   for (const bundle::Repeat& repeat : repeats_.of(request_.name)) {
-    if (repeat.version != mark_of(newest_->id()) || is_at(repeat, bundle::ProtestStage::passed)) continue;
+    if (repeat.version != mark_of(newest_->id())) continue;
     repeats.push_back(repeat.mark());
     if (repeat.earlier() != repeat.mark()) passed.push_back(repeat.earlier());
     if (latest && repeat.series == latest->series && repeat.serial < latest->serial) passed.push_back(repeat.mark());
@@ -86,7 +87,7 @@ bundle::Ancestry Lineage::next_ancestry() const {
   }
   // A trial that was signed apart knows nothing of the version for the rest, but this one does.
   for (const bundle::SignedHead& other : standing().subspan(1)) {
-    if (!(*newest_)->ancestry.has(other.id())) repeats.push_back(mark_of(other.id()));
+    if (bundle::was_signed_without(*newest_, other)) repeats.push_back(mark_of(other.id()));
   }
   return (*newest_)->ancestry.after(newest_->id(), repeats, passed);
 }
@@ -114,7 +115,7 @@ std::uint64_t Lineage::highest_lost() const {
 
 Status Lineage::refresh() {
   std::vector<records::BundleStatus> bundles;
-  std::vector<bundle::SignedHead> heads = records::Passed::read(disk_, request_.state, request_.fleet()).heads;
+  std::vector<bundle::SignedHead> heads = records::read_unrecorded_heads(disk_, request_.state, request_.fleet());
   if (!request_.dry_run || disk_.stat(request_.state)) {
     records::Versions versions =
         KESTREL_TRY(records::read_versions_named(disk_, request_.state, request_.name, request_.fleet()));
@@ -170,6 +171,7 @@ std::optional<std::uint64_t> Lineage::unfinished_rollback() const {
 }
 
 bool Lineage::is_current() const {
+  if ((*newest_)->restores != 0 && has_overruled_a_version()) return false;
   return request_.still_trusts(*newest_) &&
          (!request_.trust || (*newest_)->basis.replacements >= request_.trust->basis().replacements);
 }
@@ -213,11 +215,19 @@ std::uint64_t Lineage::floor() const {
   return std::max(own ? (*own)->floor : 0, last.audience.empty() && newest <= last.number ? newest : 0);
 }
 
-// No copy of a file can have its time of change. This one differs after each version, so no restore can leave it be.
+// No copy of a file can have its time of birth or change. Each version makes this one anew, so no restore can leave it
+// be.
 Bytes Lineage::stamp() const {
-  const disk::Stat ids =
-      disk_.stat(records::Past(disk_, request_.state, request_.name).signed_path()).value_or(disk::Stat{});
-  return to_bytes(as_bytes(fmt::format("kestrel stamp 1\n{}\n", ids.changed_ns)));
+  const std::string path = records::Past(disk_, request_.state, request_.name).signed_path();
+  const std::int64_t born_ns = disk_.born_ns(path);
+  return to_bytes(as_bytes(
+      fmt::format("{}{}\n", kStampLine, born_ns != 0 ? born_ns : disk_.stat(path).value_or(disk::Stat{}).changed_ns)));
+}
+
+Lineage::Origin Lineage::origin() const {
+  const Result<Bytes> noted = disk::read_file(disk_, own_file(request_.name + kStampEnding), bundle::kHeadBytesMax);
+  if (!noted || !as_text(*noted).starts_with(kStampLine)) return Origin::unknown;
+  return *noted == stamp() ? Origin::original : Origin::copy;
 }
 
 // 0 unless it can vouch that no version for all has one. A backup does not know which numbers were used after it.
@@ -225,8 +235,9 @@ std::uint64_t Lineage::numbers_since_general(std::uint64_t number) const {
   const bundle::SignedHead* last = general();
   if (last == nullptr || number <= (*last)->number || records::has_unseen_between(**last, **newest_)) return 0;
   if (number > (*newest_)->number + 1) {
-    const Result<Bytes> noted = disk::read_file(disk_, own_file(request_.name + kStampEnding), bundle::kHeadBytesMax);
-    if (!noted || *noted != stamp() || highest_ > (*newest_)->number) return 0;
+    // A bundle's first skip is the operator's word that there are versions which this machine has not seen.
+    if ((*newest_)->unseen_up_to == 0 || highest_ > (*newest_)->number) return 0;
+    if (origin() == Origin::copy || (origin() == Origin::unknown && !is_in_touch())) return 0;
   }
   return number - (*last)->number - 1;
 }
@@ -245,7 +256,8 @@ Result<bundle::Head> Lineage::as_next(bundle::Head head) const {
                    request_.name, *twin_);
   }
   head.audience = request_.audience;
-  if (standing_beside(head).size() >= kStandingMax && !request_.undoes) {
+  head.restores = request_.restores;
+  if (standing_beside(head).size() >= kStandingMax && request_.restores == 0) {
     return failure(Error::Kind::bad_input,
                    "{} has {} versions for different machines already. Name the machines of an earlier one too, or "
                    "send one version to all",
@@ -327,6 +339,8 @@ Status Lineage::record(const bundle::SignedHead& head, const bundle::Index& inde
     const Status recorded = records::record_publication(disk_, request_.state, publisher, head, index, top);
     if (recorded && head->floor > 0 && !head->withdrawn)
       std::ignore = disk::replace_file(disk_, own_file(request_.name + kFloorEnding), head.bytes());
+    if (recorded && disk_.remove(own_file(request_.name + kStampEnding)))
+      std::ignore = disk_.sync_folder(own_file(""));  // or a power cut would leave one that marks a copy
     if (recorded && records::Past(disk_, request_.state, request_.name).note_signed(head))
       std::ignore = disk::replace_file(disk_, own_file(request_.name + kStampEnding), stamp());
     // A peer that has heard of a winner meanwhile drops the record as soon as it sees it.

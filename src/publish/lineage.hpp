@@ -34,9 +34,12 @@ class Lineage {
 
   // Whether some machine has seen a version lose to the newest, whose publisher did not know of it.
   [[nodiscard]] bool has_overruled_a_version() const;
+  // Whether the state folder may be an old backup, and no neighbour can tell it what came after.
+  [[nodiscard]] bool is_a_lone_copy() const { return origin() == Origin::copy && !is_in_touch(); }
   // If a rollback signed the newest version here and did not end well: the number of the one whose content it has.
   [[nodiscard]] std::optional<std::uint64_t> unfinished_rollback() const;
-  // Whether the newest version is trusted, and displaces all that replaced keys have signed. Requires a newest().
+  // Whether the newest version is trusted, and displaces all that replaced keys have signed, and no machine has refused
+  // it. Requires a newest().
   [[nodiscard]] bool is_current() const;
 
   // For a command that needs a newest().
@@ -60,6 +63,9 @@ class Lineage {
   [[nodiscard]] std::string own_file(std::string_view name) const;
 
  private:
+  // Of the state folder, since it last signed a version of this name.
+  enum class Origin : std::uint8_t { unknown, original, copy };
+
   Lineage(disk::FileSystem& disk, const PublishRequest& request) : disk_(disk), request_(request) {}
   Status lock();
   [[nodiscard]] Result<trust::Basis> basis() const;
@@ -71,6 +77,8 @@ class Lineage {
   [[nodiscard]] std::uint64_t floor() const;
   [[nodiscard]] std::uint64_t numbers_since_general(std::uint64_t number) const;
   [[nodiscard]] Bytes stamp() const;
+  [[nodiscard]] Origin origin() const;
+  [[nodiscard]] bool is_in_touch() const { return peer() != nullptr && peer()->is_in_touch(); }
 
   disk::FileSystem& disk_;
   const PublishRequest& request_;

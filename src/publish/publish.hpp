@@ -20,6 +20,8 @@ class RunningPeer {
   virtual std::vector<bundle::Repeat> exchange(const std::string& /*name*/, std::span<const bundle::Repeat> /*own*/) {
     return {};
   }
+  // Whether it has a neighbour, which would tell it of later versions.
+  virtual bool is_in_touch() { return false; }
   // Has it serve a version that it knows from these files. While it runs, that version's record is its alone.
   virtual Status serve_from(const bundle::SignedHead& head, const std::string& top) = 0;
 };
@@ -44,7 +46,7 @@ struct PublishRequest {
   std::function<Time()> clock;  // without one, only a small change waits for its patch
   bool allow_shrink = false;    // signs even a version that drops most of the one before
   bool snapshot = false;        // keeps one if it fits. See records/snapshot.hpp
-  bool undoes = false;          // roll_back() sets it
+  std::uint64_t restores = 0;   // for the head. roll_back() sets it
   bool dry_run = false;         // finds out all that can be said of the version, but signs and writes nothing
   std::uint64_t shared_snapshot_bytes_min = 32 << 20;  // a smaller one is quickly written whole
   RunningPeer* peer = nullptr;

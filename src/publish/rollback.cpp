@@ -117,6 +117,12 @@ Status check_may_be_undone(const PublishRequest& request, const Lineage& lineage
                    "that you want instead",
                    request.name, newest->number);
   }
+  if (lineage.is_a_lone_copy()) {
+    return failure(Error::Kind::not_found,
+                   "this state folder has been copied or restored, so the fleet may have a later version than {} v{}. "
+                   "Let its peer hear from the fleet first, or publish the files that you want",
+                   request.name, newest->number);
+  }
   if (!newest->audience.empty() || !lineage.has_overruled_a_version()) return {};
   return failure(
       Error::Kind::not_found,
@@ -157,6 +163,7 @@ Result<RolledBack> sign_again(disk::FileSystem& disk, PublishRequest& request, L
   if (general) add_sources(*general);
 
   request.audience = way_back.audience;
+  request.restores = earlier->head->number;
   const std::uint64_t number = KESTREL_TRY(lineage.as_next({})).number;
   request.number = number;  // so it fails if another version comes first
   request.path = past.files_path(number);
@@ -193,7 +200,6 @@ Result<RolledBack> sign_again(disk::FileSystem& disk, PublishRequest& request, L
 Result<RolledBack> roll_back(disk::FileSystem& disk, PublishRequest request,
                              const std::function<bool(const RolledBack&)>& tell) {
   request.audience.clear();
-  request.undoes = true;
   Lineage lineage = KESTREL_TRY(Lineage::open(disk, request));
   if (!lineage.newest()) return lineage.unknown();
   const bundle::SignedHead newest = *lineage.newest();

@@ -138,8 +138,7 @@ Status WayBack::keep(const Lineage& lineage, const std::string& top) {
   if (noted && noted->version.head.id() != general->id()) noted.reset();
   if (records::has_unseen_between(**general, *head_))
     return failure(Error::Kind::not_found,
-                   "numbers were skipped in this state folder's first version since it was made, restored or upgraded, "
-                   "and the fleet may have a later one than v{}",
+                   "numbers were skipped, and this machine cannot rule out that the fleet had a later version than v{}",
                    (*general)->number);
   std::optional<records::Replaced> earlier = past_.before(*general, request_.fleet());
   if (lineage.has_overruled_a_version()) earlier.reset();
@@ -155,7 +154,7 @@ Status WayBack::keep(const Lineage& lineage, const std::string& top) {
 // Only a version that ends them all, for just their machines, leads back to them. A rollback is for all machines if it
 // has no room for so many names.
 Status WayBack::keep_ended_trials(const Lineage& lineage, const std::string& top) {
-  if (head_->audience.empty() ? !request_.undoes : lineage.standing_beside(*head_).size() > 1) return {};
+  if (head_->audience.empty() ? request_.restores == 0 : lineage.standing_beside(*head_).size() > 1) return {};
   bool changes_any = false;  // from there on each counts, since it may take machines from an earlier one
   for (std::size_t at = lineage.standing().size() - 1; at-- > 0;) {
     std::optional<Indexed> trial = read_indexed(disk_, request_.state, lineage.standing()[at]);

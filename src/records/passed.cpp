@@ -62,14 +62,20 @@ Status Passed::save(disk::FileSystem& disk, const std::string& state) const {
   return disk::replace_file(disk, path_in(state), file, disk::Access::create_private);
 }
 
-std::vector<bundle::SignedHead> read_known_heads(disk::FileSystem& disk, const std::string& state,
-                                                 const crypto::PublicKey& publisher) {
-  // In this order, since a version leaves the list only once it has a ledger.
+std::vector<bundle::SignedHead> read_unrecorded_heads(disk::FileSystem& disk, const std::string& state,
+                                                      const crypto::PublicKey& publisher) {
   std::vector<bundle::SignedHead> heads;
   if (const StuckList::Content stuck = StuckList::read(disk, state); stuck.publisher == publisher)
     std::ranges::transform(stuck.entries, std::back_inserter(heads), &StuckList::Entry::head);
   drop_untrusted(disk, state, publisher, heads);
   std::ranges::copy(Passed::read(disk, state, publisher).heads, std::back_inserter(heads));
+  return heads;
+}
+
+std::vector<bundle::SignedHead> read_known_heads(disk::FileSystem& disk, const std::string& state,
+                                                 const crypto::PublicKey& publisher) {
+  // In this order, since a version leaves the list only once it has a ledger.
+  std::vector<bundle::SignedHead> heads = read_unrecorded_heads(disk, state, publisher);
   const Versions versions = read_versions(disk, state, publisher, IfDenied::leave_out).value_or(Versions{});
   std::ranges::transform(versions.ledgers, std::back_inserter(heads), &Ledger::head);
   return heads;

@@ -22,6 +22,9 @@ struct Passed {
   Status save(disk::FileSystem& disk, const std::string& state) const;
 };
 
+// Those that are passed on or stuck, and so may have no ledger. They are weighed.
+std::vector<bundle::SignedHead> read_unrecorded_heads(disk::FileSystem& disk, const std::string& state,
+                                                      const crypto::PublicKey& publisher);
 // All that the state folder knows, with a ledger or without. They are weighed.
 std::vector<bundle::SignedHead> read_known_heads(disk::FileSystem& disk, const std::string& state,
                                                  const crypto::PublicKey& publisher);

@@ -189,7 +189,8 @@ Status Past::note_signed(const bundle::SignedHead& head) {
   out.raw(ByteView(earlier).last(std::min(earlier.size(), (kSignedMax - 1) * kSignedBytes)));
   out.raw(head.signer());
   out.raw(head.id());
-  return disk::replace_file(disk_, signed_path(), note);
+  KESTREL_TRY(disk::replace_file(disk_, signed_path(), note));
+  return KESTREL_TRY(disk_.open(signed_path(), disk::Access::read))->sync();  // its times tell it from a copy
 }
 
 std::vector<bundle::VersionId> Past::signed_with(const crypto::PublicKey& key) const {

@@ -19,7 +19,7 @@ bool has_lost_to(const Protest& protest, const bundle::SignedHead& head, std::sp
 }  // namespace
 
 Protest Protest::of(const crypto::PublicKey& publisher, const bundle::Rivalry& rivalry) {
-  return {Publication::of(publisher, rivalry.loser), rivalry.winner->basis.replacements, false, rivalry.is_on_purpose};
+  return {Publication::of(publisher, rivalry.loser), rivalry.winner->basis.replacements};
 }
 
 bool Protest::prevents_go(std::span<const bundle::SignedHead> standing, std::span<const bundle::Repeat> repeats) const {
@@ -80,7 +80,7 @@ Status note_protests(disk::FileSystem& disk, const std::string& state, const cry
   for (const bundle::SignedHead& head : heads) {
     for (const bundle::Rivalry& rivalry : bundle::rivalries(head, standing.of(head->name))) {
       const Protest protest = Protest::of(publisher, rivalry);
-      if (!protest.is_on_purpose && protest.prevents_go({&head, 1}, {})) add_protest(protests, protest);
+      if (protest.prevents_go({&head, 1}, {})) add_protest(protests, protest);
     }
   }
   return protests.size() == before ? Status{} : save_protests(disk, state, protests);

@@ -12,7 +12,6 @@ struct Protest {
   Publication loser;
   std::uint32_t replacements = 0;  // of keys, as the winner had them
   bool is_own = false;             // it was published here, so its record objects, and deleting that ends the protest
-  bool is_on_purpose = false;      // it is passed on once, and is not kept
 
   static Protest of(const crypto::PublicKey& publisher, const bundle::Rivalry& rivalry);
 

@@ -55,6 +55,16 @@ def test_the_files_that_a_rollback_made_are_not_published_from_the_state_folder(
     assert "lies in the state folder" in run_on(office, "publish", made, "--name", "stable", code=2).stderr
 
 
+def test_numbers_that_are_skipped_leave_no_way_back(fleet):
+    office = fleet.machine("office")
+    publish(office, 1)
+    fleet.machine().start(peers=[office.start()]).wait_for("complete")
+    publish(office, 2, "--number", 4)
+    assert "no record of what maps had before v4" in run_on(office, "rollback", "maps", code=2).stderr
+    publish(office, 3)
+    assert signed(office, "rollback")["content_of"] == 4
+
+
 def backup_of(fleet, machine):
     restored = fleet.machine()
     shutil.copytree(machine.state, restored.state)

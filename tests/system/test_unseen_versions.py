@@ -1,0 +1,146 @@
+"""A publisher that has missed versions undoes none of them unnoticed."""
+
+import os
+import shutil
+
+import pytest
+from harness import snapshot, wait_until
+from operating import event_of, gives_a_go, publish, run_on
+from small_disk import SmallDisk
+
+
+def rolled_back_to(machine):
+    return event_of(machine, "rollback", "maps")["content_of"]
+
+
+def test_a_restored_publisher_goes_back_only_once_it_has_heard_from_the_fleet(fleet):
+    office, restored = fleet.machine(), fleet.machine()
+    for edition in (1, 2):
+        publish(office, edition)
+    shutil.copytree(office.state, restored.state)
+    assert "Let its peer hear from the fleet" in run_on(restored, "rollback", "maps", code=2).stderr
+    assert "Let its peer hear from the fleet" in run_on(restored.start(), "rollback", "maps", code=2).stderr
+    fleet.machine().start(peers=[restored]).wait_for("complete", version=2)
+    assert rolled_back_to(restored) == 1
+
+
+def test_a_state_folder_does_not_pass_for_a_copy_because_a_backup_has_linked_its_files(fleet, tmp_path):
+    office = fleet.machine()
+    publish(office, 1, "--number", 20270101)
+    shutil.copytree(office.state, tmp_path / "backup", copy_function=os.link)
+    publish(office, 2, "--number", 20270108)
+    assert rolled_back_to(office) == 20270101
+
+
+def test_a_colleagues_first_dated_version_has_a_way_back(fleet):
+    office = fleet.machine()
+    publish(office, 1, "--number", 20270101)
+    deputy = fleet.machine().start(peers=[office.start()])
+    deputy.wait_for("complete")
+    publish(deputy, 2, "--number", 20270108)
+    assert rolled_back_to(deputy) == 20270101
+
+
+@pytest.mark.parametrize("is_of_an_earlier_release", [False, True])
+def test_a_backups_first_dated_version_has_none(fleet, is_of_an_earlier_release):
+    office, restored = fleet.machine(), fleet.machine()
+    publish(office, 1, "--number", 20270101)
+    shutil.copytree(office.state, restored.state)
+    if is_of_an_earlier_release:
+        (restored.state / "publisher/maps.stamp").unlink()
+    else:
+        fleet.machine().start(peers=[restored.start()]).wait_for("complete")
+    publish(restored, 3, "--number", 20270115)
+    assert "no record of what maps had" in run_on(restored, "rollback", "maps", code=2).stderr
+
+
+def miss_a_fix(fleet, *numbers):
+    """The office publishes twice, and is off while a colleague sends a laptop a fix. All three are stopped."""
+    office, deputy, laptop = map(fleet.machine, ("office", "deputy", "laptop"))
+    first, second, third = numbers or (1, 2, 3)
+    publish(office, 1, "--number", first)
+    publish(office, 2, "--number", second)
+    deputy.start(peers=[office.start()]).wait_for("complete", version=second)
+    office.stop()
+    fix = publish(deputy, 3, "--number", third)
+    laptop.start(peers=[deputy]).wait_for("complete", version=third)
+    laptop.stop()
+    deputy.stop()
+    return office, laptop, fix
+
+
+def test_a_laptop_keeps_the_fix_that_a_rollback_did_not_know_of(fleet, tmp_path):
+    office, laptop, fix = miss_a_fix(fleet)
+    run_on(office, "rollback", "maps", "--number", 10)
+    laptop.start(peers=[office.start()])
+    for _ in ("as it hears of it", "after a restart"):
+        wait_until(lambda: "is a rollback whose publisher did not know" in run_on(laptop, "status").stdout)
+        assert not gives_a_go(office, "--expect", 2)
+        laptop.stop()
+        assert snapshot(laptop.out / "maps") == snapshot(fix)
+        laptop.start(peers=[office])
+    chosen = publish(office, 1)
+    laptop.wait_for("complete", version=11)
+    assert snapshot(laptop.out / "maps") == snapshot(chosen)
+    (tmp_path / "roster").write_text("office\nlaptop\n")
+    run_on(office, "fleet", "--wait", "--roster", tmp_path / "roster")
+
+
+def test_a_stick_brings_no_rollback_that_skips_the_previous_version(fleet, tmp_path):
+    office, laptop, _ = miss_a_fix(fleet, 20270101, 20270108, 20270110)
+
+    def carry(code=0):
+        run_on(office, "export", tmp_path / "stick")
+        return run_on(laptop, "import", tmp_path / "stick", "--out", laptop.out, code=code).stderr
+
+    last = publish(office, 4, "--number", 20270115)
+    carry()
+    assert rolled_back_to(office) == 20270108
+    assert "is a rollback whose publisher did not know" in carry(code=1)
+    assert snapshot(laptop.out / "maps") == snapshot(last)
+    chosen = publish(office, 3)
+    carry()
+    assert snapshot(laptop.out / "maps") == snapshot(chosen)
+
+
+def test_a_first_number_does_not_pass_a_colleagues_fix_unnoticed(fleet, tmp_path):
+    office, laptop, _ = miss_a_fix(fleet)
+    roster = tmp_path / "roster"
+    roster.write_text("office\nlaptop\n")
+    publish(office, 4, "--number", 10)
+    laptop.start(peers=[office.start()]).wait_for("complete", version=10)
+    assert "the fleet ignored maps v3" in run_on(laptop, "status").stdout
+    assert not gives_a_go(office, "--roster", roster)
+    wait_until((office.state / "publications/maps.heard").exists)
+    publish(office, 4)
+    run_on(office, "fleet", "--wait", "--roster", roster)
+
+
+def test_a_long_run_of_trials_does_not_pass_for_a_second_publisher(fleet):
+    office, tester = fleet.machine("office"), fleet.machine("tester")
+    publish(office, 1)
+    publish(office, 2, "--to", "tester")
+    tester.start(peers=[office.start()]).wait_for("complete", version=2)
+    tester.stop()
+    for night in range(3, 37):
+        publish(office, night, "--to", "tester")
+    run_on(office, "promote", "maps")
+    tester.start(peers=[office]).wait_for("complete", version=36)
+    assert "ignored" not in run_on(tester, "status").stdout
+    run_on(office, "fleet", "--wait", "--expect", 2)
+    assert rolled_back_to(office) == 1
+
+
+def test_a_version_that_was_heard_of_on_a_full_disk_is_not_passed_over(fleet):
+    office, deputy = fleet.machine().start(), fleet.machine()
+    with SmallDisk(deputy.state) as disk:
+        deputy.launch([*disk.enter, *deputy.command(peers=[office])])
+        for edition in (1, 2):
+            publish(office, edition)
+            deputy.wait_for("complete", version=edition)
+        disk.fill()
+        publish(office, 3)
+        deputy.wait_for_log("v3 is stuck")
+        deputy.stop()
+        refused = run_on(deputy, "rollback", "maps", "--dry-run", under=disk.enter, code=2)
+        assert "no record of what maps had before v3" in refused.stderr
