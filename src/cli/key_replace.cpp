@@ -19,6 +19,7 @@ constexpr Duration kAwaitHeadsFor = 10s, kRequestEvery = 500ms;
 // The old key's versions, by what becomes of them.
 struct Legacy {
   std::vector<crypto::Hash> kept;
+  std::map<std::string, std::uint64_t> highest;              // number that is dropped, of each bundle
   std::vector<std::string> kept_versions, dropped_versions;  // of those that stand, in words
 };
 
@@ -58,6 +59,7 @@ class KeyReplace final : public Command {
     std::ranges::copy(ids_of(newcomers), std::back_inserter(decision.listed));
     deciding_.renew_join_key(decision);
     KESTREL_TRY(deciding_.decide(decision));
+    if (!deciding_.dry_run()) note_numbers(legacy);
 
     Screen& screen = deciding_.screen();
     screen.say(fmt::format("{} the key {} with {}. Publish with --key {}",
@@ -97,6 +99,16 @@ class KeyReplace final : public Command {
     }
     if (fitting.size() == 1) return fitting.front();
     return failure(Error::Kind::bad_input, "--old must name one of the publishers' keys: {}", fmt::join(all, ", "));
+  }
+
+  // No peer takes an untrusted head, so this machine's would not learn that the numbers up to it are used.
+  void note_numbers(const Legacy& legacy) {
+    host::PosixFileSystem disk;
+    for (const auto& [bundle, number] : legacy.highest) {
+      if (const Status noted = records::Past(disk, deciding_.state(), bundle).note_taken(number); !noted)
+        deciding_.screen().warn(
+            fmt::format("{}. Publish {} with a --number above {}", noted.error().message, bundle, number));
+    }
   }
 
   [[nodiscard]] Machines let_in_elsewhere(const KnownMachines& known, const trust::Key& old) const {
@@ -162,6 +174,8 @@ class KeyReplace final : public Command {
       if (way_back) heads.push_back(way_back->head);
       if (way_back && way_back->was_published_here) own.insert(way_back->head.id());
     }
+    std::set<std::string> all_names;
+    for (const bundle::SignedHead& head : heads) all_names.insert(head->name);
     std::erase_if(heads, [&](const bundle::SignedHead& head) { return head.signer() != old; });
     std::ranges::sort(heads, &bundle::SignedHead::supersedes);
     bundle::StandingHeads standing;
@@ -184,8 +198,9 @@ class KeyReplace final : public Command {
       if (stands)
         (kept ? legacy.kept_versions : dropped ? legacy.dropped_versions : undecided).push_back(version_text(*head));
       if (kept) own.insert(head.id());
+      if (stands && !kept) legacy.highest.emplace(head->name, head->number);
     }
-    for (const std::string& one : names) {
+    for (const std::string& one : all_names) {
       if (disowned.contains(one)) continue;
       std::vector<bundle::VersionId> ids = records::Past(disk, deciding_.state(), one).signed_with(old);
       for (const bundle::SignedHead& head : heads) {

@@ -130,7 +130,9 @@ Status Lineage::refresh() {
     std::ranges::copy(running->heads(request_.name), std::back_inserter(heads));
     for (const bundle::Repeat& repeat : running->exchange(request_.name, {})) repeats_.add(repeat);
   }
-  highest_ = std::max(highest_, highest_lost());
+  const bool has_replaced = request_.trust && !request_.trust->retired().empty();  // or the note is a former fleet's
+  highest_ = std::max(
+      {highest_, highest_lost(), has_replaced ? records::Past(disk_, request_.state, request_.name).taken() : 0});
   for (const bundle::SignedHead& head : heads) {
     standing_.add(head);
     // A peer of an earlier release leaves a thief's version only for a higher number.

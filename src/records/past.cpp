@@ -14,12 +14,26 @@ constexpr std::string_view kRecordName = "replaced";
 constexpr std::string_view kUnfinishedName = "unfinished", kUnfinishedLine = "kestrel unfinished 1\n";
 constexpr std::uint64_t kRecordBytesMax = 2ULL << 30, kTopBytesMax = 4096;
 constexpr std::string_view kSignedLine = "kestrel signed 1\n";
-constexpr const char* kSignedEnding = "-ids";
+constexpr std::string_view kTakenLine = "kestrel taken 1\n";
+constexpr const char *kSignedEnding = "-ids", *kTakenEnding = "-number";
 constexpr std::size_t kSignedMax = 128, kSignedBytes = sizeof(crypto::PublicKey) + sizeof(bundle::VersionId);
 constexpr auto mark_of = bundle::Ancestry::mark_of;
 
 bool is_parent(const bundle::VersionId& id, const bundle::Head& head) {
   return !head.ancestry.marks.empty() && head.ancestry.marks.front() == mark_of(id);
+}
+
+Status write_number(disk::FileSystem& disk, const std::string& path, std::string_view line, std::uint64_t number) {
+  Bytes note = to_bytes(as_bytes(line));
+  Writer(note).varint(number);
+  return disk::replace_file(disk, path, note);
+}
+
+std::optional<std::uint64_t> read_number(disk::FileSystem& disk, const std::string& path, std::string_view line) {
+  const Bytes note = disk::read_file(disk, path, kTopBytesMax).value_or(Bytes{});
+  Reader in(note);
+  if (as_text(in.raw(line.size())) != line) return std::nullopt;
+  return in.varint();
 }
 
 }  // namespace
@@ -153,18 +167,19 @@ std::vector<Replaced> Past::due_after(std::uint64_t number, const crypto::Public
 }
 
 Status Past::note_unfinished(std::uint64_t number, std::uint64_t content_of) {
-  Bytes note = to_bytes(as_bytes(kUnfinishedLine));
-  Writer(note).varint(content_of);
-  return disk::replace_file(disk_, disk::join(folder_of(number), kUnfinishedName), note);
+  return write_number(disk_, disk::join(folder_of(number), kUnfinishedName), kUnfinishedLine, content_of);
 }
 
 std::optional<std::uint64_t> Past::unfinished(std::uint64_t number) const {
-  const Bytes note =
-      disk::read_file(disk_, disk::join(folder_of(number), kUnfinishedName), kTopBytesMax).value_or(Bytes{});
-  Reader in(note);
-  if (as_text(in.raw(kUnfinishedLine.size())) != kUnfinishedLine) return std::nullopt;
-  return in.varint();
+  return read_number(disk_, disk::join(folder_of(number), kUnfinishedName), kUnfinishedLine);
 }
+
+Status Past::note_taken(std::uint64_t number) {
+  KESTREL_TRY(disk::make_private_folder(disk_, paths::publisher(state_)));
+  return write_number(disk_, folder_ + kTakenEnding, kTakenLine, std::max(number, taken()));
+}
+
+std::uint64_t Past::taken() const { return read_number(disk_, folder_ + kTakenEnding, kTakenLine).value_or(0); }
 
 // Once the note is gone, a failure would make the operator repeat the command.
 Status Past::finish(std::uint64_t number) {

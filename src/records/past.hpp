@@ -65,6 +65,9 @@ class Past {
   Status note_signed(const bundle::SignedHead& head);
   [[nodiscard]] std::vector<bundle::VersionId> signed_with(const crypto::PublicKey& key) const;
   [[nodiscard]] std::string signed_path() const;
+  // The highest number that `key replace` has dropped here, or 0.
+  Status note_taken(std::uint64_t number);
+  [[nodiscard]] std::uint64_t taken() const;
   // Removes the folders of some numbers, durably.
   Status drop_if(const std::function<bool(std::uint64_t number)>& goes);
 

@@ -86,3 +86,33 @@ def test_a_thiefs_trial_is_dropped_without_the_version_for_the_rest(fleet, tmp_p
     wait_until(lambda: any(event.get("version") == 2 for event in office.status()))
     done = event_of(office, "key", "replace", tmp_path / "new.key", "--drop", "maps")
     assert (done["kept"], done["dropped"]) == (["maps v1"], ["maps v2"])
+
+
+def test_own_versions_are_kept_though_a_colleague_has_signed_all_later_ones(fleet, tmp_path):
+    office, laptop, stick = fleet.machine("office").start(), fleet.machine("laptop"), tmp_path / "stick"
+    [first] = event_of(office, "key", "list")["publishers"]
+    publish(office, 1)
+    run_on(office, "export", stick)
+    run_on(office, "key", "add", tmp_path / "branch.key")
+    branch = enrol(fleet, "branch", key=tmp_path / "branch.key").start(peers=[office])
+    branch.wait_for("complete")
+    branch.wait_for("trust")
+    for edition in (2, 3, 4):
+        publish(branch, edition)
+        office.wait_for("complete", version=edition)
+    wait_until(lambda: not list(office.state.glob("versions/*/maps@1")))
+    fleet.key = tmp_path / "new.key"
+    run_on(office, "key", "replace", fleet.key, "--old", first)
+    publish(office, 5, name="notes")
+    run_on(office, "export", stick, "--name", "notes")
+    run_on(laptop, "import", stick, "--out", laptop.out)
+    assert (laptop.out / "maps").exists()
+
+
+def test_a_new_office_numbers_on_from_the_version_that_it_dropped(fleet, tmp_path):
+    lost, office, key = enrol(fleet, "lost"), fleet.machine("office"), tmp_path / "new.key"
+    for edition in (1, 2):
+        publish(lost, edition)
+    run_on(office, "key", "replace", key, "--drop", "maps", "--peer", lost.start().address)
+    assert event_of(office, "withdraw", "maps", "--key", key, "--dry-run")["version"] == 3
+    assert event_of(office, "publish", lost.folder / "maps-1", "--name", "maps", "--key", key)["version"] == 3
