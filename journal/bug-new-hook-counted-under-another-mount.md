@@ -7,3 +7,4 @@
 - **Test.** `tests/system/test_watched_hooks.py`, with three commands whose mounts must still pass.
 - **Cost.** The peer wakes 100 times a second while a command runs. A command with a remount that changes nothing runs twice.
 - **What would not do.** To void a run for any change fails every command that mounts a stick. To void it for every traceless one fails that remount for good. So the second of two such runs in a row counts.
+- **Also.** The watch replaces a comparison of the mount's number, under which a command that bound its folder read-only never counted.

@@ -21,7 +21,7 @@ Status as_status(const std::vector<Difference>& differences) {
 
 SteadyCopy::Marks SteadyCopy::marks(disk::FileSystem& disk, const bundle::Tree& tree) const {
   const bool has_inodes = !disk.may_lack_modes(tree_);  // others make their numbers up
-  Marks all{.mount = disk.mount_id(tree_)};
+  Marks all;
   all.files.resize(tree.entries().size());
   for (std::uint32_t entry = 0; entry < tree.entries().size(); ++entry) {
     if (tree.entries()[entry].kind != bundle::Entry::Kind::file) continue;
@@ -60,8 +60,7 @@ Status SteadyCopy::check_only_touched(disk::FileSystem& disk, const Marks& now, 
   const auto was_away = [&](const std::string& path) {
     return failure(Error::Kind::damaged, "{} was away meanwhile", bundle::shown(path));
   };
-  if (now.mount != proven_.mount ||
-      (changes && std::ranges::any_of(changes->removed, std::bind_front(records::paths::within, tree_))))
+  if (changes && std::ranges::any_of(changes->removed, std::bind_front(records::paths::within, tree_)))
     return was_away(tree_);
   // By last name, since another tree may have the same file. The inode is 0 if that name has gone.
   std::set<std::pair<std::string, std::uint64_t>> written;

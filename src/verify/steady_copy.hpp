@@ -40,7 +40,6 @@ class SteadyCopy {
   struct Marks {
     std::uint64_t written = 0;  // inodes, sizes and dates
     std::uint64_t touched = 0;  // their inspect::mark_of, which another tree's links to them move too
-    std::uint64_t mount = 0;    // that shows them
     struct File {
       std::uint64_t mark = 0, attributes = 0;  // the second: its count of names, mode and group
     };

@@ -49,8 +49,9 @@ def test_and_a_moment_under_another_mount(fleet, tmp_path):
         "mount -t tmpfs none $STICK && cp -r . $STICK && umount $STICK",
         "mount -t tmpfs none empty && umount -l empty",
         "mount -o remount,rw $STICK",
+        "mount --bind -o ro $PWD $PWD",
     ],
-    ids=["elsewhere", "on_an_empty_folder", "that_changes_nothing"],
+    ids=["elsewhere", "on_an_empty_folder", "that_changes_nothing", "of_the_files_themselves"],
 )
 def test_a_command_succeeds_with_a_mount_that_covers_no_file(fleet, tmp_path, command):
     (tmp_path / "maps/empty").mkdir(parents=True)
