@@ -11,6 +11,7 @@
 - **Cost:** That wait. Listing every head at once would have cost each update four more syncs.
 - **The rest:** If the state folder's disk took nothing for those 2 s, a kill still forgot the version. Now the command
   that shows it first notes the head in shared memory, and later commands of that user add it until it is on record.
+  At first that kept a thief's head for good, as a model testing it found. One of a replaced key no longer counts.
 - **What would not do:** To hide such a version breaks the promise that a disk which takes no writes shows it, and passes
   the old one for even longer.
 - **What no fix can reach:** After a restart of the machine, the disk is byte for byte that of a peer that never heard of

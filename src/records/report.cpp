@@ -9,6 +9,7 @@
 #include "records/passed.hpp"
 #include "records/paths.hpp"
 #include "records/stuck_list.hpp"
+#include "records/trust_files.hpp"
 #include "records/versions.hpp"
 
 namespace kestrel::records {
@@ -58,9 +59,10 @@ void add_stuck(Versions& versions, const StuckList::Content& stuck) {
   }
 }
 
-void add_word(Versions& versions, const crypto::PublicKey& publisher, const PeerWord& word) {
-  const auto head = bundle::SignedHead::parse_any_signer(word.head, publisher);
-  Ledger* ledger = head ? ledger_for(versions, publisher, *head, word.fault) : nullptr;
+void add_word(Versions& versions, const trust::Records& trust, const PeerWord& word) {
+  const auto head = bundle::SignedHead::parse_any_signer(word.head, trust.fleet());
+  if (!head || head->validity(trust) == trust::Validity::retired) return;
+  Ledger* ledger = ledger_for(versions, trust.fleet(), *head, word.fault);
   if (ledger == nullptr || word.fault.empty()) return;
   ledger->complete = false;
   if (ledger->problem.empty() && ledger->modified.empty()) ledger->problem = word.fault;
@@ -113,20 +115,35 @@ void follow_choice(Versions& versions, const Passed& passed, const bundle::Choic
   }
 }
 
-// A trial for others may have withdrawn the machine's version. That is then told of only while files of it are left.
+// Returns whether that version is withdrawn by a head that has no ledger here, and its files are known to be gone.
+bool settle_withdrawn(disk::FileSystem& disk, const std::string& state, Ledger& ledger, std::span<const Ledger> all,
+                      const Passed& passed) {
+  const auto ends_it = [&](const bundle::SignedHead& it) {
+    return it->name == ledger.head->name && bundle::withdraws(it, ledger.head);
+  };
+  const auto ending = std::ranges::find_if(passed.heads, ends_it);
+  if (ending == passed.heads.end() || !(ledger.unshown || ledger.in_out()) ||
+      std::ranges::any_of(all, ends_it, &Ledger::head))
+    return false;
+  std::vector places(ledger.left.begin(), ledger.left.end());
+  places.push_back(ledger.path);
+  const Status gone = check_nothing_left(disk, places);
+  const std::string left = gone ? read_leftovers(disk, state, ending->id()) : gone.error().message;
+  if (left.empty() && ledger.unshown && disk.stat(paths::workshop(disk::parent_of(ledger.path)))) return true;
+  if (std::exchange(ledger.unshown, true)) ledger.saved_bytes = ledger.decoded_bytes = 0;
+  ledger.complete = false;
+  ledger.problem = left.empty() ? "it has been withdrawn, and its files are still to be removed" : left;
+  return false;
+}
+
+// A trial for others may have withdrawn the machine's version. That is then told of only while files of it may be left.
 void drop_removed(disk::FileSystem& disk, const std::string& state, std::vector<Ledger>& ledgers,
                   const Passed& passed) {
-  for (const bundle::SignedHead& head : passed.heads) {
-    const auto is_removed = [&](const Ledger& it) {
-      return it.unshown && !it.whole() && it.head->name == head->name && bundle::withdraws(head, it.head);
-    };
-    for (Ledger& ledger : ledgers) {
-      if (!is_removed(ledger)) continue;
-      ledger.saved_bytes = ledger.decoded_bytes = 0;
-      ledger.problem = read_leftovers(disk, state, head.id());
-    }
-    std::erase_if(ledgers, [&](const Ledger& it) { return is_removed(it) && it.problem.empty(); });
+  std::set<bundle::VersionId> gone;
+  for (Ledger& ledger : ledgers) {
+    if (settle_withdrawn(disk, state, ledger, ledgers, passed)) gone.insert(ledger.head.id());
   }
+  std::erase_if(ledgers, [&](const Ledger& it) { return gone.contains(it.head.id()); });
 }
 
 void apply_choice(Report& report, const bundle::Choice& choice) {
@@ -174,7 +191,8 @@ Result<Report> read_report(disk::FileSystem& disk, const std::string& state,
   if (!publisher || stuck.publisher == *publisher) add_stuck(versions, stuck);
   const crypto::PublicKey signer =
       publisher.value_or(versions.ledgers.empty() ? stuck.publisher : versions.ledgers.front().publisher);
-  for (const PeerWord& word : words) add_word(versions, signer, word);
+  const trust::SharedRecords trust = words.empty() ? nullptr : read_trust(disk, state, trust::Records::none(signer));
+  for (const PeerWord& word : words) add_word(versions, *trust, word);
   const bundle::Choice choice(passed.machine, read_own_id(disk, state).value_or(crypto::PublicKey{}), passed.only);
   weigh_all(disk, state, versions.ledgers);
   follow_choice(versions, passed, choice);

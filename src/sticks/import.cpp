@@ -543,7 +543,9 @@ Status take_away_ended(disk::FileSystem& disk, const ImportRequest& request,
     const bundle::SignedHead* ending = nullptr;
     for (const bundle::SignedHead& head : heads) {
       const bool ends = head->name == held->name && !held->withdrawn && bundle::withdraws(head, held);
-      if (ends && (ending == nullptr || ending->supersedes(head))) ending = &head;
+      const bool resumes = head.id() == held.id() && head->floor > 0 && here.newest.place == records::Place::staged &&
+                           !here.newest.was_published_here() && !choice_of(disk, request).is_among(head->audience);
+      if ((ends || resumes) && (ending == nullptr || ending->supersedes(head))) ending = &head;
     }
     if (held.is_trusted() && ending == nullptr) continue;
     if (ending != nullptr && !choice_of(disk, request).is_among((*ending)->audience))

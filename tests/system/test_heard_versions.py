@@ -3,7 +3,7 @@
 import subprocess
 
 from harness import kestrel, wait_until, write_random
-from operating import publish, versions_on
+from operating import enrol, publish, run_on, versions_on
 
 
 def test_a_version_that_status_has_shown_outlasts_a_kill(fleet, barrier, tmp_path):
@@ -52,3 +52,25 @@ def test_a_version_that_status_has_shown_outlasts_a_kill_on_a_disk_that_takes_no
     laptop.verify(code=1)
     assert laptop.start("--exit-when-complete", peers=[office]).wait_for_exit() == 0
     laptop.verify()
+
+
+def test_but_not_the_replacement_of_its_key(fleet, tmp_path):
+    office, laptop, thief = (enrol(fleet, name) for name in ("office", "laptop", "thief"))
+    publish(office, 1)
+    laptop.start(peers=[office.start()]).wait_for("complete")
+    office.stop()
+    records = [laptop.state / "stuck", laptop.state / "versions"]
+    try:
+        for path in records:
+            subprocess.run(["mount", "--bind", "-o", "ro", path, path], check=True)
+        publish(thief, 2, name="tools")
+        thief.start(peers=[laptop])
+        wait_until(lambda: "tools" in versions_on(laptop), "status to show the thief's bundle")
+        thief.kill()
+        laptop.kill()
+    finally:
+        subprocess.run(["umount", "--lazy", *records], check=True)
+    run_on(office.start(), "key", "replace", tmp_path / "new.key", "--recovery", fleet.key.with_name("recovery.key"))
+    laptop.start(peers=[office]).wait_for("trust", replaced=1)
+    laptop.stop()
+    assert versions_on(laptop) == {"maps": 1}

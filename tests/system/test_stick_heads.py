@@ -1,7 +1,9 @@
 """A stick carries every version that some machine needs, and each counts even where it is not installed."""
 
+import subprocess
+
 import pytest
-from harness import snapshot, write_random
+from harness import KESTREL, snapshot, write_random
 from operating import publish, run_on
 
 
@@ -56,6 +58,26 @@ def test_the_version_that_it_withdraws_is_told_of_only_while_a_file_is_left(flee
     told = [event for event in laptop.status() if (event["event"], event["name"]) == ("status", "maps")]
     assert [(event["saved_bytes"], "_versions/maps" in event["problem"]) for event in told] == [(0, True)] * edited
     laptop.verify(code=int(edited))
+
+
+@pytest.mark.parametrize(("calls", "path"), [("unlink rename", "maps"), ("unlink", "_versions/maps/*/maps*")])
+def test_so_it_is_after_an_import_that_is_cut_short(fleet, barrier, tmp_path, calls, path):
+    office, laptop = fleet.machine("office"), fleet.machine("laptop")
+    publish(office, 1)
+    publish(office, 2, name="notes")
+    run_on(office, "export", tmp_path / "first")
+    run_on(laptop, "import", tmp_path / "first", "--out", laptop.out)
+    run_on(office, "withdraw", "maps")
+    publish(office, 3, "--to", "canary")
+    run_on(office, "export", tmp_path / "second")
+    command = [KESTREL, "import", next(tmp_path.glob("second/maps-v3*")), *laptop.places[:6], "--out", laptop.out]
+    with barrier.before(calls, laptop.out / path) as removal, subprocess.Popen(command, env=barrier.env()) as process:
+        removal.wait()
+        process.kill()
+    assert "withdrawn" in laptop.status()[0]["problem"]
+    laptop.verify(code=1)
+    subprocess.run(command, check=False)
+    laptop.verify()
 
 
 def test_a_trials_machine_exports_the_version_for_the_rest_or_says_that_it_cannot(fleet, tmp_path):
