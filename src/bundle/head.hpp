@@ -94,8 +94,9 @@ struct Head {
   Audience audience;
   std::optional<IndexEdits> edits;
   trust::Basis basis;
-  std::uint64_t trials = 0;    // how many numbers trials have taken since the last version for all machines
-  std::uint64_t restores = 0;  // of a rollback: the number of the version whose content it has
+  std::uint64_t trials = 0;       // how many numbers trials have taken since the last version for all machines
+  std::uint64_t restores = 0;     // of a rollback: the number of the version whose content it has
+  std::uint64_t open_trials = 0;  // so many of its nearest ancestors are trials that nothing has ended or rolled back
 
   // Earlier releases, whose heads have no salt, did not record them.
   [[nodiscard]] bool may_omit_handovers() const { return salt == 0 && number > 1; }

@@ -278,6 +278,10 @@ Result<bundle::Head> Lineage::as_next(bundle::Head head) const {
     head.ancestry.handovers.push_back(bundle::Ancestry::kUnknownHands);
   head.unseen_up_to = newest_ && (*newest_)->number + 1 == head.number ? (*newest_)->unseen_up_to : head.number - 1;
   if (head.withdrawn) head.floor = head.number;
+  const bool ends_trials =
+      head.audience.empty() || head.restores != 0 || (general() != nullptr && (*general())->root == head.root);
+  const bool follows_trial = newest_ && !(*newest_)->audience.empty() && !records::has_unseen_between(**newest_, head);
+  head.open_trials = follows_trial && !ends_trials ? (*newest_)->open_trials + 1 : 0;
   return head;
 }
 
@@ -293,6 +297,7 @@ Result<bundle::Head> Lineage::as_promoted() const {
   bundle::Head head = **newest_;
   head.basis = KESTREL_TRY(basis());
   head.audience.clear();
+  head.open_trials = 0;
   head.floor = floor();
   head.trials = numbers_since_general(head.number);
   head.salt = request_.salt;

@@ -1,5 +1,7 @@
 #include "verdict/targets.hpp"
 
+#include <ranges>
+
 #include "verdict/versions.hpp"
 
 namespace kestrel::verdict {
@@ -149,6 +151,11 @@ bool Targets::may_keep_withdrawn(const census::PeerStatus& status) const {
 std::set<std::string> Targets::heads_needed(const std::vector<Peer>& peers) const {
   std::set<std::string> names;
   for (const Peer& peer : peers) {
+    for (const census::Holding& holding : peer.row.status.holdings) {
+      for (const Version* version : standing(holding.limited ? holding.bundle : "")) {
+        if (holding.number < version->number && !heads_.contains(version->id)) names.insert(version->bundle);
+      }
+    }
     for (const auto& [version, number] : idle_copies(peer.row.status)) {
       if (number < version->number && !heads_.contains(version->id)) names.insert(version->bundle);
     }
@@ -182,6 +189,26 @@ Standing Targets::judge(const Peer& peer) const {
   return standing;
 }
 
+// No machine goes back, so one that has a later version which is not for it, as its publisher does, is up to date. Nor
+// does it take a further trial. But only the later heads can show that it has missed no rollback.
+bool Targets::is_current(const census::Holding& holding, const Version& target) const {
+  const auto is_held = [&](const bundle::Ancestry::Mark& mark) {
+    return census::short_id({mark[0], mark[1], mark[2], mark[3]}) >> 32 == holding.version_id >> 32;
+  };
+  bool is_open = holding.limited;
+  for (const Version* version : standing(holding.bundle)) {
+    if (holding.number == version->number && holding.version_id == version->id) return true;
+    if (version == &target) break;
+    if (version->number < holding.number && !version->latest) continue;
+    const auto head = heads_.find(version->id);
+    is_open &= head != heads_.end() &&
+               std::ranges::any_of(std::views::take(head->second->ancestry.marks,
+                                                    std::min(head->second->open_trials, bundle::kAncestorsMax)),
+                                   is_held);
+  }
+  return is_open && !target.latest && holding.number > target.number;
+}
+
 Standing Targets::judge(const std::vector<census::Holding>& holdings, const bundle::Choice& choice) const {
   Standing standing;
   std::set<std::string_view> seen;  // a name's first holding is its newest
@@ -194,14 +221,7 @@ Standing Targets::judge(const std::vector<census::Holding>& holdings, const bund
       continue;
     }
     ++(target->withdrawn ? standing.withdrawals : standing.bundles);
-    // No machine goes back, so one that has a later version which is not for it, as its publisher does, is up to date.
-    const auto is_held = [&](const Version* it) {
-      return holding.number == it->number && holding.version_id == it->id;
-    };
-    const std::vector<const Version*>& all = by_name_.at(holding.bundle);
-    const bool current =
-        std::ranges::find_if(all, is_held) <= std::ranges::find(all, target) && holding.number >= number_min_;
-    if (!current) {
+    if (!is_current(holding, *target) || holding.number < number_min_) {
       standing.state = std::min(standing.state, State::old_version);
       continue;
     }
