@@ -48,8 +48,9 @@ struct Ancestry {
   std::vector<Mark> handovers;  // of the last that each other machine published or repeated, however long ago
   std::vector<Mark> outdated;   // of the latest that are no machine's last any more. A backup may bring one back
 
-  [[nodiscard]] bool has(const VersionId& id) const {
-    const auto count = [&](const std::vector<Mark>& list) { return std::ranges::count(list, mark_of(id)); };
+  [[nodiscard]] bool has(const VersionId& id) const { return has(mark_of(id)); }
+  [[nodiscard]] bool has(const Mark& mark) const {
+    const auto count = [&](const std::vector<Mark>& list) { return std::ranges::count(list, mark); };
     return count(marks) + count(handovers) + count(outdated) > 0;
   }
   // That of a version which replaces the one that has this ancestry and this id. `repeats` are those that the signing

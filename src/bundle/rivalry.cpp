@@ -37,17 +37,21 @@ bool overrules(const SignedHead& later, const SignedHead& head) {
          (denies(*later, *head) || !passes_on_purpose(later, head) || goes_back_past(later, head));
 }
 
-// Not the loser's own id, since a head that names that would end its signer's objection too.
-crypto::Hash protest_id(const VersionId& loser) { return crypto::sha256(loser); }
-
 }  // namespace
+
+Mark protest_mark(const Mark& loser) { return Ancestry::mark_of(crypto::sha256(loser)); }
 
 bool is_at(const Repeat& repeat, ProtestStage stage) {
   return repeat.serial == 0 && repeat.salt == static_cast<std::uint64_t>(stage);
 }
 
+bool is_enquiry(const Repeat& repeat) {
+  return is_at(repeat, ProtestStage::asked) || is_at(repeat, ProtestStage::groundless);
+}
+
 bool is_protest_against(const SignedHead& head, const Repeat& repeat) {
-  return repeat.serial == 0 && repeat.salt != 0 && repeat.version == Ancestry::mark_of(head.id());
+  return repeat.serial == 0 && repeat.salt != 0 && !is_enquiry(repeat) &&
+         repeat.version == Ancestry::mark_of(head.id());
 }
 
 bool Rivalry::is_over_a_skipped_number() const { return loser->number < winner->number && denies(*winner, *loser); }
@@ -73,10 +77,12 @@ std::vector<Rivalry> rivalries(const SignedHead& head, std::span<const SignedHea
 
 Repeat protest_for(const VersionId& loser, const SignedHead& newest, ProtestStage stage) {
   const Mark version = Ancestry::mark_of(newest.id());
+  const std::uint32_t apart = stage == ProtestStage::asked ? 1 : 0;  // so that it outdates no protest
   return {.bundle = newest->name,
           .number = newest->number,
           .version = version,
-          .series = Repeat::series_after(Ancestry::mark_of(protest_id(loser)), Reader(version).fixed<std::uint32_t>()),
+          .series = Repeat::series_after(protest_mark(Ancestry::mark_of(loser)),
+                                         Reader(version).fixed<std::uint32_t>() ^ apart),
           .salt = static_cast<std::uint64_t>(stage)};
 }
 
@@ -90,11 +96,18 @@ std::vector<Repeat> answers_to(std::span<const Repeat> repeats) {
 }
 
 bool is_protest_answered(const VersionId& loser, const SignedHead& head, std::span<const Repeat> repeats) {
-  const crypto::Hash id = protest_id(loser);
-  return head->ancestry.has(id) || std::ranges::any_of(repeats, [&](const Repeat& it) {
+  const Mark mark = protest_mark(Ancestry::mark_of(loser));
+  return head->ancestry.has(mark) || was_replaced_knowingly(loser, repeats) ||
+         std::ranges::any_of(repeats, [&](const Repeat& it) {
            const bool is_for_it = is_at(it, ProtestStage::answered) && it.version == Ancestry::mark_of(head.id());
-           return it.earlier() == Ancestry::mark_of(id) && (is_for_it || is_at(it, ProtestStage::waived));
+           return it.earlier() == mark && (is_for_it || is_at(it, ProtestStage::waived));
          });
+}
+
+bool was_replaced_knowingly(const crypto::Hash& id, std::span<const Repeat> repeats) {
+  return std::ranges::any_of(repeats, [&](const Repeat& it) {
+    return is_at(it, ProtestStage::groundless) && it.earlier() == protest_mark(Ancestry::mark_of(id));
+  });
 }
 
 }  // namespace kestrel::bundle

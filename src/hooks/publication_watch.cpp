@@ -2,7 +2,19 @@
 
 #include <map>
 
+#include "records/old_ancestors.hpp"
+#include "records/passed.hpp"
+
 namespace kestrel::hooks {
+namespace {
+
+bool may_have_no_room_for(const bundle::Head& head, const records::Publication& own) {
+  if (own.damaged || own.inferred || head.number <= own.number || !own.is_covered_by(head)) return false;
+  if (own.repeated) return own.repeat() && head.ancestry.outdated.size() == bundle::kOutdatedMax;
+  return head.ancestry.marks.size() == bundle::kAncestorsMax;
+}
+
+}  // namespace
 
 PublicationWatch::PublicationWatch(disk::FileSystem& disk, std::string state, const crypto::PublicKey& publisher)
     : disk_(disk),
@@ -12,6 +24,7 @@ PublicationWatch::PublicationWatch(disk::FileSystem& disk, std::string state, co
 
 records::PublicationRecords PublicationWatch::read_all() {
   protests_ = records::read_protests(disk_, state_);
+  note_old_ancestors(records::read_standing_heads(disk_, state_, publisher_));
   std::erase_if(protests_, [&](const records::Protest& it) { return it.loser.publisher != publisher_; });
   return {with_inferred(records::read_publications(disk_, state_, publisher_)),
           records::read_all_heard(disk_, state_, publisher_), protests_};
@@ -39,6 +52,7 @@ std::optional<PublicationWatch::Findings> PublicationWatch::review(Time now, con
   const bool stale = heads != heads_ || objects || peer.repeats != repeats_ || peer.protests != protests_;
   if (!stale && !has_folder_changed(now)) return std::nullopt;
   note_heard(peer.repeats);
+  note_old_ancestors(standing);
   if (peer.protests != protests_ && records::save_protests(disk_, state_, peer.protests)) protests_ = peer.protests;
   Findings findings = reread(standing, peer, objects);
   heads_ = std::move(heads);
@@ -64,9 +78,27 @@ bool PublicationWatch::has_folder_changed(Time now) {
   return true;
 }
 
-void PublicationWatch::note_successors(records::Publication& own, std::span<const bundle::SignedHead> standing) {
+void PublicationWatch::note_old_ancestors(const bundle::StandingHeads& standing) {
+  for (const std::string& name : standing.names()) {
+    const bundle::SignedHead *earlier = general_.for_all(name), *later = standing.for_all(name);
+    if (later == nullptr || (earlier != nullptr && earlier->id() == later->id())) continue;
+    if (earlier != nullptr) std::ignore = records::note_old_ancestors(disk_, state_, *later, *earlier);
+    general_.forget(name);
+    general_.add(*later);
+  }
+}
+
+// Only where a head cannot tell does it go by the word of other machines.
+void PublicationWatch::note_successors(records::Publication& own, std::span<const bundle::SignedHead> standing,
+                                       std::vector<bundle::Repeat>& questions) {
   for (const bundle::SignedHead& head : standing) {
-    if (own.replaced || !own.is_replaced_by(*head)) continue;
+    if (own.replaced) return;
+    if (!own.is_replaced_by(*head)) {
+      if (!may_have_no_room_for(*head, own)) continue;
+      const crypto::Hash id = own.repeated ? own.repeat().value().id() : own.id;
+      questions.push_back(bundle::protest_for(id, standing.front(), bundle::ProtestStage::asked));
+      if (!bundle::was_replaced_knowingly(id, repeats_)) continue;
+    }
     if (own.is_covered_by(*head)) {
       own.replaced = records::note_replaced(disk_, state_, own).has_value();
     } else if (!own.followed) {
@@ -86,7 +118,7 @@ PublicationWatch::Findings PublicationWatch::reread(const bundle::StandingHeads&
         (objects || !std::ranges::binary_search(heads_, heads.front().id()))) {
       if (const auto joining = own.joining(heads.front())) findings.records.heard.push_back(*joining);
     }
-    note_successors(own, heads);
+    note_successors(own, heads, findings.records.heard);
     if (own.lost && objects) {
       complaints.push_back(
           fmt::format("{}. There is no go until another peer has it, or you publish or withdraw again, or delete {}",
@@ -97,6 +129,11 @@ PublicationWatch::Findings PublicationWatch::reread(const bundle::StandingHeads&
           "delete {} to accept the fleet's version",
           own.complaint(), own.bundle, (*winner)->number, own.path(state_)));
     }
+  }
+  for (const bundle::Repeat& repeat : peer.repeats) {
+    const bundle::SignedHead* general = standing.for_all(repeat.bundle);
+    if (general != nullptr && general->is_trusted() && records::asks_for_old_ancestor(disk_, state_, **general, repeat))
+      findings.records.heard.emplace_back(repeat).salt = static_cast<std::uint64_t>(bundle::ProtestStage::groundless);
   }
   for (const records::Protest& protest : peer.protests) {
     if (!protest.is_own && protest.prevents_go(standing.of(protest.loser.bundle), peer.repeats))

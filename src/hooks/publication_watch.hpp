@@ -27,13 +27,16 @@ class PublicationWatch {
   std::vector<records::Publication> with_inferred(std::vector<records::Publication> recorded);
   bool has_folder_changed(Time now);
   void note_heard(const std::vector<bundle::Repeat>& repeats);
-  void note_successors(records::Publication& own, std::span<const bundle::SignedHead> standing);
+  void note_successors(records::Publication& own, std::span<const bundle::SignedHead> standing,
+                       std::vector<bundle::Repeat>& questions);
+  void note_old_ancestors(const bundle::StandingHeads& standing);
   // `objects` says that the peer calls some publication ignored.
   Findings reread(const bundle::StandingHeads& standing, const node::NodeStatus& peer, bool objects);
 
   disk::FileSystem& disk_;
   std::string state_;
   crypto::PublicKey publisher_;
+  bundle::StandingHeads general_;           // the last heads for all that it has known
   std::vector<bundle::VersionId> heads_;    // at the last review, sorted
   std::vector<bundle::Repeat> repeats_;     // at the last review
   std::vector<records::Protest> protests_;  // as saved

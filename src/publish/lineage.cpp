@@ -5,6 +5,7 @@
 #include "bundle/rivalry.hpp"
 #include "disk/files.hpp"
 #include "publish/own_salt.hpp"
+#include "records/old_ancestors.hpp"
 #include "records/passed.hpp"
 #include "records/past.hpp"
 #include "records/paths.hpp"
@@ -73,7 +74,7 @@ bundle::Ancestry Lineage::next_ancestry() const {
   const auto last = records::read_publication(disk_, request_.state, request_.name);
   const std::optional<bundle::Repeat> latest = last ? last->repeat() : std::nullopt;
   for (const bundle::Repeat& repeat : repeats_.of(request_.name)) {
-    if (repeat.version != mark_of(newest_->id())) continue;
+    if (repeat.version != mark_of(newest_->id()) || is_enquiry(repeat)) continue;
     repeats.push_back(repeat.mark());
     if (repeat.earlier() != repeat.mark()) passed.push_back(repeat.earlier());
     if (latest && repeat.series == latest->series && repeat.serial < latest->serial) passed.push_back(repeat.mark());
@@ -332,7 +333,12 @@ Status Lineage::reaffirm() {
   publication.salt = request_.salt;
   KESTREL_TRY(records::note_publication(disk_, request_.state, publication));
   // To lack them can only prevent a go, after a restore from a backup.
-  if (before) std::ignore = records::note_earlier_repeats(disk_, request_.state, *before, own_repeats(*before));
+  if (before) {
+    const std::vector<Mark> marks = own_repeats(*before);
+    std::ignore = records::note_earlier_repeats(disk_, request_.state, *before, marks);
+    if (marks.size() == bundle::kOutdatedMax)
+      std::ignore = records::note_old_ancestors(disk_, request_.state, **newest_, std::span(marks).first(1));
+  }
   std::vector<bundle::Repeat> news = bundle::answers_to(repeats_.of(request_.name));
   if (peer() == nullptr) KESTREL_TRY(records::note_heard(disk_, request_.state, request_.name, news));
   news.push_back(publication.repeat().value());
@@ -350,6 +356,8 @@ Status Lineage::record(const bundle::SignedHead& head, const bundle::Index& inde
       std::ignore = disk_.sync_folder(own_file(""));  // or a power cut would leave one that marks a copy
     if (recorded && records::Past(disk_, request_.state, request_.name).note_signed(head))
       std::ignore = disk::replace_file(disk_, own_file(request_.name + kStampEnding), stamp());
+    if (recorded && general() != nullptr)
+      std::ignore = records::note_old_ancestors(disk_, request_.state, head, *general());
     // A peer that has heard of a winner meanwhile drops the record as soon as it sees it.
     const bool dropped = !recorded && recorded.error().kind == Error::Kind::not_found && refresh() && newest_ &&
                          newest_->supersedes(head);

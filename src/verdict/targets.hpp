@@ -36,7 +36,7 @@ class Targets {
   // Whether this peer knows of a version that may be in the goal, and that no card or list names.
   [[nodiscard]] bool outdone_by(const Peer& peer) const;
   [[nodiscard]] bool may_keep_withdrawn(const census::PeerStatus& status) const;
-  // The bundles for which that is only feared, since their floors are not known.
+  // The bundles whose heads could show that some machine is ready after all.
   [[nodiscard]] std::set<std::string> heads_needed(const std::vector<Peer>& peers) const;
   // Whether it says that the fleet ignored a publication of a bundle in the goal. Once it is off, that holds until
   // there is another version for all.
@@ -52,6 +52,7 @@ class Targets {
   // The versions whose floors may forbid a copy that it does not keep up, each with the highest number that it surely
   // knew.
   [[nodiscard]] std::map<const Version*, std::uint64_t> idle_copies(const census::PeerStatus& status) const;
+  [[nodiscard]] bool is_current(const census::Holding& holding, const Version& target) const;
   [[nodiscard]] bool needs_list(const census::PeerStatus& status) const;
   [[nodiscard]] Standing judge(const std::vector<census::Holding>& holdings, const bundle::Choice& choice) const;
   [[nodiscard]] const Version* target_of(std::string_view bundle, const bundle::Choice& choice) const;

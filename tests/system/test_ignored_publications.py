@@ -1,7 +1,7 @@
 """No trial, pattern or repeated command hides that the fleet ignored a publication or a withdrawal."""
 
 import pytest
-from harness import expect, kestrel, known_bug, wait_until
+from harness import kestrel, wait_until
 from operating import event_of, publish, run_on
 from watching import own_cache  # noqa: F401
 
@@ -199,16 +199,26 @@ def test_a_laptop_that_is_only_far_behind_does_not_object(apart):
     assert branch.start("--exit-when-complete", peers=[office]).wait_for_exit() == 0
 
 
-@known_bug("the answer to a protest does not cover the loser's own ancestors")
-def test_nor_does_one_that_comes_back_with_an_earlier_fix(make_fleet):
-    for _ in range(6):  # it shows in most fleets, but not in all
-        fleet = make_fleet()
-        office, branch = set_apart(fleet)
-        laptop = carry_fix(fleet, office, branch)
-        publish(branch, 13)
-        publish(office, 4)
-        branch.start(peers=[office.start()]).wait_for_log("ignored v3")
-        publish(branch, 13)
-        office.wait_for("complete", version=5)
-        laptop.start(peers=[office]).wait_for("complete", version=5)
-        expect("ignored" not in obstacle(laptop), "it objects")
+def test_nor_does_one_that_comes_back_with_an_earlier_fix(fleet, apart):
+    office, branch = apart
+    laptop = carry_fix(fleet, *apart)
+    publish(branch, 13)
+    publish(office, 4)
+    branch.start(peers=[office.start()]).wait_for_log("ignored v3")
+    publish(branch, 13)
+    office.wait_for("complete", version=5)
+    laptop.start(peers=[office]).wait_for("complete", version=5)
+    verdict(office, "--wait", code=0)
+    wait_until(lambda: not obstacle(laptop), "the end of the objection")
+
+
+def test_but_the_later_fix_is_still_missed_until_it_is_made_again(fleet, apart):
+    office, branch = apart
+    laptop = carry_fix(fleet, *apart)
+    publish(branch, 13)
+    publish(office, 4)
+    laptop.start(peers=[office.start()]).wait_for("complete", version=4)
+    branch.start(peers=[office]).wait_for_log("ignored v3")
+    expect_no_go(office, branch)
+    branch.stop()
+    assert "publication_ignored" in verdict(office, code=1)["reasons"]
