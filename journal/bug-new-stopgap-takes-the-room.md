@@ -6,4 +6,5 @@
 - **Fix.** It keeps the room for its rest until it has gained nothing for 10 minutes.
 - **Test.** `tests/store/stopgap_test.cpp`.
 - **Cost.** Such a laptop is without files for up to 10 minutes longer.
-- **What would not do.** Without an end, or with one that each restart renews, a head that nobody holds would leave it with no files for good. So a longer outage or a restart still lets the older version in, and `status` then says how much to free.
+- **What failed.** At first a restart ended the wait, for the sake of laptops with short runs. A model testing it got the same stall by a restart. Now each start begins the wait again: such a laptop has no files until a holder is back, but then needs no person.
+- **What would not do.** Without an end, a head that nobody holds would leave it with no files for good. So a longer outage still lets the older version in, and `status` then says how much to free.

@@ -78,7 +78,7 @@ class Succession {
   std::optional<VersionId> mended_;  // the target, if it was installed already when it was chosen
   std::optional<VersionId> paused_;  // the update that has made way for it, until another version is the target
   std::optional<Room::Reservation> paused_room_, outage_room_;
-  std::uint64_t newest_saved_bytes_ = UINT64_MAX;
+  std::uint64_t newest_saved_bytes_ = 0;  // so a start counts as a gain
   Time gained_at_ = kLongAgo;
   Room::Reservation resumed_room_{context_.room};
   std::optional<Sentry> sentry_;

@@ -30,6 +30,19 @@ TEST_F(Stopgaps, LeaveTheNewestItsRoomThroughAnOutage) {
   EXPECT_TRUE(peer.complete(newest));
 }
 
+TEST_F(Stopgaps, AndThroughARestart) {
+  fall_back_with_room_for(3'200'000);
+  peer.puts_left = 0;
+  must(peer.start());
+  peer.run(1s);
+  peer.send(older, FallBack{older.head});
+  peer.run(1s);
+  peer.puts_left = SIZE_MAX;
+  EXPECT_FALSE(peer.complete(older, 1min));
+  peer.send(newest, Adopt{newest.head});
+  EXPECT_TRUE(peer.complete(newest));
+}
+
 TEST_F(Stopgaps, TakeItInTheEnd) {
   fall_back_with_room_for(3'200'000);
   EXPECT_TRUE(peer.complete(older, 11min));
