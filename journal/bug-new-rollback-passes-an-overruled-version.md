@@ -15,5 +15,4 @@
 **What failed.** `promote` at first deleted the bytes that its trial had kept before it copied them again, as a second trial always had. They may be the only source:
 `test_what_a_trial_has_kept_outlasts_the_earlier_files`.
 
-**Still open.** A `rollback` that is signed before the publisher has heard anything goes by its old records, and can win the tie. There is then no go. Refusing on every copied state folder
-would stop a publisher that has only moved, and has no network. `test_open_rollbacks.py` shows it.
+A `rollback` that is signed before the publisher has heard anything has [its own file](bug-new-rollback-by-a-backup.md).

@@ -34,6 +34,23 @@ TEST(Catalogue, KeepsTheNewestHeadOfEachName) {
   EXPECT_EQ(catalogue.bundles().at("maps").newest->number, 2);
 }
 
+TEST(Catalogue, SpeaksForANeighboursVersionOnlyIfItsNumberWasSkipped) {
+  const bundle::SignedHead first = head_of("maps", 10);
+  const auto after_first = [&](std::uint64_t number) {
+    bundle::Head head = *head_of("maps", number);
+    head.ancestry = first->ancestry.after(first.id(), {}, {});
+    head.unseen_up_to = number - 1;
+    head.trials = number - first->number - 1;
+    return bundle::SignedHead::sign(head, assemble::testing::kPublisherKey).value();
+  };
+  Catalogue catalogue = empty_catalogue();
+  catalogue.hear(after_first(30));
+  catalogue.hear(first);
+  EXPECT_TRUE(catalogue.take_rivalries().empty());
+  catalogue.hear(after_first(20));
+  EXPECT_EQ(catalogue.take_rivalries().size(), 1);
+}
+
 TEST(Catalogue, NeverUsesASlotAgainEvenForTheSameVersion) {
   Catalogue catalogue = empty_catalogue();
   const bundle::SignedHead head = head_of("maps", 1);

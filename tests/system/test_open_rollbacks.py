@@ -2,8 +2,8 @@
 
 import shutil
 
-from harness import expect, known_bug
-from operating import publish, run_on
+from harness import expect, known_bug, snapshot
+from operating import gives_a_go, publish, run_on
 
 
 @known_bug("the first version that skips numbers after the state folder has moved cannot be rolled back")
@@ -14,3 +14,27 @@ def test_a_publisher_that_has_only_moved_goes_back_over_skipped_numbers(fleet):
     publish(moved, 2, "--number", 20270108)
     done = run_on(moved, "rollback", "maps", under=["sh", "-c", '"$@"; :', "-"])
     expect("Published" in done.stdout, "it refused")
+
+
+@known_bug("a laptop that never heard of a colleague's version takes the rollback of a publisher that missed it too")
+def test_no_laptop_gets_content_from_two_changes_ago(fleet):
+    office, deputy, laptop = (fleet.machine() for _ in range(3))
+    first = publish(office, 1)
+    publish(office, 2)
+    deputy.start(peers=[office.start()]).wait_for("complete", version=2)
+    deputy.stop()
+    publish(deputy, 3)
+    run_on(office, "rollback", "maps")
+    laptop.start(peers=[office]).wait_for("complete", version=3)
+    expect(snapshot(laptop.out / "maps") != snapshot(first), "it has the content of version 1")
+
+
+@known_bug("a version that never left its publisher is replaced without objection while that is off")
+def test_a_fix_that_nobody_has_heard_of_prevents_a_go(fleet, tmp_path):
+    office, deputy, roster = fleet.machine("office"), fleet.machine("deputy"), tmp_path / "roster"
+    publish(deputy, 1)
+    for edition in (2, 3):
+        publish(office, edition)
+    fleet.machine("laptop").start(peers=[office.start()]).wait_for("complete", version=2)
+    roster.write_text("laptop\n")
+    expect(not gives_a_go(office, "--wait", "--roster", roster), "there is a go")
