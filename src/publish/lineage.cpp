@@ -136,6 +136,8 @@ Status Lineage::refresh() {
       {highest_, highest_lost(), has_replaced ? records::Past(disk_, request_.state, request_.name).taken() : 0});
   for (const bundle::SignedHead& head : heads) {
     standing_.add(head);
+    if (head->name == request_.name && request_.still_trusts(head))
+      trusted_floor_ = std::max(trusted_floor_, head->floor);
     // A peer of an earlier release leaves a thief's version only for a higher number.
     if (head->name == request_.name) highest_ = std::max(highest_, head->number);
   }
@@ -210,12 +212,13 @@ std::uint64_t Lineage::floor() const {
   const bundle::SignedHead& oldest = standing().back();
   if (request_.still_trusts(*newest_)) return std::max(newest, request_.still_trusts(oldest) ? oldest->floor : 0);
   const auto last = records::read_publication(disk_, request_.state, request_.name).value_or(records::Publication{});
-  if (last.publisher != request_.fleet()) return 0;
-  if (last.kind == records::Publication::Kind::withdrawal) return last.number;
+  if (last.publisher != request_.fleet()) return trusted_floor_;
+  if (last.kind == records::Publication::Kind::withdrawal) return std::max(trusted_floor_, last.number);
   const Bytes noted =
       disk::read_file(disk_, own_file(request_.name + kFloorEnding), bundle::kHeadBytesMax).value_or(Bytes{});
   const auto own = bundle::SignedHead::parse_any_signer(noted, request_.fleet());
-  return std::max(own ? (*own)->floor : 0, last.audience.empty() && newest <= last.number ? newest : 0);
+  return std::max(
+      {trusted_floor_, own ? (*own)->floor : 0, last.audience.empty() && newest <= last.number ? newest : 0});
 }
 
 // No copy of a file can have its time of birth or change. Each version makes this one anew, so no restore can leave it
