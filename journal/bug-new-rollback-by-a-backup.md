@@ -16,5 +16,8 @@ whose content it has, and a machine that holds a later version, which the rollba
 **What failed.** We first had the machine not *take* such a head, as with a trial for others. At a start the peer reads the heads that it passes on before it knows what it holds, and so took it after all.
 The rule is now in `choose_target`, which the store asks too. A low id would have made a rollback lose ties on 0.3.0 as well, but not to a withdrawal or a trial, so we did not try that.
 
+A model testing the fix found that any old record of the missed version counted, so a laptop that had installed the rollback turned back at its next start. Only the newest whole version counts now.
+It also restored a backup of 0.3.0, which shows no sign of a copy. So `rollback` refuses to be a bundle's first skip, and any peer protests for a neighbour's version that a rollback missed.
+
 **Still open.** A machine that does not hold the missed version, or runs 0.3.0, takes the rollback of a publisher that shows no sign of a copy. There is no go once a machine that knew of it is heard.
 The publisher and a machine that never heard of it hold the very bytes that they would hold had it never been signed, so only a ban on all rollbacks would stop that. `test_open_rollbacks.py` shows it.

@@ -24,7 +24,7 @@ bool goes_back_past(const SignedHead& later, const SignedHead& head);
 // Why a machine does not take such a version, after its name.
 constexpr std::string_view kGoesBackTooFarText =
     "is a rollback whose publisher did not know of a version that this machine has. A publisher must publish the files "
-    "that the fleet should have";
+    "that the fleet should have, with a higher --number";
 
 // A later stage outdates an earlier one.
 enum class ProtestStage : std::uint8_t {

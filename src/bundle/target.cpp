@@ -30,15 +30,16 @@ const SignedHead& choose_target(std::span<const Candidate> candidates) {
       return other.obtainable && other.head->supersedes(*one.head) && (*other.head)->priority > (*one.head)->priority;
     });
   };
+  const SignedHead* held = nullptr;
   const auto newest_that = [&](auto fits) {
     const SignedHead* newest = nullptr;
     for (const Candidate& one : candidates) {
-      const auto is_undone = [&](const Candidate& it) { return it.whole && goes_back_past(*one.head, *it.head); };
-      if (std::ranges::any_of(candidates, is_undone)) continue;
+      if (held != nullptr && goes_back_past(*one.head, *held)) continue;
       if (fits(one) && (newest == nullptr || one.head->supersedes(*newest))) newest = one.head;
     }
     return newest;
   };
+  held = newest_that([](const Candidate& c) { return c.whole; });
   for (const SignedHead* choice : {
            newest_that([&](const Candidate& c) {
              return is_open(c) && c.current && c.obtainable && c.worth_finishing && !must_yield(c);

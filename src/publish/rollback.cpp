@@ -117,6 +117,14 @@ Status check_may_be_undone(const PublishRequest& request, const Lineage& lineage
                    "that you want instead",
                    request.name, newest->number);
   }
+  const bundle::SignedHead* general = lineage.general();
+  if (request.number > newest->number + 1 && general != nullptr &&
+      records::has_unseen_between(**general, KESTREL_TRY(lineage.as_next({})))) {
+    return failure(Error::Kind::not_found,
+                   "--number passes versions of {} that this machine may not have seen, so it cannot tell what came "
+                   "before them. Leave it out, or publish the files that you want",
+                   request.name);
+  }
   if (lineage.is_a_lone_copy()) {
     return failure(Error::Kind::not_found,
                    "this state folder has been copied or restored, so the fleet may have a later version than {} v{}. "

@@ -91,7 +91,7 @@ Start find_start(disk::FileSystem& disk, const ExportRequest& request, const bun
         std::ranges::find_if(ledgers, [&](const auto& it) { return records::directly_precedes(it.head, *later); });
     if (before == ledgers.end()) {
       const bool is_first = later->ancestry.marks.empty() && later->unseen_up_to > 0;
-      return {is_first || later->floor + 1 == later->number ? 0 : later->number - 1};
+      return {is_first || later->floor + later->trials + 1 == later->number ? 0 : later->number - 1};
     }
     if (bundle::includes(before->head->audience, head->audience)) return start_at(before->head);
     later = &*before->head;

@@ -125,7 +125,9 @@ void Succession::choose(const Test& obtainable, const std::optional<VersionId>& 
     const bool is_here = ledger->in_out() && ledger->path == paths::installed(context_.config.out, ledger->head);
     const auto came_after = [&](const Ledger* other) {
       const bool is_behind_out = shown_ && shown_->supersedes(ledger->head);
-      return other->head.supersedes(ledger->head) && (is_behind_out || (other->proven_ns != 0 && !is_here));
+      const bool is_mended = mending == other->head.id() && other->in_out();
+      return other->head.supersedes(ledger->head) &&
+             (is_behind_out || is_mended || (other->proven_ns != 0 && !is_here));
     };
     if (std::ranges::any_of(ledgers(), came_after)) continue;
     const bool to_mend = mending == ledger->head.id() && ledger->in_out();

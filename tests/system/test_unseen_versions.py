@@ -70,7 +70,7 @@ def miss_a_fix(fleet, *numbers):
 
 
 def test_a_laptop_keeps_the_fix_that_a_rollback_did_not_know_of(fleet, tmp_path):
-    office, laptop, fix = miss_a_fix(fleet)
+    office, laptop, fix = miss_a_fix(fleet, 2, 4, 6)
     run_on(office, "rollback", "maps", "--number", 10)
     laptop.start(peers=[office.start()])
     for _ in ("as it hears of it", "after a restart"):
@@ -144,3 +144,30 @@ def test_a_version_that_was_heard_of_on_a_full_disk_is_not_passed_over(fleet):
         deputy.stop()
         refused = run_on(deputy, "rollback", "maps", "--dry-run", under=disk.enter, code=2)
         assert "no record of what maps had before v3" in refused.stderr
+
+
+def test_a_rollback_is_not_the_first_to_skip_numbers(fleet):
+    office = fleet.machine()
+    for edition in (1, 2):
+        publish(office, edition)
+    assert "may not have seen" in run_on(office, "rollback", "maps", "--number", 10, code=2).stderr
+    assert event_of(office, "rollback", "maps", "--number", 3)["content_of"] == 1
+
+
+def test_a_laptop_that_has_installed_such_a_rollback_never_turns_back(fleet, tmp_path):
+    office, laptop, _ = miss_a_fix(fleet, 2, 4, 6)
+    edited = (laptop.out / "maps").resolve()
+    edited.chmod(0o644)
+    edited.write_text("this keeps the record of version 6")
+    publish(office, 4, "--number", 8)
+    run_on(office, "export", tmp_path / "stick")
+    run_on(laptop, "import", tmp_path / "stick", "--out", laptop.out)
+    assert rolled_back_to(office) == 4
+    laptop.start(peers=[office.start()]).wait_for("complete", version=9)
+    laptop.stop()
+    assert list(laptop.state.glob("versions/*/maps@6"))
+    assert laptop.start(peers=[office]).wait_for("complete")["version"] == 9
+    (laptop.out / "maps").resolve().unlink()
+    wait_until(lambda: len(laptop.events("complete")) > 1)
+    assert {event["version"] for event in laptop.events("complete")} == {9}
+    assert snapshot(laptop.out / "maps") == snapshot(office.folder / "maps-2")
