@@ -7,3 +7,4 @@
 - **Test.** `tests/system/test_untrusted_without_records.py`.
 - **Cost.** Two more syncs and one small file for the first version of a bundle.
 - **Wrong guess.** A request's head is a copy that has not been weighed, so the first try took the thief's for trusted.
+- **Open.** 0.3.0 kept no head in the output folder. If the state folder is lost before the upgrade, nothing on the machine names the signer, and to hide every such bundle would hide honest ones. The test file shows it.

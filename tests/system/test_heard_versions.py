@@ -2,8 +2,8 @@
 
 import subprocess
 
-from harness import kestrel, wait_until, write_random
-from operating import enrol, publish, run_on, versions_on
+from harness import expect, kestrel, known_bug, wait_until, write_random
+from operating import enrol, event_of, publish, run_on, versions_on
 
 
 def test_a_version_that_status_has_shown_outlasts_a_kill(fleet, barrier, tmp_path):
@@ -34,7 +34,7 @@ def test_the_link_is_made_again_while_a_laptop_is_alone_with_only_the_head_of_an
     wait_until((peer.out / "maps").exists, "the link")
 
 
-def test_a_version_that_status_has_shown_outlasts_a_kill_on_a_disk_that_takes_nothing(fleet):
+def kill_with_an_unrecorded_update(fleet):
     office, laptop = fleet.machine("office"), fleet.machine("laptop")
     publish(office, 1)
     laptop.start(peers=[office.start()]).wait_for("complete")
@@ -48,6 +48,21 @@ def test_a_version_that_status_has_shown_outlasts_a_kill_on_a_disk_that_takes_no
         laptop.kill()
     finally:
         subprocess.run(["umount", "--lazy", *records], check=True)
+    return office, laptop
+
+
+@known_bug("a version that the disk never took is forgotten when the machine restarts")
+def test_a_version_that_status_has_shown_outlasts_a_restart_on_a_disk_that_takes_nothing(fleet):
+    office, laptop = kill_with_an_unrecorded_update(fleet)
+    restarted = ["unshare", "--mount", "sh", "-ec", 'mount -t tmpfs none /dev/shm; exec "$@"', "sh"]
+    shown = event_of(laptop, "status", under=restarted)["version"]
+    laptop.start(peers=[office]).wait_for("complete", version=2)
+    laptop.status()  # which removes the note
+    expect(shown == 2, "the old version passes again")
+
+
+def test_it_outlasts_a_kill_there(fleet):
+    office, laptop = kill_with_an_unrecorded_update(fleet)
     assert versions_on(laptop) == {"maps": 2}
     laptop.verify(code=1)
     assert laptop.start("--exit-when-complete", peers=[office]).wait_for_exit() == 0

@@ -5,7 +5,7 @@ import shutil
 from contextlib import nullcontext
 
 import pytest
-from harness import wait_until
+from harness import expect, known_bug, wait_until
 from mounted import mounted
 from operating import enrol, publish, run_on
 
@@ -35,6 +35,24 @@ def test_a_laptop_that_has_lost_its_state_folder_hides_a_thiefs_bundle(fleet, tm
         assert not os.path.lexists(laptop.out / "tools")
         assert [path.read_bytes() for path in laptop.out.glob("_versions/tools/*/tools")] == [tools]
         assert (laptop.out / "maps").exists()
+
+
+@known_bug("nothing says who signed what 0.3.0 installed, if the state folder is lost before the upgrade")
+def test_also_one_that_an_earlier_release_installed(fleet, tmp_path):
+    office, laptop, thief = (enrol(fleet, name) for name in ("office", "laptop", "thief"))
+    publish(office, 1)
+    publish(thief, 2, name="tools")
+    laptop.start(peers=[thief.start()]).wait_for("complete")
+    thief.kill()
+    laptop.stop()
+    for note in laptop.out.glob(".kestrel/*.head"):  # earlier releases wrote none
+        note.unlink()
+    run_on(office.start(), "key", "replace", tmp_path / "new.key", "--recovery", fleet.key.with_name("recovery.key"))
+    shutil.copy(office.fleet.file, laptop.fleet.file)
+    shutil.rmtree(laptop.state)
+    laptop.start(peers=[office]).wait_for("complete", name="maps")
+    laptop.stop()
+    expect(not (laptop.out / "tools").exists(), "programs still find the thief's files")
 
 
 @pytest.mark.parametrize("signer", ["office", "thief"])
