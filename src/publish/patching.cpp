@@ -23,7 +23,7 @@ struct Watch {
 };
 
 std::string draft_path(const Lineage& lineage, const std::string& bundle_name) {
-  return lineage.own_file(bundle_name + ".patch");
+  return lineage.own_file(bundle_name + std::string(records::kPatchDraftSuffix));
 }
 
 patch::ReadAt reader_of(disk::FileSystem& disk, const std::string& top, const bundle::Index& index) {

@@ -7,6 +7,7 @@
 namespace kestrel::records {
 
 constexpr std::size_t kChainMax = 8;
+constexpr std::string_view kPatchDraftSuffix = ".patch";  // after the bundle's name, in the publisher's folder
 
 // A patch is laid out as a bundle of one file.
 struct PatchIndex {

@@ -151,7 +151,16 @@ Time Keeper::step(Time now) {
 
 Time Keeper::evict(Time now) {
   if (now < evict_at_) return evict_at_;
-  const Result<Time> next = eviction_->step(now, version_->ledger());
+  const Ledger& ledger = version_->ledger();
+  Result<Time> next = eviction_->step(now, ledger);
+  // The target may never get its index, or its room, and nothing else prunes until then.
+  const bool is_held_up = holding() == nullptr || (problem_ && problem_->kind == Error::Kind::no_space);
+  if (next && *next > now && is_held_up && history_.has_withdrawn(ledger)) {
+    static const auto kEmpty = std::make_shared<const bundle::Index>(bundle::build_empty().value().index);
+    next = history_.prune_step(now, ledger, index_ ? index_ : kEmpty, false).map([&](Time at) {
+      return std::min(at, *next);
+    });
+  }
   if (next) return *next;
   if (std::exchange(eviction_problem_, next.error().message) != next.error().message) {
     context_.outputs.notify(

@@ -2,6 +2,7 @@
 
 #include "bundle/target.hpp"
 #include "records/past.hpp"
+#include "records/patch_folder.hpp"
 #include "records/paths.hpp"
 #include "records/snapshot.hpp"
 #include "store/serving/server.hpp"
@@ -434,7 +435,14 @@ Status History::strip_withdrawn(const Ledger& newest) {
     KESTREL_TRY(strip(context_.disk, *version));
   }
   records::Past past(context_.disk, context_.config.state, newest.head->name);
-  if (floor > 0) KESTREL_TRY(past.drop_if([&](std::uint64_t number) { return number < floor; }));
+  // A `rollback` that was cut short may have left files under the number that the withdrawal then took.
+  const auto is_rival = [&](const Ledger* it) { return it->head->number == floor && !it->head->withdrawn; };
+  const std::uint64_t first_kept = std::ranges::any_of(all_ledgers(newest), is_rival) ? floor : floor + 1;
+  if (floor > 0) KESTREL_TRY(past.drop_if([&](std::uint64_t number) { return number < first_kept; }));
+  for (const std::string& name : {newest.head->name, newest.head->name + std::string(records::kDraftBaseMark)}) {
+    if (floor > 0)
+      records::drop_idle_draft(context_.disk, records::draft_path(paths::publisher(context_.config.state), name));
+  }
   stripped_ = true;
   return {};
 }
@@ -460,10 +468,10 @@ Status History::sweep(const Ledger& newest) {
   }
   for (std::size_t at = 0; newest.head->withdrawn && at < foreign(newest).size(); ++at)
     KESTREL_TRY(strip(context_.disk, *foreign(newest)[at]));
-  for (const std::string& name : {newest.head->name, newest.head->name + std::string(records::kDraftBaseMark)}) {
-    if (newest.head->withdrawn)
-      records::drop_idle_draft(context_.disk, records::draft_path(paths::publisher(context_.config.state), name));
-  }
+  if (newest.head->withdrawn)  // a `publish` may have been killed
+    std::ignore =
+        disk::remove_tree(context_.disk, disk::join(paths::publisher(context_.config.state),
+                                                    newest.head->name + std::string(records::kPatchDraftSuffix)));
   KESTREL_TRY(sweep_workshop(newest, homes));
   swept_ = true;
   return {};

@@ -307,13 +307,15 @@ Time Patches::step(Time now, bool keeper_idle) {
   start();
   Time next = look_for_own(now);
   for (SavedPatch& patch : saved_) next = std::min(next, patch.step(now));
+  const Ledger* ledger = versions_.target();
   // These are forgotten too, or they would be opened again at once.
   remove_if([&, cramped = must_make_room(now)](const SavedPatch& patch) {
-    const bool goes = cramped || patch.failed();
+    const bool is_withdrawn =
+        ledger != nullptr && ledger->head.is_trusted() && patch.head()->number < ledger->head->floor;
+    const bool goes = cramped || is_withdrawn || patch.failed();
     if (goes) std::erase_if(heard_, [&](const auto& head) { return head.id() == patch.head().id(); });
     return goes;
   });
-  const Ledger* ledger = versions_.target();
   if (run_ && (ledger == nullptr || !is_target(ledger->head.id()))) end_run();
   // Once the link has proved the quicker way, its segments go first.
   if (run_ && !target_->blocked && (run_->defers() || keeper_idle)) next = std::min(next, run_->step(now));
