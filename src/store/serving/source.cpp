@@ -168,6 +168,13 @@ Status Source::check(std::uint32_t segment) {
     return lookout.scrubber.check(segment, std::bind_front(&records::SliceRecorder::note, &lookout.slices));
   });
   if (!checked) return {};
+  // Their drive may have failed for good.
+  if (!*checked && checked->error().kind == Error::Kind::io && can_serve_from_snapshot(segment)) {
+    const inspect::Flaw flaw{index_.slices(segment).front().entry, inspect::Flaw::Kind::unreadable,
+                             checked->error().message};
+    proof_.settle(segment, false);
+    *checked = inspect::SegmentCheck{.flaws = {flaw}};
+  }
   const std::vector<inspect::Flaw> flaws = KESTREL_TRY(std::move(*checked)).flaws;
   const bool right = flaws.empty();
   const bool changed = held_.set(segment, right);
