@@ -253,6 +253,7 @@ PacketLog::Runs PacketLog::dead_runs() const {
 
 Status PacketLog::free_dead() {
   if (!file_) return {};
+  KESTREL_TRY(file_->resize(file_bytes_));  // XFS takes blocks beyond the end of a file that grows
   Runs dead = dead_runs();
   for (const auto& [start, end] : dead) {
     if (!holes_.contains(start) || holes_.at(start) != end) KESTREL_TRY(file_->punch_hole(start, end - start));
