@@ -39,6 +39,7 @@ void Keeper::begin(std::unique_ptr<SavedVersion> version) {
   look_at_places_at_ = evict_at_ = kLongAgo;
   lapsed_seed_.clear();
   eviction_.emplace(context_, history_);
+  spare_shelf_.emplace(context_.disk, context_.room, head()->name);
   history_.restart_pruning();
 }
 
@@ -56,6 +57,7 @@ Keeper::Released Keeper::release() {
   source_.reset();
   removal_.reset();
   eviction_.reset();
+  spare_shelf_.reset();
   index_fetch_.reset();
   account_.reset();
   index_.reset();
@@ -470,6 +472,7 @@ Result<Time> Keeper::step_holding(Time now) {
   if (now >= look_at_places_at_) {
     return_to_place();
     look_at_places_at_ = now + kLookAtPlacesEvery;
+    if (location_) spare_shelf_->review(*location_);
     if (source_) KESTREL_TRY(leave_place_if_out_exists());
   }
   if (source_ && source_->hung()) std::erase(seeds_, lapsed_seed_ = location_->top);

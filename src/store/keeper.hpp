@@ -5,6 +5,7 @@
 #include "store/installing/history.hpp"
 #include "store/installing/removal.hpp"
 #include "store/origin_feed.hpp"
+#include "store/serving/shelf.hpp"
 #include "store/serving/source.hpp"
 #include "store/staging/index_fetch.hpp"
 
@@ -116,6 +117,7 @@ class Keeper {
   std::optional<Account> account_;
   std::optional<IndexFetch> index_fetch_;
   std::shared_ptr<const bundle::Index> index_;
+  std::optional<SpareShelf> spare_shelf_;
   std::optional<Eviction> eviction_;
   std::optional<OriginFeed> feed_;
   std::optional<Download> download_;

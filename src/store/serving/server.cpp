@@ -137,7 +137,7 @@ void Server::read_packed(const ReadSegment& request, Location& location, BlobRea
   answer.bytes = pack(location, request.segment, plain);
   answer.only_plain = plain && !answer.bytes;
   // It leaves room for the next version.
-  if (request.often && answer.bytes &&
+  if (request.often && answer.bytes && !location.shelf_gave_way &&
       disk_.free_bytes(disk::parent_of(location.shelf)).value_or(0) / 2 > location.index->tree.total_bytes())
     put_on_shelf(disk_, location.shelf, request.segment, *answer.bytes);
 }

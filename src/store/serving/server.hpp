@@ -20,6 +20,7 @@ struct Location {
   std::string shelf;            // see shelf.hpp
   std::optional<Bitmap> novel;  // the segments that no local copy holds, if that is plain before the plan is made
   std::atomic<bool> told_of_packer = false;  // that some segment can be served only as plain bytes
+  std::atomic<bool> shelf_gave_way = false;  // to a version, so a broadcaster does not fill it again
   bundle::Guard guard;                       // while `top` is a seed that would be given up if it hung
   mutable bundle::Recogniser recogniser;     // both lanes teach it and ask it
   // The serve lane holds this shared while it has a file open. The work lane holds it to change `top` or `guard`, and

@@ -2,8 +2,20 @@
 
 #include "bundle/packing.hpp"
 #include "disk/files.hpp"
+#include "store/serving/server.hpp"
 
 namespace kestrel::store {
+
+void SpareShelf::review(Location& location) {
+  if (spare_.called_for()) {
+    location.shelf_gave_way = true;
+    std::ignore = disk::remove_tree(disk_, location.shelf);
+  }
+  const disk::Stat folder = disk_.stat(location.shelf).value_or(disk::Stat{});
+  if (std::exchange(measured_, folder) == folder) return;
+  const auto size = [](const std::string& /*path*/, const disk::Stat& file) { return file.size; };
+  spare_.offer(Room::Spare::Kind::patches, freed_by_removing(disk_, location.shelf, size));
+}
 
 void put_on_shelf(disk::FileSystem& disk, const std::string& shelf, std::uint32_t segment, ByteView blob) {
   std::ignore = disk.make_folder(shelf);

@@ -4,9 +4,25 @@
 #pragma once
 
 #include "bundle/index.hpp"
-#include "disk/file_system.hpp"
+#include "store/shared/room.hpp"
 
 namespace kestrel::store {
+
+struct Location;
+
+// Empties a shelf, for the rest of the run, once a version needs its room.
+class SpareShelf {
+ public:
+  SpareShelf(disk::FileSystem& disk, Room& room, const std::string& bundle) : disk_(disk), spare_(room, bundle) {}
+
+  // Every few seconds.
+  void review(Location& location);
+
+ private:
+  disk::FileSystem& disk_;
+  Room::Spare spare_;
+  disk::Stat measured_;  // its folder
+};
 
 void put_on_shelf(disk::FileSystem& disk, const std::string& shelf, std::uint32_t segment, ByteView blob);
 // It has passed its hash, or is null.
