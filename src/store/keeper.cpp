@@ -159,9 +159,8 @@ Time Keeper::evict(Time now) {
   const bool is_held_up = holding() == nullptr || (problem_ && problem_->kind == Error::Kind::no_space);
   if (next && *next > now && is_held_up && history_.has_withdrawn(ledger)) {
     static const auto kEmpty = std::make_shared<const bundle::Index>(bundle::build_empty().value().index);
-    next = history_.prune_step(now, ledger, index_ ? index_ : kEmpty, false).map([&](Time at) {
-      return std::min(at, *next);
-    });
+    const Result<Time> pruned = history_.prune_step(now, ledger, index_ ? index_ : kEmpty, false);
+    if (!pruned || *pruned < *next) next = pruned;
   }
   if (next) return *next;
   if (std::exchange(eviction_problem_, next.error().message) != next.error().message) {

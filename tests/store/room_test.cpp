@@ -71,6 +71,21 @@ TEST_F(Rooms, ABundleThatGainsNothingGivesItsRoomOnlyToAMoreUrgentOne) {
   EXPECT_THAT(peer.discards, testing::IsEmpty());
 }
 
+TEST_F(Rooms, PackedSegmentsThatAreKeptForServingGoForABundleThatThenFits) {
+  const Release served = Release::make({{"", noise(1000, 1)}}, 1, "served");
+  const Release next = Release::make({{"", noise(1'000'000, 2)}}, 1, "next");
+  peer.offer(served);
+  ASSERT_TRUE(peer.complete(served));
+  const std::string packed = records::paths::version("/state", served.head.id()) + "/packed/0";
+  peer.disk.put(packed, noise(800'000, 3));
+  leave_free(200'000);
+  peer.offer(next);
+  EXPECT_FALSE(peer.complete(next, 30s));
+  EXPECT_TRUE(peer.disk.get(packed));
+  leave_free(800'000);
+  EXPECT_TRUE(peer.complete(next));
+}
+
 TEST_F(Rooms, WhenAnotherProgramTakesTheRoomForOneTheOtherStillInstalls) {
   const Release first = Release::make({{"", noise(2'000'000, 1)}}, 1, "first");
   const Release second = Release::make({{"", noise(2'000'000, 2)}}, 1, "second");

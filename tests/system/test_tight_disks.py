@@ -119,6 +119,22 @@ def test_nor_for_a_database(fleet, tmp_path):
     assert roll_back_with_no_room_for_a_copy(fleet, tmp_path, "tiles.mbtiles", 18_310 * 4096) < MB
 
 
+def test_blocks_beyond_the_end_of_the_packet_log_keep_no_version_out(fleet, tmp_path):
+    office, laptop = fleet.source(write_random(tmp_path / "tiles", 20 * MB)), fleet.machine()
+    laptop.state, laptop.out = laptop.folder / "disk/state", laptop.folder / "disk/out"
+    with volume(laptop.state.parent, 60, "ext4"):
+        laptop.start("--down", "200kbit", peers=[office])
+        laptop.wait_for("progress", lambda it: it["saved_bytes"] > it["decoded_bytes"])
+        office.stop()
+        (log,) = laptop.state.glob("versions/*/packets")
+        run("fallocate", "--keep-size", "-l", 25 * MB, log)  # as XFS does for a file that grows
+        leave_free(laptop.out, 5)
+        office.start(peers=[laptop])
+        wait_until(lambda: log.stat().st_blocks * 512 < 10 * MB or "too full" in laptop.log())
+        assert "too full" not in laptop.log()
+        laptop.stop()
+
+
 def test_a_repair_gets_the_room_of_another_bundles_previous_version(fleet, tmp_path):
     office, laptop = fleet.source(write_random(tmp_path / "v1/a", 20 * MB).parent, name="tools"), fleet.machine()
     (tiles := write_random(tmp_path / "maps/tiles", 0)).write_bytes(b"x" * 80 * MB)
