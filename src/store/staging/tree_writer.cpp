@@ -500,7 +500,9 @@ Status TreeWriter::make_file(std::uint32_t entry) {
   if (!can_sync_all_ && wanted.size > 0 && wanted.size < kPresizeBytesMin) return {};
   disk::File& file = keep_open(entry, std::move(made));
   if (wanted.size == 0) return modify(entry, file, [] { return Status{}; });  // for its date
-  if (wanted.size < kPresizeBytesMin) return {};
+  // XFS takes more blocks than a file that grows will need.
+  const auto [first, end] = index_.segments_of(entry);
+  if (wanted.size < kPresizeBytesMin && (end - first < 3 || context_.disk.may_lack_modes(location_.top))) return {};
   Status sized = modify(entry, file, [&] { return file.resize(wanted.size); });
   if (!sized) {
     dirty_files_.erase(entry);
