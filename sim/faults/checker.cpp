@@ -72,6 +72,7 @@ void Checker::on_event(Time now, Host& /*host*/, const node::Event& event) {
                    const bool for_room = makes_room(discarded);
                    reported_[discarded.head.id()].discarded_bytes += discarded.bytes;
                    if (harmed_ || polluted() || is_crowded_out(discarded) || for_room) return;
+                   if (is_withdrawn_by_thief(discarded.head) && discarded.reason == "it had been withdrawn") return;
                    history_.violation(now, host_, "promise 2: it discards sound data: {}", discarded.reason);
                  },
                  [&](const node::CompleteEvent& done) {
@@ -111,6 +112,11 @@ void Checker::on_request(Time now, Host& /*host*/, store::Request& request) {
 bool Checker::on_notice(Time now, Host& /*host*/, store::Notice& notice) {
   std::visit(Overloaded{
                  [&](const store::Opened& opened) {
+                   const auto& withdrawal = record_.forged_withdrawal;
+                   if (withdrawal && withdrawal->id() == opened.head.id() && opened.head.is_trusted()) {
+                     obeyed_thief_ = true;
+                     std::erase_if(reported_, [&](auto& it) { return is_withdrawn_by_thief(truth(it.first).head); });
+                   }
                    known_.erase(opened.head.id());
                    complete_.erase(opened.head.id());
                  },
@@ -282,6 +288,12 @@ bool Checker::is_replaced(const node::DiscardedEvent& discarded, std::string_vie
   return discarded.reason.find(cause) != std::string::npos &&
          (record_.forged.contains(discarded.head->name) ||
           record_.content.newest(discarded.head->name).head.supersedes(discarded.head));
+}
+
+// Unlike any other, that withdrawal is undone, and the version is then fetched anew.
+bool Checker::is_withdrawn_by_thief(const bundle::SignedHead& head) const {
+  const auto& withdrawal = record_.forged_withdrawal;
+  return obeyed_thief_ && (*withdrawal)->name == head->name && (*withdrawal)->number >= head->number;
 }
 
 bool Checker::may_follow(const bundle::SignedHead& head, const bundle::SignedHead& earlier) const {

@@ -231,6 +231,7 @@ void Operators::forge(std::uint32_t stolen, const std::string& name) {
   if (!head) return;
   forged_ = head->id();
   trial_.record.forged.insert(name);
+  if ((*head)->withdrawn) trial_.record.forged_withdrawal = head;
   bundles_.try_emplace(name);
 }
 
