@@ -86,6 +86,15 @@ TEST_F(Rooms, PackedSegmentsThatAreKeptForServingGoForABundleThatThenFits) {
   EXPECT_TRUE(peer.complete(next));
 }
 
+// XFS takes blocks beyond the end of a file that grows.
+TEST_F(Rooms, ALargeFileHasItsWholeLengthFromTheStart) {
+  const Release release = Release::make({{"", noise(2'000'000, 1)}});
+  peer.puts_left = 1;
+  peer.offer(release);
+  peer.run(5s);
+  EXPECT_EQ(must(peer.disk.outside().stat(records::paths::staged("/out", release.head))).size, release.bytes());
+}
+
 TEST_F(Rooms, WhenAnotherProgramTakesTheRoomForOneTheOtherStillInstalls) {
   const Release first = Release::make({{"", noise(2'000'000, 1)}}, 1, "first");
   const Release second = Release::make({{"", noise(2'000'000, 2)}}, 1, "second");

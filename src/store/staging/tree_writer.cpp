@@ -20,6 +20,8 @@ using bundle::Entry;
 constexpr std::size_t kSyncsMax = 32;
 constexpr std::size_t kWritebackBytesMin = 64 << 10;  // smaller writes are left for the sync to gather
 constexpr std::uint64_t kPresizeBytesMin = 1 << 30;   // so that a limit on the size of files shows at once
+constexpr std::uint64_t kSpreadBytesMin = 1
+                                          << 20;  // where that takes no room. XFS takes too much for a file that grows
 
 }  // namespace
 
@@ -500,9 +502,8 @@ Status TreeWriter::make_file(std::uint32_t entry) {
   if (!can_sync_all_ && wanted.size > 0 && wanted.size < kPresizeBytesMin) return {};
   disk::File& file = keep_open(entry, std::move(made));
   if (wanted.size == 0) return modify(entry, file, [] { return Status{}; });  // for its date
-  // XFS takes more blocks than a file that grows will need.
-  const auto [first, end] = index_.segments_of(entry);
-  if (wanted.size < kPresizeBytesMin && (end - first < 3 || context_.disk.may_lack_modes(location_.top))) return {};
+  const bool is_spread = wanted.size >= kSpreadBytesMin && !context_.disk.may_lack_modes(location_.top);
+  if (wanted.size < kPresizeBytesMin && !is_spread) return {};
   Status sized = modify(entry, file, [&] { return file.resize(wanted.size); });
   if (!sized) {
     dirty_files_.erase(entry);
