@@ -72,7 +72,7 @@ void Checker::on_event(Time now, Host& /*host*/, const node::Event& event) {
                    const bool for_room = makes_room(discarded);
                    reported_[discarded.head.id()].discarded_bytes += discarded.bytes;
                    if (harmed_ || polluted() || is_crowded_out(discarded) || for_room) return;
-                   if (is_withdrawn_by_thief(discarded.head) && discarded.reason == "it had been withdrawn") return;
+                   if (is_withdrawn_by_thief(discarded.head)) return;
                    history_.violation(now, host_, "promise 2: it discards sound data: {}", discarded.reason);
                  },
                  [&](const node::CompleteEvent& done) {

@@ -70,7 +70,7 @@ TEST(Assembler, KeepsThePiecesOfTwoBundlesThatAreCorrectedTogether) {
   EXPECT_EQ(bench.feed(1, kSymbols - 3), Outcome::finished);
 }
 
-TEST(Assembler, RecallsAPatchsPacketsThoughANewPlanHasOvertakenThem) {
+TEST(Assembler, RecallsAPatchsPacketsThoughANewPlanDoesNotNameThem) {
   Workbench bench(3);
   bundle::Head head = *bench.version.head;
   head.patch = bundle::PatchHead{.table_bytes = 1};
@@ -79,6 +79,7 @@ TEST(Assembler, RecallsAPatchsPacketsThoughANewPlanHasOvertakenThem) {
   bench.assembler.open(bench.slot, bench.version.head);
   bench.assembler.on_planned(bench.slot, bench.version.plan());
   bench.assembler.spool(bench.now, bench.slot, 1, {bench.mix(1)});
+  bench.assembler.on_stored({bench.version.head.id(), 1});
   bench.assembler.on_planned(bench.slot, bench.version.plan());
   EXPECT_EQ(bench.state(1), SegmentState::saved);
 }
