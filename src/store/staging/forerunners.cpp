@@ -49,13 +49,15 @@ void Forerunners::measure(const SavedVersion& version, const std::set<BlobRef>& 
   const auto index = context_.disk.stat(top) ? other_versions_.index_of(ledger) : nullptr;
   // Of the disks that may lack modes, most lack holes too. There a file takes its whole length, and goes as a whole.
   const bool has_holes = !context_.disk.may_lack_modes(top);
-  std::map<std::string, std::uint64_t> written;
+  const std::uint64_t block = context_.disk.space(context_.config.out).value_or(disk::Space{}).block_bytes;
+  std::map<std::string, std::uint64_t> written, ends;  // in whole blocks
   std::set<std::string> useful;
   for (auto at = ledger.held.find(true); index && at < ledger.held.size(); at = ledger.held.find(true, at + 1)) {
     const BlobRef& plain = index->segments[at].plain;
     for (const bundle::Slice& slice : index->slices(at)) {
       const std::string path = disk::join(top, index->tree.path(slice.entry));
-      written[path] += slice.size;
+      const std::uint64_t end = round_up(slice.file_offset + slice.size, block);
+      written[path] += end - std::max(slice.file_offset / block * block, std::exchange(ends[path], end));
       if (!has_holes && lacked.contains(plain)) useful.insert(path);
     }
     if (lacked.contains(plain)) size.overlap_bytes = std::max(size.overlap_bytes, std::uint64_t{2} * plain.bytes);
