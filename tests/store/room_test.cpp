@@ -49,13 +49,18 @@ TEST_F(Rooms, OfTwoBundlesThatDoNotBothFitOneInstallsAndTheOtherFollowsOnceThere
   EXPECT_TRUE(peer.complete(second));
 }
 
-TEST_F(Rooms, ABundleThatGainsNothingGivesItsRoomOnlyToAMoreUrgentOne) {
-  const Release begun = Release::make({{"", noise(2'000'000, 1)}}, 1, "begun");
-  const Release ordinary = Release::make({{"", noise(1'000'000, 2)}}, 1, "ordinary");
+Release urgent_release() {
   Release urgent = Release::make({{"", noise(1'000'000, 3)}}, 1, "urgent");
   bundle::Head head = *urgent.head;
   head.priority = 9;
   urgent.head = must(bundle::SignedHead::sign(head, kKey));
+  return urgent;
+}
+
+TEST_F(Rooms, ABundleThatGainsNothingGivesItsRoomOnlyToAMoreUrgentOne) {
+  const Release begun = Release::make({{"", noise(2'000'000, 1)}}, 1, "begun");
+  const Release ordinary = Release::make({{"", noise(1'000'000, 2)}}, 1, "ordinary");
+  const Release urgent = urgent_release();
   leave_free(2'700'000);
   peer.unheld.insert(begun.head.id());
   peer.offer(begun);
@@ -69,6 +74,18 @@ TEST_F(Rooms, ABundleThatGainsNothingGivesItsRoomOnlyToAMoreUrgentOne) {
   peer.unheld.clear();
   EXPECT_TRUE(peer.complete(begun));
   EXPECT_THAT(peer.discards, testing::IsEmpty());
+}
+
+TEST_F(Rooms, AndGetsItBackIfThatOneGainsNothingEither) {
+  const Release begun = Release::make({{"", noise(2'000'000, 1)}}, 1, "begun"), urgent = urgent_release();
+  leave_free(2'700'000);
+  peer.unheld = {begun.head.id(), urgent.head.id()};
+  peer.offer(begun);
+  peer.run(2s);
+  peer.offer(urgent);
+  peer.run(30s);
+  peer.unheld.erase(begun.head.id());
+  EXPECT_TRUE(peer.complete(begun));
 }
 
 TEST_F(Rooms, PackedSegmentsThatAreKeptForServingGoForABundleThatThenFits) {

@@ -100,13 +100,16 @@ Need Room::reserved() const {
   return all;
 }
 
+bool Room::yields_to(const Share& share, const bundle::SignedHead& head) const {
+  return share.yields_above && (head->priority > *share.yields_above || have_yielded_.contains(head.id()));
+}
+
 Need Room::kept_from(const bundle::SignedHead& head, const Need& need, std::uint64_t free_bytes, bool begun,
                      bool for_records) const {
   Need kept;
   for (const auto* shares : {&reserved_, &expected_}) {
     for (const auto& [reservation, share] : *shares) {
-      const bool counts =
-          share.version != head.id() && share.yields_above >= head->priority && (!begun || shares == &reserved_);
+      const bool counts = share.version != head.id() && !yields_to(share, head) && (!begun || shares == &reserved_);
       if (counts && share.need.disk_bytes <= free_bytes) kept += share.need;
     }
   }
@@ -200,10 +203,12 @@ Status Room::Reservation::take(const bundle::SignedHead& head, const Need& need,
     room_.claims_.erase(this);
     room_.reserved_[this] = {head.id(), need};
     for (const auto& [reservation, share] : std::map(room_.reserved_)) {
-      if (share.yields_above >= head->priority || room_.reserved().disk_bytes <= free.bytes) continue;
+      if (!room_.yields_to(share, head) || room_.reserved().disk_bytes <= free.bytes) continue;
       room_.refused_.insert(reservation);
       room_.reserved_.erase(reservation);
+      room_.have_yielded_.insert(share.version);
     }
+    room_.have_yielded_.erase(head.id());
     return {};
   }
 

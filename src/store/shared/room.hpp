@@ -79,7 +79,8 @@ class Room {
     // Keeps that much from versions that have not begun, until one that an earlier process began has renewed its share.
     void expect(const VersionId& version, std::uint64_t disk_bytes);
     void release();
-    // Until the next renewal, a version with a higher priority may take this share.
+    // Until the next renewal, a version with a higher priority may take this share, and so may one that has lost its
+    // own so.
     void yield_above(std::uint32_t priority);
     // That much of it is about to be written. Fails with `no_space` if this version has been refused.
     Status use(std::uint64_t disk_bytes);
@@ -121,7 +122,7 @@ class Room {
   struct Share {
     VersionId version;
     Need need;
-    std::uint32_t yields_above = UINT32_MAX;  // a priority
+    std::optional<std::uint32_t> yields_above;  // a priority
   };
 
   struct Claim {
@@ -138,6 +139,7 @@ class Room {
   };
 
   // These need the mutex.
+  [[nodiscard]] bool yields_to(const Share& share, const bundle::SignedHead& head) const;
   [[nodiscard]] Need kept_from(const bundle::SignedHead& head, const Need& need, std::uint64_t free_bytes, bool begun,
                                bool for_records) const;
   // In the order in which they go.
@@ -154,6 +156,7 @@ class Room {
   std::mutex mutex_;
   std::map<const Reservation*, Share> reserved_, expected_;
   std::set<const Reservation*> refused_;
+  std::set<VersionId> have_yielded_;
   std::map<const Reservation*, Claim> claims_;
   std::atomic<bool> shares_blocks_ = false;
   std::atomic<bool> held_records_ = false;  // at the last refusal

@@ -412,6 +412,7 @@ Status Stager::reserve(bool begun) {
   draining_log_ = count_on_log(need, begun);
   spare_packets_.offer(packets, {.disk_bytes = is_log_large() ? packets_.taken_bytes() : 0});
   draining_ = false;
+  if (is_refused()) saved_bytes_seen_.reset();  // it has had no chance to gain anything
   KESTREL_TRY(reservation_.renew(ledger_.head, need, begun));
   draining_ = drains;
   if (draining_) KESTREL_TRY(forerunners_.drain());
