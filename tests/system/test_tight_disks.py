@@ -31,6 +31,7 @@ def volume(point, megabytes, kind="tmpfs"):
 
 def leave_free(folder, megabytes):
     run("fallocate", "-l", shutil.disk_usage(folder).free - megabytes * MB, folder / "film")
+    run("sync", "--file-system", folder)  # until then Btrfs may report that room as free
 
 
 def spoil(path):
