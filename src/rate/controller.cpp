@@ -215,6 +215,8 @@ void Controller::watch_overflow() {
     // Early on, one overloaded parent may be all that is heard. A link that the ramp has overrun shows it again.
     const bool mild = state_ == State::start && end_ == End::downlink && *share > 0.8;
     if (mild && !std::exchange(warned_, true)) return overflow_.restart();
+    // Nor is it this link that overflows at a fraction of what it has just carried.
+    if (end_ == End::downlink && latest_.sent < carried_peak_ / 4) return overflow_.restart();
     trial_.reset();
     cut(*share);
   } else if (trial_) {
