@@ -8,6 +8,8 @@
 
 **What failed.** We thought of barring any caster whose cap is far under its channel's rate. That would end casts in every camp with a metered link, so we did not try it.
 
+At first any lowered cap counted, so `--down 50mbit` on the only holder stopped its cast, as a model testing the fix showed. Now the cap must halve the cast's rate.
+
 **Cost.** If that peer is the only holder, its crowd uses unicast for those 30 s.
 
 **Test.** `OnOneChannel.ACasterThatIsGivenALowCapMakesWay`. Its half with `--up` fails without the fix. The simulator did not show the other half.

@@ -6,6 +6,8 @@
 
 **Fix.** The broadcaster sends the records, and each head that no pass stands in for, by themselves. Both of the finder's cases now end within a second.
 
+**What failed.** At first a trial's head was announced beside the version for the rest. A model testing the fix saw that turn a listener of 0.3.0 away from it.
+
 **Cost.** An idle broadcaster uses up to 2% of its rate, unless it is paused.
 
 **Test.** `test_listeners_hear_of_a_replaced_key_that_leaves_no_version` and the next one, in `tests/system/test_broadcast.py`.

@@ -84,16 +84,13 @@ void Broadcaster::account(Time now, const Broadcast& pass) {
   turn.share_done = pass.share_done();
 }
 
-// While an earlier version for the same machines is being sent, a later head would only turn listeners away from it.
+// While an earlier version is being sent, a later head would only turn listeners away from it.
 std::vector<bundle::SignedHead> Broadcaster::heads_without_pass() const {
   const std::vector<const catalogue::Version*> fit = fit_versions();
   std::vector<bundle::SignedHead> heads = catalogue_.standing().all();
   std::erase_if(heads, [&](const bundle::SignedHead& head) {
     return head.validity(*catalogue_.records()) != trust::Validity::valid ||
-           std::ranges::any_of(fit, [&](const catalogue::Version* sent) {
-             return sent->head->name == head->name &&
-                    (sent->head.id() == head.id() || bundle::replaces(head, sent->head));
-           });
+           std::ranges::any_of(fit, [&](const catalogue::Version* sent) { return sent->head->name == head->name; });
   });
   return heads;
 }

@@ -152,7 +152,7 @@ bool Casts::on_announcement(Time now, const link::Address& from, const Envelope&
   const Bytes message = open_announcement(envelope, datagram);
   const auto heard = Announcement::parse(message);
   if (!heard || heard->invitation.id != envelope.id) return keyring_.has_key(envelope.id);
-  peer_.outputs.on_announced(now, from, heard->head);
+  peer_.outputs.on_announced(now, from, heard->head, heard->invitation.version != bundle::VersionId{});
   if (keyring_.has_key(envelope.id)) return true;
   if (peer_.catalogue.is_early(heard->head)) return true;  // it could not tell whom to pass the key on to
   // The Keyring keeps the first packets while the store opens a version that is new.
@@ -210,9 +210,7 @@ void Casts::close(Time now, wire::Slot slot) {
 
 // A cast's pace and its members were settled under the caps before.
 void Casts::set_caps(Time now, const site::Caps& caps) {
-  // Members never stand against a caster, so one that is slowed down must give them their chance.
-  const bool slows = caps.down < peer_.caps.down || (caps.apply(true) && caps.up < peer_.caps.up);
-  if (casting() || !slows) sending_.stand_back(now, slows);
+  sending_.weigh_caps(now, caps);
   for (const catalogue::Version& version : peer_.catalogue.versions()) {
     following_.quit(now, version.slot);
     sending_.quit(now, version.slot);

@@ -114,8 +114,15 @@ void Sending::inherit_pace(Place place, Caster& caster) const {
   }
 }
 
-void Sending::stand_back(Time now, bool stands_back) {
-  stands_back_until_ = stands_back ? now + kSuccession : kLongAgo;
+void Sending::weigh_caps(Time now, const site::Caps& caps) {
+  if (now >= stands_back_until_) rate_given_up_ = 0;
+  for (const auto& [key, entry] : bids_) {
+    if (const Caster* caster = entry.bid.running(); caster != nullptr && key.first.scope == Scope::lan)
+      rate_given_up_ = std::max(rate_given_up_, caster->goodput());
+  }
+  const double cap =
+      std::min(caps.apply(true) ? caps.up : rate::kUnlimited, peer_.assembler.lacking() ? caps.down : rate::kUnlimited);
+  stands_back_until_ = cap < rate_given_up_ / 2 ? now + kSuccession : kLongAgo;
 }
 
 Time Sending::poll(Time now) {

@@ -14,8 +14,9 @@ class Sending {
   // It leads a crowd whose wishes would be slow to get through.
   void volunteer(Time now);
   void on_rival(Time now, const link::Address& from, wire::Slot slot, MemberId rival, const Call& call);
-  // While it stands back it sends no cast on a LAN. That ends by itself.
-  void stand_back(Time now, bool stands_back);
+  // Members never stand against a caster. So one that these new caps would slow down sends no cast on a LAN for a
+  // while.
+  void weigh_caps(Time now, const site::Caps& caps);
   void on_read(const store::BlobRead& read);
   void on_opened(Time now, wire::Slot slot);
   // Another holder's cast of that version has got so far.
@@ -79,6 +80,7 @@ class Sending {
   std::map<std::pair<Place, wire::Slot>, Entry> bids_;
   std::map<wire::Slot, Version> versions_;
   Time stands_back_until_ = kLongAgo;
+  double rate_given_up_ = 0;
 };
 
 }  // namespace kestrel::cast

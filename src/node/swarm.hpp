@@ -82,6 +82,7 @@ class Swarm final : wire::Transport, site::Outputs, assemble::Outputs, serve::Ou
   Search& search() { return search_; }
   [[nodiscard]] const cast::Casts& casts() const { return casts_; }
   [[nodiscard]] const site::Caps& caps() const { return caps_; }
+  void set_free_bytes(std::optional<double> bytes) { targets_.set_free_bytes(bytes); }
   [[nodiscard]] bool paused() const { return paused_; }
   [[nodiscard]] bool strained() const { return strain_.strained(); }
   // Authentic messages, and parts of them, that made no sense.
@@ -106,8 +107,9 @@ class Swarm final : wire::Transport, site::Outputs, assemble::Outputs, serve::Ou
   std::optional<crypto::Secret> on_bulletin(Time now, ByteView bulletin) override {
     return surroundings_.on_bulletin(now, bulletin);
   }
-  void on_announced(Time now, const link::Address& from, ByteView head) override {
-    if (const auto verified = catalogue_.verify(head)) targets_.on_broadcast(now, verified->head);
+  void on_announced(Time now, const link::Address& from, ByteView head, bool has_pass) override {
+    if (const auto verified = has_pass ? catalogue_.verify(head) : std::nullopt)
+      targets_.on_broadcast(now, verified->head);
     on_news(now, {.address = from}, head);
   }
   void listen(bool on) override { surroundings_.listen(on); }

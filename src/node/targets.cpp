@@ -11,6 +11,7 @@ constexpr Duration kStarvedAfter = 10s;
 constexpr Duration kUnnamedPatience = 3s;
 // An older version that the store cannot finish keeps the newest from another try for this long.
 constexpr Duration kBlockedPatience = 1min;
+constexpr Duration kRetryGapMin = 30s;
 // A repair of the installed version gets this long, and then the newest gets another try.
 constexpr Duration kMendingLasts = 10min;
 // It interrupts an update that can be had only if it is this many times smaller, and for at most that share of the
@@ -80,6 +81,12 @@ void Targets::on_watched(const store::Watched& watched) {
     pursuit->second.blemished = watched.blemished ? std::optional(watched.version) : std::nullopt;
 }
 
+void Targets::on_broadcast(Time now, const bundle::SignedHead& head) {
+  const bool is_back = on_air_.insert_or_assign(head.id(), OnAir{head, now}).second;
+  const auto pursuit = pursuits_.find(head->name);
+  if (is_back && pursuit != pursuits_.end() && pursuit->second.starved == head.id()) pursuit->second.starved.reset();
+}
+
 void Targets::end_mending(Time now, Pursuit& pursuit) {
   const Time since = std::exchange(pursuit.mending_since, kLongAgo);
   if (since != kLongAgo) pursuit.may_mend_at = now + std::max(kMendingGapMin, kMendingShare * (now - since));
@@ -120,6 +127,16 @@ bool Targets::may_be_passed_on(const bundle::SignedHead& head, const Pursuit& pu
   return supply != supplies.end() && supply->second.passed_on && !pursuit.ran_dry.contains(head.id());
 }
 
+bool Targets::leaves_room(const catalogue::Version& target, std::uint64_t bytes_here) const {
+  const catalogue::Bundle& known = catalogue_.bundles().at(target.head->name);
+  for (const wire::Slot slot : known.open) {
+    const catalogue::Version& version = catalogue_.versions().at(slot);
+    bytes_here += version.whole ? version.head->total_bytes : 0;
+  }
+  return free_bytes_ + static_cast<double>(bytes_here) >=
+         static_cast<double>(target.head->total_bytes + known.newest->total_bytes);
+}
+
 bundle::Candidate Targets::judge_target(Time now, const catalogue::Version& target, Pursuit& pursuit,
                                         const Supplies& supplies) const {
   const assemble::Assembly& assembly = assembler_.at(target.slot);
@@ -141,7 +158,18 @@ bundle::Candidate Targets::judge_target(Time now, const catalogue::Version& targ
   const auto supply = supplies.find(target.head.id());
   const bool named = supply != supplies.end();
   const bool obtainable = quiet < kStarvedAfter || (named && supply->second.whole);
-  const bool is_newest = catalogue_.bundles().at(target.head->name).newest.id() == target.head.id();
+  const bundle::SignedHead& newest = catalogue_.bundles().at(target.head->name).newest;
+  const bool is_newest = newest.id() == target.head.id();
+  // A relay gives no sign that an urgent version can be had again, so that is tried ever more seldom.
+  if (is_newest && activity.gained_at > pursuit.starved_since) pursuit.starved_since = kNever;
+  if (is_newest && !obtainable) {
+    pursuit.starved_since = std::min(pursuit.starved_since, now);
+    pursuit.retry_at = now + std::max(kRetryGapMin, now - pursuit.starved_since);
+  }
+  const auto of_newest = supplies.find(newest.id());
+  if (newest->priority > target.head->priority && now >= pursuit.retry_at && of_newest != supplies.end() &&
+      of_newest->second.passed_on)
+    pursuit.starved.reset();
   // When an older version runs dry too, the newest gets another try.
   if (is_newest || !obtainable || pursuit.blocked_since <= now - kBlockedPatience) pursuit.starved.reset();
   if (!obtainable) pursuit.ran_dry.insert(target.head.id());
@@ -152,14 +180,16 @@ bundle::Candidate Targets::judge_target(Time now, const catalogue::Version& targ
   const bool half_patched = assembly.deferral.bytes_to_fetch && activity.patch_bytes >= assembly.bytes_to_fetch();
   // A crowd changes over together. If each went by its own progress, the channel would have to carry both versions.
   const bool goes_with_crowd = now - cast_at_ < kStarvedAfter && pursuit.given_up == 0 && assembly.lacking();
-  return {
-      .head = &target.head,
-      .whole = target.whole,
-      .obtainable = obtainable,
-      .current = true,
-      .worth_finishing = !goes_with_crowd && assembly.takes_data() && (named || quiet < kUnnamedPatience) &&
-                         (half_patched || bundle::is_worth_finishing(*target.head, bytes, pursuit.given_up,
-                                                                     pursuit.reused_bytes + assembly.reused_bytes))};
+  // Only if versions keep coming that keep nothing of the last is any whole one better than the hope of the newest.
+  const bool is_in_way = !leaves_room(target, bytes) && (pursuit.given_up == 0 || assembly.reused_bytes > 0);
+  return {.head = &target.head,
+          .whole = target.whole,
+          .obtainable = obtainable,
+          .current = true,
+          .worth_finishing =
+              !goes_with_crowd && !is_in_way && assembly.takes_data() && (named || quiet < kUnnamedPatience) &&
+              (half_patched || bundle::is_worth_finishing(*target.head, bytes, pursuit.given_up,
+                                                          pursuit.reused_bytes + assembly.reused_bytes))};
 }
 
 const bundle::SignedHead* Targets::to_mend(Time now, const bundle::SignedHead& wanted, Pursuit& pursuit,

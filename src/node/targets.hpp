@@ -26,9 +26,11 @@ class Targets {
   void on_watched(const store::Watched& watched);
   void on_completed(Time now, const bundle::SignedHead& head);
   // A broadcast of that version has been heard, so this peer is not cut off even if it has no neighbour.
-  void on_broadcast(Time now, const bundle::SignedHead& head) { on_air_.insert_or_assign(head.id(), OnAir{head, now}); }
+  void on_broadcast(Time now, const bundle::SignedHead& head);
   // This peer sends or follows a cast inside its site.
   void on_cast(Time now) { cast_at_ = now; }
+  // Of the output folder's disk.
+  void set_free_bytes(std::optional<double> bytes) { free_bytes_ = bytes.value_or(rate::kUnlimited); }
 
   // Looks again at the bundles that are not up to date, and at what neighbours fetch. Call it every second or so.
   void review(Time now);
@@ -47,22 +49,23 @@ class Targets {
   struct Pursuit {
     std::optional<bundle::SignedHead> aim;  // the store's target, or the one that it has been given since
     std::optional<bundle::SignedHead> opened;
-    std::uint64_t saved_bytes = 0;               // of the target
-    std::uint64_t reused_bytes = 0;              // of those, before it was last opened
-    Time quiet_since = kLongAgo;                 // it has wanted packets since, and has had none
-    unsigned given_up = 0;                       // unfinished versions, since the last whole one
-    std::optional<bundle::VersionId> starved;    // the newest, if it has been tried and nothing came
-    std::set<bundle::VersionId> ran_dry;         // since a relay may offer what it can no longer get
-    Time mending_since = kLongAgo;               // the installed version
-    std::uint64_t update_bytes = 0;              // that were left to fetch then
-    std::optional<Pause> pause;                  // until an update is opened again
-    Time planning_since = kNever;                // the store has been searching local files for the update
-    Time cut_off_since = kNever;                 // with no neighbour and no broadcast
-    Time blocked_since = kNever;                 // the store has not been taking the target's data
-    Time may_mend_at = kLongAgo;                 // at the cost of an update that can be had
-    bool left_modified = false;                  // the store does not repair it, because of a program
-    std::optional<bundle::VersionId> blemished;  // the installed version, if its repair needs no neighbour
-    bool only_blemished = false;                 // that is why it is being mended
+    std::uint64_t saved_bytes = 0;                   // of the target
+    std::uint64_t reused_bytes = 0;                  // of those, before it was last opened
+    Time quiet_since = kLongAgo;                     // it has wanted packets since, and has had none
+    unsigned given_up = 0;                           // unfinished versions, since the last whole one
+    std::optional<bundle::VersionId> starved;        // the newest, if it has been tried and nothing came
+    Time starved_since = kNever, retry_at = kNever;  // of the newest. Nothing has come of it since the first
+    std::set<bundle::VersionId> ran_dry;             // since a relay may offer what it can no longer get
+    Time mending_since = kLongAgo;                   // the installed version
+    std::uint64_t update_bytes = 0;                  // that were left to fetch then
+    std::optional<Pause> pause;                      // until an update is opened again
+    Time planning_since = kNever;                    // the store has been searching local files for the update
+    Time cut_off_since = kNever;                     // with no neighbour and no broadcast
+    Time blocked_since = kNever;                     // the store has not been taking the target's data
+    Time may_mend_at = kLongAgo;                     // at the cost of an update that can be had
+    bool left_modified = false;                      // the store does not repair it, because of a program
+    std::optional<bundle::VersionId> blemished;      // the installed version, if its repair needs no neighbour
+    bool only_blemished = false;                     // that is why it is being mended
   };
   struct OnAir {
     bundle::SignedHead head;
@@ -80,6 +83,8 @@ class Targets {
   [[nodiscard]] std::map<std::string, Supplies> gather_supplies(const std::string* name) const;
   // Whether a relay or a broadcast is worth a try for that version.
   static bool may_be_passed_on(const bundle::SignedHead& head, const Pursuit& pursuit, const Supplies& supplies);
+  // Whether all of the newest version would still fit once `target` has been installed, and so cannot make room.
+  [[nodiscard]] bool leaves_room(const catalogue::Version& target, std::uint64_t bytes_here) const;
   bundle::Candidate judge_target(Time now, const catalogue::Version& target, Pursuit& pursuit,
                                  const Supplies& supplies) const;
   // The installed version, if it is damaged and is to be the target in place of `wanted`.
@@ -99,6 +104,7 @@ class Targets {
   std::map<std::string, Pursuit> pursuits_;
   std::set<bundle::VersionId> pinned_;
   std::map<bundle::VersionId, OnAir> on_air_;
+  double free_bytes_ = rate::kUnlimited;
   Time cast_at_ = kLongAgo;
 };
 

@@ -16,7 +16,7 @@ struct Listener final : Outputs {
     for (const Need& need : report.value_or(Report{}).needs) needs.insert(need.blob);
   }
   void tell(Time /*now*/, link::ConnectionId /*connection*/, const Notice& /*notice*/) override {}
-  void on_announced(Time /*now*/, const link::Address& /*from*/, ByteView /*head*/) override {}
+  void on_announced(Time /*now*/, const link::Address& /*from*/, ByteView /*head*/, bool /*has_pass*/) override {}
   void on_heard(Time /*now*/, const link::Address& /*peer*/, ByteView /*word*/) override {}
   void submit(store::Request /*request*/) override {}
 

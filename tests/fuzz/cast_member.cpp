@@ -81,7 +81,7 @@ class Play final : public cast::Outputs {
  private:
   void tell(Time /*now*/, link::ConnectionId /*connection*/, const cast::Notice& /*notice*/) override {}
   void unicast(const link::Address& /*to*/, ByteView /*datagram*/) override {}
-  void on_announced(Time /*now*/, const link::Address& /*from*/, ByteView /*head*/) override {}
+  void on_announced(Time /*now*/, const link::Address& /*from*/, ByteView /*head*/, bool /*has_pass*/) override {}
   void on_heard(Time /*now*/, const link::Address& /*peer*/, ByteView /*word*/) override {}
   void submit(store::Request request) override { rig_.subject.requests.push_back(std::move(request)); }
 

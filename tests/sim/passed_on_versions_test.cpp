@@ -70,5 +70,59 @@ TEST(PassedOnVersions, AreTakenByAListenerThatHasHeardOfANewerOne) {
   EXPECT_THAT(outage.trial.history.violations(), testing::IsEmpty());
 }
 
+// Notes that the peer has turned to version 1.
+struct FallBacks final : Tap {
+  void on_request(Time /*now*/, Host& /*host*/, store::Request& request) override {
+    count += std::holds_alternative<store::FallBack>(request) ? 1 : 0;
+  }
+  int count = 0;
+};
+
+TEST(PassedOnVersions, MakeWayForAnUrgentOneThatComesBack) {
+  for (const bool broadcasts : {false, true}) {
+    Scenario scenario = Outage::scenario_of(broadcasts, 31);
+    scenario.hosts[kBox].link.up_mbit = 0.1;
+    scenario.hosts[kRelay].relay_mb = 1.5;
+    if (broadcasts) scenario.hosts[kBox].broadcast_mbit = 0.08, scenario.hosts[kOffice].broadcast_mbit = 3;
+    FallBacks fall_backs;
+    Trial trial(scenario);
+    Simulation& fleet = trial.fleet;
+    fleet.host(kLaptop).taps.push_back(&fall_backs);
+    trial.begin();
+    fleet.host(kLaptop).set_contacts({fleet.network().address(kRelay)});
+    fleet.run_for(30s);
+    fleet.network().reaches = [&](std::uint32_t from, std::uint32_t to) {
+      return broadcasts ? to == kLaptop : from == kRelay || to == kRelay;
+    };
+    Random random(1);
+    trial.storage(kOffice).set_time(fleet.now());
+    ASSERT_TRUE(
+        trial.content.publish(trial.storage(kOffice), RealContent::kName, make_tree(scenario.bundle, random), {}, 9));
+    const bundle::VersionId urgent = trial.content.newest(RealContent::kName).head.id();
+    fleet.run_for(5s);
+    fleet.host(kOffice).kill(fleet.now());
+    ASSERT_TRUE(fleet.run_until(fleet.now() + 2min, [&] { return fall_backs.count > 0; })) << broadcasts;
+    fleet.host(kOffice).start_at(fleet.now() + 1s);
+    EXPECT_TRUE(fleet.run_until(fleet.now() + 90s, [&] { return trial.checker(kLaptop).complete(urgent); }))
+        << broadcasts;
+  }
+}
+
+TEST(NearlyFinishedVersion, IsNotInstalledWhereItsCorrectionWouldThenNotFit) {
+  for (const double free_mb : {2, 20}) {
+    Trial trial(flat_fleet(1, 1, 4, 3));
+    Simulation& fleet = trial.fleet;
+    trial.begin();
+    const bundle::VersionId first = trial.content.newest(RealContent::kName).head.id();
+    ASSERT_TRUE(fleet.run_until(fleet.now() + 1min, [&] { return fleet.host(1).tally().packets.innovative > 1800; }));
+    fleet.host(1).post(fleet.now(), [&](node::Node& node, Time) { node.set_free_bytes(free_mb * 1e6); });
+    FileTree tree = trial.content.first();
+    ++tree.at("").bytes.at(1'000'000);
+    ASSERT_TRUE(trial.publish(0, RealContent::kName, tree));
+    EXPECT_EQ(fleet.run_until(fleet.now() + 20s, [&] { return trial.checker(1).finished(first); }), free_mb > 3);
+    expect_settles(trial);
+  }
+}
+
 }  // namespace
 }  // namespace kestrel::sim
