@@ -65,7 +65,7 @@ class Verify final : public Command {
     request_.parallel = host::parallel_for;
     request_.progress = screen.progress_bar("Checking");
     request_.pause = [](Duration pause) { std::this_thread::sleep_for(pause); };
-    request_.records_findings = true;
+    request_.peer_answers = [this] { return !ask_peer(request_.state).empty(); };
     request_.on_flaws = std::bind_front(tell_peer_of_flaws, request_.state);
     host::PosixFileSystem disk;
     const auto verdicts = verify::verify(disk, request_);

@@ -47,7 +47,8 @@ struct VerifyRequest {
   Pause pause;
   std::function<void(const bundle::VersionId&, std::vector<std::uint32_t>)> on_flaws;
   std::vector<records::PeerWord> words;
-  bool records_findings = false;  // for a peer that is stopped. Nothing else is ever written
+  // If it is set, findings are recorded for a peer that is stopped or does not answer. Nothing else is ever written.
+  std::function<bool()> peer_answers;
 };
 
 struct Verdict {

@@ -21,6 +21,18 @@ def test_what_verify_finds_with_the_peer_stopped_holds_until_the_files_are_read_
     assert laptop.status()[0]["complete"]
 
 
+def test_so_it_does_if_the_peer_was_just_stopping(fleet, barrier, tmp_path):
+    source, laptop = fleet.source(write_random(tmp_path / "tree/doses", 5000).parent), fleet.machine()
+    laptop.start(peers=[source], env=barrier.env()).wait_for("complete")
+    with barrier.before("close", laptop.state / "running") as stopping:
+        laptop.process.terminate()
+        stopping.wait()
+        write_random(laptop.out / "maps/doses", 5000, 2)
+        laptop.verify(code=1)
+    laptop.wait_for_exit()
+    assert not laptop.status()[0]["complete"]
+
+
 def test_that_finding_stays_until_the_ledger_has_it_also_while_an_update_waits(fleet, held, barrier, tmp_path):
     source, laptop = fleet.source(write_random(tmp_path / "tree/doses", 5000).parent), fleet.machine()
     laptop.start(peers=[held(source, 500_000)]).wait_for("complete")

@@ -127,7 +127,9 @@ Status Account::save() {
   }
   Status saved = version_.save();
   if (saved) context_.stuck.clear(version_.head());
-  if (saved) records::set_found_flawed(context_.disk, context_.config.state, id(), false);
+  // A ledger that has been complete all along knows nothing of what `verify` has found meanwhile.
+  if (saved && (!std::exchange(was_complete_, ledger_.complete) || !ledger_.complete))
+    records::set_found_flawed(context_.disk, context_.config.state, id(), false);
   // A full disk may have taken one copy of the record, or have had these totals before. `status` then shows them.
   if (!saved && !records::totals_are_durable(context_.disk, context_.config.state, ledger_)) return saved;
   saved_bytes_ = ledger_.saved_bytes;

@@ -73,6 +73,7 @@ class Account {
   Ledger& ledger_;
   std::uint64_t saved_bytes_, decoded_bytes_;  // they may not go below these unannounced
   Discarded discarded_{};
+  bool was_complete_ = ledger_.complete;  // at the last save
 };
 
 // A version whose index is here, and whose files are somewhere on this machine or on their way.
