@@ -11,12 +11,14 @@ constexpr std::size_t kFilesNamedMax = 8;
 constexpr std::uint64_t kRunBytesMax = 1900 << 10;  // which, in whole blocks, fits a buffer of 2 MiB
 
 Status read_slices(disk::FileSystem& disk, const std::string& top, const bundle::Tree& tree,
-                   std::span<const bundle::Slice> slices, const OnOpen& on_open, ByteSpan plain, SegmentCheck& check) {
+                   std::span<const bundle::Slice> slices, const OnOpen& on_open, const Moved& moved, ByteSpan plain,
+                   SegmentCheck& check) {
   std::vector<std::unique_ptr<disk::File>> files;
   std::vector<disk::Range> ranges;
   std::vector<std::uint32_t> entries;
   for (const bundle::Slice& slice : slices) {
-    auto file = bundle::open_entry(disk, top, tree, slice.entry, disk::Access::read);
+    auto file = moved.contains(slice.entry) ? disk.open(moved.at(slice.entry), disk::Access::read)
+                                            : bundle::open_entry(disk, top, tree, slice.entry, disk::Access::read);
     if (!file) {
       const Error& error = file.error();
       if (error.kind == Error::Kind::io || error.kind == Error::Kind::busy) return tl::unexpected(error);
@@ -53,14 +55,14 @@ std::uint32_t end_of_run(const bundle::Index& index, std::uint32_t first, std::u
 // NOLINTNEXTLINE(misc-no-recursion): one level deep
 Result<std::vector<SegmentCheck>> read_back(disk::FileSystem& disk, const std::string& top, const bundle::Index& index,
                                             std::uint32_t first, std::uint32_t end, const OnOpen& on_open,
-                                            const OnPass& on_pass, bundle::Recogniser* recogniser) {
+                                            const OnPass& on_pass, bundle::Recogniser* recogniser, const Moved& moved) {
   const std::uint64_t start = index.segments[first].offset;
   Bytes run(index.segments[end - 1].end() - start);
   const std::vector<bundle::Slice> slices = index.tree.slices(start, run.size());
   SegmentCheck of_run;
   for (std::size_t at = 0; at < slices.size(); at += disk::kRangesMax) {
     const auto batch = std::span(slices).subspan(at, std::min(disk::kRangesMax, slices.size() - at));
-    KESTREL_TRY(read_slices(disk, top, index.tree, batch, on_open, run, of_run));
+    KESTREL_TRY(read_slices(disk, top, index.tree, batch, on_open, moved, run, of_run));
   }
   const auto troubled = [&](const bundle::Slice& slice) {
     return std::ranges::count(of_run.flaws, slice.entry, &Flaw::entry) +
@@ -72,7 +74,7 @@ Result<std::vector<SegmentCheck>> read_back(disk::FileSystem& disk, const std::s
     // A part of a file that could not be read must cost only its own segment.
     if (end - first > 1 && std::ranges::any_of(index.slices(segment), troubled)) {
       checks.push_back(
-          KESTREL_TRY(read_back(disk, top, index, segment, segment + 1, on_open, on_pass, recogniser)).front());
+          KESTREL_TRY(read_back(disk, top, index, segment, segment + 1, on_open, on_pass, recogniser, moved)).front());
       continue;
     }
     std::vector<Flaw>& flaws = checks.emplace_back(end - first > 1 ? SegmentCheck{} : of_run).flaws;
@@ -90,8 +92,8 @@ Result<std::vector<SegmentCheck>> read_back(disk::FileSystem& disk, const std::s
 }
 
 Result<SegmentCheck> read_back(disk::FileSystem& disk, const std::string& top, const bundle::Index& index,
-                               std::uint32_t segment) {
-  return KESTREL_TRY(read_back(disk, top, index, segment, segment + 1)).front();
+                               std::uint32_t segment, const Moved& moved) {
+  return KESTREL_TRY(read_back(disk, top, index, segment, segment + 1, {}, {}, nullptr, moved)).front();
 }
 
 bool proves_right(const bundle::Index& index, std::uint32_t segment, const SegmentCheck& check, std::uint32_t entry) {

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 
 #include "bundle/index.hpp"
 #include "bundle/recogniser.hpp"
@@ -32,6 +33,9 @@ using OnOpen = std::function<void(std::uint32_t entry, const disk::Stat& stat)>;
 // Told of each segment whose bytes have passed.
 using OnPass = std::function<void(std::uint32_t segment, ByteView plain)>;
 
+// By entry: the path of a file that is not in its place.
+using Moved = std::map<std::uint32_t, std::string>;
+
 // Where the run of segments from `first` ends that is best read at one go: a slow disk takes as long to begin a read as
 // to give half a megabyte. It is past `first`, and at most `limit`.
 std::uint32_t end_of_run(const bundle::Index& index, std::uint32_t first, std::uint32_t limit);
@@ -40,9 +44,10 @@ std::uint32_t end_of_run(const bundle::Index& index, std::uint32_t first, std::u
 // `busy` while another program has a lease on a file, which the kernel now asks it to give up.
 Result<std::vector<SegmentCheck>> read_back(disk::FileSystem& disk, const std::string& top, const bundle::Index& index,
                                             std::uint32_t first, std::uint32_t end, const OnOpen& on_open = {},
-                                            const OnPass& on_pass = {}, bundle::Recogniser* recogniser = nullptr);
+                                            const OnPass& on_pass = {}, bundle::Recogniser* recogniser = nullptr,
+                                            const Moved& moved = {});
 Result<SegmentCheck> read_back(disk::FileSystem& disk, const std::string& top, const bundle::Index& index,
-                               std::uint32_t segment);
+                               std::uint32_t segment, const Moved& moved = {});
 
 // Whether a full hash shows that one file's part of the checked segment is as signed. A file can be wrong and have no
 // flaw, where only the short checks placed the blame.

@@ -99,6 +99,34 @@ TEST_P(BrokenRuns, AndOneWhoseTimesAPowerCutLost) {
   EXPECT_THAT(peer.disk.files("/out/_versions"), testing::ElementsAre(path));
 }
 
+TEST_P(BrokenRuns, HoweverOftenItHasBeenCutShort) {
+  const std::string top = top_of(peer.disk, "/out/maps");
+  peer.offer(withdrawal);
+  for (int run = 0; run < 2; ++run) {
+    short_run();
+    must(peer.disk.outside().sync_all("/out"));
+    peer.disk.cut_power(0);
+  }
+  std::vector<std::string> edited = peer.disk.files(top);
+  std::erase_if(edited, [&](const std::string& path) { return !path.starts_with(top + '/'); });
+  for (const std::string& path : edited) peer.disk.flip(path, 5);
+  must(peer.start());
+  peer.run(5s);
+  EXPECT_THAT(peer.disk.files("/out/_versions"), testing::UnorderedElementsAreArray(edited));
+}
+
+TEST_P(BrokenRuns, AFileThatWasOutOfReachGetsItsNameBackIfItsEndHasBeenEdited) {
+  const std::string path = fmt::format("{}/map{}", top_of(peer.disk, "/out/maps"), GetParam() - 1);
+  peer.disk.edit(path, 8'000'000 / GetParam() - 10, as_bytes("edited"), true);
+  peer.offer(withdrawal);
+  for (int run = 0; run < 6; ++run) {
+    must(peer.disk.outside().sync_all("/out"));
+    peer.disk.cut_power(0);
+    short_run();
+  }
+  EXPECT_THAT(peer.disk.files("/out/_versions"), testing::ElementsAre(path));
+}
+
 TEST_P(BrokenRuns, AndOneWhoseWriteWasUnderWayWhenItWasRead) {
   const std::string path = top_of(peer.disk, "/out/maps") + "/map0";
   auto writer = must(peer.disk.outside().open(path, disk::Access::write));

@@ -64,11 +64,19 @@ std::string Disposal::going(const std::string& relative) const {
 }
 
 Disposal::Outcome Disposal::remove(std::span<const Item> items) {
+  Outcome outcome = take_names(items, true);
+  for (const Item* item : outcome.taken) {
+    if (Status removed = disk_.remove(going(item->relative)); outcome.trouble) outcome.trouble = std::move(removed);
+  }
+  return outcome;
+}
+
+Disposal::Outcome Disposal::take_names(std::span<const Item> items, bool for_good) {
   Outcome outcome;
   const auto note = [&](const Status& status) {
     if (outcome.trouble) outcome.trouble = status;
   };
-  std::vector<const Item*> taken;
+  std::vector<const Item*>& taken = outcome.taken;
   {
     const Watch watch(disk_, top_, items);
     const auto as_checked = [&](const Item& item, const std::string& path, bool renamed) {
@@ -87,7 +95,7 @@ Disposal::Outcome Disposal::remove(std::span<const Item> items) {
         outcome.kept.push_back(path);
       } else if (const Status moved = disk_.rename(path, going(item.relative))) {
         taken.push_back(&item);
-      } else {
+      } else if (for_good) {
         // Where there is no room even for a name, nothing else could make some.
         note(moved.error().kind == Error::Kind::no_space && as_checked(item, path, true) ? disk_.remove(path) : moved);
       }
@@ -100,7 +108,6 @@ Disposal::Outcome Disposal::remove(std::span<const Item> items) {
       return true;
     });
   }
-  for (const Item* item : taken) note(disk_.remove(going(item->relative)));
   return outcome;
 }
 
@@ -111,7 +118,8 @@ Status Disposal::put_back(const std::string& relative) {
   return disk_.sync_folder(disk::parent_of(path));
 }
 
-Result<std::vector<std::string>> Disposal::recover(const bundle::Tree& tree) {
+Result<std::vector<std::string>> Disposal::recover(const bundle::Tree& tree,
+                                                   const std::function<bool(std::uint32_t)>& may_stay) {
   const std::string home = disk::parent_of(top_), prefix = top_ + std::string(records::paths::kGoingMark);
   std::set<std::string> left;
   for (const disk::Entry& entry : KESTREL_TRY(disk_.list(home))) {
@@ -120,7 +128,7 @@ Result<std::vector<std::string>> Disposal::recover(const bundle::Tree& tree) {
   for (std::uint32_t entry = 0; !left.empty() && entry < tree.entries().size(); ++entry) {
     const auto found = left.find(going(tree.path(entry)));
     if (found == left.end()) continue;
-    const Status back = put_back(tree.path(entry));
+    const Status back = may_stay(entry) ? Status{} : put_back(tree.path(entry));
     if (!back && back.error().kind == Error::Kind::io) return tl::unexpected(back.error());
     if (back) left.erase(found);
   }

@@ -8,7 +8,6 @@
 #include "disk/in_use.hpp"
 #include "inspect/dates.hpp"
 #include "inspect/proof.hpp"
-#include "records/bookmark.hpp"
 
 namespace kestrel::store {
 namespace {
@@ -45,7 +44,10 @@ Result<bool> Pruner::step() {
   const auto entries = static_cast<std::uint32_t>(findings_.size());
   switch (stage_) {
     case Stage::recovering:
-      for (std::string& path : KESTREL_TRY(disposal_.recover(index_.tree))) work_.insert(std::move(path));
+      if (goal_ == Goal::withdraw && tree_.head) earlier_ = records::read_bookmark(disk_, state_, tree_.head->id());
+      for (std::string& path :
+           KESTREL_TRY(disposal_.recover(index_.tree, std::bind_front(&Pruner::stays_hidden, this))))
+        work_.insert(std::move(path));
       for (const std::string_view suffix : disk::kCompanionSuffixes) {  // of a bundle of one file
         const std::string path = tree_.top + std::string(suffix);
         if (KESTREL_TRY(exists(disk_, path))) sort_stranger(path);
@@ -68,6 +70,7 @@ Result<bool> Pruner::step() {
         note_checked(next_++);
         break;
       }
+      while (!hidden_.empty()) bring_back(hidden_.begin()->first);
       keep_companions_of_work();
       begin(goal_ == Goal::list ? Stage::done : Stage::removing_files);
       break;
@@ -180,6 +183,7 @@ Status Pruner::on_failure(std::uint32_t entry, const Error& error) {
 }
 
 void Pruner::note_changed(std::uint32_t entry) {
+  bring_back(entry);
   changed_.push_back(entry);
   unsaved_bytes_ = kSaveEveryBytesMax;
   std::ignore = on_wrong(entry);
@@ -195,11 +199,11 @@ Status Pruner::check(std::uint32_t segment) {
   const auto doubtful = [&](const bundle::Slice& slice) { return findings_[slice.entry] == Finding::doubtful; };
   if (std::ranges::none_of(slices, doubtful)) return {};
   const bundle::Index& first = goal_ == Goal::withdraw ? with_slice_hashes() : index_;
-  inspect::SegmentCheck found = KESTREL_TRY(inspect::read_back(disk_, tree_.top, first, segment));
+  inspect::SegmentCheck found = KESTREL_TRY(inspect::read_back(disk_, tree_.top, first, segment, hidden_));
   if (found.flaws.empty()) return {};
   const bundle::Index& index = with_slice_hashes();
   if (&index != &first && index.slice_hashes.contains(segment))
-    found = KESTREL_TRY(inspect::read_back(disk_, tree_.top, index, segment));
+    found = KESTREL_TRY(inspect::read_back(disk_, tree_.top, index, segment, hidden_));
   for (const bundle::Slice& slice : slices) {
     if (!doubtful(slice) || inspect::proves_right(index, segment, found, slice.entry) || is_in_newest(slice)) continue;
     note_changed(slice.entry);
@@ -250,7 +254,8 @@ void Pruner::keep_companions_of_work() {
 // ---- Acting on it ----
 
 // A withdrawal must end even if the peer's runs are shorter than one pass, so what has passed goes now and then. One
-// file may take longer than a run too, so for those that cannot go yet, times stand in for the reading so far.
+// file may take longer than a run too, so for those that cannot go yet, times stand in for the reading so far. A power
+// cut can keep a write and lose its times, so from the second run on such files are put out of every program's reach.
 void Pruner::note_checked(std::uint32_t segment) {
   unsaved_bytes_ += index_.segments[segment].plain.bytes;
   if (goal_ != Goal::withdraw || !tree_.head ||
@@ -261,22 +266,59 @@ void Pruner::note_checked(std::uint32_t segment) {
   // Without a hash of its own part of that segment, it could no longer be proven once the files before it have gone.
   if (index_.slices(first).size() == 1 || with_slice_hashes().slice_hashes.contains(first)) passed_ = in_hand;
   if (!times_show_writes_) return;
-  records::Bookmark bookmark{
-      .read = {{0, segment}}, .mounting = records::mounting_of(disk_, tree_.top), .short_runs = short_runs_ + 1};
+  records::Bookmark bookmark{.read = {{0, segment}},
+                             .mounting = records::mounting_of(disk_, disk::parent_of(tree_.top)),
+                             .short_runs = earlier_.short_runs + 1};
   for (std::uint32_t entry = 0; entry <= in_hand; ++entry) {
-    if (findings_[entry] == Finding::doubtful) bookmark.read[entry + 1] = Random::mix(marks_[entry]);
+    if (findings_[entry] != Finding::doubtful) continue;
+    if (earlier_.short_runs > 0 && (entry < early_ || entry >= passed_)) hide(entry);
+    bookmark.read[entry + 1] = Random::mix(marks_[entry]);
   }
   for (const std::uint32_t entry : changed_) bookmark.read[entry + 1] = ~marks_[entry];
   records::leave_bookmark(disk_, state_, tree_.head->id(), bookmark);
 }
 
+std::uint64_t Pruner::mark_at(std::uint32_t entry, const std::string& path) const {
+  return inspect::mark_of(entry, disk_.stat(path).value_or(disk::Stat{}));
+}
+
+void Pruner::hide(std::uint32_t entry) {
+  const std::string path = path_of(entry);
+  const Disposal::Item item{index_.tree.path(entry), disk_.stat(path).value_or(disk::Stat{})};
+  if (inspect::mark_of(entry, item.checked) != marks_[entry] || disk::in_use(disk_, path) ||
+      !check_writers_show(path) || disposal_.hide({&item, 1}).taken.empty())
+    return;
+  marks_[entry] = mark_at(entry, hidden_[entry] = disposal_.going(item.relative));
+  note(disk_.sync_folder(disk::parent_of(tree_.top)));
+}
+
+bool Pruner::stays_hidden(std::uint32_t entry) {
+  const std::string path = disposal_.going(index_.tree.path(entry));
+  const auto noted = earlier_.read.find(entry + 1);
+  if (noted == earlier_.read.end() || noted->second != Random::mix(mark_at(entry, path)) || disk_.stat(path_of(entry)))
+    return false;
+  hidden_[entry] = path;
+  return times_show_writes_ = true;
+}
+
+void Pruner::bring_back(std::uint32_t entry) {
+  const auto hidden = hidden_.extract(entry);
+  if (!hidden) return;
+  const bool is_untouched = mark_at(entry, hidden.mapped()) == marks_[entry];
+  const Status back = disposal_.put_back(index_.tree.path(entry));
+  marks_[entry] = back && is_untouched ? mark_at(entry, path_of(entry)) : 0;
+  note(back);
+}
+
 // The marks are disguised, so that no bookmark of the tree's time in service fits.
 void Pruner::resume() {
-  if (goal_ != Goal::withdraw || !tree_.head || !times_show_writes_) return;
-  const records::Bookmark bookmark = records::read_bookmark(disk_, state_, tree_.head->id());
-  const inspect::SegmentMarks& noted = bookmark.read;
-  short_runs_ = bookmark.short_runs;
-  if (!noted.contains(0) || !bookmark.may_resume(records::mounting_of(disk_, tree_.top))) return;
+  const inspect::SegmentMarks& noted = earlier_.read;
+  if (!times_show_writes_ || !noted.contains(0)) return;
+  const bool has_stayed_on = earlier_.mounting == records::mounting_of(disk_, disk::parent_of(tree_.top));
+  for (const auto& [entry, path] : hidden_) {
+    findings_[entry] = Finding::doubtful;
+    marks_[entry] = mark_at(entry, path);
+  }
   to_check_ = Bitmap(to_check_.size());
   for (std::uint32_t entry = 0; entry < findings_.size(); ++entry) {
     const auto is_noted_as = [&](std::uint64_t mark) {
@@ -284,7 +326,7 @@ void Pruner::resume() {
     };
     if (findings_[entry] == Finding::doubtful && is_noted_as(~marks_[entry])) note_changed(entry);
     if (findings_[entry] != Finding::doubtful) continue;
-    const bool has_passed = is_noted_as(Random::mix(marks_[entry]));
+    const bool has_passed = (has_stayed_on || hidden_.contains(entry)) && is_noted_as(Random::mix(marks_[entry]));
     const auto [first, end] = index_.segments_of(entry);
     for (std::uint32_t segment = first; segment < end; ++segment) {
       if (!has_passed || segment > noted.at(0)) to_check_.set(segment);
@@ -303,6 +345,7 @@ void Pruner::remove_early() {
     if (findings_[early_] != Finding::doubtful || disk::principal_of(relative) != relative ||
         std::ranges::any_of(disk::kCompanionSuffixes, is_signed))
       continue;
+    bring_back(early_);
     note(choose(early_, items));
     findings_[early_] = Finding::absent;
   }

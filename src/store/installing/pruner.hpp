@@ -3,6 +3,7 @@
 #pragma once
 
 #include "inspect/survey.hpp"
+#include "records/bookmark.hpp"
 #include "store/installing/disposal.hpp"
 #include "store/shared/earlier.hpp"
 
@@ -69,6 +70,10 @@ class Pruner : private inspect::Survey::Visitor {
   void note_checked(std::uint32_t segment);
   void note_changed(std::uint32_t entry);
   void resume();
+  void hide(std::uint32_t entry);
+  bool stays_hidden(std::uint32_t entry);
+  void bring_back(std::uint32_t entry);
+  [[nodiscard]] std::uint64_t mark_at(std::uint32_t entry, const std::string& path) const;
   void remove_early();
   void remove_some_files();
   // Adds a file or link to `items`, if it is to go. A name of a shared file goes at once.
@@ -104,7 +109,8 @@ class Pruner : private inspect::Survey::Visitor {
   std::uint32_t next_ = 0;                       // in the stage's own list
   std::uint32_t early_ = 0, passed_ = 0;  // the entries between these two have passed, and may go ahead of the rest
   std::uint64_t unsaved_bytes_ = 0;       // checked since passed_ was set
-  std::uint32_t short_runs_ = 0;          // before this one, that ended in the pass
+  records::Bookmark earlier_;             // of the runs before this one that ended in the pass
+  inspect::Moved hidden_;
   bool knows_file_system_ = false, times_show_writes_ = false;
   std::optional<bool> outlasted_programs_;
   std::vector<std::string> in_use_;
