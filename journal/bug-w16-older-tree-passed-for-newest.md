@@ -11,6 +11,8 @@
   The first fix missed drives with no links.
 - **Second fix:** A backup may have no note, or a newer one. So the state folder lists files that each version dropped,
   and a real folder with an old one of those is an earlier version's. A model testing the fix put such a file back by hand,
-  and the copy was discarded. The list now counts only for a version that adds no name.
-- **Still open:** A version that an earlier release installed has no list. A backup from two versions ago can pass for one
-  that brought back some of its files.
+  and the copy was discarded.
+- **Third fix:** The list was then ignored for a version that adds a name, so a backup passed for one that brought a file
+  back. It is now ignored only if the tree has a file with that version's own date, which no older backup can have. Where
+  an earlier release left no list, any unsigned file that is older than the version counts.
+- **Its cost:** Such a version of an earlier release is built again once, if it only removed files and a user has added an old one.

@@ -22,17 +22,13 @@ std::string list_path(const std::string& state, const bundle::SignedHead& head) 
   return disk::join(paths::version(state, head.id()), "dropped");
 }
 
-struct List {
-  bool adds_names = false;  // so a copy of the version before cannot pass for this one
-  std::vector<Digest> dropped;
-};
-
-List read_list(disk::FileSystem& disk, const std::string& state, const bundle::SignedHead& head) {
+std::vector<Digest> read_list(disk::FileSystem& disk, const std::string& state, const bundle::SignedHead& head) {
   const Records records(Records::Kind::dropped, head.id());
   const Bytes body = records.read_last(disk, list_path(state, head), Unreadable::skip).value_or(Bytes{0});
   Reader in(body);
-  List list{in.varint(1) != 0};
-  while (in.ok() && in.left() >= sizeof(Digest)) list.dropped.push_back(in.fixed<Digest>());
+  in.varint(1);
+  std::vector<Digest> list;
+  while (in.ok() && in.left() >= sizeof(Digest)) list.push_back(in.fixed<Digest>());
   return list;
 }
 
@@ -46,12 +42,9 @@ Status note_dropped(disk::FileSystem& disk, const std::string& state, const bund
     if (entry.kind == bundle::Entry::Kind::file && !tree.find(tree_before.path(at)))
       list.push_back(digest_of(tree_before.path(at), entry.size));
   }
-  std::ranges::copy(read_list(disk, state, before).dropped, std::back_inserter(list));
+  std::ranges::copy(read_list(disk, state, before), std::back_inserter(list));
   if (list.empty()) return {};
-  bool adds_names = false;
-  for (std::uint32_t at = 1; at < tree.entries().size() && !adds_names; ++at)
-    adds_names = !tree_before.find(tree.path(at));
-  Bytes body{static_cast<std::uint8_t>(adds_names)}, framed;
+  Bytes body{0}, framed;
   for (const Digest digest : std::span(list).first(std::min(list.size(), kKeptMax))) Writer(body).fixed(digest);
   Records(Records::Kind::dropped, head.id()).append(framed, body);
   return disk::replace_file(disk, list_path(state, head), framed);
@@ -59,13 +52,19 @@ Status note_dropped(disk::FileSystem& disk, const std::string& state, const bund
 
 bool has_dropped_file(disk::FileSystem& disk, const std::string& state, const std::string& path, const Ledger& ledger) {
   const bool is_homeless = ledger.in_out() && !ledger.is_pending() && !ledger.home.empty() && !disk.stat(ledger.top());
-  const List list = read_list(disk, state, ledger.head);
-  if (!is_homeless && (list.adds_names || list.dropped.empty() || ledger.stamps.empty())) return false;
+  const std::vector<Digest> dropped = read_list(disk, state, ledger.head);
+  // An earlier release listed nothing, so any file may be one, if this version took over files of another.
+  const bool is_unlisted = dropped.empty() && ledger.stamps.size() > 1 && !read_origin(disk, path).home;
+  if (!is_homeless && ((dropped.empty() && !is_unlisted) || ledger.stamps.empty())) return false;
+  const auto is_own = [&](const std::string&, const disk::Stat& stat) {
+    return stat.modified_ns == *ledger.stamps.rbegin();
+  };
+  if (!is_homeless && disk::any_file(disk, path, is_own)) return false;
   std::optional<Result<bundle::Index>> index;
   return disk::any_file(disk, path, [&](const std::string& file, const disk::Stat& stat) {
     if (file == path) return false;
     const std::string relative = file.substr(path.size() + 1);
-    if (!is_homeless && std::ranges::count(list.dropped, digest_of(relative, stat.size)) == 0) return false;
+    if (!is_homeless && !is_unlisted && std::ranges::count(dropped, digest_of(relative, stat.size)) == 0) return false;
     if (!index) index = read_index(disk, state, ledger.head, SliceHashes::leave);
     if (!*index) return is_homeless;
     const bundle::Tree& tree = (*index)->tree;

@@ -71,6 +71,37 @@ def test_so_it_does_on_a_drive_with_no_links(fleet, tmp_path, way):
         peer.stop()
 
 
+@pytest.mark.parametrize("later", ["brings back another file", "was installed by an earlier release"])
+def test_also_if_the_later_version(fleet, tmp_path, later):
+    tree = tmp_path / "tree"
+    for name in ("roads", "form", "wrong"):
+        write_random(tree / name, 1000 + len(name))
+    source, peer = fleet.source(tree), fleet.machine()
+
+    def install(version):
+        source.publish(tree, "maps", "--allow-shrink")
+        peer.wait_for("complete", version=version)
+
+    with mounted("exfat", peer.out):
+        peer.start(peers=[source]).wait_for("complete")
+        run("cp", "-a", peer.out / "maps", tmp_path / "backup")
+        run("rm", tree / "form", tree / "wrong")
+        install(2)
+        if "brings" in later:
+            write_random(tree / "form", 1004)
+            install(3)
+        peer.stop()
+        if "release" in later:
+            run("rm", peer.out / ".kestrel/_shown.maps@", *peer.state.glob("versions/*/dropped"))
+        peer.verify()
+        shutil.rmtree(peer.out / "maps")
+        run("cp", "-r", "--preserve=timestamps", tmp_path / "backup", peer.out / "maps")
+        peer.verify(code=1)
+        peer.start(peers=[source]).wait_for("complete")
+        assert not (peer.out / "maps/wrong").exists()
+        peer.stop()
+
+
 @pytest.mark.parametrize("date", ["next minute", "yesterday"])
 def test_but_a_removed_file_may_be_made_anew_or_put_back_beside_new_ones(fleet, tmp_path, date):
     cache = write_random(write_random(tmp_path / "tree/roads", 100_001).with_name("cache"), 100)
