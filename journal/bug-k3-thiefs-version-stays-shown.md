@@ -10,3 +10,4 @@
 - **What failed.** At first any trusted version could take that place. A model testing the fix broke it in four ways: a withdrawn version came back from a stale laptop; a restored publisher's `key replace` sent the fleet back to v1; the thief's tree passed for the older version; and the command did not run again. An untrusted version may be honest, so it now casts doubt on every lower one from before the replacement.
 - **Also.** A new version first inherited an untrusted floor, and then none, which forgot an honest withdrawal. It now keeps what its machine's own last record vouches for.
 - **It left** [one whose records were lost](bug-new-untrusted-version-after-a-lost-state-folder.md), and one in a former output folder.
+- **Former output folders.** It stayed shown there, since only the present folder was looked at. `Quarantine` now visits each folder that the version has been in, and keeps looking for those that are away. See `test_former_folders.py`.

@@ -9,5 +9,9 @@
 - **Cost:** A drive that is gone for good prevents a go until its note is removed.
 - **Second fix:** The note has the drive's number, so another drive does not pass. FAT has none and gets a mark, so there
   a deleted folder prevents a go until the note is removed. `status` names the drive under a republished name too.
-- **Still open:** A move made by an earlier release has no note. Nor has a drive that was swapped under the same `--out`
-  (`test_open_installs.py`).
+- **Third fix:** There is a note for each drive, not each folder, and the peer looks at the number whenever a drive comes. So
+  one that is swapped under the same `--out` is noted too, with the versions that it can have. At its first start this
+  release notes every folder that an earlier one has left. FAT, exFAT and NTFS are known by their serial number, so a
+  folder that was deleted there holds nothing up. See `test_former_folders.py`.
+- **Its cost:** A drive that has died, or a folder that an earlier release left and that was then deleted, prevents the go
+  for a withdrawal until its note is removed. So does a deleted folder on a share. Nothing tells those from one in a drawer.

@@ -31,6 +31,7 @@
 #include "host/closings.hpp"
 #include "host/medium.hpp"
 #include "host/mounts.hpp"
+#include "host/volume_serial.hpp"
 #include "host/writers.hpp"
 
 namespace kestrel::host {
@@ -470,6 +471,7 @@ std::uint64_t PosixFileSystem::mount_id(const std::string& path) {
 
 // The others make theirs from the device's number.
 std::uint64_t PosixFileSystem::volume_id(const std::string& path) {
+  if (may_lack_modes(path)) return volume_serial(path);
   struct statvfs found {};
   const bool lasts = lies_on(path, std::array<std::uint32_t, 2>{EXT4_SUPER_MAGIC, BTRFS_SUPER_MAGIC});
   return lasts && ::statvfs(path.c_str(), &found) == 0 ? found.f_fsid : 0;

@@ -1,6 +1,8 @@
-// The drives that former output folders lie on. While that very drive is not mounted, its folder is unknown, and not
-// empty.
+// The drives that former output folders lie on, and those that the present one has had before. While that very drive is
+// not mounted, its folder is unknown, and not empty.
 #pragma once
+
+#include <optional>
 
 #include "disk/file_system.hpp"
 
@@ -15,16 +17,23 @@ class FormerDrives {
   std::uint64_t identify(const std::string& out, const std::string& mount_point, std::uint64_t last);
   // Durably. The peer no longer installs into `out`, which lies on the drive that is mounted at `mount_point`.
   Status add(const std::string& out, const std::string& mount_point, std::uint64_t drive);
-  // Fails with `exists` if the drive of `place`, a former OUT/NAME, is away and may have files of that bundle.
-  Status check_in_sight(const std::string& place);
-  // That place has just been found to have none.
-  void note_cleared(const std::string& place);
+  // The same, if another drive has taken its place. It has only the versions that are on record now.
+  Status add_swapped(const std::string& out, const std::string& mount_point, std::uint64_t drive);
+  // Once for each state folder: adds the folders that an earlier release has left, whose drives are not known.
+  Status add_unrecorded(const std::string& present_out);
+  [[nodiscard]] std::vector<std::string> mount_points() const;
+
+  // Fails with `exists` if a drive of `place`, an OUT/NAME, is away and may have files of a version below `floor`.
+  Status check_in_sight(const std::string& place, std::uint64_t floor);
+  // That place has just been found to have none, on the drive that is there now.
+  void note_cleared(const std::string& place, std::uint64_t floor);
 
  private:
-  [[nodiscard]] std::string note_of(const std::string& out) const;
-  [[nodiscard]] std::string cleared_mark(const std::string& place) const;
-  [[nodiscard]] std::string mount_point_in(const std::string& note) const;
-  [[nodiscard]] bool is_mounted(const std::string& out) const;
+  [[nodiscard]] std::vector<std::string> notes(const std::string& prefix) const;
+  [[nodiscard]] std::optional<std::string> text_in(const std::string& note, std::string_view name) const;
+  [[nodiscard]] bool may_have(const std::string& note, const std::string& bundle_name, std::uint64_t floor) const;
+  [[nodiscard]] bool is_mounted(const std::string& note, const std::string& out) const;
+  [[nodiscard]] bool is_drive(std::uint64_t drive, const std::string& out, const std::string& mount_point) const;
 
   disk::FileSystem& disk_;
   std::string state_, folder_;

@@ -1,11 +1,13 @@
 #include "store/claim.hpp"
 
 #include "bundle/names.hpp"
+#include "records/former_drives.hpp"
 #include "records/ledger.hpp"
 #include "records/paths.hpp"
 #include "records/records.hpp"
 #include "records/state_folder.hpp"
 #include "records/trust_files.hpp"
+#include "store/shared/originals.hpp"
 
 namespace kestrel::store {
 namespace {
@@ -197,6 +199,13 @@ Result<Claim> Claim::take(disk::FileSystem& disk, Config& config) {
   // A drive that has the state folder too takes this record with it. A full disk must not keep a peer from serving.
   const bool apart = drive && !drive->mount_point.empty() && !records::paths::within(config.state, drive->mount_point);
   std::ignore = DriveRecord::save(disk, config.state, apart ? drive : std::nullopt, /*answers=*/!hung);
+  if (apart) claim.drive_->keep_recorded();
+  std::ignore = records::FormerDrives(disk, config.state).add_unrecorded(config.out);
+  if (config.seed_guard) {
+    claim.drive_->doubt_former_drives([guard = config.seed_guard](const std::string& point) {
+      return guard(point, [point](disk::FileSystem& own) { probe(own, point); });
+    });
+  }
   return claim;
 }
 

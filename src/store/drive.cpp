@@ -22,6 +22,12 @@ std::optional<std::uint64_t> mounted_at(disk::FileSystem& disk, const std::strin
   return device && parents && *device != *parents ? std::optional(*device) : std::nullopt;
 }
 
+// Such a drive is a new one after each start of the machine, and the last is gone.
+bool lies_in_memory(disk::FileSystem& disk, const std::string& out) {
+  const auto lock = disk.open(records::paths::lock(records::paths::workshop(out)), disk::Access::read);
+  return lock && (*lock)->hides_mapped_writes();
+}
+
 }  // namespace
 
 std::optional<DriveRecord> DriveRecord::read(disk::FileSystem& disk, const std::string& state) {
@@ -72,6 +78,8 @@ Status DriveRecord::save(disk::FileSystem& disk, const std::string& state, std::
   if (record == last) return {};
   if (last && (!record || record->out != last->out))
     KESTREL_TRY(drives.add(last->out, last->mount_point, last->number != 0 ? last->number : identify(*last)));
+  else if (last && last->number != 0 && last->number != record->number && !lies_in_memory(disk, record->out))
+    KESTREL_TRY(drives.add_swapped(last->out, last->mount_point, last->number));
   if (!record) return disk.remove(records::paths::drive(state));
   Bytes body, framed;
   for (const std::string& path : {record->given_out, record->out, record->mount_point}) {
@@ -159,6 +167,7 @@ Status Drive::attach() {
   KESTREL_TRY(check_given_path());
   KESTREL_TRY(check_not_left_behind());
   lock_ = KESTREL_TRY(take_());
+  if (is_recorded_) std::ignore = DriveRecord::save(disk_, state_, record_, /*answers=*/true);
   exchange_device(device);
   return {};
 }
@@ -183,9 +192,26 @@ Status Drive::check_state_is_mounted() {
                  bundle::shown(state_), bundle::shown(state_mount_point_));
 }
 
+void Drive::doubt_former_drives(Answers answers) {
+  answers_ = std::move(answers);
+  for (const std::string& point : records::FormerDrives(disk_, state_).mount_points()) {
+    if (!records::paths::within(record_.out, point) && !records::paths::within(state_, point)) has_answered_[point];
+  }
+}
+
+Status Drive::check_answers(const std::string& path) {
+  for (auto& [point, has_answered] : has_answered_) {
+    if (has_answered || !records::paths::within(path, point)) continue;
+    if (!answers_(point)) return failure(Error::Kind::not_found, "{} does not answer", bundle::shown(point));
+    has_answered = true;
+  }
+  return {};
+}
+
 template <class Call>
 auto Drive::guarded(const std::string& path, Call call) -> decltype(call()) {
   Schedule::note_progress();  // the last call has returned
+  KESTREL_TRY(check_answers(path));
   if (records::paths::within(path, state_) && state_mount_point_ != record_.mount_point)
     KESTREL_TRY(check_state_is_mounted());
   if (!records::paths::within(path, record_.mount_point.empty() ? record_.out : record_.mount_point)) return call();
@@ -198,6 +224,7 @@ auto Drive::guarded(const std::string& path, Call call) -> decltype(call()) {
 Result<disk::Stat> Drive::stat(const std::string& path) {
   if (record_.mount_point.empty()) return guarded(path, [&] { return disk_.stat(path); });
   Schedule::note_progress();
+  KESTREL_TRY(check_answers(path));
   Result<disk::Stat> found = disk_.stat(path);
   if (!found && records::paths::within(path, record_.out) && !records::paths::within(path, state_)) {
     if (const auto device = device_of(disk_, record_.mount_point); device && attached_to(*device)) return found;

@@ -6,7 +6,9 @@
 // state folder while a drive of its own is away, or another is in its place.
 #pragma once
 
+#include <atomic>
 #include <functional>
+#include <map>
 #include <mutex>
 #include <optional>
 
@@ -46,6 +48,11 @@ class Drive final : public disk::FileSystem {
   void review();
   // Call once the identity is saved, before any other thread uses this.
   void note_identity() { identity_ = read_identity(); }
+  // Likewise. From now on the record is saved whenever a drive comes, which may be another one.
+  void keep_recorded() { is_recorded_ = true; }
+  // Likewise. Until the drive of a former output folder has answered, it seems not to be mounted.
+  using Answers = std::function<bool(const std::string& mount_point)>;
+  void doubt_former_drives(Answers answers);
 
   Result<std::unique_ptr<disk::File>> open(const std::string& path, disk::Access access) override;
   Result<std::unique_ptr<disk::File>> open_beneath(const std::string& folder, const std::string& relative,
@@ -78,7 +85,7 @@ class Drive final : public disk::FileSystem {
     return disk_.set_access_list(path, list);
   }
   void let_go(std::uint64_t device) override { disk_.let_go(device); }
-  bool is_mount_point(const std::string& path) override { return disk_.is_mount_point(path); }
+  bool is_mount_point(const std::string& path) override { return check_answers(path) && disk_.is_mount_point(path); }
   bool follows_outer_mount(const std::string& path) override { return disk_.follows_outer_mount(path); }
   std::uint64_t mount_id(const std::string& path) override { return disk_.mount_id(path); }
   std::int64_t born_ns(const std::string& path) override { return disk_.born_ns(path); }
@@ -99,6 +106,7 @@ class Drive final : public disk::FileSystem {
   [[nodiscard]] bool attached_to(std::uint64_t device) const;
   std::optional<std::uint64_t> exchange_device(std::optional<std::uint64_t> device);
   Status check_given_path();
+  Status check_answers(const std::string& path);
   Bytes read_identity();
   Status check_state_is_mounted();
   Status check_not_left_behind();
@@ -110,6 +118,9 @@ class Drive final : public disk::FileSystem {
   Bytes identity_;                             // the file, by which that drive is known as another device
   DriveRecord record_;
   Take take_;
+  Answers answers_;
+  std::map<std::string, std::atomic<bool>> has_answered_;  // by mount point
+  bool is_recorded_ = false;
   bool follows_;       // the drive was a sandbox's copy of an outer mount at the start
   std::mutex taking_;  // guards lock_
   std::unique_ptr<disk::File> lock_;

@@ -3,6 +3,7 @@
 #include "bundle/forebears.hpp"
 #include "bundle/names.hpp"
 #include "records/leftovers.hpp"
+#include "store/installing/former_folder.hpp"
 #include "store/installing/switch.hpp"
 #include "store/shared/account.hpp"
 #include "trust/records.hpp"
@@ -15,9 +16,14 @@ Time Quarantine::step(Time now, const Ledger& newest, const trust::Records& trus
   due_ = kNever;
   for (const auto& version : history_.versions()) {
     const Ledger& ledger = version->ledger();
-    if (!ledger.in_out() || ledger.head.validity(trust) != trust::Validity::retired) continue;
-    if (ledger.path != paths::installed(context_.config.out, ledger.head)) continue;
-    if (history_.recorded_at_name(newest) != &ledger || bundle::is_forebear(ledger.head, trust)) continue;
+    if (ledger.head.validity(trust) != trust::Validity::retired || bundle::is_forebear(ledger.head, trust)) continue;
+    const std::string here = paths::installed(context_.config.out, ledger.head);
+    std::set<std::string> elsewhere = ledger.left;
+    if (!ledger.served_in_place() && !ledger.path.empty()) elsewhere.insert(ledger.path);
+    elsewhere.erase(here);
+    for (const std::string& place : elsewhere) std::ignore = hide_elsewhere(ledger, place);
+    if (!elsewhere.empty()) due_ = now + kTryAgainAfter;  // a drive may be mounted at any moment
+    if (!ledger.in_out() || ledger.path != here || history_.recorded_at_name(newest) != &ledger) continue;
     const Status hidden = hide(*version, newest);
     if (!hidden) due_ = now + kTryAgainAfter;
     const std::string problem =
@@ -31,6 +37,25 @@ Time Quarantine::step(Time now, const Ledger& newest, const trust::Records& trus
     account.record_problem(problem);
   }
   return due_;
+}
+
+Status Quarantine::hide_elsewhere(const Ledger& ledger, const std::string& place) {
+  disk::FileSystem& disk = context_.disk;
+  if (!KESTREL_TRY(exists(disk, place))) return {};
+  std::optional<Home> home = KESTREL_TRY(records::linked_home(disk, place, ledger.head->name));
+  if (!home) home = records::read_origin(disk, place).home;
+  const bool is_named = home && !home->is_of({});
+  if (is_named && !home->is_of(ledger.head.id())) return {};
+  const Earlier shown = history_.describe(records::shown_top(disk, place), &ledger);
+  if (!is_named && !(shown.index && inspect::bears_stamps(disk, shown.top, shown.index->tree, shown.stamps))) return {};
+  if (shown.top == place) KESTREL_TRY(context_.originals.check_way(ledger.head, place, false));
+  const FormerFolder former(context_, disk::parent_of(place), KESTREL_TRY(lock_former(disk, place)));
+  if (!former.lock) return {};
+  KESTREL_TRY(Switch(former.context, ledger.head).take_away(shown));
+  context_.outputs.notify(Remark{fmt::format(
+      "version {} of {} is untrusted, so {} no longer shows it. Its files are kept in {}", ledger.head->number,
+      ledger.head->name, bundle::shown(place), bundle::shown(paths::door(former.config.out, ledger.head->name)))});
+  return {};
 }
 
 Status Quarantine::hide(SavedVersion& version, const Ledger& newest) {

@@ -17,6 +17,8 @@ class Quarantine {
   Time step(Time now, const Ledger& newest, const trust::Records& trust);
 
  private:
+  // In a former output folder, if `place` still shows that version.
+  Status hide_elsewhere(const Ledger& ledger, const std::string& place);
   Status hide(SavedVersion& version, const Ledger& newest);
 
   const Context& context_;

@@ -1,8 +1,8 @@
 """Known issues of installed files. See README.md."""
 
-from harness import expect, known_bug, wait_until, write_random
+from harness import expect, known_bug, write_random
 from mounted import mounted
-from work import WORK, holders, withdraw
+from work import WORK, holders
 
 
 @known_bug("with no links, a file that is saved just as the new version takes its name is replaced")
@@ -30,18 +30,3 @@ def test_an_edit_of_a_file_that_was_moved_out_of_the_previous_version_leaves_the
     peer.stop()
     previous.rename(tmp_path / "mine").write_bytes(WORK)
     expect((peer.out / "maps/form").read_bytes() == signed.read_bytes(), "programs read the edit until the repair")
-
-
-@known_bug("a drive that was swapped for another under the same --out is forgotten")
-def test_a_withdrawal_waits_for_a_drive_that_was_swapped(fleet, tmp_path):
-    source, peer = fleet.source(write_random(tmp_path / "records", 1000)), fleet.machine()
-    with mounted("ext4", peer.out) as beneath:
-        peer.start(peers=[source]).wait_for("complete")
-        peer.stop()
-    beneath.rename(tmp_path / "drawer")
-    withdraw(source)
-    with mounted("ext4", peer.out):
-        peer.start(peers=[source])
-        wait_until(lambda: peer.events("withdrawn") or "is not mounted" in peer.log(), "the withdrawal")
-        peer.stop()
-        expect(not peer.events("withdrawn"), "the files on the first drive count as gone")

@@ -16,29 +16,11 @@ namespace {
 constexpr Duration kLookEvery = 2s;
 constexpr Duration kVisitEvery = 1min;
 
-Config with_out(Config config, const std::string& out) {
-  config.out = out;
-  return config;
-}
-
-// Null if it is no output folder any more. Fails with `busy` if it is another peer's.
-Result<std::unique_ptr<disk::File>> lock_former(disk::FileSystem& disk, const std::string& place) {
-  auto lock = disk.open(paths::lock(paths::workshop(disk::parent_of(place))), disk::Access::write);
-  if (!lock) return disk::means_absent(lock.error()) ? decltype(lock)(nullptr) : tl::unexpected(lock.error());
-  KESTREL_TRY((*lock)->lock());
-  return lock;
-}
-
 }  // namespace
 
 Eviction::Visit::Visit(const Context& home, const std::string& out, std::unique_ptr<disk::File> out_lock,
                        History& history, const Ledger& target)
-    : lock(std::move(out_lock)),
-      config(with_out(home.config, out)),
-      context{{home.disk, config, home.whole_sync, home.originals, home.room, home.stuck, home.installed},
-              home.outputs,
-              home.server,
-              home.proofs},
+    : FormerFolder(home, out, std::move(out_lock)),
       judgement(home, history, out),
       retention(context, out, target.head->name, judgement) {
   judgement.set_target(target);
@@ -57,40 +39,42 @@ std::vector<std::string> Eviction::places(const Ledger& target) const {
 
 Status Eviction::check_nothing_left(const Ledger& target) {
   const std::vector<std::string> all = places(target);
-  records::FormerDrives drives(context_.disk, context_.config.state);
   KESTREL_TRY(records::check_nothing_left(context_.disk, all));
-  for (const std::string& former : std::span(all).subspan(1)) {
-    if (drives.check_in_sight(former) && records::check_nothing_left(context_.disk, {&former, 1}))
-      drives.note_cleared(former);
+  return check_other_drives(all, target);
+}
+
+Status Eviction::check_other_drives(std::span<const std::string> clear_places, const Ledger& target) {
+  records::FormerDrives drives(context_.disk, context_.config.state);
+  std::uint64_t floor = target.head->withdrawn ? target.head->number : target.head->floor;
+  for (const Ledger* it : history_.all_ledgers(target)) {
+    if (history_.withdrawn(*it, target)) floor = std::max(floor, it->head->number + 1);
   }
-  for (const std::string& former : std::span(all).subspan(1)) KESTREL_TRY(drives.check_in_sight(former));
+  for (const std::string& place : clear_places) drives.note_cleared(place, floor);
+  for (const std::string& place : clear_places) KESTREL_TRY(drives.check_in_sight(place, floor));
   return {};
 }
 
 Status Eviction::check_no_leftovers(const Ledger& target) {
   disk::FileSystem& disk = context_.disk;
-  records::FormerDrives drives(disk, context_.config.state);
   const auto left_in = [&](const std::string& path) {
     return failure(
         Error::Kind::exists,
         "files of a withdrawn version of {} may be left in {}, which prevents a go. Delete them, or move them away",
         target.head->name, bundle::shown(path));
   };
-  for (const std::string& place : places(target)) {
+  const std::vector<std::string> all = places(target);
+  for (const std::string& place : all) {
     const std::string out = disk::parent_of(place);
-    if (out != context_.config.out) {
-      KESTREL_TRY(drives.check_in_sight(place));
-      // A real tree has no name that would tell its version.
-      if (KESTREL_TRY(records::is_listed(disk, place)) && records::shown_top(disk, place) == place)
-        return left_in(place);
-      if (records::check_nothing_left(disk, {&place, 1})) drives.note_cleared(place);
-    }
+    // A real tree has no name that would tell its version.
+    if (out != context_.config.out && KESTREL_TRY(records::is_listed(disk, place)) &&
+        records::shown_top(disk, place) == place)
+      return left_in(place);
     for (const Home& home : KESTREL_TRY(records::list_homes(disk, out, target.head->name))) {
       if (is_withdrawn(history_, home, target) && KESTREL_TRY(records::has_files(disk, home)))
         return left_in(home.folder);
     }
   }
-  return {};
+  return check_other_drives(all, target);
 }
 
 // A withdrawal is itself incomplete while anything is left. A later version is not, so the Node must be told.

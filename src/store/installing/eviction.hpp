@@ -5,6 +5,7 @@
 // that only once. Whatever else has the name is left alone.
 #pragma once
 
+#include "store/installing/former_folder.hpp"
 #include "store/installing/history.hpp"
 #include "store/installing/switch.hpp"
 
@@ -21,14 +22,10 @@ class Eviction {
   Status check_nothing_left(const Ledger& target);
 
  private:
-  // Another output folder than the peer's, locked for as long as this lives.
-  struct Visit {
+  struct Visit : FormerFolder {
     Visit(const Context& home, const std::string& out, std::unique_ptr<disk::File> out_lock, History& history,
           const Ledger& target);
 
-    std::unique_ptr<disk::File> lock;
-    Config config;
-    Context context;
     Judgement judgement;
     Retention retention;
   };
@@ -38,6 +35,8 @@ class Eviction {
   Result<Time> clear_step(Time now, const Ledger& target);
   // Fails, and says where, if files of a version below the target's floor may still be here.
   Status check_no_leftovers(const Ledger& target);
+  // The same for the drives that those places have had, and that are away.
+  Status check_other_drives(std::span<const std::string> clear_places, const Ledger& target);
   // Returns whether it has begun to.
   Result<bool> clear_own_folder(const Ledger& target);
   Status remove_staged(const Context& context, const Ledger& target);

@@ -1,0 +1,142 @@
+"""The peer answers for the files that it has left in other folders and on other drives, and does not depend on them."""
+
+import re
+import shutil
+from contextlib import contextmanager
+
+import pytest
+from harness import snapshot, wait_until, write_random
+from mounted import mounted, run
+from operating import enrol, publish, run_on
+from test_hung_share import with_share
+from trees import files_under
+from work import withdraw
+
+
+@contextmanager
+def plugged_in(drive, point):
+    point.mkdir(parents=True, exist_ok=True)
+    run("mount", "--bind", drive, point)
+    try:
+        yield
+    finally:
+        run("umount", "--lazy", point)
+
+
+def wait_for_absent_drive(laptop):
+    """Returns the note that gives it up."""
+    wait_until(lambda: laptop.events("withdrawn") or "former output folder" in laptop.log(), "the withdrawal")
+    assert not laptop.events("withdrawn")
+    return re.search('gone for good, remove "(.*former-drives.*)"', laptop.log())[1]
+
+
+@pytest.mark.parametrize("running", [False, True])
+@pytest.mark.parametrize("kind", ["ext4", "exfat"])
+def test_a_withdrawal_waits_for_a_drive_that_was_swapped(fleet, tmp_path, kind, running):
+    source, laptop = fleet.source(write_random(tmp_path / "v1/records", 1000).parent), fleet.machine()
+    first, second = tmp_path / "first", tmp_path / "second"
+    with mounted(kind, first), mounted(kind, second):
+        with plugged_in(first, laptop.out):
+            laptop.start(peers=[source]).wait_for("complete")
+            if not running:
+                laptop.stop()
+        with plugged_in(second, laptop.out):
+            if not running:
+                laptop.start(peers=[source])
+            wait_until((second / "maps").exists, "a copy on the second drive")
+            withdraw(source)
+            wait_for_absent_drive(laptop)
+            laptop.stop()
+        with plugged_in(first, laptop.out):
+            laptop.start(peers=[source])
+            wait_until(lambda: laptop.events("withdrawn") or "Delete them" in laptop.log(), "the withdrawal")
+            assert bool(laptop.events("withdrawn")) != any(path.name == "records" for path in files_under(first))
+            run("rm", "-rf", first / "maps", first / "_versions")
+            laptop.wait_for("withdrawn")
+            laptop.stop()
+        with plugged_in(second, laptop.out):
+            laptop.start(peers=[source]).wait_for("withdrawn")
+            laptop.stop()
+
+
+def test_but_not_that_of_a_bundle_which_came_later(fleet, tmp_path):
+    source, laptop = fleet.machine(), fleet.machine()
+    source.publish(write_random(tmp_path / "tools", 1000), "tools")
+    with mounted("ext4", laptop.out) as beneath:
+        laptop.start(peers=[source.start()]).wait_for("complete")
+        laptop.stop()
+    beneath.rename(tmp_path / "drawer")
+    with mounted("ext4", laptop.out):
+        source.publish(write_random(tmp_path / "records", 1000, 2))
+        laptop.start(peers=[source]).wait_for("complete", name="maps")
+        withdraw(source)
+        laptop.wait_for("withdrawn")
+        laptop.stop()
+
+
+@pytest.mark.parametrize("remedy", ["mount", "give up"])
+def test_it_waits_for_a_drive_that_an_earlier_release_has_left(fleet, tmp_path, remedy):
+    source, laptop = fleet.source(write_random(tmp_path / "records", 1000)), fleet.machine()
+    drive, point = tmp_path / "drive", tmp_path / "stick"
+    with mounted("tmpfs", drive):
+        with plugged_in(drive, point):
+            for laptop.out in (point / "out", tmp_path / "new"):
+                laptop.start(peers=[source]).wait_for("complete")
+                laptop.stop()
+        shutil.rmtree(laptop.state / "former-drives")  # which those did not keep
+        withdraw(source)
+        note = wait_for_absent_drive(laptop.start(peers=[source]))
+        if remedy == "mount":
+            with plugged_in(drive, point):
+                laptop.wait_for("withdrawn")
+            assert not files_under(drive / "out/_versions")
+        else:
+            shutil.rmtree(note)
+        laptop.stop()
+        laptop.start().wait_for("withdrawn")
+
+
+@pytest.mark.parametrize("kind", ["exfat", "ntfs"])
+def test_a_former_folder_may_be_deleted_whole(fleet, tmp_path, kind):
+    source, laptop = fleet.source(write_random(tmp_path / "records", 1000)), fleet.machine()
+    with mounted(kind, tmp_path / "stick"):
+        for laptop.out in (tmp_path / "stick/out", tmp_path / "new"):
+            laptop.start(peers=[source]).wait_for("complete")
+            laptop.stop()
+        shutil.rmtree(tmp_path / "stick/out")
+        withdraw(source)
+        laptop.start(peers=[source])
+        wait_until(lambda: laptop.events("withdrawn") or "is not mounted" in laptop.log(), "the withdrawal")
+        assert laptop.events("withdrawn")
+
+
+def test_a_former_share_that_hangs_does_not_hold_up_the_new_folder(fleet, tmp_path):
+    tree, share = write_random(tmp_path / "tree/roads", 1000).parent, tmp_path / "share"
+    source, laptop = fleet.source(tree), fleet.machine()
+    with mounted("tmpfs", share):
+        for laptop.out in (share / "out", tmp_path / "new"):
+            laptop.start(peers=[source], env=with_share(share)).wait_for("complete")
+            laptop.stop()
+            share.with_suffix(".away").touch()
+    assert snapshot(laptop.out / "maps") == snapshot(tree)
+
+
+@pytest.mark.parametrize("moved", ["before it heard", "as it heard"])
+def test_an_untrusted_version_is_hidden_in_a_former_folder_too(fleet, tmp_path, moved):
+    office, laptop, thief = (enrol(fleet, name) for name in ("office", "laptop", "thief"))
+    publish(office, 1)
+    publish(thief, 2, name="tools")
+    laptop.start(peers=[thief.start()]).wait_for("complete")
+    laptop.stop()
+    former, laptop.out = laptop.out, tmp_path / "elsewhere"
+    if "before" in moved:
+        laptop.start(peers=[thief]).wait_for("complete")
+        laptop.stop()
+    thief.kill()
+    run_on(office.start(), "key", "replace", tmp_path / "new.key", "--recovery", fleet.key.with_name("recovery.key"))
+    shutil.copy(office.fleet.file, laptop.fleet.file)
+    laptop.start(peers=[office])
+    wait_until(
+        lambda: not any((out / "tools").exists() for out in (former, laptop.out)), "the thief's files to be hidden"
+    )
+    assert files_under(former / "_versions/tools")
