@@ -473,7 +473,7 @@ std::uint64_t PosixFileSystem::mount_id(const std::string& path) {
 std::uint64_t PosixFileSystem::volume_id(const std::string& path) {
   if (may_lack_modes(path)) return volume_serial(path);
   struct statvfs found {};
-  const bool lasts = lies_on(path, std::array<std::uint32_t, 2>{EXT4_SUPER_MAGIC, BTRFS_SUPER_MAGIC});
+  const bool lasts = lies_on(path, std::array<std::uint32_t, 3>{EXT4_SUPER_MAGIC, BTRFS_SUPER_MAGIC, TMPFS_MAGIC});
   return lasts && ::statvfs(path.c_str(), &found) == 0 ? found.f_fsid : 0;
 }
 

@@ -133,12 +133,12 @@ std::string as_closer(disk::FileSystem& disk, const std::string& top, const std:
 // Finds whom the entries that the peer installed let in.
 class Inspection {
  public:
-  Inspection(disk::FileSystem& disk, const Earlier& tree, std::set<std::string> saved, std::int64_t until_ns)
-      : disk_(disk), tree_(tree), saved_(std::move(saved)), until_ns_(until_ns) {}
+  Inspection(disk::FileSystem& disk, const Earlier& tree, std::set<std::string> saved, const Saves& saves)
+      : disk_(disk), tree_(tree), saved_(std::move(saved)), saves_(saves) {}
 
   // The first paths for each different pair of readers and kind: whether it is a folder.
   std::map<std::pair<disk::Readers, bool>, std::vector<std::string>> found;
-  bool is_partial = false;  // a file has been left out, since it has changed after `until_ns`
+  bool is_partial = false;  // a file has been left out, since the watch has yet to see that it was saved
   std::uint64_t sum = 0;    // of the inodes and dates of all signed files
 
   // Whether every signed file still seems to be the one that the peer installed.
@@ -159,7 +159,8 @@ class Inspection {
     // An editor gives a closed file's mode to the one that it saves, so any file with a signed name counts.
     bool installed = tree_.index ? is_folder || is_file : is_stamped;
     if (is_file) sum += inspect::Proof::digest({.inode = stat->inode, .modified_ns = stat->modified_ns});
-    if (is_file && stat->changed_ns > until_ns_) {
+    if (is_file && tree_.index && saves_.is_unseen &&
+        saves_.is_unseen(tree_.index->tree.find(relative).value_or(0), *stat)) {
       is_partial = true;
       return false;
     }
@@ -183,7 +184,7 @@ class Inspection {
   disk::FileSystem& disk_;
   const Earlier& tree_;
   std::set<std::string> saved_;
-  std::int64_t until_ns_;
+  const Saves& saves_;
   std::ptrdiff_t stamped_files_ = 0;
 };
 
@@ -234,12 +235,12 @@ bool closers_remain(disk::FileSystem& disk, const Home& home, const std::string&
 }
 
 Result<Closings> find_closings(const Context& context, const std::string& bundle_name, const Earlier& tree,
-                               std::int64_t until_ns) {
+                               const Saves& saves) {
   disk::FileSystem& disk = context.disk;
   const std::optional<Home> home = home_of(tree.top);
   if (!home && shows_modes_of_mount(disk, disk::parent_of(tree.top))) return Closings{};
   Inspection inspection(disk, tree, home ? read_list(disk, home->memo(kSavedMemoSuffix)) : std::set<std::string>{},
-                        until_ns);
+                        saves);
   KESTREL_TRY(inspection.visit(""));
   Closings closings{inspection.found, inspection.is_partial, fmt::format("{:x}", inspection.sum)};
   if (home && KESTREL_TRY(is_in_reach(disk, home->memo(kClosedMemoSuffix))) &&
@@ -288,7 +289,7 @@ Status save_closings(const Context& context, const std::string& bundle_name, con
   KESTREL_TRY(save_list(disk, home.memo(kSavedMemoSuffix), saved));
 
   const std::string note = home.memo(kClosedMemoSuffix);
-  const Closings closings = KESTREL_TRY(find_closings(context, bundle_name, tree, saves.seen_until_ns));
+  const Closings closings = KESTREL_TRY(find_closings(context, bundle_name, tree, saves));
   if (!closings.rests_on_note && !(closings.is_partial && !closings.first())) {
     KESTREL_TRY(disk::remove_tree(disk, note));
     KESTREL_TRY(save_list(disk, home.memo(kClosersMemoSuffix), closings.closers(disk, tree.top)));
@@ -347,7 +348,7 @@ Status make_behind_door(const Context& context, const std::string& folder, bool 
 Status close_door_to_match(const Context& context, const std::string& bundle_name, const Earlier& tree) {
   disk::FileSystem& disk = context.disk;
   const std::string door = paths::door(context.config.out, bundle_name);
-  const Closings closings = KESTREL_TRY(find_closings(context, bundle_name, tree, INT64_MAX));
+  const Closings closings = KESTREL_TRY(find_closings(context, bundle_name, tree, {}));
   if (!closings.first()) return {};
   KESTREL_TRY(make_door(context, bundle_name));
   const std::optional<std::string> closed = closings.first(KESTREL_TRY(readers_of(disk, door)));

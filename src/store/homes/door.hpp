@@ -10,7 +10,8 @@ namespace kestrel::store {
 // What the watch over a tree has seen.
 struct Saves {
   std::set<std::uint32_t> entries;  // that have surely become other files
-  std::int64_t seen_until_ns = 0;   // it knows nothing of a file with a later time of change
+  // Whether an entry has done so after the last look.
+  std::function<bool(std::uint32_t entry, const disk::Stat&)> is_unseen;
 };
 
 // Durably, unless it is there. It also takes over what an earlier release recorded of the bundle's access.

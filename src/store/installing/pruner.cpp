@@ -282,13 +282,20 @@ std::uint64_t Pruner::mark_at(std::uint32_t entry, const std::string& path) cons
   return inspect::mark_of(entry, disk_.stat(path).value_or(disk::Stat{}));
 }
 
+// A new name has moved its time of change, and a power cut must not bring back the old one.
+std::uint64_t Pruner::mark_after_move(std::uint32_t entry, const std::string& path) {
+  const std::uint64_t mark = mark_at(entry, path);
+  if (const auto file = disk_.open(path, disk::Access::read)) std::ignore = (*file)->sync();
+  return mark;
+}
+
 void Pruner::hide(std::uint32_t entry) {
   const std::string path = path_of(entry);
   const Disposal::Item item{index_.tree.path(entry), disk_.stat(path).value_or(disk::Stat{})};
   if (inspect::mark_of(entry, item.checked) != marks_[entry] || disk::in_use(disk_, path) ||
       !check_writers_show(path) || disposal_.hide({&item, 1}).taken.empty())
     return;
-  marks_[entry] = mark_at(entry, hidden_[entry] = disposal_.going(item.relative));
+  marks_[entry] = mark_after_move(entry, hidden_[entry] = disposal_.going(item.relative));
   note(disk_.sync_folder(disk::parent_of(tree_.top)));
 }
 
@@ -306,7 +313,7 @@ void Pruner::bring_back(std::uint32_t entry) {
   if (!hidden) return;
   const bool is_untouched = mark_at(entry, hidden.mapped()) == marks_[entry];
   const Status back = disposal_.put_back(index_.tree.path(entry));
-  marks_[entry] = back && is_untouched ? mark_at(entry, path_of(entry)) : 0;
+  marks_[entry] = back && is_untouched ? mark_after_move(entry, path_of(entry)) : 0;
   note(back);
 }
 

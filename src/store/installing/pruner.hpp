@@ -70,6 +70,7 @@ class Pruner : private inspect::Survey::Visitor {
   void note_checked(std::uint32_t segment);
   void note_changed(std::uint32_t entry);
   void resume();
+  std::uint64_t mark_after_move(std::uint32_t entry, const std::string& path);
   void hide(std::uint32_t entry);
   bool stays_hidden(std::uint32_t entry);
   void bring_back(std::uint32_t entry);

@@ -97,14 +97,10 @@ Status Watcher::look_for_hidden_writes(std::uint32_t entry, const disk::Stat& st
   return {};
 }
 
-bool Watcher::is_other_than_before(std::uint32_t entry, const disk::Stat& stat) {
-  files_.resize(tree_.entries().size());
-  Known& known = files_[entry];
+Watcher::Known Watcher::look_again(std::uint32_t entry, const disk::Stat& stat) {
   const auto looks = static_cast<std::uint32_t>(inspect::Proof::digest(stat) + stat.mode);
-  if (std::exchange(known.looks, looks) == looks) return false;
-  const auto identity = static_cast<std::uint32_t>(disk_.identity(disk::join(top_, tree_.path(entry)), stat));
-  const std::uint32_t last = std::exchange(known.identity, identity);
-  return last != 0 && identity != 0 && last != identity;
+  if (files_[entry].looks == looks) return files_[entry];
+  return {looks, static_cast<std::uint32_t>(disk_.identity(disk::join(top_, tree_.path(entry)), stat))};
 }
 
 Status Watcher::on_folder(std::uint32_t /*entry*/, const disk::Stat& stat) {
@@ -114,7 +110,9 @@ Status Watcher::on_folder(std::uint32_t /*entry*/, const disk::Stat& stat) {
 
 Status Watcher::on_file(std::uint32_t entry, const disk::Stat& stat) {
   touches_ += inspect::Proof::digest(stat) + stat.mode;
-  if (is_other_than_before(entry, stat)) saved_over_.insert(entry);
+  files_.resize(tree_.entries().size());
+  const Known known = look_again(entry, stat);
+  if (std::exchange(files_[entry], known).is_other_than(known)) saved_over_.insert(entry);
   const bool is_news = !proof_.as_last_seen(entry, stat);
   proof_.observe(entry, stat);
   KESTREL_TRY(look_for_hidden_writes(entry, stat, is_news));

@@ -37,12 +37,19 @@ class Watcher : private inspect::Survey::Visitor {
   // Whether a pass has found any file or folder touched since the last call, as by a change of who may read it.
   bool take_touched() { return std::exchange(told_touches_, touches_) != touches_; }
   // Since the last call.
-  Saves take_saved_over() { return {std::exchange(saved_over_, {}), changed_ns_}; }
+  Saves take_saved_over() {
+    return {std::exchange(saved_over_, {}), [this](std::uint32_t entry, const disk::Stat& stat) {
+              return entry < files_.size() && files_[entry].is_other_than(look_again(entry, stat));
+            }};
+  }
   [[nodiscard]] Duration pause() const { return survey_.pause(); }
 
  private:
   struct Known {
     std::uint32_t looks = 0, identity = 0;  // the low half of each
+    [[nodiscard]] bool is_other_than(Known it) const {
+      return identity != 0 && it.identity != 0 && identity != it.identity;
+    }
   };
 
   Status on_file(std::uint32_t entry, const disk::Stat& stat) override;
@@ -50,7 +57,7 @@ class Watcher : private inspect::Survey::Visitor {
   Status on_missing(std::uint32_t entry) override;
   Status on_wrong(std::uint32_t entry) override;
   Status on_stranger(const std::string& relative) override;
-  bool is_other_than_before(std::uint32_t entry, const disk::Stat& stat);
+  Known look_again(std::uint32_t entry, const disk::Stat& stat);
   Status look_for_earlier_tree();
   Status fault(std::uint32_t entry);
   Status look_for_hidden_writes(std::uint32_t entry, const disk::Stat& stat, bool is_news);
