@@ -7,6 +7,18 @@ constexpr std::string_view kMagic = "kestrel roster 2\n", kMagicOfFormat1 = "kes
 
 }  // namespace
 
+void Saved::add(const Saved& other) {
+  std::map<link::PeerId, std::vector<Stamp>> own;
+  for (const Item& item : items) {
+    if (const auto card = Card::parse(*item.entry.card)) own[card->id].push_back(card->stamp);
+  }
+  for (const Item& item : other.items) {
+    const auto card = Card::parse(*item.entry.card);
+    if (card && std::ranges::none_of(own[card->id], [&](const Stamp& it) { return it.outdates(card->stamp); }))
+      items.push_back({item.entry, 0, UINT32_MAX});
+  }
+}
+
 Bytes Saved::encode(Time now) const {
   Bytes bytes = to_bytes(as_bytes(kMagic));
   Writer out(bytes);

@@ -15,6 +15,8 @@ struct Saved {
   std::vector<Item> items;
   std::set<link::PeerId> namesakes;  // see Row::has_namesake
 
+  // Takes the cards of another watcher that none of its own outdates.
+  void add(const Saved& other);
   [[nodiscard]] Bytes encode(Time now) const;
   // What was encoded `elapsed` ago, up to any damage to its frame. The entries are gone, and their cards unchecked.
   static Saved parse(Time now, ByteView bytes, Duration elapsed);

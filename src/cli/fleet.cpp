@@ -137,7 +137,7 @@ class ShowFleet final : public Command {
     } else {
       for (const std::string& line : fleet_table(last, all_ ? SIZE_MAX : kRowsMax)) screen.say(line);
     }
-    if (const Status saved = console::write_roster(cache_path_, onlooker.census().save(host::now())); !saved)
+    if (const Status saved = console::add_to_roster(cache_path_, onlooker.census().save(host::now())); !saved)
       screen.warn(saved.error().message);
     return Exit{verdict::exit_code(last.verdict)};
   }
@@ -168,7 +168,7 @@ class ShowFleet final : public Command {
         saved_at = now;
         // The last try reports a failure.
         std::ignore = watch.run_during(
-            [this, saved = watch.onlooker.census().save(now)] { return console::write_roster(cache_path_, saved); });
+            [this, saved = watch.onlooker.census().save(now)] { return console::add_to_roster(cache_path_, saved); });
       }
     }
   }

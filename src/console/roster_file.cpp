@@ -1,5 +1,8 @@
 #include "console/roster_file.hpp"
 
+#include <thread>
+
+#include "census/saved.hpp"
 #include "disk/files.hpp"
 #include "host/clock.hpp"
 #include "host/posix_file_system.hpp"
@@ -8,6 +11,7 @@ namespace kestrel::console {
 namespace {
 
 constexpr std::chrono::seconds kAgeMax = 24h * 3650;
+constexpr Duration kAwaitTurnFor = 5s;
 
 }  // namespace
 
@@ -15,6 +19,25 @@ Status write_roster(const std::string& path, ByteView saved) {
   host::PosixFileSystem disk;
   KESTREL_TRY(disk::make_folders(disk, disk::parent_of(path)));
   return replace_roster(path, saved);
+}
+
+Status add_to_roster(const std::string& path, ByteView saved) {
+  host::PosixFileSystem disk;
+  KESTREL_TRY(disk::make_folders(disk, disk::parent_of(path)));
+  const auto turn = KESTREL_TRY(disk.open(disk::join(disk::parent_of(path), "lock"), disk::Access::create));
+  const auto is_taken = [&] {
+    const Status locked = turn->lock();
+    return !locked && locked.error().kind == Error::Kind::busy;
+  };
+  for (const Time until = host::now() + kAwaitTurnFor; is_taken() && host::now() < until;)
+    std::this_thread::sleep_for(10ms);
+  const Time now = host::now();
+  struct {
+    census::Saved all;
+    void restore(Time at, ByteView bytes, Duration age) { all.add(census::Saved::parse(at, bytes, age)); }
+  } merger{census::Saved::parse(now, saved, 0s)};
+  SavedRoster(path).restore_to(merger, now);
+  return replace_roster(path, merger.all.encode(now));
 }
 
 Status replace_roster(const std::string& path, ByteView saved) {

@@ -9,7 +9,10 @@ namespace kestrel::console {
 // `saved` is from Census::save. Makes the folder if need be.
 Status write_roster(const std::string& path, ByteView saved);
 
-// The same, where the folder must be there.
+// The same for a file that several watchers share. It keeps what another has saved meanwhile.
+Status add_to_roster(const std::string& path, ByteView saved);
+
+// As write_roster, where the folder must be there.
 Status replace_roster(const std::string& path, ByteView saved);
 
 // A missing or damaged file holds nothing.

@@ -1,9 +1,10 @@
 """A laptop that is off is judged by its last card, and by what the fleet has learnt since."""
 
 import json
+import signal
 
 import pytest
-from harness import wait_until, write_random
+from harness import KESTREL, wait_until, write_random
 from operating import event_of, publish, run_on
 from test_evidence import age_cards, roster  # noqa: F401
 from watching import ask, ask_json, get, join
@@ -83,6 +84,21 @@ def test_a_trial_for_another_machine_does_not_end_the_news_of_a_lost_copy(fleet,
     publish(office, 2, "--to", "office")
     office.start().wait_for("complete", version=2)
     assert ask_json(fleet, office, *roster("laptop"), code=1)["verified"] == 0
+
+
+def test_a_command_that_ends_later_keeps_what_another_has_heard(fleet, office, laptop, roster):
+    early = fleet.machine()
+    early.launch([KESTREL, "fleet", *office.places[:6], "--expect", "9", "--wait", "--json"])
+    early.wait_for("fleet")
+    early.process.send_signal(signal.SIGSTOP)
+    for machine in (laptop, office):
+        machine.kill()
+    laptop.start("--on-complete", "false").wait_for("hook")
+    ask(fleet, laptop, code=1)
+    laptop.kill()
+    early.process.send_signal(signal.SIGCONT)
+    early.stop(signal.SIGINT)
+    assert ask_json(fleet, office.start(), *roster("laptop"), code=1)["verified"] == 0
 
 
 def test_a_dropped_version_gets_no_go_on_a_laptop_that_has_not_heard(fleet, office, laptop, roster):
