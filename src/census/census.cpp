@@ -201,10 +201,6 @@ bool Census::pass(Time now, ByteView card) {
 
 // Whoever showed the card gets the one that outdates it. A watcher does so through its tree.
 void Census::on(Time now, link::ConnectionId from, const Reminder& reminder) {
-  if (own_.card && *own_.card == *reminder.card) {  // a watcher asks whether this key still runs
-    signer_.renew();
-    status_changed();
-  }
   const bool passed = pass(now, *reminder.card);
   if (const auto tree = trees_.find(reminder.watch); tree != trees_.end()) {
     tree->second.on(now, from, reminder);

@@ -7,31 +7,47 @@
 namespace kestrel::census {
 namespace {
 
-constexpr std::uint32_t kBeatsAskedMax = 10;  // an earlier release does not sign again
+constexpr std::uint32_t kCallsAloneMin = 2, kCallsStaleMax = 30;
+
+void add_keys(std::set<link::PeerId>& to, const auto& keys) {
+  if (keys.size() < 2) return;
+  for (const auto& [id, since] : keys) to.insert(id);
+}
 
 }  // namespace
 
-void Namesakes::add(const Card& card, SharedBytes bytes) {
-  next_[bundle::fold_case(card.status.name)][card.id] = {card.stamp.lineage, std::move(bytes)};
+void Namesakes::list(const Card& card) {
+  const std::string name = bundle::fold_case(card.status.name);
+  const Keys& known = listed_[name];
+  next_[name][card.id] = known.contains(card.id) ? known.at(card.id) : calls_;
 }
 
-std::vector<SharedBytes> Namesakes::review(Challenge challenge, std::set<link::PeerId>& proven) {
-  std::erase_if(next_, [](const auto& it) { return it.second.size() == 1; });
-  std::vector<SharedBytes> stale;
-  for (auto& [name, keys] : next_) {
-    std::vector<link::PeerId> running;
-    for (auto& [id, key] : keys) {
-      const Challenge met_at = key.met_at.emplace(last_[name][id].met_at.value_or(challenge));
-      if (key.lineage.names({met_at.watcher, met_at.number + 1})) {
-        running.push_back(id);
-      } else if (challenge.number <= met_at.number + kBeatsAskedMax) {
-        stale.push_back(key.card);
-      }
-    }
-    if (running.size() > 1) proven.insert(running.begin(), running.end());
+bool Namesakes::is_takeover(const Keys& before, const Keys& after) const {
+  const auto first = *std::ranges::min_element(before, {}, &Keys::value_type::second);
+  return !after.contains(first.first) && std::ranges::all_of(before, [&](const auto& key) {
+    return key == first || (key.second >= first.second + kCallsAloneMin && calls_ <= key.second + kCallsStaleMax);
+  });
+}
+
+void Namesakes::end_roll_call() {
+  for (const auto& [name, before] : listed_) {
+    const Keys& after = next_[name];
+    if (!std::ranges::includes(after, before) && !is_takeover(before, after)) add_keys(past_, before);
   }
-  last_ = std::exchange(next_, {});
-  return stale;
+  std::erase_if(next_, [](const auto& it) { return it.second.empty(); });
+  listed_ = std::exchange(next_, {});
+  ++calls_;
+}
+
+void Namesakes::end_watch() {
+  past_ = all();
+  listed_.clear();
+}
+
+std::set<link::PeerId> Namesakes::all() const {
+  std::set<link::PeerId> all = past_;
+  for (const auto& [name, keys] : listed_) add_keys(all, keys);
+  return all;
 }
 
 }  // namespace kestrel::census

@@ -1,5 +1,5 @@
-// Tells two machines with one name from one that was wiped. A branch lists a key for a while after it has gone, so only
-// a card that names a later challenge than that at which both were listed shows that a key still ran.
+// The keys that a watcher has listed together with another of the same name. They are different machines, with one
+// exception: a branch lists a key for a while after it has gone, so one that goes soon after another came may be wiped.
 #pragma once
 
 #include "census/card.hpp"
@@ -8,20 +8,23 @@ namespace kestrel::census {
 
 class Namesakes {
  public:
-  // For each key of a roll call.
-  void add(const Card& card, SharedBytes bytes);
-  // Ends that. Adds the keys that have run together to `proven`, and returns the cards that should be signed again.
-  std::vector<SharedBytes> review(Challenge challenge, std::set<link::PeerId>& proven);
+  void list(const Card& card);
+  void end_roll_call();
+  // Those that are still listed together stay namesakes.
+  void end_watch();
+  void add(const std::set<link::PeerId>& keys) { past_.insert(keys.begin(), keys.end()); }
+  void on_renamed(const link::PeerId& key) { past_.erase(key); }
+
+  [[nodiscard]] std::set<link::PeerId> all() const;
 
  private:
-  struct Listed {
-    Lineage lineage;
-    SharedBytes card;
-    std::optional<Challenge> met_at;  // since when it has been listed with another, without a break
-  };
-  using Names = std::map<std::string, std::map<link::PeerId, Listed>>;
+  using Keys = std::map<link::PeerId, std::uint32_t>;  // each with the roll call since which it is listed
 
-  Names last_, next_;
+  [[nodiscard]] bool is_takeover(const Keys& before, const Keys& after) const;
+
+  std::map<std::string, Keys> listed_, next_;
+  std::set<link::PeerId> past_;
+  std::uint32_t calls_ = 0;
 };
 
 }  // namespace kestrel::census

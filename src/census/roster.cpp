@@ -37,7 +37,7 @@ Roster::Roster(std::uint32_t watcher, bool is_onlooker, const link::Cryptography
     : cryptography_(cryptography), challenge_{(watcher & ~kOnlookerBit) | (is_onlooker ? kOnlookerBit : 0)} {}
 
 Challenge Roster::begin_watch() {
-  namesakes_ = {};
+  namesakes_.end_watch();
   watch_began_with_ = challenge_.number += kBeatsAheadMax;
   for (auto& [id, known] : known_) {
     for (Run& run : known.runs) run.news_number = std::min(run.news_number, challenge_.number);
@@ -70,13 +70,13 @@ std::vector<SharedBytes> Roster::roll_call(Time now, const Table& table, Challen
     const auto card = cell.entry.card ? Card::parse(*cell.entry.card) : std::nullopt;
     const Known* known = card ? note(now, cell.entry, *card, all_heard ? Origin::roll_call : Origin::pause) : nullptr;
     if (known == nullptr || card->status.cloned) continue;  // nothing can mend that one
-    namesakes_.add(*card, cell.entry.card);
+    namesakes_.list(*card);
     for (const Run& run : known->runs) {
       if (run.stamp.run != card->stamp.run && !card->stamp.outdates(run.stamp)) to_show.push_back(run.card);
     }
   }
   contested_ = !to_show.empty();
-  std::ranges::move(namesakes_.review(challenge, with_namesake_), std::back_inserter(to_show));
+  namesakes_.end_roll_call();
   return to_show;
 }
 
@@ -107,10 +107,10 @@ Roster::Known* Roster::note(Time now, const Entry& entry, const Card& card, Orig
     bytes_ += entry.card->size() - (run->card ? run->card->size() : 0);
     const PeerStatus& status = card.status;
     const auto is_former_name = [&](const Run& it) {
-      return it.card && card.stamp.outdates(it.stamp) && status_on(it.card).name != status.name;
+      return it.card && it.stamp.run != card.stamp.run && card.stamp.outdates(it.stamp) &&
+             status_on(it.card).name != status.name;
     };
-    if (with_namesake_.contains(card.id) && std::ranges::any_of(known.runs, is_former_name))
-      with_namesake_.erase(card.id);
+    if (std::ranges::any_of(known.runs, is_former_name)) namesakes_.on_renamed(card.id);
     // Any card of this format is later than one of an earlier format. Another's file is news to the next watch.
     const std::uint32_t number = card.stamp.lineage.starts == 0 ? 0
                                  : origin == Origin::saved      ? UINT32_MAX
@@ -172,6 +172,7 @@ Duration Roster::unheard_for(Time now, const Known& known) {
 std::vector<Row> Roster::rows(Time now) const {
   std::vector<Row> rows;
   rows.reserve(known_.size());
+  const std::set<link::PeerId> namesakes = namesakes_.all();
   for (const auto& [id, known] : known_) {
     const std::vector<const Run*> runs = standing(now, known);
     PeerStatus status = status_on(runs.front()->card);
@@ -191,7 +192,7 @@ std::vector<Row> Roster::rows(Time now) const {
                     .answer_number = known.answer_number,
                     .news_number = news_number,
                     .starts = starts,
-                    .has_namesake = with_namesake_.contains(id)});
+                    .has_namesake = namesakes.contains(id)});
     std::set listed{labels_of(rows.back().status)};
     for (const Run* run : std::span(runs).subspan(1)) {  // each clone is judged under its own name, and at its own site
       const PeerStatus twin = status_on(run->card);
@@ -228,7 +229,7 @@ bool Roster::has_only_saved() const {
 }
 
 Bytes Roster::save(Time now) const {
-  Saved saved{.challenge = challenge_, .namesakes = with_namesake_};
+  Saved saved{.challenge = challenge_, .namesakes = namesakes_.all()};
   for (const auto& [id, known] : known_) {
     for (const Run* run : standing(now, known))
       saved.items.push_back({{run->card, run->pulse, now - unheard_for(now, known)},
@@ -244,7 +245,7 @@ void Roster::restore(Time now, ByteView saved, Duration elapsed) {
   // It may have beaten on after the save. A date that jumps by years must not use up the numbers.
   if (is_own)
     challenge_ = {last.watcher, last.number + static_cast<std::uint32_t>(std::min<Duration>(elapsed, 1h) / 1s)};
-  with_namesake_.insert(namesakes.begin(), namesakes.end());
+  namesakes_.add(namesakes);
   for (const auto& [entry, answer_number, news_number] : items) {
     const auto card = authentic(*entry.card) ? Card::parse(*entry.card) : std::nullopt;
     Known* known = card ? note(now, entry, *card, Origin::saved) : nullptr;

@@ -24,7 +24,7 @@ class Roster {
   // Table::put for the watcher's own table, which keeps only authentic entries that are not gone.
   void put(Time now, Table& table, std::optional<Slot>& slot, const Entry& change);
   // Notes that the peers in that table are still there, as of this challenge. Call each second. Returns the cards that
-  // those peers have yet to be shown, since their own do not outdate them, or must be signed again.
+  // those peers have yet to be shown, since their own do not outdate them.
   // Unless `all_heard`, some of them may have gone during a pause, so none counts as having answered.
   std::vector<SharedBytes> roll_call(Time now, const Table& table, Challenge challenge, bool all_heard = true);
 
@@ -77,7 +77,6 @@ class Roster {
   link::Cryptography cryptography_;
   std::map<link::PeerId, Known> known_;
   Namesakes namesakes_;
-  std::set<link::PeerId> with_namesake_;
   Challenge challenge_;
   std::uint32_t watch_began_with_ = UINT32_MAX;  // that challenge's number
   std::size_t bytes_ = 0;

@@ -23,7 +23,7 @@ INSTANTIATE_TEST_SUITE_P(Seeds, OneName, ::testing::Values(1, 2, 3, 4, 5));
 
 TEST_P(OneName, OnTwoMachinesAtOnceIsKnownAlsoAfterTheWatchersRestart) {
   fleet_.names[5] = 4;
-  EXPECT_EQ(namesakes_after(30s), 2);
+  EXPECT_EQ(namesakes_after(10s), 2);
   const Bytes saved = fleet_[0].census.save(fleet_.now());
   fleet_.kill(5);
   fleet_.restart(0);
@@ -32,7 +32,7 @@ TEST_P(OneName, OnTwoMachinesAtOnceIsKnownAlsoAfterTheWatchersRestart) {
 }
 
 TEST_P(OneName, OnAMachineThatIsWipedInNoTimeIsNotShared) {
-  namesakes_after(GetParam() * 1s);
+  namesakes_after(GetParam() * 10s);
   fleet_.keys[4] = 99;
   fleet_.restart(4);
   EXPECT_EQ(namesakes_after(1min), 0);

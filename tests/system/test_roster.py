@@ -126,15 +126,10 @@ def test_laptops_that_share_a_name_count_once(fleet, office):
 
 def test_switching_an_unready_namesake_off_gives_no_go(fleet, office, roster):
     join(fleet, office, "debian").wait_for("complete")
-    failing = fleet.machine()
-
-    def count_after_it_has_run():  # the watcher must have asked both while both ran
-        failing.start("--name", "Debian", "--on-complete", "false", peers=[office]).wait_for("complete")
-        ask(fleet, office, *roster("debian"), code=1)
-        failing.stop()
-        return gives_a_go(office, *roster("debian"))
-
-    wait_until(lambda: not count_after_it_has_run())
+    failing = join(fleet, office, "Debian", "--on-complete", "false")
+    failing.wait_for("hook")
+    wait_until(lambda: len(ask_json(fleet, office, code=1)["peers"]) == 3)
+    failing.stop()
     assert "a --name of its own" in ask(fleet, office, *roster("debian"), code=1).stdout
     failing.start("--name", "other", peers=[office])
     ask(fleet, office, *roster("debian"), "--wait")
