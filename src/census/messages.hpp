@@ -139,6 +139,7 @@ struct Bearing {
   // Hops, by source: kOfAll, or else a publisher's tag in the upper half, and the number of its bundles in the lower.
   using Sources = std::map<std::uint64_t, std::uint32_t>;
   static constexpr std::uint64_t kOfAll = 0;
+  static constexpr std::uint64_t kOfNone = 1ULL << 32;  // an anchor that may be cut off itself
   static constexpr std::size_t kSourcesMax = 32;
 
   std::uint32_t serial = 0;  // rises when the sender has something new to say

@@ -42,16 +42,22 @@ bool Touch::has_only_equals_to_ask() const {
 Bearing::Sources Touch::find_sources() const {
   if (last_contact_ || own_source_ == Bearing::kOfAll) return of_all(0);
   Bearing::Sources found;
+  const auto add = [&](std::uint64_t source, std::uint32_t hops) {
+    if (hops < Bearing::kCutOff && (!found.contains(source) || hops < found[source])) found[source] = hops;
+  };
+  std::uint32_t by_hearsay = Bearing::kCutOff;  // an earlier release does not say what kind its anchor is
   for (const auto& [connection, known] : known_) {
-    for (const auto& [source, hops] : known.sources) {
-      if (hops + 1 == Bearing::kCutOff) continue;
-      std::uint32_t& least = found.try_emplace(source, hops + 1).first->second;
-      least = std::min(least, hops + 1);
+    if (!known.knows_sources && known.hops > 0) {
+      by_hearsay = std::min(by_hearsay, known.hops + 1);
+      continue;
     }
+    for (const auto& [source, hops] : known.sources) add(source, hops + 1);
   }
-  if (found.contains(Bearing::kOfAll)) return of_all(found[Bearing::kOfAll]);
-  if (own_source_) found[*own_source_] = 0;
-  while (found.size() > Bearing::kSourcesMax) found.erase(found.begin());
+  if (has_published_ && (!found.contains(Bearing::kOfAll) || found[Bearing::kOfAll] > 1)) add(Bearing::kOfNone, 0);
+  if (!found.contains(Bearing::kOfNone)) add(Bearing::kOfAll, by_hearsay);
+  if (own_source_) add(*own_source_, 0);
+  if (found.contains(Bearing::kOfAll)) found.erase(found.upper_bound(Bearing::kOfNone), found.end());
+  while (found.size() > Bearing::kSourcesMax) found.erase(std::prev(found.end()));
   return found;
 }
 
@@ -69,6 +75,7 @@ void Touch::on_reached(const link::Address& address, const link::PeerId& peer) {
 
 void Touch::on_connected(link::ConnectionId connection) {
   Known& known = known_[connection];
+  known.knows_sources = (neighbours_.remote(connection).capabilities & link::kKnowsSources) != 0;
   known.woken = std::exchange(known.dormant, false);
   changed_ = true;
 }
@@ -121,7 +128,7 @@ Time Touch::poll(Time now) {
     if (known.dormant) continue;
     const link::Remote& remote = neighbours_.remote(connection);
     const auto as_contact = this->as_contact(connection);
-    const bool tells_sources = !goes_without_saying && (remote.capabilities & link::kKnowsSources) != 0;
+    const bool tells_sources = !goes_without_saying && known.knows_sources;
     const auto sources = tells_sources ? std::optional(sources_) : std::nullopt;
     if (std::exchange(known.woken, false) || known.own.hops != own_hops || known.own.as_contact != as_contact ||
         known.own.sources != sources) {

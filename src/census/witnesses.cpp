@@ -68,7 +68,6 @@ void Witnesses::on(Time now, link::ConnectionId from, const Question& question) 
                       .cut_off = touch_.may_have_missed_news()};
   checks_until_ = now + kAsksPerAnswer * kAskEvery;
   const std::vector<link::ConnectionId> ways = touch_.nearer();
-  testimony.learning |= !ways.empty() && std::ranges::none_of(ways, [&](auto way) { return is_clear(now, way); });
   testimony.learning |= started_at_ > now - kStartLasts && (unresolved_ || !absent_contacts().empty());
   if (question.relay) {
     if (now > relays_until_) relays_since_ = now;
@@ -88,7 +87,14 @@ void Witnesses::on(Time now, link::ConnectionId from, const Question& question) 
   }
   testimony.dates = dates(now, question.stamp);
   const std::optional<std::uint32_t> source_age_ms = testimony.dates.source_age_ms;
-  testimony.cut_off |= misses_contacts(now) && (!source_age_ms || *source_age_ms * 1ms > kAsksPerAnswer * kAskEvery);
+  const bool lacks_word = !source_age_ms || *source_age_ms * 1ms > kAsksPerAnswer * kAskEvery;
+  const auto is_cut_off = [&](link::ConnectionId way) {
+    const Testimony* word = recent_word(now, way);
+    return word != nullptr && word->cut_off && !word->learning;
+  };
+  testimony.cut_off |= misses_contacts(now) && lacks_word;
+  if (!ways.empty() && std::ranges::none_of(ways, [&](auto way) { return is_clear(now, way); }))
+    (lacks_word && std::ranges::all_of(ways, is_cut_off) ? testimony.cut_off : testimony.learning) = true;
   neighbours_.send(now, from, testimony);
 }
 

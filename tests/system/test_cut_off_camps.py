@@ -82,3 +82,15 @@ def test_the_publishers_of_all_bundles_keep_a_laptop_in_touch_without_its_first_
     wait_until(lambda: all(machine.status()[0]["in_touch"] for machine in camp))
     office.stop()
     wait_until(lambda: not any(machine.status()[0]["in_touch"] for machine in (a, b)))
+
+
+def test_a_laptop_does_not_wait_for_word_from_behind_the_camps_own_publisher(fleet, camp):
+    office, a, b = camp
+    publish(a, 2, name="notes")
+    third = fleet.machine().start("--http", "0", peers=[office])
+    ask_json(fleet, office, "--expect", "4", "--wait")
+    wait_until(lambda: all("kestrel_neighbours 3" in get(machine, "metrics") for machine in (b, third)))
+    for machine in (office, third):
+        machine.stop()
+    wait_until(lambda: not b.status()[0]["in_touch"])
+    assert third.start("--exit-when-complete", peers=[b]).wait_for_exit() == 1

@@ -7,7 +7,6 @@ import shutil
 import pytest
 from harness import kestrel, wait_until, write_random
 from held_link import HeldLink
-from operating import gives_a_go
 from watching import ask, ask_json, by_name, get, join, own_cache  # noqa: F401
 
 
