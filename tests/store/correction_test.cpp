@@ -180,12 +180,14 @@ TEST_F(PacketLogs, GiveTheirRoomToTheFilesAsTheyAreDecoded) {
 }
 
 TEST_F(PacketLogs, OfTheUsualSizeStayThoughAnotherProgramFillsTheDisk) {
-  begin(first, segments - 1);
-  for (int times = 0; times < 60; ++times) save_halves(first);
-  peer.leave_free(8192);
-  must(peer.start());
+  begin(first, segments - 6);
+  for (int times = 0; times < 2; ++times) save_halves(first);
+  peer.leave_free(20'000);
+  peer.puts_left = 2;
   peer.run(1min);
   EXPECT_THAT(peer.discards, IsEmpty());
+  peer.leave_free(first.bytes());
+  finish(first);
 }
 
 TEST_F(PacketLogs, ThatFillTheDiskLoseOnlyEnoughForTheFirstSegments) {

@@ -40,11 +40,11 @@ TEST_F(PreviousDatabases, StayIfAChangedFileOfTheSameSizeKeepsTheUpdateOut) {
 }
 
 TEST_F(PreviousDatabases, GoToAnUpdateThatNeedsTheRoomOfTheOtherFilesToo) {
-  first["image"] = noise(500'000, 2);
+  first["image"] = noise(2'000'000, 2);
   install_two();
   peer.leave_free(1'000'000);
-  ASSERT_TRUE(peer.complete(offer({{"records", records}, {"image", noise(600'000, 3)}})));
-  EXPECT_LT(peer.put_bytes, 700'000);
+  ASSERT_TRUE(peer.complete(offer({{"records", records}, {"image", noise(1'500'000, 3)}})));
+  EXPECT_LT(peer.put_bytes, 1'600'000);
 }
 
 TEST_F(PreviousDatabases, AreNotFetchedAfterAKillJustAfterTheMove) {
