@@ -305,8 +305,7 @@ bool Checker::may_follow(const bundle::SignedHead& head, const bundle::SignedHea
 bool Checker::makes_room(const node::DiscardedEvent& discarded) const {
   const auto before = reported_.find(discarded.head.id());
   const bool is_announced = before != reported_.end() && before->second.discarded_bytes >= discarded.bytes;
-  return tight_ &&
-         (is_announced || is_replaced(discarded, "room is needed") || is_replaced(discarded, "packets go to"));
+  return tight_ && (is_announced || is_replaced(discarded, "room is needed"));
 }
 
 // Its decoded bytes may go only from a full disk, or from one that has more unfinished versions than are kept.

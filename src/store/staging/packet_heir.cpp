@@ -56,7 +56,8 @@ Status PacketHeir::open(SavedVersion& other) {
   giver.moves = true;
   other_versions_.announce_loss(
       other, packet_bytes(other.ledger()),
-      fmt::format("its packets go to version {}, as far as that can use them", version_.head()->number));
+      fmt::format("version {} replaces this one, and takes those of its packets that it can use",
+                  version_.head()->number));
   return {};
 }
 
