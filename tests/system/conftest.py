@@ -1,6 +1,8 @@
 """Fixtures for tests through the real binary, which is $KESTREL or build/kestrel. See harness.py."""
 
+import subprocess
 from contextlib import ExitStack
+from pathlib import Path
 
 import pytest
 from barrier import Barrier
@@ -19,6 +21,16 @@ def mounts_and_ports_of_the_worker():
 def cache_of_the_test(tmp_path_factory, monkeypatch):
     """What one test's commands note in the user's cache folder must not reach another."""
     monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path_factory.mktemp("cache")))
+
+
+@pytest.fixture
+def tmp_path(tmp_path, request):
+    """Only a failed test's files are kept, since all together take about 20 GB."""
+    failed_before = request.session.testsfailed
+    yield tmp_path
+    has_mount = bytes(tmp_path) in Path("/proc/self/mountinfo").read_bytes()  # which may never answer
+    if request.session.testsfailed == failed_before and not has_mount:
+        subprocess.run(["rm", "-rf", tmp_path], check=False)
 
 
 @pytest.fixture
