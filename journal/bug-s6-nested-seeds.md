@@ -8,3 +8,6 @@ Its only contact is the source, five or six lossy hops away, so we take the wait
 
 **Not changed.** Neither is a stall. The other half of this bug, that a peer nearly stalls above about 60% loss, did not show in the one case that we tried:
 one peer with three sources, 16 MB at 40 Mbit/s. It took 1.5 to 1.7 times its bound at 65 and 70% loss, and 1.8 to 2.1 at 80%, on three seeds each.
+
+Nor did it show on real sockets. In `kestrel demo`, four peers with three sources took 1.32 times their bound at 65% loss, and 1.39 at 70%. One peer with a round trip of 600 ms and
+70% loss in runs of six took 3.2 times. That is slow, but no stall.

@@ -7,6 +7,7 @@ using census::Bottleneck;
 
 constexpr Duration kFlowLasts = 10s, kSenderStandsFor = 2s;
 constexpr double kMemorySeconds = 5, kShareMin = 0.4;  // for one bottleneck to be named
+constexpr double kOverflowSecondsMax = 20, kRounding = 0.05;
 constexpr double kCapShareMin = 0.7, kHungerMax = 0.5, kSenderShareMin = 2.0 / 3, kSplitShareMin = 0.1;
 
 double through_of(const fetch::Parent& parent) { return parent.active() ? parent.inflow.through() : 0; }
@@ -40,9 +41,16 @@ void Gauges::review(Time now) {
   const std::optional<double> of_cast = cast_loss(swarm_);
   if (of_cast) readings_.loss = of_cast;
   if (busiest == nullptr) return;
-  if (!of_cast) readings_.loss = swarm_.fetcher().downlink().intake(busiest->near).measured_loss();
+  if (!of_cast) weigh_loss(elapsed, swarm_.fetcher().downlink().intake(busiest->near).measured_loss());
   readings_.round_trip = busiest->path().rtt_min();
   follow_sender(now, *busiest, through);
+}
+
+// A thin link also drops what overflows it, but only until rate control has cut back.
+void Gauges::weigh_loss(double elapsed, std::optional<double> loss) {
+  const bool seems_heavy = loss > census::kHeavyLoss - kRounding;
+  heavy_seconds_ = seems_heavy ? heavy_seconds_ + elapsed : 0;
+  if (!seems_heavy || heavy_seconds_ > kOverflowSecondsMax) readings_.loss = loss;
 }
 
 void Gauges::guess_round_trip() {

@@ -19,12 +19,14 @@ class Gauges {
   [[nodiscard]] census::Bottleneck bottleneck() const;
   [[nodiscard]] census::Fingerprint gateway() const;
   void guess_round_trip();
+  void weigh_loss(double elapsed, std::optional<double> loss);
   void weigh_bottleneck(double elapsed);
   void follow_sender(Time now, const fetch::Parent& busiest, double through);
 
   const Swarm& swarm_;
   census::Readings readings_;
   std::map<census::Bottleneck, double> shares_;  // of the time lately
+  double heavy_seconds_ = 0;
   census::Fingerprint sender_ = 0;
   Time reviewed_at_ = kLongAgo, sender_since_ = kLongAgo;
 };

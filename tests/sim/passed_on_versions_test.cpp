@@ -83,6 +83,7 @@ TEST(PassedOnVersions, MakeWayForAnUrgentOneThatComesBack) {
     Scenario scenario = Outage::scenario_of(broadcasts, 31);
     scenario.hosts[kBox].link.up_mbit = 0.2;
     scenario.hosts[kRelay].link.up_mbit = 0.8;
+    scenario.hosts[kRelay].relay_mb = 1.5;
     if (broadcasts) scenario.hosts[kBox].broadcast_mbit = 0.08, scenario.hosts[kOffice].broadcast_mbit = 3;
     FallBacks fall_backs;
     Trial trial(scenario);

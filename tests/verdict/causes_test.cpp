@@ -117,6 +117,23 @@ TEST_P(Causes, ACampWaitsForTheThinLinkOfItsGateway) {
   EXPECT_NE(member.gateway, name_of(gateway));
 }
 
+TEST_P(Causes, AThinLinkThatOverflowsIsNeverCalledLossy) {
+  for (const double mbit : {0.25, 1.0}) {
+    for (const double loss : {20, 35}) {
+      scenario = sim::flat_fleet(1, 0, 4, 100, 0);
+      scenario.sites.push_back(
+          {.name = "camp", .link = {.up_mbit = mbit, .down_mbit = mbit, .delay_ms = 280, .loss_percent = loss}});
+      scenario.add_hosts(4, {.group = "camp", .site = 1, .link = {.up_mbit = 50, .down_mbit = 50, .delay_ms = 1}});
+      start();
+      for (int second = 0; second < 200; ++second) {
+        for (const Peer& peer : watch(1s).peers)
+          EXPECT_THAT(peer.cause, testing::Not(HasSubstr("heavy loss")))
+              << mbit << " Mbit/s, " << loss << "%, " << second << " s";
+      }
+    }
+  }
+}
+
 TEST_P(Causes, ACapCanBeSetAndLiftedWhileItRuns) {
   start();
   for (const auto& [host, limits] :
