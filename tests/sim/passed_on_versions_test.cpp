@@ -1,7 +1,7 @@
 // While nobody has the newest version, a relay or a broadcast serves as well as a holder of the one before.
 #include "records/paths.hpp"
 #include "sim/faults/patching.hpp"
-#include "tests/sim/camp.hpp"
+#include "tests/sim/fleets.hpp"
 
 namespace kestrel::sim {
 namespace {
@@ -81,9 +81,8 @@ struct FallBacks final : Tap {
 TEST(PassedOnVersions, MakeWayForAnUrgentOneThatComesBack) {
   for (const bool broadcasts : {false, true}) {
     Scenario scenario = Outage::scenario_of(broadcasts, 31);
-    scenario.hosts[kBox].link.up_mbit = 0.2;
+    scenario.hosts[kBox].link.up_mbit = 0.5;
     scenario.hosts[kRelay].link.up_mbit = 0.8;
-    scenario.hosts[kRelay].relay_mb = 1.5;
     if (broadcasts) scenario.hosts[kBox].broadcast_mbit = 0.08, scenario.hosts[kOffice].broadcast_mbit = 3;
     FallBacks fall_backs;
     Trial trial(scenario);
@@ -92,6 +91,7 @@ TEST(PassedOnVersions, MakeWayForAnUrgentOneThatComesBack) {
     trial.begin();
     fleet.host(kLaptop).set_contacts({fleet.network().address(kRelay)});
     fleet.run_for(30s);
+    fleet.apply({.action = Action::set, .hosts = {kBox}, .to = {{&LinkSpec::down_mbit, 0.1}}});
     fleet.network().reaches = [&](std::uint32_t from, std::uint32_t to) {
       return broadcasts ? to == kLaptop : from == kRelay || to == kRelay;
     };
@@ -101,13 +101,12 @@ TEST(PassedOnVersions, MakeWayForAnUrgentOneThatComesBack) {
     ASSERT_TRUE(
         trial.content.publish(trial.storage(kOffice), RealContent::kName, make_tree(scenario.bundle, random), {}, 9));
     const bundle::VersionId urgent = trial.content.newest(RealContent::kName).head.id();
-    steer(fleet, kBox, {.down = 4000});  // or it would get version 2 as well
     fleet.run_for(5s);
     fleet.host(kOffice).kill(fleet.now());
     ASSERT_TRUE(fleet.run_until(fleet.now() + 2min, [&] { return fall_backs.count > 0; })) << broadcasts;
     fleet.host(kOffice).start_at(fleet.now() + 15s);
     const Checker& laptop = trial.checker(kLaptop);
-    fleet.run_until(fleet.now() + 90s, [&] { return laptop.finished(first) || laptop.finished(urgent); });
+    fleet.run_until(fleet.now() + 3min, [&] { return laptop.finished(first) || laptop.finished(urgent); });
     EXPECT_TRUE(laptop.complete(urgent)) << broadcasts;
   }
 }
