@@ -146,6 +146,19 @@ TEST_F(Corrections, OutlastAnEarlierWithdrawalThatIsHeardOfLate) {
   EXPECT_EQ(finish(begun), segments - segments / 2);
 }
 
+TEST_F(Corrections, GoOnAfterARestartWithoutSearchingTheInstalledFilesFirst) {
+  const Release other = maps(2, 2);
+  begin(first, 0);
+  finish(first);
+  begin(other, segments / 2);
+  must(peer.start());
+  const std::uint64_t before = peer.disk.counts().bytes_read;
+  peer.interrupts = [&] { return peer.holds(other, 0); };
+  peer.run(10s);
+  ASSERT_TRUE(peer.holds(other, 0));
+  EXPECT_LT(peer.disk.counts().bytes_read - before, first.bytes() / 2);
+}
+
 using PacketLogs = Corrections;
 
 TEST_F(PacketLogs, NeverTakeTheRoomOfTheFiles) {

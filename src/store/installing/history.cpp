@@ -255,7 +255,8 @@ std::vector<bundle::LocalCopy> History::copies(const Ledger& newest, const std::
   std::vector<std::string> others = seeds;
   others.push_back(records::shown_top(context_.disk, paths::installed(out, newest.head)));
   if (const std::optional<Earlier> tree = hidden(newest)) others.push_back(tree->top);
-  if (newest.place != Place::published) others.push_back(newest.top());
+  if (newest.place != Place::published && newest.top() != paths::installed(out, newest.head))
+    others.push_back(newest.top());
   if (newest.stamp_ns == 0 && !newest.in_out()) {  // its ledger may have been lost
     others.push_back(paths::staged(out, newest.head));
     for (const Home& home : records::list_homes(context_.disk, out, newest.head->name).value_or(std::vector<Home>{})) {
