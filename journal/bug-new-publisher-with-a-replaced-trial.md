@@ -1,8 +1,9 @@
-# A publisher whose trial was replaced prevented a go (open)
+# A publisher whose trial was replaced prevented a go
 
 - **Found by** the mixed histories, with seeds 60 and 70 and four rounds.
 - **How it showed.** The office sent a trial, and the branch sent those machines another. The office stayed `old_version` until the trials ended.
 - **Cause.** A machine takes no further trial that does not name it, but the verdict accepted its own only while that stood.
-- **What we tried.** A machine that knows all the heads is up to date with any trial that is later than the version for it.
+- **Fix.** A trial's head says how many of its nearest ancestors are trials with no rollback after them. A machine that holds one of those is up to date.
 - **Test.** `tests/system/test_replaced_trials.py`.
-- **Undone.** A model testing that got a go for a publisher that had missed the rollback of its trial. A false go is worse, so the test is now expected to fail.
+- **Cost.** 3 bytes in such a head. A trial that an earlier release has signed gives no such evidence.
+- **What failed.** We first accepted any trial on a machine that knew all the heads. That gave a go for a publisher that had missed the rollback of its trial.

@@ -7,3 +7,5 @@
 - **Test.** `test_the_only_publisher_confirms_after_a_restore` in `tests/system/test_confirmers.py`. It restored one file, and now restores the whole state folder.
 - **Cost.** The salt has 32 random bits. A copy with the same identity passes for the same publisher, as it did already until either had published.
 - **Left.** Heads of earlier releases have no tag, and nor do those signed before the machine's peer first ran.
+  Such a head looks the same whoever signed it, and 0.1.0 kept no record of that. `test_confirmers.py` has a second publisher with just those facts, which must not confirm.
+  The test of the false alarm, in `test_old_backups.py`, is expected to fail.

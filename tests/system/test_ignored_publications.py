@@ -1,8 +1,8 @@
 """No trial, pattern or repeated command hides that the fleet ignored a publication or a withdrawal."""
 
 import pytest
-from harness import kestrel, wait_until
-from operating import event_of, publish, run_on
+from harness import expect, kestrel, known_bug, wait_until
+from operating import enrol, event_of, publish, run_on, versions_on
 from watching import own_cache  # noqa: F401
 
 
@@ -131,6 +131,34 @@ def test_only_a_publisher_who_has_heard_the_protest_ends_it(fleet, apart):
     assert office.publish(unaware)["unchanged"]
     (roster := fleet.folder / "roster").write_text("office\nlaptop\n")
     verdict(office, "--wait", "--roster", roster, code=0)
+
+
+@known_bug("the first version after a theft does not name a trial that the thief's version had replaced")
+def test_a_laptop_that_missed_a_theft_does_not_object_for_the_trial_before_it(fleet):
+    office, branch, laptop = (enrol(fleet, name) for name in ("office", "branch", "laptop"))
+    recovery = ("--recovery", fleet.key.with_name("recovery.key"))
+    publish(office, 1)
+    [stolen] = event_of(office.start(), "key", "list")["publishers"]
+    branch.fleet.key = fleet.key.with_name("branch.key")
+    run_on(office, "key", "add", branch.fleet.key, *recovery)
+    for machine in (branch, laptop):
+        machine.start(peers=[office]).wait_for("complete")
+    publish(branch, 2, "--to", "laptop")
+    laptop.wait_for("complete", version=2)
+    laptop.stop()
+    branch.fleet.key = fleet.key
+    wait_until(lambda: versions_on(office)["maps"] == 2)
+    kestrel("pause", "--config", "/dev/null", "--state", office.state)
+    publish(branch, 3)
+    wait_until(lambda: versions_on(office)["maps"] == 3)
+    branch.stop()
+    kestrel("resume", "--config", "/dev/null", "--state", office.state)
+    office.fleet.key = fleet.key.with_name("new.key")
+    run_on(office, "key", "replace", office.fleet.key, "--old", stolen, "--drop", "maps", *recovery)
+    publish(office, 4)
+    laptop.start(peers=[office]).wait_for("complete", version=4)
+    laptop.stop()
+    expect("ignored" not in obstacle(laptop), "it objects")
 
 
 def test_the_signer_can_accept_the_fleets_version_for_all(fleet, apart):

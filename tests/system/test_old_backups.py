@@ -5,7 +5,9 @@ import shutil
 import pytest
 from harness import expect, known_bug, wait_until
 from operating import event_of, gives_a_go, publish, run_on
+from test_confirmers import exit_beside
 from test_evidence import roster  # noqa: F401
+from test_go import dead_contact  # noqa: F401
 from watching import own_cache  # noqa: F401
 
 # ruff: noqa: F811
@@ -65,3 +67,18 @@ def test_that_machine_is_not_needed(fleet, roster, after_many_repeats):
     office.stop()
     restored.start(peers=[laptop]).wait_for("complete", version=2)
     expect(gives_a_go(restored, *roster("restored"), "--min-version", 2), "it calls its first version ignored")
+
+
+@known_bug(
+    "the only publisher takes its own lost version for a colleague's, if that has no tag, as in earlier releases"
+)
+def test_the_only_publisher_still_confirms_after_going_on_from_an_untagged_version(fleet, dead_contact):
+    office = fleet.machine("office")
+    publish(office, 1)
+    restored = back_up(office)
+    publish(office, 2)
+    restored.start(peers=[office.start()]).wait_for("complete", version=2)
+    for machine in (office, restored):
+        machine.stop()
+    publish(restored, 3)
+    expect(exit_beside(fleet, restored.start(), dead_contact) == 0, "it passes for one of several")

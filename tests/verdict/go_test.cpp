@@ -1,5 +1,6 @@
 // What a go needs besides a count of copies.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "tests/verdict/views.hpp"
 #include "verdict/versions.hpp"
@@ -175,6 +176,15 @@ TEST(Go, TheLowestVersionThatCountsIsNotTakenForOneThatExists) {
   EXPECT_THAT(all.summary, AllOf(HasSubstr("after forms v1."), HasSubstr("--bundle")));
   EXPECT_THAT(all.versions, ElementsAre(testing::Field(&Version::number, 1), testing::Field(&Version::number, 7)));
   EXPECT_THAT(reasons(rows, {.expected = 1, .bundle = "maps", .version = 7}), IsEmpty());
+}
+
+// A known issue. The card of an earlier release names no signer, so a sound version 9 would look the same.
+TEST(Go, AThiefsNumberOnAnAbsentMachineOfAnEarlierReleaseStillPreventsIt) {
+  census::View view = settled({peer("office", {verified()}), peer("laptop", {verified(9)}, 1h)});
+  view.retired_signers = {1};
+  view.renewed = {"maps"};
+  const Assessment all = assess(view, {.roster = {{"office"}}});
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(all.fleet.verified, 1), "");
 }
 
 TEST(Go, ARestartedMachineOfAnEarlierReleaseDoesNotCountByItsLastCheck) {
