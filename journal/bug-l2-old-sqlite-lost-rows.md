@@ -22,4 +22,6 @@
   each database in WAL mode once more.
 - **Wrong turn:** The second fix let a switch stand if the program at the old database showed late. That program may
   have come by the link, so the rule has gone.
-- **What no process can cover:** A kill of the peer together with its children, while a program depends on them.
+- **Regression, mended:** On tmpfs the lock's own handle passed for a writer, and the update waited for it.
+- **Still open** (`test_open_installs.py`): The lock ends with its process, as when the service is stopped while both programs
+  are still connected. Only a name that is missing in every switch would need no process.

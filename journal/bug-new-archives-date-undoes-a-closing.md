@@ -10,3 +10,5 @@
 - **Cost:** A few calls for each file at the first look. On an overlay, a closed save closes the door if the old file had two
   names, or its inode is used again. An overlay makes a file with two names anew at a `chmod`, just as a save does.
 - **Wrong guess:** Asking for one of the version's own dates would not do, since `cp -p` and `touch -r` keep those.
+- **Also:** A model testing the fix wrote to a closed file without a pause, and its closing was never noted. The note left out
+  any file that had changed since the last look. Mending that was not enough: rereading the file also kept the look from ending.

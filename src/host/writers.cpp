@@ -151,7 +151,8 @@ class Leases final : public disk::Barrier {
 Writers find_writers(int fd) {
   const Sight sight = sight_of(fd);
   const Lease lease = take_lease(fd, sight);
-  if (lease == Lease::refused) return Writers::some;
+  // A fence has a handle for writing, which would hide any other.
+  if (lease == Lease::refused) return is_fenced(fd, disk::Bars::everyone) ? Writers::unknown : Writers::some;
   if (lease == Lease::granted) ::fcntl(fd, F_SETLEASE, F_UNLCK);
   if (lease == Lease::granted && sight == Sight::all) return Writers::none;
   const auto table = OpenFiles::recent();

@@ -242,7 +242,7 @@ bool Download::installed_seems_whole() {
 }
 
 Result<Time> Download::survey(Time now) {
-  if (scrubber_.reads_first(now, ledger_.complete)) return kNever;
+  if (scrubber_.reads_first(now, installed())) return kNever;
   // Other work may take longer than the pause between two surveys, and the checks must still get their turn.
   const Time due =
       std::exchange(just_surveyed_, false) ? std::max(scrubber_.survey_at(), now + 1ms) : scrubber_.survey_at();

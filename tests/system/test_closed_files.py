@@ -3,6 +3,8 @@
 import os
 import shutil
 import signal
+import subprocess
+from contextlib import suppress
 
 import pytest
 from harness import wait_until, write_random
@@ -14,7 +16,9 @@ from users import ALICE, BOB, PEER, site  # noqa: F401
 
 
 def notes(site):
-    return [note for note in site.peer.out.glob(".kestrel/*.closed") if os.listxattr(note)]
+    with suppress(FileNotFoundError):
+        return [note for note in site.peer.out.glob(".kestrel/*.closed") if os.listxattr(note)]
+    return []
 
 
 def between_two_looks(site, script):
@@ -71,6 +75,18 @@ def test_also_if_it_was_edited_before_the_peer_looked(site):
     site.source.start(peers=[site.peer.wait_for("listening")["address"]])
     wait_for_repair(site)
     assert not site.can_read("about", user=ALICE)
+
+
+def test_the_peer_sees_that_of_a_file_which_is_written_without_a_pause_too(site):
+    site.start().publish(names=["about", *(f"tiles/{number}" for number in range(300))])
+    site.peer.process.send_signal(signal.SIGSTOP)
+    run("setfacl", "-m", f"user:{ALICE}:-", site.top / "about")
+    with subprocess.Popen(["sh", "-c", "while sleep 0.002; do echo; done >>about"], cwd=site.top) as writer:
+        try:
+            site.peer.process.send_signal(signal.SIGCONT)
+            wait_until(lambda: notes(site), "the peer to see the closing")
+        finally:
+            writer.kill()
 
 
 def test_a_closed_file_that_an_overlay_has_copied_is_not_taken_for_a_saved_one(site):

@@ -1,8 +1,20 @@
 """Known issues of installed files. See README.md."""
 
-from harness import expect, known_bug, write_random
+import os
+import shutil
+from contextlib import suppress
+from pathlib import Path
+
+from databases import Program, Site, commit_and_die
+from harness import expect, known_bug, wait_until, write_random
 from mounted import mounted
-from work import WORK, holders
+from test_closed_files import between_two_looks
+from test_door import wait_for_repair
+from test_switch_moment import switched_under_a_program
+from users import PEER, site  # noqa: F401
+from work import WORK, holders, withdraw
+
+# ruff: noqa: F811
 
 
 @known_bug("with no links, a file that is saved just as the new version takes its name is replaced")
@@ -30,3 +42,93 @@ def test_an_edit_of_a_file_that_was_moved_out_of_the_previous_version_leaves_the
     peer.stop()
     previous.rename(tmp_path / "mine").write_bytes(WORK)
     expect((peer.out / "maps/form").read_bytes() == signed.read_bytes(), "programs read the edit until the repair")
+
+
+@known_bug("with no exchange, a file that is moved over the link from another folder in a switch is replaced")
+def test_so_is_one_that_is_moved_there_where_names_cannot_be_exchanged(fleet, barrier, tmp_path):
+    source, peer = fleet.source(write_random(tmp_path / "v1", 1000)), fleet.machine()
+    peer.out = tmp_path / "drive/out"
+    with mounted("ntfs", peer.out.parent):
+        peer.start(peers=[source], env=barrier.env()).wait_for("complete")
+        peer.out.with_name("mine").write_bytes(WORK)
+        with barrier.before("rename", peer.out / "maps") as switching:
+            source.publish(write_random(tmp_path / "v2", 1000, seed=2))
+            switching.wait()
+            peer.out.with_name("mine").replace(peer.out / "maps")
+        peer.wait_for("complete", version=2)
+        peer.stop()
+        expect(holders(peer.out), "the moved file has gone")
+
+
+@known_bug("with no exchange, a bundle of one file is missing for a moment if another file lies beside it")
+def test_nor_is_the_name_ever_missing_there(fleet, barrier, tmp_path):
+    source, peer = fleet.source(write_random(tmp_path / "v1", 1000)), fleet.machine()
+    with mounted("ntfs", peer.out):
+        peer.start(peers=[source], env=barrier.env()).wait_for("complete")
+        (peer.out / "notes").write_bytes(WORK)
+        with barrier.after("rename", peer.out / "maps") as switching:
+            source.publish(write_random(tmp_path / "v2", 1000, seed=2))
+            switching.wait()
+            expect((peer.out / "maps").exists(), "programs find no version")
+
+
+@known_bug("a program that is locked out of the new database is let in if the peer's child is killed too")
+def test_a_program_stays_locked_out_when_the_whole_service_is_stopped(fleet, barrier):
+    site = Site(fleet, under=["unshare", "--pid", "--kill-child", "--mount-proc", *barrier.under()])
+    with switched_under_a_program(site, barrier) as late:
+        early = Program(site.database, old=True).at_a_lease()
+        new = site.database.resolve()
+    with late.opened(), early.opened():
+        late("old")
+        assert early.is_refused()
+        site.peer.kill()
+        wait_until(lambda: f":{new.stat().st_ino} " not in Path("/proc/locks").read_text(), "its children to end")
+        is_refused = False
+        with suppress(ValueError):  # it dies of a malformed database
+            is_refused = early.is_refused("pragma user_version")
+        expect(is_refused, "it reads the new file with the old log")
+
+
+@known_bug("on an overlay, nothing tells a closed save over a file with two names from a closing")
+def test_a_closed_save_closes_nothing_on_an_overlay(site):
+    with mounted("overlay", site.peer.out):
+        os.chown(site.peer.out, PEER, PEER)
+        site.start().publish()
+        site.peer.stop()
+        os.link((site.top / "about").resolve(), site.peer.out / "second name")
+        site.start().peer.wait_for("complete")
+        between_two_looks(site, f"umask 077; echo mine >draft; chown {PEER} draft; mv draft about")
+        wait_for_repair(site)
+        site.peer.stop()
+        expect(site.can_read("about"), "the whole bundle is closed")
+
+
+@known_bug("a share is known only by a mark in its output folder")
+def test_a_former_folder_on_a_share_may_be_deleted_whole(fleet, tmp_path):
+    source, laptop = fleet.source(write_random(tmp_path / "records", 1000)), fleet.machine()
+    with mounted("bindfs", tmp_path / "share"):
+        for laptop.out in (tmp_path / "share/out", tmp_path / "new"):
+            laptop.start(peers=[source]).wait_for("complete")
+            laptop.stop()
+        shutil.rmtree(tmp_path / "share/out")
+        withdraw(source)
+        laptop.start(peers=[source])
+        wait_until(lambda: laptop.events("withdrawn") or "is not mounted" in laptop.log(), "the withdrawal")
+        expect(laptop.events("withdrawn"), "the share is taken for another")
+
+
+@known_bug("with no links, a lone database waits for room for a copy of its log")
+def test_a_lone_database_is_withdrawn_from_a_full_drive_with_no_links(fleet, tmp_path):
+    peer, drive = fleet.machine(), tmp_path / "drive"
+    peer.state = drive / "state"
+    with mounted("exfat", peer.out), mounted("ext4", drive):
+        site = Site(fleet, lone=True, peer=peer)
+        peer.stop()
+        commit_and_die(site.database, "long" * 2_500_000)
+        for folder in (peer.out, drive):
+            (folder / "photos").write_bytes(bytes(shutil.disk_usage(folder).free - 1_500_000))
+        site.withdraw()
+        site.start()
+        wait_until(lambda: not site.name.exists() or "No space left" in peer.log(), "the withdrawal")
+        peer.stop()
+        expect(not site.name.exists(), "programs still find it")

@@ -6,7 +6,7 @@ SQLite before 3.39 seeks a log by the path that it was given, so that path must 
 from contextlib import contextmanager, nullcontext
 
 import pytest
-from databases import Program, Site, version_of
+from databases import COMMITTED, Program, Site, version_of
 from harness import WITHOUT_OVERRIDE, wait_until, write_random
 from mounted import mounted
 from work import WORK, holders
@@ -48,13 +48,16 @@ def test_so_do_programs_that_come_on_either_side_of_it(fleet, barrier, peer, jou
             site.peer.kill()
     with early:
         with late.opened():
+            if "killed" not in peer:
+                site.wait_until_held()
             if "stopped" in peer:
                 site.peer.stop()
             assert late.run("pragma user_version") == [version_of(site.database)] == [1]
             late.run("begin")
             late("old")
             assert early.is_refused()
-            assert journal == "delete" or early.is_refused("select * from note")
+            if not early.is_refused("select * from note"):
+                assert (journal, early.sees()) == ("delete", (2, set()))
             assert late.run("commit") is not None
         if site.peer.process.poll() is not None:
             site.start()
@@ -64,6 +67,32 @@ def test_so_do_programs_that_come_on_either_side_of_it(fleet, barrier, peer, jou
         assert site.database.stat().st_mode & 0o777 == 0o444
     site.update()
     assert site.settled_rows() == {"old", "new"}
+
+
+def test_a_reader_there_never_takes_the_old_databases_journal(fleet, barrier):
+    site = Site(fleet, journal="delete", under=barrier.under())
+    with switched_under_a_program(site, barrier) as late:
+        reader = Program(site.database, "ro", old=True).opened()
+    with late.opened(), reader:
+        assert reader.sees() == (2, set())
+        late.overwrite_half()
+        assert reader.sees() is None
+        assert late.run("commit") is not None
+        assert reader.sees() == (2, set())
+    assert site.settled_rows() == {COMMITTED.upper()}
+
+
+def test_one_that_is_locked_out_does_not_pass_for_a_writer_on_tmpfs(fleet, barrier):
+    peer = fleet.machine()
+    with mounted("tmpfs", peer.out):
+        site = Site(fleet, under=barrier.under(), peer=peer)
+        with switched_under_a_program(site, barrier) as late:
+            reader = Program(site.database, "ro").at_a_lease()
+        with reader:
+            with late.opened():
+                site.wait_until_held()
+            peer.wait_for("complete", version=2)
+            assert reader.sees() == (2, set())
 
 
 @pytest.mark.parametrize("mode", ["rw", "ro"])
@@ -116,6 +145,9 @@ def test_a_file_that_is_saved_over_the_link_is_kept_where_names_cannot_be_exchan
             source.publish(write_random(tmp_path / "v2", 1000, seed=2))
             switching.wait()
             (peer.out / "draft").replace(peer.out / "maps")
+            next_call = barrier.before("fsync symlink", peer.out / "*maps*")
+        with next_call:
+            assert next_call.wait()[0].name.startswith("0-"), "a power cut could keep the link and lose the file"
         peer.wait_for("complete", version=2)
         peer.stop()
         assert holders(peer.out)

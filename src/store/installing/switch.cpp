@@ -157,6 +157,8 @@ Status Switch::replace(const Earlier& shown, const Home& home) {
 // a file when it seeks the log, so no program is a reason to go back.
 Status Switch::relink_in_two_steps(const Home& way_out, const Home& home) {
   KESTREL_TRY(disk_.rename(path_, way_out.top));
+  // A power cut could keep the new link, and lose the move of a file that has just been saved.
+  if (KESTREL_TRY(kind_at(disk_, way_out.top)) != disk::Kind::link) KESTREL_TRY(disk_.sync_folder(way_out.folder));
   std::ignore = disk_.make_link(path_, home.link());  // or else show() does, and says why it cannot
   return disk_.sync_folder(way_out.folder);
 }

@@ -70,8 +70,8 @@ Status Scrubber::retry_cached() {
   return {};
 }
 
-bool Scrubber::reads_first(Time now, bool counts) const {
-  return surveyed_once() && proof_.has_suspects() && !(counts && now - kSurveyDelayMax > survey_at_);
+bool Scrubber::reads_first(Time now, bool is_shown) const {
+  return surveyed_once() && proof_.has_suspects() && !(is_shown && now - kSurveyDelayMax > survey_at_);
 }
 
 Time Scrubber::retry_failed(Time now, const Bitmap& held) {

@@ -37,9 +37,9 @@ class Scrubber {
   // When the next survey of names and times is due.
   [[nodiscard]] Time survey_at() const { return survey_at_; }
   [[nodiscard]] bool surveyed_once() const { return survey_at_ != kLongAgo; }
-  // Whether suspects go before the next survey, whose findings would only put their checks off. A copy that `counts` as
-  // complete cannot wait long for one.
-  [[nodiscard]] bool reads_first(Time now, bool counts) const;
+  // Whether suspects go before the next survey, whose findings would only put their checks off. A copy that
+  // `is_shown` cannot wait long for one.
+  [[nodiscard]] bool reads_first(Time now, bool is_shown) const;
   void end_survey(Time next_at) {
     survey_at_ = next_at;
     caught_up_ = caught_up_ || !proof_.has_suspects();
