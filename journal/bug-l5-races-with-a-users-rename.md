@@ -10,6 +10,15 @@
 - **Test:** `test_parted_logs.py`, `test_switch_moment.py`, `every_call_test.cpp`.
 - **Cost:** That link is missing between two calls, and after a kill there until the peer runs.
 - **What failed:** Moving every such link away failed the sweeps that demand a whole version at every moment.
-- **Still open** (`test_open_installs.py`): FUSE's exFAT can claim a name only by creating an empty file, which would show
-  programs part of a version. And without reflinks, two whole trees in the room of one must share inodes, so an edit by
-  one name shows by the other. No fix was built for either.
+- **Also:** That second step came with no sync between. A sweep of power cuts once lost a save there, probably since the new
+  link was kept and the move was not. A file that comes out of the name is now synced first.
+- **Still open** (`test_open_installs.py`): the save with no links, the move from another folder with no exchange, the
+  missing link, and the edit by another name.
+- **Tried for the saves:** A prototype had the kernel signal each new name in the folder, and the signal cancelled the rename.
+  Against a thread that aimed at that moment on FUSE's exFAT, it lost 147 of 1,500 files, and 177 without the signal. The race
+  lies inside the call.
+- **Why nothing else will do:** On those file systems only `rename` can give a name that is taken, or on exFAT any name, to
+  a whole file, and it replaces what is there. So either that risk stays, or the name is missing or shows part of a file.
+- **Tried for the edit:** With hard links refused, its test passes. Every update then needs room for a whole second copy, so
+  a laptop with room for one would never get another version. That was judged worse, since the edit is kept, ends
+  `complete` within seconds, and is repaired.

@@ -129,6 +129,6 @@ def test_a_lone_database_is_withdrawn_from_a_full_drive_with_no_links(fleet, tmp
             (folder / "photos").write_bytes(bytes(shutil.disk_usage(folder).free - 1_500_000))
         site.withdraw()
         site.start()
-        wait_until(lambda: not site.name.exists() or "No space left" in peer.log(), "the withdrawal")
+        wait_until(lambda: not site.name.exists() or "no room for a copy" in peer.log(), "the withdrawal")
         peer.stop()
         expect(not site.name.exists(), "programs still find it")
