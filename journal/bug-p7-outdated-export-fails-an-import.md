@@ -6,3 +6,5 @@
 - **Fix.** Any export that a later one on the stick replaces is passed over.
 - **Test.** `tests/system/test_changed_choice.py`.
 - **Cost.** None measured.
+
+That fix missed the longer names of trials and updates, as a model testing sticks found. The last test in `tests/system/test_stick_heads.py` covers them.

@@ -87,13 +87,11 @@ Result<SharedBytes> read_segment(disk::FileSystem& disk, const ExportRequest& re
   return kept ? kept : plain;
 }
 
-// A running peer reads the segment itself. A drive that is away, or a file that this user may not read, is no finding.
+// A running peer reads the segment itself. Only wrong bytes are a finding, since a drive may be away.
 void tell_of_flaw(disk::FileSystem& disk, const ExportRequest& request, const Load& load, std::uint32_t segment,
                   const Error& error) {
   if (request.on_flaws) request.on_flaws(load.label.head.id(), {segment});
-  const bool differs =
-      (error.kind == Error::Kind::damaged || error.kind == Error::Kind::not_found) && disk.stat(load.top);
-  if (differs && !records::peer_is_running(disk, request.state))
+  if (error.kind == Error::Kind::damaged && !records::peer_is_running(disk, request.state))
     records::set_found_flawed(disk, request.state, load.label.head.id(), true);
 }
 

@@ -31,7 +31,8 @@ bool names_earlier_parcel(std::string_view name, const bundle::Head& head) {
   const std::string_view digits = name.substr(name.rfind('v') + 1);
   std::uint64_t number = 0;
   std::from_chars(digits.begin(), digits.end(), number);
-  return number < head.number && name == parcel_name(head.name, number);
+  const std::string stem = fmt::format("{}-v{}.", head.name, number);  // a trial's or an update's name goes on
+  return number < head.number && name.starts_with(stem) && name.rfind('v') < stem.size();
 }
 
 std::string patch_folder(const std::string& folder, const bundle::SignedHead& patch) {

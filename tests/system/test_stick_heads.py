@@ -136,3 +136,26 @@ def test_a_copy_that_an_export_finds_to_differ_stops_counting_though_no_peer_run
     else:
         (tmp_path / "away").rename(laptop.out)
     run_on(laptop, "export", tmp_path / "second")
+
+
+def test_a_bare_mount_point_is_no_such_finding(fleet, tmp_path):
+    office, roads = fleet.machine("office"), write_random(tmp_path / "drive/roads", 1000)
+    office.publish(roads.parent)
+    for path in office.state.glob("versions/*/snapshot*"):
+        path.unlink()
+    away = roads.rename(tmp_path / "away")
+    run_on(office, "export", tmp_path / "stick", under=["sh", "-c", '! "$@"', "-"])
+    away.rename(roads)
+    run_on(office, "export", tmp_path / "stick")
+
+
+@pytest.mark.parametrize(("publishing", "exporting"), [(["--to", "canary"], []), ([], ["--update"])])
+def test_an_outdated_trial_or_update_that_was_cut_short_fails_no_import(fleet, tmp_path, publishing, exporting):
+    office, laptop, stick = fleet.machine("office"), fleet.machine("laptop"), tmp_path / "stick"
+    publish(office, 1)
+    publish(office, 2, *publishing)
+    run_on(office, "export", stick, *exporting)
+    next(stick.glob("maps-v2.*.kestrel/head")).unlink()
+    publish(office, 3)
+    run_on(office, "export", stick)
+    run_on(laptop, "import", stick, "--out", laptop.out)
