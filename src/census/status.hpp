@@ -180,6 +180,7 @@ struct View {
   std::map<std::uint64_t, bundle::SignedHead> heads;  // that the watcher has and trusts, by short id
   std::set<std::uint32_t> retired_signers;            // with any, a card may name a version that is a thief's
   std::set<std::uint64_t> kept;                       // those keys' versions that are valid all the same
+  std::uint32_t replacements = 0;                     // of keys
   std::set<std::string> renewed;  // the bundles that have a version for all from after the last replacement
 };
 

@@ -284,7 +284,8 @@ Result<bundle::Head> Lineage::as_next(bundle::Head head) const {
   if (head.withdrawn) head.floor = head.number;
   const bool ends_trials =
       head.audience.empty() || head.restores != 0 || (general() != nullptr && (*general())->root == head.root);
-  const bool follows_trial = newest_ && !(*newest_)->audience.empty() && !records::has_unseen_between(**newest_, head);
+  const bool follows_trial = newest_ && (*newest_)->basis.replacements == head.basis.replacements &&
+                             !(*newest_)->audience.empty() && !records::has_unseen_between(**newest_, head);
   head.open_trials = follows_trial && !ends_trials ? (*newest_)->open_trials + 1 : 0;
   return head;
 }

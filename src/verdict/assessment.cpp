@@ -242,7 +242,7 @@ Assessment assess(census::View view, Goal goal) {
   Goal with_forgotten = goal;
   std::ranges::copy_if(heard_of, std::back_inserter(with_forgotten.known), &Version::stands);
   const std::vector<Version> unproven = find_unproven(heard_of, view);
-  const Targets targets(heard_of, names, std::move(view.heads), all.peers, goal);
+  const Targets targets(heard_of, names, view, all.peers, goal);
   all.heads_needed = targets.heads_needed(all.peers);
   const bool all_withdrawn = !heard_of.empty() && std::ranges::none_of(heard_of, [](const Version& version) {
     return version.stands && !version.withdrawn;

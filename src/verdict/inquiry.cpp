@@ -12,11 +12,11 @@ constexpr Duration kRequestEvery = 500ms;
 void show_heads(census::View& view, const Heads& heads, const trust::Records& trust) {
   for (const trust::Key& key : trust.retired()) view.retired_signers.insert(census::signer_mark(key));
   for (const crypto::Hash& id : trust.kept()) view.kept.insert(census::short_id(id));
-  const std::uint32_t replacements = trust.basis().replacements;
+  view.replacements = trust.basis().replacements;
   for (const auto& [id, head] : heads) {
     if (head.validity(trust) != trust::Validity::valid) continue;
     view.heads.emplace(id, head);
-    if (head->audience.empty() && head->basis.replacements == replacements) view.renewed.insert(head->name);
+    if (head->audience.empty() && head->basis.replacements == view.replacements) view.renewed.insert(head->name);
   }
 }
 

@@ -24,9 +24,13 @@ void add_unlisted(Standing& standing, const census::PeerStatus& status, const St
 
 }  // namespace
 
-Targets::Targets(const std::vector<Version>& versions, std::set<std::string> names, Heads heads,
+Targets::Targets(const std::vector<Version>& versions, std::set<std::string> names, const census::View& view,
                  const std::vector<Peer>& peers, const Goal& goal)
-    : one_bundle_(!goal.bundle.empty()), number_min_(goal.version), names_(std::move(names)), heads_(std::move(heads)) {
+    : one_bundle_(!goal.bundle.empty()),
+      number_min_(goal.version),
+      names_(std::move(names)),
+      heads_(view.heads),
+      replacements_(view.replacements) {
   for (const Version& version : versions) {
     if (!version.stands) continue;
     by_name_[version.bundle].push_back(&version);
@@ -190,7 +194,8 @@ Standing Targets::judge(const Peer& peer) const {
 }
 
 // No machine goes back, so one that has a later version which is not for it, as its publisher does, is up to date. Nor
-// does it take a further trial. But only the later heads can show that it has missed no rollback.
+// does it take a further trial. But only the later heads can show that it has missed no rollback, and that no key was
+// replaced since.
 bool Targets::is_current(const census::Holding& holding, const Version& target) const {
   const auto is_held = [&](const bundle::Ancestry::Mark& mark) {
     return census::short_id({mark[0], mark[1], mark[2], mark[3]}) >> 32 == holding.version_id >> 32;
@@ -201,7 +206,7 @@ bool Targets::is_current(const census::Holding& holding, const Version& target) 
     if (version == &target) break;
     if (version->number < holding.number && !version->latest) continue;
     const auto head = heads_.find(version->id);
-    is_open &= head != heads_.end() &&
+    is_open &= head != heads_.end() && head->second->basis.replacements == replacements_ &&
                std::ranges::any_of(std::views::take(head->second->ancestry.marks,
                                                     std::min(head->second->open_trials, bundle::kAncestorsMax)),
                                    is_held);

@@ -23,8 +23,9 @@ struct Standing {
 
 class Targets {
  public:
-  // `versions` must outlive it, and only these peers may be judged. `names` are those that a pattern may match.
-  Targets(const std::vector<Version>& versions, std::set<std::string> names, Heads heads,
+  // `versions` and `view` must outlive it, and only these peers may be judged. `names` are those that a pattern may
+  // match.
+  Targets(const std::vector<Version>& versions, std::set<std::string> names, const census::View& view,
           const std::vector<Peer>& peers, const Goal& goal);
 
   // The latest.
@@ -61,7 +62,8 @@ class Targets {
   bool one_bundle_;
   std::uint64_t number_min_;
   std::set<std::string> names_;
-  Heads heads_;
+  const Heads& heads_;
+  std::uint32_t replacements_;
   std::map<std::string_view, std::vector<const Version*>> by_name_;  // the latest first
   bool has_audience_ = false, has_live_ = false;
   Load common_;                                      // of a machine that has no patterns, and that no audience names

@@ -41,6 +41,16 @@ def test_a_laptop_that_saw_it_replaced_says_so(fleet, roster, signs_since):
         run_on(restored, "fleet", *question, "--wait")
 
 
+def test_so_does_the_machine_that_signed_them_all_with_its_peer_off(fleet):
+    office = fleet.machine("office")
+    publish(office, 1)
+    restored = back_up(office)
+    for number in range(2, 36):
+        publish(office, number)
+    restored.start(peers=[office.start()]).wait_for("complete", version=35)
+    wait_until(lambda: restored.status()[0]["obstacle"] is None)
+
+
 @pytest.fixture
 def after_many_repeats(fleet):
     office = fleet.machine("office")

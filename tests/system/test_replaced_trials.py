@@ -37,3 +37,17 @@ def test_but_not_if_it_has_missed_the_rollback_between_them(on_trial):
     wait_until(lambda: any(event.get("version") == 4 for event in branch.status()))
     rows = event_of(office, "fleet", "--expect", 3, code=1)["peers"]
     assert [row["state"] for row in rows if row["name"] == "branch"] == ["old_version"]
+
+
+def test_nor_if_the_key_of_its_own_was_replaced(fleet, on_trial):
+    office, branch, laptop = on_trial
+    publish(branch, 3, "--to", "laptop", "--to", "office")
+    office.wait_for("complete", version=3)
+    run_on(office, "fleet", "--expect", 3, "--wait")
+    branch.stop()
+    fleet.key = fleet.key.with_name("new.key")
+    run_on(office, "key", "replace", fleet.key, "--recovery", fleet.key.with_name("recovery.key"), "--drop", "maps")
+    publish(office, 4, "--to", "laptop", "--to", "office")
+    laptop.wait_for("complete", version=4)
+    rows = event_of(office, "fleet", code=1)["peers"]
+    assert [row["state"] for row in rows if row["name"] == "branch"] in (["old_version"], ["silent"])
