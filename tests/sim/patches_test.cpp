@@ -47,6 +47,29 @@ struct Updated {
   Random random{1};
 };
 
+TEST(TricklingPatch, GivesWayToAMemberThatHasTheVersionItself) {
+  constexpr std::uint32_t kCourier = 2;
+  Scenario scenario = flat_fleet(1, 0, 4, kMb, 0);
+  scenario.sites.push_back({.name = "camp", .link = {.up_mbit = 4, .down_mbit = 4, .delay_ms = 100}});
+  scenario.add_hosts(2, {.group = "camp", .site = 1, .link = {.up_mbit = 50, .down_mbit = 50, .delay_ms = 1}});
+  Updated it(scenario);
+  it.publish(sprinkled(it.newest(), it.random, 1000, 200));
+  const bundle::VersionId newest = it.trial.content.newest(RealContent::kName).head.id();
+  const auto completes = [&](std::uint32_t host) {
+    return it.fleet.run_until(it.fleet.now() + 1min, [&] { return it.trial.checker(host).complete(newest); });
+  };
+  it.fleet.host(kCourier).start_at(it.fleet.now());
+  ASSERT_TRUE(completes(kCourier));
+  it.fleet.host(kCourier).kill(it.fleet.now());
+  must(disk::remove_tree(it.trial.storage(kCourier).disk.outside(), it.patches()));
+  it.fleet.apply({.action = Action::set, .sites = {1}, .to = {{&LinkSpec::down_mbit, 0.032}}});
+  it.fleet.host(kLaptop).start_at(it.fleet.now());
+  it.fleet.run_for(30s);
+  it.fleet.host(kCourier).start_at(it.fleet.now());
+  EXPECT_TRUE(completes(kLaptop));
+  EXPECT_THAT(it.trial.history.violations(), testing::IsEmpty());
+}
+
 struct Plight {
   const char* name;
   void (*prepare)(Updated& it);
