@@ -127,5 +127,21 @@ TEST(NearlyFinishedVersion, IsNotInstalledWhereItsCorrectionWouldThenNotFit) {
   }
 }
 
+TEST(NearlyFinishedVersion, IsInstalledAllTheSameIfCorrectionsKeepComing) {
+  Trial trial(flat_fleet(1, 1, 4, 3));
+  trial.begin();
+  trial.fleet.run_for(1s);
+  trial.fleet.host(1).post(trial.fleet.now(), [](node::Node& node, Time) { node.set_free_bytes(1e6); });
+  FileTree tree = trial.content.first();
+  Random random(1);
+  for (int versions = 0; !trial.storage(1).disk.outside().stat(disk::join("/out", RealContent::kName)); ++versions) {
+    ASSERT_LT(versions, 15);
+    for (std::uint8_t& byte : std::span(tree.at("").bytes).first(2'000'000))
+      byte = static_cast<std::uint8_t>(random.next());
+    ASSERT_TRUE(trial.publish(0, RealContent::kName, tree));
+    trial.fleet.run_for(4s);
+  }
+}
+
 }  // namespace
 }  // namespace kestrel::sim
