@@ -47,6 +47,7 @@ class Download final : public Holding {
   Result<bool> make_room() { return stager_.make_room(); }
   // Takes its files out of a tree that is about to be pruned, if it lacks room and will then have enough.
   void inherit(const Earlier& tree, const std::string& boot_memo);
+  void leave_forerunners() { stager_.leave_forerunners(); }
   // Other trees have gone.
   void measure_again() { stager_.measure_again(); }
   void give_up_room() { stager_.give_up_room(); }

@@ -45,6 +45,7 @@ void Keeper::begin(std::unique_ptr<SavedVersion> version) {
 
 Keeper::Released Keeper::release() {
   if (index_fetch_) index_fetch_->flush();
+  if (download_) download_->leave_forerunners();  // one of which may be the next target
   // Even segments that cannot be made durable may serve the next version, which checks what it copies.
   if (download_ && !download_->commit() && staging()) {
     const Ledger& old = version_->ledger();

@@ -159,6 +159,17 @@ TEST_F(Corrections, GoOnAfterARestartWithoutSearchingTheInstalledFilesFirst) {
   EXPECT_LT(peer.disk.counts().bytes_read - before, first.bytes() / 2);
 }
 
+TEST_F(Corrections, LeaveTheVersionThatThePeerFallsBackOn) {
+  std::deque<Release> later;
+  for (std::uint64_t number = 2; number < 7; ++number)
+    begin(later.emplace_back(Release::make({{"big", noise(300'000, number)}}, number)), 1);
+  const Release last = maps(7, 7);
+  peer.send(last, Adopt{last.head});
+  peer.run(300ms);  // so its first commit is still due
+  peer.send(first, FallBack{first.head});
+  finish(first);
+}
+
 using PacketLogs = Corrections;
 
 TEST_F(PacketLogs, NeverTakeTheRoomOfTheFiles) {

@@ -46,6 +46,8 @@ class Stager {
   // After a failure for lack of room: deletes what is called for of this version's packets and its forerunners.
   // Returns whether that was anything.
   Result<bool> make_room();
+  // The next commit takes nothing from them.
+  void leave_forerunners() { draining_ = false, limited_ = true; }
   void measure_again() { forerunners_.measure_again(); }
 
   // Each of these does a little if it can, and returns when to come back.
