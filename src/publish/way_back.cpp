@@ -87,7 +87,10 @@ std::optional<Earlier> find_what_the_rest_has(disk::FileSystem& disk, const Publ
     std::optional<Indexed> indexed = read_indexed(disk, request.state, *general);
     earlier = indexed ? std::optional(Earlier{std::move(*indexed)}) : std::nullopt;
   }
-  if (earlier) earlier->audience = machines_on_trial(lineage);
+  // All machines have that already, if the only trial is a rollback to it.
+  if (!earlier || (lineage.standing().size() == 2 && newest->restores == earlier->version.head->number))
+    return std::nullopt;
+  earlier->audience = machines_on_trial(lineage);
   return earlier;
 }
 

@@ -171,3 +171,24 @@ def test_a_laptop_that_has_installed_such_a_rollback_never_turns_back(fleet, tmp
     wait_until(lambda: len(laptop.events("complete")) > 1)
     assert {event["version"] for event in laptop.events("complete")} == {9}
     assert snapshot(laptop.out / "maps") == snapshot(office.folder / "maps-2")
+
+
+def test_a_laptop_keeps_such_a_fix_where_no_number_is_skipped_too(fleet):
+    office, laptop, fix = miss_a_fix(fleet)
+    publish(office, 4)
+    assert rolled_back_to(office) == 2
+    laptop.start(peers=[office.start()])
+    wait_until(lambda: "is a rollback whose publisher did not know" in run_on(laptop, "status").stdout)
+    assert not gives_a_go(office, "--expect", 2)
+    assert snapshot(laptop.out / "maps") == snapshot(fix)
+
+
+def test_a_colleague_who_never_had_a_trial_cannot_undo_its_rollback(fleet):
+    office = fleet.machine()
+    publish(office, 1)
+    publish(office, 2, "--to", "tester")
+    assert rolled_back_to(office) == 1
+    deputy = fleet.machine().start(peers=[office.start()])
+    deputy.wait_for("complete")
+    wait_until(lambda: "v3" in run_on(deputy, "status").stdout)
+    assert "no record of what maps had before v3" in run_on(deputy, "rollback", "maps", code=2).stderr
