@@ -15,3 +15,5 @@
 **What failed.** Removing only the index gave two blocks. Beside a running peer, removing the records gave too little, since it has the ledger open. So that file is emptied too:
 `test_a_small_bundle_is_withdrawn_from_a_full_disk_beside_a_peer`.
 At first it was emptied before its removal was durable, and a power cut brought back an empty ledger. The mixed fault seeds 14 and 582 showed that.
+
+**Still open.** That cost breaks the second promise, as fault seed 5046 showed with `--only withdraw,twin_heads,orphan_head,full_disk`. We have tried no fix. `test_refused_withdrawals.py` shows it.
