@@ -1,13 +1,11 @@
-# A late correction never fitted
+# A late correction never fits (open)
 
-**Found by** a model testing the core. A laptop with room for 1.5 bundles had 60% of version 1 when 40 bytes were corrected. It installed version 1, and was then too full for good.
+**Found by** a model testing the core. A laptop with room for 1.5 bundles had 60% of version 1 when 40 bytes were corrected. It installed version 1, and was then too full.
 
-**Cause.** Whether a version is worth finishing took no account of room.
+**Cause.** Whether a version is worth finishing takes no account of room.
 
-**Fix.** It is not, if both versions would not fit whole, unless versions keep coming that keep nothing of the last. The case takes 17 s.
+**What failed.** We had the correction take over if both versions would not fit whole, and the case then took 17 s. A model testing that fix showed two worse things.
+A laptop with room enough installed none of 19 versions, and another gave up a nearly whole version for one whose holder then left. What an update needs is known only from its index,
+which the peer has not fetched when it chooses. We undid the fix, since the laptop at least has a version, and says that it is too full.
 
-**What failed.** The test passed while the finder's script still failed, since the daemon read the free space only for a watcher.
-
-**Cost.** The free space is read every 10 s during a download. The guess ignores files that two versions share, so a laptop may skip a version that would have fitted.
-
-**Test.** `NearlyFinishedVersion.IsNotInstalledWhereItsCorrectionWouldThenNotFit`.
+**Test.** `test_a_late_correction_needs_no_room_for_a_second_copy` is expected to fail.

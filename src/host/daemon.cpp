@@ -211,8 +211,7 @@ void Daemon::report() {
   };
   resolver_.poll(now, status.neighbours == 0 || std::ranges::any_of(status.bundles, is_stuck));
   if (!stopping_ && status.neighbours > 0 && now >= saved_at_ + kSaveContactsEvery) save_contacts();
-  const auto is_coming = [](const node::BundleStatus& bundle) { return bundle.phase != node::Phase::complete; };
-  space_.poll(now, !stopping_ && (node_->census().is_watched() || std::ranges::any_of(status.bundles, is_coming)));
+  space_.poll(now, !stopping_ && node_->census().is_watched());
   const Groups& groups = *network_.groups();
   observer_.on_tick(now, {std::move(status), network_.take_refusal(), groups.trouble(), groups.routed_outlet()});
 }

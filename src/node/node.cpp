@@ -391,10 +391,7 @@ void Node::set_limits(Time now, const census::Limits& limits) {
   parts_->census_.status_changed();
 }
 
-void Node::set_free_bytes(std::optional<double> bytes) {
-  parts_->gauges_.set_free_bytes(bytes);
-  parts_->swarm_.set_free_bytes(bytes);
-}
+void Node::set_free_bytes(std::optional<double> bytes) { parts_->gauges_.set_free_bytes(bytes); }
 
 void Node::add_repeat(const bundle::Repeat& repeat) { parts_->relay_.add(repeat); }
 

@@ -82,7 +82,6 @@ class Swarm final : wire::Transport, site::Outputs, assemble::Outputs, serve::Ou
   Search& search() { return search_; }
   [[nodiscard]] const cast::Casts& casts() const { return casts_; }
   [[nodiscard]] const site::Caps& caps() const { return caps_; }
-  void set_free_bytes(std::optional<double> bytes) { targets_.set_free_bytes(bytes); }
   [[nodiscard]] bool paused() const { return paused_; }
   [[nodiscard]] bool strained() const { return strain_.strained(); }
   // Authentic messages, and parts of them, that made no sense.

@@ -127,16 +127,6 @@ bool Targets::may_be_passed_on(const bundle::SignedHead& head, const Pursuit& pu
   return supply != supplies.end() && supply->second.passed_on && !pursuit.ran_dry.contains(head.id());
 }
 
-bool Targets::leaves_room(const catalogue::Version& target, std::uint64_t bytes_here) const {
-  const catalogue::Bundle& known = catalogue_.bundles().at(target.head->name);
-  for (const wire::Slot slot : known.open) {
-    const catalogue::Version& version = catalogue_.versions().at(slot);
-    bytes_here += version.whole ? version.head->total_bytes : 0;
-  }
-  return free_bytes_ + static_cast<double>(bytes_here) >=
-         static_cast<double>(target.head->total_bytes + known.newest->total_bytes);
-}
-
 bundle::Candidate Targets::judge_target(Time now, const catalogue::Version& target, Pursuit& pursuit,
                                         const Supplies& supplies) const {
   const assemble::Assembly& assembly = assembler_.at(target.slot);
@@ -180,16 +170,14 @@ bundle::Candidate Targets::judge_target(Time now, const catalogue::Version& targ
   const bool half_patched = assembly.deferral.bytes_to_fetch && activity.patch_bytes >= assembly.bytes_to_fetch();
   // A crowd changes over together. If each went by its own progress, the channel would have to carry both versions.
   const bool goes_with_crowd = now - cast_at_ < kStarvedAfter && pursuit.given_up == 0 && assembly.lacking();
-  // Only if versions keep coming that keep nothing of the last is any whole one better than the hope of the newest.
-  const bool is_in_way = !leaves_room(target, bytes) && (pursuit.given_up == 0 || assembly.reused_bytes > 0);
-  return {.head = &target.head,
-          .whole = target.whole,
-          .obtainable = obtainable,
-          .current = true,
-          .worth_finishing =
-              !goes_with_crowd && !is_in_way && assembly.takes_data() && (named || quiet < kUnnamedPatience) &&
-              (half_patched || bundle::is_worth_finishing(*target.head, bytes, pursuit.given_up,
-                                                          pursuit.reused_bytes + assembly.reused_bytes))};
+  return {
+      .head = &target.head,
+      .whole = target.whole,
+      .obtainable = obtainable,
+      .current = true,
+      .worth_finishing = !goes_with_crowd && assembly.takes_data() && (named || quiet < kUnnamedPatience) &&
+                         (half_patched || bundle::is_worth_finishing(*target.head, bytes, pursuit.given_up,
+                                                                     pursuit.reused_bytes + assembly.reused_bytes))};
 }
 
 const bundle::SignedHead* Targets::to_mend(Time now, const bundle::SignedHead& wanted, Pursuit& pursuit,

@@ -29,8 +29,6 @@ class Targets {
   void on_broadcast(Time now, const bundle::SignedHead& head);
   // This peer sends or follows a cast inside its site.
   void on_cast(Time now) { cast_at_ = now; }
-  // Of the output folder's disk.
-  void set_free_bytes(std::optional<double> bytes) { free_bytes_ = bytes.value_or(rate::kUnlimited); }
 
   // Looks again at the bundles that are not up to date, and at what neighbours fetch. Call it every second or so.
   void review(Time now);
@@ -83,8 +81,6 @@ class Targets {
   [[nodiscard]] std::map<std::string, Supplies> gather_supplies(const std::string* name) const;
   // Whether a relay or a broadcast is worth a try for that version.
   static bool may_be_passed_on(const bundle::SignedHead& head, const Pursuit& pursuit, const Supplies& supplies);
-  // Whether all of the newest version would still fit once `target` has been installed, and so cannot make room.
-  [[nodiscard]] bool leaves_room(const catalogue::Version& target, std::uint64_t bytes_here) const;
   bundle::Candidate judge_target(Time now, const catalogue::Version& target, Pursuit& pursuit,
                                  const Supplies& supplies) const;
   // The installed version, if it is damaged and is to be the target in place of `wanted`.
@@ -104,7 +100,6 @@ class Targets {
   std::map<std::string, Pursuit> pursuits_;
   std::set<bundle::VersionId> pinned_;
   std::map<bundle::VersionId, OnAir> on_air_;
-  double free_bytes_ = rate::kUnlimited;
   Time cast_at_ = kLongAgo;
 };
 

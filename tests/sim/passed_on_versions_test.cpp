@@ -111,37 +111,5 @@ TEST(PassedOnVersions, MakeWayForAnUrgentOneThatComesBack) {
   }
 }
 
-TEST(NearlyFinishedVersion, IsNotInstalledWhereItsCorrectionWouldThenNotFit) {
-  for (const double free_mb : {2, 20}) {
-    Trial trial(flat_fleet(1, 1, 4, 3));
-    Simulation& fleet = trial.fleet;
-    trial.begin();
-    const bundle::VersionId first = trial.content.newest(RealContent::kName).head.id();
-    ASSERT_TRUE(fleet.run_until(fleet.now() + 1min, [&] { return fleet.host(1).tally().packets.innovative > 1800; }));
-    fleet.host(1).post(fleet.now(), [&](node::Node& node, Time) { node.set_free_bytes(free_mb * 1e6); });
-    FileTree tree = trial.content.first();
-    ++tree.at("").bytes.at(1'000'000);
-    ASSERT_TRUE(trial.publish(0, RealContent::kName, tree));
-    EXPECT_EQ(fleet.run_until(fleet.now() + 20s, [&] { return trial.checker(1).finished(first); }), free_mb > 3);
-    expect_settles(trial);
-  }
-}
-
-TEST(NearlyFinishedVersion, IsInstalledAllTheSameIfCorrectionsKeepComing) {
-  Trial trial(flat_fleet(1, 1, 4, 3));
-  trial.begin();
-  trial.fleet.run_for(1s);
-  trial.fleet.host(1).post(trial.fleet.now(), [](node::Node& node, Time) { node.set_free_bytes(1e6); });
-  FileTree tree = trial.content.first();
-  Random random(1);
-  for (int versions = 0; !trial.storage(1).disk.outside().stat(disk::join("/out", RealContent::kName)); ++versions) {
-    ASSERT_LT(versions, 15);
-    for (std::uint8_t& byte : std::span(tree.at("").bytes).first(2'000'000))
-      byte = static_cast<std::uint8_t>(random.next());
-    ASSERT_TRUE(trial.publish(0, RealContent::kName, tree));
-    trial.fleet.run_for(4s);
-  }
-}
-
 }  // namespace
 }  // namespace kestrel::sim
