@@ -68,6 +68,7 @@ class Node::Parts final : trust::Inside, membership::Surroundings, Swarm::Surrou
         census_(
             endpoint_, config.link,
             [this, name = config.name, site = config.link.site](Time now) {
+              review_protests();  // or its last card might object to the very version that settles one
               census::PeerStatus status = holdings_.describe(bundles(now), swarm_.catalogue().standing());
               status.only = swarm_.catalogue().choice().patterns();
               status.name = name;

@@ -133,6 +133,19 @@ def test_only_a_publisher_who_has_heard_the_protest_ends_it(fleet, apart):
     verdict(office, "--wait", "--roster", roster, code=0)
 
 
+def test_a_laptop_that_goes_off_as_the_answer_comes_objects_no_more(fleet, apart):
+    office, _ = apart
+    laptop = carry_fix(fleet, *apart)
+    publish(office, 1, name="orders")
+    laptop.start(peers=[office.start()]).wait_for_log("ignored maps v2")
+    laptop.stop()
+    expect_no_go(office, laptop.start("--only", "orders", peers=[office]))
+    publish(office, 4)
+    laptop.stop()
+    (roster := fleet.folder / "roster").write_text("office\n")
+    run_on(office, "fleet", "--roster", roster, "--wait")
+
+
 @known_bug("the first version after a theft does not name a trial that the thief's version had replaced")
 def test_a_laptop_that_missed_a_theft_does_not_object_for_the_trial_before_it(fleet):
     office, branch, laptop = (enrol(fleet, name) for name in ("office", "branch", "laptop"))
