@@ -1,4 +1,6 @@
 // A version that replaces an unfinished one takes over what that has saved, however little room there is.
+#include "disk/files.hpp"
+#include "records/paths.hpp"
 #include "tests/store/harness.hpp"
 
 namespace kestrel::store {
@@ -168,6 +170,20 @@ TEST_F(Corrections, LeaveTheVersionThatThePeerFallsBackOn) {
   peer.run(300ms);  // so its first commit is still due
   peer.send(first, FallBack{first.head});
   finish(first);
+}
+
+TEST_F(Corrections, GetTheRoomOfPacketsThatNoLedgerCounts) {
+  begin(first, 0);
+  peer.stop();
+  const std::string folder = records::paths::version("/state", first.head.id());
+  must(records::SavedVersion(peer.disk.outside(), "/state", records::Ledger::empty(publisher(), first.head)).save());
+  must(disk::remove_tree(peer.disk.outside(), records::paths::staged("/out", first.head)));
+  peer.disk.put(folder + "/packets", noise(3'000'000, 9));
+  peer.forget_history();
+  peer.leave_free(3'000'000);
+  must(peer.start());
+  peer.send(second, Adopt{second.head});
+  finish(second);
 }
 
 using PacketLogs = Corrections;

@@ -142,7 +142,11 @@ Status Forerunners::drain(SavedVersion& version, const std::set<BlobRef>& lacked
     }
   }
   const std::string top = top_of(version);
-  if (kept_bytes == ledger.saved_bytes && (kept_bytes > 0 || !context_.disk.stat(top))) return {};
+  if (kept_bytes == ledger.saved_bytes && (kept_bytes > 0 || !context_.disk.stat(top))) {
+    if (records::PacketLog::size_in(context_.disk, version.folder()) == 0) return {};
+    size_.reset();
+    return records::PacketLog::remove(context_.disk, version.folder());  // which its ledger does not count
+  }
   size_.reset();
   announce(version);
   Account(context_, version).set_held(kept, kept_bytes, 0);
