@@ -72,7 +72,8 @@ void Checker::on_event(Time now, Host& /*host*/, const node::Event& event) {
                    const bool for_room = makes_room(discarded);
                    reported_[discarded.head.id()].discarded_bytes += discarded.bytes;
                    if (harmed_ || polluted() || is_crowded_out(discarded) || for_room) return;
-                   if (is_withdrawn_by_thief(discarded.head)) return;
+                   if (std::uint64_t& left = lost_to_thief_[discarded.head.id()]; left > 0 && left >= discarded.bytes)
+                     return void(left -= discarded.bytes);
                    history_.violation(now, host_, "promise 2: it discards sound data: {}", discarded.reason);
                  },
                  [&](const node::CompleteEvent& done) {
@@ -112,11 +113,8 @@ void Checker::on_request(Time now, Host& /*host*/, store::Request& request) {
 bool Checker::on_notice(Time now, Host& /*host*/, store::Notice& notice) {
   std::visit(Overloaded{
                  [&](const store::Opened& opened) {
-                   const auto& withdrawal = record_.forged_withdrawal;
-                   if (withdrawal && withdrawal->id() == opened.head.id() && opened.head.is_trusted()) {
-                     obeyed_thief_ = true;
-                     std::erase_if(reported_, [&](auto& it) { return is_withdrawn_by_thief(truth(it.first).head); });
-                   }
+                   if (record_.forged_withdrawal == opened.head.id() && opened.head.is_trusted())
+                     obey_thief(opened.head);
                    known_.erase(opened.head.id());
                    complete_.erase(opened.head.id());
                  },
@@ -290,10 +288,13 @@ bool Checker::is_replaced(const node::DiscardedEvent& discarded, std::string_vie
           record_.content.newest(discarded.head->name).head.supersedes(discarded.head));
 }
 
-// Unlike any other, that withdrawal is undone, and the version is then fetched anew.
-bool Checker::is_withdrawn_by_thief(const bundle::SignedHead& head) const {
-  const auto& withdrawal = record_.forged_withdrawal;
-  return obeyed_thief_ && (*withdrawal)->name == head->name && (*withdrawal)->number >= head->number;
+// Unlike any other, that withdrawal is undone. Each version that it has removed may then be lost, once.
+void Checker::obey_thief(const bundle::SignedHead& withdrawal) {
+  for (const auto& [id, version] : record_.content.truths()) {
+    if (version.head->name != withdrawal->name || version.head->number > withdrawal->number) continue;
+    reported_.erase(id);
+    lost_to_thief_[id] = version.head->total_bytes;
+  }
 }
 
 bool Checker::may_follow(const bundle::SignedHead& head, const bundle::SignedHead& earlier) const {

@@ -17,7 +17,7 @@ struct Record {
   std::set<link::PeerId> accused;
   std::set<link::Address> strangers;
   std::set<std::string> forged;  // the bundles of which a thief has signed a version, so that numbers tell no order
-  std::optional<bundle::SignedHead> forged_withdrawal;
+  std::optional<bundle::VersionId> forged_withdrawal;
   Duration between_questions{};  // at least, of those that `status` and `verify` put to one host by chance
 };
 
@@ -81,7 +81,7 @@ class Checker final : public Tap {
   void check_installs(Time now, MemoryDisk& disk);
   [[nodiscard]] const Truth& truth(const bundle::VersionId& id) const { return record_.content.truth(id); }
   [[nodiscard]] bool is_replaced(const node::DiscardedEvent& discarded, std::string_view cause) const;
-  [[nodiscard]] bool is_withdrawn_by_thief(const bundle::SignedHead& head) const;
+  void obey_thief(const bundle::SignedHead& withdrawal);
   [[nodiscard]] bool may_follow(const bundle::SignedHead& head, const bundle::SignedHead& earlier) const;
   [[nodiscard]] bool makes_room(const node::DiscardedEvent& discarded) const;
   [[nodiscard]] bool is_crowded_out(const node::DiscardedEvent& discarded) const;
@@ -97,7 +97,8 @@ class Checker final : public Tap {
   Random random_, commands_random_;
   Time question_at_ = kLongAgo;
   link::PeerId id_{};
-  bool harmed_ = false, records_harmed_ = false, was_full_ = false, tight_ = false, obeyed_thief_ = false;
+  bool harmed_ = false, records_harmed_ = false, was_full_ = false, tight_ = false;
+  std::map<bundle::VersionId, std::uint64_t> lost_to_thief_;  // the bytes that it has yet to announce
   std::map<bundle::VersionId, Reported> reported_;
   std::map<std::string, bundle::SignedHead> newest_;     // by name: the newest that it has reported progress of
   std::map<std::string, bundle::SignedHead> stuck_;      // by name: the newest that has met a full disk

@@ -246,7 +246,7 @@ void Operators::forge(std::uint32_t stolen, const std::string& name) {
   if (!head) return;
   forged_ = head->id();
   trial_.record.forged.insert(name);
-  if ((*head)->withdrawn) trial_.record.forged_withdrawal = head;
+  if ((*head)->withdrawn) trial_.record.forged_withdrawal = head->id();
   bundles_.try_emplace(name);
 }
 

@@ -79,6 +79,8 @@ TEST(Assembler, RecallsAPatchsPacketsThoughANewPlanDoesNotNameThem) {
   bench.assembler.open(bench.slot, bench.version.head);
   bench.assembler.on_planned(bench.slot, bench.version.plan());
   bench.assembler.spool(bench.now, bench.slot, 1, {bench.mix(1)});
+  bench.assembler.on_planned(bench.slot, bench.version.plan());
+  EXPECT_EQ(bench.state(1), SegmentState::saved);
   bench.assembler.on_stored({bench.version.head.id(), 1});
   bench.assembler.on_planned(bench.slot, bench.version.plan());
   EXPECT_EQ(bench.state(1), SegmentState::saved);

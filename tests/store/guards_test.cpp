@@ -41,6 +41,23 @@ TEST_F(Guards, AWithdrawalWithNoRoomForAFolderLastsAndSoDoesTheClosedDoor) {
   EXPECT_EQ(must(outside.stat("/out/_versions/maps")).mode, 0750);
 }
 
+TEST_F(Guards, ALoneDatabaseTakesItsVeryLogAlong) {
+  peer.disk.options().lack_links();
+  install(Release::make_bare({{"", database(1)}}));
+  peer.disk.put("/out/maps-wal", Bytes{0x37, 0x7f, 0x06, 0x82});
+  const std::uint64_t inode = must(outside.stat("/out/maps-wal")).inode;
+  peer.disk.before_each_call([&](const std::string& path) {
+    if (path == "/out/_versions/maps" && !outside.stat("/out/maps")) {
+      EXPECT_FALSE(outside.stat("/out/maps-wal"));
+    }
+  });
+  withdraw_and_cut_power();
+  peer.disk.before_each_call({});
+  EXPECT_FALSE(outside.stat("/out/maps-wal"));
+  const auto is_it = [&](const std::string& path) { return must(outside.stat(path)).inode == inode; };
+  EXPECT_TRUE(std::ranges::any_of(peer.disk.files("/out/_versions"), is_it));
+}
+
 // A log with content is also copied beforehand.
 TEST_F(Guards, ALoneDatabaseTakesEvenAnEmptyLogAlong) {
   peer.disk.options().lack_links();
