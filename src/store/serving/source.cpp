@@ -168,6 +168,7 @@ Status Source::check(std::uint32_t segment) {
     return lookout.scrubber.check(segment, std::bind_front(&records::SliceRecorder::note, &lookout.slices));
   });
   if (!checked) return {};
+  const std::string cause = *checked ? "" : fmt::format(" ({})", checked->error().message);
   // Their drive may have failed for good.
   if (!*checked && checked->error().kind == Error::Kind::io && can_serve_from_snapshot(segment)) {
     const inspect::Flaw flaw{index_.slices(segment).front().entry, inspect::Flaw::Kind::unreadable,
@@ -191,7 +192,7 @@ Status Source::check(std::uint32_t segment) {
   const auto described = look([flaws](Lookout& lookout) {
     return inspect::describe(lookout.disk, lookout.location->top, lookout.location->index->tree, flaws);
   });
-  if (described) complain(*described);
+  if (described) complain(*described + cause);
   if (changed) account_.lose(segment, index_.segments[segment].plain.bytes, complaint_);
   return {};
 }
