@@ -88,6 +88,21 @@ TEST_F(Rooms, AndGetsItBackIfThatOneGainsNothingEither) {
   EXPECT_TRUE(peer.complete(begun));
 }
 
+TEST_F(Rooms, ButNotInAShortOutageOnceThatOneHasBegun) {
+  const Release begun = Release::make({{"", noise(2'000'000, 1)}}, 1, "begun"), urgent = urgent_release();
+  leave_free(2'700'000);
+  peer.unheld = {begun.head.id(), urgent.head.id()};
+  peer.offer(begun);
+  peer.run(2s);
+  peer.offer(urgent);
+  peer.run(30s);
+  peer.store().submit(PutSegment{urgent.head.id(), 0, urgent.blobs[0]});
+  peer.unheld.erase(begun.head.id());
+  EXPECT_FALSE(peer.complete(begun));
+  peer.unheld.clear();
+  EXPECT_TRUE(peer.complete(urgent));
+}
+
 TEST_F(Rooms, PackedSegmentsThatAreKeptForServingGoForABundleThatThenFits) {
   const Release served = Release::make({{"", noise(1000, 1)}}, 1, "served");
   const Release next = Release::make({{"", noise(1'000'000, 2)}}, 1, "next");

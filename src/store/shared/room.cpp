@@ -101,7 +101,8 @@ Need Room::reserved() const {
 }
 
 bool Room::yields_to(const Share& share, const bundle::SignedHead& head) const {
-  return share.yields_above && (head->priority > *share.yields_above || have_yielded_.contains(head.id()));
+  return (share.yields_above && head->priority > *share.yields_above) ||
+         (share.gives_back && have_yielded_.contains(head.id()));
 }
 
 Need Room::kept_from(const bundle::SignedHead& head, const Need& need, std::uint64_t free_bytes, bool begun,
@@ -157,9 +158,12 @@ void Room::Reservation::release() {
   if (room_.reserved_.erase(this) > 0) room_.fit_ballast();
 }
 
-void Room::Reservation::yield_above(std::uint32_t priority) {
+void Room::Reservation::yield_above(std::uint32_t priority, bool gives_back) {
   const std::scoped_lock lock(room_.mutex_);
-  if (const auto own = room_.reserved_.find(this); own != room_.reserved_.end()) own->second.yields_above = priority;
+  if (const auto own = room_.reserved_.find(this); own != room_.reserved_.end()) {
+    own->second.yields_above = priority;
+    own->second.gives_back = gives_back;
+  }
 }
 
 Status Room::Reservation::renew(const bundle::SignedHead& head, const Need& need, bool begun) {

@@ -79,9 +79,9 @@ class Room {
     // Keeps that much from versions that have not begun, until one that an earlier process began has renewed its share.
     void expect(const VersionId& version, std::uint64_t disk_bytes);
     void release();
-    // Until the next renewal, a version with a higher priority may take this share, and so may one that has lost its
-    // own so.
-    void yield_above(std::uint32_t priority);
+    // Until the next renewal, a version with a higher priority may take this share. If `gives_back`, so may one that
+    // has lost its own so.
+    void yield_above(std::uint32_t priority, bool gives_back);
     // That much of it is about to be written. Fails with `no_space` if this version has been refused.
     Status use(std::uint64_t disk_bytes);
     // Writes a little of a ballast that must be written, and returns whether any is left.
@@ -123,6 +123,7 @@ class Room {
     VersionId version;
     Need need;
     std::optional<std::uint32_t> yields_above;  // a priority
+    bool gives_back = false;
   };
 
   struct Claim {

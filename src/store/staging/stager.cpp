@@ -25,7 +25,7 @@ constexpr Duration kFirstRest = 1min;
 constexpr int kRestDoublingsMax = 16;
 
 // A version that gains nothing keeps its room from a more urgent one for this long. An update gives room back once it
-// is installed, so both may fit if it goes first.
+// is installed, so both may fit if it goes first. An urgent version that has begun also waits the longer time.
 constexpr Duration kIdleRoomLasts = 20s, kIdleUpdatesRoomLasts = 10min;
 
 constexpr std::uint64_t kUsualLogShare = 32;     // of the version
@@ -438,7 +438,8 @@ Result<Time> Stager::commit_step(Time now) {
   }
   if (std::exchange(saved_bytes_seen_, ledger_.saved_bytes) != ledger_.saved_bytes) gained_at_ = now;
   if (now - gained_at_ >= (other_versions_.versions().empty() ? kIdleRoomLasts : kIdleUpdatesRoomLasts))
-    reservation_.yield_above(ledger_.head->priority);
+    reservation_.yield_above(ledger_.head->priority,
+                             ledger_.saved_bytes == 0 || now - gained_at_ >= kIdleUpdatesRoomLasts);
   if (spare_forerunners_.called_for()) KESTREL_TRY(make_room());
   // Reuse comes first, since the swarm's work on the changed segments waits for it.
   const Time next = std::min({commit_at_, end_rest(now), salvage_ ? salvage_->poll(now) : kNever});
