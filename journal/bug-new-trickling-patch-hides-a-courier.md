@@ -6,6 +6,8 @@
 
 **Fix.** When the site has the version and not the patch, the peer times the patch for 20 s. It gives that up if the version would come sooner even at 2 Mbit/s, and takes it up again if the member leaves.
 
+**What failed.** The finder's script still failed once. We took the reason to be that the patch's index had not come, so that its size counted as nothing.
+
 **Cost.** On a local network that is slower than that, the choice can be the slower one.
 
 **Test.** `TricklingPatch.GivesWayToAMemberThatHasTheVersionItself`.

@@ -88,13 +88,13 @@ bool Patching::any_parent(Time now, const bundle::VersionId& id, const std::func
   });
 }
 
-bool Patching::trickles(Time now, const assemble::Assembly& version) {
+bool Patching::trickles(Time now, const assemble::Assembly& version, std::uint64_t patch_bytes) {
   const std::uint64_t bytes = activity_of(version, catalogue_, assembler_).patch_bytes;
   const Pace& pace = paces_.try_emplace(version.slot, Pace{now, bytes}).first->second;
   const double seconds = to_seconds(now - pace.since);
   const double local_seconds = kPaceSeconds + static_cast<double>(version.bytes_to_fetch()) / kLocalRateMin;
   return seconds > kPaceSeconds && static_cast<double>(bytes - std::min(bytes, pace.bytes)) / seconds * local_seconds <
-                                       static_cast<double>(version.deferral.bytes_to_fetch.value_or(0));
+                                       static_cast<double>(version.deferral.bytes_to_fetch.value_or(patch_bytes));
 }
 
 void Patching::review(Time now, const assemble::Assembly& version, Time& hopeful_at) {
@@ -104,7 +104,7 @@ void Patching::review(Time now, const assemble::Assembly& version, Time& hopeful
   }
   if (outside.empty() || !is_whole_in_site(now, version.head.id())) {
     paces_.erase(version.slot);
-  } else if (trickles(now, version)) {
+  } else if (trickles(now, version, outside.back()->total_bytes)) {
     outputs_.submit(store::ForgoPatches{version.head.id()});
     forgone_[version.slot] = std::move(outside);
     return;
@@ -129,7 +129,9 @@ void Patching::review(Time now, const assemble::Assembly& version, Time& hopeful
   };
   const bool has_other_way =
       version.takes_data() && (casts_.was_broadcast(version.slot) || any_parent(now, version.head.id(), has_segments));
-  if (!barred && (out_of_reach.empty() || !has_other_way)) hopeful_at = now;
+  if (!barred && out_of_reach.empty()) hopeful_at = now;
+  // The clock only stands still, since a busy holder may be a neighbour for a few seconds at a time.
+  if (!barred && !has_other_way) return void(hopeful_at += now - std::max(reviewed_at_, hopeful_at));
   if (now - hopeful_at < (named && !barred ? kStarvedAfter : kUnnamedPatience)) return;
   outputs_.submit(store::ForgoPatches{version.head.id()});
   if (!barred) forgone_[version.slot] = std::move(out_of_reach);
@@ -146,6 +148,7 @@ void Patching::review(Time now) {
   });
   std::erase_if(retried_, [&](wire::Slot slot) { return !catalogue_.versions().contains(slot); });
   for (auto& [slot, hopeful_at] : hopeful_at_) review(now, assembler_.at(slot), hopeful_at);
+  reviewed_at_ = now;
   // An outage must not turn a small update into a large one.
   std::erase_if(forgone_, [&](const auto& entry) {
     const auto is_back = [&](const bundle::SignedHead& patch) {

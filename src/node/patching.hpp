@@ -46,7 +46,7 @@ class Patching {
     return any_parent(now, id, &fetch::Offer::whole, true);
   }
   // Whether its patches come so slowly that even a poor local network would bring the version itself sooner.
-  bool trickles(Time now, const assemble::Assembly& version);
+  bool trickles(Time now, const assemble::Assembly& version, std::uint64_t patch_bytes);
   void review(Time now, const assemble::Assembly& version, Time& hopeful_at);
 
   const catalogue::Catalogue& catalogue_;
@@ -57,6 +57,7 @@ class Patching {
   std::set<bundle::VersionId> heard_;
   std::map<wire::Slot, Time> hopeful_at_;  // of each deferred version: when its patches last seemed within reach
   std::map<wire::Slot, std::vector<bundle::SignedHead>> forgone_;  // by version: the patches that were not
+  Time reviewed_at_ = kLongAgo;
   struct Pace {
     Time since;
     std::uint64_t bytes;  // of patches, that had come by then

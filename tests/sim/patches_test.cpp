@@ -3,7 +3,7 @@
 #include "sim/faults/patching.hpp"
 #include "sim/must.hpp"
 #include "sim/top_of.hpp"
-#include "tests/sim/fleets.hpp"
+#include "tests/sim/camp.hpp"
 
 namespace kestrel::sim {
 namespace {
@@ -68,6 +68,22 @@ TEST(TricklingPatch, GivesWayToAMemberThatHasTheVersionItself) {
   it.fleet.host(kCourier).start_at(it.fleet.now());
   EXPECT_TRUE(completes(kLaptop));
   EXPECT_THAT(it.trial.history.violations(), testing::IsEmpty());
+}
+
+TEST(LostPatch, IsGivenUpThoughTheHolderIsThereOnlyInSpells) {
+  Updated it(flat_fleet(1, 2, 2, 1, 0));
+  it.publish(sprinkled(it.newest(), it.random, 1000, 200));
+  steer(it.fleet, 0, {.up = 10'000});
+  it.start();
+  it.fleet.run_for(6s);
+  it.fleet.apply({.action = Action::kill, .for_s = 20, .hosts = {0}});
+  must(disk::remove_tree(it.trial.storage(0).disk.outside(), it.patches()));
+  it.fleet.run_for(21s);
+  for (int spell = 0; spell < 30; ++spell) {
+    steer(it.fleet, 0, {.paused = spell % 2 == 0});
+    it.fleet.run_for(4s);
+  }
+  EXPECT_TRUE(it.trial.checker(kLaptop).complete(it.trial.content.newest(RealContent::kName).head.id()));
 }
 
 struct Plight {

@@ -1,0 +1,30 @@
+"""A correction that comes when most of the mistake has arrived."""
+
+from harness import expect, kestrel, known_bug, wait_until, write_random
+from held_link import HeldLink
+from mounted import mounted, run
+
+
+@known_bug("a nearly whole version is installed though its correction then does not fit")
+def test_a_late_correction_needs_no_room_for_a_second_copy(fleet, tmp_path):
+    file = write_random(tmp_path / "maps", 20_000_000)
+    source, laptop = fleet.source(file), fleet.machine()
+
+    def limit(rate):
+        kestrel("limit", "--down", rate, "--config", "/dev/null", "--state", laptop.state)
+
+    with mounted("tmpfs", laptop.out), HeldLink(source, 16_000_000) as link:
+        run("mount", "-o", "remount,size=32m", laptop.out)
+        laptop.start("--no-lan", peers=[link]).wait_for("progress", lambda event: event["saved_bytes"] > 12_000_000)
+        limit("200kbit")
+        link.release()
+        with file.open("r+b") as edited:
+            edited.write(b"corrected")
+        source.publish(file)
+        wait_until(lambda: any(bundle.get("version") == 2 for bundle in laptop.status()))
+        limit("none")
+        wait_until(
+            lambda: "too full" in laptop.log() or any(event["version"] == 2 for event in laptop.events("complete"))
+        )
+        laptop.stop()
+        expect("too full" not in laptop.log(), "the correction does not fit")
