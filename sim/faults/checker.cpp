@@ -65,7 +65,11 @@ void Checker::on_event(Time now, Host& /*host*/, const node::Event& event) {
   std::visit(Overloaded{
                  [&](const node::ProgressEvent& progress) { check_progress(now, progress.status); },
                  [&](const node::DiscardedEvent& discarded) {
-                   if (is_replaced(discarded, "replaces this one")) {
+                   // With room for both logs, packets are copied.
+                   const bool is_needless =
+                       discarded.reason.find("takes those of its packets") != std::string::npos &&
+                       storage_.disk.options().capacity_bytes == MemoryDisk::Options{}.capacity_bytes;
+                   if (is_replaced(discarded, "replaces this one") && !is_needless) {
                      reported_[discarded.head.id()].replaced_bytes += discarded.bytes;
                      return;
                    }
