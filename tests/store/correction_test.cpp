@@ -1,4 +1,6 @@
 // A version that replaces an unfinished one takes over what that has saved, however little room there is.
+#include <gtest/gtest-spi.h>
+
 #include "disk/files.hpp"
 #include "records/paths.hpp"
 #include "tests/store/harness.hpp"
@@ -237,6 +239,17 @@ TEST_F(PacketLogs, ThatFillTheDiskLoseOnlyEnoughForTheFirstSegments) {
   must(peer.start());
   finish(first);
   EXPECT_GT(peer.recalled_packets * 1152, first.bytes() * 9 / 10);
+}
+
+// One of the README's known issues.
+TEST_F(PacketLogs, ThatFillTheDiskAreKnownToLoseSome) {
+  begin(first, 0);
+  save_halves(first);
+  save_halves(first);
+  peer.leave_free(0);
+  must(peer.start());
+  finish(first);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(peer.discards.empty()), "discards");
 }
 
 }  // namespace
