@@ -196,8 +196,10 @@ void Succession::keep_room_in_outage(Time now) {
   if (last.saved_bytes > std::exchange(newest_saved_bytes_, last.saved_bytes)) gained_at_ = now;
   if (&last == target() || target()->whole() || last.saved_bytes == 0 || gained_at_ < now - kOutageKeepsRoom)
     return outage_room_.reset();
-  if (!outage_room_)
-    outage_room_.emplace(context_.room).expect(last.head.id(), last.head->total_bytes - last.decoded_bytes);
+  if (outage_room_) return;
+  outage_room_.emplace(context_.room)
+      .expect(last.head.id(), last.head->total_bytes - last.decoded_bytes,
+              std::max(last.head->priority, target()->head->priority));
 }
 
 void Succession::serve_from(const ServeFrom& request) {

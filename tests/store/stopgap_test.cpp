@@ -43,6 +43,17 @@ TEST_F(Stopgaps, AndThroughARestart) {
   EXPECT_TRUE(peer.complete(newest));
 }
 
+TEST_F(Stopgaps, ButAnUrgentBundleMayTakeThatRoom) {
+  fall_back_with_room_for(3'200'000);
+  Release alert = Release::make({{"", noise(1'500'000, 3)}}, 1, "alert");
+  bundle::Head head = *alert.head;
+  head.priority = 9;
+  alert.head = must(bundle::SignedHead::sign(head, kKey));
+  peer.offer(alert);
+  EXPECT_TRUE(peer.complete(alert, 1min));
+  peer.stop();
+}
+
 TEST_F(Stopgaps, TakeItInTheEnd) {
   fall_back_with_room_for(3'200'000);
   EXPECT_TRUE(peer.complete(older, 11min));

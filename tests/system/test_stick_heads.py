@@ -146,6 +146,7 @@ def test_a_bare_mount_point_is_no_such_finding(fleet, tmp_path):
     away = roads.rename(tmp_path / "away")
     run_on(office, "export", tmp_path / "stick", under=["sh", "-c", '! "$@"', "-"])
     away.rename(roads)
+    assert office.status()[0]["complete"]
     run_on(office, "export", tmp_path / "stick")
 
 

@@ -247,9 +247,10 @@ void Room::Reservation::take_over(const VersionId& version) {
   room_.reserved_[this] = share;
 }
 
-void Room::Reservation::expect(const VersionId& version, std::uint64_t disk_bytes) {
+void Room::Reservation::expect(const VersionId& version, std::uint64_t disk_bytes,
+                               std::optional<std::uint32_t> yields_above) {
   const std::scoped_lock lock(room_.mutex_);
-  room_.expected_[this] = {version, {.disk_bytes = disk_bytes}};
+  room_.expected_[this] = {version, {.disk_bytes = disk_bytes}, yields_above};
 }
 
 Status Room::Reservation::use(std::uint64_t disk_bytes) {

@@ -77,7 +77,7 @@ class Room {
     // Keeps the share of a version that is about to pause, until that renews it.
     void take_over(const VersionId& version);
     // Keeps that much from versions that have not begun, until one that an earlier process began has renewed its share.
-    void expect(const VersionId& version, std::uint64_t disk_bytes);
+    void expect(const VersionId& version, std::uint64_t disk_bytes, std::optional<std::uint32_t> yields_above = {});
     void release();
     // Until the next renewal, a version with a higher priority may take this share. If `gives_back`, so may one that
     // has lost its own so.
