@@ -130,9 +130,22 @@ PublicationWatch::Findings PublicationWatch::reread(const bundle::StandingHeads&
           own.complaint(), own.bundle, (*winner)->number, own.path(state_)));
     }
   }
+  // A version does not excuse the loss of its ancestors while its own is unanswered.
+  const auto has_no_objection_to = [&](const bundle::Repeat& repeat) {
+    const std::span heads = standing.of(repeat.bundle);
+    const auto is_ignored = [&](const records::Publication& it) {
+      return it.bundle == repeat.bundle && it.ignored_among(heads) != nullptr;
+    };
+    const auto is_open = [&](const records::Protest& it) {
+      return it.loser.bundle == repeat.bundle && it.prevents_go(heads, peer.repeats);
+    };
+    return repeat.version == bundle::Ancestry::mark_of(heads.front().id()) &&
+           std::ranges::none_of(publications, is_ignored) && std::ranges::none_of(peer.protests, is_open);
+  };
   for (const bundle::Repeat& repeat : peer.repeats) {
     const bundle::SignedHead* general = standing.for_all(repeat.bundle);
-    if (general != nullptr && general->is_trusted() && records::asks_for_old_ancestor(disk_, state_, **general, repeat))
+    if (general != nullptr && general->is_trusted() && has_no_objection_to(repeat) &&
+        records::asks_for_old_ancestor(disk_, state_, **general, repeat))
       findings.records.heard.emplace_back(repeat).salt = static_cast<std::uint64_t>(bundle::ProtestStage::groundless);
   }
   for (const records::Protest& protest : peer.protests) {

@@ -240,7 +240,8 @@ def test_a_laptop_that_is_only_far_behind_does_not_object(apart):
     assert branch.start("--exit-when-complete", peers=[office]).wait_for_exit() == 0
 
 
-def test_nor_does_one_that_comes_back_with_an_earlier_fix(fleet, apart):
+@pytest.mark.parametrize("_draw", range(6))  # of the versions' ids
+def test_nor_does_one_that_comes_back_with_an_earlier_fix(fleet, apart, _draw):
     office, branch = apart
     laptop = carry_fix(fleet, *apart)
     publish(branch, 13)
@@ -263,3 +264,4 @@ def test_but_the_later_fix_is_still_missed_until_it_is_made_again(fleet, apart):
     expect_no_go(office, branch)
     branch.stop()
     assert "publication_ignored" in verdict(office, code=1)["reasons"]
+    assert "ignored maps v2" in obstacle(laptop)
