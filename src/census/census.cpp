@@ -368,6 +368,7 @@ void Census::settle(Time now) {
   if (!lull && now - began_at <= kSettleMax) return;
   if (now - began_at < kAwaitStrangers && (!reached_at || roster_.has_only_saved())) return;
   watching_->settled = (!lists_.awaited() && !roster_.is_contested()) || now - began_at > kSettleMax;
+  if (watching_->settled) roster_.on_settled(now);
 }
 
 void Census::request_head(Time now, const std::string& bundle) {

@@ -70,13 +70,13 @@ std::vector<SharedBytes> Roster::roll_call(Time now, const Table& table, Challen
     const auto card = cell.entry.card ? Card::parse(*cell.entry.card) : std::nullopt;
     const Known* known = card ? note(now, cell.entry, *card, all_heard ? Origin::roll_call : Origin::pause) : nullptr;
     if (known == nullptr || card->status.cloned) continue;  // nothing can mend that one
-    namesakes_.list(*card);
+    namesakes_.list(now, *card);
     for (const Run& run : known->runs) {
       if (run.stamp.run != card->stamp.run && !card->stamp.outdates(run.stamp)) to_show.push_back(run.card);
     }
   }
   contested_ = !to_show.empty();
-  namesakes_.end_roll_call();
+  namesakes_.end_roll_call(now, all_heard, [&](const link::PeerId& id) { return known_.at(id).heard_at; });
   return to_show;
 }
 

@@ -27,6 +27,7 @@ class Roster {
   // those peers have yet to be shown, since their own do not outdate them.
   // Unless `all_heard`, some of them may have gone during a pause, so none counts as having answered.
   std::vector<SharedBytes> roll_call(Time now, const Table& table, Challenge challenge, bool all_heard = true);
+  void on_settled(Time now) { namesakes_.end_first_wave(now); }
 
   [[nodiscard]] bool authentic(const Bytes& card) const;
   [[nodiscard]] std::vector<Row> rows(Time now) const;

@@ -9,13 +9,20 @@ constexpr std::string_view kMagic = "kestrel roster 2\n", kMagicOfFormat1 = "kes
 
 void Saved::add(const Saved& other) {
   std::map<link::PeerId, std::vector<Stamp>> own;
+  std::set<std::pair<link::PeerId, std::string>> names;
   for (const Item& item : items) {
-    if (const auto card = Card::parse(*item.entry.card)) own[card->id].push_back(card->stamp);
+    const auto card = Card::parse(*item.entry.card);
+    if (!card) continue;
+    own[card->id].push_back(card->stamp);
+    names.emplace(card->id, card->status.name);
   }
   for (const Item& item : other.items) {
     const auto card = Card::parse(*item.entry.card);
-    if (card && std::ranges::none_of(own[card->id], [&](const Stamp& it) { return it.outdates(card->stamp); }))
-      items.push_back({item.entry, 0, UINT32_MAX});
+    if (!card) continue;
+    const bool is_news = std::ranges::none_of(own[card->id], [&](const Stamp& it) { return it.outdates(card->stamp); });
+    if (is_news) items.push_back({item.entry, 0, UINT32_MAX});
+    if (other.namesakes.contains(card->id) && (is_news || names.contains({card->id, card->status.name})))
+      namesakes.insert(card->id);
   }
 }
 

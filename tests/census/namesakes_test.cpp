@@ -1,6 +1,7 @@
 // Two machines with one name are told from one that was wiped.
 #include <gmock/gmock.h>
 
+#include "census/saved.hpp"
 #include "tests/census/fleet.hpp"
 
 namespace kestrel::census::testing {
@@ -24,7 +25,9 @@ INSTANTIATE_TEST_SUITE_P(Seeds, OneName, ::testing::Values(1, 2, 3, 4, 5));
 TEST_P(OneName, OnTwoMachinesAtOnceIsKnownAlsoAfterTheWatchersRestart) {
   fleet_.names[5] = 4;
   EXPECT_EQ(namesakes_after(10s), 2);
-  const Bytes saved = fleet_[0].census.save(fleet_.now());
+  Saved merged;  // as by another command
+  merged.add(Saved::parse(fleet_.now(), fleet_[0].census.save(fleet_.now()), 0s));
+  const Bytes saved = merged.encode(fleet_.now());
   fleet_.kill(5);
   fleet_.restart(0);
   fleet_[0].census.restore(fleet_.now(), saved, 0s);
@@ -32,10 +35,28 @@ TEST_P(OneName, OnTwoMachinesAtOnceIsKnownAlsoAfterTheWatchersRestart) {
 }
 
 TEST_P(OneName, OnAMachineThatIsWipedInNoTimeIsNotShared) {
-  namesakes_after(GetParam() * 10s);
+  namesakes_after(GetParam() * 1s);
   fleet_.keys[4] = 99;
   fleet_.restart(4);
   EXPECT_EQ(namesakes_after(1min), 0);
+}
+
+TEST_P(OneName, NorIfTheWatchEndsWhileItsPastIsStillListed) {
+  namesakes_after(30s);
+  fleet_.keys[4] = 99;
+  fleet_.restart(4);
+  for (int second = 0; second < 60; ++second) ASSERT_EQ(namesakes_after(1s), 0);
+}
+
+TEST_P(OneName, ThatASecondMachineTakesUnderAWatchIsSharedThoughTheFirstSoonGoesOff) {
+  fleet_.kill(5);
+  namesakes_after(20s);
+  fleet_.keys[5] = 99;
+  fleet_.names[5] = 4;
+  fleet_.restart(5);
+  namesakes_after(15s);
+  fleet_.kill(4);
+  EXPECT_EQ(namesakes_after(1min), 2);
 }
 
 }  // namespace
