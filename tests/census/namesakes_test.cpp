@@ -1,5 +1,6 @@
 // Two machines with one name are told from one that was wiped.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "census/saved.hpp"
 #include "tests/census/fleet.hpp"
@@ -57,6 +58,20 @@ TEST_P(OneName, ThatASecondMachineTakesUnderAWatchIsSharedThoughTheFirstSoonGoes
   namesakes_after(15s);
   fleet_.kill(4);
   EXPECT_EQ(namesakes_after(1min), 2);
+}
+
+// Two known issues. A watch that ends while both are listed cannot tell yet, and goes by when the second came.
+TEST_P(OneName, ButNotIfItComesAsTheWatchEnds) {
+  namesakes_after(20s);
+  fleet_.names[5] = 4;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(namesakes_after(15s), 2), "");
+}
+
+TEST_P(OneName, AndAMachineThatIsWipedInTheFirstWavePassesForTwoUntilItIsMissed) {
+  namesakes_after(2s);
+  fleet_.keys[4] = 99;
+  fleet_.restart(4);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(namesakes_after(4s), 0), "");
 }
 
 }  // namespace
