@@ -14,5 +14,6 @@
   and the copy was discarded.
 - **Third fix:** The list was then ignored for a version that adds a name, so a backup passed for one that brought a file
   back. It is now ignored only if the tree has a file with that version's own date, which no older backup can have. Where
-  an earlier release left no list, any unsigned file that is older than the version counts.
-- **Its cost:** Such a version of an earlier release is built again once, if it only removed files and a user has added an old one.
+  an earlier release left no list, an unsigned file counts if it has a date that the peer gave other files of the version.
+- **Wrong turn:** At first any old file counted there, so a user's own cost a sound copy at the upgrade.
+- **Still open:** With no list, a backup passes if its extra files do not have such a date. It looks just like the version with a user's additions.

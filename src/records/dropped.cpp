@@ -53,7 +53,7 @@ Status note_dropped(disk::FileSystem& disk, const std::string& state, const bund
 bool has_dropped_file(disk::FileSystem& disk, const std::string& state, const std::string& path, const Ledger& ledger) {
   const bool is_homeless = ledger.in_out() && !ledger.is_pending() && !ledger.home.empty() && !disk.stat(ledger.top());
   const std::vector<Digest> dropped = read_list(disk, state, ledger.head);
-  // An earlier release listed nothing, so any file may be one, if this version took over files of another.
+  // An earlier release listed nothing, so a file counts if it has a date that this version took over from another.
   const bool is_unlisted = dropped.empty() && ledger.stamps.size() > 1 && !read_origin(disk, path).home;
   if (!is_homeless && ((dropped.empty() && !is_unlisted) || ledger.stamps.empty())) return false;
   const auto is_own = [&](const std::string&, const disk::Stat& stat) {
@@ -64,7 +64,9 @@ bool has_dropped_file(disk::FileSystem& disk, const std::string& state, const st
   return disk::any_file(disk, path, [&](const std::string& file, const disk::Stat& stat) {
     if (file == path) return false;
     const std::string relative = file.substr(path.size() + 1);
-    if (!is_homeless && !is_unlisted && std::ranges::count(dropped, digest_of(relative, stat.size)) == 0) return false;
+    if (!is_homeless && !(is_unlisted ? ledger.stamps.contains(stat.modified_ns)
+                                      : std::ranges::count(dropped, digest_of(relative, stat.size)) > 0))
+      return false;
     if (!index) index = read_index(disk, state, ledger.head, SliceHashes::leave);
     if (!*index) return is_homeless;
     const bundle::Tree& tree = (*index)->tree;

@@ -92,6 +92,10 @@ bool FormerDrives::is_drive(std::uint64_t drive, const std::string& out, const s
 bool FormerDrives::is_mounted(const std::string& note, const std::string& out) const {
   const std::string mount_point = text_in(note, kMountPoint).value_or("");
   if (!mount_point.empty() && !disk_.is_mount_point(mount_point)) return false;
+  const auto device_of = [&](const std::string& path) { return disk_.stat(path).value_or(disk::Stat{}).device; };
+  for (std::string at = out; !mount_point.empty() && at.size() > mount_point.size(); at = disk::parent_of(at)) {
+    if (disk_.is_mount_point(at) && device_of(at) != device_of(mount_point)) return false;  // another covers it
+  }
   for (const disk::Entry& entry : disk_.list(note).value_or(std::vector<disk::Entry>{})) {
     if (entry.name.starts_with(kDrivePrefix))
       return is_drive(number_in(entry.name.substr(kDrivePrefix.size())), out, mount_point);

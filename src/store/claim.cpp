@@ -195,7 +195,9 @@ Result<Claim> Claim::take(disk::FileSystem& disk, Config& config) {
   if (config.only_name.empty()) claim.identity_ = KESTREL_TRY(load_identity(disk, config));
   claim.drive_->note_identity();
   // An import may have another output folder than the peer, whose drive must not be forgotten.
-  if (!config.only_name.empty() && DriveRecord::read(disk, config.state)) return claim;
+  const std::optional<DriveRecord> last =
+      config.only_name.empty() ? std::nullopt : DriveRecord::read(disk, config.state);
+  if (last && last->out != config.out) return claim;
   // A drive that has the state folder too takes this record with it. A full disk must not keep a peer from serving.
   const bool apart = drive && !drive->mount_point.empty() && !records::paths::within(config.state, drive->mount_point);
   std::ignore = DriveRecord::save(disk, config.state, apart ? drive : std::nullopt, /*answers=*/!hung);

@@ -86,17 +86,19 @@ class Drive final : public disk::FileSystem {
   }
   void let_go(std::uint64_t device) override { disk_.let_go(device); }
   bool is_mount_point(const std::string& path) override { return check_answers(path) && disk_.is_mount_point(path); }
-  bool follows_outer_mount(const std::string& path) override { return disk_.follows_outer_mount(path); }
-  std::uint64_t mount_id(const std::string& path) override { return disk_.mount_id(path); }
-  std::int64_t born_ns(const std::string& path) override { return disk_.born_ns(path); }
+  bool follows_outer_mount(const std::string& path) override {
+    return check_answers(path) && disk_.follows_outer_mount(path);
+  }
+  std::uint64_t mount_id(const std::string& path) override { return check_answers(path) ? disk_.mount_id(path) : 0; }
+  std::int64_t born_ns(const std::string& path) override { return check_answers(path) ? disk_.born_ns(path) : 0; }
   std::uint64_t identity(const std::string& path, const disk::Stat& found) override {
     return disk_.identity(path, found);
   }
-  std::uint64_t volume_id(const std::string& path) override { return disk_.volume_id(path); }
+  std::uint64_t volume_id(const std::string& path) override { return check_answers(path) ? disk_.volume_id(path) : 0; }
   disk::User user() override { return disk_.user(); }
   bool lacks_until_restart(std::uint32_t group) override { return disk_.lacks_until_restart(group); }
   std::uint32_t creation_mask() override { return disk_.creation_mask(); }
-  bool may_lack_modes(const std::string& path) override { return disk_.may_lack_modes(path); }
+  bool may_lack_modes(const std::string& path) override { return check_answers(path) && disk_.may_lack_modes(path); }
   std::string boot_id() override { return disk_.boot_id(); }
   Result<disk::Space> space(const std::string& folder) override;
 

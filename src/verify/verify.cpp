@@ -284,8 +284,8 @@ std::optional<Subject> look_again(disk::FileSystem& disk, const VerifyRequest& r
 // A running peer is told, and reads the files itself.
 void record_finding(disk::FileSystem& disk, const VerifyRequest& request, const Subject& subject,
                     const Verdict& verdict) {
-  if (!request.peer_answers || subject.path.empty()) return;
-  if (!verdict.ok() && records::peer_is_running(disk, request.state) && request.peer_answers()) return;
+  if (!request.peer_listens || subject.path.empty()) return;
+  if (!verdict.ok() && records::peer_is_running(disk, request.state) && request.peer_listens()) return;
   const auto folder_of = [&](const std::string& path) { return disk.resolve(disk::parent_of(path)).value_or(path); };
   if (folder_of(subject.path) != folder_of(subject.version->path)) return;
   if (verdict.ok() || verdict.faults() > 0)

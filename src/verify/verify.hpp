@@ -47,8 +47,8 @@ struct VerifyRequest {
   Pause pause;
   std::function<void(const bundle::VersionId&, std::vector<std::uint32_t>)> on_flaws;
   std::vector<records::PeerWord> words;
-  // If it is set, findings are recorded for a peer that is stopped or does not answer. Nothing else is ever written.
-  std::function<bool()> peer_answers;
+  // If it is set, findings are recorded for a peer that is stopped or no longer listens. Nothing else is ever written.
+  std::function<bool()> peer_listens;
 };
 
 struct Verdict {

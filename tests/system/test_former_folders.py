@@ -2,13 +2,14 @@
 
 import re
 import shutil
+import signal
+import subprocess
 from contextlib import contextmanager
 
 import pytest
-from harness import snapshot, wait_until, write_random
+from harness import kestrel, snapshot, wait_until, write_random
 from mounted import mounted, run
 from operating import enrol, publish, run_on
-from test_hung_share import with_share
 from trees import files_under
 from work import withdraw
 
@@ -56,6 +57,34 @@ def test_a_withdrawal_waits_for_a_drive_that_was_swapped(fleet, tmp_path, kind, 
             laptop.stop()
         with plugged_in(second, laptop.out):
             laptop.start(peers=[source]).wait_for("withdrawn")
+            laptop.stop()
+
+
+def test_or_one_that_another_has_covered(fleet, tmp_path):
+    source, laptop = fleet.source(write_random(tmp_path / "records", 1000)), fleet.machine()
+    laptop.out = tmp_path / "drive/out"
+    with mounted("ext4", laptop.out.parent), mounted("ext4", tmp_path / "second"):
+        laptop.start(peers=[source]).wait_for("complete")
+        laptop.stop()
+        withdraw(source)
+        with plugged_in(tmp_path / "second", laptop.out):
+            wait_for_absent_drive(laptop.start(peers=[source]))
+            laptop.stop()
+
+
+def test_or_one_that_only_an_import_has_used(fleet, tmp_path):
+    source, laptop = fleet.source(write_random(tmp_path / "records", 1000)), fleet.machine()
+    first, second, stick = tmp_path / "first", tmp_path / "second", tmp_path / "stick"
+    kestrel("export", stick, *source.places[:6])
+    with mounted("ext4", first), mounted("ext4", second):
+        with plugged_in(first, laptop.out):
+            laptop.start(peers=[source]).wait_for("complete")
+            laptop.stop()
+        with plugged_in(second, laptop.out):
+            kestrel("import", stick, *laptop.places)
+        withdraw(source)
+        with plugged_in(first, laptop.out):
+            wait_for_absent_drive(laptop.start(peers=[source]))
             laptop.stop()
 
 
@@ -113,11 +142,19 @@ def test_a_former_folder_may_be_deleted_whole(fleet, tmp_path, kind):
 def test_a_former_share_that_hangs_does_not_hold_up_the_new_folder(fleet, tmp_path):
     tree, share = write_random(tmp_path / "tree/roads", 1000).parent, tmp_path / "share"
     source, laptop = fleet.source(tree), fleet.machine()
-    with mounted("tmpfs", share):
-        for laptop.out in (share / "out", tmp_path / "new"):
-            laptop.start(peers=[source], env=with_share(share)).wait_for("complete")
-            laptop.stop()
-            share.with_suffix(".away").touch()
+    run("mkdir", share, tmp_path / "server")
+    with subprocess.Popen(["bindfs", "-f", "-o", "attr_timeout=0", tmp_path / "server", share]) as server:
+        try:
+            wait_until(share.is_mount)
+            for laptop.out in (share / "out", tmp_path / "new"):
+                laptop.start(peers=[source]).wait_for("complete")
+                if laptop.out.parent == share:
+                    laptop.stop()
+                    server.send_signal(signal.SIGSTOP)
+        finally:
+            server.send_signal(signal.SIGCONT)
+            run("umount", "--lazy", share)
+            server.kill()
     assert snapshot(laptop.out / "maps") == snapshot(tree)
 
 

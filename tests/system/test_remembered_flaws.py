@@ -1,5 +1,8 @@
 """A copy that is known to be wrong, unreadable or out of its place does not count."""
 
+import os
+import signal
+
 from harness import wait_until, write_random
 from mounted import run
 from test_medium import laptop_on, make_volume  # noqa: F401
@@ -31,6 +34,21 @@ def test_so_it_does_if_the_peer_was_just_stopping(fleet, barrier, tmp_path):
         laptop.verify(code=1)
     laptop.wait_for_exit()
     assert not laptop.status()[0]["complete"]
+
+
+def test_but_a_peer_that_was_only_paused_judges_for_itself(fleet, tmp_path):
+    source, laptop = fleet.source(write_random(tmp_path / "tree/doses", 5000).parent), fleet.machine()
+    laptop.start(peers=[source]).wait_for("complete")
+    wait_until(lambda: laptop.status()[0]["complete"])
+    laptop.process.send_signal(signal.SIGSTOP)
+    os.waitpid(laptop.process.pid, os.WUNTRACED)
+    away = (laptop.out / "maps/doses").rename(tmp_path / "away")
+    laptop.verify(code=1)
+    away.rename(laptop.out / "maps/doses")
+    marks = list(laptop.state.glob("versions/*/flawed"))
+    laptop.process.send_signal(signal.SIGCONT)
+    assert not marks
+    wait_until(lambda: laptop.status()[0]["complete"])
 
 
 def test_that_finding_stays_until_the_ledger_has_it_also_while_an_update_waits(fleet, held, barrier, tmp_path):

@@ -93,6 +93,7 @@ def test_also_if_the_later_version(fleet, tmp_path, later):
         peer.stop()
         if "release" in later:
             run("rm", peer.out / ".kestrel/_shown.maps@", *peer.state.glob("versions/*/dropped"))
+        run("touch", "-d", "yesterday", write_random(peer.out / "maps/mine", 100))
         peer.verify()
         shutil.rmtree(peer.out / "maps")
         run("cp", "-r", "--preserve=timestamps", tmp_path / "backup", peer.out / "maps")
