@@ -11,3 +11,4 @@
 **Test.** `test_colleagues_withdrawals.py`.
 
 **Still open.** After two untrusted versions the office has no trusted head left. To believe theirs would carry out a thief's withdrawal. A fix needs each peer to keep a floor for each signer, which we have not tried.
+Seed 183 showed it once after a single version of the thief's too, where a trial had followed the withdrawal.
