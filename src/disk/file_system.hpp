@@ -298,6 +298,8 @@ class FileSystem {
   [[nodiscard]] virtual std::uint32_t creation_mask() { return 0; }
   // Whether the file system that holds `path` is of a kind that may show modes which nobody set, as FAT and NTFS do.
   [[nodiscard]] virtual bool may_lack_modes(const std::string& /*path*/) { return false; }
+  // Whether a file that grows is given blocks beyond its end, as on XFS.
+  [[nodiscard]] virtual bool allocates_ahead(const std::string& /*path*/) { return false; }
   // Differs after each start of the machine, which no open file outlasts. Empty if the system does not say.
   [[nodiscard]] virtual std::string boot_id() { return ""; }
   // Of the file system that holds `folder`.

@@ -490,6 +490,11 @@ bool PosixFileSystem::may_lack_modes(const std::string& path) {
   return lies_on(path, kKinds);
 }
 
+bool PosixFileSystem::allocates_ahead(const std::string& path) {
+  constexpr std::array<std::uint32_t, 2> kKinds{XFS_SUPER_MAGIC, OVERLAYFS_SUPER_MAGIC};  // which may lie on XFS
+  return lies_on(path, kKinds);
+}
+
 std::string PosixFileSystem::boot_id() { return host::boot_id(); }
 
 Result<std::shared_ptr<const Fd>> PosixFileSystem::sync_handle(Fd fd, const std::string& folder) {

@@ -98,6 +98,7 @@ class Drive final : public disk::FileSystem {
   disk::User user() override { return disk_.user(); }
   bool lacks_until_restart(std::uint32_t group) override { return disk_.lacks_until_restart(group); }
   std::uint32_t creation_mask() override { return disk_.creation_mask(); }
+  bool allocates_ahead(const std::string& path) override { return disk_.allocates_ahead(path); }
   bool may_lack_modes(const std::string& path) override { return check_answers(path) && disk_.may_lack_modes(path); }
   std::string boot_id() override { return disk_.boot_id(); }
   Result<disk::Space> space(const std::string& folder) override;

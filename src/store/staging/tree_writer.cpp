@@ -20,8 +20,7 @@ using bundle::Entry;
 constexpr std::size_t kSyncsMax = 32;
 constexpr std::size_t kWritebackBytesMin = 64 << 10;  // smaller writes are left for the sync to gather
 constexpr std::uint64_t kPresizeBytesMin = 1 << 30;   // so that a limit on the size of files shows at once
-constexpr std::uint64_t kSpreadBytesMin = 1
-                                          << 20;  // where that takes no room. XFS takes too much for a file that grows
+constexpr std::uint64_t kSpreadBytesMin = 1 << 20;    // smaller files are mostly written in one call
 
 }  // namespace
 
@@ -502,7 +501,7 @@ Status TreeWriter::make_file(std::uint32_t entry) {
   if (!can_sync_all_ && wanted.size > 0 && wanted.size < kPresizeBytesMin) return {};
   disk::File& file = keep_open(entry, std::move(made));
   if (wanted.size == 0) return modify(entry, file, [] { return Status{}; });  // for its date
-  const bool is_spread = wanted.size >= kSpreadBytesMin && !context_.disk.may_lack_modes(location_.top);
+  const bool is_spread = wanted.size >= kSpreadBytesMin && context_.disk.allocates_ahead(location_.top);
   if (wanted.size < kPresizeBytesMin && !is_spread) return {};
   Status sized = modify(entry, file, [&] { return file.resize(wanted.size); });
   if (!sized) {
