@@ -21,11 +21,12 @@ class MemoryDisk final : public disk::FileSystem {
     bool exchanges = true;  // otherwise rename_to_free takes two calls too, as on NFS
     bool hard_links = true;
     bool links = true;
-    bool whole_syncs = true;    // otherwise sync_all succeeds and keeps nothing, as on FUSE
-    bool loses_names = false;   // for good, when their folder's sync fails. Otherwise they stay unsynced
-    bool modes = true;          // otherwise it admits to showing modes that nobody set
-    bool leases = true;         // see outside()
-    Duration clock_tick = 1ms;  // the grain of file times. Each changing call moves the clock on by 1 ms
+    bool whole_syncs = true;       // otherwise sync_all succeeds and keeps nothing, as on FUSE
+    bool loses_names = false;      // for good, when their folder's sync fails. Otherwise they stay unsynced
+    bool modes = true;             // otherwise it admits to showing modes that nobody set
+    bool leases = true;            // see outside()
+    bool allocates_ahead = false;  // it says so, but takes no more blocks
+    Duration clock_tick = 1ms;     // the grain of file times. Each changing call moves the clock on by 1 ms
     // The chance that a call of each sort fails with `io`.
     double read_failure = 0, write_failure = 0, sync_failure = 0;
     // The chance that a write beneath `lies_beneath` reaches the medium with one byte wrong, and the cache right.
@@ -128,6 +129,7 @@ class MemoryDisk final : public disk::FileSystem {
   bool can_sync_all(const std::string& folder) override;
   bool is_mount_point(const std::string& path) override;
   bool may_lack_modes(const std::string& path) override;
+  bool allocates_ahead(const std::string& /*path*/) override { return options().allocates_ahead; }
   std::string boot_id() override;
   Result<disk::Space> space(const std::string& folder) override;
 

@@ -120,6 +120,7 @@ TEST_F(Rooms, PackedSegmentsThatAreKeptForServingGoForABundleThatThenFits) {
 
 // XFS takes blocks beyond the end of a file that grows.
 TEST_F(Rooms, ALargeFileHasItsWholeLengthFromTheStart) {
+  peer.disk.options().allocates_ahead = true;
   const Release release = Release::make({{"", noise(2'000'000, 1)}});
   peer.puts_left = 1;
   peer.offer(release);
