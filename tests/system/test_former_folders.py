@@ -7,7 +7,7 @@ import subprocess
 from contextlib import contextmanager
 
 import pytest
-from harness import kestrel, snapshot, wait_until, write_random
+from harness import expect, kestrel, known_bug, snapshot, wait_until, write_random
 from mounted import mounted, run
 from operating import enrol, publish, run_on
 from trees import files_under
@@ -58,6 +58,26 @@ def test_a_withdrawal_waits_for_a_drive_that_was_swapped(fleet, tmp_path, kind, 
         with plugged_in(second, laptop.out):
             laptop.start(peers=[source]).wait_for("withdrawn")
             laptop.stop()
+
+
+@known_bug("withdrawn files stay on a swapped drive when it comes back")
+def test_and_clears_it_when_it_is_back(fleet, tmp_path):
+    source, laptop = fleet.source(write_random(tmp_path / "v1/records", 1000).parent), fleet.machine()
+    first, second = tmp_path / "first", tmp_path / "second"
+    with mounted("ext4", first), mounted("ext4", second):
+        with plugged_in(first, laptop.out):
+            laptop.start(peers=[source]).wait_for("complete")
+            laptop.stop()
+        with plugged_in(second, laptop.out):
+            laptop.start(peers=[source]).wait_for("complete")
+            withdraw(source)
+            wait_for_absent_drive(laptop)
+            laptop.stop()
+        with plugged_in(first, laptop.out):
+            laptop.start(peers=[source])
+            wait_until(lambda: laptop.events("withdrawn") or "Delete them" in laptop.log(), "the withdrawal")
+            laptop.stop()
+        expect(all(path.name != "records" for path in files_under(first)), "the files are still there")
 
 
 def test_or_one_that_another_has_covered(fleet, tmp_path):

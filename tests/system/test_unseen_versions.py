@@ -4,7 +4,7 @@ import os
 import shutil
 
 import pytest
-from harness import snapshot, wait_until
+from harness import expect, known_bug, snapshot, wait_until
 from operating import event_of, gives_a_go, publish, run_on
 from small_disk import SmallDisk
 
@@ -101,6 +101,21 @@ def test_a_stick_brings_no_rollback_that_skips_the_previous_version(fleet, tmp_p
     chosen = publish(office, 3)
     carry()
     assert snapshot(laptop.out / "maps") == snapshot(chosen)
+
+
+@known_bug("publishing a refused rollback's files signs nothing, unless the publisher has heard of the refusal")
+def test_publishing_its_files_overrules_that_refusal(fleet, tmp_path):
+    office, laptop, _ = miss_a_fix(fleet, 20270101, 20270108, 20270110)
+    stick = tmp_path / "stick"
+    publish(office, 4, "--number", 20270115)
+    run_on(office, "export", stick)
+    run_on(laptop, "import", stick, "--out", laptop.out)
+    refused = event_of(office, "rollback", "maps")["version"]
+    run_on(office, "export", stick)
+    run_on(laptop, "import", stick, "--out", laptop.out, code=1)
+    publish(office, 2)
+    newest = max(bundle.get("version", 0) for bundle in office.status())
+    expect(newest > refused, "there is no version that the laptop would take")
 
 
 def test_a_first_number_does_not_pass_a_colleagues_fix_unnoticed(fleet, tmp_path):
