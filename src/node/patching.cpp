@@ -8,7 +8,6 @@ constexpr std::size_t kHeardMax = 1 << 14;
 // that no neighbour even names is given up sooner.
 constexpr Duration kStarvedAfter = 10s, kUnnamedPatience = 1s;
 constexpr Duration kSilentAfter = 5s;
-constexpr double kPaceSeconds = 20, kLocalRateMin = 250e3;
 
 bool offers_any_of(const fetch::Offer& offer, const assemble::Assembly& assembly) {
   const Bitmap &its = offer.marks[wire::Mark::held], &own = assembly.segments.marks()[wire::Mark::held];
@@ -78,38 +77,16 @@ void Patching::on_deferred(Time now, wire::Slot slot, const store::Deferred& def
   hopeful_at_.try_emplace(slot, now);
 }
 
-bool Patching::any_parent(Time now, const bundle::VersionId& id, const std::function<bool(const fetch::Offer&)>& test,
-                          bool only_near) const {
+bool Patching::any_parent(Time now, const bundle::VersionId& id,
+                          const std::function<bool(const fetch::Offer&)>& test) const {
   return std::ranges::any_of(fetcher_.parents(), [&](const fetch::Parent& parent) {
     const fetch::Offer* offer = parent.offers.find(id);
     const bool silent = parent.remote().unanswered_since < now - kSilentAfter;
-    return offer != nullptr && !silent && (parent.near || !only_near) && parent.reliability.dependable() &&
-           test(*offer);
+    return offer != nullptr && !silent && parent.reliability.dependable() && test(*offer);
   });
 }
 
-bool Patching::trickles(Time now, const assemble::Assembly& version, std::uint64_t patch_bytes) {
-  const std::uint64_t bytes = activity_of(version, catalogue_, assembler_).patch_bytes;
-  const Pace& pace = paces_.try_emplace(version.slot, Pace{now, bytes}).first->second;
-  const double seconds = to_seconds(now - pace.since);
-  const double local_seconds = kPaceSeconds + static_cast<double>(version.bytes_to_fetch()) / kLocalRateMin;
-  return seconds > kPaceSeconds && static_cast<double>(bytes - std::min(bytes, pace.bytes)) / seconds * local_seconds <
-                                       static_cast<double>(version.deferral.bytes_to_fetch.value_or(patch_bytes));
-}
-
 void Patching::review(Time now, const assemble::Assembly& version, Time& hopeful_at) {
-  std::vector<bundle::SignedHead> outside;
-  for (const assemble::Assembly* patch : patches_for(version, catalogue_, assembler_)) {
-    if (patch->wanting() && !is_whole_in_site(now, patch->head.id())) outside.push_back(patch->head);
-  }
-  if (outside.empty() || !is_whole_in_site(now, version.head.id())) {
-    paces_.erase(version.slot);
-  } else if (trickles(now, version, outside.back()->total_bytes)) {
-    outputs_.submit(store::ForgoPatches{version.head.id()});
-    forgone_[version.slot] = std::move(outside);
-    return;
-  }
-
   std::vector<bundle::SignedHead> out_of_reach;
   bool named = true;
   for (const assemble::Assembly* patch : patches_for(version, catalogue_, assembler_)) {
@@ -143,9 +120,6 @@ void Patching::review(Time now) {
     return !catalogue_.versions().contains(entry.first) || !assembler_.at(entry.first).fetched;
   };
   std::erase_if(hopeful_at_, is_over);
-  std::erase_if(paces_, [&](const auto& entry) {
-    return is_over(entry) || !is_whole_in_site(now, assembler_.at(entry.first).head.id());
-  });
   std::erase_if(retried_, [&](wire::Slot slot) { return !catalogue_.versions().contains(slot); });
   for (auto& [slot, hopeful_at] : hopeful_at_) review(now, assembler_.at(slot), hopeful_at);
   reviewed_at_ = now;
@@ -158,7 +132,7 @@ void Patching::review(Time now) {
       return any_parent(now, patch.id(),
                         [&](const fetch::Offer& offer) { return offer.whole() || (offer.relayed && flows); });
     };
-    const bool back = !is_over(entry) && !paces_.contains(entry.first) && std::ranges::all_of(entry.second, is_back);
+    const bool back = !is_over(entry) && std::ranges::all_of(entry.second, is_back);
     if (back) tell_store(now, entry.second.back()), retried_.insert(entry.first);
     return back || is_over(entry);
   });

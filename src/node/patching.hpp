@@ -40,13 +40,7 @@ class Patching {
  private:
   void tell_store(Time now, const bundle::SignedHead& patch);
   // Of those that answer and are dependable.
-  bool any_parent(Time now, const bundle::VersionId& id, const std::function<bool(const fetch::Offer&)>& test,
-                  bool only_near = false) const;
-  [[nodiscard]] bool is_whole_in_site(Time now, const bundle::VersionId& id) const {
-    return any_parent(now, id, &fetch::Offer::whole, true);
-  }
-  // Whether its patches come so slowly that even a poor local network would bring the version itself sooner.
-  bool trickles(Time now, const assemble::Assembly& version, std::uint64_t patch_bytes);
+  bool any_parent(Time now, const bundle::VersionId& id, const std::function<bool(const fetch::Offer&)>& test) const;
   void review(Time now, const assemble::Assembly& version, Time& hopeful_at);
 
   const catalogue::Catalogue& catalogue_;
@@ -55,15 +49,10 @@ class Patching {
   const cast::Casts& casts_;
   serve::Outputs& outputs_;
   std::set<bundle::VersionId> heard_;
+  Time reviewed_at_ = kLongAgo;
   std::map<wire::Slot, Time> hopeful_at_;  // of each deferred version: when its patches last seemed within reach
   std::map<wire::Slot, std::vector<bundle::SignedHead>> forgone_;  // by version: the patches that were not
-  Time reviewed_at_ = kLongAgo;
-  struct Pace {
-    Time since;
-    std::uint64_t bytes;  // of patches, that had come by then
-  };
-  std::map<wire::Slot, Pace> paces_;  // of each deferred version that the site has whole, without its patches
-  std::set<wire::Slot> retried_;      // versions whose patches were taken up again, and have brought nothing since
+  std::set<wire::Slot> retried_;  // versions whose patches were taken up again, and have brought nothing since
 };
 
 }  // namespace kestrel::node
