@@ -174,7 +174,10 @@ Result<Claim> Claim::take(disk::FileSystem& disk, Config& config) {
   if (existing || existing.error().kind != Error::Kind::not_found) claim.state_lock_ = KESTREL_TRY(std::move(existing));
 
   const auto missing = hung ? hung : DriveRecord::find_missing(disk, config.state, given_out, config.out);
-  const auto drive = missing ? missing : DriveRecord::find(disk, given_out, config.out);
+  auto drive = missing ? missing : DriveRecord::find(disk, given_out, config.out);
+  const std::optional<DriveRecord> last =
+      config.only_name.empty() ? std::nullopt : DriveRecord::read(disk, config.state);
+  if (drive && last && last->out == drive->out) drive->given_out = last->given_out;  // as the peer spells it
   if (drive) config.out = drive->out;
   claim.drive_ = std::make_unique<Drive>(disk, config.state, drive.value_or(DriveRecord{given_out, config.out, ""}),
                                          [&disk, out = config.out, unseen = hung.has_value()] {
@@ -195,8 +198,6 @@ Result<Claim> Claim::take(disk::FileSystem& disk, Config& config) {
   if (config.only_name.empty()) claim.identity_ = KESTREL_TRY(load_identity(disk, config));
   claim.drive_->note_identity();
   // An import may have another output folder than the peer, whose drive must not be forgotten.
-  const std::optional<DriveRecord> last =
-      config.only_name.empty() ? std::nullopt : DriveRecord::read(disk, config.state);
   if (last && last->out != config.out) return claim;
   // A drive that has the state folder too takes this record with it. A full disk must not keep a peer from serving.
   const bool apart = drive && !drive->mount_point.empty() && !records::paths::within(config.state, drive->mount_point);

@@ -80,6 +80,45 @@ def test_and_clears_it_when_it_is_back(fleet, tmp_path):
         expect(all(path.name != "records" for path in files_under(first)), "the files are still there")
 
 
+def import_into(out, laptop, source, stick):
+    run_on(source, "export", stick)
+    run_on(laptop, "import", stick, "--out", out)
+
+
+def test_a_peer_still_waits_for_its_linked_drive_after_an_import_by_the_real_path(fleet, tmp_path):
+    source, laptop = fleet.source(write_random(tmp_path / "records", 1000)), fleet.machine()
+    drive, point = tmp_path / "drive", tmp_path / "point"
+    with mounted("ext4", drive):
+        (drive / "out").mkdir()
+        laptop.out.symlink_to(point / "out")
+        with plugged_in(drive, point):
+            laptop.start(peers=[source]).wait_for("complete")
+            laptop.stop()
+            source.publish(write_random(tmp_path / "records", 1000, 2))
+            import_into(point / "out", laptop, source, tmp_path / "stick")
+        laptop.start(peers=[source])
+        with plugged_in(drive, point):
+            laptop.wait_for("complete", version=2)
+            laptop.stop()
+
+
+@known_bug("a drive that only import has used is forgotten, if the peer has another")
+def test_a_withdrawal_waits_for_a_second_drive_that_import_has_used(fleet, tmp_path):
+    source, laptop = fleet.source(write_random(tmp_path / "tools", 1000), name="tools"), fleet.machine()
+    second, point = tmp_path / "second", tmp_path / "point"
+    with mounted("ext4", laptop.out), mounted("ext4", second):
+        laptop.start(peers=[source]).wait_for("complete")
+        laptop.stop()
+        source.publish(write_random(tmp_path / "records", 1000, 2))
+        with plugged_in(second, point):
+            import_into(point / "out", laptop, source, tmp_path / "stick")
+        withdraw(source)
+        laptop.start(peers=[source])
+        wait_until(lambda: laptop.events("withdrawn") or "gone for good" in laptop.log(), "the withdrawal")
+        laptop.stop()
+    expect(not laptop.events("withdrawn"), "the withdrawal counts as complete")
+
+
 def test_or_one_that_another_has_covered(fleet, tmp_path):
     source, laptop = fleet.source(write_random(tmp_path / "records", 1000)), fleet.machine()
     laptop.out = tmp_path / "drive/out"

@@ -3,7 +3,7 @@
 import os
 import signal
 
-from harness import wait_until, write_random
+from harness import expect, known_bug, wait_until, write_random
 from mounted import run
 from test_medium import laptop_on, make_volume  # noqa: F401
 
@@ -34,6 +34,19 @@ def test_so_it_does_if_the_peer_was_just_stopping(fleet, barrier, tmp_path):
         laptop.verify(code=1)
     laptop.wait_for_exit()
     assert not laptop.status()[0]["complete"]
+
+
+@known_bug("what verify finds beside a frozen peer is lost if that peer is then killed")
+def test_and_if_it_was_frozen_and_is_then_killed(fleet, tmp_path):
+    source, laptop = fleet.source(write_random(tmp_path / "tree/doses", 5000).parent), fleet.machine()
+    laptop.start(peers=[source]).wait_for("complete")
+    wait_until(lambda: laptop.status()[0]["complete"])
+    laptop.process.send_signal(signal.SIGSTOP)
+    os.waitpid(laptop.process.pid, os.WUNTRACED)
+    write_random(laptop.out / "maps/doses", 5000, 2)
+    laptop.verify(code=1)
+    laptop.kill()
+    expect(not laptop.status()[0]["complete"], "status says complete")
 
 
 def test_but_a_peer_that_was_only_paused_judges_for_itself(fleet, tmp_path):
