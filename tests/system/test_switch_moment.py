@@ -70,13 +70,21 @@ def test_so_do_programs_that_come_on_either_side_of_it(fleet, barrier, peer, jou
 
 
 def test_a_reader_there_never_takes_the_old_databases_journal(fleet, barrier):
+    """SQLite refuses it, except while the peer tries again. The peer's lock then makes the journal look in use."""
     site = Site(fleet, journal="delete", under=barrier.under())
     with switched_under_a_program(site, barrier) as late:
         reader = Program(site.database, "ro", old=True).opened()
+        trying_again = barrier.before("symlink", site.peer.out / "*")
     with late.opened(), reader:
-        assert reader.sees() == (2, set())
-        late.overwrite_half()
-        assert reader.sees() is None
+        with trying_again:
+            trying_again.wait()
+            assert reader.sees() == (2, set())
+            late.overwrite_half()
+            assert reader.sees() is None
+            locked_again = barrier.before("lease", site.database.resolve())
+        with locked_again:
+            locked_again.wait()
+            assert reader.sees() == (2, set())
         assert late.run("commit") is not None
         assert reader.sees() == (2, set())
     assert site.settled_rows() == {COMMITTED.upper()}
