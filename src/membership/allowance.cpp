@@ -23,8 +23,8 @@ constexpr double kDebtShare = 1.0 / 4;                   // of the advance
 constexpr double kNeighbourBytes = 2e3;                  // for its handshake and its first reports
 constexpr double kLinkRateGain = 1.0 / 8, kUnlimited = std::numeric_limits<double>::infinity();
 constexpr Duration kServingLasts = 2s, kShortBreak = 2s, kRefillTime = 4s, kLinkMemory = 2min;
-constexpr std::size_t kExcusedMax = 32;
-constexpr Duration kExcusedGap = 500ms, kExcuseLasts = 8s, kExcuseMemory = 5min;
+constexpr std::size_t kExcusedMax = 32, kAnswersMax = 17;
+constexpr Duration kExcusedGap = 500ms, kExcuseMemory = 5min;
 constexpr Duration kRampTime = 6s;  // for which rate control may call a link full while it is still speeding up
 
 }  // namespace
@@ -53,7 +53,8 @@ void Allowance::set_upload(Time now, const Upload& upload) {
 
 // A crowd's own handshakes show a fast link seconds before rate control has found it.
 void Allowance::on_reply_delivered(Time now, const link::PeerId& caller) {
-  if (const auto excused = excused_.find(caller); excused != excused_.end()) excused->second.met = true;
+  // Its next dial is a new one, as after a restart.
+  if (const auto excused = excused_.find(caller); excused != excused_.end()) excused->second.answers = 0;
   const double kept = std::exp(-to_seconds(now - std::exchange(replied_at_, now)) / kReplyMemorySeconds);
   replies_rate_ = kept * replies_rate_ + kReplyBytes / kReplyMemorySeconds;
   raise_peak(replies_rate_);
@@ -115,13 +116,21 @@ bool Allowance::has_credit(Time now) {
 
 bool Allowance::excuses(Time now, const link::PeerId& caller) {
   std::erase_if(excused_, [&](const auto& entry) { return now > entry.second.since + kExcuseMemory; });
-  if (excused_.size() > kExcusedMax) return false;  // it is a crowd after all
+  if (is_crowded()) return false;
   Excused& excused = excused_.try_emplace(caller, Excused{now}).first->second;
-  if (std::exchange(excused.met, false)) excused.since = now;
-  if (now > excused.since + kExcuseLasts || now < excused.answered_at + kExcusedGap) return false;
+  if (excused.answers == kAnswersMax || now < excused.answered_at + kExcusedGap) return false;
   excused.answered_at = now;
+  ++excused.answers;
   return true;
 }
+
+// A crowd that has lasted long is likely to last as long again. A few callers wait only for each other.
+Duration Allowance::wait(Time now) const {
+  const Duration for_crowd = short_for(now) / 2;
+  return is_crowded() ? for_crowd : std::min(for_crowd, kExcusedGap * std::ssize(excused_));
+}
+
+bool Allowance::is_crowded() const { return excused_.size() > kExcusedMax; }
 
 bool Allowance::may_borrow(Time now) {
   settle(now);

@@ -37,6 +37,8 @@ class Allowance {
   // Whether to answer this copy of a dial even with no credit. A few callers are no crowd, and the credit may be low
   // only because a long round trip has let no data earn any yet.
   bool excuses(Time now, const link::PeerId& caller);
+  // After how long a caller that was not answered should come back.
+  [[nodiscard]] Duration wait(Time now) const;
   // For how long it has had no credit, leaving out short breaks.
   [[nodiscard]] Duration short_for(Time now) const { return now - std::min(now, short_since_); }
 
@@ -47,6 +49,7 @@ class Allowance {
  private:
   void settle(Time now);
   void raise_peak(double bytes_per_second);
+  [[nodiscard]] bool is_crowded() const;
   [[nodiscard]] double advance() const;
   [[nodiscard]] double rate(Time now) const;
 
@@ -63,7 +66,7 @@ class Allowance {
   Time settled_at_ = kLongAgo, served_at_ = kLongAgo;
   struct Excused {
     Time since, answered_at = kLongAgo;
-    bool met = false;  // so its next dial is a new one, as after a restart
+    std::size_t answers = 0;  // since one last reached it
   };
   std::map<link::PeerId, Excused> excused_;
   Time short_since_ = kNever, short_at_ = kLongAgo;

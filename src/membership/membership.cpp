@@ -189,9 +189,8 @@ link::Reception Membership::screen(Time now, const link::Remote& caller) {
     crowded_at_ = now;
   }
   if (!last_call && !allowance_.may_borrow(now)) return {.kind = link::Reception::Kind::ignore};
-  // A crowd that has lasted long is likely to last as long again.
   return {.kind = link::Reception::Kind::defer,
-          .wait = has_room ? std::clamp(allowance_.short_for(now) / 2, kWaitMin, kWaitMax) : kWaitMax,
+          .wait = has_room ? std::clamp(allowance_.wait(now), kWaitMin, kWaitMax) : kWaitMax,
           .advice = last_call ? Bytes{} : encode_advice(directory_.advice_for(now, caller))};
 }
 

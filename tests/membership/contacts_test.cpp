@@ -109,6 +109,11 @@ TEST_F(Allowed, ALoneCallerIsAnsweredHoweverOftenItRestarts) {
   }
 }
 
+TEST_F(Allowed, ACallerKeepsItsAnswersWhileItStaysAway) {
+  ASSERT_TRUE(allowance.excuses(now, {1}));
+  EXPECT_TRUE(allowance.excuses(now + 1min, {1}));
+}
+
 TEST_F(Allowed, TheCensusCostsNothing) {
   allowance.set_upload(now, source);
   counters.control_bytes_sent = counters.census_bytes_sent = 1'000'000'000;

@@ -77,6 +77,9 @@ class Fleet {
   Member& start(std::uint32_t number, const std::string& site = {}) {
     link::EndpointConfig config = link::testing::config_of(number, static_cast<std::uint8_t>(net.random.next()), false);
     config.site = site;
+    return start(number, config);
+  }
+  Member& start(std::uint32_t number, const link::EndpointConfig& config) {
     members.erase(number);
     Member& member = members.try_emplace(number, net, number, config).first->second;
     member.membership.set_contacts(net.now, contacts);

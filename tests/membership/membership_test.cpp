@@ -237,6 +237,20 @@ TEST(Membership, SeekGetsIntoAFullPeer) {
   EXPECT_EQ(full.count([&](std::uint32_t n) { return n == number_of(seeker); }), 1);
 }
 
+// Each small version is a first copy, which earns less than a restart costs. So the source is in debt throughout.
+TEST(Membership, ALoneLaptopIsSoonBackAfterEachRestartThoughTheSourceIsInDebt) {
+  Fleet fleet(1, {.bits_per_second = 40e6, .delay = {.fixed = 1ms}});
+  Member& source = fleet.start(0, link::testing::config_of(0, 255, false));
+  source.membership.set_upload(fleet.net.now, {.serving = true, .source_bytes = 1, .source_edition = 1});
+  for (std::uint8_t life = 0; life < 250; ++life) {
+    const Member& laptop = fleet.start(1, link::testing::config_of(1, life, false));
+    const Time started_at = fleet.net.now;
+    while (laptop.connects == 0 && fleet.net.now < started_at + 10min) fleet.net.run(10ms);
+    EXPECT_LT(to_seconds(fleet.net.now - started_at), 3) << int{life};
+    fleet.net.run(from_seconds(life % 2 == 0 ? 0.1 : 40 * fleet.net.random.uniform()));
+  }
+}
+
 TEST(Guestbook, IsBoundedAndForgets) {
   Guestbook book;
   const Time start{1h};
