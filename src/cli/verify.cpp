@@ -8,7 +8,6 @@
 #include "cli/peer_word.hpp"
 #include "cli/screen.hpp"
 #include "cli/text.hpp"
-#include "host/control_socket.hpp"
 #include "host/parallel.hpp"
 #include "host/posix_file_system.hpp"
 
@@ -66,10 +65,6 @@ class Verify final : public Command {
     request_.parallel = host::parallel_for;
     request_.progress = screen.progress_bar("Checking");
     request_.pause = [](Duration pause) { std::this_thread::sleep_for(pause); };
-    request_.peer_listens = [this] {  // one that is only paused hears of the flaws when it goes on
-      const auto answer = host::control::ask(request_.state, host::control::AskStatus{}, 1s);
-      return answer || answer.error().kind != Error::Kind::not_found;
-    };
     request_.on_flaws = std::bind_front(tell_peer_of_flaws, request_.state);
     host::PosixFileSystem disk;
     const auto verdicts = verify::verify(disk, request_);

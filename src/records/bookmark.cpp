@@ -51,7 +51,7 @@ Bookmark Bookmark::parse(ByteView body) {
 
 void leave_bookmark(disk::FileSystem& disk, const std::string& state, const bundle::VersionId& version,
                     const Bookmark& bookmark) {
-  if (bookmark.read.empty()) return;
+  if (bookmark.read.empty() || is_found_flawed(disk, state, version)) return;
   Bytes body, framed;
   Writer out(body);
   out.u8(kHasMounting);

@@ -29,8 +29,8 @@ Bookmark read_bookmark(disk::FileSystem& disk, const std::string& state, const b
 // Empty if there is none.
 Result<Bookmark> take_bookmark(disk::FileSystem& disk, const std::string& state, const bundle::VersionId& version);
 
-// Whether `verify` has found the copy to differ while no peer ran. The bookmark has then gone, and the ledger reads as
-// incomplete. This lasts until the ledger has been saved again.
+// Whether `verify` or `export` has found the copy to differ. There is then no bookmark, and the ledger reads as
+// incomplete. This lasts until the ledger has been saved as incomplete, or the copy has proved sound.
 bool is_found_flawed(disk::FileSystem& disk, const std::string& state, const bundle::VersionId& version);
 // As far as the disk allows.
 void set_found_flawed(disk::FileSystem& disk, const std::string& state, const bundle::VersionId& version, bool flawed);

@@ -90,9 +90,8 @@ Result<SharedBytes> read_segment(disk::FileSystem& disk, const ExportRequest& re
 // A running peer reads the segment itself. Only wrong bytes are a finding, since a drive may be away.
 void tell_of_flaw(disk::FileSystem& disk, const ExportRequest& request, const Load& load, std::uint32_t segment,
                   const Error& error) {
+  if (error.kind == Error::Kind::damaged) records::set_found_flawed(disk, request.state, load.label.head.id(), true);
   if (request.on_flaws) request.on_flaws(load.label.head.id(), {segment});
-  if (error.kind == Error::Kind::damaged && !records::peer_is_running(disk, request.state))
-    records::set_found_flawed(disk, request.state, load.label.head.id(), true);
 }
 
 Status write_load(disk::FileSystem& disk, const ExportRequest& request, const Load& load) {

@@ -72,10 +72,7 @@ void BundleJobs::add(std::vector<Ledger> versions) {
 }
 
 void BundleJobs::submit(Request request) {
-  if (const auto* again = std::get_if<ReadAgain>(&request)) {
-    server_.doubt(*again);
-    return wake(Lane::work);
-  }
+  if (const auto* again = std::get_if<ReadAgain>(&request)) server_.doubt(*again);
   const Lane lane = is_read(request) ? Lane::serve : Lane::work;
   (lane == Lane::serve ? reads_ : work_).push(std::move(request));
   if (reads_hung_) decline_reads();

@@ -35,6 +35,7 @@ class Download final : public Holding {
   Status commit() override { return stager_.commit(); }
   void doubt(std::uint32_t segment) override { stager_.doubt(segment); }
   [[nodiscard]] bool completed() const override { return phase_ == Phase::complete; }
+  bool proves_sound() override { return watcher_.proves_sound(); }
   void withdraw_completion() override;
   records::Bookmark bookmark() override;
   // For whoever watches its installed tree from now on, if nothing speaks against that. This must be the last call.

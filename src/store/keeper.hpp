@@ -28,6 +28,7 @@ class Keeper {
   // Null if there is no target.
   [[nodiscard]] const Ledger* ledger() const { return version_ ? &version_->ledger() : nullptr; }
   [[nodiscard]] bool completed() { return holding() != nullptr && holding()->completed(); }
+  bool proves_sound() { return completed() && holding()->proves_sound(); }
 
   // Where its files are, as far as is known.
   [[nodiscard]] std::string path() const;

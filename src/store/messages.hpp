@@ -44,7 +44,7 @@ struct ServeFrom {
   bundle::SignedHead head;
   std::string path;
 };
-// Another reader has found these segments wrong, so read them again.
+// Another reader has found the copy wrong, so look at it, and read these segments again.
 struct ReadAgain {
   VersionId version;
   std::vector<std::uint32_t> segments;

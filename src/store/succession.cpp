@@ -240,6 +240,8 @@ bool Succession::handle(const Request& request) {
     take(*trust);
   } else if (const auto* serve = std::get_if<ServeFrom>(&request)) {
     serve_from(*serve);
+  } else if (const auto* again = std::get_if<ReadAgain>(&request)) {
+    questioned_ = again->version;
   } else if (const auto* pin = std::get_if<Pin>(&request)) {
     pinned_.erase(pin->version);
     if (pin->pinned) pinned_.insert(pin->version);
@@ -344,6 +346,13 @@ Time Succession::watch_installed(Time now) {
   return next;
 }
 
+// A finding that the peer shares ends when the ledger has it.
+void Succession::end_refuted_finding() {
+  if (!questioned_) return;
+  if (is_target(*questioned_) ? keeper_.proves_sound() : sentry_ && watched_ == questioned_ && sentry_->proves_sound())
+    records::set_found_flawed(context_.disk, context_.config.state, *std::exchange(questioned_, {}), false);
+}
+
 Time Succession::hide_untrusted(Time now) {
   if (!trust_ || history_.versions().empty()) return kNever;
   return quarantine_.step(now, target() != nullptr ? *target() : history_.versions().front()->ledger(), *trust_);
@@ -358,6 +367,7 @@ Time Succession::step(Time now) {
   if (keeper_.ready() && now >= record_at_) record_at_ = record_others() ? kNever : now + kRecordAgainAfter;
   if (record_at_ != kLongAgo) lend_others();
   keep_room_in_outage(now);
+  end_refuted_finding();
   const bool was_completed = keeper_.completed();
   const bool was_whole = keeper_.ledger()->whole();
   const std::size_t versions = history_.versions().size();

@@ -64,6 +64,7 @@ class Succession {
   void lend_others();
   // Looks after the version that programs read while the target is not yet in its place.
   Time watch_installed(Time now);
+  void end_refuted_finding();
   Time hide_untrusted(Time now);
 
   const Context& context_;
@@ -81,6 +82,7 @@ class Succession {
   std::uint64_t newest_saved_bytes_ = 0;  // so a start counts as a gain
   Time gained_at_ = kLongAgo;
   Room::Reservation resumed_room_{context_.room};
+  std::optional<VersionId> questioned_;  // by another reader, which may have recorded that
   std::optional<Sentry> sentry_;
   std::optional<VersionId> watched_;  // it has no sentry if its index is lost
   bool unrecorded_ = false;           // the sentry's findings

@@ -256,7 +256,7 @@ Verdict judge(disk::FileSystem& disk, const VerifyRequest& request, const Subjec
   }
   bool unchecked = false;
   std::vector<std::string> doubtful;
-  const OnFlaws on_flaws = request.on_flaws ? std::bind_front(request.on_flaws, head.id()) : OnFlaws{};
+  const OnFlaws on_flaws = [&](std::vector<std::uint32_t> segments) { verdict.flawed = std::move(segments); };
   for (Difference& found :
        compare(disk, subject.top, *index, request.parallel, request.progress, request.pause, on_flaws)) {
     found.path.replace(0, subject.top.size(), subject.path);
@@ -281,15 +281,15 @@ std::optional<Subject> look_again(disk::FileSystem& disk, const VerifyRequest& r
   return std::nullopt;
 }
 
-// A running peer is told, and reads the files itself.
+// The record comes first, since a peer that is told may be stopped before it has looked.
 void record_finding(disk::FileSystem& disk, const VerifyRequest& request, const Subject& subject,
                     const Verdict& verdict) {
-  if (!request.peer_listens || subject.path.empty()) return;
-  if (!verdict.ok() && records::peer_is_running(disk, request.state) && request.peer_listens()) return;
+  if (!request.on_flaws || subject.path.empty()) return;
+  const bundle::VersionId& id = subject.version->head.id();
   const auto folder_of = [&](const std::string& path) { return disk.resolve(disk::parent_of(path)).value_or(path); };
-  if (folder_of(subject.path) != folder_of(subject.version->path)) return;
-  if (verdict.ok() || verdict.faults() > 0)
-    records::set_found_flawed(disk, request.state, subject.version->head.id(), !verdict.ok());
+  if ((verdict.ok() || verdict.faults() > 0) && folder_of(subject.path) == folder_of(subject.version->path))
+    records::set_found_flawed(disk, request.state, id, !verdict.ok());
+  if (verdict.faults() > 0 || !verdict.flawed.empty()) request.on_flaws(id, verdict.flawed);
 }
 
 Verdict verify_bundle(disk::FileSystem& disk, const VerifyRequest& request, Subject subject) {

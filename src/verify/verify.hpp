@@ -45,10 +45,9 @@ struct VerifyRequest {
   bundle::ParallelFor parallel;
   bundle::OnProgress progress;  // starts again for each bundle
   Pause pause;
+  // Tells the peer of a finding. Only if it is set are findings recorded, and nothing else is ever written.
   std::function<void(const bundle::VersionId&, std::vector<std::uint32_t>)> on_flaws;
   std::vector<records::PeerWord> words;
-  // If it is set, findings are recorded for a peer that is stopped or no longer listens. Nothing else is ever written.
-  std::function<bool()> peer_listens;
 };
 
 struct Verdict {
@@ -57,6 +56,7 @@ struct Verdict {
   std::string path;
   std::string problem;                  // what else is wrong, such as that the newest version is not all here
   std::vector<Difference> differences;  // none is `unchecked` or `doubtful`: those are problems
+  std::vector<std::uint32_t> flawed;    // segments that had wrong content or could not be read
 
   // An extra file is no fault: programs leave caches beside what they read.
   [[nodiscard]] std::size_t faults() const {

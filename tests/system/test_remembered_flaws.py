@@ -3,8 +3,10 @@
 import os
 import signal
 
-from harness import expect, known_bug, wait_until, write_random
+import pytest
+from harness import wait_until, write_random
 from mounted import run
+from operating import run_on
 from test_medium import laptop_on, make_volume  # noqa: F401
 
 # ruff: noqa: F811
@@ -36,32 +38,39 @@ def test_so_it_does_if_the_peer_was_just_stopping(fleet, barrier, tmp_path):
     assert not laptop.status()[0]["complete"]
 
 
-@known_bug("what verify finds beside a frozen peer is lost if that peer is then killed")
-def test_and_if_it_was_frozen_and_is_then_killed(fleet, tmp_path):
+def freeze_once_complete(machine):
+    wait_until(lambda: machine.status()[0]["complete"])
+    machine.process.send_signal(signal.SIGSTOP)
+    os.waitpid(machine.process.pid, os.WUNTRACED)
+
+
+@pytest.mark.parametrize("finder", ["verify", "export"])
+def test_and_if_it_was_frozen_and_is_then_killed(fleet, tmp_path, finder):
     source, laptop = fleet.source(write_random(tmp_path / "tree/doses", 5000).parent), fleet.machine()
     laptop.start(peers=[source]).wait_for("complete")
-    wait_until(lambda: laptop.status()[0]["complete"])
-    laptop.process.send_signal(signal.SIGSTOP)
-    os.waitpid(laptop.process.pid, os.WUNTRACED)
+    freeze_once_complete(laptop)
     write_random(laptop.out / "maps/doses", 5000, 2)
-    laptop.verify(code=1)
+    run_on(laptop, finder, *([tmp_path / "stick"] if finder == "export" else []), code=1)
+    assert not laptop.status()[0]["complete"]
     laptop.kill()
-    expect(not laptop.status()[0]["complete"], "status says complete")
+    assert not laptop.status()[0]["complete"]
 
 
-def test_but_a_peer_that_was_only_paused_judges_for_itself(fleet, tmp_path):
-    source, laptop = fleet.source(write_random(tmp_path / "tree/doses", 5000).parent), fleet.machine()
-    laptop.start(peers=[source]).wait_for("complete")
-    wait_until(lambda: laptop.status()[0]["complete"])
-    laptop.process.send_signal(signal.SIGSTOP)
-    os.waitpid(laptop.process.pid, os.WUNTRACED)
-    away = (laptop.out / "maps/doses").rename(tmp_path / "away")
-    laptop.verify(code=1)
-    away.rename(laptop.out / "maps/doses")
-    marks = list(laptop.state.glob("versions/*/flawed"))
-    laptop.process.send_signal(signal.SIGCONT)
-    assert not marks
-    wait_until(lambda: laptop.status()[0]["complete"])
+@pytest.mark.parametrize("copy", ["installed", "published"])
+def test_but_a_peer_that_was_only_paused_judges_for_itself(fleet, tmp_path, copy):
+    file = write_random(tmp_path / "tree/doses", 5000)
+    machine = fleet.source(file.parent)
+    if copy == "installed":
+        machine = fleet.machine().start(peers=[machine])
+        machine.wait_for("complete")
+        file = machine.out / "maps/doses"
+    freeze_once_complete(machine)
+    away = file.rename(tmp_path / "away")
+    machine.verify(code=1)
+    away.rename(file)
+    machine.process.send_signal(signal.SIGCONT)
+    wait_until(lambda: machine.status()[0]["complete"])
+    assert not list(machine.state.glob("versions/*/flawed"))
 
 
 def test_that_finding_stays_until_the_ledger_has_it_also_while_an_update_waits(fleet, held, barrier, tmp_path):

@@ -18,6 +18,7 @@ class Sentry {
   Time step(Time now);
   // A read of this segment has failed.
   void doubt(std::uint32_t segment);
+  bool proves_sound() { return problem_ == "" && watcher_.proves_sound(); }
   // The segment that the last step found wrong, if it did.
   [[nodiscard]] std::optional<std::uint32_t> failed() const { return failed_; }
   // Whether the ledger says something else than has been found.

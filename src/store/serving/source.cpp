@@ -119,6 +119,10 @@ void Source::doubt(std::uint32_t segment) {
   });
 }
 
+bool Source::proves_sound() {
+  return look([](Lookout& lookout) { return lookout.watcher.proves_sound(); }).value_or(false);
+}
+
 bool Source::lapsed(Time now) const { return now - kPatience >= away_since_; }
 
 Result<Time> Source::step(Time now) {

@@ -24,6 +24,7 @@ class Source final : public Holding {
   Status commit() override;
   void doubt(std::uint32_t segment) override;
   [[nodiscard]] bool completed() const override { return completed_; }
+  bool proves_sound() override;
   void withdraw_completion() override;
   records::Bookmark bookmark() override;
 

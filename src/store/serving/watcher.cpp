@@ -47,6 +47,11 @@ Status Watcher::run() {
   return {};
 }
 
+bool Watcher::proves_sound() {
+  const auto is_sound = [&] { return !proof_.has_suspects() && proof_.proven().all() && faults_.empty() && !lacks_name_; };
+  return is_sound() && run() && is_sound();
+}
+
 void Watcher::look_at(std::string top, bool is_shown) {
   is_shown_ = is_shown;
   lacks_name_ = lacks_name_ && is_shown && !disk_.stat(name_);

@@ -22,6 +22,8 @@ class Watcher : private inspect::Survey::Visitor {
   Result<bool> step();
   // One whole pass, from the start.
   Status run();
+  // Whether no segment is in doubt, and one more pass finds nothing amiss.
+  bool proves_sound();
   // The tree is at this top from now on. If the name is to show it, anything else under that name is a fault of entry
   // 0.
   void look_at(std::string top, bool is_shown);

@@ -91,6 +91,8 @@ class Holding {
   virtual void doubt(std::uint32_t segment) = 0;
   // Whether Completed has been sent, and still stands.
   [[nodiscard]] virtual bool completed() const = 0;
+  // Of one that is completed: as Watcher::proves_sound.
+  virtual bool proves_sound() { return true; }
   virtual void withdraw_completion() = 0;
   // What the next start may carry on from.
   virtual records::Bookmark bookmark() { return {}; }
