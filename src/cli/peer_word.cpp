@@ -4,8 +4,8 @@
 
 #include "host/clock.hpp"
 #include "host/control_socket.hpp"
-#include "host/memory_note.hpp"
 #include "host/posix_file_system.hpp"
+#include "host/spare_note.hpp"
 #include "host/system.hpp"
 #include "records/paths.hpp"
 #include "records/stuck_list.hpp"
@@ -31,16 +31,20 @@ bool is_recorded(disk::FileSystem& disk, const std::string& state, const records
                              [&](const auto& it) { return it.head.id() == id; });
 }
 
-// What a command has shown must outlast a kill of the peer. If the disk takes nothing, the command keeps that head in
-// the machine's memory, and later ones add it to the peer's words until it is on record.
+// What a command has shown must outlast a kill of the peer. If the disk takes nothing, the command keeps that head
+// elsewhere, and later ones add it to the peer's words until it is on record.
 void make_lasting(const std::string& state, std::vector<records::PeerWord>& words) {
   constexpr Duration kLookEvery = 10ms;
   host::PosixFileSystem disk;
   const std::string lock = records::paths::lock(disk.resolve(state).value_or(state));
-  const host::MemoryNote note(fmt::format("{} {}", lock, host::birth_ns(lock).value_or(0)));
-  const Bytes noted = note.read();
+  const Result<disk::Stat> peers = disk.stat(lock);
+  if (!peers) return;
+  const host::SpareNote note(fmt::format("{} {}", lock, host::birth_ns(lock).value_or(0)), peers->owner);
+  const std::vector<Bytes> noted = note.read();
   std::vector<records::PeerWord> earlier;
-  for (Reader in(noted); in.left() > 0;) earlier.push_back({to_bytes(in.sized())});
+  for (const Bytes& copy : noted) {
+    for (Reader in(copy); in.left() > 0;) earlier.push_back({to_bytes(in.sized())});
+  }
   std::erase_if(earlier, [&](const records::PeerWord& word) { return is_recorded(disk, state, word); });
   if (earlier.empty() && !noted.empty()) note.remove();
 

@@ -5,7 +5,7 @@
 
 namespace kestrel::cli {
 
-// If no peer runs there, or it does not answer: only what one has told this user before, and could not record.
+// If no peer runs there, or it does not answer: only what one has told a command before, and could not record.
 std::vector<records::PeerWord> ask_peer(const std::string& state);
 
 // Has that peer read these segments of a version again, since nothing else may show it that they are wrong.

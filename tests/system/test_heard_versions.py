@@ -1,9 +1,11 @@
 """A version that a machine has only heard of."""
 
 import subprocess
+from contextlib import contextmanager
 
 from harness import expect, kestrel, known_bug, wait_until, write_random
 from operating import enrol, event_of, publish, run_on, versions_on
+from users import PEER, site  # noqa: F401 (a fixture)
 
 
 def test_a_version_that_status_has_shown_outlasts_a_kill(fleet, barrier, tmp_path):
@@ -34,31 +36,59 @@ def test_the_link_is_made_again_while_a_laptop_is_alone_with_only_the_head_of_an
     wait_until((peer.out / "maps").exists, "the link")
 
 
+@contextmanager
+def taking_no_records(machine):
+    records = [machine.state / "stuck", machine.state / "versions"]
+    try:
+        for path in records:
+            subprocess.run(["mount", "--bind", "-o", "ro", path, path], check=True)
+        yield
+    finally:
+        subprocess.run(["umount", "--lazy", *records], check=True)
+
+
 def kill_with_an_unrecorded_update(fleet):
     office, laptop = fleet.machine("office"), fleet.machine("laptop")
     publish(office, 1)
     laptop.start(peers=[office.start()]).wait_for("complete")
     wait_until(lambda: laptop.status()[0]["complete"])
-    records = [laptop.state / "stuck", laptop.state / "versions"]
-    try:
-        for path in records:
-            subprocess.run(["mount", "--bind", "-o", "ro", path, path], check=True)
+    with taking_no_records(laptop):
         publish(office, 2)
         wait_until(lambda: versions_on(laptop) == {"maps": 2}, "status to show the new version")
         laptop.kill()
-    finally:
-        subprocess.run(["umount", "--lazy", *records], check=True)
     return office, laptop
 
 
-@known_bug("a version that the disk never took is forgotten when the machine restarts")
-def test_a_version_that_status_has_shown_outlasts_a_restart_on_a_disk_that_takes_nothing(fleet):
+def version_shown_without(fleet, folders):
     office, laptop = kill_with_an_unrecorded_update(fleet)
-    restarted = ["unshare", "--mount", "sh", "-ec", 'mount -t tmpfs none /dev/shm; exec "$@"', "sh"]
-    shown = event_of(laptop, "status", under=restarted)["version"]
+    emptied = f'for folder in {folders}; do mount -t tmpfs none $folder; done; exec "$@"'
+    shown = event_of(laptop, "status", under=["unshare", "--mount", "sh", "-ec", emptied, "sh"])["version"]
     laptop.start(peers=[office]).wait_for("complete", version=2)
     laptop.status()  # which removes the note
-    expect(shown == 2, "the old version passes again")
+    return shown
+
+
+def test_a_version_that_status_has_shown_outlasts_a_restart_on_a_disk_that_takes_nothing(fleet):
+    assert version_shown_without(fleet, "/dev/shm") == 2
+
+
+@known_bug("a version that the system's disk did not take either is forgotten when the machine restarts")
+def test_also_if_that_is_the_systems_disk(fleet):
+    expect(version_shown_without(fleet, "/dev/shm /var/tmp") == 2, "the old version passes again")
+
+
+def test_what_root_has_been_shown_holds_for_the_peers_user_too(site):  # noqa: F811
+    site.start().publish()
+    wait_until(lambda: site.peer.status()[0]["complete"])
+    with taking_no_records(site.peer):
+        site.publish(wait=False)
+        wait_until(lambda: versions_on(site.peer) == {"maps": 2}, "status to show the new version")
+        site.peer.kill()
+    verify = [site.program, "verify", *site.peer.places]
+    said = subprocess.run(verify, user=PEER, group=PEER, capture_output=True, text=True, check=False).stdout
+    site.start().peer.wait_for("complete", version=2)
+    site.peer.verify()  # which removes the note
+    assert "version 2 is incomplete" in said
 
 
 def test_it_outlasts_a_kill_there(fleet):
@@ -74,17 +104,12 @@ def test_but_not_the_replacement_of_its_key(fleet, tmp_path):
     publish(office, 1)
     laptop.start(peers=[office.start()]).wait_for("complete")
     office.stop()
-    records = [laptop.state / "stuck", laptop.state / "versions"]
-    try:
-        for path in records:
-            subprocess.run(["mount", "--bind", "-o", "ro", path, path], check=True)
+    with taking_no_records(laptop):
         publish(thief, 2, name="tools")
         thief.start(peers=[laptop])
         wait_until(lambda: "tools" in versions_on(laptop), "status to show the thief's bundle")
         thief.kill()
         laptop.kill()
-    finally:
-        subprocess.run(["umount", "--lazy", *records], check=True)
     run_on(office.start(), "key", "replace", tmp_path / "new.key", "--recovery", fleet.key.with_name("recovery.key"))
     laptop.start(peers=[office]).wait_for("trust", replaced=1)
     laptop.stop()

@@ -118,6 +118,14 @@ def test_publishing_its_files_overrules_that_refusal(fleet, tmp_path):
     expect(newest > refused, "there is no version that the laptop would take")
 
 
+def test_but_a_routine_publication_of_a_rollbacks_files_signs_nothing(fleet):
+    office = fleet.machine()
+    good = publish(office, 1)
+    publish(office, 2)
+    run_on(office, "rollback", "maps")
+    assert office.publish(good)["unchanged"]
+
+
 def test_a_first_number_does_not_pass_a_colleagues_fix_unnoticed(fleet, tmp_path):
     office, laptop, _ = miss_a_fix(fleet)
     roster = tmp_path / "roster"

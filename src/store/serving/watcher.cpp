@@ -48,7 +48,9 @@ Status Watcher::run() {
 }
 
 bool Watcher::proves_sound() {
-  const auto is_sound = [&] { return !proof_.has_suspects() && proof_.proven().all() && faults_.empty() && !lacks_name_; };
+  const auto is_sound = [&] {
+    return !proof_.has_suspects() && proof_.proven().all() && faults_.empty() && !lacks_name_;
+  };
   return is_sound() && run() && is_sound();
 }
 
