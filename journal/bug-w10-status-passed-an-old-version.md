@@ -14,7 +14,9 @@
   At first that kept a thief's head for good, as a model testing it found. One of a replaced key no longer counts.
 - **What would not do:** To hide such a version breaks the promise that a disk which takes no writes shows it, and passes
   the old one for even longer.
-- **What no fix can reach:** After a restart of the machine, the disk is byte for byte that of a peer that never heard of
-  the version. `status` then says since when the machine has been out of touch.
+- **Restarts and other users:** The note in memory went with a restart, and root's was unknown to the peer's user. It now
+  has a synced copy in `/var/tmp`, and both copies belong to the peer's user. The service no longer has `RemoveIPC`, which would delete one.
+- **Still open:** If the disk under `/var/tmp` takes nothing either, both disks are after a restart byte for byte those of a peer that never heard of
+  the version. `status` then says since when the machine has been out of touch. Only a third disk could help.
 - **Not reproduced:** `complete` while `verify` fails on FUSE. They agreed in 12 cases on bindfs that refused, ignored
   or altered changes of mode, also at b96d476.
