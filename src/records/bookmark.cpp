@@ -90,12 +90,14 @@ bool is_found_flawed(disk::FileSystem& disk, const std::string& state, const bun
   return disk.stat(flawed_path(state, version)).has_value();
 }
 
-void set_found_flawed(disk::FileSystem& disk, const std::string& state, const bundle::VersionId& version, bool flawed) {
-  if (is_found_flawed(disk, state, version) == flawed) return;
-  const std::string path = flawed_path(state, version);
-  if (flawed) std::ignore = disk.remove(bookmark_path(state, version));
-  if (flawed ? disk.open(path, disk::Access::create_private).has_value() : disk.remove(path).has_value())
-    std::ignore = disk.sync_folder(disk::parent_of(path));
+bool set_found_flawed(disk::FileSystem& disk, const std::string& state, const bundle::VersionId& version, bool flawed) {
+  if (is_found_flawed(disk, state, version) == flawed) return true;
+  const std::string folder = paths::version(state, version), path = flawed_path(state, version);
+  if (!flawed) return disk.remove(path) && disk.sync_folder(folder);
+  std::ignore = disk.remove(bookmark_path(state, version));
+  // A disk that has no room for a new file may still give an old one another name.
+  return (disk.open(path, disk::Access::create_private) || disk.make_hard_link(path, paths::ledger(folder))) &&
+         disk.sync_folder(folder);
 }
 
 }  // namespace kestrel::records

@@ -32,7 +32,7 @@ Result<Bookmark> take_bookmark(disk::FileSystem& disk, const std::string& state,
 // Whether `verify` or `export` has found the copy to differ. There is then no bookmark, and the ledger reads as
 // incomplete. This lasts until the ledger has been saved as incomplete, or the copy has proved sound.
 bool is_found_flawed(disk::FileSystem& disk, const std::string& state, const bundle::VersionId& version);
-// As far as the disk allows.
-void set_found_flawed(disk::FileSystem& disk, const std::string& state, const bundle::VersionId& version, bool flawed);
+// Returns whether the disk took it.
+bool set_found_flawed(disk::FileSystem& disk, const std::string& state, const bundle::VersionId& version, bool flawed);
 
 }  // namespace kestrel::records

@@ -7,8 +7,10 @@ namespace {
 
 constexpr std::string_view kHeadMemoSuffix = ".head";
 
-Bytes read_memo(disk::FileSystem& disk, const Home& home) {
-  return disk::read_file(disk, home.memo(kHeadMemoSuffix), bundle::kHeadBytesMax).value_or(Bytes{});
+// Empty if there is none.
+Result<Bytes> read_memo(disk::FileSystem& disk, const Home& home) {
+  Result<Bytes> memo = disk::read_file(disk, home.memo(kHeadMemoSuffix), bundle::kHeadBytesMax);
+  return memo || memo.error().kind == Error::Kind::io ? memo : Bytes{};
 }
 
 }  // namespace
@@ -16,27 +18,28 @@ Bytes read_memo(disk::FileSystem& disk, const Home& home) {
 void note_shown_head(const Context& context, const Ledger& installed) {
   if (!installed.in_out() || installed.home.empty()) return;
   const Home home = installed.home_named(installed.home);
-  if (std::ranges::equal(read_memo(context.disk, home), installed.head.bytes())) return;
+  if (std::ranges::equal(read_memo(context.disk, home).value_or(Bytes{}), installed.head.bytes())) return;
   std::ignore = disk::replace_file(context.disk, home.memo(kHeadMemoSuffix), installed.head.bytes(),
                                    disk::Access::create_private);
 }
 
-std::optional<bundle::SignedHead> read_shown_head(disk::FileSystem& disk, const Config& config,
-                                                  const std::string& name) {
+Result<std::optional<bundle::SignedHead>> read_shown_head(disk::FileSystem& disk, const Config& config,
+                                                          const std::string& name) {
   const std::string path = disk::join(config.out, name);
   const auto parse = [&](const std::optional<Home>& home, ByteView bytes) {
     auto head = bundle::SignedHead::parse_any_signer(bytes, config.publisher);
     const bool fits = head && home && home->is_of(head->id()) && (*head)->name == name;
     return fits ? std::optional(std::move(*head)) : std::nullopt;
   };
-  if (const auto linked = records::linked_home(disk, path, name).value_or(std::nullopt))
-    return parse(linked, read_memo(disk, *linked));
+  if (const auto linked = KESTREL_TRY(records::linked_home(disk, path, name)))
+    return parse(linked, KESTREL_TRY(read_memo(disk, *linked)));
   const records::Origin origin = records::read_origin(disk, path);
-  if (disk.stat(path)) return parse(origin.home, origin.head);
+  if (KESTREL_TRY(exists(disk, path))) return parse(origin.home, origin.head);
 
   std::optional<bundle::SignedHead> last;
-  for (const Home& home : records::list_homes(disk, config.out, name).value_or(std::vector<Home>{})) {
-    for (const Bytes& noted : {read_memo(disk, home), origin.head}) {
+  for (const Home& home : KESTREL_TRY(records::list_homes(disk, config.out, name))) {
+    const Bytes memo = KESTREL_TRY(read_memo(disk, home));
+    for (const Bytes& noted : {memo, origin.head}) {
       if (auto head = parse(home, noted); head && disk.stat(home.top)) last = std::move(head);
     }
   }
@@ -49,7 +52,7 @@ Result<std::vector<bundle::SignedHead>> read_retired_heads(disk::FileSystem& dis
   const std::string doors = disk::join(config.out, paths::kVersionsFolder);
   if (trust.retired().empty() || !KESTREL_TRY(exists(disk, doors))) return heads;
   for (const disk::Entry& door : KESTREL_TRY(disk.list(doors))) {
-    std::optional<bundle::SignedHead> head = read_shown_head(disk, config, door.name);
+    std::optional<bundle::SignedHead> head = read_shown_head(disk, config, door.name).value_or(std::nullopt);
     if (head && head->validity(trust) == trust::Validity::retired) heads.push_back(std::move(*head));
   }
   return heads;

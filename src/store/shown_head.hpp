@@ -10,8 +10,8 @@ namespace kestrel::store {
 void note_shown_head(const Context& context, const Ledger& installed);
 // If OUT/NAME is absent, it is the last one shown whose tree is still there.
 // Nothing if it is not on record, or is another fleet's. It has yet to be weighed.
-std::optional<bundle::SignedHead> read_shown_head(disk::FileSystem& disk, const Config& config,
-                                                  const std::string& name);
+Result<std::optional<bundle::SignedHead>> read_shown_head(disk::FileSystem& disk, const Config& config,
+                                                          const std::string& name);
 // The same of all bundles, but only those that went with a replaced key.
 Result<std::vector<bundle::SignedHead>> read_retired_heads(disk::FileSystem& disk, const Config& config,
                                                            const trust::Records& trust);

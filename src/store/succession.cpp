@@ -74,7 +74,9 @@ void Succession::learn(const bundle::SignedHead& head) {
 
 // Whoever can write the output folder could sign a head with a key of their own, so one of an unknown key must wait.
 void Succession::learn_shown_head(const std::string& name) {
-  const std::optional<bundle::SignedHead> head = read_shown_head(context_.disk, context_.config, name);
+  const auto shown = read_shown_head(context_.disk, context_.config, name);
+  if (!shown) has_read_out_ = false;  // its drive may be away
+  const std::optional<bundle::SignedHead> head = shown.value_or(std::nullopt);
   if (!head || head->validity(*trust_) == trust::Validity::early || is_whole(head->id())) return;
   if (is_retired(*head)) {  // nobody will offer it, so its files cannot be checked
     learn(*head);

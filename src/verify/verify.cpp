@@ -282,13 +282,14 @@ std::optional<Subject> look_again(disk::FileSystem& disk, const VerifyRequest& r
 }
 
 // The record comes first, since a peer that is told may be stopped before it has looked.
-void record_finding(disk::FileSystem& disk, const VerifyRequest& request, const Subject& subject,
-                    const Verdict& verdict) {
+void record_finding(disk::FileSystem& disk, const VerifyRequest& request, const Subject& subject, Verdict& verdict) {
   if (!request.on_flaws || subject.path.empty()) return;
   const bundle::VersionId& id = subject.version->head.id();
   const auto folder_of = [&](const std::string& path) { return disk.resolve(disk::parent_of(path)).value_or(path); };
-  if ((verdict.ok() || verdict.faults() > 0) && folder_of(subject.path) == folder_of(subject.version->path))
-    records::set_found_flawed(disk, request.state, id, !verdict.ok());
+  const bool is_own_copy = folder_of(subject.path) == folder_of(subject.version->path);
+  if (is_own_copy && verdict.ok()) records::set_found_flawed(disk, request.state, id, false);
+  if (is_own_copy && verdict.faults() > 0 && !records::set_found_flawed(disk, request.state, id, true))
+    add_problem(verdict, "the state folder did not take this finding, so status may not show it");
   if (verdict.faults() > 0 || !verdict.flawed.empty()) request.on_flaws(id, verdict.flawed);
 }
 
@@ -310,6 +311,21 @@ Verdict verify_bundle(disk::FileSystem& disk, const VerifyRequest& request, Subj
     }
     if (request.pause && now->between_names()) request.pause(kPause);
     subject = *now;
+  }
+}
+
+// Of a name that has been published again. Only the peer knows all the places, so its last word holds.
+void add_withdrawn_files(disk::FileSystem& disk, const std::string& state, const records::BundleStatus& status,
+                         Verdict& verdict) {
+  const bundle::SignedHead& head = status.newest.head;
+  const std::string left = records::read_leftovers(disk, state, head.id());
+  if (left.empty()) return;
+  add_problem(verdict, left + ". The peer must run to see that they have gone");
+  for (const auto& home : records::list_homes(disk, status.out, head->name).value_or(std::vector<records::Home>{})) {
+    if (home.adopted || home.number >= head->floor) continue;
+    for (std::string& file : records::read_kept(disk, home)) {
+      if (disk.stat(file)) verdict.differences.push_back({Difference::Kind::extra, std::move(file)});
+    }
   }
 }
 
@@ -353,6 +369,7 @@ Result<std::vector<Verdict>> verify(disk::FileSystem& disk, const VerifyRequest&
   verdicts.reserve(report.bundles.size() + report.damaged.size());
   for (const records::BundleStatus& status : report.bundles) {
     verdicts.push_back(verify_bundle(disk, request, {disk, request, status}));
+    add_withdrawn_files(disk, request.state, status, verdicts.back());
   }
   for (const auto& [name, number, problem] : report.damaged) {
     verdicts.push_back(

@@ -3,6 +3,7 @@
 import shutil
 
 from harness import snapshot, wait_until
+from mounted import mounted, run
 from operating import publish, versions_on
 
 
@@ -20,6 +21,27 @@ def test_a_laptop_that_lost_its_state_folder_learns_its_version_from_the_output_
     assert snapshot(laptop.out / "maps") == snapshot(second)
     office.start(peers=[laptop])
     assert laptop.wait_for("complete")["version"] == 2
+
+
+def test_so_does_one_that_is_restored_while_its_drive_is_away(fleet):
+    office, stale, laptop = map(fleet.machine, ("office", "stale", "laptop"))
+    publish(office, 1)
+    assert stale.start("--exit-when-complete", peers=[office.start()]).wait_for_exit() == 0
+    with mounted("ext4", laptop.out) as drive:
+        assert laptop.start("--exit-when-complete", peers=[office]).wait_for_exit() == 0
+        backup = shutil.copytree(laptop.state, laptop.folder / "backup")
+        second = publish(office, 2)
+        laptop.start(peers=[office]).wait_for("complete", version=2)
+        for machine in (laptop, office):
+            machine.stop()
+        shutil.rmtree(laptop.state)
+        backup.rename(laptop.state)
+        run("umount", "--lazy", laptop.out)
+        laptop.start(peers=[stale.start()]).wait_for_log("v1 is stuck")
+        run("mount", "-o", "loop", drive / "image", laptop.out)
+        wait_until(lambda: versions_on(laptop) == {"maps": 2} or laptop.events("complete"))
+        laptop.stop()
+        assert snapshot(laptop.out / "maps") == snapshot(second)
 
 
 def test_but_not_the_version_of_another_fleet(fleet, make_fleet):

@@ -38,6 +38,17 @@ def test_so_it_does_if_the_peer_was_just_stopping(fleet, barrier, tmp_path):
     assert not laptop.status()[0]["complete"]
 
 
+def test_and_if_the_disk_has_no_room_for_a_new_file(make_volume, fleet, tmp_path):
+    laptop = laptop_on(volume := make_volume(inodes=100), fleet, with_state=True)
+    laptop.start(peers=[fleet.source(write_random(tmp_path / "tree/doses", 5000).parent)]).wait_for("complete")
+    laptop.stop()
+    write_random(laptop.out / "maps/doses", 5000, 2)
+    while free := os.statvfs(volume.folder).f_ffree:
+        (volume.folder / str(free)).touch()
+    laptop.verify(code=1)
+    assert not laptop.status()[0]["complete"]
+
+
 def freeze_once_complete(machine):
     wait_until(lambda: machine.status()[0]["complete"])
     machine.process.send_signal(signal.SIGSTOP)
