@@ -5,6 +5,7 @@
 #include "bundle/rivalry.hpp"
 #include "disk/files.hpp"
 #include "publish/own_salt.hpp"
+#include "records/heads_by_key.hpp"
 #include "records/old_ancestors.hpp"
 #include "records/passed.hpp"
 #include "records/past.hpp"
@@ -114,6 +115,16 @@ std::uint64_t Lineage::highest_lost() const {
   return highest;
 }
 
+// Each counts as it would if a neighbour offered it again, and its floor in any case.
+void Lineage::recall_displaced(std::vector<bundle::SignedHead>& heads) {
+  for (const auto& head : records::read_heads_by_key(disk_, request_.state, request_.name, request_.fleet())) {
+    if (!request_.still_trusts(head) || head->basis.replacements >= request_.trust->basis().replacements) continue;
+    trusted_floor_ = std::max(trusted_floor_, head->floor);
+    if (std::ranges::none_of(heads, [&](const bundle::SignedHead& it) { return it.casts_doubt_on(head); }))
+      heads.push_back(head);
+  }
+}
+
 Status Lineage::refresh() {
   std::vector<records::BundleStatus> bundles;
   std::vector<bundle::SignedHead> heads = records::read_unrecorded_heads(disk_, request_.state, request_.fleet());
@@ -134,6 +145,7 @@ Status Lineage::refresh() {
   const bool has_replaced = request_.trust && !request_.trust->retired().empty();  // or the note is a former fleet's
   highest_ = std::max(
       {highest_, highest_lost(), has_replaced ? records::Past(disk_, request_.state, request_.name).taken() : 0});
+  if (has_replaced) recall_displaced(heads);
   for (const bundle::SignedHead& head : heads) {
     standing_.add(head);
     if (head->name == request_.name && request_.still_trusts(head))

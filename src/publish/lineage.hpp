@@ -68,6 +68,8 @@ class Lineage {
 
   Lineage(disk::FileSystem& disk, const PublishRequest& request) : disk_(disk), request_(request) {}
   Status lock();
+  // Adds the honest heads that a thief's have pushed out of the records.
+  void recall_displaced(std::vector<bundle::SignedHead>& heads);
   [[nodiscard]] Result<trust::Basis> basis() const;
   [[nodiscard]] std::optional<bundle::VersionId> last_signed_here() const;
   [[nodiscard]] bundle::Ancestry next_ancestry() const;

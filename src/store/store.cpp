@@ -4,6 +4,7 @@
 
 #include "base/overloaded.hpp"
 #include "base/spacing.hpp"
+#include "records/heads_by_key.hpp"
 #include "records/paths.hpp"
 #include "records/trust_files.hpp"
 #include "store/bundle_jobs.hpp"
@@ -123,6 +124,7 @@ class Store::Parts {
       for (auto& [name, ledgers] : std::exchange(found_, {}))
         hand_over(sideline_.sift(name, std::move(ledgers), bundles_.contains(name)));
       for (const bundle::SignedHead& head : std::exchange(passed_, {})) {
+        by_key_.add(head);
         if (sideline_.must_adopt(head)) heard_.push_back({head, Adopt{head}});
       }
       for (Head& heard : std::exchange(heard_, {})) {
@@ -133,6 +135,7 @@ class Store::Parts {
         route(heard.head).submit(std::move(heard.request));
       }
     }
+    std::ignore = by_key_.save(shared_.disk, config_.state, *trust_);
     if (lanes_.closing.load()) return kNever;
     const Duration pause =
         config_.publish_poll * (has_published_ ? 1 : kIdlePollFactor) * (1 + std::ssize(bundles_) / kBundlesPerPoll);
@@ -249,6 +252,7 @@ class Store::Parts {
   // From now on, requests about this version go to its bundle.
   BundleJobs& route(const bundle::SignedHead& head) {
     known_.insert(to_hex(head.id()));
+    by_key_.add(head);
     const auto [entry, is_new] = bundles_.try_emplace(head->name, head->name, shared_, lanes_, outputs_,
                                                       std::bind_front(&Parts::add_route, this));
     BundleJobs& bundle = entry->second;
@@ -290,6 +294,7 @@ class Store::Parts {
   // The look's own.
   trust::SharedRecords trust_ =
       records::read_trust(shared_.disk, config_.state, trust::Records::none(config_.publisher));
+  records::HeadsByKey by_key_;
   std::map<std::string, BundleJobs> bundles_;
   std::map<std::string, std::vector<Ledger>> found_;  // these three wait while a ledger is unreadable
   std::vector<Head> heard_;

@@ -1,13 +1,11 @@
 """A colleague's withdrawal outlasts a thief's versions, and the replacement of the stolen key."""
 
 import pytest
-from harness import expect, known_bug, wait_until
+from harness import wait_until
 from operating import enrol, event_of, publish, run_on
 
-FORGOTTEN = known_bug("a publisher forgets a colleague's withdrawal once a thief's versions have displaced its record")
 
-
-@pytest.mark.parametrize("forged", [1, pytest.param(2, marks=FORGOTTEN)])
+@pytest.mark.parametrize("forged", [1, 2])
 def test_a_laptop_that_was_off_for_all_of_it_removes_the_withdrawn_files(fleet, tmp_path, forged):
     office, laptop, thief = fleet.machine("office").start(), enrol(fleet, "laptop"), enrol(fleet, "thief")
     [stolen] = event_of(office, "key", "list")["publishers"]
@@ -28,4 +26,4 @@ def test_a_laptop_that_was_off_for_all_of_it_removes_the_withdrawn_files(fleet, 
     run_on(office, "key", "replace", fleet.key, "--old", stolen, "--drop", "maps")
     publish(office, 9)
     assert laptop.start("--exit-when-complete", peers=[office]).wait_for_exit() == 0
-    expect(not withdrawn.exists(), "it keeps them as the previous version")
+    assert not withdrawn.exists()

@@ -1,7 +1,7 @@
 """No trial, pattern or repeated command hides that the fleet ignored a publication or a withdrawal."""
 
 import pytest
-from harness import expect, kestrel, known_bug, wait_until
+from harness import kestrel, wait_until
 from operating import enrol, event_of, publish, run_on, versions_on
 from watching import own_cache  # noqa: F401
 
@@ -146,7 +146,6 @@ def test_a_laptop_that_goes_off_as_the_answer_comes_objects_no_more(fleet, apart
     run_on(office, "fleet", "--roster", roster, "--wait")
 
 
-@known_bug("the first version after a theft does not name a trial that the thief's version had replaced")
 def test_a_laptop_that_missed_a_theft_does_not_object_for_the_trial_before_it(fleet):
     office, branch, laptop = (enrol(fleet, name) for name in ("office", "branch", "laptop"))
     recovery = ("--recovery", fleet.key.with_name("recovery.key"))
@@ -171,7 +170,7 @@ def test_a_laptop_that_missed_a_theft_does_not_object_for_the_trial_before_it(fl
     publish(office, 4)
     laptop.start(peers=[office]).wait_for("complete", version=4)
     laptop.stop()
-    expect("ignored" not in obstacle(laptop), "it objects")
+    assert "ignored" not in obstacle(laptop)
 
 
 def test_the_signer_can_accept_the_fleets_version_for_all(fleet, apart):
