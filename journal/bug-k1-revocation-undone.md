@@ -12,7 +12,7 @@ with the new key, and refuses while another's is undecided. At a gap, `revoke` s
 **Test.** `test_lasting_revocations.py`.
 
 **Cost.** A thief's revocation that the replacement missed looks just the same, so it holds too where it was heard, until `admit`. Two rules bound that. The replacement lets in the machine that makes it.
-And a machine that is itself among those revoked upholds none, so revoking the whole fleet gains a thief nothing.
+And a machine [does not uphold an entry that names it too](bug-new-thiefs-victims-shut-each-other-out.md).
 
 **What failed.** At first both commands refused at a gap. That held up the replacement of a stolen key during a partition. Then only publishers remembered, and the laptop was a member until their next version.
 Passing the dropped entry on would tell the other machines, but 0.3.0 drops it, so its records would never agree with ours, and it would get no cast's key.
@@ -23,5 +23,3 @@ The same tester had a thief revoke the publisher, which then upheld nothing and 
 
 **Still open.** A camp that heard a thief revoke its only source stays cut off until `admit`, and only its own log says why. It holds just the entries that it would hold had the operator revoked that source,
 so ending this stall brings the leak back. `test_open_keys.py` shows it.
-
-**A test that changed.** The `stolen_key` fault had the replacement list a machine that the thief had revoked, which the command never does. It now repeats the revocation and admits the machine, as the manual says.

@@ -10,5 +10,5 @@
 
 **Test.** `test_a_box_that_a_thief_has_revoked_still_gives_the_lost_laptop_nothing`.
 
-**Cost.** If a thief revokes a whole camp out of the replacement's hearing, its machines take only from those that were not revoked, or the one that replaced the key, until `admit`.
+**Cost.** If a thief revokes a whole camp, [one machine at a time](bug-new-thiefs-victims-shut-each-other-out.md) and out of the replacement's hearing, its machines take only from those that were not revoked, or the one that replaced the key, until `admit`.
 A thief's entry and the operator's have the same signer and form, so [only the operator can tell](bug-k1-revocation-undone.md).

@@ -197,7 +197,6 @@ class Theft final : Tap {
     decision.retired = Content::publisher();
     decision.publisher = crypto::public_key(keys_[kOffice] = draw_secret());
     decide(kOffice, decision);
-    decide(kOffice, {.listed = {ids_[kSleeper]}});
   }
 
   void publish(std::uint32_t host, std::optional<std::uint64_t> number = std::nullopt) {

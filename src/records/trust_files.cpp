@@ -2,6 +2,7 @@
 
 #include "records/paths.hpp"
 #include "records/records.hpp"
+#include "records/state_folder.hpp"
 
 namespace kestrel::records {
 namespace {
@@ -26,21 +27,26 @@ Status save_machines(disk::FileSystem& disk, const std::string& path, const std:
 }
 
 // By one trust file, as it is and as it has been.
-std::set<trust::Key> read_voided(disk::FileSystem& disk, const std::string& path, const trust::Records& records) {
+std::set<trust::Key> read_voided(disk::FileSystem& disk, const std::string& state, const std::string& path,
+                                 const trust::Records& records) {
   std::set<trust::Key> machines = read_machines(disk, path + kVoidedSuffix);
   if (records.retired().empty()) return machines;
-  if (const auto saved = trust::Records(records.fleet(), records.recovery()).merged(read_trust_file(disk, path))) {
-    std::ranges::copy_if((*saved)->revoked(), std::inserter(machines, machines.end()),
+  const auto saved = trust::Records(records.fleet(), records.recovery()).merged(read_trust_file(disk, path));
+  const auto is_decided = [&](const trust::Key& machine) { return records.has_ruled_on(machine); };
+  if (saved && !std::ranges::all_of((*saved)->revoked(), is_decided)) {
+    std::ranges::copy_if((*saved)->worth_upholding(read_own_id(disk, state).value_or(trust::Key{})),
+                         std::inserter(machines, machines.end()),
                          std::bind_front(&trust::Records::is_revoked_for_good, *saved));
   }
-  std::erase_if(machines, [&](const trust::Key& machine) { return records.has_ruled_on(machine); });
+  std::erase_if(machines, is_decided);
   return machines;
 }
 
 trust::Keys read_all_voided(disk::FileSystem& disk, const std::string& state, const trust::Records& records) {
   const trust::Keys upheld = records.upheld();
   std::set<trust::Key> all(upheld.begin(), upheld.end());
-  for (const std::string& path : trust_paths(state, records.fleet())) all.merge(read_voided(disk, path, records));
+  for (const std::string& path : trust_paths(state, records.fleet()))
+    all.merge(read_voided(disk, state, path, records));
   return {all.begin(), all.end()};
 }
 
@@ -90,9 +96,7 @@ trust::SharedRecords read_trust(disk::FileSystem& disk, const std::string& state
   }
   if (known->retired().empty()) return known;
   const trust::Keys voided = read_all_voided(disk, state, *known);
-  if (voided.empty()) return known;
-  const SavedIdentity own = read_identity(disk, state).value_or(SavedIdentity{});
-  return known->upholding(voided, crypto::public_key(own.key.value_or(crypto::Secret{})));
+  return voided.empty() ? known : known->upholding(voided, read_own_id(disk, state).value_or(trust::Key{}));
 }
 
 bool is_trust_file_damaged(disk::FileSystem& disk, const std::string& path, const trust::Records& known) {
@@ -108,7 +112,7 @@ trust::SharedRecords take_over_trust(disk::FileSystem& disk, const std::string& 
 
 Status save_trust(disk::FileSystem& disk, const std::string& state, const trust::Records& records, TrustFile file) {
   const std::string path = trust_path(state, records.fleet(), file);
-  std::set<trust::Key> voided = read_voided(disk, path, records);
+  std::set<trust::Key> voided = read_voided(disk, state, path, records);
   std::ranges::copy(records.upheld(), std::inserter(voided, voided.end()));
   KESTREL_TRY(save_machines(disk, path + kVoidedSuffix, voided));
   return disk::replace_file(disk, path, records.bytes());

@@ -238,7 +238,7 @@ void Gate::adopt(Time now, ByteView records) {
   const Result<SharedRecords> merged = records_->merged(records);
   if (!merged) return;
   if ((*merged)->summary() == records_->summary() && (*merged)->rival_recovery() == records_->rival_recovery()) return;
-  records_ = (*merged)->upholding(records_->revoked(), endpoint_.id());
+  records_ = (*merged)->upholding(records_->worth_upholding(endpoint_.id()), endpoint_.id());
   ++serial_;
   changed_at_ = now;
   good_tickets_.clear();

@@ -202,6 +202,19 @@ Keys Records::revoked() const {
   return {all.begin(), all.end()};
 }
 
+// The operator revokes only with a policy, and only machines that are lost, which uphold nothing for their finders.
+// A replacement repeats anybody's revocations in one entry.
+Keys Records::worth_upholding(const Key& own) const {
+  std::set<Key> credible = upheld_;
+  for (const SharedEntry& entry : entries_) {
+    if (entry->charter || (entry->join && !std::ranges::binary_search(entry->revoked, own)))
+      credible.insert(entry->revoked.begin(), entry->revoked.end());
+  }
+  Keys machines = revoked();
+  std::erase_if(machines, [&](const Key& machine) { return machine != own && !credible.contains(machine); });
+  return machines;
+}
+
 Keys Records::upheld() const {
   Keys machines;
   std::ranges::copy_if(upheld_, std::back_inserter(machines), [&](const Key& machine) { return passes(machine); });

@@ -74,6 +74,8 @@ class Records {
   [[nodiscard]] Keys revoked() const;
   // False if only a key that has since been replaced revoked it. A thief may have done that.
   [[nodiscard]] bool is_revoked_for_good(const Key& machine) const { return revoked_.contains(machine); }
+  // The revoked machines, less those that `own` can tell a thief has revoked. It is among them if it is revoked itself.
+  [[nodiscard]] Keys worth_upholding(const Key& own) const;
   // Those that only upholding() keeps from being listed.
   [[nodiscard]] Keys upheld() const;
   // Whether an entry revokes or admits that very machine, as opposed to listing it among all that were known.

@@ -278,3 +278,28 @@ def test_a_box_that_a_thief_has_revoked_still_gives_the_lost_laptop_nothing(flee
     lost.start(peers=[camp]).wait_for("trust", replaced=1)
     wait_until(lambda: id_of(lost) in run_on(camp, "status").stdout)
     assert versions_on(lost) == {"maps": 1}
+
+
+def test_machines_that_a_thief_has_revoked_together_serve_each_other_after_the_replacement(fleet, office, tmp_path):
+    box, tent = (enrol(fleet, name).start(peers=[office]) for name in ("box", "tent"))
+    for machine in (box, tent):
+        machine.wait_for("complete")
+    run_on(office, "admit", id_of(box), id_of(tent))
+    for machine in (office, box, tent):
+        machine.stop()
+    thief = enrol(fleet, "thief").start()
+    for victims in ([LOST], [id_of(box), id_of(tent), LOST]):
+        run_on(thief, "revoke", *victims, "--key", fleet.key)
+    for machine in (box, tent):
+        machine.start(peers=[thief]).wait_for("trust", standing="revoked")
+        machine.stop()
+    thief.stop()
+    run_on(office.start(), "key", "replace", tmp_path / "new.key")
+    fleet.key = tmp_path / "new.key"
+    publish(office, 2)
+    box.start(peers=[office]).wait_for("complete", version=2)
+    assert box.wait_for("trust", replaced=1)["revoked"] == 1
+    for machine in (office, box):
+        machine.stop()
+    assert revoked_on(box) == [LOST]  # the first decision may have been the operator's
+    tent.start(peers=[box.start()]).wait_for("complete", version=2)
