@@ -14,7 +14,7 @@ whose content it has, and a machine that holds a later version, which the rollba
 **Cost.** One more field in a head, which 0.3.0 skips. A publisher that has moved and never has a neighbour must publish once before it can roll back. After a refusal the fleet holds two versions, with no go, until somebody publishes.
 
 **What failed.** We first had the machine not *take* such a head, as with a trial for others. At a start the peer reads the heads that it passes on before it knows what it holds, and so took it after all.
-The rule is now in `choose_target`, which the store asks too. A low id would have made a rollback lose ties on 0.3.0 as well, but not to a withdrawal or a trial, so we did not try that.
+The rule is now in `choose_target`, which the store asks too. Later a rollback came to [lose ties](bug-new-rollback-splits-the-fleet.md).
 
 A model testing the fix found that any old record of the missed version counted, so a laptop that had installed the rollback turned back at its next start. Only the newest whole version counts now.
 It also restored a backup of 0.3.0, which shows no sign of a copy. So `rollback` refuses to be a bundle's first skip, and any peer protests for a neighbour's version that a rollback missed.

@@ -12,3 +12,4 @@
 - **Wrong guesses.** A model testing the fix found two gaps. We took `--number` for the operator's consent unless the loser had skipped numbers too, which hid a plain fix in a fleet that
   numbers by date. And a kill could come between `complete` and the tick that saved the protest.
 - **Left.** `--number` still passes for consent where no earlier version skipped numbers, since the manual tells a restored publisher to use it. A version that never left its signer has no witness.
+  No fix is possible for that. In `test_open_rollbacks.py` its signer has never sent a datagram, so every other machine has the very input that it has where nothing was signed, and there the go is right.

@@ -323,6 +323,13 @@ Result<bundle::Head> Lineage::as_promoted() const {
   return head;
 }
 
+Result<bundle::SignedHead> Lineage::sign(bundle::Head& head) const {
+  for (;; head.salt = next_own_salt(disk_, request_.state, head.salt)) {
+    bundle::SignedHead made = KESTREL_TRY(request_.sign(head));
+    if (request_.salt == 0 || (made.id().front() == 0) == (head.restores != 0)) return made;
+  }
+}
+
 // While a peer runs, a version's record is its alone. One that starts meanwhile may have read the record before.
 Result<bool> Lineage::move(const Indexed& newest, const std::string& top) {
   if (peer() == nullptr) {

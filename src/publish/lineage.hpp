@@ -49,6 +49,9 @@ class Lineage {
   [[nodiscard]] Result<bundle::Head> as_next(bundle::Head head) const;
   // The newest head, as it is to be signed for every machine. Requires a newest().
   [[nodiscard]] Result<bundle::Head> as_promoted() const;
+  // Changes the head's salt until a rollback has a lower id than any other version. So it loses to one with the same
+  // number, which it would undo unawares, also on peers that cannot tell a rollback.
+  [[nodiscard]] Result<bundle::SignedHead> sign(bundle::Head& head) const;
   // Durably records that a version's files are at `top`.
   Status record(const bundle::SignedHead& head, const bundle::Index& index, const std::string& top);
   // Has the newest version served from `top`. False if a running peer does not confirm that. Requires a record().

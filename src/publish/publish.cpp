@@ -156,9 +156,8 @@ Status check_key_still_counts(disk::FileSystem& disk, const PublishRequest& requ
   return failure(Error::Kind::bad_input, "the key has been replaced meanwhile: run this again with the new one");
 }
 
-Status sign_and_record(Lineage& lineage, const PublishRequest& request, const bundle::Index& index,
-                       const std::string& top, Published& published) {
-  published.signed_head = KESTREL_TRY(request.sign(published.head));
+Status sign_and_record(Lineage& lineage, const bundle::Index& index, const std::string& top, Published& published) {
+  published.signed_head = KESTREL_TRY(lineage.sign(published.head));
   return lineage.record(*published.signed_head, index, top);
 }
 
@@ -273,7 +272,7 @@ Result<Published> publish(disk::FileSystem& disk, const PublishRequest& request,
   const PatchRequest patch{request, lineage, old, built.index, prices};
   if (request.dry_run) return estimate_patch(disk, patch, top, published), published;
 
-  published.signed_head = KESTREL_TRY(request.sign(published.head));
+  published.signed_head = KESTREL_TRY(lineage.sign(published.head));
   WayBack way_back(disk, request, *published.signed_head, built.index);
   if (const Status kept = request.snapshot ? way_back.keep(lineage, top) : Status{}; !kept)
     published.no_way_back = kept.error().message;
@@ -309,7 +308,7 @@ Result<Published> withdraw(disk::FileSystem& disk, const PublishRequest& request
   SnapshotDraft::sweep(disk, lineage.own_file(""));
   drop_patch_draft(disk, lineage, request.name);
   const auto record = [&] {
-    return unchanged ? lineage.reaffirm() : sign_and_record(lineage, request, empty.index, top, published);
+    return unchanged ? lineage.reaffirm() : sign_and_record(lineage, empty.index, top, published);
   };
   Status recorded = record();
   const auto lacks_room = [&] { return !recorded && recorded.error().kind == Error::Kind::no_space; };

@@ -1,5 +1,6 @@
 #include "publish/rollback.hpp"
 
+#include "publish/lineage.hpp"
 #include "records/past.hpp"
 #include "tests/publish/office.hpp"
 
@@ -34,6 +35,18 @@ TEST_F(Rollback, NeedsNoFolderAndGivesTheEarlierContentHash) {
   must(to_stick());
   must(from_stick());
   EXPECT_EQ(must(disk::read_file(disk, "/out/kit/latest", 1 << 20)), noise(500'000, 1));
+}
+
+TEST_F(Rollback, LosesToEveryOtherVersionWithItsNumber) {
+  asked.salt = 1;
+  const Lineage lineage = must(Lineage::open(disk, asked));
+  bundle::Head fix = must(lineage.as_next(first)), back = fix;
+  back.restores = 1;
+  const bundle::SignedHead rollback = must(lineage.sign(back));
+  for (std::uint64_t salt = 1; salt <= 2000; ++salt) {
+    fix.salt = salt;
+    ASSERT_TRUE(must(lineage.sign(fix)).supersedes(rollback)) << salt;
+  }
 }
 
 TEST_F(Rollback, KeepsOnlyTheSegmentsThatChanged) {
