@@ -15,4 +15,5 @@
   folder that was deleted there holds nothing up. See `test_former_folders.py`.
 - **Its cost:** A drive that has died, or a folder that an earlier release left and that was then deleted, prevents the go
   for a withdrawal until its note is removed. So does a deleted folder on a share. Nothing tells those from one in a drawer.
-- **Still open** (`test_open_installs.py`): A swap between the last run of an earlier release and the first of this one. The first drive has no number on record.
+- **It left** [a swap at the upgrade](bug-drive-swapped-at-the-upgrade.md), [a drive of `import`'s](bug-drive-that-only-import-used.md),
+  and [the files on a drive that comes back](bug-withdrawn-files-on-a-returned-drive.md).

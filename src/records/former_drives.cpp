@@ -1,9 +1,11 @@
 #include "records/former_drives.hpp"
 
 #include <charconv>
+#include <sstream>
 
 #include "bundle/names.hpp"
 #include "crypto/hash.hpp"
+#include "disk/in_use.hpp"
 #include "records/ledger.hpp"
 #include "records/leftovers.hpp"
 #include "records/paths.hpp"
@@ -12,7 +14,7 @@ namespace kestrel::records {
 namespace {
 
 constexpr std::string_view kMountPoint = "mount-point", kVersions = "versions", kDrivePrefix = "drive-",
-                           kCleared = "cleared@";
+                           kCleared = "cleared@", kTrees = "trees";
 constexpr std::uint64_t kIsSerial = 1ULL << 63;
 
 // Names an empty file in the note, and on a drive that needs a mark.
@@ -54,6 +56,40 @@ std::vector<Ledger> ledgers_with_trees(disk::FileSystem& disk, const std::string
       ledgers.push_back(std::move(*ledger));
   }
   return ledgers;
+}
+
+// Each line is parted at its last slash.
+std::vector<std::pair<std::string, std::string>> lines_of(const std::optional<std::string>& text) {
+  std::vector<std::pair<std::string, std::string>> lines;
+  std::istringstream in(text.value_or(""));
+  for (std::string line; std::getline(in, line);) {
+    if (const std::size_t slash = line.rfind('/'); slash > 0 && slash != std::string::npos)
+      lines.emplace_back(line.substr(1, slash - 1), line.substr(slash + 1));
+  }
+  return lines;
+}
+
+// A home's name is never used again. A tree that has none is known by the dates that the peer gave its files.
+bool has_any_tree(disk::FileSystem& disk, const std::string& out, const std::optional<std::string>& trees) {
+  return std::ranges::any_of(lines_of(trees), [&](const auto& tree) {
+    const std::string top = disk::join(out, tree.first);
+    const auto has_date = [&](const std::string& /*path*/, const disk::Stat& file) {
+      return tree.second.find(fmt::format(" {:x},", file.modified_ns)) != std::string::npos;
+    };
+    return tree.second.empty() ? disk.stat(top).has_value() : disk::any_file(disk, shown_top(disk, top), has_date);
+  });
+}
+
+std::string records_in(const std::string& note, const std::string& bundle_name) {
+  return disk::join(note, "records@" + bundle_name);
+}
+
+// Without them the files stay, and prevent a go.
+void link_records(disk::FileSystem& disk, const std::string& from, const std::string& to) {
+  std::ignore = disk::make_folders(disk, to);
+  for (const auto file : {paths::pages, paths::slices, paths::ledger})
+    std::ignore = disk.make_hard_link(file(to), file(from));
+  std::ignore = disk.sync_folder(to);
 }
 
 }  // namespace
@@ -113,21 +149,65 @@ std::uint64_t FormerDrives::identify(const std::string& out, const std::string& 
   return disk_.stat(mark) || disk::replace_file(disk_, mark, ByteView{}) || (drive & kIsSerial) != 0 ? drive : 0;
 }
 
-Status FormerDrives::add(const std::string& out, const std::string& mount_point, std::uint64_t drive) {
+Status FormerDrives::add(const std::string& out, const std::string& mount_point, std::uint64_t drive,
+                         const std::optional<std::string>& versions) {
   const std::string note = disk::join(folder_, note_name(out, drive));
-  KESTREL_TRY(disk::remove_tree(disk_, note));
   KESTREL_TRY(disk::make_private_folder(disk_, note));
+  if (versions) KESTREL_TRY(disk::replace_file(disk_, disk::join(note, kVersions), as_bytes(*versions)));
+  for (const disk::Entry& entry : KESTREL_TRY(disk_.list(note))) {
+    if (!versions || entry.name != kVersions) KESTREL_TRY(disk::remove_tree(disk_, disk::join(note, entry.name)));
+  }
   if (drive != 0) KESTREL_TRY(disk_.open(disk::join(note, mark_name(drive)), disk::Access::create));
   return disk::replace_file(disk_, disk::join(note, kMountPoint), as_bytes(mount_point));
 }
 
 Status FormerDrives::add_swapped(const std::string& out, const std::string& mount_point, std::uint64_t drive) {
-  KESTREL_TRY(add(out, mount_point, drive));
-  std::vector<Ledger> ledgers = ledgers_with_trees(disk_, state_);
-  std::ranges::sort(ledgers, {}, [](const Ledger& it) { return it.head->number; });
+  const std::string note = disk::join(folder_, note_name(out, drive));
+  const std::vector<Ledger> ledgers = ledgers_with_trees(disk_, state_);
+  std::set<std::pair<std::uint64_t, std::string>> versions;
+  for (const Ledger& it : ledgers) versions.emplace(it.head->number, it.head->name);
+  // It may not have stayed long enough to lose what it had before.
+  for (const auto& [name, number] : lines_of(text_in(note, kVersions))) {
+    if (may_have(note, name, number_in(number) + 1)) versions.emplace(number_in(number), name);
+  }
   std::string text;
-  for (const Ledger& it : ledgers) text += fmt::format("/{}/{:x}\n", it.head->name, it.head->number);
-  return disk::replace_file(disk_, disk::join(disk::join(folder_, note_name(out, drive)), kVersions), as_bytes(text));
+  for (const auto& [number, name] : versions) text += fmt::format("/{}/{:x}\n", name, number);
+  KESTREL_TRY(add(out, mount_point, drive, text));
+  for (const Ledger& it : ledgers) {
+    const std::string records = records_in(note, it.head->name);
+    link_records(disk_, paths::version(state_, it.head.id()), paths::version(records, it.head.id()));
+  }
+  return {};
+}
+
+Status FormerDrives::add_unnumbered(const std::string& out, const std::string& mount_point) {
+  std::string trees;
+  for (const Ledger& it : ledgers_with_trees(disk_, state_)) {
+    if (!it.in_out() || it.path != paths::installed(out, it.head)) continue;
+    trees += fmt::format("/{}/", it.home.empty() ? it.head->name : it.home_named(it.home).link());
+    for (const std::int64_t stamp : it.home.empty() ? it.stamps : inspect::Stamps{})
+      trees += fmt::format(" {:x},", stamp);
+    trees += '\n';
+  }
+  if (trees.empty() || has_any_tree(disk_, out, trees)) return {};
+  const std::uint64_t drive = number_in(prefix_of(trees)) & ~kIsSerial;
+  KESTREL_TRY(add_swapped(out, mount_point, drive));
+  return disk::replace_file(disk_, disk::join(disk::join(folder_, note_name(out, drive)), kTrees), as_bytes(trees));
+}
+
+void FormerDrives::recognise(const std::string& out, std::uint64_t drive) {
+  if (disk_.stat(disk::join(folder_, note_name(out, drive)))) return;
+  for (const std::string& note : notes(prefix_of(out))) {
+    if (!has_any_tree(disk_, out, text_in(note, kTrees))) continue;
+    const std::string mark = mark_name(number_in(note.substr(note.rfind('-') + 1)));
+    std::ignore = disk::replace_file(disk_, disk::join(paths::workshop(out), mark), ByteView{});
+  }
+}
+
+std::vector<std::string> FormerDrives::records_of(const std::string& bundle_name) const {
+  std::vector<std::string> folders = notes("");
+  for (std::string& it : folders) it = records_in(it, bundle_name);
+  return folders;
 }
 
 Status FormerDrives::add_unrecorded(const std::string& present_out) {
@@ -177,6 +257,7 @@ void FormerDrives::note_cleared(const std::string& place, std::uint64_t floor) {
   const std::string out = disk::parent_of(place), name = disk::name_of(place);
   for (const std::string& note : notes(prefix_of(out))) {
     if (!may_have(note, name, floor) || !is_mounted(note, out)) continue;
+    std::ignore = disk::remove_tree(disk_, records_in(note, name));
     const std::string text = check_nothing_left(disk_, {&place, 1}) ? "" : fmt::format("{:x}", floor);
     std::ignore = disk::replace_file(disk_, disk::join(note, std::string(kCleared) + name), as_bytes(text));
   }

@@ -16,12 +16,20 @@ class FormerDrives {
   // of its own, the folder gets a mark, unless it has that of the number `last`. 0 if that fails too.
   std::uint64_t identify(const std::string& out, const std::string& mount_point, std::uint64_t last);
   // Durably. The peer no longer installs into `out`, which lies on the drive that is mounted at `mount_point`.
-  Status add(const std::string& out, const std::string& mount_point, std::uint64_t drive);
-  // The same, if another drive has taken its place. It has only the versions that are on record now.
+  Status add(const std::string& out, const std::string& mount_point, std::uint64_t drive,
+             const std::optional<std::string>& versions = {});
+  // The same, if another drive has taken its place. It has only the versions that have been on record while it was
+  // here.
   Status add_swapped(const std::string& out, const std::string& mount_point, std::uint64_t drive);
+  // The same, if the last drive has no number on record, and this one has none of the installed trees.
+  Status add_unnumbered(const std::string& out, const std::string& mount_point);
+  // That drive has just come. If it is such a one, it gets the mark that its note asks for.
+  void recognise(const std::string& out, std::uint64_t drive);
   // Once for each state folder: adds the folders that an earlier release has left, whose drives are not known.
   Status add_unrecorded(const std::string& present_out);
   [[nodiscard]] std::vector<std::string> mount_points() const;
+  // Each is laid out as a state folder, and may have the records of the versions on a swapped drive.
+  [[nodiscard]] std::vector<std::string> records_of(const std::string& bundle_name) const;
 
   // Fails with `exists` if a drive of `place`, an OUT/NAME, is away and may have files of a version below `floor`.
   Status check_in_sight(const std::string& place, std::uint64_t floor);

@@ -28,6 +28,7 @@ inline std::string version(const std::string& state, const bundle::VersionId& id
 }
 inline std::string ledger(const std::string& version_folder) { return disk::join(version_folder, "ledger"); }
 inline std::string pages(const std::string& version_folder) { return disk::join(version_folder, "pages"); }
+inline std::string slices(const std::string& version_folder) { return disk::join(version_folder, "slices"); }
 // An empty file, whose name says whose folder this is even when all that is written there has been destroyed.
 inline std::string label(const std::string& version_folder, const bundle::Head& head) {
   return disk::join(version_folder, fmt::format("{}{}{}", head.name, kLabelMark, head.number));

@@ -10,7 +10,7 @@ namespace {
 constexpr std::size_t kUnsavedBytesMax = 1 << 20;
 
 std::string record_path(const std::string& state, const bundle::VersionId& version) {
-  return disk::join(paths::version(state, version), "slices");
+  return paths::slices(paths::version(state, version));
 }
 
 bool spans_files(const bundle::Segment& segment) { return !segment.slice_checks.empty(); }

@@ -197,13 +197,19 @@ Result<Claim> Claim::take(disk::FileSystem& disk, Config& config) {
   // An import must leave none, or each clone of a disk that it has loaded would be the same peer.
   if (config.only_name.empty()) claim.identity_ = KESTREL_TRY(load_identity(disk, config));
   claim.drive_->note_identity();
-  // An import may have another output folder than the peer, whose drive must not be forgotten.
-  if (last && last->out != config.out) return claim;
-  // A drive that has the state folder too takes this record with it. A full disk must not keep a peer from serving.
+  // A drive that has the state folder too takes this record with it.
   const bool apart = drive && !drive->mount_point.empty() && !records::paths::within(config.state, drive->mount_point);
+  records::FormerDrives drives(disk, config.state);
+  // An import may have another output folder than the peer, whose drive must not be forgotten.
+  if (last && last->out != config.out) {
+    if (apart && !missing)
+      KESTREL_TRY(drives.add(config.out, drive->mount_point, drives.identify(config.out, drive->mount_point, 0)));
+    return claim;
+  }
+  // A full disk must not keep a peer from serving.
   std::ignore = DriveRecord::save(disk, config.state, apart ? drive : std::nullopt, /*answers=*/!hung);
   if (apart) claim.drive_->keep_recorded();
-  std::ignore = records::FormerDrives(disk, config.state).add_unrecorded(config.out);
+  std::ignore = drives.add_unrecorded(config.out);
   if (config.seed_guard) {
     claim.drive_->doubt_former_drives([guard = config.seed_guard](const std::string& point) {
       return guard(point, [point](disk::FileSystem& own) { probe(own, point); });

@@ -76,10 +76,14 @@ Status DriveRecord::save(disk::FileSystem& disk, const std::string& state, std::
   };
   if (record) record->number = identify(*record);
   if (record == last) return {};
-  if (last && (!record || record->out != last->out))
+  if (last && (!record || record->out != last->out)) {
     KESTREL_TRY(drives.add(last->out, last->mount_point, last->number != 0 ? last->number : identify(*last)));
-  else if (last && last->number != 0 && last->number != record->number && !lies_in_memory(disk, record->out))
-    KESTREL_TRY(drives.add_swapped(last->out, last->mount_point, last->number));
+  } else if (const std::uint64_t known = last ? last->number : 0;
+             known != record->number && !lies_in_memory(disk, record->out)) {
+    KESTREL_TRY(known == 0 ? drives.add_unnumbered(record->out, record->mount_point)
+                           : drives.add_swapped(record->out, last->mount_point, known));
+    drives.recognise(record->out, record->number);
+  }
   if (!record) return disk.remove(records::paths::drive(state));
   Bytes body, framed;
   for (const std::string& path : {record->given_out, record->out, record->mount_point}) {

@@ -7,7 +7,7 @@ import subprocess
 from contextlib import contextmanager
 
 import pytest
-from harness import expect, kestrel, known_bug, snapshot, wait_until, write_random
+from harness import kestrel, snapshot, wait_until, write_random
 from mounted import mounted, run
 from operating import enrol, publish, run_on
 from trees import files_under
@@ -60,24 +60,91 @@ def test_a_withdrawal_waits_for_a_drive_that_was_swapped(fleet, tmp_path, kind, 
             laptop.stop()
 
 
-@known_bug("withdrawn files stay on a swapped drive when it comes back")
-def test_and_clears_it_when_it_is_back(fleet, tmp_path):
+def has_records(drive):
+    return any(path.name == "records" for path in files_under(drive))
+
+
+def wait_for_the_outcome(laptop):
+    wait_until(lambda: laptop.events("withdrawn") or "Delete them" in laptop.log(), "the withdrawal")
+    laptop.stop()
+
+
+def forget_the_drive(laptop):
+    """Earlier releases kept neither its number nor any notes."""
+    (laptop.state / "drive").unlink()
+    shutil.rmtree(laptop.state / "former-drives")
+
+
+@pytest.mark.parametrize("meanwhile", ["nothing", "an update", "the upgrade"])
+@pytest.mark.parametrize("kind", ["ext4", "exfat"])
+def test_and_clears_it_when_it_is_back(fleet, tmp_path, kind, meanwhile):
+    source, laptop = fleet.source(write_random(tmp_path / "v1/records", 1000).parent), fleet.machine()
+    first, second = tmp_path / "first", tmp_path / "second"
+    with mounted(kind, first), mounted(kind, second):
+        with plugged_in(first, laptop.out):
+            laptop.start(peers=[source]).wait_for("complete")
+            laptop.stop()
+        if meanwhile == "the upgrade":
+            forget_the_drive(laptop)
+        with plugged_in(second, laptop.out):
+            laptop.start(peers=[source]).wait_for("complete")
+            if meanwhile == "an update":
+                source.publish(write_random(tmp_path / "v2/records", 1000, 2).parent)
+                laptop.wait_for("complete", version=2)
+            withdraw(source)
+            wait_for_absent_drive(laptop)
+            laptop.stop()
+        with plugged_in(first, laptop.out):
+            wait_for_the_outcome(laptop.start(peers=[source]))
+        assert laptop.events("withdrawn")
+        assert not has_records(first)
+    assert not list((laptop.state / "former-drives").rglob("pages")), "which have the files' names"
+
+
+def test_a_drive_that_leaves_again_with_a_file_is_still_waited_for(fleet, tmp_path):
     source, laptop = fleet.source(write_random(tmp_path / "v1/records", 1000).parent), fleet.machine()
     first, second = tmp_path / "first", tmp_path / "second"
     with mounted("ext4", first), mounted("ext4", second):
         with plugged_in(first, laptop.out):
             laptop.start(peers=[source]).wait_for("complete")
             laptop.stop()
-        with plugged_in(second, laptop.out):
-            laptop.start(peers=[source]).wait_for("complete")
-            withdraw(source)
-            wait_for_absent_drive(laptop)
-            laptop.stop()
-        with plugged_in(first, laptop.out):
-            laptop.start(peers=[source])
-            wait_until(lambda: laptop.events("withdrawn") or "Delete them" in laptop.log(), "the withdrawal")
-            laptop.stop()
-        expect(all(path.name != "records" for path in files_under(first)), "the files are still there")
+        write_random(first / "maps/records", 1000, 2)
+        withdraw(source)
+        for _ in range(2):
+            with plugged_in(second, laptop.out):
+                wait_for_absent_drive(laptop.start(peers=[source]))
+                laptop.stop()
+            with plugged_in(first, laptop.out):
+                wait_for_the_outcome(laptop.start(peers=[source]))
+            assert has_records(first)
+            assert not laptop.events("withdrawn")
+
+
+@pytest.mark.parametrize("kind", ["ext4", "exfat"])
+def test_a_drive_that_stays_through_the_upgrade_holds_nothing_up(fleet, tmp_path, kind):
+    source, laptop = fleet.source(write_random(tmp_path / "records", 1000)), fleet.machine()
+    with mounted(kind, laptop.out):
+        laptop.start(peers=[source]).wait_for("complete")
+        laptop.stop()
+        forget_the_drive(laptop)
+        withdraw(source)
+        laptop.start(peers=[source]).wait_for("withdrawn")
+        laptop.stop()
+
+
+def test_a_withdrawal_waits_for_a_drive_that_was_swapped_at_the_upgrade(fleet, tmp_path):
+    source, peer = fleet.source(write_random(tmp_path / "records", 1000)), fleet.machine()
+    with mounted("ext4", peer.out) as beneath:
+        peer.start(peers=[source]).wait_for("complete")
+        peer.stop()
+    beneath.rename(tmp_path / "drawer")
+    (peer.state / "drive").unlink()  # which has the number
+    withdraw(source)
+    with mounted("ext4", peer.out):
+        peer.start(peers=[source])
+        wait_until(lambda: peer.events("withdrawn") or "is not mounted" in peer.log(), "the withdrawal")
+        peer.stop()
+        assert not peer.events("withdrawn")
 
 
 def import_into(out, laptop, source, stick):
@@ -102,7 +169,6 @@ def test_a_peer_still_waits_for_its_linked_drive_after_an_import_by_the_real_pat
             laptop.stop()
 
 
-@known_bug("a drive that only import has used is forgotten, if the peer has another")
 def test_a_withdrawal_waits_for_a_second_drive_that_import_has_used(fleet, tmp_path):
     source, laptop = fleet.source(write_random(tmp_path / "tools", 1000), name="tools"), fleet.machine()
     second, point = tmp_path / "second", tmp_path / "point"
@@ -116,7 +182,7 @@ def test_a_withdrawal_waits_for_a_second_drive_that_import_has_used(fleet, tmp_p
         laptop.start(peers=[source])
         wait_until(lambda: laptop.events("withdrawn") or "gone for good" in laptop.log(), "the withdrawal")
         laptop.stop()
-    expect(not laptop.events("withdrawn"), "the withdrawal counts as complete")
+    assert not laptop.events("withdrawn")
 
 
 def test_or_one_that_another_has_covered(fleet, tmp_path):

@@ -132,19 +132,3 @@ def test_a_lone_database_is_withdrawn_from_a_full_drive_with_no_links(fleet, tmp
         wait_until(lambda: not site.name.exists() or "no room for a copy" in peer.log(), "the withdrawal")
         peer.stop()
         expect(not site.name.exists(), "programs still find it")
-
-
-@known_bug("an earlier release recorded nothing by which its drive could be told from another")
-def test_a_withdrawal_waits_for_a_drive_that_was_swapped_at_the_upgrade(fleet, tmp_path):
-    source, peer = fleet.source(write_random(tmp_path / "records", 1000)), fleet.machine()
-    with mounted("ext4", peer.out) as beneath:
-        peer.start(peers=[source]).wait_for("complete")
-        peer.stop()
-    beneath.rename(tmp_path / "drawer")
-    (peer.state / "drive").unlink()  # which has the number
-    withdraw(source)
-    with mounted("ext4", peer.out):
-        peer.start(peers=[source])
-        wait_until(lambda: peer.events("withdrawn") or "is not mounted" in peer.log(), "the withdrawal")
-        peer.stop()
-        expect(not peer.events("withdrawn"), "the files on the first drive count as gone")

@@ -129,12 +129,14 @@ Result<bool> Eviction::clear_own_folder(const Ledger& target) {
     KESTREL_TRY(disk::remove_tree(context_.disk, records::origin_memo(path)));
   bool taken = KESTREL_TRY(take_away_link(context_, target));
   const Ledger* recorded = history_.recorded_at_name(target);
+  const Ledger* returned = history_.returned_at_name(target);
+  const bool has_returned = returned != nullptr && std::exchange(recorded, returned) != returned;
   if (recorded == nullptr || !history_.withdrawn(*recorded, target)) return taken;
 
   const bool carried_out = target.head->withdrawn && target.is_carried_out();  // perhaps by an earlier release
   const auto found = context_.disk.stat(path);
   if (!found && !disk::means_absent(found.error())) return tl::unexpected(found.error());
-  if (found && found->kind != disk::Kind::link && recorded->home.empty() && !carried_out &&
+  if (found && found->kind != disk::Kind::link && (has_returned || (recorded->home.empty() && !carried_out)) &&
       KESTREL_TRY(records::is_listed(context_.disk, path))) {
     if (!context_.originals.check_way(recorded->head, path, false)) return false;
     const Earlier shown = history_.shown(target);
@@ -146,6 +148,7 @@ Result<bool> Eviction::clear_own_folder(const Ledger& target) {
     }
     KESTREL_TRY(Status(gone));
   }
+  if (returned != nullptr) KESTREL_TRY(disk::remove_tree(context_.disk, records::origin_memo(path)));
   history_.forget_name(target);
   history_.restart_pruning();
   return true;

@@ -1,6 +1,7 @@
 #include "store/installing/history.hpp"
 
 #include "bundle/target.hpp"
+#include "records/former_drives.hpp"
 #include "records/past.hpp"
 #include "records/patch_folder.hpp"
 #include "records/paths.hpp"
@@ -18,7 +19,7 @@ constexpr std::size_t kUnfinishedKeptMax = 4;
 // Leaves only what can prove a version's files, and none of their bytes.
 Status strip(disk::FileSystem& disk, const SavedVersion& version) {
   const std::string& folder = version.folder();
-  const std::set stay{paths::ledger(folder), paths::pages(folder), disk::join(folder, "slices"),
+  const std::set stay{paths::ledger(folder), paths::pages(folder), paths::slices(folder),
                       paths::label(folder, *version.head())};
   for (const disk::Entry& entry : disk.list(folder).value_or(std::vector<disk::Entry>{})) {
     if (const std::string path = disk::join(folder, entry.name); !stay.contains(path))
@@ -109,7 +110,35 @@ const Ledger* History::record_of(const Home& home, const Ledger& newest) {
   if (!home.is_of({})) foreign(newest);
   const std::vector<const Ledger*> all = all_ledgers(newest);
   const Ledger* named = find_in(all, names_it);
-  return named != nullptr ? named : find_in(all, [&](const Ledger* it) { return it->home == home.name(); });
+  if (named == nullptr) named = find_in(all, [&](const Ledger* it) { return it->home == home.name(); });
+  return named != nullptr || home.is_of({}) ? named : noted_record_of(home, newest);
+}
+
+const Ledger* History::noted_record_of(const Home& home, const Ledger& newest) {
+  for (const auto& [id, noted] : noted_) {
+    if (home.is_of(id)) return &noted.ledger;
+  }
+  disk::FileSystem& disk = context_.disk;
+  for (const std::string& state : records::FormerDrives(disk, context_.config.state).records_of(newest.head->name)) {
+    for (const disk::Entry& folder : disk.list(paths::versions(state)).value_or(std::vector<disk::Entry>{})) {
+      const Result<Ledger> ledger = records::read_saved_ledger(disk, state, folder.name);
+      if (ledger && home.is_of(ledger->head.id()))
+        return &noted_.emplace(ledger->head.id(), Noted{*ledger, state}).first->second.ledger;
+    }
+  }
+  return nullptr;
+}
+
+bool History::is_only_noted(const Ledger& ledger) const {
+  const auto found = noted_.find(ledger.head.id());
+  return found != noted_.end() && &found->second.ledger == &ledger;
+}
+
+const Ledger* History::returned_at_name(const Ledger& newest) {
+  const std::string path = paths::installed(context_.config.out, newest.head);
+  const std::optional<Home> origin = records::read_origin(context_.disk, path).home;
+  const Ledger* record = origin ? record_of(*origin, newest) : nullptr;
+  return record != nullptr && (is_only_noted(*record) || withdrawn(*record, newest)) ? record : nullptr;
 }
 
 const Ledger* History::recorded_at_name(const Ledger& newest) {
@@ -165,7 +194,8 @@ std::shared_ptr<const bundle::Index> History::index_of(const Ledger& ledger) con
   std::erase_if(indexes_, [](const auto& it) { return it.second.expired(); });
   std::weak_ptr<const bundle::Index>& known = indexes_[ledger.head.id()];
   if (auto in_use = known.lock()) return in_use;
-  auto read = records::read_index(context_.disk, context_.config.state, ledger.head, records::SliceHashes::leave);
+  const std::string& state = is_only_noted(ledger) ? noted_.at(ledger.head.id()).state : context_.config.state;
+  auto read = records::read_index(context_.disk, state, ledger.head, records::SliceHashes::leave);
   auto index = read ? std::make_shared<const bundle::Index>(std::move(*read)) : nullptr;
   known = index;
   return index;
@@ -182,6 +212,7 @@ Earlier History::shown(const Ledger& newest) {
   const std::string path = paths::installed(context_.config.out, newest.head);
   if (const auto linked = records::linked_home(context_.disk, path, newest.head->name).value_or(std::nullopt))
     return describe(linked->top, record_of(*linked, newest));
+  if (const Ledger* returned = returned_at_name(newest)) return describe(path, returned);
   if (const Ledger* recorded = recorded_at_name(newest))
     return describe(path, recorded->home.empty() ? recorded : nullptr);
   // The output folder may be a copy of the one that a ledger is about.

@@ -40,6 +40,10 @@ class History final : public OtherVersions {
   // The record of the version that a home holds. Here and below it may be another publisher's, if the machine has moved
   // to a new fleet.
   const Ledger* record_of(const Home& home, const Ledger& newest);
+  // Whether such a record has gone, but for its copy in the note of a swapped drive.
+  [[nodiscard]] bool is_only_noted(const Ledger& ledger) const;
+  // The record of a real OUT/NAME that was on such a drive while its version was replaced or withdrawn.
+  const Ledger* returned_at_name(const Ledger& newest);
   // The record that has OUT/NAME, in the present output folder.
   const Ledger* recorded_at_name(const Ledger& newest);
   // From now on no withdrawn version's record has that name. This lasts if the disk allows.
@@ -88,6 +92,12 @@ class History final : public OtherVersions {
   void restart_pruning();
 
  private:
+  struct Noted {
+    Ledger ledger;
+    std::string state;
+  };
+
+  const Ledger* noted_record_of(const Home& home, const Ledger& newest);
   // `newest` if that forbids this version, or else the oldest that does.
   [[nodiscard]] const Ledger* forbidder_of(const Ledger& ledger, const Ledger& newest) const;
   std::vector<std::unique_ptr<SavedVersion>>& foreign(const Ledger& newest);
@@ -112,6 +122,7 @@ class History final : public OtherVersions {
   std::vector<std::unique_ptr<SavedVersion>> versions_;  // newest first
   std::set<VersionId> kept_;
   std::optional<std::vector<std::unique_ptr<SavedVersion>>> foreign_;  // read when first needed
+  std::map<VersionId, Noted> noted_;                                   // likewise
   Judgement judgement_;
   std::optional<Retention> retention_;
   bool settled_ = false, swept_ = false, stripped_ = false;

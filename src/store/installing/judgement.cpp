@@ -18,6 +18,7 @@ bool Judgement::is_named_by_link(const Home& home) const {
 }
 
 bool Judgement::is_spare(const Home& home, const Ledger& record, std::span<const Home> all) {
+  if (history_.is_only_noted(record)) return false;
   if (record.home == home.name() && history_.is_kept(record.head.id())) return true;
   if (record.unshown) return target_->place == Place::staged;  // which may reuse its bytes
   // A withdrawal may lie between them.
