@@ -9,3 +9,5 @@
 - **Fix:** The test holds the peer before that try and demands the refusal. It then holds the peer in the try and demands the right
   rows, which is the state that CI met. Its other assertions are unchanged.
 - **Cost:** None. The product is unchanged.
+- **The same kind:** On overloaded cores, `test_nor_on_a_drive_with_no_room_for_a_copy_of_the_log` failed 4 times in 10. The peer repaired
+  the database before it heard of the withdrawal, so the kill met another step. The writer now stays until the withdrawal waits for it.

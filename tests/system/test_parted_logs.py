@@ -4,7 +4,7 @@ import shutil
 from contextlib import nullcontext
 
 import pytest
-from databases import Site, commit_and_die, make_database, program, rows_under
+from databases import HELD, Site, commit_and_die, make_database, program, rows_under
 from harness import wait_until
 from mounted import mounted
 
@@ -40,17 +40,21 @@ def test_nor_on_a_drive_with_no_room_for_a_copy_of_the_log(fleet, barrier, tmp_p
             site.make_real()
             site.start().wait_for("complete")
             peer.stop()
-        commit_and_die(site.database, row := "long" * 750_000)
-        (peer.out / "photos").write_bytes(bytes(shutil.disk_usage(peer.out).free - 1_500_000))
-        site.withdraw()
-        if killed:
-            with barrier.after("rename", site.name) as moved:
-                site.start()
-                moved.wait()
+        # Or the peer could repair the database before it hears of the withdrawal.
+        with program(site.database) as writer, barrier.after("rename", site.name) as moved:
+            writer(row := "long" * 750_000)
+            (peer.out / "photos").write_bytes(bytes(shutil.disk_usage(peer.out).free - 1_500_000))
+            site.withdraw()
+            site.start().wait_for_log(HELD)
+            writer.kill()
+            moved.wait()
+            if killed:
                 peer.kill()
+        if killed:
             with program(site.database) as restarted:
                 assert restarted.sees() is None
-        site.start().wait_for_log('"maps-wal" was added or changed')
+            site.start()
+        peer.wait_for_log('"maps-wal" was added or changed')
         assert site.withdrawn_rows(made_anew=killed) == {row}
         assert not list(peer.state.glob("*-wal"))
 
