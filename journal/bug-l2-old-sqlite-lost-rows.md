@@ -23,5 +23,8 @@
 - **Wrong turn:** The second fix let a switch stand if the program at the old database showed late. That program may
   have come by the link, so the rule has gone.
 - **Regression, mended:** On tmpfs the lock's own handle passed for a writer, and the update waited for it.
-- **Still open** (`test_open_installs.py`): The lock ends with its process, as when the service is stopped while both programs
-  are still connected. Only a name that is missing in every switch would need no process.
+- **Fourth fix:** The unit's `KillMode=mixed` killed that process whenever the peer ended. Now systemd signals only the peer, and a
+  command of the unit kills all else that is left. `test_a_program_stays_locked_out_when_the_service_is_stopped` runs that command in a
+  namespace. `systemd-analyze verify` accepts the unit, which has not been run under a booted systemd.
+- **Still open** (`test_open_installs.py`): The lock ends with its process, as when the peer's container is stopped while both programs
+  are still connected outside it. Only a name that is missing in every switch would need no process.

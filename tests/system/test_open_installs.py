@@ -73,7 +73,7 @@ def test_nor_is_the_name_ever_missing_there(fleet, barrier, tmp_path):
 
 
 @known_bug("a program that is locked out of the new database is let in if the peer's child is killed too")
-def test_a_program_stays_locked_out_when_the_whole_service_is_stopped(fleet, barrier):
+def test_a_program_stays_locked_out_when_the_peers_container_is_stopped(fleet, barrier):
     site = Site(fleet, under=["unshare", "--pid", "--kill-child", "--mount-proc", *barrier.under()])
     with switched_under_a_program(site, barrier) as late:
         early = Program(site.database, old=True).at_a_lease()

@@ -3,13 +3,19 @@
 SQLite before 3.39 seeks a log by the path that it was given, so that path must name the file that it has opened.
 """
 
+import re
+import shlex
+import subprocess
 from contextlib import contextmanager, nullcontext
+from pathlib import Path
 
 import pytest
-from databases import COMMITTED, Program, Site, version_of
-from harness import WITHOUT_OVERRIDE, wait_until, write_random
-from mounted import mounted
+from databases import COMMITTED, Program, Site, rows_under, version_of
+from harness import KESTREL, WITHOUT_OVERRIDE, wait_until, write_random
+from mounted import mounted, run
 from work import WORK, holders
+
+PROGRAM = Path(KESTREL).name[:15]  # as the kernel shortens it
 
 
 @contextmanager
@@ -88,6 +94,45 @@ def test_a_reader_there_never_takes_the_old_databases_journal(fleet, barrier):
         assert late.run("commit") is not None
         assert reader.sees() == (2, set())
     assert site.settled_rows() == {COMMITTED.upper()}
+
+
+def stop_as_systemd_does(peer):
+    """The peer's process is an `unshare`, whose namespace stands for the service's control group."""
+    text = (Path(__file__).parents[2] / "packaging/kestrel.service").read_text()
+    unit = dict(re.findall(r"^(\w+)=(.*)", text.replace("\\\n", " ").replace("$$", "$").replace("%n", ""), re.M))
+    spaces = f"/proc/{peer.process.pid}/ns"
+    enter = ["nsenter", f"--pid={spaces}/pid_for_children", f"--mount={spaces}/mnt"]
+
+    def running():
+        states = subprocess.run([*enter, "sh", "-c", "cat /proc/[0-9]*/stat"], capture_output=True, check=False)
+        return {name: pid for pid, name in re.findall(r"(\d+) \((.*)\) [^Z]", states.stdout.decode())}
+
+    assert "tail" in running()
+    run(*enter, "sh", "-c", f"kill {running()[PROGRAM]}")
+    wait_until(lambda: PROGRAM not in running(), "the peer to stop")
+    if unit["KillMode"] != "process":
+        run(*enter, "sh", "-c", f"kill -KILL {running()['tail']} {running()['lease-heir']}")
+    run(*enter, *shlex.split(unit.get("ExecStopPost", "true")))
+    wait_until(lambda: "tail" not in running(), "the service's other processes to end")
+    assert "lease-heir" in running()
+
+
+def test_a_program_stays_locked_out_when_the_service_is_stopped(fleet, barrier):
+    service = ["unshare", "--pid", "--kill-child", "--mount-proc", "sh", "-c"]
+    service += ['"$@" & tail -f /dev/null & exec sleep infinity', "sh"]
+    site = Site(fleet, under=[*service, *barrier.under()])
+    with switched_under_a_program(site, barrier) as late:
+        early = Program(site.database, old=True).at_a_lease()
+    with early:
+        with late.opened():
+            late("old")
+            assert early.is_refused()
+            stop_as_systemd_does(site.peer)
+            assert early.is_refused("pragma user_version")
+            late("stopped")
+        early.kill()
+    site.peer.kill()
+    assert rows_under(site.peer.out) == {"old", "stopped"}
 
 
 def test_one_that_is_locked_out_does_not_pass_for_a_writer_on_tmpfs(fleet, barrier):
