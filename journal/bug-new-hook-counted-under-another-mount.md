@@ -8,3 +8,4 @@
 - **Cost.** The peer wakes 100 times a second while a command runs. A command with a remount that changes nothing runs twice.
 - **What would not do.** To void a run for any change fails every command that mounts a stick. To void it for every traceless one fails that remount for good. So the second of two such runs in a row counts.
 - **Also.** The watch replaces a comparison of the mount's number, under which a command that bound its folder read-only never counted.
+- **Still open** (`test_also_twice_in_a_row`): that second run counts even if it was covered too. The table of mounts and the files look the same after a cover as after such a remount.

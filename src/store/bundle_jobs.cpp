@@ -127,7 +127,7 @@ bool BundleJobs::take_found(Time now) {
     for (std::vector<Ledger>& found : found_.take_all()) std::ranges::move(found, std::back_inserter(unlocated_));
     if (unlocated_.empty()) return true;
     if (std::unique_lock lock(mutex_); !head_) {  // for the report of a hang
-      path_ = context_.config.out;
+      path_ = bundle::shown(context_.config.out);
       head_ = std::ranges::min(unlocated_, &bundle::SignedHead::supersedes, &Ledger::head).head;
     }
     const bool patient = now - kUnreadablePatience < unlocated_since_;
@@ -162,7 +162,10 @@ void BundleJobs::note_target() {
     lanes_[lane].set_priority(jobs_[static_cast<std::size_t>(lane)], hurries ? target->head->priority : 0);
   }
   const std::scoped_lock lock(mutex_);
-  path_ = versions_.path();
+  path_ = bundle::shown(versions_.path());
+  if (target != nullptr) {
+    for (const records::Former& former : target->formers) path_.append(" or ").append(bundle::shown(former.top));
+  }
   if (target != nullptr && (!head_ || head_->id() != target->head.id())) head_ = target->head;
 }
 
@@ -191,7 +194,7 @@ void BundleJobs::tell_hang() {
     notice.reason = fmt::format(
         "{} is stuck, since a call to the disk does not return: check the drive or share that "
         "holds {}. Other bundles carry on",
-        name_, bundle::shown(path_));
+        name_, path_);
   }
   hang_ = notice.reason;
   lanes_.to_wake.push(hang_job_);

@@ -1,5 +1,6 @@
 """The peer answers for the files that it has left in other folders and on other drives, and does not depend on them."""
 
+import os
 import re
 import shutil
 import signal
@@ -7,7 +8,7 @@ import subprocess
 from contextlib import contextmanager
 
 import pytest
-from harness import kestrel, snapshot, wait_until, write_random
+from harness import expect, kestrel, known_bug, snapshot, wait_until, write_random
 from mounted import mounted, run
 from operating import enrol, publish, run_on
 from trees import files_under
@@ -264,23 +265,70 @@ def test_a_former_folder_may_be_deleted_whole(fleet, tmp_path, kind):
         assert laptop.events("withdrawn")
 
 
+@pytest.mark.parametrize("damage", ["edited", "deleted"])
+def test_a_former_folder_is_cleared_though_nothing_sound_was_left_to_copy(fleet, tmp_path, damage):
+    write_random(tmp_path / "v1/form", 1000, 2)
+    source, laptop = fleet.source(write_random(tmp_path / "v1/records", 1000).parent), fleet.machine()
+    laptop.start(peers=[source]).wait_for("complete")
+    source.stop()
+    former, laptop.out = laptop.out, tmp_path / "new"
+    write_random(former / "maps/form", 1000, 3) if damage == "edited" else (former / "maps/form").unlink()
+    wait_until(lambda: laptop.status()[0]["decoded_bytes"] == 0, "the damage to be on record")
+    laptop.stop()
+    laptop.start(peers=[source.start()]).wait_for("complete")
+    withdraw(source)
+    wait_for_the_outcome(laptop)
+    assert not (former / "maps").exists()
+    assert bool(laptop.events("withdrawn")) == (not files_under(former / "_versions"))
+
+
+@contextmanager
+def share_at(point):
+    """Gives a function that makes it hang."""
+    run("mkdir", point, point.with_name("server"))
+    with subprocess.Popen(["bindfs", "-f", "-o", "attr_timeout=0", point.with_name("server"), point]) as server:
+
+        def hang():
+            server.send_signal(signal.SIGSTOP)
+            os.waitpid(server.pid, os.WUNTRACED)
+
+        try:
+            wait_until(point.is_mount)
+            yield hang
+        finally:
+            server.send_signal(signal.SIGCONT)
+            run("umount", "--lazy", point)
+            server.kill()
+
+
 def test_a_former_share_that_hangs_does_not_hold_up_the_new_folder(fleet, tmp_path):
     tree, share = write_random(tmp_path / "tree/roads", 1000).parent, tmp_path / "share"
     source, laptop = fleet.source(tree), fleet.machine()
-    run("mkdir", share, tmp_path / "server")
-    with subprocess.Popen(["bindfs", "-f", "-o", "attr_timeout=0", tmp_path / "server", share]) as server:
-        try:
-            wait_until(share.is_mount)
-            for laptop.out in (share / "out", tmp_path / "new"):
-                laptop.start(peers=[source]).wait_for("complete")
-                if laptop.out.parent == share:
-                    laptop.stop()
-                    server.send_signal(signal.SIGSTOP)
-        finally:
-            server.send_signal(signal.SIGCONT)
-            run("umount", "--lazy", share)
-            server.kill()
+    with share_at(share) as hang:
+        laptop.out = share / "out"
+        laptop.start(peers=[source]).wait_for("complete")
+        laptop.stop()
+        hang()
+        laptop.out = tmp_path / "new"
+        laptop.start(peers=[source]).wait_for("complete")
     assert snapshot(laptop.out / "maps") == snapshot(tree)
+
+
+@known_bug("a bundle waits for a former share that begins to hang while it is copied from there")
+def test_nor_does_one_that_begins_to_hang_in_the_copying(fleet, barrier, tmp_path):
+    source, laptop = fleet.source(write_random(tmp_path / "tree/roads", 1000).parent), fleet.machine()
+    with share_at(share := tmp_path / "share") as hang:
+        laptop.out = share / "out"
+        laptop.start(peers=[source]).wait_for("complete")
+        laptop.stop()
+        laptop.out = tmp_path / "new"
+        with barrier.before("read", share / "*/roads") as copying:
+            laptop.start(peers=[source], env=barrier.env())
+            copying.wait()
+            hang()
+        wait_until(lambda: laptop.events("complete") or "does not return" in laptop.log(), "the copying to end or stop")
+        assert laptop.events("complete") or re.search(f"does not return.*{share}", laptop.log())
+        expect(laptop.events("complete"), "it is not fetched from the source")
 
 
 @pytest.mark.parametrize("moved", ["before it heard", "as it heard"])

@@ -1,7 +1,7 @@
 """Which changes during a run of the --on-complete command keep that run from counting."""
 
 import pytest
-from harness import write_random
+from harness import expect, known_bug, write_random
 from small_disk import SmallDisk
 
 
@@ -41,6 +41,18 @@ def test_and_a_moment_under_another_mount(fleet, tmp_path):
         laptop.launch([*disk.enter, *laptop.command("--on-complete", hook, peers=[office])])
         laptop.wait_for("hook", exit_code=0)
     assert len((tmp_path / "runs").read_text()) == 2
+
+
+@known_bug("the second run in a row with a mount that came and went unseen counts")
+def test_also_twice_in_a_row(fleet, tmp_path):
+    office, laptop = fleet.source(write_random(tmp_path / "maps", 1000)), fleet.machine()
+    pause = "kill -STOP $PPID; while grep -qsv ') T ' /proc/$PPID/task/*/stat; do :; done"
+    cover = f"{pause}; mount -t tmpfs none {laptop.out}; umount -l {laptop.out}; kill -CONT $PPID"
+    hook = f"echo >> {tmp_path}/runs; [ $(wc -l < {tmp_path}/runs) -gt 2 ] || {{ {cover}; }}"
+    with SmallDisk(tmp_path / "drive") as disk:
+        laptop.launch([*disk.enter, *laptop.command("--on-complete", hook, peers=[office])])
+        laptop.wait_for("hook", exit_code=0)
+    expect(len((tmp_path / "runs").read_text()) == 3, "a run counts whose files were covered")
 
 
 @pytest.mark.parametrize(

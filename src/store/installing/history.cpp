@@ -175,8 +175,7 @@ Status History::forget_replaced(const Ledger& installed) {
 
 std::set<std::string> History::places_elsewhere(const Ledger& ledger) const {
   std::set<std::string> places = ledger.left;
-  const bool has_tree = ledger.in_out() || ledger.unshown || (ledger.place == Place::staged && ledger.stamp_ns != 0);
-  if (has_tree && !ledger.path.empty()) places.insert(ledger.path);
+  if (has_tree(ledger) && !ledger.path.empty()) places.insert(ledger.path);
   places.erase(paths::installed(context_.config.out, ledger.head));
   return places;
 }

@@ -89,10 +89,14 @@ void Account::start_copy() {
   ledger_.complete = false;
 }
 
+bool has_tree(const Ledger& ledger) {
+  return ledger.in_out() || ledger.unshown || (ledger.place == Place::staged && ledger.stamp_ns != 0);
+}
+
 void Account::start_move(const std::string& top) {
   std::vector<records::Former>& formers = ledger_.formers;
   if (ledger_.held.count() > 0 && formers.size() < records::kFormersMax) formers.push_back({top, ledger_.held});
-  if (ledger_.held.count() > 0) ledger_.left.insert(ledger_.path);
+  if (ledger_.held.count() > 0 || has_tree(ledger_)) ledger_.left.insert(ledger_.path);
   start_copy();
 }
 

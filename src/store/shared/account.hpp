@@ -98,4 +98,7 @@ class Holding {
   virtual records::Bookmark bookmark() { return {}; }
 };
 
+// Whether the output folder that it names may have files of it, sound or not.
+bool has_tree(const Ledger& ledger);
+
 }  // namespace kestrel::store
