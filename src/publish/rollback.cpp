@@ -131,6 +131,12 @@ Status check_may_be_undone(const PublishRequest& request, const Lineage& lineage
                    "Let its peer hear from the fleet first, or publish the files that you want",
                    request.name, newest->number);
   }
+  if (lineage.has_two_last_changes()) {
+    return failure(Error::Kind::not_found,
+                   "{} v{} is a trial whose publisher did not know of the version for all, so this machine cannot tell "
+                   "which change to undo. Publish the files that you want instead",
+                   request.name, newest->number);
+  }
   if (!newest->audience.empty() || !lineage.has_overruled_a_version()) return {};
   return failure(
       Error::Kind::not_found,

@@ -1,9 +1,10 @@
-"""A publisher that has missed a version rolls back under that very number, and the fleet settles on the version."""
+"""`rollback` among versions whose publishers did not know of each other."""
 
 import pytest
-from harness import snapshot
-from operating import event_of, gives_a_go
+from harness import snapshot, wait_until
+from operating import event_of, gives_a_go, publish, run_on, versions_on
 from test_unseen_versions import miss_a_fix
+from test_way_back import backup_of
 
 
 @pytest.mark.parametrize("_draw", range(6))  # of the versions' ids
@@ -17,3 +18,27 @@ def test_a_laptop_that_took_the_rollback_gets_the_fix(fleet, _draw):
     assert snapshot(unaware.out / "maps") == snapshot(fix)
     office.wait_for_log("ignored v3")
     assert not gives_a_go(office, "--expect", 3)
+
+
+@pytest.mark.parametrize("promotes", [True, False])
+def test_a_rollback_that_may_be_meant_for_all_does_not_end_a_trial_instead(fleet, promotes):
+    office = fleet.machine("office")
+    good = publish(office, 1)
+    publish(office, 2, "--to", "tester")
+    restored = backup_of(fleet, office)
+    if promotes:
+        run_on(office, "rollback", "maps")
+        run_on(restored, "promote", "maps")
+    else:
+        for edition in (3, 4):
+            publish(office, edition, "--to", "tester")
+        publish(restored, 5)
+    trial = versions_on(office)["maps"]
+    tester = fleet.machine("tester").start(peers=[office.start()])
+    tester.wait_for("complete", version=trial)
+    office.stop()
+    restored.start(peers=[tester])
+    wait_until(lambda: f"v{trial}" in run_on(restored, "status").stdout)
+    assert "cannot tell which change to undo" in run_on(restored, "rollback", "maps", code=2).stderr
+    restored.publish(good, "maps", "--allow-shrink")
+    tester.wait_for("complete", version=trial + 1)
