@@ -19,3 +19,7 @@ the import and the encrypted database), and the stress test of [bug 1](bug-01-ro
 **Cost.** A lone database's switch needs room for a copy of its log. A commit that spans a database outside the bundle holds the switch until somebody opens both.
 
 **Wrong guess.** That only a log with content had to move under the gate. An empty `-wal` belongs to a live connection just as much.
+
+**Still open** (`test_open_installs.py`). With no links and no room for that copy, the switch waits. Without a copy the two files take two renames, and a kill can come
+between them. If the database has gone first, the next program deletes the log, as `test_a_program_that_finds_the_log_without_its_file_destroys_no_row` shows. If the log
+has, programs use the database without its committed rows. Either would trade the wait for a loss.

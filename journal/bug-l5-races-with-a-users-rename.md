@@ -22,3 +22,4 @@
 - **Tried for the edit:** With hard links refused, its test passes. Every update then needs room for a whole second copy, so
   a laptop with room for one would never get another version. That was judged worse, since the edit is kept, ends
   `complete` within seconds, and is repaired.
+- **A second name would not do:** `link` before the rename keeps only what had the name at the time of `link`. The gap between the two calls is the same race.

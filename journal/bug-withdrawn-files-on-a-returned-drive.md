@@ -10,3 +10,4 @@
 - **Test:** `test_and_clears_it_when_it_is_back` and `test_a_drive_that_leaves_again_with_a_file_is_still_waited_for`.
 - **Cost:** Those indexes stay in the state folder meanwhile. If that has no hard links, the files stay and prevent a go, as before.
 - **Not taken:** Keeping the records in their place. Each later drive's note would then list versions that it never had.
+- **Still open** (`test_open_installs.py`): A real folder of an earlier release has no note of its origin, so it stays and prevents a go.

@@ -2,14 +2,16 @@
 
 import os
 import shutil
+import subprocess
 from contextlib import suppress
 from pathlib import Path
 
 from databases import Program, Site, commit_and_die
-from harness import expect, known_bug, wait_until, write_random
-from mounted import mounted
+from harness import KESTREL, expect, known_bug, wait_until, write_random
+from mounted import mounted, run
 from test_closed_files import between_two_looks
 from test_door import wait_for_repair
+from test_former_folders import has_records, plugged_in, wait_for_absent_drive, wait_for_the_outcome
 from test_switch_moment import switched_under_a_program
 from users import PEER, site  # noqa: F401
 from work import WORK, holders, withdraw
@@ -132,3 +134,50 @@ def test_a_lone_database_is_withdrawn_from_a_full_drive_with_no_links(fleet, tmp
         wait_until(lambda: not site.name.exists() or "no room for a copy" in peer.log(), "the withdrawal")
         peer.stop()
         expect(not site.name.exists(), "programs still find it")
+
+
+@known_bug("nothing says which version an earlier release has installed as a real folder")
+def test_such_a_folder_is_cleared_when_its_swapped_drive_is_back(fleet, tmp_path):
+    source, laptop = fleet.source(write_random(tmp_path / "v1/records", 1000).parent), fleet.machine()
+    first, second = tmp_path / "first", tmp_path / "second"
+    with mounted("exfat", first), mounted("exfat", second):
+        with plugged_in(first, laptop.out):
+            laptop.start(peers=[source]).wait_for("complete")
+            laptop.stop()
+        (first / ".kestrel/_shown.maps@").unlink()  # which those did not make
+        withdraw(source)
+        with plugged_in(second, laptop.out):
+            wait_for_absent_drive(laptop.start(peers=[source]))
+            laptop.stop()
+        with plugged_in(first, laptop.out):
+            wait_for_the_outcome(laptop.start(peers=[source]))
+        assert bool(laptop.events("withdrawn")) != has_records(first)
+        expect(not has_records(first), "the files are still there")
+
+
+@known_bug("an earlier release did not list the files that a version removed")
+def test_a_backup_does_not_pass_for_what_an_earlier_release_installed_with_no_links(fleet, tmp_path):
+    roads = write_random(tmp_path / "tree/roads", 100_001)
+    source, peer = fleet.source(roads.parent), fleet.machine()
+    with mounted("exfat", peer.out):
+        peer.start(peers=[source]).wait_for("complete")
+        source.publish((wrong := write_random(roads.with_name("wrong"), 100)).parent)
+        peer.wait_for("complete", version=2)
+        run("cp", "-a", peer.out / "maps", tmp_path / "backup")
+        wrong.unlink()
+        source.publish(roads.parent)
+        peer.wait_for("complete", version=3)
+        peer.stop()
+        run("rm", "-r", peer.out / "maps", peer.out / ".kestrel/_shown.maps@", *peer.state.glob("versions/*/dropped"))
+        run("cp", "-r", "--preserve=timestamps", tmp_path / "backup", peer.out / "maps")
+        verified = subprocess.run([KESTREL, "verify", *peer.places], capture_output=True, check=False)
+        expect(verified.returncode != 0, "the removed file passes for a user's own")
+
+
+@known_bug("a connection that was made in a switch that went back is locked out, whatever its SQLite")
+def test_a_new_sqlite_is_not_locked_out(fleet, barrier):
+    site = Site(fleet, under=barrier.under())
+    with switched_under_a_program(site, barrier) as late:
+        early = Program(site.database).at_a_lease()
+    with early, late.opened():
+        expect(not early.is_refused("select * from note"), "it finds the database locked")
