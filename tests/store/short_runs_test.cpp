@@ -1,4 +1,6 @@
 // What a start takes over from a peer that was told to stop, and how often an update reads the bundle.
+#include <gtest/gtest-spi.h>
+
 #include "records/paths.hpp"
 #include "tests/store/harness.hpp"
 
@@ -51,6 +53,13 @@ TEST_F(ShortRuns, AnUnfinishedCheckIsResumedAndAFinishedOneIsNot) {
   EXPECT_LT(read_to_complete(), 0.7);
   peer.shut_down();
   EXPECT_GE(read_to_complete(), 1);
+}
+
+// An open bug. See README.md.
+TEST_F(ShortRuns, AKillIsKnownToBeginTheCheckAgain) {
+  install();
+  begin_check();
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(read_to_complete(), 0.7), "0.7");
 }
 
 TEST_F(ShortRuns, ABookmarkServesOneStart) {
