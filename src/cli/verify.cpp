@@ -38,6 +38,7 @@ void show(Screen& screen, const verify::Verdict& verdict) {
                                {"problem", verdict.problem}}),
                 fmt::format("{} {}: {}", head.name.empty() ? "A bundle" : version_text(head),
                             verdict.ok() ? "is good" : "FAILED", outcome));
+  if (!verdict.obstacle.empty()) screen.warn(verdict.obstacle);
   if (verdict.faults() > 0) {
     screen.say(
         "A peer repairs its installed copy, or does so when it starts. Published and seed "

@@ -320,7 +320,7 @@ void add_withdrawn_files(disk::FileSystem& disk, const std::string& state, const
   const bundle::SignedHead& head = status.newest.head;
   const std::string left = records::read_leftovers(disk, state, head.id());
   if (left.empty()) return;
-  add_problem(verdict, left + ". The peer must run to see that they have gone");
+  verdict.obstacle = left;
   for (const auto& home : records::list_homes(disk, status.out, head->name).value_or(std::vector<records::Home>{})) {
     if (home.adopted || home.number >= head->floor) continue;
     for (std::string& file : records::read_kept(disk, home)) {

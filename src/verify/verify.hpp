@@ -56,6 +56,7 @@ struct Verdict {
   std::string path;
   std::string problem;                  // what else is wrong, such as that the newest version is not all here
   std::vector<Difference> differences;  // none is `unchecked` or `doubtful`: those are problems
+  std::string obstacle;                 // why even a sound copy gives no go
   std::vector<std::uint32_t> flawed;    // segments that had wrong content or could not be read
 
   // An extra file is no fault: programs leave caches beside what they read.

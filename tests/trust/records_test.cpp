@@ -105,8 +105,10 @@ TEST(Records, AreKnownToTakeAForgeryWithTheMarkOfAForebearForIt) {
   bundle::Head later = *head_by("first", {}, 2);
   later.ancestry.marks = {bundle::Ancestry::mark_of(forged.id())};
   const bundle::SignedHead own = bundle::SignedHead::sign(later, secret("first"), id("first")).value();
-  const SharedRecords records = recovered(
-      fresh(), {.join = id("next"), .publisher = id("new"), .retired = id("first"), .kept = bundle::tokens_of_forebears(own, {})});
+  const SharedRecords records = recovered(fresh(), {.join = id("next"),
+                                                    .publisher = id("new"),
+                                                    .retired = id("first"),
+                                                    .kept = bundle::tokens_of_forebears(own, {})});
   EXPECT_EQ(forged.validity(*records), Validity::retired);
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(bundle::is_forebear(forged, *records)), "is_forebear");
 }
