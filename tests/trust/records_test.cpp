@@ -104,6 +104,7 @@ TEST(Records, AreKnownToTakeAForgeryWithTheMarkOfAForebearForIt) {
   const bundle::SignedHead forged = head_by("first", {});
   bundle::Head later = *head_by("first", {}, 2);
   later.ancestry.marks = {bundle::Ancestry::mark_of(forged.id())};
+  later.salt = 1;
   const bundle::SignedHead own = bundle::SignedHead::sign(later, secret("first"), id("first")).value();
   const SharedRecords records = recovered(fresh(), {.join = id("next"),
                                                     .publisher = id("new"),
