@@ -16,4 +16,9 @@
 `test_a_small_bundle_is_withdrawn_from_a_full_disk_beside_a_peer`.
 At first it was emptied before its removal was durable, and a power cut brought back an empty ledger. The mixed fault seeds 14 and 582 showed that.
 
-**Still open.** That cost breaks the second promise, as fault seed 5046 showed with `--only withdraw,twin_heads,orphan_head,full_disk`. We have tried no fix. `test_refused_withdrawals.py` shows it.
+**That cost was a loss**, as fault seed 5046 showed with `--only withdraw,twin_heads,orphan_head,full_disk`. Now all spares and memos go first. The snapshots and records
+go only if both of the publisher's folders then take a small file, which shows that removals give room there. `test_refused_withdrawals.py` failed without that.
+So a withdrawal is now refused, with nothing lost, on a disk that has no free block, no spare and no memo.
+
+**Still open.** Another program can take the room in the instant between the removal and the withdrawal. The second test there shows it. Putting the records back would need
+that same room. Without the last resort, a small bundle with no spare could not be withdrawn from a full disk.

@@ -17,6 +17,7 @@
 #include "publish/way_back.hpp"
 #include "records/patch_folder.hpp"
 #include "records/paths.hpp"
+#include "records/publications.hpp"
 #include "records/snapshot.hpp"
 #include "records/trust_files.hpp"
 #include "records/versions.hpp"
@@ -312,16 +313,22 @@ Result<Published> withdraw(disk::FileSystem& disk, const PublishRequest& request
   };
   Status recorded = record();
   const auto lacks_room = [&] { return !recorded && recorded.error().kind == Error::Kind::no_space; };
-  if (lacks_room() && give_own_room_up(disk, lineage.own_file(""), request.name)) recorded = record();
-  if (lacks_room()) drop_kept_bytes(disk, request), recorded = record();
+  const bool was_full = lacks_room();
   while (lacks_room() && give_room_up(disk, lineage.own_file(""), request.name)) recorded = record();
-  if (lacks_room()) drop_idle_versions(disk, request), recorded = record();
+  // What the bundle needs, should this fail, goes only from a disk that has given back the room of what it did not.
+  const auto gains_room = [&] {
+    return takes_a_file(disk, lineage.own_file("")) && takes_a_file(disk, records::publications_folder(request.state));
+  };
+  for (const auto drop : {drop_kept_bytes, drop_idle_versions}) {
+    if (lacks_room() && gains_room()) drop(disk, request), recorded = record();
+  }
   KESTREL_TRY(recorded);
   drop_kept_bytes(disk, request);
   if (!records::peer_is_running(disk, request.state)) drop_idle_versions(disk, request);  // a peer removes its own
   records::drop_outdated_patches(disk, request.state, request.fleet(), unchanged ? **newest : published.head);
   std::ignore = disk.remove(memo_path(lineage, request.name));
   give_own_room_up(disk, lineage.own_file(""), request.name);
+  if (was_full) set_room_aside_for_all(disk, lineage.own_file(""));
   return unchanged ? as_unchanged(std::move(published), *newest) : published;
 }
 

@@ -58,4 +58,11 @@ bool give_room_up(disk::FileSystem& disk, const std::string& folder, const std::
   });
 }
 
+bool takes_a_file(disk::FileSystem& disk, const std::string& folder) {
+  const std::string path = disk::join(folder, "_probe");
+  const Status written = disk::replace_file(disk, path, Bytes{1});
+  std::ignore = disk.remove(path);
+  return written.has_value();
+}
+
 }  // namespace kestrel::publish
