@@ -132,6 +132,15 @@ bool Relay::is_needed(const Kept& kept) const {
                              [&](const Bitmap* needed) { return needed->test(kept.segment); });
 }
 
+// Its only offer may be the part that this relay has passed on.
+bool Relay::is_stuck(Time now, const Kept& order) const {
+  const auto& pieces = assembly_of(*order.version).pieces;
+  const auto piece = pieces.find(order.segment);
+  const auto holds = [&](const wire::Marks* marks) { return (*marks)[wire::Mark::held].test(order.segment); };
+  return piece != pieces.end() && now - piece->second->gained_at() > kUnservedStays &&
+         std::ranges::none_of(offers_of(*order.version), holds);
+}
+
 void Relay::drop(std::list<Kept>::iterator kept) {
   bytes_ -= kept->bytes();
   kept->version->bytes -= kept->bytes();
@@ -172,7 +181,8 @@ bool Relay::make_room(Time now, const Kept& order) {
     const bool spent =
         kept->version->served.test(kept->segment) || now - kept->since > kUnservedStays || !is_needed(*kept);
     const bool hogs = kept->version->broadcast && kept->version->bytes - kept->bytes() >= order.version->bytes + bytes;
-    if ((assembly_of(*kept->version).segments[kept->segment] == SegmentState::held ? spent : hogs) &&
+    if ((assembly_of(*kept->version).segments[kept->segment] == SegmentState::held ? spent
+                                                                                   : hogs || is_stuck(now, *kept)) &&
         !uploading_.contains({kept->version, kept->segment}))
       drop(kept);
   }

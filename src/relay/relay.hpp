@@ -63,6 +63,7 @@ class Relay {
   void cancel_orders(Time now);
   void order(Time now, Version& version, const Bitmap& needed, std::span<const wire::Marks* const> offers);
   bool make_room(Time now, const Kept& order);
+  [[nodiscard]] bool is_stuck(Time now, const Kept& order) const;
   void drop(std::list<Kept>::iterator kept);
 
   Peer peer_;
