@@ -1,5 +1,7 @@
 #include "cli/unheard_losses.hpp"
 
+#include <unistd.h>
+
 #include "disk/files.hpp"
 
 namespace kestrel::cli {
@@ -32,7 +34,13 @@ UnheardLosses::UnheardLosses(const std::string& state, Screen& screen)
     : path_(disk::join(state, "unheard")), screen_(screen) {}
 
 std::vector<JsonFields> UnheardLosses::left_over() {
-  return parse_unheard(as_text(disk::read_file(disk_, path_, kFileBytesMax).value_or(Bytes{})));
+  std::vector<Bytes> copies = spare_note().read();
+  copies.push_back(disk::read_file(disk_, path_, kFileBytesMax).value_or(Bytes{}));
+  return parse_unheard(as_text(*std::ranges::max_element(copies, {}, &Bytes::size)));  // each has all before it
+}
+
+host::SpareNote UnheardLosses::spare_note() {
+  return {fmt::format("{} {}", path_, disk_.born_ns(disk::parent_of(path_))), ::geteuid()};
 }
 
 void UnheardLosses::add(const JsonFields& event) {
@@ -48,11 +56,15 @@ void UnheardLosses::settle() {
   if (lines.empty()) return;
   if (screen_.drain()) {
     std::ignore = disk_.remove(path_);
+    spare_note().remove();
     lock.lock();
     lines_.erase(0, lines.size());
-  } else if (const Status kept = disk::replace_file(disk_, path_, as_bytes(std::string(kFirstLine) + lines),
-                                                    disk::Access::create_private);
-             !kept) {
+    return;
+  }
+  const std::string text = std::string(kFirstLine) + lines;
+  if (const Status kept = disk::replace_file(disk_, path_, as_bytes(text), disk::Access::create_private); !kept) {
+    spare_note().remove();
+    spare_note().append(as_bytes(text));
     screen_.warn(fmt::format("standard output is not being read, and {}", kept.error().message));
   }
 }

@@ -4,6 +4,7 @@
 
 #include "cli/screen.hpp"
 #include "host/posix_file_system.hpp"
+#include "host/spare_note.hpp"
 
 namespace kestrel::cli {
 
@@ -23,6 +24,9 @@ class UnheardLosses {
   void settle();
 
  private:
+  // For when the state folder's disk is full.
+  host::SpareNote spare_note();
+
   std::string path_;
   Screen& screen_;
   host::PosixFileSystem disk_;

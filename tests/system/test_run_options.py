@@ -138,11 +138,14 @@ def full_pipe():
     return reading, writing
 
 
-def test_a_loss_that_nobody_read_is_repeated_after_a_kill(fleet, source):
+@pytest.mark.parametrize("state_takes_it", [True, False])
+def test_a_loss_that_nobody_read_is_repeated_after_a_kill(fleet, source, state_takes_it):
     peer = fleet.machine()
     assert peer.start("--exit-when-complete", peers=[source]).wait_for_exit() == 0
     source.stop()
     (peer.out / "maps").resolve().unlink()
+    if not state_takes_it:
+        (peer.state / "unheard").mkdir(0o700)
     reading, writing = full_pipe()
     peer.launch(peer.command(), stdout=writing)
     os.close(writing)
