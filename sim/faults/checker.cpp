@@ -18,6 +18,7 @@ std::string difference(const FileTree& wanted, const FileTree& found) {
   const std::string lacking = first_difference(wanted, found);
   return lacking.empty() && found.size() > wanted.size() ? "there are files too many" : lacking;
 }
+constexpr Duration kShortageLasts = 5s;  // since a loss is announced when its room has already been freed
 
 }  // namespace
 
@@ -67,20 +68,20 @@ void Checker::on_event(Time now, Host& /*host*/, const node::Event& event) {
                  [&](const node::DiscardedEvent& discarded) {
                    // With room for both logs, packets are copied.
                    const bool is_needless =
-                       discarded.reason.find("takes those of its packets") != std::string::npos &&
-                       storage_.disk.options().capacity_bytes == MemoryDisk::Options{}.capacity_bytes;
+                       discarded.reason.find("takes those of its packets") != std::string::npos && !lacks_room(now);
                    if (is_replaced(discarded, "replaces this one") && !is_needless) {
                      reported_[discarded.head.id()].replaced_bytes += discarded.bytes;
                      return;
                    }
-                   const bool for_room = makes_room(discarded);
+                   const bool again = is_found_again(discarded);
                    reported_[discarded.head.id()].discarded_bytes += discarded.bytes;
-                   if (harmed_ || polluted() || is_crowded_out(discarded) || for_room) return;
+                   if (harmed_ || polluted() || is_crowded_out(now, discarded) || again) return;
                    if (std::uint64_t& left = lost_to_thief_[discarded.head.id()]; left > 0 && left >= discarded.bytes)
                      return void(left -= discarded.bytes);
                    history_.violation(now, host_, "promise 2: it discards sound data: {}", discarded.reason);
                  },
                  [&](const node::CompleteEvent& done) {
+                   lost_to_thief_.erase(done.head.id());
                    check_no_rollback(now, done.head);
                    finished_.insert_or_assign(done.head->name, done.head);
                    complete_[done.head.id()] = done.path;
@@ -154,6 +155,7 @@ bool Checker::on_notice(Time now, Host& /*host*/, store::Notice& notice) {
 }
 
 void Checker::inspect(Time now, const store::Notice& notice) {
+  look_at_room(now);
   if (const auto* completed = std::get_if<store::Completed>(&notice)) check_completed(now, *completed);
   if (const auto* lost = std::get_if<store::Lost>(&notice)) counted_.erase(lost->version);
   const auto* watched = std::get_if<store::Watched>(&notice);
@@ -174,7 +176,6 @@ void Checker::inspect(Time now, const store::Notice& notice) {
 // A disk that was full from the first start, or that has failed in other ways, may have taken no word of it.
 void Checker::note_full_disk(const store::Blocked& blocked) {
   if (!blocked.reason || blocked.reason->kind != Error::Kind::no_space) return;
-  was_full_ = true;
   const auto list = storage_.disk.outside().stat(records::paths::stuck(storage_.config.state));
   if (storage_.disk.counts().failed_changes > 0 || !list || list->size < records::StuckList::kFileBytes) return;
   stuck_.insert_or_assign(truth(blocked.version).head->name, truth(blocked.version).head);
@@ -305,19 +306,35 @@ bool Checker::may_follow(const bundle::SignedHead& head, const bundle::SignedHea
   return record_.forged.contains(earlier->name) || !earlier.supersedes(head);
 }
 
-// Where the disk is known to be small, the peer makes room before any write has failed. One that was too full to record
-// such a loss finds it again.
-bool Checker::makes_room(const node::DiscardedEvent& discarded) const {
+// Beside what is there, the largest version of each bundle might have to fit, with its records.
+void Checker::look_at_room(Time now) {
+  if (is_short_) short_at_ = now;
+  is_short_ = false;
+  if (storage_.disk.options().capacity_bytes == MemoryDisk::Options{}.capacity_bytes) return;
+  std::map<std::string, std::uint64_t> largest;
+  for (const auto& [id, version] : record_.content.truths()) {
+    std::uint64_t& bytes = largest[version.head->name];
+    bytes = std::max(bytes, version.head->total_bytes + version.tree.size() * SparseBytes::kBlockBytes);
+  }
+  std::uint64_t needed = 0;
+  for (const auto& [name, bytes] : largest) needed += bytes + bytes / 4 + bytes / 32;
+  is_short_ = storage_.disk.outside().free_bytes("/").value_or(UINT64_MAX) < needed;
+}
+
+bool Checker::lacks_room(Time now) const { return is_short_ || short_at_ > now - kShortageLasts; }
+
+// A disk that was too full to record a loss has it found again.
+bool Checker::is_found_again(const node::DiscardedEvent& discarded) const {
   const auto before = reported_.find(discarded.head.id());
   const bool is_announced = before != reported_.end() && before->second.discarded_bytes >= discarded.bytes;
-  return tight_ && (is_announced || is_replaced(discarded, "room is needed"));
+  return tight_ && is_announced;
 }
 
 // Its decoded bytes may go only from a full disk, or from one that has more unfinished versions than are kept.
-bool Checker::is_crowded_out(const node::DiscardedEvent& discarded) const {
+bool Checker::is_crowded_out(Time now, const node::DiscardedEvent& discarded) const {
   const auto versions = std::ranges::count(record_.content.truths(), discarded.head->name,
                                            [](const auto& entry) { return entry.second.head->name; });
-  return is_replaced(discarded, "room is needed") && (was_full_ || versions > kUnfinishedKept);
+  return is_replaced(discarded, "room is needed") && (lacks_room(now) || versions > kUnfinishedKept);
 }
 
 // A peer may turn to an older version than one that it has begun, but not below that one's floor.

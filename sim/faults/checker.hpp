@@ -32,6 +32,8 @@ class Checker final : public Tap {
   void excuse_discards() { harmed_ = true; }
   // Its disk has little room to spare, at least for a while.
   void note_tight_disk() { tight_ = true; }
+  // Sound data may go for room only while the disk really lacks it.
+  void look_at_room(Time now);
   [[nodiscard]] bool harmed() const { return harmed_; }
   // The peer's own records were lost or harmed, so it may have forgotten anything that it has reported.
   void forget_reports();
@@ -83,8 +85,9 @@ class Checker final : public Tap {
   [[nodiscard]] bool is_replaced(const node::DiscardedEvent& discarded, std::string_view cause) const;
   void obey_thief(const bundle::SignedHead& withdrawal);
   [[nodiscard]] bool may_follow(const bundle::SignedHead& head, const bundle::SignedHead& earlier) const;
-  [[nodiscard]] bool makes_room(const node::DiscardedEvent& discarded) const;
-  [[nodiscard]] bool is_crowded_out(const node::DiscardedEvent& discarded) const;
+  [[nodiscard]] bool lacks_room(Time now) const;
+  [[nodiscard]] bool is_found_again(const node::DiscardedEvent& discarded) const;
+  [[nodiscard]] bool is_crowded_out(Time now, const node::DiscardedEvent& discarded) const;
   [[nodiscard]] std::string out_path(const bundle::SignedHead& head) const {
     return storage_.config.out + "/" + head->name;
   }
@@ -97,7 +100,8 @@ class Checker final : public Tap {
   Random random_, commands_random_;
   Time question_at_ = kLongAgo;
   link::PeerId id_{};
-  bool harmed_ = false, records_harmed_ = false, was_full_ = false, tight_ = false;
+  bool harmed_ = false, records_harmed_ = false, tight_ = false, is_short_ = false;
+  Time short_at_ = kLongAgo;                                  // of room
   std::map<bundle::VersionId, std::uint64_t> lost_to_thief_;  // the bytes that it has yet to announce
   std::map<bundle::VersionId, Reported> reported_;
   std::map<std::string, bundle::SignedHead> newest_;     // by name: the newest that it has reported progress of

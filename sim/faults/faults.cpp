@@ -198,6 +198,7 @@ void Faults::lying_disk(Host& host) {
 void Faults::full_disk(Host& host) {
   std::uint64_t& capacity = disk(host).options().capacity_bytes;
   capacity = disk(host).snapshot().used_bytes() + random_.below(fleet_.scenario().bundle.bytes / 4);
+  trial_.checker(host.index()).look_at_room(now());
   for_a_while([&capacity] { capacity = MemoryDisk::Options{}.capacity_bytes; });
 }
 

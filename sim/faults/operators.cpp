@@ -70,6 +70,7 @@ void Operators::on_start(Time /*now*/, Host& host) { ids_[host.index()] = host.s
 
 bool Operators::on_notice(Time now, Host& host, store::Notice& notice) {
   const auto* opened = std::get_if<store::Opened>(&notice);
+  if (opened != nullptr) heard_[host.index()].insert(opened->head.id());
   if (opened != nullptr && host.index() == revoked_ && forbidden_.contains(opened->head.id()))
     trial_.history.violation(now, host, "it has got {}, though it is shut out", version_name(opened->head));
   return true;
@@ -140,6 +141,11 @@ std::optional<bundle::SignedHead> Operators::run(std::uint32_t host, std::string
 void Operators::note(std::uint32_t host, const bundle::SignedHead& head, model::Version version) {
   version.number = head->number;
   version.signer = trial_.fleet.host(host).spec().name;
+  const std::vector<bundle::SignedHead>& earlier = bundles_[head->name].heads;
+  for (std::size_t serial = 0; serial < earlier.size(); ++serial) {
+    if (heard_[host].contains(earlier[serial].id())) version.known.insert(serial);
+  }
+  heard_[host].insert(head.id());
   bundles_[head->name].model.add(std::move(version));
   bundles_[head->name].heads.push_back(head);
 }
@@ -279,12 +285,39 @@ void Operators::follow_manual(const std::set<std::string>& harmed) {
   }
   for (const auto& [name, bundle] : bundles_) {
     const auto may_be_lost = [&](const model::Version& version) { return harmed.contains(version.signer); };
-    if (!trial_.record.forged.contains(name) && std::ranges::none_of(bundle.model.versions(), may_be_lost)) continue;
-    // The office may know of a higher number, which is the thief's.
-    const FileTree tree = changed_files(name);
-    if (publish(kOffice, name, tree, {.number = bundle.model.highest_number() + 1}) || publish(kOffice, name, tree, {}))
-      continue;
+    if (trial_.record.forged.contains(name) || std::ranges::any_of(bundle.model.versions(), may_be_lost))
+      publish_again(name);
+  }
+}
+
+void Operators::publish_again(const std::string& name) {
+  // The office may know of a higher number, which is the thief's.
+  const FileTree tree = changed_files(name);
+  if (!publish(kOffice, name, tree, {.number = bundles_[name].model.highest_number() + 1}) &&
+      !publish(kOffice, name, tree, {}))
     trial_.history.violation(now(), trial_.fleet.host(kOffice), "it cannot publish {} any more", name);
+}
+
+bool Operators::has_refused_rollback(const Bundle& bundle, const Host& host) const {
+  const std::vector<bundle::Repeat> heard = trial_.fleet.host(kOffice).status().repeats;
+  for (const model::Version& due : bundle.model.due(host.spec().name)) {
+    const auto is_kept = [&](const model::Version& held) {
+      return trial_.checker(host.index()).finished(bundle.heads[held.serial].id()) &&
+             bundle.model.is_refused(due, held);
+    };
+    if (std::ranges::any_of(bundle.model.versions(), is_kept) &&
+        std::ranges::any_of(heard, std::bind_front(bundle::is_protest_against, bundle.heads[due.serial])))
+      return true;
+  }
+  return false;
+}
+
+void Operators::answer_refused_rollbacks() {
+  for (const auto& [name, bundle] : bundles_) {
+    const auto refuses = [&, &of = bundle](std::uint32_t host) {
+      return host != revoked_ && has_refused_rollback(of, trial_.fleet.host(host));
+    };
+    if (std::ranges::any_of(trial_.honest(), refuses)) publish_again(name);
   }
 }
 

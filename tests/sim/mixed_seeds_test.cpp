@@ -19,6 +19,7 @@ constexpr int kSeeds = 4;  // sanitizers make each seed several times dearer
 class MixedSeed : public testing::TestWithParam<int> {};
 TEST_P(MixedSeed, EndsAsTheModelSays) { EXPECT_THAT(run_seed(GetParam(), {.mixed = true}).violations, IsEmpty()); }
 INSTANTIATE_TEST_SUITE_P(Each, MixedSeed, testing::Range(1, kSeeds + 1), testing::PrintToStringParamName());
+INSTANTIATE_TEST_SUITE_P(OnceFailed, MixedSeed, testing::Values(5100, 9088), testing::PrintToStringParamName());
 
 std::vector<model::Content> due(const model::Bundle& bundle, const std::string& machine) {
   std::vector<model::Content> contents;
@@ -41,6 +42,16 @@ TEST(Model, LetsARollbackGoOnlyToWhatTheFleetHadBeforeItsLastChange) {
   model::Bundle maps;
   for (const model::Content content : {1, 2, 3, 3}) maps.add({.number = maps.highest_number() + 1, .content = content});
   for (const model::Content content : {0, 1, 2, 3, 4}) EXPECT_EQ(maps.may_go_back_to(content, 5), content == 2);
+}
+
+TEST(Model, LetsAMachineRefuseOnlyARollbackWhoseSignerHadMissedItsVersion) {
+  model::Bundle maps;
+  maps.add({.number = 1, .content = 1});
+  maps.add({.number = 2, .content = 2, .known = {0}});
+  maps.add({.number = 2, .content = 3, .known = {0}});
+  maps.add({.number = 3, .content = 1, .is_rollback = true, .known = {1}});
+  for (const model::Version& held : maps.versions())
+    EXPECT_EQ(maps.is_refused(maps.versions().back(), held), held.content == 3);
 }
 
 }  // namespace
