@@ -6,13 +6,12 @@
 
 **Cause.** The log was cut from its end, where the live records are, whenever its room would make the version fit.
 
-**Fix.** Dead records become holes, and each finished segment's packets give their room to the next. Only a log that is
-larger than the room for records is ever cut, and where there are holes only a megabyte at a time. That now also works
-when the disk is too full for the ledger.
+**Fix.** The log is never cut. Dead records become holes, and each finished segment's packets give their room to the next.
+A large log keeps room for its first two segments in the ballast, so that this can begin on a full disk.
 
-**Test.** `PacketLogs.*`.
+**Test.** `PacketLogs.*`. `ThatFillTheDiskLoseNothing` was an expected failure. For these the simulated disk now gives blocks ahead, as real ones do.
 
-**Cost.** With a small log, and room for under two segments, the peer waits for a person as it did in 0.3.0.
+**Cost.** The peer waits for a person, with all its packets, in these cases: the disk has no holes, the other program takes the ballast's room too, the log is small or the
+version nearly whole, the state folder's own disk is full, or an earlier release has filled the disk.
 
-**What is left.** A large log still loses packets on a disk with no holes, or with no room for two segments. Compacting
-it in place would rewrite it for every segment, and was not tried.
+**What failed.** The first fix still cut a large log, a megabyte at a time. In the second, the ballast at first stayed until the last segment, and left the ledger no block.

@@ -102,6 +102,11 @@ class MemoryFile final : public disk::File {
     KESTREL_TRY(check_writable());
     return change({Edit::Kind::punch, offset, Bytes(size)});
   }
+  Status allocate(std::uint64_t size) override {
+    const std::uint64_t end = content().size();
+    return device_->options.gives_blocks ? write(end, Bytes(size - std::min(size, end))) : File::allocate(size);
+  }
+  bool has_all_blocks() override { return device_->options.gives_blocks && content().allocated() >= content().size(); }
   Status set_mode(std::uint32_t mode) override { return change({Edit::Kind::set_mode, mode, {}}); }
 
   Status set_modified(std::int64_t modified_ns) override {

@@ -26,6 +26,7 @@ class MemoryDisk final : public disk::FileSystem {
     bool modes = true;             // otherwise it admits to showing modes that nobody set
     bool leases = true;            // see outside()
     bool allocates_ahead = false;  // it says so, but takes no more blocks
+    bool gives_blocks = false;     // when it is asked for them ahead of a write
     Duration clock_tick = 1ms;     // the grain of file times. Each changing call moves the clock on by 1 ms
     // The chance that a call of each sort fails with `io`.
     double read_failure = 0, write_failure = 0, sync_failure = 0;

@@ -223,12 +223,6 @@ Status PacketLog::copy(PacketLog& from, const Extent& extent, std::uint32_t segm
   return record ? append(segment, record->packets, record->plain) : Status{};
 }
 
-void PacketLog::forget_beyond(std::uint64_t size) {
-  for (auto& [segment, extents] : extents_)
-    std::erase_if(extents, [&](const Extent& extent) { return extent.offset + extent.bytes > size; });
-  std::erase_if(extents_, [](const auto& saved) { return saved.second.empty(); });
-}
-
 Status PacketLog::cut(std::uint64_t size) {
   if (size >= file_bytes()) return {};
   KESTREL_TRY(file_->resize(size));

@@ -88,9 +88,7 @@ class PacketLog {
   Status free_dead();
   // Of file_bytes, all but those holes.
   [[nodiscard]] std::uint64_t taken_bytes() const;
-  // Stops counting what lies beyond that size.
-  void forget_beyond(std::uint64_t size);
-  // Frees the room of what has been forgotten so. It needs none itself.
+  // Frees the room of the last records, once another log has them. It needs none itself.
   Status cut(std::uint64_t size);
 
  private:

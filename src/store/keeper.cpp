@@ -358,6 +358,8 @@ Status Keeper::download() {
   const std::string target = paths::installed(context_.config.out, head());
   KESTREL_TRY(check_way(ledger.in_out() && ledger.path == target));
   const bool installed = KESTREL_TRY(find_own_tree());
+  // The copies are listed only once, and a drive that is away would seem to have none.
+  if (!installed && origin.empty()) KESTREL_TRY(exists(context_.disk, paths::workshop(context_.config.out)));
   if (!installed) KESTREL_TRY(drop_unfinished());
   if (!installed) KESTREL_TRY(bring_door_along());
   records::Bookmark bookmark = KESTREL_TRY(take_bookmark());

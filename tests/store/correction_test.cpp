@@ -1,6 +1,4 @@
 // A version that replaces an unfinished one takes over what that has saved, however little room there is.
-#include <gtest/gtest-spi.h>
-
 #include "disk/files.hpp"
 #include "records/paths.hpp"
 #include "tests/store/harness.hpp"
@@ -188,7 +186,71 @@ TEST_F(Corrections, GetTheRoomOfPacketsThatNoLedgerCounts) {
   finish(second);
 }
 
-using PacketLogs = Corrections;
+TEST_F(Corrections, KeepTheSegmentsOfAnotherOutputFolder) {
+  begin(first, segments * 3 / 4);
+  peer.stop();
+  peer.config.out = "/other";
+  must(records::SavedVersion(peer.disk.outside(), "/state", records::Ledger::empty(publisher(), second.head)).save());
+  peer.offer(second);
+  must(peer.start());
+  EXPECT_EQ(finish(second), segments - segments * 3 / 4);
+}
+
+using StagedSegments = Corrections;
+
+TEST_F(StagedSegments, OutlastTheStateFolderWhereOnlyOneCopyFits) {
+  peer.leave_free(first.bytes() * 14 / 10);
+  begin(first, segments * 3 / 4);
+  peer.stop();
+  must(disk::remove_tree(peer.disk.outside(), "/state"));
+  peer.forget_history();
+  must(peer.start());
+  begin(first, 0);
+  EXPECT_EQ(finish(first), segments - segments * 3 / 4);
+}
+
+TEST_F(StagedSegments, OutlastALedgerThatIsSetBack) {
+  const std::string ledger = records::paths::ledger(records::paths::version("/state", first.head.id()));
+  begin(first, 5);
+  const Bytes backup = peer.disk.get(ledger).value();
+  begin(first, segments / 2);
+  peer.stop();
+  peer.disk.put(ledger, backup);
+  peer.forget_history();
+  must(peer.start());
+  EXPECT_EQ(finish(first), segments - segments / 2 - 5);
+}
+
+class CorrectionsInARepair : public Corrections {
+ protected:
+  // Returns how many segments had to be fetched for the correction.
+  std::size_t correct_with_free(std::uint64_t bytes) {
+    begin(first, 0);
+    finish(first);
+    peer.puts_left = segments * 3 / 4;
+    must(peer.disk.outside().remove("/out/maps/big"));
+    peer.leave_free(bytes);
+    peer.run(2min);
+    EXPECT_GT(peer.progress(first).decoded_bytes, first.bytes() / 2);
+    begin(second, 0);
+    return finish(second);
+  }
+};
+
+TEST_F(CorrectionsInARepair, KeepWhatThatHasFetched) {
+  EXPECT_LE(correct_with_free(10 * first.bytes()), segments / 4 + 2);
+  peer.run(1min);
+  EXPECT_THAT(peer.disk.files(records::paths::staged("/out", first.head)), IsEmpty());
+}
+
+TEST_F(CorrectionsInARepair, AlsoWhereOnlyOneCopyFits) {
+  EXPECT_LE(correct_with_free(first.bytes() * 14 / 10), segments / 4 + 2);
+}
+
+class PacketLogs : public Corrections {
+ protected:
+  PacketLogs() { peer.disk.options().gives_blocks = true; }
+};
 
 TEST_F(PacketLogs, NeverTakeTheRoomOfTheFiles) {
   peer.leave_free(first.bytes() * 14 / 10);
@@ -232,7 +294,7 @@ TEST_F(PacketLogs, OfTheUsualSizeStayThoughAnotherProgramFillsTheDisk) {
   finish(first);
 }
 
-TEST_F(PacketLogs, ThatFillTheDiskLoseOnlyEnoughForTheFirstSegments) {
+TEST_F(PacketLogs, ThatFillTheDiskAreDecodedAllTheSame) {
   begin(first, 0);
   for (int times = 0; times < 3; ++times) save_halves(first);
   peer.leave_free(0);
@@ -241,15 +303,48 @@ TEST_F(PacketLogs, ThatFillTheDiskLoseOnlyEnoughForTheFirstSegments) {
   EXPECT_GT(peer.recalled_packets * 1152, first.bytes() * 9 / 10);
 }
 
-// One of the README's known issues.
-TEST_F(PacketLogs, ThatFillTheDiskAreKnownToLoseSome) {
+TEST_F(PacketLogs, ThatFillTheDiskLoseNothing) {
   begin(first, 0);
   save_halves(first);
   save_halves(first);
   peer.leave_free(0);
   must(peer.start());
   finish(first);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(peer.discards.empty()), "discards");
+  EXPECT_THAT(peer.discards, IsEmpty());
+}
+
+TEST_F(PacketLogs, NorIfItFillsWhileThePeerRuns) {
+  begin(first, 0);
+  for (int times = 0; times < 2; ++times) save_halves(first);
+  peer.leave_free(0);
+  finish(first);
+  EXPECT_THAT(peer.discards, IsEmpty());
+}
+
+TEST_F(PacketLogs, StayWholeWhileAnotherProgramTakesEveryFreedBlock) {
+  begin(first, 0);
+  for (int times = 0; times < 2; ++times) save_halves(first);
+  peer.puts_left = SIZE_MAX;
+  peer.between_steps = [&] { peer.leave_free(0); };
+  peer.run(1min);
+  EXPECT_TRUE(peer.blocked);
+  peer.between_steps = {};
+  peer.leave_free(first.bytes() / 2);
+  finish(first);
+  EXPECT_THAT(peer.discards, IsEmpty());
+}
+
+TEST_F(PacketLogs, WaitForRoomOnADiskWithNoHoles) {
+  peer.disk.options().modes = false;
+  begin(first, 0);
+  for (int times = 0; times < 2; ++times) save_halves(first);
+  peer.leave_free(first.bytes() / 2);
+  must(peer.start());
+  peer.run(1min);
+  ASSERT_TRUE(peer.blocked);
+  peer.leave_free(first.bytes() * 11 / 10);
+  finish(first);
+  EXPECT_THAT(peer.discards, IsEmpty());
 }
 
 }  // namespace

@@ -1,4 +1,6 @@
 // Room is reserved across bundles, in blocks and inodes.
+#include <gtest/gtest-spi.h>
+
 #include <regex>
 
 #include "records/paths.hpp"
@@ -101,6 +103,21 @@ TEST_F(Rooms, ButNotInAShortOutageOnceThatOneHasBegun) {
   EXPECT_FALSE(peer.complete(begun));
   peer.unheld.clear();
   EXPECT_TRUE(peer.complete(urgent));
+}
+
+// One of the README's known issues.
+TEST_F(Rooms, InALongOutageTheUrgentOneIsKnownToLoseItsRoom) {
+  const Release begun = Release::make({{"", noise(2'000'000, 1)}}, 1, "begun"), urgent = urgent_release();
+  leave_free(2'700'000);
+  peer.unheld = {begun.head.id(), urgent.head.id()};
+  peer.offer(begun);
+  peer.run(2s);
+  peer.offer(urgent);
+  peer.run(30s);
+  peer.store().submit(PutSegment{urgent.head.id(), 0, urgent.blobs[0]});
+  peer.run(10min + 10s);
+  peer.unheld.clear();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(peer.complete(urgent)), "urgent");
 }
 
 TEST_F(Rooms, PackedSegmentsThatAreKeptForServingGoForABundleThatThenFits) {

@@ -11,7 +11,7 @@ import subprocess
 
 import pytest
 from databases import tampered
-from harness import KESTREL, PATIENCE_S, WITHOUT_OVERRIDE, events_in, snapshot, wait_until, write_random
+from harness import KESTREL, PATIENCE_S, WITHOUT_OVERRIDE, events_in, kestrel, snapshot, wait_until, write_random
 from trees import homes, kept
 from work import wait_until_pruned
 
@@ -230,6 +230,20 @@ def test_a_drive_that_is_away_is_waited_for(make_volume, fleet, tmp_path):
     volume.mount()
     laptop.wait_for("complete")
     assert laptop.events("progress")[-1]["packets_received"] == 0
+
+
+def test_a_correction_that_comes_meanwhile_keeps_the_download(make_volume, fleet, tmp_path):
+    volume, source = make_volume(size=128 << 20), fleet.source(write_tiles(tmp_path / "v1", size=300_000))
+    laptop = laptop_on(volume, fleet)
+    laptop.start("--down", "2mbit", peers=[source]).wait_for("progress", lambda it: it["decoded_bytes"] > 1_000_000)
+    volume.unmount()
+    laptop.wait_for_log("is not mounted")
+    source.publish(write_tiles(tmp_path / "v2", count=101, size=300_000), "maps", "--priority", "1")
+    laptop.wait_for("progress", version=2, phase="disk error")
+    volume.mount()
+    kestrel("limit", "--down", "none", "--config", "/dev/null", "--state", laptop.state)
+    laptop.wait_for("complete", version=2)
+    assert laptop.events("progress")[-1]["packets_innovative"] * 1152 < 30_000_000
 
 
 def test_a_peer_whose_drive_is_away_offers_nothing_until_it_is_back(make_volume, fleet, tmp_path):

@@ -273,6 +273,14 @@ std::vector<bundle::LocalCopy> History::copies(const Ledger& newest, const std::
     for (const records::Former& former : ledger.formers) {  // its move has been cut short
       if (is_new(former.top)) copies.push_back({former.top, index_of(ledger), former.held});
     }
+    // The files of a repair, or of a download into another output folder, are not where top_of says.
+    if (ledger.place == Place::staged && ledger.held.count() > 0 && !ledger.path.empty() &&
+        !withdrawn(ledger, newest)) {
+      const bool is_elsewhere = ledger.path != paths::installed(out, ledger.head);
+      const std::string staged = paths::staged(disk::parent_of(ledger.path), ledger.head);
+      if ((is_elsewhere || ledger.in_out()) && is_new(staged, is_elsewhere))
+        copies.push_back({staged, index_of(ledger), ledger.held});
+    }
     const std::string top = top_of(ledger.head.id(), newest).value_or("");
     if (ledger.held.count() == 0 || !is_new(top, ledger.place == Place::seed)) continue;
     // A publisher edits its files in place, and a seed may have been swapped for a newer one, so those are read afresh.
@@ -388,6 +396,7 @@ std::vector<SavedVersion*> History::unfinished(const Ledger& newest) const {
 Status History::drop_unfinished(const Ledger& newest, bool taken) {
   // The record of a repair, or of a move from another output folder, also says where the version's files lie.
   for (const auto& version : versions_) {
+    if (is_repair_for(version->ledger(), newest)) continue;
     if (is_staged(version->ledger(), newest) && (version->ledger().in_out() || withdrawn(version->ledger(), newest)))
       KESTREL_TRY(disk::remove_tree(context_.disk, paths::staged(context_.config.out, version->head())));
   }

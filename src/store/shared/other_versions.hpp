@@ -25,6 +25,12 @@ class OtherVersions {
   // go that have saved nothing. Its ledger must be durable.
   virtual Status drop_unfinished(const Ledger& newest, bool taken) = 0;
 
+  // Whether that version was being repaired, and `newest` may still use what it had fetched.
+  [[nodiscard]] bool is_repair_for(const Ledger& ledger, const Ledger& newest) const {
+    return ledger.place == Place::staged && ledger.in_out() && newest.head.supersedes(ledger.head) && !newest.whole() &&
+           !newest.held.all() && !withdrawn(ledger, newest);
+  }
+
   // Saves the ledger of one of these versions, and keeps no file open.
   static Status save(SavedVersion& version) {
     Status saved = version.save();

@@ -136,11 +136,13 @@ void Room::fit_ballast() {
   // While the shares do not all fit, one of them is about to be refused, and would only waste what it was given.
   if (ballast_.bytes() > 0 && is_overbooked()) return;
   std::vector<std::uint64_t> needs;
+  std::uint64_t asked = 0;
   for (const auto& [reservation, share] : reserved_) {
     if (share.need.disk_bytes > 0) needs.push_back(share.need.disk_bytes);
+    asked = std::max(asked, std::min(share.need.ballast_bytes, share.need.disk_bytes));
   }
-  if (needs.size() < 2) return ballast_.resize(0);
-  const std::uint64_t least = std::ranges::min(needs), wanted = least + bytes_for_records(least);
+  if (needs.size() < 2) return ballast_.resize(asked);
+  const std::uint64_t least = std::ranges::min(needs), wanted = std::max(asked, least + bytes_for_records(least));
   if (wanted > ballast_.bytes() || ballast_.is_behind() || ballast_.bytes() > reserved().disk_bytes)
     ballast_.resize(wanted);
 }
@@ -287,7 +289,7 @@ std::vector<Room::Offer> Room::offers_to(const std::string& bundle) const {
   std::vector<Offer> open;
   std::ranges::copy_if(offers_, std::back_inserter(open), [&](const Offer& it) {
     using enum Spare::Kind;
-    const bool is_in_state = it.kind == patches || it.kind == patches_in_use || it.kind == packets;
+    const bool is_in_state = it.kind == patches || it.kind == patches_in_use;
     return (it.kind <= previous || it.bundle == bundle) && (held_records_ || !is_in_state);
   });
   // A bundle's own previous version would go with its update anyway.

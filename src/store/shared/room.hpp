@@ -25,6 +25,7 @@ struct Need {
   std::uint64_t content_bytes = 0;
   std::uint64_t disk_bytes = 0;  // that content in whole blocks, and its names and folders
   std::uint64_t inodes = 0;
+  std::uint64_t ballast_bytes = 0;  // of the disk's bytes, those that no other program must be able to take
 
   Need& operator+=(const Need& more);
   [[nodiscard]] bool is_nothing() const { return disk_bytes == 0 && inodes == 0; }
@@ -98,8 +99,8 @@ class Room {
   // Something that a bundle could delete. Its owner asks every few seconds whether it should.
   class Spare {
    public:
-    // In the order in which they go. The last three are still of use, so they go only for their own bundle's sake.
-    enum class Kind : std::uint8_t { unfinished, patches, previous, packets, patches_in_use, unfinished_in_use };
+    // In the order in which they go. The last two are still of use, so they go only for their own bundle's sake.
+    enum class Kind : std::uint8_t { unfinished, patches, previous, patches_in_use, unfinished_in_use };
 
     Spare(Room& room, std::string bundle) : room_(room), bundle_(std::move(bundle)) {}
     Spare(const Spare&) = delete;

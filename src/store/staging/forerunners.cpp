@@ -23,6 +23,20 @@ std::string Forerunners::top_of(const SavedVersion& version) const {
   return paths::staged(context_.config.out, version.head());
 }
 
+std::vector<SavedVersion*> Forerunners::with_repairs() const {
+  std::vector<SavedVersion*> all = other_versions_.unfinished(target_);
+  for (const auto& version : other_versions_.versions()) {
+    if (other_versions_.is_repair_for(version->ledger(), target_) && context_.disk.stat(top_of(*version)))
+      all.push_back(version.get());
+  }
+  return all;
+}
+
+const Bitmap& Forerunners::held_by(const SavedVersion& version) const {
+  const auto drained = left_of_repairs_.find(version.head().id());
+  return drained == left_of_repairs_.end() ? version.ledger().held : drained->second;
+}
+
 std::set<BlobRef> Forerunners::lacked() const {
   std::set<BlobRef> blobs;
   const Bitmap& held = target_.held;
@@ -32,7 +46,7 @@ std::set<BlobRef> Forerunners::lacked() const {
 }
 
 const Forerunners::Size& Forerunners::size() {
-  const std::vector<SavedVersion*> versions = other_versions_.unfinished(target_);
+  const std::vector<SavedVersion*> versions = with_repairs();
   std::uint64_t saved_bytes = versions.size();
   for (const SavedVersion* version : versions) saved_bytes += version->ledger().saved_bytes;
   if (std::exchange(measured_at_saved_bytes_, saved_bytes) == saved_bytes && size_) return *size_;
@@ -52,7 +66,8 @@ void Forerunners::measure(const SavedVersion& version, const std::set<BlobRef>& 
   const std::uint64_t block = context_.disk.space(context_.config.out).value_or(disk::Space{}).block_bytes;
   std::map<std::string, std::uint64_t> written, ends;  // in whole blocks
   std::set<std::string> useful;
-  for (auto at = ledger.held.find(true); index && at < ledger.held.size(); at = ledger.held.find(true, at + 1)) {
+  const Bitmap& held = held_by(version);
+  for (auto at = held.find(true); index && at < held.size(); at = held.find(true, at + 1)) {
     const BlobRef& plain = index->segments[at].plain;
     for (const bundle::Slice& slice : index->slices(at)) {
       const std::string path = disk::join(top, index->tree.path(slice.entry));
@@ -110,7 +125,7 @@ void Forerunners::announce(const SavedVersion& version) {
 }
 
 Status Forerunners::drain() {
-  for (SavedVersion* version : other_versions_.unfinished(target_)) KESTREL_TRY(drain(*version, lacked()));
+  for (SavedVersion* version : with_repairs()) KESTREL_TRY(drain(*version, lacked()));
   return {};
 }
 
@@ -124,7 +139,7 @@ void Forerunners::drop_unrecorded() {
 }
 
 Status Forerunners::clear() {
-  for (SavedVersion* version : other_versions_.unfinished(target_)) KESTREL_TRY(drain(*version, {}));
+  for (SavedVersion* version : with_repairs()) KESTREL_TRY(drain(*version, {}));
   return {};
 }
 
@@ -134,7 +149,8 @@ Status Forerunners::drain(SavedVersion& version, const std::set<BlobRef>& lacked
   Bitmap kept(ledger.held.size());
   std::uint64_t kept_bytes = 0;
   std::set<std::uint32_t> entries;  // that lose something
-  for (auto at = ledger.held.find(true); index && at < kept.size(); at = ledger.held.find(true, at + 1)) {
+  const Bitmap& held = held_by(version);
+  for (auto at = held.find(true); index && at < kept.size(); at = held.find(true, at + 1)) {
     if (kept.set(at, lacked.contains(index->segments[at].plain))) {
       kept_bytes += index->segments[at].plain.bytes;
     } else {
@@ -142,16 +158,22 @@ Status Forerunners::drain(SavedVersion& version, const std::set<BlobRef>& lacked
     }
   }
   const std::string top = top_of(version);
-  if (kept_bytes == ledger.saved_bytes && (kept_bytes > 0 || !context_.disk.stat(top))) {
+  const bool keeps_all = ledger.in_out() ? entries.empty() : kept_bytes == ledger.saved_bytes;
+  if (keeps_all && (kept_bytes > 0 || !context_.disk.stat(top))) {
     if (records::PacketLog::size_in(context_.disk, version.folder()) == 0) return {};
     size_.reset();
     return records::PacketLog::remove(context_.disk, version.folder());  // which its ledger does not count
   }
   size_.reset();
   announce(version);
-  Account(context_, version).set_held(kept, kept_bytes, 0);
-  // On a full disk the ledger can be saved only afterwards. Until then a restart finds those segments lost.
-  const Status saved = OtherVersions::save(version);
+  Status saved;
+  if (ledger.in_out()) {
+    left_of_repairs_.insert_or_assign(ledger.head.id(), kept);
+  } else {
+    Account(context_, version).set_held(kept, kept_bytes, 0);
+    // On a full disk the ledger can be saved only afterwards. Until then a restart finds those segments lost.
+    saved = OtherVersions::save(version);
+  }
   KESTREL_TRY(records::PacketLog::remove(context_.disk, version.folder()));
   if (kept_bytes == 0) KESTREL_TRY(disk::remove_tree(context_.disk, top));
   for (const std::uint32_t entry : entries) {

@@ -42,6 +42,8 @@ class Forerunners {
   Status thin_out(const std::string& top, const bundle::Index& index, std::uint32_t entry, const Bitmap& kept) const;
 
  private:
+  [[nodiscard]] std::vector<SavedVersion*> with_repairs() const;
+  [[nodiscard]] const Bitmap& held_by(const SavedVersion& version) const;
   [[nodiscard]] std::string top_of(const SavedVersion& version) const;
   void measure(const SavedVersion& version, const std::set<BlobRef>& lacked, Size& size) const;
   [[nodiscard]] std::set<BlobRef> lacked() const;
@@ -54,6 +56,8 @@ class Forerunners {
   std::optional<Size> size_;
   std::uint64_t measured_at_saved_bytes_ = 0;  // of them all
   std::set<VersionId> announced_;
+  // A repair's ledger stays as it is, since the installed files are served by it.
+  std::map<VersionId, Bitmap> left_of_repairs_;
 };
 
 }  // namespace kestrel::store

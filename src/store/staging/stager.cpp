@@ -28,9 +28,11 @@ constexpr int kRestDoublingsMax = 16;
 // is installed, so both may fit if it goes first. An urgent version that has begun also waits the longer time.
 constexpr Duration kIdleRoomLasts = 20s, kIdleUpdatesRoomLasts = 10min;
 
-constexpr std::uint64_t kUsualLogShare = 32;     // of the version
-constexpr std::uint64_t kLogCutBytes = 1 << 20;  // beyond what is lacking, for the records
-constexpr int kFailedDrainsMax = 8;              // with no segment written between them
+constexpr std::uint64_t kUsualLogShare = 32;       // of the version
+constexpr std::uint64_t kLogSlackBytes = 1 << 20;  // for the ledger, and for blocks that live and dead records share
+constexpr int kFailedDrainsMax = 8;                // with no segment written between them
+
+constexpr std::size_t kSamples = 8;  // of the segments that the ledger lacks
 
 }  // namespace
 
@@ -50,6 +52,8 @@ Stager::Stager(const Context& context, Account& account, OtherVersions& other_ve
       reservation_(context.room),
       held_(ledger_.held) {
   for (auto at = held_.find(true); at < held_.size(); at = held_.find(true, at + 1)) held_bytes_ += bytes_of(at);
+  was_begun_ = !ledger_.in_out() &&
+               (ledger_.stamp_ns != 0 || std::ranges::count(copies, location_.top, &bundle::LocalCopy::top) > 0);
   if (ledger_.place == Place::staged && !held_.all())
     salvage_.emplace(context, account.version(), location_, held_, std::move(copies));
   if (salvage_ && ledger_.saved_bytes > 0) context.room.correct_expected(account.id(), footprint_.estimate(held_));
@@ -252,48 +256,65 @@ void Stager::take_over_files() {
   }
 }
 
+// The ledger may have been lost or set back. A few segments tell whether all are worth reading. Those that are there
+// are written again, since a failed sync may have left them in the cache alone.
+void Stager::find_unrecorded() {
+  std::vector<std::uint32_t> lacked;
+  for (auto at = held_.find(false); at < held_.size(); at = held_.find(false, at + 1)) {
+    if (!lies_in_links(at)) lacked.push_back(at);
+  }
+  const auto read = [&](std::uint32_t segment) {
+    Schedule::note_progress();
+    return bundle::read_segment(context_.disk, location_.top, index_, segment).value_or(nullptr);
+  };
+  const auto is_written = [](const SharedBytes& plain) {  // a hole reads as zeros too
+    return plain && std::ranges::any_of(*plain, [](std::uint8_t byte) { return byte != 0; });
+  };
+  std::size_t sample = 0;
+  while (sample < lacked.size() && !is_written(read(lacked[sample]))) sample += divide_up(lacked.size(), kSamples);
+  if (sample >= lacked.size()) return;
+  for (const std::uint32_t segment : lacked) {
+    if (const SharedBytes plain = read(segment); plain && !write(segment, *plain, nullptr)) return;
+    if (unsynced_bytes_ >= kUnsyncedBytesMax && !sync_data()) return;
+  }
+}
+
 bool Stager::lies_in_links(std::uint32_t segment) const {
   return std::ranges::all_of(index_.slices(segment), [&](const bundle::Slice& it) { return files_.linked(it.entry); });
 }
 
 Status Stager::release_forerunners() {
   if (draining_) KESTREL_TRY(has_taken_all() ? forerunners_.clear() : forerunners_.drain());
-  if (!has_taken_all() || limited_) return {};
+  const bool is_ending = held_.all() && !ledger_.whole();  // so an earlier version's repair is of no more use
+  if (!has_taken_all() || (limited_ && !is_ending)) return {};
   limited_ = other_versions_.drop_unfinished(ledger_, true).has_value();
   return {};
 }
 
 bool Stager::is_log_large() const {
-  return packets_.taken_bytes() > index_.tree.total_bytes() / kUsualLogShare + kLogCutBytes;
+  return packets_.taken_bytes() > index_.tree.total_bytes() / kUsualLogShare + kLogSlackBytes;
 }
 
 // Of the disks that may lack modes, most lack holes too.
 bool Stager::log_has_holes() const { return !context_.disk.may_lack_modes(context_.config.state); }
 
-// A segment's packets give their room to the next segments once it is durable.
+// A segment's packets give their room to the next segments once it is durable. The first segments get theirs from the
+// ballast, should another program fill the disk.
 bool Stager::count_on_log(Need& need, bool begun) {
   const auto fits = [&](const Need& it) { return reservation_.would_fit(ledger_.head, it, begun); };
-  if (packets_.file_bytes() == 0 || fits(need) || !context_.room.holds_records() || !log_has_holes()) return false;
-  if ((discarded_.empty() && !packets_.free_dead()) || fits(need)) return false;
+  if (packets_.file_bytes() == 0) return false;
   const auto largest = std::ranges::max(index_.segments, {}, [](const auto& it) { return it.plain.bytes; });
+  const std::uint64_t first_bytes = std::uint64_t{2} * largest.plain.bytes;
+  const auto can_drain = [&] { return context_.room.holds_records() && log_has_holes(); };
   Need less = need;
+  const std::uint64_t ballast_bytes = first_bytes + kLogSlackBytes;
+  if (is_log_large() && need.disk_bytes >= 2 * ballast_bytes && can_drain()) need.ballast_bytes = ballast_bytes;
+  if (fits(need) || !can_drain() || (discarded_.empty() && !packets_.free_dead()) || fits(need)) return false;
   less.disk_bytes -= std::min(need.disk_bytes, packets_.size().record_bytes);
-  less.disk_bytes += std::uint64_t{2} * largest.plain.bytes;
+  less.disk_bytes += first_bytes;
   if (!fits(less)) return false;
   need = less;
   return true;
-}
-
-Status Stager::shorten_log(std::uint64_t bytes) {
-  const std::uint64_t size = packets_.file_bytes() - std::min(bytes, packets_.file_bytes());
-  packets_.forget_beyond(size);
-  const std::uint64_t counted = ledger_.saved_bytes - ledger_.decoded_bytes;
-  const std::uint64_t lost = counted - std::min(counted, packets_.saved_bytes(ledger_.held));
-  account_.discard(lost, "the room of its packets is needed for its files");
-  account_.forget_packets(lost);
-  std::ignore = account_.save();  // which announces that, even if the disk is too full for the ledger
-  unsaved_ = true;
-  return packets_.cut(size);
 }
 
 // What an earlier process wrote and never recorded, or a failed sync has lost, takes room that nothing accounts for.
@@ -310,14 +331,11 @@ void Stager::drop_unrecorded() {
 Result<bool> Stager::make_room() {
   if (!planned_ || ledger_.place != Place::staged) return false;
   if (!std::exchange(dropped_unrecorded_, true) || (lost_writes_ && !files_.dirty())) drop_unrecorded();
-  // An earlier release let the log fill a state folder's own disk, where nothing else can make room for the ledger.
-  const bool fills_state = is_log_large() && !context_.room.holds_records() &&
-                           context_.disk.free_bytes(context_.config.state).value_or(kLogCutBytes) < kLogCutBytes / 2;
-  if (const auto bytes = spare_packets_.called_for(); bytes || fills_state) {
-    spare_packets_.withdraw();
-    KESTREL_TRY(shorten_log((log_has_holes() ? 0 : bytes.value_or(0)) + kLogCutBytes));
+  // On a state folder's own disk, nothing else can make room for the ledger.
+  if (const std::uint64_t taken = packets_.taken_bytes(); is_log_large() && discarded_.empty() && log_has_holes() &&
+                                                          !context_.room.holds_records() && packets_.free_dead() &&
+                                                          packets_.taken_bytes() < taken)
     return true;
-  }
   // The disk may be one that cannot make holes.
   const bool cannot_drain = draining_ && !is_refused() && ++failed_drains_ > kFailedDrainsMax;
   if (!cannot_drain && !spare_forerunners_.called_for()) return false;
@@ -332,7 +350,8 @@ Result<bool> Stager::make_room() {
 Result<bool> Stager::plan_step() {
   if (salvage_ && !salvage_->planned() && salvage_->step()) return false;
   if (!heir_) {
-    KESTREL_TRY(packets_.load(held_));
+    if (salvage_ && std::exchange(was_begun_, false)) find_unrecorded();
+    KESTREL_TRY(packets_.load(ledger_.held));
     Bitmap finished = held_;
     for (std::uint32_t at = 0; salvage_ && at < finished.size(); ++at) {
       if (salvage_->local().test(at)) finished.set(at);
@@ -355,7 +374,7 @@ Result<bool> Stager::plan_step() {
   context_.outputs.notify(std::move(planned));
   if (!lists.pages.empty()) context_.outputs.notify(std::move(lists));
   planned_ = true;
-  if (!unsynced_.empty()) std::ignore = commit();  // no other ledger has those segments any more
+  if (held_.count() > ledger_.held.count()) std::ignore = commit();  // no other ledger has those segments any more
   return true;
 }
 
@@ -410,7 +429,6 @@ Status Stager::reserve(bool begun) {
   }
   spare_forerunners_.offer(are_of_use ? unfinished_in_use : unfinished, spare);
   draining_log_ = count_on_log(need, begun);
-  spare_packets_.offer(packets, {.disk_bytes = is_log_large() ? packets_.taken_bytes() : 0});
   draining_ = false;
   if (is_refused()) saved_bytes_seen_.reset();  // it has had no chance to gain anything
   KESTREL_TRY(reservation_.renew(ledger_.head, need, begun));
@@ -453,7 +471,11 @@ Result<Time> Stager::copy_local(Time now) {
   if (lies_in_links(segment)) {
     if (const Time steady_at = scrubber_.proof().steady_at(now); now < steady_at) return steady_at;
     KESTREL_TRY(check(segment));
-    if (scrubber_.proof().proven().test(segment)) hold(segment);
+    if (scrubber_.proof().proven().test(segment)) {
+      hold(segment);
+      unsynced_.push_back(segment);  // a failed sync may cost its files their new names
+      unsynced_copies_.push_back(segment);
+    }
   }
   SharedBytes plain = held_.test(segment) ? nullptr : salvage_->read_whole(segment);
   const std::optional<Origin> origin = plain ? salvage_->origin_of(segment) : std::nullopt;

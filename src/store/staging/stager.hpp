@@ -43,7 +43,7 @@ class Stager {
   // Whether that has failed.
   bool is_refused() { return reservation_.is_refused(); }
   bool would_fit_with(const Need& freed) { return reservation_.would_fit_with(freed); }
-  // After a failure for lack of room: deletes what is called for of this version's packets and its forerunners.
+  // After a failure for lack of room: deletes what nothing counts, and the forerunners if they are called for.
   // Returns whether that was anything.
   Result<bool> make_room();
   // The next commit takes nothing from them.
@@ -90,6 +90,7 @@ class Stager {
   // Whether it holds, durably, all that it can take whole from local files.
   [[nodiscard]] bool has_taken_all() const;
   void take_over_files();
+  void find_unrecorded();
   [[nodiscard]] bool lies_in_links(std::uint32_t segment) const;
   Status release_forerunners();
   // Whether the log takes more than the room that every version leaves for the records.
@@ -97,7 +98,6 @@ class Stager {
   [[nodiscard]] bool log_has_holes() const;
   // Lowers `need` by what the log will give up, if only that makes it fit. Returns whether it has.
   bool count_on_log(Need& need, bool begun);
-  Status shorten_log(std::uint64_t bytes);
   // A staged segment has failed its check, and is lost.
   void strike(std::uint32_t segment, const std::vector<inspect::Flaw>& flaws, Time now);
   Time end_rest(Time now);
@@ -117,8 +117,9 @@ class Stager {
   LogRoom log_room_{context_, index_, packets_};
   std::optional<PacketHeir> heir_;  // while planning
   Forerunners forerunners_{context_, other_versions_, ledger_, index_};
-  Room::Spare spare_packets_{context_.room, ledger_.head->name}, spare_forerunners_{context_.room, ledger_.head->name};
+  Room::Spare spare_forerunners_{context_.room, ledger_.head->name};
   bool dropped_unrecorded_ = false, lost_writes_ = false;
+  bool was_begun_ = false;     // its staged tree is older than this object, and has yet to be searched
   bool asked_early_ = false;   // for room, before the plan
   bool draining_ = false;      // the reservation counts on the forerunners' room
   bool draining_log_ = false;  // or on that of the saved packets
