@@ -21,3 +21,4 @@ It also restored a backup of 0.3.0, which shows no sign of a copy. So `rollback`
 
 **Still open.** A machine that does not hold the missed version, or runs 0.3.0, takes the rollback of a publisher that shows no sign of a copy. There is no go once a machine that knew of it is heard.
 The publisher and a machine that never heard of it hold the very bytes that they would hold had it never been signed, so only a ban on all rollbacks would stop that. `test_open_rollbacks.py` shows it.
+A laptop that has refused a rollback from a stick needs `--number` for the same files. We tried to have `publish` always sign a rollback's files anew, but then a routine publication of unchanged files made a new version.

@@ -15,3 +15,5 @@ A first dated version on a second or upgraded publisher now has a way back if it
 **Cost.** An only publisher that goes from 1 to `--number 10` for no such reason cannot roll that one version back. `publish` says so. Its disk is the same as that of a restored one.
 
 **Still open.** A dated version has no way back if 0.3.0 signed it, or it is the first after a move, which looks just like a restore. `test_open_rollbacks.py` shows it.
+It also shows the first skip. We tried to allow that where no other machine is known to have published. A publisher that had missed a colleague's first version then sent a new laptop the files from before it, by stick.
+That trades a refusal for a wrong answer.
