@@ -121,10 +121,12 @@ def test_a_promotion_is_not_undone_to_what_the_fleet_had_before_a_withdrawal(fle
     deputy.wait_for("complete")
     office.stop()
     signed(deputy, "withdraw")
+    deputy.wait_for("withdrawn")
     for edition in (2, 3):
         publish(office, edition, "--to", "tester")
     office.start(peers=[deputy])
-    wait_until(lambda: (passed := office.state / "passed").exists() and b"KSHD" in passed.read_bytes())
+    withdrawal = bytes.fromhex(deputy.status()[0]["content_hash"])
+    wait_until(lambda: (passed := office.state / "passed").exists() and withdrawal in passed.read_bytes())
     signed(office, "promote")
     run_on(office, "rollback", "maps", code=2)
 
