@@ -54,7 +54,9 @@ void MountWatch::look(Duration patience) {
   const Time last = std::exchange(looked_at_, now());
   if (!has_news(patience)) return;
   const std::string before = std::exchange(table_, read_steady_table());
-  has_missed_any_ |= table_ == before || now() - last > kBreakMax;
+  // A mount that has gone and come back may have another number, and another place in the table.
+  has_missed_any_ |=
+      std::ranges::is_permutation(parse_mounts(table_), parse_mounts(before)) || now() - last > kBreakMax;
   Layers differing;
   std::ranges::set_symmetric_difference(layers_in(before), layers_in(table_),
                                         std::inserter(differing, differing.end()));

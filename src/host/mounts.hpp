@@ -20,6 +20,7 @@ struct Mount {
 
   // Of a disk of this machine's own, as opposed to a share, memory or the kernel's tables.
   [[nodiscard]] bool is_local_disk() const;
+  bool operator==(const Mount&) const = default;
 };
 
 // Of /proc/PID/mountinfo. Lines that make no sense are left out.
