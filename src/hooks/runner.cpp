@@ -36,6 +36,12 @@ Runner::Runner(std::string command, std::uint64_t process, Records records, Hold
 // ---- News of the bundles ----
 
 void Runner::on_complete(Time now, const node::CompleteEvent& event) {
+  // A withdrawal that called off a job in mid-run may have been a thief's.
+  const auto resume = [&](const Turn& turn) {
+    if (turn.job && turn.job->head.id() == event.head.id() && !job_of(event.head->name)) jobs_.push_back(turn.job);
+  };
+  resume(turn_);
+  std::ranges::for_each(successes_, resume);
   const std::shared_ptr<Job> last = job_of(event.head->name);
   if (last && last->head.id() == event.head.id()) {  // it has been repaired or moved
     last->path = event.path;

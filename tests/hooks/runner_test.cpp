@@ -142,6 +142,16 @@ TEST_F(RunnerTest, AWithdrawalCallsOffATurnAndARepeat) {
   EXPECT_THAT(machine.events, ElementsAre("forms 1: 1"));
 }
 
+TEST_F(RunnerTest, ARunIsNotRepeatedIfAWithdrawalTurnsOutMeanwhileToBeAThiefs) {
+  machine.run_time = 1min;
+  complete(kMaps);
+  machine.run_for(15s);
+  machine.runner->on_status({{.head = version("maps", 2, true)}});
+  complete(kMaps);
+  machine.run_for(1h);
+  EXPECT_THAT(machine.events, ElementsAre("maps 1: 0"));
+}
+
 TEST_F(RunnerTest, ARunHoldsUpOnlyItsOwnBundleAndOnlyForTenMinutes) {
   machine.run_time = 1h;
   complete(kMaps);
