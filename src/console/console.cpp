@@ -47,6 +47,8 @@ Result<Whole> whole_number(const std::string& name, std::string_view text) {
 // A misspelt goal must not be passed over, as the verdict would then answer another question.
 Status read_query(const Request& request, verdict::Goal& goal, Listing& listing) {
   for (const auto& [name, text] : request.query) {
+    if (request.query.count(name) > 1)
+      return failure(Error::Kind::bad_input, "The address takes each parameter only once. Ask for each value apart.");
     if (name == "expect") {
       goal.expected = KESTREL_TRY(whole_number(name, text));
     } else if (name == "bundle") {

@@ -55,9 +55,9 @@ Request read_request(const evhttp_uri* uri) {
   evkeyvalq pairs{};
   // The library drops every pair if one is malformed. As a single name, the query gets refused and not passed over.
   const char* query = evhttp_uri_get_query(uri);
-  if (evhttp_parse_query_str(query, &pairs) != 0) request.query[query] = "";
+  if (evhttp_parse_query_str(query, &pairs) != 0) request.query.emplace(query, "");
   for (const evkeyval* pair = pairs.tqh_first; pair != nullptr; pair = pair->next.tqe_next) {
-    request.query[pair->key] = pair->value;
+    request.query.emplace(pair->key, pair->value);
   }
   evhttp_clear_headers(&pairs);
   return request;

@@ -12,7 +12,7 @@ namespace kestrel::console {
 
 struct Request {
   std::string path;
-  std::map<std::string, std::string> query;  // decoded
+  std::multimap<std::string, std::string> query;  // decoded
 };
 
 struct Response {

@@ -18,10 +18,10 @@ struct ConsoleTest : testing::Test, Source {
   std::optional<node::NodeStatus> status() override { return node::NodeStatus{.neighbours = 7}; }
   std::optional<census::View> view(bool /*live*/) override { return ++views, fleet; }
 
-  Response get(std::string path, std::map<std::string, std::string> query = {}) {
+  Response get(std::string path, std::multimap<std::string, std::string> query = {}) {
     return console.respond(now += 1s, {std::move(path), std::move(query)});
   }
-  nlohmann::json json(std::map<std::string, std::string> query = {}) {
+  nlohmann::json json(std::multimap<std::string, std::string> query = {}) {
     return nlohmann::json::parse(get("/fleet.json", std::move(query)).body);
   }
 

@@ -197,6 +197,7 @@ def test_the_server_is_on_loopback_and_refuses_foreign_names(fleet, bundle):
         ("fleet.json", {"Host": "rebound.example"}, 403),
         ("../etc/passwd", {}, 404),
         ("fleet.json?expect=2&version", {}, 400),
+        ("metrics/fleet?site=north&site=south", {}, 400),
     ]:
         with pytest.raises(urllib.error.HTTPError) as refusal:
             get(source, path, **headers)

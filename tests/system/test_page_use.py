@@ -49,9 +49,9 @@ def test_the_unfinished_machines_of_a_site_can_be_handed_over(fleet, office, bro
         office, lambda view: len(view["versions"]) == 2 and view["verified"] == view["states"]["hook_failed"] == 2
     )
     packed.stop()
-    open_page(browser, office, "?site=camp&utm_source=mail")
+    open_page(browser, office, "?site=camp&utm_source=mail&site=depot")
     lists(browser, "007", "packed")
-    wait_until(lambda: "Ignored in the address: utm_source" in browser.texts("#summary")[0])
+    wait_until(lambda: "Ignored in the address: utm_source, site=depot" in browser.texts("#summary")[0])
 
     click(browser, "#unfinished")
     lists(browser, "007")

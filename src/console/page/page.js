@@ -339,6 +339,7 @@ function followAddress() {
   query = new URLSearchParams(PARAMETERS.filter((name) => given.has(name)).map((name) => [name, given.get(name)]));
   expectedAt.set(query.get('site'), query.get('expect'));
   ignored = [...new Set(given.keys())].filter((name) => !PARAMETERS.includes(name));
+  ignored.push(...PARAMETERS.flatMap((name) => given.getAll(name).slice(1).map((value) => `${name}=${value}`)));
   for (const name of ['expect', 'search']) {
     if (byId(name).value.trim() !== (query.get(name) ?? '')) byId(name).value = query.get(name) ?? '';
   }
