@@ -10,7 +10,7 @@ namespace kestrel::census {
 std::string site_key(std::string_view label) {
   std::string key;
   bool after_digit = false, after_gap = false;
-  for (const unsigned char letter : bundle::fold_case(label)) {
+  for (const unsigned char letter : bundle::fold_case(bundle::blank_punctuation(label))) {
     if (std::isspace(letter) != 0 || std::ispunct(letter) != 0) {
       after_gap = true;
       continue;

@@ -7,7 +7,7 @@
 
 namespace kestrel::verdict {
 
-std::string site_key(std::string_view label) { return census::site_key(key_of(label)); }
+std::string site_key(std::string_view label) { return key_of(census::site_key(label)); }
 
 Sites::Sites(std::string_view site, const Roster& roster, std::map<std::string, Labels> reported)
     : site_(site_key(site)), reported_(std::move(reported)), words_{site_} {

@@ -94,6 +94,16 @@ TEST(Machines, OneWithNoLabelGivesNoGoToASiteThatNobodyHas) {
   EXPECT_EQ(verdict({peer("a", {verified()}, 0s, "ward 1-1")}, {.expected = 1, .site = "ward 11"}), Verdict::no_go);
 }
 
+TEST(Machines, PunctuationOfAnyScriptDoesNotMatterInASitesName) {
+  const auto is_at = [](const std::string& label, const std::string& site) {
+    return verdict({peer("a", {verified()}, 0s, label)}, {.expected = 1, .site = site}) == Verdict::go;
+  };
+  for (const std::string mark : {"\u2019", "\u2013", "\u00B4", "\u02BC", "\u00AD", "\u060C"})
+    EXPECT_TRUE(is_at("St John" + mark + "s", "St John's")) << mark;
+  EXPECT_FALSE(is_at("ward 1\u20131", "ward 11"));
+  EXPECT_FALSE(is_at("camp \u5317", "camp \u5357"));
+}
+
 TEST(Machines, OnesThatAreOffCountAndAreDatedUnlessAllMustAnswer) {
   const std::vector rows{peer("a", {verified()}), off("b", verified(), 1, 5min), off("c", verified(), 0, 3h)};
   const Assessment all = assess(settled(rows), {.expected = 3});
