@@ -7,4 +7,4 @@
 - **Test.** `tests/system/test_cut_off_camps.py`, and `LastWord` in `tests/census/parting_test.cpp`. The case with a neighbour of 0.3.0 was checked only with a tester's script.
 - **Cost.** A first contact with no `--site` does not vouch while another is silent. There is a new capability, and a few bytes in the bearings of a fleet with several publishers. While the first contacts are off, a bundle that has changed hands leaves all machines out of touch, as `fleet` said already.
 - **What failed.** We first made such a publisher no anchor. Bad news of a laptop then no longer reached it, which gave a false go. Making it one again held `--exit-when-complete` up for two minutes, since a peer behind it said that it was still learning. And one neighbour of 0.3.0 echoed the camp's own anchor as a source of all.
-- **Left.** A peer of 0.3.0 still says that it is in touch, and so does one that reaches the camp's publisher only through such peers.
+- **Left.** See `bug-late-in-touch-by-hearsay.md`.

@@ -5,6 +5,8 @@ namespace {
 
 constexpr Duration kPollEvery = 100ms;  // at the most, since a first contact has thousands of neighbours
 constexpr Duration kGapMin = 300ms, kGapMax = 10s;
+// An earlier release passes on nothing but its distance. From this one on, its anchor may be cut off itself.
+constexpr std::uint32_t kHopsInDoubt = 8;
 
 Bearing::Sources of_all(std::uint32_t hops) {
   return hops < Bearing::kCutOff ? Bearing::Sources{{Bearing::kOfAll, hops}} : Bearing::Sources{};
@@ -48,7 +50,7 @@ Bearing::Sources Touch::find_sources() const {
   std::uint32_t by_hearsay = Bearing::kCutOff;  // an earlier release does not say what kind its anchor is
   for (const auto& [connection, known] : known_) {
     if (!known.knows_sources && known.hops > 0) {
-      by_hearsay = std::min(by_hearsay, known.hops + 1);
+      if (known.hops < kHopsInDoubt) by_hearsay = std::min(by_hearsay, known.hops + 1);
       continue;
     }
     for (const auto& [source, hops] : known.sources) add(source, hops + 1);
@@ -124,16 +126,18 @@ Time Touch::poll(Time now) {
   const std::uint32_t own_hops = hops();
   sources_ = find_sources();
   const bool goes_without_saying = sources_ == of_all(own_hops);
+  const bool may_be_cut_off = !in_touch() && (has_contacts_ || !is_anchor());
   for (auto& [connection, known] : known_) {
     if (known.dormant) continue;
     const link::Remote& remote = neighbours_.remote(connection);
     const auto as_contact = this->as_contact(connection);
     const bool tells_sources = !goes_without_saying && known.knows_sources;
     const auto sources = tells_sources ? std::optional(sources_) : std::nullopt;
-    if (std::exchange(known.woken, false) || known.own.hops != own_hops || known.own.as_contact != as_contact ||
+    const std::uint32_t told = may_be_cut_off && !known.knows_sources ? std::max(own_hops, kHopsInDoubt) : own_hops;
+    if (std::exchange(known.woken, false) || known.own.hops != told || known.own.as_contact != as_contact ||
         known.own.sources != sources) {
       known.own.sources = sources;
-      known.own.hops = own_hops;
+      known.own.hops = told;
       known.own.as_contact = as_contact;
       tell(now, connection, known);
     } else if (now >= known.repeat_at) {

@@ -1,5 +1,6 @@
 // Who is in touch with the fleet, and who is cut off although it has neighbours.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "tests/census/fleet.hpp"
 
@@ -29,6 +30,12 @@ class Camp : public ::testing::TestWithParam<std::uint64_t> {
   void connect_camp() {
     for (std::uint32_t index = 1; index < kPeers; ++index) connect(index, index % (kPeers - 1) + 1);
   }
+  void line_up_behind_a_colleague() {
+    fleet.publisher = 1;
+    fleet.has_colleagues = true;
+    set_contacts({0});
+    for (std::uint32_t index = 1; index < kPeers; ++index) connect(index, index - 1);
+  }
   std::uint32_t in_touch_after(Duration duration) {
     for (const Time end = fleet.now() + duration; fleet.now() < end; fleet.run_for(1s)) {
       for (std::uint32_t index = 1; index < kPeers; ++index) fleet[index];  // as a peer's other timers would
@@ -51,6 +58,30 @@ TEST_P(Camp, IsCutOffTogetherWhenItsOnlyWayOutGoes) {
   fleet.kill(0);
   EXPECT_EQ(in_touch_after(4min), 0);
   EXPECT_EQ(fleet[4].connections.size(), 2);
+}
+
+TEST_P(Camp, AlsoBehindAPeerOfAnEarlierReleaseBesideItsOwnPublisher) {
+  fleet.earlier_release = 3;
+  line_up_behind_a_colleague();
+  EXPECT_EQ(in_touch_after(1min), kPeers - 1);
+  fleet.kill(0);
+  EXPECT_EQ(in_touch_after(4min), 0);
+  EXPECT_TRUE(fleet[kPeers - 1].census.touch().has_nearer());
+}
+
+// A known issue.
+TEST_P(Camp, AndIfThatPublisherIsOfAnEarlierRelease) {
+  fleet.earlier_release = 1;
+  fleet.garble = [&](std::uint32_t, Bytes& bytes) {  // which always gives its true distance
+    auto message = decode(fleet.now(), bytes);
+    auto* bearing = message && fleet.sender() == 1 ? std::get_if<Bearing>(&*message) : nullptr;
+    if (bearing == nullptr) return;
+    bearing->hops = 0;
+    bytes = encode(fleet.now(), *bearing);
+  };
+  line_up_behind_a_colleague();
+  fleet.kill(0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(in_touch_after(4min), 0), "");
 }
 
 TEST_P(Camp, IsInTouchThroughThePublisherThatIsNobodysContact) {
