@@ -7,4 +7,4 @@
 - **Test.** `test_switching_an_unready_namesake_off_gives_no_go` in `tests/system/test_roster.py`, and `tests/census/namesakes_test.cpp`.
 - **Cost.** A spare that was counted under its name while the old machine still ran needs `--forget` or `revoke` for that.
 - **What failed.** We first had both sign again, as proof that both ran. A plain count ended before that, and earlier releases never do it. Our test tried until it saw a no-go, and so hid this. Then we went by how long both were listed, which erred both ways. When the one that went was last heard tells it.
-- **Left.** Two that no count has seen together pass for a machine and its spare. So do two if the second comes in the last 30 s of a watch, and the first is off by the next. A machine that is wiped in the few seconds of a plain count passes for two.
+- **Left.** Two that no count has seen together pass for a machine and its spare. See also `bug-late-namesake-forgotten.md`.

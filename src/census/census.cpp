@@ -322,7 +322,8 @@ void Census::review_calm(Time now) {
   Watching& watching = *watching_;
   const bool has_new_key = std::exchange(watching.keys, roster_.keys()) != roster_.keys();
   const bool ends = now + kMusterTime > watching.until;  // of which every branch should soon learn
-  if (has_new_key || ends || !watching.settled || now < live_until_) watching.troubled_at = now;
+  if (has_new_key || ends || !watching.settled || now < live_until_ || roster_.in_doubt_since())
+    watching.troubled_at = now;
   const bool calm = now - watching.troubled_at > kCalmAfter;
   if (std::exchange(watching.calm, calm) && !calm) watching.calm_at = now;
   if ((has_new_key || now < live_until_) && now - watching.calm_at < kMusterTime && watching.settled) {
@@ -368,7 +369,6 @@ void Census::settle(Time now) {
   if (!lull && now - began_at <= kSettleMax) return;
   if (now - began_at < kAwaitStrangers && (!reached_at || roster_.has_only_saved())) return;
   watching_->settled = (!lists_.awaited() && !roster_.is_contested()) || now - began_at > kSettleMax;
-  if (watching_->settled) roster_.on_settled(now);
 }
 
 void Census::request_head(Time now, const std::string& bundle) {
@@ -382,11 +382,12 @@ void Census::on(Time now, link::ConnectionId from, const HeadRequest& request) {
 }
 
 View Census::view(Time now) const {
+  const bool may_list_a_wiped_key = now < roster_.in_doubt_since().value_or(kLongAgo) + kMusterTime;
   View view{.rows = roster_.rows(now),
-            .settled = watching_ && watching_->settled && !was_paused(now),
+            .settled = watching_ && watching_->settled && !was_paused(now) && !may_list_a_wiped_key,
             .reached = watching_ && trees_.at(watching_->watch).has_children()};
   view.refused = watching_ && !view.reached && has_live_neighbour(now);
-  view.overdue = watching_ && !view.settled && !was_paused(now) &&
+  view.overdue = watching_ && !watching_->settled && !was_paused(now) &&
                  now - watching_->since > kCountLimit + kCountLimitPerRow * static_cast<int>(view.rows.size());
   view.full = roster_.overflowed() || (watching_ && trees_.at(watching_->watch).has_dropped_cards());
   std::erase_if(view.rows, [&](const Row& row) {

@@ -23,6 +23,19 @@ Time met_at(const auto& keys) {
 
 }  // namespace
 
+void Namesakes::hear(Time now, const Card& card) {
+  Keys& keys = listed_[bundle::fold_case(card.status.name)];
+  if (!keys.emplace(card.id, now).second) return;
+  if (keys.size() == 2) note_doubt(keys);
+  if (keys.size() > 2) doubted_.insert(card.id);
+}
+
+void Namesakes::note_doubt(const Keys& keys) {
+  if (keys.size() < 2 || std::ranges::all_of(keys, [&](const auto& key) { return sure_.contains(key.first); })) return;
+  add_keys(doubted_, keys);
+  in_doubt_since_ = std::max(in_doubt_since_.value_or(kLongAgo), met_at(keys));
+}
+
 void Namesakes::list(Time now, const Card& card) {
   const std::string name = bundle::fold_case(card.status.name);
   const Keys& known = listed_[name];
@@ -38,26 +51,25 @@ void Namesakes::end_roll_call(Time now, bool all_heard, const std::function<Time
       return (still.contains(key.first) ? now : heard_at(key.first)) > sure_from;
     };
     const bool is_decided = now > sure_from + kListedOnFor || !std::ranges::includes(next_[name], keys);
-    if (is_decided && std::ranges::count_if(keys, ran_on) > 1) add_keys(past_, keys);
+    if (is_decided && std::ranges::count_if(keys, ran_on) > 1) add_keys(sure_, keys);
   }
   std::erase_if(next_, [](const auto& it) { return it.second.empty(); });
   listed_ = std::exchange(next_, {});
-  present_.clear();
-  for (const auto& [name, keys] : listed_) {
-    if (keys.size() > 1 && met_at(keys) <= first_wave_until_) add_keys(present_, keys);
-  }
+  doubted_.clear();
+  in_doubt_since_.reset();
+  for (const auto& [name, keys] : listed_) note_doubt(keys);
 }
 
 void Namesakes::end_watch() {
-  past_ = all();
-  present_.clear();
+  sure_ = all();
+  doubted_.clear();
   listed_.clear();
-  first_wave_until_ = kNever;
+  in_doubt_since_.reset();
 }
 
 std::set<link::PeerId> Namesakes::all() const {
-  std::set<link::PeerId> all = past_;
-  all.insert(present_.begin(), present_.end());
+  std::set<link::PeerId> all = sure_;
+  all.insert(doubted_.begin(), doubted_.end());
   return all;
 }
 

@@ -60,7 +60,9 @@ void Roster::put(Time now, Table& table, std::optional<Slot>& slot, const Entry&
     table.release(*slot);
     slot.reset();
   }
-  if (const auto card = entry.card ? Card::parse(*entry.card) : std::nullopt) note(now, entry, *card, Origin::news);
+  const auto card = entry.card ? Card::parse(*entry.card) : std::nullopt;
+  if (card && note(now, entry, *card, Origin::news) != nullptr && !entry.gone_since && !card->status.cloned)
+    namesakes_.hear(now, *card);
 }
 
 std::vector<SharedBytes> Roster::roll_call(Time now, const Table& table, Challenge challenge, bool all_heard) {

@@ -27,7 +27,6 @@ class Roster {
   // those peers have yet to be shown, since their own do not outdate them.
   // Unless `all_heard`, some of them may have gone during a pause, so none counts as having answered.
   std::vector<SharedBytes> roll_call(Time now, const Table& table, Challenge challenge, bool all_heard = true);
-  void on_settled(Time now) { namesakes_.end_first_wave(now); }
 
   [[nodiscard]] bool authentic(const Bytes& card) const;
   [[nodiscard]] std::vector<Row> rows(Time now) const;
@@ -35,6 +34,8 @@ class Roster {
   [[nodiscard]] ListsNeeded lists_needed(Time now) const;
   // When a peer last came onto the list, or came back.
   [[nodiscard]] Time grew_at() const { return grew_at_; }
+  // When two keys last met under one name, if it cannot tell yet whether they are two machines.
+  [[nodiscard]] std::optional<Time> in_doubt_since() const { return namesakes_.in_doubt_since(); }
   // Whether the last roll call returned any card.
   [[nodiscard]] bool is_contested() const { return contested_; }
   // Whether some row is known only from a saved roster.

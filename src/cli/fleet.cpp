@@ -164,7 +164,8 @@ class ShowFleet final : public Command {
         printed_at = now;
         print_json(fleet, 0);
       }
-      if (now - saved_at >= kSaveEvery) {
+      // What is saved during a count takes a wiped machine for two.
+      if (now - saved_at >= kSaveEvery * (fleet.verdict == verdict::Verdict::counting ? 4 : 1)) {
         saved_at = now;
         // The last try reports a failure.
         std::ignore = watch.run_during(
