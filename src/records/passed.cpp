@@ -8,6 +8,7 @@ namespace kestrel::records {
 namespace {
 
 constexpr std::size_t kCopies = 2;
+constexpr std::array kLists{&Passed::heads, &Passed::missed, &Passed::unwanted};  // an empty entry begins the next
 
 std::string path_in(const std::string& state) { return disk::join(state, "passed"); }
 
@@ -25,9 +26,19 @@ Passed Passed::read(disk::FileSystem& disk, const std::string& state,
                     const std::optional<crypto::PublicKey>& publisher) {
   const Result<Bytes> body = Records(Records::Kind::passed).read_last(disk, path_in(state), Unreadable::skip);
   Passed passed = body ? parse(*body) : Passed{};
-  if (publisher && std::exchange(passed.publisher, *publisher) != *publisher) passed.heads.clear();
-  drop_untrusted(disk, state, passed.publisher, passed.heads);
+  const bool is_foreign = publisher && std::exchange(passed.publisher, *publisher) != *publisher;
+  for (const auto list : kLists) {
+    if (is_foreign) (passed.*list).clear();
+    drop_untrusted(disk, state, passed.publisher, passed.*list);
+  }
   return passed;
+}
+
+std::vector<bundle::SignedHead> Passed::all() const {
+  std::vector<bundle::SignedHead> found;
+  for (const auto list : kLists) std::ranges::copy(this->*list, std::back_inserter(found));
+  std::ranges::stable_sort(found, {}, [](const bundle::SignedHead& it) { return it->name; });
+  return found;
 }
 
 Passed Passed::parse(ByteView body) {
@@ -35,9 +46,13 @@ Passed Passed::parse(ByteView body) {
   Passed passed{in.array<sizeof(crypto::PublicKey)>(), std::string(as_text(in.sized()))};
   Reader patterns(in.sized(bundle::kPatternsBytesMax));
   passed.only = bundle::read_words(patterns);
-  while (in.left() > 0) {
-    if (auto head = bundle::SignedHead::parse_any_signer(in.sized(), passed.publisher))
-      passed.heads.push_back(std::move(*head));
+  for (const auto list : kLists) {
+    while (in.left() > 0) {
+      const ByteView entry = in.sized();
+      if (entry.empty()) break;
+      if (auto head = bundle::SignedHead::parse_any_signer(entry, passed.publisher))
+        (passed.*list).push_back(std::move(*head));
+    }
   }
   return in.ok() && patterns.ok() ? passed : Passed{};
 }
@@ -48,12 +63,15 @@ Bytes Passed::encode() const {
   out.raw(publisher);
   out.sized(as_bytes(machine));
   out.sized(bundle::encode_words(only));
-  for (const bundle::SignedHead& head : heads) out.sized(head.bytes());
+  for (const auto list : kLists) {
+    for (const bundle::SignedHead& head : this->*list) out.sized(head.bytes());
+    if (!missed.empty() || !unwanted.empty()) out.sized(ByteView{});
+  }
   return body;
 }
 
 Status Passed::save(disk::FileSystem& disk, const std::string& state) const {
-  if (machine.empty() && only.empty() && heads.empty()) {
+  if (machine.empty() && only.empty() && all().empty()) {
     KESTREL_TRY(disk::remove_tree(disk, path_in(state)));
     return disk.sync_folder(state);
   }
@@ -68,7 +86,7 @@ std::vector<bundle::SignedHead> read_unrecorded_heads(disk::FileSystem& disk, co
   if (const StuckList::Content stuck = StuckList::read(disk, state); stuck.publisher == publisher)
     std::ranges::transform(stuck.entries, std::back_inserter(heads), &StuckList::Entry::head);
   drop_untrusted(disk, state, publisher, heads);
-  std::ranges::copy(Passed::read(disk, state, publisher).heads, std::back_inserter(heads));
+  std::ranges::copy(Passed::read(disk, state, publisher).all(), std::back_inserter(heads));
   return heads;
 }
 

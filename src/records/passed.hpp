@@ -11,6 +11,12 @@ struct Passed {
   std::string machine;            // its name
   std::vector<std::string> only;  // its patterns
   std::vector<bundle::SignedHead> heads;
+  // Standing heads that `import` has read and made no ledger for. The peer hears them when it next starts.
+  std::vector<bundle::SignedHead> missed;    // meant for this machine, which could not use the files
+  std::vector<bundle::SignedHead> unwanted;  // by that import, whose name and patterns need not be those above
+
+  // Of all three kinds, in order of name.
+  [[nodiscard]] std::vector<bundle::SignedHead> all() const;
 
   // Empty if it is missing or damaged. With `publisher`, it has no heads that another has signed. All are trusted.
   static Passed read(disk::FileSystem& disk, const std::string& state,

@@ -74,14 +74,17 @@ Status save_protests(disk::FileSystem& disk, const std::string& state, std::span
 
 Status note_protests(disk::FileSystem& disk, const std::string& state, const crypto::PublicKey& publisher,
                      std::span<const bundle::SignedHead> heads) {
-  const bundle::StandingHeads standing = read_standing_heads(disk, state, publisher);
+  bundle::StandingHeads standing = read_standing_heads(disk, state, publisher);
   std::vector<Protest> protests = read_protests(disk, state);
   const std::size_t before = protests.size();
-  for (const bundle::SignedHead& head : heads) {
+  std::vector newest_first(heads.begin(), heads.end());
+  std::ranges::stable_sort(newest_first, &bundle::SignedHead::supersedes);
+  for (const bundle::SignedHead& head : newest_first) {
     for (const bundle::Rivalry& rivalry : bundle::rivalries(head, standing.of(head->name))) {
       const Protest protest = Protest::of(publisher, rivalry);
-      if (protest.prevents_go({&head, 1}, {})) add_protest(protests, protest);
+      if (protest.prevents_go({&rivalry.winner, 1}, {})) add_protest(protests, protest);
     }
+    standing.add(head);
   }
   return protests.size() == before ? Status{} : save_protests(disk, state, protests);
 }

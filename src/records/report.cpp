@@ -146,6 +146,16 @@ void drop_removed(disk::FileSystem& disk, const std::string& state, std::vector<
   std::erase_if(ledgers, [&](const Ledger& it) { return gone.contains(it.head.id()); });
 }
 
+// A copy is no longer the newest once a stick has shown a later version for this machine.
+void add_missed(Report& report, const bundle::SignedHead& head) {
+  for (BundleStatus& bundle : report.bundles) {
+    const VersionStatus& own = bundle.newest;
+    if (own.head->name != head->name || own.head->withdrawn || own.place == Place::staged) continue;
+    if (!head.supersedes(own.head) || !report.standing.add(head)) continue;
+    bundle.installed = std::exchange(bundle.newest, {head});
+  }
+}
+
 void apply_choice(Report& report, const bundle::Choice& choice) {
   report.is_relay = choice.is_relay();
   const bundle::StandingHeads& standing = report.standing;
@@ -222,6 +232,7 @@ Result<Report> read_report(disk::FileSystem& disk, const std::string& state,
   const auto older = std::ranges::unique(
       report.damaged, [](const auto& a, const auto& b) { return !a.name.empty() && a.name == b.name; });
   report.damaged.erase(older.begin(), older.end());
+  for (const bundle::SignedHead& head : passed.missed) add_missed(report, head);
   apply_choice(report, choice);
   return report;
 }

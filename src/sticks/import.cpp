@@ -67,6 +67,17 @@ Result<Known> find_known(disk::FileSystem& disk, const ImportRequest& request, c
   return Known();
 }
 
+// What outdates an export. A version that has only been heard of does not, since the export may be the way to it.
+const bundle::SignedHead& bar_for(const bundle::SignedHead& head, const records::VersionStatus& known,
+                                  std::span<const records::Ledger> ledgers) {
+  const bundle::SignedHead* held = records::newest_whole(ledgers, head->name);
+  if (held == nullptr || head->number <= known.head->unseen_up_to) return known.head;
+  const auto was_begun = [&](const records::Ledger& it) {
+    return it.head->name == head->name && it.head.supersedes(head) && (it.saved_bytes > 0 || it.proven_ns != 0);
+  };
+  return std::ranges::any_of(ledgers, was_begun) ? known.head : *held;
+}
+
 Error outdated(const Parcel& parcel, const bundle::Head& newer) {
   return {Error::Kind::bad_input,
           fmt::format("this machine already knows version {} of {}, which replaces {}. To reuse what they share, give "
@@ -388,7 +399,9 @@ Status import_newest_sound(disk::FileSystem& disk, const ImportRequest& request,
                            Outcome& outcome) {
   const std::string& name = parcels.front().head()->name;
   const Known known = KESTREL_TRY(find_known(disk, request, name));
-  std::optional<bundle::SignedHead> newest = known ? std::optional(known->head) : std::nullopt;
+  const auto versions =
+      records::read_versions(disk, request.state, request.fleet.publisher).value_or(records::Versions{});
+  std::optional<bundle::SignedHead> newest;
   const records::Report report =
       records::read_report(disk, request.state, request.fleet.publisher).value_or(records::Report{});
   const auto damaged = std::ranges::find(report.damaged, name, &records::DamagedRecord::name);
@@ -399,6 +412,7 @@ Status import_newest_sound(disk::FileSystem& disk, const ImportRequest& request,
       outcome.outdated.push_back(outdated(parcel, {.name = name, .number = damaged->number}));
       continue;
     }
+    if (known && !installed) newest = bar_for(parcel.head(), *known, versions.ledgers);
     if (newest && newest->supersedes(parcel.head())) {
       outcome.outdated.push_back(outdated(parcel, **newest));
       continue;
@@ -521,6 +535,40 @@ Status note_as_passed(disk::FileSystem& disk, const ImportRequest& request, cons
   return passed.save(disk, request.state);
 }
 
+// As a peer would hear them: all but those in doubt.
+std::vector<bundle::SignedHead> heard_among(disk::FileSystem& disk, const ImportRequest& request,
+                                            std::vector<bundle::SignedHead> heads) {
+  const crypto::PublicKey& fleet = request.fleet.publisher;
+  const auto ledgers = records::read_versions(disk, request.state, fleet).value_or(records::Versions{}).ledgers;
+  const std::vector<bundle::SignedHead> known = records::read_known_heads(disk, request.state, fleet);
+  std::erase_if(heads, [&](const bundle::SignedHead& it) {
+    return bundle::Outlook{known, {}, records::newest_whole(ledgers, it->name)}.is_in_doubt(it);
+  });
+  return heads;
+}
+
+// Every head that stands is kept, whatever became of its files.
+Status remember(disk::FileSystem& disk, const ImportRequest& request, std::span<const bundle::SignedHead> heard) {
+  const crypto::PublicKey& fleet = request.fleet.publisher;
+  const auto ledgers = records::read_versions(disk, request.state, fleet).value_or(records::Versions{}).ledgers;
+  const bundle::Choice choice = choice_of(disk, request);
+  bundle::StandingHeads standing = records::read_standing_heads(disk, request.state, fleet);
+  for (const bundle::SignedHead& head : heard) standing.add(head);
+  const records::Passed before = records::Passed::read(disk, request.state, fleet);
+  records::Passed passed{fleet, before.machine, before.only, before.heads};
+  for (const bundle::SignedHead& head : standing.all()) {
+    const auto is_it = [&](const bundle::SignedHead& it) { return it.id() == head.id(); };
+    if (std::ranges::any_of(ledgers, is_it, &records::Ledger::head) || std::ranges::any_of(passed.heads, is_it))
+      continue;
+    const bool is_wanted =
+        std::ranges::any_of(heard, is_it) ? choice.takes(head) : std::ranges::any_of(before.missed, is_it);
+    (is_wanted ? passed.missed : passed.unwanted).push_back(head);
+  }
+  if (passed.encode() == before.encode()) return {};
+  KESTREL_TRY(disk::make_folders(disk, request.state));
+  return passed.save(disk, request.state);
+}
+
 // A store finds such a version by itself, and hides it.
 Status hide_unrecorded(disk::FileSystem& disk, const ImportRequest& request, const trust::Records& trust) {
   const auto heads = store::read_retired_heads(disk, config_for(request, ""), trust);
@@ -596,13 +644,14 @@ Result<Outcome> import_bundles(disk::FileSystem& disk, const ImportRequest& give
     return failure(Error::Kind::busy, "a peer is running on {}: stop it, import, and start it again",
                    shown(request.state));
   }
+  KESTREL_TRY(records::check_state_format(disk, request.state));
   KESTREL_TRY(take_trust_records(disk, request, informed, parcels, outcome));
   KESTREL_TRY(hide_unrecorded(disk, request, *informed.trust));
   KESTREL_TRY(take_away_ended(disk, request, {}));
-  const std::vector<bundle::SignedHead> heads = heads_of(parcels);
+  const std::vector<bundle::SignedHead> heads = heads_of(parcels), heard = heard_among(disk, request, heads);
 
   drop_unwanted(disk, request, parcels, outcome);
-  KESTREL_TRY(records::note_protests(disk, request.state, request.fleet.publisher, heads_of(parcels)));
+  KESTREL_TRY(records::note_protests(disk, request.state, request.fleet.publisher, heard));
   std::ranges::stable_sort(parcels, [](const Parcel& a, const Parcel& b) {
     if (a.head().id() == b.head().id()) return !a.update() && b.update();
     return a.head()->name != b.head()->name ? a.head()->name < b.head()->name : a.head().supersedes(b.head());
@@ -613,6 +662,7 @@ Result<Outcome> import_bundles(disk::FileSystem& disk, const ImportRequest& give
     KESTREL_TRY(import_newest_sound(disk, request, {std::exchange(next, end), end}, outcome));
   }
   KESTREL_TRY(take_away_ended(disk, request, heads));
+  if (const Status kept = remember(disk, request, heard); !kept) outcome.failed.push_back(kept.error());
   return outcome;
 }
 

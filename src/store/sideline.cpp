@@ -24,8 +24,7 @@ Sideline::Sideline(disk::FileSystem& disk, const Config& config, const crypto::P
       record_(config.only_name.empty() ? records::Passed::read(disk, config.state, config.publisher)
                                        : records::Passed{}),
       unsaved_(record_.only != config.only || (config.only_name.empty() && record_.machine != config.machine)) {
-  record_.machine = config.machine;
-  record_.only = config.only;
+  record_ = {record_.publisher, config.machine, config.only, record_.all()};
   save();
 }
 

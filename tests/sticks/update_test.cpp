@@ -67,11 +67,15 @@ TEST_P(UpdateOnStick, BuildsOnAnEarlierUpdateOnTheSameStick) {
 
 TEST_P(UpdateOnStick, IsRefusedByAMachineWithoutItsBaseWhichStaysAsItWas) {
   must(from_stick("/first"));
+  const bundle::Index first = published();
   edit_and_publish(1);
   edit_and_publish(50);
   must(export_since());
   EXPECT_THAT(from_stick(), FailsWith("only an update from version 2 of kit"));
-  EXPECT_TRUE(verdict("/laptop").ok());
+  EXPECT_TRUE(laptop_has(first));
+  EXPECT_EQ(verdict("/laptop").head.value().number, 1);
+  EXPECT_EQ(verdict("/laptop").faults(), 0);
+  EXPECT_THAT(verdict("/laptop").problem, testing::HasSubstr("version 3"));
 }
 
 TEST_P(UpdateOnStick, AFirstVersionIsWrittenWhole) {
