@@ -28,6 +28,7 @@ struct Assembly {
   bool relayed = false;          // it only passes through, so most segments are absent
   bool needed_behind = false;    // it is relayed, and some neighbour needs more of it
   store::Deferred deferral{};    // whether patches are to bring it
+  bool also_inside = false;      // though it is deferred, the members of the site are asked for its segments
   bool patched = false;          // they have brought some of it
   site::Sides<bool> on_cast;     // a cast brings it from that side, so nothing is to be requested there
   Duration menders_within{};     // but an outsider that is this near may finish the pieces that the cast has left

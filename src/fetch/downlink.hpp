@@ -24,6 +24,7 @@ class Downlink {
   [[nodiscard]] const rate::Intake& intake(bool near) const { return intakes_[near]; }
   [[nodiscard]] double through() const { return intake(true).through() + intake(false).through(); }
   [[nodiscard]] double cap() const { return caps_.down; }
+  [[nodiscard]] bool caps_site() const { return caps_.down != rate::kUnlimited && !caps_.exempt_site; }
   [[nodiscard]] const LinkRate& link_rate() const { return link_rate_; }
   // What the link can carry, or may. A cap that exempts the site must not slow the meeting of that.
   [[nodiscard]] double usable_rate() const {

@@ -52,7 +52,9 @@ PlanOutcome Planner::plan(Time now, Parents& parents, Transfers& transfers, cons
 std::vector<const catalogue::Version*> Planner::wanted_versions() {
   std::vector<const catalogue::Version*> wanted;
   for (const catalogue::Version& version : catalogue_.versions()) {
-    if (assembler_.at(version.slot).wanting()) wanted.push_back(&version);
+    const assemble::Assembly& assembly = assembler_.at(version.slot);
+    if (assembly.wanting() || (assembly.also_inside && assembly.lacking() && assembly.takes_data()))
+      wanted.push_back(&version);
   }
   if (wanted.size() < 2) return wanted;
   std::ranges::rotate(wanted, wanted.begin() + static_cast<std::ptrdiff_t>(random_.below(wanted.size())));
@@ -268,7 +270,7 @@ void Planner::foretell(Round& round, BlobChooser& chooser, const Parent& parent,
 bool Planner::give(Round& round, Parent& parent, Work work) {
   for (BlobChooser& chooser : round.tier) {
     const Offer* offer = parent.offers.find(chooser.assembly().head.id());
-    if (is_left_to_cast(chooser.assembly(), parent)) continue;
+    if (is_left_to_cast(chooser.assembly(), parent) || !(parent.near || chooser.assembly().wanting())) continue;
     if (offer == nullptr || (offer->only_plain && has_packer(round.parents, parent.near, offer->version))) continue;
     auto chosen = pick(round.now, chooser, parent, *offer, work);
     if (!chosen) continue;

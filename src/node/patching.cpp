@@ -8,6 +8,8 @@ constexpr std::size_t kHeardMax = 1 << 14;
 // that no neighbour even names is given up sooner.
 constexpr Duration kStarvedAfter = 10s, kUnnamedPatience = 1s;
 constexpr Duration kSilentAfter = 5s;
+// A member of the site that has the version itself is passed by for this long, while the patch comes from outside.
+constexpr Duration kTricklesAfter = 20s;
 
 bool offers_any_of(const fetch::Offer& offer, const assemble::Assembly& assembly) {
   const Bitmap &its = offer.marks[wire::Mark::held], &own = assembly.segments.marks()[wire::Mark::held];
@@ -115,13 +117,33 @@ void Patching::review(Time now, const assemble::Assembly& version, Time& hopeful
   hopeful_at = now;
 }
 
+// Nothing is known of the site's rate until it is tried, so the patch goes on. Under one cap the two would compete.
+void Patching::review_site(Time now, const assemble::Assembly& version) {
+  const auto is_whole_inside = [&](const assemble::Assembly* one) {
+    return std::ranges::any_of(fetcher_.parents(), [&](const fetch::Parent& parent) {
+      const fetch::Offer* offer = parent.near ? parent.offers.find(one->head.id()) : nullptr;
+      return offer != nullptr && offer->whole();
+    });
+  };
+  const auto is_outside = [&](const assemble::Assembly* patch) { return patch->lacking() && !is_whole_inside(patch); };
+  Time& since = passed_by_since_.try_emplace(version.slot, now).first->second;
+  if (fetcher_.downlink().caps_site() || !is_whole_inside(&version) ||
+      std::ranges::none_of(patches_for(version, catalogue_, assembler_), is_outside))
+    since = now;
+  assembler_.set_also_inside(version.slot, now - since > kTricklesAfter);
+}
+
 void Patching::review(Time now) {
   const auto is_over = [&](const auto& entry) {
     return !catalogue_.versions().contains(entry.first) || !assembler_.at(entry.first).fetched;
   };
   std::erase_if(hopeful_at_, is_over);
+  std::erase_if(passed_by_since_, [&](const auto& entry) { return !hopeful_at_.contains(entry.first); });
   std::erase_if(retried_, [&](wire::Slot slot) { return !catalogue_.versions().contains(slot); });
-  for (auto& [slot, hopeful_at] : hopeful_at_) review(now, assembler_.at(slot), hopeful_at);
+  for (auto& [slot, hopeful_at] : hopeful_at_) {
+    review(now, assembler_.at(slot), hopeful_at);
+    review_site(now, assembler_.at(slot));
+  }
   reviewed_at_ = now;
   // An outage must not turn a small update into a large one.
   std::erase_if(forgone_, [&](const auto& entry) {

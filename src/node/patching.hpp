@@ -42,6 +42,7 @@ class Patching {
   // Of those that answer and are dependable.
   bool any_parent(Time now, const bundle::VersionId& id, const std::function<bool(const fetch::Offer&)>& test) const;
   void review(Time now, const assemble::Assembly& version, Time& hopeful_at);
+  void review_site(Time now, const assemble::Assembly& version);
 
   const catalogue::Catalogue& catalogue_;
   assemble::Assembler& assembler_;
@@ -52,6 +53,7 @@ class Patching {
   Time reviewed_at_ = kLongAgo;
   std::map<wire::Slot, Time> hopeful_at_;  // of each deferred version: when its patches last seemed within reach
   std::map<wire::Slot, std::vector<bundle::SignedHead>> forgone_;  // by version: the patches that were not
+  std::map<wire::Slot, Time> passed_by_since_;                     // the site has had the version, but not its patches
   std::set<wire::Slot> retried_;  // versions whose patches were taken up again, and have brought nothing since
 };
 

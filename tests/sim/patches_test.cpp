@@ -1,5 +1,4 @@
 // What an update costs the links when it has a patch, whatever the laptops have and whatever fails.
-#include <gtest/gtest-spi.h>
 
 #include "records/paths.hpp"
 #include "sim/faults/patching.hpp"
@@ -49,8 +48,7 @@ struct Updated {
   Random random{1};
 };
 
-// An open bug. See README.md.
-TEST(TricklingPatch, IsKnownToHideAMemberThatHasTheVersionItself) {
+TEST(TricklingPatch, HidesNoMemberThatHasTheVersionItself) {
   constexpr std::uint32_t kCourier = 2;
   Scenario scenario = flat_fleet(1, 0, 4, kMb, 0);
   scenario.sites.push_back({.name = "camp", .link = {.up_mbit = 4, .down_mbit = 4, .delay_ms = 100}});
@@ -69,7 +67,7 @@ TEST(TricklingPatch, IsKnownToHideAMemberThatHasTheVersionItself) {
   it.fleet.host(kLaptop).start_at(it.fleet.now());
   it.fleet.run_for(30s);
   it.fleet.host(kCourier).start_at(it.fleet.now());
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(completes(kLaptop)), "completes");
+  EXPECT_TRUE(completes(kLaptop));
   EXPECT_THAT(it.trial.history.violations(), testing::IsEmpty());
 }
 
