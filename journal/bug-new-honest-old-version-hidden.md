@@ -7,3 +7,4 @@
 - **Test.** `test_a_laptop_that_is_far_behind_keeps_only_files_that_the_office_signed`, also with a thief's version that the office has published over.
 - **Cost.** Up to 1 KiB for each such head in the trust records. A thief who tries some hundred million signatures can match a mark. A laptop that is that far behind and took the forgery then shows it until its update, as 0.3.0 did with any version.
 - **What would not do.** To make those versions valid would let that forgery spread and run.
+- **Still open.** Those four bytes are all that the publisher has left of the honest version, and a thief can copy every other field. So nothing tells the two apart, and to hide both would bring this bug back. `Records.AreKnownToTakeAForgeryWithTheMarkOfAForebearForIt` expects the failure.

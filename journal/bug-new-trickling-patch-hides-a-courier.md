@@ -1,11 +1,15 @@
-# A trickling patch kept a camp from a courier's whole version (open)
+# A trickling patch kept a camp from a courier's whole version
 
 **Found by** a model testing the core. A patch of 1.5 MB came over 32 kbit/s, and for 120 s the camp took nothing from a laptop on its LAN that had the version from a stick.
 
 **Cause.** Any gain of a patch kept the version's own segments from being requested.
 
-**What failed.** We had the peer time the patch for 20 s, and give it up if the site's copy would come sooner even at 2 Mbit/s. The case then took 25 to 30 s.
-But a model testing that fix saw a laptop with `--down 48kbit` drop a patch of 0.6 MB for all 12 MB, under the same cap. Nothing is known of the site's rate until it is tried.
-We undid the fix, since the patch does arrive. Fetching both at once might do.
+**Fix.** Once the site has had the version for 20 s, but not the patch, a peer asks the site's members for segments too. The patch goes on, and no segment is asked of an outsider.
+With real processes, a camp of three then had 12 MB 21 s after the courier came. Before, it had not finished after 120 s.
 
-**Test.** `TricklingPatch.IsKnownToHideAMemberThatHasTheVersionItself` expects the failure.
+**Test.** `TricklingPatch.HidesNoMemberThatHasTheVersionItself`.
+
+**Cost.** Some bytes may come both ways. So a peer whose `--down` also caps its site keeps to the patch, which is the fewest bytes.
+
+**What failed.** An earlier fix gave the patch up if the site's copy would come sooner even at 2 Mbit/s.
+A model testing it saw a laptop with `--down 48kbit` drop a patch of 0.6 MB for all 12 MB, under the same cap. Nothing is known of the site's rate until it is tried.

@@ -8,3 +8,6 @@ has only the old secret, as the thief has, so peers must go on answering it. A l
 
 **`--only` and `--to` keep no secrets.** `--only` is the machine's own setting, and a machine chooses its own name, so neither can keep anything from it. Sealing a version for a few ids is possible.
 But gateways and relays outside the audience check each segment against the hash of its plain bytes, so it needs encrypted content as a new format. That too is a choice, and a feature. No release has promised it.
+
+**What became of the list.** The guarantees no longer call a choice a limit. What a member can read or stall, by `--only`, `--to`, a broadcast or new identities, now stands in the table of whom a peer trusts.
+A check that begins again after a kill could be resumed, so it is a known issue, with an expected failure.
