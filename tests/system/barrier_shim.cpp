@@ -19,9 +19,9 @@
 // NOLINTBEGIN(performance-no-int-to-ptr, cppcoreguidelines-macro-usage): one wrapper must fit every signature
 namespace {
 
-// Linux passes each of the first six integers or pointers in a register, whatever its type.
+// Linux passes each integer or pointer in one word, whatever its type. `syscall` has the most: seven.
 using Word = std::intptr_t;
-using Function = Word(Word, Word, Word, Word, Word, Word);
+using Function = Word(Word, Word, Word, Word, Word, Word, Word);
 
 Function* real(const char* name) { return reinterpret_cast<Function*>(::dlsym(RTLD_NEXT, name)); }
 
@@ -59,7 +59,7 @@ void stop(const char* when, const char* call, Place first, Place second) {
         TEMP_FAILURE_RETRY(::send(fd, message.data(), message.size(), MSG_NOSIGNAL)) > 0) {
       TEMP_FAILURE_RETRY(::recv(fd, message.data(), 1, 0));
     }
-    close(fd, 0, 0, 0, 0, 0);
+    close(fd, 0, 0, 0, 0, 0, 0);
   }
   errno = error;
 }
@@ -81,11 +81,11 @@ const char* kind_of_fcntl(Word command, Word type) {
 }  // namespace
 
 // Wraps a function of the C library. The rest is the call's name for tests (or null) and its places, from `a` to `f`.
-#define WRAP(symbol, ...)                                                             \
-  extern "C" Word shim_##symbol(Word, Word, Word, Word, Word, Word) __asm__(#symbol); \
-  Word shim_##symbol(Word a, Word b, Word c, Word d, Word e, Word f) {                \
-    static Function* const next = real(#symbol);                                      \
-    return between_stops([&] { return next(a, b, c, d, e, f); }, __VA_ARGS__);        \
+#define WRAP(symbol, ...)                                                                   \
+  extern "C" Word shim_##symbol(Word, Word, Word, Word, Word, Word, Word) __asm__(#symbol); \
+  Word shim_##symbol(Word a, Word b, Word c, Word d, Word e, Word f, Word g) {              \
+    static Function* const next = real(#symbol);                                            \
+    return between_stops([&] { return next(a, b, c, d, e, f, g); }, __VA_ARGS__);           \
   }
 
 WRAP(open, "open", named(a))
