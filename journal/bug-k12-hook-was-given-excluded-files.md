@@ -6,4 +6,4 @@
 - **Fix:** If that holds more than was signed, the version is copied to `OUT`, and the command gets the copy.
 - **Test:** `test_hook_input.py`.
 - **Cost:** Room for that copy.
-- **Still open:** A folder that was published from `OUT/NAME` itself cannot be copied there.
+- **Still open** (`test_open_blind_spots.py`): A folder that was published from `OUT/NAME` itself cannot be copied there.

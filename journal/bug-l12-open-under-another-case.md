@@ -9,4 +9,4 @@
 - **Cost:** Readings of the process table on such drives.
 - **Wrong turns:** The peer's own looks kept the kernel's cached size fresh, so readers missed the write for a second.
   Mappings were left out at first.
-- **Still open:** A peer that is not root cannot see other users' handles.
+- **Still open** (`test_open_blind_spots.py`): A peer that is not root cannot see other users' handles.

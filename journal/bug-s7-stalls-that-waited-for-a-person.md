@@ -16,6 +16,4 @@ is read. A publication is served while its copy's switch is in doubt.
 `test_a_restart_leaves_the_room_to_a_download_of_many_small_files` and
 `test_a_publisher_that_was_killed_in_a_switch_serves_while_its_drive_is_away`.
 
-**Still open.** Where blocks cannot be taken ahead, two bundles both wait if another program fills the disk just after
-they begin (`tests/system/test_open_places.py`). The cure would be to write the whole ballast before either begins. That
-was not tried. Nothing is lost.
+**Fixed later.** Where blocks cannot be taken ahead, two bundles still both waited: see `bug-s7-ballast-came-too-late.md`.

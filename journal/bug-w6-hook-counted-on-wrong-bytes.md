@@ -7,4 +7,4 @@
   time. Failing every such run was rejected, since a command that runs `chmod -R` would never count.
 - **Test:** `test_hook_input.py`.
 - **Cost:** One watch for each folder while a command runs.
-- **Still open:** Inotify does not report a write through a mapping. One that puts back both bytes and date is unseen.
+- **Still open** (`test_open_blind_spots.py`): Inotify does not report a write through a mapping. One that puts back both bytes and date is unseen.
