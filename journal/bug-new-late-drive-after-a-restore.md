@@ -6,3 +6,4 @@
 - **Fix.** It is asked until it answers.
 - **Test.** `test_so_does_one_that_is_restored_while_its_drive_is_away`.
 - **Cost.** None known.
+- **Still open.** A model testing this fix gave a running peer another drive, after the first had answered. That one is not asked, and goes back a version. `test_and_one_that_is_given_another_drive_while_it_runs` expects the failure.

@@ -1,4 +1,5 @@
 // What an update costs the links when it has a patch, whatever the laptops have and whatever fails.
+#include <gtest/gtest-spi.h>
 
 #include "records/paths.hpp"
 #include "sim/faults/patching.hpp"
@@ -48,7 +49,7 @@ struct Updated {
   Random random{1};
 };
 
-TEST(TricklingPatch, HidesNoMemberThatHasTheVersionItself) {
+bool completes_soon_after_a_courier_comes(std::uint64_t down_cap) {
   constexpr std::uint32_t kCourier = 2;
   Scenario scenario = flat_fleet(1, 0, 4, kMb, 0);
   scenario.sites.push_back({.name = "camp", .link = {.up_mbit = 4, .down_mbit = 4, .delay_ms = 100}});
@@ -60,15 +61,25 @@ TEST(TricklingPatch, HidesNoMemberThatHasTheVersionItself) {
     return it.fleet.run_until(it.fleet.now() + 1min, [&] { return it.trial.checker(host).complete(newest); });
   };
   it.fleet.host(kCourier).start_at(it.fleet.now());
-  ASSERT_TRUE(completes(kCourier));
+  EXPECT_TRUE(completes(kCourier));
   it.fleet.host(kCourier).kill(it.fleet.now());
   must(disk::remove_tree(it.trial.storage(kCourier).disk.outside(), it.patches()));
   it.fleet.apply({.action = Action::set, .sites = {1}, .to = {{&LinkSpec::down_mbit, 0.032}}});
   it.fleet.host(kLaptop).start_at(it.fleet.now());
   it.fleet.run_for(30s);
+  if (down_cap > 0) steer(it.fleet, kLaptop, {.down = down_cap});
   it.fleet.host(kCourier).start_at(it.fleet.now());
-  EXPECT_TRUE(completes(kLaptop));
+  const bool completed = completes(kLaptop);
   EXPECT_THAT(it.trial.history.violations(), testing::IsEmpty());
+  return completed;
+}
+
+TEST(TricklingPatch, HidesNoMemberThatHasTheVersionItself) { EXPECT_TRUE(completes_soon_after_a_courier_comes(0)); }
+
+// An open bug. See README.md.
+TEST(TricklingPatch, IsKnownToHideItUnderACapThatCoversTheSite) {
+  const bool completed = completes_soon_after_a_courier_comes(5'000'000);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(completed), "completed");
 }
 
 TEST(LostPatch, IsGivenUpThoughTheHolderIsThereOnlyInSpells) {

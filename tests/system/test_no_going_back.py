@@ -2,7 +2,7 @@
 
 import shutil
 
-from harness import snapshot, wait_until
+from harness import expect, known_bug, snapshot, wait_until
 from mounted import mounted, run
 from operating import publish, versions_on
 
@@ -42,6 +42,26 @@ def test_so_does_one_that_is_restored_while_its_drive_is_away(fleet):
         wait_until(lambda: versions_on(laptop) == {"maps": 2} or laptop.events("complete"))
         laptop.stop()
         assert snapshot(laptop.out / "maps") == snapshot(second)
+
+
+@known_bug("a running peer asks only its first drive which version that has")
+def test_and_one_that_is_given_another_drive_while_it_runs(fleet):
+    office, stale, other, laptop = map(fleet.machine, ("office", "stale", "other", "laptop"))
+    publish(office, 1)
+    assert stale.start("--exit-when-complete", peers=[office.start()]).wait_for_exit() == 0
+    second = publish(office, 2)
+    with mounted("ext4", other.out):
+        other.start(peers=[office]).wait_for("complete", version=2)
+        for machine in (other, office):
+            machine.stop()
+        laptop.start(peers=[stale.start()]).wait_for("complete")
+        run("mount", "--bind", other.out, laptop.out)
+        try:
+            wait_until(lambda: versions_on(laptop) == {"maps": 2} or len(laptop.events("complete")) > 1)
+            laptop.stop()
+        finally:
+            run("umount", "--lazy", laptop.out)
+        expect(snapshot(other.out / "maps") == snapshot(second), "the drive is back on version 1")
 
 
 def test_but_not_the_version_of_another_fleet(fleet, make_fleet):

@@ -72,8 +72,9 @@ def test_but_a_peer_that_was_only_paused_judges_for_itself(fleet, tmp_path, copy
     file = write_random(tmp_path / "tree/doses", 5000)
     machine = fleet.source(file.parent)
     if copy == "installed":
-        machine = fleet.machine().start(peers=[machine])
-        machine.wait_for("complete")
+        source, machine = machine, fleet.machine()
+        machine.start(peers=[source]).wait_for("complete")
+        source.stop()
         file = machine.out / "maps/doses"
     freeze_once_complete(machine)
     away = file.rename(tmp_path / "away")
@@ -82,6 +83,8 @@ def test_but_a_peer_that_was_only_paused_judges_for_itself(fleet, tmp_path, copy
     machine.process.send_signal(signal.SIGCONT)
     wait_until(lambda: machine.status()[0]["complete"])
     assert not list(machine.state.glob("versions/*/flawed"))
+    machine.stop()
+    assert not machine.events("discarded")
 
 
 def test_that_finding_stays_until_the_ledger_has_it_also_while_an_update_waits(fleet, held, barrier, tmp_path):
