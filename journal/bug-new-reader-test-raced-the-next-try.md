@@ -10,4 +10,5 @@
   rows, which is the state that CI met. Its other assertions are unchanged.
 - **Cost:** None. The product is unchanged.
 - **The same kind:** On overloaded cores, `test_nor_on_a_drive_with_no_room_for_a_copy_of_the_log` failed 4 times in 10. The peer repaired
-  the database before it heard of the withdrawal, so the kill met another step. The writer now stays until the withdrawal waits for it.
+  the database before it heard of the withdrawal, and so told of the kept log before the kill. That case still demands every row. The
+  line is demanded in a second form, in which the writer stays until the withdrawal waits for it.

@@ -26,9 +26,10 @@ def test_a_program_that_finds_the_log_without_its_file_destroys_no_row(fleet, ba
         assert rows_under(peer.out) == {"old"}
 
 
+@pytest.mark.parametrize("waited", [False, True])
 @pytest.mark.parametrize("killed", [False, True])
 @pytest.mark.parametrize("kind", ["exfat", "tmpfs"])
-def test_nor_on_a_drive_with_no_room_for_a_copy_of_the_log(fleet, barrier, tmp_path, kind, killed):
+def test_nor_on_a_drive_with_no_room_for_a_copy_of_the_log(fleet, barrier, tmp_path, kind, killed, waited):
     peer, drive = fleet.machine(), tmp_path / "drive"
     peer.out = drive / "out"
     if kind == "tmpfs":
@@ -40,13 +41,16 @@ def test_nor_on_a_drive_with_no_room_for_a_copy_of_the_log(fleet, barrier, tmp_p
             site.make_real()
             site.start().wait_for("complete")
             peer.stop()
-        # Or the peer could repair the database before it hears of the withdrawal.
         with program(site.database) as writer, barrier.after("rename", site.name) as moved:
             writer(row := "long" * 750_000)
+            if not waited:
+                writer.kill()
             (peer.out / "photos").write_bytes(bytes(shutil.disk_usage(peer.out).free - 1_500_000))
             site.withdraw()
-            site.start().wait_for_log(HELD)
-            writer.kill()
+            site.start()
+            if waited:
+                peer.wait_for_log(HELD)
+                writer.kill()
             moved.wait()
             if killed:
                 peer.kill()
@@ -54,7 +58,8 @@ def test_nor_on_a_drive_with_no_room_for_a_copy_of_the_log(fleet, barrier, tmp_p
             with program(site.database) as restarted:
                 assert restarted.sees() is None
             site.start()
-        peer.wait_for_log('"maps-wal" was added or changed')
+        if waited or not killed:  # or else a repair may have come first, and the killed peer have told of it
+            peer.wait_for_log('"maps-wal" was added or changed')
         assert site.withdrawn_rows(made_anew=killed) == {row}
         assert not list(peer.state.glob("*-wal"))
 
