@@ -135,7 +135,6 @@ Status Drive::check_not_left_behind() {
 }
 
 void Drive::review() {
-  for (auto& [point, has_answered] : has_answered_) has_answered = false;
   const bool leads_here = check_given_path() && check_not_left_behind();
   const auto named = disk_.stat(records::paths::lock(records::paths::workshop(record_.out)));
   const std::scoped_lock taking(taking_);

@@ -50,7 +50,7 @@ class Drive final : public disk::FileSystem {
   void note_identity() { identity_ = read_identity(); }
   // Likewise. From now on the record is saved whenever a drive comes, which may be another one.
   void keep_recorded() { is_recorded_ = true; }
-  // Likewise. Until the drive of a former output folder has answered since the last review, it seems not to be mounted.
+  // Likewise. Until the drive of a former output folder has answered, it seems not to be mounted.
   using Answers = std::function<bool(const std::string& mount_point)>;
   void doubt_former_drives(Answers answers);
 

@@ -314,25 +314,6 @@ def test_a_former_share_that_hangs_does_not_hold_up_the_new_folder(fleet, tmp_pa
     assert snapshot(laptop.out / "maps") == snapshot(tree)
 
 
-def test_nor_does_one_that_hangs_between_two_looks_for_withdrawn_files(fleet, barrier, tmp_path):
-    source, laptop = fleet.source(write_random(tmp_path / "roads", 1000)), fleet.machine()
-    with share_at(share := tmp_path / "share") as hang:
-        for laptop.out in (share / "out", tmp_path / "new"):
-            laptop.start(peers=[source], env=barrier.env()).wait_for("complete")
-            if laptop.out.parent == share:
-                laptop.stop()
-        withdraw(source)
-        laptop.wait_for_log("Delete them")
-        with barrier.before("open", laptop.out / ".kestrel/_shown.maps@") as looking:
-            looking.wait()
-            hang()
-            with barrier.after("stat", laptop.out / ".kestrel/lock", skip=1) as reviewed:
-                reviewed.wait()
-        source.publish(write_random(tmp_path / "roads", 1000, 2))
-        laptop.wait_for("complete", version=3)
-        wait_for_absent_drive(laptop)
-
-
 @known_bug("a bundle waits for a former share that begins to hang while it is copied from there")
 def test_nor_does_one_that_begins_to_hang_in_the_copying(fleet, barrier, tmp_path):
     source, laptop = fleet.source(write_random(tmp_path / "tree/roads", 1000).parent), fleet.machine()
