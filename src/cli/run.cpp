@@ -20,7 +20,6 @@
 #include "host/signal_watch.hpp"
 #include "host/waiter.hpp"
 #include "publish/spare_room.hpp"
-#include "records/leftovers.hpp"
 #include "records/passed.hpp"
 #include "records/paths.hpp"
 #include "records/state_folder.hpp"
@@ -216,23 +215,16 @@ class Run final : public Command, private host::Observer {
     const bundle::Choice choice({}, {}, config_.node.only);
     const auto list = [out = store.out] {
       host::PosixFileSystem own;
-      return std::pair(store::lowest_numbers_in(own, out), records::find_traces(own, out));
+      return store::lowest_numbers_in(own, out);
     };
-    records::Traces traces;
     if (const auto found = store.hung_out ? std::nullopt : host::within(store::kDiskPatience, list))
-      std::tie(store.left_in_out, traces) = *found;
-    for (const std::string& it : traces.sure) store.left_in_out.emplace(it, 0);
+      store.left_in_out = *found;
     std::erase_if(store.left_in_out, [&](const auto& it) { return choice.asks_for(it.first); });
     for (const auto& left : store.left_in_out) config_.node.dropped.push_back(left.first);
-    for (const std::string& it : traces.possible) {
-      if (!choice.asks_for(it) && store.left_in_out.emplace(it, 0).second) config_.node.maybe_dropped.insert(it);
-    }
     const auto versions = records::read_versions(disk_, store.state, store.publisher);
     for (const records::Ledger& ledger : versions.value_or(records::Versions{}).ledgers) {
       if (!choice.asks_for(ledger.head->name) && !(ledger.head->withdrawn && ledger.complete))
         config_.node.dropped.push_back(ledger.head->name);
-      if (!choice.asks_for(ledger.head->name) && !records::read_leftovers(disk_, store.state, ledger.head.id()).empty())
-        store.left_in_out[ledger.head->name] = 0;  // only another look can end that note
     }
   }
 

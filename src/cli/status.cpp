@@ -124,13 +124,13 @@ std::vector<records::DamagedRecord> damaged_or_lost(const records::Report& repor
 }
 
 void show_passed(Screen& screen, const records::Report& report,
-                 const std::function<std::string(const bundle::SignedHead&)>& obstacle_of) {
+                 const std::function<std::string(const std::string&)>& obstacle_of) {
   for (const bundle::SignedHead& head : report.for_others) {
     screen.result(version_event("skipped", *head, {{"reason", "to"}, {"to", head->audience}}),
                   fmt::format("{}: only for {}", version_text(*head), bundle::text_of(head->audience)));
   }
   for (const bundle::SignedHead& head : report.left_out) {
-    const std::string obstacle = obstacle_of(head);
+    const std::string obstacle = obstacle_of(head->name);
     if (head->withdrawn && obstacle.empty()) continue;
     screen.result(
         version_event(
@@ -271,10 +271,8 @@ class ShowStatus final : public Command {
     for (const records::DamagedRecord& record : damaged) show(screen, record, peer);
     for (const std::string& pattern : report.unmatched)
       show(screen, {.problem = bundle::unmatched_text(pattern)}, peer);
-    show_passed(screen, report, [&](const bundle::SignedHead& head) {
-      const std::string ignored = ignored_text(disk, state_, head->name, report, publications);
-      return ignored.empty() ? records::read_leftovers(disk, state_, head.id()) : ignored;
-    });
+    show_passed(screen, report,
+                [&](const std::string& bundle) { return ignored_text(disk, state_, bundle, report, publications); });
     const bool none = report.bundles.empty() && damaged.empty();
     if (none) screen.say("No bundles yet.");
     for (const node::Cause& cause : peer.causes) {

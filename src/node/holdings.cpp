@@ -143,9 +143,6 @@ census::PeerStatus Holdings::describe(const std::vector<BundleStatus>& bundles, 
     status.has_lost_head |= own.damaged || (!own.replaced && std::ranges::none_of(heads, reaches_it));
   }
   status.holdings.insert(status.holdings.end(), older.begin(), older.end());
-  for (const std::string& name : maybe_dropped_.empty() ? std::set<std::string>{} : standing.names()) {
-    if (maybe_dropped_.erase(name) > 0 && std::ranges::count(dropped_, name) == 0) dropped_.push_back(name);
-  }
   for (const std::string& name : dropped_) {  // one that is being withdrawn has a holding
     if (std::ranges::count(status.holdings, name, &census::Holding::bundle) > 0) continue;
     status.dropped.push_back(name);

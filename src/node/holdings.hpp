@@ -11,8 +11,8 @@ namespace kestrel::node {
 class Holdings {
  public:
   // With `has_hook`, no copy counts until set_hook has said that its command succeeded.
-  explicit Holdings(bool has_hook, std::vector<std::string> dropped = {}, std::set<std::string> maybe_dropped = {})
-      : has_hook_(has_hook), dropped_(std::move(dropped)), maybe_dropped_(std::move(maybe_dropped)) {}
+  explicit Holdings(bool has_hook, std::vector<std::string> dropped = {})
+      : has_hook_(has_hook), dropped_(std::move(dropped)) {}
 
   void set_hook(const bundle::SignedHead& head, census::Obstacle outcome) { hooks_[head->name] = {head.id(), outcome}; }
   // Its copy is damaged, so a success counts again only once set_hook says so.
@@ -41,7 +41,6 @@ class Holdings {
 
   bool has_hook_;
   std::vector<std::string> dropped_;       // as in Config
-  std::set<std::string> maybe_dropped_;    // likewise
   std::map<std::string, bool> leftovers_;  // of the bundles for which the store has looked
   std::map<std::string, Hook> hooks_;
   std::multimap<std::string, records::Publication> publications_;

@@ -42,7 +42,6 @@ struct Config {
   std::vector<std::string> only;          // the patterns of --only
   std::uint64_t relay_bytes = 64 << 20;   // of segments in memory, if those patterns make it a relay
   std::vector<std::string> dropped;       // the bundles on the disk that those leave out
-  std::set<std::string> maybe_dropped;    // these may be a user's, and count only if a bundle has that name
   census::Witnesses::Role witness_role;
   census::Lineage lineage;  // see Census::set_lineage_listener
   trust::Papers papers;

@@ -81,22 +81,6 @@ std::vector<std::string> list_aside(disk::FileSystem& disk, const std::string& o
   return folders;
 }
 
-Traces find_traces(disk::FileSystem& disk, const std::string& out) {
-  const auto list = [&](const std::string& folder) { return disk.list(folder).value_or(std::vector<disk::Entry>{}); };
-  Traces traces;
-  for (const auto& [folder, end] : {std::pair(paths::workshop(out), paths::kLabelMark), {paths::aside(out), '-'}}) {
-    for (const disk::Entry& entry : list(folder)) {
-      const std::size_t size = entry.name.rfind(end);
-      if (size != std::string::npos && bundle::check_bundle_name(entry.name.substr(0, size)))
-        traces.sure.insert(entry.name.substr(0, size));
-    }
-  }
-  for (const disk::Entry& entry : list(out)) {
-    if (entry.kind != disk::Kind::link && bundle::check_bundle_name(entry.name)) traces.possible.insert(entry.name);
-  }
-  return traces;
-}
-
 Result<bool> is_listed(disk::FileSystem& disk, const std::string& path) {
   if (!KESTREL_TRY(exists(disk, path))) return false;
   const std::vector<disk::Entry> entries = KESTREL_TRY(disk.list(disk::parent_of(path)));

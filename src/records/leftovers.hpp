@@ -1,8 +1,6 @@
 // What lies in an output folder besides a bundle's installed tree, and that the peer does not remove.
 #pragma once
 
-#include <set>
-
 #include "records/home.hpp"
 
 namespace kestrel::records {
@@ -16,13 +14,6 @@ std::vector<std::string> list_kept(disk::FileSystem& disk, const std::string& ou
 
 // The folders to which earlier releases moved such files, oldest first.
 std::vector<std::string> list_aside(disk::FileSystem& disk, const std::string& out, const std::string& bundle_name);
-
-// What an output folder says, with no record, of the bundles that have files outside their homes.
-struct Traces {
-  std::set<std::string> sure;      // those that are staged or set aside
-  std::set<std::string> possible;  // every real file or folder, since earlier releases installed without links
-};
-Traces find_traces(disk::FileSystem& disk, const std::string& out);
 
 // Whether something has exactly this name. Where letter case is ignored, the path may lead to another bundle.
 Result<bool> is_listed(disk::FileSystem& disk, const std::string& path);

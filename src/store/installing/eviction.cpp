@@ -1,6 +1,5 @@
 #include "store/installing/eviction.hpp"
 
-#include "bundle/audience.hpp"
 #include "bundle/build.hpp"
 #include "bundle/names.hpp"
 #include "inspect/proof.hpp"
@@ -27,8 +26,7 @@ Eviction::Visit::Visit(const Context& home, const std::string& out, std::unique_
   judgement.set_target(target);
 }
 
-Eviction::Eviction(const Context& context, History& history)
-    : context_(context), history_(history), unrecorded_(context, history) {}
+Eviction::Eviction(const Context& context, History& history) : context_(context), history_(history) {}
 
 std::vector<std::string> Eviction::places(const Ledger& target) const {
   std::vector<std::string> found{paths::installed(context_.config.out, target.head)};
@@ -41,7 +39,6 @@ std::vector<std::string> Eviction::places(const Ledger& target) const {
 
 Status Eviction::check_nothing_left(const Ledger& target) {
   const std::vector<std::string> all = places(target);
-  std::ignore = unrecorded_.find_doubtful(all, target);  // for its mark, as the name may be published again
   KESTREL_TRY(records::check_nothing_left(context_.disk, all));
   return check_other_drives(all, target);
 }
@@ -66,7 +63,6 @@ Status Eviction::check_no_leftovers(const Ledger& target) {
         target.head->name, bundle::shown(path));
   };
   const std::vector<std::string> all = places(target);
-  const std::vector<std::string> doubtful = KESTREL_TRY(unrecorded_.find_doubtful(all, target));
   for (const std::string& place : all) {
     const std::string out = disk::parent_of(place);
     // A real tree has no name that would tell its version.
@@ -78,11 +74,7 @@ Status Eviction::check_no_leftovers(const Ledger& target) {
         return left_in(home.folder);
     }
   }
-  KESTREL_TRY(check_other_drives(all, target));
-  if (doubtful.empty()) return {};
-  const bool is_awaited = doubtful.front() == all.front() && !target.served_in_place() &&
-                          bundle::Choice({}, {}, context_.config.only).asks_for(target.head->name);
-  return is_awaited ? failure(Error::Kind::exists, "") : left_in(doubtful.front());
+  return check_other_drives(all, target);
 }
 
 // A withdrawal is itself incomplete while anything is left. A later version is not, so the Node must be told.
@@ -92,10 +84,10 @@ Result<Time> Eviction::step(Time now, const Ledger& target) {
   if (next && *next <= now) return next;
   const Status clear = target.head->withdrawn || next == kNever ? Status{} : check_no_leftovers(target);
   const std::string left = clear ? "" : clear.error().message;
-  if (const std::pair news(!clear, left); std::exchange(told_of_leftovers_, news) == news) return next;
+  if (std::exchange(told_of_leftovers_, left) == left) return next;
   records::note_leftovers(context_.disk, context_.config.state, target.head.id(), left);
   context_.outputs.notify(Leftovers{target.head->name, !clear});
-  if (!left.empty()) context_.outputs.notify(Remark{left});
+  if (!clear) context_.outputs.notify(Remark{left});
   return next;
 }
 

@@ -8,7 +8,6 @@
 #include "store/installing/former_folder.hpp"
 #include "store/installing/history.hpp"
 #include "store/installing/switch.hpp"
-#include "store/installing/unrecorded.hpp"
 
 namespace kestrel::store {
 
@@ -34,8 +33,7 @@ class Eviction {
   // OUT/NAME, and the same in each former output folder that no other peer has taken.
   [[nodiscard]] std::vector<std::string> places(const Ledger& target) const;
   Result<Time> clear_step(Time now, const Ledger& target);
-  // Fails, and says where, if files of a version below the target's floor may still be here. It says nothing
-  // of an OUT/NAME that the target is about to check or replace.
+  // Fails, and says where, if files of a version below the target's floor may still be here.
   Status check_no_leftovers(const Ledger& target);
   // The same for the drives that those places have had, and that are away.
   Status check_other_drives(std::span<const std::string> clear_places, const Ledger& target);
@@ -51,13 +49,12 @@ class Eviction {
 
   const Context& context_;
   History& history_;
-  Unrecorded unrecorded_;
   std::shared_ptr<const bundle::Index> empty_;
   std::optional<Pruner> in_place_;  // of a real OUT/NAME, on a disk that has no room even for its home
   std::optional<Visit> visit_;
-  std::map<std::string, Time> visit_at_;                           // by place
-  bool pruning_ = true;                                            // an earlier process may have left off
-  std::optional<std::pair<bool, std::string>> told_of_leftovers_;  // whether there are any, and the words
+  std::map<std::string, Time> visit_at_;  // by place
+  bool pruning_ = true;                   // an earlier process may have left off
+  std::optional<std::string> told_of_leftovers_;
   Time look_at_ = kLongAgo;
 };
 
