@@ -7,8 +7,10 @@ That sent the bad files to the trial's machines too, and there was a go. A plain
 
 **Cause.** The highest number was taken for the last change. Between versions that were signed apart, numbers tell no order.
 
-**Fix.** If the newest trial was signed without word of the version for all, only the machine that signed it may roll it back. Any other refuses.
+**Fix.** If the newest trial was signed without word of the version for all, `rollback` refuses.
 
 **Test.** `test_a_rollback_that_may_be_meant_for_all_does_not_end_a_trial_instead`.
 
 **Cost.** There the operator must publish the files.
+
+**What failed.** We first excused the trial's signer. A model testing the fix got the same wrong go there: `test_nor_does_it_on_the_machine_that_signed_the_trial`.

@@ -16,3 +16,7 @@ After a replacement, the signing commands take the floor of each that is still t
 **What failed.** The first fix took the floors of the ledgers alone, which outlast only one untrusted version.
 
 **What it does not cover.** A withdrawal that another machine signed with the stolen key itself is dropped with that key, since it may be the thief's. A head that an earlier release had already let go is not in the file.
+
+**Still open.** A model testing the fix found three ways in which the next publisher still has no trusted head with the floor. It was off, and heard only the thief's version. Or it had withdrawn the bundle with 0.3.0.
+Or `key replace` kept another machine's withdrawal by the stolen key. `test_colleagues_withdrawals.py` shows the first.
+We tried to have laptops keep no previous version across a replacement, unless it directly precedes the new one. That also carried out a thief's withdrawal, which `test_a_new_key_upholds_the_offices_withdrawal_and_not_the_thiefs` forbids.

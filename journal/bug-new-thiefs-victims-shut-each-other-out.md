@@ -14,6 +14,8 @@ It passes because its thief signs no policy, so it says nothing of a thief who r
 
 **Cost.** A machine that the operator revokes by mistake, in one command with a lost laptop, treats that laptop as do machines that never heard.
 
+**What failed.** A model testing the fix had a command hear of the replacement before the peer did. That looked for its own passing identity in the entry, and now looks for its machine's.
+
 **Still open.** A thief's `revoke` that does not name the machine is upheld there, and `test_open_keys.py` shows it. No rule can end that without the leak.
 Let the office revoke a laptop and then be stolen, or be stolen and then revoke it. The same key on the same machine signs the same bytes, and nothing has a trusted date.
 So neither a signature of the signing machine nor a list of what the replacement had heard tells the two apart.

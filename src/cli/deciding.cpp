@@ -10,6 +10,7 @@
 #include "console/roster_file.hpp"
 #include "disk/files.hpp"
 #include "host/clock.hpp"
+#include "records/state_folder.hpp"
 #include "records/trust_files.hpp"
 #include "verdict/inquiry.hpp"
 
@@ -68,6 +69,7 @@ Status Deciding::hear_fleet() {
   trust::Papers papers = read_papers(fleet_, state());
   KESTREL_TRY(read_key(*papers.records));
   papers.vouchers.push_back(key_);
+  papers.machine = records::read_own_id(disk_, state());
   KESTREL_TRY(way_.gather_contacts(fleet_));
   signals_ = std::make_unique<host::StopSignals>();
   screen_ = std::make_unique<Screen>(json_);

@@ -178,11 +178,6 @@ bool Lineage::has_overruled_a_version() const {
   return std::ranges::any_of(repeats_.of(request_.name), std::bind_front(bundle::is_protest_against, *newest_));
 }
 
-bool Lineage::has_two_last_changes() const {
-  return general() != nullptr && bundle::was_signed_without(*newest_, *general()) &&
-         last_signed_here() != newest_->id();
-}
-
 std::optional<std::uint64_t> Lineage::unfinished_rollback() const {
   const records::VersionStatus* newest = record();
   if (newest == nullptr) return std::nullopt;

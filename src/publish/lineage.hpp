@@ -34,8 +34,6 @@ class Lineage {
 
   // Whether some machine has seen a version lose to the newest, whose publisher did not know of it.
   [[nodiscard]] bool has_overruled_a_version() const;
-  // Whether another machine signed the newest version, a trial, without word of the one that the rest have.
-  [[nodiscard]] bool has_two_last_changes() const;
   // Whether the state folder may be an old backup, and no neighbour can tell it what came after.
   [[nodiscard]] bool is_a_lone_copy() const { return origin() == Origin::copy && !is_in_touch(); }
   // If a rollback signed the newest version here and did not end well: the number of the one whose content it has.

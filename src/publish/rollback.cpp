@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "bundle/rivalry.hpp"
 #include "disk/files.hpp"
 #include "publish/lineage.hpp"
 #include "publish/segment_sources.hpp"
@@ -131,7 +132,7 @@ Status check_may_be_undone(const PublishRequest& request, const Lineage& lineage
                    "Let its peer hear from the fleet first, or publish the files that you want",
                    request.name, newest->number);
   }
-  if (lineage.has_two_last_changes()) {
+  if (general != nullptr && bundle::was_signed_without(newest, *general)) {
     return failure(Error::Kind::not_found,
                    "{} v{} is a trial whose publisher did not know of the version for all, so this machine cannot tell "
                    "which change to undo. Publish the files that you want instead",

@@ -22,6 +22,7 @@ Gate::Gate(const Papers& papers, const link::EndpointConfig& config, link::Wire&
       join_(papers.join),
       vouchers_(papers.keys()),
       endpoint_(config, wire, *this),
+      machine_(papers.machine.value_or(endpoint_.id())),
       catch_up_(endpoint_, records_, seed) {
   choose_ticket();
   require(kLongAgo, {papers.replacements});
@@ -238,7 +239,7 @@ void Gate::adopt(Time now, ByteView records) {
   const Result<SharedRecords> merged = records_->merged(records);
   if (!merged) return;
   if ((*merged)->summary() == records_->summary() && (*merged)->rival_recovery() == records_->rival_recovery()) return;
-  records_ = (*merged)->upholding(records_->worth_upholding(endpoint_.id()), endpoint_.id());
+  records_ = (*merged)->upholding(records_->worth_upholding(machine_), endpoint_.id());
   ++serial_;
   changed_at_ = now;
   good_tickets_.clear();

@@ -113,6 +113,7 @@ class Gate final : link::Listener {
   std::optional<crypto::Secret> join_;
   std::vector<crypto::Secret> vouchers_;
   link::Endpoint endpoint_;
+  Key machine_;
   CatchUp catch_up_;
   Canvass canvass_{endpoint_};
   Acquaintances* acquaintances_ = nullptr;

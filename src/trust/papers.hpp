@@ -14,6 +14,7 @@ struct Papers {
   std::vector<crypto::Secret> vouchers;  // of a command: its machine's identity, and any key that it signs with
   std::uint32_t replacements =
       0;  // that the fleet file tells of. Until it has them, a peer could take a thief's version
+  std::optional<crypto::PublicKey> machine;  // that a command runs on. It dials under another identity
 
   [[nodiscard]] std::vector<crypto::Secret> keys() const {
     std::vector<crypto::Secret> all = vouchers;

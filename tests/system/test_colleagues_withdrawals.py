@@ -1,7 +1,7 @@
 """A colleague's withdrawal outlasts a thief's versions, and the replacement of the stolen key."""
 
 import pytest
-from harness import wait_until
+from harness import expect, known_bug, wait_until
 from operating import enrol, event_of, publish, run_on
 
 
@@ -27,3 +27,25 @@ def test_a_laptop_that_was_off_for_all_of_it_removes_the_withdrawn_files(fleet, 
     publish(office, 9)
     assert laptop.start("--exit-when-complete", peers=[office]).wait_for_exit() == 0
     assert not withdrawn.exists()
+
+
+@known_bug("a withdrawal is forgotten if its floor has reached the publisher only in a thief's head")
+def test_also_if_the_publisher_has_heard_only_the_thiefs_version(fleet, tmp_path):
+    office, laptop, thief = fleet.machine("office").start(), enrol(fleet, "laptop"), enrol(fleet, "thief")
+    [stolen] = event_of(office, "key", "list")["publishers"]
+    run_on(office, "key", "add", tmp_path / "branch.key")
+    publish(office, 1)
+    for machine in (laptop, thief):
+        machine.start(peers=[office]).wait_for("complete")
+        machine.stop()
+    withdrawn = (laptop.out / "maps").resolve()
+    run_on(thief, "withdraw", "maps", "--key", tmp_path / "branch.key")
+    publish(thief, 3)
+    thief.start(peers=[office])
+    office.wait_for("complete", version=3)
+    thief.stop()
+    fleet.key = tmp_path / "new.key"
+    run_on(office, "key", "replace", fleet.key, "--old", stolen, "--drop", "maps")
+    publish(office, 9)
+    assert laptop.start("--exit-when-complete", peers=[office]).wait_for_exit() == 0
+    expect(not withdrawn.exists(), "it keeps them as the previous version")

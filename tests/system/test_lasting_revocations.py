@@ -280,7 +280,11 @@ def test_a_box_that_a_thief_has_revoked_still_gives_the_lost_laptop_nothing(flee
     assert versions_on(lost) == {"maps": 1}
 
 
-def test_machines_that_a_thief_has_revoked_together_serve_each_other_after_the_replacement(fleet, office, tmp_path):
+@pytest.mark.parametrize("hearer", ["peer", "command"])
+def test_machines_that_a_thief_has_revoked_together_serve_each_other_after_the_replacement(
+    fleet, office, tmp_path, hearer
+):
+    recovery = fleet.key.with_name("recovery.key")
     box, tent = (enrol(fleet, name).start(peers=[office]) for name in ("box", "tent"))
     for machine in (box, tent):
         machine.wait_for("complete")
@@ -297,6 +301,8 @@ def test_machines_that_a_thief_has_revoked_together_serve_each_other_after_the_r
     run_on(office.start(), "key", "replace", tmp_path / "new.key")
     fleet.key = tmp_path / "new.key"
     publish(office, 2)
+    if hearer == "command":
+        run_on(box, "key", "add", tmp_path / "third.key", "--recovery", recovery, "--peer", office.address)
     box.start(peers=[office]).wait_for("complete", version=2)
     assert box.wait_for("trust", replaced=1)["revoked"] == 1
     for machine in (office, box):

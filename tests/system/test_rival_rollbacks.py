@@ -42,3 +42,16 @@ def test_a_rollback_that_may_be_meant_for_all_does_not_end_a_trial_instead(fleet
     assert "cannot tell which change to undo" in run_on(restored, "rollback", "maps", code=2).stderr
     restored.publish(good, "maps", "--allow-shrink")
     tester.wait_for("complete", version=trial + 1)
+
+
+def test_nor_does_it_on_the_machine_that_signed_the_trial(fleet):
+    office, deputy = fleet.machine("office"), fleet.machine("deputy")
+    publish(office, 1)
+    deputy.start(peers=[office.start()]).wait_for("complete")
+    deputy.stop()
+    publish(office, 2, "--to", "tester")
+    run_on(office, "rollback", "maps")
+    publish(deputy, 9)
+    deputy.start(peers=[office])
+    office.wait_for_log("ignored maps v2")
+    assert "cannot tell which change to undo" in run_on(office, "rollback", "maps", code=2).stderr
