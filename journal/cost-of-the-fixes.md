@@ -26,3 +26,15 @@ The same bed and method, with 543a823b. A star marks a run that the bed called i
 
 They show no cost, but for one slower last peer on `mesh`. Promise 5 is at 1.46, 1.47 and 1.46 on `radio`, and at 1.07, 1.23 and 1.13 on `mesh`.
 That is so low because `mesh` is far from its bound with no loss. We did not run b96d476 that way, so we do not know whether that is new.
+
+## At the end of the fixes
+
+With 07047052, three times each in turn, by the bed's `survey`, which runs some scenarios side by side.
+
+| Scenario | Median peer at b96d476, s | At 07047052, s | Last over the bound at b96d476 | At 07047052 |
+|---|---|---|---|---|
+| `radio` | 42.6, 42.3, 43.4 | 42.7, 42.2, 43.2 | 1.12, 1.12, 1.15 | 1.13, 1.11, 1.14 |
+| `field` | 42.3, 41.9, 44.1 | 42.8, 40.8, 45.1 | 1.17, 1.19, 1.21 | 1.21, 1.16, 1.24 |
+| `mesh` | 39.6, 41.8, 39.7 | 40.4, 39.3, 40.2 | 1.16, 1.19, 1.18 | 1.20, 1.22, 1.19 |
+
+The last peer on `mesh` is about 2% later. The other ranges overlap. No run without loss was made, so these say nothing of promise 5.
