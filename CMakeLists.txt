@@ -16,7 +16,15 @@ include(cmake/parts.cmake)
 include(cmake/dependencies.cmake)
 
 # Lowest layer first: each part may use only those before it.
-foreach(part base field crypto code disk link trust membership rate netem bundle patch inspect records store verify publish sticks wire site catalogue assemble fetch serve cast relay census node verdict hooks host console cli)
+set(parts
+    core/base core/field core/crypto core/code core/disk
+    net/link net/trust net/membership net/rate net/netem
+    bundle bundle/patch
+    store/inspect store/records store store/verify store/publish store/sticks
+    swarm/wire swarm/site swarm/catalogue swarm/assemble swarm/fetch swarm/serve swarm/cast swarm/relay
+    fleet/census fleet/verdict
+    app/node app/hooks app/host app/console app/cli)
+foreach(part ${parts})
   add_subdirectory(src/${part})
 endforeach()
 include(cmake/install.cmake)

@@ -1,8 +1,8 @@
 // What the link costs in CPU time: for each datagram, each handshake and each stranger's attempt.
 #include <benchmark/benchmark.h>
 
-#include "link/handshaker.hpp"
-#include "link/session.hpp"
+#include "net/link/handshaker.hpp"
+#include "net/link/session.hpp"
 #include "tests/link/recorder.hpp"
 
 namespace kestrel::link::testing {

@@ -9,12 +9,12 @@
 #include <latch>
 #include <mutex>
 
+#include "app/host/clock.hpp"
+#include "app/host/posix_file_system.hpp"
+#include "app/host/store_threads.hpp"
 #include "bundle/build.hpp"
 #include "bundle/stream.hpp"
-#include "disk/files.hpp"
-#include "host/clock.hpp"
-#include "host/posix_file_system.hpp"
-#include "host/store_threads.hpp"
+#include "core/disk/files.hpp"
 
 namespace kestrel {
 namespace {

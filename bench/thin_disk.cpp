@@ -17,7 +17,7 @@
 #include <string>
 #include <vector>
 
-#include "base/random.hpp"
+#include "core/base/random.hpp"
 
 namespace {
 

@@ -5,8 +5,8 @@
 #include <optional>
 #include <set>
 
-#include "base/random.hpp"
-#include "disk/file_system.hpp"
+#include "core/base/random.hpp"
+#include "core/disk/file_system.hpp"
 
 namespace kestrel::sim {
 

@@ -1,7 +1,7 @@
 // Packets without payloads, for large fleets. Ranks are true, every blob decodes to no bytes, and no hash is checked.
 #pragma once
 
-#include "assemble/coder.hpp"
+#include "swarm/assemble/coder.hpp"
 
 namespace kestrel::sim {
 

@@ -2,7 +2,7 @@
 
 #include <utility>
 
-#include "disk/files.hpp"
+#include "core/disk/files.hpp"
 #include "sim/disk_device.hpp"
 #include "sim/must.hpp"
 

@@ -4,7 +4,7 @@
 #include <functional>
 #include <optional>
 
-#include "base/time.hpp"
+#include "core/base/time.hpp"
 #include "sim/disk_image.hpp"
 
 namespace kestrel::sim {

@@ -3,7 +3,7 @@
 
 #include <stdexcept>
 
-#include "base/result.hpp"
+#include "core/base/result.hpp"
 
 namespace kestrel::sim {
 

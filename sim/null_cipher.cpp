@@ -3,8 +3,8 @@
 #include <bit>
 #include <cstring>
 
-#include "base/random.hpp"
-#include "link/exchange.hpp"
+#include "core/base/random.hpp"
+#include "net/link/exchange.hpp"
 #include "sim/zeros.hpp"
 
 namespace kestrel::sim {

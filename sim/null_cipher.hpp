@@ -2,7 +2,7 @@
 // and accidents and the wrong fleet are noticed. Nothing is secret, and anyone can sign.
 #pragma once
 
-#include "link/endpoint.hpp"
+#include "net/link/endpoint.hpp"
 
 namespace kestrel::sim {
 

@@ -1,7 +1,7 @@
 // Follows OUT/NAME as a user would. It shares no code with the store, which it helps to check.
 #pragma once
 
-#include "disk/files.hpp"
+#include "core/disk/files.hpp"
 #include "sim/memory_disk.hpp"
 
 namespace kestrel::sim {

@@ -3,7 +3,7 @@
 
 #include <cstring>
 
-#include "base/bytes.hpp"
+#include "core/base/bytes.hpp"
 
 namespace kestrel::sim {
 

@@ -6,8 +6,8 @@
 
 #include <cstring>
 
-#include "code/packet.hpp"
-#include "field/field.hpp"
+#include "core/code/packet.hpp"
+#include "core/field/field.hpp"
 
 namespace kestrel::bench {
 

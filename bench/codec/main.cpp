@@ -7,7 +7,7 @@
 #include <stdexcept>
 
 #include "bench/codec/cpu_time.hpp"
-#include "field/field.hpp"
+#include "core/field/field.hpp"
 #include "tests/code/holder.hpp"
 #ifdef KESTREL_HAVE_ISAL
 #include "bench/codec/gauss_jordan.hpp"

@@ -10,7 +10,7 @@
 
 #include "bench/layouts/plot.hpp"
 #include "bench/layouts/transfer.hpp"
-#include "field/field.hpp"
+#include "core/field/field.hpp"
 
 namespace kestrel::bench {
 namespace {

@@ -1,7 +1,7 @@
 // The two ways to decode a segment that the study compares. Both are made of the product's decoder.
 #pragma once
 
-#include "code/decoder.hpp"
+#include "core/code/decoder.hpp"
 
 namespace kestrel::bench {
 

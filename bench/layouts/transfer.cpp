@@ -5,7 +5,7 @@
 #include <utility>
 
 #include "bench/codec/cpu_time.hpp"
-#include "netem/link.hpp"
+#include "net/netem/link.hpp"
 #include "tests/code/holder.hpp"
 
 namespace kestrel::bench {

@@ -5,12 +5,12 @@
 
 #include <ctime>
 
+#include "app/host/parallel.hpp"
+#include "app/host/posix_file_system.hpp"
 #include "bundle/build.hpp"
+#include "bundle/patch/applier.hpp"
+#include "bundle/patch/make.hpp"
 #include "bundle/stream.hpp"
-#include "host/parallel.hpp"
-#include "host/posix_file_system.hpp"
-#include "patch/applier.hpp"
-#include "patch/make.hpp"
 
 namespace {
 

@@ -6,9 +6,9 @@
 #include <cstring>
 #include <ctime>
 
-#include "base/random.hpp"
-#include "host/parallel.hpp"
-#include "patch/make.hpp"
+#include "app/host/parallel.hpp"
+#include "bundle/patch/make.hpp"
+#include "core/base/random.hpp"
 
 namespace {
 

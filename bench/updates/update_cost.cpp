@@ -1,10 +1,10 @@
 // update-cost OLD NEW [--no-compress]: what a peer that holds OLD must fetch to get NEW, before any packet header or
 // loss. It runs the real publisher and the real reuse engine on both paths, with no network.
+#include "app/host/posix_file_system.hpp"
 #include "bundle/build.hpp"
 #include "bundle/packing.hpp"
 #include "bundle/reuse.hpp"
 #include "bundle/stream.hpp"
-#include "host/posix_file_system.hpp"
 
 namespace kestrel::bundle {
 namespace {

@@ -17,6 +17,6 @@ add_library(fmt::fmt INTERFACE IMPORTED)
 target_compile_definitions(fmt::fmt INTERFACE FMT_HEADER_ONLY)
 add_library(tl::expected INTERFACE IMPORTED)
 
-foreach(folder src/base src/field src/code tests/field tests/code)
+foreach(folder src/core/base src/core/field src/core/code tests/field tests/code)
   add_subdirectory(${PROJECT_SOURCE_DIR}/${folder} ${folder})
 endforeach()

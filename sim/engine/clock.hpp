@@ -3,7 +3,7 @@
 
 #include <cmath>
 
-#include "base/time.hpp"
+#include "core/base/time.hpp"
 
 namespace kestrel::sim {
 

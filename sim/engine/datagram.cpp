@@ -1,6 +1,6 @@
 #include "sim/engine/datagram.hpp"
 
-#include "crypto/aead.hpp"
+#include "core/crypto/aead.hpp"
 #include "sim/zeros.hpp"
 
 namespace kestrel::sim {

@@ -3,10 +3,10 @@
 
 #include <mutex>
 
-#include "base/bytes.hpp"
-#include "base/time.hpp"
-#include "link/address.hpp"
-#include "netem/link.hpp"
+#include "core/base/bytes.hpp"
+#include "core/base/time.hpp"
+#include "net/link/address.hpp"
+#include "net/netem/link.hpp"
 
 namespace kestrel::sim {
 

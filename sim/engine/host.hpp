@@ -1,8 +1,8 @@
 // One machine: the real Node, its storage, its socket and its CPU.
 #pragma once
 
-#include "census/census.hpp"
-#include "node/node.hpp"
+#include "app/node/node.hpp"
+#include "fleet/census/census.hpp"
 #include "sim/engine/clock.hpp"
 #include "sim/engine/flow.hpp"
 #include "sim/engine/storage.hpp"

@@ -3,7 +3,7 @@
 
 #include <unordered_map>
 
-#include "base/random.hpp"
+#include "core/base/random.hpp"
 #include "sim/engine/datagram.hpp"
 #include "sim/engine/scenario.hpp"
 

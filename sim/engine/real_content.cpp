@@ -3,12 +3,12 @@
 #include "bundle/chunk_list.hpp"
 #include "bundle/packing.hpp"
 #include "bundle/stream.hpp"
-#include "publish/promote.hpp"
-#include "publish/rollback.hpp"
-#include "records/patch_folder.hpp"
-#include "records/paths.hpp"
-#include "records/state_folder.hpp"
 #include "sim/must.hpp"
+#include "store/publish/promote.hpp"
+#include "store/publish/rollback.hpp"
+#include "store/records/patch_folder.hpp"
+#include "store/records/paths.hpp"
+#include "store/records/state_folder.hpp"
 
 namespace kestrel::sim {
 

@@ -2,9 +2,9 @@
 #pragma once
 
 #include "bundle/index.hpp"
-#include "publish/publish.hpp"
 #include "sim/engine/disk_storage.hpp"
 #include "sim/engine/file_tree.hpp"
+#include "store/publish/publish.hpp"
 
 namespace kestrel::sim {
 

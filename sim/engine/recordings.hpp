@@ -4,8 +4,8 @@
 #include <filesystem>
 #include <memory>
 
-#include "base/result.hpp"
-#include "netem/trace.hpp"
+#include "core/base/result.hpp"
+#include "net/netem/trace.hpp"
 
 namespace kestrel::sim {
 

@@ -5,9 +5,9 @@
 #include <optional>
 #include <variant>
 
-#include "base/result.hpp"
-#include "code/geometry.hpp"
-#include "netem/trace.hpp"
+#include "core/base/result.hpp"
+#include "core/code/geometry.hpp"
+#include "net/netem/trace.hpp"
 
 namespace kestrel::sim {
 

@@ -3,7 +3,7 @@
 #include <fstream>
 #include <sstream>
 
-#include "base/random.hpp"
+#include "core/base/random.hpp"
 #include "sim/engine/recordings.hpp"
 #include "sim/engine/scenario.hpp"
 #include "sim/engine/scenario_table.hpp"

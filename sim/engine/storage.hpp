@@ -1,8 +1,8 @@
 // What stands behind a simulated peer's store requests, and what the fleet has to fetch.
 #pragma once
 
-#include "base/random.hpp"
-#include "base/time.hpp"
+#include "core/base/random.hpp"
+#include "core/base/time.hpp"
 #include "sim/engine/scenario.hpp"
 #include "store/messages.hpp"
 

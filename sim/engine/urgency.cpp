@@ -22,7 +22,7 @@ double seconds_for(const UrgentJob& job, Scenario scenario) {
                         .publish(office, "orders", make_tree({.bytes = job.bytes}, random), {}, job.priority);
   const auto has_it = [&](const Host& host) {
     return std::ranges::any_of(host.status().bundles, [&](const node::BundleStatus& bundle) {
-      return bundle.head.id() == head.value().id() && bundle.phase == node::Phase::complete;
+      return bundle.head.id() == head.value().id() && bundle.phase == census::Phase::complete;
     });
   };
   const Time published = fleet.now();

@@ -1,10 +1,10 @@
 #include "sim/faults/checker.hpp"
 
-#include "base/overloaded.hpp"
-#include "records/paths.hpp"
-#include "records/stuck_list.hpp"
+#include "core/base/overloaded.hpp"
 #include "sim/faults/aftermath.hpp"
 #include "sim/faults/commands.hpp"
+#include "store/records/paths.hpp"
+#include "store/records/stuck_list.hpp"
 
 namespace kestrel::sim {
 

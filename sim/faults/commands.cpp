@@ -1,8 +1,8 @@
 #include "sim/faults/commands.hpp"
 
-#include "records/report.hpp"
 #include "sim/faults/history.hpp"
-#include "verify/verify.hpp"
+#include "store/records/report.hpp"
+#include "store/verify/verify.hpp"
 
 namespace kestrel::sim {
 

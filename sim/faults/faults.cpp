@@ -3,7 +3,7 @@
 #include <cmath>
 #include <utility>
 
-#include "disk/files.hpp"
+#include "core/disk/files.hpp"
 #include "sim/must.hpp"
 
 namespace kestrel::sim {

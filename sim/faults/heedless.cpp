@@ -1,7 +1,7 @@
 #include "sim/faults/heedless.hpp"
 
-#include "link/exchange.hpp"
-#include "link/hello.hpp"
+#include "net/link/exchange.hpp"
+#include "net/link/hello.hpp"
 #include "sim/null_cipher.hpp"
 
 namespace kestrel::sim {

@@ -1,7 +1,7 @@
 // Stands for a program that has been changed to take no notice of trust records.
 #pragma once
 
-#include "link/endpoint.hpp"
+#include "net/link/endpoint.hpp"
 
 namespace kestrel::sim {
 

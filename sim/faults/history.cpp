@@ -1,6 +1,6 @@
 #include "sim/faults/history.hpp"
 
-#include "base/overloaded.hpp"
+#include "core/base/overloaded.hpp"
 
 namespace kestrel::sim {
 

@@ -1,9 +1,9 @@
 #include "sim/faults/liar.hpp"
 
-#include "cast/cipher.hpp"
-#include "crypto/aead.hpp"
-#include "link/datagram.hpp"
-#include "wire/messages.hpp"
+#include "core/crypto/aead.hpp"
+#include "net/link/datagram.hpp"
+#include "swarm/cast/cipher.hpp"
+#include "swarm/wire/messages.hpp"
 
 namespace kestrel::sim {
 

@@ -1,6 +1,6 @@
 #include "sim/faults/mixed.hpp"
 
-#include "disk/files.hpp"
+#include "core/disk/files.hpp"
 #include "sim/faults/faults.hpp"
 #include "sim/faults/outcome.hpp"
 #include "sim/must.hpp"

@@ -1,9 +1,9 @@
 // The people of a mixed seed: two publishers, and a thief. They run the product's commands, and tell the model.
 #pragma once
 
+#include "net/trust/entry.hpp"
 #include "sim/faults/drawing.hpp"
 #include "sim/faults/model.hpp"
-#include "trust/entry.hpp"
 
 namespace kestrel::sim {
 

@@ -1,10 +1,10 @@
 #include "sim/faults/programs.hpp"
 
 #include "bundle/names.hpp"
-#include "disk/files.hpp"
-#include "disk/in_use.hpp"
-#include "records/report.hpp"
+#include "core/disk/files.hpp"
+#include "core/disk/in_use.hpp"
 #include "sim/must.hpp"
+#include "store/records/report.hpp"
 
 namespace kestrel::sim {
 

@@ -1,8 +1,7 @@
 #include "sim/faults/theft.hpp"
 
-#include "cast/messages.hpp"
-#include "crypto/aead.hpp"
-#include "link/datagram.hpp"
+#include "core/crypto/aead.hpp"
+#include "net/link/datagram.hpp"
 #include "sim/engine/fleets.hpp"
 #include "sim/engine/real_content.hpp"
 #include "sim/engine/simulation.hpp"
@@ -11,6 +10,7 @@
 #include "sim/faults/trust_keeping.hpp"
 #include "sim/must.hpp"
 #include "sim/null_cipher.hpp"
+#include "swarm/cast/messages.hpp"
 
 namespace kestrel::sim {
 namespace {

@@ -1,7 +1,7 @@
 #include "sim/faults/trial.hpp"
 
-#include "code/decoder.hpp"
-#include "code/encoder.hpp"
+#include "core/code/decoder.hpp"
+#include "core/code/encoder.hpp"
 #include "sim/faults/store_probe.hpp"
 #include "sim/must.hpp"
 #include "sim/null_cipher.hpp"

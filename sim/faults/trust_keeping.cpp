@@ -1,9 +1,9 @@
 #include "sim/faults/trust_keeping.hpp"
 
-#include "records/trust_files.hpp"
+#include "net/trust/gate.hpp"
 #include "sim/engine/disk_storage.hpp"
 #include "sim/must.hpp"
-#include "trust/gate.hpp"
+#include "store/records/trust_files.hpp"
 
 namespace kestrel::sim {
 

@@ -1,8 +1,8 @@
 // What the programs around a peer do with the trust records. The hosts must have real stores.
 #pragma once
 
+#include "net/trust/records.hpp"
 #include "sim/engine/simulation.hpp"
-#include "trust/records.hpp"
 
 namespace kestrel::sim {
 

@@ -7,7 +7,7 @@
 #include <cassert>
 #include <cmath>
 
-#include "base/bytes.hpp"
+#include "core/base/bytes.hpp"
 
 namespace kestrel::sim::matrix {
 namespace {

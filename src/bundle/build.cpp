@@ -7,7 +7,7 @@
 #include "bundle/packing.hpp"
 #include "bundle/pages.hpp"
 #include "bundle/stream.hpp"
-#include "disk/files.hpp"
+#include "core/disk/files.hpp"
 
 namespace kestrel::bundle {
 namespace {

@@ -1,6 +1,6 @@
 #include "bundle/cuts.hpp"
 
-#include "base/random.hpp"
+#include "core/base/random.hpp"
 
 namespace kestrel::bundle {
 namespace {

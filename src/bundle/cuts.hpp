@@ -2,8 +2,8 @@
 // they soon fall back into step. The chunk rule is part of the format; the others are the publisher's choice.
 #pragma once
 
-#include "base/bytes.hpp"
 #include "bundle/work.hpp"
+#include "core/base/bytes.hpp"
 
 namespace kestrel::bundle {
 

@@ -1,6 +1,6 @@
 #include "bundle/forebears.hpp"
 
-#include "trust/records.hpp"
+#include "net/trust/records.hpp"
 
 namespace kestrel::bundle {
 namespace {

@@ -2,10 +2,10 @@
 
 #include <utility>
 
-#include "base/tagged.hpp"
 #include "bundle/audience.hpp"
 #include "bundle/names.hpp"
-#include "trust/records.hpp"
+#include "core/base/tagged.hpp"
+#include "net/trust/records.hpp"
 
 namespace kestrel::bundle {
 namespace {

@@ -5,11 +5,11 @@
 #include <optional>
 #include <tuple>
 
-#include "base/result.hpp"
-#include "code/geometry.hpp"
-#include "crypto/hash.hpp"
-#include "crypto/signature.hpp"
-#include "trust/basis.hpp"
+#include "core/base/result.hpp"
+#include "core/code/geometry.hpp"
+#include "core/crypto/hash.hpp"
+#include "core/crypto/signature.hpp"
+#include "net/trust/basis.hpp"
 
 namespace kestrel::bundle {
 

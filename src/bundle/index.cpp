@@ -4,7 +4,7 @@
 #include <xxhash.h>
 
 #include "bundle/names.hpp"
-#include "disk/files.hpp"
+#include "core/disk/files.hpp"
 
 namespace kestrel::bundle {
 namespace {

@@ -6,7 +6,7 @@
 #include <cstdlib>
 #include <memory>
 
-#include "base/bytes.hpp"
+#include "core/base/bytes.hpp"
 
 namespace kestrel::bundle {
 namespace {

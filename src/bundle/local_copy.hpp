@@ -3,9 +3,9 @@
 
 #include <functional>
 
-#include "base/bitmap.hpp"
 #include "bundle/index.hpp"
-#include "disk/file_system.hpp"
+#include "core/base/bitmap.hpp"
+#include "core/disk/file_system.hpp"
 
 namespace kestrel::bundle {
 

@@ -3,7 +3,7 @@
 #pragma once
 
 #include "bundle/index.hpp"
-#include "crypto/fingerprint.hpp"
+#include "core/crypto/fingerprint.hpp"
 
 namespace kestrel::bundle {
 

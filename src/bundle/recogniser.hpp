@@ -5,7 +5,7 @@
 #include <optional>
 
 #include "bundle/head.hpp"
-#include "crypto/fingerprint.hpp"
+#include "core/crypto/fingerprint.hpp"
 
 namespace kestrel::bundle {
 

@@ -1,7 +1,7 @@
 #include "bundle/scan.hpp"
 
 #include "bundle/names.hpp"
-#include "disk/files.hpp"
+#include "core/disk/files.hpp"
 
 namespace kestrel::bundle {
 namespace {

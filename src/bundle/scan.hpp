@@ -4,7 +4,7 @@
 #include "bundle/exclusions.hpp"
 #include "bundle/index.hpp"
 #include "bundle/work.hpp"
-#include "disk/file_system.hpp"
+#include "core/disk/file_system.hpp"
 
 namespace kestrel::bundle {
 

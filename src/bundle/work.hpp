@@ -3,7 +3,7 @@
 
 #include <functional>
 
-#include "base/result.hpp"
+#include "core/base/result.hpp"
 
 namespace kestrel::bundle {
 

@@ -1,7 +1,7 @@
 #include "store/bundle_jobs.hpp"
 
-#include "base/overloaded.hpp"
 #include "bundle/names.hpp"
+#include "core/base/overloaded.hpp"
 #include "store/whereabouts.hpp"
 
 namespace kestrel::store {

@@ -1,8 +1,8 @@
 // One bundle's job in each lane: its requests wait here, and nothing that it does can hold up another bundle.
 #pragma once
 
-#include "base/inbox.hpp"
-#include "base/schedule.hpp"
+#include "core/base/inbox.hpp"
+#include "core/base/schedule.hpp"
 #include "store/patching/patches.hpp"
 #include "store/succession.hpp"
 

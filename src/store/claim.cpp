@@ -1,12 +1,12 @@
 #include "store/claim.hpp"
 
 #include "bundle/names.hpp"
-#include "records/former_drives.hpp"
-#include "records/ledger.hpp"
-#include "records/paths.hpp"
-#include "records/records.hpp"
-#include "records/state_folder.hpp"
-#include "records/trust_files.hpp"
+#include "store/records/former_drives.hpp"
+#include "store/records/ledger.hpp"
+#include "store/records/paths.hpp"
+#include "store/records/records.hpp"
+#include "store/records/state_folder.hpp"
+#include "store/records/trust_files.hpp"
 #include "store/shared/originals.hpp"
 
 namespace kestrel::store {

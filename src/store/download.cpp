@@ -2,12 +2,12 @@
 
 #include <cassert>
 
-#include "base/schedule.hpp"
 #include "bundle/names.hpp"
-#include "disk/in_use.hpp"
-#include "inspect/dates.hpp"
-#include "records/paths.hpp"
+#include "core/base/schedule.hpp"
+#include "core/disk/in_use.hpp"
 #include "store/homes/door.hpp"
+#include "store/inspect/dates.hpp"
+#include "store/records/paths.hpp"
 
 namespace kestrel::store {
 namespace {

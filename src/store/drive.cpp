@@ -1,11 +1,11 @@
 #include "store/drive.hpp"
 
-#include "base/schedule.hpp"
 #include "bundle/names.hpp"
-#include "disk/files.hpp"
-#include "records/former_drives.hpp"
-#include "records/paths.hpp"
-#include "records/records.hpp"
+#include "core/base/schedule.hpp"
+#include "core/disk/files.hpp"
+#include "store/records/former_drives.hpp"
+#include "store/records/paths.hpp"
+#include "store/records/records.hpp"
 
 namespace kestrel::store {
 namespace {

@@ -12,7 +12,7 @@
 #include <mutex>
 #include <optional>
 
-#include "disk/file_system.hpp"
+#include "core/disk/file_system.hpp"
 
 namespace kestrel::store {
 

@@ -2,10 +2,10 @@
 
 #include "bundle/build.hpp"
 #include "bundle/names.hpp"
-#include "records/paths.hpp"
-#include "records/snapshot.hpp"
 #include "store/homes/door.hpp"
 #include "store/installing/installer.hpp"
+#include "store/records/paths.hpp"
+#include "store/records/snapshot.hpp"
 #include "store/shared/guarded.hpp"
 
 namespace kestrel::store {

@@ -2,7 +2,7 @@
 
 #include <numeric>
 
-#include "records/snapshot.hpp"
+#include "store/records/snapshot.hpp"
 
 namespace kestrel::store {
 namespace {

@@ -6,10 +6,10 @@
 #include <optional>
 #include <variant>
 
-#include "base/bitmap.hpp"
 #include "bundle/head.hpp"
-#include "code/packet.hpp"
-#include "crypto/fingerprint.hpp"
+#include "core/base/bitmap.hpp"
+#include "core/code/packet.hpp"
+#include "core/crypto/fingerprint.hpp"
 
 namespace kestrel::store {
 

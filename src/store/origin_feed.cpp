@@ -1,6 +1,6 @@
 #include "store/origin_feed.hpp"
 
-#include "records/snapshot.hpp"
+#include "store/records/snapshot.hpp"
 
 namespace kestrel::store {
 namespace {

@@ -2,11 +2,11 @@
 
 #include "bundle/forebears.hpp"
 #include "bundle/names.hpp"
-#include "records/leftovers.hpp"
+#include "net/trust/records.hpp"
 #include "store/installing/former_folder.hpp"
 #include "store/installing/switch.hpp"
+#include "store/records/leftovers.hpp"
 #include "store/shared/account.hpp"
-#include "trust/records.hpp"
 
 namespace kestrel::store {
 

@@ -1,6 +1,6 @@
 #include "store/shown_head.hpp"
 
-#include "trust/records.hpp"
+#include "net/trust/records.hpp"
 
 namespace kestrel::store {
 namespace {

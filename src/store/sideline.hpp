@@ -2,7 +2,7 @@
 // before its name or its --only changed. Those are left as they are, unless they are withdrawn or untrusted.
 #pragma once
 
-#include "records/passed.hpp"
+#include "store/records/passed.hpp"
 #include "store/shared/context.hpp"
 
 namespace kestrel::store {

@@ -2,13 +2,13 @@
 
 #include <set>
 
-#include "base/overloaded.hpp"
-#include "base/spacing.hpp"
-#include "records/heads_by_key.hpp"
-#include "records/paths.hpp"
-#include "records/trust_files.hpp"
+#include "core/base/overloaded.hpp"
+#include "core/base/spacing.hpp"
 #include "store/bundle_jobs.hpp"
 #include "store/claim.hpp"
+#include "store/records/heads_by_key.hpp"
+#include "store/records/paths.hpp"
+#include "store/records/trust_files.hpp"
 #include "store/shown_head.hpp"
 #include "store/sideline.hpp"
 

@@ -9,10 +9,10 @@
 // thread may take over the lane. It steps the other bundles, and names the one that has hung.
 #pragma once
 
-#include "base/time.hpp"
+#include "bundle/patch/range.hpp"
 #include "bundle/reuse.hpp"
-#include "disk/file_system.hpp"
-#include "patch/range.hpp"
+#include "core/base/time.hpp"
+#include "core/disk/file_system.hpp"
 #include "store/drive.hpp"
 #include "store/messages.hpp"
 #include "store/switch_lock.hpp"

@@ -2,9 +2,9 @@
 
 #include "bundle/audience.hpp"
 #include "bundle/target.hpp"
-#include "records/packet_log.hpp"
-#include "records/paths.hpp"
-#include "records/protests.hpp"
+#include "store/records/packet_log.hpp"
+#include "store/records/paths.hpp"
+#include "store/records/protests.hpp"
 #include "store/shown_head.hpp"
 
 namespace kestrel::store {

@@ -1,7 +1,7 @@
 #include "store/whereabouts.hpp"
 
-#include "inspect/dates.hpp"
-#include "records/paths.hpp"
+#include "store/inspect/dates.hpp"
+#include "store/records/paths.hpp"
 
 namespace kestrel::store {
 namespace {

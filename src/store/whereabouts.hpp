@@ -5,7 +5,7 @@
 // they have moved.
 #pragma once
 
-#include "records/ledger.hpp"
+#include "store/records/ledger.hpp"
 #include "store/shared/context.hpp"
 
 namespace kestrel::store {

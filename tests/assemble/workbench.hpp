@@ -1,9 +1,9 @@
 // An Assembler with one open version, whose store is played by the test.
 #pragma once
 
-#include "assemble/assembler.hpp"
-#include "catalogue/catalogue.hpp"
-#include "code/encoder.hpp"
+#include "core/code/encoder.hpp"
+#include "swarm/assemble/assembler.hpp"
+#include "swarm/catalogue/catalogue.hpp"
 #include "tests/assemble/version.hpp"
 
 namespace kestrel::assemble::testing {

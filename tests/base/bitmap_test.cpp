@@ -1,4 +1,4 @@
-#include "base/bitmap.hpp"
+#include "core/base/bitmap.hpp"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "base/id_map.hpp"
+#include "core/base/id_map.hpp"
 
 #include <gtest/gtest.h>
 

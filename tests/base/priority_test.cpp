@@ -1,7 +1,7 @@
 // The order of a lane's jobs when their priorities differ.
 #include <gtest/gtest.h>
 
-#include "base/schedule.hpp"
+#include "core/base/schedule.hpp"
 
 namespace kestrel {
 namespace {

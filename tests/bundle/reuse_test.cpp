@@ -2,7 +2,7 @@
 
 #include "bundle/packing.hpp"
 #include "bundle/stream.hpp"
-#include "disk/files.hpp"
+#include "core/disk/files.hpp"
 #include "tests/bundle/samples.hpp"
 
 namespace kestrel::bundle {

@@ -5,8 +5,8 @@
 
 #include <thread>
 
-#include "base/random.hpp"
 #include "bundle/build.hpp"
+#include "core/base/random.hpp"
 #include "sim/memory_disk.hpp"
 
 namespace kestrel::bundle {

@@ -1,4 +1,4 @@
-#include "cast/broadcast_spool.hpp"
+#include "swarm/cast/broadcast_spool.hpp"
 
 #include <gtest/gtest.h>
 

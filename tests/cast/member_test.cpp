@@ -1,4 +1,4 @@
-#include "cast/member.hpp"
+#include "swarm/cast/member.hpp"
 
 #include <gtest/gtest.h>
 

@@ -1,8 +1,8 @@
 // The parts that time a channel, judge it, and seal what is said about it.
 #include <gtest/gtest.h>
 
-#include "cast/answers.hpp"
-#include "cast/verdict.hpp"
+#include "swarm/cast/answers.hpp"
+#include "swarm/cast/verdict.hpp"
 
 namespace kestrel::cast {
 namespace {

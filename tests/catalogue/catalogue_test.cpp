@@ -1,4 +1,4 @@
-#include "catalogue/catalogue.hpp"
+#include "swarm/catalogue/catalogue.hpp"
 
 #include <gtest/gtest.h>
 

@@ -1,8 +1,8 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include "census/roster.hpp"
-#include "census/saved.hpp"
+#include "fleet/census/roster.hpp"
+#include "fleet/census/saved.hpp"
 
 namespace kestrel::census {
 namespace {

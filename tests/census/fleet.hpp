@@ -5,9 +5,9 @@
 
 #include <queue>
 
-#include "census/census.hpp"
-#include "crypto/hash.hpp"
-#include "netem/link.hpp"
+#include "core/crypto/hash.hpp"
+#include "fleet/census/census.hpp"
+#include "net/netem/link.hpp"
 #include "sim/null_cipher.hpp"
 
 namespace kestrel::census::testing {

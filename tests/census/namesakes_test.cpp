@@ -2,7 +2,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest-spi.h>
 
-#include "census/saved.hpp"
+#include "fleet/census/saved.hpp"
 #include "tests/census/fleet.hpp"
 
 namespace kestrel::census::testing {

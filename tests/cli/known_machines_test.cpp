@@ -1,5 +1,5 @@
 // Which machine the operator means, and which machines a revocation lists.
-#include "cli/known_machines.hpp"
+#include "app/cli/known_machines.hpp"
 
 #include <gmock/gmock.h>
 

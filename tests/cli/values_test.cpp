@@ -1,10 +1,10 @@
-#include "cli/values.hpp"
+#include "app/cli/values.hpp"
 
 #include <gmock/gmock.h>
 
-#include "cli/fleet_file.hpp"
-#include "cli/json.hpp"
-#include "cli/text.hpp"
+#include "app/cli/fleet_file.hpp"
+#include "app/cli/json.hpp"
+#include "app/cli/text.hpp"
 
 namespace kestrel::cli {
 namespace {

@@ -1,7 +1,7 @@
 #include <gmock/gmock.h>
 
-#include "cli/demo_figures.hpp"
-#include "cli/diagnosis.hpp"
+#include "app/cli/demo_figures.hpp"
+#include "app/cli/diagnosis.hpp"
 
 namespace kestrel::cli {
 namespace {
@@ -9,7 +9,7 @@ namespace {
 using testing::ElementsAre;
 using testing::HasSubstr;
 
-node::BundleStatus bundle_in(node::Phase phase) {
+node::BundleStatus bundle_in(census::Phase phase) {
   const bundle::Head head{.name = "maps", .number = 1, .root = {.bytes = 1}};
   return {bundle::SignedHead::sign(head, {}).value(), phase};
 }
@@ -30,7 +30,7 @@ class Diagnosing : public testing::Test {
 TEST_F(Diagnosing, SilenceIsExplainedOnceAndRecoveryIsNoted) {
   EXPECT_THAT(watch(3s, {}), ElementsAre());
   EXPECT_THAT(watch(5min, {}), ElementsAre(AllOf(HasSubstr("relay:9"), HasSubstr("abcd1234"))));
-  const host::Health joined{{.bundles = {bundle_in(node::Phase::receiving)}, .neighbours = 1}};
+  const host::Health joined{{.bundles = {bundle_in(census::Phase::receiving)}, .neighbours = 1}};
   EXPECT_THAT(watch(5min, joined), ElementsAre(HasSubstr("connected")));
 }
 
@@ -39,19 +39,19 @@ TEST_F(Diagnosing, BeingOfflineIsNotBlamedOnTheFleetFile) {
 }
 
 TEST_F(Diagnosing, OnlyALastingCauseIsLogged) {
-  const auto in = [](node::Phase phase) { return host::Health{{.bundles = {bundle_in(phase)}, .neighbours = 2}}; };
-  watch(1s, in(node::Phase::receiving));
-  EXPECT_THAT(watch(2s, in(node::Phase::disk_slow)), ElementsAre());
-  EXPECT_THAT(watch(1min, in(node::Phase::no_holder)), ElementsAre(HasSubstr("maps v1 is stuck")));
+  const auto in = [](census::Phase phase) { return host::Health{{.bundles = {bundle_in(phase)}, .neighbours = 2}}; };
+  watch(1s, in(census::Phase::receiving));
+  EXPECT_THAT(watch(2s, in(census::Phase::disk_slow)), ElementsAre());
+  EXPECT_THAT(watch(1min, in(census::Phase::no_holder)), ElementsAre(HasSubstr("maps v1 is stuck")));
 }
 
 TEST_F(Diagnosing, WhateverIsLoggedOfABundleStandsUntilItEnds) {
   const auto of_maps = [&] { return std::ranges::count(diagnosis.causes(), "maps", &node::Cause::bundle); };
   int stuck = 0;
-  for (std::uint8_t number = 0; number <= static_cast<std::uint8_t>(node::Phase::blocked); ++number) {
-    watch(1s, {{.bundles = {bundle_in(node::Phase::receiving)}, .neighbours = 2}});
+  for (std::uint8_t number = 0; number <= static_cast<std::uint8_t>(census::Phase::blocked); ++number) {
+    watch(1s, {{.bundles = {bundle_in(census::Phase::receiving)}, .neighbours = 2}});
     EXPECT_EQ(of_maps(), 0);
-    const auto logged = watch(1min, {{.bundles = {bundle_in(static_cast<node::Phase>(number))}, .neighbours = 2}});
+    const auto logged = watch(1min, {{.bundles = {bundle_in(static_cast<census::Phase>(number))}, .neighbours = 2}});
     ASSERT_EQ(diagnosis.causes().size(), logged.size());
     if (logged.empty()) continue;
     EXPECT_EQ(diagnosis.causes().front(), (node::Cause{"maps", logged.front()}));
@@ -61,7 +61,7 @@ TEST_F(Diagnosing, WhateverIsLoggedOfABundleStandsUntilItEnds) {
 }
 
 TEST_F(Diagnosing, BeingAloneIsTheCauseOfABundleThatLacksData) {
-  const auto logged = watch(1min, {{.bundles = {bundle_in(node::Phase::no_peers)}}});
+  const auto logged = watch(1min, {{.bundles = {bundle_in(census::Phase::no_peers)}}});
   EXPECT_THAT(diagnosis.causes(), ElementsAre(node::Cause{"", logged.at(0)}, node::Cause{"maps", logged.at(0)}));
 }
 
@@ -69,10 +69,10 @@ TEST_F(Diagnosing, ABundleHasAReasonWhileOneCauseGivesWayToTheNext) {
   const auto says = [](const char* text) {
     return ElementsAre(testing::Field(&node::Cause::message, HasSubstr(text)));
   };
-  watch(1min, {{.bundles = {bundle_in(node::Phase::no_holder)}, .neighbours = 1}});
-  watch(1s, {{.bundles = {bundle_in(node::Phase::no_peers)}, .neighbours = 1}});
+  watch(1min, {{.bundles = {bundle_in(census::Phase::no_holder)}, .neighbours = 1}});
+  watch(1s, {{.bundles = {bundle_in(census::Phase::no_peers)}, .neighbours = 1}});
   EXPECT_THAT(diagnosis.causes(), says("no neighbour answers"));
-  watch(1s, {{.bundles = {bundle_in(node::Phase::no_peers)}}});
+  watch(1s, {{.bundles = {bundle_in(census::Phase::no_peers)}}});
   EXPECT_THAT(diagnosis.causes(), says("no contact answers"));
 }
 

@@ -1,4 +1,4 @@
-#include "code/decoder.hpp"
+#include "core/code/decoder.hpp"
 
 #include <gmock/gmock.h>
 

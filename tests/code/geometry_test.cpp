@@ -1,10 +1,10 @@
-#include "code/geometry.hpp"
+#include "core/code/geometry.hpp"
 
 #include <gmock/gmock.h>
 
 #include <set>
 
-#include "code/packet.hpp"
+#include "core/code/packet.hpp"
 
 namespace kestrel::code {
 namespace {

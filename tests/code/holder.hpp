@@ -1,9 +1,9 @@
 // A complete holder of a random segment, for the codec's tests and benchmarks.
 #pragma once
 
-#include "base/random.hpp"
-#include "code/decoder.hpp"
-#include "code/encoder.hpp"
+#include "core/base/random.hpp"
+#include "core/code/decoder.hpp"
+#include "core/code/encoder.hpp"
 
 namespace kestrel::code {
 

@@ -3,8 +3,8 @@
 
 #include <numeric>
 
-#include "code/strips.hpp"
-#include "field/field.hpp"
+#include "core/code/strips.hpp"
+#include "core/field/field.hpp"
 #include "tests/code/holder.hpp"
 
 namespace kestrel::code {

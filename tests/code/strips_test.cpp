@@ -1,8 +1,8 @@
-#include "code/strips.hpp"
+#include "core/code/strips.hpp"
 
 #include <gmock/gmock.h>
 
-#include "field/field.hpp"
+#include "core/field/field.hpp"
 #include "tests/code/holder.hpp"
 
 namespace kestrel::code {

@@ -1,11 +1,11 @@
-#include "console/console.hpp"
+#include "app/console/console.hpp"
 
 #include <gmock/gmock.h>
 
 #include <nlohmann/json.hpp>
 
-#include "console/csv.hpp"
-#include "console/metrics.hpp"
+#include "app/console/csv.hpp"
+#include "app/console/metrics.hpp"
 #include "tests/verdict/views.hpp"
 
 namespace kestrel::console {
@@ -26,7 +26,7 @@ struct ConsoleTest : testing::Test, Source {
   }
 
   std::optional<census::View> fleet = settled(
-      {peer("Alpha", {verified()}, 0s, "east"), peer("beta", {fetching(0.5, 0, node::Phase::disk_full)}, 0s, "")});
+      {peer("Alpha", {verified()}, 0s, "east"), peer("beta", {fetching(0.5, 0, census::Phase::disk_full)}, 0s, "")});
   Console console{*this};
   Time now{};
   int views = 0;
@@ -87,9 +87,10 @@ TEST_F(ConsoleTest, AnyTextStaysText) {
 }
 
 TEST(Metrics, AStalledSiteHasNoTimeLeft) {
-  const verdict::Assessment all = verdict::assess(
-      settled({peer("a", {verified()}, 0s, "base"), peer("b", {fetching(0.5, 0, node::Phase::no_holder)}, 0s, "camp")}),
-      {});
+  const verdict::Assessment all =
+      verdict::assess(settled({peer("a", {verified()}, 0s, "base"),
+                               peer("b", {fetching(0.5, 0, census::Phase::no_holder)}, 0s, "camp")}),
+                      {});
   EXPECT_THAT(fleet_metrics(all),
               AllOf(HasSubstr("left_seconds{site=\"base\"} 0\n"), HasSubstr("left_seconds{site=\"camp\"} nan\n")));
 }

@@ -1,8 +1,8 @@
 // The ciphers and key agreement are also checked against another implementation in tests/link/noise_test.cpp.
 #include <gtest/gtest.h>
 
-#include "crypto/exchange.hpp"
-#include "crypto/hash.hpp"
+#include "core/crypto/exchange.hpp"
+#include "core/crypto/hash.hpp"
 
 namespace kestrel::crypto {
 namespace {

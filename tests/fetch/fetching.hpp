@@ -5,7 +5,7 @@
 
 #include <set>
 
-#include "fetch/fetcher.hpp"
+#include "swarm/fetch/fetcher.hpp"
 #include "tests/assemble/workbench.hpp"
 #include "tests/wire/stub_neighbour.hpp"
 

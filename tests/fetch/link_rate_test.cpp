@@ -1,4 +1,4 @@
-#include "fetch/link_rate.hpp"
+#include "swarm/fetch/link_rate.hpp"
 
 #include "tests/fetch/fetching.hpp"
 

@@ -1,4 +1,4 @@
-#include "fetch/reliability.hpp"
+#include "swarm/fetch/reliability.hpp"
 
 #include <gtest/gtest.h>
 

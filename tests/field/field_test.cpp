@@ -1,9 +1,9 @@
-#include "field/field.hpp"
+#include "core/field/field.hpp"
 
 #include <gtest/gtest.h>
 
-#include "base/bytes.hpp"
-#include "base/random.hpp"
+#include "core/base/bytes.hpp"
+#include "core/base/random.hpp"
 
 namespace kestrel::field {
 namespace {

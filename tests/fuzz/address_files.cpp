@@ -1,4 +1,4 @@
-#include "host/address_files.hpp"
+#include "app/host/address_files.hpp"
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   kestrel::host::parse_addresses(kestrel::as_text({data, size}));

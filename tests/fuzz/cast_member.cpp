@@ -2,9 +2,9 @@
 // that it lacks, and casts one that it holds. It must never hand the store wrong bytes, nor accuse anyone.
 #include <cstdlib>
 
-#include "base/overloaded.hpp"
-#include "cast/calls.hpp"
-#include "cast/caster.hpp"
+#include "core/base/overloaded.hpp"
+#include "swarm/cast/calls.hpp"
+#include "swarm/cast/caster.hpp"
 #include "tests/node/mixes.hpp"
 
 using namespace kestrel;

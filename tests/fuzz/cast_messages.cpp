@@ -1,7 +1,7 @@
 // What casters and members say. Whatever parses must come back the same from its own encoding.
 #include <cstdlib>
 
-#include "cast/calls.hpp"
+#include "swarm/cast/calls.hpp"
 
 using namespace kestrel;
 using namespace kestrel::cast;

@@ -1,7 +1,7 @@
 // Both directions of the control socket. What parses must say the same when it is sent again.
 #include <cstdlib>
 
-#include "host/control_protocol.hpp"
+#include "app/host/control_protocol.hpp"
 
 using namespace kestrel::host::control;
 

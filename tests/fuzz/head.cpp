@@ -2,8 +2,8 @@
 // that the checks behind those run.
 #include <cstdlib>
 
-#include "records/patch_folder.hpp"
-#include "sticks/label.hpp"
+#include "store/records/patch_folder.hpp"
+#include "store/sticks/label.hpp"
 
 using namespace kestrel;
 

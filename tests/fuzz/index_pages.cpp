@@ -1,7 +1,7 @@
 // A file of index pages, with each in turn as the top one and as edits. The same bytes as a list of duplicates.
 #include "bundle/duplicates.hpp"
 #include "bundle/pages.hpp"
-#include "patch/index_edits.hpp"
+#include "bundle/patch/index_edits.hpp"
 
 using namespace kestrel;
 

@@ -1,7 +1,7 @@
 // A stranger's datagram, to a connected endpoint with real ciphers and to LAN discovery. It must change nothing.
 #include <cstdlib>
 
-#include "link/beacon.hpp"
+#include "net/link/beacon.hpp"
 #include "tests/link/recorder.hpp"
 
 using namespace kestrel;

@@ -1,9 +1,9 @@
 // What a holder of the fleet's secret can say: any hello, and any sealed message, among restarts, moves and waits.
 #include <cstdlib>
 
-#include "link/datagram.hpp"
-#include "link/exchange.hpp"
-#include "link/handshaker.hpp"
+#include "net/link/datagram.hpp"
+#include "net/link/exchange.hpp"
+#include "net/link/handshaker.hpp"
 #include "tests/link/recorder.hpp"
 
 using namespace kestrel;

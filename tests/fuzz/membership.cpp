@@ -1,7 +1,7 @@
 // Gossip from a neighbour: parsed, written back, and acted on. Each message has a length byte before it.
 #include <cstdlib>
 
-#include "node/news.hpp"
+#include "app/node/news.hpp"
 #include "tests/membership/fleet.hpp"
 
 using namespace kestrel;

@@ -1,7 +1,7 @@
 // The kernel's table of mounts, in which users choose the names.
-#include "host/mounts.hpp"
+#include "app/host/mounts.hpp"
 
-#include "base/bytes.hpp"
+#include "core/base/bytes.hpp"
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   using namespace kestrel;

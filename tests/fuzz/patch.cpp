@@ -1,8 +1,8 @@
 // A patch's table, its records and a base, as the applier takes them, and bytes to search and transcribe.
-#include "patch/applier.hpp"
-#include "patch/frame.hpp"
-#include "patch/members.hpp"
-#include "patch/transcript.hpp"
+#include "bundle/patch/applier.hpp"
+#include "bundle/patch/frame.hpp"
+#include "bundle/patch/members.hpp"
+#include "bundle/patch/transcript.hpp"
 
 namespace {
 

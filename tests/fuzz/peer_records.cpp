@@ -1,10 +1,10 @@
 // The small records that a peer keeps beside its store. Whatever they hold, what is read from them can be used.
 #include <cstdlib>
 
-#include "cli/last_contact.hpp"
-#include "hooks/records.hpp"
-#include "host/sync_log.hpp"
-#include "records/publications.hpp"
+#include "app/cli/last_contact.hpp"
+#include "app/hooks/records.hpp"
+#include "app/host/sync_log.hpp"
+#include "store/records/publications.hpp"
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   using namespace kestrel;

@@ -1,4 +1,4 @@
-#include "verdict/roster.hpp"
+#include "fleet/verdict/roster.hpp"
 
 #include <set>
 

@@ -1,7 +1,7 @@
 // A file that is to be published, which the search for secrets unpacks in the process that holds the signing key.
-#include "publish/secret_finder.hpp"
-#include "publish/unpack.hpp"
 #include "sim/memory_disk.hpp"
+#include "store/publish/secret_finder.hpp"
+#include "store/publish/unpack.hpp"
 
 // A header may ask for a window of gigabytes, which takes memory only as it fills. The sanitizer would touch it all, so
 // it refuses instead, as a small machine does.

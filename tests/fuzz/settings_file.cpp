@@ -1,7 +1,7 @@
-#include "cli/fleet_file.hpp"
-#include "cli/json.hpp"
-#include "cli/text.hpp"
-#include "cli/values.hpp"
+#include "app/cli/fleet_file.hpp"
+#include "app/cli/json.hpp"
+#include "app/cli/text.hpp"
+#include "app/cli/values.hpp"
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   using namespace kestrel::cli;

@@ -1,8 +1,8 @@
 // A member's list of candidates for gateway, and its probes.
 #include <cstdlib>
 
-#include "wire/search_message.hpp"
-#include "wire/site_message.hpp"
+#include "swarm/wire/search_message.hpp"
+#include "swarm/wire/site_message.hpp"
 
 using namespace kestrel;
 

@@ -1,7 +1,7 @@
 // A ledger's body, alone and after a signed head, so that the fields behind the signature are reached.
 #include <cstdlib>
 
-#include "records/ledger.hpp"
+#include "store/records/ledger.hpp"
 
 using namespace kestrel;
 

@@ -2,14 +2,14 @@
 // given.
 #include <cstdlib>
 
-#include "records/bookmark.hpp"
-#include "records/passed.hpp"
-#include "records/past.hpp"
-#include "records/slice_hashes.hpp"
-#include "records/snapshot.hpp"
-#include "records/stuck_list.hpp"
 #include "store/drive.hpp"
 #include "store/homes/old_wishes.hpp"
+#include "store/records/bookmark.hpp"
+#include "store/records/passed.hpp"
+#include "store/records/past.hpp"
+#include "store/records/slice_hashes.hpp"
+#include "store/records/snapshot.hpp"
+#include "store/records/stuck_list.hpp"
 
 using namespace kestrel;
 

@@ -1,8 +1,8 @@
 // The body of a record in the log of segments' packets, or of pages'.
 #include <cstdlib>
 
-#include "records/packet_log.hpp"
-#include "records/page_file.hpp"
+#include "store/records/packet_log.hpp"
+#include "store/records/page_file.hpp"
 
 using namespace kestrel;
 

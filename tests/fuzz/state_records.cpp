@@ -1,7 +1,7 @@
 // The framing of the state folder's files. A sound record must be found whatever bytes lie around it.
 #include <cstdlib>
 
-#include "records/records.hpp"
+#include "store/records/records.hpp"
 
 using namespace kestrel;
 

@@ -2,7 +2,7 @@
 // the store wrong bytes, nor lose track of a segment.
 #include <cstdlib>
 
-#include "base/overloaded.hpp"
+#include "core/base/overloaded.hpp"
 #include "tests/node/mixes.hpp"
 
 using namespace kestrel;

@@ -1,7 +1,7 @@
 // A report and its notes: whatever parses is written back, and then means the same.
 #include <cstdlib>
 
-#include "wire/messages.hpp"
+#include "swarm/wire/messages.hpp"
 
 using namespace kestrel;
 

@@ -1,10 +1,10 @@
 // All that is read about trust besides the records: messages, credentials, seals, bulletins and saved acquaintances.
 #include <cstdlib>
 
+#include "net/trust/acquaintances.hpp"
+#include "net/trust/bulletins.hpp"
+#include "net/trust/seal.hpp"
 #include "tests/trust/office.hpp"
-#include "trust/acquaintances.hpp"
-#include "trust/bulletins.hpp"
-#include "trust/seal.hpp"
 
 using namespace kestrel;
 using namespace trust::testing;

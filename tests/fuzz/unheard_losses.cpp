@@ -1,5 +1,5 @@
 // Whatever the file holds, each event that is repeated from it prints as one line of JSON.
-#include "cli/unheard_losses.hpp"
+#include "app/cli/unheard_losses.hpp"
 
 #include <cstdlib>
 

@@ -1,6 +1,6 @@
 // Whose word gives --exit-when-complete its 0, and how long it waits for that.
-#include "disk/files.hpp"
-#include "publish/publish.hpp"
+#include "core/disk/files.hpp"
+#include "store/publish/publish.hpp"
 #include "tests/hooks/programs.hpp"
 
 namespace kestrel::hooks {

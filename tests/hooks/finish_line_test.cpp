@@ -1,4 +1,4 @@
-#include "hooks/finish_line.hpp"
+#include "app/hooks/finish_line.hpp"
 
 #include <gtest/gtest.h>
 
@@ -10,7 +10,7 @@ using census::Obstacle;
 
 constexpr Time kStart{1h};
 
-node::NodeStatus peer(Currency currency, node::Phase phase = node::Phase::complete,
+node::NodeStatus peer(Currency currency, census::Phase phase = census::Phase::complete,
                       Obstacle obstacle = Obstacle::none) {
   const auto head = bundle::SignedHead::sign({.name = "maps", .number = 1, .root = {.bytes = 1}}, {}).value();
   return {.bundles = {{.head = head, .phase = phase, .obstacle = obstacle}}, .currency = currency};
@@ -29,7 +29,7 @@ std::optional<bool> after(Duration wait, const node::NodeStatus& status) {
 TEST(FinishLine, AWitnessEndsTheWaitAtOnce) { EXPECT_EQ(after(0s, peer(Currency::confirmed)), true); }
 
 TEST(FinishLine, ACopyThatIsLostWhileThePeerLeavesEndsItsSuccess) {
-  for (const node::Phase phase : {node::Phase::checking, node::Phase::modified, node::Phase::no_peers}) {
+  for (const census::Phase phase : {census::Phase::checking, census::Phase::modified, census::Phase::no_peers}) {
     FinishLine line;
     EXPECT_TRUE(line.observe(kStart, peer(Currency::confirmed)));
     EXPECT_TRUE(line.review(peer(Currency::confirmed, phase)));
@@ -40,13 +40,13 @@ TEST(FinishLine, ACopyThatIsLostWhileThePeerLeavesEndsItsSuccess) {
 TEST(FinishLine, ACopyThatIsFoundWholeAgainWhileThePeerLeavesIsASuccess) {
   FinishLine line;
   EXPECT_TRUE(line.observe(kStart, peer(Currency::confirmed)));
-  EXPECT_TRUE(line.review(peer(Currency::confirmed, node::Phase::checking)));
+  EXPECT_TRUE(line.review(peer(Currency::confirmed, census::Phase::checking)));
   EXPECT_FALSE(line.review(peer(Currency::confirmed)));
   EXPECT_TRUE(line.succeeded());
 }
 
 TEST(FinishLine, WhatComesWhileThePeerLeavesCountsIfItTakesTheCopyAway) {
-  const auto after_news = [](bool withdrawn, node::Phase phase, Obstacle obstacle) {
+  const auto after_news = [](bool withdrawn, census::Phase phase, Obstacle obstacle) {
     FinishLine line;
     node::NodeStatus status = peer(Currency::confirmed);
     EXPECT_TRUE(line.observe(kStart, status));
@@ -60,10 +60,10 @@ TEST(FinishLine, WhatComesWhileThePeerLeavesCountsIfItTakesTheCopyAway) {
     EXPECT_FALSE(line.review(status));
     return line.succeeded();
   };
-  EXPECT_FALSE(after_news(true, node::Phase::indexing, Obstacle::none));
-  EXPECT_FALSE(after_news(false, node::Phase::complete, Obstacle::hook_running));
-  EXPECT_TRUE(after_news(false, node::Phase::complete, Obstacle::none));
-  EXPECT_TRUE(after_news(false, node::Phase::indexing, Obstacle::hook_running));
+  EXPECT_FALSE(after_news(true, census::Phase::indexing, Obstacle::none));
+  EXPECT_FALSE(after_news(false, census::Phase::complete, Obstacle::hook_running));
+  EXPECT_TRUE(after_news(false, census::Phase::complete, Obstacle::none));
+  EXPECT_TRUE(after_news(false, census::Phase::indexing, Obstacle::hook_running));
 }
 
 TEST(FinishLine, NoTimeMakesUpForOne) {
@@ -88,17 +88,17 @@ TEST(FinishLine, APublisherTakesItsOwnWordOnlyAfterASearch) {
 
 TEST(FinishLine, NeedsABundleAndEveryCopyAndHook) {
   EXPECT_EQ(after(1h, {.currency = Currency::confirmed}), std::nullopt);
-  EXPECT_EQ(after(1h, peer(Currency::confirmed, node::Phase::indexing)), std::nullopt);
-  EXPECT_EQ(after(1h, peer(Currency::confirmed, node::Phase::complete, Obstacle::hook_running)), std::nullopt);
+  EXPECT_EQ(after(1h, peer(Currency::confirmed, census::Phase::indexing)), std::nullopt);
+  EXPECT_EQ(after(1h, peer(Currency::confirmed, census::Phase::complete, Obstacle::hook_running)), std::nullopt);
   for (const Obstacle obstacle : {Obstacle::hook_failed, Obstacle::publication_ignored}) {
-    EXPECT_EQ(after(0s, peer(Currency::confirmed, node::Phase::complete, obstacle)), false);
+    EXPECT_EQ(after(0s, peer(Currency::confirmed, census::Phase::complete, obstacle)), false);
   }
 }
 
 TEST(FinishLine, APublicationCountsAsIgnoredOnlyOnceTheRecordsHaveBeenReadAgain) {
   FinishLine line;
   EXPECT_FALSE(
-      line.observe(kStart + 1h, peer(Currency::confirmed, node::Phase::complete, Obstacle::publication_ignored)));
+      line.observe(kStart + 1h, peer(Currency::confirmed, census::Phase::complete, Obstacle::publication_ignored)));
   EXPECT_TRUE(line.observe(kStart + 1h, peer(Currency::confirmed)));
   EXPECT_TRUE(line.succeeded());
 }

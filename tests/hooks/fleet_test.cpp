@@ -44,7 +44,8 @@ TEST_F(Commands, EachOfManySmallUpdatesGetsOneRunThoughItSharesFilesWithTreesTha
 bool counts(auto& laptop) {
   const std::vector<node::BundleStatus> bundles =
       laptop.host.running() ? laptop.host.status().bundles : std::vector<node::BundleStatus>{};
-  return !bundles.empty() && bundles[0].phase == node::Phase::complete && bundles[0].obstacle == census::Obstacle::none;
+  return !bundles.empty() && bundles[0].phase == census::Phase::complete &&
+         bundles[0].obstacle == census::Obstacle::none;
 }
 
 TEST_F(Commands, APeerThatIsRestartedCountsWithItsEarlierSuccessOnlyOnceItHasBeenReadAgain) {
@@ -54,7 +55,7 @@ TEST_F(Commands, APeerThatIsRestartedCountsWithItsEarlierSuccessOnlyOnceItHasBee
   laptop.storage.read_back_s_per_byte = 1e-4;
   start_laptop();
   ASSERT_TRUE(fleet.run_until([&] { return counts(laptop); }));
-  EXPECT_EQ(laptop.host.status().bundles.at(0).phase, node::Phase::complete);
+  EXPECT_EQ(laptop.host.status().bundles.at(0).phase, census::Phase::complete);
   fleet.run_for(2min);
   EXPECT_THAT(laptop.completed, ElementsAre(1, 1));
   EXPECT_THAT(laptop.machine.runs, SizeIs(1));
@@ -67,7 +68,7 @@ TEST_F(Commands, ALaptopThatWasShutDownCountsWithItOnlyOnceItHasBeenReadAgain) {
   laptop.storage.read_back_s_per_byte = 1e-4;
   start_laptop();
   ASSERT_TRUE(fleet.run_until([&] { return counts(laptop); }));
-  EXPECT_EQ(laptop.host.status().bundles.at(0).phase, node::Phase::complete);
+  EXPECT_EQ(laptop.host.status().bundles.at(0).phase, census::Phase::complete);
   fleet.run_for(2min);
   EXPECT_THAT(laptop.completed, ElementsAre(1, 1));
   EXPECT_THAT(laptop.machine.runs, SizeIs(1));

@@ -2,13 +2,13 @@
 // publications. Peers start only when a test says so.
 #pragma once
 
-#include "hooks/finish_line.hpp"
-#include "hooks/publication_watch.hpp"
-#include "records/state_folder.hpp"
+#include "app/hooks/finish_line.hpp"
+#include "app/hooks/publication_watch.hpp"
 #include "sim/engine/fleets.hpp"
 #include "sim/faults/trial.hpp"
+#include "store/records/state_folder.hpp"
+#include "store/verify/steady_copy.hpp"
 #include "tests/hooks/scripted_machine.hpp"
-#include "verify/steady_copy.hpp"
 
 namespace kestrel::hooks {
 
@@ -60,7 +60,7 @@ class Program final : private sim::Tap {
   }
   [[nodiscard]] bool holds(const bundle::SignedHead& head) const {
     return std::ranges::any_of(host.status().bundles, [&](const node::BundleStatus& bundle) {
-      return bundle.head.id() == head.id() && bundle.phase == node::Phase::complete;
+      return bundle.head.id() == head.id() && bundle.phase == census::Phase::complete;
     });
   }
 

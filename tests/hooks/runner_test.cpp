@@ -185,7 +185,7 @@ TEST_F(RunnerTest, ACopyThatIsNotWholeRunsNothingUntilItIsRepaired) {
   complete(kMaps);
   machine.run_for(1h);
   EXPECT_EQ(standing(), Obstacle::hook_failed);
-  machine.runner->on_status({{.head = kMaps, .phase = node::Phase::receiving}});
+  machine.runner->on_status({{.head = kMaps, .phase = census::Phase::receiving}});
   EXPECT_EQ(standing(), Obstacle::hook_running);
   machine.proof = sound;
   machine.run_for(1h);
@@ -200,7 +200,7 @@ TEST_F(RunnerTest, TheInstalledVersionGetsItsRepeatsWhileANewerOneIsOnItsWay) {
   exit_with(1);
   complete(kMaps);
   machine.run_for(2s);
-  machine.runner->on_status({{.head = kNextMaps, .phase = node::Phase::no_holder}});
+  machine.runner->on_status({{.head = kNextMaps, .phase = census::Phase::no_holder}});
   exit_with(0);
   machine.run_for(1min);
   EXPECT_THAT(machine.events, ElementsAre("maps 1: 1", "maps 1: 0"));
@@ -225,7 +225,7 @@ TEST_F(RunnerTest, NorIfThePeerFoundTheCopyDamagedMeanwhile) {
   machine.run_for(500ms);
   machine.runner->on_damage(kMaps);
   machine.run_for(3s);
-  machine.runner->on_status({{.head = kMaps, .phase = node::Phase::checking}});  // which alone is no damage
+  machine.runner->on_status({{.head = kMaps, .phase = census::Phase::checking}});  // which alone is no damage
   complete(kMaps);
   machine.run_for(1h);
   EXPECT_THAT(machine.runs, SizeIs(2));
@@ -235,7 +235,7 @@ TEST_F(RunnerTest, NorIfThePeerFoundTheCopyDamagedMeanwhile) {
 TEST_F(RunnerTest, NorIfItsDriveWasAwayMeanwhile) {
   complete(kMaps);
   machine.run_for(500ms);
-  machine.runner->on_status({{.head = kMaps, .phase = node::Phase::disk_error}});
+  machine.runner->on_status({{.head = kMaps, .phase = census::Phase::disk_error}});
   complete(kMaps);
   machine.run_for(1h);
   EXPECT_THAT(machine.runs, SizeIs(2));

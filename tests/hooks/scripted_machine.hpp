@@ -3,7 +3,7 @@
 
 #include <gmock/gmock.h>
 
-#include "hooks/runner.hpp"
+#include "app/hooks/runner.hpp"
 #include "sim/memory_disk.hpp"
 
 namespace kestrel::hooks {

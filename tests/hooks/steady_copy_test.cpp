@@ -1,12 +1,12 @@
 // Which changes beneath a command keep its run from counting.
-#include "verify/steady_copy.hpp"
+#include "store/verify/steady_copy.hpp"
 
 #include <gtest/gtest.h>
 
-#include "inspect/proof.hpp"
-#include "publish/publish.hpp"
 #include "sim/memory_disk.hpp"
 #include "sim/must.hpp"
+#include "store/inspect/proof.hpp"
+#include "store/publish/publish.hpp"
 
 namespace kestrel {
 namespace {

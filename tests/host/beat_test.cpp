@@ -1,6 +1,6 @@
 #include <gtest/gtest.h>
 
-#include "host/cadence.hpp"
+#include "app/host/cadence.hpp"
 
 namespace kestrel::host {
 namespace {

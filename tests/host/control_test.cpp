@@ -6,8 +6,8 @@
 #include <fstream>
 #include <future>
 
-#include "host/control_service.hpp"
-#include "host/system.hpp"
+#include "app/host/control_service.hpp"
+#include "app/host/system.hpp"
 
 namespace kestrel::host::control {
 namespace {
@@ -22,7 +22,7 @@ class Control : public testing::Test {
   static Result<Answer> echo(const Request& request) {
     const auto* ask = std::get_if<AskStatus>(&request);
     if (ask == nullptr) return Answer{Done{}};
-    return Answer{PeerStatus{3, {{to_bytes(as_bytes(ask->name)), node::Phase::checking, 7, 5}}}};
+    return Answer{PeerStatus{3, {{to_bytes(as_bytes(ask->name)), census::Phase::checking, 7, 5}}}};
   }
 
   const std::string folder = make_unique_folder(testing::TempDir() + "control").value();

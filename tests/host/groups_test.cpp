@@ -2,11 +2,11 @@
 #include <gmock/gmock.h>
 #include <sys/socket.h>
 
-#include "host/clock.hpp"
-#include "host/network.hpp"
-#include "host/system.hpp"
-#include "host/waiter.hpp"
-#include "link/datagram.hpp"
+#include "app/host/clock.hpp"
+#include "app/host/network.hpp"
+#include "app/host/system.hpp"
+#include "app/host/waiter.hpp"
+#include "net/link/datagram.hpp"
 
 namespace kestrel::host {
 namespace {

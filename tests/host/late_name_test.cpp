@@ -1,8 +1,8 @@
 #include <gmock/gmock.h>
 
-#include "host/clock.hpp"
-#include "host/resolver.hpp"
-#include "host/waiter.hpp"
+#include "app/host/clock.hpp"
+#include "app/host/resolver.hpp"
+#include "app/host/waiter.hpp"
 
 namespace kestrel::host {
 namespace {

@@ -2,13 +2,13 @@
 
 #include <atomic>
 
-#include "host/address_files.hpp"
-#include "host/cadence.hpp"
-#include "host/child.hpp"
-#include "host/clock.hpp"
-#include "host/parallel.hpp"
-#include "host/resolver.hpp"
-#include "host/waiter.hpp"
+#include "app/host/address_files.hpp"
+#include "app/host/cadence.hpp"
+#include "app/host/child.hpp"
+#include "app/host/clock.hpp"
+#include "app/host/parallel.hpp"
+#include "app/host/resolver.hpp"
+#include "app/host/waiter.hpp"
 
 namespace kestrel::host {
 namespace {

@@ -1,4 +1,4 @@
-#include "host/mounts.hpp"
+#include "app/host/mounts.hpp"
 
 #include <gmock/gmock.h>
 

@@ -1,10 +1,10 @@
-#include "host/posix_file_system.hpp"
+#include "app/host/posix_file_system.hpp"
 
 #include <gmock/gmock.h>
 #include <sys/stat.h>
 
-#include "disk/files.hpp"
-#include "host/system.hpp"
+#include "app/host/system.hpp"
+#include "core/disk/files.hpp"
 
 namespace kestrel::host {
 namespace {

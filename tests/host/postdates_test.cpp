@@ -1,4 +1,4 @@
-#include "host/postdates.hpp"
+#include "app/host/postdates.hpp"
 
 #include <gmock/gmock.h>
 

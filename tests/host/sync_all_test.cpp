@@ -5,7 +5,7 @@
 #include <sys/statvfs.h>
 #include <sys/utsname.h>
 
-#include "host/posix_file_system.hpp"
+#include "app/host/posix_file_system.hpp"
 
 namespace {
 

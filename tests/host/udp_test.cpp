@@ -3,9 +3,9 @@
 
 #include <thread>
 
-#include "host/clock.hpp"
-#include "host/turn_reader.hpp"
-#include "host/waiter.hpp"
+#include "app/host/clock.hpp"
+#include "app/host/turn_reader.hpp"
+#include "app/host/waiter.hpp"
 
 namespace kestrel::host {
 namespace {

@@ -1,4 +1,4 @@
-#include "link/beacon.hpp"
+#include "net/link/beacon.hpp"
 
 #include <gtest/gtest.h>
 

@@ -2,7 +2,7 @@
 
 #include <list>
 
-#include "link/handshaker.hpp"
+#include "net/link/handshaker.hpp"
 #include "tests/link/recorder.hpp"
 
 namespace kestrel::link::testing {

@@ -5,8 +5,8 @@
 #include <map>
 #include <set>
 
-#include "link/endpoint.hpp"
-#include "netem/link.hpp"
+#include "net/link/endpoint.hpp"
+#include "net/netem/link.hpp"
 #include "sim/null_cipher.hpp"
 
 namespace kestrel::link::testing {

@@ -1,10 +1,10 @@
-#include "link/noise.hpp"
+#include "net/link/noise.hpp"
 
 #include <gtest/gtest.h>
 
 #include <numeric>
 
-#include "link/session.hpp"
+#include "net/link/session.hpp"
 #include "tests/link/noise_vector.hpp"
 #include "tests/link/recorder.hpp"
 

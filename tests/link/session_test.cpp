@@ -1,4 +1,4 @@
-#include "link/session.hpp"
+#include "net/link/session.hpp"
 
 #include <gtest/gtest.h>
 

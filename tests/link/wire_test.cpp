@@ -1,8 +1,8 @@
 // What version 2 of the wire added: the hello's fields, deferrals, long round trips and the choice of a local end.
 #include <gmock/gmock.h>
 
-#include "base/tagged.hpp"
-#include "link/handshaker.hpp"
+#include "core/base/tagged.hpp"
+#include "net/link/handshaker.hpp"
 #include "tests/link/recorder.hpp"
 
 namespace kestrel::link::testing {

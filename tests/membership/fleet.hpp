@@ -5,7 +5,7 @@
 #include <numeric>
 #include <utility>
 
-#include "membership/membership.hpp"
+#include "net/membership/membership.hpp"
 #include "tests/link/network.hpp"
 
 namespace kestrel::membership::testing {

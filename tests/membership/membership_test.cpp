@@ -1,6 +1,6 @@
 #include <gtest/gtest.h>
 
-#include "link/datagram.hpp"
+#include "net/link/datagram.hpp"
 #include "tests/membership/fleet.hpp"
 
 namespace kestrel::membership::testing {

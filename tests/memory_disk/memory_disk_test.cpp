@@ -4,7 +4,7 @@
 
 #include <set>
 
-#include "disk/files.hpp"
+#include "core/disk/files.hpp"
 
 namespace kestrel::sim {
 namespace {

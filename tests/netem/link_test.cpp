@@ -1,4 +1,4 @@
-#include "netem/link.hpp"
+#include "net/netem/link.hpp"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "node/beat.hpp"
+#include "app/node/beat.hpp"
 
 #include <gtest/gtest.h>
 

@@ -1,7 +1,7 @@
 // Data messages as a complete holder writes them.
 #pragma once
 
-#include "code/encoder.hpp"
+#include "core/code/encoder.hpp"
 #include "tests/node/rig.hpp"
 
 namespace kestrel::node::testing {

@@ -1,4 +1,4 @@
-#include "node/news.hpp"
+#include "app/node/news.hpp"
 
 #include <gtest/gtest.h>
 

@@ -1,8 +1,8 @@
-#include "node/repeat_relay.hpp"
+#include "app/node/repeat_relay.hpp"
 
 #include <gtest/gtest.h>
 
-#include "base/random.hpp"
+#include "core/base/random.hpp"
 
 namespace kestrel::node {
 namespace {

@@ -1,7 +1,7 @@
 // One Swarm whose store and neighbours are played by the test.
 #pragma once
 
-#include "node/swarm.hpp"
+#include "app/node/swarm.hpp"
 #include "sim/hollow_coder.hpp"
 #include "tests/assemble/version.hpp"
 #include "tests/link/recorder.hpp"

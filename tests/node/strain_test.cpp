@@ -1,4 +1,4 @@
-#include "node/strain.hpp"
+#include "app/node/strain.hpp"
 
 #include <gtest/gtest.h>
 

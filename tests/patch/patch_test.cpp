@@ -1,5 +1,5 @@
 // Patches give the signed segments, cost about what changed, and lose only what a damaged base touches.
-#include "patch/frame.hpp"
+#include "bundle/patch/frame.hpp"
 #include "tests/patch/samples.hpp"
 
 namespace kestrel::patch {

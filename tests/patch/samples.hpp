@@ -3,8 +3,8 @@
 
 #include <set>
 
-#include "patch/applier.hpp"
-#include "patch/make.hpp"
+#include "bundle/patch/applier.hpp"
+#include "bundle/patch/make.hpp"
 #include "tests/bundle/samples.hpp"
 
 namespace kestrel::patch {

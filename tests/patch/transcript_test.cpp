@@ -1,5 +1,5 @@
 // A member comes back from its transcript, and patches well, whatever choices its deflater made.
-#include "patch/transcript.hpp"
+#include "bundle/patch/transcript.hpp"
 
 #include <zlib.h>
 

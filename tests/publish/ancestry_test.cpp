@@ -1,6 +1,6 @@
 // Whether a publication was replaced by a publisher who knew of it, or ignored.
-#include "records/publications.hpp"
-#include "records/state_folder.hpp"
+#include "store/records/publications.hpp"
+#include "store/records/state_folder.hpp"
 #include "tests/publish/office.hpp"
 
 namespace kestrel::publish {

@@ -1,6 +1,6 @@
 // What a version changes, the versions that are not signed, and the end of a bundle.
-#include "records/publications.hpp"
-#include "records/state_folder.hpp"
+#include "store/records/publications.hpp"
+#include "store/records/state_folder.hpp"
 #include "tests/publish/office.hpp"
 
 namespace kestrel::publish {

@@ -1,8 +1,8 @@
 // An update's index travels as edits of the last one.
-#include "patch/index_edits.hpp"
+#include "bundle/patch/index_edits.hpp"
 
 #include "bundle/pages.hpp"
-#include "records/state_folder.hpp"
+#include "store/records/state_folder.hpp"
 #include "tests/publish/office.hpp"
 
 namespace kestrel::publish {

@@ -1,5 +1,5 @@
 // What is signed is whole, durable and the operator's.
-#include "records/state_folder.hpp"
+#include "store/records/state_folder.hpp"
 #include "tests/publish/office.hpp"
 
 namespace kestrel::publish {

@@ -1,12 +1,12 @@
 // A publisher's machine, a stick and a laptop, all on one disk in memory.
 #pragma once
 
-#include "disk/files.hpp"
-#include "publish/publish.hpp"
+#include "core/disk/files.hpp"
 #include "sim/top_of.hpp"
-#include "sticks/stick.hpp"
+#include "store/publish/publish.hpp"
+#include "store/sticks/stick.hpp"
+#include "store/verify/verify.hpp"
 #include "tests/bundle/samples.hpp"
-#include "verify/verify.hpp"
 
 namespace kestrel {
 

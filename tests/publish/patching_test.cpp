@@ -1,9 +1,9 @@
 // A new version comes with its patch, which never costs it its publication.
 #include <set>
 
-#include "records/patch_folder.hpp"
-#include "records/snapshot.hpp"
-#include "records/state_folder.hpp"
+#include "store/records/patch_folder.hpp"
+#include "store/records/snapshot.hpp"
+#include "store/records/state_folder.hpp"
 #include "tests/publish/office.hpp"
 
 namespace kestrel::publish {

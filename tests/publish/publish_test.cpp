@@ -1,5 +1,5 @@
-#include "publish/secrets.hpp"
-#include "records/state_folder.hpp"
+#include "store/publish/secrets.hpp"
+#include "store/records/state_folder.hpp"
 #include "tests/publish/office.hpp"
 
 namespace kestrel::publish {

@@ -1,7 +1,7 @@
-#include "publish/rollback.hpp"
+#include "store/publish/rollback.hpp"
 
-#include "publish/lineage.hpp"
-#include "records/past.hpp"
+#include "store/publish/lineage.hpp"
+#include "store/records/past.hpp"
 #include "tests/publish/office.hpp"
 
 namespace kestrel::publish {

@@ -1,9 +1,9 @@
 // Beyond one reading, `publish` works only on what has changed, and the result is the same.
 #include "bundle/packing.hpp"
-#include "publish/promote.hpp"
-#include "publish/rollback.hpp"
-#include "records/snapshot.hpp"
-#include "records/state_folder.hpp"
+#include "store/publish/promote.hpp"
+#include "store/publish/rollback.hpp"
+#include "store/records/snapshot.hpp"
+#include "store/records/state_folder.hpp"
 #include "tests/publish/office.hpp"
 
 namespace kestrel::publish {

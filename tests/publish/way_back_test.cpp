@@ -1,8 +1,8 @@
 // Which version a rollback goes back to.
 #include "bundle/pages.hpp"
-#include "publish/rollback.hpp"
-#include "records/passed.hpp"
-#include "records/past.hpp"
+#include "store/publish/rollback.hpp"
+#include "store/records/passed.hpp"
+#include "store/records/past.hpp"
 #include "tests/publish/office.hpp"
 
 namespace kestrel::publish {

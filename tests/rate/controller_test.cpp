@@ -1,4 +1,4 @@
-#include "rate/controller.hpp"
+#include "net/rate/controller.hpp"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "rate/meter.hpp"
+#include "net/rate/meter.hpp"
 
 #include <gtest/gtest.h>
 

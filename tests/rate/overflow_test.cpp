@@ -1,9 +1,9 @@
-#include "rate/overflow.hpp"
+#include "net/rate/overflow.hpp"
 
 #include <gtest/gtest.h>
 
-#include "base/random.hpp"
-#include "rate/meter.hpp"
+#include "core/base/random.hpp"
+#include "net/rate/meter.hpp"
 
 namespace kestrel::rate {
 namespace {

@@ -1,4 +1,4 @@
-#include "rate/path.hpp"
+#include "net/rate/path.hpp"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "serve/announcer.hpp"
+#include "swarm/serve/announcer.hpp"
 
 #include <gmock/gmock.h>
 

@@ -1,4 +1,4 @@
-#include "serve/quota.hpp"
+#include "swarm/serve/quota.hpp"
 
 #include <gtest/gtest.h>
 

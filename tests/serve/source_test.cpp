@@ -3,7 +3,7 @@
 
 #include <deque>
 
-#include "serve/uploader.hpp"
+#include "swarm/serve/uploader.hpp"
 #include "tests/assemble/workbench.hpp"
 #include "tests/wire/stub_neighbour.hpp"
 

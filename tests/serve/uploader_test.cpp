@@ -1,4 +1,4 @@
-#include "serve/uploader.hpp"
+#include "swarm/serve/uploader.hpp"
 
 #include <gmock/gmock.h>
 

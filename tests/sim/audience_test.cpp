@@ -1,8 +1,8 @@
 // Fleets in which machines take different versions. All times are virtual.
 #include <fmt/format.h>
 
-#include "publish/publish.hpp"
 #include "sim/must.hpp"
+#include "store/publish/publish.hpp"
 #include "tests/sim/fleets.hpp"
 
 namespace kestrel::sim {
@@ -44,7 +44,7 @@ class Mixed {
       const auto own = std::ranges::find(status.bundles, head.id(), [](const auto& it) { return it.head.id(); });
       if (host.index() > 0 && !bundle::Choice(host.config.name, {}, host.config.only).takes(head))
         return own == status.bundles.end() && status.passes_heads;
-      return own != status.bundles.end() && own->phase == node::Phase::complete;
+      return own != status.bundles.end() && own->phase == census::Phase::complete;
     };
     const Time began = fleet.now();
     while (!std::ranges::all_of(fleet.hosts(), is_done) && fleet.now() < began + 5min) fleet.run_for(100ms);

@@ -1,7 +1,7 @@
 // Every byte counts against --up and --down, unless its path is shown to be local at the time.
 #include <numeric>
 
-#include "rate/path.hpp"
+#include "net/rate/path.hpp"
 #include "sim/matrix/run.hpp"
 #include "tests/sim/fleets.hpp"
 

@@ -1,7 +1,7 @@
 // A source and laptops on one radio channel, for tests of casts.
 #pragma once
 
-#include "link/datagram.hpp"
+#include "net/link/datagram.hpp"
 #include "tests/sim/fleets.hpp"
 
 namespace kestrel::sim {

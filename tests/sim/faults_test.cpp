@@ -202,9 +202,9 @@ TEST(NoHolderLeft, APeerThatCannotGetTheIndexSaysThatItIsStuck) {
   for (int step = 0; step < 10'000 && bundles().at(0).head->number == 1; ++step) trial.fleet.run_for(1ms);
   trial.fleet.apply({.action = Action::cut, .for_s = 20, .hosts = {0}});
   trial.fleet.run_for(5s);
-  EXPECT_EQ(bundles().at(0).phase, node::Phase::indexing);
+  EXPECT_EQ(bundles().at(0).phase, census::Phase::indexing);
   trial.fleet.run_for(10s);
-  EXPECT_EQ(bundles().at(0).phase, node::Phase::no_peers);
+  EXPECT_EQ(bundles().at(0).phase, census::Phase::no_peers);
   expect_settles(trial);
 }
 
@@ -217,9 +217,9 @@ TEST(NoHolderLeft, APeerWhoseLiveNeighbourLacksTheIndexTooSaysThatNobodyHasIt) {
   for (int step = 0; step < 10'000 && bundles().at(0).head->number == 1; ++step) trial.fleet.run_for(1ms);
   trial.fleet.apply({.action = Action::cut, .for_s = 20, .hosts = {0}});
   trial.fleet.run_for(5s);
-  EXPECT_EQ(bundles().at(0).phase, node::Phase::indexing);
+  EXPECT_EQ(bundles().at(0).phase, census::Phase::indexing);
   trial.fleet.run_for(10s);
-  EXPECT_EQ(bundles().at(0).phase, node::Phase::no_holder);
+  EXPECT_EQ(bundles().at(0).phase, census::Phase::no_holder);
   expect_settles(trial);
 }
 

@@ -3,8 +3,8 @@
 #include "bundle/packing.hpp"
 #include "bundle/pages.hpp"
 #include "bundle/stream.hpp"
-#include "records/state_folder.hpp"
 #include "sim/must.hpp"
+#include "store/records/state_folder.hpp"
 #include "tests/sim/fleets.hpp"
 
 namespace kestrel::sim {

@@ -1,6 +1,6 @@
 // While nobody has the newest version, a relay or a broadcast serves as well as a holder of the one before.
-#include "records/paths.hpp"
 #include "sim/faults/patching.hpp"
+#include "store/records/paths.hpp"
 #include "tests/sim/fleets.hpp"
 
 namespace kestrel::sim {

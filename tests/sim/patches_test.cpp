@@ -1,10 +1,10 @@
 // What an update costs the links when it has a patch, whatever the laptops have and whatever fails.
 #include <gtest/gtest-spi.h>
 
-#include "records/paths.hpp"
 #include "sim/faults/patching.hpp"
 #include "sim/must.hpp"
 #include "sim/top_of.hpp"
+#include "store/records/paths.hpp"
 #include "tests/sim/camp.hpp"
 
 namespace kestrel::sim {
@@ -277,7 +277,7 @@ TEST(Patches, TheStatusCountsOnlyTheBytesThatWillTravel) {
   const node::BundleStatus status = it.fleet.host(kLaptop).status().bundles.at(0);
   const Time asked_at = it.fleet.now();
   expect_settles(it.trial);
-  EXPECT_EQ(status.phase, node::Phase::receiving);
+  EXPECT_EQ(status.phase, census::Phase::receiving);
   const double left =
       static_cast<double>(status.head->total_bytes - status.saved_bytes) * census::cost_of(status.saving);
   EXPECT_NEAR(left / status.bytes_per_second / to_seconds(it.fleet.now() - asked_at), 1.25, 0.75);

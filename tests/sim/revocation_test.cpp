@@ -1,8 +1,8 @@
 // What a revocation or a replaced key does to a fleet at work. The fault suite mixes these with other faults.
+#include "net/trust/gate.hpp"
 #include "sim/faults/seed.hpp"
 #include "tests/sim/channel.hpp"
 #include "tests/trust/office.hpp"
-#include "trust/gate.hpp"
 
 namespace kestrel::sim {
 namespace {

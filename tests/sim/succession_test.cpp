@@ -1,5 +1,5 @@
 // Versions that come faster than a link fetches them, and heads that nobody holds.
-#include "records/state_folder.hpp"
+#include "store/records/state_folder.hpp"
 #include "tests/sim/fleets.hpp"
 
 namespace kestrel::sim {
@@ -40,7 +40,7 @@ TEST_P(Treadmill, AThinLinkKeepsGettingWholeVersionsThoughEachIsAllNew) {
   for (int version = 0; version < 45; ++version) {
     trial.fleet.run_for(4s);
     ASSERT_TRUE(trial.publish(0, RealContent::kName, make_tree(trial.fleet.scenario().bundle, random)));
-    EXPECT_NE(trial.fleet.host(thin).status().bundles.at(0).phase, node::Phase::complete);
+    EXPECT_NE(trial.fleet.host(thin).status().bundles.at(0).phase, census::Phase::complete);
   }
   EXPECT_GE(completions.numbers.size(), 3) << "in nine times what one takes";
   expect_settles(trial);
@@ -65,7 +65,7 @@ TEST(OrphanHead, LeavesANewPeerWithTheOlderVersionAndNotUpToDate) {
   EXPECT_THAT(completions.numbers, testing::ElementsAre(1));
   const node::BundleStatus status = trial.fleet.host(2).status().bundles.at(0);
   EXPECT_EQ(status.head->number, 2);
-  EXPECT_EQ(status.phase, node::Phase::no_holder);
+  EXPECT_EQ(status.phase, census::Phase::no_holder);
   trial.fleet.host(0).start_at(trial.fleet.now());
   expect_settles(trial);
 }

@@ -1,5 +1,5 @@
 // What a publisher goes on serving once it has published a trial or a withdrawal.
-#include "records/paths.hpp"
+#include "store/records/paths.hpp"
 #include "tests/sim/fleets.hpp"
 
 namespace kestrel::sim {

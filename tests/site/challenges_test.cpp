@@ -1,4 +1,4 @@
-#include "site/challenges.hpp"
+#include "swarm/site/challenges.hpp"
 
 #include <gmock/gmock.h>
 

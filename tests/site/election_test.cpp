@@ -1,8 +1,8 @@
-#include "site/election.hpp"
+#include "swarm/site/election.hpp"
 
 #include <gtest/gtest.h>
 
-#include "site/trials.hpp"
+#include "swarm/site/trials.hpp"
 
 namespace kestrel::site {
 namespace {

@@ -1,4 +1,4 @@
-#include "site/locality.hpp"
+#include "swarm/site/locality.hpp"
 
 #include <gtest/gtest.h>
 

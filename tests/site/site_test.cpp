@@ -1,4 +1,4 @@
-#include "site/site.hpp"
+#include "swarm/site/site.hpp"
 
 #include <gmock/gmock.h>
 

@@ -1,4 +1,4 @@
-#include "site/standby.hpp"
+#include "swarm/site/standby.hpp"
 
 #include <gtest/gtest.h>
 

@@ -1,7 +1,7 @@
 // An export carries the newest version or says that it has not, and never ruins a sound one.
 #include "bundle/pages.hpp"
-#include "records/paths.hpp"
-#include "sticks/parcel.hpp"
+#include "store/records/paths.hpp"
+#include "store/sticks/parcel.hpp"
 #include "tests/publish/office.hpp"
 
 namespace kestrel::sticks {

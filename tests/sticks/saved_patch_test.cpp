@@ -1,6 +1,6 @@
 // A store's side of a patch: what it keeps of one, and when it lets the version's own segments come.
-#include "records/patch_folder.hpp"
-#include "records/state_folder.hpp"
+#include "store/records/patch_folder.hpp"
+#include "store/records/state_folder.hpp"
 #include "store/store.hpp"
 #include "tests/publish/office.hpp"
 

@@ -1,7 +1,7 @@
 // A stick is safe to trust and to lose, and one bad export on it stops only itself.
-#include "records/state_folder.hpp"
-#include "sticks/parcel.hpp"
-#include "sticks/sealed_seeds.hpp"
+#include "store/records/state_folder.hpp"
+#include "store/sticks/parcel.hpp"
+#include "store/sticks/sealed_seeds.hpp"
 #include "tests/publish/office.hpp"
 
 namespace kestrel::sticks {

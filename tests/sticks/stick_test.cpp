@@ -1,5 +1,5 @@
-#include "records/state_folder.hpp"
-#include "sticks/parcel.hpp"
+#include "store/records/state_folder.hpp"
+#include "store/sticks/parcel.hpp"
 #include "tests/publish/office.hpp"
 
 namespace kestrel::sticks {

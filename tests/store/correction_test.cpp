@@ -1,6 +1,6 @@
 // A version that replaces an unfinished one takes over what that has saved, however little room there is.
-#include "disk/files.hpp"
-#include "records/paths.hpp"
+#include "core/disk/files.hpp"
+#include "store/records/paths.hpp"
 #include "tests/store/harness.hpp"
 
 namespace kestrel::store {

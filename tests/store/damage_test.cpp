@@ -1,5 +1,5 @@
 // Decay, other programs and lost disks.
-#include "disk/files.hpp"
+#include "core/disk/files.hpp"
 #include "tests/store/harness.hpp"
 
 namespace kestrel::store {

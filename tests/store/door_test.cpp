@@ -1,5 +1,5 @@
 // No power cut or failed call leaves a door or a home more open, or more closed, than it should be.
-#include "disk/files.hpp"
+#include "core/disk/files.hpp"
 #include "store/homes/homes.hpp"
 #include "tests/store/harness.hpp"
 

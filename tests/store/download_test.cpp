@@ -1,4 +1,4 @@
-#include "disk/files.hpp"
+#include "core/disk/files.hpp"
 #include "tests/store/harness.hpp"
 
 namespace kestrel::store {

@@ -1,6 +1,6 @@
 // An output folder whose drive is away is waited for.
-#include "disk/files.hpp"
-#include "records/report.hpp"
+#include "core/disk/files.hpp"
+#include "store/records/report.hpp"
 #include "tests/store/harness.hpp"
 
 namespace kestrel::store {

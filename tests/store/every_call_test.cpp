@@ -1,5 +1,5 @@
 // A mishap at every call of a switch, an adoption, a withdrawal and a pruning, one run for each.
-#include "disk/files.hpp"
+#include "core/disk/files.hpp"
 #include "tests/store/harness.hpp"
 #include "tests/store/user.hpp"
 

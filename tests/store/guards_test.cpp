@@ -1,5 +1,5 @@
 // Safeguards that another one usually covers, each in a case where it stands alone. See scripts/teeth.
-#include "disk/files.hpp"
+#include "core/disk/files.hpp"
 #include "store/homes/homes.hpp"
 #include "tests/store/harness.hpp"
 

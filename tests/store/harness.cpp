@@ -3,9 +3,9 @@
 #include "bundle/chunk_list.hpp"
 #include "bundle/packing.hpp"
 #include "bundle/stream.hpp"
-#include "disk/files.hpp"
-#include "records/ledger.hpp"
-#include "records/leftovers.hpp"
+#include "core/disk/files.hpp"
+#include "store/records/ledger.hpp"
+#include "store/records/leftovers.hpp"
 
 namespace kestrel::store {
 namespace {

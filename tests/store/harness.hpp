@@ -4,7 +4,7 @@
 #include <deque>
 #include <set>
 
-#include "records/state_folder.hpp"
+#include "store/records/state_folder.hpp"
 #include "store/shared/context.hpp"
 #include "store/store.hpp"
 #include "tests/bundle/samples.hpp"

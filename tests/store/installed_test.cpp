@@ -1,6 +1,6 @@
 // Programs that use the installed files, and what updates and repairs do to those files.
-#include "disk/files.hpp"
-#include "records/paths.hpp"
+#include "core/disk/files.hpp"
+#include "store/records/paths.hpp"
 #include "tests/store/harness.hpp"
 
 namespace kestrel::store {

@@ -1,7 +1,7 @@
 #include "tests/store/layout.hpp"
 
-#include "crypto/hash.hpp"
-#include "disk/files.hpp"
+#include "core/crypto/hash.hpp"
+#include "core/disk/files.hpp"
 #include "sim/must.hpp"
 
 namespace kestrel::store {

@@ -1,5 +1,5 @@
 // Where only the cache answers for a mapped file, that keeps up a proof but never begins one.
-#include "records/report.hpp"
+#include "store/records/report.hpp"
 #include "tests/store/harness.hpp"
 
 namespace kestrel::store {

@@ -1,5 +1,5 @@
 // Nothing is complete that the medium has not given back, and a bad place on it costs only itself.
-#include "records/report.hpp"
+#include "store/records/report.hpp"
 #include "tests/store/harness.hpp"
 
 namespace kestrel::store {

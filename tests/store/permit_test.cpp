@@ -3,8 +3,8 @@
 
 #include <set>
 
-#include "base/random.hpp"
-#include "disk/readers.hpp"
+#include "core/base/random.hpp"
+#include "core/disk/readers.hpp"
 
 namespace kestrel::store {
 namespace {

@@ -1,5 +1,5 @@
 // The places other than OUT/NAME that a version is served or copied from.
-#include "disk/files.hpp"
+#include "core/disk/files.hpp"
 #include "tests/store/harness.hpp"
 
 namespace kestrel::store {

@@ -1,7 +1,7 @@
 // A file is deleted, and a tree is called installed or written to, only on proof of what it holds.
-#include "disk/files.hpp"
-#include "records/ledger.hpp"
-#include "records/paths.hpp"
+#include "core/disk/files.hpp"
+#include "store/records/ledger.hpp"
+#include "store/records/paths.hpp"
 #include "tests/store/harness.hpp"
 
 namespace kestrel::store {

@@ -1,5 +1,5 @@
 // What the peer does with an installed tree when it knows little: without its records, without leases, or offline.
-#include "disk/files.hpp"
+#include "core/disk/files.hpp"
 #include "tests/store/harness.hpp"
 
 namespace kestrel::store {

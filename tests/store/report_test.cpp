@@ -1,8 +1,8 @@
 // What `status` says is true, on a full disk and beside damaged records too.
-#include "records/report.hpp"
+#include "store/records/report.hpp"
 
-#include "records/paths.hpp"
-#include "records/stuck_list.hpp"
+#include "store/records/paths.hpp"
+#include "store/records/stuck_list.hpp"
 #include "tests/store/harness.hpp"
 
 namespace kestrel::store {

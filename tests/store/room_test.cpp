@@ -3,8 +3,8 @@
 
 #include <regex>
 
-#include "records/paths.hpp"
-#include "records/report.hpp"
+#include "store/records/paths.hpp"
+#include "store/records/report.hpp"
 #include "store/shared/room.hpp"
 #include "tests/store/harness.hpp"
 

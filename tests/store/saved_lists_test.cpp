@@ -1,5 +1,5 @@
 // An update with no patch begins with lists of chunks, which can take longer to fetch than a laptop stays on.
-#include "records/paths.hpp"
+#include "store/records/paths.hpp"
 #include "tests/store/harness.hpp"
 
 namespace kestrel::store {

@@ -1,4 +1,4 @@
-#include "base/schedule.hpp"
+#include "core/base/schedule.hpp"
 
 #include <gtest/gtest.h>
 

@@ -1,7 +1,7 @@
 // What a start takes over from a peer that was told to stop, and how often an update reads the bundle.
 #include <gtest/gtest-spi.h>
 
-#include "records/paths.hpp"
+#include "store/records/paths.hpp"
 #include "tests/store/harness.hpp"
 
 namespace kestrel::store {

@@ -1,6 +1,6 @@
 // Several versions of one bundle on one disk.
-#include "records/paths.hpp"
-#include "records/report.hpp"
+#include "store/records/paths.hpp"
+#include "store/records/report.hpp"
 #include "tests/store/harness.hpp"
 
 namespace kestrel::store {

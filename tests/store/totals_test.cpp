@@ -1,5 +1,5 @@
 // Totals that have been reported fall only for a reason, and that is announced.
-#include "records/report.hpp"
+#include "store/records/report.hpp"
 #include "tests/store/harness.hpp"
 
 namespace kestrel::store {

@@ -1,6 +1,6 @@
 #include "tests/store/user.hpp"
 
-#include "disk/files.hpp"
+#include "core/disk/files.hpp"
 #include "sim/must.hpp"
 
 namespace kestrel::store {

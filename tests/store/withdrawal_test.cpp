@@ -1,6 +1,6 @@
 // A withdrawal beside the other versions that a peer has.
-#include "records/paths.hpp"
-#include "records/report.hpp"
+#include "store/records/paths.hpp"
+#include "store/records/report.hpp"
 #include "tests/store/harness.hpp"
 
 namespace kestrel::store {

@@ -1,39 +1,57 @@
-"""The rules of docs/architecture.md for what each part of src/ may include."""
+"""What each part of src/ may include: the order is that of the lists in the build files."""
 
 import re
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parents[2]
-PARTS = re.findall(r"foreach\(part ([^)]*)\)", (ROOT / "CMakeLists.txt").read_text())[0].split()
+SRC = ROOT / "src"
+AREAS = ["core", "net", "bundle", "store", "swarm", "fleet", "app"]
 SYSTEM = re.compile(r"#include <(thread|future|filesystem|[fio]+stream|unistd\.h|fcntl\.h|sys/(?!auxv))|_clock::now")
 
 
-def sources(part):
-    return {path.name: path.read_text() for path in (ROOT / "src" / part).rglob("*.[ch]pp")}
+def listed(build_file, name):
+    return re.findall(rf"set\({name}\s([^)]*)\)", build_file.read_text())[0].split()
 
 
-def test_the_architecture_lists_every_part_in_order():
-    assert sorted(PARTS) == sorted(folder.name for folder in (ROOT / "src").iterdir())
-    assert re.findall(r"^\| `(\w+)` \|", (ROOT / "docs/architecture.md").read_text(), re.MULTILINE) == PARTS
+PARTS = listed(ROOT / "CMakeLists.txt", "parts")
+STORE_FOLDERS = listed(SRC / "store/CMakeLists.txt", "folders")
+SOURCES = {str(path.relative_to(SRC)): path.read_text() for path in SRC.rglob("*.[ch]pp")}
+
+
+def part_of(source):
+    return max((part for part in PARTS if source.startswith(f"{part}/")), key=len)
+
+
+def includes(source):
+    return [name for name in re.findall(r'#include "([^"]+)"', SOURCES[source]) if not name.startswith("embedded/")]
+
+
+def test_the_parts_lie_in_the_seven_areas_in_order():
+    assert sorted(folder.name for folder in SRC.iterdir()) == sorted(AREAS)
+    places = [AREAS.index(part.split("/")[0]) for part in PARTS]
+    assert places == sorted(places)
+
+
+def test_every_folder_with_sources_is_built():
+    folders = {str(Path(source).parent) for source in SOURCES}
+    assert folders == {*PARTS, "app/cli/main", *(f"store/{folder}" for folder in STORE_FOLDERS)}
 
 
 def test_dependencies_point_one_way():
-    for place, part in enumerate(PARTS):
-        for name, text in sources(part).items():
-            used = set(re.findall(r'#include "(\w+)/', text))
-            assert not used & set(PARTS[place + 1 :]), f"{part}/{name}"
+    for source in SOURCES:
+        for used in includes(source):
+            assert PARTS.index(part_of(used)) <= PARTS.index(part_of(source)), f"{source} includes {used}"
 
 
 def test_the_protocol_and_the_store_do_no_io_of_their_own():
-    for part in PARTS[: PARTS.index("host")]:
-        for name, text in sources(part).items():
-            assert not SYSTEM.search(text), f"{part}/{name}"
+    for source, text in SOURCES.items():
+        if PARTS.index(part_of(source)) < PARTS.index("app/host"):
+            assert not SYSTEM.search(text), source
 
 
 def test_the_stores_folders_depend_one_way():
-    folders = re.findall(r"^\| `(\w+)/` \|", (ROOT / "docs/architecture.md").read_text(), re.MULTILINE)
-    assert sorted(folders) == sorted(path.name for path in (ROOT / "src/store").iterdir() if path.is_dir())
-    for place, folder in enumerate(folders):
-        for name, text in sources(f"store/{folder}").items():
-            used = set(re.findall(r'#include "store/(\w+)', text))
-            assert used <= {*folders[: place + 1], "store", "messages"}, f"{folder}/{name}"
+    for place, folder in enumerate(STORE_FOLDERS):
+        allowed = {*STORE_FOLDERS[: place + 1], "store.hpp", "messages.hpp"}
+        for source in (source for source in SOURCES if source.startswith(f"store/{folder}/")):
+            used = {name.split("/")[1] for name in includes(source) if part_of(name) == "store"}
+            assert used <= allowed, source

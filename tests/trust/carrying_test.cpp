@@ -1,12 +1,12 @@
 // How records and keys reach a machine: in pages, in a broadcast's bulletins, and sealed.
 #include <gmock/gmock.h>
 
-#include "base/random.hpp"
-#include "crypto/exchange.hpp"
+#include "core/base/random.hpp"
+#include "core/crypto/exchange.hpp"
+#include "net/trust/acquaintances.hpp"
+#include "net/trust/bulletins.hpp"
+#include "net/trust/seal.hpp"
 #include "tests/trust/office.hpp"
-#include "trust/acquaintances.hpp"
-#include "trust/bulletins.hpp"
-#include "trust/seal.hpp"
 
 namespace kestrel::trust::testing {
 namespace {

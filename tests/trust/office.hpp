@@ -1,7 +1,7 @@
 // A fleet's keys, and decisions signed with them.
 #pragma once
 
-#include "trust/records.hpp"
+#include "net/trust/records.hpp"
 
 namespace kestrel::trust::testing {
 

@@ -13,7 +13,7 @@ TEST(Verdict, IsGoOnlyWhenEveryPeerHasVerifiedTheNewest) {
   EXPECT_EQ(verdict({peer("a", {verified()}), peer("b", {verified()})}, {.expected = 2}), Verdict::go);
   EXPECT_EQ(verdict({peer("a", {verified()}), peer("b", {verified(1)})}), Verdict::no_go);
   EXPECT_EQ(verdict({peer("a", {verified()}), peer("b", {})}), Verdict::no_go);
-  EXPECT_EQ(verdict({peer("a", {verified()}), peer("b", {fetching(1, 0, node::Phase::complete)})}), Verdict::no_go);
+  EXPECT_EQ(verdict({peer("a", {verified()}), peer("b", {fetching(1, 0, census::Phase::complete)})}), Verdict::no_go);
 }
 
 TEST(Verdict, IsNeverGoWithoutAnExpectedNumber) {
@@ -89,8 +89,8 @@ TEST(Assessment, PutsStragglersFirstWithTheirReasons) {
   const Assessment all = assess(
       settled({peer("done", {verified()}), peer("x", {fetching(0.5, 1e4)}), peer("y", {fetching(0.5, 1e4)}),
                peer("fine", {fetching(0.5, 1e4)}), peer("slow", {fetching(0.5, 100)}), peer("old", {verified(1)}),
-               peer("bad", {fetching(0.5, 0, node::Phase::bad_data)}),
-               peer("full", {fetching(0.5, 0, node::Phase::disk_full)}), peer("gone", {fetching(0.5, 1e4)}, 5min)}),
+               peer("bad", {fetching(0.5, 0, census::Phase::bad_data)}),
+               peer("full", {fetching(0.5, 0, census::Phase::disk_full)}), peer("gone", {fetching(0.5, 1e4)}, 5min)}),
       {});
   std::vector<std::string> order;
   order.reserve(all.peers.size());

@@ -1,8 +1,8 @@
 // What the view says of real peers that are slow for a known reason, and how the operator steers them.
 #include <gmock/gmock.h>
 
+#include "fleet/verdict/assessment.hpp"
 #include "tests/sim/channel.hpp"
-#include "verdict/assessment.hpp"
 
 namespace kestrel::verdict {
 namespace {

@@ -2,8 +2,8 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest-spi.h>
 
+#include "fleet/verdict/versions.hpp"
 #include "tests/verdict/views.hpp"
-#include "verdict/versions.hpp"
 
 namespace kestrel::verdict {
 namespace {
@@ -53,13 +53,14 @@ census::Row without_list(census::Row row) {
 }
 
 TEST(Go, NeedsEveryPeerThatIsHeardWhateverTheCount) {
-  const std::vector<std::pair<census::Holding, State>> faults{{fetching(0.5, 1e4), State::receiving},
-                                                              {fetching(1, 0, node::Phase::modified), State::modified},
-                                                              {verified(1), State::old_version},
-                                                              {verified(2, "maps-2"), State::no_bundle},
-                                                              {with(Obstacle::hook_running), State::hook_running},
-                                                              {with(Obstacle::hook_failed), State::hook_failed},
-                                                              {with(static_cast<Obstacle>(40)), State::checking}};
+  const std::vector<std::pair<census::Holding, State>> faults{
+      {fetching(0.5, 1e4), State::receiving},
+      {fetching(1, 0, census::Phase::modified), State::modified},
+      {verified(1), State::old_version},
+      {verified(2, "maps-2"), State::no_bundle},
+      {with(Obstacle::hook_running), State::hook_running},
+      {with(Obstacle::hook_failed), State::hook_failed},
+      {with(static_cast<Obstacle>(40)), State::checking}};
   for (const auto& [holding, state] : faults) {
     const Goal goal{.expected = 1, .bundle = "maps"};
     const Assessment all = assess(settled({peer("a", {verified()}), peer("spare", {holding})}), goal);

@@ -1,5 +1,5 @@
 // When `kestrel fleet` has its answer.
-#include "verdict/inquiry.hpp"
+#include "fleet/verdict/inquiry.hpp"
 
 #include <gmock/gmock.h>
 

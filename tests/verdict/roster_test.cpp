@@ -1,5 +1,5 @@
 // Rosters as people save them.
-#include "verdict/roster.hpp"
+#include "fleet/verdict/roster.hpp"
 
 #include <gmock/gmock.h>
 

@@ -1,9 +1,9 @@
 // The verdict on real peers, on a modelled network that loses three packets in ten.
 #include <gmock/gmock.h>
 
+#include "fleet/verdict/assessment.hpp"
 #include "sim/engine/fleets.hpp"
 #include "sim/engine/simulation.hpp"
-#include "verdict/assessment.hpp"
 
 namespace kestrel::verdict {
 namespace {

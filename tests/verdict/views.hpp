@@ -1,8 +1,8 @@
 // Views of made-up fleets.
 #pragma once
 
-#include "crypto/hash.hpp"
-#include "verdict/assessment.hpp"
+#include "core/crypto/hash.hpp"
+#include "fleet/verdict/assessment.hpp"
 
 namespace kestrel::verdict {
 
@@ -10,7 +10,7 @@ inline census::Holding verified(std::uint64_t number = 2, std::string bundle = "
   return {.bundle = std::move(bundle), .number = number, .total_bytes = 999'999, .verified = true, .progress = 1};
 }
 
-inline census::Holding fetching(double progress, double rate, node::Phase phase = node::Phase::receiving) {
+inline census::Holding fetching(double progress, double rate, census::Phase phase = census::Phase::receiving) {
   census::Holding holding = verified();
   holding.verified = false;
   holding.phase = static_cast<std::uint8_t>(phase);

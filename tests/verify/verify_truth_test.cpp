@@ -1,6 +1,6 @@
 // `verify` passes nothing that is wrong, and blames nothing that is sound.
-#include "records/paths.hpp"
-#include "records/state_folder.hpp"
+#include "store/records/paths.hpp"
+#include "store/records/state_folder.hpp"
 #include "tests/publish/office.hpp"
 
 namespace kestrel::verify {

@@ -1,7 +1,7 @@
 #include <gtest/gtest.h>
 
-#include "link/endpoint.hpp"
-#include "wire/note_stream.hpp"
+#include "net/link/endpoint.hpp"
+#include "swarm/wire/note_stream.hpp"
 
 namespace kestrel::wire {
 namespace {

@@ -1,8 +1,8 @@
 #include <gtest/gtest.h>
 
+#include "swarm/wire/marks.hpp"
+#include "swarm/wire/site_message.hpp"
 #include "tests/wire/stub_neighbour.hpp"
-#include "wire/marks.hpp"
-#include "wire/site_message.hpp"
 
 namespace kestrel::wire::testing {
 namespace {

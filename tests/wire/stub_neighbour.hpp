@@ -1,7 +1,7 @@
 // A wire::Neighbour with no link beneath it, for testing one part alone.
 #pragma once
 
-#include "wire/neighbour.hpp"
+#include "swarm/wire/neighbour.hpp"
 
 namespace kestrel::wire::testing {
 

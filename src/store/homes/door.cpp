@@ -1,12 +1,12 @@
 #include "store/homes/door.hpp"
 
 #include "bundle/names.hpp"
-#include "disk/in_use.hpp"
-#include "inspect/proof.hpp"
-#include "records/paths.hpp"
+#include "core/disk/in_use.hpp"
 #include "store/homes/homes.hpp"
 #include "store/homes/modes.hpp"
 #include "store/homes/old_wishes.hpp"
+#include "store/inspect/proof.hpp"
+#include "store/records/paths.hpp"
 
 namespace kestrel::store {
 namespace {

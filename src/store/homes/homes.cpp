@@ -1,7 +1,7 @@
 #include "store/homes/homes.hpp"
 
-#include "records/paths.hpp"
 #include "store/homes/door.hpp"
+#include "store/records/paths.hpp"
 
 namespace kestrel::store {
 namespace {

@@ -1,9 +1,9 @@
 #include "store/homes/modes.hpp"
 
 #include "bundle/names.hpp"
-#include "inspect/proof.hpp"
-#include "inspect/survey.hpp"
-#include "records/paths.hpp"
+#include "store/inspect/proof.hpp"
+#include "store/inspect/survey.hpp"
+#include "store/records/paths.hpp"
 
 namespace kestrel::store {
 namespace {

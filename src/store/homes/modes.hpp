@@ -4,7 +4,7 @@
 
 #include <set>
 
-#include "disk/permit.hpp"
+#include "core/disk/permit.hpp"
 #include "store/shared/context.hpp"
 
 namespace kestrel::store {

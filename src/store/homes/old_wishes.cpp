@@ -1,8 +1,8 @@
 #include "store/homes/old_wishes.hpp"
 
-#include "inspect/proof.hpp"
-#include "records/paths.hpp"
-#include "records/records.hpp"
+#include "store/inspect/proof.hpp"
+#include "store/records/paths.hpp"
+#include "store/records/records.hpp"
 
 namespace kestrel::store {
 namespace {

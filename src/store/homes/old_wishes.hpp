@@ -1,7 +1,7 @@
 // Reads what the release before doors recorded of an owner's changes to a bundle's access. See docs/formats/state.md.
 #pragma once
 
-#include "disk/readers.hpp"
+#include "core/disk/readers.hpp"
 #include "store/shared/context.hpp"
 
 namespace kestrel::store {

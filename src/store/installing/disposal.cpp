@@ -3,10 +3,10 @@
 #include <algorithm>
 #include <set>
 
-#include "crypto/hash.hpp"
-#include "disk/database_log.hpp"
-#include "inspect/proof.hpp"
-#include "records/paths.hpp"
+#include "core/crypto/hash.hpp"
+#include "core/disk/database_log.hpp"
+#include "store/inspect/proof.hpp"
+#include "store/records/paths.hpp"
 
 namespace kestrel::store {
 namespace {

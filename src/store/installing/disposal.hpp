@@ -3,7 +3,7 @@
 #pragma once
 
 #include "bundle/index.hpp"
-#include "disk/file_system.hpp"
+#include "core/disk/file_system.hpp"
 
 namespace kestrel::store {
 

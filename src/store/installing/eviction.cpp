@@ -2,11 +2,11 @@
 
 #include "bundle/build.hpp"
 #include "bundle/names.hpp"
-#include "inspect/proof.hpp"
-#include "records/former_drives.hpp"
-#include "records/leftovers.hpp"
-#include "records/paths.hpp"
+#include "store/inspect/proof.hpp"
 #include "store/installing/installer.hpp"
+#include "store/records/former_drives.hpp"
+#include "store/records/leftovers.hpp"
+#include "store/records/paths.hpp"
 #include "store/staging/bad_blocks.hpp"
 #include "store/upgrade/upgrade.hpp"
 

@@ -1,7 +1,7 @@
 // An output folder that the peer no longer installs into.
 #pragma once
 
-#include "records/paths.hpp"
+#include "store/records/paths.hpp"
 #include "store/shared/context.hpp"
 
 namespace kestrel::store {

@@ -1,9 +1,9 @@
 #include "store/installing/installer.hpp"
 
 #include "bundle/names.hpp"
-#include "records/dropped.hpp"
-#include "records/paths.hpp"
 #include "store/homes/door.hpp"
+#include "store/records/dropped.hpp"
+#include "store/records/paths.hpp"
 
 namespace kestrel::store {
 namespace {

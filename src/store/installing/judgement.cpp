@@ -1,7 +1,7 @@
 #include "store/installing/judgement.hpp"
 
-#include "records/paths.hpp"
 #include "store/installing/history.hpp"
+#include "store/records/paths.hpp"
 
 namespace kestrel::store {
 

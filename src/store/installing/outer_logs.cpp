@@ -1,9 +1,9 @@
 #include "store/installing/outer_logs.hpp"
 
-#include "disk/database_log.hpp"
-#include "disk/in_use.hpp"
-#include "inspect/companions.hpp"
-#include "records/paths.hpp"
+#include "core/disk/database_log.hpp"
+#include "core/disk/in_use.hpp"
+#include "store/inspect/companions.hpp"
+#include "store/records/paths.hpp"
 #include "store/staging/sharing.hpp"
 
 namespace kestrel::store {

@@ -1,13 +1,13 @@
 #include "store/installing/pruner.hpp"
 
-#include "base/random.hpp"
 #include "bundle/stream.hpp"
-#include "disk/database_log.hpp"
-#include "disk/databases.hpp"
-#include "disk/files.hpp"
-#include "disk/in_use.hpp"
-#include "inspect/dates.hpp"
-#include "inspect/proof.hpp"
+#include "core/base/random.hpp"
+#include "core/disk/database_log.hpp"
+#include "core/disk/databases.hpp"
+#include "core/disk/files.hpp"
+#include "core/disk/in_use.hpp"
+#include "store/inspect/dates.hpp"
+#include "store/inspect/proof.hpp"
 
 namespace kestrel::store {
 namespace {

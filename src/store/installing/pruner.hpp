@@ -2,9 +2,9 @@
 // and only if it has no writer and no log with content. All else stays where it is, and holds up nothing.
 #pragma once
 
-#include "inspect/survey.hpp"
-#include "records/bookmark.hpp"
+#include "store/inspect/survey.hpp"
 #include "store/installing/disposal.hpp"
+#include "store/records/bookmark.hpp"
 #include "store/shared/earlier.hpp"
 
 namespace kestrel::store {

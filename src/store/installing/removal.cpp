@@ -1,6 +1,6 @@
 #include "store/installing/removal.hpp"
 
-#include "records/paths.hpp"
+#include "store/records/paths.hpp"
 
 namespace kestrel::store {
 

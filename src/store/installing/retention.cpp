@@ -1,11 +1,11 @@
 #include "store/installing/retention.hpp"
 
 #include "bundle/names.hpp"
-#include "disk/in_use.hpp"
-#include "inspect/companions.hpp"
-#include "records/leftovers.hpp"
-#include "records/paths.hpp"
+#include "core/disk/in_use.hpp"
+#include "store/inspect/companions.hpp"
 #include "store/installing/outer_logs.hpp"
+#include "store/records/leftovers.hpp"
+#include "store/records/paths.hpp"
 
 namespace kestrel::store {
 namespace {

@@ -1,8 +1,8 @@
 // When each of a bundle's homes is pruned, and the list of what stays there.
 #pragma once
 
-#include "inspect/glance.hpp"
 #include "store/homes/homes.hpp"
+#include "store/inspect/glance.hpp"
 #include "store/installing/pruner.hpp"
 
 namespace kestrel::store {

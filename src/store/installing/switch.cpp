@@ -1,12 +1,12 @@
 #include "store/installing/switch.hpp"
 
 #include "bundle/names.hpp"
-#include "disk/in_use.hpp"
-#include "inspect/companions.hpp"
-#include "inspect/proof.hpp"
-#include "records/paths.hpp"
+#include "core/disk/in_use.hpp"
 #include "store/homes/door.hpp"
+#include "store/inspect/companions.hpp"
+#include "store/inspect/proof.hpp"
 #include "store/installing/outer_logs.hpp"
+#include "store/records/paths.hpp"
 
 namespace kestrel::store {
 namespace {

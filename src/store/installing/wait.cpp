@@ -1,10 +1,10 @@
 #include "store/installing/wait.hpp"
 
 #include "bundle/names.hpp"
-#include "disk/database_log.hpp"
-#include "disk/in_use.hpp"
-#include "inspect/dates.hpp"
-#include "records/paths.hpp"
+#include "core/disk/database_log.hpp"
+#include "core/disk/in_use.hpp"
+#include "store/inspect/dates.hpp"
+#include "store/records/paths.hpp"
 
 namespace kestrel::store {
 namespace {

@@ -5,7 +5,7 @@
 // or if the update turns one to a write-ahead log. A file that gives no lease holds nothing up.
 #pragma once
 
-#include "disk/databases.hpp"
+#include "core/disk/databases.hpp"
 #include "store/homes/homes.hpp"
 
 namespace kestrel::store {

@@ -1,7 +1,7 @@
 #include "store/patching/patch_run.hpp"
 
-#include "patch/make.hpp"
-#include "records/paths.hpp"
+#include "bundle/patch/make.hpp"
+#include "store/records/paths.hpp"
 
 namespace kestrel::store {
 namespace {

@@ -4,7 +4,7 @@
 
 #include <set>
 
-#include "patch/applier.hpp"
+#include "bundle/patch/applier.hpp"
 #include "store/patching/saved_patch.hpp"
 
 namespace kestrel::store {

@@ -1,10 +1,10 @@
 #include "store/patching/patches.hpp"
 
-#include "base/overloaded.hpp"
 #include "bundle/stream.hpp"
-#include "records/patch_folder.hpp"
-#include "records/paths.hpp"
-#include "records/snapshot.hpp"
+#include "core/base/overloaded.hpp"
+#include "store/records/patch_folder.hpp"
+#include "store/records/paths.hpp"
+#include "store/records/snapshot.hpp"
 #include "store/shared/guarded.hpp"
 
 namespace kestrel::store {

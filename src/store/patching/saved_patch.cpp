@@ -1,7 +1,7 @@
 #include "store/patching/saved_patch.hpp"
 
-#include "records/patch_folder.hpp"
-#include "records/paths.hpp"
+#include "store/records/patch_folder.hpp"
+#include "store/records/paths.hpp"
 #include "store/serving/server.hpp"
 
 namespace kestrel::store {

@@ -4,8 +4,8 @@
 #pragma once
 
 #include "bundle/pages.hpp"
-#include "patch/range.hpp"
-#include "records/packet_log.hpp"
+#include "bundle/patch/range.hpp"
+#include "store/records/packet_log.hpp"
 #include "store/shared/context.hpp"
 
 namespace kestrel::store {

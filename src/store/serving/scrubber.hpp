@@ -5,7 +5,7 @@
 // finds what no file's times show: decay, and forged dates.
 #pragma once
 
-#include "records/bookmark.hpp"
+#include "store/records/bookmark.hpp"
 #include "store/serving/server.hpp"
 
 namespace kestrel::store {

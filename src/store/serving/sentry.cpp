@@ -1,7 +1,7 @@
 #include "store/serving/sentry.hpp"
 
 #include "bundle/names.hpp"
-#include "disk/files.hpp"
+#include "core/disk/files.hpp"
 #include "store/homes/door.hpp"
 
 namespace kestrel::store {

@@ -6,8 +6,8 @@
 #include "bundle/names.hpp"
 #include "bundle/packing.hpp"
 #include "bundle/stream.hpp"
-#include "disk/files.hpp"
-#include "records/snapshot.hpp"
+#include "core/disk/files.hpp"
+#include "store/records/snapshot.hpp"
 #include "store/serving/shelf.hpp"
 #include "store/shared/guarded.hpp"
 

@@ -1,7 +1,7 @@
 #include "store/serving/shelf.hpp"
 
 #include "bundle/packing.hpp"
-#include "disk/files.hpp"
+#include "core/disk/files.hpp"
 #include "store/serving/server.hpp"
 
 namespace kestrel::store {

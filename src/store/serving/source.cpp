@@ -1,10 +1,10 @@
 #include "store/serving/source.hpp"
 
 #include "bundle/names.hpp"
-#include "disk/database_log.hpp"
-#include "disk/files.hpp"
-#include "records/paths.hpp"
-#include "records/snapshot.hpp"
+#include "core/disk/database_log.hpp"
+#include "core/disk/files.hpp"
+#include "store/records/paths.hpp"
+#include "store/records/snapshot.hpp"
 #include "store/shared/guarded.hpp"
 
 namespace kestrel::store {

@@ -1,7 +1,7 @@
 // A version that is served in place, from files that the store never changes: a publisher's, or a seed's.
 #pragma once
 
-#include "records/slice_hashes.hpp"
+#include "store/records/slice_hashes.hpp"
 #include "store/serving/scrubber.hpp"
 #include "store/serving/watcher.hpp"
 #include "store/shared/account.hpp"

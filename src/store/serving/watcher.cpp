@@ -3,11 +3,11 @@
 #include <utility>
 
 #include "bundle/stream.hpp"
-#include "disk/database_log.hpp"
-#include "disk/files.hpp"
-#include "disk/in_use.hpp"
-#include "inspect/companions.hpp"
+#include "core/disk/database_log.hpp"
+#include "core/disk/files.hpp"
+#include "core/disk/in_use.hpp"
 #include "store/homes/modes.hpp"
+#include "store/inspect/companions.hpp"
 
 namespace kestrel::store {
 

@@ -5,9 +5,9 @@
 #include <set>
 #include <utility>
 
-#include "inspect/proof.hpp"
-#include "inspect/survey.hpp"
 #include "store/homes/door.hpp"
+#include "store/inspect/proof.hpp"
+#include "store/inspect/survey.hpp"
 
 namespace kestrel::store {
 

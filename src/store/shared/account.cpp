@@ -2,9 +2,9 @@
 
 #include <utility>
 
-#include "records/bookmark.hpp"
-#include "records/page_file.hpp"
-#include "records/report.hpp"
+#include "store/records/bookmark.hpp"
+#include "store/records/page_file.hpp"
+#include "store/records/report.hpp"
 
 namespace kestrel::store {
 namespace {

@@ -5,8 +5,8 @@
 
 #include <utility>
 
-#include "records/bookmark.hpp"
-#include "records/ledger.hpp"
+#include "store/records/bookmark.hpp"
+#include "store/records/ledger.hpp"
 #include "store/shared/context.hpp"
 
 namespace kestrel::store {

@@ -1,11 +1,11 @@
 // What the parts of one store share.
 #pragma once
 
-#include "disk/whole_sync.hpp"
-#include "inspect/proof.hpp"
-#include "records/ledger.hpp"
-#include "records/paths.hpp"
-#include "records/stuck_list.hpp"
+#include "core/disk/whole_sync.hpp"
+#include "store/inspect/proof.hpp"
+#include "store/records/ledger.hpp"
+#include "store/records/paths.hpp"
+#include "store/records/stuck_list.hpp"
 #include "store/shared/installed_trees.hpp"
 #include "store/shared/originals.hpp"
 #include "store/shared/room.hpp"

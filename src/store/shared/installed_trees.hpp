@@ -5,7 +5,7 @@
 #include <set>
 
 #include "bundle/local_copy.hpp"
-#include "records/ledger.hpp"
+#include "store/records/ledger.hpp"
 
 namespace kestrel::store {
 

@@ -1,9 +1,9 @@
 #include "store/shared/originals.hpp"
 
 #include "bundle/names.hpp"
-#include "inspect/proof.hpp"
-#include "records/paths.hpp"
-#include "records/state_folder.hpp"
+#include "store/inspect/proof.hpp"
+#include "store/records/paths.hpp"
+#include "store/records/state_folder.hpp"
 
 namespace kestrel::store {
 

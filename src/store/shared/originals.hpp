@@ -4,7 +4,7 @@
 
 #include <atomic>
 
-#include "base/schedule.hpp"
+#include "core/base/schedule.hpp"
 #include "store/store.hpp"
 
 namespace kestrel::store {

@@ -1,8 +1,8 @@
 #include "store/shared/room.hpp"
 
-#include "base/schedule.hpp"
 #include "bundle/names.hpp"
-#include "records/paths.hpp"
+#include "core/base/schedule.hpp"
+#include "store/records/paths.hpp"
 
 namespace kestrel::store {
 namespace {

@@ -15,7 +15,7 @@
 #include <mutex>
 #include <set>
 
-#include "disk/ballast.hpp"
+#include "core/disk/ballast.hpp"
 #include "store/store.hpp"
 
 namespace kestrel::store {

@@ -2,7 +2,7 @@
 
 #include <charconv>
 
-#include "records/paths.hpp"
+#include "store/records/paths.hpp"
 
 namespace kestrel::store {
 namespace {

@@ -3,7 +3,7 @@
 #include <charconv>
 
 #include "bundle/stream.hpp"
-#include "records/paths.hpp"
+#include "store/records/paths.hpp"
 
 namespace kestrel::store {
 namespace {

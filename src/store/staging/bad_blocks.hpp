@@ -4,7 +4,7 @@
 // in OUT/.kestrel/bad, where the file system cannot hand them out again.
 #pragma once
 
-#include "base/bitmap.hpp"
+#include "core/base/bitmap.hpp"
 #include "store/serving/server.hpp"
 #include "store/shared/context.hpp"
 

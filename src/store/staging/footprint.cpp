@@ -2,8 +2,8 @@
 
 #include <map>
 
-#include "disk/files.hpp"
-#include "inspect/proof.hpp"
+#include "core/disk/files.hpp"
+#include "store/inspect/proof.hpp"
 #include "store/staging/sharing.hpp"
 
 namespace kestrel::store {

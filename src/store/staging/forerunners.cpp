@@ -1,8 +1,8 @@
 #include "store/staging/forerunners.hpp"
 
-#include "base/schedule.hpp"
 #include "bundle/stream.hpp"
-#include "records/packet_log.hpp"
+#include "core/base/schedule.hpp"
+#include "store/records/packet_log.hpp"
 #include "store/shared/account.hpp"
 
 namespace kestrel::store {

@@ -2,8 +2,8 @@
 // from the swarm.
 #pragma once
 
-#include "patch/index_gatherer.hpp"
-#include "records/page_file.hpp"
+#include "bundle/patch/index_gatherer.hpp"
+#include "store/records/page_file.hpp"
 #include "store/shared/context.hpp"
 
 namespace kestrel::store {

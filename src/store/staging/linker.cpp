@@ -2,11 +2,11 @@
 
 #include "bundle/names.hpp"
 #include "bundle/stream.hpp"
-#include "disk/database_log.hpp"
-#include "disk/databases.hpp"
-#include "disk/files.hpp"
-#include "disk/in_use.hpp"
-#include "inspect/dates.hpp"
+#include "core/disk/database_log.hpp"
+#include "core/disk/databases.hpp"
+#include "core/disk/files.hpp"
+#include "core/disk/in_use.hpp"
+#include "store/inspect/dates.hpp"
 
 namespace kestrel::store {
 namespace {

@@ -5,7 +5,7 @@
 // if there is room to finish all that have been.
 #pragma once
 
-#include "records/packet_log.hpp"
+#include "store/records/packet_log.hpp"
 #include "store/shared/context.hpp"
 
 namespace kestrel::store {

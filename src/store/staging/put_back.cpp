@@ -5,9 +5,9 @@
 #include <utility>
 
 #include "bundle/stream.hpp"
-#include "disk/files.hpp"
-#include "inspect/proof.hpp"
-#include "records/snapshot.hpp"
+#include "core/disk/files.hpp"
+#include "store/inspect/proof.hpp"
+#include "store/records/snapshot.hpp"
 
 namespace kestrel::store {
 

@@ -4,10 +4,10 @@
 
 #include <map>
 
-#include "base/bitmap.hpp"
-#include "base/time.hpp"
 #include "bundle/index.hpp"
-#include "disk/file_system.hpp"
+#include "core/base/bitmap.hpp"
+#include "core/base/time.hpp"
+#include "core/disk/file_system.hpp"
 
 namespace kestrel::store {
 

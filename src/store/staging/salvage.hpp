@@ -4,7 +4,7 @@
 #include <deque>
 
 #include "bundle/reuse.hpp"
-#include "records/page_file.hpp"
+#include "store/records/page_file.hpp"
 #include "store/serving/server.hpp"
 #include "store/shared/context.hpp"
 #include "store/staging/sharing.hpp"

@@ -1,9 +1,9 @@
 #include "store/staging/sharing.hpp"
 
-#include "base/schedule.hpp"
 #include "bundle/names.hpp"
 #include "bundle/stream.hpp"
-#include "disk/files.hpp"
+#include "core/base/schedule.hpp"
+#include "core/disk/files.hpp"
 
 namespace kestrel::store {
 namespace {

@@ -1,9 +1,9 @@
 #include "store/staging/stager.hpp"
 
-#include "base/schedule.hpp"
 #include "bundle/packing.hpp"
 #include "bundle/stream.hpp"
-#include "records/paths.hpp"
+#include "core/base/schedule.hpp"
+#include "store/records/paths.hpp"
 #include "store/serving/shelf.hpp"
 #include "store/staging/bad_blocks.hpp"
 

@@ -4,8 +4,8 @@
 // the ledger, and then reports. It is proven by a read from the medium after that sync.
 #pragma once
 
-#include "records/packet_log.hpp"
-#include "records/slice_hashes.hpp"
+#include "store/records/packet_log.hpp"
+#include "store/records/slice_hashes.hpp"
 #include "store/serving/scrubber.hpp"
 #include "store/shared/account.hpp"
 #include "store/staging/footprint.hpp"

@@ -4,10 +4,10 @@
 
 #include "bundle/letter_case.hpp"
 #include "bundle/stream.hpp"
-#include "disk/in_use.hpp"
-#include "inspect/dates.hpp"
-#include "records/paths.hpp"
+#include "core/disk/in_use.hpp"
 #include "store/homes/homes.hpp"
+#include "store/inspect/dates.hpp"
+#include "store/records/paths.hpp"
 #include "store/shared/staging_mark.hpp"
 
 namespace kestrel::store {

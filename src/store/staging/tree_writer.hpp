@@ -7,9 +7,9 @@
 
 #include <set>
 
-#include "inspect/proof.hpp"
-#include "inspect/survey.hpp"
 #include "store/homes/modes.hpp"
+#include "store/inspect/proof.hpp"
+#include "store/inspect/survey.hpp"
 #include "store/serving/server.hpp"
 #include "store/shared/account.hpp"
 #include "store/shared/earlier.hpp"

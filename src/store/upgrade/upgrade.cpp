@@ -3,8 +3,8 @@
 #include <charconv>
 #include <map>
 
-#include "disk/in_use.hpp"
-#include "inspect/proof.hpp"
+#include "core/disk/in_use.hpp"
+#include "store/inspect/proof.hpp"
 #include "store/shared/staging_mark.hpp"
 #include "store/upgrade/upgrade_parts.hpp"
 

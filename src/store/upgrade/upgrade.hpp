@@ -1,8 +1,8 @@
 // Takes over what the releases that moved trees have left in an output folder. See docs/formats/state.md.
 #pragma once
 
-#include "records/ledger.hpp"
 #include "store/homes/homes.hpp"
+#include "store/records/ledger.hpp"
 
 namespace kestrel::store {
 

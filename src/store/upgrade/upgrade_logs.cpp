@@ -1,7 +1,7 @@
 // Brings a database and its log together, where an earlier release was killed between moving the two.
-#include "disk/database_log.hpp"
-#include "disk/in_use.hpp"
-#include "inspect/survey.hpp"
+#include "core/disk/database_log.hpp"
+#include "core/disk/in_use.hpp"
+#include "store/inspect/survey.hpp"
 #include "store/staging/sharing.hpp"
 #include "store/upgrade/upgrade_parts.hpp"
 

@@ -3,9 +3,9 @@
 
 #include <set>
 
-#include "records/earlier_switch.hpp"
-#include "records/paths.hpp"
 #include "store/homes/homes.hpp"
+#include "store/records/earlier_switch.hpp"
+#include "store/records/paths.hpp"
 
 namespace kestrel::store::upgrade {
 

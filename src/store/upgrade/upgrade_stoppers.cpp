@@ -1,7 +1,7 @@
 // Finds and removes the stoppers of earlier releases.
 #include "bundle/names.hpp"
-#include "disk/in_use.hpp"
-#include "inspect/survey.hpp"
+#include "core/disk/in_use.hpp"
+#include "store/inspect/survey.hpp"
 #include "store/upgrade/upgrade_parts.hpp"
 
 namespace kestrel::store::upgrade {

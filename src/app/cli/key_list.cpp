@@ -1,0 +1,68 @@
+#include "app/cli/commands.hpp"
+#include "app/cli/known_machines.hpp"
+#include "app/cli/papers.hpp"
+#include "app/cli/text.hpp"
+#include "app/cli/trust_service.hpp"
+
+namespace kestrel::cli {
+namespace {
+
+class KeyList final : public Command {
+ public:
+  KeyList() : Command("key list", "Show the publishers' keys and the revoked machines, as this machine knows them") {}
+
+  void describe(Options& options) override {
+    options.fleet(fleet_path_);
+    options.state(state_);
+    options.json(json_);
+  }
+
+  Result<Exit> run() override {
+    const Fleet fleet = KESTREL_TRY(Fleet::read(fleet_path_));
+    const trust::SharedRecords records = read_papers(fleet, state_).records;
+    const trust::Keys publishers(records->publishers().begin(), records->publishers().end());
+    const trust::Keys replaced(records->retired().begin(), records->retired().end());
+    const bool enrols = fleet.join ? !records->covers(fleet.basis) || records->join() == crypto::public_key(*fleet.join)
+                                   : records->is_open();
+    JsonFields fields{{"event", "keys"},
+                      {"publishers", hex_ids(publishers)},
+                      {"replaced", hex_ids(replaced)},
+                      {"recovery", records->recovery() ? JsonValue(to_hex(*records->recovery())) : JsonValue()},
+                      {"members", hex_ids(records->members())},
+                      {"revoked", hex_ids(records->revoked())},
+                      {"enrols", enrols}};
+
+    Screen screen(json_);
+    for (const trust::Key& key : publishers)
+      screen.say(fmt::format("Publisher: {}{}", short_key(key), key == fleet.publisher ? ", from kestrel init" : ""));
+    for (const trust::Key& key : replaced) screen.say("Replaced: " + short_key(key));
+    screen.say("Recovery key: " +
+               (records->recovery() ? short_key(*records->recovery()) : "none. Run kestrel key init"));
+    screen.say("Members: " + (records->is_open() ? "all that have fleet.toml"
+                                                 : std::to_string(records->members().size()) + " listed"));
+    for (const KnownMachines known(read_acquaintances(state_, fleet), records); const auto& machine : known.all()) {
+      if (known.standing(machine) == trust::Standing::revoked) screen.say("Revoked: " + machine_text(machine));
+    }
+    screen.say(fmt::format("{} {} new machines.", fleet_path_, enrols ? "enrols" : "no longer enrols"));
+    if (const auto identity = machine_identity(state_)) {
+      const trust::Key id = crypto::public_key(*identity);
+      const auto ticket =
+          fleet.join ? std::optional(trust::Ticket::issue(fleet.publisher, id, *fleet.join)) : std::nullopt;
+      const std::string standing(name_of(records->standing(id, ticket)));
+      screen.say(fmt::format("This machine is {}. Its id: {}", standing, to_hex(id)));
+      fields.insert(fields.end(), {{"id", to_hex(id)}, {"standing", standing}});
+    }
+    screen.result(fields, "");
+    return Exit::done;
+  }
+
+ private:
+  std::string fleet_path_, state_;
+  bool json_ = false;
+};
+
+}  // namespace
+
+std::unique_ptr<Command> key_list_command() { return std::make_unique<KeyList>(); }
+
+}  // namespace kestrel::cli

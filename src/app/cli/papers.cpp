@@ -1,0 +1,29 @@
+#include "app/cli/papers.hpp"
+
+#include "app/host/posix_file_system.hpp"
+#include "store/records/trust_files.hpp"
+
+namespace kestrel::cli {
+
+trust::Papers read_papers(const Fleet& fleet, const std::string& state) {
+  host::PosixFileSystem disk;
+  return {records::read_trust(disk, state, trust::Records::none(fleet.publisher, fleet.recovery)), fleet.join};
+}
+
+trust::Papers command_papers(const Fleet& fleet, const std::string& state) {
+  trust::Papers papers = read_papers(fleet, state);
+  if (const auto identity = machine_identity(state)) papers.vouchers.push_back(*identity);
+  return papers;
+}
+
+sticks::FleetKeys stick_keys(const Fleet& fleet, const std::string& state) {
+  const trust::Papers papers = command_papers(fleet, state);
+  return {fleet.publisher, fleet.secret, papers.records, papers.keys(), fleet.basis.replacements};
+}
+
+std::optional<crypto::Secret> machine_identity(const std::string& state) {
+  host::PosixFileSystem disk;
+  return records::read_identity(disk, state).value_or(records::SavedIdentity{}).key;
+}
+
+}  // namespace kestrel::cli

@@ -1,0 +1,16 @@
+// Gathers what this machine has with which to be let in, from its fleet file and its state folder.
+#pragma once
+
+#include "app/cli/fleet_file.hpp"
+#include "net/trust/papers.hpp"
+#include "store/sticks/label.hpp"
+
+namespace kestrel::cli {
+
+trust::Papers read_papers(const Fleet& fleet, const std::string& state);
+// A command has an identity of its own, for which the machine's vouches if this user may read that.
+trust::Papers command_papers(const Fleet& fleet, const std::string& state);
+sticks::FleetKeys stick_keys(const Fleet& fleet, const std::string& state);
+std::optional<crypto::Secret> machine_identity(const std::string& state);
+
+}  // namespace kestrel::cli

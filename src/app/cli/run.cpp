@@ -1,0 +1,365 @@
+#include "app/cli/audience_options.hpp"
+#include "app/cli/cast_options.hpp"
+#include "app/cli/commands.hpp"
+#include "app/cli/completion_hook.hpp"
+#include "app/cli/fleet_file.hpp"
+#include "app/cli/fleet_service.hpp"
+#include "app/cli/hook_hold.hpp"
+#include "app/cli/link_options.hpp"
+#include "app/cli/papers.hpp"
+#include "app/cli/peer_report.hpp"
+#include "app/cli/places.hpp"
+#include "app/cli/publication_watch.hpp"
+#include "app/cli/trust_service.hpp"
+#include "app/hooks/finish_line.hpp"
+#include "app/host/clock.hpp"
+#include "app/host/hung_path.hpp"
+#include "app/host/patience.hpp"
+#include "app/host/share_guard.hpp"
+#include "app/host/signal_watch.hpp"
+#include "app/host/waiter.hpp"
+#include "bundle/names.hpp"
+#include "store/claim.hpp"
+#include "store/publish/spare_room.hpp"
+#include "store/records/passed.hpp"
+#include "store/records/paths.hpp"
+#include "store/records/state_folder.hpp"
+#include "store/records/versions.hpp"
+#include "store/shared/originals.hpp"
+#include "store/sideline.hpp"
+#include "store/sticks/sealed_seeds.hpp"
+
+namespace kestrel::cli {
+namespace {
+
+constexpr std::size_t kLabelBytesMax = link::kSiteBytesMax;
+constexpr Duration kReaderHoldsStop = 2s, kReaderHoldsExit = 1min;  // without reading a byte
+
+Result<link::Address> parse_listen(std::string_view text) {
+  return parse_local_address(text, "::", host::kDefaultPort);
+}
+
+Result<std::string> parse_label(std::string_view text) {
+  std::string label = KESTREL_TRY(parse_text(text));
+  if (label.size() > kLabelBytesMax) return failure(Error::Kind::bad_input, "at most {} bytes fit", kLabelBytesMax);
+  return label;
+}
+
+// "Camp A" and "camp a" are one site. Folding makes some letters longer, and must not cost a label its place.
+Result<std::string> parse_site(std::string_view text) {
+  if (Result<std::string> folded = parse_label(lower_case(text))) return folded;
+  std::string label = KESTREL_TRY(parse_label(text));
+  for (char& letter : label) letter = letter >= 'A' && letter <= 'Z' ? static_cast<char>(letter - 'A' + 'a') : letter;
+  return label;
+}
+
+class Run final : public Command, private host::Observer {
+ public:
+  Run() : Command("run", "Be a peer: fetch the newest version of each bundle, and serve others, until stopped") {
+    config_.listen.port = host::kDefaultPort;
+    config_.node.name = host::machine_name().substr(0, kLabelBytesMax);
+  }
+
+  void describe(Options& options) override {
+    node::Config& node = config_.node;
+    options.fleet(fleet_path_);
+    options.state(config_.store.state);
+    options.out(config_.store.out);
+    options.value("listen", "ADDR:PORT", config_.listen, parse_listen,
+                  "The UDP port, and perhaps one address (default: 7400 on all, IPv4 and IPv6)");
+    options.list("peer", "HOST:PORT", config_.contacts, parse_contact,
+                 "A first contact, besides those in fleet.toml. May be repeated");
+    options.value("site", "LABEL", node.link.site, parse_site,
+                  "Machines that share one link to the outside share a label");
+    options.value("name", "NAME", node.name, parse_label, "This machine in the fleet's view (default: its host name)");
+    options
+        .list("seed-from", "PATH", config_.store.seed_from, parse_path,
+              "A local copy of a bundle, to check and serve in place. May be repeated")
+        .is_path = true;
+    describe_only(options, node.only);
+    options.flag("relay-only", relay_only_, "Pass bundles on through memory, and install nothing");
+    options.value("up", "RATE", node.up_bits_per_second, parse_rate, "A cap on sending, such as 20mbit");
+    options.value("down", "RATE", node.down_bits_per_second, parse_rate, "A cap on receiving");
+    options.flag("exempt-site", node.caps_exempt_site, "Traffic inside this site does not count against the caps");
+    options.flag("no-lan", no_lan_, "Do not look for peers on the local network by broadcast");
+    options.flag("no-database-wait", no_database_wait_,
+                 "Do not let an open database hold up an update. Safe if all its programs have SQLite 3.39 or later");
+    casts_.describe(options);
+    options.flag("exit-when-complete", exit_when_complete_, "Exit once every bundle is here and verified");
+    options.value("on-complete", "COMMAND", hook_command_, parse_text,
+                  "Run by sh for each installed version until it succeeds, with KESTREL_NAME, KESTREL_VERSION and "
+                  "KESTREL_PATH set");
+    options.value("http", "[ADDR:]PORT", http_, parse_http,
+                  "Serve the fleet's page and metrics. A port alone is on loopback");
+    options.json(json_);
+    describe_link(options, "link-", config_.impairment);
+    options.path("link-channel", "FILE", channel_path_,
+                 "Emulated link: share the outward rate, as one radio channel, with all who give this file");
+    for (Option& option : options.all()) option.configurable = true;
+
+    options.flag("no-recode", no_recode_, "Serve only decoded segments, to measure what recoding gains").hidden = true;
+    options.value("stop-with", "PID", parent_, parse_count, "Stop when the parent process ends").hidden = true;
+  }
+
+  Result<Exit> run() override {
+    const Time started_at = host::now();
+    const Fleet fleet = KESTREL_TRY(Fleet::read(fleet_path_));
+    KESTREL_TRY(casts_.apply());
+    if (relay_only_) KESTREL_TRY(become_relay());
+    if (host::Impairment& link = config_.impairment; !channel_path_.empty()) {
+      const double rate = std::exchange(link.up_bits_per_second, 0);
+      link.postdates = false;  // a cast's socket takes no marks
+      link.channel = KESTREL_TRY(host::SharedChannel::open(channel_path_, rate, link.queue));
+    }
+    KESTREL_TRY(check_folders());
+    config_.node.publisher = config_.store.publisher = fleet.publisher;
+    config_.node.link.fleet_secret = fleet.secret;
+    config_.store.machine = config_.node.name;
+    config_.store.only = config_.node.only;
+    find_dropped_bundles();
+    config_.node.papers = read_papers(fleet, config_.store.state);
+    config_.node.papers.replacements = fleet.basis.replacements;
+    config_.lan = !no_lan_;
+    config_.store.database_wait = !no_database_wait_;
+    config_.node.recode = !no_recode_;
+    config_.contacts.insert(config_.contacts.end(), fleet.contacts.begin(), fleet.contacts.end());
+
+    host::StopSignals signals;
+    if (parent_ != 0) host::stop_with_parent(static_cast<int>(parent_));
+    screen_.emplace(json_, Screen::Mode::daemon);
+    screen_->count_uptime_from(started_at);
+    if (config_.store.hung_out) {
+      screen_->warn(fmt::format("--out: {} does not answer: check its drive or share. Bundles wait until it does",
+                                bundle::shown(config_.store.out)));
+    }
+    KESTREL_TRY(drop_missing_seeds(fleet));
+    report_.emplace(*screen_, config_.store.state, Diagnosis(config_.contacts, fleet.fingerprint()));
+    config_.node.has_hook = !hook_command_.empty();
+    if (config_.node.has_hook) {
+      config_.store.switch_lock = hold_;
+      hold_->take_over(HookRecords(disk_, config_.store.state));
+    }
+    config_.node.witness_role = {exit_when_complete_, !config_.contacts.empty(), count_stored_bundles()};
+    if (http_) KESTREL_TRY(check_http(*http_));
+    HookRecords(disk_, config_.store.state).upgrade();
+    daemon_ = KESTREL_TRY(open_once_there_is_room(signals));
+    if (!daemon_) return exit_when_complete_ ? Exit::incomplete : Exit::done;
+    start_helpers();
+
+    report_->on_listening(daemon_->address(), fleet.fingerprint());
+    trust_.emplace(*daemon_, config_.store.state, fleet, *screen_);
+    page_.emplace(*daemon_, config_.store, fleet, *screen_);
+    if (http_) KESTREL_TRY(page_->serve(*http_));
+    host::notify_service_manager("READY=1");
+    const host::SignalWatch watch(
+        signals, [this, post = daemon_->poster()] { post([this](node::Node&, Time) { on_signal(); }); });
+    daemon_->run();
+    report_->await_output();
+    page_.reset();
+    trust_.reset();
+    if (!watch.signalled()) host::notify_service_manager("STOPPING=1");
+    report_->on_stopping();
+    publications_.reset();
+    hook_.reset();
+    daemon_.reset();  // last, since it keeps the state folder locked
+    if (!screen_->drain_while_read([&] { return watch.signalled() ? kReaderHoldsStop : kReaderHoldsExit; })) {
+      screen_->warn("standard output did not take all the events");
+      if (exit_when_complete_) return Exit::incomplete;
+    }
+    return !exit_when_complete_ || finish_.succeeded() ? Exit::done : Exit::incomplete;
+  }
+
+ private:
+  Status become_relay() {
+    for (const auto& [given, option] : {std::pair{!config_.node.only.empty(), "only"},
+                                        {!config_.store.seed_from.empty(), "seed-from"},
+                                        {exit_when_complete_, "exit-when-complete"},
+                                        {!hook_command_.empty(), "on-complete"},
+                                        {config_.node.casts.broadcast_bits_per_second > 0, "broadcast"}}) {
+      if (given) return failure(Error::Kind::bad_input, "--relay-only holds no bundle, so leave out --{}", option);
+    }
+    config_.node.only = bundle::relay_patterns();
+    return {};
+  }
+
+  Status check_folders() {
+    host::PosixFileSystem disk;
+    const store::Config& folders = config_.store;
+    KESTREL_TRY(enter_state(disk, folders.state));
+    if (records::peer_is_running(disk, folders.state)) {
+      return failure(Error::Kind::busy,
+                     "another kestrel is already running on {}. Stop it, or give this one its own --state",
+                     folders.state);
+    }
+    publish::set_room_aside_for_all(disk, records::paths::publisher(folders.state));
+    const auto checked = host::within(store::kDiskPatience, [folders]() -> Status {
+      host::PosixFileSystem own;
+      store::probe(own, folders.out);
+      if (store::Claim::waits_for_out(own, folders)) return {};
+      return check_writable(own, folders.out, "--out");
+    });
+    if (!checked) config_.store.hung_out = host::locate_hung_folder(folders.out);
+    return checked.value_or(Status{});
+  }
+
+  [[nodiscard]] std::size_t count_stored_bundles() const {
+    host::PosixFileSystem disk;
+    return std::ranges::count_if(records::read_standing_heads(disk, config_.store.state, config_.store.publisher).all(),
+                                 &bundle::SignedHead::is_trusted);
+  }
+
+  // The state folder may have been lost, so the output folder is asked too.
+  void find_dropped_bundles() {
+    if (config_.node.only.empty()) return;
+    store::Config& store = config_.store;
+    const bundle::Choice choice({}, {}, config_.node.only);
+    const auto list = [out = store.out] {
+      host::PosixFileSystem own;
+      return store::lowest_numbers_in(own, out);
+    };
+    if (const auto found = store.hung_out ? std::nullopt : host::within(store::kDiskPatience, list))
+      store.left_in_out = *found;
+    std::erase_if(store.left_in_out, [&](const auto& it) { return choice.asks_for(it.first); });
+    for (const auto& left : store.left_in_out) config_.node.dropped.push_back(left.first);
+    const auto versions = records::read_versions(disk_, store.state, store.publisher);
+    for (const records::Ledger& ledger : versions.value_or(records::Versions{}).ledgers) {
+      if (!choice.asks_for(ledger.head->name) && !(ledger.head->withdrawn && ledger.complete))
+        config_.node.dropped.push_back(ledger.head->name);
+    }
+  }
+
+  void start_helpers() {
+    publications_.emplace(config_.store.state, config_.store.publisher, [this](auto findings) {
+      for (const std::string& warning : findings.warnings) screen_->warn(warning);
+      daemon_->post([this, found = std::move(findings)](node::Node& node, Time) {
+        node.set_publications(found.records);
+        finish_.on_publications(found.any_ignored);
+      });
+    });
+    if (hook_command_.empty()) return HookRecords(disk_, config_.store.state).forget_command();
+    hook_.emplace(hook_command_, config_.store.state, *hold_, *screen_,
+                  [this](const auto& head, census::Obstacle outcome) {
+                    daemon_->post([head, outcome](node::Node& node, Time) { node.set_hook(head, outcome); });
+                  });
+  }
+
+  // A full disk may have no room for the peer's folders or its identity. Null if a signal came first.
+  Result<std::unique_ptr<host::Daemon>> open_once_there_is_room(host::StopSignals& signals) {
+    host::Waiter waiter;
+    waiter.add(signals.fd());
+    for (bool said = false; !signals.take(); waiter.wait(host::now() + 1s)) {
+      auto opened = host::Daemon::open(config_, *this);
+      if (opened && said) host::notify_service_manager("STATUS=");
+      if (opened || opened.error().kind != Error::Kind::no_space) return opened;
+      if (std::exchange(said, true)) continue;
+      screen_->warn(fmt::format("{}. Waiting for room", opened.error().message));
+      host::notify_service_manager("READY=1\nSTATUS=Waiting for room on the disk");
+    }
+    return nullptr;
+  }
+
+  // False if the seed stops answering.
+  bool unseal(const std::string& seed, const sticks::FleetKeys& keys) {
+    static auto* const disk = new host::PosixFileSystem;  // never destroyed, since a read may hang for good
+    const auto one = std::make_shared<store::Config>(store::Config{.seed_from = {seed}});
+    if (!host::while_it_answers(seed, [one, keys](disk::FileSystem&) { sticks::unseal_seeds(*disk, keys, *one); })) {
+      return false;
+    }
+    std::ranges::move(one->sealed_seeds, std::back_inserter(config_.store.sealed_seeds));
+    return true;
+  }
+
+  // At the first start a missing seed is most likely a typing mistake. Later it is a stick that has been unplugged,
+  // which must not keep the service from running.
+  Status drop_missing_seeds(const Fleet& fleet) {
+    host::PosixFileSystem disk;
+    std::vector<std::string> present;
+    for (const std::string& seed : config_.store.seed_from) {
+      const auto answer = host::within(store::kDiskPatience, [seed] {
+        host::PosixFileSystem own;
+        store::probe(own, seed);
+        return own.resolve(seed);
+      });
+      if (!answer || (*answer && !unseal(seed, stick_keys(fleet, config_.store.state)))) {
+        screen_->warn(fmt::format("--seed-from: {} does not answer. Carrying on without it", bundle::shown(seed)));
+        config_.store.hung_seeds.push_back(host::locate_hung_folder(seed).out);
+        continue;
+      }
+      const Result<std::string>& found = *answer;
+      if (found) {
+        present.push_back(seed);
+      } else if (records::peer_has_run(disk, config_.store.state)) {
+        screen_->warn(fmt::format("--seed-from: {}. Carrying on without it", found.error().message));
+      } else {
+        return failure(Error::Kind::not_found, "--seed-from: {}", found.error().message);
+      }
+    }
+    config_.store.seed_from = std::move(present);
+    return {};
+  }
+
+  void on_event(Time now, const node::Event& event, const node::NodeStatus& status) override {
+    report_->on_event(now, event, status);
+    if (std::holds_alternative<node::LogEvent>(event)) trust_->review(status);
+    const auto* done = std::get_if<node::CompleteEvent>(&event);
+    if (done != nullptr && hook_) hook_->on_complete(*done);
+    if (const auto* loss = std::get_if<node::DiscardedEvent>(&event); loss != nullptr && hook_)
+      hook_->on_damage(loss->head);
+    review_finish(status);  // there may be no further tick
+  }
+
+  void review_finish(const node::NodeStatus& status) {
+    if (stopping_ && finish_.review(status)) screen_->warn(finish_.doubt());
+  }
+
+  void await_output() override { report_->await_output(); }
+  [[nodiscard]] std::vector<node::Cause> causes() const override { return report_->diagnosis().causes(); }
+
+  void on_tick(Time now, const host::Health& health) override {
+    report_->on_tick(now, health);
+    publications_->on_tick(health.node);
+    trust_->review(health.node);
+    if (hook_) hook_->on_tick(health.node.bundles);
+    review_finish(health.node);
+    if (!exit_when_complete_ || stopping_) return;
+    stopping_ = finish_.observe(now, health.node);
+    if (!stopping_) return;
+    if (!finish_.doubt().empty()) screen_->warn(finish_.doubt());
+    daemon_->stop(store::Pruning::finish);
+  }
+
+  // The peer stays in the fleet until it can tell how its command has ended. Pruning can take minutes, so it is left
+  // for the next start.
+  void on_signal() {
+    if (std::exchange(stopping_, true)) return;
+    host::notify_service_manager("STOPPING=1");
+    if (!hook_) return daemon_->stop(store::Pruning::leave);
+    hook_->wind_down([this] { daemon_->post([this](node::Node&, Time) { daemon_->stop(store::Pruning::leave); }); });
+  }
+
+  host::PosixFileSystem disk_;
+  host::DaemonConfig config_;
+  CastOptions casts_{config_};
+  std::string fleet_path_, hook_command_, channel_path_;
+  std::optional<host::HostPort> http_;
+  std::uint32_t parent_ = 0;
+  bool json_ = false, exit_when_complete_ = false, no_lan_ = false, no_database_wait_ = false, no_recode_ = false;
+  bool relay_only_ = false;
+  bool stopping_ = false;  // after a signal, or at the finish line
+
+  std::shared_ptr<HookHold> hold_ = std::make_shared<HookHold>();  // a hung thread of the store may outlive this
+  std::optional<Screen> screen_;
+  std::optional<PeerReport> report_;
+  hooks::FinishLine finish_;
+  std::unique_ptr<host::Daemon> daemon_;
+  std::optional<PublicationWatch> publications_;
+  std::optional<CompletionHook> hook_;
+  std::optional<TrustService> trust_;
+  std::optional<FleetService> page_;
+};
+
+}  // namespace
+
+std::unique_ptr<Command> run_command() { return std::make_unique<Run>(); }
+
+}  // namespace kestrel::cli

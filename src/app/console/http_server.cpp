@@ -1,0 +1,200 @@
+#include "app/console/http_server.hpp"
+
+#include <event2/buffer.h>
+#include <event2/bufferevent.h>
+#include <event2/event.h>
+#include <event2/http.h>
+#include <event2/keyvalq_struct.h>
+#include <event2/listener.h>
+#include <sys/resource.h>
+
+#include <chrono>
+#include <list>
+#include <thread>
+
+#include "app/host/mailbox.hpp"
+#include "app/host/socket_address.hpp"
+
+namespace kestrel::console {
+namespace {
+
+constexpr int kTimeoutSeconds = 20, kHeaderBytesMax = 16 << 10;
+// While every place is taken, a visitor keeps its own for this long.
+constexpr std::chrono::seconds kTurn{2};
+constexpr timeval kTick{.tv_sec = 1, .tv_usec = 0};
+
+// Visitors must not use up the descriptors that the store needs.
+std::size_t count_places() {
+  constexpr rlim_t kPlacesMax = 128, kShare = 8;
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  return std::clamp<rlim_t>(limit.rlim_cur / kShare, 1, kPlacesMax);
+}
+
+constexpr std::array<std::pair<const char*, const char*>, 5> kSafetyHeaders{{
+    {"Content-Security-Policy",
+     "default-src 'none'; script-src 'self'; style-src 'self'; connect-src 'self'; img-src data:; base-uri 'none'; "
+     "form-action 'none'; frame-ancestors 'none'"},
+    {"X-Content-Type-Options", "nosniff"},
+    {"Cross-Origin-Resource-Policy", "same-origin"},
+    {"Referrer-Policy", "no-referrer"},
+    {"Cache-Control", "no-store"},
+}};
+
+template <auto Free>
+struct Freer {
+  void operator()(auto* object) const { Free(object); }
+};
+template <class T, auto Free>
+using Owned = std::unique_ptr<T, Freer<Free>>;
+
+std::string_view or_empty(const char* text) { return text != nullptr ? text : ""; }
+
+Request read_request(const evhttp_uri* uri) {
+  Request request{.path = std::string(or_empty(evhttp_uri_get_path(uri)))};
+  evkeyvalq pairs{};
+  // The library drops every pair if one is malformed. As a single name, the query gets refused and not passed over.
+  const char* query = evhttp_uri_get_query(uri);
+  if (evhttp_parse_query_str(query, &pairs) != 0) request.query.emplace(query, "");
+  for (const evkeyval* pair = pairs.tqh_first; pair != nullptr; pair = pair->next.tqe_next) {
+    request.query.emplace(pair->key, pair->value);
+  }
+  evhttp_clear_headers(&pairs);
+  return request;
+}
+
+class EventServer final : public HttpServer {
+ public:
+  EventServer(std::vector<std::string> host_names, Handler handler)
+      : host_names_(std::move(host_names)), handler_(std::move(handler)) {}
+  ~EventServer() override {
+    if (!thread_.joinable()) return;
+    mailbox_.post([this] { stopping_ = true; });
+    thread_.join();
+  }
+
+  Status listen(const link::Address& address) {
+    if (!base_ || !http_ || !mail_ || !tick_) return host::system_failure("start", "the web server");
+    auto place = host::SocketAddress::of(address, address.is_v4() ? AF_INET : AF_INET6);
+    listener_ = evconnlistener_new_bind(base_.get(), nullptr, nullptr,
+                                        LEV_OPT_CLOSE_ON_FREE | LEV_OPT_CLOSE_ON_EXEC | LEV_OPT_REUSEABLE, -1,
+                                        &place.any, static_cast<int>(place.size()));
+    if (listener_ == nullptr) return host::system_failure("serve the fleet page on", address.text());
+    evhttp_bind_listener(http_.get(), listener_);
+    socklen_t size = sizeof place;
+    getsockname(evconnlistener_get_fd(listener_), &place.any, &size);
+    address_ = place.address();
+
+    evhttp_set_allowed_methods(http_.get(), EVHTTP_REQ_GET | EVHTTP_REQ_HEAD);
+    evhttp_set_timeout(http_.get(), kTimeoutSeconds);
+    evhttp_set_max_headers_size(http_.get(), kHeaderBytesMax);
+    evhttp_set_max_body_size(http_.get(), 0);
+    evhttp_set_gencb(
+        http_.get(), [](evhttp_request* request, void* self) { static_cast<EventServer*>(self)->serve(request); },
+        this);
+    evhttp_set_bevcb(
+        http_.get(), [](event_base*, void* self) { return static_cast<EventServer*>(self)->admit(); }, this);
+    // With no descriptor left, the next try would fail at once. The tick makes it.
+    evconnlistener_set_error_cb(listener_, [](evconnlistener* listener, void*) { evconnlistener_disable(listener); });
+    event_add(mail_.get(), nullptr);
+    event_add(tick_.get(), &kTick);
+    thread_ = std::thread([this] { run(); });
+    return {};
+  }
+
+  [[nodiscard]] link::Address address() const override { return address_; }
+
+ private:
+  struct Visitor {
+    Owned<bufferevent, bufferevent_decref> stream;
+    std::chrono::steady_clock::time_point since;
+
+    // The library clears the callbacks when it is done with a connection.
+    [[nodiscard]] bool has_left() const {
+      bufferevent_event_cb on_event = nullptr;
+      bufferevent_getcb(stream.get(), nullptr, nullptr, &on_event, nullptr);
+      return on_event == nullptr;
+    }
+  };
+
+  void run() {
+    while (!stopping_ && event_base_loop(base_.get(), EVLOOP_ONCE) == 0) {
+      if (visitors_.remove_if(std::mem_fn(&Visitor::has_left)) > 0) evconnlistener_enable(listener_);
+    }
+  }
+
+  bufferevent* admit() {
+    bufferevent* stream = bufferevent_socket_new(base_.get(), -1, BEV_OPT_CLOSE_ON_FREE);
+    if (stream == nullptr) return nullptr;
+    // The library goes on reading while a reply waits to be taken.
+    bufferevent_setwatermark(stream, EV_READ, 0, std::size_t{2} * kHeaderBytesMax);
+    bufferevent_incref(stream);
+    visitors_.push_back({decltype(Visitor::stream)(stream), std::chrono::steady_clock::now()});
+    if (visitors_.size() >= places_) evconnlistener_disable(listener_);
+    return stream;
+  }
+
+  void make_room() {
+    if (visitors_.size() < places_) {
+      evconnlistener_enable(listener_);
+      return;
+    }
+    const auto now = std::chrono::steady_clock::now();
+    for (const Visitor& visitor : visitors_) {
+      if (now - visitor.since >= kTurn) shutdown(bufferevent_getfd(visitor.stream.get()), SHUT_RDWR);
+    }
+  }
+
+  void serve(evhttp_request* request) {
+    const std::string_view host = or_empty(evhttp_find_header(evhttp_request_get_input_headers(request), "Host"));
+    const Response response =
+        is_own_host(host, host_names_)
+            ? handler_(read_request(evhttp_request_get_evhttp_uri(request)))
+            : Response{.status = 403, .body = "Use this machine's address, or the name that was given to --http.\n"};
+    evkeyvalq* headers = evhttp_request_get_output_headers(request);
+    evhttp_add_header(headers, "Content-Type", response.type.c_str());
+    evhttp_add_header(headers, "Connection", "close");  // so that a watcher takes no place between its requests
+    for (const auto& [name, value] : kSafetyHeaders) evhttp_add_header(headers, name, value);
+    if (evhttp_request_get_command(request) == EVHTTP_REQ_GET) {
+      evbuffer_add(evhttp_request_get_output_buffer(request), response.body.data(), response.body.size());
+    }
+    evhttp_send_reply(request, response.status, nullptr, nullptr);
+  }
+
+  std::vector<std::string> host_names_;
+  Handler handler_;
+  host::Mailbox mailbox_;
+  Owned<event_base, event_base_free> base_{event_base_new()};
+  std::size_t places_ = count_places();
+  std::list<Visitor> visitors_;
+  Owned<evhttp, evhttp_free> http_{evhttp_new(base_.get())};
+  Owned<event, event_free> mail_{event_new(
+      base_.get(), mailbox_.fd(), EV_READ | EV_PERSIST,
+      [](int, short, void* mailbox) { static_cast<host::Mailbox*>(mailbox)->run(); }, &mailbox_)};
+  Owned<event, event_free> tick_{event_new(
+      base_.get(), -1, EV_PERSIST, [](int, short, void* self) { static_cast<EventServer*>(self)->make_room(); }, this)};
+  evconnlistener* listener_ = nullptr;  // http_ owns it
+  link::Address address_;
+  bool stopping_ = false;
+  std::thread thread_;
+};
+
+}  // namespace
+
+bool is_own_host(std::string_view header, std::span<const std::string> names) {
+  const auto place = host::parse_host_port(header);
+  if (!place) return false;
+  const auto is = [&](const std::string& name) {
+    return evutil_ascii_strcasecmp(place->host.c_str(), name.c_str()) == 0;
+  };
+  return host::literal_address(*place) || is("localhost") || std::ranges::any_of(names, is);
+}
+
+Result<std::unique_ptr<HttpServer>> HttpServer::start(const link::Address& address, std::vector<std::string> host_names,
+                                                      Handler handler) {
+  auto server = std::make_unique<EventServer>(std::move(host_names), std::move(handler));
+  KESTREL_TRY(server->listen(address));
+  return server;
+}
+
+}  // namespace kestrel::console

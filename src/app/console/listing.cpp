@@ -1,0 +1,34 @@
+#include "app/console/listing.hpp"
+
+#include "bundle/letter_case.hpp"
+
+namespace kestrel::console {
+namespace {
+
+constexpr std::size_t kIdDigitsMin = 6;
+
+std::string searchable(std::string_view text) {
+  std::string folded = bundle::fold_case(text);
+  std::ranges::replace(folded, '_', ' ');
+  return folded;
+}
+
+bool is_found(const std::string& search, const census::Row& row, std::string_view state) {
+  if (search.empty()) return true;
+  const std::string sought = searchable(search);
+  const auto has = [&](std::string_view text) { return searchable(text).find(sought) != std::string::npos; };
+  return has(row.status.name) || has(row.status.site) || has(state) ||
+         (row.unheard_for > 0s && state != kWaitingState && has(name_of(verdict::State::silent))) ||
+         (row.status.limits.paused && has(name_of(verdict::State::paused))) ||
+         (search.size() >= kIdDigitsMin && to_hex(row.id).starts_with(search));
+}
+
+}  // namespace
+
+bool Listing::matches(const verdict::Peer& peer) const {
+  return !(unfinished && peer.finished()) && is_found(search, peer.row, name_of(peer.state));
+}
+
+bool Listing::matches_waiting(const census::Row& row) const { return is_found(search, row, kWaitingState); }
+
+}  // namespace kestrel::console

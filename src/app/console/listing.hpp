@@ -1,0 +1,19 @@
+// Which peers of an assessment to list. The totals always cover them all.
+#pragma once
+
+#include "fleet/verdict/assessment.hpp"
+
+namespace kestrel::console {
+
+constexpr std::string_view kWaitingState = "waiting";  // for `kestrel admit`
+
+struct Listing {
+  std::size_t limit = SIZE_MAX, skip = 0;  // of those that match
+  std::string search;                      // part of a name, site, state or id, in any letter case
+  bool unfinished = false;                 // only those that somebody must still wait for
+
+  [[nodiscard]] bool matches(const verdict::Peer& peer) const;
+  [[nodiscard]] bool matches_waiting(const census::Row& row) const;
+};
+
+}  // namespace kestrel::console

@@ -1,0 +1,66 @@
+#include "app/hooks/finish_line.hpp"
+
+#include <utility>
+
+#include "bundle/target.hpp"
+
+namespace kestrel::hooks {
+
+bool FinishLine::observe(Time now, const node::NodeStatus& peer) {
+  news_at_ = std::min(news_at_, now);
+  const auto any = [&](census::Obstacle obstacle) {
+    return std::ranges::count(peer.bundles, obstacle, &node::BundleStatus::obstacle) > 0;
+  };
+  if (any(census::Obstacle::publication_ignored) && !any_ignored_) return false;
+  const bool complete =
+      (!peer.bundles.empty() || peer.passes_heads) && !any(census::Obstacle::hook_running) &&
+      std::ranges::all_of(peer.bundles, [](const node::BundleStatus& bundle) {
+        return bundle.phase == census::Phase::complete || !bundle.head.is_trusted();  // which is never fetched
+      });
+  if (!complete || (peer.neighbours > 0 && !std::exchange(heard_, true))) news_at_ = now;
+  const bool confirmed = peer.currency == census::Currency::confirmed;
+  const bool may_succeed = peer.currency == census::Currency::awaited && !any(census::Obstacle::untrusted);
+  const Duration patience = may_succeed ? kAwaitFor : kSearchFor;
+  if (!complete || (!confirmed && now < news_at_ + patience)) return false;
+
+  if (!confirmed && peer.currency != census::Currency::own_word) {
+    doubt_ = heard_ ? "no first contact or publisher confirmed these versions, so the fleet may have newer ones"
+                    : "no peer answered, so the fleet may have newer versions than these";
+  } else if (any(census::Obstacle::untrusted)) {
+    doubt_ = "a version is untrusted, and kestrel status names it";
+  } else if (!peer.unmatched.empty()) {
+    doubt_ = "a pattern of --only matches no bundle, and kestrel status names it";
+  } else if (peer.bundles.empty()) {
+    doubt_ = "every version is for other machines, so nothing is installed";
+  } else if (std::ranges::all_of(peer.bundles, [](const auto& bundle) { return bundle.head->withdrawn; })) {
+    doubt_ = "every bundle has been withdrawn, so nothing is installed";
+  }
+  succeeded_ = doubt_.empty() &&
+               std::ranges::all_of(peer.bundles, [](const auto& it) { return it.obstacle == census::Obstacle::none; });
+  std::ranges::transform(peer.bundles, std::back_inserter(judged_), &node::BundleStatus::head);
+  return true;
+}
+
+bool FinishLine::review(const node::NodeStatus& peer) {
+  const bool had_succeeded = succeeded();
+  const auto is_undone = [&](const bundle::SignedHead& head) {
+    const auto now = std::ranges::find(peer.bundles, head->name, [](const auto& it) { return it.head->name; });
+    if (head->withdrawn || now == peer.bundles.end()) return false;
+    if (now->head.id() == head.id()) {
+      lost_[head->name] = now->phase != census::Phase::complete;
+      return false;
+    }
+    return bundle::withdraws(now->head, head) ||
+           (now->phase == census::Phase::complete && now->obstacle != census::Obstacle::none);
+  };
+  if (std::ranges::any_of(judged_, is_undone)) succeeded_ = false;
+  if (!had_succeeded || succeeded()) return false;
+  doubt_ = "a bundle was changed, withdrawn or replaced while this peer was leaving";
+  return true;
+}
+
+bool FinishLine::succeeded() const {
+  return succeeded_ && std::ranges::none_of(lost_, [](const auto& it) { return it.second; });
+}
+
+}  // namespace kestrel::hooks

@@ -1,0 +1,43 @@
+#include "app/hooks/hold.hpp"
+
+namespace kestrel::hooks {
+
+bool Hold::take(const bundle::SignedHead& head) {
+  const std::scoped_lock lock(mutex_);
+  const auto last = installed_.find(head->name);
+  if (switching_.contains(head->name) || (last != installed_.end() && last->second.supersedes(head))) return false;
+  name_ = head->name;
+  until_ = clock_() + kLongest;
+  return true;
+}
+
+void Hold::take_over(const std::string& name, Time began) {
+  const std::scoped_lock lock(mutex_);
+  name_ = name;
+  until_ = began + kLongest;
+}
+
+void Hold::release() {
+  const std::scoped_lock lock(mutex_);
+  until_ = kLongAgo;
+}
+
+bool Hold::try_lock(const std::string& name) {
+  const std::scoped_lock lock(mutex_);
+  if (holds(name)) return false;
+  switching_.insert(name);
+  return true;
+}
+
+void Hold::unlock(const bundle::SignedHead& head, bool installed) {
+  const std::scoped_lock lock(mutex_);
+  switching_.erase(head->name);
+  if (installed) installed_.insert_or_assign(head->name, head);
+}
+
+bool Hold::is_free(const std::string& name) const {
+  const std::scoped_lock lock(mutex_);
+  return !holds(name);
+}
+
+}  // namespace kestrel::hooks

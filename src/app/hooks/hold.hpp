@@ -1,0 +1,43 @@
+// Decides who has a bundle's name: its --on-complete command, or the store, to switch it. Thread-safe.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <mutex>
+#include <set>
+
+#include "core/base/time.hpp"
+#include "store/switch_lock.hpp"
+
+namespace kestrel::hooks {
+
+class Hold : public store::SwitchLock {
+ public:
+  // Or a command that hangs would keep out the version that corrects it.
+  static constexpr Duration kLongest = 10min;
+
+  // The store's calls bring no time with them.
+  explicit Hold(std::function<Time()> clock) : clock_(std::move(clock)) {}
+
+  // For one bundle at a time. False during a switch, and once the name leads to a later version.
+  [[nodiscard]] bool take(const bundle::SignedHead& head);
+  // For a command that has outlived its peer. Before the store opens.
+  void take_over(const std::string& name, Time began);
+  void release();
+
+  bool try_lock(const std::string& name) override;
+  void unlock(const bundle::SignedHead& head, bool installed) override;
+  [[nodiscard]] bool is_free(const std::string& name) const override;
+
+ private:
+  [[nodiscard]] bool holds(const std::string& name) const { return name == name_ && clock_() < until_; }
+
+  std::function<Time()> clock_;
+  mutable std::mutex mutex_;
+  std::string name_;
+  Time until_ = kLongAgo;
+  std::set<std::string> switching_;
+  std::map<std::string, bundle::SignedHead> installed_;  // last, by this process
+};
+
+}  // namespace kestrel::hooks

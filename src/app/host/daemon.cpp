@@ -1,0 +1,253 @@
+#include "app/host/daemon.hpp"
+#include "app/host/lock_holder.hpp"
+#include "core/base/spacing.hpp"
+
+#include <unistd.h>
+
+#include <future>
+
+#include "app/host/clock.hpp"
+#include "app/host/lineage_file.hpp"
+#include "app/host/parallel.hpp"
+#include "app/host/waiter.hpp"
+#include "fleet/census/census.hpp"
+
+namespace kestrel::host {
+namespace {
+
+constexpr Duration kTickEvery = 1s, kSaveContactsEvery = 1min;
+constexpr Duration kAnnounceTimeMax = 2s;  // a loop that is held up must not stop the store for longer
+
+}  // namespace
+
+Result<std::unique_ptr<Daemon>> Daemon::open(DaemonConfig config, Observer& observer) {
+  Heap::set_up();
+  auto daemon = std::make_unique<Daemon>(KESTREL_TRY(UdpSocket::open(config.listen)), config, observer);
+  const auto on_notice = [self = daemon.get()](store::Notice notice) { self->on_notice(std::move(notice)); };
+  config.store.fresh_identity = random_secret();
+  config.store.open_files_max = static_cast<std::size_t>(::sysconf(_SC_OPEN_MAX));
+  daemon->current_mark_ = mark_as_current(daemon->state_);  // before the store takes the peer's locks
+  daemon->store_ = KESTREL_TRY(StoreThreads::start(std::make_shared<PosixFileSystem>(), config.store, on_notice));
+
+  config.node.link.identity = daemon->store_->store().identity();
+  const link::PeerId id = crypto::public_key(config.node.link.identity);
+  config.node.lineage = count_start(daemon->disk_, daemon->state_, id);
+  config.node.link.entropy = random_secret();
+  config.node.link.draw_secret = random_secret;
+  config.node.seed = random_seed();
+  cast::Settings& casts = config.node.casts;
+  if (!casts.lan && !casts.group) daemon->cast_mode_ = control::CastStatus::Mode::off;
+  if (casts.broadcast_bits_per_second > 0) daemon->cast_mode_ = control::CastStatus::Mode::broadcasts;
+  casts.lan = casts.lan && (!config.listen.is_loopback() || config.impairment.channel);
+  casts.port = daemon->address().port;
+  daemon->network_.groups().emplace(
+      Groups::Settings{config.listen, config.node.link.fleet_secret, casts.group, config.multicast_interface});
+  if (core_count() > 1) config.node.offload = std::bind_front(&Daemon::offload, daemon.get());
+  node::Ports& ports = *daemon;
+  daemon->node_.emplace(config.node, ports);
+  daemon->node_->census().set_lineage_listener([self = daemon.get(), id](const census::Lineage& lineage) {
+    self->saver_.post([=] { save_lineage(self->disk_, self->state_, id, lineage); });
+  });
+  daemon->node_->add_saved(daemon->reader_.now(), read_addresses(daemon->disk_, daemon->state_, AddressFile::peers));
+  // Not in the background, since `kestrel fleet` may look as soon as the peer says that it listens.
+  std::ignore = write_addresses(daemon->disk_, daemon->state_, AddressFile::own, {daemon->address()});
+  if (config.lan) daemon->open_lan(config.node.link.fleet_secret);
+  daemon->open_control();
+  return daemon;
+}
+
+Daemon::Daemon(UdpSocket socket, const DaemonConfig& config, Observer& observer)
+    : observer_(observer),
+      state_(config.store.state),
+      network_(std::move(socket), config.impairment, random_seed(), warner()),
+      cadence_(config.impairment, network_.socket().buffer_bytes),
+      resolver_(config.contacts, mailbox_, warner()),
+      space_(config.store.out,
+             [post = poster()](std::optional<double> bytes) {
+               post([bytes](node::Node& node, Time) { node.set_free_bytes(bytes); });
+             }),
+      reader_(network_, now()) {}
+
+void Daemon::open_lan(const crypto::Secret& fleet_secret) {
+  Result<Lan> lan = Lan::open(network_.socket(), fleet_secret, random_seed());
+  if (lan) {
+    lan_ = std::move(*lan);
+  } else {
+    warner()(fmt::format("{}. Peers on this LAN will be found only through contacts", lan.error().message));
+  }
+}
+
+void Daemon::open_control() {
+  if (!current_mark_) current_mark_ = mark_as_current(state_);  // the store may have made the folder
+  const control::Sources sources{.causes = std::bind_front(&Observer::causes, &observer_), .casts = [this] {
+                                   return control::CastStatus{cast_mode_, network_.groups()->routed_outlet()};
+                                 }};
+  auto server =
+      control::Server::open(state_, control::make_handler(poster(), std::bind_front(&Daemon::submit, this), sources));
+  if (server) {
+    control_ = std::move(*server);
+  } else {
+    warner()(fmt::format("{}. Other commands will not be able to ask this peer anything", server.error().message));
+  }
+}
+
+void Daemon::run() {
+  if (const auto advice = network_.socket().buffer_advice()) emit(node::LogEvent{node::LogEvent::Level::info, *advice});
+  const int socket_fd = network_.socket().fd.get();
+  Waiter waiter;
+  const auto datagrams = waiter.add(socket_fd), mail = waiter.add(mailbox_->fd());
+  const auto lan = waiter.add(lan_ ? lan_->fd() : -1), spare = waiter.add(-1);
+  std::array<Waiter::Slot, Groups::kCount> groups{};
+  for (Waiter::Slot& slot : groups) slot = waiter.add(-1);
+  Cadence::Rest rest{reader_.now()};
+  const auto turn = [&] {
+    waiter.set(datagrams, rest.listen ? socket_fd : -1);
+    waiter.set(spare, rest.listen ? network_.spare_fd() : -1);
+    for (std::size_t i = 0; i < groups.size(); ++i)
+      waiter.set(groups.at(i), rest.listen ? network_.groups()->fd(i) : -1);
+    waiter.set(mail, rest.takes_mail ? mailbox_->fd() : -1);
+    const Time slept_at = host::now();
+    waiter.wait(rest.until);
+    const Time ready_at = std::min(host::now(), std::max(rest.until, slept_at));
+    rest = cadence_.after(take_turn(waiter.ready(lan)));
+    node_->add_busy_time(reader_.now(), host::now() - ready_at);
+  };
+  while (!stopping_) turn();
+  control_.reset();
+  save_contacts();  // while it still has them
+  node_->part(reader_.advance(host::now()));
+  for (rest = {reader_.now()}; !node_->has_parted(reader_.now());) turn();
+  shut_down();
+}
+
+void Daemon::shut_down() {
+  const Time now = reader_.advance(host::now());
+  node_->census().leave(now);
+  node_->leave(now);
+  node_->poll(now);
+  network_.flush(now);
+
+  // The store's last commit may complete a bundle or announce a loss.
+  bool closed = false;
+  saver_.post([this, &closed, pruning = stopping_.value_or(store::Pruning::leave)] {
+    store_->close(pruning);
+    mailbox_->post([&closed] { closed = true; });
+  });
+  Waiter waiter;
+  waiter.add(mailbox_->fd());
+  while (!closed) {  // NOLINT(bugprone-infinite-loop): the mailbox sets it
+    waiter.wait(kNever);
+    mailbox_->run();
+    if (!events_.empty()) report();
+  }
+  tick_at_ = kLongAgo;
+  report();
+}
+
+void Daemon::on_notice(store::Notice notice) {
+  const bool is_loss = std::holds_alternative<store::Discarded>(notice);
+  post([held = std::move(notice)](node::Node& node, Time now) { node.notify(now, held); });
+  if (!is_loss) return;
+  // The store is about to save lower totals. If a kill came between that and the announcement, they would fall
+  // silently.
+  const auto reported = std::make_shared<std::promise<void>>();
+  const std::future<void> future = reported->get_future();
+  mailbox_->post([this, reported] {
+    report();
+    reported->set_value();
+  });
+  if (future.wait_for(kAnnounceTimeMax) == std::future_status::ready) observer_.await_output();
+}
+
+Cadence::Turn Daemon::take_turn(bool lan_ready) {
+  Cadence::Turn turn{.started_at = host::now()};
+  // Datagrams go first: their times lie in the past, and the Node's time never goes back.
+  turn.received = reader_.read(turn.started_at, std::bind_front(&node::Node::receive, &*node_));
+  const Time now = reader_.now();
+
+  mailbox_->run();
+  if (lan_ready) {
+    for (const link::Address& nearby : lan_->receive(now)) node_->add_nearby(nearby);
+  }
+  if (resolver_.take_change()) {
+    node_->census().witnesses().set_names(resolver_.by_name());
+    node_->set_contacts(now, resolver_.addresses(), resolver_.has_unresolved());
+  }
+  const Time lan_due = lan_ ? lan_->poll(now) : kNever;
+  if (lan_ && lan_->take_change()) node_->set_own_addresses(lan_->own_addresses());
+  const Time node_due = node_->poll(now);
+  turn.next_beat = node_->next_beat();
+  const Time link_due = network_.flush(now, turn.next_beat);
+  if (now >= tick_at_ || (!events_.empty() && now >= events_at_)) report();
+
+  turn.sent = std::exchange(sent_, 0);
+  heap_.on_traffic(now, turn.received + turn.sent);
+  turn.deadline = std::min({node_due <= now + 1us ? turn.started_at : node_due, link_due, lan_due, tick_at_,
+                            events_.empty() ? kNever : events_at_});
+  return turn;
+}
+
+bool Daemon::offload(std::function<void()> task) {
+  if (!load_.busy(reader_.now())) return false;
+  second_core_.post([held = std::move(task), mailbox = mailbox_] {
+    held();
+    mailbox->post([] {});
+  });
+  return true;
+}
+
+void Daemon::report() {
+  const Time now = reader_.now();
+  node::NodeStatus status = node_->status(now);
+  events_at_ = now + spacing_of_looks(status.bundles.size());
+  for (const node::Event& event : std::exchange(events_, {})) {
+    if (std::holds_alternative<node::CompleteEvent>(event)) tick_at_ = now;
+    observer_.on_event(now, event, status);
+  }
+  if (now < tick_at_) return;
+  tick_at_ = now + kTickEvery;
+  const auto is_stuck = [](const node::BundleStatus& bundle) {
+    return bundle.phase == census::Phase::no_holder || bundle.phase == census::Phase::no_peers;
+  };
+  resolver_.poll(now, status.neighbours == 0 || std::ranges::any_of(status.bundles, is_stuck));
+  if (!stopping_ && status.neighbours > 0 && now >= saved_at_ + kSaveContactsEvery) save_contacts();
+  space_.poll(now, !stopping_ && node_->census().is_watched());
+  const Groups& groups = *network_.groups();
+  observer_.on_tick(now, {std::move(status), network_.take_refusal(), groups.trouble(), groups.routed_outlet()});
+}
+
+void Daemon::save_contacts() {
+  saved_at_ = reader_.now();
+  std::vector<link::Address> contacts = node_->worth_saving();
+  if (contacts.empty() || contacts == saved_contacts_) return;
+  saved_contacts_ = contacts;
+  // These are only hints, and the store reports a full or failing disk.
+  saver_.post(
+      [this, held = std::move(contacts)] { std::ignore = write_addresses(disk_, state_, AddressFile::peers, held); });
+}
+
+void Daemon::post(std::function<void(node::Node&, Time)> task) { poster()(std::move(task)); }
+
+// Only this Daemon runs the mailbox, so a task that is posted after its end is never called.
+control::PostToLoop Daemon::poster() {
+  return [this, mailbox = mailbox_](std::function<void(node::Node&, Time)> task) {
+    mailbox->post([this, held = std::move(task)] { held(*node_, reader_.now()); });
+  };
+}
+
+void Daemon::send(const link::Address& to, ByteView datagram) { send_from({}, to, datagram); }
+
+void Daemon::send_from(const link::Local& from, const link::Address& to, ByteView datagram) {
+  ++sent_;
+  network_.send(reader_.now(), to, datagram, from);
+}
+
+void Daemon::multicast(cast::Scope scope, const link::Address& towards, ByteView datagram) {
+  send(network_.groups()->aim(scope, towards), datagram);
+}
+
+Warn Daemon::warner() {
+  return [this](std::string message) { emit(node::LogEvent{node::LogEvent::Level::warning, std::move(message)}); };
+}
+
+}  // namespace kestrel::host

@@ -1,0 +1,54 @@
+#include "app/host/impaired_link.hpp"
+
+namespace kestrel::host {
+
+netem::LinkConfig Impairment::up() const {
+  return {.bits_per_second = up_bits_per_second, .queue = queue, .delay = {.fixed = round_trip / 2}};
+}
+
+netem::LinkConfig Impairment::down() const {
+  return {.bits_per_second = down_bits_per_second,
+          .queue = queue,
+          .delay = {.fixed = round_trip / 2},
+          .loss = loss,
+          .burst = burst};
+}
+
+bool Impairment::changes_anything() const {
+  return up_bits_per_second > 0 || down_bits_per_second > 0 || loss > 0 || round_trip > 0us || channel;
+}
+
+std::optional<Time> DelayLine::carry(Time now, std::size_t bytes) {
+  const std::uint32_t on_wire = static_cast<std::uint32_t>(bytes) + netem::kHeaderBytes;
+  const std::optional<Time> out = channel_ ? channel_->pass(now, on_wire) : now;
+  return out ? model_.carry(*out, on_wire) : std::nullopt;
+}
+
+void DelayLine::enter(Time now, const link::Address& address, ByteView datagram, const link::Local& local) {
+  const auto due = carry(now, datagram.size());
+  if (due) held_.emplace_back(Held{*due, address, local, take_spare()}).bytes.assign(datagram.begin(), datagram.end());
+}
+
+Bytes DelayLine::exchange(Held datagram) {
+  const auto due = carry(datagram.due, datagram.bytes.size());
+  if (!due) return std::move(datagram.bytes);
+  held_.emplace_back(std::move(datagram)).due = *due;
+  return take_spare();
+}
+
+Bytes DelayLine::take_spare() {
+  if (spare_.empty()) return {};
+  Bytes buffer = std::move(spare_.back());
+  spare_.pop_back();
+  return buffer;
+}
+
+void DelayLine::release(Time now, const Deliver& deliver) {
+  for (; next_due() <= now; held_.pop_front()) {
+    Held& first = held_.front();
+    deliver(first.due, first.address, first.bytes, first.local);
+    spare_.push_back(std::move(first.bytes));
+  }
+}
+
+}  // namespace kestrel::host

@@ -1,0 +1,88 @@
+#include "app/host/network.hpp"
+
+namespace kestrel::host {
+
+Network::Network(UdpSocket socket, const Impairment& impairment, std::uint64_t seed, Warn warn)
+    : warn_(std::move(warn)), own_(std::move(socket), false, warn_) {
+  if (impairment.changes_anything())
+    lines_ = Lines{{impairment.up(), seed, impairment.channel}, {impairment.down(), ~seed}};
+  if (lines_ && impairment.postdates) postdates_.emplace();
+}
+
+// The Node's time never goes back, and it times each path by its arrivals. So the datagrams of casts wait for their
+// places among the others.
+std::size_t Network::read_sockets(std::size_t datagrams_max, const Deliver& deliver) {
+  const auto hold = [this](Time at, const link::Address& from, ByteSpan datagram, const link::Local& /*to*/) {
+    of_casts_.push_back({at, from, cast_bytes_.size(), datagram.size()});
+    Writer(cast_bytes_).raw(datagram);
+  };
+  of_casts_.clear();
+  cast_bytes_.clear();
+  const std::size_t at_groups = groups_ ? groups_->receive(datagrams_max, hold) : 0;
+
+  auto next = of_casts_.begin();
+  const auto deliver_casts = [&](Time until) {
+    for (; next != of_casts_.end() && next->at <= until; ++next)
+      deliver(next->at, next->from, ByteSpan(cast_bytes_).subspan(next->offset, next->bytes), {});
+  };
+  const Deliver in_order = [&](Time at, const link::Address& from, ByteSpan datagram, const link::Local& to) {
+    deliver_casts(at);
+    deliver(at, from, datagram, to);
+  };
+  const std::size_t at_own = own_.receiver.receive(datagrams_max, of_casts_.empty() ? deliver : in_order);
+  deliver_casts(kNever);
+  const std::size_t at_spare = spare_ ? spare_->receiver.receive(datagrams_max, deliver) : 0;
+  spare_heard_ = spare_heard_ || at_spare > 0;
+  return at_groups + at_own + at_spare;
+}
+
+std::size_t Network::receive(std::size_t datagrams_max, const Deliver& deliver) {
+  if (!lines_) return read_sockets(datagrams_max, deliver);
+  return read_sockets(datagrams_max, [this](Time at, const link::Address& from, ByteSpan bytes, const link::Local& to) {
+    postdates_ ? postdates_->hold(at, from, bytes, to) : lines_->down.enter(at, from, bytes, to);
+  });
+}
+
+void Network::release(Time now, const Deliver& deliver) {
+  if (postdates_) postdates_->release(now, lines_->down);
+  if (lines_) lines_->down.release(now, deliver);
+}
+
+void Network::send(Time now, const link::Address& to, ByteView datagram, const link::Local& from) {
+  if (!lines_) return transmit(now, to, datagram, from);
+  if (!postdates_ || !postdates_->understood_at(to)) return lines_->up.enter(now, to, datagram, from);
+  if (const auto due = lines_->up.carry(now, datagram.size()))
+    transmit(now, to, postdates_->mark(datagram, *due), from);
+}
+
+void Network::transmit(Time now, const link::Address& to, ByteView datagram, const link::Local& from) {
+  if (to.is_multicast()) return groups_ ? groups_->send(to, datagram) : void();
+  if (!from.spare_port) return own_.sender.send(to, datagram, from);
+  if (!spare_) {
+    Result<UdpSocket> opened = UdpSocket::open({own_.socket.address.ip, 0});
+    if (!opened) return;  // like any other loss
+    spare_.emplace(std::move(*opened), true, warn_);
+    spare_closes_at_ = now + kSpareSilenceMax;
+  }
+  spare_->sender.send(to, datagram, from);
+}
+
+Time Network::flush(Time now, Time next_beat) {
+  if (lines_) {
+    lines_->up.release(now, [&](Time, const link::Address& to, ByteSpan bytes, const link::Local& from) {
+      transmit(now, to, bytes, from);
+    });
+  }
+  own_.sender.flush(now);
+  const Time groups_due = groups_ ? groups_->poll(now) : kNever;
+  if (spare_) {
+    spare_->sender.flush(now);
+    if (std::exchange(spare_heard_, false)) spare_closes_at_ = now + kSpareSilenceMax;
+    if (now >= spare_closes_at_) spare_.reset();
+  }
+  if (!lines_) return groups_due;
+  const Time arrival = std::min(lines_->down.next_due(), postdates_ ? postdates_->next_due() : kNever);
+  return std::min({groups_due, lines_->up.next_due(), std::max(arrival, next_beat)});
+}
+
+}  // namespace kestrel::host

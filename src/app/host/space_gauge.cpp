@@ -1,0 +1,31 @@
+#include "app/host/space_gauge.hpp"
+
+#include <system_error>
+#include <thread>
+#include <utility>
+
+#include "app/host/posix_file_system.hpp"
+
+namespace kestrel::host {
+namespace {
+
+constexpr Duration kReadEvery = 10s;
+
+}  // namespace
+
+void SpaceGauge::poll(Time now, bool wanted) {
+  if (!wanted && std::exchange(read_at_, kLongAgo) != kLongAgo) deliver_(std::nullopt);
+  if (!wanted || now - read_at_ < kReadEvery || reading_->exchange(true)) return;
+  read_at_ = now;
+  try {
+    std::thread([folder = folder_, deliver = deliver_, reading = reading_] {
+      const auto bytes = PosixFileSystem().free_bytes(folder);
+      deliver(bytes ? std::optional(static_cast<double>(*bytes)) : std::nullopt);
+      *reading = false;
+    }).detach();
+  } catch (const std::system_error&) {  // no thread is to be had just now
+    *reading_ = false;
+  }
+}
+
+}  // namespace kestrel::host

@@ -1,0 +1,100 @@
+#include "app/host/udp_receiver.hpp"
+
+#include <netinet/udp.h>
+
+#include "app/host/clock.hpp"
+#include "app/host/control_message.hpp"
+
+namespace kestrel::host {
+namespace {
+
+constexpr std::size_t kSlots = 16;
+// The kernel may join up to 64 KiB of datagrams (UDP GRO). The extra keeps the slots out of each other's cache sets.
+constexpr std::size_t kSlotBytes = 65536 + 1280;
+
+struct Details {
+  link::Local local;
+  std::optional<Duration> stamp;
+  int segment_bytes = 0;
+};
+
+Details details_of(msghdr& message) {
+  Details details;
+  for (cmsghdr* header = CMSG_FIRSTHDR(&message); header != nullptr; header = CMSG_NXTHDR(&message, header)) {
+    if (timespec stamp{}; read_control(*header, SOL_SOCKET, SCM_TIMESTAMPNS, stamp)) {
+      details.stamp = duration_of(stamp);
+    } else if (in_pktinfo v4{}; read_control(*header, IPPROTO_IP, IP_PKTINFO, v4)) {
+      details.local.ip = link::Address::v4(ntohl(v4.ipi_spec_dst.s_addr), 0).ip;
+    } else if (in6_pktinfo v6{}; read_control(*header, IPPROTO_IPV6, IPV6_PKTINFO, v6)) {
+      std::memcpy(details.local.ip.data(), &v6.ipi6_addr, sizeof v6.ipi6_addr);
+    } else {
+      read_control(*header, SOL_UDP, UDP_GRO, details.segment_bytes);
+    }
+  }
+  return details;
+}
+
+}  // namespace
+
+struct UdpReceiver::Batch {
+  std::array<mmsghdr, kSlots> messages;
+  std::array<iovec, kSlots> vectors;
+  std::array<SocketAddress, kSlots> senders;
+  std::array<ControlBuffer, kSlots> controls;
+  std::array<std::array<std::uint8_t, kSlotBytes>, kSlots> bytes;  // pages that stay untouched take no memory
+
+  void prepare(std::size_t slot) {
+    vectors[slot] = {bytes[slot].data(), kSlotBytes};
+    messages[slot].msg_hdr = {.msg_name = &senders[slot],
+                              .msg_namelen = sizeof(SocketAddress),
+                              .msg_iov = &vectors[slot],
+                              .msg_iovlen = 1,
+                              .msg_control = &controls[slot],
+                              .msg_controllen = sizeof(ControlBuffer)};
+  }
+};
+
+UdpReceiver::UdpReceiver(const UdpSocket& socket, bool is_spare)
+    : socket_(socket), is_spare_(is_spare), batch_(std::make_unique_for_overwrite<Batch>()) {
+  for (std::size_t slot = 0; slot < kSlots; ++slot) batch_->prepare(slot);
+}
+
+UdpReceiver::~UdpReceiver() = default;
+
+std::size_t UdpReceiver::receive(std::size_t datagrams_max, const Deliver& deliver) {
+  std::size_t datagrams = 0;
+  for (std::size_t filled = kSlots; filled == kSlots && datagrams < datagrams_max;) {
+    // An error is like an empty socket. ICMP errors do not reach one that is unconnected and has no IP_RECVERR.
+    filled = static_cast<std::size_t>(
+        std::max(0, ::recvmmsg(socket_.fd.get(), batch_->messages.data(), kSlots, MSG_DONTWAIT, nullptr)));
+    // In this order, a pause between the two makes datagrams seem late, never quicker than the path can be.
+    const auto calendar = std::chrono::duration_cast<Duration>(std::chrono::system_clock::now().time_since_epoch());
+    const Time now = host::now();
+    for (std::size_t slot = 0; slot < filled; ++slot) {
+      datagrams += unpack(slot, now, calendar, deliver);
+      batch_->prepare(slot);
+    }
+  }
+  return datagrams;
+}
+
+std::size_t UdpReceiver::unpack(std::size_t slot, Time now, Duration calendar, const Deliver& deliver) {
+  mmsghdr& message = batch_->messages[slot];
+  Details details = details_of(message.msg_hdr);
+  const link::Address from = batch_->senders[slot].address();
+  details.local.spare_port = is_spare_;
+  // Only the stamp's age is used, and a jump of the date can at worst pin it to one end of this range.
+  latest_ = std::clamp(now - (calendar - details.stamp.value_or(calendar)), latest_, now);
+
+  ByteSpan rest(batch_->bytes[slot].data(), message.msg_len);
+  const std::size_t step = details.segment_bytes > 0 ? static_cast<std::size_t>(details.segment_bytes) : rest.size();
+  std::size_t count = 0;
+  for (; !rest.empty(); ++count) {
+    const ByteSpan datagram = rest.first(std::min(step, rest.size()));
+    rest = rest.subspan(datagram.size());
+    deliver(latest_, from, datagram, details.local);
+  }
+  return std::max<std::size_t>(count, 1);
+}
+
+}  // namespace kestrel::host

@@ -1,0 +1,127 @@
+#include "app/host/udp_sender.hpp"
+
+#include <netinet/udp.h>
+
+#include <system_error>
+
+namespace kestrel::host {
+namespace {
+
+// Linux takes 64, but older releases count the IP and UDP headers too.
+constexpr std::size_t kSegmentsMax = 60;
+constexpr std::size_t kBatchBytesMax = 64'000;  // one run must fit one IP packet
+
+// What drivers, tunnels and small MTUs answer to a segmented send.
+bool may_be_about_segments(int code) {
+  return code == EIO || code == EINVAL || code == EMSGSIZE || code == EOPNOTSUPP || code == ENOPROTOOPT;
+}
+
+}  // namespace
+
+UdpSender::UdpSender(const UdpSocket& socket, Warn warn) : socket_(socket), detours_(socket), warn_(std::move(warn)) {
+  bytes_.reserve(kBatchBytesMax);
+}
+
+void UdpSender::send(const link::Address& to, ByteView datagram, const link::Local& from) {
+  if (datagram.empty() || (socket_.family == AF_INET && !to.is_v4())) return;
+  if (bytes_.size() + datagram.size() > kBatchBytesMax) send_runs();
+  if (runs_.empty() || !can_extend(runs_.back(), to, from, datagram.size())) {
+    if (runs_.size() == kRunsMax) send_runs();
+    runs_.push_back({.to = to, .from = from, .offset = bytes_.size(), .segment_bytes = datagram.size()});
+  }
+  runs_.back().bytes += datagram.size();
+  bytes_.insert(bytes_.end(), datagram.begin(), datagram.end());
+}
+
+bool UdpSender::can_extend(const Run& run, const link::Address& to, const link::Local& from, std::size_t bytes) const {
+  return socket_.can_segment && run.to == to && run.from == from && bytes <= run.segment_bytes &&
+         run.bytes % run.segment_bytes == 0 && run.bytes < kSegmentsMax * run.segment_bytes &&
+         !unsegmented_.contains(to);
+}
+
+void UdpSender::flush(Time now) {
+  detours_.poll(now);
+  send_runs();
+}
+
+void UdpSender::send_runs() {
+  for (std::size_t i = 0; i < runs_.size(); ++i) messages_[i].msg_hdr = address(runs_[i], envelopes_[i]);
+  for (std::size_t next = 0; next < runs_.size();) {
+    const int fd = detours_.towards(runs_[next].to);
+    unsigned count = 1;
+    while (next + count < runs_.size() && detours_.towards(runs_[next + count].to) == fd) ++count;
+    const int sent = ::sendmmsg(fd, &messages_[next], count, 0);
+    if (sent > 0) {
+      next += static_cast<std::size_t>(sent);
+    } else {
+      recover(runs_[next++], errno);
+    }
+  }
+  runs_.clear();
+  bytes_.clear();
+}
+
+msghdr UdpSender::address(const Run& run, Envelope& envelope) {
+  envelope.to = SocketAddress::of(run.to, socket_.family);
+  envelope.vector = {&bytes_[run.offset], run.bytes};
+  msghdr message{.msg_name = &envelope.to,
+                 .msg_namelen = envelope.to.size(),
+                 .msg_iov = &envelope.vector,
+                 .msg_iovlen = 1,
+                 .msg_control = &envelope.control};
+  if (run.bytes > run.segment_bytes) {
+    append_control(message, SOL_UDP, UDP_SEGMENT, static_cast<std::uint16_t>(run.segment_bytes));
+  }
+  if (run.from.ip != link::Local{}.ip) {
+    const SocketAddress source = SocketAddress::of({run.from.ip}, socket_.family);
+    if (socket_.family == AF_INET) {
+      append_control(message, IPPROTO_IP, IP_PKTINFO, in_pktinfo{.ipi_spec_dst = source.v4.sin_addr});
+    } else {
+      append_control(message, IPPROTO_IPV6, IPV6_PKTINFO, in6_pktinfo{.ipi6_addr = source.v6.sin6_addr});
+    }
+  }
+  return message;
+}
+
+bool UdpSender::send_now(const Run& run) {
+  Envelope envelope;
+  const msghdr message = address(run, envelope);
+  return ::sendmsg(detours_.towards(run.to), &message, 0) >= 0;
+}
+
+void UdpSender::recover(Run run, int code) {
+  if (code == EAGAIN) {
+    const int full = detours_.towards(run.to);
+    detours_.on_full();
+    if (detours_.towards(run.to) != full) send_now(run);
+  }
+  if (is_congestion(code)) return;
+  run.from = {};  // this machine may no longer have that address
+  if (send_now(run)) return;
+  code = errno;
+
+  bool plain_works = false;
+  if (run.bytes > run.segment_bytes && may_be_about_segments(code)) {
+    for (std::size_t at = 0; at < run.bytes; at += run.segment_bytes) {
+      const std::size_t bytes = std::min(run.segment_bytes, run.bytes - at);
+      plain_works = send_now({run.to, run.from, run.offset + at, bytes, bytes}) || plain_works;
+    }
+  }
+  if (!plain_works) {
+    refusal_ = code;
+    return;
+  }
+  if (unsegmented_.empty()) {
+    warn_(fmt::format("the route to {} refuses segmented sends ({}), so packets go one by one on such routes",
+                      run.to.text(), std::generic_category().message(code)));
+  }
+  if (unsegmented_.size() == kUnsegmentedMax) unsegmented_.clear();
+  unsegmented_.insert(run.to);
+}
+
+std::optional<std::string> UdpSender::take_refusal() {
+  if (refusal_ == 0) return std::nullopt;
+  return std::generic_category().message(std::exchange(refusal_, 0));
+}
+
+}  // namespace kestrel::host

@@ -1,0 +1,58 @@
+// Sends datagrams in batches. A run of equal ones to one address passes through the kernel as one (UDP GSO).
+#pragma once
+
+#include <set>
+
+#include "app/host/control_message.hpp"
+#include "app/host/detours.hpp"
+
+namespace kestrel::host {
+
+class UdpSender {
+ public:
+  UdpSender(const UdpSocket& socket, Warn warn);
+
+  // Copies the datagram, which leaves by the next flush. One that the system refuses is lost, like any other.
+  void send(const link::Address& to, ByteView datagram, const link::Local& from);
+  void flush(Time now);
+
+  // The system's reason for the latest refusal since the last call, if there was one.
+  std::optional<std::string> take_refusal();
+
+ private:
+  static constexpr std::size_t kRunsMax = 32;
+  static constexpr std::size_t kUnsegmentedMax = 1024;
+
+  // Datagrams that lie one after another in `bytes_`. Only the last may be shorter than `segment_bytes`.
+  struct Run {
+    link::Address to;
+    link::Local from;
+    std::size_t offset = 0, bytes = 0, segment_bytes = 0;
+  };
+  // What a message's header points at.
+  struct Envelope {
+    SocketAddress to;
+    iovec vector{};
+    ControlBuffer control{};
+  };
+
+  [[nodiscard]] bool can_extend(const Run& run, const link::Address& to, const link::Local& from,
+                                std::size_t bytes) const;
+  void send_runs();
+  msghdr address(const Run& run, Envelope& envelope);
+  bool send_now(const Run& run);
+  void recover(Run run, int code);
+
+  const UdpSocket& socket_;
+  Detours detours_;
+  Warn warn_;
+  // A refusal belongs to a route: its driver, its tunnel, or its MTU, which any ICMP message can lower.
+  std::set<link::Address> unsegmented_;
+  int refusal_ = 0;
+  Bytes bytes_;
+  std::vector<Run> runs_;
+  std::array<Envelope, kRunsMax> envelopes_;
+  std::array<mmsghdr, kRunsMax> messages_{};
+};
+
+}  // namespace kestrel::host

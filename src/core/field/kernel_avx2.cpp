@@ -1,0 +1,7 @@
+#ifdef __x86_64__
+#include "core/field/lanes_x86.hpp"
+
+namespace kestrel::field {
+constexpr Kernel kAvx2 = make_kernel<Lane256, Lane128, ByteLane>("avx2");
+}  // namespace kestrel::field
+#endif

@@ -1,0 +1,5 @@
+#include "core/field/kernel_template.hpp"
+
+namespace kestrel::field {
+constexpr Kernel kScalar = make_kernel<ByteLane>("scalar");
+}  // namespace kestrel::field

@@ -1,7 +1,0 @@
-#ifdef __x86_64__
-#include "field/lanes_x86.hpp"
-
-namespace kestrel::field {
-constexpr Kernel kAvx2 = make_kernel<Lane256, Lane128, ByteLane>("avx2");
-}  // namespace kestrel::field
-#endif

@@ -1,0 +1,68 @@
+#include "fleet/census/saved.hpp"
+
+namespace kestrel::census {
+namespace {
+
+constexpr std::string_view kMagic = "kestrel roster 2\n", kMagicOfFormat1 = "kestrel roster 1\n";
+
+}  // namespace
+
+void Saved::add(const Saved& other) {
+  std::map<link::PeerId, std::vector<Stamp>> own;
+  std::set<std::pair<link::PeerId, std::string>> names;
+  for (const Item& item : items) {
+    const auto card = Card::parse(*item.entry.card);
+    if (!card) continue;
+    own[card->id].push_back(card->stamp);
+    names.emplace(card->id, card->status.name);
+  }
+  for (const Item& item : other.items) {
+    const auto card = Card::parse(*item.entry.card);
+    if (!card) continue;
+    const bool is_news = std::ranges::none_of(own[card->id], [&](const Stamp& it) { return it.outdates(card->stamp); });
+    if (is_news) items.push_back({item.entry, 0, UINT32_MAX});
+    if (other.namesakes.contains(card->id) && (is_news || names.contains({card->id, card->status.name})))
+      namesakes.insert(card->id);
+  }
+}
+
+Bytes Saved::encode(Time now) const {
+  Bytes bytes = to_bytes(as_bytes(kMagic));
+  Writer out(bytes);
+  challenge.write(out);
+  const auto write = [&](const Item& item) {
+    out.sized(*item.entry.card);
+    out.sized(item.entry.pulse);
+    out.varint(seconds_gone(now, item.entry));
+    out.varint(item.answer_number);
+    out.varint(item.news_number);
+  };
+  std::ranges::for_each(items, write);
+  for (const link::PeerId& id : namesakes) write({{std::make_shared<const Bytes>(), to_bytes(id)}});
+  return bytes;
+}
+
+Saved Saved::parse(Time now, ByteView bytes, Duration elapsed) {
+  Saved saved;
+  Reader in(bytes);
+  const std::string_view magic = as_text(in.raw(kMagic.size()));
+  const bool has_numbers = magic == kMagic;
+  if (!has_numbers && magic != kMagicOfFormat1) return saved;
+  if (has_numbers) saved.challenge = Challenge::read(in);
+  while (in.left() > 0) {
+    Item item{{.card = std::make_shared<const Bytes>(to_bytes(in.sized(kCardBytesMax))),
+               .pulse = to_bytes(in.sized(kPulseBytesMax)),
+               .gone_since = now - elapsed - std::chrono::seconds(in.varint32())},
+              has_numbers ? in.varint32() : 0,
+              has_numbers ? in.varint32() : 0};
+    if (!in.ok()) break;
+    if (item.entry.card->empty()) {
+      saved.namesakes.insert(Reader(item.entry.pulse).array<sizeof(link::PeerId)>());
+    } else {
+      saved.items.push_back(std::move(item));
+    }
+  }
+  return saved;
+}
+
+}  // namespace kestrel::census

@@ -1,0 +1,227 @@
+#include "fleet/census/touch.hpp"
+
+namespace kestrel::census {
+namespace {
+
+constexpr Duration kPollEvery = 100ms;  // at the most, since a first contact has thousands of neighbours
+constexpr Duration kGapMin = 300ms, kGapMax = 10s;
+// An earlier release passes on nothing but its distance. From this one on, its anchor may be cut off itself.
+constexpr std::uint32_t kHopsInDoubt = 8;
+
+Bearing::Sources of_all(std::uint32_t hops) {
+  return hops < Bearing::kCutOff ? Bearing::Sources{{Bearing::kOfAll, hops}} : Bearing::Sources{};
+}
+
+}  // namespace
+
+void Touch::set_contacts(std::vector<link::Address> contacts) {
+  contacts_ = std::move(contacts);
+  std::erase_if(answerers_, [&](const auto& pair) { return std::ranges::count(contacts_, pair.first) == 0; });
+  has_contacts_ |= !contacts_.empty();
+  changed_ = true;
+}
+
+void Touch::set_own(const PeerStatus& status, const link::PeerId& id) {
+  changed_ |= status.publisher && !std::exchange(has_published_, true);
+  bundles_ = status.published_here + status.published_elsewhere.size();
+  std::optional<std::uint64_t> source;
+  if (status.publisher && !status.has_colleagues) {
+    source = Bearing::kOfAll;
+  } else if (status.publisher) {
+    const std::uint32_t own = has_only_equals_to_ask() ? status.published_here : status.published_only_here;
+    if (own > 0) source = short_id(id) << 32 | own;
+  }
+  changed_ |= std::exchange(own_source_, source) != source;
+}
+
+// It reaches all its first contacts, if it has any, and is one of theirs.
+bool Touch::has_only_equals_to_ask() const {
+  std::vector<link::ConnectionId> equals = connected_contacts();
+  std::erase_if(equals, [&](link::ConnectionId contact) { return !known_.at(contact).names_this_peer; });
+  return !has_contacts_ || (!contacts_.empty() && are_all_other_contacts(equals));
+}
+
+Bearing::Sources Touch::find_sources() const {
+  if (last_contact_ || own_source_ == Bearing::kOfAll) return of_all(0);
+  Bearing::Sources found;
+  const auto add = [&](std::uint64_t source, std::uint32_t hops) {
+    if (hops < Bearing::kCutOff && (!found.contains(source) || hops < found[source])) found[source] = hops;
+  };
+  std::uint32_t by_hearsay = Bearing::kCutOff;  // an earlier release does not say what kind its anchor is
+  for (const auto& [connection, known] : known_) {
+    if (!known.knows_sources && known.hops > 0) {
+      if (known.hops < kHopsInDoubt) by_hearsay = std::min(by_hearsay, known.hops + 1);
+      continue;
+    }
+    for (const auto& [source, hops] : known.sources) add(source, hops + 1);
+  }
+  if (has_published_ && (!found.contains(Bearing::kOfAll) || found[Bearing::kOfAll] > 1)) add(Bearing::kOfNone, 0);
+  if (!found.contains(Bearing::kOfNone)) add(Bearing::kOfAll, by_hearsay);
+  if (own_source_) add(*own_source_, 0);
+  if (found.contains(Bearing::kOfAll)) found.erase(found.upper_bound(Bearing::kOfNone), found.end());
+  while (found.size() > Bearing::kSourcesMax) found.erase(std::prev(found.end()));
+  return found;
+}
+
+bool Touch::in_touch() const {
+  std::size_t covered = 0;
+  for (const auto& [source, hops] : sources_) covered += static_cast<std::uint32_t>(source);
+  return sources_.contains(Bearing::kOfAll) || covered >= std::max<std::size_t>(bundles_, 1);
+}
+
+void Touch::on_reached(const link::Address& address, const link::PeerId& peer) {
+  if (std::ranges::count(contacts_, address) == 0) return;
+  answerers_[address] = peer;
+  changed_ = true;
+}
+
+void Touch::on_connected(link::ConnectionId connection) {
+  Known& known = known_[connection];
+  known.knows_sources = (neighbours_.remote(connection).capabilities & link::kKnowsSources) != 0;
+  known.woken = std::exchange(known.dormant, false);
+  changed_ = true;
+}
+
+void Touch::on_dormant(link::ConnectionId connection) {
+  Known& known = known_.at(connection);
+  set_hops(known, Bearing::kCutOff);
+  known.sources.clear();
+  known.dormant = changed_ = true;
+}
+
+void Touch::on_closed(link::ConnectionId connection) { known_.erase(connection); }
+
+void Touch::on(Time now, link::ConnectionId from, const Bearing& bearing) {
+  Known& known = known_.at(from);
+  if (bearing.serial >= known.own.heard) {
+    known.own.heard = bearing.serial;
+    known.names_this_peer = bearing.as_contact.has_value();
+    set_hops(known, bearing.hops);
+    const Bearing::Sources sources = bearing.sources.value_or(of_all(bearing.hops));
+    changed_ |= std::exchange(known.sources, sources) != sources;
+  }
+  named_ |= bearing.as_contact.has_value();
+  if (bearing.as_contact && std::ranges::count(contacts_, *bearing.as_contact) > 0)
+    own_contacts_.insert(*bearing.as_contact);
+  // A machine may know its own name by another address than others do.
+  const auto is_this_peer = [&](const link::Address& it) { return it == bearing.as_contact || neighbours_.is_own(it); };
+  if (bearing.as_contact && (!has_contacts_ || std::ranges::any_of(contacts_, is_this_peer)))
+    changed_ |= !std::exchange(last_contact_, true);
+  if (bearing.heard == known.own.serial) {
+    known.own.unconfirmed = false;
+    known.repeat_at = kNever;
+  } else if (bearing.heard > known.own.serial) {  // one wrong number must not outrank the true ones for good
+    known.own.serial = bearing.heard;
+    return tell(now, from, known);
+  }
+  if (bearing.unconfirmed) neighbours_.send(now, from, known.own);
+}
+
+Time Touch::poll(Time now) {
+  const Time due = std::max(changed_ ? kLongAgo : repeat_at_, polled_at_ + kPollEvery);
+  if (now < due) return due;
+  polled_at_ = now;
+  changed_ = false;
+  repeat_at_ = kNever;
+  const std::uint32_t own_hops = hops();
+  sources_ = find_sources();
+  const bool goes_without_saying = sources_ == of_all(own_hops);
+  const bool may_be_cut_off = !in_touch() && (has_contacts_ || !is_anchor());
+  for (auto& [connection, known] : known_) {
+    if (known.dormant) continue;
+    const link::Remote& remote = neighbours_.remote(connection);
+    const auto as_contact = this->as_contact(connection);
+    const bool tells_sources = !goes_without_saying && known.knows_sources;
+    const auto sources = tells_sources ? std::optional(sources_) : std::nullopt;
+    const std::uint32_t told = may_be_cut_off && !known.knows_sources ? std::max(own_hops, kHopsInDoubt) : own_hops;
+    if (std::exchange(known.woken, false) || known.own.hops != told || known.own.as_contact != as_contact ||
+        known.own.sources != sources) {
+      known.own.sources = sources;
+      known.own.hops = told;
+      known.own.as_contact = as_contact;
+      tell(now, connection, known);
+    } else if (now >= known.repeat_at) {
+      known.gap = std::min(2 * known.gap, kGapMax + remote.rtt);
+      known.repeat_at = now + known.gap;
+      neighbours_.send(now, connection, known.own);
+    }
+    repeat_at_ = std::min(repeat_at_, known.repeat_at);
+  }
+  return std::max(repeat_at_, now + kPollEvery);
+}
+
+// Under a new serial, until the neighbour confirms it.
+void Touch::tell(Time now, link::ConnectionId connection, Known& known) {
+  ++known.own.serial;
+  known.own.unconfirmed = true;
+  known.gap = neighbours_.remote(connection).rtt + kGapMin;
+  known.repeat_at = now + known.gap;
+  repeat_at_ = std::min(repeat_at_, known.repeat_at);
+  neighbours_.send(now, connection, known.own);
+}
+
+std::optional<link::Address> Touch::as_contact(link::ConnectionId connection) const {
+  const link::Remote& remote = neighbours_.remote(connection);
+  if (std::ranges::count(contacts_, remote.address) > 0) return remote.address;
+  for (const auto& [address, peer] : answerers_) {
+    if (peer == remote.id) return address;
+  }
+  return std::nullopt;
+}
+
+std::vector<link::ConnectionId> Touch::nearer() const {
+  std::vector<link::ConnectionId> nearer;
+  const std::uint32_t own_hops = hops();
+  for (const auto& [connection, known] : known_) {
+    if (known.hops < own_hops) nearer.push_back(connection);
+  }
+  return nearer;
+}
+
+std::vector<link::ConnectionId> Touch::connected_contacts() const {
+  std::vector<link::ConnectionId> found = neighbours_.all();
+  std::erase_if(found, [&](link::ConnectionId each) { return !is_contact(each); });
+  return found;
+}
+
+bool Touch::is_first_contact() const {
+  return last_contact_ ||
+         std::ranges::any_of(contacts_, [&](const link::Address& it) { return neighbours_.is_own(it); });
+}
+
+bool Touch::are_all_other_contacts(std::span<const link::ConnectionId> connections) const {
+  const auto is_reached = [&](const link::Address& contact) {
+    const auto answerer = answerers_.find(contact);
+    const auto leads_there = [&](link::ConnectionId connection) {
+      const link::Remote& remote = neighbours_.remote(connection);
+      return remote.address == contact || (answerer != answerers_.end() && answerer->second == remote.id);
+    };
+    return own_contacts_.contains(contact) || neighbours_.is_own(contact) ||
+           std::ranges::any_of(connections, leads_there);
+  };
+  // A name's IPv4 and IPv6 addresses are those of the same machines, and a network may carry only one kind.
+  const auto is_reached_otherwise = [&](const link::Address& contact, std::vector<link::Address> name) {
+    if (std::ranges::count(name, contact) == 0) return false;
+    std::erase_if(name, [&](const link::Address& it) { return it.is_v4() == contact.is_v4(); });
+    return !name.empty() && std::ranges::all_of(name, is_reached);
+  };
+  return std::ranges::all_of(contacts_, [&](const link::Address& contact) {
+    return is_reached(contact) || std::ranges::any_of(names_, std::bind_front(is_reached_otherwise, contact));
+  });
+}
+
+std::uint32_t Touch::hops() const {
+  if (is_anchor()) return 0;
+  const auto nearest = std::ranges::find_if(at_hops_, [](std::uint32_t count) { return count > 0; }) - at_hops_.begin();
+  return std::min(static_cast<std::uint32_t>(nearest) + 1, Bearing::kCutOff);
+}
+
+void Touch::set_hops(Known& known, std::uint32_t hops) {
+  const std::uint32_t before = this->hops();
+  if (known.hops < Bearing::kCutOff) --at_hops_.at(known.hops);
+  known.hops = hops;
+  if (known.hops < Bearing::kCutOff) ++at_hops_.at(known.hops);
+  changed_ |= this->hops() != before;
+}
+
+}  // namespace kestrel::census

@@ -1,0 +1,20 @@
+// Why a machine is not ready, or no faster, in words.
+#pragma once
+
+#include "fleet/verdict/assessment.hpp"
+
+namespace kestrel::verdict {
+
+// Fills in each peer's gateway and cause. One peer can be the cause of another's pace, so give it those that are not
+// judged too.
+void explain(std::vector<Peer>& peers);
+
+// "up 2.0 Mbit/s, down 200 kbit/s". Empty if there are none.
+std::string caps_text(const census::Limits& limits);
+// "0.3.0". Empty if its card does not say.
+std::string release_text(const census::PeerStatus& status);
+
+// Empty if that relay is answering, and at work.
+std::string relay_trouble(const Peer& relay);
+
+}  // namespace kestrel::verdict

@@ -1,0 +1,37 @@
+// The operator's list of the machines that must hold a copy. docs/monitoring.md has the forms that it may take.
+#pragma once
+
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "core/base/bytes.hpp"
+#include "core/base/result.hpp"
+
+namespace kestrel::verdict {
+
+constexpr std::size_t kRosterFileBytesMax = 32 << 20;
+
+struct Machine {
+  std::string name;
+  std::optional<std::string> site;  // if the roster gives one
+
+  bool operator==(const Machine&) const = default;
+};
+using Roster = std::vector<Machine>;
+
+// The same for names or sites that differ only in letter case, in how an accent is encoded, or in spaces around them.
+std::string key_of(std::string_view label);
+
+struct RosterFile {
+  Roster machines;  // never none, and no name twice
+  std::vector<std::string> titles;
+  // The keys of its titles, its comments and its heading of names, any of which could be a machine's name after all.
+  std::set<std::string> passed_over;
+};
+
+// From a list or a table. An error reads on from the file's name.
+Result<RosterFile> parse_roster(ByteView file);
+
+}  // namespace kestrel::verdict

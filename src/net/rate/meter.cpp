@@ -1,0 +1,93 @@
+#include "net/rate/meter.hpp"
+
+namespace kestrel::rate {
+namespace {
+
+constexpr int kOpenMax = 1024;
+constexpr Duration kAnchorLife = 3s;                         // longer than between reports
+constexpr double kPatienceMax = 0.1, kPatienceKept = 0.998;  // with each packet that comes in its turn
+
+}  // namespace
+
+void Meter::drop_stale_anchors(Time now) {
+  if (now - arrived_at_ > kAnchorLife) anchors_ = {};
+}
+
+void Meter::add(Time now, const Label& label, double bytes) {
+  drop_stale_anchors(now);
+  arrived_at_ = now;
+  const Anchor packet{label.sequence, label.stamp, stamp_of(now), bytes < 0.9 * kPacketBytes};
+  for (std::optional<Anchor>& anchor : anchors_) {
+    const bool alike = anchor && anchor->small == packet.small;
+    if (alike ? ahead(packet.transit(), anchor->transit()) <= 0 : !anchor || anchor->small) anchor = packet;
+  }
+  int place = ahead(label.sequence, totals_.settled);
+  if (place < std::ssize(open_) && place > -kOpenMax) {
+    const double late = to_seconds(kStampUnit) + seconds_between(top_.transit(), packet.transit());
+    patience_ = std::clamp(late, patience_, kPatienceMax);
+  } else {
+    patience_ *= kPatienceKept;
+    top_ = packet;
+    time_batch(now, label, bytes);
+  }
+  if (std::abs(place) >= kOpenMax) {  // an outage
+    settle(kNever);
+    if (totals_.settled != label.sequence) count({});
+    totals_.settled = label.sequence;
+    place = 0;
+  }
+  if (place < 0) {
+    ++totals_.received;  // after all
+    return;
+  }
+  if (place >= std::ssize(open_)) open_.resize(place + 1, {now, {}});
+  open_[place].label = label;
+  settle(now);
+}
+
+// Packets that were sent together leave the tightest link at its rate. Other traffic can only spread them further.
+void Meter::time_batch(Time now, const Label& label, double bytes) {
+  if (label.stamp != batch_first_.stamp || batch_arrived_at_ == kLongAgo) {
+    batch_first_ = label;
+    batch_arrived_at_ = now;
+    batch_timed_ = false;
+    return;
+  }
+  if (!std::exchange(batch_timed_, true)) ++batches_timed_;
+  batch_rates_.at((batches_timed_ - 1) % batch_rates_.size()) =
+      bytes * std::max(1, ahead(label.sequence, batch_first_.sequence)) / to_seconds(now - batch_arrived_at_ + 1us);
+}
+
+void Meter::settle(Time now) {
+  auto open = open_.begin();
+  for (; open != open_.end() && (open->label || open->missed_at + patience() <= now); ++open) count(open->label);
+  open_.erase(open_.begin(), open);
+}
+
+void Meter::count(const std::optional<Label>& label) {
+  ++totals_.settled;
+  if (std::exchange(last_arrived_, label.has_value()) && !label) ++totals_.gaps;
+  if (!label) return;
+  ++totals_.received;
+  if (std::exchange(skew_stamp_, label->stamp) != label->stamp) {
+    totals_.skew += skew_;
+    totals_.skew_squared += skew_ * skew_;
+    skew_ = 0;
+  }
+  if (label->half != Half::neither) skew_ = std::clamp(skew_ + (label->half == Half::first ? 1 : -1), -255, 255);
+}
+
+double Meter::link() const {
+  auto rates = batch_rates_;
+  const auto count = static_cast<std::ptrdiff_t>(std::min(batches_timed_, rates.size()));
+  std::nth_element(rates.begin(), rates.begin() + count / 2, rates.begin() + count);
+  return rates.at(count / 2);
+}
+
+Sample Meter::take(Time now, Reader reader) {
+  drop_stale_anchors(now);
+  settle(now);
+  return {totals_, std::exchange(anchors_.at(static_cast<std::size_t>(reader)), std::nullopt), link()};
+}
+
+}  // namespace kestrel::rate

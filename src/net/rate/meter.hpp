@@ -1,0 +1,53 @@
+// Counts and times the data packets of one inbound flow. It draws no conclusions.
+#pragma once
+
+#include <array>
+#include <vector>
+
+#include "net/rate/feedback.hpp"
+
+namespace kestrel::rate {
+
+class Meter {
+ public:
+  // Each has its own anchor.
+  enum class Reader : std::uint8_t { receiver, sender };
+
+  void add(Time now, const Label& label, double bytes);
+  Sample take(Time now, Reader reader);
+
+  // For how long a missing packet is waited for, which is no time at all unless packets overtake each other.
+  [[nodiscard]] Duration patience() const { return from_seconds(patience_); }
+
+ private:
+  // A packet that is missing, or that came after one that still is.
+  struct Open {
+    Time missed_at;
+    std::optional<Label> label;
+  };
+
+  void drop_stale_anchors(Time now);
+  void time_batch(Time now, const Label& label, double bytes);
+  void settle(Time now);
+  void count(const std::optional<Label>& label);
+  [[nodiscard]] double link() const;
+
+  Totals totals_;
+  std::vector<Open> open_;  // from totals_.settled on
+  std::array<std::optional<Anchor>, 2> anchors_;
+  Time arrived_at_ = kLongAgo;
+  Anchor top_;  // the packet with the highest number
+  double patience_ = 0;
+
+  bool last_arrived_ = false;  // of the settled packets
+  Stamp skew_stamp_ = 0;
+  int skew_ = 0;  // of that batch, so far
+
+  Label batch_first_;
+  Time batch_arrived_at_ = kLongAgo;
+  bool batch_timed_ = false;
+  std::array<double, 15> batch_rates_{};
+  std::size_t batches_timed_ = 0;
+};
+
+}  // namespace kestrel::rate

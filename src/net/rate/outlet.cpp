@@ -1,0 +1,98 @@
+#include "net/rate/outlet.hpp"
+
+#include "net/rate/tuning.hpp"
+
+namespace kestrel::rate {
+namespace {
+
+constexpr double kThinLink = 100 * kPacketBytes;
+
+// A bucket holds this much, to ride out the loop's rest and the wait for a turn.
+double depth_for(double burst, double rate) { return std::max(1.5 * burst, burst + 0.006) * rate; }
+
+}  // namespace
+
+double Outlet::rate() const {
+  const bool untimed = starting() && gauge_.reading().link == 0 && packets_sent_ > kOpeningUplinkPackets;
+  if (!untimed) return controller_.budget();
+  // A flooded queue lets no two packets of a batch through, so the guess falls until it can be timed.
+  const double guess = std::max(kUntimedUplink * std::pow(kOpeningUplinkPackets / packets_sent_, 2), 3 * kRateMin);
+  const double delivered = gauge_.reading().through * (1 - loss_.loss().share);
+  return std::min(controller_.budget(), std::max(guess, 3 * delivered));
+}
+
+void Outlet::on_feedback(Time now, FlowId id, Outflow& flow, Path& path, const Feedback& feedback) {
+  flow.feedback_ = feedback;
+  const Sample& sample = feedback.sample;
+  if (!sample.anchor) return;
+  const Time heard_at = std::exchange(flow.heard_at_, now);
+  if (heard_at <= longer_at_ && heard_at > longer_at_ - report_interval(0)) path.lengthen(path.outbound, longer_by_);
+
+  Counts fresh = sample.totals.since(std::exchange(flow.gauged_, sample.totals));
+  // No child may outweigh the others by reporting more than it was sent.
+  if (fresh.settled > flow.unsettled_) fresh = {};
+  flow.unsettled_ -= fresh.settled;
+  loss_.add(fresh);
+  arrived_bytes_ += fresh.received * flow.packet_bytes_;
+  const double queue =
+      path.outbound.on_data(now, sample.anchor->transit(), std::max(sample.link, through(now)), sample.anchor->small);
+  // A much thinner link has a queue of its own, and so has one that lets packets go in slots. Its receiver sees to
+  // that.
+  // Nor is the queue this link's if its batches pass a good deal faster than all that it carries.
+  const bool apart = sample.link < through(now) / 2 || sample.link > 1.5 * through(now) || sample.link >= kUnspaced;
+  const double own_queue = std::max(0.0, queue - (apart ? feedback.queue : 0));
+  flow.queue_ = own_queue;
+  // Beside TCP a receiver puts up with a full queue and its drops, so that flow says nothing of this link.
+  const bool excused = feedback.competing && feedback.loss.share < kRivalLossMax;
+  // One batch makes a long queue on a very thin link, even if that has room.
+  const bool thin = (sample.link > 0 ? sample.link : feedback.grant) < kThinLink;
+  gauge_.add(now, id,
+             {*sample.anchor, excused ? Counts{} : fresh, excused ? kUnlimited : own_queue, sample.link,
+              flow.packet_bytes_, path.rtt_min(), feedback.patience, false, feedback.has_room && !excused && !thin});
+  if (excused) {
+    controller_.vouch_for(feedback.grant);
+    path.lengthen(path.outbound, queue);  // in case the receiver finds that it is the path's own delay
+  }
+  const auto reading = gauge_.read(now);
+  if (!reading) return;
+  smooth(waiting_, std::exchange(spilled_, false) ? 0 : 1, reading->elapsed, 0.1);
+  if (const auto delay = controller_.update(*reading, saturated())) {
+    gauge_.forget_queue(longer_by_ = *delay);
+    longer_at_ = now;
+  }
+  if (controller_.queued()) smooth(queued_link_, reading->shared() ? reading->link_median : 0, reading->elapsed, 1);
+}
+
+Outlet::Batch Outlet::next_batch(Time now, Outflow& flow) {
+  const double grant = flow.feedback_.grant, usable = std::min(grant, rate());
+  // A child that has had nothing yet asks for a long burst, to time the link by.
+  const bool opening = flow.heard_at_ == kLongAgo;
+  const double burst = opening ? flow.feedback_.burst : std::min(flow.feedback_.burst, controller_.burst());
+  // Two packets are the fewest that show skew.
+  const double fewest = (grant < kPairRateMin ? 1 : 2) * kPacketBytes;
+  flow.queued_ = flow.queue_ < gauge_.reading().queue + kTargetMax && saturated() &&
+                 (!starting() || controller_.queued()) && !gauge_.reading().shared();
+  flow.rest_ = std::max(burst, fewest / usable);
+
+  const double depth = opening ? std::max(burst * grant, fewest) : depth_for(burst, grant) + fewest;
+  flow.spare_ |= flow.bucket_.fill(now, grant, depth) && !opening;
+  spilled_ |= bucket_.fill(now, rate(), depth_for(controller_.burst(), rate()) + kPacketBytes);
+  const double least =
+      std::clamp(std::min(burst, controller_.burst()) * usable / 2, fewest, kBatchPacketsMax * kPacketBytes);
+  const double affordable = bucket_.credit() + (opening && starting() ? burst : controller_.burst()) * rate();
+  const double due = std::clamp(std::min(flow.bucket_.credit(), affordable), least, kBatchPacketsMax * kPacketBytes);
+  return {std::max(flow.bucket_.ready_at(grant, least), bucket_.ready_at(rate())),
+          static_cast<int>(due / kPacketBytes + 0.01)};
+}
+
+void Outlet::on_sent(Outflow& flow, int packets, double bytes, Random& random) {
+  flow.unsettled_ += packets;
+  packets_sent_ += packets;
+  flow.spare_ = false;
+  flow.packet_bytes_ += (bytes / packets - flow.packet_bytes_) * packets / (packets + 8);
+  // Flows at equal rates would otherwise meet in their receiver's queue every time, or never.
+  flow.bucket_.spend(bytes * (1 + kDither * (2 * random.uniform() - 1)));
+  bucket_.spend(bytes);
+}
+
+}  // namespace kestrel::rate

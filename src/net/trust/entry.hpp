@@ -1,0 +1,60 @@
+// One signed decision of the operator's, and the two smaller signatures. See docs/formats/trust.md.
+#pragma once
+
+#include <optional>
+
+#include "core/crypto/hash.hpp"
+#include "core/crypto/signature.hpp"
+#include "net/trust/basis.hpp"
+
+namespace kestrel::trust {
+
+using Key = crypto::PublicKey;
+using Keys = std::vector<Key>;
+
+struct Decision {
+  std::uint64_t serial = 0;  // above those that its signer knew. It only orders the bytes
+  std::uint32_t epoch = 0;   // each replacement of a key begins a new one
+
+  // With a join key it is a policy, which shuts out all machines but those that it lists, or that all the `earlier`
+  // policies do. Without one, it lets the listed machines in whatever any policy says.
+  std::optional<Key> join;
+  std::vector<Mark> earlier;
+  Keys listed, revoked;
+
+  // Only the recovery key signs these, and always with its charter.
+  std::optional<crypto::Signature> charter;
+  std::optional<Key> publisher, retired;
+  std::vector<crypto::Hash> kept;  // the retired key's heads that stay valid
+};
+
+// A decision whose signature has been checked. Whether its signer may decide anything is for the Records to say.
+// Its lists are sorted.
+struct Entry : Decision {
+  Key signer{};
+  crypto::Hash id{};
+  Bytes bytes;
+
+  static Entry sign(const Key& fleet, Decision decision, const crypto::Secret& key);
+  static std::optional<Entry> parse(const Key& fleet, ByteView bytes);
+  [[nodiscard]] Mark mark() const { return Reader(id).array<sizeof(Mark)>(); }
+};
+
+// The first publisher's word that this is the fleet's recovery key.
+crypto::Signature sign_charter(const crypto::Secret& first_key, const Key& recovery);
+[[nodiscard]] bool is_charter(const Key& fleet, const Key& recovery, const crypto::Signature& charter);
+
+// A voucher's word for one identity.
+struct Ticket {
+  Key voucher{};
+  crypto::Signature signature{};
+
+  static Ticket issue(const Key& fleet, const Key& holder, const crypto::Secret& voucher);
+  [[nodiscard]] bool is_for(const Key& fleet, const Key& holder) const;
+  [[nodiscard]] Bytes encode() const;
+  // Nothing unless the bytes are just one ticket.
+  static std::optional<Ticket> parse(ByteView bytes);
+  bool operator==(const Ticket&) const = default;
+};
+
+}  // namespace kestrel::trust

@@ -1,0 +1,70 @@
+// What travels on Channel::trust, and in a broadcast's bulletins. See docs/formats/trust.md.
+#pragma once
+
+#include <variant>
+
+#include "net/trust/records.hpp"
+
+namespace kestrel::trust {
+
+constexpr std::size_t kPageBytes = 1024, kPagesPerRequest = 64;
+constexpr std::size_t kNameBytesMax = 64;
+constexpr std::uint32_t kAcquaintancesMax = 1 << 17;
+
+// What a peer shows to be let in. It has no bytes in a fleet that has no records.
+struct Credentials {
+  Summary records;
+  std::optional<Ticket> ticket;
+
+  [[nodiscard]] Bytes encode() const;
+  // Empty ones if they are malformed.
+  static Credentials parse(ByteView bytes);
+};
+
+// A machine that has been in the fleet.
+struct Acquaintance {
+  Key id{};
+  std::string name;  // empty unless its card has been seen
+  std::optional<Ticket> ticket;
+
+  void write(Writer& out) const;
+  static Acquaintance read(Reader& in);
+  bool operator==(const Acquaintance&) const = default;
+};
+
+// The sender's credentials, if they may not be those of its hello.
+struct Word {
+  std::uint64_t serial = 0;  // rises when they change
+  std::uint64_t heard = 0;   // the receiver's latest
+  bool wants_reply = false;
+  Credentials credentials;
+};
+struct PageRequest {
+  Summary records;
+  std::vector<std::uint32_t> pages;
+};
+struct Page {
+  Summary records;
+  std::uint32_t number = 0;
+  Bytes bytes;
+
+  static std::uint32_t count(const Summary& records) { return divide_up<std::uint32_t>(records.bytes, kPageBytes); }
+  static Page of(const Records& records, std::uint32_t number);
+};
+struct AcquaintanceRequest {
+  std::uint32_t first = 0;
+};
+struct AcquaintanceList {
+  std::uint32_t first = 0, total = 0;
+  std::vector<Acquaintance> machines;
+};
+// Only in a broadcast: its key, as seal_for gives it.
+struct Seals {
+  Bytes bytes;
+};
+using Message = std::variant<Word, PageRequest, Page, AcquaintanceRequest, AcquaintanceList, Seals>;
+
+Bytes encode(const Message& message);
+std::optional<Message> decode(ByteView bytes);
+
+}  // namespace kestrel::trust

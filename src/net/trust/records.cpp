@@ -1,0 +1,244 @@
+#include "net/trust/records.hpp"
+
+namespace kestrel::trust {
+namespace {
+
+tl::unexpected<Error> too_large() {
+  return failure(Error::Kind::bad_input,
+                 "the trust records may have at most {} entries in {} bytes. Replacing a key clears that key's entries",
+                 kEntriesMax, kRecordsBytesMax);
+}
+
+}  // namespace
+
+Summary Summary::of(ByteView records) {
+  if (records.empty()) return {};
+  return {Reader(crypto::sha256(records)).array<sizeof hash>(), static_cast<std::uint32_t>(records.size())};
+}
+
+void Summary::write(Writer& out) const {
+  out.varint(bytes);
+  if (bytes > 0) out.raw(hash);
+}
+
+Summary Summary::read(Reader& in) {
+  Summary summary{.bytes = in.varint32(kRecordsBytesMax)};
+  if (summary.bytes > 0) summary.hash = in.array<sizeof hash>();
+  return summary;
+}
+
+Records::Records(const Key& fleet, const std::optional<Key>& recovery)
+    : fleet_(fleet), recovery_(recovery), publishers_{fleet} {}
+
+// ---- Growing ----
+
+Result<SharedRecords> Records::merged(ByteView bytes) const {
+  std::set<crypto::Hash> known;
+  for (const SharedEntry& entry : entries_) known.insert(entry->id);
+  std::vector<SharedEntry> more;
+  for (Reader in(bytes); in.left() > 0;) {
+    const ByteView one = in.sized();
+    if (!known.insert(crypto::sha256(one)).second) continue;
+    if (more.size() == kEntriesMax) return too_large();
+    std::optional<Entry> entry = Entry::parse(fleet_, one);
+    if (!entry) return failure(Error::Kind::damaged, "the trust records are damaged, or another fleet's");
+    more.push_back(std::make_shared<const Entry>(std::move(*entry)));
+  }
+  return with(std::move(more));
+}
+
+Result<SharedRecords> Records::after(Decision decision, const crypto::Secret& key) const {
+  decision.serial = entries_.empty() ? 0 : entries_.back()->serial + 1;
+  decision.epoch = epoch_;
+  if (decision.retired) {
+    if (replacements_ >= kReplacementsMax) return too_large();
+    ++decision.epoch;
+    decision.serial = 0;  // a thief may have taken the highest
+    for (const SharedEntry& entry : entries_) {
+      if (entry->signer != decision.retired) decision.serial = entry->serial + 1;
+    }
+  } else if (decision.join) {
+    decision.earlier = basis().policies;
+  }
+  return merged([&] {
+    Bytes bytes;
+    Writer(bytes).sized(Entry::sign(fleet_, std::move(decision), key).bytes);
+    return bytes;
+  }());
+}
+
+Result<SharedRecords> Records::with(std::vector<SharedEntry> entries) const {
+  const auto next = std::make_shared<Records>(fleet_, recovery_);
+  next->entries_ = entries_;
+  next->rival_recovery_ = rival_recovery_;
+  std::ranges::move(entries, std::back_inserter(next->entries_));
+  next->settle_keys();
+  std::ranges::sort(next->entries_, {}, [](const SharedEntry& entry) { return std::tie(entry->serial, entry->id); });
+  for (const SharedEntry& entry : next->entries_) Writer(next->bytes_).sized(entry->bytes);
+  if (next->entries_.size() > kEntriesMax || next->bytes_.size() > kRecordsBytesMax) return too_large();
+  next->summary_ = Summary::of(next->bytes_);
+  next->settle_machines();
+  std::ranges::remove_copy_if(upheld_, std::inserter(next->upheld_, next->upheld_.end()),
+                              std::bind_front(&Records::has_ruled_on, next));
+  return SharedRecords(next);
+}
+
+SharedRecords Records::upholding(const Keys& revoked, const Key& own) const {
+  const auto next = std::make_shared<Records>(*this);
+  std::ranges::remove_copy_if(revoked, std::inserter(next->upheld_, next->upheld_.end()),
+                              std::bind_front(&Records::has_ruled_on, this));
+  next->upheld_.erase(own);
+  return next;
+}
+
+void Records::settle_keys() {
+  for (const SharedEntry& entry : entries_) {
+    if (!entry->charter) continue;
+    if (!recovery_) recovery_ = entry->signer;
+    if (entry->signer != recovery_) {
+      rival_recovery_ = rival_recovery_.value_or(entry->signer);
+      continue;
+    }
+    if (entry->publisher) publishers_.insert(*entry->publisher);
+    if (entry->retired) {
+      retired_.insert(*entry->retired);
+      epoch_ = std::max(epoch_, entry->epoch);
+      ++replacements_;
+    }
+    kept_.insert(entry->kept.begin(), entry->kept.end());
+  }
+  for (const Key& key : retired_) publishers_.erase(key);
+  std::erase_if(entries_, [&](const SharedEntry& entry) {
+    return entry->charter ? entry->signer != recovery_ : !publishers_.contains(entry->signer);
+  });
+}
+
+// A revocation outlasts the epoch, since whoever replaced another key may not have heard of it.
+void Records::settle_machines() {
+  for (const SharedEntry& entry : entries_) {
+    (entry->charter ? revoked_by_retired_ : revoked_).insert(entry->revoked.begin(), entry->revoked.end());
+    if (entry->epoch != epoch_) continue;
+    entry->join ? add_policy(*entry) : let_in_.insert(entry->listed.begin(), entry->listed.end());
+  }
+}
+
+void Records::add_policy(const Entry& entry) {
+  Policy policy{&entry};
+  for (const Mark& mark : entry.earlier) policy.earlier.push_back(place_of(mark));
+  if (std::ranges::count(policy.earlier, policies_.size()) > 0) return;
+  for (const std::size_t place : policy.earlier) policies_[place].in_force = false;
+  policies_.push_back(std::move(policy));
+}
+
+std::size_t Records::place_of(const Mark& policy) const {
+  const auto found = std::ranges::find(policies_, policy, [](const Policy& it) { return it.entry->mark(); });
+  return static_cast<std::size_t>(found - policies_.begin());
+}
+
+bool Records::begins_with(const Summary& other) const {
+  return other == summary_ || (other.bytes < bytes_.size() && Summary::of(bytes().first(other.bytes)) == other);
+}
+
+// ---- Machines ----
+
+std::optional<Key> Records::join() const {
+  return std::ranges::count(policies_, true, &Policy::in_force) == 1 ? policies_.back().entry->join : std::nullopt;
+}
+
+bool Records::passes(const Key& machine, const std::optional<Key>& join) const {
+  std::vector<bool> listed;
+  listed.reserve(policies_.size());
+  for (const Policy& policy : policies_) {
+    const bool inherited =
+        !policy.earlier.empty() && std::ranges::all_of(policy.earlier, [&](std::size_t at) { return listed[at]; });
+    listed.push_back(inherited || std::ranges::binary_search(policy.entry->listed, machine));
+    if (policy.in_force && !listed.back() && policy.entry->join != join) return false;
+  }
+  return true;
+}
+
+Standing Records::standing(const Key& machine, const std::optional<Ticket>& ticket) const {
+  const auto is_member = [&](const Key& key) {
+    return !revoked_.contains(key) && !upheld_.contains(key) && (let_in_.contains(key) || passes(key));
+  };
+  if (is_member(machine)) return Standing::admitted;
+  if (revoked_.contains(machine) || revoked_by_retired_.contains(machine) || upheld_.contains(machine))
+    return Standing::revoked;
+  if (!ticket) return Standing::waiting;
+  const Key& voucher = ticket->voucher;
+  const bool counts =
+      passes(machine, voucher) || is_member(voucher) || publishers_.contains(voucher) || voucher == recovery_;
+  return counts && ticket->is_for(fleet_, machine) ? Standing::admitted : Standing::waiting;
+}
+
+Keys Records::ever_listed() const {
+  std::set<Key> all = let_in_;
+  for (const Policy& policy : policies_) all.insert(policy.entry->listed.begin(), policy.entry->listed.end());
+  Keys machines;
+  std::ranges::set_difference(all, revoked_, std::back_inserter(machines));
+  return machines;
+}
+
+Keys Records::members() const {
+  Keys machines = ever_listed();
+  std::erase_if(machines, [&](const Key& machine) { return !lists(machine); });
+  return machines;
+}
+
+Keys Records::members_only_by(const Key& signer) const {
+  std::set<Key> by_others;
+  for (const SharedEntry& entry : entries_) {
+    if (entry->signer != signer) by_others.insert(entry->listed.begin(), entry->listed.end());
+  }
+  Keys machines = members();
+  std::erase_if(machines, [&](const Key& it) { return by_others.contains(it) && !revoked_by_retired_.contains(it); });
+  return machines;
+}
+
+Keys Records::revoked() const {
+  std::set<Key> all = upheld_;
+  std::ranges::set_union(revoked_, revoked_by_retired_, std::inserter(all, all.end()));
+  std::erase_if(all, [&](const Key& machine) { return lists(machine); });
+  return {all.begin(), all.end()};
+}
+
+// The operator revokes only with a policy, and only machines that are lost, which uphold nothing for their finders.
+// A replacement repeats anybody's revocations in one entry.
+Keys Records::worth_upholding(const Key& own) const {
+  std::set<Key> credible = upheld_;
+  for (const SharedEntry& entry : entries_) {
+    if (entry->charter || (entry->join && !std::ranges::binary_search(entry->revoked, own)))
+      credible.insert(entry->revoked.begin(), entry->revoked.end());
+  }
+  Keys machines = revoked();
+  std::erase_if(machines, [&](const Key& machine) { return machine != own && !credible.contains(machine); });
+  return machines;
+}
+
+Keys Records::upheld() const {
+  Keys machines;
+  std::ranges::copy_if(upheld_, std::back_inserter(machines), [&](const Key& machine) { return passes(machine); });
+  return machines;
+}
+
+// ---- Heads ----
+
+Basis Records::basis() const {
+  Basis basis{replacements_};
+  for (const Policy& policy : policies_) {
+    if (policy.in_force) basis.policies.push_back(policy.entry->mark());
+  }
+  return basis;
+}
+
+bool Records::covers(const Basis& basis) const {
+  if (basis.replacements != replacements_) return basis.replacements < replacements_;
+  return std::ranges::all_of(basis.policies, [&](const Mark& mark) { return place_of(mark) < policies_.size(); });
+}
+
+Validity Records::validity(const Key& signer, const crypto::Hash& head, const Basis& basis) const {
+  if (retired_.contains(signer)) return kept_.contains(head) ? Validity::valid : Validity::retired;
+  return publishers_.contains(signer) && covers(basis) ? Validity::valid : Validity::early;
+}
+
+}  // namespace kestrel::trust

@@ -1,0 +1,22 @@
+#include "store/inspect/companions.hpp"
+
+#include "core/disk/database_log.hpp"
+#include "store/inspect/dates.hpp"
+
+namespace kestrel::inspect {
+
+// One that cannot be read may be anything, and a header may have decayed.
+bool is_companion(disk::FileSystem& disk, const std::string& path) {
+  const auto found = disk.stat(path);
+  if (!found || found->kind != disk::Kind::file) return false;
+  if (path.ends_with("-shm")) return disk::has_index_header(disk, path).value_or(false);
+  const Result<bool> applies = disk::has_log_header(disk, path);
+  return applies.value_or(false) || ((!applies || path.ends_with("-wal")) && !is_stamped(*found));
+}
+
+Result<std::optional<std::string>> own_log(disk::FileSystem& disk, const std::string& path) {
+  std::optional<std::string> log = KESTREL_TRY(disk::unfolded_log(disk, path));
+  return log && is_companion(disk, *log) ? log : std::nullopt;
+}
+
+}  // namespace kestrel::inspect

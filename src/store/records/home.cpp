@@ -1,0 +1,125 @@
+#include "store/records/home.hpp"
+
+#include <charconv>
+
+#include "bundle/names.hpp"
+#include "core/crypto/hash.hpp"
+#include "store/records/dropped.hpp"
+#include "store/records/paths.hpp"
+
+namespace kestrel::records {
+namespace {
+
+constexpr std::size_t kSerialDigits = 6, kIdDigits = 10, kRandomDigits = 8;
+
+std::string out_of(const Home& home) { return disk::parent_of(disk::parent_of(disk::parent_of(home.folder))); }
+
+bool is_untrusted(disk::FileSystem& disk, const std::string& state, const Home& home) {
+  return std::ranges::any_of(disk.list(paths::versions(state)).value_or(std::vector<disk::Entry>{}),
+                             [&](const auto& it) {
+                               if (!it.name.starts_with(home.id_digits)) return false;
+                               const Result<Ledger> ledger = read_saved_ledger(disk, state, it.name);
+                               return ledger && !ledger->head.is_trusted();
+                             });
+}
+
+}  // namespace
+
+std::optional<Home> Home::named(const std::string& out, const std::string& bundle_name, const std::string& name) {
+  const std::size_t dash = name.find_first_not_of("0123456789");
+  if (dash == 0 || dash == std::string::npos || name[dash] != '-') return std::nullopt;
+  const std::string digits = name.substr(dash + 1);
+  if (digits.size() != kSerialDigits + kIdDigits + kRandomDigits ||
+      digits.find_first_not_of("0123456789abcdef") != std::string::npos)
+    return std::nullopt;
+  Home home{.folder = disk::join(paths::door(out, bundle_name), name),
+            .adopted = name.starts_with("0-"),
+            .id_digits = digits.substr(kSerialDigits, kIdDigits)};
+  home.top = disk::join(home.folder, bundle_name);
+  std::from_chars(digits.data(), &digits[kSerialDigits], home.serial, 16);
+  std::from_chars(name.data(), &name[dash], home.number);
+  return home;
+}
+
+std::string Home::name() const { return disk::name_of(folder); }
+
+bool Home::is_of(const bundle::VersionId& version) const { return to_hex(version).starts_with(id_digits); }
+
+std::string Home::link() const {
+  const std::string bundle_name = disk::name_of(top);
+  return fmt::format("{}/{}/{}/{}", paths::kVersionsFolder, bundle_name, name(), bundle_name);
+}
+
+std::string Home::memo(std::string_view suffix) const {
+  return paths::memos(out_of(*this), disk::name_of(top)) + name() + std::string(suffix);
+}
+
+Result<std::vector<Home>> list_homes(disk::FileSystem& disk, const std::string& out, const std::string& bundle_name) {
+  std::vector<Home> homes;
+  const auto entries = disk.list(paths::door(out, bundle_name));
+  if (!entries)
+    return disk::means_absent(entries.error()) ? Result<decltype(homes)>() : tl::unexpected(entries.error());
+  for (const disk::Entry& entry : *entries) {
+    std::optional<Home> home = Home::named(out, bundle_name, entry.name);
+    if (home && entry.kind == disk::Kind::folder) homes.push_back(std::move(*home));
+  }
+  std::ranges::sort(homes, {}, [](const Home& home) { return std::tie(home.serial, home.folder); });
+  return homes;
+}
+
+Result<std::optional<Home>> linked_home(disk::FileSystem& disk, const std::string& path,
+                                        const std::string& bundle_name) {
+  const auto found = disk.stat(path);
+  if (!found && !disk::means_absent(found.error())) return tl::unexpected(found.error());
+  if (!found || found->kind != disk::Kind::link) return std::nullopt;
+  const std::string text = KESTREL_TRY(disk.read_link(path));
+  std::optional<Home> home = Home::named(disk::parent_of(path), bundle_name, disk::name_of(disk::parent_of(text)));
+  return home && home->link() == text ? home : std::nullopt;
+}
+
+std::string shown_top(disk::FileSystem& disk, const std::string& path) {
+  const std::optional<Home> home = linked_home(disk, path, disk::name_of(path)).value_or(std::nullopt);
+  return home ? home->top : path;
+}
+
+std::string origin_memo(const std::string& path) {
+  return disk::join(paths::workshop(disk::parent_of(path)), "_shown." + disk::name_of(path) + paths::kLabelMark);
+}
+
+Status note_origin(disk::FileSystem& disk, const std::string& path, const Home& home, const bundle::SignedHead& head) {
+  const std::string memo = origin_memo(path);
+  Status noted = disk::replace_file(disk, memo, as_bytes(home.name() + '\n' + std::string(as_text(head.bytes()))));
+  if (noted || noted.error().kind != Error::Kind::no_space) return noted;
+  KESTREL_TRY(disk::remove_tree(disk, memo));
+  return disk.sync_folder(disk::parent_of(memo));
+}
+
+Origin read_origin(disk::FileSystem& disk, const std::string& path) {
+  constexpr std::uint64_t kNameBytesMax = 256;
+  const Bytes noted = disk::read_file(disk, origin_memo(path), kNameBytesMax + bundle::kHeadBytesMax).value_or(Bytes{});
+  const auto end = std::ranges::find(noted, '\n');
+  return {Home::named(disk::parent_of(path), disk::name_of(path), std::string(noted.begin(), end)),
+          end == noted.end() ? Bytes{} : Bytes(end + 1, noted.end())};
+}
+
+Status check_not_set_back(disk::FileSystem& disk, const std::string& state, const std::string& path,
+                          const bundle::SignedHead& head) {
+  std::optional<Home> home = KESTREL_TRY(linked_home(disk, path, head->name));
+  const bool is_real = !home && disk.stat(path);
+  if (is_real) home = read_origin(disk, path).home;
+  bool is_earlier = home && !home->is_of(head.id()) && !home->is_of({}) &&
+                    (home->number <= head->number || (head.is_trusted() && is_untrusted(disk, state, *home)));
+  if (is_real && !is_earlier && (!home || home->number <= head->number)) {
+    const Result<Ledger> ledger = read_ledger(disk, state, to_hex(head.id()));
+    is_earlier = ledger && has_dropped_file(disk, state, path, *ledger);
+  }
+  if (!is_earlier) return {};
+  return failure(Error::Kind::damaged, "{} leads to the files of an earlier version", bundle::shown(path));
+}
+
+std::string name_home(std::uint64_t number, std::uint32_t serial, const bundle::VersionId& id, ByteView seed) {
+  return fmt::format("{}-{:0{}x}{}{}", number, serial % (1U << 4 * kSerialDigits), kSerialDigits,
+                     to_hex(id).substr(0, kIdDigits), to_hex(crypto::sha256(seed)).substr(0, kRandomDigits));
+}
+
+}  // namespace kestrel::records

@@ -1,0 +1,59 @@
+// The permanent folders of one bundle's trees, and the link that names one of them. See docs/formats/state.md.
+//
+//   OUT/NAME -> _versions/NAME/NUMBER-DIGITS/NAME
+//               `--- door ---'
+//               `--------- home -----------'
+//               `------------ top --------------'
+//
+// What lies in a home is never written or moved, and the home's name is never used again.
+#pragma once
+
+#include <optional>
+
+#include "bundle/head.hpp"
+#include "core/disk/file_system.hpp"
+
+namespace kestrel::records {
+
+struct Home {
+  std::string folder, top;
+  std::uint64_t number = 0;  // of its version, or 0 if it is adopted
+  std::uint32_t serial = 0;  // rises with each home of the bundle
+  bool adopted = false;      // its tree has had the name OUT/NAME itself, so programs may know it by that path alone
+  std::string id_digits;     // the first of its version's identity, as far as that was known
+
+  // Nothing unless `name` is of the form that homes have.
+  static std::optional<Home> named(const std::string& out, const std::string& bundle_name, const std::string& name);
+  [[nodiscard]] std::string name() const;
+  [[nodiscard]] bool is_of(const bundle::VersionId& version) const;
+  // The text of a link to its top, from the output folder.
+  [[nodiscard]] std::string link() const;
+  // A note about it in the workshop.
+  [[nodiscard]] std::string memo(std::string_view suffix) const;
+};
+
+// Oldest first.
+Result<std::vector<Home>> list_homes(disk::FileSystem& disk, const std::string& out, const std::string& bundle_name);
+// The home that the link at `path`, in an output folder, leads to. Nothing if that is no such link.
+Result<std::optional<Home>> linked_home(disk::FileSystem& disk, const std::string& path,
+                                        const std::string& bundle_name);
+// Where the files are that programs find at `path`, which is OUT/NAME. It follows only the peer's own link.
+std::string shown_top(disk::FileSystem& disk, const std::string& path);
+// Where there are no links, this file says where the tree at `path` came from.
+std::string origin_memo(const std::string& path);
+struct Origin {
+  std::optional<Home> home;
+  Bytes head;  // as signed
+};
+// With no room for the note there is none, as with an earlier release.
+Status note_origin(disk::FileSystem& disk, const std::string& path, const Home& home, const bundle::SignedHead& head);
+Origin read_origin(disk::FileSystem& disk, const std::string& path);
+// Fails with `damaged` if `path`, which is OUT/NAME, has the tree of a version that `head` has replaced. That tree
+// must never pass for this version's, even with all of its files: the rest would seem to be a user's additions.
+Status check_not_set_back(disk::FileSystem& disk, const std::string& state, const std::string& path,
+                          const bundle::SignedHead& head);
+
+// The name of a home for that version. `number` is 0 for an adoptive one.
+std::string name_home(std::uint64_t number, std::uint32_t serial, const bundle::VersionId& id, ByteView seed);
+
+}  // namespace kestrel::records

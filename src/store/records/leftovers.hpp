@@ -1,0 +1,32 @@
+// What lies in an output folder besides a bundle's installed tree, and that the peer does not remove.
+#pragma once
+
+#include "store/records/home.hpp"
+
+namespace kestrel::records {
+
+// The paths in a home that the last pass found to be somebody's work.
+std::vector<std::string> read_kept(disk::FileSystem& disk, const Home& home);
+// A list that is very long is cut short, and then ends with the home itself.
+Status save_kept(disk::FileSystem& disk, const Home& home, std::vector<std::string> kept);
+// Those of all the bundle's homes that are still there.
+std::vector<std::string> list_kept(disk::FileSystem& disk, const std::string& out, const std::string& bundle_name);
+
+// The folders to which earlier releases moved such files, oldest first.
+std::vector<std::string> list_aside(disk::FileSystem& disk, const std::string& out, const std::string& bundle_name);
+
+// Whether something has exactly this name. Where letter case is ignored, the path may lead to another bundle.
+Result<bool> is_listed(disk::FileSystem& disk, const std::string& path);
+// Whether anything but folders lies in it.
+Result<bool> has_files(disk::FileSystem& disk, const Home& home);
+
+// Of a withdrawn bundle that was installed at these `places`. Fails with `exists`, and names what is left.
+Status check_nothing_left(disk::FileSystem& disk, std::span<const std::string> places);
+
+// For `status`: why withdrawn files keep this later version from a go, as the peer last found. Empty if they do not.
+std::string read_leftovers(disk::FileSystem& disk, const std::string& state, const bundle::VersionId& version);
+// As far as the disk allows.
+void note_leftovers(disk::FileSystem& disk, const std::string& state, const bundle::VersionId& version,
+                    const std::string& why);
+
+}  // namespace kestrel::records

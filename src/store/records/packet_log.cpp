@@ -1,0 +1,343 @@
+#include "store/records/packet_log.hpp"
+
+#include <utility>
+
+#include "core/base/schedule.hpp"
+#include "core/disk/files.hpp"
+
+namespace kestrel::records {
+namespace {
+
+constexpr std::uint32_t kPlainBit = 1 << 24;
+static_assert(bundle::kSegmentsMax < kPlainBit);
+// Dead records may take the space of the live ones, or this share of the bundle within these bounds.
+constexpr std::uint64_t kSlackShare = 32;
+constexpr std::uint64_t kSlackBytesMin = 64 << 10;
+constexpr std::uint64_t kSlackBytesMax = 64 << 20;
+constexpr std::uint64_t kBlockBytes = 4096;
+
+std::string log_path(const std::string& folder) { return disk::join(folder, "packets"); }
+
+PacketLog::Extent extent_of(std::uint64_t offset, std::size_t bytes, std::span<const code::Packet> packets,
+                            bool plain) {
+  std::size_t payload_bytes = 0, digest = 0;
+  for (const code::Packet& packet : packets) {
+    payload_bytes += packet.payload.size();
+    digest += packet.group + std::hash<std::string_view>{}(as_text(packet.coefficients));
+  }
+  return {offset, static_cast<std::uint32_t>(bytes), static_cast<std::uint32_t>(payload_bytes),
+          static_cast<std::uint32_t>(digest), plain};
+}
+
+std::optional<PacketRecord> parse_framed(ByteView framed) {
+  return framed.empty() ? std::nullopt : PacketRecord::parse(framed.subspan(Records::kHeaderBytes));
+}
+
+}  // namespace
+
+void write_packets(Writer& out, std::span<const code::Packet> packets) {
+  for (const code::Packet& packet : packets) {
+    out.varint(packet.group);
+    out.sized(packet.coefficients);
+    out.sized(packet.payload);
+  }
+}
+
+std::vector<code::Packet> read_packets(Reader& in) {
+  std::vector<code::Packet> packets;
+  while (in.left() > 0 && packets.size() < kRecordPacketsMax) {
+    packets.push_back({in.varint32(), to_bytes(in.sized()), to_bytes(in.sized())});
+  }
+  return packets;
+}
+
+Bytes PacketRecord::encode(std::uint32_t segment, std::span<const code::Packet> packets, bool plain) {
+  Bytes body;
+  Writer out(body);
+  out.varint(segment + (plain ? kPlainBit : 0));
+  write_packets(out, packets);
+  return body;
+}
+
+std::optional<PacketRecord> PacketRecord::parse(ByteView body) {
+  Reader in(body);
+  const std::uint32_t blob = in.varint32(2 * kPlainBit - 1);
+  PacketRecord record{blob % kPlainBit, read_packets(in), blob >= kPlainBit};
+  if (!in.done()) return std::nullopt;
+  return record;
+}
+
+PacketLog::PacketLog(disk::FileSystem& disk, const std::string& folder, const bundle::VersionId& version,
+                     const bundle::Index& index)
+    : disk_(disk), index_(index), path_(log_path(folder)), records_(Records::Kind::packets, version) {}
+
+Status PacketLog::remove(disk::FileSystem& disk, const std::string& folder) {
+  return disk::remove_tree(disk, log_path(folder));
+}
+
+std::uint64_t PacketLog::size_in(disk::FileSystem& disk, const std::string& folder) {
+  return disk.stat(log_path(folder)).value_or(disk::Stat{}).size;
+}
+
+Status PacketLog::load(const Bitmap& finished) {
+  auto opened = disk_.open(path_, disk::Access::write);
+  if (!opened) return opened.error().kind == Error::Kind::not_found ? Status{} : tl::unexpected(opened.error());
+  file_ = std::move(*opened);
+  file_bytes_ = KESTREL_TRY(file_->stat()).size;
+  needs_rewrite_ = true;  // the last process may have been killed after a sync that failed
+  extents_.clear();
+  KESTREL_TRY(records_.scan(*file_, Unreadable::skip, [&](std::uint64_t offset, ByteView body) {
+    Schedule::note_progress();
+    const auto record = PacketRecord::parse(body);
+    if (!record || record->segment >= finished.size()) return;
+    if (record->packets.empty()) {
+      extents_.erase(record->segment);
+      burials_[offset] = offset + Records::kHeaderBytes + body.size();
+    } else if (!finished.test(record->segment)) {
+      add(record->segment, extent_of(offset, Records::kHeaderBytes + body.size(), record->packets, record->plain));
+    }
+  }));
+  return {};
+}
+
+void PacketLog::add(std::uint32_t segment, const Extent& extent) {
+  std::vector<Extent>& extents = extents_[segment];
+  if (!extents.empty() && extents.back().plain != extent.plain) extents.clear();
+  extents.push_back(extent);
+}
+
+Result<PacketLog::Extent> PacketLog::write(std::uint32_t segment, std::span<const code::Packet> packets, bool plain) {
+  if (!file_) {
+    file_ = KESTREL_TRY(disk_.open(path_, disk::Access::create));
+    file_bytes_ = 0;
+    needs_rewrite_ = true;  // which also makes its name durable
+  }
+  Bytes record;
+  records_.append(record, PacketRecord::encode(segment, packets, plain));
+  KESTREL_TRY(file_->write(file_bytes_, record));
+  const Extent extent = extent_of(file_bytes_, record.size(), packets, plain);
+  file_bytes_ += record.size();
+  unsynced_ = true;
+  return extent;
+}
+
+Status PacketLog::append(std::uint32_t segment, std::span<const code::Packet> packets, bool plain) {
+  KESTREL_TRY(bury(segment));  // its old packets might be wrong, or not independent of these
+  for (std::size_t at = 0; at < packets.size(); at += kRecordPacketsMax) {
+    const auto some = packets.subspan(at, std::min(kRecordPacketsMax, packets.size() - at));
+    add(segment, KESTREL_TRY(write(segment, some, plain)));
+  }
+  return {};
+}
+
+std::uint64_t PacketLog::discard(std::uint32_t segment) {
+  const auto saved = extents_.extract(segment);
+  if (!saved) return 0;
+  forgotten_.insert(segment);
+  return counted(segment, saved.mapped());
+}
+
+Status PacketLog::bury(std::uint32_t segment) {
+  if (!forgotten_.contains(segment)) return {};
+  const Extent burial = KESTREL_TRY(write(segment, {}, false));
+  burials_[burial.offset] = burial.offset + burial.bytes;
+  forgotten_.erase(segment);
+  return {};
+}
+
+Result<Bytes> PacketLog::read_record(const Extent& extent) {
+  Bytes record(extent.bytes);
+  const auto read = read_patiently(*file_, extent.offset, record);
+  if (!read && read.error().kind != Error::Kind::damaged) return tl::unexpected(read.error());
+  if (!read || !records_.parse(record)) record.clear();
+  return record;
+}
+
+Result<PacketRecord> PacketLog::read(std::uint32_t segment) {
+  PacketRecord all{segment};
+  const auto saved = extents_.find(segment);
+  if (saved == extents_.end()) return all;
+  std::vector<Extent> sound;
+  for (const Extent& extent : saved->second) {
+    auto record = parse_framed(KESTREL_TRY(read_record(extent)));
+    if (!record || record->segment != segment) continue;
+    std::ranges::move(record->packets, std::back_inserter(all.packets));
+    all.plain = record->plain;
+    sound.push_back(extent);
+  }
+  saved->second = std::move(sound);
+  return all;
+}
+
+Bitmap PacketLog::segments() const {
+  Bitmap set(static_cast<std::uint32_t>(index_.segments.size()));
+  for (const auto& [segment, extents] : extents_) set.set(segment);
+  return set;
+}
+
+std::optional<bool> PacketLog::is_plain(std::uint32_t segment) const {
+  const auto saved = extents_.find(segment);
+  return saved == extents_.end() || saved->second.empty() ? std::nullopt : std::optional(saved->second.back().plain);
+}
+
+bool PacketLog::has_enough(std::uint32_t segment) const {
+  const auto saved = extents_.find(segment);
+  return saved != extents_.end() && counted(segment, saved->second) >= index_.segments[segment].blob.bytes;
+}
+
+PacketLog::Size PacketLog::size() const {
+  Size size;
+  for (const auto& [segment, extents] : extents_) {
+    size.blob_bytes += index_.segments[segment].blob.bytes;
+    for (const Extent& extent : extents) size.record_bytes += extent.bytes;
+  }
+  return size;
+}
+
+std::uint64_t PacketLog::counted(std::uint32_t segment, const std::vector<Extent>& extents) const {
+  std::uint64_t sum = 0;
+  for (const Extent& extent : extents) sum += extent.payload_bytes;
+  return std::min<std::uint64_t>(sum, index_.segments[segment].plain.bytes);
+}
+
+std::uint64_t PacketLog::saved_bytes(const Bitmap& finished) const {
+  std::uint64_t sum = 0;
+  for (const auto& [segment, extents] : extents_) sum += finished.test(segment) ? 0 : counted(segment, extents);
+  return sum;
+}
+
+std::vector<PacketLog::Entry> PacketLog::entries() const {
+  std::vector<Entry> all;
+  for (const auto& [segment, extents] : extents_) {
+    for (const Extent& extent : extents) all.push_back({segment, extent});
+  }
+  std::ranges::sort(all, {}, [](const Entry& entry) { return entry.extent.offset; });
+  return all;
+}
+
+Status PacketLog::copy(PacketLog& from, const Extent& extent, std::uint32_t segment) {
+  const auto rules_it_out = [&](const Extent& it) { return it.digest == extent.digest || it.plain != extent.plain; };
+  if (const auto own = extents_.find(segment); own != extents_.end() && std::ranges::any_of(own->second, rules_it_out))
+    return {};
+  const std::optional<PacketRecord> record = parse_framed(KESTREL_TRY(from.read_record(extent)));
+  return record ? append(segment, record->packets, record->plain) : Status{};
+}
+
+Status PacketLog::cut(std::uint64_t size) {
+  if (size >= file_bytes()) return {};
+  KESTREL_TRY(file_->resize(size));
+  file_bytes_ = size;
+  burials_.erase(burials_.lower_bound(size), burials_.end());
+  std::erase_if(holes_, [&](const auto& hole) { return hole.second > size; });
+  unsynced_ = true;
+  return {};
+}
+
+PacketLog::Runs PacketLog::dead_runs() const {
+  Runs kept = burials_, dead;
+  for (const auto& [segment, extent] : entries()) kept[extent.offset] = extent.offset + extent.bytes;
+  kept[file_bytes()] = file_bytes();
+  std::uint64_t from = 0;
+  for (const auto& [start, end] : kept) {
+    if (const std::uint64_t to = start / kBlockBytes * kBlockBytes; from < to) dead[from] = to;
+    from = std::max(from, round_up(end, kBlockBytes));
+  }
+  return dead;
+}
+
+Status PacketLog::free_dead() {
+  if (!file_) return {};
+  KESTREL_TRY(file_->resize(file_bytes_));  // XFS takes blocks beyond the end of a file that grows
+  Runs dead = dead_runs();
+  for (const auto& [start, end] : dead) {
+    if (!holes_.contains(start) || holes_.at(start) != end) KESTREL_TRY(file_->punch_hole(start, end - start));
+  }
+  holes_ = std::move(dead);
+  return {};
+}
+
+std::uint64_t PacketLog::taken_bytes() const {
+  std::uint64_t bytes = file_bytes();
+  for (const auto& [start, end] : holes_) bytes -= end - start;
+  return bytes;
+}
+
+bool PacketLog::has_room_for_copy() const {
+  return disk_.free_bytes(disk::parent_of(path_)).value_or(UINT64_MAX) >= size().record_bytes + kSlackBytesMin;
+}
+
+Status PacketLog::sync() {
+  if (needs_rewrite_) return may_be_nameless_ || has_room_for_copy() ? rewrite() : rewrite_in_place();
+  if (!std::exchange(unsynced_, false)) return {};
+  Status synced = file_->sync();
+  needs_rewrite_ = !synced;
+  return synced;
+}
+
+Status PacketLog::compact(const Bitmap& finished) {
+  for (const auto& [segment, extents] : extents_) {
+    if (finished.test(segment)) forgotten_.insert(segment);
+  }
+  std::erase_if(extents_, [&](const auto& saved) { return finished.test(saved.first); });
+  if (!file_) return {};
+  const std::uint64_t live = size().record_bytes;
+  const std::uint64_t slack = std::clamp(index_.tree.total_bytes() / kSlackShare, kSlackBytesMin, kSlackBytesMax);
+  if (!finished.all() && file_bytes_ - live <= std::max(live, slack)) return {};
+  if (!finished.all()) return has_room_for_copy() ? rewrite() : Status{};
+  file_.reset();
+  forgotten_.clear();
+  burials_ = holes_ = {};
+  unsynced_ = needs_rewrite_ = may_be_nameless_ = false;
+  return disk::remove_tree(disk_, path_);
+}
+
+Status PacketLog::rewrite() {
+  Extents moved;
+  std::uint64_t size = 0;
+  Status replaced = disk::replace_file(disk_, path_, [&](disk::File& file) -> Status {
+    for (const auto& [segment, extents] : extents_) {
+      for (const Extent& extent : extents) {
+        Schedule::note_progress();
+        const Bytes record = KESTREL_TRY(read_record(extent));
+        if (record.empty()) continue;
+        KESTREL_TRY(file.write(size, record));
+        moved[segment].emplace_back(extent).offset = size;
+        size += record.size();
+      }
+    }
+    may_be_nameless_ = true;
+    return {};
+  });
+  // After a failure the open file may have lost its name, but it still reads right for the next attempt.
+  needs_rewrite_ = true;
+  KESTREL_TRY(std::move(replaced));
+  file_ = KESTREL_TRY(disk_.open(path_, disk::Access::write));
+  file_bytes_ = size;
+  extents_ = std::move(moved);
+  forgotten_.clear();
+  burials_ = holes_ = {};
+  unsynced_ = needs_rewrite_ = may_be_nameless_ = false;
+  return {};
+}
+
+// Every byte is written as it reads, so a torn write harms none that was durable.
+Status PacketLog::rewrite_in_place() {
+  constexpr std::uint64_t kPieceBytes = 256 << 10;
+  Runs dead = dead_runs();  // which may be holes
+  dead[file_bytes_] = file_bytes_;
+  for (std::uint64_t offset = 0; offset < file_bytes_;) {
+    Schedule::note_progress();
+    const auto [dead_from, dead_to] = *dead.lower_bound(offset);
+    Bytes piece(std::min(kPieceBytes, dead_from - offset));
+    const auto read = read_patiently(*file_, offset, piece);
+    if (!read && read.error().kind != Error::Kind::damaged) return tl::unexpected(read.error());
+    if (read) KESTREL_TRY(file_->write(offset, piece));
+    offset = offset + piece.size() == dead_from ? dead_to : offset + piece.size();
+  }
+  KESTREL_TRY(file_->sync());
+  KESTREL_TRY(disk_.sync_folder(disk::parent_of(path_)));
+  unsynced_ = needs_rewrite_ = false;
+  return {};
+}
+
+}  // namespace kestrel::records

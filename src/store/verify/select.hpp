@@ -1,0 +1,13 @@
+// Picks the bundles that a command is about.
+#pragma once
+
+#include "store/records/report.hpp"
+
+namespace kestrel::verify {
+
+// The publisher's bundles in a state folder: the one of that name, or all if it is empty. Fails if there is none. A
+// record that has lost even its name may be that of a newer version of any bundle, so it is never left out.
+Result<records::Report> select(disk::FileSystem& disk, const std::string& state, const crypto::PublicKey& publisher,
+                               const std::string& name, std::span<const records::PeerWord> words);
+
+}  // namespace kestrel::verify

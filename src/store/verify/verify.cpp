@@ -1,0 +1,382 @@
+#include "store/verify/verify.hpp"
+
+#include <mutex>
+#include <set>
+
+#include "bundle/audience.hpp"
+#include "bundle/names.hpp"
+#include "bundle/scan.hpp"
+#include "bundle/stream.hpp"
+#include "bundle/target.hpp"
+#include "core/base/bitmap.hpp"
+#include "core/disk/database_log.hpp"
+#include "core/disk/files.hpp"
+#include "store/inspect/companions.hpp"
+#include "store/inspect/read_back.hpp"
+#include "store/records/bookmark.hpp"
+#include "store/records/leftovers.hpp"
+#include "store/records/paths.hpp"
+#include "store/records/report.hpp"
+#include "store/records/versions.hpp"
+#include "store/verify/select.hpp"
+
+namespace kestrel::verify {
+namespace {
+
+using bundle::Entry;
+using Place = records::VersionStatus::Place;
+
+constexpr std::uint32_t kRunsPerBatch = 64;
+constexpr std::size_t kDoubtfulNamedMax = 8;
+constexpr Duration kPause = 100ms;
+constexpr Duration kLeasePatience = 60s;  // the kernel takes a lease away after 45 s
+constexpr int kAttemptsMax = 20;          // for a bundle that is replaced while it is read
+
+std::string describe(const bundle::NewEntry& entry) {
+  if (entry.kind == Entry::Kind::folder) return "a folder";
+  if (entry.kind == Entry::Kind::link) return "a link to " + bundle::shown(entry.target);
+  return fmt::format("{} file of {} bytes", entry.executable ? "an executable" : "a", entry.size);
+}
+
+// NTFS and exFAT usually show every file as executable, even the lock that a peer made beside its installed copies.
+bool all_seem_executable(disk::FileSystem& disk, const std::string& top) {
+  const std::string out = top.substr(0, top.rfind(fmt::format("/{}/", records::paths::kVersionsFolder)));
+  const auto lock = disk.stat(records::paths::lock(records::paths::workshop(out == top ? disk::parent_of(top) : out)));
+  const auto copy = disk.stat(top);
+  return disk.may_lack_modes(top) && lock && copy && lock->device == copy->device && (lock->mode & 0100) != 0;
+}
+
+class Comparison {
+ public:
+  Comparison(disk::FileSystem& disk, const std::string& top, const bundle::Index& index)
+      : disk_(disk),
+        top_(top),
+        index_(index),
+        all_seem_executable_(all_seem_executable(disk, top)),
+        named_(static_cast<std::uint32_t>(index.tree.entries().size())) {}
+
+  // In order of the entries, so that nothing is looked at through a folder that has become a link.
+  void check_names() {
+    const std::vector<Entry>& entries = index_.tree.entries();
+    for (std::uint32_t i = 0; i < entries.size(); ++i) {
+      if (named_.test(entries[i].parent)) {
+        named_.set(i);
+      } else if (const Status checked = check_entry(i); !checked) {
+        const bool missing = checked.error().kind == Error::Kind::not_found;
+        note(i, missing ? Difference::Kind::missing : Difference::Kind::differs,
+             missing ? "" : checked.error().message);
+      }
+    }
+  }
+
+  // Thread-safe.
+  void check_content(std::uint32_t first, std::uint32_t end, const Pause& pause) {
+    auto checks = inspect::read_back(disk_, top_, index_, first, end);
+    const auto leased = [&] { return !checks && checks.error().kind == Error::Kind::busy; };
+    for (Duration waited{}; pause && leased() && waited < kLeasePatience; waited += kPause) {
+      pause(kPause);
+      checks = inspect::read_back(disk_, top_, index_, first, end);
+    }
+    const std::scoped_lock lock(mutex_);
+    if (!checks) unchecked_.try_emplace(index_.slices(first).front().entry, checks.error().message);
+    if (!checks && !leased()) flawed_.push_back(first);
+    for (std::uint32_t segment = first; checks && segment < end; ++segment) note(segment, (*checks)[segment - first]);
+  }
+
+  [[nodiscard]] const std::vector<std::uint32_t>& flawed() const { return flawed_; }
+
+  std::vector<Difference> take() {
+    for (auto& [entry, reason] : unchecked_) note(entry, Difference::Kind::unchecked, std::move(reason));
+    for (const std::uint32_t entry : doubtful_) note(entry, Difference::Kind::doubtful, "it may differ");
+    std::ranges::sort(differences_, {}, &Difference::path);
+    return std::move(differences_);
+  }
+
+ private:
+  void note(std::uint32_t segment, const inspect::SegmentCheck& check) {
+    if (!check.flaws.empty()) {
+      flawed_.push_back(segment);
+      for (const std::uint32_t entry : bundle::doubtful_entries(index_, segment)) doubtful_.insert(entry);
+    }
+    for (const inspect::Flaw& flaw : check.flaws) {
+      note(flaw.entry, Difference::Kind::differs,
+           flaw.detail.empty() ? "its content is not what was signed" : flaw.detail);
+    }
+    for (const std::uint32_t entry : check.cached) {
+      unchecked_.try_emplace(entry, inspect::describe_cached(top_, index_.tree, entry));
+    }
+  }
+
+  [[nodiscard]] std::string path_of(std::uint32_t entry) const { return disk::join(top_, index_.tree.path(entry)); }
+
+  void note(std::uint32_t entry, Difference::Kind kind, std::string detail) {
+    if (named_.set(entry)) differences_.push_back({kind, path_of(entry), std::move(detail)});
+  }
+
+  Status check_entry(std::uint32_t i) {
+    const Entry& listed = index_.tree.entries()[i];
+    const bundle::NewEntry wanted{
+        .kind = listed.kind, .executable = listed.executable, .size = listed.size, .target = index_.tree.target(i)};
+    const std::string path = path_of(i);
+    const disk::Stat stat = KESTREL_TRY(disk_.stat(path));
+    bundle::NewEntry found = KESTREL_TRY(bundle::entry_at(disk_, path, stat));
+    if (all_seem_executable_ && found.executable) found.executable = wanted.executable;
+    if (std::tie(found.kind, found.executable, found.size, found.target) !=
+        std::tie(wanted.kind, wanted.executable, wanted.size, wanted.target)) {
+      return failure(Error::Kind::damaged, "it is {}, and should be {}", describe(found), describe(wanted));
+    }
+    const auto log =
+        i == 0 && wanted.kind == Entry::Kind::file ? KESTREL_TRY(inspect::own_log(disk_, path)) : std::nullopt;
+    if (log) note_log(i, *log);
+    if (wanted.kind != Entry::Kind::folder) return {};
+    const std::string relative = i == 0 ? "" : index_.tree.path(i) + '/';
+    for (const disk::Entry& child : KESTREL_TRY(disk_.list(path))) {
+      if (index_.tree.find(relative + child.name)) continue;
+      differences_.push_back({Difference::Kind::extra, disk::join(path, child.name)});
+      KESTREL_TRY(check_log(relative + child.name));
+    }
+    return {};
+  }
+
+  void note_log(std::uint32_t entry, const std::string& log) {
+    note(entry, Difference::Kind::differs, fmt::format("programs read it with the changes in {}", bundle::shown(log)));
+  }
+
+  // An extra file may be a log that changes what programs read in a signed one.
+  Status check_log(const std::string& extra) {
+    const std::optional<std::string> logged = disk::logged_file(extra);
+    const std::optional<std::uint32_t> entry = logged ? index_.tree.find(*logged) : std::nullopt;
+    if (!entry || index_.tree.entries()[*entry].kind != Entry::Kind::file) return {};
+    const std::string log = path_of(*entry) + extra.substr(logged->size());
+    if (KESTREL_TRY(disk::may_hold_changes(disk_, log))) note_log(*entry, log);
+    return {};
+  }
+
+  disk::FileSystem& disk_;
+  const std::string& top_;
+  const bundle::Index& index_;
+  const bool all_seem_executable_;
+  std::mutex mutex_;
+  Bitmap named_;  // entries that a difference names, and all beneath them
+  std::vector<Difference> differences_;
+  std::map<std::uint32_t, std::string> unchecked_;  // by entry
+  std::set<std::uint32_t> doubtful_;
+  std::vector<std::uint32_t> flawed_;  // segments
+};
+
+constexpr std::string_view kStillHere = "it has been withdrawn, and its files are still here";
+
+// They may have come back from a backup.
+Status check_files_are_gone(disk::FileSystem& disk, const VerifyRequest& request, const records::BundleStatus& status) {
+  const bundle::SignedHead& head = status.newest.head;
+  std::string out = request.out;
+  if (out.empty()) out = status.withdrawn ? disk::parent_of(status.withdrawn->path) : status.out;
+  if (out.empty()) return {};
+  return records::check_nothing_left(disk, std::array{disk::join(disk.resolve(out).value_or(out), head->name)});
+}
+
+// Which files a bundle's records point to. If this is not the same after a comparison, an update or a repair has come
+// in between, and the comparison is void.
+struct Subject {
+  records::VersionStatus newest;
+  std::optional<records::VersionStatus> version;  // that the files should be, if there are any
+  std::string path, top;                          // the second is where the first leads
+  std::optional<std::uint64_t> inode;
+  Status gone;  // of a withdrawal that has been carried out
+
+  Subject(disk::FileSystem& disk, const VerifyRequest& request, const records::BundleStatus& status)
+      : newest(status.newest), version(newest.place == Place::staged ? status.installed : newest) {
+    if (newest.head->withdrawn && newest.complete) gone = check_files_are_gone(disk, request, status);
+    if (!version || newest.head->withdrawn) return;
+    // Programs read what has the name in the output folder, even if the peer serves the version from elsewhere.
+    const std::string in_out = disk::join(request.out, version->head->name);
+    const bool moved = !request.out.empty() && (version->place == Place::installed || disk.stat(in_out));
+    path = moved ? in_out : version->path;
+    top = records::shown_top(disk, path);
+    if (const auto found = disk.stat(top)) inode = found->inode;
+  }
+
+  [[nodiscard]] bool same_as(const Subject& other) const {
+    const auto key = [](const Subject& it) {
+      return std::tuple(it.newest.head.id(), it.version ? it.version->head.id() : bundle::VersionId{}, it.top,
+                        it.inode);
+    };
+    return key(*this) == key(other);
+  }
+  // Where the file system cannot exchange two names, the bundle's is missing for a moment.
+  [[nodiscard]] bool between_names() const {
+    return version && !inode && newest.place == Place::staged && newest.origin.empty() &&
+           newest.decoded_bytes == newest.head->total_bytes;
+  }
+};
+
+void add_problem(Verdict& verdict, const std::string& problem) {
+  verdict.problem += (verdict.problem.empty() || problem.empty() ? "" : "; ") + problem;
+}
+
+std::string describe_doubtful(const std::vector<std::string>& paths) {
+  std::string named;
+  for (const std::string& path : std::span(paths).first(std::min(paths.size(), kDoubtfulNamedMax))) {
+    named += (named.empty() ? "" : ", ") + bundle::shown(path);
+  }
+  if (paths.size() > kDoubtfulNamedMax) named += fmt::format(" and {} more", paths.size() - kDoubtfulNamedMax);
+  return fmt::format("{} may differ too, since this machine has no hash of each file of this version", named);
+}
+
+Verdict judge(disk::FileSystem& disk, const VerifyRequest& request, const Subject& subject) {
+  const records::VersionStatus& newest = subject.newest;
+  const bundle::SignedHead& head = subject.path.empty() ? newest.head : subject.version->head;
+  Verdict verdict{.head = *head, .path = subject.path};
+  if (head->withdrawn) {
+    if (!newest.complete) verdict.problem = kStillHere;
+    if (!subject.gone) verdict.problem = subject.gone.error().message;
+  } else if (newest.place == Place::staged && !newest.origin.empty() &&
+             newest.decoded_bytes == newest.head->total_bytes) {
+    verdict.problem =
+        fmt::format("version {} is incomplete: it is still to be copied to the output folder", newest.head->number);
+  } else if (newest.place == Place::staged) {
+    verdict.problem = fmt::format("version {} is incomplete: {} of {} bytes are here", newest.head->number,
+                                  newest.decoded_bytes, newest.head->total_bytes);
+  }
+  // A stopped peer's complaint about files that are served in place may be out of date, and they are read below.
+  const bool refused =
+      newest.place != Place::installed && !newest.complete && records::peer_is_running(disk, request.state);
+  if (refused || !verdict.problem.empty() || (!subject.path.empty() && !subject.inode))
+    add_problem(verdict, newest.problem);
+  if (!newest.head.is_trusted()) add_problem(verdict, fmt::format("it {}", bundle::kUntrustedText));
+  if (subject.path.empty()) return verdict;
+  const bool in_place = subject.version->place >= Place::published && subject.top == subject.version->path;
+  if (const Status own = records::check_not_set_back(disk, request.state, subject.path, head); !own && !in_place)
+    add_problem(verdict, own.error().message);
+
+  const Result<bundle::Index> index = records::read_index(disk, request.state, head);
+  if (!index) {
+    add_problem(verdict, index.error().message + ": run the peer, which fetches the index again");
+    return verdict;
+  }
+  bool unchecked = false;
+  std::vector<std::string> doubtful;
+  const OnFlaws on_flaws = [&](std::vector<std::uint32_t> segments) { verdict.flawed = std::move(segments); };
+  for (Difference& found :
+       compare(disk, subject.top, *index, request.parallel, request.progress, request.pause, on_flaws)) {
+    found.path.replace(0, subject.top.size(), subject.path);
+    if (found.kind == Difference::Kind::unchecked) {
+      if (!std::exchange(unchecked, true)) add_problem(verdict, "not every byte could be checked: " + found.detail);
+    } else if (found.kind == Difference::Kind::doubtful) {
+      doubtful.push_back(std::move(found.path));
+    } else if (found.kind != Difference::Kind::extra || subject.version->place != Place::published) {
+      verdict.differences.push_back(std::move(found));  // a publisher's folder may hold what publish left out
+    }
+  }
+  if (!doubtful.empty()) add_problem(verdict, describe_doubtful(doubtful));
+  return verdict;
+}
+
+std::optional<Subject> look_again(disk::FileSystem& disk, const VerifyRequest& request, const std::string& name) {
+  const records::Report report =
+      records::read_report(disk, request.state, request.publisher, request.words).value_or(records::Report{});
+  for (const records::BundleStatus& status : report.bundles) {
+    if (status.newest.head->name == name) return Subject(disk, request, status);
+  }
+  return std::nullopt;
+}
+
+// The record comes first, since a peer that is told may be stopped before it has looked.
+void record_finding(disk::FileSystem& disk, const VerifyRequest& request, const Subject& subject, Verdict& verdict) {
+  if (!request.on_flaws || subject.path.empty()) return;
+  const bundle::VersionId& id = subject.version->head.id();
+  const auto folder_of = [&](const std::string& path) { return disk.resolve(disk::parent_of(path)).value_or(path); };
+  const bool is_own_copy = folder_of(subject.path) == folder_of(subject.version->path);
+  if (is_own_copy && verdict.ok()) records::set_found_flawed(disk, request.state, id, false);
+  if (is_own_copy && verdict.faults() > 0 && !records::set_found_flawed(disk, request.state, id, true))
+    add_problem(verdict, "the state folder did not take this finding, so status may not show it");
+  if (verdict.faults() > 0 || !verdict.flawed.empty()) request.on_flaws(id, verdict.flawed);
+}
+
+Verdict verify_bundle(disk::FileSystem& disk, const VerifyRequest& request, Subject subject) {
+  for (int attempt = 1;; ++attempt) {
+    Verdict verdict = judge(disk, request, subject);
+    // A tree that has been replaced meanwhile is still sound, but no longer what programs find.
+    const bool stands =
+        verdict.ok() && verdict.differences.empty() && records::shown_top(disk, subject.path) == subject.top;
+    const std::optional<Subject> now = stands ? std::nullopt : look_again(disk, request, verdict.head->name);
+    if (!now || (now->same_as(subject) && !(now->between_names() && records::peer_is_running(disk, request.state)))) {
+      record_finding(disk, request, subject, verdict);
+      return verdict;
+    }
+    if (attempt == kAttemptsMax) {
+      verdict.differences.clear();
+      verdict.problem = "it was replaced each time that it was being read: verify it again";
+      return verdict;
+    }
+    if (request.pause && now->between_names()) request.pause(kPause);
+    subject = *now;
+  }
+}
+
+// Of a name that has been published again. Only the peer knows all the places, so its last word holds.
+void add_withdrawn_files(disk::FileSystem& disk, const std::string& state, const records::BundleStatus& status,
+                         Verdict& verdict) {
+  const bundle::SignedHead& head = status.newest.head;
+  const std::string left = records::read_leftovers(disk, state, head.id());
+  if (left.empty()) return;
+  verdict.obstacle = left;
+  for (const auto& home : records::list_homes(disk, status.out, head->name).value_or(std::vector<records::Home>{})) {
+    if (home.adopted || home.number >= head->floor) continue;
+    for (std::string& file : records::read_kept(disk, home)) {
+      if (disk.stat(file)) verdict.differences.push_back({Difference::Kind::extra, std::move(file)});
+    }
+  }
+}
+
+}  // namespace
+
+std::string_view to_string(Difference::Kind kind) {
+  constexpr std::array<std::string_view, 5> kNames{"missing", "extra", "differs", "unchecked", "doubtful"};
+  return kNames[static_cast<std::size_t>(kind)];
+}
+
+std::vector<Difference> compare(disk::FileSystem& disk, const std::string& top, const bundle::Index& index,
+                                const bundle::ParallelFor& parallel, const bundle::OnProgress& progress,
+                                const Pause& pause, const OnFlaws& on_flaws) {
+  Comparison comparison(disk, top, index);
+  comparison.check_names();
+  const auto segments = static_cast<std::uint32_t>(index.segments.size());
+  for (std::vector<std::uint32_t> bounds{0}; bounds.back() < segments; bounds = {bounds.back()}) {
+    while (bounds.size() <= kRunsPerBatch && bounds.back() < segments) {
+      bounds.push_back(inspect::end_of_run(index, bounds.back(), segments));
+    }
+    std::ignore = bundle::for_each(parallel, bounds.size() - 1, [&](std::size_t i) {
+      comparison.check_content(bounds[i], bounds[i + 1], pause);
+      return Status{};
+    });
+    if (progress) progress(index.segments[bounds.back() - 1].end(), index.tree.total_bytes());
+  }
+  if (on_flaws && !comparison.flawed().empty()) on_flaws(comparison.flawed());
+  return comparison.take();
+}
+
+std::vector<Difference> compare_names(disk::FileSystem& disk, const std::string& top, const bundle::Index& index) {
+  Comparison comparison(disk, top, index);
+  comparison.check_names();
+  return comparison.take();
+}
+
+Result<std::vector<Verdict>> verify(disk::FileSystem& disk, const VerifyRequest& request) {
+  const records::Report report =
+      KESTREL_TRY(select(disk, request.state, request.publisher, request.name, request.words));
+  std::vector<Verdict> verdicts;
+  verdicts.reserve(report.bundles.size() + report.damaged.size());
+  for (const records::BundleStatus& status : report.bundles) {
+    verdicts.push_back(verify_bundle(disk, request, {disk, request, status}));
+    add_withdrawn_files(disk, request.state, status, verdicts.back());
+  }
+  for (const auto& [name, number, problem] : report.damaged) {
+    verdicts.push_back(
+        {name.empty() ? std::nullopt : std::optional(bundle::Head{.name = name, .number = number}), "", problem});
+  }
+  for (const std::string& pattern : report.unmatched) verdicts.push_back({.problem = bundle::unmatched_text(pattern)});
+  return verdicts;
+}
+
+}  // namespace kestrel::verify

@@ -1,0 +1,88 @@
+#include "swarm/cast/audience.hpp"
+
+namespace kestrel::cast {
+namespace {
+
+constexpr std::size_t kMembersMax = 16384, kSampleMax = 15;
+constexpr double kBehindPackets = 1000;
+constexpr double kReportsRemembered = 150, kMissedMax = 8, kCasterDeafShare = 0.72;
+constexpr double kDeafShare = 0.8, kBehindRatio = 1.25;  // of the middling member's survival, and of its lack
+
+}  // namespace
+
+double quantile(std::vector<double> values, double share) {
+  if (values.empty()) return 0;
+  const auto place = values.begin() + std::lround(std::ceil(share * static_cast<double>(values.size() - 1)));
+  std::ranges::nth_element(values, place);
+  return *place;
+}
+
+std::optional<Report> Audience::receive(Time now, const link::Address& from, const Envelope& envelope,
+                                        ByteSpan datagram) {
+  auto found = members_.find(envelope.member);
+  std::optional<Cipher> fresh;
+  if (found == members_.end() && members_.size() == kMembersMax) return std::nullopt;
+  if (found == members_.end()) fresh = Cipher::of_member(suite_, key_, envelope.member);
+  auto report = Report::parse((fresh ? *fresh : found->second.cipher).open(envelope, datagram));
+  if (!report) return std::nullopt;
+  if (fresh) {
+    for (auto& [id, earlier] : members_) earlier.left = earlier.left || earlier.address == from;  // it has joined anew
+    found = members_.emplace(envelope.member, Member{.cipher = std::move(*fresh), .left = true}).first;
+  }
+  Member& member = found->second;
+  if (envelope.counter < member.next_serial) return std::nullopt;
+
+  if (!fresh)
+    missed_ += (std::min<double>(envelope.counter - member.next_serial, kMissedMax) - missed_) /
+               std::min(++reports_, kReportsRemembered);
+  member.next_serial = envelope.counter + 1;
+  member.heard_at = now;
+  member.address = from;
+  size_ = size_ + (std::exchange(member.left, report->leaving) ? 1 : 0) - (report->leaving ? 1 : 0);
+  member.hearing = report->hearing;
+  member.end = report->end;
+  member.lack = report->lack;
+  member.behind = report->lack > lack_ + kBehindPackets;
+  if (report->in_turn || sample_.size() < kSampleMax) {
+    std::erase(sample_, envelope.member);
+    sample_.push_back(envelope.member);
+    if (sample_.size() > kSampleMax) sample_.pop_front();
+  }
+  return report;
+}
+
+void Audience::review(Time now, Counter counter, Duration patience, Duration short_patience) {
+  std::erase_if(members_, [&](const auto& entry) { return now - entry.second.heard_at > patience; });
+  addresses_.clear();
+  for (auto& [id, member] : members_) {
+    const bool served =
+        !member.behind && (1.0 * counter - member.end) * (1 - member.hearing.loss(loss_).share) >= member.lack;
+    member.left = member.left || (served && now - member.heard_at > short_patience);
+    if (!member.left) addresses_.push_back(member.address);
+  }
+  size_ = addresses_.size();
+  std::erase_if(sample_, [&](MemberId id) { return !members_.contains(id) || members_.at(id).left; });
+  if (sample_.empty()) return;
+  const auto median = [&](auto value_of) {
+    std::vector<double> values;
+    values.reserve(sample_.size());
+    for (const MemberId id : sample_) values.push_back(value_of(members_.at(id)));
+    return quantile(std::move(values), 0.5);
+  };
+  // Of two halves, the better counts: the other then waits, whereas packets that nobody needs are lost for good.
+  loss_ = {.share = -median([&](const Member& one) { return -one.hearing.loss(presumed_).share; }),
+           .run = median([&](const Member& one) { return one.hearing.loss(presumed_).run; })};
+  lack_ = median([](const Member& one) { return one.lack; });
+}
+
+bool Audience::is_from_deaf(const Report& report) const {
+  return 1 - report.hearing.loss(loss_).share < kDeafShare * (1 - loss_.share);
+}
+
+bool Audience::hears_better() const {
+  return reports_ >= kReportsRemembered / 2 && 1 / (1 + missed_) < kCasterDeafShare * (1 - loss_.share);
+}
+
+bool Audience::is_from_behind(const Report& report) const { return report.lack > kBehindRatio * lack_; }
+
+}  // namespace kestrel::cast

@@ -1,0 +1,61 @@
+#include "swarm/cast/cipher.hpp"
+
+#include "core/code/packet.hpp"
+
+namespace kestrel::cast {
+namespace {
+
+std::uint64_t nonce_of(const Envelope& envelope) {
+  return std::uint64_t{static_cast<std::uint8_t>(envelope.kind)} << 32 | envelope.counter;
+}
+
+}  // namespace
+
+std::optional<Envelope> Envelope::of(ByteView datagram) {
+  Reader in(datagram);
+  Envelope envelope{static_cast<link::Kind>(in.u8()), in.fixed<CastId>(), in.fixed<Counter>()};
+  if (envelope.has_member()) envelope.member = in.fixed<MemberId>();
+  const bool fits = in.left() > crypto::kTagBytes && datagram.size() <= link::kDatagramBytesMax;
+  return fits && link::is_of_cast(datagram) ? std::optional(envelope) : std::nullopt;
+}
+
+void Envelope::write(Writer& out) const {
+  out.u8(static_cast<std::uint8_t>(kind));
+  out.fixed(id);
+  out.fixed(counter);
+  if (has_member()) out.fixed(member);
+}
+
+Cipher Cipher::of_member(const link::Suite& suite, const crypto::Secret& cast_key, MemberId member) {
+  Bytes label = to_bytes(as_bytes("kestrel cast 1 member"));
+  Writer(label).fixed(member);
+  return Cipher(suite.seal(crypto::Cipher::chacha20_poly1305, crypto::hmac(cast_key, label)));
+}
+
+ByteView Cipher::seal(const Envelope& envelope, ByteView message) {
+  assert(!message.empty() && message.size() <= envelope.message_bytes_max());
+  datagram_.clear();
+  Writer out(datagram_);
+  envelope.write(out);
+  datagram_.resize(envelope.bytes() + message.size() + crypto::kTagBytes);
+  const ByteSpan all = datagram_;
+  seal_->seal(nonce_of(envelope), all.first(envelope.bytes()), message, all.subspan(envelope.bytes()));
+  return all;
+}
+
+ByteView Cipher::open(const Envelope& envelope, ByteSpan datagram) {
+  const ByteSpan sealed = datagram.subspan(envelope.bytes());
+  if (!seal_->open(nonce_of(envelope), datagram.first(envelope.bytes()), sealed)) return {};
+  return sealed.first(sealed.size() - crypto::kTagBytes);
+}
+
+Coefficients::Coefficients(const crypto::Secret& cast_key)
+    : salt_(link::first_word(crypto::hmac(cast_key, as_bytes("kestrel cast 1 coefficients")))) {}
+
+ByteView Coefficients::of(Counter counter, const code::Layout& layout, std::uint32_t group) {
+  row_.resize(layout.members(group).size());
+  code::coefficients_from_seed(salt_ + counter, row_);
+  return row_;
+}
+
+}  // namespace kestrel::cast

@@ -1,0 +1,42 @@
+// Chooses the packets that a caster recodes from segments which it is still receiving.
+//
+// A mix of what it has of a group is of use only to a member that has less of that. So each group is sent a little less
+// than would bring the middling member level with the caster. The first pass sends the rest, once the segment is whole.
+#pragma once
+
+#include <deque>
+
+#include "swarm/assemble/assembler.hpp"
+
+namespace kestrel::cast {
+
+class Onward {
+ public:
+  struct Choice {
+    std::shared_ptr<const assemble::Piece> piece;
+    std::uint32_t group;
+  };
+
+  Onward(const assemble::Assembler& assembler, wire::Slot slot)
+      : assembler_(assembler), assembly_(assembler.at(slot)) {}
+
+  // The next packet of a segment that the crowd `wanted` whole, if it has one. `loss` is the middling member's.
+  std::optional<Choice> next(Time now, const Bitmap& wanted, double loss);
+  // How many packets of each group of that segment have been sent, which it then forgets. Empty if none.
+  std::vector<float> take_sent(std::uint32_t segment);
+
+ private:
+  struct Sent {
+    assemble::PieceId piece;
+    std::vector<float> groups;
+  };
+
+  void line_up(const Bitmap& wanted, double loss);
+
+  const assemble::Assembler& assembler_;
+  const assemble::Assembly& assembly_;
+  std::map<std::uint32_t, Sent> sent_;
+  std::deque<Choice> line_;
+};
+
+}  // namespace kestrel::cast

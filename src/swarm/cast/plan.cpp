@@ -1,0 +1,293 @@
+#include "swarm/cast/plan.hpp"
+
+#include <numeric>
+
+namespace kestrel::cast {
+namespace {
+
+// Segments take turns, so that a run of losses is spread over many. But those in turn are in every member's memory, and
+// a newer version throws them away. So they hold at most these bytes, and these seconds or that share of the version.
+constexpr double kWidthPerRun = 1.5, kWidthMin = 2;
+constexpr double kInTurnBytesMax = 64 << 20, kInTurnSecondsMax = 12, kInTurnShareMax = 0.25;
+// A first pass should leave this many members short. Fewer would waste packets, and more would cost reports.
+constexpr double kShortMembers = 5;
+// In standard deviations. A repair that falls short costs a report, and one that is too long costs the channel.
+constexpr double kRepairMargin = -0.4, kPageMargin = 2, kSpareMargin = 3;
+constexpr double kSpareRuns = 3;  // of losses, which could take all of a short repair
+// A member waits if it lacks more of a segment than chance explains. So that is the most that it can cost the rest.
+constexpr double kPromptDeviations = 2.5, kPromptShareMin = 0.07, kPromptShareMax = 0.2;
+// Mixing a packet, or taking one in, costs far less if the one before was of the same group. So the groups of many
+// packets are chosen at once, and sorted. That is never all that is left, since a claim may shrink.
+constexpr double kBurstShare = 0.6;
+constexpr double kBurstPackets = 24;  // over the length of a run of losses, which must not fall on one group
+constexpr std::size_t kClaimsMax = 2048, kWholeNeedsMax = 96, kAskersMax = 8;
+constexpr Duration kMemory = 3s, kWorkInHand = 300ms;
+
+}  // namespace
+
+// ---- Needs ----
+
+void Plan::on_report(Time now, const link::Address& from, const Report& report, bool behind) {
+  if (report.end < forgotten_) return;
+  for (const Need& need : report.needs) take_need(now, report, behind, need);
+  if (const auto repairs = queues_.find(kRepair); repairs != queues_.end()) {
+    for (Claim& claim : repairs->second) {
+      const bool asks = std::ranges::count(report.needs, claim.entry->first, &Need::blob) > 0;
+      if (asks && claim.askers.size() < kAskersMax && std::ranges::count(claim.askers, from) == 0)
+        claim.askers.push_back(from);
+    }
+  }
+  take_runs(now, report, behind);
+  admit(now);
+}
+
+void Plan::take_runs(Time now, const Report& report, bool behind) {
+  const Bitmap& must_wait = behind ? supply_.held() : passed_;
+  for (std::size_t taken = 0; const auto& [first, count] : report.runs) {
+    if (first + count > wanted_.size()) return;
+    if (!behind) wanted_.set_range(first, first + count, true);
+    for (std::uint32_t segment = must_wait.find(true, first); segment < first + count && taken++ < kWholeNeedsMax;
+         segment = must_wait.find(true, segment + 1))
+      take_need(now, report, behind, {.blob = {segment}, .waits = true});
+  }
+}
+
+Plan::Entry* Plan::job_for(const Blob& blob) {
+  if (claims_ >= kClaimsMax) return nullptr;
+  if (const auto found = jobs_.find(blob); found != jobs_.end()) return &*found;
+  auto layout = supply_.layout(blob);
+  if (!layout) return nullptr;
+  if (!blob.page) symbols_mean_ += (layout->symbols() - symbols_mean_) / ++jobs_made_;
+  return &*jobs_.emplace(blob, Job{std::move(layout)}).first;
+}
+
+void Plan::take_need(Time now, const Report& report, bool behind, const Need& need) {
+  Entry* entry = job_for(need.blob);
+  if (entry == nullptr) return;
+  const Job& job = entry->second;
+  const std::int64_t sent = job.sent - (job.log.end() - std::ranges::lower_bound(job.log, report.end));
+  const bool unsent = !need.blob.page && (!passed_.test(*need.blob.segment) || (sent == 0 && job.first_need > 0));
+  const Rank rank = need.blob.page      ? kPage
+                    : !need.waits       ? kRepair
+                    : unsent && !behind ? kFirst
+                                        : kWaiting + standing_of(report.lack);
+  claim(now, *entry, rank, need.counts, sent,
+        rank == kFirst ? conditions_.loss : report.hearing.loss(conditions_.loss));
+}
+
+void Plan::claim(Time now, Entry& entry, Rank rank, const wire::GroupCounts& counts, std::int64_t sent,
+                 const rate::Loss& loss, const std::vector<float>& since) {
+  const code::Layout& layout = *entry.second.layout;
+  std::vector<float> needs(layout.groups());
+  for (std::uint32_t group = 0; group < layout.groups(); ++group) {
+    const std::uint32_t owned = layout.owned(group);
+    needs[group] = counts.size() == needs.size() ? std::min<std::uint32_t>(counts[group], owned) : owned;
+  }
+  const double total = std::reduce(needs.begin(), needs.end());
+  const auto until = [&](double deviations) { return sent + packets_for(total, deviations, loss); };
+  const double margin = rank == kFirst ? first_margin() : rank == kPage ? kPageMargin : kRepairMargin;
+  if (rank == kFirst) {
+    if (passed_.set(*entry.first.segment)) entry.second.first_from = sent;
+    entry.second.first_need = std::max(entry.second.first_need, total);
+  }
+  // A member that waits may have gone by the time that its turn comes. If it has not, it asks again.
+  const Time lapses_at = rank >= kWaiting ? now + kMemory + 2 * conditions_.answer_time : kNever;
+  raise(rank, {&entry, until(margin), needs, since, lapses_at});
+  // With nothing else to send, more packets cost nothing and may save a round trip.
+  const double spare = kSpareMargin * (1 + std::min(1.0, to_seconds(conditions_.answer_time)));
+  if (rank == kFirst) std::ranges::fill(needs, 0.5F);  // so that what members go on to ask for outweighs it
+  if (supply_.held().all())
+    raise(kSpare, {&entry, until(margin + spare) + std::llround(kSpareRuns * std::min(loss.run, 8.0)), needs});
+}
+
+std::int64_t Plan::packets_for(double need, double deviations, const rate::Loss& loss) const {
+  return std::llround(std::max(need, (need + deviations * std::sqrt(need * scatter(loss))) / (1 - loss.share)));
+}
+
+// Roughly the point of the normal distribution beyond which kShortMembers of the audience lie.
+double Plan::first_margin() const {
+  const double odds = std::max(1.0, static_cast<double>(conditions_.members) / kShortMembers);
+  return std::max(kRepairMargin, std::sqrt(2 * std::log(odds)) - 0.9);
+}
+
+void Plan::raise(Rank rank, Claim fresh) {
+  if (fresh.left() <= 0) return;
+  fresh.sent.resize(fresh.needs.size());
+  Queue& queue = queues_[rank];
+  const auto old = std::ranges::find(queue, fresh.entry, &Claim::entry);
+  if (old == queue.end()) {
+    ++fresh.entry->second.claims, ++claims_;
+    return queue.push_back(std::move(fresh));
+  }
+  const auto survival = static_cast<float>(1 - conditions_.loss.share);
+  for (std::size_t group = 0; group < fresh.needs.size(); ++group)
+    fresh.needs[group] = std::max(fresh.needs[group], old->needs[group] - survival * old->sent[group]);
+  fresh.until = std::max(fresh.until, old->until);
+  fresh.askers = std::move(old->askers);
+  fresh.ahead = std::move(old->ahead);
+  *old = std::move(fresh);
+}
+
+// Claims first passes, a little ahead of their turn.
+void Plan::admit(Time now) {
+  for (std::uint32_t at = wanted_.find(true); at < wanted_.size(); at = wanted_.find(true, (at / 64 + 1) * 64)) {
+    const std::uint32_t word = at / 64;
+    for (auto bits = wanted_.word(word) & supply_.held().word(word); bits != 0; bits &= bits - 1) {
+      if (queues_.contains(kFirst) && has_enough(queues_[kFirst])) return;
+      const std::uint32_t segment = word * 64 + std::countr_zero(bits);
+      const std::vector<float> early = supply_.take_sent(segment);
+      if (!passed_.test(segment)) {
+        Entry* entry = job_for({segment});
+        if (entry == nullptr) return;
+        const std::int64_t sent = std::ssize(entry->second.log) + std::lround(std::reduce(early.begin(), early.end()));
+        claim(now, *entry, kFirst, {}, entry->second.sent - sent, conditions_.loss, early);
+      }
+      wanted_.set(segment, false);
+    }
+  }
+}
+
+template <class Test>
+void Plan::drop_claims(Test is_over) {
+  for (auto& [rank, queue] : queues_) {
+    claims_ -= std::erase_if(queue, [&, its_rank = rank](const Claim& claim) {
+      return is_over(its_rank, claim) && (--claim.entry->second.claims, true);
+    });
+  }
+  std::erase_if(queues_, [](const auto& entry) { return entry.second.empty(); });
+}
+
+void Plan::review(Time now, Counter counter, const Conditions& conditions) {
+  conditions_ = conditions;
+  // A first pass may last for long, and goes by what is known at its end.
+  if (const auto first = queues_.find(kFirst); first != queues_.end()) {
+    for (Claim& claim : first->second) {
+      const Job& job = claim.entry->second;
+      claim.until = job.first_from + packets_for(job.first_need, first_margin(), conditions.loss);
+    }
+  }
+  drop_claims([&](Rank rank, const Claim& claim) {
+    const Job& job = claim.entry->second;
+    if (claim.left() <= 0) return true;
+    return rank == kSpare ? job.claims == 1 && now - job.needed_at > 3 * conditions.answer_time
+                          : now > claim.lapses_at && now - job.needed_at > kMemory;
+  });
+  const double remembered = to_seconds(kMemory + conditions.answer_time) * conditions.packets_per_second;
+  forgotten_ = std::max<double>(forgotten_, counter - remembered);
+  for (auto& [blob, job] : jobs_) {
+    job.log.erase(job.log.begin(), std::ranges::lower_bound(job.log, forgotten_));
+    // Those went by unicast, and must not seem to be on their way until the next multicast.
+    if (counter > 0) std::fill(std::ranges::lower_bound(job.log, counter), job.log.end(), counter - 1);
+  }
+  std::erase_if(jobs_, [](const Entry& entry) { return entry.second.claims == 0 && entry.second.log.empty(); });
+  admit(now);
+}
+
+// ---- Turns ----
+
+std::size_t Plan::width() const {
+  const double packets = std::min(
+      kInTurnBytesMax / rate::kPacketBytes,
+      std::max(kInTurnSecondsMax * conditions_.packets_per_second, kInTurnShareMax * symbols_mean_ * wanted_.size()));
+  return std::lround(std::max(kWidthMin, std::min(kWidthPerRun * conditions_.loss.run, packets / (symbols_mean_ + 1))));
+}
+
+// That of a two-state chain, which is looked at once in each round of turns.
+double Plan::scatter(const rate::Loss& loss) const {
+  const double alike = std::pow(std::max(0.0, 1 - 1 / (loss.run * (1 - loss.share))), width());
+  return loss.share * (1 + alike) / (1 - alike);
+}
+
+// Each group gets its share of the need, and equals take turns.
+std::uint32_t Plan::next_group(const Claim& claim) {
+  const auto groups = static_cast<std::uint32_t>(claim.needs.size());
+  const std::uint32_t last = claim.entry->second.group;
+  std::uint32_t best = (last + 1) % groups;
+  for (std::uint32_t step = 2; step <= groups; ++step) {
+    const std::uint32_t group = (last + step) % groups;
+    if (claim.needs[group] * (claim.sent[best] + 0.5F) > claim.needs[best] * (claim.sent[group] + 0.5F)) best = group;
+  }
+  return best;
+}
+
+std::uint32_t Plan::take_group(Claim& claim) const {
+  if (claim.ahead.empty()) {
+    const auto groups = static_cast<double>(claim.needs.size());
+    const double rounds = std::floor(std::min(kBurstShare * static_cast<double>(claim.left()) / groups,
+                                              kBurstPackets / std::max(conditions_.loss.run, 1.5)));
+    claim.ahead.resize(rounds < 2 ? 1 : std::lround(rounds * groups));
+    for (std::uint8_t& group : claim.ahead) {
+      group = claim.entry->second.group = next_group(claim);
+      ++claim.sent[group];
+    }
+    std::ranges::sort(claim.ahead, std::greater{});
+  }
+  const std::uint32_t group = claim.ahead.back();
+  claim.ahead.pop_back();
+  return group;
+}
+
+std::optional<Plan::Choice> Plan::take_turn(Time now, Counter counter, Rank rank, Queue& queue) {
+  const auto in_turn =
+      rank == kRepair || rank == kSpare ? queue.size() : std::min(queue.size(), rank == kPage ? 8 * width() : width());
+  if (in_turn < queue.size()) supply_.prepare(now, queue[in_turn].entry->first);
+  for (std::size_t tries = 0; tries <= in_turn; ++tries) {
+    // Now and then a turn is left out, or a full queue that drops every second packet would starve half of them.
+    const std::size_t turn = turns_[rank]++;
+    Claim& claim = queue[(turn + turn / (8 * in_turn)) % in_turn];
+    Entry& entry = *claim.entry;
+    auto& [blob, job] = entry;
+    const Supply::State state = claim.left() > 0 ? supply_.prepare(now, blob) : Supply::State::failed;
+    if (state == Supply::State::failed) claim.until = 0, any_met_ = true;
+    if (state != Supply::State::ready) continue;
+    const std::uint32_t group = take_group(claim);
+    ++job.sent;
+    job.log.push_back(counter);
+    if (rank != kSpare) job.needed_at = now;
+    any_met_ = any_met_ || claim.left() <= 0;
+    return Choice{blob, *job.layout, group, std::span(claim.askers).first(claim.askers.size() % kAskersMax)};
+  }
+  return std::nullopt;
+}
+
+std::optional<Plan::Choice> Plan::next(Time now, Counter counter) {
+  if (std::exchange(any_met_, false) || queues_.empty()) {
+    drop_claims([](Rank /*rank*/, const Claim& claim) { return claim.left() <= 0; });
+    admit(now);
+  }
+  for (auto at = queues_.begin(); at != queues_.end(); ++at) {
+    // Repairs take their turns among the segments after them, so as to be spread as thinly.
+    if (const auto after = std::next(at); at->first == kRepair && after != queues_.end() && after->first != kSpare) {
+      repair_credit_ += 1 / (1 + 1.0 * std::min(width(), after->second.size()) / at->second.size());
+      if (repair_credit_ < 1) {
+        if (auto choice = take_turn(now, counter, after->first, after->second)) return choice;
+      }
+      repair_credit_ = std::max(0.0, repair_credit_ - 1);
+    }
+    if (auto choice = take_turn(now, counter, at->first, at->second)) return choice;
+  }
+  return std::nullopt;
+}
+
+// ---- What members are told ----
+
+bool Plan::lasts(const Queue& queue) const {
+  double packets = 0;
+  for (const Claim& claim : queue) packets += static_cast<double>(claim.left());
+  return packets > to_seconds(kWorkInHand + 2 * conditions_.answer_time) * conditions_.packets_per_second;
+}
+
+bool Plan::running_out() const {
+  return std::ranges::none_of(queues_, [&](const auto& one) { return one.first != kSpare && lasts(one.second); });
+}
+
+void Plan::instruct(Tick& tick) const {
+  const auto stocked = std::ranges::find_if(
+      queues_, [&](const auto& one) { return one.first >= kFirst && one.first != kSpare && has_enough(one.second); });
+  tick.asks_below = stocked == queues_.end() ? Tick::kAsksAll : std::max(0, stocked->first - kWaiting);
+  tick.width = width() + (queues_.contains(kRepair) ? queues_.at(kRepair).size() : 0);
+  const double by_chance = jobs_made_ == 0 ? 0 : std::sqrt(scatter(conditions_.loss) / symbols_mean_);
+  tick.prompt_share = std::clamp(kPromptDeviations * by_chance, kPromptShareMin, kPromptShareMax);
+}
+
+}  // namespace kestrel::cast

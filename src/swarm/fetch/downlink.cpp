@@ -1,0 +1,80 @@
+#include "swarm/fetch/downlink.hpp"
+
+namespace kestrel::fetch {
+namespace {
+
+constexpr double kOtherShare = 0.001;   // of a capped downlink, left for what is neither data nor a report
+constexpr double kIdleRate = 8;         // and for the pings of each neighbour
+constexpr double kOverLinkRate = 1.05;  // at the start, so that a thin link is not sent a fast one's first burst
+constexpr double kPageRate = 7 * rate::kPacketBytes;  // for each packet: enough for a page to fit the opening burst
+// Parents fall short of their grants now and then, and never pass them. So what is left of a cap is slowly made up.
+constexpr double kUnusedSecondsMax = 0.3, kMakeUpSeconds = 10;
+constexpr double kDebtSecondsMax = 10;  // of a cap. That is paid off within the 20 s over which a cap is judged
+
+}  // namespace
+
+void Downlink::on_datagram(Time now, std::size_t bytes, bool of_cast) {
+  link_rate_.on_datagram(now, bytes);
+  if (!caps_.exempt_site && !of_cast) other_bytes_ += static_cast<double>(bytes);
+}
+
+void Downlink::on_arrival(Time now, Parent& parent, const wire::DataHeader& header, std::uint32_t packet_bytes) {
+  parent.neighbour->path().on_stamp(now, header.stamp);
+  parent.inflow.on_data(now, header.label(), packet_bytes);
+  bytes_received_ += packet_bytes;
+  if (!caps_.exempt_site) other_bytes_ -= packet_bytes;
+}
+
+void Downlink::on_report(bool near, std::uint32_t packet_bytes) {
+  if (caps_.exempt_site && !near) other_bytes_ += packet_bytes;
+}
+
+void Downlink::update_grants(Time now, Parents& parents) {
+  site::Sides<std::vector<rate::Intake::Flow>> flows;
+  std::vector<rate::Inflow*> strays;  // of members that may lie beyond the metered link
+  double stray_rate = 0;
+  double page_packets = 0;
+  for (Parent& parent : parents) {
+    if (!parent.active()) continue;
+    if (const assemble::Piece& first = *parent.requests.front().piece; first.is_page())
+      page_packets = std::max<double>(page_packets, first.missing() - 1);
+    flows[parent.near].push_back(
+        {static_cast<rate::FlowId>(parent.connection()), &parent.inflow, &parent.neighbour->path()});
+    if (!parent.near || caps_.down == rate::kUnlimited || !caps_.exempt_site) continue;
+    if (caps_.apply(now, true, parent.path())) {
+      strays.push_back(&parent.inflow);
+      stray_rate += parent.inflow.through();
+    }
+    // A parent may have no other reason to report, and data measures no round trip.
+    const bool pings = parent.path().needs_local_proof(now);
+    if (pings && !parent.neighbour->notes().unconfirmed()) parent.neighbour->tell(wire::PingNote{});
+  }
+  link_rate_.review(now, intakes_.far);
+  const double elapsed = to_seconds(now - std::exchange(updated_at_, now));
+  if (elapsed > 0) {
+    // Data keeps half of the cap, so a burst of anything else is paid off over time.
+    const double arrives = 1 - loss().share, paid = std::clamp(other_bytes_, 0.0, arrives * caps_.down / 2 * elapsed);
+    other_bytes_ = std::min(other_bytes_ - paid, kDebtSecondsMax * caps_.down);
+    rate::smooth(other_rate_, paid / arrives / elapsed, elapsed, 1);
+  }
+  const double control_rate = other_rate_ + kIdleRate * static_cast<double>(parents.size());
+  const double for_data = std::max(caps_.down / 2, caps_.down * (1 - kOtherShare) - control_rate);
+  const double counted_inside = caps_.exempt_site ? stray_rate : intakes_.near.through();
+  const double used = (intakes_.far.through() + counted_inside) / for_data;
+  // A shortfall of a few packets is more likely the gauge's error.
+  const double unused_max = std::max(0.0, kUnusedSecondsMax - rate::kFilterPackets * rate::kPacketBytes / for_data);
+  unused_seconds_ = std::clamp(unused_seconds_ + (1 - used) * elapsed, 0.0, unused_max);
+  const double cap = for_data * (1 + unused_seconds_ / kMakeUpSeconds);
+  // What comes from outside feeds the whole site, so it has the first call on the cap.
+  const double far_cap = std::max(cap / 2, cap - counted_inside);
+  // The first guess at the link's rate may be far too low, and must not hold up the index.
+  const double guess =
+      std::max({kOverLinkRate * link_rate_.by_spacing(), kPageRate * page_packets, rate::Feedback::kGrantMin});
+  intakes_.far.update(now, flows.far, intakes_.far.starting() ? std::min(far_cap, guess) : far_cap);
+  const double left = std::max(cap / 20, cap - intakes_.far.through());
+  intakes_.near.share_with(std::ranges::count_if(parents, &Parent::near));
+  intakes_.near.update(now, flows.near, caps_.exempt_site ? rate::kUnlimited : left);
+  for (rate::Inflow* stray : strays) stray->limit_grant(left / static_cast<double>(strays.size()));
+}
+
+}  // namespace kestrel::fetch

@@ -1,0 +1,50 @@
+// Measures what arrives on each side of the site's link, and shares the downlink out among the parents as grants.
+#pragma once
+
+#include "net/rate/intake.hpp"
+#include "swarm/fetch/link_rate.hpp"
+#include "swarm/fetch/parent.hpp"
+#include "swarm/site/caps.hpp"
+#include "swarm/site/sides.hpp"
+
+namespace kestrel::fetch {
+
+class Downlink {
+ public:
+  explicit Downlink(const site::Caps& caps) : caps_(caps) {}
+
+  void set_caps(const site::Caps& caps) { caps_ = caps; }
+  void on_datagram(Time now, std::size_t bytes, bool of_cast);
+  // For each packet, whether or not it is still wanted.
+  void on_arrival(Time now, Parent& parent, const wire::DataHeader& header, std::uint32_t packet_bytes);
+  void on_report(bool near, std::uint32_t packet_bytes);
+  void on_useful_packet(Time now, bool near) { gained_at_[near] = now; }
+  void update_grants(Time now, Parents& parents);
+
+  [[nodiscard]] const rate::Intake& intake(bool near) const { return intakes_[near]; }
+  [[nodiscard]] double through() const { return intake(true).through() + intake(false).through(); }
+  [[nodiscard]] double cap() const { return caps_.down; }
+  [[nodiscard]] bool caps_site() const { return caps_.down != rate::kUnlimited && !caps_.exempt_site; }
+  [[nodiscard]] const LinkRate& link_rate() const { return link_rate_; }
+  // What the link can carry, or may. A cap that exempts the site must not slow the meeting of that.
+  [[nodiscard]] double usable_rate() const {
+    return std::min(link_rate_.proven(), caps_.exempt_site ? rate::kUnlimited : caps_.down);
+  }
+  // Of the busier side.
+  [[nodiscard]] rate::Loss loss() const { return intake(intake(true).through() > intake(false).through()).loss(); }
+  // The latest useful packet.
+  [[nodiscard]] Time gained_at(bool near) const { return gained_at_[near]; }
+  [[nodiscard]] std::uint64_t bytes_received() const { return bytes_received_; }
+
+ private:
+  site::Caps caps_;
+  site::Sides<rate::Intake> intakes_;
+  LinkRate link_rate_;
+  site::Sides<Time> gained_at_{kLongAgo, kLongAgo};
+  std::uint64_t bytes_received_ = 0;
+  double other_bytes_ = 0, other_rate_ = 0;  // that count against the cap, besides data. The rate is before loss
+  double unused_seconds_ = 0;                // of the cap
+  Time updated_at_ = kLongAgo;
+};
+
+}  // namespace kestrel::fetch

@@ -1,0 +1,146 @@
+#include "swarm/serve/admission.hpp"
+
+namespace kestrel::serve {
+namespace {
+
+constexpr std::uint32_t kChildrenMin = 4, kChildrenMax = 24;
+// Spreading an uplink thinner than this only makes every segment late.
+constexpr double kChildRateMin = 450e3;
+constexpr Duration kTenure = 15s;     // after which a child makes way, if others are being refused
+constexpr Duration kTenureMax = 25s;  // even in the middle of a segment
+// Those that can fetch elsewhere still need a way in for what only this peer has.
+constexpr std::uint32_t kIndependentMin = 1, kPlacesForEachIndependent = 4;
+constexpr double kLastResortRate = 20e3;
+constexpr Duration kUpdateEvery = 10ms;
+// A child gets in, and another makes way for it, if its claim is so many times as strong.
+constexpr double kOutbid = 3;
+// With less, a child would take its parent for dead. Beside a first copy, a second one has that part of its weight.
+constexpr double kWeightMin = 0.1, kSecondCopyWeight = 0.2;
+constexpr Duration kScarceLasts = 2s;       // since grants and the budget swing
+constexpr double kCarrierSecondsMin = 0.4;  // of work, under which its place is given away
+
+// Where uplinks are the limit, the fleet ends soonest if all end together. Parents differ severalfold, so the claim
+// must rise steeply for a peer with poor ones to keep up.
+double claim_of(const Child& child) {
+  const double root = (child.need + 0.1) * (child.need + 0.1);
+  return root * root;
+}
+
+}  // namespace
+
+void Admission::Load::add(const Child& child) {
+  if (!child.admitted()) return;
+  ++children;
+  first_admitted_at = std::min(first_admitted_at, child.admitted_at);
+  links += child.feedback().sample.link;
+  independent += child.dependent ? 0 : 1;
+  granted += child.feedback().grant;
+  claim_min = std::min(claim_min, claim_of(child));
+  claim_max = std::max(claim_max, claim_of(child));
+  if (!child.takes_first_copy()) return;
+  carriers_backlogs.push_back(child.first_copy_backlog());
+  carriers_granted += child.drained ? 0 : child.feedback().grant;
+  carriers_uplink_max = std::max(carriers_uplink_max, child.uplink);
+}
+
+bool Admission::update_due(Time now) const { return now - updated_at_ >= kUpdateEvery; }
+
+void Admission::update(Time now, const site::Sides<Load>& loads) {
+  updated_at_ = now;
+  for (const bool near : {false, true}) {
+    Side& side = sides_[near];
+    const Load& load = side.load = loads[near];
+    const double rate = usable_rate(near);
+    const bool oversold = load.granted > (is_limiting(near) ? 1 : 2) * rate;
+    side.places = std::clamp<double>(rate / kChildRateMin, kChildrenMin, kChildrenMax);
+    const auto lasts = [&](double backlog) { return backlog > kCarrierSecondsMin * rate / side.places; };
+    side.carriers = static_cast<double>(std::ranges::count_if(load.carriers_backlogs, lasts));
+    const bool carried = load.carriers_granted > rate;
+    if (carried && is_limiting(near)) side.scarce_at = now;
+    side.scarce = now - side.scarce_at < kScarceLasts && !load.carriers_backlogs.empty();
+    side.full = side.scarce ? side.carriers >= side.places && (carried || is_limiting(near))
+                            : oversold && load.children >= side.places;
+    side.full |= strained_ && load.children > 0;
+  }
+}
+
+bool Admission::is_limiting(bool near) const {
+  return sides_[near].outlet.saturated() || usable_rate(near) < sides_[near].outlet.rate();
+}
+
+double Admission::usable_rate(bool near) const {
+  return std::min(sides_[near].outlet.rate(), caps_.apply(near) ? caps_.up : rate::kUnlimited);
+}
+
+bool Admission::has_had(Duration tenure, Time now, const Child& child) const {
+  const Side& side = sides_[child.near];
+  return child.admitted() && side.full && now - child.admitted_at > tenure &&
+         side.awaited_at > child.admitted_at + tenure / 2;
+}
+
+bool Admission::admit(Time now, Child& child) {
+  const Load& load = sides_[child.near].load;
+  if (strained_ && load.children > 1 && child.admitted_at != load.first_admitted_at) return false;
+  const std::uint32_t independent = load.independent + (child.admitted() ? 0 : 1);
+  if (queue_ && !child.near && !child.dependent && is_limiting(child.near) &&
+      independent > std::max(kIndependentMin, load.children / kPlacesForEachIndependent))
+    return false;
+  if (child.admitted()) return keeps_place(now, child);
+  if (!shuts_out(child)) {
+    child.admitted_at = now;
+    return true;
+  }
+  Side& side = sides_[child.near];
+  side.refused_at = now;
+  if (!side.scarce || !child.relayed) side.awaited_at = now;
+  return false;
+}
+
+bool Admission::keeps_place(Time now, const Child& child) const {
+  const Side& side = sides_[child.near];
+  const Load& load = side.load;
+  if (has_had(kTenure, now, child) || is_poor_carrier(child)) return false;
+  // With few carriers, each segment is whole sooner.
+  if (side.scarce) {
+    const bool others_fill = load.carriers_granted - child.feedback().grant > 1.5 * usable_rate(child.near);
+    return !child.relayed || side.carriers <= side.places || !others_fill;
+  }
+  const bool crowded = side.full && is_limiting(child.near) && load.children >= side.places + 1;
+  const bool weakest = claim_of(child) < 1.2 * load.claim_min && kOutbid * claim_of(child) < load.claim_max;
+  return !crowded || !weakest;
+}
+
+// The fleet would wait for its uplink, instead of this one.
+bool Admission::is_poor_carrier(const Child& child) const {
+  const Side& side = sides_[child.near];
+  return side.scarce && child.relayed && side.carriers >= 2 &&
+         child.uplink < std::min(side.load.carriers_uplink_max / 3, usable_rate(child.near));
+}
+
+bool Admission::shuts_out(const Child& child) const {
+  const Side& side = sides_[child.near];
+  const bool outbids =
+      !strained_ && side.load.children < kChildrenMax && claim_of(child) > kOutbid * side.load.claim_min;
+  return (side.full && !outbids) || is_poor_carrier(child);
+}
+
+double Admission::weight(const Child& child) const {
+  if (child.takes_first_copy()) return 1;
+  const Load& load = sides_[child.near].load;
+  const double claim = claim_of(child);
+  return std::max(claim / std::max(claim, load.claim_max), kWeightMin) *
+         (child.relayed && !load.carriers_backlogs.empty() ? kSecondCopyWeight : 1);
+}
+
+bool Admission::overstays(Time now, const Child& child) const { return has_had(kTenureMax, now, child); }
+
+double Admission::child_rate(bool near) const {
+  const Side& side = sides_[near];
+  const double rate = channel_full_ && !near ? std::min(usable_rate(near), kLastResortRate) : usable_rate(near);
+  // A budget grows only as far as it is used, so it says little of what is left until the link or a cap binds.
+  const double sharers =
+      side.outlet.full() || rate < side.outlet.rate() ? side.load.children : std::min(side.load.children, 1U);
+  return std::max(rate / (sharers + 1), rate - side.load.granted);
+}
+
+}  // namespace kestrel::serve

@@ -1,0 +1,168 @@
+#include "swarm/serve/announcer.hpp"
+
+namespace kestrel::serve {
+
+using wire::Mark;
+
+// A neighbour hears of patches before it hears of segments that it would start on. But a report carries two heads, and
+// a turn at a crowded peer may last only a few reports, so a longer chain comes last.
+constexpr std::size_t kPatchesFirstMax = 2;
+
+void Announcer::close(wire::Slot slot) {
+  for (Listener& listener : listeners_) {
+    if (listener.told.contains(slot)) listener.neighbour->tell(wire::CloseNote{slot});
+    listener.told.remove(slot);
+  }
+}
+
+Bytes Announcer::greeting() const {
+  Bytes notes;
+  Writer out(notes);
+  for (const catalogue::Version& version : catalogue_.versions()) {
+    if (version.head->patch || &catalogue_.latest_of(version) != &version) continue;
+    const std::size_t size_before = notes.size();
+    wire::write_note(out, wire::HeadNote{version.slot, to_bytes(version.head.bytes())});
+    wire::write_note(out, wire::StageNote{version.slot, stage_of(version)});
+    if (notes.size() > link::kGreetingBytesMax) notes.resize(size_before);
+    // Most peers of a large fleet meet a source only in the handshake.
+    const std::size_t size_with_head = notes.size();
+    if (size_with_head == size_before || !way_of_ || way_of_(version.slot).delay > 0) continue;
+    wire::write_note(out, wire::WayNote{version.slot, way_of_(version.slot)});
+    if (notes.size() > link::kGreetingBytesMax) notes.resize(size_with_head);
+  }
+  return notes;
+}
+
+bool Announcer::owes_marks(const Listener& listener, const Told& told, const assemble::Assembly& assembly) {
+  return told.revision != assembly.segments.revision() && listener.neighbour->wants_news() &&
+         !(listener.redirected && assembly.lacking());
+}
+
+wire::Way Announcer::way_for(const Listener& listener, const Told& told, const assemble::Assembly& assembly) const {
+  const bool wants_news = listener.neighbour->wants_news();
+  if (!way_of_ || (!wants_news && told.way.rate == 0)) return told.way;
+  const wire::Way way = listener.redirected && assembly.lacking() ? wire::Way{} : way_of_(assembly.slot);
+  // It may have stopped the news only because of where this peer seemed to be.
+  const bool moved = way.delay < told.way.delay || way.relay_delay < told.way.relay_delay;
+  return wants_news || moved ? way : told.way;
+}
+
+bool Announcer::has_news(link::ConnectionId connection) const {
+  const Listener& listener = listeners_.at(connection);
+  return catalogue_.passed().lower_bound(listener.passed_told) != catalogue_.passed().end() ||
+         !patches_owed(listener).empty() ||
+         std::ranges::any_of(catalogue_.versions(), [&](const catalogue::Version& version) {
+           const Told* told = listener.told.find(version.slot);
+           if (told == nullptr && version.head->patch) return false;
+           if (told == nullptr || told->stage != stage_of(version)) return true;
+           const assemble::Assembly& assembly = assembler_.at(version.slot);
+           return owes_marks(listener, *told, assembly) || told->way != way_for(listener, *told, assembly);
+         });
+}
+
+wire::Stage Announcer::stage_of(const catalogue::Version& version) const {
+  return assembler_.at(version.slot).segments.hidden() ? wire::Stage::head : version.stage;
+}
+
+std::vector<wire::Slot> Announcer::patches_owed(const Listener& listener) const {
+  std::vector<wire::Slot> owed;
+  // A member of a cast wants no news. But unless all hear of a patch, the channel carries the segments as well.
+  if (!has_named_ || !(listener.near || listener.neighbour->wants_news())) return owed;
+  std::vector<bundle::VersionId> reached;
+  for (const auto& [name, slots] : catalogue_.patches()) {
+    for (const wire::Slot slot : slots) {
+      const bundle::PatchHead& patch = *catalogue_.versions().at(slot).head->patch;
+      // The latest does not wait for the neighbour's own news, or that would start on the segments meanwhile.
+      const bool usable = slot == slots.back() || std::ranges::count(reached, patch.base) > 0 ||
+                          has_named_(listener.neighbour->connection(), patch.base);
+      if (!usable) continue;
+      reached.push_back(patch.target);
+      if (!listener.told.contains(slot)) owed.push_back(slot);
+    }
+    reached.clear();
+  }
+  return owed;
+}
+
+void Announcer::introduce(Listener& listener, const catalogue::Version& version) {
+  if (listener.told.contains(version.slot)) return;
+  listener.neighbour->tell(wire::HeadNote{version.slot, to_bytes(version.head.bytes())});
+  listener.told.add(version.slot, {wire::Marks(version.head->segment_count)});
+}
+
+void Announcer::tell_news(link::ConnectionId connection) {
+  Listener& listener = listeners_.at(connection);
+  wire::Neighbour& neighbour = *listener.neighbour;
+  const auto& passed = catalogue_.passed();
+  for (auto next = passed.lower_bound(listener.passed_told); next != passed.end(); ++next) {
+    if (!neighbour.notes().has_room()) return;
+    neighbour.tell(wire::PassNote{to_bytes(next->second.bytes())});
+    listener.passed_told = next->first + 1;
+  }
+  const std::vector<wire::Slot> patches = patches_owed(listener);
+  const auto introduce_patches = [&] {
+    for (const wire::Slot slot : patches) {
+      if (neighbour.notes().has_room()) introduce(listener, catalogue_.versions().at(slot));
+    }
+  };
+  if (patches.size() <= kPatchesFirstMax) introduce_patches();
+  for (const catalogue::Version& version : catalogue_.versions()) {
+    if (!neighbour.notes().has_room()) return;
+    if (!listener.told.contains(version.slot)) {
+      if (version.head->patch) continue;
+      introduce(listener, catalogue_.latest_of(version));  // first, or the older one might pass for the newest
+      introduce(listener, version);
+    }
+    Told& told = listener.told.at(version.slot);
+    const wire::Stage stage = stage_of(version);
+    if (std::exchange(told.stage, stage) != stage) neighbour.tell(wire::StageNote{version.slot, stage});
+    const assemble::Assembly& assembly = assembler_.at(version.slot);
+    const wire::Way way = way_for(listener, told, assembly);
+    if (std::exchange(told.way, way) != way) neighbour.tell(wire::WayNote{version.slot, way});
+    if (!owes_marks(listener, told, assembly)) continue;
+    const auto tells = [&](Mark mark) { return tell_marks(neighbour, told, assembly, mark); };
+    if (tells(Mark::held) && tells(Mark::started) && tells(Mark::given) && (!listener.near || tells(Mark::claimed)))
+      told.revision = assembly.segments.revision();
+  }
+  introduce_patches();
+}
+
+bool Announcer::tell_marks(wire::Neighbour& neighbour, Told& told, const assemble::Assembly& assembly, Mark mark) {
+  const Bitmap &own = assembly.segments.marks()[mark], &said = told.marks[mark];
+  const bool repeats = mark == Mark::started;
+  for (std::uint32_t end = 0;;) {
+    std::uint32_t first = own.find_difference(said, end);
+    if (repeats && !told.repeats.empty()) first = std::min(first, *told.repeats.begin());
+    if (first == own.size()) return true;
+    if (!neighbour.notes().has_room()) return false;
+    const bool value = own.test(first);
+    end = said.find(value, first);
+    while (value && repeats && told.repeats.contains(end)) end = said.find(value, end + 1);
+    end = std::min(end, own.find(!value, first));
+    tell(neighbour, told, {assembly.slot, mark, value, first, end - first});
+  }
+}
+
+void Announcer::tell(wire::Neighbour& neighbour, Told& told, const wire::MarkNote& note) {
+  assert(note.count > 0);
+  neighbour.tell(note);
+  told.marks.apply(note);
+  if (note.mark == Mark::started || (note.mark == Mark::held && note.value))
+    told.repeats.erase(told.repeats.lower_bound(note.first), told.repeats.lower_bound(note.first + note.count));
+}
+
+void Announcer::repeat(wire::Slot slot, std::uint32_t segment) {
+  for (Listener& listener : listeners_) {
+    Told* told = listener.told.find(slot);
+    if (told == nullptr) continue;
+    told->revision.reset();
+    if (told->marks[Mark::started].test(segment)) told->repeats.insert(segment);
+  }
+}
+
+void Announcer::retract(link::ConnectionId connection, wire::Slot slot, std::uint32_t segment) {
+  Listener& listener = listeners_.at(connection);
+  if (Told* told = listener.told.find(slot)) tell(*listener.neighbour, *told, {slot, Mark::started, false, segment, 1});
+}
+
+}  // namespace kestrel::serve

@@ -1,0 +1,78 @@
+// Tells each neighbour what this peer holds: it remembers what was said, and sends the difference as notes.
+#pragma once
+
+#include <functional>
+#include <set>
+
+#include "swarm/assemble/assembler.hpp"
+#include "swarm/catalogue/catalogue.hpp"
+#include "swarm/wire/neighbour.hpp"
+
+namespace kestrel::serve {
+
+class Announcer {
+ public:
+  Announcer(const catalogue::Catalogue& catalogue, const assemble::Assembler& assembler)
+      : catalogue_(catalogue), assembler_(assembler) {}
+
+  void add(const std::shared_ptr<wire::Neighbour>& neighbour) { listeners_.add(neighbour->connection(), {neighbour}); }
+  void remove(link::ConnectionId connection) { listeners_.remove(connection); }
+  // Only members of the site are told of claims.
+  void set_near(link::ConnectionId connection, bool near) { listeners_.at(connection).near = near; }
+  // An outsider that is sent to the gateway is told of no segments of what this peer is still fetching.
+  void set_redirected(link::ConnectionId connection, bool redirected) {
+    listeners_.at(connection).redirected = redirected;
+  }
+  void close(wire::Slot slot);
+  // Whether a neighbour has said that it has a version open. It is told of a bundle's latest patch, and of those that
+  // lead on from such a version.
+  using HasNamed = std::function<bool(link::ConnectionId, const bundle::VersionId&)>;
+  void set_has_named(HasNamed has_named) { has_named_ = std::move(has_named); }
+  // What it says of this peer's way to the source of the version in a slot.
+  using WayOf = std::function<wire::Way(wire::Slot)>;
+  void set_way_of(WayOf way_of) { way_of_ = std::move(way_of); }
+
+  // The newest heads, as many as fit in a handshake's reply.
+  [[nodiscard]] Bytes greeting() const;
+  [[nodiscard]] bool has_news(link::ConnectionId connection) const;
+  // Tells it the news, as far as its next report has room.
+  void tell_news(link::ConnectionId connection);
+  // Says once more that a segment is started, so that neighbours who found nothing new in it try again.
+  void repeat(wire::Slot slot, std::uint32_t segment);
+  // Says that a segment has failed its hash here. Unlike other news, no later change overtakes this.
+  void retract(link::ConnectionId connection, wire::Slot slot, std::uint32_t segment);
+
+ private:
+  // What a neighbour has been told about one version.
+  struct Told {
+    wire::Marks marks;
+    wire::Stage stage = wire::Stage::head;
+    std::optional<std::uint64_t> revision;  // of the segments, if nothing more is owed about that one
+    std::set<std::uint32_t> repeats;        // started segments that it is to be told of again
+    wire::Way way;
+  };
+  struct Listener {
+    std::shared_ptr<wire::Neighbour> neighbour;
+    bool near = false, redirected = false;
+    IdMap<wire::Slot, Told> told;
+    std::uint64_t passed_told = 0;  // of the catalogue's passed heads, all before this number
+  };
+
+  [[nodiscard]] static bool owes_marks(const Listener& listener, const Told& told, const assemble::Assembly& assembly);
+  [[nodiscard]] wire::Way way_for(const Listener& listener, const Told& told, const assemble::Assembly& assembly) const;
+  [[nodiscard]] wire::Stage stage_of(const catalogue::Version& version) const;
+  // The patches that it could use and has not been told of, oldest first.
+  [[nodiscard]] std::vector<wire::Slot> patches_owed(const Listener& listener) const;
+  static void introduce(Listener& listener, const catalogue::Version& version);
+  // Returns whether all of it fitted.
+  static bool tell_marks(wire::Neighbour& neighbour, Told& told, const assemble::Assembly& assembly, wire::Mark mark);
+  static void tell(wire::Neighbour& neighbour, Told& told, const wire::MarkNote& note);
+
+  const catalogue::Catalogue& catalogue_;
+  const assemble::Assembler& assembler_;
+  wire::PerNeighbour<Listener> listeners_;
+  HasNamed has_named_;
+  WayOf way_of_;
+};
+
+}  // namespace kestrel::serve

@@ -1,0 +1,17 @@
+// How many more packets of which group an upload calls for, given what is already on its way.
+#pragma once
+
+#include "core/code/decoder.hpp"
+#include "swarm/serve/child.hpp"
+
+namespace kestrel::serve {
+
+struct Quota {
+  std::uint32_t group = 0;
+  int packets = 0;  // zero: nothing until something changes
+};
+
+// The next run of packets to send. `unfinished` is this peer's decoder if it has to recode, and else null.
+Quota next_quota(const Upload& upload, const rate::Loss& loss, const code::Decoder* unfinished);
+
+}  // namespace kestrel::serve

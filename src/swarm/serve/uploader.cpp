@@ -1,0 +1,304 @@
+#include "swarm/serve/uploader.hpp"
+
+#include <ranges>
+
+#include "net/rate/tuning.hpp"
+
+namespace kestrel::serve {
+namespace {
+
+using Reason = wire::RefuseNote::Reason;
+
+constexpr Duration kAbandonAfter = 5s, kHungAfter = 5s;
+constexpr Duration kAsksAgainWithin = 4s, kLongWait = 20s;  // of a child that is refused
+constexpr Duration kExplainEvery = 100ms;                   // a quarter of the least patience of a child
+constexpr std::size_t kInFlightMax = 30'000;                // under half of the sequence numbers
+constexpr double kReadAheadSeconds = 0.3, kReadAheadBytesMax = 8e6;
+constexpr std::uint64_t kChildBlobBytesMax = 40 << 20;  // however little it needs of each blob
+constexpr int kRoundsMax = 4;                           // in one poll, so that input is read between them
+// A child that has taken less than its part may catch up by so much. The others would take a longer wait for a stall.
+constexpr double kOwedSeconds = 0.03, kOwedPacketsMax = 32;
+
+bool listening(const Child& child, Time now) {
+  const Duration lost_reports = from_seconds(rate::lost_report_seconds(child.feedback().loss.burstiness()));
+  return child.silence(now) < 1s + child.path().rtt() + lost_reports;
+}
+
+// A request ends by being left out, unless the report had no room for it.
+bool still_requests(const wire::Report& report, wire::RequestId id) {
+  if (report.more_requests && (report.requests.empty() || id > report.requests.back().id)) return true;
+  return std::ranges::binary_search(report.requests, id, {}, &wire::Request::id);
+}
+
+bool has_blob(const Upload& upload) { return upload.bytes != nullptr; }
+
+void refuse(Child& child, wire::RequestId id, Reason reason) {
+  child.neighbour->tell(wire::RefuseNote{id, reason});
+  child.neighbour->report_soon();
+}
+
+}  // namespace
+
+void Uploader::remove(link::ConnectionId connection) {
+  end_uploads(children_.at(connection), [](const Upload&) { return true; });
+  std::erase(turns_, connection);
+  children_.remove(connection);
+}
+
+void Uploader::close(wire::Slot slot) {
+  for (Child& child : children_)
+    std::erase_if(child.uploads, [&](const Upload& upload) { return upload.request.slot == slot; });
+  served_.remove(slot);
+}
+
+void Uploader::fill(link::ConnectionId connection, wire::Report& report) const {
+  const Child& child = children_.at(connection);
+  report.busy = admission_.shuts_out(child);
+  report.uplink = admission_.usable_rate(child.near);
+  report.weak = weak_;
+  report.reading = child.awaits_disk;
+  report.child_rate = admission_.child_rate(child.near);
+}
+
+int Uploader::on_report(Time now, link::ConnectionId connection, wire::Report& report) {
+  Child& child = children_.at(connection);
+  child.relayed = report.relayed;
+  child.need = report.need;
+  child.uplink = report.uplink;
+  end_uploads(child, [&](const Upload& upload) { return !still_requests(report, upload.request.id); });
+  if (!report.feedback) {
+    child.in_flight.clear();
+    return 0;
+  }
+  take_feedback(now, child, report);
+  child.sparse = report.weak || weak_;
+  int malformed = 0;
+  for (wire::Request& request : report.requests) {
+    if (Served* served = served_.find(request.slot)) served->requested_at = now;
+    if (Upload* upload = child.upload(request.id)) {
+      malformed += upload->restate(std::move(request)) ? 0 : 1;
+    } else if (request.id > child.highest_request) {
+      child.highest_request = request.id;
+      take_request(now, child, std::move(request));
+    }
+  }
+  if (!child.uploads.empty()) next_send_ = now;
+  return malformed;
+}
+
+void Uploader::take_feedback(Time now, Child& child, const wire::Report& report) {
+  const rate::Feedback& feedback = *report.feedback;
+  wire::Neighbour& neighbour = *child.neighbour;
+  admission_.outlet(child.near)
+      .on_feedback(now, static_cast<rate::FlowId>(neighbour.connection()), child.outflow, neighbour.path(), feedback);
+  child.requested_at = now;
+  // Packets can overtake each other, and a queue can grow: only those well before the echo are surely lost.
+  const Duration doubt = 10ms + child.path().rtt() / 16 + feedback.patience;
+  child.settle(feedback.sample.totals.settled, report.echo ? now - rate::age_of(*report.echo, now) - doubt : kLongAgo);
+  child.drained = false;
+}
+
+void Uploader::take_request(Time now, Child& child, wire::Request request) {
+  const wire::RequestId id = request.id;
+  const bool has_room = child.uploads.size() < wire::Report::kRequestsMax;
+  auto upload = has_room ? source_.upload_for(std::move(request)) : std::nullopt;
+  if (!upload || !source_.supply(child, *upload, false)) return refuse(child, id, Reason::lacking);
+  const assemble::Assembly& assembly = assembler_.at(upload->request.slot);
+  if (assembly.segments.hidden()) return refuse(child, id, Reason::busy);
+  // The top page is small, and nobody can do anything without it.
+  if (upload->blob != assembly.head->root) {
+    if (!child.admitted()) take_stock(now);
+    if (is_outranked(child, *upload)) return refuse(child, id, Reason::busy);
+    if (now - child.refused_at > kAsksAgainWithin) child.refused_since = now;
+    if (jumps_the_line(now, child) || !admission_.admit(now, child)) {
+      child.refused_at = now;
+      return refuse(child, id, Reason::busy);
+    }
+    child.refused_at = kLongAgo;
+  }
+
+  const link::ConnectionId connection = child.neighbour->connection();
+  if (std::ranges::find(turns_, connection) == turns_.end()) turns_.push_back(connection);
+  serving_ = true;
+  if (!upload->request.page && assembly.is_source()) {
+    upload->first_copy = !assembly.segments.marks()[wire::Mark::given].test(*upload->request.segment);
+    assembler_.give(assembly.slot, *upload->request.segment, true);
+  }
+  child.uploads.push_back(std::move(*upload));
+}
+
+// A free place goes to whoever asks first, unless one that has nowhere else to go has long been asking.
+bool Uploader::jumps_the_line(Time now, const Child& child) const {
+  if (child.admitted() || admission_.children() < 2) return false;
+  return std::ranges::any_of(children_, [&](const Child& other) {
+    return other.dependent && other.near == child.near && now - other.refused_at < kAsksAgainWithin &&
+           other.refused_since < child.refused_since - kLongWait;
+  });
+}
+
+// A full uplink is kept for the most urgent bundle that any child wants.
+bool Uploader::is_outranked(const Child& child, const Upload& upload) const {
+  const auto priority_of = [&](const Upload& of) { return assembler_.at(of.request.slot).head->priority; };
+  return admission_.saturated(child.near) && std::ranges::any_of(turns_, [&](link::ConnectionId connection) {
+           const Child& other = children_.at(connection);
+           return &other != &child && other.near == child.near && !other.drained && !other.uploads.empty() &&
+                  priority_of(other.uploads.back()) > priority_of(upload);
+         });
+}
+
+void Uploader::end_uploads(Child& child, const Selector& ends) {
+  std::erase_if(child.uploads, [&](const Upload& upload) {
+    if (!ends(upload)) return false;
+    if (upload.first_copy && upload.need_total > upload.in_flight_total)
+      assembler_.give(upload.request.slot, *upload.request.segment, false);
+    return true;
+  });
+}
+
+void Uploader::refuse_uploads(Child& child, const Selector& ends) {
+  for (const Upload& upload : child.uploads | std::views::filter(ends)) refuse(child, upload.request.id, Reason::busy);
+  end_uploads(child, ends);
+}
+
+// Children choose before they have heard of each other's choices, and ask again for what is merely late. One
+// that has only sources for parents has no other way to get a segment.
+void Uploader::refuse_second_copies(bool near) {
+  for (const link::ConnectionId connection : turns_) {
+    Child& child = children_.at(connection);
+    if (child.near != near || !child.relayed) continue;
+    refuse_uploads(child, [&](const Upload& upload) {
+      return !upload.first_copy && !upload.request.page && assembler_.at(upload.request.slot).is_source();
+    });
+  }
+}
+
+// A child takes silence for a dead parent. It would ask for something else, which the disk must then read too. But a
+// disk that has stopped answering must not keep it from asking for other bundles.
+void Uploader::explain_slow_disk(Time now, Child& child) const {
+  const bool reading = std::ranges::any_of(child.uploads, &Upload::reading);
+  child.reading_since = reading ? std::min(child.reading_since, now) : kNever;
+  const auto moves = [&](const Upload& upload) {
+    return upload.reading && now - std::max(child.reading_since, served_.at(upload.request.slot).read_at) < kHungAfter;
+  };
+  child.awaits_disk =
+      std::ranges::any_of(child.uploads, moves) && now - std::max(child.reading_since, child.sent_at) >= kExplainEvery;
+  if (child.awaits_disk && now - child.neighbour->reported_at() >= kExplainEvery) child.neighbour->report_soon(1);
+}
+
+void Uploader::take_stock(Time now) {
+  site::Sides<Admission::Load> loads;
+  std::erase_if(turns_, [&](link::ConnectionId connection) {
+    Child& child = children_.at(connection);
+    if (child.silence(now) > kAbandonAfter || admission_.overstays(now, child))
+      refuse_uploads(child, [](const Upload&) { return true; });
+    refuse_uploads(child, [&](const Upload& upload) { return assembler_.at(upload.request.slot).segments.hidden(); });
+    explain_slow_disk(now, child);
+    if (child.uploads.empty()) {
+      child.admitted_at = kLongAgo;
+      return true;
+    }
+    if (listening(child, now)) loads[child.near].add(child);
+    return false;
+  });
+  serving_ = !turns_.empty();
+  admission_.outlet(true).share_with(std::ranges::count_if(children_, &Child::near));
+  admission_.update(now, loads);
+  for (const bool near : {false, true}) {
+    if (admission_.is_scarce(near)) refuse_second_copies(near);
+  }
+}
+
+void Uploader::on_read(Time now, const store::BlobRead& read) {
+  if (read.bytes) source_.cache().put(now, read.blob, read.bytes);
+  for (Served& served : served_) {
+    if (read.bytes && served.version == read.version) served.read_at = now;
+  }
+  for (Child& child : children_) {
+    const auto own = std::ranges::find(child.reads, read.blob);
+    bool concerned = own != child.reads.end();
+    if (concerned) child.reads.erase(own);
+    std::erase_if(child.uploads, [&](Upload& upload) {
+      if (!upload.reading || upload.blob != read.blob || upload.version != read.version) return false;
+      concerned = true;
+      upload.reading = false;
+      upload.bytes = read.bytes;
+      if (!read.bytes) refuse(child, upload.request.id, read.only_plain ? Reason::only_plain : Reason::lacking);
+      return !read.bytes;
+    });
+    if (!concerned) continue;
+    child.drained = false;
+    next_send_ = now;
+  }
+}
+
+void Uploader::on_holdings_changed() {
+  if (!std::exchange(any_awaits_holdings_, false)) return;
+  for (const link::ConnectionId connection : turns_) {
+    Child& child = children_.at(connection);
+    if (!child.drained || std::ranges::all_of(child.uploads, has_blob)) continue;
+    child.drained = false;
+    next_send_ = kLongAgo;
+  }
+}
+
+Time Uploader::poll(Time now) {
+  if (!serving_) return kNever;
+  if (admission_.update_due(now)) take_stock(now);
+  for (int round = 0; round < kRoundsMax && now >= next_send_; ++round) serve_round(now);
+  return std::clamp(next_send_, now + 1us, now + 100ms);
+}
+
+// A child that is sent something goes back in the line, and the further the less it weighs.
+void Uploader::serve_round(Time now) {
+  next_send_ = kNever;
+  std::ranges::stable_sort(turns_, {}, [&](link::ConnectionId connection) { return children_.at(connection).turn; });
+  for (const link::ConnectionId connection : turns_)
+    next_send_ = std::min(next_send_, serve(now, children_.at(connection)));
+}
+
+Time Uploader::serve(Time now, Child& child) {
+  child.drained |= child.in_flight.size() > kInFlightMax;
+  if (child.drained || !listening(child, now)) return kNever;
+  const rate::Outlet::Batch batch = transmitter_.next_batch(now, child);
+  if (batch.ready_at > now) return batch.ready_at;
+  const double weight = admission_.weight(child);
+  // Small batches keep a light child's turns frequent.
+  const double part = admission_.saturated(child.near) ? weight : 1;
+  const int most = std::min(batch.packets, std::max(2, static_cast<int>(part * batch.packets)));
+  const int packets = work_through(child, most);
+  child.drained = packets < most;
+  double& turn = turn_[child.near];
+  turn = std::max(turn, child.turn);
+  const double owed = kOwedSeconds * admission_.usable_rate(child.near) / rate::kPacketBytes;
+  child.turn = std::max(child.turn, turn - std::min(owed, kOwedPacketsMax)) + packets / weight;
+  transmitter_.send(now, child);
+  any_awaits_holdings_ |= child.drained && !std::ranges::all_of(child.uploads, has_blob);
+  return child.drained ? kNever : now;
+}
+
+int Uploader::work_through(Child& child, int packets_max) {
+  const double read_ahead =
+      std::min(kReadAheadSeconds * child.feedback().grant, kReadAheadBytesMax) + rate::kPacketBytes;
+  int sent = 0;
+  double bytes_ahead = 0;        // still to send, of the blobs so far
+  std::uint64_t blob_bytes = 0;  // their whole size
+  std::erase_if(child.uploads, [&](Upload& upload) {
+    if (!source_.supply(child, upload, bytes_ahead < read_ahead && blob_bytes < kChildBlobBytesMax)) {
+      refuse(child, upload.request.id, Reason::lacking);
+      return true;
+    }
+    if (sent < packets_max) {
+      const int packets = transmitter_.add(child, upload, source_.unfinished(upload), packets_max - sent);
+      served_.at(upload.request.slot).packets += packets;
+      sent += packets;
+    }
+    if (upload.bytes || upload.reading) {
+      blob_bytes += upload.blob.bytes;
+      bytes_ahead += std::max(0.0, 1.0 * upload.need_total - upload.in_flight_total) * rate::kPacketBytes;
+    }
+    return false;
+  });
+  return sent;
+}
+
+}  // namespace kestrel::serve

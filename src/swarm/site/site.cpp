@@ -1,0 +1,428 @@
+#include "swarm/site/site.hpp"
+
+#include "net/rate/loss.hpp"
+#include "swarm/wire/fields.hpp"
+
+namespace kestrel::site {
+namespace {
+
+using wire::Candidate;
+using wire::SiteMessage;
+
+constexpr std::size_t kNewsFanOut = 8;
+constexpr Duration kPollEvery = 25ms, kGossipEvery = 250ms, kAnswerGap = 10ms, kMeasureEvery = 1s;
+// A newcomer waits to meet its site before it fetches by itself. With no label there may be none, so it waits less.
+constexpr Duration kMeetingTime = 250ms, kUnlabelledMeetingTimeMax = 150ms;
+constexpr Duration kPatience = 3s;
+constexpr double kPatiencesWorthChallenge = 6;  // still to go. With fewer it would cost more than it could gain
+constexpr double kFetchingRate = 2 * rate::kPacketBytes;  // more than the first page of an index brings
+constexpr double kAmpleUplink = 8;  // times the rate of what comes in. More is no reason to change the gateway
+constexpr int kUplinkProbePackets = 4, kUplinkProbesMax = 8, kGatewayProbePackets = 16;
+constexpr double kThinUplink = 250e3;                      // under what is guessed of an uplink that is not yet in use
+constexpr double kProbedRateMax = 2e6;                     // so few packets cannot tell faster uplinks apart
+constexpr double kSoundShare = 0.85, kSoundRateRatio = 2;  // of a probe of the gateway; to the rate of what comes in
+constexpr double kHearingMemory = 1000;                    // packets
+constexpr Duration kCasterSilence = 800ms, kOfficeLasts = 10s, kResignGap = 10min;
+constexpr double kDeafLossMin = 0.3;
+constexpr int kPatiencesAfterLagging = 4, kPatiencesForCast = 2;
+// A peer counts as behind once it has had the time to measure its rate inside the site.
+constexpr Duration kBehindAfter = 1s, kBehindLasts = 250ms;
+constexpr double kTrialsPerSecond = 6, kStarvedPerSecond = 0.25;  // among a member and its neighbours inside
+constexpr double kCrowdedSeconds = 0.02, kCrowdedRatio = 1.5;
+constexpr Duration kCrowdedLasts = 2min;
+
+}  // namespace
+
+std::vector<Candidate> Site::shared_with(const link::Remote& remote, std::vector<Candidate> list) {
+  for (Candidate& candidate : list) {
+    if (!candidate.address.is_meaningful_at(remote.address)) candidate.address = {};
+  }
+  return list;
+}
+
+Reach Site::reach(Time now) const {
+  const bool fetches = shares_link() ? election_.is_gateway() || challenges_.running() : now >= alone_from_;
+  if (!fetches) return trials_.trying() ? Reach::copies : Reach::inside;
+  return trials_.trying() || !shares_link() ? Reach::anywhere : Reach::one_copy;
+}
+
+Policy Site::policy(Time now) const {
+  return {
+      .reach = reach(now), .has_inside = inside_ > 0, .shares_link = shares_link(), .gateway = election_.is_gateway()};
+}
+
+void Site::on_fallen_behind(Time now) {
+  if (now - std::exchange(behind_at_, now) >= kBehindLasts) behind_since_ = now;
+  if (now - behind_since_ > patience_) lagged_at_ = now;
+}
+
+void Site::on_claimed() {
+  if (election_.is_gateway()) return;
+  for (Member& member : members_) {
+    if (member.near && is_candidate(member.neighbour->remote().id)) member.neighbour->report_soon(1);
+  }
+}
+
+bool Site::seems_near(const Member& member) const {
+  const wire::Neighbour& neighbour = *member.neighbour;
+  // One without a label that sends this peer to a gateway has a site of its own.
+  const bool disowns = member.redirect && !member.vouched_for && neighbour.remote().site.empty();
+  return (locality_.has_edge() && !disowns &&
+          locality_.is_near(neighbour.remote().site, neighbour.path().rtt_min(), member.vouched_for)) ||
+         locality_.shares_channel(neighbour.remote().site, neighbour.remote().address, neighbour.path().rtt_min()) ||
+         locality_.is_on_lan(neighbour.remote().address, neighbour.path().rtt_min());
+}
+
+// A namesake that is only somewhat further away than the rest shows no shared link.
+bool Site::is_outsider(const Member& member) const {
+  const std::string& label = member.neighbour->remote().site;
+  return !member.near &&
+         !(locality_.shares_label(label) && locality_.may_be_near(label, member.neighbour->path().rtt_min()));
+}
+
+wire::Neighbour* Site::find(const link::PeerId& peer) const {
+  const auto found = std::ranges::find_if(members_, [&](const Member& m) { return m.neighbour->remote().id == peer; });
+  return found == members_.end() ? nullptr : found->neighbour.get();
+}
+
+void Site::measure(const Member& member) {
+  const link::Remote& remote = member.neighbour->remote();
+  const Duration rtt_min = member.neighbour->path().rtt_min();
+  if (locality_.shares_label(remote.site) || !locality_.is_on_lan(remote.address, rtt_min))
+    locality_.add_sample(remote.site, rtt_min);
+}
+
+void Site::place(Member& member) {
+  const bool near = seems_near(member);
+  if (std::exchange(member.near, near) != near) outputs_.on_side_changed(member.neighbour->connection(), near);
+}
+
+void Site::add(Time now, std::shared_ptr<wire::Neighbour> neighbour) {
+  Member& member = members_.add(neighbour->connection(), {neighbour});
+  measure(member);
+  place(member);
+  met_outside_ |= is_outsider(member);
+  decide_redirect(now, member);  // its first news leaves before the next poll
+  if (member.near && !election_.candidates().empty()) send_list(now, *neighbour);
+  if (alone_from_ != kNever) return;
+  const Duration meeting_time =
+      locality_.labelled() ? kMeetingTime : std::min(neighbour->path().rtt() / 4, kUnlabelledMeetingTimeMax);
+  alone_from_ = now + (locality_.shares_label(neighbour->remote().site) ? 0s : meeting_time);
+}
+
+bool Site::on_message(Time now, link::ConnectionId connection, ByteView message) {
+  Member& from = members_.at(connection);
+  if (const auto probe = wire::ProbeMessage::parse(message)) {
+    probes_.on_message(now, *from.neighbour, *probe);
+    return true;
+  }
+  auto parsed = SiteMessage::parse(now - from.neighbour->path().rtt() / 2, message);
+  if (parsed && parsed->kind >= SiteMessage::Kind::ask) return on_inquiry(now, *from.neighbour, *parsed), true;
+  if (!parsed || parsed->candidates.empty()) return parsed.has_value();
+  if (parsed->kind == SiteMessage::Kind::redirect) {
+    follow_redirect(now, from, parsed->candidates.front());
+  } else if (parsed->kind == SiteMessage::Kind::appeal) {
+    from.appealed_at = now;
+  } else {
+    hear_list(now, from, std::move(parsed->candidates));
+  }
+  return true;
+}
+
+void Site::hear_list(Time now, Member& from, std::vector<Candidate> list) {
+  from.vouched_for = true;
+  if (!seems_near(from)) return;
+  const link::Remote& remote = from.neighbour->remote();
+  list = shared_with(remote, std::move(list));
+  for (Candidate& candidate : list) {
+    candidate.address = candidate.id == remote.id ? remote.address : candidate.address.heard_from(remote.address);
+  }
+  // A member that overrates either's place is put right at once.
+  if (election_.hear(now, remote.id, list) && now - answered_at_ > kAnswerGap) {
+    send_list(now, *from.neighbour);
+    answered_at_ = now;
+  }
+}
+
+Bytes Site::lan_word(Time now) const {
+  const auto own = std::ranges::find(election_.candidates(), own_id_, &Candidate::id);
+  const Candidate standing = own == election_.candidates().end() ? Candidate{own_id_, {}, 0, now} : *own;
+  Bytes word;
+  Writer out(word);
+  out.sized(as_bytes(locality_.label()));
+  out.u8(wire::bit(now - cast_at_ < kOfficeLasts && election_.is_gateway(), 0) | wire::bit(standby_.is_wired(), 1));
+  out.varint(std::llround(casting_.value_or(Casting{}).loss_gap));
+  const wire::Neighbour* outsider = election_.is_gateway() ? closest_outsider(now - kMeasureEvery) : nullptr;
+  out.varint(outsider != nullptr ? outsider->path().rtt() / 1ms : 0);
+  out.varint(outsider != nullptr ? outsider->path().rtt_min() / 1ms : 0);
+  out.raw(SiteMessage{SiteMessage::Kind::list, {standing}}.encode(now));
+  return word;
+}
+
+void Site::on_heard(Time now, const link::Address& address, ByteView word) {
+  locality_.add_heard(address);
+  Reader in(word);
+  const bool namesake = std::ranges::equal(in.sized(), as_bytes(locality_.label()));
+  const std::uint8_t flags = in.u8();
+  const double loss_gap = in.varint32();
+  const Duration rtt = in.varint32() * 1ms, rtt_min = in.varint32() * 1ms;
+  auto list = SiteMessage::parse(now, in.rest());
+  if (!namesake || !list || list->candidates.size() != 1) return;
+  list->candidates.front().address = address;
+  election_.hear(now, list->candidates.front().id, list->candidates);
+  lists_heard_until_ = now + kPatience;
+  if (!wire::has(flags, 0)) return;
+  caster_heard_at_ = now;
+  standby_.on_gateway(now, rtt, rtt_min, loss_gap, wire::has(flags, 1));
+}
+
+wire::Neighbour* Site::closest_outsider(Time since) const {
+  wire::Neighbour* closest = nullptr;
+  for (const Member& member : members_) {
+    wire::Neighbour& one = *member.neighbour;
+    if (!is_outsider(member) || one.remote().heard_at < since || one.remote().unanswered_since != kNever) continue;
+    if (closest == nullptr || one.path().rtt_min() < closest->path().rtt_min()) closest = &one;
+  }
+  return closest;
+}
+
+// Each change of gateway costs a crowd seconds, and among many members some would always seem better by luck. So one
+// that follows a cast stands against its caster only on proof that it is wired.
+bool Site::defers_to_caster(Time now, const Demand& demand) {
+  if (!std::exchange(casting_, demand.casting) && casting_ && lists_heard_until_ != kLongAgo && leads())
+    election_.win();
+  if (casting_) cast_at_ = now;
+  // All that it fetches takes the more of the link and of the air.
+  if (casting_ && casting_->deaf && demand.loss > kDeafLossMin && now - resigned_at_ > kResignGap) resigned_at_ = now;
+  if (now - resigned_at_ < kPatience) return true;
+  const bool has_caster = demand.hears_caster || (now - caster_heard_at_ < kCasterSilence && !election_.is_gateway());
+  relieves_ = has_run_dry(now) || (relieves_ && may_fetch_outside(now));
+  if (!has_caster || relieves_ || demand.cast == InCast::casts || lists_heard_until_ == kLongAgo) {
+    if (defers_) election_.forget(now - kCasterSilence);
+    return false;
+  }
+  lists_heard_until_ = now + kPatience;
+  wire::Neighbour* outsider = wanting_ ? closest_outsider(kLongAgo) : nullptr;
+  if (outsider != nullptr) standby_.review(now, *outsider);
+  if (wanting_ && !leads() && standby_.claims_office(now)) election_.win();
+  return !standby_.is_wired();
+}
+
+void Site::send_list(Time now, wire::Neighbour& to) const {
+  to.send(now, SiteMessage{SiteMessage::Kind::list, shared_with(to.remote(), election_.candidates())}.encode(now));
+}
+
+void Site::gossip(Time now) {
+  const bool involved = is_candidate(own_id_) || represents(now);
+  for (const Candidate& candidate : election_.candidates()) {
+    if (involved && candidate.address.is_unicast()) outputs_.seek(now, candidate.id, candidate.address);
+  }
+  std::uint64_t left = inside_;
+  std::uint64_t wanted = election_.take_change() ? kNewsFanOut : 1;
+  if (hears_lists()) wanted = 0;
+  for (Member& member : members_) {
+    if (!member.near) continue;
+    assert(left > 0);
+    const bool drawn = random_.below(left--) < wanted;
+    wanted -= drawn ? 1 : 0;
+    if (drawn || (involved && is_candidate(member.neighbour->remote().id))) send_list(now, *member.neighbour);
+  }
+  gossiped_at_ = now;
+}
+
+void Site::find_edge() {
+  std::vector<Locality::Sample> samples;
+  samples.reserve(members_.size());
+  for (const Member& member : members_)
+    samples.push_back({member.neighbour->remote().site, member.neighbour->path().rtt_min()});
+  locality_.find_edge(samples);
+}
+
+void Site::add_hearing(const wire::Neighbour::Hearing& more) {
+  standby_.add_hearing(more);
+  const double kept = kHearingMemory / (kHearingMemory + more.sent);
+  hearing_ = {kept * hearing_.sent + more.sent, kept * hearing_.heard + more.heard};
+}
+
+void Site::survey(Time now) {
+  for (const Member& member : members_) measure(member);
+  find_edge();
+  const bool was_alone = inside_ == 0 && now >= alone_from_ && wanting_ && intake_.far > kFetchingRate;
+  Duration closest = 1s;
+  inside_ = 0;
+  for (Member& member : members_) {
+    wire::Neighbour& neighbour = *member.neighbour;
+    member.vouched_for |= is_candidate(neighbour.remote().id);
+    place(member);
+    inside_ += member.near ? 1 : 0;
+    if (const auto hearing = neighbour.take_hearing(); member.near) add_hearing(hearing);
+    if (member.near) continue;
+    met_outside_ |= is_outsider(member);
+    closest = std::min(closest, neighbour.path().rtt_min());
+    // Nothing else need ever measure a doubtful one again.
+    const bool doubtful = locality_.may_be_near(neighbour.remote().site, neighbour.path().rtt_min());
+    if (doubtful && wanting_ && now - neighbour.reported_at() > kMeasureEvery) neighbour.report_soon(1);
+  }
+  patience_ = kPatience + 3 * closest;
+  if (was_alone && inside_ > 0 && met_outside_) election_.assume_office(now);
+}
+
+void Site::take_demand(Time now, const Demand& demand, double elapsed) {
+  // The next version's gateway is chosen after a few dozen packets, and the air may be quite different by then.
+  if (std::exchange(lacking_, demand.lacking) && !lacking_) hearing_ = {}, intake_ = {};
+  wanting_ = demand.wanting;
+  relay_ = demand.relay;
+  supplied_at_ = !wanting_ || !may_fetch_outside(now) ? kNever : demand.supplied ? now : std::min(supplied_at_, now);
+  patience_ = std::max(patience_, kPatience + 3 * std::min<Duration>(demand.source_rtt, 1s));
+  for (const bool near : {false, true}) {
+    const std::uint64_t packets = demand.useful[near] - std::exchange(useful_[near], demand.useful[near]);
+    rate::smooth(intake_[near], static_cast<double>(packets) * rate::kPacketBytes / elapsed, elapsed, 1);
+    if (packets > 0) content_at_ = now;
+    if (packets > 0 && near) fed_inside_at_ = now;
+  }
+  fed_inside_since_ = now - fed_inside_at_ < kBehindAfter ? std::min(fed_inside_since_, now) : kNever;
+  wanting_since_ = wanting_ ? std::min(wanting_since_, now) : kNever;
+  if (!wanting_ || content_at_ == kLongAgo || (demand.cast != InCast::none && !has_run_dry(now))) content_at_ = now;
+}
+
+// A cast takes some seconds to begin, and has gaps. But it holds the members back only while it brings them data.
+bool Site::has_run_dry(Time now) const {
+  return std::max(wanting_since_, fed_inside_at_) < now - kPatiencesForCast * patience_;
+}
+
+double Site::relay_cap() const { return std::min(caps_.down, caps_.exempt_site ? rate::kUnlimited : caps_.up); }
+
+void Site::measure_uplink(Time now, const Demand& demand, double elapsed) {
+  const double cap = relay_cap();
+  rate::smooth(uplink_, std::min(demand.uplink, cap), elapsed, 1);
+  if (demand.uplink_found) return;
+  uplink_probed_ = std::max(uplink_probed_, std::min(probes_.result().rate, kProbedRateMax));
+  const bool thin = uplink_probed_ > 0 && uplink_probed_ < kThinUplink;
+  uplink_ = std::max(thin ? 0 : uplink_, std::min(uplink_probed_, cap));
+  const bool unknown = uplink_probed_ == 0 && uplink_probes_ < kUplinkProbesMax && uplink_ < cap / 2;
+  if (!unknown || demand.cast != InCast::none || !wanting_ || !shares_link() || inside_ == 0 || probes_.running(now) ||
+      checking_gateway_)
+    return;
+  ++uplink_probes_;
+  std::uint64_t skipped = random_.below(inside_);
+  for (Member& member : members_) {
+    if (member.near && skipped-- == 0) probes_.send(now, *member.neighbour, kUplinkProbePackets);
+  }
+}
+
+// `check` starts a probe. Returns true once, if that shows that the gateway hears worse or has no rate to spare.
+bool Site::suspects_gateway(Time now, bool check, double own_loss) {
+  if (check) {
+    wire::Neighbour* gateway = find(challenged_);
+    if (gateway == nullptr) return true;
+    probes_.send(now, *gateway, kGatewayProbePackets);
+    checking_gateway_ = true;
+  }
+  if (probes_.running(now) || !std::exchange(checking_gateway_, false)) return false;
+  return probes_.result().share < kSoundShare * (1 - own_loss) ||
+         probes_.result().rate < kSoundRateRatio * intake_.near;
+}
+
+// The runner-up challenges when that is due or the site gets nothing, and any member if that goes on.
+void Site::challenge(Time now, const Demand& demand, double elapsed) {
+  const Challenges::Reading reading{intake_, std::min(uplink_, caps_.down * (1 - demand.loss)), patience_};
+  const Challenges::Result result = challenges_.review(now, reading);
+  // What a member that lags was getting says nothing of how fast the site is fed.
+  if (result == Challenges::Result::won && now - lagged_at_ > kPatiencesAfterLagging * patience_) election_.win();
+  if (result == Challenges::Result::lost && !election_.is_gateway()) election_.lose();
+
+  const link::PeerId leader = election_.candidates().empty() ? own_id_ : election_.candidates().front().id;
+  if (std::exchange(challenged_, leader) != leader || !wanting_) challenges_.restart(now);
+  runner_up_since_ = election_.is_runner_up() ? std::min(runner_up_since_, now) : kNever;
+  const bool ending = demand.unopened_bytes < kPatiencesWorthChallenge * to_seconds(patience_) * reading.total();
+  const Challenges::Due when = challenges_.due(now, reading);
+  const bool worthwhile =
+      election_.is_runner_up() && !ending && demand.cast != InCast::behind && Challenges::could_win(reading);
+  // A cast leaves a probe of the gateway no rate to spare.
+  const bool check = worthwhile && when == Challenges::Due::if_suspect && demand.cast == InCast::none;
+  const bool due = suspects_gateway(now, check, demand.loss) || (worthwhile && when == Challenges::Due::yes);
+  if (may_fetch_outside(now) || challenges_.running()) return;
+  const Duration quiet = now - content_at_;
+  const bool in_turn =
+      (due && now - behind_at_ > patience_) || std::max(content_at_, runner_up_since_) < now - patience_ / 3;
+  if (in_turn || (quiet > patience_ && steps_forward(now, kStarvedPerSecond * elapsed)))
+    challenges_.start(now, reading);
+}
+
+// Members step forward a few at a time. All at once would swamp the link, and each with the same segments.
+bool Site::steps_forward(Time now, double expected) {
+  return may_fetch_outside(now) || random_.chance(expected / (inside_ + 1));
+}
+
+// What an outsider's reports meet on their way here. Only a ping may bring one.
+double Site::queue_from_outside(Time now) {
+  const auto outsider = std::ranges::find_if(members_, [&](const Member& member) {
+    return is_outsider(member) && member.neighbour->remote().unanswered_since == kNever;
+  });
+  if (outsider == members_.end()) return 0;
+  wire::Neighbour& neighbour = *outsider->neighbour;
+  if (now - neighbour.remote().heard_at > kMeasureEvery && !neighbour.notes().unconfirmed())
+    neighbour.tell(wire::PingNote{});
+  return neighbour.path().report_queue(now).value_or(0);
+}
+
+// Where members share one radio channel, copies from outside cross it too, and gain only what they take from others.
+// The signs are an uplink that is far faster in a probe than what the member gets, and a queue that delays insiders and
+// outsiders alike. A gateway may also be waiting for a weak member, so its own uploads must have been squeezed too.
+bool Site::is_held_by_channel(Time now, const Demand& demand) {
+  const double queue = demand.queue;
+  const double uplink =
+      std::min(std::max(uplink_probed_, demand.channel), caps_.exempt_site ? rate::kUnlimited : caps_.up);
+  const double achieved =
+      std::max(intake_.far + intake_.near, election_.is_gateway() && demand.uplink_found ? uplink_ : 0);
+  if (!wanting_ || uplink <= kCrowdedRatio * achieved) return false;
+  // Its own data from outside would make a queue too.
+  const bool long_queue = !may_fetch_outside(now) && intake_.far < intake_.near && queue > kCrowdedSeconds;
+  if (long_queue && queue_from_outside(now) > std::max(kCrowdedSeconds, queue / 2)) crowded_at_ = now;
+  return now - crowded_at_ < kCrowdedLasts;
+}
+
+void Site::try_outside(Time now, const Demand& demand, double elapsed) {
+  const bool held_by_channel = is_held_by_channel(now, demand);
+  // One that loses most of what it is sent would waste as much of the site's link.
+  const bool deaf = hearing_.heard < hearing_.sent / 2;
+  const Trials::Reading reading{.behind = !deaf && !held_by_channel && now - behind_at_ < kBehindLasts &&
+                                          now - std::min(behind_since_, fed_inside_since_) >= kBehindAfter,
+                                .gateway = election_.is_gateway(),
+                                .through = intake_.far + intake_.near,
+                                .inside = intake_.near,
+                                .patience = patience_};
+  if (trials_.review(now, reading) && steps_forward(now, kTrialsPerSecond * elapsed)) trials_.start(now, reading);
+}
+
+Time Site::poll(Time now, const Demand& demand) {
+  if (now - polled_at_ < kPollEvery) return polled_at_ + kPollEvery;
+  const double elapsed = std::min(1.0, to_seconds(now - std::exchange(polled_at_, now)));
+  survey(now);
+  take_demand(now, demand, elapsed);
+  measure_uplink(now, demand, elapsed);
+  defers_ = defers_to_caster(now, demand);
+  challenge(now, demand, elapsed);
+  const double ample = std::max(kProbedRateMax, kAmpleUplink * (intake_.far + intake_.near));
+  // Where there is a cast, an uplink need carry only one copy, whatever unicast has measured.
+  const bool could_cast = demand.cast == InCast::casts || (demand.cast != InCast::none && uplink_ > intake_.near / 2);
+  // No other member would get more of a channel than the gateway does.
+  const double channel = std::min(demand.channel, relay_cap());
+  const double useful_uplink = could_cast ? ample : std::min(std::max(uplink_, channel), ample);
+  election_.stand(now,
+                  {wanting_ && inside_ > 0 && met_outside_ && !defers_, useful_uplink, intake_.far, fed_inside_at_,
+                   hearing_, is_stranded(now)},
+                  [&](const link::PeerId& peer) { return find(peer) != nullptr; });
+  try_outside(now, demand, elapsed);
+  redirect(now);
+  appeal(now);
+  inquire(now);
+
+  const bool has_candidates = !election_.candidates().empty();
+  if (has_candidates && (election_.changed() || now - gossiped_at_ >= kGossipEvery)) gossip(now);
+  if (now < alone_from_ && alone_from_ != kNever) return now + kPollEvery;
+  if (!has_candidates && !demand.lacking && !trials_.trying()) return kNever;
+  return now + (shares_link() ? kPollEvery : 4 * kPollEvery);
+}
+
+}  // namespace kestrel::site

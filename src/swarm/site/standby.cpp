@@ -1,0 +1,37 @@
+#include "swarm/site/standby.hpp"
+
+namespace kestrel::site {
+namespace {
+
+constexpr Duration kQueueMin = 16ms, kWordLasts = 1s, kPassGap = 100ms, kPauseMax = 2min;
+constexpr double kStreakMin = 300, kStreakLossMax = 0.005, kOvertaken = 6, kStreakRatio = 25;
+
+}  // namespace
+
+void Standby::add_hearing(const wire::Neighbour::Hearing& more) {
+  streak_ = {streak_.sent + more.sent, streak_.heard + more.heard};
+  if (streak_.sent - streak_.heard > kOvertaken + kStreakLossMax * streak_.sent) streak_ = {};
+}
+
+bool Standby::claims_office(Time now) {
+  if (!is_wired() || now < claim_due_) return false;
+  claim_due_ = now + (claim_gap_ = std::min<Duration>(4 * claim_gap_, kPauseMax));
+  return true;
+}
+
+void Standby::review(Time now, wire::Neighbour& outsider) {
+  if (loss_gap_ > 0 && streak_.heard > std::max(kStreakMin, kStreakRatio * loss_gap_)) passes_ = kPasses;
+  const bool telling = !is_wired() && now - told_at_ < kWordLasts && rtt_ - rtt_min_ > kQueueMin;
+  if (asked_at_ == kNever) {
+    if (telling && now >= due_) outsider.tell(wire::PingNote{}), outsider.report_soon(1), asked_at_ = now;
+    return;
+  }
+  if (outsider.path().timed_at() <= asked_at_ || outsider.notes().unconfirmed()) return;
+  asked_at_ = kNever;
+  if (!telling) return;
+  passes_ = 2 * outsider.path().rtt_latest() < rtt_ + rtt_min_ ? passes_ + 1 : 0;
+  if (passes_ == 0) pause_ = std::min(2 * pause_, kPauseMax);
+  due_ = now + (passes_ > 0 ? kPassGap : pause_);
+}
+
+}  // namespace kestrel::site

@@ -1,0 +1,81 @@
+// This peer's end of the exchange with one neighbour: it numbers and times reports, and delivers notes.
+#pragma once
+
+#include "core/base/id_map.hpp"
+#include "net/link/endpoint.hpp"
+#include "swarm/wire/note_stream.hpp"
+
+namespace kestrel::wire {
+
+// Where messages leave, as in link::Endpoint.
+class Transport {
+ public:
+  virtual ~Transport() = default;
+  virtual void send(Time now, link::ConnectionId connection, ByteView message) = 0;
+  virtual void close(Time now, link::ConnectionId connection) = 0;
+};
+
+// The parts that talk to a neighbour share this, and each keeps what it knows of the neighbour to itself.
+class Neighbour {
+ public:
+  // A report, and those of its notes that had not come before.
+  struct Heard {
+    Report report;
+    std::vector<Note> notes;
+  };
+  struct Hearing {
+    double sent = 0, heard = 0;
+  };
+  enum class Rejection { outdated, malformed };
+
+  Neighbour(link::ConnectionId connection, const link::Remote& remote, Transport& transport)
+      : connection_(connection), remote_(remote), transport_(transport), path_(remote.rtt) {}
+
+  [[nodiscard]] link::ConnectionId connection() const { return connection_; }
+  [[nodiscard]] const link::Remote& remote() const { return remote_; }
+  [[nodiscard]] const rate::Path& path() const { return path_; }
+  [[nodiscard]] rate::Path& path() { return path_; }
+  // The size of the IP packet that carries a message to or from it.
+  [[nodiscard]] std::uint32_t packet_bytes(std::size_t message_bytes) const {
+    return static_cast<std::uint32_t>(message_bytes + link::kOverheadBytes + remote_.address.header_bytes());
+  }
+
+  void send(Time now, ByteView message) { transport_.send(now, connection_, message); }
+  void close(Time now) { transport_.close(now, connection_); }
+
+  // The note goes with the next report, and with each one after that until it is confirmed.
+  void tell(const Note& note) { notes_.push(note); }
+  [[nodiscard]] const NoteStream& notes() const { return notes_; }
+
+  // Calls for so many reports in quick succession, so that one gets through.
+  void report_soon(int times = 2) { urgent_reports_ = std::max(urgent_reports_, times); }
+  [[nodiscard]] bool urgent() const { return urgent_reports_ > 0; }
+  // Adds the serial number, the stamps and the notes. Returns the size of the packet.
+  std::uint32_t send_report(Time now, Report report);
+  [[nodiscard]] Time reported_at() const { return reported_at_; }
+
+  tl::expected<Heard, Rejection> receive_report(Time now, ByteView message);
+  [[nodiscard]] Time report_heard_at() const { return report_heard_at_; }
+  // Of its reports, since the last call.
+  Hearing take_hearing() { return std::exchange(hearing_, {}); }
+  // Whether its latest report asked for MarkNotes.
+  [[nodiscard]] bool wants_news() const { return wants_news_; }
+
+ private:
+  link::ConnectionId connection_;
+  const link::Remote& remote_;
+  Transport& transport_;
+  rate::Path path_;
+  NoteStream notes_;
+  std::uint16_t serial_sent_ = 0;
+  std::optional<std::uint16_t> serial_heard_;
+  Time reported_at_ = kLongAgo, report_heard_at_ = kLongAgo;
+  Hearing hearing_;
+  int urgent_reports_ = 0;
+  bool wants_news_ = true;
+};
+
+template <class T>
+using PerNeighbour = IdMap<link::ConnectionId, T>;
+
+}  // namespace kestrel::wire
