@@ -1,6 +1,7 @@
 // The versions of a replaced key that its owner signed, but whose ids are no longer on record there: earlier releases
 // kept none. Later heads name them by four bytes, which a thief could match by billions of signatures. So such a
-// version does not stay valid. It is only left where programs have found it so far. See docs/formats/trust.md.
+// version does not stay valid. It is only left where programs have found it so far. See
+// docs/internals/formats/trust.md.
 #pragma once
 
 #include "bundle/head.hpp"

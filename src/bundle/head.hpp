@@ -59,7 +59,7 @@ struct Ancestry {
 };
 
 // A head that has this names no version, but a patch that turns one into another. Its name and number are the target's,
-// and its content is one file. See docs/formats/patch.md.
+// and its content is one file. See docs/internals/formats/patch.md.
 struct PatchHead {
   VersionId target{}, base{};
   std::uint64_t table_bytes = 0;   // at the file's end

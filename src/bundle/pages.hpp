@@ -1,4 +1,4 @@
-// The index as a tree of pages, each named by its hash. See docs/formats/index.md.
+// The index as a tree of pages, each named by its hash. See docs/internals/formats/index.md.
 #pragma once
 
 #include <set>

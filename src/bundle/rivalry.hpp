@@ -1,5 +1,5 @@
 // Two versions of one name that were signed apart, and the protest on behalf of the one that lost. See
-// docs/formats/swarm.md.
+// docs/internals/formats/swarm.md.
 #pragma once
 
 #include "bundle/repeats.hpp"

@@ -20,8 +20,8 @@ TEST(Cuts, ChunksKeepToTheirSizes) {
   EXPECT_EQ(first_cut(Bytes(1 << 20)), kChunkRule.max);
 }
 
-// These lengths come from a separate reading of docs/formats/index.md. Holders can serve lists of chunks and packed
-// segments only while they cut as the publisher did.
+// These lengths come from a separate reading of docs/internals/formats/index.md. Holders can serve lists of chunks and
+// packed segments only while they cut as the publisher did.
 TEST(Cuts, ChunksAreThoseOfTheFormat) {
   const Bytes bytes = noise(30'000, 1);
   std::vector<std::size_t> lengths;

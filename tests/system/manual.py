@@ -28,7 +28,7 @@ COMMANDS = (
 )
 STEERING = ("pause", "resume", "limit")  # they need a running peer
 COMMANDS += STEERING
-PAGES = [ROOT / "README.md", *sorted(ROOT.glob("docs/*.md"))]  # in docs/formats, `kestrel link 2` and such are labels
+PAGES = [ROOT / "README.md", *sorted(ROOT.glob("docs/*.md"))]  # in docs/internals/formats, `kestrel link 2` and such are labels
 FENCE = re.compile(r"^ *```(\w*)\n(.*?)^ *```$", re.MULTILINE | re.DOTALL)
 SPAN = re.compile(r"`([^`]+)`")
 

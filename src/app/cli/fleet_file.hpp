@@ -1,4 +1,4 @@
-// fleet.toml and the key files. See docs/formats/fleet.md.
+// fleet.toml and the key files. See docs/internals/formats/fleet.md.
 #pragma once
 
 #include "app/cli/settings_file.hpp"

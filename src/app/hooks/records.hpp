@@ -1,4 +1,4 @@
-// What the state folder remembers of the --on-complete command, for each bundle. See docs/formats/fleet.md.
+// What the state folder remembers of the --on-complete command, for each bundle. See docs/internals/formats/fleet.md.
 #pragma once
 
 #include <functional>

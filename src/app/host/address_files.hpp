@@ -1,4 +1,4 @@
-// The addresses that a peer keeps in its state folder. See docs/formats/fleet.md.
+// The addresses that a peer keeps in its state folder. See docs/internals/formats/fleet.md.
 #pragma once
 
 #include "core/disk/file_system.hpp"

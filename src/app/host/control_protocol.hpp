@@ -1,4 +1,4 @@
-// What a command and the peer on its state folder say to each other. See docs/formats/control.md.
+// What a command and the peer on its state folder say to each other. See docs/internals/formats/control.md.
 #pragma once
 
 #include <variant>

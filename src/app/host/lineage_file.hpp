@@ -1,4 +1,4 @@
-// STATE/starts, which orders a peer's runs without any clock. See docs/formats/fleet.md.
+// STATE/starts, which orders a peer's runs without any clock. See docs/internals/formats/fleet.md.
 #pragma once
 
 #include "core/crypto/signature.hpp"

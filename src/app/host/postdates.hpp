@@ -1,6 +1,6 @@
 // Lets emulated links on one machine do without wake-ups. A datagram goes at once, marked with the time at which it
 // would have left its sender's link, and its receiver holds it until then. So both ends keep exact times, however long
-// they rest. See docs/formats/postdate.md.
+// they rest. See docs/internals/formats/postdate.md.
 #pragma once
 
 #include <set>

@@ -1,4 +1,4 @@
-// What the syncs after each run of a program have shown since the machine started. See docs/formats/fleet.md.
+// What the syncs after each run of a program have shown since the machine started. See docs/internals/formats/fleet.md.
 //
 // The system reports a lost write only once. So a sync is made by a process of its own, which outlives one that is
 // killed, and notes its result here.

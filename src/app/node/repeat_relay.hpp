@@ -1,5 +1,5 @@
 // Passes repeated publications on to all neighbours, so that whoever signs the next version can name them.
-// See docs/formats/swarm.md.
+// See docs/internals/formats/swarm.md.
 #pragma once
 
 #include "bundle/repeats.hpp"

@@ -1,6 +1,6 @@
 // Finds a holder of a version that few machines take, so that probably no neighbour has it. The question spreads a
 // little further with each try. A holder answers by the same way, and then each dials the other, which
-// also opens their NATs. See docs/formats/swarm.md.
+// also opens their NATs. See docs/internals/formats/swarm.md.
 #pragma once
 
 #include <set>

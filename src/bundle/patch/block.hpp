@@ -1,4 +1,4 @@
-// Codes some new bytes against a dictionary of the base's. See docs/formats/patch.md. Thread-safe.
+// Codes some new bytes against a dictionary of the base's. See docs/internals/formats/patch.md. Thread-safe.
 #pragma once
 
 #include "bundle/patch/range.hpp"

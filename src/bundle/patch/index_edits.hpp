@@ -1,5 +1,5 @@
 // The page that makes a version's other pages from those of the version before. A small change touches a few records in
-// most pages of an index, so those would otherwise cost more than the patch. See docs/formats/index.md.
+// most pages of an index, so those would otherwise cost more than the patch. See docs/internals/formats/index.md.
 #pragma once
 
 #include "bundle/build.hpp"

@@ -1,5 +1,5 @@
 // A record makes one part of the target from the base alone. It is a layout and a few blocks, and the layout says
-// which of their bytes are to be deflated. See docs/formats/patch.md.
+// which of their bytes are to be deflated. See docs/internals/formats/patch.md.
 #pragma once
 
 #include "bundle/patch/block.hpp"

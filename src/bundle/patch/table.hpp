@@ -1,4 +1,4 @@
-// The end of a patch: how each part of the target's stream is had from the base's. See docs/formats/patch.md.
+// The end of a patch: how each part of the target's stream is had from the base's. See docs/internals/formats/patch.md.
 #pragma once
 
 #include "bundle/patch/deflate.hpp"

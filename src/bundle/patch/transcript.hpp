@@ -1,5 +1,6 @@
 // A member's transcript is its inflated bytes, with notes of every choice that its deflater made. It gives the member
-// back bit for bit, whichever program made that, and a small edit changes little of it. See docs/formats/patch.md.
+// back bit for bit, whichever program made that, and a small edit changes little of it. See
+// docs/internals/formats/patch.md.
 #pragma once
 
 #include "bundle/patch/deflate.hpp"

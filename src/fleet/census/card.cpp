@@ -21,7 +21,7 @@ constexpr std::size_t kSignersBytesMax = 128;
 // A holding's standing.
 constexpr unsigned kVerified = 1, kWithdrawn = 2, kObstacleShift = 2, kLimited = 0x40, kHasSaving = 0x80;
 
-// docs/formats/census.md has those that are set aside.
+// docs/internals/formats/census.md has those that are set aside.
 enum class Tag : std::uint8_t {
   release = 1,
   only = 2,

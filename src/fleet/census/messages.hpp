@@ -1,4 +1,4 @@
-// The messages of Channel::census. docs/formats/census.md has their bytes.
+// The messages of Channel::census. docs/internals/formats/census.md has their bytes.
 #pragma once
 
 #include <variant>

@@ -1,4 +1,4 @@
-// Entries as they outlast a restart, of a watcher or of a keeper. docs/formats/census.md has the bytes.
+// Entries as they outlast a restart, of a watcher or of a keeper. docs/internals/formats/census.md has the bytes.
 #pragma once
 
 #include "fleet/census/card.hpp"

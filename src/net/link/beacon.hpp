@@ -1,4 +1,5 @@
-// LAN discovery without I/O: what to broadcast, when, and what others' broadcasts mean. See docs/formats/link.md.
+// LAN discovery without I/O: what to broadcast, when, and what others' broadcasts mean. See
+// docs/internals/formats/link.md.
 #pragma once
 
 #include <optional>

@@ -1,4 +1,4 @@
-// The kinds of datagram, and the one place where they leave. See docs/formats/link.md.
+// The kinds of datagram, and the one place where they leave. See docs/internals/formats/link.md.
 #pragma once
 
 #include "net/link/endpoint.hpp"
@@ -13,7 +13,7 @@ enum class Kind : std::uint8_t {
   reply,
   sealed,
   deferral,
-  // These belong to no connection. See docs/formats/cast.md.
+  // These belong to no connection. See docs/internals/formats/cast.md.
   cast_data = kWireVersion << 4 | 8,
   cast_tick,
   cast_probe,

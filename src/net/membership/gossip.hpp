@@ -1,4 +1,4 @@
-// The messages of Channel::membership. See docs/formats/membership.md.
+// The messages of Channel::membership. See docs/internals/formats/membership.md.
 #pragma once
 
 #include "net/link/endpoint.hpp"

@@ -1,4 +1,4 @@
-// What the two ends of a flow tell each other. See docs/formats/swarm.md.
+// What the two ends of a flow tell each other. See docs/internals/formats/swarm.md.
 #pragma once
 
 #include "net/rate/loss.hpp"

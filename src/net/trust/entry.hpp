@@ -1,4 +1,4 @@
-// One signed decision of the operator's, and the two smaller signatures. See docs/formats/trust.md.
+// One signed decision of the operator's, and the two smaller signatures. See docs/internals/formats/trust.md.
 #pragma once
 
 #include <optional>

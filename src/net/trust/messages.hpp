@@ -1,4 +1,4 @@
-// What travels on Channel::trust, and in a broadcast's bulletins. See docs/formats/trust.md.
+// What travels on Channel::trust, and in a broadcast's bulletins. See docs/internals/formats/trust.md.
 #pragma once
 
 #include <variant>

@@ -1,4 +1,5 @@
-// Reads what the release before doors recorded of an owner's changes to a bundle's access. See docs/formats/state.md.
+// Reads what the release before doors recorded of an owner's changes to a bundle's access. See
+// docs/internals/formats/state.md.
 #pragma once
 
 #include "core/disk/readers.hpp"

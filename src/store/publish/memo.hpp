@@ -1,5 +1,6 @@
 // What `publish` remembers of the last version that it read, so that it need not work on the same bytes again. It may
-// be lost or damaged, since each list of chunks must pass that version's signed hash. See docs/formats/export.md.
+// be lost or damaged, since each list of chunks must pass that version's signed hash. See
+// docs/internals/formats/export.md.
 #pragma once
 
 #include "bundle/build.hpp"

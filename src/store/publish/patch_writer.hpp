@@ -1,4 +1,4 @@
-// Writes a patch's file, and indexes it as a bundle of that one file. See docs/formats/patch.md.
+// Writes a patch's file, and indexes it as a bundle of that one file. See docs/internals/formats/patch.md.
 #pragma once
 
 #include "bundle/build.hpp"

@@ -1,4 +1,4 @@
-// What a peer that is told to stop knows about a copy, for its next start. See docs/formats/state.md.
+// What a peer that is told to stop knows about a copy, for its next start. See docs/internals/formats/state.md.
 #pragma once
 
 #include "store/inspect/proof.hpp"

@@ -1,4 +1,5 @@
-// The permanent folders of one bundle's trees, and the link that names one of them. See docs/formats/state.md.
+// The permanent folders of one bundle's trees, and the link that names one of them. See
+// docs/internals/formats/state.md.
 //
 //   OUT/NAME -> _versions/NAME/NUMBER-DIGITS/NAME
 //               `--- door ---'

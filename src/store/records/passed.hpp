@@ -1,4 +1,4 @@
-// What the peer was last told to install, and the heads that it only passes on. See docs/formats/state.md.
+// What the peer was last told to install, and the heads that it only passes on. See docs/internals/formats/state.md.
 #pragma once
 
 #include "bundle/audience.hpp"

@@ -1,5 +1,5 @@
 // What a publisher keeps for `rollback`: a folder for a version that has been replaced, and one for the files of a
-// version that went back. Each is named for its version's number. See docs/formats/state.md.
+// version that went back. Each is named for its version's number. See docs/internals/formats/state.md.
 #pragma once
 
 #include <functional>

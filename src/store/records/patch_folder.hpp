@@ -1,4 +1,4 @@
-// A patch's own folder, as other commands see it. See docs/formats/state.md.
+// A patch's own folder, as other commands see it. See docs/internals/formats/state.md.
 #pragma once
 
 #include "bundle/index.hpp"

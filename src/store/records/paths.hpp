@@ -1,4 +1,4 @@
-// Where everything lies in the state and output folders. See docs/formats/state.md.
+// Where everything lies in the state and output folders. See docs/internals/formats/state.md.
 #pragma once
 
 #include "bundle/head.hpp"

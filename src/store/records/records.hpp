@@ -1,4 +1,4 @@
-// The checksummed records that every file of the state folder is made of. See docs/formats/state.md.
+// The checksummed records that every file of the state folder is made of. See docs/internals/formats/state.md.
 #pragma once
 
 #include <functional>

@@ -1,5 +1,5 @@
 // The record of bundle::Index::slice_hashes in a version's folder. Its loss costs only some needless files in _aside,
-// so the disk's failures are ignored. See docs/formats/state.md.
+// so the disk's failures are ignored. See docs/internals/formats/state.md.
 #pragma once
 
 #include "bundle/index.hpp"

@@ -1,4 +1,4 @@
-// A state folder's identity and trust records. See docs/formats/trust.md.
+// A state folder's identity and trust records. See docs/internals/formats/trust.md.
 #pragma once
 
 #include "core/disk/file_system.hpp"

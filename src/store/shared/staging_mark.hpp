@@ -1,5 +1,5 @@
 // Tells a tree that was begun as a staged one from any other under a staged name, whatever has become of its records.
-// Release 0.1.0 marked no switch, so a crash could leave an installed tree there. See docs/formats/state.md.
+// Release 0.1.0 marked no switch, so a crash could leave an installed tree there. See docs/internals/formats/state.md.
 #pragma once
 
 #include "store/shared/context.hpp"

@@ -1,4 +1,4 @@
-// An export's label: its signed head, and the key that all of it is sealed with. See docs/formats/export.md.
+// An export's label: its signed head, and the key that all of it is sealed with. See docs/internals/formats/export.md.
 #pragma once
 
 #include <optional>

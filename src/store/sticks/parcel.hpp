@@ -1,4 +1,4 @@
-// One exported version: a folder of a few plain files with plain names. See docs/formats/export.md.
+// One exported version: a folder of a few plain files with plain names. See docs/internals/formats/export.md.
 #pragma once
 
 #include <functional>

@@ -1,5 +1,5 @@
 // Carries a bundle between machines with no network: export writes it to any file system, FAT32 too, and import checks
-// and installs it. See docs/formats/export.md.
+// and installs it. See docs/internals/formats/export.md.
 #pragma once
 
 #include <functional>

@@ -1,5 +1,5 @@
 // An update on a stick: the patches that lead to a version, and the segments that they leave. See
-// docs/formats/export.md.
+// docs/internals/formats/export.md.
 #pragma once
 
 #include "store/records/patch_folder.hpp"

@@ -1,4 +1,4 @@
-// Takes over what the releases that moved trees have left in an output folder. See docs/formats/state.md.
+// Takes over what the releases that moved trees have left in an output folder. See docs/internals/formats/state.md.
 #pragma once
 
 #include "store/homes/homes.hpp"

@@ -1,4 +1,4 @@
-// What peers tell each other while a cast is being chosen. See docs/formats/cast.md.
+// What peers tell each other while a cast is being chosen. See docs/internals/formats/cast.md.
 //
 // These datagrams are sealed under the fleet's secret, so that a crowd can answer before any of it has been sent a key.
 #pragma once

@@ -1,4 +1,4 @@
-// What the peers of a cast tell each other. See docs/formats/cast.md.
+// What the peers of a cast tell each other. See docs/internals/formats/cast.md.
 #pragma once
 
 #include <cassert>

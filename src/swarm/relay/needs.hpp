@@ -1,5 +1,5 @@
 // What is needed behind a relay. Every peer tells the relays among its neighbours which segments it needs, and a relay
-// passes on to other relays what it has been told and does not hold. See docs/formats/swarm.md.
+// passes on to other relays what it has been told and does not hold. See docs/internals/formats/swarm.md.
 #pragma once
 
 #include "swarm/fetch/fetcher.hpp"

@@ -1,5 +1,5 @@
 // Keeps a site's shared link to one copy: one member, its gateway, fetches from outside, and the rest fetch inside.
-// See docs/formats/site.md.
+// See docs/internals/formats/site.md.
 #pragma once
 
 #include "core/base/random.hpp"

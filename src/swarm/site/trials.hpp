@@ -1,6 +1,7 @@
 // Decides when a member that has fallen behind its site fetches second copies from outside.
 //
-// Whether the members' uplinks or its own downlink holds it back shows only when it tries. See docs/formats/site.md.
+// Whether the members' uplinks or its own downlink holds it back shows only when it tries. See
+// docs/internals/formats/site.md.
 #pragma once
 
 #include "core/base/time.hpp"

@@ -1,4 +1,5 @@
-// The two messages that move a bundle: data from parent to child, and reports both ways. See docs/formats/swarm.md.
+// The two messages that move a bundle: data from parent to child, and reports both ways. See
+// docs/internals/formats/swarm.md.
 #pragma once
 
 #include <optional>

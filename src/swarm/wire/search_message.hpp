@@ -1,4 +1,4 @@
-// The messages by which a peer finds a holder of a version that few machines take. See docs/formats/swarm.md.
+// The messages by which a peer finds a holder of a version that few machines take. See docs/internals/formats/swarm.md.
 #pragma once
 
 #include "bundle/head.hpp"

@@ -1,4 +1,4 @@
-// The messages by which a site agrees on its gateway. See docs/formats/site.md.
+// The messages by which a site agrees on its gateway. See docs/internals/formats/site.md.
 #pragma once
 
 #include "net/link/endpoint.hpp"
