@@ -8,7 +8,7 @@ from trees import kept
 SYMBOL_BYTES_MIN = 1100
 
 
-@pytest.mark.parametrize("release", ["0.1.0", "0.1.0+087e4df", "0.2.0+38c7834", "0.3.0+b96d476"])
+@pytest.mark.parametrize("release", ["0.1.0", "0.1.0+087e4df", "0.2.0+38c7834", "0.3.0+b96d476", "0.3.1+5a6e004d"])
 def test_a_stored_state_folder_is_opened_whole_and_finished(release, tmp_path):
     with fleet_at_home() as (fleet, publisher, peer):
         restore(STATES / f"{release}.tar.gz")
@@ -48,7 +48,7 @@ def test_a_stored_state_folder_is_opened_whole_and_finished(release, tmp_path):
         assert 0 < published["new_bytes"] < 30_000, "the publisher's memo of chunks was not used"
 
 
-@pytest.mark.parametrize("release", ["0.3.0+b96d476"])
+@pytest.mark.parametrize("release", ["0.3.0+b96d476", "0.3.1+5a6e004d"])
 def test_a_stored_revocation_replaced_key_withdrawal_and_trial_all_hold(release):
     with fleet_at_home() as (fleet, office, peer):
         tester, lost, newcomer = (fleet.machine(name) for name in ("tester", "lost", "newcomer"))
