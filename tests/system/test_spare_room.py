@@ -75,23 +75,11 @@ def test_a_bundle_can_be_withdrawn_with_no_inode_free(office, disk, publish):
     kestrel("withdraw", "maps", *office.places[:6], under=disk.enter)
 
 
-def withdraws_with_no_room_set_aside(office, disk):
-    (disk.folder / "publisher/maps.spare").unlink()
-    disk.fill()
-    words = [*disk.enter, "sh", "-c", '"$@"; :', "-"]
-    return "Withdrew" in kestrel("withdraw", "maps", *office.places[:6], under=words).stdout
-
-
-def test_a_memo_gives_its_room_if_none_was_set_aside(office, disk, tmp_path):
-    kestrel(
-        "publish", write_random(tmp_path / "v1", 30_000_000), "--name", "maps", *office.places[:6], under=disk.enter
-    )
-    assert withdraws_with_no_room_set_aside(office, disk)
-
-
-def test_a_small_bundle_can_be_withdrawn_though_no_room_was_set_aside(office, disk, publish):
+def test_the_one_spare_of_an_earlier_release_serves_too(office, disk, publish):
     publish("maps")
-    assert withdraws_with_no_room_set_aside(office, disk)
+    shutil.rmtree(disk.folder / "publisher/maps.spare-files")
+    (disk.folder / "publisher/maps.spare").rename(disk.folder / "publisher/_spare")
+    withdraw_when_full(office, disk, "maps")
 
 
 def test_a_small_bundle_is_withdrawn_from_a_full_disk_beside_a_peer(fleet, tmp_path):
@@ -102,7 +90,6 @@ def test_a_small_bundle_is_withdrawn_from_a_full_disk_beside_a_peer(fleet, tmp_p
         office.address = office.wait_for("listening")["address"]
         laptop = fleet.machine().start(peers=[office])
         laptop.wait_for("complete")
-        (disk.folder / "publisher/maps.spare").unlink()
         disk.fill()
         run_on(office, "withdraw", "maps", under=disk.enter)
         laptop.wait_for("withdrawn")

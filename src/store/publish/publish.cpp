@@ -313,14 +313,11 @@ Result<Published> withdraw(disk::FileSystem& disk, const PublishRequest& request
   };
   Status recorded = record();
   const auto lacks_room = [&] { return !recorded && recorded.error().kind == Error::Kind::no_space; };
-  const bool was_full = lacks_room();
-  while (lacks_room() && give_room_up(disk, lineage.own_file(""), request.name)) recorded = record();
-  // What the bundle needs, should this fail, goes only from a disk that has given back the room of what it did not.
-  const auto gains_room = [&] {
-    return takes_a_file(disk, lineage.own_file("")) && takes_a_file(disk, records::publications_folder(request.state));
-  };
-  for (const auto drop : {drop_kept_bytes, drop_idle_versions}) {
-    if (lacks_room() && gains_room()) drop(disk, request), recorded = record();
+  // Only the spare goes before the withdrawal is durable, so one that fails has cost nothing.
+  if (lacks_room() && give_room_up(disk, lineage.own_file(""), request.name)) recorded = record();
+  if (lacks_room()) {
+    return failure(Error::Kind::no_space, "{}. Free 1 MB on the disk that holds {}, and withdraw {} again",
+                   recorded.error().message, bundle::shown(request.state), request.name);
   }
   KESTREL_TRY(recorded);
   drop_kept_bytes(disk, request);
@@ -328,7 +325,6 @@ Result<Published> withdraw(disk::FileSystem& disk, const PublishRequest& request
   records::drop_outdated_patches(disk, request.state, request.fleet(), unchanged ? **newest : published.head);
   std::ignore = disk.remove(memo_path(lineage, request.name));
   give_own_room_up(disk, lineage.own_file(""), request.name);
-  if (was_full) set_room_aside_for_all(disk, lineage.own_file(""));
   return unchanged ? as_unchanged(std::move(published), *newest) : published;
 }
 

@@ -51,18 +51,7 @@ bool give_own_room_up(disk::FileSystem& disk, const std::string& folder, const s
 }
 
 bool give_room_up(disk::FileSystem& disk, const std::string& folder, const std::string& name) {
-  const auto remove = [&](const std::string& path) { return disk.stat(path) && disk.remove(path); };
-  if (give_own_room_up(disk, folder, name) || remove(disk::join(folder, kSharedSpare))) return true;
-  return std::ranges::any_of(disk.list(folder).value_or(std::vector<disk::Entry>{}), [&](const disk::Entry& entry) {
-    return (entry.name.ends_with(kEnding) || entry.name.ends_with(kMemo)) && remove(disk::join(folder, entry.name));
-  });
-}
-
-bool takes_a_file(disk::FileSystem& disk, const std::string& folder) {
-  const std::string path = disk::join(folder, "_probe");
-  const Status written = disk::replace_file(disk, path, Bytes{1});
-  std::ignore = disk.remove(path);
-  return written.has_value();
+  return give_own_room_up(disk, folder, name) || disk.remove(disk::join(folder, kSharedSpare));
 }
 
 }  // namespace kestrel::publish

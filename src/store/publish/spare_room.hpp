@@ -12,9 +12,7 @@ void set_room_aside(disk::FileSystem& disk, const std::string& folder, const std
 void set_room_aside_for_all(disk::FileSystem& disk, const std::string& folder);
 // False if that bundle had none.
 bool give_own_room_up(disk::FileSystem& disk, const std::string& folder, const std::string& name);
-// That bundle's own room, or else another's, or a memo's. False if none is left.
+// That bundle's own room, or else the one spare that earlier releases kept for all bundles. False if there is neither.
 bool give_room_up(disk::FileSystem& disk, const std::string& folder, const std::string& name);
-// A count of free bytes would not tell, for root or under a quota.
-bool takes_a_file(disk::FileSystem& disk, const std::string& folder);
 
 }  // namespace kestrel::publish
