@@ -102,7 +102,6 @@ class Fleet {
 
   // The machines that have another's key when they next start.
   std::map<std::uint32_t, std::uint32_t> keys;
-  std::map<std::uint32_t, std::uint32_t> names;  // and those that have another's name
 
   // Whether the link between two peers is down just now.
   std::function<bool(std::uint32_t from, std::uint32_t to)> fades;
@@ -196,7 +195,7 @@ class Fleet {
   }
 
   PeerStatus status_of(std::uint32_t index, Time now) const {
-    PeerStatus status{.name = name_of(names.contains(index) ? names.at(index) : index),
+    PeerStatus status{.name = name_of(index),
                       .site = site_of(index),
                       .publisher = index == publisher,
                       .has_colleagues = has_colleagues};

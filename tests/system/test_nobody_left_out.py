@@ -75,4 +75,4 @@ def test_a_list_of_unfinished_namesakes_can_be_the_next_roster(fleet, office, ro
         settle(office, folder, "north", "--name", "twin", "--on-complete", "false")
     rows = ask(fleet, office, "--csv", "--unfinished", code=1).stdout.splitlines()
     assert len(rows) == 3
-    assert ask_json(fleet, office, *roster("\n".join(rows)), code=1)["expected"] == 1
+    assert ask_json(fleet, office, *roster("\n".join(rows)), code=1)["expected"] == 2

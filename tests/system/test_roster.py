@@ -7,6 +7,7 @@ import shutil
 import pytest
 from harness import kestrel, wait_until, write_random
 from held_link import HeldLink
+from operating import id_of
 from watching import ask, ask_json, by_name, get, join, own_cache  # noqa: F401
 
 
@@ -82,7 +83,7 @@ def test_a_laptop_that_is_off_counts_for_what_it_last_said_unless_all_must_answe
     assert "but not answering: laptop." in ask(fleet, office, *both, "--live", code=1).stdout
 
 
-def test_a_spare_does_not_hide_an_unfinished_laptop_until_it_takes_its_name(fleet, office, roster):
+def test_a_spare_does_not_hide_an_unfinished_laptop_even_under_its_name(fleet, office, roster):
     with HeldLink(office, 50_000) as link:
         laptop = join(fleet, link, "laptop")
         link.wait_until_held()
@@ -96,9 +97,11 @@ def test_a_spare_does_not_hide_an_unfinished_laptop_until_it_takes_its_name(flee
 
     spare.stop()
     spare.start("--name", "laptop", peers=[office])
-    assert "only a head count" in ask(fleet, office, "--expect", "2", "--wait").stdout
+    pinned = roster(f"Name,ID\noffice,\nlaptop,{id_of(spare)[:16]}\n")
+    ask(fleet, office, *pinned, "--wait", "--live")
+    assert "silent_peer_not_ready" in ask_json(fleet, office, "--expect", "2", code=1)["reasons"]
     spare.stop()
-    ask(fleet, office, "--expect", "2")
+    ask(fleet, office, *pinned)
 
 
 def test_a_laptop_that_was_wiped_unwatched_is_not_credited_with_its_old_copy(fleet, office, roster):
@@ -115,7 +118,6 @@ def test_a_laptop_that_was_wiped_unwatched_is_not_credited_with_its_old_copy(fle
 
 
 def test_laptops_that_share_a_name_count_once(fleet, office):
-    """A spare that takes over a name looks the same."""
     for _ in range(2):
         finish_and_leave(fleet, office, "debian")
     view = ask_json(fleet, office, "--expect", "3", code=1)

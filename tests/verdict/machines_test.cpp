@@ -19,6 +19,13 @@ census::Row off(std::string name, census::Holding holding, std::uint64_t answer_
   return row;
 }
 
+std::string id_of(const census::Row& row) { return to_hex(row.id).substr(0, kRosterIdDigitsMin); }
+
+census::Row after(const census::Row& forerunner, census::Row row) {
+  row.status.forerunners = {{census::short_id(forerunner.id), forerunner.starts}};
+  return row;
+}
+
 std::vector<census::Row> convoy_and_depot() {
   return {peer("c1", {verified()}, 0s, "convoy"), peer("C2", {verified()}, 1h, "convoy"),
           peer("d1", {verified()}, 0s, "depot"), peer("d2", {fetching(0.1, 1e4)}, 0s, "depot")};
@@ -50,9 +57,10 @@ TEST(Machines, OneThatIsOffDoesNotCountWhileAnotherWithItsNameIsShutOut) {
     };
     EXPECT_EQ(verdict_with(1h, 1s), Verdict::no_go);
     EXPECT_EQ(verdict_with(5s, 1min), Verdict::no_go);
-    EXPECT_EQ(verdict_with(0s, 1s), Verdict::go);
+    const Verdict once_heard = list == &census::View::revoked ? Verdict::go : Verdict::no_go;
+    EXPECT_EQ(verdict_with(0s, 1s), once_heard);
     EXPECT_EQ(verdict_with(1h, 2h), Verdict::no_go) << "an age is only as good as some machine's date";
-    EXPECT_EQ(verdict_with(1h, 2h, true), Verdict::go);
+    EXPECT_EQ(verdict_with(1h, 2h, true), once_heard);
   }
 }
 
@@ -123,7 +131,7 @@ TEST(Machines, ASpareDoesNotHideOneThatWentOffUnfinished) {
   EXPECT_THAT(all.summary, HasSubstr("not ready when last heard: 1 (b)"));
   EXPECT_EQ(verdict({peer("spare", {verified()}), dead}, {.expected = 1, .live = true}), Verdict::no_go);
   EXPECT_EQ(verdict({peer("spare", {verified()}), dead}, {.expected = 1, .forget_after = 1min}), Verdict::go);
-  EXPECT_EQ(verdict({peer("B", {verified()}), dead}, {.expected = 1}), Verdict::go);
+  EXPECT_EQ(verdict({peer("B", {verified()}), dead}, {.expected = 1}), Verdict::no_go);
 }
 
 TEST(Machines, ANameCountsOnceForTheWorstOfThoseThatAnswer) {
@@ -137,31 +145,48 @@ TEST(Machines, ANameCountsOnceForTheWorstOfThoseThatAnswer) {
   EXPECT_EQ(verdict({rows[0], peer("pc", {fetching(0.5, 1e4)})}, {.roster = {{"pc"}}}), Verdict::no_go);
 }
 
-TEST(Machines, ANameBelongsToTheKeyThatLastAnsweredWhateverTheAgesSay) {
-  for (const Duration age : std::array<Duration, 3>{3s, 1h, 24h}) {
-    const Goal goal{.roster = {{"pc"}}};
-    EXPECT_EQ(verdict({off("pc", verified(), 1, age), peer("pc", {fetching(0.1, 1e4)})}, goal), Verdict::no_go);
-    EXPECT_EQ(verdict({off("pc", verified(), 1, age), off("pc", fetching(0.1, 1e4), 2)}, goal), Verdict::no_go);
-    EXPECT_EQ(verdict({off("pc", verified(), 2, age), off("pc", fetching(0.1, 1e4), 1)}, goal), Verdict::go);
-    EXPECT_EQ(verdict({off("pc", verified(), 2, age), off("pc", fetching(0.1, 1e4), 2)}, goal), Verdict::no_go);
-    EXPECT_EQ(verdict({off("pc", verified(), 0, age), off("pc", fetching(0.1, 1e4), 0)}, goal), Verdict::no_go);
-    EXPECT_EQ(verdict({off("pc", verified(), 0, age), off("pc", verified(), 0)}, goal), Verdict::go);
-    EXPECT_EQ(verdict({off("pc", verified(), 0, age), off("pc", verified(), 0)}, {.expected = 2}), Verdict::no_go);
+TEST(Machines, NoKeyStandsInForAnotherWhicheverAnsweredLast) {
+  const Goal goal{.roster = {{"pc"}}};
+  for (const Duration age : std::array<Duration, 4>{0s, 3s, 1h, 24h}) {
+    for (const std::uint64_t answer : {0, 1, 2}) {
+      EXPECT_EQ(verdict({off("pc", verified(), answer, age), off("pc", fetching(0.1, 1e4), 1)}, goal), Verdict::no_go);
+      EXPECT_EQ(verdict({off("pc", verified(), answer, age), off("pc", verified(), 1)}, goal), Verdict::go);
+    }
   }
 }
 
-TEST(Machines, AKeyOfWhichNewsCameAfterTheLastAnswerIsNotReplaced) {
-  census::Row wiped = off("pc", fetching(0.1, 1e4), 0);
-  wiped.news_number = 2;
-  EXPECT_EQ(verdict({off("pc", verified(), 1), wiped}, {.expected = 1}), Verdict::no_go);
+TEST(Machines, AnIdOnTheRosterSaysWhichKeyIsMeant) {
+  const census::Row old = off("pc", fetching(0.1, 1e4), 0, 2h), spare = off("pc", verified(), 0);
+  EXPECT_THAT(assess(settled({old, spare}), {.roster = {{"pc"}}}).summary,
+              AllOf(HasSubstr(id_of(old)), HasSubstr(id_of(spare)), HasSubstr("column 'id'")));
+  const Machine first{.name = "pc", .id = id_of(old)}, second{.name = "pc", .id = id_of(spare)};
+  EXPECT_EQ(verdict({old, spare}, {.roster = {second}}), Verdict::go);
+  EXPECT_EQ(verdict({old, spare}, {.roster = {first}}), Verdict::no_go);
+  EXPECT_THAT(assess(settled({old, spare}), {.roster = {first, second}}).summary, HasSubstr("1 of 2 machines"));
+  EXPECT_EQ(assess(settled({spare}), {.roster = {first}}).missing, Roster{first});
 }
 
-TEST(Machines, ANamesakeThatFadesInACountIsNotReplacedUntilItIsSilent) {
-  census::Row fading = off("pc", fetching(0.1, 1e4), 1, 3s);
-  fading.answered = true;
-  EXPECT_EQ(verdict({peer("pc", {verified()}), fading}, {.expected = 1}), Verdict::no_go);
-  fading.unheard_for = census::kSilentAfter;
-  EXPECT_EQ(verdict({peer("pc", {verified()}), fading}, {.expected = 1}), Verdict::go);
+TEST(Machines, AnIdDoesNotBringBackACopyThatMayHaveBeenWipedSince) {
+  census::Row meant = off("pc", verified(), 0);
+  const Goal goal{.roster = {{.name = "pc", .id = id_of(meant)}}};
+  for (const Duration age : std::array<Duration, 2>{0s, 1min}) {
+    const census::Row later = off("pc", fetching(0.1, 1e4), 0, age);
+    EXPECT_THAT(assess(settled({meant, later}), goal).summary,
+                AllOf(HasSubstr("0 of 1"), HasSubstr("Switch these on")));
+  }
+  meant.unheard_for = 0s;
+  EXPECT_EQ(verdict({meant, peer("pc", {fetching(0.1, 1e4)})}, goal), Verdict::go);
+}
+
+TEST(Machines, AForerunnerIsPassedOverOnlyForAKeyWithItsNameAndUntilItRunsAgain) {
+  census::Row old = off("pc", fetching(0.1, 1e4), 0);
+  const census::Row next = after(old, off("pc", verified(), 0));
+  const Goal goal{.expected = 1};
+  EXPECT_EQ(verdict({old, next}, goal), Verdict::go);
+  EXPECT_EQ(verdict({old, after(old, peer("other", {verified()})), peer("pc", {verified()})}, goal), Verdict::no_go);
+  EXPECT_EQ(verdict({after(next, old), next, peer("other", {verified()})}, goal), Verdict::no_go);
+  ++old.starts;
+  EXPECT_EQ(verdict({old, next}, goal), Verdict::no_go);
 }
 
 TEST(Machines, AClonedKeyPreventsAGoUntilItIsReplaced) {
@@ -171,7 +196,8 @@ TEST(Machines, AClonedKeyPreventsAGoUntilItIsReplaced) {
     const Assessment all = assess(settled({clone, peer("spare", {verified()})}), {.expected = 1});
     EXPECT_THAT(all.reasons, ElementsAre(Reason::cloned));
     EXPECT_EQ(all.peers.at(0).state, State::cloned);
-    EXPECT_EQ(verdict({clone, peer("pc", {verified()})}, {.expected = 1}), age > 0s ? Verdict::go : Verdict::no_go);
+    EXPECT_EQ(verdict({clone, after(clone, peer("pc", {verified()}))}, {.expected = 1}),
+              age > 0s ? Verdict::go : Verdict::no_go);
   }
 }
 

@@ -15,7 +15,8 @@ std::string read(std::string_view file) {
   if (!roster) return roster.error().message;
   std::string text;
   for (const Machine& machine : roster->machines)
-    text += machine.name + (machine.site ? '@' + *machine.site : "") + '/';
+    text +=
+        machine.name + (machine.site ? '@' + *machine.site : "") + (machine.id.empty() ? "" : '=' + machine.id) + '/';
   return text;
 }
 
@@ -40,6 +41,25 @@ TEST(Roster, LeavesOutACommentThatASpreadsheetHasQuoted) {
         "\"#\",\"Name\"\n\"1\",\"c1\"\n\"#\"\n# lost,c9\n\"2\",\"c2\"\n"}) {
     EXPECT_EQ(read(file), "c1/c2/") << file;
   }
+}
+
+TEST(Roster, TakesIdsFromAColumnThatHasSome) {
+  for (const char* file : {"name,id\nc1,00112233445566aa\nc2\n", "Name; Kestrel ID\nc1; '00112233445566AA \nc2;\n",
+                           "ID,name,id\n100234,c1,00112233445566aa\n100235,c2,\n"}) {
+    EXPECT_EQ(read(file), "c1=00112233445566aa/c2/") << file;
+  }
+  const std::string_view numbered = "ID,name\n100234,c1\n100235,c2\n";
+  EXPECT_EQ(read(numbered), "c1/c2/");
+  EXPECT_TRUE(parse_roster(as_bytes(numbered)).value().has_idle_ids);
+  EXPECT_THAT(read("name,id\nc1,00112233445566aa\nc2,1.23457E+15\n"), HasSubstr("line 3, which is not an id"));
+  EXPECT_THAT(read("name,id,id\nc1,00112233445566aa,00112233445566bb\n"), HasSubstr("two columns of ids"));
+}
+
+TEST(Roster, HasANameTwiceOnlyWithDifferentIds) {
+  const std::string first = "name,id\npc,00112233445566aa\n";
+  EXPECT_EQ(read(first + "pc,00112233445566bb"), "pc=00112233445566aa/pc=00112233445566bb/");
+  for (const std::string& file : {first + "pc", first + "pc,00112233445566aa77", "name,id\npc\n" + first.substr(8)})
+    EXPECT_THAT(read(file), HasSubstr("twice")) << file;
 }
 
 TEST(Roster, KeepsWhatMayBeAName) {

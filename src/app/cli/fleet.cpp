@@ -121,6 +121,10 @@ class ShowFleet final : public Command {
     Screen screen(json_ || csv_);
     for (const std::string& title : roster.titles)
       screen.warn(fmt::format("{} is taken for the roster's title, and not for a machine", bundle::shown(title)));
+    if (roster.has_idle_ids) {
+      screen.warn(fmt::format("the roster's column of ids is passed over, since none has a key's first {} digits",
+                              verdict::kRosterIdDigitsMin));
+    }
     const auto joined = KESTREL_TRY(way_.join(fleet, command_papers(fleet, state_), screen));
     console::Onlooker& onlooker = *joined;
     cache_path_ = cached_roster_path(fleet);
@@ -164,8 +168,7 @@ class ShowFleet final : public Command {
         printed_at = now;
         print_json(fleet, 0);
       }
-      // What is saved during a count takes a wiped machine for two.
-      if (now - saved_at >= kSaveEvery * (fleet.verdict == verdict::Verdict::counting ? 4 : 1)) {
+      if (now - saved_at >= kSaveEvery) {
         saved_at = now;
         // The last try reports a failure.
         std::ignore = watch.run_during(

@@ -322,8 +322,7 @@ void Census::review_calm(Time now) {
   Watching& watching = *watching_;
   const bool has_new_key = std::exchange(watching.keys, roster_.keys()) != roster_.keys();
   const bool ends = now + kMusterTime > watching.until;  // of which every branch should soon learn
-  if (has_new_key || ends || !watching.settled || now < live_until_ || roster_.in_doubt_since())
-    watching.troubled_at = now;
+  if (has_new_key || ends || !watching.settled || now < live_until_) watching.troubled_at = now;
   const bool calm = now - watching.troubled_at > kCalmAfter;
   if (std::exchange(watching.calm, calm) && !calm) watching.calm_at = now;
   if ((has_new_key || now < live_until_) && now - watching.calm_at < kMusterTime && watching.settled) {
@@ -382,9 +381,8 @@ void Census::on(Time now, link::ConnectionId from, const HeadRequest& request) {
 }
 
 View Census::view(Time now) const {
-  const bool may_list_a_wiped_key = now < roster_.in_doubt_since().value_or(kLongAgo) + kMusterTime;
   View view{.rows = roster_.rows(now),
-            .settled = watching_ && watching_->settled && !was_paused(now) && !may_list_a_wiped_key,
+            .settled = watching_ && watching_->settled && !was_paused(now),
             .reached = watching_ && trees_.at(watching_->watch).has_children()};
   view.refused = watching_ && !view.reached && has_live_neighbour(now);
   view.overdue = watching_ && !watching_->settled && !was_paused(now) &&

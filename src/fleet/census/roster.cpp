@@ -37,7 +37,6 @@ Roster::Roster(std::uint32_t watcher, bool is_onlooker, const link::Cryptography
     : cryptography_(cryptography), challenge_{(watcher & ~kOnlookerBit) | (is_onlooker ? kOnlookerBit : 0)} {}
 
 Challenge Roster::begin_watch() {
-  namesakes_.end_watch();
   watch_began_with_ = challenge_.number += kBeatsAheadMax;
   for (auto& [id, known] : known_) {
     for (Run& run : known.runs) run.news_number = std::min(run.news_number, challenge_.number);
@@ -61,8 +60,7 @@ void Roster::put(Time now, Table& table, std::optional<Slot>& slot, const Entry&
     slot.reset();
   }
   const auto card = entry.card ? Card::parse(*entry.card) : std::nullopt;
-  if (card && note(now, entry, *card, Origin::news) != nullptr && !entry.gone_since && !card->status.cloned)
-    namesakes_.hear(now, *card);
+  if (card) note(now, entry, *card, Origin::news);
 }
 
 std::vector<SharedBytes> Roster::roll_call(Time now, const Table& table, Challenge challenge, bool all_heard) {
@@ -72,13 +70,11 @@ std::vector<SharedBytes> Roster::roll_call(Time now, const Table& table, Challen
     const auto card = cell.entry.card ? Card::parse(*cell.entry.card) : std::nullopt;
     const Known* known = card ? note(now, cell.entry, *card, all_heard ? Origin::roll_call : Origin::pause) : nullptr;
     if (known == nullptr || card->status.cloned) continue;  // nothing can mend that one
-    namesakes_.list(now, *card);
     for (const Run& run : known->runs) {
       if (run.stamp.run != card->stamp.run && !card->stamp.outdates(run.stamp)) to_show.push_back(run.card);
     }
   }
   contested_ = !to_show.empty();
-  namesakes_.end_roll_call(now, all_heard, [&](const link::PeerId& id) { return known_.at(id).heard_at; });
   return to_show;
 }
 
@@ -108,11 +104,6 @@ Roster::Known* Roster::note(Time now, const Entry& entry, const Card& card, Orig
     ++edition_;
     bytes_ += entry.card->size() - (run->card ? run->card->size() : 0);
     const PeerStatus& status = card.status;
-    const auto is_former_name = [&](const Run& it) {
-      return it.card && it.stamp.run != card.stamp.run && card.stamp.outdates(it.stamp) &&
-             status_on(it.card).name != status.name;
-    };
-    if (std::ranges::any_of(known.runs, is_former_name)) namesakes_.on_renamed(card.id);
     // Any card of this format is later than one of an earlier format. Another's file is news to the next watch.
     const std::uint32_t number = card.stamp.lineage.starts == 0 ? 0
                                  : origin == Origin::saved      ? UINT32_MAX
@@ -174,7 +165,6 @@ Duration Roster::unheard_for(Time now, const Known& known) {
 std::vector<Row> Roster::rows(Time now) const {
   std::vector<Row> rows;
   rows.reserve(known_.size());
-  const std::set<link::PeerId> namesakes = namesakes_.all();
   for (const auto& [id, known] : known_) {
     const std::vector<const Run*> runs = standing(now, known);
     PeerStatus status = status_on(runs.front()->card);
@@ -193,8 +183,7 @@ std::vector<Row> Roster::rows(Time now) const {
                     .answered = known.answer_number >= watch_began_with_,
                     .answer_number = known.answer_number,
                     .news_number = news_number,
-                    .starts = starts,
-                    .has_namesake = namesakes.contains(id)});
+                    .starts = starts});
     std::set listed{labels_of(rows.back().status)};
     for (const Run* run : std::span(runs).subspan(1)) {  // each clone is judged under its own name, and at its own site
       const PeerStatus twin = status_on(run->card);
@@ -231,7 +220,7 @@ bool Roster::has_only_saved() const {
 }
 
 Bytes Roster::save(Time now) const {
-  Saved saved{.challenge = challenge_, .namesakes = namesakes_.all()};
+  Saved saved{.challenge = challenge_};
   for (const auto& [id, known] : known_) {
     for (const Run* run : standing(now, known))
       saved.items.push_back({{run->card, run->pulse, now - unheard_for(now, known)},
@@ -242,12 +231,11 @@ Bytes Roster::save(Time now) const {
 }
 
 void Roster::restore(Time now, ByteView saved, Duration elapsed) {
-  const auto [last, items, namesakes] = Saved::parse(now, saved, elapsed);
+  const auto [last, items] = Saved::parse(now, saved, elapsed);
   const bool is_own = last.number > 0 && ((last.watcher ^ challenge_.watcher) & kOnlookerBit) == 0;
   // It may have beaten on after the save. A date that jumps by years must not use up the numbers.
   if (is_own)
     challenge_ = {last.watcher, last.number + static_cast<std::uint32_t>(std::min<Duration>(elapsed, 1h) / 1s)};
-  namesakes_.add(namesakes);
   for (const auto& [entry, answer_number, news_number] : items) {
     const auto card = authentic(*entry.card) ? Card::parse(*entry.card) : std::nullopt;
     Known* known = card ? note(now, entry, *card, Origin::saved) : nullptr;

@@ -7,7 +7,6 @@
 #include <map>
 
 #include "fleet/census/lists.hpp"
-#include "fleet/census/namesakes.hpp"
 #include "fleet/census/table.hpp"
 
 namespace kestrel::census {
@@ -34,8 +33,6 @@ class Roster {
   [[nodiscard]] ListsNeeded lists_needed(Time now) const;
   // When a peer last came onto the list, or came back.
   [[nodiscard]] Time grew_at() const { return grew_at_; }
-  // When two keys last met under one name, if it cannot tell yet whether they are two machines.
-  [[nodiscard]] std::optional<Time> in_doubt_since() const { return namesakes_.in_doubt_since(); }
   // Whether the last roll call returned any card.
   [[nodiscard]] bool is_contested() const { return contested_; }
   // Whether some row is known only from a saved roster.
@@ -78,7 +75,6 @@ class Roster {
 
   link::Cryptography cryptography_;
   std::map<link::PeerId, Known> known_;
-  Namesakes namesakes_;
   Challenge challenge_;
   std::uint32_t watch_began_with_ = UINT32_MAX;  // that challenge's number
   std::size_t bytes_ = 0;

@@ -9,20 +9,14 @@ constexpr std::string_view kMagic = "kestrel roster 2\n", kMagicOfFormat1 = "kes
 
 void Saved::add(const Saved& other) {
   std::map<link::PeerId, std::vector<Stamp>> own;
-  std::set<std::pair<link::PeerId, std::string>> names;
   for (const Item& item : items) {
-    const auto card = Card::parse(*item.entry.card);
-    if (!card) continue;
-    own[card->id].push_back(card->stamp);
-    names.emplace(card->id, card->status.name);
+    if (const auto card = Card::parse(*item.entry.card)) own[card->id].push_back(card->stamp);
   }
   for (const Item& item : other.items) {
     const auto card = Card::parse(*item.entry.card);
     if (!card) continue;
     const bool is_news = std::ranges::none_of(own[card->id], [&](const Stamp& it) { return it.outdates(card->stamp); });
     if (is_news) items.push_back({item.entry, 0, UINT32_MAX});
-    if (other.namesakes.contains(card->id) && (is_news || names.contains({card->id, card->status.name})))
-      namesakes.insert(card->id);
   }
 }
 
@@ -30,15 +24,13 @@ Bytes Saved::encode(Time now) const {
   Bytes bytes = to_bytes(as_bytes(kMagic));
   Writer out(bytes);
   challenge.write(out);
-  const auto write = [&](const Item& item) {
+  for (const Item& item : items) {
     out.sized(*item.entry.card);
     out.sized(item.entry.pulse);
     out.varint(seconds_gone(now, item.entry));
     out.varint(item.answer_number);
     out.varint(item.news_number);
-  };
-  std::ranges::for_each(items, write);
-  for (const link::PeerId& id : namesakes) write({{std::make_shared<const Bytes>(), to_bytes(id)}});
+  }
   return bytes;
 }
 
@@ -56,11 +48,8 @@ Saved Saved::parse(Time now, ByteView bytes, Duration elapsed) {
               has_numbers ? in.varint32() : 0,
               has_numbers ? in.varint32() : 0};
     if (!in.ok()) break;
-    if (item.entry.card->empty()) {
-      saved.namesakes.insert(Reader(item.entry.pulse).array<sizeof(link::PeerId)>());
-    } else {
-      saved.items.push_back(std::move(item));
-    }
+    // Earlier releases noted each key that shared its name in an item with no card.
+    if (!item.entry.card->empty()) saved.items.push_back(std::move(item));
   }
   return saved;
 }

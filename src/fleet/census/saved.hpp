@@ -13,7 +13,6 @@ struct Saved {
 
   Challenge challenge;  // the watcher's latest. Its number is 0 if there has been none
   std::vector<Item> items;
-  std::set<link::PeerId> namesakes;  // see Row::has_namesake
 
   // Takes the cards of another watcher that none of its own outdates.
   void add(const Saved& other);

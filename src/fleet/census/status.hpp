@@ -163,7 +163,6 @@ struct Row {
   std::uint64_t news_number = 0;     // the same, or when its latest card first got here if that was later
   std::uint32_t starts = 0;          // the most that its cards show
   bool is_newcomer = false;          // it has enrolled since the last revocation
-  bool has_namesake = false;         // this watcher has heard another key run under its name at the same time
 
   [[nodiscard]] bool silent() const { return unheard_for >= kSilentAfter; }
 };

@@ -233,7 +233,7 @@ Assessment assess(census::View view, Goal goal) {
   // Any peer may tell which versions there are, though only some are judged, and some are forgotten.
   const std::vector<Version> heard_of = list_versions(all.peers, goal);
   const std::set<std::string> names = list_names(all.peers, goal);
-  const auto is_forgotten = [&](const census::Row& row) { return row.silent() && row.unheard_for > goal.forget_after; };
+  const auto is_forgotten = [&](const census::Row& row) { return goal.forgets(row); };
   std::vector<census::Row> forgotten;
   for (const Peer& peer : all.peers) {
     if (is_forgotten(peer.row)) forgotten.push_back(peer.row);
@@ -248,16 +248,13 @@ Assessment assess(census::View view, Goal goal) {
     return version.stands && !version.withdrawn;
   });
   for (Peer& peer : all.peers) judge(peer, targets, goal, all_withdrawn);
-  drop_wiped(all);
+  drop_wiped(all, goal);
   choose_machines(all, goal, forgotten);
   all.versions = without_ended(list_versions(all.peers, with_forgotten));
   all.in_touch = has_fresh_word(view, heard_of, goal);
   Doubts doubts = find_doubts(all.peers, targets, goal);
   doubts.callers_unheard = all.waiting.size() - std::ranges::count_if(all.waiting, is_forgotten) >= trust::kCallersMax;
   doubts.unproven = unproven;
-  for (const census::Row& row : all.awaited) {
-    if (goal.roster.empty() && !is_forgotten(row)) doubts.uninformed.push_back(row.status.name);
-  }
   for (const Version& version : unproven) all.heads_needed.insert(version.bundle);
   explain(all.peers);
   if (!goal.site) doubts.strangers = find_strangers(heard_of, all);
@@ -281,7 +278,7 @@ Assessment assess(census::View view, Goal goal) {
   if (view.settled || view.full) {
     decide(all, doubts, goal);
     all.withdrawn = all_withdrawn && all.reasons.size() == 1 && !all.peers.empty() && all.missing.empty() &&
-                    doubts.uninformed.empty() && all.fleet.peers >= goal.expected &&
+                    all.awaited.empty() && all.fleet.peers >= goal.expected &&
                     std::ranges::all_of(all.peers, &Peer::finished);
   } else {
     all.summary = all.reached ? "The fleet is still answering." : "No other peer has answered yet.";

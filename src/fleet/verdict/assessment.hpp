@@ -51,10 +51,10 @@ struct Peer {
   State own_state = State::no_bundle;  // by its last card alone
   State state = State::no_bundle;      // as it is shown
   Tally tally;
-  bool replaced = false;         // its name belongs to another key
+  bool replaced = false;         // it is the forerunner of another key with its name
   bool wiped = false;            // its machine may have another key now
   bool judged = false;           // it is in the goal, and still has its name
-  bool stands_for_name = false;  // it is the worst off of the judged peers with that name
+  bool stands_for_name = false;  // it is the worst off of the keys that its row of the roster means
   Excuse excuse = Excuse::none;
   std::string gateway;  // the name of whoever fetches for its site, or last did
   std::string cause;    // why it is not ready, or no faster. It may hold names that peers chose
@@ -105,8 +105,10 @@ struct Assessment {
   std::vector<Site> sites;           // whichever will finish last comes first
   std::vector<Peer> peers;           // by state, and then likewise
   std::vector<census::Row> waiting, revoked;  // those of the goal's site
-  std::vector<census::Row> awaited;           // of those that wait, one for each name in the goal that no peer has
-  std::set<std::string> heads_needed;         // bundles whose heads would settle a doubt
+  std::vector<census::Row> awaited;  // of those that wait, one for each name in the goal that no peer has, and these:
+  std::vector<census::Row> waiting_namesakes;  // they have the name of a peer that is judged
+  std::set<std::string> wiped;                 // the names of those that were dropped as such
+  std::set<std::string> heads_needed;          // bundles whose heads would settle a doubt
 
   [[nodiscard]] bool has_all_rows() const { return verdict != Verdict::counting && !full; }
   [[nodiscard]] bool is_newest(const Version& version) const { return version.latest && in_touch; }

@@ -46,7 +46,7 @@ class Decision {
 
   void make(const Doubts& doubts) {
     if (doubts.all_withdrawn) {
-      count_removals(doubts);
+      count_removals();
     } else if (wanted_.empty()) {
       object(Reason::no_bundle, "No peer has the bundle, or knows of it.");
     } else {
@@ -128,7 +128,7 @@ class Decision {
     return fmt::format("all {} bundles", wanted_.size());
   }
 
-  void count_removals(const Doubts& doubts) {
+  void count_removals() {
     object(Reason::no_bundle,
            fmt::format("{} has been withdrawn, so there is nothing to hold. It is gone from {} of {} machines.",
                        goal_.bundle.empty() ? "Every bundle" : goal_.bundle,
@@ -136,8 +136,12 @@ class Decision {
                        std::max(all_.expected, all_.fleet.peers)));
     auto left = names_of([](const Peer& peer) { return !peer.finished(); });
     std::ranges::transform(all_.missing, std::back_inserter(left), &Machine::name);
-    left.insert(left.end(), doubts.uninformed.begin(), doubts.uninformed.end());
+    for (const census::Row& row : all_.awaited) {  // it hears of no withdrawal
+      if (goal_.roster.empty() || std::ranges::count(left, key_of(row.status.name), key_of) == 0)
+        left.push_back(row.status.name);
+    }
     if (!left.empty()) say(fmt::format("It may still be on: {}.", first_few(left)));
+    check_namesakes();
   }
 
   void count() {
@@ -175,7 +179,13 @@ class Decision {
     list("Relays, which install nothing", all_.relays,
          [&](const Peer& peer) { return with(peer.row.status.name, relay_trouble(peer)); });
     const std::span missing(all_.missing);
-    list("Missing", missing.first(missing.size() - all_.at_unknown_sites), &Machine::name);
+    list("Missing", missing.first(missing.size() - all_.at_unknown_sites), [&](const Machine& machine) {
+      return with(machine.name, machine.id.empty() ? "" : "with the id " + machine.id.substr(0, kRosterIdDigitsMin));
+    });
+    Roster wiped = all_.missing;
+    std::erase_if(wiped, [&](const Machine& machine) { return !all_.wiped.contains(key_of(machine.name)); });
+    list("Switch these on, since another key has their name or output folder, so they may have been wiped", wiped,
+         &Machine::name);
     list("Missing, and listed at a site that may be misspelt, since no machine has been heard there",
          missing.last(all_.at_unknown_sites), with_site);
     list("Included, since nothing shows that they are at another site", all_.unplaced, with_site);
@@ -219,15 +229,32 @@ class Decision {
                                          "delete the file 'identity' in its state folder, and start it.",
                                          first_few(cloned)));
     }
-    auto shared = names_of([](const Peer& peer) { return !peer.stands_for_name; });
-    std::ranges::sort(shared);
-    shared.erase(std::ranges::unique(shared).begin(), shared.end());
-    if (!shared.empty()) {
-      say(
-          fmt::format("Counted once, though several peers have the name: {}. Each machine needs a --name of its own. "
-                      "To leave out a retired one, use --forget.",
-                      first_few(shared)));
+    check_namesakes();
+  }
+
+  void check_namesakes() {
+    std::map<std::string, std::vector<std::string>> keys;  // by name
+    for (const Peer& peer : all_.peers) {
+      if (!peer.stands_for_name) keys[key_of(peer.row.status.name)];
     }
+    const auto add = [&](const census::Row& row, const std::string& state) {
+      keys[key_of(row.status.name)].push_back(
+          fmt::format("{} {}{}", to_hex(row.id).substr(0, kRosterIdDigitsMin), state,
+                      row.unheard_for == 0s ? "" : fmt::format(" when heard {} ago", duration_text(row.unheard_for))));
+    };
+    for (const census::Row& row : all_.waiting_namesakes) add(row, "waiting");
+    if (keys.empty()) return;
+    for (const Peer& peer : all_.peers) {
+      if (keys.contains(key_of(peer.row.status.name))) add(peer.row, words_for(peer.own_state));
+    }
+    const std::string sentence = fmt::format(
+        "Several keys have one name, which counts once, and only if all are ready: {}. If they are different machines, "
+        "give each a --name of its own. If one was wiped or replaced, put the id of the present one in a column 'id' "
+        "of "
+        "the roster, or give the old id to kestrel revoke.",
+        first_few(keys, [](const auto& it) { return fmt::format("{} ({})", it.first, first_few(it.second)); }));
+    if (all_.waiting_namesakes.empty()) return say(sentence);
+    object(Reason::peer_not_ready, sentence);
   }
 
   void check_versions() {

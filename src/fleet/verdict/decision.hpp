@@ -12,7 +12,6 @@ struct Doubts {
   bool callers_unheard = false;        // so many machines wait that a peer may have had no room for the card of another
   std::vector<std::string> strangers;  // in an audience
   std::vector<Version> unproven;       // in use, and perhaps a thief's
-  std::vector<std::string> uninformed;        // they wait, and so hear of no withdrawal. A roster has them as missing
   std::vector<std::string> absent_objectors;  // to an ignored publication. They cannot hear that it was made again
 };
 Doubts find_doubts(const std::vector<Peer>& peers, const Targets& targets, const Goal& goal);

@@ -4,7 +4,7 @@
 #include <map>
 #include <optional>
 
-#include "fleet/census/head_list.hpp"
+#include "fleet/census/status.hpp"
 #include "fleet/verdict/roster.hpp"
 #include "store/records/publications.hpp"
 
@@ -52,6 +52,7 @@ struct Goal {
   Heads heads;                                     // only a head shows what it has replaced
   std::set<std::uint64_t> dropped;                 // versions that cards name, and that are untrusted and replaced
 
+  [[nodiscard]] bool forgets(const census::Row& row) const { return row.silent() && row.unheard_for > forget_after; }
   // Without that there is no go, since nobody can list a machine that was never heard of.
   [[nodiscard]] bool says_who_must_hold() const { return expected > 0 || !roster.empty(); }
 };

@@ -12,28 +12,59 @@ bool has_answered_since(const census::Row& later, const census::Row& earlier) {
   return later.unheard_for == 0s || later.answer_number > earlier.news_number;
 }
 
-void drop_replaced(Keys& keys) {
-  const Peer* owner = *std::ranges::max_element(
-      keys, {}, [](const Peer* peer) { return std::pair(peer->answers(), peer->row.answer_number); });
-  for (Peer* peer : keys) {
-    // One that has answered this count may only be between two links.
-    const bool is_there = peer->answers() || (peer->row.answered && !peer->row.silent());
-    const bool is_another = peer->row.has_namesake && owner->row.has_namesake && !peer->wiped;
-    peer->replaced = !is_there && !is_another && has_answered_since(owner->row, peer->row);
+// By short id, the count of starts up to which some other key has signed that it was that machine.
+class Forerunners {
+ public:
+  void add_those_of(const census::Row& row) {
+    for (const auto& [id, starts] : row.status.forerunners) last_starts_[id] = std::max(last_starts_[id], starts);
   }
+  [[nodiscard]] bool contains(const census::Row& row) const {
+    const auto last = last_starts_.find(census::short_id(row.id));
+    return row.unheard_for > 0s && last != last_starts_.end() && row.starts <= last->second;
+  }
+
+ private:
+  std::map<std::uint64_t, std::uint32_t> last_starts_;
+};
+
+// Keys can name each other after a restore. All are judged then.
+void drop_forerunners(Keys& keys) {
+  Forerunners forerunners;
+  for (const Peer* peer : keys) forerunners.add_those_of(peer->row);
+  if (std::ranges::all_of(keys, [&](const Peer* peer) { return forerunners.contains(peer->row); })) return;
+  for (Peer* peer : keys) peer->replaced = forerunners.contains(peer->row);
   std::erase_if(keys, [](const Peer* peer) { return peer->replaced; });
 }
+
+// By the key of each name, the rows of the roster that give an id.
+class Ids {
+ public:
+  explicit Ids(const Roster& roster) {
+    for (const Machine& machine : roster) {
+      if (!machine.id.empty()) rows_.emplace(key_of(machine.name), &machine);
+    }
+  }
+  [[nodiscard]] bool pass_over(const census::Row& row) const {
+    if (rows_.empty()) return false;
+    const auto [first, last] = rows_.equal_range(key_of(row.status.name));
+    return first != last && std::none_of(first, last, [&](const auto& it) { return it.second->may_have(row.id); });
+  }
+
+ private:
+  std::multimap<std::string, const Machine*> rows_;
+};
 
 void choose(const Keys& keys) {
   const auto standing = [](const Peer* peer) {
     return std::tuple(peer->excuse, peer->state != State::cloned, peer->ready(), peer->state, peer->tally.progress,
-                      peer->row.id);
+                      peer->answers(), peer->row.id);
   };
   Peer* worst = *std::ranges::min_element(keys, {}, standing);
   worst->stands_for_name = true;
   for (Peer* peer : keys) {
     peer->judged = true;
-    if (peer != worst && !peer->answers()) peer->state = State::silent;  // its copy may be gone with its key
+    // Its copy may be gone with its key.
+    if (peer != worst && !peer->answers() && !worst->finished()) peer->state = State::silent;
   }
 }
 
@@ -67,66 +98,76 @@ Roster rows_of(const Goal& goal, const std::map<std::string, Keys>& by_name) {
   return rows;
 }
 
-void choose_shut_out(Assessment& all, const Goal& goal, const std::map<std::string, Keys>& by_name) {
+void choose_shut_out(Assessment& all, const Goal& goal) {
   std::set<std::string> missing, awaited;
   for (const Machine& machine : all.missing) missing.insert(key_of(machine.name));
+  std::map<std::string, Forerunners> judged;  // by name
+  for (const Peer& peer : all.peers) {
+    if (peer.judged) judged[key_of(peer.row.status.name)].add_those_of(peer.row);
+  }
   const auto is_elsewhere = [&](const census::Row& row) {
-    return goal.site && site_key(row.status.site) != site_key(*goal.site) && !missing.contains(key_of(row.status.name));
+    const std::string name = key_of(row.status.name);
+    return goal.site && site_key(row.status.site) != site_key(*goal.site) && !missing.contains(name) &&
+           !judged.contains(name);
   };
   std::erase_if(all.waiting, is_elsewhere);
   std::erase_if(all.revoked, is_elsewhere);
+  const Ids ids(goal.roster);
   for (const census::Row& row : all.waiting) {
     const std::string name = key_of(row.status.name);
-    if ((goal.roster.empty() ? !by_name.contains(name) : missing.contains(name)) && awaited.insert(name).second)
+    if (goal.forgets(row) || ids.pass_over(row) || (judged.contains(name) && judged.at(name).contains(row))) continue;
+    if (judged.contains(name)) all.waiting_namesakes.push_back(row);
+    if (judged.contains(name) || ((goal.roster.empty() || missing.contains(name)) && awaited.insert(name).second))
       all.awaited.push_back(row);
   }
 }
 
 }  // namespace
 
-void drop_wiped(Assessment& all) {
-  std::map<std::uint64_t, std::uint32_t> last_starts;  // by short id
-  const auto note_forerunners = [&](const census::Row& row) {
-    for (const auto& [id, starts] : row.status.forerunners) last_starts[id] = std::max(last_starts[id], starts);
-  };
-  const auto latest_by_name = [&](const std::vector<census::Row>& rows) {
-    std::map<std::string, const census::Row*> latest;
-    for (const census::Row& row : rows) {
-      note_forerunners(row);
-      const census::Row*& known = latest[key_of(row.status.name)];
-      if (known == nullptr || known->news_number < row.news_number) known = &row;
+void drop_wiped(Assessment& all, const Goal& goal) {
+  Forerunners forerunners;
+  const Ids ids(goal.roster);
+  std::multimap<std::string, const census::Row*> waiting, revoked, passed_over;  // by name
+  for (const Peer& peer : all.peers) {
+    forerunners.add_those_of(peer.row);
+    if (!peer.finished() && ids.pass_over(peer.row)) passed_over.emplace(key_of(peer.row.status.name), &peer.row);
+  }
+  for (const auto& [rows, by_name] : {std::pair(&all.waiting, &waiting), std::pair(&all.revoked, &revoked)}) {
+    for (const census::Row& row : *rows) {
+      forerunners.add_those_of(row);
+      by_name->emplace(key_of(row.status.name), &row);
     }
-    return latest;
-  };
-  for (const Peer& peer : all.peers) note_forerunners(peer.row);
-  const auto waiting = latest_by_name(all.waiting), revoked = latest_by_name(all.revoked);
-  constexpr Duration kAgeError = 3s;  // ages travel in whole seconds
-  // A spare's predecessor was last heard before it. One that has called since may be the same laptop, restored.
-  const auto may_be_restored = [&](const census::Row& row) {
-    return !row.is_newcomer || std::ranges::any_of(all.revoked, [&](const census::Row& other) {
-      return other.unheard_for < row.unheard_for + kAgeError && key_of(other.status.name) == key_of(row.status.name);
-    });
-  };
+  }
 
+  constexpr Duration kAgeError = 3s;  // ages travel in whole seconds
   for (Peer& peer : all.peers) {
     const census::Row& row = peer.row;
     if (peer.answers()) continue;
-    const auto has_namesake = [&](const auto& shut_out) {
-      const auto other = shut_out.empty() ? shut_out.end() : shut_out.find(key_of(row.status.name));
-      return other != shut_out.end() && !has_answered_since(row, *other->second);
+    // A spare's predecessor was last heard before it. Ages rest on dates, so they tell only if it is known to be a
+    // spare.
+    const auto may_follow = [&](const auto& others, bool is_spare) {
+      const auto [first, last] = others.equal_range(others.empty() ? "" : key_of(row.status.name));
+      return std::any_of(first, last, [&](const auto& it) {
+        const census::Row& other = *it.second;
+        return !has_answered_since(row, other) && (!is_spare || other.unheard_for < row.unheard_for + kAgeError);
+      });
     };
-    const auto last = last_starts.find(census::short_id(row.id));
-    peer.wiped = (last != last_starts.end() && row.starts <= last->second) || has_namesake(waiting) ||
-                 (has_namesake(revoked) && may_be_restored(row));
+    peer.wiped = forerunners.contains(row) || may_follow(waiting, false) || may_follow(revoked, row.is_newcomer) ||
+                 (!ids.pass_over(row) && may_follow(passed_over, true));
   }
-  std::erase_if(all.peers,
-                [](const Peer& peer) { return peer.wiped && (peer.finished() || peer.excuse != Excuse::none); });
+  const auto would_count = [](const Peer& peer) {
+    return peer.wiped && (peer.finished() || peer.excuse != Excuse::none);
+  };
+  for (const Peer& peer : all.peers) {
+    if (would_count(peer)) all.wiped.insert(key_of(peer.row.status.name));
+  }
+  std::erase_if(all.peers, would_count);
 }
 
 void choose_machines(Assessment& all, const Goal& goal, std::span<const census::Row> forgotten) {
   std::map<std::string, Keys> by_name;
   for (Peer& peer : all.peers) by_name[key_of(peer.row.status.name)].push_back(&peer);
-  for (auto& [name, keys] : by_name) drop_replaced(keys);
+  for (auto& [name, keys] : by_name) drop_forerunners(keys);
 
   using Place = Sites::Place;
   const auto sites = goal.site ? std::optional(sites_of(goal, by_name, all.waiting, forgotten)) : std::nullopt;
@@ -136,23 +177,24 @@ void choose_machines(Assessment& all, const Goal& goal, std::span<const census::
     all.site_is_known |= place == Place::here;
     if (goal.roster.empty() && place != Place::here) continue;  // it must not make up the site's number
     const auto heard = by_name.find(key_of(machine.name));
-    const bool is_heard = heard != by_name.end();
+    Keys keys = heard == by_name.end() ? Keys{} : heard->second;
+    std::erase_if(keys, [&](const Peer* peer) { return !machine.may_have(peer->row.id); });
     if (place == Place::elsewhere) {
-      all.elsewhere.push_back({machine.name, is_heard ? heard->second.front()->row.status.site : machine.site});
+      all.elsewhere.push_back({machine.name, keys.empty() ? machine.site : keys.front()->row.status.site});
       continue;
     }
     if (place == Place::unclear) all.unplaced.push_back(machine);
     if (place == Place::unknown) {
       nowhere.push_back(machine);
-    } else if (is_heard) {
-      choose(heard->second);
+    } else if (!keys.empty()) {
+      choose(keys);
     } else {
       all.missing.push_back(machine);
     }
   }
   all.missing.insert(all.missing.end(), nowhere.begin(), nowhere.end());
   all.at_unknown_sites = nowhere.size();
-  choose_shut_out(all, goal, by_name);
+  choose_shut_out(all, goal);
 }
 
 }  // namespace kestrel::verdict

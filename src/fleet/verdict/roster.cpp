@@ -7,6 +7,7 @@
 #include <array>
 #include <cctype>
 #include <map>
+#include <utility>
 
 #include "bundle/letter_case.hpp"
 #include "bundle/names.hpp"
@@ -27,7 +28,8 @@ struct Table {
   Sheet sheet;
   std::vector<SheetRow> above;  // its headings, which come last. None in a bare list
   std::size_t width = 0, name = 0;
-  std::optional<std::size_t> site;
+  std::optional<std::size_t> site, id;
+  bool has_idle_ids = false;
 };
 
 template <class... Args>
@@ -89,6 +91,30 @@ std::optional<std::size_t> find_heading_of_list(const std::vector<SheetRow>& row
   return first - rows.begin();
 }
 
+// An apostrophe marks a cell as text, as in `kestrel fleet --csv`.
+std::string_view unmarked(std::string_view cell) { return cell.substr(cell.starts_with('\'') ? 1 : 0); }
+
+bool is_id(std::string_view text) {
+  return text.size() >= kRosterIdDigitsMin && text.find_first_not_of("0123456789abcdefABCDEF") == std::string::npos;
+}
+
+// Many lists have an ID column of their own, so the heading alone does not tell.
+Status find_ids(Table& table) {
+  const SheetRow& headings = table.above.back();
+  for (std::size_t column = 0; column < table.width; ++column) {
+    const std::string heading = site_key(headings.cells[column]);
+    if (heading != "id" && heading != "kestrelid" && heading != "peerid") continue;
+    const auto is_filled = [&](const SheetRow& row) { return column < row.cells.size() && !row.cells[column].empty(); };
+    const auto has_id = [&](const SheetRow& row) { return is_filled(row) && is_id(unmarked(row.cells[column])); };
+    if (std::ranges::none_of(table.sheet.rows, has_id)) {
+      table.has_idle_ids |= std::ranges::any_of(table.sheet.rows, is_filled);
+    } else if (std::exchange(table.id, column)) {
+      return refusal("has two columns of ids, in line {}. Give one another heading", headings.line);
+    }
+  }
+  return {};
+}
+
 Result<Table> under_headings(Sheet sheet, std::size_t place) {
   const SheetRow headings = sheet.rows[place];
   const auto below = sheet.rows.begin() + static_cast<std::ptrdiff_t>(place) + 1;
@@ -106,6 +132,7 @@ Result<Table> under_headings(Sheet sheet, std::size_t place) {
     candidates.push_back(bundle::shown(cell));
     table.name = column;
   }
+  KESTREL_TRY(find_ids(table));
   if (candidates.size() == 1) return table;
   return refusal(
       "is ambiguous: the machines' names could be in the column {}. Keep the right one's heading, and change the rest",
@@ -178,13 +205,18 @@ Result<Machine> read_machine(const Table& table, SheetRow row) {
         row.line);
   }
   row.cells.resize(table.width);
-  for (std::string& cell : row.cells) {
-    if (cell.starts_with('\'')) cell.erase(0, 1);  // which marks a cell as text, as in `kestrel fleet --csv`
-  }
+  for (std::string& cell : row.cells) cell = std::string(unmarked(cell));
   Machine machine{.name = row.cells[table.name]};
   if (machine.name.empty())
     return refusal("has no machine's name in line {}. Fill it in, or delete the line", row.line);
   if (table.site && !row.cells[*table.site].empty()) machine.site = row.cells[*table.site];
+  if (table.id) machine.id = key_of(row.cells[*table.id]);
+  if (!machine.id.empty() && !is_id(machine.id)) {
+    return refusal(
+        "has {} in line {}, which is not an id. Give at least its first {} digits, with an apostrophe in front if the "
+        "spreadsheet makes a number of them, or leave the cell empty",
+        bundle::shown(row.cells[*table.id]), row.line, kRosterIdDigitsMin);
+  }
   for (const std::string& label : {machine.name, machine.site.value_or("")}) {
     if (is_label(label)) continue;
     return refusal("has {} in line {}, which is not one line of UTF-8. Save it as CSV, in UTF-8", bundle::shown(label),
@@ -224,20 +256,24 @@ Result<RosterFile> parse_roster(ByteView file) {
   const std::string text = KESTREL_TRY(as_utf8(file));
   Table table = KESTREL_TRY(find_table(text));
   Roster roster;
-  std::map<std::string, std::size_t> lines;
+  std::map<std::string, std::map<std::string, std::size_t>> lines;  // by name, and then by the start of the id
   for (SheetRow& row : table.sheet.rows) {
     const std::size_t line = row.line;
     Machine machine = KESTREL_TRY(read_machine(table, std::move(row)));
-    if (const auto [first, is_new] = lines.try_emplace(key_of(machine.name), line); !is_new) {
+    auto& by_id = lines[key_of(machine.name)];
+    const std::string id = machine.id.substr(0, kRosterIdDigitsMin);
+    // A row with no id means every key that has its name.
+    if (const auto same = id.empty() || by_id.contains("") ? by_id.begin() : by_id.find(id); same != by_id.end()) {
       // `kestrel fleet --csv` has a row for each peer that has a name.
       if (!table.above.empty() && std::ranges::count(table.above.back().cells, "silent_s") > 0) continue;
       return refusal("has the name {} twice, in lines {} and {}. Each machine needs a name of its own",
-                     bundle::shown(machine.name), first->second, line);
+                     bundle::shown(machine.name), same->second, line);
     }
+    by_id[id] = line;
     roster.push_back(std::move(machine));
   }
   if (roster.empty()) return refusal("names no machine. Give one name a line");
-  RosterFile read{.titles = KESTREL_TRY(read_titles(table, roster))};
+  RosterFile read{.titles = KESTREL_TRY(read_titles(table, roster)), .has_idle_ids = table.has_idle_ids && !table.id};
   read.machines = std::move(roster);
   std::vector<std::string>& others = table.sheet.comments;
   others.insert(others.end(), read.titles.begin(), read.titles.end());

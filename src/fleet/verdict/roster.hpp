@@ -12,11 +12,16 @@
 namespace kestrel::verdict {
 
 constexpr std::size_t kRosterFileBytesMax = 32 << 20;
+// Fewer could be the number that a store has given the machine.
+constexpr std::size_t kRosterIdDigitsMin = 16;
 
 struct Machine {
   std::string name;
   std::optional<std::string> site;  // if the roster gives one
+  std::string id;                   // likewise: the start of its key, in lower case
 
+  // Whether a key that has this machine's name is meant.
+  [[nodiscard]] bool may_have(ByteView key) const { return id.empty() || to_hex(key).starts_with(id); }
   bool operator==(const Machine&) const = default;
 };
 using Roster = std::vector<Machine>;
@@ -25,8 +30,9 @@ using Roster = std::vector<Machine>;
 std::string key_of(std::string_view label);
 
 struct RosterFile {
-  Roster machines;  // never none, and no name twice
+  Roster machines;  // never none, and no name twice unless with different ids
   std::vector<std::string> titles;
+  bool has_idle_ids = false;  // a column is headed as for ids, but no cell of it is one
   // The keys of its titles, its comments and its heading of names, any of which could be a machine's name after all.
   std::set<std::string> passed_over;
 };
