@@ -436,18 +436,16 @@ void Keeper::return_to_place() {
 
 Status Keeper::leave_place_if_out_exists() {
   const std::string target = paths::installed(context_.config.out, head());
-  // The --on-complete command is given only what was signed, and a published folder may hold more.
-  if (context_.config.switch_lock && !completed() && version_->ledger().place == Place::published && check_way(false)) {
-    const std::string& top = location_->top;
-    copy_owed_ =
-        copy_owed_ || (find_difference(top, Place::seed) != "" && find_difference(top, Place::published) == "");
-  }
-  copy_owed_ = copy_owed_ || history_.hidden(version_->ledger());
+  // The --on-complete command is given only what was signed, so a published folder that holds more waits for a copy.
+  const bool holds_more = context_.config.switch_lock && !completed() && version_->ledger().place == Place::published &&
+                          !copy_owed_ && find_difference(location_->top, Place::seed) != "" &&
+                          find_difference(location_->top, Place::published) == "";
+  copy_owed_ = copy_owed_ || (holds_more && check_way(false)) || history_.hidden(version_->ledger());
   const Result<bool> needed = copy_owed_ || location_->top == records::shown_top(context_.disk, target)
                                   ? copy_owed_
                                   : exists(context_.disk, target);
   copy_owed_ = needed.value_or(false);
-  const Status way = !needed ? tl::unexpected(needed.error()) : copy_owed_ ? check_way(false) : Status{};
+  const Status way = !needed ? tl::unexpected(needed.error()) : copy_owed_ || holds_more ? check_way(false) : Status{};
   source_->set_obstacle(way ? "" : way.error().message);
   if (copy_owed_ && way) {
     source_->withdraw_completion();

@@ -39,3 +39,23 @@ def test_a_publishers_command_is_not_given_what_was_excluded(fleet, tmp_path):
     publisher.publish(roads.parent, "maps", "--exclude", "secret")
     publisher.start("--on-complete", f'cp -r "$KESTREL_PATH" {tmp_path}/handout').wait_for("hook", exit_code=0)
     assert snapshot(tmp_path / "handout") == {"roads": snapshot(roads)}
+
+
+@pytest.mark.parametrize("way_out", ["remove", "move"])
+def test_the_command_waits_while_a_folder_that_holds_more_is_published_from_the_output_folder(fleet, tmp_path, way_out):
+    publisher, handout = fleet.machine(), tmp_path / "handout"
+    tree = publisher.out / "maps"
+    for name in ("roads", "secret"):
+        write_random(tree / name, 100)
+    publisher.publish(tree, "maps", "--exclude", "secret")
+    publisher.start("--on-complete", f'cp -r "$KESTREL_PATH/." {handout}')
+    wait_until(lambda: publisher.status()[0].get("problem") or publisher.events("hook"), "the refusal")
+    assert not handout.exists()
+    assert not publisher.status()[0]["complete"]
+    fleet.machine().start(peers=[publisher]).wait_for("complete")  # it is served all the same
+    if way_out == "remove":
+        (tree / "secret").unlink()
+    else:
+        publisher.publish(tree.rename(tmp_path / "tree"), "maps", "--exclude", "secret")
+    publisher.wait_for("hook", exit_code=0)
+    assert list(snapshot(handout)) == ["roads"]

@@ -49,13 +49,3 @@ def test_a_run_does_not_count_if_a_file_was_written_through_a_mapping_and_put_ba
         (tmp_path / "end").touch()
         laptop.wait_for("hook", exit_code=0)
     expect(len((tmp_path / "runs").read_text()) > 1, "the first run counts")
-
-
-@known_bug("a folder that was published from OUT/NAME itself is given to the command whole")
-def test_a_publishers_command_is_not_given_what_was_excluded_from_its_output_folder(fleet, tmp_path):
-    publisher = fleet.machine()
-    for name in ("roads", "secret"):
-        write_random(publisher.out / "maps" / name, 100)
-    publisher.publish(publisher.out / "maps", "maps", "--exclude", "secret")
-    publisher.start("--on-complete", f'cp -r "$KESTREL_PATH" {tmp_path}/handout').wait_for("hook", exit_code=0)
-    expect(not (tmp_path / "handout/secret").exists(), "it has copied the excluded file")
