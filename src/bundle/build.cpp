@@ -127,7 +127,7 @@ Status check_same_first_bytes(disk::FileSystem& disk, const std::string& top, co
 
 std::uint32_t segment_target(std::uint64_t total_bytes, const code::Geometry& geometry, std::uint32_t previous) {
   // Enough segments to spread well, and each as long as that allows: a cast wastes what its unluckiest member lacks of
-  // each, which is a smaller share of a longer one (journal/segment-length.md).
+  // each, which is a smaller share of a longer one (journal/design/bundle/segment-length.md).
   // Past kGroupsEnough a cast gains little, so from there the number of segments grows first.
   constexpr std::uint64_t kSegments = 64, kSegmentsPlenty = 128, kGroupsMin = 4, kGroupsEnough = 27;
   const std::uint64_t groups = total_bytes / fit(1, geometry);

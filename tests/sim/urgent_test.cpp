@@ -6,7 +6,7 @@ namespace kestrel::sim {
 namespace {
 
 // Its time beside the scenario's bundle over its time alone: the median of five seeds. A gateway that shares its own
-// cast's channel sometimes loses its rate for seconds. See journal/urgent-bundles.md.
+// cast's channel sometimes loses its rate for seconds. See journal/design/swarm/urgent-bundles.md.
 double slowdown(Scenario scenario, UrgentJob job) {
   std::vector<double> ratios;
   for (scenario.seed = 1; scenario.seed <= 5; ++scenario.seed) {

@@ -8,7 +8,8 @@ namespace kestrel::patch {
 // These two bound the memory that applying takes.
 constexpr std::size_t kBlockBytesMax = 2 << 20, kDictionaryBytesMax = 6 << 20;
 
-// What the publisher tries. The switches are for measuring what each coding gains: see journal/patches.md.
+// What the publisher tries. The switches are for measuring what each coding gains: see
+// journal/design/bundle/patches.md.
 struct Effort {
   int level = 9;  // of zstd, for bytes that are new
   bool differences = true, prefix = true, members = true;

@@ -21,7 +21,7 @@ constexpr std::uint64_t kRecordBytesMax = 256 << 20;  // each is held in memory 
 constexpr std::uint64_t kRecordBytesFree = 256;
 // What a patch leaves out comes in a second round, so its records may be dearer by one part in this many of the whole.
 constexpr std::uint64_t kSlackShare = 50;
-// A list and a segment that is mostly known each travel as whole packets, with a surplus. See journal/updates.md.
+// A list and a segment that is mostly known each travel as whole packets, with a surplus.
 constexpr std::uint64_t kListExtraBytes = 2 << 10;
 // Bytes that are new and do not shrink travel as well in their own segments. But those come in a second round, so a
 // patch takes in up to this many, if they are the lesser part of the change.

@@ -1,5 +1,5 @@
-// The one table of rate control's tuned values. Times are in seconds. journal/second-rate-controller.md says how they
-// were chosen.
+// The one table of rate control's tuned values. Times are in seconds. journal/design/net/second-rate-controller.md says
+// how they were chosen.
 #pragma once
 
 #include "net/rate/filters.hpp"

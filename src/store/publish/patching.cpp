@@ -10,7 +10,7 @@
 namespace kestrel::publish {
 namespace {
 
-// Four cores make the patch of this much in about half a second. See journal/patch-timing.md.
+// Four cores make the patch of this much in about half a second. See journal/design/bundle/patch-timing.md.
 constexpr std::uint64_t kQuickBytesMax = 32 << 20;
 // A larger change waits too, for this long and while the patch keeps ahead of a laptop's own search for old chunks.
 constexpr Duration kWaitMin = 1s, kWaitMax = 8s;

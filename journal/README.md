@@ -1,0 +1,140 @@
+# The journal
+
+Each entry records one decision: the problem, every option with its numbers, what failed, and the wrong guesses.
+An entry describes the code as it was then, and is not edited afterwards, so its paths and its links into the manual may be
+out of date. [The manual](../README.md) describes today's product. Entries about single bugs have [their own index](bugs/README.md).
+
+## Read these first
+
+1. [The main job, and the design that does it](design/project/main-job.md)
+2. [Which groups should overlap](design/core/layouts.md)
+3. [Knowing the joint rank after every packet](design/core/joint-rank.md)
+4. [What overlap and recoding gain in a running swarm](design/core/recoding.md)
+5. [A second rate controller](design/net/second-rate-controller.md)
+6. [One copy across a site's link](design/swarm/sites.md)
+7. [Running a cast for an uneven crowd](design/swarm/running-a-cast.md)
+8. [Durable progress](design/store/commits.md)
+9. [A permanent folder for each version](design/store/permanent-folders.md)
+10. [The fault suite](design/testing/fault-suite.md)
+
+<!-- scripts/journal-index writes all that follows. -->
+
+## Designs: app
+
+- [The command line](design/app/command-line.md)
+- [When a command's run counts, and where that is decided](design/app/hooks.md)
+- [The loop, the socket and the processor](design/app/host-loop.md)
+- [Packaging, and testing it](design/app/packaging.md)
+- [Processor time](design/app/processor.md). **Superseded** by [Keeping up on a fifth of a core](design/swarm/weak-laptops.md)
+- [From the simulator to real sockets](design/app/real-sockets.md)
+- [Which version a peer works on](design/app/versions.md)
+
+## Designs: bundle
+
+- [Who gets which version](design/bundle/audiences.md)
+- [Chunk size, and where chunks end](design/bundle/chunks.md)
+- [Compression](design/bundle/compression.md)
+- [Fetching repeated bytes once](design/bundle/duplicates.md)
+- [Sending an index as edits](design/bundle/index-edits.md)
+- [The shape of the index](design/bundle/index.md)
+- [When a version waits for its patch](design/bundle/patch-timing.md)
+- [Patching what another deflater made](design/bundle/patch-transcripts.md)
+- [Patches](design/bundle/patches.md)
+- [How long a segment should be](design/bundle/segment-length.md)
+
+## Designs: core
+
+- [The cost of coding](design/core/codec-speed.md)
+- [Knowing the joint rank after every packet](design/core/joint-rank.md)
+- [Which groups should overlap](design/core/layouts.md)
+- [What overlap and recoding gain in a running swarm](design/core/recoding.md)
+
+## Designs: fleet
+
+- [Carrying 5,000 statuses over a thin link](design/fleet/census.md)
+- [No key stands in for another](design/fleet/no-key-stands-in.md)
+- [Ordering a key's cards](design/fleet/order-of-cards.md)
+- [A go is about named machines](design/fleet/roster.md)
+- [Never saying that all is well when it is not](design/fleet/verdict.md)
+- [Telling why a machine is slow](design/fleet/why-slow.md)
+
+## Designs: net
+
+- [How long a queue a downlink keeps](design/net/downlink-target.md)
+- [The handshake](design/net/handshake.md)
+- [Forming the neighbour graph](design/net/membership.md)
+- [A parent says when it misses reports](design/net/missed-reports.md)
+- [Rate control without configured rates](design/net/rate-control.md). **Superseded** by [A second rate controller](design/net/second-rate-controller.md)
+- [Reaching every laptop](design/net/reach.md)
+- [A second rate controller](design/net/second-rate-controller.md)
+- [Shutting out a lost laptop, and replacing a key](design/net/trust.md)
+- [One change of the wire](design/net/wire.md)
+
+## Designs: project
+
+- [Caveats and defaults](design/project/caveats.md)
+- [A review of the design before the first release](design/project/design-review.md)
+- [Two limits that were called a choice](design/project/doubtful-limits.md)
+- [The main job, and the design that does it](design/project/main-job.md)
+- [The work that was refused](design/project/refused-work.md)
+
+## Designs: store
+
+- [Carrying and applying patches](design/store/carrying-patches.md)
+- [Durable progress](design/store/commits.md)
+- [One door for each bundle](design/store/door.md)
+- [Proving a copy without reading it twice](design/store/final-check.md). **Superseded** by [Reading every byte back from the medium](design/store/reading-back.md)
+- [Full disks, absent drives and bad sectors](design/store/full-disks.md)
+- [Going back without the old folder](design/store/going-back.md)
+- [Installing and repairing without losing a write](design/store/installing.md). **Superseded** by [A permanent folder for each version](design/store/permanent-folders.md)
+- [A permanent folder for each version](design/store/permanent-folders.md)
+- [Reading every byte back from the medium](design/store/reading-back.md)
+- [An update reads the bundle once](design/store/reading-once.md)
+- [A stick that is safe to trust and to lose](design/store/sealed-exports.md)
+- [A laptop that is only on briefly](design/store/short-runs.md)
+- [What `publish` may sign](design/store/signing.md)
+- [A disk of 150 operations and 80 MiB a second](design/store/slow-disks.md)
+- [Many small files, and many bundles](design/store/small-files.md)
+- [Signing the bytes that were read](design/store/snapshots.md)
+- [One hung share must stop only itself](design/store/store-lanes.md)
+- [Publishing only what has changed](design/store/unchanged-parts.md)
+- [Archives that cannot be read to their end](design/store/unreadable-archives.md)
+- [A withdrawal removes only its own spare before it is durable](design/store/withdrawing-on-a-full-disk.md)
+
+## Designs: swarm
+
+- [Casting onward, and mending among members](design/swarm/casting-onward.md)
+- [Casts on real hosts](design/swarm/casts-on-real-hosts.md)
+- [One packet for a whole channel](design/swarm/casts.md). **Superseded** by [How a cast starts](design/swarm/starting-a-cast.md), [Running a cast for an uneven crowd](design/swarm/running-a-cast.md), [A broadcast of which any packets will do](design/swarm/interleaved-broadcast.md)
+- [Each link carries one copy](design/swarm/hops.md)
+- [What an idle camp costs](design/swarm/idle.md)
+- [A broadcast of which any packets will do](design/swarm/interleaved-broadcast.md)
+- [Members that lie: naming them, and containing the harm](design/swarm/pollution.md)
+- [A relay that stores nothing](design/swarm/relay-only.md)
+- [Running a cast for an uneven crowd](design/swarm/running-a-cast.md)
+- [Who gets a scarce uplink](design/swarm/scarce-uplinks.md)
+- [One copy into a site on a channel, with no cast](design/swarm/site-on-one-channel.md)
+- [One copy across a site's link](design/swarm/sites.md)
+- [Where unicast's time goes](design/swarm/start-and-waste.md)
+- [How a cast starts](design/swarm/starting-a-cast.md)
+- [Splitting the swarm](design/swarm/swarm-split.md)
+- [The tail, and peers that cannot keep up](design/swarm/tail.md)
+- [Urgent bundles](design/swarm/urgent-bundles.md)
+- [A site is as fast as its best way in](design/swarm/way-in.md)
+- [Keeping up on a fifth of a core](design/swarm/weak-laptops.md)
+
+## Designs: testing
+
+- [Auditing real processes](design/testing/audit.md)
+- [Checking the tests that this release changed](design/testing/changed-tests.md)
+- [Keeping CI short and steady](design/testing/ci-time.md)
+- [What the fixes since b96d476 cost](design/testing/cost-of-the-fixes.md)
+- [The fault suite](design/testing/fault-suite.md)
+- [A yardstick that cannot be lucky](design/testing/matrix.md)
+- [Mixed histories on real processes](design/testing/mixed-histories.md)
+- [Mixed seeds](design/testing/mixed-seeds.md)
+- [Reading the code against its sources](design/testing/reading-the-sources.md)
+- [Proving it on real machines](design/testing/real-machines.md)
+- [Links in the simulator, and whether they are true](design/testing/simulated-links.md)
+- [The simulator](design/testing/simulator.md)
+- [Judging uneven fleets](design/testing/uneven-scenarios.md)

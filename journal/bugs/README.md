@@ -1,0 +1,529 @@
+# Bugs
+
+Each entry says how one bug showed, what caused it, and what was tried. Numbers such as L2 or W7 are those of the list of
+known issues at the time, and differ from one release to the next. The [main index](../README.md) lists the designs.
+
+<!-- scripts/journal-index writes all that follows. -->
+
+- [Bug 1: committed SQLite rows are lost across an update or a repair](bug-01-rows-lost-across-a-switch.md)
+- [Bug 2: a database is parted from its log](bug-02-log-parted-from-database.md)
+- [Bug 3: a file that is open or mapped is deleted](bug-03-open-file-deleted.md)
+- [Bug 4: an edit was deleted on the word of a 16-bit check](bug-04-short-check-deletes-edit.md)
+- [Bug 5: after a kill, the peer guessed whether the switch had happened](bug-05-switch-was-guessed.md)
+- [Bug 6: the peer deleted through a mount](bug-06-deleting-through-a-mount.md)
+- [Bug 7: a withdrawal moved the live state folder aside](bug-07-withdrawal-moves-state-folder.md)
+- [Bug 8: progress went back to zero with another `--out`](bug-08-progress-lost-with-another-out.md)
+- [Bug 9: an export ruins a sound one](bug-09-export-ruins-export.md)
+- [Bug 10, in part: seeds and published files were installed over](bug-10-import-and-publisher-replace-originals.md)
+- [Bug 10, in part: published and seed files were changed through links](bug-10-links-to-published-files.md)
+- [Bug 11, in part: `import` moved a user's file and named it nowhere](bug-11-import-moves-work-silently.md)
+- [Bug 11, in part: a late save stayed hidden in the previous version](bug-11-late-save-hidden.md)
+- [The stick's installer on a full disk and after a power cut](bug-12-stick-installer.md)
+- [Bug 13: export carries the previous version, or leaves a bundle off unnamed](bug-13-export-of-old-version.md)
+- [Bug 14: GO beside a running laptop with a modified copy](bug-14-go-on-old-status.md)
+- [The peer used other folders than its readers](bug-15-other-folders.md)
+- [Bug 16: a withdrawn version stayed or came back](bug-16-withdrawn-version-stays.md)
+- [Bug 17: GO though the fleet ignored the last publication or withdrawal](bug-17-ignored-publication-gets-go.md)
+- [Bug 18: publish signs a file that is still being written](bug-18-publish-signs-a-growing-file.md)
+- [Bug 19: a hook runs on a wrong copy, a stale path or two versions, and counts](bug-19-hook-on-wrong-copy.md)
+- [Bug 20: nothing watched the installed version while a newer one was pending](bug-20-installed-version-unwatched.md)
+- [Bug 21: a publisher or seed was complete while programs read something else](bug-21-complete-in-place-over-other-files.md)
+- [Bug 21, in part: a peer that started during `publish` served nothing](bug-21-peer-starts-during-publish.md)
+- [Bug 22, in part: `complete` with a wrong executable bit](bug-22-executable-bit.md)
+- [Bug 22, in part: a write hid in the rename of a lone file](bug-22-lone-file-forged-date.md)
+- [Bug 22, in part: a mapped write on tmpfs is not noticed](bug-22-mapped-write-on-tmpfs.md)
+- [Bug 23: status and verify call a bad copy good](bug-23-status-without-records.md)
+- [Bug 24: the page's stale GO](bug-24-stale-go-on-the-page.md)
+- [Bug 25: one machine counts twice, or is credited with a copy that it has lost](bug-25-machine-counts-twice.md)
+- [`--exit-when-complete` gave 0 without a confirmation](bug-26-exit-0-unconfirmed.md)
+- [Bug 28: a lasting false NO-GO, or a count that never ends](bug-28-lasting-no-go.md)
+- [`--exit-when-complete` gave 1 beside a live first contact](bug-29-exit-1-beside-a-witness.md)
+- [Bug 30: a hook is not retried, runs twice at once, or runs again after it succeeded](bug-30-hook-repeats.md)
+- [Bug 31: `status` is wrong about hooks, both ways](bug-31-status-wrong-about-hooks.md)
+- [A slow reader lost `complete` events at exit](bug-32-events-lost-at-exit.md)
+- [A name, a mount or openssl.cnf was not named as the cause](bug-33-names-mounts-and-openssl.md)
+- [Three faults of the network are not named](bug-33-network-causes.md)
+- [Bug 33, in part: the page says something misleading](bug-33-the-page-misleads.md)
+- [Settings were misread without a word](bug-34-settings-misread.md)
+- [Bugs 35 and 27: `--exclude` missed files that it named, and dropped others](bug-35-and-27-exclude-patterns.md)
+- [Bug 36: `publish` signed a copy of the key or of the fleet's secret](bug-36-secrets-in-other-forms.md)
+- [Bug 37: a folder that its owner had closed was opened again](bug-37-closed-folder-reopened.md)
+- [Bug 38: a private bundle got the wrong group](bug-38-private-bundle-in-wrong-group.md)
+- [One HTTP client could fill the memory, spin the peer, or shut out the others](bug-39-page-visitors.md)
+- [Any user could keep the peer from starting](bug-40-other-user-holds-lock.md)
+- [Bug 41: an import with a strict umask closed a public bundle for good](bug-41-import-umask-closes-bundle.md)
+- [Bug 42: a source with a slow disk delivered nothing](bug-42-slow-disk-delivers-nothing.md)
+- [Bug 43: the fifth promise failed when losses came in runs](bug-43-losses-in-runs.md)
+- [Bug 44: one edit under the publisher's own `OUT` stalled the fleet](bug-44-publisher-forgets-its-folder.md)
+- [Bug 45: after an outage, a peer never resumed an older version](bug-45-outage-ends-fall-back.md)
+- [Bug 46: a connection that closed cleanly was forgotten](bug-46-clean-close-forgotten.md)
+- [A bundle that fitted was stuck](bug-47-stuck-though-it-fits.md)
+- [Bug 48: a share or seed that hangs or goes stopped more than itself](bug-48-seeds-and-shares-that-go.md)
+- [Bug 49: a correction waited for the mistake, and a thin link starves](bug-49-thin-links-and-corrections.md)
+- [No signal ended a peer at the finish line](bug-50-signals-at-the-finish-line.md)
+- [Bug 51: caps were lifted or exceeded](bug-51-caps-lifted.md)
+- [The service did not start, or ran the old program](bug-52-service-does-not-start.md)
+- [Bug 53: `withdraw` fails on a full disk](bug-53-withdraw-on-full-disk.md). **Superseded** by [A withdrawal removes only its own spare before it is durable](../design/store/withdrawing-on-a-full-disk.md)
+- [Bug 54: nested folders took cubic time](bug-54-deep-trees.md)
+- [Bug 55: OUT/NAME is missing or partial during an update](bug-55-name-missing-or-partial.md)
+- [Bug 56: peers flood short queues and policers, and starve TCP](bug-56-floods-short-queues.md)
+- [Bug 57: more than one copy crosses a site's link, and a starved peer takes useless packets](bug-57-extra-copies-and-useless-packets.md)
+- [Bug 58: copies of decayed files, and folders without a ledger, piled up](bug-58-unbounded-leftovers.md)
+- [Bug 59, in part: `Maps` and `maps` were both live](bug-59-case-twin.md)
+- [Bug 59: the hook inherits a raised limit on open files](bug-59-hook-inherits-file-limit.md)
+- [Bug 59, in part: a file server's lease fails publish](bug-59-lease-fails-publish.md)
+- [Bug 59, in part: unchanged files got new numbers while the publisher copied them](bug-59-unchanged-publish-while-copying.md)
+- [Bug 60: a hook's work is lost on a failing disk, and the fleet says GO](bug-60-hook-work-lost-on-failing-disk.md)
+- [Nothing arrived beneath a read-only mount](bug-61-read-only-parent.md)
+- [The peer aborted when it could not start a thread](bug-62-no-thread.md)
+- [A second peer could start on an output folder that had been removed](bug-63-second-peer-on-emptied-out.md)
+- [Bug 63, in part: other users cannot open a database that is in WAL mode](bug-63-wal-database-unreadable.md)
+- [A withdrawal forgot a former folder whose copy was damaged](bug-damaged-former-copy-forgotten.md)
+- [A withdrawal forgot a drive that was swapped at the upgrade](bug-drive-swapped-at-the-upgrade.md)
+- [A withdrawal forgot a drive that only `import` had used](bug-drive-that-only-import-used.md)
+- [`--exit-when-complete` gave 0 though its events were not written](bug-exit-0-without-events.md)
+- [Exporting again stripped a revocation from a stick](bug-export-strips-a-revocation.md)
+- [`admit NAME` let a stolen laptop back in](bug-found-admit-by-name.md)
+- [Bug: a broadcaster fell silent on hearing of a version that it could not get](bug-found-broadcaster-falls-silent.md)
+- [A `publish` that was stopped during a trial destroyed the way back](bug-found-cancelled-publish-loses-the-way-back.md)
+- [A damaged trust file unsealed the next version](bug-found-damaged-trust-file.md)
+- [A dead drive had a go](bug-found-dead-drive-had-a-go.md)
+- [A deleted patch was still offered](bug-found-deleted-patch-still-offered.md)
+- [A closed file was opened by its repair](bug-found-edit-taken-for-a-save.md)
+- [`--exit-when-complete` gave 0 for a version that nobody had confirmed](bug-found-exit-0-for-unconfirmed-versions.md)
+- [A failed `verify` was forgotten](bug-found-failed-verify-was-forgotten.md)
+- [What verify found was cleared before the ledger had it](bug-found-finding-cleared-too-soon.md)
+- [A go by a card that a later one had outdated](bug-found-go-by-an-outdated-card.md)
+- [A go for a thief's version on laptops that were off](bug-found-go-for-a-dropped-version.md)
+- [Half-fetched withdrawn files stayed](bug-found-half-fetched-withdrawn-files-stayed.md)
+- [`publish` signed with a key that was replaced while it read](bug-found-key-replaced-during-publish.md)
+- [The link was not made again while an update waited](bug-found-link-not-remade-during-an-update.md)
+- [Bug: a listener that had begun a patch ignored the broadcast for good](bug-found-listener-waits-for-a-patch.md)
+- [A new output folder showed the wrong version, or none](bug-found-new-output-folder.md)
+- [Packets in memory were lost at a pause, or when two bundles were corrected](bug-found-packets-in-memory.md)
+- [Bug: a pause behind a relay gave up a half-fetched patch](bug-found-pause-drops-a-patch.md)
+- [The pruner deleted a file that was slowly saved](bug-found-pruner-overtook-a-write.md)
+- [A withdrawal trusted times across a power cut](bug-found-pruning-trusted-lost-times.md)
+- [Bug: a relay did not pass on the last whole version](bug-found-relay-hides-the-last-whole-version.md)
+- [A command's work on a remounted disk was not synced](bug-found-remounted-disk-was-not-synced.md)
+- [The repeat of a failed `rollback` sent the bad files back](bug-found-repeat-undoes-a-failed-rollback.md)
+- [A laptop that was restored to its revoked identity gave a go](bug-found-restored-to-a-revoked-identity.md)
+- [Bug: short runs on a very thin link lost most of an index's packets](bug-found-short-runs-lose-index-packets.md)
+- [After `key replace`, `rollback` undid the wrong version, and `publish` signed nothing](bug-found-signing-after-a-replacement.md)
+- [`publish` sent out the first publisher's key in an upgraded fleet](bug-found-unmarked-key-file.md)
+- [A holder offered a folder that it could not enter](bug-found-unreadable-folder-offered.md)
+- [`export --update` failed beside a running peer](bug-found-update-export-beside-a-peer.md)
+- [A laptop that had v2 refused the update from v2](bug-found-update-from-a-promotion.md)
+- [The JSON said `withdrawn` before the fleet had answered](bug-found-withdrawn-before-the-count.md)
+- [Withdrawn bytes stayed with the bad blocks](bug-found-withdrawn-bytes-in-bad-blocks.md)
+- [A laptop went back behind the version that it had installed](bug-going-back-a-version.md)
+- [A command's success outlasted damage to its copy](bug-hook-and-a-damaged-copy.md)
+- [A command and repairs set each other off](bug-hook-and-repairs-feed-each-other.md)
+- [A hung former share stalled the new output folder](bug-hung-former-share.md)
+- [`import` forgot the heads whose files it did not use (fixed)](bug-import-forgets-heads-that-it-cannot-use.md)
+- [`import` did not go by the peer's name](bug-import-forgets-the-name.md)
+- [`key replace`, or `revoke` after a restore, undid a revocation](bug-k1-revocation-undone.md)
+- [An update opened a closed file once the link was renamed](bug-k10-renamed-link-opened-a-file.md)
+- [A thief's version was installed and run after `key replace`](bug-k11-thiefs-version-after-key-replace.md)
+- [`--exclude` left nothing out if the folder was a link](bug-k12-exclude-through-a-link.md)
+- [A publisher's command was given what was excluded](bug-k12-hook-was-given-excluded-files.md)
+- [`revoke NAME` went wrong once a spare had a revoked laptop's name](bug-k13-spare-with-a-revoked-name.md)
+- [A closed file was opened again after an edit](bug-k2-closed-file-was-opened.md)
+- [Programs were still shown a thief's version](bug-k3-thiefs-version-stays-shown.md)
+- [A withdrawal never ended in short runs](bug-k4-withdrawal-needed-a-long-run.md)
+- [`withdraw` left the files' names in the state folder](bug-k5-withdrawal-leaves-names.md)
+- [`publish` missed a secret that a page of SQLite split](bug-k6-secret-split-by-a-page.md)
+- [`key replace --keep` during a trial left the version for the rest untrusted](bug-k7-keep-during-a-trial.md)
+- [After `key replace`, `rollback` called the publisher's own version a thief's](bug-k8-replace-disowns-the-way-back.md)
+- [After a revocation, the installer's stick refused every member](bug-k9-stick-refuses-members.md)
+- [Bug L1, on the sender's side: corrections kept a listener at 99%](bug-l1-broadcast-of-a-correction.md)
+- [A correction cost a laptop its saved packets](bug-l1-correction-costs-saved-packets.md)
+- [The upgrade left a database without its log](bug-l10-upgrade-parted-a-log.md)
+- [The one useful unfinished version was dropped](bug-l11-useful-unfinished-version-dropped.md)
+- [A file was deleted while it was open under another letter case](bug-l12-open-under-another-case.md)
+- [SQLite before 3.39 lost rows](bug-l2-old-sqlite-lost-rows.md)
+- [A kill parted a lone database from its log](bug-l3-kill-parted-a-log.md)
+- [A failed sync of a folder lost reported files](bug-l4-failed-sync-lost-names.md)
+- [Three races with a user's save or rename](bug-l5-races-with-a-users-rename.md)
+- [A correction on a tight disk started from zero](bug-l6-correction-on-a-tight-disk.md)
+- [An update gave a database two names](bug-l7-blank-database-was-linked.md)
+- [A published folder was deleted, if a rollback had made it](bug-l8-published-rollback-folder.md)
+- [A rollback's files were deleted under the publisher's command](bug-l8-rollback-files-deleted-under-a-command.md)
+- [A bundle that could not fit wiped another's patches](bug-l9-hopeless-bundle-wipes-patches.md)
+- [A thief's withdrawal made a command run twice](bug-late-command-repeated-after-theft.md)
+- [A peer crashed as it fell back on an older version](bug-late-crash-in-a-fall-back.md)
+- [The previous version lost its database to an update that did not fit](bug-late-database-moved-in-vain.md)
+- [Delivery stopped when the published files' drive failed](bug-late-failing-source-drive.md)
+- [Unfinished versions kept the next one out](bug-late-forerunners-stay-in-the-way.md)
+- [A bundle with no holder kept an urgent one out](bug-late-idle-bundle-keeps-the-room.md)
+- [A laptop behind a peer of 0.3.0 said that it was in touch](bug-late-in-touch-by-hearsay.md)
+- [Fault checks had been loosened](bug-late-loosened-fault-checks.md)
+- [A watcher forgot that two machines share a name](bug-late-namesake-forgotten.md). **Superseded** by [No key stands in for another](../design/fleet/no-key-stands-in.md)
+- [A broadcaster's packed segments kept a bundle out](bug-late-packed-segments-keep-the-room.md)
+- [Saved packets were discarded when another program took room](bug-late-packets-discarded-for-room.md)
+- [A repeated parameter gave a go for only one of two sites](bug-late-repeated-parameter.md)
+- [A command's run counted though its drive had been away](bug-late-replugged-drive-unseen.md)
+- [A slow disk like FAT never proved an update](bug-late-survey-starves-the-checks.md)
+- [A curly apostrophe put a laptop at another site](bug-late-typographic-site.md)
+- [Five kinds of mutant were not caught](bug-late-uncaught-mutants.md)
+- [An update never went on in short runs](bug-late-update-stalls-in-short-runs.md)
+- [A publisher logged damage when it withdrew a version](bug-late-withdrawal-in-mid-copy.md)
+- [Withdrawn bytes stayed in a publisher's state folder](bug-late-withdrawn-bytes-in-the-state-folder.md)
+- [A broadcast still filled an XFS disk](bug-late-xfs-takes-blocks-ahead.md)
+- [Which limits of a go no program can remove](bug-limits-of-a-go.md)
+- [The advice for a journal that the peer may not read did not work](bug-new-advice-for-an-idle-journal.md)
+- [A command whose answer could not be written gave 0](bug-new-answer-lost-exit-0.md)
+- [A file from an archive undid a closing](bug-new-archives-date-undoes-a-closing.md)
+- [`status` named an older folder as the latest](bug-new-aside-number.md)
+- [A broadcast took all of `--up`](bug-new-broadcast-takes-all-of-up.md)
+- [A cut-off camp vouched for itself](bug-new-camp-vouches-for-itself.md)
+- [A small `--up` was spent on everything but data](bug-new-cap-spent-on-control.md)
+- [A caster that was given a low cap held its camp to that pace](bug-new-capped-caster-holds-the-camp.md)
+- [The case of accented letters made two sites](bug-new-case-of-accented-letters.md)
+- [The withdrawal of `maps` removed the live `Maps`](bug-new-case-twin-withdrawal.md)
+- [A withdrawal is lost from a stick beside its case twin](bug-new-case-twins-share-an-export.md)
+- [A cleared SQLite journal leaked rows, or prevented a go](bug-new-cleared-journals.md)
+- [A clone hid behind its twin's name](bug-new-clone-hidden-by-its-twin.md)
+- [A file that was closed to some users went out as public](bug-new-closed-file-published-as-public.md)
+- [A folder that was closed on a full disk came back open](bug-new-closed-on-a-full-disk.md)
+- [A file that was closed on a full disk came back open after a program had saved over it](bug-new-closed-on-full-disk-then-saved-over.md)
+- [What was closed while nothing looked came back open](bug-new-closed-while-nothing-looked.md)
+- [A colleague's second `rollback` undid nothing](bug-new-colleagues-rollback-undoes-nothing.md)
+- [A changed file counted as complete while it was read again](bug-new-complete-while-rereading.md)
+- [A copied state folder repeated a command after the upgrade](bug-new-copied-state-repeats-hook.md)
+- [The limit of ten copies went by dates](bug-new-copies-with-old-dates.md)
+- [The expected failure for a copy without dates passed once](bug-new-copy-without-dates-passed-once.md)
+- [A correction of many segments crashed a broadcaster](bug-new-correction-crashes-a-broadcaster.md)
+- [A correction on a tight disk discards a repair, or bytes with no record (open)](bug-new-correction-drops-a-repair-on-a-tight-disk.md)
+- [A correction threw away what a repair had fetched](bug-new-correction-drops-a-repair.md)
+- [A correction overlooked a download on an absent drive, or in a former output folder](bug-new-correction-overlooks-the-download.md)
+- [A correction waited for the room of the version that it replaced](bug-new-correction-without-room.md)
+- [Counts that did not end: many watchers, and peers that keep restarting](bug-new-counts-that-do-not-end.md)
+- [A peer aborted as it ended](bug-new-crash-at-exit.md)
+- [A crowd choked its only source, and nobody finished](bug-new-crowd-chokes-a-thin-contact.md)
+- [With no cast, a crowd floods its channel (open)](bug-new-crowd-floods-a-channel.md)
+- [Three finds that other fixes had cured](bug-new-cured-by-the-gate.md)
+- [One export that was cut short made every later import from that stick fail](bug-new-cut-export-fails-later-imports.md)
+- [An export of 0.1.0 that was cut short stayed readable, and `export` gave 0](bug-new-cut-export-stays-readable.md)
+- [A seed that was damaged after `complete` was shown as `checking`, and is not fetched](bug-new-damaged-seed-shown-as-checking.md)
+- [A database with two names lost rows](bug-new-database-with-two-names.md)
+- [A second publisher whose record was deleted passed for the only one](bug-new-deleted-record-makes-an-only-publisher.md)
+- [An interrupted demo blamed a peer that it had only just started](bug-new-demo-interrupted-at-a-start.md)
+- [Ditto marks swallowed a row of a roster](bug-new-ditto-marks-swallow-a-row.md)
+- [A very small `--down` is exceeded while a peer meets its neighbours (fixed in part)](bug-new-down-exceeded-at-the-start.md)
+- [A peer did not start while the share of its output folder hung](bug-new-drives-number-hangs-the-start.md)
+- [`discarded` blamed a lack of room on a roomy disk](bug-new-drop-blames-room.md)
+- [A download that an earlier release had only just begun goes to `_aside` (open)](bug-new-earlier-releases-fresh-download-goes-aside.md)
+- [A program that came before its database deleted other programs' log](bug-new-early-program-deletes-the-log.md)
+- [`complete` came for a file that had been edited during a slow switch](bug-new-edit-during-a-slow-switch.md)
+- [A withdrawn bundle that came back with one file edited or missing stayed, with a go](bug-new-edited-withdrawn-backup-gets-a-go.md)
+- [A reader of an empty file, or a program of an earlier version's, deleted a new database's log](bug-new-empty-file-outlives-its-version.md)
+- [An encrypted database lost rows](bug-new-encrypted-database.md)
+- [A full disk cut an event and lost a `discarded`](bug-new-events-cut-on-full-disk.md)
+- [Three of the peer's events had no `uptime_s`](bug-new-events-without-uptime.md)
+- [`--exclude` left too little out, or too much](bug-new-exclude-claimed-by-a-namesake.md)
+- [`--exclude` missed a path that starts from the current folder](bug-new-exclude-from-current-folder.md)
+- [An exclusion hid an output folder from publish](bug-new-excluded-mark-of-output.md)
+- [A withdrawal was skipped, and called done, when something was in the way](bug-new-excluded-out-ignores-withdrawal.md)
+- [Two kinds of pattern left nothing out](bug-new-exclusions-that-missed.md)
+- [`--exit-when-complete` removed its only bundle and gave 0](bug-new-exit-0-after-a-late-withdrawal.md)
+- [A peer announced the loss of its copy, and exited with 0](bug-new-exit-0-after-a-loss-while-leaving.md)
+- [A hook that changed an installed file gave 0 and a GO](bug-new-exit-0-after-hook-changed-files.md)
+- [`--exit-when-complete` gave 0 without a bundle that had been published again](bug-new-exit-0-without-a-bundle-that-came-back.md)
+- [A laptop once exited behind two relays while the publisher was paused](bug-new-exit-behind-two-relays.md)
+- [`export` erased a copy that was under way, and judged by a lock what was sealed](bug-new-export-erased-a-copy-under-way.md)
+- [`export` forgot damage that it had found](bug-new-export-forgets-its-finding.md)
+- [An export found a copy damaged, and the machine went on counting](bug-new-export-kept-damage-to-itself.md)
+- [`export` gave 0 for a stick with nothing for the machines outside a trial](bug-new-export-omits-the-version-for-the-rest.md)
+- [An export that an update overtook blamed a file](bug-new-export-overtaken.md)
+- [A gateway that had faded was noticed up to 3 s late](bug-new-faded-gateway-noticed-late.md)
+- [A failed sync discarded what a publisher could copy again](bug-new-failed-sync-discards-local-copy.md)
+- [Dates went back after a fall-back](bug-new-fallback-dates.md)
+- [Saved packets were deleted on the news of a version that nobody holds](bug-new-fallback-packets.md)
+- [Faults that came with following a moved output folder, and with keeping room over a restart](bug-new-faults-of-following-a-move.md)
+- [Four faults that the fixes of the go brought](bug-new-faults-of-the-fresh-go.md)
+- [What testers found in the last fixes](bug-new-faults-of-the-last-fixes.md)
+- [What `verify` found on a full disk was forgotten](bug-new-finding-on-a-full-disk.md)
+- [The first correction of the largest bundle waited for a whole round of a broadcast](bug-new-first-correction-waits-on-a-broadcast.md)
+- [A laptop that was started five times got NO-GO on the publisher's machine](bug-new-five-starts-cost-a-go.md)
+- [`kestrel fleet` said that no peer runs beside one that had just started](bug-new-fleet-misses-a-peer-that-has-just-started.md)
+- [What a reading had found did not count](bug-new-found-flaws-did-not-count.md)
+- [A laptop that was once started on a full disk did not count when it was off](bug-new-full-disk-start-costs-a-go.md)
+- [On a full stick, `export` built an update on a withdrawn version](bug-new-full-stick-builds-on-a-withdrawn-export.md)
+- [With very many stuck versions, status passed old ones](bug-new-full-stuck-list.md)
+- [Six gaps around `key replace`](bug-new-gaps-around-a-replacement.md)
+- [Gaps in the fixes of a wrong exit code of 0](bug-new-gaps-in-the-fixes-of-exit-codes.md)
+- [Five gaps in the way back](bug-new-gaps-in-the-way-back.md)
+- [Databases that the gate did not guard](bug-new-gaps-of-the-gate.md)
+- [A gateway waited for a segment that a faded member had claimed](bug-new-gateway-waits-for-faded-claim.md)
+- [`status` counted the bytes of a version that was gone](bug-new-ghost-of-a-withdrawn-version.md)
+- [GO beside a clone that is not ready, while its link fades](bug-new-go-beside-a-clone-that-fades.md)
+- [A go beside a cloned standby whose publication was ignored](bug-new-go-beside-a-cloned-standby.md)
+- [The fleet gave a go for the old version when the publisher had lost the new one's ledger](bug-new-go-beside-a-lost-ledger.md)
+- [A publisher that could not read its last ledger stood for the version before](bug-new-go-beside-an-unreadable-ledger.md)
+- [A link to the state folder's drive hid that the drive was missing](bug-new-go-through-a-link-to-a-missing-drive.md)
+- [`kestrel fleet` said go while the drive of its state folder was away](bug-new-go-with-the-state-drive-away.md)
+- [GO from a watcher that only a part of the fleet served](bug-new-half-served-watcher.md)
+- [An idle writer that the peer could not see committed to the new version's log](bug-new-hidden-writer-joins-new-log.md)
+- [Another user's open file is set aside](bug-new-hidden-writer-set-aside.md)
+- [`key replace` hid an honest version of an earlier release](bug-new-honest-old-version-hidden.md)
+- [A hook that exited with 255 was given up](bug-new-hook-255-given-up.md)
+- [A run counted though another mount covered its files](bug-new-hook-counted-under-another-mount.md)
+- [A run counted though its files were away](bug-new-hook-counted-without-its-files.md)
+- [`--on-complete` began for a version that the machine knew to be withdrawn](bug-new-hook-for-a-withdrawn-version.md)
+- [A waiting hook ran on the next version](bug-new-hook-on-the-next-version.md)
+- [An installed version got no `--on-complete` command](bug-new-hook-skipped-after-an-earlier-one.md)
+- [The fleet did not hear of a hook that succeeded during a stop](bug-new-hook-success-at-stop.md)
+- [A success that named no folder counted for every folder](bug-new-hook-success-with-no-home.md)
+- [A hung share held up the hooks of other bundles](bug-new-hung-share-holds-up-hooks.md)
+- [Each update left a copy of an untouched database in `_aside`](bug-new-idle-journal-set-aside.md)
+- [`import` called a withdrawn bundle complete](bug-new-import-calls-withdrawal-complete.md)
+- [An import made the peer forget its drive](bug-new-import-forgets-drive.md)
+- [An import made the peer forget how its output folder is spelt](bug-new-import-forgets-the-peers-link.md)
+- [`import` installed a withdrawn or an older version beside damage](bug-new-import-goes-back.md)
+- [`import` ignored the word of an export that it did not install](bug-new-import-ignores-what-it-does-not-install.md)
+- [`import` passed over an export](bug-new-import-missed-exports.md)
+- [An import replaced the files under a running hook](bug-new-import-under-a-hook.md)
+- [A restarted peer did not serve its installed version](bug-new-installed-version-not-served.md)
+- [An interface whose name has capitals could not be named](bug-new-interface-name-in-lower-case.md)
+- [Other users read past the stopper of a journal](bug-new-journal-stopper-unseen-by-other-users.md)
+- [A keeper that stopped took a laptop's loss with it, and finished laptops fell off the list](bug-new-keeper-stops-with-bad-news.md)
+- [A large download ate the room that was kept for a small one](bug-new-kept-room-is-eaten.md)
+- [init wrote a key that every user could read](bug-new-key-open-on-exfat.md)
+- [A kill after the exchange left a reader's index to the new file](bug-new-kill-leaves-readers-index-to-new-file.md)
+- [Machines on one LAN with different IPv4 networks did not find each other](bug-new-lan-with-two-ipv4-networks.md)
+- [A version's number above 32 bits could be published, but not asked for](bug-new-large-number-cannot-be-asked-for.md)
+- [A laptop's last card objected to the version that had settled its protest](bug-new-last-card-objects-to-the-answer.md)
+- [Open: of two clones that go off together, the last speaks for both](bug-new-last-clone-speaks-for-both.md)
+- [One `fleet` command dropped what another had heard](bug-new-last-command-drops-bad-news.md)
+- [A command's last lines were dropped in silence](bug-new-last-lines-of-a-hook.md)
+- [A late correction never fits (open)](bug-new-late-correction-does-not-fit.md)
+- [A restored laptop went back a version if its drive came late](bug-new-late-drive-after-a-restore.md)
+- [A version was thrown away if its drive was late after a crash at the switch](bug-new-late-drive-after-switch.md)
+- [A reader that came at the switch got the log of a writer of the new file](bug-new-late-reader-gets-no-stoppers.md)
+- [A reader that came at the switch read without the old log](bug-new-late-reader-without-the-log.md)
+- [The view had no loss for a listener](bug-new-listener-shows-no-loss.md)
+- [An update with no patch began from zero at each restart](bug-new-lists-of-chunks-start-from-zero.md)
+- [A backup of a running laptop, once started elsewhere, spoke for that laptop](bug-new-live-backup-speaks-for-its-laptop.md)
+- [Open: an image of a running laptop with the same marks speaks for that laptop](bug-new-live-image-speaks-for-its-laptop.md)
+- [The log's reader could hold up or kill a command](bug-new-log-reader-holds-up-a-hook.md)
+- [A lone database left its index or its journal behind](bug-new-lone-database-leaves-a-companion-behind.md)
+- [A bundle of one database was switched beside the old log when the disk refused a stopper](bug-new-lone-database-switched-without-stopper.md)
+- [A bundle of one database met the wrong log](bug-new-lone-file-and-wrong-log.md)
+- [A loss was never announced if the events went to the full disk](bug-new-loss-unheard-on-a-full-disk.md)
+- [A fleet waited for ever for a patch that nobody had](bug-new-lost-patch-awaited-for-ever.md)
+- [GO though a publication lost while it was being recorded](bug-new-lost-publication-unread.md)
+- [Five ways to drop out of a verdict](bug-new-machines-left-out-of-a-verdict.md)
+- [Over 1,000 own files with withdrawn names and sizes prevented a go](bug-new-many-own-files-prevent-a-go.md)
+- [A long run of trials passed for a second publisher](bug-new-many-trials-draw-a-protest.md)
+- [A kill and then a power cut parted a log from its database in `_aside`](bug-new-memo-goes-too-early.md)
+- [The metrics count nothing after a restart](bug-new-metrics-fall-to-zero.md)
+- [Modes that the owner had not set were taken for wishes](bug-new-modes-that-nobody-wished.md)
+- [The state `modified` outlasts its cause](bug-new-modified-sticks.md)
+- [Open: a laptop whose folders were moved to another disk may not count while it is off](bug-new-moved-folders-cost-a-go.md)
+- [A moved output folder was taken for another one](bug-new-moved-output-folder.md)
+- [A publisher with a copy in `OUT` ignored the new place of unchanged files](bug-new-moved-publication-with-a-copy.md)
+- [A member that offered data and sent none was not always named](bug-new-mute-holder-not-named.md)
+- [A machine stood in for another of the same name](bug-new-namesake-stands-in.md). **Superseded** by [No key stands in for another](../design/fleet/no-key-stands-in.md)
+- [A path that dropped full packets was kept beside a sound one](bug-new-narrow-path-kept-beside-a-sound-one.md)
+- [Open: a laptop whose network card has a new address may not count while it is off](bug-new-new-card-address-costs-a-go.md)
+- [After `key replace`, a colleague's old version won](bug-new-new-office-numbers-from-one.md)
+- [News at the very start made a laptop give up a version that it had mostly fetched](bug-new-news-at-the-start.md)
+- [On tmpfs, a mapped write went unnoticed once the inotify watches had run out](bug-new-no-inotify-watches.md)
+- [A peer that started on a full disk never answered commands](bug-new-no-socket-after-full-disk.md)
+- [A first `--number` replaced a colleague's fix under a go](bug-new-number-passes-a-colleague.md)
+- [A fleet that numbers by date could never roll back](bug-new-numbered-version-had-no-way-back.md)
+- [An export of 0.1.0 stayed readable beside a new one](bug-new-old-export-stays-clear.md)
+- [A command that had failed under 0.1.0 counted as a success](bug-new-old-hook-record-after-import.md)
+- [An older withdrawn version came back from a backup, with a go](bug-new-older-withdrawn-version-returns.md)
+- [Every build called itself 0.1.0](bug-new-one-number-for-all-releases.md)
+- [A tree without a record was deleted unread](bug-new-only-staged.md)
+- [A database that its user moved while it was open](bug-new-open-database-moved-away.md)
+- [A program's open file was left to a staged tree, and deleted with it](bug-new-open-file-left-to-a-staged-tree.md)
+- [A folder that was opened again is closed after the state is lost](bug-new-opened-folder-closed-after-state-loss.md)
+- [One outage ended the fetching of an earlier version through a relay](bug-new-outage-ends-a-relayed-stopgap.md)
+- [An outage turns an update into a full download](bug-new-outage-makes-full-download.md)
+- [An overtaken version gets its command but no `complete` event (open)](bug-new-overtaken-version-not-announced.md)
+- [Publishing what was being fetched set the peer's own download aside](bug-new-own-download-set-aside.md)
+- [A user's own file was deleted for a stopper](bug-new-own-file-deleted-for-a-stopper.md)
+- [After a second withdrawal, any file under the name prevented a go](bug-new-own-files-after-two-withdrawals.md)
+- [A user's own folder was taken for a withdrawn copy on the word of one segment](bug-new-own-folder-taken-for-a-withdrawn-one.md)
+- [A test of the page failed now and then, through no fault of the peer](bug-new-page-test-failed-once.md)
+- [A pattern was read in two ways at once](bug-new-pattern-with-two-meanings.md)
+- [`publish` refused to sign beside a paused peer](bug-new-paused-peer-other-mounts.md)
+- [`fleet --wait` said GO on waking](bug-new-paused-wait-says-go.md)
+- [On a full disk, progress stayed below what status had shown](bug-new-progress-behind-status.md)
+- [The peer's own pruning failed its `--on-complete` command](bug-new-pruning-fails-the-command.md)
+- [A publication beside a peer of the first release left a go for the old version](bug-new-publish-beside-the-first-release.md)
+- [`publish` gave 2 when its peer dropped the new record](bug-new-publish-loses-its-record.md)
+- [Publishing over a damaged record, and `--number` after a withdrawal](bug-new-publish-over-damaged-record.md)
+- [A killed publisher no longer served the version for the rest](bug-new-publisher-hides-the-version-for-the-rest.md)
+- [A publisher whose trial was replaced prevented a go](bug-new-publisher-with-a-replaced-trial.md)
+- [A publisher whose folder was gone never recovered](bug-new-publisher-without-source.md)
+- [A peer whose drive was pulled was named as a culprit](bug-new-pulled-drive-named-culprit.md)
+- [A purge of the package disabled the stick's service](bug-new-purge-beside-stick.md)
+- [A peer would not start on an output folder that had become read-only](bug-new-read-only-out-at-start.md)
+- [A reader that comes at a switch, and a kill just after it](bug-new-reader-at-a-killed-switch.md)
+- [A read-only connection could read a mix of two versions](bug-new-reader-joins-new-log.md)
+- [A test of a reader raced the peer's next try](bug-new-reader-test-raced-the-next-try.md)
+- [Three ways in which readers were shut out of a public version](bug-new-readers-shut-out.md)
+- [A stick-fed laptop that refused a rollback needs `--number` (open)](bug-new-refused-rollback-needs-a-number.md)
+- [Work in a tree that could not be removed went unnoticed](bug-new-refused-tree-unwatched.md)
+- [An installation after a removal left the service disabled](bug-new-reinstall-stays-disabled.md)
+- [A program that opened its database by a relative name lost rows](bug-new-relative-name.md)
+- [A relay that had just started confirmed an old version](bug-new-relay-confirms-at-its-start.md)
+- [A relay or a broadcast did not count as a way to get the last whole version](bug-new-relay-or-broadcast-is-no-supply.md)
+- [A relay kept its memory for a segment that nobody could finish](bug-new-relay-waits-for-its-own-part.md)
+- [A renamed folder reached `_aside` linked to installed files](bug-new-renamed-folder-stays-linked.md)
+- [A repaired file was dated before the edit](bug-new-repair-date.md)
+- [A repair deleted the update's patch](bug-new-repair-deletes-the-patch.md)
+- [A repair that went ahead of a slow update harmed that update](bug-new-repair-harms-update.md)
+- [A needless repair waited for a database, and prevented a go](bug-new-repair-waits-though-file-is-back.md)
+- [Unchanged publications gave a lasting false NO-GO](bug-new-repeats-in-heads.md)
+- [The name of a replaced file was given out twice](bug-new-replaced-name-given-twice.md)
+- [Each restart gave a hanging command ten more minutes](bug-new-restart-lengthens-a-hooks-hold.md)
+- [The restart that the gate asked for proved nothing](bug-new-restart-proves-nothing.md)
+- [A laptop that was often restarted was turned away by its only contact](bug-new-restarted-laptop-is-told-to-come-back.md)
+- [A restored publisher was told to publish its old version again](bug-new-restored-publisher-told-to-roll-back.md)
+- [A machine that a thief had revoked served a lost laptop again](bug-new-revoked-machine-drops-other-revocations.md)
+- [`rollback` on a restored publisher sent older content](bug-new-rollback-by-a-backup.md)
+- [`rollback` ended a trial, and left the bad version on all machines](bug-new-rollback-ends-the-wrong-change.md)
+- [`rollback` skipped the versions that `--number` had passed](bug-new-rollback-over-skipped-versions.md)
+- [`rollback` overlooked a version that `status` showed](bug-new-rollback-overlooks-a-stuck-version.md)
+- [`rollback` brought back withdrawn or stale files](bug-new-rollback-passes-an-overruled-version.md)
+- [A rollback and the version that it had missed split the fleet](bug-new-rollback-splits-the-fleet.md)
+- [Room went to the wrong bundle, or stayed with one that did not need it](bug-new-room-goes-to-the-wrong-bundle.md)
+- [A save by rename closes the signed file](bug-new-save-by-rename-closes.md)
+- [The switch overwrote a file that a program had just saved](bug-new-save-into-a-free-name-overwritten.md)
+- [Sealing an old export deleted a user's files, and could leave readable bytes unnamed](bug-new-sealing-deleted-notes.md)
+- [A long search of the old files was blamed on the neighbours](bug-new-search-blamed-on-neighbours.md)
+- [A search for secrets that gave up counted as clean](bug-new-search-for-secrets-gave-up.md)
+- [The search for secrets took quadratic time](bug-new-search-for-secrets-was-quadratic.md)
+- [A withdrawal overlooks a second drive that `import` has used (open)](bug-new-second-drive-of-an-import.md)
+- [`--exit-when-complete` gave 0 on the word of a peer that could not know](bug-new-second-publisher-vouches.md)
+- [An update for other machines failed a good import](bug-new-second-update-fails-an-import.md)
+- [A secret before or after an archive was signed](bug-new-secrets-beside-an-archive.md)
+- [A seed in the way of an update was blamed on the disk](bug-new-seed-in-the-way-blamed-on-the-disk.md)
+- [Open: a short run that finished may not count in a watch that was under way](bug-new-short-run-costs-a-go.md)
+- [A run that had ended hid a short run just after it, which had failed](bug-new-short-run-hidden-by-a-stale-entry.md)
+- [The shrink check counted bytes that were gone](bug-new-shrink-check-fooled.md)
+- [An idle signed log kept a stopper from its place](bug-new-signed-log-kept-a-stopper-out.md)
+- [An untouched signed `-wal` goes to `_aside` after a kill (open)](bug-new-signed-log-set-aside-after-kill.md)
+- [A broadcast with no files to send told its listeners of no withdrawal or replaced key](bug-new-silent-broadcast-ends-nothing.md)
+- [A slow start used up the search of `--exit-when-complete`](bug-new-slow-start-ends-the-search.md)
+- [Staged segments were lost with their ledger](bug-new-staged-bytes-without-a-ledger.md)
+- [A bundle that is closed during an update stays readable](bug-new-staged-tree-readable.md)
+- [A stale repeat flooded the fleet, and a restart forgot a fresh one](bug-new-stale-repeat-floods.md)
+- [A state folder began afresh in a bare mount point](bug-new-state-in-bare-mount-point.md)
+- [`status` said "No bundles yet." when the only publication was lost](bug-new-status-hides-the-only-lost-publication.md)
+- [`status` said that a removed version stays installed](bug-new-status-names-removed-version.md)
+- [Status says 0 for a ledger that it cannot read](bug-new-status-zero-on-failing-disk.md)
+- [A stick that has a folder named `Head` cannot be imported](bug-new-stick-with-head.md)
+- [An older version took the newest one's room](bug-new-stopgap-takes-the-room.md)
+- [A stopper was installed with the staged tree](bug-new-stopper-installed-with-its-tree.md)
+- [A stuck bundle's segments kept other bundles out of memory](bug-new-stuck-bundle-keeps-the-memory.md)
+- [A machine that had taken a bundle over passed for the only publisher](bug-new-takeover-under-an-earlier-release.md)
+- [A peer starved TCP on a short queue (fixed in part)](bug-new-tcp-starved-on-a-short-queue.md)
+- [A peer now and then took TCP's queue for a longer path](bug-new-tcps-queue-taken-for-the-path.md)
+- [System tests that ran side by side could fail each other](bug-new-tests-shared-mounts-and-ports.md)
+- [A thief's version made a publisher forget a colleague's withdrawal](bug-new-thief-hides-a-colleagues-withdrawal.md)
+- [A thief's high number on a machine that was off prevented a go](bug-new-thiefs-number-prevents-a-go.md)
+- [Machines that a thief had revoked shut each other out after `key replace`](bug-new-thiefs-victims-shut-each-other-out.md)
+- [The view briefly took a camp's thin link for heavy loss](bug-new-thin-link-called-lossy.md)
+- [A neighbour's thin uplink throttled a sound link for 20 s](bug-new-thin-neighbour-throttles-a-link.md)
+- [A listener with a tight disk dropped every packet of an urgent bundle](bug-new-tight-listener-drops-a-second-bundle.md)
+- [A power cut brought back an old tree without its record](bug-new-tree-outlives-its-record.md)
+- [A trial after a withdrawal misled the verdict in both ways](bug-new-trial-after-a-left-out-withdrawal.md)
+- [A trial for others excused a damaged export](bug-new-trial-excuses-a-damaged-export.md)
+- [A trial that a thief had replaced passed for ignored](bug-new-trial-forgotten-in-a-theft.md)
+- [A box on trial served a new laptop nothing](bug-new-trial-on-the-box-starves-the-rest.md)
+- [A trickling patch kept a camp from a courier's whole version](bug-new-trickling-patch-hides-a-courier.md)
+- [One failed read, or an import, lost a revocation](bug-new-trust-file-forgotten.md)
+- [Two simulator tests have no margin (open)](bug-new-two-tests-have-no-margin.md)
+- [A switch that was moved back lost rows and edits, and never came](bug-new-undone-switch.md)
+- [A withdrawn version that the machine never had got a go](bug-new-unknown-withdrawn-version-gets-a-go.md)
+- [An unreadable record ran a command again and again](bug-new-unreadable-success-loops-a-hook.md)
+- [Writes that were never recorded kept a version out](bug-new-unrecorded-writes-take-the-room.md)
+- [A file from an archive closed the bundle to other users](bug-new-untarred-file-closes-the-door.md)
+- [An untrusted version stayed shown after the state folder was lost](bug-new-untrusted-version-after-a-lost-state-folder.md)
+- [`export --update` wrote nothing of a first version](bug-new-update-export-of-a-first-version.md)
+- [An upgraded laptop that was seen ready stopped counting when it was off](bug-new-upgraded-laptop-stops-counting.md)
+- [A publisher upgraded from 0.1.0 cannot withdraw on a full disk](bug-new-upgraded-publisher-cannot-withdraw.md)
+- [An urgent version waited for a stopgap after its holder had come back](bug-new-urgent-version-waits-for-a-stopgap.md)
+- [A laptop that had a thief's version does not get the valid one back](bug-new-valid-version-does-not-return.md)
+- [What `verify` found beside a frozen peer was forgotten](bug-new-verify-beside-a-frozen-peer.md)
+- [`verify` did not name withdrawn files once their name was published again](bug-new-verify-beside-withdrawn-files.md)
+- [Three versions that a verdict did not count](bug-new-versions-that-a-verdict-missed.md)
+- [An update that waited for a database kept another bundle from its room](bug-new-waiting-update-keeps-old-tree.md)
+- [Sealing an old export mishandled the files that it had just learnt to keep](bug-new-what-sealing-carried-over.md)
+- [What the output folder passed on was taken for the owner's wish, and the other way round](bug-new-wish-or-heritage.md)
+- [`withdraw` fails while root's reserve is in use (open)](bug-new-withdraw-fails-in-roots-reserve.md). **Superseded** by [A withdrawal removes only its own spare before it is durable](../design/store/withdrawing-on-a-full-disk.md)
+- [`withdraw` failed on a full disk](bug-new-withdraw-without-room.md)
+- [Two faults of a withdrawal beside another version](bug-new-withdrawal-beside-other-versions.md)
+- [An old withdrawal moved a user's own folder aside](bug-new-withdrawal-carried-out-twice.md)
+- [`status` omits what a withdrawal set aside](bug-new-withdrawal-hides-aside.md)
+- [A withdrawal left the log of a lone database behind for a moment](bug-new-withdrawal-leaves-lone-log-behind.md)
+- [A kill in a withdrawal parted a lone database from its log](bug-new-withdrawal-parts-lone-log.md)
+- [A withdrawn version came back after a publisher was restored](bug-new-withdrawn-after-restore.md)
+- [A withdrawal that could not be undone let a program through to the wrong log](bug-new-withdrawn-file-made-anew.md)
+- [A withdrawn seed at OUT/NAME got a go](bug-new-withdrawn-seed-in-out.md)
+- [Untouched files of a withdrawn version were kept in `_aside`](bug-new-withdrawn-tree-loses-its-successor.md)
+- [A write just before a replaced file is removed is lost](bug-new-write-before-removal.md)
+- [An old withdrawal prevented a go after `key replace`](bug-old-withdrawal-prevents-a-go.md)
+- [`rollback` did not undo a promotion on a second machine, or itself during a trial](bug-p1-rollback-after-a-trial.md)
+- [Publications that no head names any more passed for ignored](bug-p2-false-alarms-after-a-restore.md)
+- [Bug P6: paused laptops kept a cast at full rate](bug-p6-paused-laptops-keep-a-cast.md)
+- [An outdated export made a good `import` exit with 1](bug-p7-outdated-export-fails-an-import.md)
+- [P8: smaller faults of the page, and a roster's title](bug-p8-smaller-faults-of-the-page.md)
+- [A restarted peer counted before it had read its files](bug-restarted-peer-counted-unread.md)
+- [The only publisher passed for one of several after a restore](bug-restored-publisher-passes-for-two.md)
+- [Bug S1: a camp stalled beside a box with a sound link](bug-s1-camp-stalls-behind-a-caster.md)
+- [Bug S1, second cause: a relay's cast of an update crawled](bug-s1-needs-that-never-fit.md)
+- [Three scheduled runs gave up a failing command for good](bug-s10-scheduled-runs-give-up-a-hook.md)
+- [A second `key init` split the fleet, and nothing said so](bug-s11-second-recovery-key.md)
+- [Bug S2: an urgent bundle that trickled in stopped all other delivery](bug-s2-trickling-urgent-bundle.md)
+- [Bug S3: a broadcast never sent one bundle while another was updated often](bug-s3-broadcast-starves-a-bundle.md)
+- [A whole snapshot was ignored](bug-s4-snapshot-ignored.md)
+- [Bug S5: a relay passed on nothing of a broadcast](bug-s5-relay-and-broadcast.md)
+- [Bug S6: nested seeds 1086 and 1089 had not finished](bug-s6-nested-seeds.md)
+- [Two bundles both waited on exFAT when their room was taken early](bug-s7-ballast-came-too-late.md)
+- [Stalls of seeds, tight disks and a killed publisher](bug-s7-stalls-that-waited-for-a-person.md)
+- [`withdraw` failed on a disk that had filled before any room was set aside](bug-s7-withdraw-on-a-full-disk.md). **Superseded** by [A withdrawal removes only its own spare before it is durable](../design/store/withdrawing-on-a-full-disk.md)
+- [A packet log filled the disk](bug-s8-packet-log-fills-the-disk.md)
+- [A rollback fetched a database that was on the disk](bug-s9-rollback-of-a-database.md)
+- [Room was reckoned wrongly in four ways](bug-s9-room-reckoned-wrongly.md)
+- [A test demanded `complete` for a copy that a program had already changed](bug-test-complete-beside-clerks.md)
+- [Two tests failed once each on a crowded machine](bug-test-two-races-under-load.md)
+- [Two waits in the choice of a target](bug-two-waits-in-the-choice-of-a-target.md)
+- [With `--only` and a lost state folder, withdrawn files stayed under a go (open)](bug-unrecorded-files-of-a-bundle-left-out.md)
+- [Publishing a name again gave a go over withdrawn files that had no record (open)](bug-unrecorded-files-under-a-republished-name.md)
+- [What `verify` found beside a stopping peer was forgotten](bug-verify-beside-a-stopping-peer.md)
+- [`rollback` signed the content of two changes earlier](bug-w1-rollback-signs-stale-content.md)
+- [`status` passed an old version after a kill](bug-w10-status-passed-an-old-version.md)
+- [W11: a wiped and renamed laptop counted twice](bug-w11-renamed-laptop-counts-twice.md)
+- [An unmounted former output folder passed for empty](bug-w12-unmounted-folder-passed-for-empty.md)
+- [A bundle that `--only` left out outlived its withdrawal](bug-w13-left-out-bundle-stays-withdrawn.md)
+- [A republished name hid withdrawn files](bug-w13-republished-name-hid-leftovers.md)
+- [`import` installed a version that was known to be withdrawn](bug-w14-import-of-a-withdrawn-version.md)
+- [W15 and P5: which names of a trial prevent a go](bug-w15-trial-that-reaches-nobody.md)
+- [An older version's tree passed for the newest](bug-w16-older-tree-passed-for-newest.md)
+- [`publish` signed a mix after a mapped write on tmpfs](bug-w17-publish-signs-a-mix.md)
+- [A reading counted though a write was under way](bug-w17-writes-that-times-do-not-show.md)
+- [A go, though the fleet had ignored a publication](bug-w18-ignored-publication-gets-a-go.md)
+- [A go without a fix whose signer was off](bug-w18-version-overruled-while-its-signer-was-off.md)
+- [W19: a wiped laptop that waits got a go by its old identity](bug-w19-wiped-laptop-gets-a-go.md)
+- [`rollback` signed the bad files again](bug-w2-rollback-signs-the-bad-files.md)
+- [`export` gave 0 for an outdated or incomplete stick](bug-w20-export-of-an-outdated-version.md)
+- [On a nearly full stick, `export` wrote an update that the laptop could not use](bug-w20-update-on-a-full-stick.md)
+- [A trial was installed or kept by a machine that it did not name](bug-w21-trial-on-the-wrong-machine.md)
+- [W22, and the metrics of W23: the page misled](bug-w22-page-answers-another-question.md)
+- [`status` and `--exit-when-complete` passed an untrusted version](bug-w23-untrusted-version-passes.md)
+- [W3: `--min-version` gave a go for laptops with no copy](bug-w3-lowest-version-with-no-copy.md)
+- [W4: `--site` left out laptops when a site was spelt in two ways](bug-w4-site-spelt-in-two-ways.md)
+- [W5: a roster's machine was taken for a heading or a comment](bug-w5-machine-taken-for-a-heading.md)
+- [A command counted though it had read wrong bytes](bug-w6-hook-counted-on-wrong-bytes.md)
+- [Readings of any age counted after a clean stop](bug-w7-old-readings-counted.md)
+- [W8: a cut-off camp got a go for old versions](bug-w8-cut-off-camp-gets-a-go.md)
+- [W9: a go ignored withdrawn copies once the name was published again](bug-w9-withdrawn-copy-under-a-name-published-again.md)
+- [Withdrawn files stayed on a swapped drive that came back](bug-withdrawn-files-on-a-returned-drive.md)
+- [Withdrawn files stayed as the previous version](bug-withdrawn-files-stay-as-the-previous-version.md)

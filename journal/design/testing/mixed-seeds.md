@@ -1,0 +1,39 @@
+# Mixed seeds
+
+Thefts, relays, broadcasts, patches, rollbacks and clean stops arose in the fault suite only when named, so they met few other faults.
+The [mixed seeds](../../../docs/fault-suite.md#mixed-seeds) draw them together. The existing seeds were left alone: the histories of 24 of them,
+plain and with `stolen_key`, `going_back` and `short_runs`, were the same byte for byte before and after the first form was added.
+
+## What they found
+
+| Find | Where it is told |
+|---|---|
+| A broadcaster crashed at a correction, in 2 of the first 31 seeds that had a broadcast. Two rounds shared one stock, and one forgot a segment that the other was sending | Fixed in `src/cast/` |
+| A peer fell back on an older version, which was then blocked, and never tried the newest again | Fixed in `src/node/targets.cpp` |
+| Writes that a killed peer had not recorded kept a version out of a disk that had room for it | [Its own page](../../bugs/bug-new-unrecorded-writes-take-the-room.md) |
+| A killed publisher stopped serving the version for the rest during a trial | [Its own page](../../bugs/bug-new-publisher-hides-the-version-for-the-rest.md) |
+| A new way of dropping records at `withdraw` left an empty ledger after a power cut | Fixed in `src/publish/publish.cpp` |
+| The loss of a withdrawn, unfinished version was blamed on the limit of four | The reason is now true |
+| The manual said that records need 3% of a version. They also need a quarter of its first 4 MiB | The manual now says so |
+
+## Failures that were the suite's own
+
+Of the first 200 seeds, 38 failed. Most were these:
+
+- The model's room left out that quarter, and the ledgers, which grow to 256 KiB each.
+- Without leases a replaced version stays until the machine restarts, as the manual says. So tight disks have leases.
+- The checker ordered a thief's versions by number, and wanted an untrusted version served. For a bundle that a thief has signed it now checks only the end.
+- It allowed making room only after a write had failed, and it ran `status` between the store's announcement of a loss and the peer's.
+- It gave a fresh store 300 ms of silence, and one that first removes withdrawn files takes longer.
+- A bundle of a megabyte is read in one call, which outlasts a short run, so of two copies only one had its turn. That is from reading
+  the code. It was not tried with large bundles on real processes, so a stall of several bundles under short runs is not ruled out.
+- A rollback of several trials signs several versions, and the model was told only of the last.
+
+## On b96d476
+
+Seeds 16, 17 and 21 of the first 40 fail there, each with a machine that never finishes. They were not traced.
+
+## Still failing
+
+In about one seed of 2,000, a publisher withdraws a bundle while its peer is copying a version from the snapshot. The peer then announces
+that saved data "was damaged or missing". That version has been withdrawn, so only the reason is wrong.
