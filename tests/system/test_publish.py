@@ -243,6 +243,19 @@ def test_a_peer_that_is_frozen_as_it_starts_is_not_taken_for_an_earlier_release(
     assert machine.publish(write_random(tmp_path / "v2", 1000, seed=2))["version"] == 2
 
 
+@pytest.mark.parametrize("connection", [1, 2, 3, 4])
+def test_a_peer_that_stops_meanwhile_does_not_fail_it(fleet, tmp_path, connection):
+    machine, command, trace = fleet.machine().start(), fleet.machine(), tmp_path / "trace"
+    trace.touch()
+    *tracer, injection = stopping_after("connect", trace)
+    line = [KESTREL, "publish", write_tree(tmp_path / "tree"), "--name", "maps", "--json", *machine.places[:6]]
+    command.launch([*tracer, f"{injection}:when={connection}", *line])
+    wait_until(lambda: "stopped by SIGSTOP" in trace.read_text(), "that connection")
+    assert machine.stop() == 0
+    assert command.stop(signal.SIGCONT) == 0, command.log()
+    assert command.events("published")[0]["version"] == 1
+
+
 def test_a_publication_whose_record_the_peer_drops_at_once_counts_as_ignored(fleet, tmp_path):
     rival, machine, command, trace = fleet.machine(), fleet.machine().start(), fleet.machine(), tmp_path / "trace"
     rival.publish(write_random(tmp_path / "rival", 1000), "maps", "--number", "5")

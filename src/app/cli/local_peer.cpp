@@ -107,12 +107,17 @@ Status LocalPeer::check_can_read(const publish::Input& input) {
     for (; next < stats.size() && batch.items.size() < kItemsPerBatch; ++next) {
       batch.items.push_back({input.scan.tree.path(next), stats[next].kind, stats[next].size});
     }
-    const Result<control::Answer> answer = control::ask(state_, batch, kDiskPatience);
-    if (answer) continue;
+    const auto reply = control::converse(state_, batch, kDiskPatience);
+    // A peer that has gone has said nothing about the files. One that is silent for so long hangs on them.
+    if (!reply && reply.error().kind != Error::Kind::busy) {
+      answers_ = false;
+      return check_can_read(input);
+    }
+    if (reply && *reply) continue;
     return failure(Error::Kind::bad_input,
                    "the peer on this machine cannot read {}, so it could not serve it ({}). Put the files where the "
                    "peer's user can read them. The service cannot see /tmp or /var/tmp, so use a folder such as /srv",
-                   bundle::shown(input.top), answer.error().message);
+                   bundle::shown(input.top), (reply ? reply->error() : reply.error()).message);
   }
   return {};
 }

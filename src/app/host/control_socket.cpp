@@ -148,14 +148,20 @@ void Server::accept_all() {
   }
 }
 
-Result<Answer> ask(const std::string& state, const Request& request, Duration patience) {
+Result<Result<Answer>> converse(const std::string& state, const Request& request, Duration patience) {
   const Time deadline = now() + patience;
   const Fd socket = make_socket();
   if (!at_address(socket, state, ::connect)) {
     return system_failure("reach the peer on", state, errno == ECONNREFUSED ? ENOENT : errno);
   }
   KESTREL_TRY(send_message(socket, encode_request(request), deadline));
-  return parse_answer(KESTREL_TRY(receive_message(socket, kAnswerBytesMax, deadline)));
+  const Bytes answer = KESTREL_TRY(receive_message(socket, kAnswerBytesMax, deadline));
+  if (answer.empty()) return failure(Error::Kind::not_found, "the peer has hung up");
+  return Result<Result<Answer>>(tl::in_place, parse_answer(answer));
+}
+
+Result<Answer> ask(const std::string& state, const Request& request, Duration patience) {
+  return KESTREL_TRY(converse(state, request, patience));
 }
 
 }  // namespace kestrel::host::control

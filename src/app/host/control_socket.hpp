@@ -37,5 +37,7 @@ class Server {
 // Fails with not_found if no peer listens, with `busy` if it stays silent for that long, and otherwise as the peer
 // says.
 Result<Answer> ask(const std::string& state, const Request& request, Duration patience);
+// The same, for a caller that must tell the peer's own refusal, which is the inner failure, from its absence.
+Result<Result<Answer>> converse(const std::string& state, const Request& request, Duration patience);
 
 }  // namespace kestrel::host::control
