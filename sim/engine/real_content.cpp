@@ -6,6 +6,7 @@
 #include "sim/must.hpp"
 #include "store/publish/promote.hpp"
 #include "store/publish/rollback.hpp"
+#include "store/publish/way_back.hpp"
 #include "store/records/patch_folder.hpp"
 #include "store/records/paths.hpp"
 #include "store/records/state_folder.hpp"
@@ -67,14 +68,21 @@ Result<bundle::SignedHead> RealContent::publish(DiskStorage& on, const std::stri
   return head;
 }
 
-Result<bundle::SignedHead> RealContent::roll_back(DiskStorage& on, const std::string& name,
-                                                  std::vector<bundle::SignedHead>* all) {
-  const auto note = [&](const publish::RolledBack& step) {
-    const bundle::SignedHead head = note_again(on, *step.published.signed_head, step.content_of);
-    if (all != nullptr && !step.published.unchanged) all->push_back(head);
-    return true;
-  };
-  return *KESTREL_TRY(publish::roll_back(on.disk.outside(), request_for(on, name), note)).published.signed_head;
+// No simulated peer says that it is in touch. So the operator names the version that this machine takes for the one
+// before the last change, which is what `rollback` would choose by itself.
+Result<bundle::SignedHead> RealContent::roll_back(DiskStorage& on, const std::string& name) {
+  disk::FileSystem& disk = on.disk.outside();
+  publish::PublishRequest request = request_for(on, name);
+  std::optional<std::uint64_t> version;
+  if (const auto lineage = KESTREL_TRY(publish::Lineage::open(disk, request));
+      lineage.newest() && !lineage.unfinished_rollback()) {
+    if (const auto previous = publish::find_previous(disk, request, lineage)) {
+      version = previous->version.head->number;
+      request.audience = previous->audience;
+    }
+  }
+  const publish::RolledBack done = KESTREL_TRY(publish::roll_back(disk, request, version));
+  return note_again(on, *done.published.signed_head, done.content_of);
 }
 
 Result<bundle::SignedHead> RealContent::promote(DiskStorage& on, const std::string& name) {

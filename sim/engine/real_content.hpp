@@ -32,9 +32,8 @@ class RealContent final : public Content {
   Result<bundle::SignedHead> publish(DiskStorage& on, const std::string& name, FileTree tree,
                                      std::optional<std::uint64_t> number = {},
                                      std::optional<std::uint32_t> priority = {});
-  // Has that host go back to the previous content. With several trials it signs several versions, and gives the last.
-  Result<bundle::SignedHead> roll_back(DiskStorage& on, const std::string& name,
-                                       std::vector<bundle::SignedHead>* all = nullptr);
+  // Has that host go back to the previous content.
+  Result<bundle::SignedHead> roll_back(DiskStorage& on, const std::string& name);
   Result<bundle::SignedHead> promote(DiskStorage& on, const std::string& name);
 
   [[nodiscard]] const std::map<bundle::VersionId, Truth>& patches() const { return patches_; }

@@ -285,7 +285,6 @@ class Mixed {
     const auto await_model = [&] {
       while (fleet_.now() < calm_at + kCalmTimeMax && !differences().empty()) {
         make_room();
-        operators_.answer_refused_rollbacks();
         if (office_leaves) leave_once_others_hold_all();
         if (!pass(kLookEvery)) return false;
       }

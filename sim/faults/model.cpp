@@ -23,7 +23,6 @@ void Bundle::add(Version version) {
                             version.content == versions_.back().content && !versions_.back().to.empty();
   is_one_line_ = is_one_line_ && (is_promotion || version.number == highest_number() + 1);
   version.serial = versions_.size();
-  for (const std::size_t serial : std::set(version.known)) version.known.merge(std::set(versions_.at(serial).known));
   versions_.push_back(std::move(version));
 }
 
@@ -44,12 +43,6 @@ std::vector<Version> Bundle::due(const std::string& machine) const {
     if (best.empty() || rank(version) == rank(best.front())) best.push_back(version);
   }
   return best;
-}
-
-bool Bundle::is_refused(const Version& due, const Version& held) const {
-  const auto is_restored = [&](const Version& it) { return it.content == due.content && it.number < held.number; };
-  return due.is_rollback && due.content != held.content && !due.known.contains(held.serial) &&
-         std::ranges::any_of(versions_, is_restored);
 }
 
 bool Bundle::may_go_back_to(Content content, std::uint64_t number) const {

@@ -27,7 +27,6 @@ struct Version {
   std::string signer;        // the machine
   std::set<std::string> to;  // empty for all
   bool is_rollback = false;
-  std::set<std::size_t> known;  // the serials of those that its signer had heard of
 };
 
 // The versions that honest operators have signed for one name.
@@ -41,8 +40,6 @@ class Bundle {
   [[nodiscard]] std::vector<Version> due(const std::string& machine) const;
   // Whether a rollback that gets this number may bring that content.
   [[nodiscard]] bool may_go_back_to(Content content, std::uint64_t number) const;
-  // Whether a machine that has `held` keeps that, because `due` is a rollback that would undo it unknowingly.
-  [[nodiscard]] bool is_refused(const Version& due, const Version& held) const;
 
  private:
   std::vector<Version> versions_;

@@ -70,7 +70,6 @@ void Operators::on_start(Time /*now*/, Host& host) { ids_[host.index()] = host.s
 
 bool Operators::on_notice(Time now, Host& host, store::Notice& notice) {
   const auto* opened = std::get_if<store::Opened>(&notice);
-  if (opened != nullptr) heard_[host.index()].insert(opened->head.id());
   if (opened != nullptr && host.index() == revoked_ && forbidden_.contains(opened->head.id()))
     trial_.history.violation(now, host, "it has got {}, though it is shut out", version_name(opened->head));
   return true;
@@ -141,11 +140,6 @@ std::optional<bundle::SignedHead> Operators::run(std::uint32_t host, std::string
 void Operators::note(std::uint32_t host, const bundle::SignedHead& head, model::Version version) {
   version.number = head->number;
   version.signer = trial_.fleet.host(host).spec().name;
-  const std::vector<bundle::SignedHead>& earlier = bundles_[head->name].heads;
-  for (std::size_t serial = 0; serial < earlier.size(); ++serial) {
-    if (heard_[host].contains(earlier[serial].id())) version.known.insert(serial);
-  }
-  heard_[host].insert(head.id());
   bundles_[head->name].model.add(std::move(version));
   bundles_[head->name].heads.push_back(head);
 }
@@ -206,16 +200,14 @@ bool Operators::promote(std::uint32_t host, const std::string& name) {
 }
 
 bool Operators::roll_back(std::uint32_t host, const std::string& name) {
-  std::vector<bundle::SignedHead> heads;
-  run(host, "rollback", [&](DiskStorage& on) { return trial_.content.roll_back(on, name, &heads); });
-  const model::Bundle before = bundles_[name].model;
-  for (const bundle::SignedHead& head : heads) {
-    const model::Content content = content_of(trial_.content.truth(head.id()).tree);
-    if (!trial_.record.forged.contains(name) && !before.may_go_back_to(content, heads.front()->number))
-      trial_.history.violation(now(), trial_.fleet.host(host), "{} goes back to the wrong files", version_name(head));
-    note(host, head, {.content = content, .to = {head->audience.begin(), head->audience.end()}, .is_rollback = true});
-  }
-  return !heads.empty();
+  const auto head = run(host, "rollback", [&](DiskStorage& on) { return trial_.content.roll_back(on, name); });
+  if (!head) return false;
+  const model::Content content = content_of(trial_.content.truth(head->id()).tree);
+  if (!trial_.record.forged.contains(name) && !bundles_[name].model.may_go_back_to(content, (*head)->number))
+    trial_.history.violation(now(), trial_.fleet.host(host), "{} goes back to the wrong files", version_name(*head));
+  note(host, *head,
+       {.content = content, .to = {(*head)->audience.begin(), (*head)->audience.end()}, .is_rollback = true});
+  return true;
 }
 
 // ---- Keys ----
@@ -296,29 +288,6 @@ void Operators::publish_again(const std::string& name) {
   if (!publish(kOffice, name, tree, {.number = bundles_[name].model.highest_number() + 1}) &&
       !publish(kOffice, name, tree, {}))
     trial_.history.violation(now(), trial_.fleet.host(kOffice), "it cannot publish {} any more", name);
-}
-
-bool Operators::has_refused_rollback(const Bundle& bundle, const Host& host) const {
-  const std::vector<bundle::Repeat> heard = trial_.fleet.host(kOffice).status().repeats;
-  for (const model::Version& due : bundle.model.due(host.spec().name)) {
-    const auto is_kept = [&](const model::Version& held) {
-      return trial_.checker(host.index()).finished(bundle.heads[held.serial].id()) &&
-             bundle.model.is_refused(due, held);
-    };
-    if (std::ranges::any_of(bundle.model.versions(), is_kept) &&
-        std::ranges::any_of(heard, std::bind_front(bundle::is_protest_against, bundle.heads[due.serial])))
-      return true;
-  }
-  return false;
-}
-
-void Operators::answer_refused_rollbacks() {
-  for (const auto& [name, bundle] : bundles_) {
-    const auto refuses = [&, &of = bundle](std::uint32_t host) {
-      return host != revoked_ && has_refused_rollback(of, trial_.fleet.host(host));
-    };
-    if (std::ranges::any_of(trial_.honest(), refuses)) publish_again(name);
-  }
 }
 
 }  // namespace kestrel::sim

@@ -41,8 +41,6 @@ class Operators final : Tap {
   // What the manual asks for afterwards: the current fleet file for each machine that has lost its identity, and a new
   // version of each bundle that the thief signed, or that a harmed publisher may have lost.
   void follow_manual(const std::set<std::string>& harmed);
-  // A new version, where the model says that a machine must refuse a rollback and the office has heard a protest.
-  void answer_refused_rollbacks();
 
   [[nodiscard]] const std::map<std::string, Bundle>& bundles() const { return bundles_; }
   [[nodiscard]] const FileTree& files(model::Content content) const { return trees_[content]; }
@@ -63,7 +61,6 @@ class Operators final : Tap {
   std::optional<bundle::SignedHead> run(std::uint32_t host, std::string_view verb, const Command& command);
   bool publish(std::uint32_t host, const std::string& name, const FileTree& tree, const Terms& terms);
   void publish_again(const std::string& name);
-  [[nodiscard]] bool has_refused_rollback(const Bundle& bundle, const Host& host) const;
   void note(std::uint32_t host, const bundle::SignedHead& head, model::Version version);
   model::Content content_of(const FileTree& tree);
   FileTree last_files(const std::string& name);
@@ -81,8 +78,7 @@ class Operators final : Tap {
   std::map<std::uint32_t, crypto::Secret> keys_{{kOffice, Content::publisher_key()}};
   crypto::Secret recovery_ = draw_secret();
   std::optional<crypto::Secret> join_;
-  std::map<std::uint32_t, link::PeerId> ids_;                   // at each host's last start
-  std::map<std::uint32_t, std::set<bundle::VersionId>> heard_;  // of, by each host
+  std::map<std::uint32_t, link::PeerId> ids_;  // at each host's last start
   std::optional<bundle::VersionId> forged_;
   std::optional<std::uint32_t> revoked_;
   std::set<bundle::VersionId> forbidden_;  // to that host

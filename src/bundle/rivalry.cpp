@@ -33,8 +33,7 @@ bool denies(const Head& later, const Head& head) {
 }
 
 bool overrules(const SignedHead& later, const SignedHead& head) {
-  return was_signed_without(later, head) &&
-         (denies(*later, *head) || !passes_on_purpose(later, head) || goes_back_past(later, head));
+  return was_signed_without(later, head) && (denies(*later, *head) || !passes_on_purpose(later, head));
 }
 
 }  // namespace
@@ -59,11 +58,6 @@ bool Rivalry::is_over_a_skipped_number() const { return loser->number < winner->
 bool was_signed_without(const SignedHead& later, const SignedHead& head) {
   return later->name == head->name && head.is_trusted() && later.supersedes(head) && !later->ancestry.has(head.id()) &&
          cannot_descend_from(*later, *head);
-}
-
-bool goes_back_past(const SignedHead& later, const SignedHead& head) {
-  return later->restores != 0 && later->restores < head->number && later->root != head->root &&
-         was_signed_without(later, head);
 }
 
 std::vector<Rivalry> rivalries(const SignedHead& head, std::span<const SignedHead> others) {

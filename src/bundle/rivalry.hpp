@@ -19,12 +19,6 @@ std::vector<Rivalry> rivalries(const SignedHead& head, std::span<const SignedHea
 
 // Whether the two heads prove that `later` wins, and that its publisher never knew of `head`.
 bool was_signed_without(const SignedHead& later, const SignedHead& head);
-// Whether `later` is a rollback that would undo `head` too, though its publisher never knew of that.
-bool goes_back_past(const SignedHead& later, const SignedHead& head);
-// Why a machine does not take such a version, after its name.
-constexpr std::string_view kGoesBackTooFarText =
-    "is a rollback whose publisher did not know of a version that this machine has. A publisher must publish the files "
-    "that the fleet should have, with a higher --number";
 
 // A later stage outdates an earlier one.
 enum class ProtestStage : std::uint8_t {

@@ -4,8 +4,6 @@
 #include <cassert>
 #include <cmath>
 
-#include "bundle/rivalry.hpp"
-
 namespace kestrel::bundle {
 
 bool is_worth_finishing(const Head& head, std::uint64_t saved_bytes, unsigned given_up, std::uint64_t reused_bytes) {
@@ -30,16 +28,13 @@ const SignedHead& choose_target(std::span<const Candidate> candidates) {
       return other.obtainable && other.head->supersedes(*one.head) && (*other.head)->priority > (*one.head)->priority;
     });
   };
-  const SignedHead* held = nullptr;
   const auto newest_that = [&](auto fits) {
     const SignedHead* newest = nullptr;
     for (const Candidate& one : candidates) {
-      if (held != nullptr && goes_back_past(*one.head, *held)) continue;
       if (fits(one) && (newest == nullptr || one.head->supersedes(*newest))) newest = one.head;
     }
     return newest;
   };
-  held = newest_that([](const Candidate& c) { return c.whole; });
   for (const SignedHead* choice : {
            newest_that([&](const Candidate& c) {
              return is_open(c) && c.current && c.obtainable && c.worth_finishing && !must_yield(c);

@@ -38,8 +38,7 @@ bool is_worth_finishing(const Head& head, std::uint64_t saved_bytes, unsigned gi
 
 // The machine's target: the newest version that it can get, unless the current one is worth finishing first and
 // no newer one has a higher priority. It is never below a floor, a withdrawal or a whole version, and untrusted only if
-// all are. Nor is it a rollback that goes_back_past() the newest whole version. Requires a candidate, and each head at
-// most once.
+// all are. Requires a candidate, and each head at most once.
 const SignedHead& choose_target(std::span<const Candidate> candidates);
 
 }  // namespace kestrel::bundle

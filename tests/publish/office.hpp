@@ -3,7 +3,7 @@
 
 #include "core/disk/files.hpp"
 #include "sim/top_of.hpp"
-#include "store/publish/publish.hpp"
+#include "store/publish/rollback.hpp"
 #include "store/sticks/stick.hpp"
 #include "store/verify/verify.hpp"
 #include "tests/bundle/samples.hpp"
@@ -14,6 +14,14 @@ using bundle::FailsWith;
 using bundle::must;
 using bundle::noise;
 using testing::ElementsAre;
+
+// A running peer that is in touch with the fleet, and has heard of nothing that its records lack.
+class PeerInTouch final : public publish::RunningPeer {
+ public:
+  std::vector<bundle::SignedHead> heads(const std::string& /*name*/) override { return {}; }
+  bool is_in_touch() override { return true; }
+  Status serve_from(const bundle::SignedHead& /*head*/, const std::string& /*top*/) override { return {}; }
+};
 
 class Office : public testing::Test {
  protected:
@@ -36,6 +44,12 @@ class Office : public testing::Test {
     publish::PublishRequest publication = request();
     publication.snapshot = true;
     return must(publish::publish(disk, publication));
+  }
+  // `rollback` with no version.
+  Result<publish::RolledBack> undo(publish::PublishRequest asked) {
+    PeerInTouch peer;
+    asked.peer = &peer;
+    return publish::roll_back(disk, asked, std::nullopt);
   }
   Result<sticks::Outcome> export_all(const std::string& to = "/stick") {
     ++entropy[0];

@@ -1,6 +1,5 @@
 #include "store/publish/rollback.hpp"
 
-#include "store/publish/lineage.hpp"
 #include "store/records/past.hpp"
 #include "tests/publish/office.hpp"
 
@@ -27,7 +26,7 @@ class Rollback : public Office {
 TEST_F(Rollback, NeedsNoFolderAndGivesTheEarlierContentHash) {
   must(publish(disk, asked));
   must(disk::remove_tree(disk, "/in"));
-  const RolledBack done = must(roll_back(disk, asked));
+  const RolledBack done = must(undo(asked));
   EXPECT_EQ(done.content_of, 1);
   EXPECT_EQ(done.published.head.number, 3);
   EXPECT_EQ(done.published.head.root, first.root);
@@ -37,15 +36,23 @@ TEST_F(Rollback, NeedsNoFolderAndGivesTheEarlierContentHash) {
   EXPECT_EQ(must(disk::read_file(disk, "/out/kit/latest", 1 << 20)), noise(500'000, 1));
 }
 
-TEST_F(Rollback, LosesToEveryOtherVersionWithItsNumber) {
-  asked.salt = 1;
-  const Lineage lineage = must(Lineage::open(disk, asked));
-  bundle::Head fix = must(lineage.as_next(first)), back = fix;
-  back.restores = 1;
-  const bundle::SignedHead rollback = must(lineage.sign(back));
-  for (std::uint64_t salt = 1; salt <= 2000; ++salt) {
-    fix.salt = salt;
-    ASSERT_TRUE(must(lineage.sign(fix)).supersedes(rollback)) << salt;
+TEST_F(Rollback, WithNoPeerItListsTheVersionsAndSignsOnlyOneThatIsNamed) {
+  must(publish(disk, asked));
+  const auto before = disk.files("/office");
+  EXPECT_THAT(roll_back(disk, asked, std::nullopt), FailsWith("Stored here: v1 (content hash"));
+  for (const std::uint64_t unknown : {0, 3})
+    EXPECT_THAT(roll_back(disk, asked, unknown), FailsWith("does not have the files"));
+  EXPECT_EQ(disk.files("/office"), before);
+  EXPECT_EQ(must(roll_back(disk, asked, 1)).published.head.root, first.root);
+}
+
+TEST_F(Rollback, ToANamedVersionSignsOnceHoweverOftenItIsRepeated) {
+  must(publish(disk, asked));
+  EXPECT_TRUE(must(roll_back(disk, asked, 2)).published.unchanged);
+  for (const bool is_repeat : {false, true, true}) {
+    const RolledBack done = must(roll_back(disk, asked, 1));
+    EXPECT_EQ(done.published.head.number, 3);
+    EXPECT_EQ(done.published.unchanged, is_repeat);
   }
 }
 
@@ -59,7 +66,7 @@ TEST_F(Rollback, ADryRunNamesTheChangesAndWritesNothing) {
   must(publish(disk, asked));
   const auto before = disk.files("/office");
   asked.dry_run = true;
-  const Changes changes = must(roll_back(disk, asked)).published.changes;
+  const Changes changes = must(undo(asked)).published.changes;
   EXPECT_THAT(changes.added, ElementsAre("latest"));
   EXPECT_THAT(changes.changed, ElementsAre("maps/north"));
   EXPECT_EQ(disk.files("/office"), before);
@@ -70,13 +77,13 @@ TEST_F(Rollback, PassesOverAVersionOfTheSameContentAndCanItselfBeUndone) {
   asked.priority = 5;
   EXPECT_EQ(must(publish(disk, asked)).head.number, 3);
   must(disk::remove_tree(disk, "/in"));
-  EXPECT_EQ(must(roll_back(disk, asked)).published.head.root, first.root);
-  EXPECT_EQ(must(roll_back(disk, asked)).published.head.root, second.root);
+  EXPECT_EQ(must(undo(asked)).published.head.root, first.root);
+  EXPECT_EQ(must(undo(asked)).published.head.root, second.root);
 }
 
 TEST_F(Rollback, ItsFilesGoWithTheNextVersion) {
   must(publish(disk, asked));
-  must(roll_back(disk, asked));
+  must(undo(asked));
   must(publish(disk, asked));
   EXPECT_THAT(disk.files("/office/publisher/kit.past"),
               ElementsAre(testing::EndsWith("/3/bytes"), testing::EndsWith("/3/replaced")));
@@ -87,15 +94,15 @@ TEST_F(Rollback, KeepsAPrivateVersionPrivate) {
   must(publish(disk, asked));
   must(disk.remove("/in/patients"));
   EXPECT_FALSE(must(publish(disk, asked)).head.is_private);
-  EXPECT_TRUE(must(roll_back(disk, asked)).published.head.is_private);
+  EXPECT_TRUE(must(undo(asked)).published.head.is_private);
 }
 
 TEST_F(Rollback, SignsNothingIfAByteIsLost) {
-  EXPECT_THAT(roll_back(disk, asked), FailsWith("no record of what kit had before v1"));
+  EXPECT_THAT(undo(asked), FailsWith("no record of what kit had before v1"));
   must(publish(disk, asked));
   disk.flip(kept_bytes(), 5000);
   const auto before = disk.files("/office");
-  EXPECT_THAT(roll_back(disk, asked), FailsWith("no longer has all its bytes"));
+  EXPECT_THAT(undo(asked), FailsWith("no longer has all its bytes"));
   EXPECT_EQ(disk.files("/office"), before);
 }
 
@@ -106,10 +113,10 @@ TEST_F(Rollback, NoPowerCutInEitherCommandLosesTheWayBack) {
     SCOPED_TRACE(cut);
     disk.restore(start);
     disk.cut_power_after(cut);
-    if (publish(disk, asked)) std::ignore = roll_back(disk, asked);
+    if (publish(disk, asked)) std::ignore = undo(asked);
     if (disk.running()) break;
     disk.restart();
-    if (verdict("/office").head->number == 2) must(roll_back(disk, asked));
+    if (verdict("/office").head->number == 2) must(undo(asked));
     const verify::Verdict last = verdict("/office");
     ASSERT_EQ(last.head->root, first.root);
     ASSERT_TRUE(last.head->number == 1 || last.differences.empty());
@@ -118,12 +125,13 @@ TEST_F(Rollback, NoPowerCutInEitherCommandLosesTheWayBack) {
 
 TEST_F(Rollback, AWithdrawalLeavesNoCopy) {
   must(publish(disk, asked));
-  must(roll_back(disk, asked));
+  must(undo(asked));
   must(withdraw(disk, asked));
   EXPECT_THAT(disk.files("/office/publisher/kit.past"), IsEmpty());
-  EXPECT_THAT(roll_back(disk, asked), FailsWith("a withdrawal leaves no copy"));
+  EXPECT_THAT(undo(asked), FailsWith("a withdrawal leaves no copy"));
   must(publish(disk, asked));
-  EXPECT_THAT(roll_back(disk, asked), FailsWith("no record of what kit had before v5"));
+  EXPECT_THAT(undo(asked), FailsWith("no record of what kit had before v5"));
+  EXPECT_FALSE(roll_back(disk, asked, 1));
 }
 
 }  // namespace

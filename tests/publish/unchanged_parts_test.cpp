@@ -64,7 +64,7 @@ TEST_F(UnchangedParts, OutliveAPromotionAndARollbackButNotAWithdrawal) {
   next.audience.clear();
   head = must(promote(disk, next)).signed_head;
   EXPECT_TRUE(has_sound_snapshot());
-  EXPECT_EQ(must(roll_back(disk, next)).published.head.root, first);
+  EXPECT_EQ(must(roll_back(disk, next, 1)).published.head.root, first);
   must(withdraw(disk, next));
   for (const std::string& path : disk.files("/office")) EXPECT_LT(must(disk.stat(path)).size, kBytes) << path;
 }

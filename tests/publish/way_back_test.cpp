@@ -1,7 +1,6 @@
 // Which version a rollback goes back to.
 #include "bundle/pages.hpp"
 #include "store/publish/rollback.hpp"
-#include "store/records/passed.hpp"
 #include "store/records/past.hpp"
 #include "tests/publish/office.hpp"
 
@@ -16,7 +15,7 @@ class GoingBack : public Office {
     disk.put("/in/orders", noise(100, edition));
     return must(publish(disk, asked));
   }
-  std::uint64_t go_back() { return must(roll_back(disk, asked)).content_of; }
+  std::uint64_t go_back() { return must(undo(asked)).content_of; }
 
   // As the releases up to 0.2.0 wrote it.
   void give_record_first_format(const bundle::SignedHead& newest) {
@@ -43,7 +42,7 @@ TEST_F(GoingBack, PassesOverTheSameFilesHoweverTheyWerePackedOrCut) {
   publish_edition(3);
   asked.priority = 2, asked.build.segment_groups = 9;
   EXPECT_EQ(publish_edition(3).head.number, 6);
-  const Result<RolledBack> done = roll_back(disk, asked);
+  const Result<RolledBack> done = undo(asked);
   EXPECT_TRUE(!done || done->content_of == 4);
 }
 
@@ -54,7 +53,7 @@ TEST_F(GoingBack, UndoesAChangeOfPrivacyAlone) {
   must(disk.remove("/in/patients"));
   disk.put("/in/patients", noise(100, 4));
   EXPECT_FALSE(publish_edition(1).head.is_private);
-  const RolledBack done = must(roll_back(disk, asked));
+  const RolledBack done = must(undo(asked));
   EXPECT_EQ(done.content_of, 2);
   EXPECT_TRUE(done.published.head.is_private);
 }
@@ -64,7 +63,7 @@ TEST_F(GoingBack, TwiceDuringATrialBringsItBackForItsOwnMachines) {
   asked.audience = {"canary"};
   publish_edition(2);
   for (const std::uint64_t content_of : {1, 2, 1, 4}) {
-    const RolledBack done = must(roll_back(disk, asked));
+    const RolledBack done = must(undo(asked));
     EXPECT_EQ(done.content_of, content_of);
     EXPECT_THAT(done.published.head.audience, ElementsAre("canary"));
   }
@@ -77,7 +76,7 @@ TEST_F(GoingBack, NeverGivesATrialToTheRest) {
   EXPECT_EQ(go_back(), 1);
   asked.audience.clear();
   publish_edition(1);
-  EXPECT_THAT(roll_back(disk, asked), FailsWith("no record"));
+  EXPECT_THAT(undo(asked), FailsWith("no record"));
 }
 
 TEST_F(GoingBack, ARepeatFinishesARollbackThatFailedAtAnyPoint) {
@@ -89,35 +88,37 @@ TEST_F(GoingBack, ARepeatFinishesARollbackThatFailedAtAnyPoint) {
     SCOPED_TRACE(cut);
     disk.restore(start);
     disk.cut_power_after(cut);
-    if (roll_back(disk, asked)) break;
+    if (undo(asked)) break;
     disk.restart();
-    ASSERT_EQ(must(roll_back(disk, asked)).published.head.root, good.root);
+    ASSERT_EQ(must(undo(asked)).published.head.root, good.root);
   }
 }
 
-TEST_F(GoingBack, ARepeatBringsBackTheTrialsThatAFailureLeftOut) {
+TEST_F(GoingBack, SeveralTrialsComeBackOnlyByNumber) {
   publish_edition(1);
-  std::map<bundle::Audience, bundle::BlobRef> trials;
+  std::vector<bundle::Head> trials;
   for (const char* machine : {"north", "south"}) {
     asked.audience = {machine};
-    trials.emplace(asked.audience, publish_edition(2 + trials.size()).head.root);
+    trials.push_back(publish_edition(2 + trials.size()).head);
   }
   go_back();
-  must(disk.sync_all("/"));
-  const sim::DiskImage start = disk.snapshot();
-  for (std::uint64_t cut = 0;; cut += 7) {
-    SCOPED_TRACE(cut);
-    disk.restore(start);
-    disk.cut_power_after(cut);
-    if (roll_back(disk, asked)) break;
-    disk.restart();
-    go_back();
-    std::map<bundle::Audience, bundle::BlobRef> back;
-    for (const bundle::SignedHead& head : records::read_standing_heads(disk, "/office", publisher).all()) {
-      if (head->audience.size() == 1) back.emplace(head->audience, head->root);
-    }
-    ASSERT_EQ(back, trials);
+  EXPECT_THAT(undo(asked), FailsWith("a trial for north"));
+  for (const bundle::Head& trial : trials) {
+    asked.audience = trial.audience;
+    const bundle::Head again = must(roll_back(disk, asked, trial.number)).published.head;
+    EXPECT_EQ(again.root, trial.root);
+    EXPECT_EQ(again.audience, trial.audience);
   }
+}
+
+TEST_F(GoingBack, ARollbackThatEndedATrialForAllIsNotUndoneToAnOlderVersion) {
+  publish_edition(1);
+  publish_edition(2);
+  asked.audience = {"canary"};
+  publish_edition(3);
+  asked.audience.clear();
+  must(roll_back(disk, asked, 2));
+  EXPECT_THAT(undo(asked), FailsWith("no record"));
 }
 
 TEST_F(GoingBack, APublicationThatIsCutShortDuringATrialLeavesTheWayBack) {
@@ -150,7 +151,7 @@ TEST_F(GoingBack, RefusesARecordOfTheSameFilesAsEarlierReleasesKeptIt) {
   asked.priority = 1, asked.build.compress = false;
   const bundle::SignedHead plain = publish_edition(1).signed_head.value();
   must(records::Past(disk, "/office", "kit").note({packed, index.pages, {{.content = plain->root.hash}}}));
-  EXPECT_THAT(roll_back(disk, asked), FailsWith("no record"));
+  EXPECT_THAT(undo(asked), FailsWith("no record"));
 }
 
 TEST_F(GoingBack, RefusesARecordThatIsOfAnEarlierVersionWithTheSameContent) {
@@ -165,7 +166,7 @@ TEST_F(GoingBack, RefusesARecordThatIsOfAnEarlierVersionWithTheSameContent) {
     must(disk::remove_tree(disk, "/office/versions/" + to_hex(third.signed_head.value().id())));
     for (const char* lost : {"/office/publisher/kit.past", "/office/publications"}) must(disk::remove_tree(disk, lost));
     must(disk.rename("/backup", "/office/publisher/kit.past"));
-    EXPECT_THAT(roll_back(disk, asked), FailsWith("no record of what kit had before v4"));
+    EXPECT_THAT(undo(asked), FailsWith("no record of what kit had before v4"));
   }
 }
 

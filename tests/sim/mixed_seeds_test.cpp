@@ -44,15 +44,5 @@ TEST(Model, LetsARollbackGoOnlyToWhatTheFleetHadBeforeItsLastChange) {
   for (const model::Content content : {0, 1, 2, 3, 4}) EXPECT_EQ(maps.may_go_back_to(content, 5), content == 2);
 }
 
-TEST(Model, LetsAMachineRefuseOnlyARollbackWhoseSignerHadMissedItsVersion) {
-  model::Bundle maps;
-  maps.add({.number = 1, .content = 1});
-  maps.add({.number = 2, .content = 2, .known = {0}});
-  maps.add({.number = 2, .content = 3, .known = {0}});
-  maps.add({.number = 3, .content = 1, .is_rollback = true, .known = {1}});
-  for (const model::Version& held : maps.versions())
-    EXPECT_EQ(maps.is_refused(maps.versions().back(), held), held.content == 3);
-}
-
 }  // namespace
 }  // namespace kestrel::sim

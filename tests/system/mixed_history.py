@@ -10,7 +10,7 @@ import time
 from pathlib import Path
 
 from harness import wait_until
-from mixed_fleet import LAPTOPS, MACHINES, PUBLISHERS, Contents
+from mixed_fleet import LAPTOPS, MACHINES, PUBLISHERS, Contents, CutOff
 from mixed_model import BUNDLES, Model, Version
 
 
@@ -73,7 +73,13 @@ class History:
         earlier, to = self.model.way_back(bundle) or (None, None)
         has_proof = earlier in self.unbroken[bundle] and earlier.signer == signer
         codes = (2,) if earlier is None else (0,) if has_proof else (0, 2)
-        self.sign(signer, bundle, ["rollback", bundle], earlier and earlier.content, codes, to=to, is_rollback=True)
+        fields = {"content": earlier and earlier.content, "codes": codes, "to": to, "is_rollback": True}
+        try:
+            self.sign(signer, bundle, ["rollback", bundle], **fields)
+        except CutOff:
+            if earlier:
+                words = ["rollback", bundle, earlier.number, *(word for name in to for word in ("--to", name))]
+                self.sign(signer, bundle, words, **fields)
         for name in PUBLISHERS * bool(to):  # or a further trial might hide it from one of them
             self.catch_up(name, bundle)
 

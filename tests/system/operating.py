@@ -4,7 +4,7 @@ import re
 import shutil
 from types import SimpleNamespace
 
-from harness import events_in, kestrel, write_random
+from harness import events_in, kestrel, wait_until, write_random
 
 
 def enrol(fleet, name, file=None, key=None):
@@ -34,6 +34,16 @@ def event_of(machine, *words, **options):
 
 def gives_a_go(machine, *options):
     return run_on(machine, "fleet", *options, under=["sh", "-c", '"$@" >&2; echo $?', "sh"]).stdout == "0\n"
+
+
+def put_in_touch(fleet, machine, *options):
+    """Has its peer run, with a neighbour that stores nothing, so that `rollback` needs no version."""
+    if machine.process is None or machine.process.poll() is not None:
+        machine.start()
+    fleet.machine().start("--relay-only", peers=[machine])
+    trying = {"under": ["sh", "-c", '"$@"; :', "-"]}
+    wait_until(lambda: "in touch" not in run_on(machine, "rollback", "maps", "--dry-run", *options, **trying).stderr)
+    return machine
 
 
 def id_of(machine):

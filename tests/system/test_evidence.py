@@ -105,7 +105,7 @@ def test_a_trial_that_can_reach_no_laptop_gets_no_go(fleet, office, edition, ros
 
 def test_a_rollback_ends_a_trial_for_a_misspelt_name(fleet, office, edition):
     office.publish(edition(2), "maps", "--to", "tseter")
-    sign(office, "rollback", "maps")
+    sign(office, "rollback", "maps", 1, "--to", "tseter")
     office.wait_for("complete", version=3)
     ask(fleet, office, "--expect", 1)
 

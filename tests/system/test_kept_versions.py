@@ -3,7 +3,7 @@
 from concurrent.futures import ThreadPoolExecutor
 
 from harness import wait_until, write_random
-from operating import enrol, event_of, publish, run_on
+from operating import enrol, event_of, publish, put_in_touch, run_on
 
 
 def test_the_publishers_own_previous_version_can_still_be_gone_back_to(fleet, tmp_path):
@@ -12,7 +12,7 @@ def test_the_publishers_own_previous_version_can_still_be_gone_back_to(fleet, tm
         publish(office, edition)
     wait_until(lambda: not list(office.state.glob("versions/*/maps@1")))
     run_on(office, "key", "replace", key)
-    assert event_of(office, "rollback", "maps", "--key", key)["content_of"] == 1
+    assert event_of(office, "rollback", "maps", 1, "--key", key)["content_of"] == 1
 
 
 def test_keep_on_a_blank_spare_keeps_the_trial_and_the_version_for_the_rest(fleet, tmp_path):
@@ -43,7 +43,7 @@ def test_a_version_from_before_another_keys_replacement_is_signed_anew_and_not_u
     maps = publish(office, 2)
     second = event_of(office, "key", "add", tmp_path / "second.key")["id"]
     run_on(office, "key", "replace", tmp_path / "new.key", "--old", second[:16])
-    assert "another key has been replaced" in run_on(office, "rollback", "maps", code=2).stderr
+    assert "no record of what maps had" in run_on(put_in_touch(fleet, office), "rollback", "maps", code=2).stderr
     assert office.publish(maps)["version"] == 3
 
 
@@ -74,7 +74,7 @@ def test_keep_does_not_cover_a_version_that_it_did_not_name(fleet, tmp_path):
     thief.stop()
     publish(office, 2)
     assert event_of(office, "key", "replace", key, "--keep", "maps")["kept"] == ["maps v2"]
-    assert "may be a thief's" in run_on(office, "rollback", "maps", "--key", key, code=2).stderr
+    assert "may be a thief's" in run_on(office, "rollback", "maps", 1, "--key", key, code=2).stderr
 
 
 def test_a_thiefs_trial_is_dropped_without_the_version_for_the_rest(fleet, tmp_path):

@@ -9,7 +9,7 @@ from pathlib import Path
 import manual
 import pytest
 from harness import KESTREL, PATIENCE_S, ROOT, kestrel, write_tree
-from operating import without_recovery_key
+from operating import put_in_touch, without_recovery_key
 
 # What a placeholder stands for, by the option that it follows or else by its own name.
 SAMPLES = {
@@ -156,6 +156,7 @@ class Desk:
         if command == "rollback":
             for size in (1000, 2000):
                 self.machine.publish(write_tree(self.path(f"edition{size}"), size), positional[0])
+            put_in_touch(self.fleet, self.machine)
         if command in ("promote", "rollback", "withdraw") or not positional:
             return positional
         path = self.path(positional[0])

@@ -9,8 +9,10 @@ MB = 1_000_000
 SYMBOL_BYTES = 1152
 
 
-def sign(machine, command):
-    [event] = events_in(kestrel(command, "maps", "--key", machine.fleet.key, *machine.places[:6], "--json").stdout)
+def sign(machine, command, *words):
+    [event] = events_in(
+        kestrel(command, "maps", *words, "--key", machine.fleet.key, *machine.places[:6], "--json").stdout
+    )
     return event
 
 
@@ -40,7 +42,7 @@ def test_going_back_needs_no_old_folder_and_moves_almost_nothing(fleet, tmp_path
     earlier = set(patches.glob("*/*"))
     if not with_patch:
         source.stop()
-    event = sign(source, "rollback")
+    event = sign(source, "rollback", *[1] * (not with_patch))
     if not with_patch:
         shutil.rmtree(patches)
         source.start(peers=[laptop])

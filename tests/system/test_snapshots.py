@@ -107,7 +107,7 @@ def test_the_files_of_a_rollback_stay_while_the_publishers_command_reads_them(fl
     began, go_on, office = tmp_path / "began", tmp_path / "go-on", fleet.machine()
     for number in (1, 2):
         office.publish(write_random(tmp_path / f"v{number}/roads", 1000, number).parent)
-    kestrel(*signing(office, "rollback", "maps"))
+    kestrel(*signing(office, "rollback", "maps", 1))
     office.start("--on-complete", f"touch {began}; until test -e {go_on}; do sleep .05; done")
     roads = Path(office.wait_for("complete", version=3)["path"]) / "roads"
     wait_until(began.exists)

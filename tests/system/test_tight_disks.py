@@ -104,7 +104,7 @@ def roll_back_with_no_room_for_a_copy(fleet, tmp_path, name, size):
         laptop.wait_for("complete", version=2)
         laptop.stop()
         dated = (laptop.out / "maps" / name).stat().st_mtime
-        kestrel("rollback", "maps", "--key", fleet.key, *office.places[:6])
+        kestrel("rollback", "maps", 1, "--key", fleet.key, *office.places[:6])
         laptop.start(peers=[office]).wait_for("complete", version=3)
         assert snapshot(laptop.out / "maps") == snapshot(tree)
         assert (laptop.out / "maps" / name).stat().st_mtime > dated

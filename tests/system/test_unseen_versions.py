@@ -4,13 +4,13 @@ import os
 import shutil
 
 import pytest
-from harness import expect, known_bug, snapshot, wait_until
-from operating import event_of, gives_a_go, publish, run_on
+from harness import snapshot, wait_until
+from operating import event_of, gives_a_go, publish, put_in_touch, run_on, versions_on
 from small_disk import SmallDisk
 
 
-def rolled_back_to(machine):
-    return event_of(machine, "rollback", "maps")["content_of"]
+def rolled_back_to(machine, *words):
+    return event_of(machine, "rollback", "maps", *words)["content_of"]
 
 
 def test_a_restored_publisher_goes_back_only_once_it_has_heard_from_the_fleet(fleet):
@@ -18,8 +18,8 @@ def test_a_restored_publisher_goes_back_only_once_it_has_heard_from_the_fleet(fl
     for edition in (1, 2):
         publish(office, edition)
     shutil.copytree(office.state, restored.state)
-    assert "Let its peer hear from the fleet" in run_on(restored, "rollback", "maps", code=2).stderr
-    assert "Let its peer hear from the fleet" in run_on(restored.start(), "rollback", "maps", code=2).stderr
+    assert "Stored here: v1" in run_on(restored, "rollback", "maps", code=2).stderr
+    assert "Stored here: v1" in run_on(restored.start(), "rollback", "maps", code=2).stderr
     fleet.machine().start(peers=[restored]).wait_for("complete", version=2)
     assert rolled_back_to(restored) == 1
 
@@ -29,7 +29,23 @@ def test_a_state_folder_does_not_pass_for_a_copy_because_a_backup_has_linked_its
     publish(office, 1, "--number", 20270101)
     shutil.copytree(office.state, tmp_path / "backup", copy_function=os.link)
     publish(office, 2, "--number", 20270108)
-    assert rolled_back_to(office) == 20270101
+    assert rolled_back_to(put_in_touch(fleet, office)) == 20270101
+
+
+@pytest.mark.parametrize("first", [1, 20270101])
+@pytest.mark.parametrize("moves", [False, True])
+def test_a_named_version_comes_back_over_skipped_numbers(fleet, first, moves):
+    office = fleet.machine()
+    good = publish(office, 1, "--number", first)
+    if moves:
+        original, office = office, fleet.machine()
+        shutil.copytree(original.state, office.state)
+    publish(office, 2, "--number", 20270108)
+    publish(office, 2, "--priority", 1)
+    assert rolled_back_to(office, f"v{first}") == first
+    laptop = fleet.machine().start(peers=[office.start()])
+    laptop.wait_for("complete", version=20270110)
+    assert snapshot(laptop.out / "maps") == snapshot(good)
 
 
 def test_a_colleagues_first_dated_version_has_a_way_back(fleet):
@@ -42,7 +58,7 @@ def test_a_colleagues_first_dated_version_has_a_way_back(fleet):
 
 
 @pytest.mark.parametrize("is_of_an_earlier_release", [False, True])
-def test_a_backups_first_dated_version_has_none(fleet, is_of_an_earlier_release):
+def test_a_backups_first_dated_version_leaves_the_choice_to_the_operator(fleet, is_of_an_earlier_release):
     office, restored = fleet.machine(), fleet.machine()
     publish(office, 1, "--number", 20270101)
     shutil.copytree(office.state, restored.state)
@@ -51,6 +67,7 @@ def test_a_backups_first_dated_version_has_none(fleet, is_of_an_earlier_release)
     else:
         fleet.machine().start(peers=[restored.start()]).wait_for("complete")
     publish(restored, 3, "--number", 20270115)
+    put_in_touch(fleet, restored)
     assert "no record of what maps had" in run_on(restored, "rollback", "maps", code=2).stderr
 
 
@@ -69,60 +86,53 @@ def miss_a_fix(fleet, *numbers):
     return office, laptop, fix
 
 
-def test_a_laptop_keeps_the_fix_that_a_rollback_did_not_know_of(fleet, tmp_path):
-    office, laptop, fix = miss_a_fix(fleet, 2, 4, 6)
-    run_on(office, "rollback", "maps", "--number", 10)
-    laptop.start(peers=[office.start()])
-    for _ in ("as it hears of it", "after a restart"):
-        wait_until(lambda: "is a rollback whose publisher did not know" in run_on(laptop, "status").stdout)
-        assert not gives_a_go(office, "--expect", 2)
-        laptop.stop()
-        assert snapshot(laptop.out / "maps") == snapshot(fix)
-        laptop.start(peers=[office])
-    chosen = publish(office, 1)
-    laptop.wait_for("complete", version=11)
+@pytest.mark.parametrize("camp", ["off", "alone", "with a laptop"])
+def test_a_publisher_that_is_cut_off_does_not_guess_which_change_to_undo(fleet, camp):
+    office, laptop, _ = miss_a_fix(fleet)
+    if camp != "off":
+        office.start(peers=[laptop])  # its first contact, which is off
+    if camp == "with a laptop":
+        fleet.machine().start(peers=[office]).wait_for("complete", version=2)
+    assert "Stored here: v1" in run_on(office, "rollback", "maps", code=2).stderr
+    assert versions_on(office) == {"maps": 2}
+
+
+@pytest.mark.parametrize("skips", [False, True])
+def test_a_laptop_with_a_fix_takes_a_rollback_that_did_not_know_of_it_and_protests(fleet, tmp_path, skips):
+    office, laptop, _ = miss_a_fix(fleet, *(2, 4, 6) * skips)
+    if not skips:
+        publish(office, 4)
+    back = event_of(office, "rollback", "maps", 2, *("--number", 10) * skips)
+    laptop.start(peers=[office.start()]).wait_for("complete", version=back["version"])
+    chosen = office.folder / ("maps-1" if skips else "maps-2")
     assert snapshot(laptop.out / "maps") == snapshot(chosen)
+    assert "the fleet ignored" in run_on(laptop, "status").stdout
     (tmp_path / "roster").write_text("office\nlaptop\n")
+    assert not gives_a_go(office, "--roster", tmp_path / "roster")
+    wait_until((office.state / "publications/maps.heard").exists)
+    assert event_of(office, "rollback", "maps", 2)["unchanged"]
     run_on(office, "fleet", "--wait", "--roster", tmp_path / "roster")
 
 
-def test_a_stick_brings_no_rollback_that_skips_the_previous_version(fleet, tmp_path):
+def test_a_stick_brings_such_a_rollback_too(fleet, tmp_path):
     office, laptop, _ = miss_a_fix(fleet, 20270101, 20270108, 20270110)
 
-    def carry(code=0):
+    def carry():
         run_on(office, "export", tmp_path / "stick")
-        return run_on(laptop, "import", tmp_path / "stick", "--out", laptop.out, code=code).stderr
+        run_on(laptop, "import", tmp_path / "stick", "--out", laptop.out)
 
-    last = publish(office, 4, "--number", 20270115)
-    carry()
-    assert rolled_back_to(office) == 20270108
-    assert "is a rollback whose publisher did not know" in carry(code=1)
-    assert snapshot(laptop.out / "maps") == snapshot(last)
-    chosen = publish(office, 3)
-    carry()
-    assert snapshot(laptop.out / "maps") == snapshot(chosen)
-
-
-@known_bug("publishing a refused rollback's files signs nothing, unless the publisher has heard of the refusal")
-def test_publishing_its_files_overrules_that_refusal(fleet, tmp_path):
-    office, laptop, _ = miss_a_fix(fleet, 20270101, 20270108, 20270110)
-    stick = tmp_path / "stick"
     publish(office, 4, "--number", 20270115)
-    run_on(office, "export", stick)
-    run_on(laptop, "import", stick, "--out", laptop.out)
-    refused = event_of(office, "rollback", "maps")["version"]
-    run_on(office, "export", stick)
-    run_on(laptop, "import", stick, "--out", laptop.out, code=1)
-    publish(office, 2)
-    newest = max(bundle.get("version", 0) for bundle in office.status())
-    expect(newest > refused, "there is no version that the laptop would take")
+    carry()
+    assert rolled_back_to(office, 20270108) == 20270108
+    carry()
+    assert snapshot(laptop.out / "maps") == snapshot(office.folder / "maps-2")
 
 
-def test_but_a_routine_publication_of_a_rollbacks_files_signs_nothing(fleet):
+def test_a_routine_publication_of_a_rollbacks_files_signs_nothing(fleet):
     office = fleet.machine()
     good = publish(office, 1)
     publish(office, 2)
-    run_on(office, "rollback", "maps")
+    run_on(office, "rollback", "maps", 1)
     assert office.publish(good)["unchanged"]
 
 
@@ -166,15 +176,7 @@ def test_a_version_that_was_heard_of_on_a_full_disk_is_not_passed_over(fleet):
         deputy.wait_for_log("v3 is stuck")
         deputy.stop()
         refused = run_on(deputy, "rollback", "maps", "--dry-run", under=disk.enter, code=2)
-        assert "no record of what maps had before v3" in refused.stderr
-
-
-def test_a_rollback_is_not_the_first_to_skip_numbers(fleet):
-    office = fleet.machine()
-    for edition in (1, 2):
-        publish(office, edition)
-    assert "may not have seen" in run_on(office, "rollback", "maps", "--number", 10, code=2).stderr
-    assert event_of(office, "rollback", "maps", "--number", 3)["content_of"] == 1
+        assert "a later version than maps v3" in refused.stderr
 
 
 def test_a_laptop_that_has_installed_such_a_rollback_never_turns_back(fleet, tmp_path):
@@ -185,7 +187,7 @@ def test_a_laptop_that_has_installed_such_a_rollback_never_turns_back(fleet, tmp
     publish(office, 4, "--number", 8)
     run_on(office, "export", tmp_path / "stick")
     run_on(laptop, "import", tmp_path / "stick", "--out", laptop.out)
-    assert rolled_back_to(office) == 4
+    assert rolled_back_to(office, 4) == 4
     laptop.start(peers=[office.start()]).wait_for("complete", version=9)
     laptop.stop()
     assert list(laptop.state.glob("versions/*/maps@6"))
@@ -196,21 +198,11 @@ def test_a_laptop_that_has_installed_such_a_rollback_never_turns_back(fleet, tmp
     assert snapshot(laptop.out / "maps") == snapshot(office.folder / "maps-2")
 
 
-def test_a_laptop_keeps_such_a_fix_where_no_number_is_skipped_too(fleet):
-    office, laptop, fix = miss_a_fix(fleet)
-    publish(office, 4)
-    assert rolled_back_to(office) == 2
-    laptop.start(peers=[office.start()])
-    wait_until(lambda: "is a rollback whose publisher did not know" in run_on(laptop, "status").stdout)
-    assert not gives_a_go(office, "--expect", 2)
-    assert snapshot(laptop.out / "maps") == snapshot(fix)
-
-
 def test_a_colleague_who_never_had_a_trial_cannot_undo_its_rollback(fleet):
     office = fleet.machine()
     publish(office, 1)
     publish(office, 2, "--to", "tester")
-    assert rolled_back_to(office) == 1
+    assert rolled_back_to(office, 1, "--to", "tester") == 1
     deputy = fleet.machine().start(peers=[office.start()])
     deputy.wait_for("complete")
     wait_until(lambda: "v3" in run_on(deputy, "status").stdout)

@@ -1,14 +1,14 @@
-"""`kestrel rollback` goes by the signed history, on whichever machine it is run."""
+"""`kestrel rollback` with no version goes by the signed history, on whichever machine it is run."""
 
 import shutil
 
 import pytest
 from harness import snapshot, wait_until
-from operating import event_of, publish, run_on
+from operating import event_of, publish, put_in_touch, run_on
 
 
-def signed(machine, command):
-    return event_of(machine, command, "maps")
+def signed(machine, command, *words):
+    return event_of(machine, command, "maps", *words)
 
 
 def test_a_publisher_that_was_off_does_not_go_back_to_what_it_last_knew(fleet):
@@ -19,7 +19,7 @@ def test_a_publisher_that_was_off_does_not_go_back_to_what_it_last_knew(fleet):
     deputy.wait_for("complete", version=2)
     office.stop()
     publish(deputy, 3)
-    assert signed(deputy, "rollback")["content_of"] == 2
+    assert signed(deputy, "rollback", 2)["content_of"] == 2
     office.start(peers=[deputy]).wait_for("complete", version=4)
     assert "no record of what maps had before v4" in run_on(office, "rollback", "maps", code=2).stderr
 
@@ -30,7 +30,7 @@ def test_files_that_were_only_packed_in_another_way_are_no_change(fleet, tmp_pat
         orders.write_text(word * 10_000)
         office.publish(orders, "maps", "--no-compress")
     office.publish(orders, "maps", "--priority", 1)
-    assert signed(office, "rollback")["content_of"] == 1
+    assert signed(put_in_touch(fleet, office), "rollback")["content_of"] == 1
 
 
 @pytest.mark.parametrize("trials", [1, 3])
@@ -50,17 +50,18 @@ def test_the_files_that_a_rollback_made_are_not_published_from_the_state_folder(
     office = fleet.machine()
     for edition in (1, 2):
         publish(office, edition)
-    signed(office, "rollback")
+    signed(office, "rollback", 1)
     [made] = office.state.glob("publisher/maps.past/*/files/maps")
     assert "lies in the state folder" in run_on(office, "publish", made, "--name", "stable", code=2).stderr
 
 
-def test_numbers_that_are_skipped_leave_no_way_back(fleet):
+def test_numbers_that_are_skipped_leave_the_choice_to_the_operator(fleet):
     office = fleet.machine("office")
     publish(office, 1)
     fleet.machine().start(peers=[office.start()]).wait_for("complete")
     publish(office, 2, "--number", 4)
     assert "no record of what maps had before v4" in run_on(office, "rollback", "maps", code=2).stderr
+    assert signed(office, "rollback", 1, "--dry-run")["content_of"] == 1
     publish(office, 3)
     assert signed(office, "rollback")["content_of"] == 4
 
@@ -71,13 +72,14 @@ def backup_of(fleet, machine):
     return restored
 
 
-def test_numbers_that_a_restored_publisher_skips_leave_no_way_back(fleet):
+def test_so_do_numbers_that_a_restored_publisher_skips(fleet):
     original = fleet.machine("office")
     publish(original, 1)
     office = backup_of(fleet, original)
     fleet.machine().start(peers=[office.start()]).wait_for("complete")
     publish(office, 2, "--number", 4)
     assert "no record of what maps had before v4" in run_on(office, "rollback", "maps", code=2).stderr
+    assert signed(office, "rollback", 1, "--dry-run")["content_of"] == 1
     publish(office, 3)
     assert signed(office, "rollback")["content_of"] == 4
 
@@ -111,7 +113,7 @@ def test_no_rollback_passes_over_what_the_publisher_overruled_unawares(fleet, lo
     publish(office, 3, "--number", number)
     office.start(peers=[deputy])
     wait_until((office.state / "publications/maps.heard").exists)
-    assert "did not know of" in run_on(office, "rollback", "maps", code=2).stderr
+    assert "no record of what maps had" in run_on(office, "rollback", "maps", code=2).stderr
 
 
 def test_a_promotion_is_not_undone_to_what_the_fleet_had_before_a_withdrawal(fleet):
@@ -132,28 +134,28 @@ def test_a_promotion_is_not_undone_to_what_the_fleet_had_before_a_withdrawal(fle
 
 
 @pytest.mark.parametrize("others", [0, 4])
-def test_a_second_rollback_brings_back_every_trial(fleet, others):
-    """With more names than one version has room for, the first rollback is for all machines."""
+def test_each_trial_that_a_rollback_ended_comes_back_by_its_number(fleet, others):
+    """With more names than one version has room for, that rollback is for all machines."""
     office, *laptops = map(fleet.machine, ("office", "rest", "north", "south"))
     publish(office, 0)
     editions = [publish(office, 1)]
     for edition, name in enumerate(("north", "south"), 2):
         names = [name, *(f"{name * 10}-{other}" for other in range(others))]
         editions.append(publish(office, edition, *(f"--to={name}" for name in names)))
-    office.start()
-    for _ in range(2):
-        signed(office, "rollback")
+    assert signed(put_in_touch(fleet, office), "rollback")["content_of"] == 2
+    run_on(office, "rollback", "maps", code=2)
+    for number, name in enumerate(("north", "south"), 3):
+        assert signed(office, "rollback", number, "--to", name)["to"] == [name]
     for laptop, edition in zip(laptops, editions, strict=True):
         assert laptop.start("--exit-when-complete", peers=[office]).wait_for_exit() == 0
         assert snapshot(laptop.out / "maps") == snapshot(edition)
-    assert signed(office, "rollback")["content_of"] == (5 if others else 2)
 
 
 def test_a_rollback_that_could_not_tell_of_its_success_is_finished_by_its_repeat(fleet):
     office = fleet.machine()
     for edition in (1, 2):
         publish(office, edition)
-    run_on(office, "rollback", "maps", code=1, under=["sh", "-c", '"$@" >/dev/full', "-"])
+    run_on(put_in_touch(fleet, office), "rollback", "maps", code=1, under=["sh", "-c", '"$@" >/dev/full', "-"])
     assert signed(office, "rollback")["content_of"] == 1
     assert signed(office, "rollback")["content_of"] == 2
 
@@ -163,22 +165,22 @@ def test_a_trial_that_came_to_nothing_leaves_the_way_back(fleet):
     for edition in (1, 2):
         publish(office, edition)
     publish(office, 3, "--to", "tester")
-    for command in ("rollback", "promote"):
-        signed(office, command)
+    signed(office, "rollback", 2, "--to", "tester")
+    signed(office, "promote")
     [label] = office.state.glob("versions/*/maps@1")
     shutil.rmtree(label.parent)  # as a running peer does
-    assert signed(office, "rollback")["content_of"] == 1
+    assert signed(put_in_touch(fleet, office), "rollback")["content_of"] == 1
 
 
 def test_a_rollbacks_files_stay_while_the_rest_of_the_fleet_needs_them(fleet):
     office = fleet.machine()
     for edition in (1, 2):
         publish(office, edition)
-    signed(office, "rollback")
+    signed(office, "rollback", 1)
     for kept in office.state.glob("versions/*/snapshot"):
         kept.unlink()
     publish(office, 3, "--to", "tester")
-    signed(office, "rollback")
+    signed(office, "rollback", 3, "--to", "tester")
     run_on(office, "export", office.folder / "stick")
     fleet.machine().start(peers=[office.start()]).wait_for("complete", version=3)
 
@@ -191,7 +193,7 @@ def test_a_withdrawal_that_fails_leaves_the_way_back(fleet):
     (obstacle / "folder").mkdir(parents=True)
     run_on(office, "withdraw", "maps", code=2)
     shutil.rmtree(obstacle)
-    assert signed(office, "rollback")["content_of"] == 1
+    assert signed(put_in_touch(fleet, office), "rollback")["content_of"] == 1
 
 
 @pytest.mark.parametrize("trials", [1, 2])
@@ -204,7 +206,7 @@ def test_what_a_trial_has_kept_outlasts_the_earlier_files(fleet, trials):
         publish(office, 2 + trial, "--to", "tester")
         first.unlink(missing_ok=True)
     signed(office, "promote")
-    assert signed(office, "rollback")["content_of"] == 1
+    assert signed(put_in_touch(fleet, office), "rollback")["content_of"] == 1
 
 
 @pytest.mark.parametrize("is_of_an_earlier_release", [False, True])
@@ -221,4 +223,5 @@ def test_a_restore_that_leaves_unchanged_files_alone_is_noticed(fleet, is_of_an_
     if is_of_an_earlier_release:
         (office.state / "publisher/maps.stamp").unlink()
     publish(office, 3, "--number", 10)
+    put_in_touch(fleet, office)
     assert "no record of what maps had before v10" in run_on(office, "rollback", "maps", code=2).stderr

@@ -59,7 +59,7 @@ std::vector<bundle::Repeat> LocalPeer::exchange(const std::string& name, std::sp
   return known != nullptr ? known->repeats : std::vector<bundle::Repeat>{};
 }
 
-bool LocalPeer::is_in_touch() { return status(name_).value_or(control::PeerStatus{}).neighbours > 0; }
+bool LocalPeer::is_in_touch() { return answers_ && control::ask(state_, control::CheckInTouch{}, kAnswerPatience); }
 
 // It counts once the peer's own record says so.
 Status LocalPeer::serve_from(const bundle::SignedHead& head, const std::string& top) {

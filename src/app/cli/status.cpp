@@ -67,8 +67,6 @@ Answer ask(const std::string& state, const host::control::Request& request) {
 std::string problem_text(const records::BundleStatus& bundle, const Peer& peer) {
   const records::VersionStatus& newest = bundle.newest;
   if (!newest.problem.empty()) return newest.problem;
-  if (bundle.installed && bundle::goes_back_past(newest.head, bundle.installed->head))
-    return fmt::format("it {}", bundle::kGoesBackTooFarText);
   if (bundle.fetching && !bundle.fetching->problem.empty()) return bundle.fetching->problem;
   const auto cause = std::ranges::find(peer.causes, newest.head->name, &node::Cause::bundle);
   return newest.complete || cause == peer.causes.end() ? "" : cause->message;

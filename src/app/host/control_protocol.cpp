@@ -98,7 +98,7 @@ Bytes encode_request(const Request& request) {
   Bytes bytes{kFormat, static_cast<std::uint8_t>(request.index())};
   Writer out(bytes);
   std::visit(Overloaded{[&](const AskStatus& ask) { out.sized(as_bytes(ask.name)); }, [](const AskCauses&) {},
-                        [](const AskCasts&) {},
+                        [](const AskCasts&) {}, [](const CheckInTouch&) {},
                         [&](const Steer& steer) {
                           write_change(out, steer.paused);
                           write_change(out, steer.up);
@@ -157,6 +157,9 @@ Result<Request> parse_request(ByteView bytes) {
       break;
     case kPlace<AskCasts, Request>:
       request = AskCasts{};
+      break;
+    case kPlace<CheckInTouch, Request>:
+      request = CheckInTouch{};
       break;
     default:
       return failure(Error::Kind::bad_input, "the peer is of an earlier release, which lacks this: restart it");

@@ -61,8 +61,12 @@ struct Steer {
   std::optional<std::uint64_t> up, down;  // as in census::Limits
   bool operator==(const Steer&) const = default;
 };
-using Request =
-    std::variant<AskStatus, CheckReadable, ServeFrom, ExchangeRepeats, ReadAgain, AskCauses, AskCasts, Steer>;
+// Whether news from the rest of the fleet reaches the peer. Answered by Done only if it does.
+struct CheckInTouch {
+  bool operator==(const CheckInTouch&) const = default;
+};
+using Request = std::variant<AskStatus, CheckReadable, ServeFrom, ExchangeRepeats, ReadAgain, AskCauses, AskCasts,
+                             Steer, CheckInTouch>;
 
 // Any user may ask for the status, the causes and the casts. All else is for the peer's own user and root.
 [[nodiscard]] inline bool is_public(const Request& request) {

@@ -6,15 +6,16 @@
 #include "bundle/names.hpp"
 #include "core/base/overloaded.hpp"
 #include "core/disk/files.hpp"
+#include "fleet/census/census.hpp"
 
 namespace kestrel::host::control {
 namespace {
 
 constexpr Duration kLoopPatience = 30s;
 
-Result<Answer> on_loop(const PostToLoop& post, const std::function<Answer(node::Node&, Time)>& task) {
-  const auto promise = std::make_shared<std::promise<Answer>>();
-  std::future<Answer> future = promise->get_future();
+Result<Answer> on_loop(const PostToLoop& post, const std::function<Result<Answer>(node::Node&, Time)>& task) {
+  const auto promise = std::make_shared<std::promise<Result<Answer>>>();
+  std::future<Result<Answer>> future = promise->get_future();
   post([promise, task](node::Node& node, Time now) { promise->set_value(task(node, now)); });
   if (future.wait_for(kLoopPatience) == std::future_status::ready) return future.get();
   return failure(Error::Kind::busy, "the peer does not answer");
@@ -67,6 +68,15 @@ Answer steer(const Steer& order, node::Node& node, Time now) {
   return limits;
 }
 
+// A machine that knows of no other publisher is its own source. But a colleague may have begun to publish beyond its
+// first contacts, so one of those must answer too, unless it has none but itself.
+Result<Answer> check_in_touch(node::Node& node, Time now) {
+  census::Census& census = node.census();
+  const bool has_way = !census.touch().connected_contacts().empty() || census.witnesses().bring_all_news({});
+  if (has_way && node.status(now).heard_at != kLongAgo) return Answer{Done{}};
+  return failure(Error::Kind::not_found, "the peer is cut off from the fleet");
+}
+
 Result<Answer> check_readable(const CheckReadable& check) {
   PosixFileSystem disk;
   for (const CheckReadable::Item& item : check.items) {
@@ -93,6 +103,7 @@ Server::Handler make_handler(PostToLoop post, std::function<void(store::Request)
                    [&](const ExchangeRepeats& it) { return on_loop(loop, std::bind_front(exchange_repeats, it)); },
                    [&](const ReadAgain& it) { return on_loop(loop, std::bind_front(read_again, it, to_store)); },
                    [&](const Steer& order) { return on_loop(loop, std::bind_front(steer, order)); },
+                   [&](const CheckInTouch&) { return on_loop(loop, check_in_touch); },
                    [&](const AskCauses&) { return on_loop(loop, list_causes); },
                    [&](const AskCasts&) { return on_loop(loop, list_casts); },
                    [](const CheckReadable& check) { return check_readable(check); }},

@@ -188,9 +188,13 @@ std::optional<std::uint64_t> Lineage::unfinished_rollback() const {
 }
 
 bool Lineage::is_current() const {
-  if ((*newest_)->restores != 0 && has_overruled_a_version()) return false;
   return request_.still_trusts(*newest_) &&
          (!request_.trust || (*newest_)->basis.replacements >= request_.trust->basis().replacements);
+}
+
+bool Lineage::has_the_terms_asked() const {
+  return request_.priority.value_or((*newest_)->priority) == (*newest_)->priority && !request_.number &&
+         bundle::includes((*newest_)->audience, request_.audience) && is_current();
 }
 
 const records::VersionStatus* Lineage::record() const {
@@ -275,7 +279,7 @@ Result<bundle::Head> Lineage::as_next(bundle::Head head) const {
   }
   head.audience = request_.audience;
   head.restores = request_.restores;
-  if (standing_beside(head).size() >= kStandingMax && request_.restores == 0) {
+  if (standing_beside(head).size() >= kStandingMax) {
     return failure(Error::Kind::bad_input,
                    "{} has {} versions for different machines already. Name the machines of an earlier one too, or "
                    "send one version to all",
@@ -294,8 +298,7 @@ Result<bundle::Head> Lineage::as_next(bundle::Head head) const {
     head.ancestry.handovers.push_back(bundle::Ancestry::kUnknownHands);
   head.unseen_up_to = newest_ && (*newest_)->number + 1 == head.number ? (*newest_)->unseen_up_to : head.number - 1;
   if (head.withdrawn) head.floor = head.number;
-  const bool ends_trials =
-      head.audience.empty() || head.restores != 0 || (general() != nullptr && (*general())->root == head.root);
+  const bool ends_trials = head.audience.empty() || (general() != nullptr && (*general())->root == head.root);
   const bool follows_trial = newest_ && (*newest_)->basis.replacements == head.basis.replacements &&
                              !(*newest_)->audience.empty() && !records::has_unseen_between(**newest_, head);
   head.open_trials = follows_trial && !ends_trials ? (*newest_)->open_trials + 1 : 0;
@@ -321,13 +324,6 @@ Result<bundle::Head> Lineage::as_promoted() const {
   head.priority = request_.priority.value_or(head.priority);
   head.ancestry = next_ancestry();
   return head;
-}
-
-Result<bundle::SignedHead> Lineage::sign(bundle::Head& head) const {
-  for (;; head.salt = next_own_salt(disk_, request_.state, head.salt)) {
-    bundle::SignedHead made = KESTREL_TRY(request_.sign(head));
-    if (request_.salt == 0 || (made.id().front() == 0) == (head.restores != 0)) return made;
-  }
 }
 
 // While a peer runs, a version's record is its alone. One that starts meanwhile may have read the record before.

@@ -34,13 +34,13 @@ class Lineage {
 
   // Whether some machine has seen a version lose to the newest, whose publisher did not know of it.
   [[nodiscard]] bool has_overruled_a_version() const;
-  // Whether the state folder may be an old backup, and no neighbour can tell it what came after.
-  [[nodiscard]] bool is_a_lone_copy() const { return origin() == Origin::copy && !is_in_touch(); }
+  [[nodiscard]] bool is_in_touch() const { return peer() != nullptr && peer()->is_in_touch(); }
   // If a rollback signed the newest version here and did not end well: the number of the one whose content it has.
   [[nodiscard]] std::optional<std::uint64_t> unfinished_rollback() const;
-  // Whether the newest version is trusted, and displaces all that replaced keys have signed, and no machine has refused
-  // it. Requires a newest().
+  // Whether the newest version is trusted, and displaces all that replaced keys have signed. Requires a newest().
   [[nodiscard]] bool is_current() const;
+  // Whether the request asks for nothing that the newest version lacks, if its files are the same. Requires a newest().
+  [[nodiscard]] bool has_the_terms_asked() const;
 
   // For a command that needs a newest().
   [[nodiscard]] tl::unexpected<Error> unknown() const;
@@ -49,9 +49,6 @@ class Lineage {
   [[nodiscard]] Result<bundle::Head> as_next(bundle::Head head) const;
   // The newest head, as it is to be signed for every machine. Requires a newest().
   [[nodiscard]] Result<bundle::Head> as_promoted() const;
-  // Changes the head's salt until a rollback has a lower id than any other version. So it loses to one with the same
-  // number, which it would undo unawares, also on peers that cannot tell a rollback.
-  [[nodiscard]] Result<bundle::SignedHead> sign(bundle::Head& head) const;
   // Durably records that a version's files are at `top`.
   Status record(const bundle::SignedHead& head, const bundle::Index& index, const std::string& top);
   // Has the newest version served from `top`. False if a running peer does not confirm that. Requires a record().
@@ -83,7 +80,6 @@ class Lineage {
   [[nodiscard]] std::uint64_t numbers_since_general(std::uint64_t number) const;
   [[nodiscard]] Bytes stamp() const;
   [[nodiscard]] Origin origin() const;
-  [[nodiscard]] bool is_in_touch() const { return peer() != nullptr && peer()->is_in_touch(); }
 
   disk::FileSystem& disk_;
   const PublishRequest& request_;

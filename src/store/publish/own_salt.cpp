@@ -15,9 +15,4 @@ std::optional<std::uint64_t> as_own_salt(disk::FileSystem& disk, const std::stri
   return upper << kTagBits | Reader(crypto::hmac(*id, text)).fixed<std::uint32_t>();
 }
 
-std::uint64_t next_own_salt(disk::FileSystem& disk, const std::string& state, std::uint64_t salt) {
-  salt += std::uint64_t{1} << kTagBits;
-  return as_own_salt(disk, state, salt).value_or(salt);
-}
-
 }  // namespace kestrel::publish

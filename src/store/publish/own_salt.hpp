@@ -10,7 +10,5 @@ namespace kestrel::publish {
 
 // Keeps the upper half of `salt`. Nothing if no peer has run on that state folder, which then has no identity.
 std::optional<std::uint64_t> as_own_salt(disk::FileSystem& disk, const std::string& state, std::uint64_t salt);
-// Another one, with that tag if there is an identity.
-std::uint64_t next_own_salt(disk::FileSystem& disk, const std::string& state, std::uint64_t salt);
 
 }  // namespace kestrel::publish

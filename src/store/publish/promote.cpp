@@ -55,7 +55,7 @@ Result<Published> promote(disk::FileSystem& disk, const PublishRequest& request)
 
   Published published{.head = KESTREL_TRY(lineage.as_promoted()), .promoted = true};
   if (request.dry_run) return published;
-  const bundle::SignedHead head = KESTREL_TRY(lineage.sign(published.head));
+  const bundle::SignedHead head = KESTREL_TRY(request.sign(published.head));
   published.signed_head = head;
   WayBack way_back(disk, request, head, index);  // the rest may have got another version since the trial was signed
   if (const Status kept = way_back.keep(lineage, top); !kept) published.no_way_back = kept.error().message;

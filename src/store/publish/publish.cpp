@@ -157,11 +157,6 @@ Status check_key_still_counts(disk::FileSystem& disk, const PublishRequest& requ
   return failure(Error::Kind::bad_input, "the key has been replaced meanwhile: run this again with the new one");
 }
 
-Status sign_and_record(Lineage& lineage, const bundle::Index& index, const std::string& top, Published& published) {
-  published.signed_head = KESTREL_TRY(lineage.sign(published.head));
-  return lineage.record(*published.signed_head, index, top);
-}
-
 // A peer may be serving a rollback's files, and removes them itself.
 void drop_kept_bytes(disk::FileSystem& disk, const PublishRequest& request) {
   records::drop_snapshots(disk, request.state, request.name);
@@ -251,10 +246,7 @@ Result<Published> publish(disk::FileSystem& disk, const PublishRequest& request,
     published.previous_number = (*newest)->number;
     const bool same = old && old->head.id() == newest->id() && published.changes.none() && !old->head->withdrawn &&
                       old->head->is_private == built.head.is_private;
-    const bool same_priority = request.priority.value_or((*newest)->priority) == (*newest)->priority;
-    const bool reaches_them = bundle::includes((*newest)->audience, request.audience);
-    if (same && same_priority && reaches_them && lineage.is_current() && !request.number &&
-        KESTREL_TRY(hold_again(lineage, request, *old, top))) {
+    if (same && lineage.has_the_terms_asked() && KESTREL_TRY(hold_again(lineage, request, *old, top))) {
       KESTREL_TRY(lineage.reaffirm());
       if (!request.dry_run) set_room_aside(disk, lineage.own_file(""), request.name);
       published.has_snapshot = keep_snapshot(disk, request, *newest, draft);
@@ -273,7 +265,7 @@ Result<Published> publish(disk::FileSystem& disk, const PublishRequest& request,
   const PatchRequest patch{request, lineage, old, built.index, prices};
   if (request.dry_run) return estimate_patch(disk, patch, top, published), published;
 
-  published.signed_head = KESTREL_TRY(lineage.sign(published.head));
+  published.signed_head = KESTREL_TRY(request.sign(published.head));
   WayBack way_back(disk, request, *published.signed_head, built.index);
   if (const Status kept = request.snapshot ? way_back.keep(lineage, top) : Status{}; !kept)
     published.no_way_back = kept.error().message;
@@ -308,8 +300,9 @@ Result<Published> withdraw(disk::FileSystem& disk, const PublishRequest& request
 
   SnapshotDraft::sweep(disk, lineage.own_file(""));
   drop_patch_draft(disk, lineage, request.name);
+  if (!unchanged) published.signed_head = KESTREL_TRY(request.sign(published.head));
   const auto record = [&] {
-    return unchanged ? lineage.reaffirm() : sign_and_record(lineage, empty.index, top, published);
+    return unchanged ? lineage.reaffirm() : lineage.record(published.signed_head.value(), empty.index, top);
   };
   Status recorded = record();
   const auto lacks_room = [&] { return !recorded && recorded.error().kind == Error::Kind::no_space; };

@@ -20,7 +20,7 @@ class RunningPeer {
   virtual std::vector<bundle::Repeat> exchange(const std::string& /*name*/, std::span<const bundle::Repeat> /*own*/) {
     return {};
   }
-  // Whether it has a neighbour, which would tell it of later versions.
+  // Whether it is in touch with the fleet, which would tell it of later versions.
   virtual bool is_in_touch() { return false; }
   // Has it serve a version that it knows from these files. While it runs, that version's record is its alone.
   virtual Status serve_from(const bundle::SignedHead& head, const std::string& top) = 0;

@@ -1,10 +1,10 @@
 #include "store/publish/rollback.hpp"
 
+#include <fmt/format.h>
+
 #include <set>
 
-#include "bundle/rivalry.hpp"
 #include "core/disk/files.hpp"
-#include "net/trust/records.hpp"
 #include "store/publish/lineage.hpp"
 #include "store/publish/segment_sources.hpp"
 #include "store/publish/way_back.hpp"
@@ -103,140 +103,161 @@ Result<Published> foretell(const PublishRequest& request, const Lineage& lineage
   return published;
 }
 
-tl::unexpected<Error> no_record(const bundle::Head& newest) {
-  return failure(Error::Kind::not_found, "{} of what {} had before v{}: publish the earlier files again",
-                 newest.withdrawn ? "a withdrawal leaves no copy" : "this machine has no record", newest.name,
-                 newest.number);
-}
+// A machine's stored versions of one bundle, of which those may come back that are neither withdrawn nor a thief's.
+class Choices {
+ public:
+  Choices(disk::FileSystem& disk, const PublishRequest& request, std::uint64_t floor)
+      : disk_(disk), request_(request), floor_(floor), stored_(find_stored(disk, request)) {}
 
-Status check_may_be_undone(const PublishRequest& request, const Lineage& lineage) {
-  const bundle::SignedHead& newest = *lineage.newest();
-  if (request.trust && newest->basis.replacements < request.trust->basis().replacements &&
-      !request.trust->retired().contains(newest.signer())) {
-    return failure(Error::Kind::bad_input,
-                   "another key has been replaced since {} v{}, and may have signed the last change. Publish the files "
-                   "that you want instead",
-                   request.name, newest->number);
-  }
-  const bundle::SignedHead* general = lineage.general();
-  if (request.number > newest->number + 1 && general != nullptr &&
-      records::has_unseen_between(**general, KESTREL_TRY(lineage.as_next({})))) {
-    return failure(Error::Kind::not_found,
-                   "--number passes versions of {} that this machine may not have seen, so it cannot tell what came "
-                   "before them. Leave it out, or publish the files that you want",
-                   request.name);
-  }
-  if (lineage.is_a_lone_copy()) {
-    return failure(Error::Kind::not_found,
-                   "this state folder has been copied or restored, so the fleet may have a later version than {} v{}. "
-                   "Let its peer hear from the fleet first, or publish the files that you want",
-                   request.name, newest->number);
-  }
-  if (general != nullptr && bundle::was_signed_without(newest, *general)) {
-    return failure(Error::Kind::not_found,
-                   "{} v{} is a trial whose publisher did not know of the version for all, so this machine cannot tell "
-                   "which change to undo. Publish the files that you want instead",
-                   request.name, newest->number);
-  }
-  if (!newest->audience.empty() || !lineage.has_overruled_a_version()) return {};
-  return failure(
-      Error::Kind::not_found,
-      "{} v{} took the place of a version or withdrawal that its publisher did not know of. Publish the files "
-      "that you want instead",
-      request.name, newest->number);
-}
+  [[nodiscard]] const std::vector<Earlier>& stored() const { return stored_; }
 
-Status check_may_come_back(const PublishRequest& request, const Lineage& lineage, const bundle::SignedHead& earlier) {
-  if (!request.still_trusts(earlier)) {
-    return failure(Error::Kind::bad_input,
-                   "{} v{} was signed with a key that has been replaced, and was not kept, so it may be a thief's. "
-                   "Publish the files that you want instead",
-                   request.name, earlier->number);
+  [[nodiscard]] Status check(const bundle::SignedHead& head) const {
+    if (!request_.still_trusts(head)) {
+      return refuse(
+          fmt::format("{} v{} was signed with a key that has been replaced, and was not kept, so it may be a thief's",
+                      head->name, head->number));
+    }
+    return may_come_back(head) ? Status{} : refuse(fmt::format("{} v{} has been withdrawn", head->name, head->number));
   }
-  if (earlier->withdrawn || earlier->number < KESTREL_TRY(lineage.as_next({})).floor)
-    return no_record(**lineage.newest());
-  return {};
-}
+
+  // A rollback stands in for the version whose files it has, so the same command can be given again.
+  [[nodiscard]] Result<Earlier> numbered(std::uint64_t number) const {
+    for (const auto field : {&bundle::Head::number, &bundle::Head::restores}) {
+      const Earlier* found = nullptr;
+      for (const Earlier& it : stored_) {
+        const bundle::SignedHead& head = it.version.head;
+        if (number == 0 || (*head).*field != number) continue;
+        if (found == nullptr || !may_come_back(found->version.head)) found = &it;
+        if (may_come_back(head) && head->root != found->version.head->root)
+          return refuse(fmt::format("two different versions of {} have the number {}", request_.name, number));
+      }
+      if (found != nullptr) return Earlier{found->version, request_.audience, found->top};
+    }
+    return refuse(fmt::format("this machine does not have the files of {} v{}", request_.name, number));
+  }
+
+  [[nodiscard]] Result<Earlier> previous(const Lineage& lineage, bool is_in_touch) const {
+    const bundle::SignedHead& newest = lineage.newest().value();
+    if (!is_in_touch) {
+      return refuse(fmt::format(
+          "this machine has no peer that is in touch with the fleet, which may have a later version than {} v{}",
+          newest->name, newest->number));
+    }
+    std::optional<Earlier> found = find_previous(disk_, request_, lineage);
+    if (found && !found->version.head->withdrawn) return std::move(*found);
+    return refuse(fmt::format("{} of what {} had before v{}",
+                              newest->withdrawn ? "a withdrawal leaves no copy" : "this machine has no record",
+                              newest->name, newest->number));
+  }
+
+ private:
+  static constexpr std::size_t kHashDigitsShown = 12;
+
+  // Names the versions that the operator can choose from.
+  [[nodiscard]] tl::unexpected<Error> refuse(const std::string& reason) const {
+    std::map<std::uint64_t, std::string> texts;
+    for (const Earlier& it : stored_) {
+      const bundle::SignedHead& head = it.version.head;
+      if (!may_come_back(head) || (texts.contains(head->number) && !head->audience.empty())) continue;
+      texts[head->number] =
+          fmt::format("v{} (content hash {}{})", head->number, to_hex(head->root.hash).substr(0, kHashDigitsShown),
+                      head->audience.empty() ? "" : ", a trial for " + bundle::text_of(head->audience));
+    }
+    std::string list;
+    for (const auto& [number, text] : texts) list += (list.empty() ? "" : "; ") + text;
+    if (list.empty()) return failure(Error::Kind::not_found, "{}. Publish the files that you want", reason);
+    return failure(Error::Kind::not_found,
+                   "{}. Stored here: {}. Name one, as in kestrel rollback {} VERSION, with --to if it is only for some "
+                   "machines. Or publish the files that you want",
+                   reason, list, request_.name);
+  }
+
+  [[nodiscard]] bool may_come_back(const bundle::SignedHead& head) const {
+    return request_.still_trusts(head) && !head->withdrawn && head->number >= floor_;
+  }
+
+  disk::FileSystem& disk_;
+  const PublishRequest& request_;
+  std::uint64_t floor_;
+  std::vector<Earlier> stored_;
+};
 
 // `request` is the lineage's.
 Result<RolledBack> sign_again(disk::FileSystem& disk, PublishRequest& request, Lineage& lineage,
-                              const Earlier& way_back) {
+                              const Lineage::Indexed& earlier, std::uint64_t content_of,
+                              const std::vector<Earlier>& stored) {
   const bundle::SignedHead newest = *lineage.newest();
-  const Lineage::Indexed* earlier = &way_back.version;
   records::Past past(disk, request.state, request.name);
   const std::optional<Lineage::Indexed> last = lineage.newest_indexed();
+  // Of a replaced version, only what its successor lacks has been kept.
   SegmentSources sources(disk, request.state);
   if (last) sources.add_recorded(last->head, last->index);
-  const auto add_sources = [&](const Earlier& it) {
+  for (const Earlier& it : stored) {
     sources.add_stream(past.bytes_path(it.version.head->number), it.version.index);
     sources.add_recorded(it.version.head, it.version.index);
     sources.add_files(it.top, it.version.index);
-  };
-  add_sources(way_back);
-  // Of a trial, only what the rest of the fleet lacks has been kept.
-  const auto general = earlier->head->audience.empty() ? std::nullopt : find_noted(disk, request, newest);
-  if (general) add_sources(*general);
+  }
 
-  request.audience = way_back.audience;
-  request.restores = earlier->head->number;
+  request.restores = content_of;
   const std::uint64_t number = KESTREL_TRY(lineage.as_next({})).number;
   request.number = number;  // so it fails if another version comes first
   request.path = past.files_path(number);
   request.priority = request.priority.value_or(std::max(newest->priority, newest->priority + 1));
   request.allow_shrink = true;
   // With these it gets its earlier content hash.
-  request.build.geometry = earlier->head->geometry;
-  request.build.previous_target = earlier->index.segment_target;
-  request.build.compress = earlier->index.packer != 0;
+  request.build.geometry = earlier.head->geometry;
+  request.build.previous_target = earlier.index.segment_target;
+  request.build.compress = earlier.index.packer != 0;
 
   const auto explain = [&](const Error& error) {
-    return failure(error.kind, "{} cannot go back to v{}: {}. {}", request.name, earlier->head->number, error.message,
+    return failure(error.kind, "{} cannot go back to v{}: {}. {}", request.name, content_of, error.message,
                    error.kind == Error::Kind::no_space
-                       ? fmt::format("Its files need {} bytes in the state folder", earlier->head->total_bytes)
+                       ? fmt::format("Its files need {} bytes in the state folder", earlier.head->total_bytes)
                        : "Publish the earlier files again");
   };
   if (request.dry_run) {
-    Result<Published> told = foretell(request, lineage, *earlier, last, sources);
+    Result<Published> told = foretell(request, lineage, earlier, last, sources);
     if (!told) return explain(told.error());
-    return RolledBack{std::move(*told), earlier->head->number};
+    return RolledBack{std::move(*told), content_of};
   }
-  Result<Input> input = restore(disk, request, *earlier, sources);
-  if (const Status noted = input ? past.note_unfinished(number, earlier->head->number) : Status{}; !noted)
+  Result<Input> input = restore(disk, request, earlier, sources);
+  if (const Status noted = input ? past.note_unfinished(number, content_of) : Status{}; !noted)
     input = tl::unexpected(noted.error());
   Result<Published> published = input ? publish(disk, request, std::move(*input), lineage) : explain(input.error());
   // A record that failed to sync may still be there, and its files must then stay.
   if (!published && lineage.refresh() && lineage.newest()->id() == newest.id())
     std::ignore = past.drop_if([&](std::uint64_t it) { return it == number; });
-  return RolledBack{KESTREL_TRY(std::move(published)), earlier->head->number};
+  return RolledBack{KESTREL_TRY(std::move(published)), content_of};
 }
 
 }  // namespace
 
-Result<RolledBack> roll_back(disk::FileSystem& disk, PublishRequest request,
+Result<RolledBack> roll_back(disk::FileSystem& disk, PublishRequest request, std::optional<std::uint64_t> version,
                              const std::function<bool(const RolledBack&)>& tell) {
-  request.audience.clear();
+  if (!version) request.audience.clear();
   Lineage lineage = KESTREL_TRY(Lineage::open(disk, request));
+  const bool is_in_touch = !version && lineage.is_in_touch();
+  if (is_in_touch) KESTREL_TRY(lineage.refresh());  // it may only just have met the fleet
   if (!lineage.newest()) return lineage.unknown();
   const bundle::SignedHead newest = *lineage.newest();
-  // Whoever repeats a command that failed or was killed does not mean to undo it.
-  const std::optional<std::uint64_t> unfinished = lineage.unfinished_rollback();
-  if (!unfinished) KESTREL_TRY(check_may_be_undone(request, lineage));
-  const std::vector<Earlier> steps = find_way_back(disk, request, lineage);
-  for (const Earlier& step : steps) KESTREL_TRY(check_may_come_back(request, lineage, step.version.head));
 
+  // Whoever repeats a command that failed or was killed does not mean to undo it.
+  const std::optional<std::uint64_t> unfinished = version ? std::nullopt : lineage.unfinished_rollback();
   RolledBack done{{.head = *newest, .signed_head = newest, .unchanged = true}, unfinished.value_or(0)};
-  if (steps.empty()) {
-    if (!unfinished) return no_record(*newest);
-    KESTREL_TRY(lineage.reaffirm());
-    if (tell && !tell(done)) return done;
+  if (!unfinished) {
+    const Choices choices(disk, request, KESTREL_TRY(lineage.as_next({})).floor);
+    const Earlier earlier = KESTREL_TRY(version ? choices.numbered(*version) : choices.previous(lineage, is_in_touch));
+    const bundle::SignedHead& head = earlier.version.head;
+    KESTREL_TRY(choices.check(head));
+    request.audience = earlier.audience;
+    done.content_of = version.value_or(head->number);
+    const bool is_there = version && head->root == newest->root && head->is_private == newest->is_private &&
+                          lineage.has_the_terms_asked() && lineage.record() != nullptr && lineage.record()->complete;
+    if (!is_there)
+      done = KESTREL_TRY(sign_again(disk, request, lineage, earlier.version, done.content_of, choices.stored()));
   }
-  for (const Earlier& step : steps) {
-    if (&step != &steps.front()) KESTREL_TRY(lineage.refresh());
-    done = KESTREL_TRY(sign_again(disk, request, lineage, step));
-    if (tell && !tell(done)) return done;
-    request.number = done.published.head.number + 1;
-  }
-  if (!request.dry_run)
+  if (done.published.unchanged) KESTREL_TRY(lineage.reaffirm());
+  if ((!tell || tell(done)) && !request.dry_run)
     KESTREL_TRY(records::Past(disk, request.state, request.name).finish(done.published.head.number));
   return done;
 }

@@ -1,4 +1,4 @@
-// Signs a bundle's previous content as its next version.
+// Signs the stored files of one of a bundle's versions as its next.
 #pragma once
 
 #include "store/publish/publish.hpp"
@@ -10,11 +10,13 @@ struct RolledBack {
   std::uint64_t content_of = 0;  // the number of the version that had it
 };
 
-// Makes those files again in the state folder, and publishes them from there, so it is as safe as publish(). The
+// Makes that version's files again in the state folder, and publishes them from there for the request's audience. The
 // request's path is not used. Without a priority it takes one above the last version's, which peers then do not finish.
-// It signs one version for each trial that it brings back, and returns the last. `tell` is given each, and says whether
-// the operator has been told of a success. Until then a repeat finishes this rollback, and does not undo it.
-Result<RolledBack> roll_back(disk::FileSystem& disk, PublishRequest request,
+//
+// Without a version it undoes the last change, for the machines that got it. Only a peer that is in touch with the
+// fleet can know which that was. `tell` says whether the operator has been told of a success. Until then a repeat
+// finishes this rollback, and does not undo it.
+Result<RolledBack> roll_back(disk::FileSystem& disk, PublishRequest request, std::optional<std::uint64_t> version,
                              const std::function<bool(const RolledBack&)>& tell = {});
 
 }  // namespace kestrel::publish

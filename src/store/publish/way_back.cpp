@@ -1,8 +1,10 @@
 #include "store/publish/way_back.hpp"
 
 #include "bundle/pages.hpp"
+#include "bundle/rivalry.hpp"
 #include "bundle/stream.hpp"
 #include "core/disk/files.hpp"
+#include "net/trust/records.hpp"
 #include "store/publish/segment_sources.hpp"
 #include "store/publish/snapshot_draft.hpp"
 #include "store/records/snapshot.hpp"
@@ -35,6 +37,13 @@ std::optional<Earlier> earlier_of(const records::Replaced& noted) {
   auto index = bundle::load_index(*noted.head, noted.pages);
   if (!index) return std::nullopt;
   return Earlier{{noted.head, std::move(*index)}, noted.head->audience, noted.top};
+}
+
+// What all machines had before that version's last change, if this machine has noted it.
+std::optional<Earlier> find_noted(disk::FileSystem& disk, const PublishRequest& request,
+                                  const bundle::SignedHead& head) {
+  const auto noted = records::Past(disk, request.state, request.name).before(head, request.fleet());
+  return noted ? earlier_of(*noted) : std::nullopt;
 }
 
 // A machine that did not sign a version may still have installed the one before it.
@@ -80,44 +89,56 @@ std::optional<Earlier> find_what_the_rest_has(disk::FileSystem& disk, const Publ
   const bundle::SignedHead& newest = lineage.newest().value();
   std::optional<Earlier> earlier = find_noted(disk, request, newest);
   const bundle::SignedHead* general = lineage.general();
-  if (general != nullptr && (!earlier || earlier->version.head.id() != general->id())) {
+  if (!earlier || earlier->version.head.id() != general->id()) {
     // The rest may have a later one, of which this machine has not heard.
     const bool has_gap = (*general)->number + newest->trials + 1 < newest->number;
     if (has_gap || records::has_unseen_between(**general, *newest)) return std::nullopt;
     std::optional<Indexed> indexed = read_indexed(disk, request.state, *general);
     earlier = indexed ? std::optional(Earlier{std::move(*indexed)}) : std::nullopt;
   }
-  // All machines have that already, if the only trial is a rollback to it.
-  if (!earlier || (lineage.standing().size() == 2 && newest->restores == earlier->version.head->number))
-    return std::nullopt;
-  earlier->audience = machines_on_trial(lineage);
+  if (earlier) earlier->audience = machines_on_trial(lineage);
   return earlier;
+}
+
+// Otherwise a colleague or a thief may have made the last change, and this machine has not seen what that replaced.
+bool has_one_history(const PublishRequest& request, const Lineage& lineage) {
+  const bundle::SignedHead& newest = lineage.newest().value();
+  const bool may_hide_a_thief = request.trust && newest->basis.replacements < request.trust->basis().replacements &&
+                                !request.trust->retired().contains(newest.signer());
+  const bundle::SignedHead* general = lineage.general();
+  if (may_hide_a_thief || general == nullptr) return false;
+  return newest->audience.empty() ? !lineage.has_overruled_a_version() : !bundle::was_signed_without(newest, *general);
 }
 
 }  // namespace
 
-std::optional<Earlier> find_noted(disk::FileSystem& disk, const PublishRequest& request,
-                                  const bundle::SignedHead& head) {
-  const auto noted = records::Past(disk, request.state, request.name).before(head, request.fleet());
-  return noted ? earlier_of(*noted) : std::nullopt;
+std::vector<Earlier> find_stored(disk::FileSystem& disk, const PublishRequest& request) {
+  std::vector<Earlier> stored;
+  for (const records::Replaced& noted : records::Past(disk, request.state, request.name).all(request.fleet())) {
+    if (std::optional<Earlier> earlier = earlier_of(noted)) stored.push_back(std::move(*earlier));
+  }
+  const auto versions = records::read_versions_named(disk, request.state, request.name, request.fleet());
+  for (const records::Ledger& ledger : versions.value_or(records::Versions{}).ledgers) {
+    const bool is_partial = ledger.place == records::Place::staged && !ledger.complete && !ledger.was_published_here();
+    if (ledger.head->name != request.name || ledger.head->withdrawn || is_partial) continue;
+    if (std::optional<Indexed> indexed = read_indexed(disk, request.state, ledger.head))
+      stored.push_back({std::move(*indexed), ledger.head->audience});
+  }
+  std::ranges::stable_sort(stored, {}, [](const Earlier& it) { return it.version.head->number; });
+  return stored;
 }
 
-std::vector<Earlier> find_way_back(disk::FileSystem& disk, const PublishRequest& request, const Lineage& lineage) {
+std::optional<Earlier> find_previous(disk::FileSystem& disk, const PublishRequest& request, const Lineage& lineage) {
   const bundle::SignedHead& newest = lineage.newest().value();
-  const records::Past past(disk, request.state, request.name);
-  const bool is_unfinished = lineage.unfinished_rollback().has_value();
-  std::vector<Earlier> steps;
-  for (const records::Replaced& trial :
-       is_unfinished ? past.due_after(newest->number, request.fleet()) : past.ended_by(newest, request.fleet())) {
-    std::optional<Earlier> earlier = earlier_of(trial);
-    if (!earlier) return {};
-    steps.push_back(std::move(*earlier));
-  }
-  if (is_unfinished || !steps.empty()) return steps;
-  std::optional<Earlier> earlier =
-      newest->audience.empty() ? find_before(disk, request, newest) : find_what_the_rest_has(disk, request, lineage);
-  if (earlier) steps.push_back(std::move(*earlier));
-  return steps;
+  if (!has_one_history(request, lineage)) return std::nullopt;
+  const bundle::SignedHead* general = lineage.general();
+  const auto is_tried = [&](const bundle::SignedHead& it) { return it->root != (*general)->root; };
+  if (!newest->audience.empty() && (newest->restores == 0 || std::ranges::any_of(lineage.standing(), is_tried)))
+    return find_what_the_rest_has(disk, request, lineage);
+  const auto ended = records::Past(disk, request.state, request.name).ended_by(newest, request.fleet());
+  if (newest->audience.empty() && (newest->restores == 0 || ended.empty())) return find_before(disk, request, newest);
+  // The last change was a rollback that ended trials, and one version can bring back only one.
+  return ended.size() == 1 && !newest->audience.empty() ? earlier_of(ended.front()) : std::nullopt;
 }
 
 WayBack::WayBack(disk::FileSystem& disk, const PublishRequest& request, const bundle::SignedHead& head,
@@ -132,45 +153,48 @@ WayBack::WayBack(disk::FileSystem& disk, const PublishRequest& request, const bu
 // A version that only some machines got is passed over, since the rest must not "go back" to it.
 Status WayBack::keep(const Lineage& lineage, const std::string& top) {
   for (const bundle::SignedHead& head : lineage.standing_beside(*head_)) needed_.insert(head->number);
-  for (const records::Replaced& trial : past_.due_after(head_->number, request_.fleet()))
-    needed_.insert({trial.head->number, past_.unfinished(head_->number).value_or(0)});
+  keep_ended_trials(lineage, top);
   const bundle::SignedHead* general = lineage.general();
   if (general == nullptr || (*general)->withdrawn) return {};
   const bundle::SignedHead& newest = lineage.standing().front();
   std::optional<Earlier> noted = newest->audience.empty() ? std::nullopt : find_noted(disk_, request_, newest);
   if (noted && noted->version.head.id() != general->id()) noted.reset();
-  if (records::has_unseen_between(**general, *head_))
-    return failure(Error::Kind::not_found,
-                   "numbers were skipped, and this machine cannot rule out that the fleet had a later version than v{}",
-                   (*general)->number);
-  std::optional<records::Replaced> earlier = past_.before(*general, request_.fleet());
-  if (lineage.has_overruled_a_version()) earlier.reset();
-  if (earlier && !head_->audience.empty()) needed_.insert(earlier->head->number);  // the trials may come to nothing
+  may_skip_one_ = records::has_unseen_between(**general, *head_);
   std::optional<Indexed> old = noted ? std::move(noted->version) : read_indexed(disk_, request_.state, *general);
-  if (!old) return {};
-  if (!KESTREL_TRY(changes_nothing(disk_, request_, *old, *head_, index_, top)))
-    return keep_replaced(std::move(*old), noted ? &newest : nullptr);
-  if (earlier) KESTREL_TRY(note(std::move(*earlier), general));
-  return keep_ended_trials(lineage, top);
+  const bool is_same = old && KESTREL_TRY(changes_nothing(disk_, request_, *old, *head_, index_, top));
+  // What came before the version for all stays until that is changed, and trials may come to nothing.
+  if (is_same || !head_->audience.empty()) {
+    std::vector<records::Replaced> kept = past_.all(request_.fleet());
+    std::erase_if(kept,
+                  [&](const auto& it) { return !it.head->audience.empty() || it.head->number >= (*general)->number; });
+    if (!kept.empty()) needed_.insert(kept.back().head->number);
+  }
+  if (!is_same) return old ? keep_replaced(std::move(*old), noted ? &newest : nullptr) : Status{};
+  std::optional<records::Replaced> earlier = past_.before(*general, request_.fleet());
+  return earlier && !lineage.has_overruled_a_version() ? note(std::move(*earlier), general) : Status{};
 }
 
-// Only a version that ends them all, for just their machines, leads back to them. A rollback is for all machines if it
-// has no room for so many names.
-Status WayBack::keep_ended_trials(const Lineage& lineage, const std::string& top) {
-  if (head_->audience.empty() ? request_.restores == 0 : lineage.standing_beside(*head_).size() > 1) return {};
-  bool changes_any = false;  // from there on each counts, since it may take machines from an earlier one
-  for (std::size_t at = lineage.standing().size() - 1; at-- > 0;) {
-    std::optional<Indexed> trial = read_indexed(disk_, request_.state, lineage.standing()[at]);
-    if (!trial) continue;
-    changes_any = changes_any || !KESTREL_TRY(changes_nothing(disk_, request_, *trial, *head_, index_, top));
-    if (changes_any) KESTREL_TRY(keep_replaced(std::move(*trial), nullptr));
+// Nobody needs a trial back to be safe, so one that cannot be kept is no failure.
+void WayBack::keep_ended_trials(const Lineage& lineage, const std::string& top) {
+  // Those that one rollback ended come back one at a time.
+  if (request_.restores != 0 && !head_->audience.empty()) {
+    for (const records::Replaced& it : past_.all(request_.fleet())) {
+      if (!it.head->audience.empty() && !bundle::includes(head_->audience, it.head->audience))
+        needed_.insert(it.head->number);
+    }
   }
-  return {};
+  for (const bundle::SignedHead& head : lineage.standing()) {
+    if (head->audience.empty() || !bundle::includes(head_->audience, head->audience)) continue;
+    std::optional<Indexed> trial = read_indexed(disk_, request_.state, head);
+    if (trial && !changes_nothing(disk_, request_, *trial, *head_, index_, top).value_or(false))
+      std::ignore = keep_replaced(std::move(*trial), nullptr);
+  }
 }
 
 Status WayBack::note(records::Replaced replaced, const bundle::SignedHead* former) {
   needed_.insert(replaced.head->number);
-  replaced.successors = {{head_.id(), head_->root.hash}};
+  replaced.successors.clear();
+  if (!may_skip_one_) replaced.successors.push_back({head_.id(), head_->root.hash});
   if (former != nullptr) replaced.successors.push_back({former->id(), (*former)->root.hash});
   return past_.note(replaced);
 }

@@ -1,5 +1,5 @@
-// Says which version `rollback` goes back to, and keeps what it needs of that one: its index, and the segments that the
-// new one lacks. It goes by the ids of versions, since the same content can come again.
+// Keeps what `rollback` needs of each version that a new one replaces: its index, and the segments that the new one
+// lacks. It goes by the ids of versions, since the same content can come again.
 #pragma once
 
 #include "store/publish/lineage.hpp"
@@ -13,13 +13,11 @@ struct Earlier {
   std::string top;            // where its files were
 };
 
-// While trials are on, it is what the rest of the fleet has. After their end, it is each of them, oldest first.
-// Otherwise it is what was there before the last change of files or privacy. Empty unless this machine's records prove
-// that. Requires a newest().
-std::vector<Earlier> find_way_back(disk::FileSystem& disk, const PublishRequest& request, const Lineage& lineage);
-// What all machines had before that version's last change, if this machine has noted it.
-std::optional<Earlier> find_noted(disk::FileSystem& disk, const PublishRequest& request,
-                                  const bundle::SignedHead& head);
+// The versions whose files this machine has kept, published or installed, lowest number first. One may come twice.
+std::vector<Earlier> find_stored(disk::FileSystem& disk, const PublishRequest& request);
+// What the last change replaced. While trials are on, that is what the rest of the fleet has. Nothing unless the signed
+// history and this machine's records prove it. Requires a newest().
+std::optional<Earlier> find_previous(disk::FileSystem& disk, const PublishRequest& request, const Lineage& lineage);
 
 // It never fails a publication.
 class WayBack {
@@ -44,7 +42,7 @@ class WayBack {
   // A `former` successor stays one, since the new version may never come on record.
   Status note(records::Replaced replaced, const bundle::SignedHead* former);
   Status keep_replaced(Lineage::Indexed version, const bundle::SignedHead* former);
-  Status keep_ended_trials(const Lineage& lineage, const std::string& top);
+  void keep_ended_trials(const Lineage& lineage, const std::string& top);
   Status copy_dropped(const Old& old);
 
   disk::FileSystem& disk_;
@@ -52,6 +50,7 @@ class WayBack {
   const bundle::SignedHead& head_;
   const bundle::Index& index_;
   records::Past past_;
+  bool may_skip_one_ = false;       // the fleet may have had a version in between, so the new one is no successor
   std::set<std::uint64_t> needed_;  // the numbers whose folders stay
   std::vector<Old> linked_;         // those whose whole snapshot it has kept
 };

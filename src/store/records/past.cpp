@@ -155,17 +155,6 @@ std::vector<Replaced> Past::ended_by(const bundle::SignedHead& head, const crypt
   return trials;
 }
 
-std::vector<Replaced> Past::due_after(std::uint64_t number, const crypto::PublicKey& publisher) const {
-  const std::optional<std::uint64_t> content_of = unfinished(number);
-  std::vector<Replaced> trials = content_of ? all(publisher) : std::vector<Replaced>{};
-  const auto back = std::ranges::find(trials, content_of, [](const Replaced& it) { return it.head->number; });
-  if (back == trials.end() || back->head->audience.empty()) return {};
-  std::erase_if(trials, [&, ends = back->successors](const Replaced& it) {
-    return it.head->audience.empty() || it.head->number <= content_of || it.successors != ends;
-  });
-  return trials;
-}
-
 Status Past::note_unfinished(std::uint64_t number, std::uint64_t content_of) {
   return write_number(disk_, disk::join(folder_of(number), kUnfinishedName), kUnfinishedLine, content_of);
 }

@@ -49,8 +49,6 @@ class Past {
   // The trials that it ended, oldest first.
   [[nodiscard]] std::vector<Replaced> ended_by(const bundle::SignedHead& head,
                                                const crypto::PublicKey& publisher) const;
-  // If that number is an unfinished rollback that brought one of those back: the later ones.
-  [[nodiscard]] std::vector<Replaced> due_after(std::uint64_t number, const crypto::PublicKey& publisher) const;
   // Lowest number first.
   [[nodiscard]] std::vector<Replaced> all(const crypto::PublicKey& publisher) const;
   // Laid out as a snapshot, but it may have holes for the segments that its successor has too.

@@ -2,7 +2,6 @@
 
 #include "bundle/fate.hpp"
 #include "bundle/names.hpp"
-#include "bundle/rivalry.hpp"
 #include "bundle/stream.hpp"
 #include "bundle/target.hpp"
 #include "core/base/overloaded.hpp"
@@ -447,17 +446,6 @@ ImportRequest with_peers_choice(disk::FileSystem& disk, ImportRequest request) {
   return request;
 }
 
-// Of a version that has been overruled already, only its protest may be left.
-bool would_undo_unseen(disk::FileSystem& disk, const ImportRequest& request, const bundle::SignedHead& head,
-                       const bundle::SignedHead& held) {
-  const auto is_skipped = [&](const records::Protest& it) {
-    return it.loser.bundle == head->name && it.loser.number > head->restores && it.prevents_go({&head, 1}, {});
-  };
-  return head->restores != 0 && head.supersedes(held) &&
-         (bundle::goes_back_past(head, held) ||
-          std::ranges::any_of(records::read_protests(disk, request.state), is_skipped));
-}
-
 // Goes by every head that the machine or the stick has, since the store hears only of those that it is to install.
 void drop_unwanted(disk::FileSystem& disk, const ImportRequest& request, std::vector<Parcel>& parcels,
                    Outcome& outcome) {
@@ -478,10 +466,6 @@ void drop_unwanted(disk::FileSystem& disk, const ImportRequest& request, std::ve
           {Error::Kind::bad_input,
            fmt::format("{} may have been withdrawn before a key was replaced: publish and export it again",
                        shown(parcel.folder()))});
-    } else if (outlook.held != nullptr && would_undo_unseen(disk, request, head, *outlook.held)) {
-      (outlook.successor_of(head) != nullptr ? outcome.outdated : outcome.failed)
-          .push_back(
-              {Error::Kind::bad_input, fmt::format("{} {}", shown(parcel.folder()), bundle::kGoesBackTooFarText)});
     } else if (fate == bundle::Fate::for_others) {
       outcome.outdated.push_back(
           {Error::Kind::bad_input,

@@ -90,8 +90,7 @@ bool Catalogue::hear(const bundle::SignedHead& head, bool taken) {
   const bool stands = standing_.add(head);
   // A neighbour of an earlier release makes no protest, and `rollback` must learn that a skipped number was in use.
   std::ranges::copy_if(rivalries, std::back_inserter(rivalries_), [&](const bundle::Rivalry& it) {
-    return stands || slots_.contains(head.id()) || it.is_over_a_skipped_number() ||
-           bundle::goes_back_past(it.winner, it.loser);
+    return stands || slots_.contains(head.id()) || it.is_over_a_skipped_number();
   });
   newest_count_ += stands ? 1 : 0;
   if (is_newest || stands) review_passed(head->name);
