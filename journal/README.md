@@ -25,6 +25,7 @@ out of date. [The manual](../README.md) describes today's product. Entries about
 - [When a command's run counts, and where that is decided](design/app/hooks.md)
 - [The loop, the socket and the processor](design/app/host-loop.md)
 - [Packaging, and testing it](design/app/packaging.md)
+- [Processor time (as of 0.3.1)](design/app/processor-time-in-0.3.1.md)
 - [Processor time](design/app/processor.md). **Superseded** by [Keeping up on a fifth of a core](design/swarm/weak-laptops.md)
 - [From the simulator to real sockets](design/app/real-sockets.md)
 - [Which version a peer works on](design/app/versions.md)
@@ -32,10 +33,12 @@ out of date. [The manual](../README.md) describes today's product. Entries about
 ## Designs: bundle
 
 - [Who gets which version](design/bundle/audiences.md)
+- [Versions (as of 0.3.1)](design/bundle/choosing-versions-in-0.3.1.md)
 - [Chunk size, and where chunks end](design/bundle/chunks.md)
 - [Compression](design/bundle/compression.md)
 - [Fetching repeated bytes once](design/bundle/duplicates.md)
 - [Sending an index as edits](design/bundle/index-edits.md)
+- [The index, format 1 (as of 0.3.1)](design/bundle/index-in-0.3.1.md)
 - [The shape of the index](design/bundle/index.md)
 - [When a version waits for its patch](design/bundle/patch-timing.md)
 - [Patching what another deflater made](design/bundle/patch-transcripts.md)
@@ -51,6 +54,7 @@ out of date. [The manual](../README.md) describes today's product. Entries about
 
 ## Designs: fleet
 
+- [The census, format 3 (as of 0.3.1)](design/fleet/census-in-0.3.1.md)
 - [Carrying 5,000 statuses over a thin link](design/fleet/census.md)
 - [No key stands in for another](design/fleet/no-key-stands-in.md)
 - [Ordering a key's cards](design/fleet/order-of-cards.md)
@@ -62,11 +66,15 @@ out of date. [The manual](../README.md) describes today's product. Entries about
 
 - [How long a queue a downlink keeps](design/net/downlink-target.md)
 - [The handshake](design/net/handshake.md)
+- [Link format, version 3 (as of 0.3.1)](design/net/link-in-0.3.1.md)
+- [Membership messages, version 3 (as of 0.3.1)](design/net/membership-in-0.3.1.md)
 - [Forming the neighbour graph](design/net/membership.md)
 - [A parent says when it misses reports](design/net/missed-reports.md)
+- [Rate control (as of 0.3.1)](design/net/rate-control-in-0.3.1.md)
 - [Rate control without configured rates](design/net/rate-control.md). **Superseded** by [A second rate controller](design/net/second-rate-controller.md)
 - [Reaching every laptop](design/net/reach.md)
 - [A second rate controller](design/net/second-rate-controller.md)
+- [Trust records, format 1 (as of 0.3.1)](design/net/trust-in-0.3.1.md)
 - [Shutting out a lost laptop, and replacing a key](design/net/trust.md)
 - [One change of the wire](design/net/wire.md)
 
@@ -82,20 +90,26 @@ out of date. [The manual](../README.md) describes today's product. Entries about
 
 - [Carrying and applying patches](design/store/carrying-patches.md)
 - [Durable progress](design/store/commits.md)
+- [Disks (as of 0.3.1)](design/store/disks-in-0.3.1.md)
 - [One door for each bundle](design/store/door.md)
+- [Exports, formats 2 and 3 (as of 0.3.1)](design/store/exports-in-0.3.1.md)
 - [Proving a copy without reading it twice](design/store/final-check.md). **Superseded** by [Reading every byte back from the medium](design/store/reading-back.md)
 - [Full disks, absent drives and bad sectors](design/store/full-disks.md)
 - [Going back without the old folder](design/store/going-back.md)
+- [The fleet file, the key, the configuration and the host's records (as of 0.3.1)](design/store/host-records-in-0.3.1.md)
 - [Installing and repairing without losing a write](design/store/installing.md). **Superseded** by [A permanent folder for each version](design/store/permanent-folders.md)
 - [A permanent folder for each version](design/store/permanent-folders.md)
 - [Reading every byte back from the medium](design/store/reading-back.md)
 - [An update reads the bundle once](design/store/reading-once.md)
+- [A rollback is the publication of a stored version](design/store/rollback-names-its-version.md)
 - [A stick that is safe to trust and to lose](design/store/sealed-exports.md)
 - [A laptop that is only on briefly](design/store/short-runs.md)
 - [What `publish` may sign](design/store/signing.md)
 - [A disk of 150 operations and 80 MiB a second](design/store/slow-disks.md)
 - [Many small files, and many bundles](design/store/small-files.md)
 - [Signing the bytes that were read](design/store/snapshots.md)
+- [The state and output folders, format 3 (as of 0.3.1)](design/store/state-folder-in-0.3.1.md)
+- [Storage (as of 0.3.1)](design/store/storage-in-0.3.1.md)
 - [One hung share must stop only itself](design/store/store-lanes.md)
 - [Publishing only what has changed](design/store/unchanged-parts.md)
 - [Archives that cannot be read to their end](design/store/unreadable-archives.md)
@@ -104,8 +118,10 @@ out of date. [The manual](../README.md) describes today's product. Entries about
 ## Designs: swarm
 
 - [Casting onward, and mending among members](design/swarm/casting-onward.md)
+- [Casts (as of 0.3.1)](design/swarm/casts-in-0.3.1.md)
 - [Casts on real hosts](design/swarm/casts-on-real-hosts.md)
 - [One packet for a whole channel](design/swarm/casts.md). **Superseded** by [How a cast starts](design/swarm/starting-a-cast.md), [Running a cast for an uneven crowd](design/swarm/running-a-cast.md), [A broadcast of which any packets will do](design/swarm/interleaved-broadcast.md)
+- [Hops (as of 0.3.1)](design/swarm/hops-in-0.3.1.md)
 - [Each link carries one copy](design/swarm/hops.md)
 - [What an idle camp costs](design/swarm/idle.md)
 - [A broadcast of which any packets will do](design/swarm/interleaved-broadcast.md)
@@ -113,10 +129,12 @@ out of date. [The manual](../README.md) describes today's product. Entries about
 - [A relay that stores nothing](design/swarm/relay-only.md)
 - [Running a cast for an uneven crowd](design/swarm/running-a-cast.md)
 - [Who gets a scarce uplink](design/swarm/scarce-uplinks.md)
+- [Site messages, version 3 (as of 0.3.1)](design/swarm/site-election-in-0.3.1.md)
 - [One copy into a site on a channel, with no cast](design/swarm/site-on-one-channel.md)
 - [One copy across a site's link](design/swarm/sites.md)
 - [Where unicast's time goes](design/swarm/start-and-waste.md)
 - [How a cast starts](design/swarm/starting-a-cast.md)
+- [Swarm messages, version 3 (as of 0.3.1)](design/swarm/swarm-messages-in-0.3.1.md)
 - [Splitting the swarm](design/swarm/swarm-split.md)
 - [The tail, and peers that cannot keep up](design/swarm/tail.md)
 - [Urgent bundles](design/swarm/urgent-bundles.md)
@@ -130,6 +148,7 @@ out of date. [The manual](../README.md) describes today's product. Entries about
 - [Keeping CI short and steady](design/testing/ci-time.md)
 - [What the fixes since b96d476 cost](design/testing/cost-of-the-fixes.md)
 - [The fault suite](design/testing/fault-suite.md)
+- [Figures up to release 0.3.1](design/testing/figures-up-to-0.3.1.md)
 - [A yardstick that cannot be lucky](design/testing/matrix.md)
 - [Mixed histories on real processes](design/testing/mixed-histories.md)
 - [Mixed seeds](design/testing/mixed-seeds.md)

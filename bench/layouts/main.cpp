@@ -1,4 +1,4 @@
-// Compares layouts, schedules and ways to decode on one lossy link. docs/coding.md explains the method.
+// Compares layouts, schedules and ways to decode on one lossy link. docs/internals/coding.md explains the method.
 #include <fmt/core.h>
 #include <fmt/os.h>
 

@@ -1,4 +1,4 @@
-"""Turns one run on the link bed into figures. docs/benchmarks.md defines each."""
+"""Turns one run on the link bed into figures. bench/README.md defines each."""
 
 import math
 from dataclasses import dataclass

@@ -367,7 +367,7 @@ known issues at the time, and differ from one release to the next. The [main ind
 - [A read-only connection could read a mix of two versions](bug-new-reader-joins-new-log.md)
 - [A test of a reader raced the peer's next try](bug-new-reader-test-raced-the-next-try.md)
 - [Three ways in which readers were shut out of a public version](bug-new-readers-shut-out.md)
-- [A stick-fed laptop that refused a rollback needs `--number` (open)](bug-new-refused-rollback-needs-a-number.md)
+- [A stick-fed laptop that refused a rollback needs `--number` (open)](bug-new-refused-rollback-needs-a-number.md). **Superseded** by [A rollback is the publication of a stored version](../design/store/rollback-names-its-version.md)
 - [Work in a tree that could not be removed went unnoticed](bug-new-refused-tree-unwatched.md)
 - [An installation after a removal left the service disabled](bug-new-reinstall-stays-disabled.md)
 - [A program that opened its database by a relative name lost rows](bug-new-relative-name.md)
@@ -386,12 +386,12 @@ known issues at the time, and differ from one release to the next. The [main ind
 - [A laptop that was often restarted was turned away by its only contact](bug-new-restarted-laptop-is-told-to-come-back.md)
 - [A restored publisher was told to publish its old version again](bug-new-restored-publisher-told-to-roll-back.md)
 - [A machine that a thief had revoked served a lost laptop again](bug-new-revoked-machine-drops-other-revocations.md)
-- [`rollback` on a restored publisher sent older content](bug-new-rollback-by-a-backup.md)
+- [`rollback` on a restored publisher sent older content](bug-new-rollback-by-a-backup.md). **Superseded** by [A rollback is the publication of a stored version](../design/store/rollback-names-its-version.md)
 - [`rollback` ended a trial, and left the bad version on all machines](bug-new-rollback-ends-the-wrong-change.md)
-- [`rollback` skipped the versions that `--number` had passed](bug-new-rollback-over-skipped-versions.md)
+- [`rollback` skipped the versions that `--number` had passed](bug-new-rollback-over-skipped-versions.md). **Superseded** by [A rollback is the publication of a stored version](../design/store/rollback-names-its-version.md)
 - [`rollback` overlooked a version that `status` showed](bug-new-rollback-overlooks-a-stuck-version.md)
 - [`rollback` brought back withdrawn or stale files](bug-new-rollback-passes-an-overruled-version.md)
-- [A rollback and the version that it had missed split the fleet](bug-new-rollback-splits-the-fleet.md)
+- [A rollback and the version that it had missed split the fleet](bug-new-rollback-splits-the-fleet.md). **Superseded** by [A rollback is the publication of a stored version](../design/store/rollback-names-its-version.md)
 - [Room went to the wrong bundle, or stayed with one that did not need it](bug-new-room-goes-to-the-wrong-bundle.md)
 - [A save by rename closes the signed file](bug-new-save-by-rename-closes.md)
 - [The switch overwrote a file that a program had just saved](bug-new-save-into-a-free-name-overwritten.md)

@@ -1,5 +1,5 @@
 // The capacity bound: the time that the network's tightest cut needs, with nothing allowed for headers or delay.
-// docs/simulator.md lists the cuts.
+// sim/links.md lists the cuts.
 #pragma once
 
 #include "sim/engine/airtime.hpp"

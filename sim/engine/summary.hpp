@@ -1,4 +1,4 @@
-// A run's figures. docs/simulator.md explains each key.
+// A run's figures. sim/README.md explains each key.
 #pragma once
 
 #include <nlohmann/json.hpp>

@@ -1,5 +1,5 @@
 // Who gets what. The publisher may limit a version to some machines, and a machine may limit itself to some bundles.
-// See docs/audiences.md.
+// See docs/guide/updates.md.
 #pragma once
 
 #include <map>

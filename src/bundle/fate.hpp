@@ -1,4 +1,4 @@
-// What a version is to one machine. The peer and every command ask here. See docs/versions.md.
+// What a version is to one machine. The peer and every command ask here. See docs/internals/store.md.
 #pragma once
 
 #include "bundle/audience.hpp"

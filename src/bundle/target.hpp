@@ -1,4 +1,4 @@
-// Which of a bundle's versions a machine works on. See docs/versions.md.
+// Which of a bundle's versions a machine works on. See docs/internals/store.md.
 #pragma once
 
 #include <span>

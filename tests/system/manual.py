@@ -28,7 +28,10 @@ COMMANDS = (
 )
 STEERING = ("pause", "resume", "limit")  # they need a running peer
 COMMANDS += STEERING
-PAGES = [ROOT / "README.md", *sorted(ROOT.glob("docs/*.md"))]  # in docs/internals/formats, `kestrel link 2` and such are labels
+# In the formats, `kestrel link 3` and such are labels and not commands.
+MANUAL = [ROOT / "README.md", *(page for page in sorted(ROOT.glob("docs/**/*.md")) if page.parent.name != "formats")]
+PAGES_OF_TOOLS = sorted([*ROOT.glob("bench/*.md"), *ROOT.glob("sim/**/*.md")])
+PAGES = MANUAL + PAGES_OF_TOOLS
 FENCE = re.compile(r"^ *```(\w*)\n(.*?)^ *```$", re.MULTILINE | re.DOTALL)
 SPAN = re.compile(r"`([^`]+)`")
 

@@ -41,7 +41,6 @@ SAMPLES = {
 }
 # A run has no such hosts or ports, and no time for a fleet or a bundle of the size shown.
 SCALED = {"--http": "0", "--listen": "127.0.0.1:0", "--expect": "1", "--peers": "2", "--size": "200kB"}
-PAGES_OF_OTHER_PROGRAMS = {"benchmarks", "development", "fault-suite", "matrix", "performance", "simulator"}
 
 
 def is_placeholder(word):
@@ -220,9 +219,7 @@ def test_a_wrong_value_would_be_noticed(options):
     assert options[0][0] in refusal("demo", [], options)
 
 
-@pytest.mark.parametrize(
-    "page", [page for page in manual.PAGES if page.stem not in PAGES_OF_OTHER_PROGRAMS], ids=lambda page: page.name
-)
+@pytest.mark.parametrize("page", manual.MANUAL, ids=lambda page: page.name)
 def test_an_option_that_stands_by_itself_belongs_to_a_command(page):
     def accepts(command, option, value):
         if option not in options_of(command):
@@ -241,20 +238,20 @@ def test_an_option_that_stands_by_itself_belongs_to_a_command(page):
     [("RATE", "--up"), ("SIZE", "--size"), ("Times", "--link-rtt"), ("HOST:PORT", "--peer"), ("ADDR:PORT", "--listen")],
 )
 def test_every_example_of_a_value_is_accepted(kind, option):
-    [row] = re.findall(rf"^\| {kind} \|([^|]*)", (ROOT / "docs/commands.md").read_text(), re.MULTILINE)
+    [row] = re.findall(rf"^\| {kind} \|([^|]*)", (ROOT / "docs/reference/commands.md").read_text(), re.MULTILINE)
     for value in manual.SPAN.findall(row):
         assert refusal("demo" if kind == "SIZE" else "run", [], [(option, value)]) is None
 
 
-def test_the_example_of_a_configuration_file_is_accepted(tmp_path):
-    [example] = manual.blocks(ROOT / "docs/commands.md", "toml")
+@pytest.mark.parametrize("example", [block for page in manual.MANUAL for block in manual.blocks(page, "toml")])
+def test_an_example_of_a_configuration_file_is_accepted(example, tmp_path):
     (tmp_path / "kestrel.toml").write_text(example)
     done = kestrel("run", "--config", tmp_path / "kestrel.toml", "--fleet", tmp_path / "stop", code=2)
     assert str(tmp_path / "stop") in done.stderr
 
 
 def test_the_program_has_each_line_that_the_table_of_troubles_quotes():
-    table = (ROOT / "docs/operating.md").read_text().partition("| The log says")[2].partition("\n\n")[0]
+    table = (ROOT / "docs/guide/troubleshooting.md").read_text().partition("| The log says")[2].partition("\n\n")[0]
     quoted = [row.split("|")[1].strip().replace("(N ", "({} ") for row in table.splitlines()[2:]]
     program = Path(KESTREL).read_bytes()
     assert quoted

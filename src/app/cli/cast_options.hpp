@@ -1,4 +1,4 @@
-// The options of `run` that steer casts. See docs/casts.md.
+// The options of `run` that steer casts. See docs/guide/networks.md.
 #pragma once
 
 #include "app/cli/command.hpp"

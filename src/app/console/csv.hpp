@@ -1,4 +1,5 @@
-// An assessment as a table for a spreadsheet, for `kestrel fleet --csv`. docs/monitoring.md lists the columns.
+// An assessment as a table for a spreadsheet, for `kestrel fleet --csv`.
+// docs/reference/events.md lists the columns.
 #pragma once
 
 #include "app/console/listing.hpp"

@@ -1,4 +1,5 @@
-// An assessment as JSON, for the page and for `kestrel fleet --json`. docs/monitoring.md lists the keys.
+// An assessment as JSON, for the page and for `kestrel fleet --json`.
+// docs/reference/events.md lists the keys.
 #pragma once
 
 #include "app/console/history.hpp"

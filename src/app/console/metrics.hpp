@@ -1,4 +1,4 @@
-// Metrics in Prometheus's text format, version 0.0.4. docs/monitoring.md lists them.
+// Metrics in Prometheus's text format, version 0.0.4. Each has its own help text.
 #pragma once
 
 #include "app/node/events.hpp"

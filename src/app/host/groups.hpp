@@ -1,4 +1,5 @@
-// Decides on which of this machine's interfaces a peer's casts leave and arrive. See docs/casts.md.
+// Decides on which of this machine's interfaces a peer's casts leave and arrive.
+// See docs/guide/networks.md.
 #pragma once
 
 #include "app/host/group_inlet.hpp"

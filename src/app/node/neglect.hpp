@@ -1,5 +1,5 @@
 // A gateway fetches only what it wants itself. Mostly the rest can wait until it has finished, since the site's link is
-// full meanwhile. This tells when a member should take its place instead. See docs/audiences.md.
+// full meanwhile. This tells when a member should take its place instead. See docs/guide/updates.md.
 #pragma once
 
 #include "swarm/fetch/fetcher.hpp"

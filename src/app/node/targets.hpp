@@ -1,5 +1,5 @@
 // Tells the store which version of each bundle to fetch, and which others to keep for neighbours. It gathers what
-// bundle::choose_target needs to know. See docs/versions.md.
+// bundle::choose_target needs to know. See docs/internals/store.md.
 #pragma once
 
 #include <set>

@@ -9,7 +9,7 @@ namespace kestrel::code {
 
 // The most groups in one segment of a published version.
 constexpr std::uint32_t kGroupsMax = 64;
-// The other hard bounds on a published geometry. docs/coding.md derives the work and memory that follow from them.
+// The other hard bounds on a published geometry. docs/internals/coding.md gives their reasons.
 constexpr std::uint32_t kSymbolBytesMin = 16;
 constexpr std::uint32_t kPacketBytesMax = 1192;  // a symbol and its coefficients, which must fit one datagram
 constexpr std::uint32_t kMembersMax = 128;

@@ -1,4 +1,5 @@
-// The operator's list of the machines that must hold a copy. docs/monitoring.md has the forms that it may take.
+// The operator's list of the machines that must hold a copy.
+// docs/guide/monitoring.md has the forms that it may take.
 #pragma once
 
 #include <optional>

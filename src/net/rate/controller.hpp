@@ -1,5 +1,5 @@
 // Finds the rate that one bottleneck can carry. It steers by the queue, and puts a ceiling on a link that drops packets
-// without queueing them. docs/rate-control.md has the states and their reasons.
+// without queueing them. docs/internals/rate.md has the states and their reasons.
 #pragma once
 
 #include "net/rate/ceiling.hpp"

@@ -1,4 +1,4 @@
-// All the casts that this peer sends or hears. Joins the classes of this folder. See docs/casts.md.
+// All the casts that this peer sends or hears. Joins the classes of this folder. See docs/guide/networks.md.
 #pragma once
 
 #include "swarm/cast/broadcaster.hpp"

@@ -1,6 +1,6 @@
 // Passes bundles of any size on through a fixed amount of memory. It keeps a few seconds' worth of segments coming for
 // each neighbour that needs any, and forgets the oldest to make room. The rest of the peer fetches, recodes and serves
-// those as it does any others. See docs/relays.md.
+// those as it does any others. See docs/guide/networks.md.
 #pragma once
 
 #include <list>
