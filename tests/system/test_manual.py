@@ -38,6 +38,7 @@ SAMPLES = {
     "SECONDS": "600",
     "SIZE": "1MB",
     "TIME": "30min",
+    "VERSION": "1",
 }
 # A run has no such hosts or ports, and no time for a fleet or a bundle of the size shown.
 SCALED = {"--http": "0", "--listen": "127.0.0.1:0", "--expect": "1", "--peers": "2", "--size": "200kB"}
