@@ -20,11 +20,21 @@ PeerStatus status(bool verified, double progress = 0.5) {
   return {"laptop", "camp", {{"maps", 3, 77, 1000, verified, false, Obstacle::none, 1, progress, 1e6}}};
 }
 
-TEST(Card, SaysWhenAVerdictThatItKeepsWasGiven) {
-  PeerStatus kept = status(true);
-  EXPECT_FALSE(Card::parse(*signer(1).describe(kept).card).value().status.verified_at);
-  kept.verified_at = 1'800'000'000;
-  EXPECT_EQ(Card::parse(*signer(1).describe(kept).card).value().status.verified_at, kept.verified_at);
+// Of a ready laptop, with one more field.
+PeerStatus status_with_field(const Bytes& field) {
+  Bytes card = *signer(1).describe(status(true)).card;
+  card.insert(card.end() - sizeof(crypto::Signature), field.begin(), field.end());
+  return Card::parse(card).value().status;
+}
+
+TEST(Card, OfAnEarlierReleaseThatWasReadingItsCopyAgainIsNotReady) {
+  EXPECT_TRUE(status_with_field({}).all_ready());
+  EXPECT_FALSE(status_with_field({12, 1, 99}).all_ready());
+}
+
+TEST(Card, OfAnEarlierReleaseIsNoSource) {
+  EXPECT_TRUE(status_with_field({26, 0}).source);
+  EXPECT_FALSE(status_with_field({10, 0}).source);
 }
 
 TEST(Card, NamesLeftoversAndIgnoredPublicationsOrSaysThatThereAreMany) {

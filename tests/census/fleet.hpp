@@ -57,9 +57,6 @@ class Fleet {
     Bytes greeting() override { return {}; }
     void on_connected(Time now, link::ConnectionId connection, ByteView /*greeting*/) override {
       connections.push_back(connection);
-      auto& remote = const_cast<link::Remote&>(endpoint.remote(connection));
-      if (fleet_.earlier_release == index_ || fleet_.earlier_release == index_at(remote.address))
-        remote.capabilities &= ~link::kKnowsSources;
       census.on_connected(now, connection);
     }
     void on_message(Time now, link::ConnectionId connection, ByteView message) override {
@@ -95,8 +92,7 @@ class Fleet {
   std::function<SharedList(std::uint32_t index)> lists;
   std::optional<std::uint32_t> publisher;
   bool has_colleagues = false;
-  std::optional<std::uint32_t> earlier_release;  // the peer whose bearings have no sources
-  std::optional<link::Address> alias;            // a second address of the peer whose index it ends with
+  std::optional<link::Address> alias;  // a second address of the peer whose index it ends with
   // May change a message as it arrives, as bad memory would.
   std::function<void(std::uint32_t index, Bytes& message)> garble;
 

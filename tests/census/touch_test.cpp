@@ -1,6 +1,5 @@
 // Who is in touch with the fleet, and who is cut off although it has neighbours.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "tests/census/fleet.hpp"
 
@@ -60,8 +59,7 @@ TEST_P(Camp, IsCutOffTogetherWhenItsOnlyWayOutGoes) {
   EXPECT_EQ(fleet[4].connections.size(), 2);
 }
 
-TEST_P(Camp, AlsoBehindAPeerOfAnEarlierReleaseBesideItsOwnPublisher) {
-  fleet.earlier_release = 3;
+TEST_P(Camp, AlsoBehindItsOwnPublisher) {
   line_up_behind_a_colleague();
   EXPECT_EQ(in_touch_after(1min), kPeers - 1);
   fleet.kill(0);
@@ -69,19 +67,17 @@ TEST_P(Camp, AlsoBehindAPeerOfAnEarlierReleaseBesideItsOwnPublisher) {
   EXPECT_TRUE(fleet[kPeers - 1].census.touch().has_nearer());
 }
 
-// A known issue.
-TEST_P(Camp, AndIfThatPublisherIsOfAnEarlierRelease) {
-  fleet.earlier_release = 1;
-  fleet.garble = [&](std::uint32_t, Bytes& bytes) {  // which always gives its true distance
+TEST_P(Camp, AndIfThatPublisherTellsOnlyItsDistanceAsEarlierReleasesDo) {
+  fleet.garble = [&](std::uint32_t, Bytes& bytes) {
     auto message = decode(fleet.now(), bytes);
     auto* bearing = message && fleet.sender() == 1 ? std::get_if<Bearing>(&*message) : nullptr;
     if (bearing == nullptr) return;
-    bearing->hops = 0;
+    bearing->sources = {};
     bytes = encode(fleet.now(), *bearing);
   };
   line_up_behind_a_colleague();
   fleet.kill(0);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(in_touch_after(4min), 0), "");
+  EXPECT_EQ(in_touch_after(4min), 0);
 }
 
 TEST_P(Camp, IsInTouchThroughThePublisherThatIsNobodysContact) {

@@ -58,7 +58,7 @@ TEST_F(Wire2, TheHelloCarriesTheReleaseAndWhereTheDialCameFrom) {
   EXPECT_EQ(a.remote().release, own_release());
   EXPECT_EQ(b.remote().release, own_release());
   EXPECT_EQ(a.remote().seen_as, a.address());
-  EXPECT_EQ(a.remote().capabilities, kKnowsSources | (crypto::has_aes_instructions() ? kHasAes : 0));
+  EXPECT_EQ(a.remote().capabilities, crypto::has_aes_instructions() ? kHasAes : 0);
 }
 
 TEST(Hello, UnknownFieldsAndCapabilitiesArePassedOver) {

@@ -190,7 +190,7 @@ TEST(Go, AThiefsNumberOnAnAbsentMachineOfAnEarlierReleaseStillPreventsIt) {
 
 TEST(Go, ARestartedMachineOfAnEarlierReleaseDoesNotCountByItsLastCheck) {
   census::Row row = peer("laptop", {verified()});
-  row.status.verified_at = 1'800'000'000;
+  row.status.holdings[0].obstacle = census::Obstacle::rereading;
   EXPECT_THAT(reasons({row}, {.expected = 1}), Contains(Reason::too_few));
   EXPECT_EQ(assess(settled({row}), {.expected = 1}).peers.at(0).state, State::checking);
   EXPECT_THAT(reasons({row}, {.expected = 1, .live = true}), Contains(Reason::too_few));

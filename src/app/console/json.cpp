@@ -71,7 +71,7 @@ Json describe(const Peer& peer) {
   }
   json["only"] = row.status.only;
   json["unlisted_bundles"] = row.status.unlisted;
-  json["verified_at"] = row.status.verified_at ? Json(*row.status.verified_at) : Json();
+  json["verified_at"] = nullptr;  // kept for the programs that read it
   json["heads_hash"] = to_hex(row.status.digest.hash);
   return json;
 }

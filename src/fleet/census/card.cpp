@@ -28,14 +28,14 @@ enum class Tag : std::uint8_t {
   ticket = 3,
   caps = 5,
   paused = 6,
-  source = 10,
-  verified_at = 12,
+  rereading = 12,  // only on saved cards
   selective = 15,
   dropped = 20,
   leftovers = 21,
   ignored = 22,
   forerunners = 23,
-  signers = 25
+  signers = 25,
+  source = 26
 };
 
 // A pulse's unit: the low 7 bits of progress; its high 4 bits and the phase; the rate and "another unit follows".
@@ -129,8 +129,6 @@ Bytes write_tagged(const PeerStatus& status, std::size_t list_bytes_max) {
   if (status.ticket) write_field(out, Tag::ticket, status.ticket->encode());
   if (status.limits.up > 0 || status.limits.down > 0) write_field(out, Tag::caps, write_caps(status.limits));
   if (status.limits.paused) write_field(out, Tag::paused);
-  if (status.source) write_field(out, Tag::source);
-  write_number_field(out, Tag::verified_at, status.verified_at.value_or(0));
   if (status.selective) write_field(out, Tag::selective);
   if (!status.dropped.empty()) write_field(out, Tag::dropped, write_names(status.dropped, list_bytes_max));
   if (!status.leftovers.empty()) write_field(out, Tag::leftovers, write_names(status.leftovers, list_bytes_max));
@@ -145,6 +143,7 @@ Bytes write_tagged(const PeerStatus& status, std::size_t list_bytes_max) {
     Writer(signers).sized(bits);
   }
   if (!signers.empty() && signers.size() <= kSignersBytesMax) write_field(out, Tag::signers, signers);
+  if (status.source) write_field(out, Tag::source);
   return fields;
 }
 
@@ -168,8 +167,9 @@ void read_tagged(PeerStatus& status, Tag tag, Reader& value) {
     case Tag::source:
       status.source = true;
       break;
-    case Tag::verified_at:
-      status.verified_at = value.varint();
+    case Tag::rereading:
+      for (Holding& holding : status.holdings) holding.obstacle = Obstacle::rereading;
+      status.unlisted_unready = status.unlisted;
       break;
     case Tag::dropped:
       status.dropped = bundle::read_words(value);

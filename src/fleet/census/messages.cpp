@@ -134,10 +134,10 @@ Testimony read_testimony(Reader& in) {
 
 void write_bearing(Writer& out, const Bearing& bearing) {
   for (const std::uint32_t number : {bearing.serial, bearing.heard, bearing.hops}) out.varint(number);
-  out.u8((bearing.unconfirmed ? 1 : 0) | (bearing.sources ? 2 : 0));
-  if (bearing.sources) {
-    out.varint(bearing.sources->size());
-    for (const auto& [source, hops] : *bearing.sources) {
+  out.u8((bearing.unconfirmed ? 1 : 0) | (bearing.sources.empty() ? 0 : 2));
+  if (!bearing.sources.empty()) {
+    out.varint(bearing.sources.size());
+    for (const auto& [source, hops] : bearing.sources) {
       out.varint(source);
       out.varint(hops);
     }
@@ -150,9 +150,8 @@ Bearing read_bearing(Reader& in) {
   const std::uint64_t flags = in.varint(3);
   bearing.unconfirmed = (flags & 1) != 0;
   if ((flags & 2) != 0) {
-    Bearing::Sources& sources = bearing.sources.emplace();
     for (auto left = in.varint(Bearing::kSourcesMax); left > 0; --left)
-      sources.insert({in.varint(), in.varint32(Bearing::kCutOff - 1)});
+      bearing.sources.insert({in.varint(), in.varint32(Bearing::kCutOff - 1)});
   }
   if (in.left() > 0) bearing.as_contact = link::Address::read(in);
   return bearing;

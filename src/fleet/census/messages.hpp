@@ -139,7 +139,6 @@ struct Bearing {
   // Hops, by source: kOfAll, or else a publisher's tag in the upper half, and the number of its bundles in the lower.
   using Sources = std::map<std::uint64_t, std::uint32_t>;
   static constexpr std::uint64_t kOfAll = 0;
-  static constexpr std::uint64_t kOfNone = 1ULL << 32;  // an anchor that may be cut off itself
   static constexpr std::size_t kSourcesMax = 32;
 
   std::uint32_t serial = 0;  // rises when the sender has something new to say
@@ -147,7 +146,7 @@ struct Bearing {
   std::uint32_t hops = kCutOff;
   bool unconfirmed = false;                 // answer it
   std::optional<link::Address> as_contact;  // the receiver is a first contact of the sender's, at this address
-  std::optional<Sources> sources;           // without them, its anchor is a source of all
+  Sources sources;                          // only these put the receiver in touch. An anchor may be cut off itself
 };
 
 using Message = std::variant<Offer, Seek, Report, Ack, Deposit, Receipt, HandoverReceipt, ListRequest, ListPage,

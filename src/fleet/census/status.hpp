@@ -20,6 +20,7 @@ enum class Obstacle : std::uint8_t {
   hook_failed,
   publication_ignored,  // this version has overridden one that was published here, and that the fleet never took
   untrusted,            // its signer's key has been replaced, and the operator did not keep it
+  rereading = 255,      // release 0.3.0 called a copy verified while it read that again after a start
 };
 
 // The bytes that travel for each byte of a version that is still missing. Compression, local files and patches make it
@@ -99,9 +100,6 @@ struct PeerStatus {
   std::vector<std::string> only;        // its patterns
   bool selective = false;               // its list has an audience, or a head that is not among its holdings
   std::optional<trust::Ticket> ticket;  // by which it is admitted, unless it is listed
-  // Release 0.3.0 calls a copy verified while it reads that again after a start, and then gives the Unix time of its
-  // last finished check. Such a machine does not count.
-  std::optional<std::uint64_t> verified_at;
   std::vector<std::string> dropped;    // bundles that it still has, though its patterns leave them out. Or kManyDropped
   std::vector<std::string> leftovers;  // bundles of which it has, or may have, files that it knows to be withdrawn
   // Bundles of which it knows that the fleet ignored a publication. Each has the short id of the newest version for all

@@ -5,12 +5,6 @@ namespace {
 
 constexpr Duration kPollEvery = 100ms;  // at the most, since a first contact has thousands of neighbours
 constexpr Duration kGapMin = 300ms, kGapMax = 10s;
-// An earlier release passes on nothing but its distance. From this one on, its anchor may be cut off itself.
-constexpr std::uint32_t kHopsInDoubt = 8;
-
-Bearing::Sources of_all(std::uint32_t hops) {
-  return hops < Bearing::kCutOff ? Bearing::Sources{{Bearing::kOfAll, hops}} : Bearing::Sources{};
-}
 
 }  // namespace
 
@@ -42,23 +36,16 @@ bool Touch::has_only_equals_to_ask() const {
 }
 
 Bearing::Sources Touch::find_sources() const {
-  if (last_contact_ || own_source_ == Bearing::kOfAll) return of_all(0);
+  if (last_contact_ || own_source_ == Bearing::kOfAll) return {{Bearing::kOfAll, 0}};
   Bearing::Sources found;
   const auto add = [&](std::uint64_t source, std::uint32_t hops) {
     if (hops < Bearing::kCutOff && (!found.contains(source) || hops < found[source])) found[source] = hops;
   };
-  std::uint32_t by_hearsay = Bearing::kCutOff;  // an earlier release does not say what kind its anchor is
   for (const auto& [connection, known] : known_) {
-    if (!known.knows_sources && known.hops > 0) {
-      if (known.hops < kHopsInDoubt) by_hearsay = std::min(by_hearsay, known.hops + 1);
-      continue;
-    }
     for (const auto& [source, hops] : known.sources) add(source, hops + 1);
   }
-  if (has_published_ && (!found.contains(Bearing::kOfAll) || found[Bearing::kOfAll] > 1)) add(Bearing::kOfNone, 0);
-  if (!found.contains(Bearing::kOfNone)) add(Bearing::kOfAll, by_hearsay);
   if (own_source_) add(*own_source_, 0);
-  if (found.contains(Bearing::kOfAll)) found.erase(found.upper_bound(Bearing::kOfNone), found.end());
+  if (found.contains(Bearing::kOfAll)) return {{Bearing::kOfAll, found[Bearing::kOfAll]}};
   while (found.size() > Bearing::kSourcesMax) found.erase(std::prev(found.end()));
   return found;
 }
@@ -77,7 +64,6 @@ void Touch::on_reached(const link::Address& address, const link::PeerId& peer) {
 
 void Touch::on_connected(link::ConnectionId connection) {
   Known& known = known_[connection];
-  known.knows_sources = (neighbours_.remote(connection).capabilities & link::kKnowsSources) != 0;
   known.woken = std::exchange(known.dormant, false);
   changed_ = true;
 }
@@ -97,8 +83,7 @@ void Touch::on(Time now, link::ConnectionId from, const Bearing& bearing) {
     known.own.heard = bearing.serial;
     known.names_this_peer = bearing.as_contact.has_value();
     set_hops(known, bearing.hops);
-    const Bearing::Sources sources = bearing.sources.value_or(of_all(bearing.hops));
-    changed_ |= std::exchange(known.sources, sources) != sources;
+    changed_ |= std::exchange(known.sources, bearing.sources) != bearing.sources;
   }
   named_ |= bearing.as_contact.has_value();
   if (bearing.as_contact && std::ranges::count(contacts_, *bearing.as_contact) > 0)
@@ -125,19 +110,14 @@ Time Touch::poll(Time now) {
   repeat_at_ = kNever;
   const std::uint32_t own_hops = hops();
   sources_ = find_sources();
-  const bool goes_without_saying = sources_ == of_all(own_hops);
-  const bool may_be_cut_off = !in_touch() && (has_contacts_ || !is_anchor());
   for (auto& [connection, known] : known_) {
     if (known.dormant) continue;
     const link::Remote& remote = neighbours_.remote(connection);
     const auto as_contact = this->as_contact(connection);
-    const bool tells_sources = !goes_without_saying && known.knows_sources;
-    const auto sources = tells_sources ? std::optional(sources_) : std::nullopt;
-    const std::uint32_t told = may_be_cut_off && !known.knows_sources ? std::max(own_hops, kHopsInDoubt) : own_hops;
-    if (std::exchange(known.woken, false) || known.own.hops != told || known.own.as_contact != as_contact ||
-        known.own.sources != sources) {
-      known.own.sources = sources;
-      known.own.hops = told;
+    if (std::exchange(known.woken, false) || known.own.hops != own_hops || known.own.as_contact != as_contact ||
+        known.own.sources != sources_) {
+      known.own.sources = sources_;
+      known.own.hops = own_hops;
       known.own.as_contact = as_contact;
       tell(now, connection, known);
     } else if (now >= known.repeat_at) {

@@ -67,7 +67,7 @@ class Touch {
     Bearing::Sources sources;
     Time repeat_at = kNever;
     Duration gap{};
-    bool dormant = false, woken = false, knows_sources = false;
+    bool dormant = false, woken = false;
     bool names_this_peer = false;  // as one of its first contacts
   };
 

@@ -44,8 +44,7 @@ void Witnesses::set_own(const PeerStatus& status) {
   publisher_ = status.publisher;
   has_lost_head_ = status.has_lost_head;
   sole_publisher_ = status.publisher && !status.has_colleagues;
-  complete_ =
-      !published_here_.empty() && !status.verified_at && std::ranges::all_of(status.holdings, &Holding::verified);
+  complete_ = !published_here_.empty() && std::ranges::all_of(status.holdings, &Holding::verified);
   if (complete_ && !was_complete) asked_at_ = kLongAgo;
 }
 

@@ -41,7 +41,7 @@ Excuse excuse_of(const Peer& peer, const Standing& standing, const Targets& targ
 void judge(Peer& peer, const Targets& targets, const Goal& goal, bool all_withdrawn) {
   const Standing standing = targets.judge(peer);
   peer.excuse = excuse_of(peer, standing, targets, goal);
-  peer.own_state = std::min(standing.state, peer.row.status.verified_at ? State::checking : State::verified);
+  peer.own_state = standing.state;
   const State state = peer.state = shown_state(peer, goal, all_withdrawn);
   const double rate = standing.bytes_per_second;
 

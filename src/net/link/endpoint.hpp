@@ -33,9 +33,9 @@ using PeerId = crypto::PublicKey;
 using Release = std::array<std::uint8_t, 3>;
 // What a peer can do, as bits. A feature that not every release of this wire has takes the next one.
 using Capabilities = std::uint64_t;
-constexpr Capabilities kHasAes = 1;        // in hardware
-constexpr Capabilities kOnlooker = 2;      // it is a command, whose identity ends with it
-constexpr Capabilities kKnowsSources = 4;  // it reads those of a census::Bearing
+constexpr Capabilities kHasAes = 1;    // in hardware
+constexpr Capabilities kOnlooker = 2;  // it is a command, whose identity ends with it
+// The bit 4 stays unset. An earlier release that saw it would pass on sources that it has only guessed.
 
 // The top four bits of a message's first byte say which part of the peer it is for. The rest are that part's.
 enum class Channel : std::uint8_t {

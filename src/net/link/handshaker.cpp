@@ -27,8 +27,7 @@ Handshaker::Handshaker(const EndpointConfig& config, Sender& sender)
            .certificate = suite_->certificate(),
            .run = fresh_token(),
            .release = own_release(),
-           .capabilities =
-               kKnowsSources | (crypto::has_aes_instructions() ? kHasAes : 0) | (config.is_onlooker ? kOnlooker : 0),
+           .capabilities = (crypto::has_aes_instructions() ? kHasAes : 0) | (config.is_onlooker ? kOnlooker : 0),
            .site = config.site.substr(0, kSiteBytesMax)},
       random_(fresh_token()) {}
 
