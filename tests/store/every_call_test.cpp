@@ -262,18 +262,29 @@ class Trial {
   }
 
   // The signed files that programs find through OUT/NAME, as they were before the user wrote to them.
-  Files shown() {
+  Files shown(const std::string& top = "/out/maps") {
     Files found;
     for (const auto& [relative, bytes] : version(scene_.lone, 1).files) {
-      const Bytes there = User::without_marks(disk().get(disk::join("/out/maps", relative)).value_or(Bytes{}));
+      const Bytes there = User::without_marks(disk().get(disk::join(top, relative)).value_or(Bytes{}));
       if (!there.empty()) found[relative] = there;
     }
     return found;
   }
 
+  // The switch of a folder with a database takes the name away, but only while a link says where it is to lead again.
+  bool has_way_back() {
+    if (scene_.lone || disk().outside().stat("/out/maps")) return false;
+    return std::ranges::any_of(must(disk().outside().list("/out/.kestrel")), [&](const disk::Entry& entry) {
+      const auto text = disk().outside().read_link("/out/.kestrel/" + entry.name);
+      return entry.name.ends_with(".back") && text && is_one_version(shown("/out/" + *text));
+    });
+  }
+
+  [[nodiscard]] bool is_one_version(const Files& found) const { return found == before_ || found == goal_->files; }
+
   void expect_one_version() {
     const Files found = shown();
-    if (found == before_ || found == goal_->files) return;
+    if (is_one_version(found) || has_way_back()) return;
     // Without an exchange it takes two renames to replace anything but a link.
     const bool is_real = scene_.job == Job::takeover || scene_.job == Job::adoption;
     const bool may_be_missing = scene_.disk == Disk::no_links || (scene_.disk == Disk::no_exchange && is_real) ||

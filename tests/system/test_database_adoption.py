@@ -127,7 +127,7 @@ def test_a_program_that_comes_in_the_first_switch_gets_the_file_that_its_path_na
     site.options = NO_WAIT if lone else []  # a folder's databases have been seen closed since its adoption
     site.start().wait_for("complete")
     wait_until(lambda: lone or site.name.is_symlink())
-    with barrier.before("exchange", site.name) as stop:
+    with barrier.before("exchange rename", site.name) as stop:
         site.update()
         stop.wait()
         late = Program(site.database).at_a_lease()

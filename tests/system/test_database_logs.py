@@ -20,7 +20,8 @@ def versions_with_logs(out):
 
 def kill_in_the_exchange(site, barrier, side):
     """A program has died with rows in its log, and with half of a transaction."""
-    with site.change_held_by_a_writer(site.update) as writer, getattr(barrier, side)("exchange", site.name) as stop:
+    calls = "exchange rename" if side == "before" else "exchange symlink"
+    with site.change_held_by_a_writer(site.update) as writer, getattr(barrier, side)(calls, site.name) as stop:
         writer.overwrite_half()
         writer.kill()
         stop.wait()
@@ -182,7 +183,7 @@ def test_a_commit_to_two_databases_that_was_cut_short_is_undone_in_both(fleet, b
 def test_a_kill_before_the_exchange_costs_a_version_with_signed_logs_nothing(fleet, barrier, companions, old_written):
     site = Site(fleet, journal="wal" if "-wal" in companions else "delete", under=barrier.under())
     old = site.database.resolve()
-    with barrier.before("exchange", site.name) as stop:
+    with barrier.before("rename", site.name) as stop:
         site.update(companions)
         stop.wait()
         site.peer.kill()

@@ -8,12 +8,13 @@ import sys
 from contextlib import nullcontext
 
 import pytest
-from databases import Site, version_of
+from databases import AS_OLD_SQLITE, Site, version_of
 from harness import wait_until
 from mounted import BLIND, mounted
 
 SWITCHES = int(os.environ.get("KESTREL_SWITCHES", "15"))
-STEPS = [("rename", "*/_versions/*"), ("symlink", "*/_versions/*"), ("exchange", "*/maps"), ("fsync", "*/out")]
+STEPS = [("rename", "*/_versions/*"), ("symlink", "*/out/[_.]*"), ("fsync", "*/out")]
+STEPS += [("exchange rename", "*/out/maps"), ("exchange symlink", "*/out/maps")]  # the name goes, and it comes
 MOMENTS = [(side, *step) for side, step in itertools.product(("before", "after"), STEPS)]
 
 # An update needs a moment at which no clerk is at work. A slow disk leaves none, so they come ever more seldom.
@@ -66,7 +67,7 @@ def kill_in_an_update(site, barrier, chance):
     site.start()
 
 
-@pytest.mark.parametrize("setting", ["wal", "rollback", "lone", "overlay", "bindfs", "no leases"])
+@pytest.mark.parametrize("setting", ["wal", "rollback", "lone", "overlay", "bindfs", "no leases", "old SQLite"])
 @pytest.mark.parametrize("kills", [False, True])
 def test_programs_that_open_commit_and_close_lose_no_row_across_many_switches(fleet, barrier, tmp_path, setting, kills):
     chance = random.Random(1)
@@ -74,7 +75,7 @@ def test_programs_that_open_commit_and_close_lose_no_row_across_many_switches(fl
     with mounted(setting, peer.out) if setting in ("overlay", "bindfs") else nullcontext():
         journal = "delete" if setting == "rollback" else "wal"
         site = Site(fleet, setting == "lone", journal, [*barrier.under(), *(BLIND if leaseless else ())], peer)
-        command = [sys.executable, "-c", CLERK, site.database]
+        command = [sys.executable, "-c", AS_OLD_SQLITE + CLERK if "old" in setting else CLERK, site.database]
         with (tmp_path / "committed").open("a") as committed:
             orders = [tmp_path / "stop", tmp_path / "rest", "0.06"]
             clerks = [subprocess.Popen([*command, name, *orders], stdout=committed) for name in "abc"]

@@ -174,7 +174,7 @@ def test_so_is_any_file_that_may_be_a_database_or_its_log(fleet, barrier):
     with closing(sqlite3.connect(f"file:{site.signed}?mode=ro", uri=True)) as viewer:
         viewer.execute("select * from note")  # which leaves an empty log and its index
     site.install()
-    with barrier.after("exchange", site.name) as stop:
+    with barrier.after("symlink", site.name) as stop:
         site.publish()
         stop.wait()
         assert [path.name for path in site.name.iterdir() if path.stat().st_nlink > 1] == ["picture"]

@@ -8,6 +8,7 @@ import pytest
 from databases import NO_WAIT, Program, Site, make_database, program, rows_under, version_of
 from harness import KESTREL, PATIENCE_S, WITHOUT_OVERRIDE, events_in, kestrel, snapshot, wait_until, write_random
 from mounted import BLIND, mounted
+from test_switch_moment import switched_under_a_program
 from trees import files_under, kept
 
 
@@ -144,12 +145,12 @@ def test_a_program_that_keeps_opening_a_database_holds_an_update_only_while_the_
     """It comes in every switch, and is gone at every look."""
     site = Site(fleet, under=barrier.under())
     old, rows = site.database.resolve(), {"first", "second", "third"}
-    stop = barrier.before("exchange", site.name)
+    stop = barrier.before("rename", site.name)
     site.update()
     for text in sorted(rows):
         stop.wait()
         with Program(old.name, "rw", old.parent).at_a_lease() as visitor:
-            stop, passed = barrier.before("exchange", site.name, skip=1), stop  # the exchange that points back
+            stop, passed = barrier.before("rename", site.name), stop
             passed.release()
             visitor(text)
     stop.wait()
@@ -183,105 +184,29 @@ def test_a_database_whose_writers_do_not_show_holds_nothing_up_and_loses_no_row(
     assert site.settled_rows() == {"mine"}
 
 
-def switch_with_a_late_writer(site, barrier, meanwhile, companions=()):
-    """Returns a program that came for the old database as the link was exchanged, and what `meanwhile` has returned."""
-    with barrier.after("exchange", site.name) as after:
-        with barrier.before("exchange", site.name) as before:
-            site.update(companions)
-            before.wait()
-            late = Program(site.database).at_a_lease()
-        after.wait()
-        assert site.name.resolve().parent.name.startswith("2-")
-        return late, meanwhile()
-
-
 @pytest.mark.parametrize("killed", [False, True])
-@pytest.mark.parametrize(("lone", "journal"), [(False, "wal"), (True, "wal"), (False, "delete")])
-def test_the_link_is_pointed_back_before_a_late_writer_is_let_through(fleet, barrier, lone, journal, killed):
-    site = Site(fleet, lone, journal, barrier.under())
-
-    def meanwhile():
-        second, reader = Program(site.database), Program(site.database, "ro")
-        second.opened() if lone else second.at_a_lease()
-        reader.opened() if lone or journal == "delete" else reader.at_a_lease()
+def test_the_switch_of_a_lone_database_stands_and_a_late_writer_keeps_its_version(fleet, barrier, killed):
+    """Every SQLite seeks its log beside the file itself."""
+    site = Site(fleet, lone=True, under=barrier.under())
+    with switched_under_a_program(site, barrier, old=False) as late:
+        second = program(site.database)
         if killed:
             site.peer.kill()
-        return second, reader
-
-    late, (second, reader) = switch_with_a_late_writer(site, barrier, meanwhile)
-    with late.opened(), second, reader:
-        assert version_of(site.database) == (2 if killed and lone else 1)
+    with late.opened(), second:
         if killed:
             site.start()
-        else:
-            site.wait_until_held()
         late("old" * 3000)
-        if lone:  # whose log every SQLite seeks beside the file itself
-            second("new" * 3000)
-        assert late.sees() == (1, {"old" * 3000})
-        if not lone:
-            assert second.is_refused()
-            late.close()
-            second("new" * 3000)
-        assert second.sees() == reader.sees() == (2, {"new" * 3000})
+        second("new" * 3000)
+        assert (late.sees(), second.sees()) == ((1, {"old" * 3000}), (2, {"new" * 3000}))
+        assert version_of(site.database) == 2
     site.update()
     assert site.settled_rows() == {"old" * 3000, "new" * 3000}
 
 
-def test_so_it_is_on_a_drive_with_no_exchange(fleet, barrier):
-    peer = fleet.machine()
-    with mounted("bindfs", peer.out):
-        site = Site(fleet, under=barrier.under(), peer=peer)
-        with barrier.before("rename", site.name) as stop:
-            site.update()
-            stop.wait()
-            late = Program(site.database).at_a_lease()
-        with late:
-            late("mine")
-            assert (late.sees(), version_of(site.database)) == ((1, {"mine"}), 1)
-        assert site.settled_rows() == {"mine"}
-
-
-@pytest.mark.parametrize("overtaken", [False, True])
-def test_what_is_written_to_the_new_tree_after_the_link_was_pointed_back_is_kept(fleet, barrier, overtaken):
-    site = Site(fleet, under=barrier.under())
-    late, readme = switch_with_a_late_writer(site, barrier, lambda: (site.name / "readme").open("ab", buffering=0))
-    with late, readme:
-        site.wait_until_held()
-        if overtaken:
-            site.update()
-            wait_until(lambda: site.peer.status()[0]["version"] == 3)
-        readme.write(b"mine")
-    wait_until(lambda: any(path.read_bytes().endswith(b"mine") for path in kept(site.peer) if path.is_file()))
-    assert site.settled_rows() == set()
-
-
-@pytest.mark.parametrize("lone", [False, True])
-def test_an_update_arrives_however_often_it_is_written_to_and_the_link_is_pointed_back(fleet, barrier, lone):
-    site, rows = Site(fleet, lone, under=barrier.under()), {f"row {n}" for n in range(4)}
-    before = barrier.before("exchange", site.name)
-    site.update()
-    for row in rows:
-        before.wait()
-        with Program(site.database).at_a_lease(), barrier.after("exchange", site.name) as after:
-            before.release()
-            after.wait()
-            new, by_link = site.database.resolve(), program(site.database) if lone else None
-            before = barrier.before("exchange", site.name, skip=1)  # the exchange that points back
-            with barrier.before("unlink", site.peer.out / "_versions/maps/0-*") as tidying:
-                after.release()
-                tidying.wait()
-                with by_link or program(new) as clerk:
-                    clerk(row)
-                    assert clerk.sees() == (2, {row})
-    before.release()
-    assert site.settled_rows() == rows
-
-
 def test_a_program_that_comes_and_goes_while_a_switch_is_prepared_does_not_undo_it(fleet, barrier):
     site = Site(fleet, under=barrier.under())
-    undone = barrier.before("exchange", site.name, skip=1)
-    with barrier.before("fsync", site.peer.out / "_versions/maps/0-*") as preparing:
+    undone = barrier.before("rename", site.name, skip=1)
+    with barrier.before("symlink", site.peer.out / ".kestrel/_home*") as preparing:
         site.update()
         preparing.wait()
         with program(site.database) as visitor:
@@ -293,7 +218,10 @@ def test_a_program_that_comes_and_goes_while_a_switch_is_prepared_does_not_undo_
 
 def test_a_restart_after_the_link_was_pointed_back_needs_no_fetch_and_keeps_nothing(fleet, barrier):
     site = Site(fleet, under=barrier.under())
-    late, _ = switch_with_a_late_writer(site, barrier, lambda: None, ["-wal", "-shm"])
+    with barrier.before("rename", site.name) as stop:
+        site.update(["-wal", "-shm"])
+        stop.wait()
+        late = Program(site.database).at_a_lease()
     with late:
         site.wait_until_held()
         site.peer.stop()
@@ -304,19 +232,19 @@ def test_a_restart_after_the_link_was_pointed_back_needs_no_fetch_and_keeps_noth
 
 
 @pytest.mark.parametrize("open_files", [400, 4000])
-def test_a_program_waits_at_the_last_of_many_databases_or_keeps_its_version_there(fleet, barrier, open_files):
+def test_a_program_that_comes_for_the_last_of_many_databases_keeps_its_version(fleet, barrier, open_files):
     for number in range(450):
         make_database(fleet.folder / f"tree/a{number}")
     site = Site(fleet, under=[*barrier.under(), "prlimit", f"--nofile={open_files}"])
-    with barrier.before("exchange", site.name) as stop:
+    with barrier.before("rename", site.name) as stop:
         site.update(["-wal"])
         stop.wait()
-        late = Program(site.database).at_a_lease() if open_files > 1800 else Program(site.database)
+        late = Program(site.database).at_a_lease()
     with late:
         late("mine")
         version, rows = late.sees()
         assert rows == {"mine"}
-        assert open_files < 1800 or version == version_of(site.database) == 1, "its path names another file"
+        assert version == version_of(site.database) == 1, "its path names another file"
     site.update()
     assert site.settled_rows() == {"mine"}
 
@@ -327,7 +255,7 @@ def test_import_points_the_link_back_too(fleet, barrier, tmp_path):
     site.update()
     kestrel("export", tmp_path / "stick", *site.source.places[:6])
     command = [KESTREL, "import", tmp_path / "stick", *site.peer.places]
-    with barrier.before("exchange", site.name) as stop:
+    with barrier.before("rename", site.name) as stop:
         importer = subprocess.Popen(command, env=barrier.env())
         stop.wait()
         late = Program(site.database).at_a_lease()

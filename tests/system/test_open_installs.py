@@ -3,16 +3,13 @@
 import os
 import shutil
 import subprocess
-from contextlib import suppress
-from pathlib import Path
 
-from databases import Program, Site, commit_and_die
+from databases import Site, commit_and_die
 from harness import KESTREL, expect, known_bug, wait_until, write_random
 from mounted import mounted, run
 from test_closed_files import between_two_looks
 from test_door import wait_for_repair
 from test_former_folders import has_records, plugged_in, wait_for_absent_drive, wait_for_the_outcome
-from test_switch_moment import switched_under_a_program
 from users import PEER, site  # noqa: F401
 from work import WORK, holders, withdraw
 
@@ -72,23 +69,6 @@ def test_nor_is_the_name_ever_missing_there(fleet, barrier, tmp_path):
             source.publish(write_random(tmp_path / "v2", 1000, seed=2))
             switching.wait()
             expect((peer.out / "maps").exists(), "programs find no version")
-
-
-@known_bug("a program that is locked out of the new database is let in if the peer's child is killed too")
-def test_a_program_stays_locked_out_when_the_peers_container_is_stopped(fleet, barrier):
-    site = Site(fleet, under=["unshare", "--pid", "--kill-child", "--mount-proc", *barrier.under()])
-    with switched_under_a_program(site, barrier) as late:
-        early = Program(site.database, old=True).at_a_lease()
-        new = site.database.resolve()
-    with late.opened(), early.opened():
-        late("old")
-        assert early.is_refused()
-        site.peer.kill()
-        wait_until(lambda: f":{new.stat().st_ino} " not in Path("/proc/locks").read_text(), "its children to end")
-        is_refused = False
-        with suppress(ValueError):  # it dies of a malformed database
-            is_refused = early.is_refused("pragma user_version")
-        expect(is_refused, "it reads the new file with the old log")
 
 
 @known_bug("on an overlay, nothing tells a closed save over a file with two names from a closing")
@@ -172,12 +152,3 @@ def test_a_backup_does_not_pass_for_what_an_earlier_release_installed_with_no_li
         run("cp", "-r", "--preserve=timestamps", tmp_path / "backup", peer.out / "maps")
         verified = subprocess.run([KESTREL, "verify", *peer.places], capture_output=True, check=False)
         expect(verified.returncode != 0, "the removed file passes for a user's own")
-
-
-@known_bug("a connection that was made in a switch that went back is locked out, whatever its SQLite")
-def test_a_new_sqlite_is_not_locked_out(fleet, barrier):
-    site = Site(fleet, under=barrier.under())
-    with switched_under_a_program(site, barrier) as late:
-        early = Program(site.database).at_a_lease()
-    with early, late.opened():
-        expect(not early.is_refused("select * from note"), "it finds the database locked")

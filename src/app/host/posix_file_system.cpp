@@ -151,10 +151,6 @@ class PosixFile final : public disk::File {
   std::unique_ptr<disk::Barrier> bar(std::span<File* const> files, disk::Bars bars) override {
     return raise_barrier(descriptors_of(files), bars);
   }
-  std::unique_ptr<disk::Heir> appoint_heir(std::span<File* const> files, disk::Bars bars,
-                                           const disk::Heir::Will& will) override {
-    return bequeath_barriers(descriptors_of(files), bars, will);
-  }
 
   void expose_mapped_writes(std::uint64_t offset, std::uint64_t size) override {
     if (file_system_type(fd_.get()) == OVERLAYFS_SUPER_MAGIC) {

@@ -11,8 +11,6 @@
 #include <thread>
 
 #include "app/host/fd.hpp"
-#include "app/host/fence.hpp"
-#include "app/host/heir.hpp"
 #include "app/host/open_files.hpp"
 #include "app/host/system.hpp"
 
@@ -106,12 +104,13 @@ bool meets_lock(int fd, short type) {
 class Leases final : public disk::Barrier {
  public:
   Leases(std::vector<int> fds, disk::Bars bars)
-      : fds_(std::move(fds)), type_(lock_type(bars)), found_(fds_.size(), Writers::unknown) {
+      : fds_(std::move(fds)),
+        type_(bars == disk::Bars::writers ? F_RDLCK : F_WRLCK),
+        found_(fds_.size(), Writers::unknown) {
     for (std::size_t file = 0; file < fds_.size(); ++file) {
       const Sight sight = sight_of(fds_[file]);
       const Lease lease = take_lease(fds_[file], sight, type_);
       if (lease == Lease::granted) found_[file] = Writers::none;
-      if (lease == Lease::refused && is_fenced(fds_[file], disk::Bars::everyone)) continue;  // it can do no harm
       // On a share, a lock may show a program of another machine.
       if (lease != Lease::refused && (sight == Sight::all || !meets_lock(fds_[file], F_RDLCK))) continue;
       release();
@@ -151,8 +150,7 @@ class Leases final : public disk::Barrier {
 Writers find_writers(int fd) {
   const Sight sight = sight_of(fd);
   const Lease lease = take_lease(fd, sight);
-  // A fence has a handle for writing, which would hide any other.
-  if (lease == Lease::refused) return is_fenced(fd, disk::Bars::everyone) ? Writers::unknown : Writers::some;
+  if (lease == Lease::refused) return Writers::some;
   if (lease == Lease::granted) ::fcntl(fd, F_SETLEASE, F_UNLCK);
   if (lease == Lease::granted && sight == Sight::all) return Writers::none;
   const auto table = OpenFiles::recent();
@@ -174,15 +172,6 @@ bool has_only_local_writers(const std::string& path) {
 
 std::unique_ptr<disk::Barrier> raise_barrier(std::vector<int> fds, disk::Bars bars) {
   return std::make_unique<Leases>(std::move(fds), bars);
-}
-
-// The heir is not told which leases were granted, so it asks for each again.
-std::unique_ptr<disk::Heir> bequeath_barriers(std::vector<int> fds, disk::Bars bars, const disk::Heir::Will& will) {
-  std::erase_if(fds, [](int fd) { return sight_of(fd) == Sight::none; });
-  const auto waits = [type = lock_type(bars)](int fd) {
-    return ::fcntl(fd, F_SETLEASE, type) == 0 ? ::fcntl(fd, F_GETLEASE) != type : errno == EAGAIN;
-  };
-  return fds.empty() ? nullptr : appoint_heir(fds, waits, will);
 }
 
 }  // namespace kestrel::host

@@ -15,7 +15,5 @@ bool has_only_local_writers(const std::string& path);
 
 // As disk::File::bar. The descriptors must be for reading, and outlast the barrier.
 std::unique_ptr<disk::Barrier> raise_barrier(std::vector<int> fds, disk::Bars bars);
-// As disk::File::appoint_heir.
-std::unique_ptr<disk::Heir> bequeath_barriers(std::vector<int> fds, disk::Bars bars, const disk::Heir::Will& will);
 
 }  // namespace kestrel::host

@@ -105,26 +105,6 @@ class Barrier {
   virtual void keep_up(Duration time) = 0;
 };
 
-// While it exists, the barriers at its files outlast a kill of this process by a moment. If a program waits at one
-// then, a link that has just been changed is put back before that program is let through.
-//
-// Programs wait at the successors too. If the link goes back, SQLite finds one that has been opened meanwhile locked,
-// until it is closed or a switch to it has stood. That holds whatever becomes of this object or this process.
-class Heir {
- public:
-  // A database that the new link leads to.
-  struct Successor {
-    std::string path;
-    Bars bars;
-  };
-  struct Will {
-    std::string link, old_text, new_text;
-    std::string spare;  // a name on the same file system that is free then, or has what `link` had
-    std::vector<Successor> successors;
-  };
-  virtual ~Heir() = default;
-};
-
 // An open regular file. It outlives its name, as on POSIX.
 class File {
  public:
@@ -176,11 +156,6 @@ class File {
   [[nodiscard]] virtual bool has_other_handle() { return false; }
   // Raises a barrier at `files`, of which this is one. They must be open for reading, and outlast it.
   virtual std::unique_ptr<Barrier> bar(std::span<File* const> files, Bars bars) = 0;
-  // For barriers that are yet to be raised at `files`. It must end on this thread. Null if there can be none.
-  virtual std::unique_ptr<Heir> appoint_heir(std::span<File* const> /*files*/, Bars /*bars*/,
-                                             const Heir::Will& /*will*/) {
-    return nullptr;
-  }
 
   // A write through a memory mapping moves the file's times only if its page is clean. This cleans a range, so that the
   // next such write shows. It may use up this handle's notice of a failed write, so the handle must be for reading.

@@ -41,6 +41,7 @@ Result<const Earlier*> Installer::shown() {
 }
 
 void Installer::adopt() {
+  if (is_pending()) std::ignore = switch_.restore_name(ledger_.home_named(ledger_.home));  // or else show() tries
   if (!ledger_.home.empty() || !context_.originals.check_way(ledger_.head, ledger_.path, false)) return;
   if (const auto earlier = shown()) std::ignore = switch_.adopt(**earlier);
   std::ignore = follow_name(context_, account_);
@@ -104,9 +105,10 @@ Status Installer::sync_place() {
 
 Status Installer::show() {
   if (ledger_.switching) KESTREL_TRY(sync_place());
+  const Home home = ledger_.home_named(ledger_.home);
+  if (is_pending()) KESTREL_TRY(switch_.restore_name(home));
   const Earlier* real = KESTREL_TRY(shown());
   KESTREL_TRY(switch_.adopt(*real));
-  const Home home = ledger_.home_named(ledger_.home);
   Status switched = switch_.show(*KESTREL_TRY(shown()), home, location_);
   unsynced_ = !switched && records::shown_top(context_.disk, ledger_.path) == location_.top;
   shown_.reset();

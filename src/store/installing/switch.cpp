@@ -11,6 +11,9 @@
 namespace kestrel::store {
 namespace {
 
+// A link, in a note about the arriving home, that is a copy of the one which a switch takes away.
+constexpr std::string_view kWayBackMemoSuffix = ".back";
+
 bool is_unsupported(const Status& status) { return !status && status.error().kind == Error::Kind::bad_input; }
 
 Result<std::optional<disk::Kind>> kind_at(disk::FileSystem& disk, const std::string& path) {
@@ -119,8 +122,13 @@ Status Switch::show(const Earlier& shown, const Home& home, Location& location) 
 
 // Leaves either the new link at the name, or nothing.
 Status Switch::replace(const Earlier& shown, const Home& home) {
+  const std::optional<Home> linked = KESTREL_TRY(records::linked_home(disk_, path_, head_->name));
+  // Every SQLite follows a link to a file when it seeks the log, so only a folder's programs are in danger.
+  const bool has_databases =
+      linked && KESTREL_TRY(kind_at(disk_, linked->top)) == disk::Kind::folder && KESTREL_TRY(wait(home.top)).any();
   const Home way_out = KESTREL_TRY(make_way_out(shown));
   const auto change = [&]() -> Status {
+    if (has_databases) return relink_when_quiet(way_out, *linked, home);
     const bool links = KESTREL_TRY(has_links());
     if (links) KESTREL_TRY(make_link_in(way_out, home.link()));
     // No sync may come between this and the change, since a program that comes meanwhile undoes that.
@@ -129,9 +137,10 @@ Status Switch::replace(const Earlier& shown, const Home& home) {
     Status copied = copy_logs(context_, path_, way_out);  // an exchange can do without, as it leaves no name free
     if (!links) return copied ? move_out(way_out, leases) : copied;
     KESTREL_TRY(leases.check_unopposed());
+    const std::optional<Home> leaving = KESTREL_TRY(records::linked_home(disk_, path_, head_->name));
     if (Status exchanged = disk_.exchange(way_out.top, path_); !is_unsupported(exchanged)) {
       KESTREL_TRY(std::move(exchanged));
-      Status unopposed = leases.outlast_openers();
+      Status unopposed = leaving ? Status{} : leases.outlast_openers();  // a real file's programs go by this name
       // Only moving it again could make a real file's move durable after a failed sync.
       if (unopposed && KESTREL_TRY(kind_at(disk_, way_out.top)) != disk::Kind::link)
         unopposed = disk_.sync_folder(way_out.folder);
@@ -141,11 +150,12 @@ Status Switch::replace(const Earlier& shown, const Home& home) {
         std::ignore = send_logs_after(disk_, path_, way_out);  // or else the pruning does
       return unopposed;
     }
-    const std::optional<Home> linked = KESTREL_TRY(records::linked_home(disk_, path_, head_->name));
-    if (linked && !KESTREL_TRY(may_be_saved_over(disk_, path_, *linked))) return rename_link_over(way_out, leases);
+    if (leaving && !KESTREL_TRY(may_be_saved_over(disk_, path_, *leaving))) return disk_.rename(way_out.top, path_);
     KESTREL_TRY(disk_.remove(way_out.top));
     KESTREL_TRY(std::move(copied));
-    return linked ? relink_in_two_steps(way_out, home) : move_out(way_out, leases);
+    if (!leaving) return move_out(way_out, leases);
+    leases = {};
+    return relink_when_quiet(way_out, *leaving, home);  // one rename would replace a saved file unseen
   };
   Status changed = change();
   // A later sync would not make up for one of this home that has failed.
@@ -153,24 +163,41 @@ Status Switch::replace(const Earlier& shown, const Home& home) {
   return changed && !tidied && tidied.error().kind == Error::Kind::io ? tl::unexpected(tidied.error()) : changed;
 }
 
-// The name is missing between two calls, where one rename would replace a saved file unseen. SQLite follows a link to
-// a file when it seeks the log, so no program is a reason to go back.
-Status Switch::relink_in_two_steps(const Home& way_out, const Home& home) {
-  KESTREL_TRY(disk_.rename(path_, way_out.top));
-  // A power cut could keep the new link, and lose the move of a file that has just been saved.
-  if (KESTREL_TRY(kind_at(disk_, way_out.top)) != disk::Kind::link) KESTREL_TRY(disk_.sync_folder(way_out.folder));
-  std::ignore = disk_.make_link(path_, home.link());  // or else show() does, and says why it cannot
-  return disk_.sync_folder(way_out.folder);
+// Takes the name away, and shows the new tree only once no program that came by the old link has a database open.
+// Whenever the peer dies, the name is missing or leads to the tree that such a program has opened.
+Status Switch::relink_when_quiet(const Home& way_out, const Home& linked, const Home& home) {
+  const std::string way_back = home.memo(kWayBackMemoSuffix);
+  Leases leases;
+  const auto relink = [&]() -> Status {
+    KESTREL_TRY(disk::remove_tree(disk_, way_back));
+    KESTREL_TRY(disk_.make_link(way_back, linked.link()));
+    KESTREL_TRY(disk_.sync_folder(disk::parent_of(way_back)));
+    leases = KESTREL_TRY(wait(home.top, way_out.top));
+    if (!KESTREL_TRY(exists(disk_, path_))) return {};
+    KESTREL_TRY(leases.check_unopposed());
+    KESTREL_TRY(disk_.rename(path_, way_out.top));
+    // A power cut could keep the new link, and lose the move of a file that has just been saved.
+    if (KESTREL_TRY(kind_at(disk_, way_out.top)) != disk::Kind::link) KESTREL_TRY(disk_.sync_folder(way_out.folder));
+    KESTREL_TRY(leases.outlast_openers());
+    if (leases.any()) {  // a database may have had no lease, as when it has just been made
+      leases = {};
+      KESTREL_TRY(wait(home.top, way_out.top));
+    }
+    Status made = disk_.make_link(path_, home.link());
+    return made || made.error().kind == Error::Kind::exists ? Status{} : made;  // show() says who has the name
+  };
+  Status relinked = relink();
+  KESTREL_TRY(restore_name(home));  // before the leases let a program through
+  return relinked;
 }
 
-Status Switch::rename_link_over(const Home& way_out, Leases& leases) {
-  const std::string before = KESTREL_TRY(disk_.read_link(path_));
-  KESTREL_TRY(disk_.rename(way_out.top, path_));
-  Status unopposed = leases.outlast_openers();
-  if (unopposed) return {};
-  KESTREL_TRY(make_link_in(way_out, before));
-  KESTREL_TRY(disk_.rename(way_out.top, path_));
-  return unopposed;
+Status Switch::restore_name(const Home& home) {
+  const std::string way_back = home.memo(kWayBackMemoSuffix);
+  if (!KESTREL_TRY(exists(disk_, way_back))) return {};
+  Status made = disk_.make_link(path_, KESTREL_TRY(disk_.read_link(way_back)));
+  if (!made && made.error().kind != Error::Kind::exists) KESTREL_TRY(disk_.rename_to_free(way_back, path_));
+  KESTREL_TRY(disk_.sync_folder(context_.config.out));
+  return disk::remove_tree(disk_, way_back);
 }
 
 // The name is missing from here on, and never a mix of both trees.

@@ -17,6 +17,9 @@ class Switch {
 
   // Makes a real folder a link to itself, which changes the meaning of no path. Does nothing where that cannot be done.
   Status adopt(const Earlier& shown);
+  // If a switch to `home` has left the name free, gives it back to the tree that had it. `home` has not been shown
+  // then.
+  Status restore_name(const Home& home);
   // Fails with `busy` while OUT/NAME must stay as it is, and so may show() and take_away().
   Status approach(const Earlier& shown, const std::string& arriving);
   // Fails as the last call did, if the same file still holds OUT/NAME. This is quick.
@@ -36,8 +39,7 @@ class Switch {
   Result<bool> tidy(const Home& way_out);
   Status make_link_in(const Home& way_out, const std::string& text);
   Status replace(const Earlier& shown, const Home& home);
-  Status rename_link_over(const Home& way_out, Leases& leases);
-  Status relink_in_two_steps(const Home& way_out, const Home& home);
+  Status relink_when_quiet(const Home& way_out, const Home& linked, const Home& home);
   Status move_out(const Home& way_out, Leases& leases);
   Status take_free_name(const Home& home, Location& location);
   Status move_top(Location& location, const std::string& to);

@@ -42,7 +42,7 @@ Status Leases::check_unopposed() {
 
 Status Leases::outlast_openers() {
   KESTREL_TRY(check_unopposed());
-  if (first_found(disk::Writers::none)) barrier_->keep_up(disk::kOpenGrace);
+  if (any()) barrier_->keep_up(disk::kOpenGrace);
   return check_unopposed();
 }
 
@@ -124,8 +124,7 @@ Status Wait::check_all_give_leases(std::span<const disk::Database> databases) {
   return {};
 }
 
-Result<Leases> Wait::lease(std::span<const disk::Database> databases, disk::Bars bars,
-                           const std::optional<disk::Heir::Will>& will) {
+Result<Leases> Wait::lease(std::span<const disk::Database> databases, disk::Bars bars) {
   Leases leases;
   std::vector<disk::File*> files;
   for (const disk::Database& database : databases) {
@@ -135,8 +134,6 @@ Result<Leases> Wait::lease(std::span<const disk::Database> databases, disk::Bars
     files.push_back(leases.files_.emplace_back(std::move(*file)).get());
     leases.paths_.push_back(database.path);
   }
-  // This is slow, so it comes before the leases: a program that meets them puts the switch off.
-  if (will && !files.empty()) leases.heir_ = files.front()->appoint_heir(files, bars, *will);
   for (int look = 1; !files.empty(); ++look) {
     leases.barrier_.reset();
     leases.barrier_ = files.front()->bar(files, bars);
@@ -175,29 +172,7 @@ Result<Leases> Wait::pass(const std::string& arriving, const std::string& way_ou
   std::span<const disk::Database> rest = all;
   for (; rest.size() > most; rest = rest.subspan(std::min(most, rest.size() - most)))
     KESTREL_TRY(lease(rest.first(std::min(most, rest.size() - most)), bars));
-  const auto next = Home::named(context_.config.out, name_, disk::name_of(disk::parent_of(arriving)));
-  // Every SQLite follows a link to a file.
-  const bool is_folder = context_.disk.stat(top).value_or(disk::Stat{}).kind == disk::Kind::folder;
-  if (!linked || !is_folder || !next || way_out.empty() || rest.empty()) return lease(rest, bars);
-  return lease(
-      rest, bars,
-      disk::Heir::Will{path, linked->link(), next->link(), way_out, KESTREL_TRY(successors(shown, top, arriving))});
-}
-
-// A reader takes any write-ahead log that it finds for its own, but is only refused at another file's journal.
-Result<std::vector<disk::Heir::Successor>> Wait::successors(std::span<const disk::Database> shown,
-                                                            const std::string& top, const std::string& arriving) {
-  std::map<std::string, bool> write_ahead;
-  for (const disk::Database& it : shown) write_ahead[arriving + it.path.substr(top.size())] = it.write_ahead;
-  for (const disk::Database& it : KESTREL_TRY(databases_in(arriving, false))) write_ahead[it.path] |= it.write_ahead;
-  std::vector<disk::Heir::Successor> found;
-  for (auto it = write_ahead.rbegin(); it != write_ahead.rend() && found.size() < leases_max(); ++it) {
-    // Opening a file that both trees share would break the peer's own lease.
-    const auto file = context_.disk.stat(it->first);
-    if (file && file->kind == disk::Kind::file && file->names == 1)
-      found.push_back({it->first, it->second ? disk::Bars::everyone : disk::Bars::writers});
-  }
-  return found;
+  return lease(rest, bars);
 }
 
 Status Wait::recheck() {

@@ -13,6 +13,8 @@ namespace kestrel::store {
 // While these last, a program that would have held the switch waits in its call to open.
 class Leases {
  public:
+  // Whether a program can be waiting at any.
+  [[nodiscard]] bool any() const { return first_found(disk::Writers::none).has_value(); }
   // Fails with `busy` if a program has come.
   Status check_unopposed();
   // The same, also if one comes within kOpenGrace.
@@ -26,7 +28,6 @@ class Leases {
   std::vector<std::string> paths_;
   std::vector<std::unique_ptr<disk::File>> files_;
   std::unique_ptr<disk::Barrier> barrier_;
-  std::unique_ptr<disk::Heir> heir_;
 };
 
 class Wait {
@@ -52,10 +53,7 @@ class Wait {
   Result<std::vector<disk::Database>> in_replaced_trees(const std::set<std::string>& other_tops);
   Result<bool> turns_to_write_ahead(std::span<const disk::Database> shown, const std::string& shown_top,
                                     const std::string& arriving);
-  Result<std::vector<disk::Heir::Successor>> successors(std::span<const disk::Database> shown, const std::string& top,
-                                                        const std::string& arriving);
-  Result<Leases> lease(std::span<const disk::Database> databases, disk::Bars bars,
-                       const std::optional<disk::Heir::Will>& will = {});
+  Result<Leases> lease(std::span<const disk::Database> databases, disk::Bars bars);
   void add_blank_files(std::vector<disk::Database>& shown, const std::string& top, const std::string& arriving);
   Status check_all_give_leases(std::span<const disk::Database> databases);
   [[nodiscard]] std::size_t leases_max() const;
