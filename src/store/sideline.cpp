@@ -2,18 +2,24 @@
 
 #include "bundle/fate.hpp"
 #include "bundle/target.hpp"
+#include "store/records/withdrawn_files.hpp"
 
 namespace kestrel::store {
 
-std::map<std::string, std::uint64_t> lowest_numbers_in(disk::FileSystem& disk, const std::string& out) {
-  std::map<std::string, std::uint64_t> numbers;
-  for (const disk::Entry& door :
-       disk.list(disk::join(out, paths::kVersionsFolder)).value_or(std::vector<disk::Entry>{})) {
-    const std::vector<Home> homes = records::list_homes(disk, out, door.name).value_or(std::vector<Home>{{}});
-    if (!homes.empty()) numbers[door.name] = std::ranges::min(homes, {}, &Home::number).number;
-    if (homes.empty() && disk.stat(disk::join(out, door.name))) numbers[door.name] = 0;  // a drive with no links
+std::set<std::string> bundles_in(disk::FileSystem& disk, const std::string& out) {
+  const auto list = [&](const std::string& folder) { return disk.list(folder).value_or(std::vector<disk::Entry>{}); };
+  std::set<std::string> names;
+  for (const disk::Entry& door : list(disk::join(out, paths::kVersionsFolder))) names.insert(door.name);
+  for (const auto& [folder, end] : {std::pair(paths::workshop(out), paths::kLabelMark), {paths::aside(out), '-'}}) {
+    for (const disk::Entry& entry : list(folder)) {
+      if (const std::size_t size = entry.name.rfind(end); size != std::string::npos)
+        names.insert(entry.name.substr(0, size));
+    }
   }
-  return numbers;
+  std::erase_if(names, [&](const std::string& name) {
+    return !bundle::check_bundle_name(name) || records::has_no_files(disk, disk::join(out, name));
+  });
+  return names;
 }
 
 Sideline::Sideline(disk::FileSystem& disk, const Config& config, const crypto::PublicKey& id, Outputs& outputs)
@@ -81,10 +87,8 @@ std::vector<std::vector<Ledger>> Sideline::release_untrusted(const trust::Record
 }
 
 bool Sideline::must_adopt(const bundle::SignedHead& head) const {
-  const auto in_out = config_.left_in_out.find(head->name);
   const auto [first, last] = here_.equal_range(head->name);
-  return (in_out != config_.left_in_out.end() && in_out->second < head->floor) ||
-         std::any_of(first, last, [&](const auto& it) { return bundle::withdraws(head, it.second); });
+  return std::any_of(first, last, [&](const auto& it) { return bundle::withdraws(head, it.second); });
 }
 
 }  // namespace kestrel::store

@@ -7,8 +7,8 @@
 
 namespace kestrel::store {
 
-// For Config::left_in_out: of each bundle that has a home in that output folder.
-std::map<std::string, std::uint64_t> lowest_numbers_in(disk::FileSystem& disk, const std::string& out);
+// The bundles of which a peer has left files in that output folder, whether or not they are on record.
+std::set<std::string> bundles_in(disk::FileSystem& disk, const std::string& out);
 
 class Sideline {
  public:
@@ -27,7 +27,7 @@ class Sideline {
   std::vector<Ledger> release(const bundle::SignedHead& head);
   // Those of each bundle that is left out, and whose installed version programs must no longer be shown.
   std::vector<std::vector<Ledger>> release_untrusted(const trust::Records& trust);
-  // A head of a bundle that is left out, which must become the target all the same since it withdraws what is here.
+  // A head of a bundle that is left out, which must become the target all the same since it withdraws a ledger.
   [[nodiscard]] bool must_adopt(const bundle::SignedHead& head) const;
 
  private:

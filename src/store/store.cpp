@@ -6,6 +6,7 @@
 #include "core/base/spacing.hpp"
 #include "store/bundle_jobs.hpp"
 #include "store/claim.hpp"
+#include "store/lookout.hpp"
 #include "store/records/heads_by_key.hpp"
 #include "store/records/paths.hpp"
 #include "store/records/trust_files.hpp"
@@ -44,7 +45,8 @@ class Store::Parts {
         sideline_(disk, config_, crypto::public_key(claim_.identity()), outputs),
         shared_{disk, config_, whole_sync_, originals_, room_, stuck_, installed_},
         look_job_(lanes_.work.add({[this](Time now) { return look(now); }})),
-        search_job_(lanes_.work.add({[this](Time now) { return search_out(now); }})) {
+        search_job_(lanes_.work.add({[this](Time now) { return search_out(now); }})),
+        lookout_job_(lanes_.work.add({[this](Time now) { return look_out(now); }})) {
     // A version that is not taken never gets a ledger, and would keep the list full for good.
     const bool is_crowded = config_.only_name.empty() && stuck_.is_full();
     for (const bundle::SignedHead& head : stuck_.heads()) {
@@ -123,9 +125,14 @@ class Store::Parts {
     if (all_read) {
       for (auto& [name, ledgers] : std::exchange(found_, {}))
         hand_over(sideline_.sift(name, std::move(ledgers), bundles_.contains(name)));
-      for (const bundle::SignedHead& head : std::exchange(passed_, {})) {
+      take_findings();
+      for (bundle::SignedHead& head : std::exchange(passed_, {})) {
         by_key_.add(head);
         if (sideline_.must_adopt(head)) heard_.push_back({head, Adopt{head}});
+        head.weigh(*trust_);
+        if (head->floor == 0 || !head.is_trusted() || !concerns(head)) continue;
+        lookout_.watch(head);
+        lanes_.work.wake(lookout_job_);
       }
       for (Head& heard : std::exchange(heard_, {})) {
         heard.head.weigh(*trust_);
@@ -176,6 +183,27 @@ class Store::Parts {
     search_by_.reset();
     for (const bundle::SignedHead& head : *heads) submit(Remember{head});
     return kNever;
+  }
+
+  Time look_out(Time now) {
+    if (lookout_.is_idle() || lanes_.closing.load()) return kNever;
+    for (Lookout::Finding& finding : lookout_.look(shared_.disk, config_)) findings_.push(std::move(finding));
+    lanes_.work.wake(look_job_);
+    return now + kReviewEvery;
+  }
+
+  // Once the store works on a bundle, that removes what it can, and tells the Node of the rest.
+  void take_findings() {
+    for (auto& [head, any] : findings_.take_all()) {
+      head.weigh(*trust_);
+      if (bundles_.contains(head->name) || !head.is_trusted()) {
+        lookout_.forget(head->name);
+        continue;
+      }
+      const auto [told, is_new] = told_of_leftovers_.try_emplace(head->name, any);
+      if (std::exchange(told->second, any) != any || is_new) outputs_.notify(Leftovers{head->name, any});
+      if (any && !sideline_.choice().asks_for(head->name)) heard_.push_back({head, Adopt{head}});
+    }
   }
 
   void take_passes() {
@@ -283,7 +311,9 @@ class Store::Parts {
   InstalledTrees installed_;
   Sideline sideline_;
   Shared shared_;
-  Schedule::JobId look_job_, search_job_;
+  Schedule::JobId look_job_, search_job_, lookout_job_;
+  Lookout lookout_;
+  Inbox<Lookout::Finding> findings_;
   Inbox<Head> heads_;
   Inbox<Pass> passes_;
   Inbox<Trust> trusts_, searches_;
@@ -298,6 +328,7 @@ class Store::Parts {
   std::map<std::string, BundleJobs> bundles_;
   std::map<std::string, std::vector<Ledger>> found_;  // these three wait while a ledger is unreadable
   std::vector<Head> heard_;
+  std::map<std::string, bool> told_of_leftovers_;
   std::vector<bundle::SignedHead> passed_;
   std::multimap<Time, bundle::SignedHead> unrecorded_;  // updates, by when each should have a ledger
   std::set<std::string> known_, reported_;              // folders of versions

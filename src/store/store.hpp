@@ -62,9 +62,7 @@ struct Config {
   bool database_wait = true;                    // see wait.hpp. Only programs with SQLite before 3.39 need it
   std::size_t open_files_max = 1600;            // of the process
   std::string machine;                          // its name. Without one, it takes any trial
-  // The lowest number of a version in `out`, for each bundle that `only` leaves out. It may have no ledger.
-  std::map<std::string, std::uint64_t> left_in_out;
-  std::vector<std::string> only;  // the patterns of --only
+  std::vector<std::string> only;                // the patterns of --only
 };
 
 // Pruning reads all of the old version, so a peer that has been told to stop leaves it for its next start, with a

@@ -35,9 +35,7 @@ def test_an_edited_file_prevents_a_go_after_its_name_is_published_again(fleet, t
     assert not is_go(source)
     assert "may be left in" in laptop.log()
     assert "may be left in" in laptop.status()[0]["obstacle"]
-    said = laptop.verify()
-    assert str(work) in said.stdout
-    assert "prevents a go" in said.stderr
+    assert str(work) in laptop.verify(code=1).stdout
     work.unlink()
     wait_until(lambda: is_go(source), "the go")
     laptop.verify()

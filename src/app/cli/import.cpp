@@ -9,6 +9,7 @@
 #include "app/cli/screen.hpp"
 #include "app/cli/stick_report.hpp"
 #include "app/cli/text.hpp"
+#include "app/cli/withdrawn_files.hpp"
 #include "app/host/lock_holder.hpp"
 #include "app/host/posix_file_system.hpp"
 #include "app/host/system.hpp"
@@ -71,7 +72,11 @@ class Import final : public Command {
       }
     }
     if (!outcome.carried.empty()) screen.say("Start this machine's peer, and it serves its site.");
-    return report_failures(screen, outcome);
+    const Exit exit = report_failures(screen, outcome);
+    if (exit != Exit::done || outcome.carried.empty()) return exit;
+    const WithdrawnFiles found = KESTREL_TRY(find_withdrawn_files(request_.state, fleet.publisher, request_.out));
+    for (const auto& [bundle, left] : found) screen.warn(left);
+    return found.empty() ? exit : Exit::incomplete;
   }
 
  private:

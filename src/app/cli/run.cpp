@@ -11,6 +11,7 @@
 #include "app/cli/places.hpp"
 #include "app/cli/publication_watch.hpp"
 #include "app/cli/trust_service.hpp"
+#include "app/cli/withdrawn_files.hpp"
 #include "app/hooks/finish_line.hpp"
 #include "app/host/clock.hpp"
 #include "app/host/hung_path.hpp"
@@ -162,14 +163,23 @@ class Run final : public Command, private host::Observer {
     publications_.reset();
     hook_.reset();
     daemon_.reset();  // last, since it keeps the state folder locked
+    const bool succeeded = !exit_when_complete_ || (finish_.succeeded() && has_no_withdrawn_files());
     if (!screen_->drain_while_read([&] { return watch.signalled() ? kReaderHoldsStop : kReaderHoldsExit; })) {
       screen_->warn("standard output did not take all the events");
       if (exit_when_complete_) return Exit::incomplete;
     }
-    return !exit_when_complete_ || finish_.succeeded() ? Exit::done : Exit::incomplete;
+    return succeeded ? Exit::done : Exit::incomplete;
   }
 
  private:
+  // The store has closed, so all that it can remove has gone.
+  bool has_no_withdrawn_files() {
+    const auto found = find_withdrawn_files(config_.store.state, config_.store.publisher, config_.store.out);
+    if (!found) screen_->warn(found.error().message);
+    for (const auto& [bundle, left] : found.value_or(WithdrawnFiles{})) screen_->warn(left);
+    return found && found->empty();
+  }
+
   Status become_relay() {
     for (const auto& [given, option] : {std::pair{!config_.node.only.empty(), "only"},
                                         {!config_.store.seed_from.empty(), "seed-from"},
@@ -211,16 +221,15 @@ class Run final : public Command, private host::Observer {
   // The state folder may have been lost, so the output folder is asked too.
   void find_dropped_bundles() {
     if (config_.node.only.empty()) return;
-    store::Config& store = config_.store;
+    const store::Config& store = config_.store;
     const bundle::Choice choice({}, {}, config_.node.only);
     const auto list = [out = store.out] {
       host::PosixFileSystem own;
-      return store::lowest_numbers_in(own, out);
+      return store::bundles_in(own, out);
     };
     if (const auto found = store.hung_out ? std::nullopt : host::within(store::kDiskPatience, list))
-      store.left_in_out = *found;
-    std::erase_if(store.left_in_out, [&](const auto& it) { return choice.asks_for(it.first); });
-    for (const auto& left : store.left_in_out) config_.node.dropped.push_back(left.first);
+      std::ranges::remove_copy_if(*found, std::back_inserter(config_.node.dropped),
+                                  std::bind_front(&bundle::Choice::asks_for, &choice));
     const auto versions = records::read_versions(disk_, store.state, store.publisher);
     for (const records::Ledger& ledger : versions.value_or(records::Versions{}).ledgers) {
       if (!choice.asks_for(ledger.head->name) && !(ledger.head->withdrawn && ledger.complete))

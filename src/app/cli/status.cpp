@@ -8,6 +8,7 @@
 #include "app/cli/peer_word.hpp"
 #include "app/cli/screen.hpp"
 #include "app/cli/text.hpp"
+#include "app/cli/withdrawn_files.hpp"
 #include "app/host/control_socket.hpp"
 #include "app/host/patience.hpp"
 #include "app/host/posix_file_system.hpp"
@@ -94,7 +95,8 @@ std::string ignored_text(disk::FileSystem& disk, const std::string& state, const
 
 // Why a copy does not count for a go, even once it is complete. Empty if nothing is known against it.
 std::string obstacle_text(disk::FileSystem& disk, const std::string& state, const records::VersionStatus& version,
-                          const records::Report& report, std::span<const records::Publication> publications) {
+                          const records::Report& report, std::span<const records::Publication> publications,
+                          const std::string& withdrawn_files) {
   const bundle::SignedHead& head = version.head;
   if (!head.is_trusted()) return fmt::format("it {}", bundle::kUntrustedText);
   for (const records::Publication& own : publications) {
@@ -104,7 +106,7 @@ std::string obstacle_text(disk::FileSystem& disk, const std::string& state, cons
   }
   if (std::string ignored = ignored_text(disk, state, head->name, report, publications); !ignored.empty())
     return ignored;
-  if (std::string left = records::read_leftovers(disk, state, head.id()); !left.empty()) return left;
+  if (!withdrawn_files.empty() && withdrawn_files != version.problem) return withdrawn_files;
   if (!version.complete) return "";
   return HookRecords(disk, state).owed(head) ? "its --on-complete command has not succeeded yet" : "";
 }
@@ -253,6 +255,7 @@ class ShowStatus final : public Command {
                     CastReport(ask<host::control::CastStatus>(state_, host::control::AskCasts{}))};
     Screen screen(json_);
     std::set<std::string> hung;
+    WithdrawnFiles withdrawn = find_withdrawn_files(state_, report, "");
     for (records::BundleStatus bundle : report.bundles) {
       // A version that is served in place is complete only once the output folder has no older one.
       if (bundle.newest.complete) bundle.installed.reset();
@@ -262,15 +265,18 @@ class ShowStatus final : public Command {
         bundle.newest.complete = false;
         bundle.newest.problem = fmt::format("{} does not answer: check its drive or share", bundle::shown(bundle.out));
       }
-      show(screen, bundle, obstacle_text(disk, state_, bundle.newest, report, publications),
+      show(screen, bundle,
+           obstacle_text(disk, state_, bundle.newest, report, publications, withdrawn[bundle.newest.head->name]),
            leftovers.value_or(Leftovers{}), peer);
     }
     const std::vector<records::DamagedRecord> damaged = damaged_or_lost(report, publications);
     for (const records::DamagedRecord& record : damaged) show(screen, record, peer);
     for (const std::string& pattern : report.unmatched)
       show(screen, {.problem = bundle::unmatched_text(pattern)}, peer);
-    show_passed(screen, report,
-                [&](const std::string& bundle) { return ignored_text(disk, state_, bundle, report, publications); });
+    show_passed(screen, report, [&](const std::string& bundle) {
+      const std::string ignored = ignored_text(disk, state_, bundle, report, publications);
+      return ignored.empty() ? withdrawn[bundle] : ignored;
+    });
     const bool none = report.bundles.empty() && damaged.empty();
     if (none) screen.say("No bundles yet.");
     for (const node::Cause& cause : peer.causes) {

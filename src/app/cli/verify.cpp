@@ -30,15 +30,15 @@ void show(Screen& screen, const verify::Verdict& verdict) {
     outcome = fmt::format("{} in {}{}{}", counted(verdict.faults(), "difference"), verdict.path,
                           outcome.empty() ? "" : ", and ", outcome);
   }
+  const std::string obstacle = verdict.obstacle.empty() ? "" : "; " + verdict.obstacle;
   screen.result(version_event("verdict", head,
-                              {{"ok", verdict.ok()},
+                              {{"ok", verdict.passes()},
                                {"content_hash", head.root.bytes > 0 ? JsonValue{content_hash(head)} : JsonValue{}},
                                {"path", verdict.path},
                                {"differences", std::uint64_t{verdict.faults()}},
-                               {"problem", verdict.problem}}),
+                               {"problem", verdict.problem.empty() ? verdict.obstacle : verdict.problem + obstacle}}),
                 fmt::format("{} {}: {}", head.name.empty() ? "A bundle" : version_text(head),
-                            verdict.ok() ? "is good" : "FAILED", outcome));
-  if (!verdict.obstacle.empty()) screen.warn(verdict.obstacle);
+                            verdict.passes() ? "is good" : "FAILED", outcome + obstacle));
   if (verdict.faults() > 0) {
     screen.say(
         "A peer repairs its installed copy, or does so when it starts. Published and seed "
@@ -75,7 +75,7 @@ class Verify final : public Command {
     }
     if (!verdicts) return tl::unexpected(verdicts.error());
     for (const verify::Verdict& verdict : *verdicts) show(screen, verdict);
-    return std::ranges::all_of(*verdicts, &verify::Verdict::ok) ? Exit::done : Exit::incomplete;
+    return std::ranges::all_of(*verdicts, &verify::Verdict::passes) ? Exit::done : Exit::incomplete;
   }
 
  private:

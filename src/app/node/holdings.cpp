@@ -144,10 +144,13 @@ census::PeerStatus Holdings::describe(const std::vector<BundleStatus>& bundles, 
   }
   status.holdings.insert(status.holdings.end(), older.begin(), older.end());
   for (const std::string& name : dropped_) {  // one that is being withdrawn has a holding
-    if (std::ranges::count(status.holdings, name, &census::Holding::bundle) > 0) continue;
-    status.dropped.push_back(name);
-    const bundle::SignedHead* general = standing.for_all(name);
-    if (general != nullptr && (*general)->withdrawn && !leftovers_.contains(name)) status.leftovers.push_back(name);
+    if (std::ranges::count(status.holdings, name, &census::Holding::bundle) == 0) status.dropped.push_back(name);
+  }
+  // A withdrawn name that is left out counts against a go until the store has looked for its files.
+  for (const bundle::SignedHead& head : known) {
+    if (head->floor > 0 && head.is_trusted() && !choice_.asks_for(head->name) && !leftovers_.contains(head->name) &&
+        std::ranges::count(status.leftovers, head->name) == 0)
+      status.leftovers.push_back(head->name);
   }
   status.dropped =
       bundle::as_set(status.dropped, census::kDroppedBytesMax).value_or(std::vector<std::string>{census::kManyDropped});

@@ -11,8 +11,8 @@ namespace kestrel::node {
 class Holdings {
  public:
   // With `has_hook`, no copy counts until set_hook has said that its command succeeded.
-  explicit Holdings(bool has_hook, std::vector<std::string> dropped = {})
-      : has_hook_(has_hook), dropped_(std::move(dropped)) {}
+  explicit Holdings(bool has_hook, std::vector<std::string> dropped = {}, const std::vector<std::string>& only = {})
+      : has_hook_(has_hook), dropped_(std::move(dropped)), choice_({}, {}, only) {}
 
   void set_hook(const bundle::SignedHead& head, census::Obstacle outcome) { hooks_[head->name] = {head.id(), outcome}; }
   // Its copy is damaged, so a success counts again only once set_hook says so.
@@ -40,7 +40,8 @@ class Holdings {
   [[nodiscard]] bool was_ignored(const std::string& name, const bundle::StandingHeads& standing) const;
 
   bool has_hook_;
-  std::vector<std::string> dropped_;       // as in Config
+  std::vector<std::string> dropped_;  // as in Config
+  bundle::Choice choice_;
   std::map<std::string, bool> leftovers_;  // of the bundles for which the store has looked
   std::map<std::string, Hook> hooks_;
   std::multimap<std::string, records::Publication> publications_;

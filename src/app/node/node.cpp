@@ -63,7 +63,7 @@ class Node::Parts final : trust::Inside, membership::Surroundings, Swarm::Surrou
         swarm_(settings_of(config, endpoint_.id()), endpoint_, timers_, *this),
         progress_(swarm_, ports),
         limits_(limits_of(config)),
-        holdings_(config.has_hook, config.dropped),
+        holdings_(config.has_hook, config.dropped, config.only),
         relay_(std::bind_front(&link::Endpoint::send, &endpoint_), std::bind_front(&Parts::is_stale, this)),
         census_(
             endpoint_, config.link,

@@ -7,6 +7,7 @@
 #include "store/records/former_drives.hpp"
 #include "store/records/leftovers.hpp"
 #include "store/records/paths.hpp"
+#include "store/records/withdrawn_files.hpp"
 #include "store/staging/bad_blocks.hpp"
 #include "store/upgrade/upgrade.hpp"
 
@@ -30,51 +31,25 @@ Eviction::Eviction(const Context& context, History& history) : context_(context)
 
 std::vector<std::string> Eviction::places(const Ledger& target) const {
   std::vector<std::string> found{paths::installed(context_.config.out, target.head)};
-  for (std::string& place : history_.former_places(target)) {
+  std::set<std::string> former = *unclear_;
+  for (std::string& place : history_.former_places(target)) former.insert(std::move(place));
+  former.erase(found.front());
+  for (const std::string& place : former) {
     const auto lock = lock_former(context_.disk, place);
-    if (lock || lock.error().kind != Error::Kind::busy) found.push_back(std::move(place));
+    if (lock || lock.error().kind != Error::Kind::busy) found.push_back(place);
   }
   return found;
 }
 
 Status Eviction::check_nothing_left(const Ledger& target) {
-  const std::vector<std::string> all = places(target);
-  KESTREL_TRY(records::check_nothing_left(context_.disk, all));
-  return check_other_drives(all, target);
-}
-
-Status Eviction::check_other_drives(std::span<const std::string> clear_places, const Ledger& target) {
-  records::FormerDrives drives(context_.disk, context_.config.state);
-  std::uint64_t floor = target.head->withdrawn ? target.head->number : target.head->floor;
-  for (const Ledger* it : history_.all_ledgers(target)) {
-    if (history_.withdrawn(*it, target)) floor = std::max(floor, it->head->number + 1);
-  }
-  for (const std::string& place : clear_places) drives.note_cleared(place, floor);
-  for (const std::string& place : clear_places) KESTREL_TRY(drives.check_in_sight(place, floor));
-  return {};
-}
-
-Status Eviction::check_no_leftovers(const Ledger& target) {
   disk::FileSystem& disk = context_.disk;
-  const auto left_in = [&](const std::string& path) {
-    return failure(
-        Error::Kind::exists,
-        "files of a withdrawn version of {} may be left in {}, which prevents a go. Delete them, or move them away",
-        target.head->name, bundle::shown(path));
-  };
-  const std::vector<std::string> all = places(target);
-  for (const std::string& place : all) {
-    const std::string out = disk::parent_of(place);
-    // A real tree has no name that would tell its version.
-    if (out != context_.config.out && KESTREL_TRY(records::is_listed(disk, place)) &&
-        records::shown_top(disk, place) == place)
-      return left_in(place);
-    for (const Home& home : KESTREL_TRY(records::list_homes(disk, out, target.head->name))) {
-      if (is_withdrawn(history_, home, target) && KESTREL_TRY(records::has_files(disk, home)))
-        return left_in(home.folder);
-    }
-  }
-  return check_other_drives(all, target);
+  const std::string& state = context_.config.state;
+  records::WithdrawnFiles found = records::find_withdrawn_files(disk, state, target.head, target.publisher,
+                                                                history_.all_ledgers(target), places(target));
+  for (const std::string& place : found.empty_now) records::FormerDrives(disk, state).note_cleared(place, found.below);
+  if (found.unclear != *unclear_ && records::note_unclear_places(disk, state, target.head->name, found.unclear))
+    unclear_ = std::move(found.unclear);
+  return found.none;
 }
 
 // A withdrawal is itself incomplete while anything is left. A later version is not, so the Node must be told.
@@ -82,17 +57,17 @@ Result<Time> Eviction::step(Time now, const Ledger& target) {
   if (now < look_at_) return look_at_;
   Result<Time> next = clear_step(now, target);
   if (next && *next <= now) return next;
-  const Status clear = target.head->withdrawn || next == kNever ? Status{} : check_no_leftovers(target);
+  const Status clear = target.head->withdrawn || next == kNever ? Status{} : check_nothing_left(target);
   const std::string left = clear ? "" : clear.error().message;
   if (std::exchange(told_of_leftovers_, left) == left) return next;
-  records::note_leftovers(context_.disk, context_.config.state, target.head.id(), left);
   context_.outputs.notify(Leftovers{target.head->name, !clear});
   if (!clear) context_.outputs.notify(Remark{left});
   return next;
 }
 
 Result<Time> Eviction::clear_step(Time now, const Ledger& target) {
-  if (!target.head->withdrawn && target.head->floor == 0 && !history_.has_withdrawn(target)) {
+  if (!unclear_) unclear_ = records::read_unclear_places(context_.disk, context_.config.state, target.head->name);
+  if (!target.head->withdrawn && target.head->floor == 0 && !history_.has_withdrawn(target) && unclear_->empty()) {
     visit_.reset();
     return kNever;
   }

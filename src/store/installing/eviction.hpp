@@ -18,7 +18,7 @@ class Eviction {
   // Does one short piece of work, and returns when to come back. A later time than `now` says that all that may go has
   // gone. After a failure the next step tries again.
   Result<Time> step(Time now, const Ledger& target);
-  // Of a target that is a withdrawal. Fails with `exists`, and names what is or may be left.
+  // Fails, and names what is or may be left of the withdrawn versions. It comes after a step.
   Status check_nothing_left(const Ledger& target);
 
  private:
@@ -30,13 +30,9 @@ class Eviction {
     Retention retention;
   };
 
-  // OUT/NAME, and the same in each former output folder that no other peer has taken.
+  // OUT/NAME, and the same in each former output folder that may have withdrawn files and is no other peer's.
   [[nodiscard]] std::vector<std::string> places(const Ledger& target) const;
   Result<Time> clear_step(Time now, const Ledger& target);
-  // Fails, and says where, if files of a version below the target's floor may still be here.
-  Status check_no_leftovers(const Ledger& target);
-  // The same for the drives that those places have had, and that are away.
-  Status check_other_drives(std::span<const std::string> clear_places, const Ledger& target);
   // Returns whether it has begun to.
   Result<bool> clear_own_folder(const Ledger& target);
   Status remove_staged(const Context& context, const Ledger& target);
@@ -52,8 +48,9 @@ class Eviction {
   std::shared_ptr<const bundle::Index> empty_;
   std::optional<Pruner> in_place_;  // of a real OUT/NAME, on a disk that has no room even for its home
   std::optional<Visit> visit_;
-  std::map<std::string, Time> visit_at_;  // by place
-  bool pruning_ = true;                   // an earlier process may have left off
+  std::map<std::string, Time> visit_at_;          // by place
+  bool pruning_ = true;                           // an earlier process may have left off
+  std::optional<std::set<std::string>> unclear_;  // the places, as they are noted
   std::optional<std::string> told_of_leftovers_;
   Time look_at_ = kLongAgo;
 };

@@ -7,8 +7,8 @@
 #include "core/crypto/hash.hpp"
 #include "core/disk/in_use.hpp"
 #include "store/records/ledger.hpp"
-#include "store/records/leftovers.hpp"
 #include "store/records/paths.hpp"
+#include "store/records/withdrawn_files.hpp"
 
 namespace kestrel::records {
 namespace {
@@ -258,7 +258,7 @@ void FormerDrives::note_cleared(const std::string& place, std::uint64_t floor) {
   for (const std::string& note : notes(prefix_of(out))) {
     if (!may_have(note, name, floor) || !is_mounted(note, out)) continue;
     std::ignore = disk::remove_tree(disk_, records_in(note, name));
-    const std::string text = check_nothing_left(disk_, {&place, 1}) ? "" : fmt::format("{:x}", floor);
+    const std::string text = has_no_files(disk_, place) ? "" : fmt::format("{:x}", floor);
     std::ignore = disk::replace_file(disk_, disk::join(note, std::string(kCleared) + name), as_bytes(text));
   }
 }

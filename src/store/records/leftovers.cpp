@@ -3,17 +3,16 @@
 #include <charconv>
 #include <map>
 
-#include "bundle/names.hpp"
-#include "store/inspect/companions.hpp"
 #include "store/records/paths.hpp"
 #include "store/records/records.hpp"
 
 namespace kestrel::records {
 namespace {
 
-constexpr std::size_t kKeptMax = 1000, kNamedMax = 8;
+constexpr std::size_t kKeptMax = 1000;
 
-// Adds the first few paths beneath `top` that are no folders, or cannot be looked into.
+}  // namespace
+
 Status add_files(disk::FileSystem& disk, const std::string& top, std::vector<std::string>& found) {
   for (std::vector todo{top}; !todo.empty() && found.size() <= kNamedMax;) {
     const std::string folder = std::move(todo.back());
@@ -26,12 +25,6 @@ Status add_files(disk::FileSystem& disk, const std::string& top, std::vector<std
   }
   return {};
 }
-
-std::string note_path(const std::string& state, const bundle::VersionId& version) {
-  return disk::join(paths::version(state, version), "leftovers");
-}
-
-}  // namespace
 
 std::vector<std::string> read_kept(disk::FileSystem& disk, const Home& home) {
   const Bytes body = Records(Records::Kind::kept)
@@ -91,40 +84,6 @@ Result<bool> has_files(disk::FileSystem& disk, const Home& home) {
   std::vector<std::string> found;
   KESTREL_TRY(add_files(disk, home.folder, found));
   return !found.empty();
-}
-
-Status check_nothing_left(disk::FileSystem& disk, std::span<const std::string> places) {
-  std::vector<std::string> left;
-  for (const std::string& place : places) {
-    const std::string out = disk::parent_of(place), name = disk::name_of(place);
-    if (KESTREL_TRY(is_listed(disk, place))) left.push_back(place);
-    if (auto log = KESTREL_TRY(inspect::own_log(disk, place))) left.push_back(std::move(*log));
-    if (KESTREL_TRY(is_listed(disk, paths::door(out, name))))
-      KESTREL_TRY(add_files(disk, paths::door(out, name), left));
-    for (const std::string& folder : list_aside(disk, out, name)) KESTREL_TRY(add_files(disk, folder, left));
-  }
-  if (left.empty()) return {};
-  std::ranges::sort(left);
-  std::string named;
-  for (const std::string& path : std::span(left).first(std::min(left.size(), kNamedMax)))
-    named += (named.empty() ? "" : ", ") + bundle::shown(path);
-  return failure(Error::Kind::exists,
-                 "{} has been withdrawn, but the peer leaves what is in use, and what it cannot prove to be its own "
-                 "untouched files: {}{}. Delete them, or move them away",
-                 disk::name_of(places.front()), named, left.size() > kNamedMax ? " and more" : "");
-}
-
-std::string read_leftovers(disk::FileSystem& disk, const std::string& state, const bundle::VersionId& version) {
-  const Records records(Records::Kind::leftovers, version);
-  return std::string(as_text(records.read_last(disk, note_path(state, version), Unreadable::skip).value_or(Bytes{})));
-}
-
-void note_leftovers(disk::FileSystem& disk, const std::string& state, const bundle::VersionId& version,
-                    const std::string& why) {
-  const std::string path = note_path(state, version);
-  Bytes framed;
-  if (!why.empty()) Records(Records::Kind::leftovers, version).append(framed, as_bytes(why));
-  std::ignore = why.empty() ? disk::remove_tree(disk, path) : disk::replace_file(disk, path, framed);
 }
 
 }  // namespace kestrel::records

@@ -20,13 +20,8 @@ Result<bool> is_listed(disk::FileSystem& disk, const std::string& path);
 // Whether anything but folders lies in it.
 Result<bool> has_files(disk::FileSystem& disk, const Home& home);
 
-// Of a withdrawn bundle that was installed at these `places`. Fails with `exists`, and names what is left.
-Status check_nothing_left(disk::FileSystem& disk, std::span<const std::string> places);
-
-// For `status`: why withdrawn files keep this later version from a go, as the peer last found. Empty if they do not.
-std::string read_leftovers(disk::FileSystem& disk, const std::string& state, const bundle::VersionId& version);
-// As far as the disk allows.
-void note_leftovers(disk::FileSystem& disk, const std::string& state, const bundle::VersionId& version,
-                    const std::string& why);
+constexpr std::size_t kNamedMax = 8;
+// Adds the paths beneath `top` that are no folders, or cannot be looked into. It stops once over kNamedMax are found.
+Status add_files(disk::FileSystem& disk, const std::string& top, std::vector<std::string>& found);
 
 }  // namespace kestrel::records

@@ -5,12 +5,12 @@
 #include "bundle/fate.hpp"
 #include "bundle/names.hpp"
 #include "bundle/target.hpp"
-#include "store/records/leftovers.hpp"
 #include "store/records/passed.hpp"
 #include "store/records/paths.hpp"
 #include "store/records/stuck_list.hpp"
 #include "store/records/trust_files.hpp"
 #include "store/records/versions.hpp"
+#include "store/records/withdrawn_files.hpp"
 
 namespace kestrel::records {
 namespace {
@@ -127,8 +127,9 @@ bool settle_withdrawn(disk::FileSystem& disk, const std::string& state, Ledger& 
     return false;
   std::vector places(ledger.left.begin(), ledger.left.end());
   places.push_back(ledger.path);
-  const Status gone = check_nothing_left(disk, places);
-  const std::string left = gone ? read_leftovers(disk, state, ending->id()) : gone.error().message;
+  const Status gone =
+      find_withdrawn_files(disk, state, *ending, ledger.publisher, std::array{&std::as_const(ledger)}, places).none;
+  const std::string left = gone ? "" : gone.error().message;
   if (left.empty() && ledger.unshown && disk.stat(paths::workshop(disk::parent_of(ledger.path)))) return true;
   if (std::exchange(ledger.unshown, true)) ledger.saved_bytes = ledger.decoded_bytes = 0;
   ledger.complete = false;

@@ -14,10 +14,10 @@
 #include "store/inspect/companions.hpp"
 #include "store/inspect/read_back.hpp"
 #include "store/records/bookmark.hpp"
-#include "store/records/leftovers.hpp"
 #include "store/records/paths.hpp"
 #include "store/records/report.hpp"
 #include "store/records/versions.hpp"
+#include "store/records/withdrawn_files.hpp"
 #include "store/verify/select.hpp"
 
 namespace kestrel::verify {
@@ -166,15 +166,6 @@ class Comparison {
 
 constexpr std::string_view kStillHere = "it has been withdrawn, and its files are still here";
 
-// They may have come back from a backup.
-Status check_files_are_gone(disk::FileSystem& disk, const VerifyRequest& request, const records::BundleStatus& status) {
-  const bundle::SignedHead& head = status.newest.head;
-  std::string out = request.out;
-  if (out.empty()) out = status.withdrawn ? disk::parent_of(status.withdrawn->path) : status.out;
-  if (out.empty()) return {};
-  return records::check_nothing_left(disk, std::array{disk::join(disk.resolve(out).value_or(out), head->name)});
-}
-
 // Which files a bundle's records point to. If this is not the same after a comparison, an update or a repair has come
 // in between, and the comparison is void.
 struct Subject {
@@ -182,11 +173,9 @@ struct Subject {
   std::optional<records::VersionStatus> version;  // that the files should be, if there are any
   std::string path, top;                          // the second is where the first leads
   std::optional<std::uint64_t> inode;
-  Status gone;  // of a withdrawal that has been carried out
 
   Subject(disk::FileSystem& disk, const VerifyRequest& request, const records::BundleStatus& status)
       : newest(status.newest), version(newest.place == Place::staged ? status.installed : newest) {
-    if (newest.head->withdrawn && newest.complete) gone = check_files_are_gone(disk, request, status);
     if (!version || newest.head->withdrawn) return;
     // Programs read what has the name in the output folder, even if the peer serves the version from elsewhere.
     const std::string in_out = disk::join(request.out, version->head->name);
@@ -229,7 +218,6 @@ Verdict judge(disk::FileSystem& disk, const VerifyRequest& request, const Subjec
   Verdict verdict{.head = *head, .path = subject.path};
   if (head->withdrawn) {
     if (!newest.complete) verdict.problem = kStillHere;
-    if (!subject.gone) verdict.problem = subject.gone.error().message;
   } else if (newest.place == Place::staged && !newest.origin.empty() &&
              newest.decoded_bytes == newest.head->total_bytes) {
     verdict.problem =
@@ -314,18 +302,18 @@ Verdict verify_bundle(disk::FileSystem& disk, const VerifyRequest& request, Subj
   }
 }
 
-// Of a name that has been published again. Only the peer knows all the places, so its last word holds.
-void add_withdrawn_files(disk::FileSystem& disk, const std::string& state, const records::BundleStatus& status,
-                         Verdict& verdict) {
-  const bundle::SignedHead& head = status.newest.head;
-  const std::string left = records::read_leftovers(disk, state, head.id());
-  if (left.empty()) return;
-  verdict.obstacle = left;
-  for (const auto& home : records::list_homes(disk, status.out, head->name).value_or(std::vector<records::Home>{})) {
-    if (home.adopted || home.number >= head->floor) continue;
-    for (std::string& file : records::read_kept(disk, home)) {
-      if (disk.stat(file)) verdict.differences.push_back({Difference::Kind::extra, std::move(file)});
-    }
+// A bundle that is left out gets a verdict only if something is left of it.
+void add_withdrawn_files(disk::FileSystem& disk, const VerifyRequest& request, const records::WithdrawnName& name,
+                         std::vector<Verdict>& verdicts) {
+  if (!request.name.empty() && request.name != name.head->name) return;
+  const Status none = name.check(disk, request.state);
+  if (none) return;
+  const std::string& left = none.error().message;
+  const auto own = std::ranges::find(verdicts, name.head->name, [](const Verdict& it) { return it.head->name; });
+  if (own == verdicts.end()) {
+    verdicts.push_back({.head = *name.head, .problem = left});
+  } else if (own->problem.find(left) == std::string::npos) {
+    (own->head->withdrawn ? own->problem : own->obstacle) = left;
   }
 }
 
@@ -367,10 +355,10 @@ Result<std::vector<Verdict>> verify(disk::FileSystem& disk, const VerifyRequest&
       KESTREL_TRY(select(disk, request.state, request.publisher, request.name, request.words));
   std::vector<Verdict> verdicts;
   verdicts.reserve(report.bundles.size() + report.damaged.size());
-  for (const records::BundleStatus& status : report.bundles) {
+  for (const records::BundleStatus& status : report.bundles)
     verdicts.push_back(verify_bundle(disk, request, {disk, request, status}));
-    add_withdrawn_files(disk, request.state, status, verdicts.back());
-  }
+  for (const records::WithdrawnName& name : records::list_withdrawn_names(disk, request.state, report, request.out))
+    add_withdrawn_files(disk, request, name, verdicts);
   for (const auto& [name, number, problem] : report.damaged) {
     verdicts.push_back(
         {name.empty() ? std::nullopt : std::optional(bundle::Head{.name = name, .number = number}), "", problem});

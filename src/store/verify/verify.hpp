@@ -56,7 +56,7 @@ struct Verdict {
   std::string path;
   std::string problem;                  // what else is wrong, such as that the newest version is not all here
   std::vector<Difference> differences;  // none is `unchecked` or `doubtful`: those are problems
-  std::string obstacle;                 // why even a sound copy gives no go
+  std::string obstacle;                 // withdrawn files that lie beside the copy, which may itself be sound
   std::vector<std::uint32_t> flawed;    // segments that had wrong content or could not be read
 
   // An extra file is no fault: programs leave caches beside what they read.
@@ -65,6 +65,7 @@ struct Verdict {
            static_cast<std::size_t>(std::ranges::count(differences, Difference::Kind::extra, &Difference::kind));
   }
   [[nodiscard]] bool ok() const { return problem.empty() && faults() == 0; }
+  [[nodiscard]] bool passes() const { return ok() && obstacle.empty(); }
 };
 
 // One verdict for each bundle. Fails with not_found if there is none.
