@@ -1,14 +1,65 @@
 #include "store/quarantine.hpp"
 
-#include "bundle/forebears.hpp"
 #include "bundle/names.hpp"
 #include "net/trust/records.hpp"
 #include "store/installing/former_folder.hpp"
 #include "store/installing/switch.hpp"
 #include "store/records/leftovers.hpp"
+#include "store/records/versions.hpp"
 #include "store/shared/account.hpp"
+#include "store/shown_head.hpp"
 
 namespace kestrel::store {
+namespace {
+
+// Whether the name shows a tree that a peer has installed, and of which no record says who signed it.
+Result<bool> shows_headless_tree(const Context& context, const std::string& name) {
+  disk::FileSystem& disk = context.disk;
+  const std::string path = disk::join(context.config.out, name);
+  const std::optional<Home> home = KESTREL_TRY(records::linked_home(disk, path, name));
+  const bool is_real_tree = disk.may_lack_modes(context.config.out) && KESTREL_TRY(records::is_listed(disk, path));
+  if ((!home && !is_real_tree) || context.originals.in_the_way(path, false)) return false;
+  if (KESTREL_TRY(read_shown_head(disk, context.config, name))) return false;
+  const records::Versions versions = KESTREL_TRY(
+      records::read_versions_named(disk, context.config.state, name, std::nullopt, records::IfDenied::leave_out));
+  KESTREL_TRY(records::bundles_of(versions));  // one that cannot be read just now may be its record
+  return std::ranges::none_of(versions.ledgers, [&](const Ledger& it) {
+    const bool is_installed = it.in_out() || it.switching;
+    if (!home || home->adopted) return is_installed && it.path == path;
+    return home->is_of(it.head.id()) && (is_installed || it.head.is_trusted());
+  });
+}
+
+Status hide_if_headless(const Context& context, const std::string& name) {
+  if (!KESTREL_TRY(shows_headless_tree(context, name))) return {};
+  const std::string path = disk::join(context.config.out, name);
+  const Earlier shown{.top = records::shown_top(context.disk, path)};
+  // A switch takes the bundle's name from a head. This one is never saved or sent.
+  const auto stand_in =
+      KESTREL_TRY(bundle::SignedHead::sign({.name = name, .number = 1, .root = {.bytes = 1}}, crypto::Secret{}));
+  KESTREL_TRY(Switch(context, stand_in).take_away(shown));
+  context.outputs.notify(Remark{fmt::format(
+      "a key has been replaced, and nothing on this machine says who signed {}, so programs are no longer shown it. "
+      "Its files are kept in {}",
+      name, bundle::shown(paths::door(context.config.out, name)))});
+  return {};
+}
+
+}  // namespace
+
+Status hide_headless_trees(const Shared& shared, Outputs& outputs) {
+  const std::string doors = disk::join(shared.config.out, paths::kVersionsFolder);
+  if (!KESTREL_TRY(exists(shared.disk, doors))) return {};
+  Server server(shared.disk, outputs);
+  inspect::Proofs proofs;
+  const Context context{shared, outputs, server, proofs};
+  Status all;
+  for (const disk::Entry& door : KESTREL_TRY(shared.disk.list(doors))) {
+    if (!bundle::check_bundle_name(door.name)) continue;
+    if (Status hidden = hide_if_headless(context, door.name); !hidden) all = std::move(hidden);
+  }
+  return all;
+}
 
 Time Quarantine::step(Time now, const Ledger& newest, const trust::Records& trust) {
   constexpr Duration kTryAgainAfter = 1s;
@@ -16,7 +67,7 @@ Time Quarantine::step(Time now, const Ledger& newest, const trust::Records& trus
   due_ = kNever;
   for (const auto& version : history_.versions()) {
     const Ledger& ledger = version->ledger();
-    if (ledger.head.validity(trust) != trust::Validity::retired || bundle::is_forebear(ledger.head, trust)) continue;
+    if (ledger.head.validity(trust) != trust::Validity::retired) continue;
     const std::string here = paths::installed(context_.config.out, ledger.head);
     std::set<std::string> elsewhere = ledger.left;
     if (!ledger.served_in_place() && !ledger.path.empty()) elsewhere.insert(ledger.path);

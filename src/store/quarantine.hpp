@@ -7,6 +7,10 @@
 
 namespace kestrel::store {
 
+// Once a key has been replaced: takes the name from each installed tree whose head is on record nowhere, as when an
+// earlier release installed it and the state folder was lost. A trusted version may reuse its files.
+Status hide_headless_trees(const Shared& shared, Outputs& outputs);
+
 class Quarantine {
  public:
   Quarantine(const Context& context, History& history) : context_(context), history_(history) {}

@@ -7,6 +7,7 @@
 #include "store/bundle_jobs.hpp"
 #include "store/claim.hpp"
 #include "store/lookout.hpp"
+#include "store/quarantine.hpp"
 #include "store/records/heads_by_key.hpp"
 #include "store/records/paths.hpp"
 #include "store/records/trust_files.hpp"
@@ -179,9 +180,9 @@ class Store::Parts {
     for (const Trust& news : searches_.take_all()) search_by_ = news.records;
     if (!search_by_) return kNever;
     const auto heads = read_retired_heads(shared_.disk, config_, *search_by_);
-    if (!heads) return lanes_.closing.load() ? kNever : now + kReviewEvery;
+    for (const bundle::SignedHead& head : heads.value_or(std::vector<bundle::SignedHead>{})) submit(Remember{head});
+    if (!heads || !hide_headless_trees(shared_, outputs_)) return lanes_.closing.load() ? kNever : now + kReviewEvery;
     search_by_.reset();
-    for (const bundle::SignedHead& head : *heads) submit(Remember{head});
     return kNever;
   }
 

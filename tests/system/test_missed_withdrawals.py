@@ -51,6 +51,7 @@ def test_a_new_key_upholds_the_offices_withdrawal_and_not_the_thiefs(fleet, tmp_
     publish(office, 1)
     assert laptop.start("--exit-when-complete", peers=[office.start()]).wait_for_exit() == 0
     first = (laptop.out / "maps").resolve()
+    first.write_text("a patient")
     if by_the_office:
         run_on(office, "withdraw", "maps", "--key", fleet.key)
     publish(office, 2)
@@ -62,5 +63,5 @@ def test_a_new_key_upholds_the_offices_withdrawal_and_not_the_thiefs(fleet, tmp_
     recovery = fleet.key.with_name("recovery.key")
     run_on(office, "key", "replace", office.fleet.key, "--recovery", recovery, "--drop", "maps")
     publish(office, 3)
-    assert laptop.start("--exit-when-complete", peers=[office]).wait_for_exit() == 0
-    assert first.exists() != by_the_office
+    assert laptop.start("--exit-when-complete", peers=[office]).wait_for_exit() == (1 if by_the_office else 0)
+    assert first.read_text() == "a patient"

@@ -1,8 +1,6 @@
 // What follows from the operator's decisions, in whichever order they are heard.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
-#include "bundle/forebears.hpp"
 #include "bundle/head.hpp"
 #include "tests/trust/office.hpp"
 
@@ -97,21 +95,6 @@ TEST(Records, AnotherKeysHeadCountsOnlyInItsFleetAndOnceThatKeyIsAdded) {
   const bundle::SignedHead read = bundle::SignedHead::parse_any_signer(head.bytes(), id("first")).value();
   EXPECT_EQ(read.validity(*fresh()), Validity::early);
   EXPECT_EQ(read.validity(*with_branch()), Validity::valid);
-}
-
-// An open bug. See README.md. The test copies the mark, where a thief would sign until it matches.
-TEST(Records, AreKnownToTakeAForgeryWithTheMarkOfAForebearForIt) {
-  const bundle::SignedHead forged = head_by("first", {});
-  bundle::Head later = *head_by("first", {}, 2);
-  later.ancestry.marks = {bundle::Ancestry::mark_of(forged.id())};
-  later.salt = 1;
-  const bundle::SignedHead own = bundle::SignedHead::sign(later, secret("first"), id("first")).value();
-  const SharedRecords records = recovered(fresh(), {.join = id("next"),
-                                                    .publisher = id("new"),
-                                                    .retired = id("first"),
-                                                    .kept = bundle::tokens_of_forebears(own, {})});
-  EXPECT_EQ(forged.validity(*records), Validity::retired);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(bundle::is_forebear(forged, *records)), "is_forebear");
 }
 
 TEST(Records, ReplacingAKeyVoidsItsDecisionsButNotAColleaguesRevocation) {

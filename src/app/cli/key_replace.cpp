@@ -4,7 +4,6 @@
 #include "app/cli/deciding.hpp"
 #include "app/cli/text.hpp"
 #include "app/host/clock.hpp"
-#include "bundle/forebears.hpp"
 #include "store/records/past.hpp"
 #include "store/records/patch_folder.hpp"
 #include "store/records/publications.hpp"
@@ -185,7 +184,6 @@ class KeyReplace final : public Command {
     }
     heads.erase(std::ranges::unique(heads, {}, &bundle::SignedHead::id).begin(), heads.end());
 
-    const std::set<bundle::VersionId> signed_here = own;
     Legacy legacy;
     std::set<std::string> names;
     std::vector<std::string> undecided;
@@ -207,10 +205,6 @@ class KeyReplace final : public Command {
         if (head->name == one && own.contains(head.id())) ids.push_back(head.id());
       }
       std::ranges::copy(ids, std::back_inserter(legacy.kept));
-      for (const bundle::SignedHead& head : heads) {
-        if (head->name == one && signed_here.contains(head.id()))
-          std::ranges::copy(bundle::tokens_of_forebears(head, ids), std::back_inserter(legacy.kept));
-      }
       for (const records::PatchIndex& patch : records::read_patch_indexes(disk, deciding_.state(), one, fleet)) {
         if (std::ranges::count(ids, patch.head->patch->target) > 0) legacy.kept.push_back(patch.head.id());
       }

@@ -298,7 +298,8 @@ std::vector<bundle::LocalCopy> History::copies(const Ledger& newest, const std::
   if (newest.stamp_ns == 0 && !newest.in_out()) {  // its ledger may have been lost
     others.push_back(paths::staged(out, newest.head));
     for (const Home& home : records::list_homes(context_.disk, out, newest.head->name).value_or(std::vector<Home>{})) {
-      if (home.is_of(newest.head.id()) || home.is_of({})) others.push_back(home.top);
+      const bool may_be_hidden = newest.head->basis.replacements > 0 && home.number >= newest.head->floor;
+      if (home.is_of(newest.head.id()) || home.is_of({}) || may_be_hidden) others.push_back(home.top);
     }
   }
   for (const MarkedTree& orphan : orphans(newest)) others.push_back(orphan.top);

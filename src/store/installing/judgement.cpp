@@ -21,9 +21,12 @@ bool Judgement::is_spare(const Home& home, const Ledger& record, std::span<const
   if (history_.is_only_noted(record)) return false;
   if (record.home == home.name() && history_.is_kept(record.head.id())) return true;
   if (record.unshown) return target_->place == Place::staged;  // which may reuse its bytes
-  // A withdrawal may lie between them.
-  if (record.head->number <= target_->head->unseen_up_to && !target_->head->ancestry.has(record.head.id()))
+  // A withdrawal may lie between them. After a key's replacement, only a thief's head may have told of it.
+  const bundle::Head& next = *target_->head;
+  const bool is_parent = record.head->number + 1 + next.trials == next.number && next.ancestry.has(record.head.id());
+  if (!is_parent && (!record.head.is_trusted() || record.head->basis.replacements < next.basis.replacements))
     return false;
+  if (record.head->number <= next.unseen_up_to && !next.ancestry.has(record.head.id())) return false;
   const Ledger* now = current();
   const auto rank = [&](const Home& it, const Ledger& of) {
     return std::tuple(of.publisher == target_->publisher, of.head.is_trusted(), of.head->number, of.home == it.name(),

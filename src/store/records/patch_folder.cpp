@@ -72,9 +72,9 @@ std::vector<bundle::SignedHead> outdated_patches(std::span<const bundle::SignedH
   for (std::uint64_t bytes = 0; kept < std::min(patches.size(), kChainMax) && !newest.withdrawn; ++kept) {
     const bundle::Head& patch = *patches[patches.size() - 1 - kept];
     bytes += patch.total_bytes;
-    // Numbers may begin again once a key is replaced.
-    const std::uint64_t number = patch.basis.replacements < newest.basis.replacements ? 0 : patch.number;
-    if ((kept > 0 && bytes > newest.total_bytes / 2) || number < newest.floor) break;
+    // A withdrawal may have been forgotten when a key was replaced.
+    const bool may_be_withdrawn = patch.number < newest.floor || patch.basis.replacements < newest.basis.replacements;
+    if ((kept > 0 && bytes > newest.total_bytes / 2) || may_be_withdrawn) break;
   }
   return {patches.begin(), patches.end() - static_cast<std::ptrdiff_t>(kept)};
 }
