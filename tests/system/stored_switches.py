@@ -61,7 +61,8 @@ def play(fleet, barrier, kind, scene):
             kestrel("withdraw", "maps", "--key", fleet.key, *source.places[:6])
         elif "repair" not in scene:
             publish(3)
-        wait_until(lambda: "repair" in scene or stop.arrivals or "could lose rows" in peer.log())
+        waits = ("could lose rows", "once that program has closed it")
+        wait_until(lambda: "repair" in scene or stop.arrivals or any(words in peer.log() for words in waits))
         commit.process.kill()
     with stop:
         stop.wait()

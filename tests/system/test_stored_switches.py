@@ -2,6 +2,7 @@
 
 import itertools
 import os
+import re
 import tarfile
 from pathlib import Path
 
@@ -50,9 +51,9 @@ def finish(peer):
 
 def check_what_is_left(peer, rows=("mine",)):
     wait_until(lambda: not list(peer.out.glob(".kestrel/maps@*")) + list(peer.out.glob("maps-*")))
+    wait_until(lambda: not [it for it in peer.out.glob("_versions/**/*") if it.is_symlink() or "stopper" in it.name])
     peer.stop()
     assert rows_under(peer.out) == set(rows)
-    assert not [path for path in peer.out.glob("_versions/**/*") if path.is_symlink() or "stopper" in path.name]
 
 
 @pytest.mark.parametrize(("release", "name"), stored_machines())
@@ -68,14 +69,16 @@ def test_a_switch_is_finished_and_later_versions_leave_only_the_users_database(f
         peer.wait_for("complete", version=version)
 
     def left():
-        return {path for path in files_under(peer.out) if "/maps/0-" in str(path) and "-shm" not in path.name}
+        return {
+            path for path in files_under(peer.out) if re.search("/maps/[02]-", str(path)) and "-shm" not in path.name
+        }
 
     wait_until(lambda: left() == {path for path in kept(peer) if "-shm" not in path.name})
     [log] = [path for path in left() if path.name.endswith("-wal")]
     database = log.with_name(log.name.removesuffix("-wal"))
     assert version_of(database) == 2
     # Earlier ones kept no hash of each file's part of a segment, so a changed file casts doubt on its neighbours.
-    assert left() == {database, log} or (release != LATEST and "folder" in name)
+    assert left() == {database, log} or (release < LATEST and "folder" in name)
     check_what_is_left(peer)
 
 
