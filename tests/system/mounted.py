@@ -36,8 +36,8 @@ def mounted(kind, point, lower=None):
         run("mount", "-t", "tmpfs", "-o", "size=200m", "none", point)
     else:
         image = beneath / "image"
-        run("truncate", "-s", "64M", image)
-        run(*{"ntfs": ["mkntfs", "-q", "-F", "-f"], "exfat": ["mkfs.exfat"], "ext4": ["mkfs.ext4", "-q"]}[kind], image)
+        run("truncate", "-s", "256M" if kind == "btrfs" else "64M", image)
+        run(*{"ntfs": ["mkntfs", "-q", "-F", "-f"], "exfat": ["mkfs.exfat"]}.get(kind, [f"mkfs.{kind}", "-q"]), image)
         run("mount", "-t", {"ntfs": "ntfs-3g", "exfat": "exfat-fuse"}.get(kind, kind), "-o", "loop", image, point)
     try:
         yield beneath

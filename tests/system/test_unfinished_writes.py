@@ -1,9 +1,44 @@
 """Times do not show every write, so a reading counts only once the file's writer has gone."""
 
 import mmap
+import os
+from contextlib import suppress
+from pathlib import Path
 
+import pytest
 from harness import wait_until, write_random
+from held_write import held_write
 from mounted import mounted
+
+
+def is_held_up_by(path, process):
+    """Whether one of its threads waits, in a call on that file."""
+    for thread in Path(f"/proc/{process.pid}/task").iterdir():
+        with suppress(OSError, IndexError):
+            fd = int((thread / "syscall").read_text().split()[1], 16)
+            if ") D " in (thread / "stat").read_text() and Path(os.readlink(thread / f"fd/{fd}")) == path:
+                return True
+    return False
+
+
+@pytest.mark.parametrize(
+    ("kind", "flags"),
+    [("ext4", 0), ("ext4", os.O_DIRECT), ("btrfs", 0), ("ntfs", 0)],
+    ids=["ext4", "direct", "btrfs", "fuse"],
+)
+def test_a_write_that_is_under_way_at_the_start_is_waited_for(fleet, tmp_path, kind, flags):
+    signed, peer = write_random(tmp_path / "tree/tiles", 100_001), fleet.machine()
+    source = fleet.source(signed.parent)
+    with mounted(kind, peer.out):
+        peer.start(peers=[source]).wait_for("complete")
+        peer.stop()
+        with held_write(tiles := (peer.out / "maps/tiles").resolve(), flags) as finish:
+            peer.start()
+            wait_until(lambda: peer.events("complete") or is_held_up_by(tiles, peer.process), "the peer's reading")
+            finish()
+            wait_until(lambda: peer.events("complete") or peer.events("discarded"), "the peer's verdict")
+            assert not peer.events("complete")
+        peer.stop()
 
 
 def test_a_file_whose_write_may_be_under_way_counts_only_once_it_is_closed(fleet, tmp_path):

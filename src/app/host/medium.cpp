@@ -9,6 +9,7 @@
 #include <sys/stat.h>
 #include <sys/statfs.h>
 #include <sys/syscall.h>
+#include <sys/xattr.h>
 #include <unistd.h>
 
 #include <bit>
@@ -54,6 +55,19 @@ struct Extent {
   }
   std::uint64_t start, size;
 };
+
+// Linux dates a file when a write begins, so a read that overtook the write would pass bytes that then change unseen.
+// A write holds the file's lock, and these calls do nothing but wait for that. See waiting-out-writes.md in the
+// journal.
+void wait_out_writes(int fd) {
+  struct stat found {};
+  if (::fstat(fd, &found) < 0) return;
+  // This works on a read-only mount too, but not on FAT, and it shares the lock with a direct write.
+  ::lseek(fd, found.st_size, SEEK_HOLE);
+  // This takes the whole lock on any file system, and then fails, since no attribute has such a name. It holds up other
+  // readers, so it is spared where the last change was no write, as with every file that the store has dated.
+  if (found.st_mtim.tv_sec == found.st_ctim.tv_sec) ::fremovexattr(fd, "kestrel.none");
+}
 
 // ---- Past the cache ----
 
@@ -256,6 +270,7 @@ std::vector<Result<disk::ReadBack>> read_medium(std::span<const OpenRange> range
   for (std::size_t i = 0; i < ranges.size(); ++i) {
     const OpenRange& range = ranges[i];
     if (range.out.empty()) continue;
+    wait_out_writes(range.fd);
     const Direct direct = direct_reads_of(range.fd);
     if (direct == Direct::reads_medium) {
       direct_at.push_back(i);

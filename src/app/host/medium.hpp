@@ -18,7 +18,7 @@ struct OpenRange {
 // Fills `out` by way of the cache, unless the file ends first. Returns the count.
 Result<std::size_t> read_cached(const OpenRange& range);
 
-// As disk::FileSystem::read_medium.
+// As disk::FileSystem::read_medium. It first waits for any write to those files that is under way.
 std::vector<Result<disk::ReadBack>> read_medium(std::span<const OpenRange> ranges);
 
 }  // namespace kestrel::host
