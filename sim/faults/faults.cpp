@@ -10,6 +10,7 @@ namespace kestrel::sim {
 
 namespace {
 constexpr Duration kShortRun = 10s;
+constexpr int kShortRunsWithBoots = 6;
 }  // namespace
 
 std::span<const Faults::Kind> Faults::kinds() {
@@ -141,11 +142,12 @@ void Faults::clean_stop(Host& host) {
   });
 }
 
-// No calm ends these. On other disks nothing shows that a file has stayed as it was.
+// No calm ends these. No reading outlasts a boot, so after the first runs only the peer stops, and the machine stays
+// on. On other disks nothing shows that a file has stayed as it was.
 void Faults::short_runs(Host& host) {
   const MemoryDisk::Options& options = disk(host).options();
   if (options.clock_tick >= 1s || !options.leases || std::ranges::count(sources_, host.index()) > 0) return;
-  if (!on_briefly_.insert(host.index()).second) return;
+  if (!on_briefly_.emplace(host.index(), 0).second) return;
   slow_down_reading(host, 3 * kShortRun);
   restart(host, 0s);
   fleet_.at(now() + kShortRun, [this, &host] { end_short_run(host); });
@@ -157,7 +159,7 @@ void Faults::end_short_run(Host& host) {
     return slow_down_reading(host, 0s);
   }
   close_store(host, [this, &host] {
-    restart(host, 0s, true);
+    restart(host, 0s, ++on_briefly_[host.index()] <= kShortRunsWithBoots);
     fleet_.at(now() + kShortRun, [this, &host] { end_short_run(host); });
   });
 }

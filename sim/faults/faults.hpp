@@ -99,8 +99,8 @@ class Faults {
   Programs programs_;
   std::vector<std::uint32_t> sources_;
   std::deque<std::function<void()>> undos_;
-  std::set<std::uint32_t> to_restart_;  // whose installed files were changed behind them
-  std::set<std::uint32_t> on_briefly_;
+  std::set<std::uint32_t> to_restart_;       // whose installed files were changed behind them
+  std::map<std::uint32_t, int> on_briefly_;  // by host: how many runs it has had
   bool publisher_harmed_ = false, contacts_moved_ = false, calm_ = false;
 };
 

@@ -1,6 +1,4 @@
-// What a start may take over once the machine has been off, and that work still ends if every run is short.
-#include <gtest/gtest-spi.h>
-
+// What a start may take over once the machine has been off, and which work still ends if every run is short.
 #include "tests/store/harness.hpp"
 
 namespace kestrel::store {
@@ -52,24 +50,31 @@ TEST_P(BrokenRuns, SoIsDecayInADayWithNoRun) {
   EXPECT_EQ(list_tree(peer.disk, "/out/maps"), release.listing);
 }
 
-TEST_P(BrokenRuns, ACheckEndsThoughTheMachineIsOffAfterEachShortRun) {
-  for (int run = 0; run < 6 && peer.completions == 1; ++run) {
-    peer.disk.cut_power(0);
-    short_run();
-  }
+TEST_P(BrokenRuns, ACheckEndsInShortRunsWhileTheMachineStaysOn) {
+  for (int run = 0; run < 6 && peer.completions == 1; ++run) short_run();
   EXPECT_EQ(peer.completions, 2);
 }
 
-// A known issue. To end at all, such a check believes what it read before the machine was off.
-TEST_P(BrokenRuns, ButItThenMissesDecayInWhatItHasRead) {
+TEST_P(BrokenRuns, ButIfItIsOffAfterEachItTakesOneLongRun) {
+  for (int run = 0; run < 6; ++run) {
+    peer.disk.cut_power(0);
+    short_run();
+  }
+  EXPECT_EQ(peer.completions, 1);
+  must(peer.start());
+  EXPECT_TRUE(peer.complete(release));
+}
+
+TEST_P(BrokenRuns, DecayWhileItWasOffIsFoundHoweverShortTheRunsHaveBeen) {
   for (int run = 0; run < 2; ++run) short_run();
   peer.disk.flip("/out/maps/map0", 5);
   peer.disk.cut_power(0);
   must(peer.start());
-  EXPECT_NONFATAL_FAILURE(peer.complete(release), "");
+  ASSERT_TRUE(peer.complete(release));
+  EXPECT_EQ(list_tree(peer.disk, "/out/maps"), release.listing);
 }
 
-TEST_P(BrokenRuns, AWithdrawalEndsInSuchRunsToo) {
+TEST_P(BrokenRuns, AWithdrawalEndsThoughTheMachineIsOffAfterEachShortRun) {
   peer.offer(withdrawal);
   for (int run = 0; run < 6; ++run) {
     must(peer.disk.outside().sync_all("/out"));  // as a shutdown does

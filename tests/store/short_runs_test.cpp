@@ -1,6 +1,4 @@
 // What a start takes over from a peer that was told to stop, and how often an update reads the bundle.
-#include <gtest/gtest-spi.h>
-
 #include "store/records/paths.hpp"
 #include "tests/store/harness.hpp"
 
@@ -55,11 +53,10 @@ TEST_F(ShortRuns, AnUnfinishedCheckIsResumedAndAFinishedOneIsNot) {
   EXPECT_GE(read_to_complete(), 1);
 }
 
-// An open bug. See README.md.
-TEST_F(ShortRuns, AKillIsKnownToBeginTheCheckAgain) {
+TEST_F(ShortRuns, AKillBeginsTheCheckAgain) {
   install();
   begin_check();
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(read_to_complete(), 0.7), "0.7");
+  EXPECT_GE(read_to_complete(), 1);
 }
 
 TEST_F(ShortRuns, ABookmarkServesOneStart) {
@@ -104,6 +101,25 @@ TEST_F(ReadingOnce, NeitherTheLinksOfAnUpdateNorItsPruningCostAReading) {
     install(number);
     EXPECT_LT(read_bytes() - before, 1.2 * atlas().bytes()) << number;
   }
+}
+
+// Such a reading would come first at each start, and leave no record. Runs that are shorter would get nowhere.
+TEST_F(ReadingOnce, NorDoCopiesThatAKilledPeerHadNotRecorded) {
+  peer.disk.options().hard_links = peer.disk.options().reflinks = false;
+  install();
+  const std::string copy = records::paths::staged("/out", atlas(2).head) + "/map4";
+  peer.offer(atlas(2));
+  peer.interrupts = [&] {
+    const disk::Stat found = peer.disk.outside().stat(copy).value_or(disk::Stat{});
+    return found.size == 700'001 && inspect::is_stamped(found);
+  };
+  peer.run(5s);
+  peer.interrupts = {};
+  ASSERT_EQ(peer.progress(atlas(2)).decoded_bytes, 0);
+  const std::uint64_t before = read_bytes();
+  must(peer.start());
+  ASSERT_TRUE(peer.complete(atlas(2)));
+  EXPECT_LT(read_bytes() - before, 1.2 * atlas().bytes());
 }
 
 TEST_F(ReadingOnce, AWriteJustBeforeThePruningIsStillFound) {

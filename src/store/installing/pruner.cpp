@@ -267,11 +267,10 @@ void Pruner::note_checked(std::uint32_t segment) {
   if (index_.slices(first).size() == 1 || with_slice_hashes().slice_hashes.contains(first)) passed_ = in_hand;
   if (!times_show_writes_) return;
   records::Bookmark bookmark{.read = {{0, segment}},
-                             .mounting = records::mounting_of(disk_, disk::parent_of(tree_.top)),
-                             .short_runs = earlier_.short_runs + 1};
+                             .mounting = records::mounting_of(disk_, disk::parent_of(tree_.top))};
   for (std::uint32_t entry = 0; entry <= in_hand; ++entry) {
     if (findings_[entry] != Finding::doubtful) continue;
-    if (earlier_.short_runs > 0 && (entry < early_ || entry >= passed_)) hide(entry);
+    if (!earlier_.read.empty() && (entry < early_ || entry >= passed_)) hide(entry);
     bookmark.read[entry + 1] = Random::mix(marks_[entry]);
   }
   for (const std::uint32_t entry : changed_) bookmark.read[entry + 1] = ~marks_[entry];

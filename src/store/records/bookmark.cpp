@@ -26,20 +26,13 @@ std::uint64_t mounting_of(disk::FileSystem& disk, const std::string& top) {
   return Reader(hash).fixed<std::uint64_t>() | 1;
 }
 
-// A drive that has lost power may have kept a write without its times, and one that has lain idle may have decayed.
-// Then all is read again, unless the runs have proved too short for that ever to end.
-bool Bookmark::may_resume(std::uint64_t now) const {
-  constexpr std::uint32_t kFreshStartsMax = 2;
-  return mounting == now || short_runs >= kFreshStartsMax;
-}
-
 Bookmark Bookmark::parse(ByteView body) {
   Reader in(body);
   Bookmark bookmark;
   const std::uint64_t parts = in.varint(kHasVerdict | kHasMounting);
   if ((parts & kHasMounting) != 0) {
     bookmark.mounting = in.fixed<std::uint64_t>();
-    bookmark.short_runs = in.varint32();
+    in.varint32();  // a count that only 0.3.1 used
   }
   if ((parts & kHasVerdict) != 0) return {};  // of 0.3.0, whose copy counted while it was read again
   while (in.ok() && in.left() > 0) {
@@ -56,7 +49,7 @@ void leave_bookmark(disk::FileSystem& disk, const std::string& state, const bund
   Writer out(body);
   out.u8(kHasMounting);
   out.fixed(bookmark.mounting);
-  out.varint(bookmark.short_runs);
+  out.varint(0);
   for (const auto& [segment, marks] : bookmark.read) {
     if (body.size() + kMarkBytesMax > Records::kBodyBytesMax) break;
     out.varint(segment);

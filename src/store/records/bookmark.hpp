@@ -8,11 +8,10 @@ namespace kestrel::records {
 struct Bookmark {
   inspect::SegmentMarks read;  // by a check that is unfinished
   // Names the time for which the copy's drive has been mounted without a break. 0 if the bookmark is over a day old.
+  // `read` stands in for a reading only within that time: a drive that has lost power may have kept a write without its
+  // times, and one that has lain idle may have decayed.
   std::uint64_t mounting = 0;
-  std::uint32_t short_runs = 0;  // in a row, that ended before the check had caught up
 
-  // Whether `read` may stand in for a reading, on a drive whose mounting_of is now this.
-  [[nodiscard]] bool may_resume(std::uint64_t now) const;
   // Empty if it is malformed.
   static Bookmark parse(ByteView body);
 };

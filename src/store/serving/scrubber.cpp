@@ -27,8 +27,7 @@ Scrubber::Scrubber(disk::FileSystem& disk, const Location& location, inspect::Pr
 std::uint64_t Scrubber::mounting() const { return records::mounting_of(disk_, location_.top); }
 
 void Scrubber::resume(const records::Bookmark& bookmark, std::int64_t proven_ns) {
-  short_runs_ = bookmark.short_runs;
-  if (bookmark.may_resume(mounting())) proof_.resume(bookmark.read);
+  if (bookmark.mounting == mounting()) proof_.resume(bookmark.read);
   proof_.carry_on_from(proven_ns);
 }
 
@@ -38,7 +37,7 @@ std::optional<std::uint64_t> Scrubber::marks() const {
 
 records::Bookmark Scrubber::bookmark(bool completed) const {
   if (completed || !marks()) return {};
-  return {proof_.segment_marks(), mounting(), caught_up_ ? 0 : short_runs_ + 1};
+  return {proof_.segment_marks(), mounting()};
 }
 
 Result<inspect::SegmentCheck> Scrubber::check(std::uint32_t segment, const inspect::OnPass& on_pass) {

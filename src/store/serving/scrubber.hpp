@@ -40,10 +40,7 @@ class Scrubber {
   // Whether suspects go before the next survey, whose findings would only put their checks off. A copy that
   // `is_shown` cannot wait long for one.
   [[nodiscard]] bool reads_first(Time now, bool is_shown) const;
-  void end_survey(Time next_at) {
-    survey_at_ = next_at;
-    caught_up_ = caught_up_ || !proof_.has_suspects();
-  }
+  void end_survey(Time next_at) { survey_at_ = next_at; }
 
   // Makes the segments that are not `held` suspects now and then, since the fault may pass. Returns when to come back.
   Time retry_failed(Time now, const Bitmap& held);
@@ -57,8 +54,6 @@ class Scrubber {
   const Location& location_;
   const bundle::Index& index_;
   inspect::Proof proof_;
-  bool caught_up_ = false;
-  std::uint32_t short_runs_ = 0;  // before this one
   Time survey_at_ = kLongAgo;
   std::uint32_t next_ = 0;  // segment
   Time due_at_ = kNever;

@@ -76,6 +76,10 @@ Result<bool> Linker::pick() {
 
 bool Linker::pick_staged(const disk::Stat& staged) {
   if (files_.linked(entry_) || !files_.may_be_inherited(entry_, staged)) return false;
+  // Reading a file here leaves no record, so short runs would read it for ever. What this version wrote itself, or
+  // copied from an installed file, can be had again.
+  if (from_.stamp_ns != 0 && staged.modified_ns > from_.stamp_ns) return false;
+  if (disk_.stat(path_in(from_.top)).value_or(disk::Stat{}).modified_ns == staged.modified_ns) return false;
   auto file = bundle::open_entry(disk_, top_, tree_, entry_, disk::Access::read);
   if (file && (*file)->sync()) candidate_ = Candidate{.file = std::move(*file), .stat = staged, .is_staged = true};
   return candidate_.has_value();
