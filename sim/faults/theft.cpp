@@ -22,6 +22,9 @@ constexpr std::array kThieves{kStolen, kSecondStolen, kAccomplice};
 // Since when the thieves ignore the records. The first may be a version's only holder, and call for a cast whose key it
 // gives to nobody. The second has all that a member knew.
 enum class Heedless : std::uint8_t { from_the_start, from_the_theft };
+// How the thief revokes the sleeper, if it has the key. Machines can tell a bare entry from the operator's. One with a
+// policy is what `kestrel revoke` signs, so the replacement repeats it, and the operator must admit the sleeper.
+enum class Forgery : std::uint8_t { bare, with_policy };
 
 constexpr std::size_t kSealHeaderBytes = link::kOverheadBytes - crypto::kTagBytes;
 constexpr Duration kPatience = 15min;
@@ -55,18 +58,18 @@ class Theft final : Tap {
     }
   }
 
-  void run(bool key_is_stolen, Heedless heedless) {
+  void run(bool key_is_stolen, Heedless heedless, Forgery forgery) {
     if (heedless == Heedless::from_the_start) change_programs();
     begin();
     if (random_.chance(0.5)) {  // so that the thief has a join key too
       revoke(kOffice, crypto::public_key(draw_secret()));
       fleet_.host(kAccomplice).config.papers.join = join_;
     }
-    if (key_is_stolen) misuse_key();
+    if (key_is_stolen) misuse_key(forgery);
     if (heedless == Heedless::from_the_theft) change_programs();
     upset();
     start(kAccomplice);
-    if (key_is_stolen) replace_key();
+    if (key_is_stolen) replace_key(forgery);
     revoke(kOffice, ids_[kStolen]);
     shut_out_ = {kStolen, kAccomplice};
     publish(kOffice);
@@ -176,10 +179,11 @@ class Theft final : Tap {
     decide(host, decision);
   }
 
-  void misuse_key() {
+  void misuse_key(Forgery forgery) {
     publish(kStolen, (std::uint64_t{1} << 53) - 1);
     await_version();
-    decide(kOffice, {.revoked = {ids_[kSleeper]}});  // as if the thief had handed it in there
+    // As if the thief had handed it in at the office.
+    forgery == Forgery::bare ? decide(kOffice, {.revoked = {ids_[kSleeper]}}) : revoke(kOffice, ids_[kSleeper]);
   }
 
   void change_programs() {
@@ -190,13 +194,15 @@ class Theft final : Tap {
     }
   }
 
-  void replace_key() {
+  void replace_key(Forgery forgery) {
     trust::Decision decision = policy_of(kOffice);
-    decision.listed.push_back(ids_[kSleeper]);
+    if (forgery == Forgery::bare) decision.listed.push_back(ids_[kSleeper]);
+    if (forgery == Forgery::with_policy) decision.revoked = records_of(kOffice)->revoked();
     decision.charter = charter_;
     decision.retired = Content::publisher();
     decision.publisher = crypto::public_key(keys_[kOffice] = draw_secret());
     decide(kOffice, decision);
+    if (forgery == Forgery::with_policy) decide(kOffice, {.listed = {ids_[kSleeper]}});
   }
 
   void publish(std::uint32_t host, std::optional<std::uint64_t> number = std::nullopt) {
@@ -311,8 +317,10 @@ bool run_theft(std::uint64_t seed, const SeedOptions& options, SeedOutcome& outc
   if (!key_is_stolen && std::ranges::count(options.only, "revocation") == 0) return false;
   ++outcome.struck[key_is_stolen ? "stolen_key" : "revocation"];
   for (const Heedless heedless : {Heedless::from_the_start, Heedless::from_the_theft}) {
-    if (outcome.violations.empty()) Theft(seed, options, outcome).run(key_is_stolen, heedless);
+    if (outcome.violations.empty()) Theft(seed, options, outcome).run(key_is_stolen, heedless, Forgery::bare);
   }
+  if (key_is_stolen && outcome.violations.empty())
+    Theft(seed, options, outcome).run(true, Heedless::from_the_theft, Forgery::with_policy);
   return true;
 }
 

@@ -26,6 +26,10 @@ The hidden tree gives its bytes to that version: in the test, under 1,000 packet
 must keep without one stays, under a go: files that a user has changed, copies in former output folders, and bundles that `--only` leaves out.
 Likewise a real folder from a release before 0.3.0, with no record and no door, is byte for byte a user's own folder, and is not hidden.
 
+**The simulated thief.** The `stolen_key` fault passed with a thief whose revocation has no policy, which `kestrel revoke` never signs. With a policy, 12 of 12 seeds
+failed, since the thief's victim stayed shut out. That is the known stall, which `admit` ends, and no seed broke another check. The fault now has a third run with such a thief,
+a replacement that repeats the revocation as the command does, and the `admit` that the command asks for. It passed 60 of 60 seeds.
+
 **Tests.** `tests/system/test_untrusted_without_records.py`, `test_colleagues_withdrawals.py` and `test_missed_withdrawals.py`.
 
 **Deleted.** `forebears`, its use and its test: about 75 lines. Tokens in old trust records match no id, and so do nothing.
