@@ -4,15 +4,13 @@
 
 namespace kestrel::store {
 
-void Lookout::watch(const bundle::SignedHead& head) {
+void Lookout::watch(std::span<const bundle::SignedHead> heads) {
   const std::scoped_lock lock(mutex_);
-  bundle::SignedHead& known = heads_.try_emplace(head->name, head).first->second;
-  if (head->floor > known->floor) known = head;
-}
-
-void Lookout::forget(const std::string& name) {
-  const std::scoped_lock lock(mutex_);
-  heads_.erase(name);
+  heads_.clear();
+  for (const bundle::SignedHead& head : heads) {
+    bundle::SignedHead& known = heads_.try_emplace(head->name, head).first->second;
+    if (head->floor > known->floor) known = head;
+  }
 }
 
 bool Lookout::is_idle() const {

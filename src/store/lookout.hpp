@@ -12,9 +12,8 @@ class Lookout {
     bool any = false;
   };
 
-  // From any thread. It keeps the head with the highest floor.
-  void watch(const bundle::SignedHead& head);
-  void forget(const std::string& name);
+  // From any thread. These take the place of all earlier ones. They are the standing heads that have a floor.
+  void watch(std::span<const bundle::SignedHead> heads);
   [[nodiscard]] bool is_idle() const;
   // Looks once under each name. It may hang with the output folder.
   std::vector<Finding> look(disk::FileSystem& disk, const Config& config) const;

@@ -126,14 +126,10 @@ class Store::Parts {
     if (all_read) {
       for (auto& [name, ledgers] : std::exchange(found_, {}))
         hand_over(sideline_.sift(name, std::move(ledgers), bundles_.contains(name)));
-      take_findings();
-      for (bundle::SignedHead& head : std::exchange(passed_, {})) {
+      if (take_findings() || !passed_.empty()) aim_lookout();
+      for (const bundle::SignedHead& head : std::exchange(passed_, {})) {
         by_key_.add(head);
         if (sideline_.must_adopt(head)) heard_.push_back({head, Adopt{head}});
-        head.weigh(*trust_);
-        if (head->floor == 0 || !head.is_trusted() || !concerns(head)) continue;
-        lookout_.watch(head);
-        lanes_.work.wake(lookout_job_);
       }
       for (Head& heard : std::exchange(heard_, {})) {
         heard.head.weigh(*trust_);
@@ -194,17 +190,28 @@ class Store::Parts {
   }
 
   // Once the store works on a bundle, that removes what it can, and tells the Node of the rest.
-  void take_findings() {
-    for (auto& [head, any] : findings_.take_all()) {
-      head.weigh(*trust_);
-      if (bundles_.contains(head->name) || !head.is_trusted()) {
-        lookout_.forget(head->name);
-        continue;
-      }
+  [[nodiscard]] bool is_for_lookout(bundle::SignedHead head) const {
+    head.weigh(*trust_);
+    return head->floor > 0 && head.is_trusted() && concerns(head) && !bundles_.contains(head->name);
+  }
+
+  void aim_lookout() {
+    std::vector<bundle::SignedHead> heads;
+    std::ranges::copy_if(sideline_.heads(), std::back_inserter(heads), std::bind_front(&Parts::is_for_lookout, this));
+    lookout_.watch(heads);
+    if (!heads.empty()) lanes_.work.wake(lookout_job_);
+  }
+
+  // Returns whether one was out of date.
+  bool take_findings() {
+    auto findings = findings_.take_all();
+    const bool outdated = std::erase_if(findings, [&](const auto& it) { return !is_for_lookout(it.head); }) > 0;
+    for (const auto& [head, any] : findings) {
       const auto [told, is_new] = told_of_leftovers_.try_emplace(head->name, any);
       if (std::exchange(told->second, any) != any || is_new) outputs_.notify(Leftovers{head->name, any});
       if (any && !sideline_.choice().asks_for(head->name)) heard_.push_back({head, Adopt{head}});
     }
+    return outdated;
   }
 
   void take_passes() {

@@ -107,6 +107,21 @@ def test_a_backup_that_comes_back_under_a_running_peer_ends_the_go(office, lapto
     wait_until(lambda: not is_go(office), "the go to end")
 
 
+def test_a_name_that_is_left_out_is_judged_by_its_latest_version(office, laptop):
+    publish(office, 1, name="orders")
+    withdraw(office)
+    laptop.start("--only", "orders", peers=[office])
+    wait_until(lambda: is_go(office), "the go")
+    publish_tree(office, 3, "corrected")
+    wait_until(lambda: any(event["version"] == 3 for event in laptop.status()), "the laptop to hear of it")
+    shutil.copytree(office.folder / "v1", laptop.out / "_aside/maps-1")
+    wait_until(lambda: not is_go(office), "the go to end")
+    shutil.rmtree(laptop.out / "_aside")
+    wait_until(lambda: is_go(office), "the go")
+    assert {event["version"] for event in laptop.status() if event["name"] == "maps"} == {3}
+    assert not laptop.events("withdrawn")
+
+
 def test_an_import_fails_beside_them(office, laptop, tmp_path):
     shutil.copytree(office.folder / "v1", laptop.out / "_aside/maps-1")
     withdraw(office)
