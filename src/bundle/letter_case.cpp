@@ -11,7 +11,7 @@
 namespace kestrel::bundle {
 namespace {
 
-constexpr std::u32string_view kLikePunctuation = U"\u00B4\u02BB\u02BC\u2212";  // three apostrophes, and a minus
+constexpr std::u32string_view kLikePunctuation = U"\u00B4\u02BB\u02BC\u02BE\u02BF\u2212";  // apostrophes, and a minus
 
 }  // namespace
 

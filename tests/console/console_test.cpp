@@ -64,6 +64,7 @@ TEST_F(ConsoleTest, RefusesAGoalThatItDoesNotUnderstand) {
   EXPECT_EQ(get("/fleet.json", {{"expect", "5k"}}).status, 400);
   EXPECT_EQ(get("/fleet.json", {{"expect", "-1"}}).status, 400);
   EXPECT_EQ(get("/fleet.json", {{"expected", "5"}}).status, 400);
+  EXPECT_EQ(get("/fleet.json", {{"state", "stuck"}}).status, 400);
 }
 
 TEST_F(ConsoleTest, GivesNoOldAnswerWhenThePeerHasStopped) {

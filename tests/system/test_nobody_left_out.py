@@ -42,6 +42,15 @@ def test_a_laptop_that_waits_is_at_the_site_that_it_reports(fleet, office, roste
     ask(fleet, office, *roster("a\nb"), "--site", "north", code=1)
 
 
+@pytest.mark.parametrize("label", ["Dar\u02bfa", "Deraa", "\u062f\u0631\u0639\u0627"])
+def test_no_spelling_of_a_site_hides_an_unready_laptop(fleet, office, roster, label):
+    settle(office, "a", "Dar'a")
+    settle(office, "b", label, "--on-complete", "false")
+    for rows in ("a\nb", f"name,site\na,Dar'a\nb,{label}"):
+        ask(fleet, office, *roster(rows), "--site", "Dar'a", code=1)
+    ask(fleet, office, *roster("a\nb"), "--site", "Dar'a", "--expect", "2", code=1)
+
+
 def test_a_bundle_has_not_gone_while_a_laptop_waits(fleet, office):
     stranger, lost = enrol(fleet, "b"), settle(office, "lost", "depot")
     run_on(office, "revoke", "lost", "--key", fleet.key)

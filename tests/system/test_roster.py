@@ -67,7 +67,9 @@ def test_a_site_is_judged_by_itself_on_the_page_too(fleet, office, roster):
         link.wait_until_held()
         both = roster("office\nd1\n")
         assert ask_json(fleet, office, *both, code=1)["reasons"] == ["too_few", "peer_not_ready"]
-        assert "1 of 1 machines on the roster at the site 'HQ'" in ask(fleet, office, *both, "--site", "HQ").stdout
+        assert ask_json(fleet, office, *both, "--site", "HQ", code=1)["verdict"] == "unconfirmed"
+        said = ask(fleet, office, *both, "--site", "HQ", "--expect", "1").stdout
+        assert "1 of 1 machines on the roster at the site 'HQ'" in said
         wait_until(lambda: json.loads(get(office, "fleet.json?expect=1&site=hq"))["verdict"] == "go")
         assert json.loads(get(office, "fleet.json?expect=1"))["verdict"] == "no_go"
 

@@ -74,7 +74,7 @@ TEST(Machines, ASiteIsJudgedByItself) {
 
 TEST(Machines, OneOnTheRosterIsLeftOutOfASiteOnlyIfAllWordPutsItElsewhere) {
   const auto with = [](Machine other) {
-    return verdict(convoy_and_depot(), {.roster = {{"c1"}, std::move(other)}, .site = "convoy"});
+    return verdict(convoy_and_depot(), {.expected = 1, .roster = {{"c1"}, std::move(other)}, .site = "convoy"});
   };
   EXPECT_EQ(with({"d2"}), Verdict::go);
   EXPECT_EQ(with({"d2", "convoy"}), Verdict::no_go);
@@ -86,7 +86,7 @@ TEST(Machines, ARowIsElsewhereOnlyIfSomeMachineShowsThatItsPlaceIsAnother) {
   const auto with = [](const Roster& roster, const std::vector<census::Row>& more = {}) {
     std::vector rows = convoy_and_depot();
     rows.insert(rows.end(), more.begin(), more.end());
-    return assess(settled(rows), {.roster = roster, .site = "convoy"});
+    return assess(settled(rows), {.expected = 1, .roster = roster, .site = "convoy"});
   };
   const auto slow = [](std::string site) { return peer("x", {fetching(0.1, 1e4)}, 0s, std::move(site)); };
   EXPECT_THAT(with({{"c1"}, {"c9", "convyo"}}).summary, AllOf(HasSubstr("1 of 2"), HasSubstr("c9 (convyo)")));
@@ -95,6 +95,20 @@ TEST(Machines, ARowIsElsewhereOnlyIfSomeMachineShowsThatItsPlaceIsAnother) {
   EXPECT_EQ(with({{"c1"}, {"x", "depot"}}, {slow("")}).verdict, Verdict::no_go);
   EXPECT_EQ(with({{"c1"}, {"x"}}, {slow("Con-voy")}).verdict, Verdict::no_go);
   EXPECT_EQ(with({{"c1"}, {"d1", "convoy"}, {"d2", "depot"}, {"d9", "depot"}}).verdict, Verdict::go) << "d1 has moved";
+}
+
+TEST(Machines, OneThatIsNotReadyIsLeftOutOfASiteOnlyIfTheNumberBearsThatOut) {
+  std::vector rows = convoy_and_depot();
+  rows.push_back(peer("office", {verified()}, 0s, ""));
+  const auto with = [&](const Machine& other, std::size_t expected) {
+    return verdict(rows, {.expected = expected, .roster = {{"c1"}, {"office"}, other}, .site = "convoy"});
+  };
+  EXPECT_EQ(with({"d1"}, 0), Verdict::go);
+  for (const Machine& other : Roster{{"d2"}, {"d2", "depot"}, {"d9", "depot"}}) {
+    EXPECT_EQ(with(other, 0), Verdict::unconfirmed);
+    EXPECT_EQ(with(other, 1), Verdict::go);
+    EXPECT_EQ(with(other, 2), Verdict::unconfirmed) << "one with no label must not make up the number";
+  }
 }
 
 TEST(Machines, OneWithNoLabelGivesNoGoToASiteThatNobodyHas) {
@@ -106,7 +120,7 @@ TEST(Machines, PunctuationOfAnyScriptDoesNotMatterInASitesName) {
   const auto is_at = [](const std::string& label, const std::string& site) {
     return verdict({peer("a", {verified()}, 0s, label)}, {.expected = 1, .site = site}) == Verdict::go;
   };
-  for (const std::string mark : {"\u2019", "\u2013", "\u00B4", "\u02BC", "\u00AD", "\u060C"})
+  for (const std::string mark : {"\u2019", "\u2013", "\u00B4", "\u02BC", "\u02BF", "\u00AD", "\u060C"})
     EXPECT_TRUE(is_at("St John" + mark + "s", "St John's")) << mark;
   EXPECT_FALSE(is_at("ward 1\u20131", "ward 11"));
   EXPECT_FALSE(is_at("camp \u5317", "camp \u5357"));

@@ -44,6 +44,13 @@ Result<Whole> whole_number(const std::string& name, std::string_view text) {
   return number;
 }
 
+bool is_state(std::string_view text) {
+  for (std::size_t i = 0; i < verdict::kStateCount; ++i) {
+    if (text == name_of(static_cast<verdict::State>(i))) return true;
+  }
+  return text == kWaitingState || text == kOffState;
+}
+
 // A misspelt goal must not be passed over, as the verdict would then answer another question.
 Status read_query(const Request& request, verdict::Goal& goal, Listing& listing) {
   for (const auto& [name, text] : request.query) {
@@ -69,10 +76,14 @@ Status read_query(const Request& request, verdict::Goal& goal, Listing& listing)
       listing.unfinished = KESTREL_TRY(whole_number(name, text)) != 0;
     } else if (name == "search") {
       listing.search = text;
+    } else if (name == "state") {
+      if (!is_state(text))
+        return failure(Error::Kind::bad_input, "'state' takes a state as the JSON spells it, such as disk_full.");
+      listing.state = text;
     } else {
-      return failure(
-          Error::Kind::bad_input,
-          "The address takes only expect, site, live, bundle, version, forget, limit, skip, search and unfinished.");
+      return failure(Error::Kind::bad_input,
+                     "The address takes only expect, site, live, bundle, version, forget, limit, skip, search, state "
+                     "and unfinished.");
     }
   }
   return {};

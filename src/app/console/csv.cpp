@@ -16,20 +16,6 @@ constexpr std::array<std::string_view, 17> kWordsOfValues{
     "e",   "am",   "pm",   "true",   "false",     "january", "february", "march",   "april",
     "may", "june", "july", "august", "september", "october", "november", "december"};
 
-// Quotes do not stop a spreadsheet from running =1+1, or from turning 007 into 7 and MAR-1 into a date. Nor do they
-// stop a roster's reader from taking "# 3" for a comment.
-bool would_be_converted(std::string_view text) {
-  if (text.empty()) return false;
-  if (text.find_first_of("#=+-@'\t\r\n ") == 0) return true;
-  constexpr std::string_view kFigures = "0123456789 .,:/+-%$()";
-  const std::size_t first = text.find_first_not_of(kFigures);
-  if (first == std::string_view::npos) return true;
-  const std::string word = bundle::fold_case(text.substr(first, text.find_last_not_of(kFigures) + 1 - first));
-  return std::ranges::any_of(kWordsOfValues, [&](std::string_view known) {
-    return known == word || (word.size() >= 3 && known.starts_with(word));
-  });
-}
-
 std::string cell(std::string text) {
   if (would_be_converted(text)) text.insert(text.begin(), '\'');
   std::string quoted(csv_write(nullptr, 0, text.data(), text.size()), '\0');
@@ -68,6 +54,20 @@ std::string line_of(const verdict::Peer& peer) {
 }
 
 }  // namespace
+
+// Quotes do not stop a spreadsheet from running =1+1, or from turning 007 into 7 and MAR-1 into a date. Nor do they
+// stop a roster's reader from taking "# 3" for a comment.
+bool would_be_converted(std::string_view text) {
+  if (text.empty()) return false;
+  if (text.find_first_of("#=+-@'\t\r\n ") == 0) return true;
+  constexpr std::string_view kFigures = "0123456789 .,:/+-%$()";
+  const std::size_t first = text.find_first_not_of(kFigures);
+  if (first == std::string_view::npos) return true;
+  const std::string word = bundle::fold_case(text.substr(first, text.find_last_not_of(kFigures) + 1 - first));
+  return std::ranges::any_of(kWordsOfValues, [&](std::string_view known) {
+    return known == word || (word.size() >= 3 && known.starts_with(word));
+  });
+}
 
 std::string to_csv(const verdict::Assessment& assessment, const Listing& listing) {
   const std::string_view headings =

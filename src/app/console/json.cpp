@@ -5,6 +5,7 @@
 #include <cmath>
 #include <nlohmann/json.hpp>
 
+#include "app/console/csv.hpp"
 #include "fleet/verdict/causes.hpp"
 
 namespace kestrel::console {
@@ -92,7 +93,7 @@ Json describe(const Version& version, bool newest) {
 }
 
 Json describe(const Site& site) {
-  Json json{{"name", site.name}, {"cause", or_null(site.cause)}};
+  Json json{{"name", site.name}, {"cause", or_null(site.cause)}, {"done", site.done}};
   put_totals(json, site.tally);
   return json;
 }
@@ -102,6 +103,31 @@ Json describe(const std::vector<census::Row>& shut_out) {
   for (const census::Row& row : shut_out)
     json.push_back({{"name", row.status.name}, {"id", to_hex(row.id)}, {"site", row.status.site}});
   return json;
+}
+
+// How many rows each `state` of a listing has. A name has a row for each of its keys.
+Json count_rows(const Assessment& assessment) {
+  std::array<std::size_t, verdict::kStateCount> counts{};
+  for (const Peer& peer : assessment.peers) ++counts.at(static_cast<std::size_t>(peer.state));
+  Json json{{kWaitingState, assessment.awaited.size()}};
+  for (std::size_t i = 0; i < counts.size(); ++i) json[name_of(static_cast<verdict::State>(i))] = counts.at(i);
+  json[kOffState] = std::ranges::count_if(assessment.peers, &Peer::counts_while_off);
+  return json;
+}
+
+// Of the texts that the page's tables take from users.
+std::set<std::string> find_convertible(const Json& fleet) {
+  std::set<std::string> texts;
+  for (const char* table : {"peers", "matching_waiting", "sites", "versions"}) {
+    for (const Json& row : fleet[table]) {
+      for (const char* column : {"name", "site", "gateway"}) {
+        const auto cell = row.find(column);
+        if (cell != row.end() && cell->is_string() && would_be_converted(cell->get<std::string>()))
+          texts.insert(cell->get<std::string>());
+      }
+    }
+  }
+  return texts;
 }
 
 }  // namespace
@@ -145,6 +171,8 @@ std::string to_json(Time now, const Assessment& assessment, const Listing& listi
     std::vector<census::Row> listed = assessment.awaited;
     std::erase_if(listed, [&](const census::Row& row) { return !listing.matches_waiting(row); });
     json["matching_waiting"] = describe(listed);
+    json["rows"] = count_rows(assessment);
+    json["convertible"] = find_convertible(json);
     Json& points = json["history"] = Json::array();
     for (const History::Point& point : history->points()) {
       points.push_back({(now - point.at) / 1s, share(point.progress), share(point.verified), share(point.stragglers)});

@@ -1,6 +1,7 @@
 #include "app/console/listing.hpp"
 
 #include "bundle/letter_case.hpp"
+#include "fleet/verdict/sites.hpp"
 
 namespace kestrel::console {
 namespace {
@@ -17,7 +18,8 @@ bool is_found(const std::string& search, const census::Row& row, std::string_vie
   if (search.empty()) return true;
   const std::string sought = searchable(search);
   const auto has = [&](std::string_view text) { return searchable(text).find(sought) != std::string::npos; };
-  return has(row.status.name) || has(row.status.site) || has(state) ||
+  return has(row.status.name) || has(row.status.site) ||
+         verdict::site_key(row.status.site) == verdict::site_key(search) || has(state) ||
          (row.unheard_for > 0s && state != kWaitingState && has(name_of(verdict::State::silent))) ||
          (row.status.limits.paused && has(name_of(verdict::State::paused))) ||
          (search.size() >= kIdDigitsMin && to_hex(row.id).starts_with(search));
@@ -26,9 +28,13 @@ bool is_found(const std::string& search, const census::Row& row, std::string_vie
 }  // namespace
 
 bool Listing::matches(const verdict::Peer& peer) const {
-  return !(unfinished && peer.finished()) && is_found(search, peer.row, name_of(peer.state));
+  const bool has_state =
+      state.empty() || state == name_of(peer.state) || (state == kOffState && peer.counts_while_off());
+  return has_state && !(unfinished && peer.finished()) && is_found(search, peer.row, name_of(peer.state));
 }
 
-bool Listing::matches_waiting(const census::Row& row) const { return is_found(search, row, kWaitingState); }
+bool Listing::matches_waiting(const census::Row& row) const {
+  return (state.empty() || state == kWaitingState) && is_found(search, row, kWaitingState);
+}
 
 }  // namespace kestrel::console

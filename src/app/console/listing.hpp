@@ -6,10 +6,12 @@
 namespace kestrel::console {
 
 constexpr std::string_view kWaitingState = "waiting";  // for `kestrel admit`
+constexpr std::string_view kOffState = "off";          // verified, and not answering
 
 struct Listing {
   std::size_t limit = SIZE_MAX, skip = 0;  // of those that match
   std::string search;                      // part of a name, site, state or id, in any letter case
+  std::string state;                       // exactly this one
   bool unfinished = false;                 // only those that somebody must still wait for
 
   [[nodiscard]] bool matches(const verdict::Peer& peer) const;

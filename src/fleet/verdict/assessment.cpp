@@ -6,6 +6,7 @@
 #include "fleet/verdict/causes.hpp"
 #include "fleet/verdict/decision.hpp"
 #include "fleet/verdict/machines.hpp"
+#include "fleet/verdict/sites.hpp"
 #include "fleet/verdict/targets.hpp"
 #include "fleet/verdict/versions.hpp"
 #include "net/trust/gate.hpp"
@@ -96,6 +97,7 @@ auto lateness(const Tally& tally) {
 
 void add_up(Assessment& all) {
   struct Members {
+    std::set<std::string> spellings;
     Tally tally;
     const Peer* last = nullptr;  // to finish, of those that have a cause
   };
@@ -103,22 +105,38 @@ void add_up(Assessment& all) {
   for (const Peer& peer : all.peers) {
     if (!peer.stands_for_name) continue;
     add(all.fleet, peer);
-    Members& site = sites[bundle::fold_case(peer.row.status.site)];
+    Members& site = sites[site_key(peer.row.status.site)];
+    site.spellings.insert(bundle::fold_case(peer.row.status.site));
     add(site.tally, peer);
     if (!peer.cause.empty() && (site.last == nullptr || lateness(peer.tally) < lateness(site.last->tally)))
       site.last = &peer;
     all.lacking += !peer.ready() && !peer.finished() && !peer.row.silent() ? 1 : 0;
     ++all.states.at(static_cast<std::size_t>(peer.state));
-    if (peer.state != State::verified || peer.answers()) continue;
+    if (!peer.counts_while_off()) continue;
     ++all.off.machines;
     all.off.shortest = std::min(all.off.shortest, peer.row.unheard_for);
     all.off.longest = std::max(all.off.longest, peer.row.unheard_for);
   }
-  for (const auto& [name, site] : sites) {
-    all.sites.push_back(
-        {name, site.tally, site.last == nullptr ? "" : site.last->row.status.name + ": " + site.last->cause});
+  for (const auto& [key, site] : sites) {
+    all.sites.push_back({*site.spellings.begin(), site.tally,
+                         site.last == nullptr ? "" : site.last->row.status.name + ": " + site.last->cause});
   }
   std::ranges::stable_sort(all.sites, {}, [](const Site& site) { return lateness(site.tally); });
+}
+
+// A machine that has not been heard may be at any site, and any other reason for a no-go concerns them all.
+void mark_done_sites(Assessment& all) {
+  const auto has_a_row = [](Reason reason) {
+    return reason == Reason::too_few || reason == Reason::peer_not_ready || reason == Reason::silent_peer_not_ready ||
+           reason == Reason::cloned;
+  };
+  if (all.fleet.peers < all.expected || !std::ranges::all_of(all.reasons, has_a_row)) return;
+  std::set<std::string> unfinished;
+  for (const census::Row& row : all.awaited) unfinished.insert(site_key(row.status.site));
+  for (const Peer& peer : all.peers) {
+    if (!peer.finished()) unfinished.insert(site_key(peer.row.status.site));
+  }
+  for (Site& site : all.sites) site.done = !unfinished.contains(site_key(site.name));
 }
 
 // A publisher's own state folder speaks for a bundle, whether or not its peer runs, unless another machine publishes it
@@ -277,6 +295,7 @@ Assessment assess(census::View view, Goal goal) {
   // lost cards never settles.
   if (view.settled || view.full) {
     decide(all, doubts, goal);
+    mark_done_sites(all);
     all.withdrawn = all_withdrawn && all.reasons.size() == 1 && !all.peers.empty() && all.missing.empty() &&
                     all.awaited.empty() && all.fleet.peers >= goal.expected &&
                     std::ranges::all_of(all.peers, &Peer::finished);

@@ -68,12 +68,14 @@ struct Peer {
   [[nodiscard]] bool ready() const { return own_state == State::verified; }
   [[nodiscard]] bool finished() const { return state >= State::removed; }
   [[nodiscard]] bool answers() const { return row.unheard_for == 0s; }
+  [[nodiscard]] bool counts_while_off() const { return state == State::verified && !answers(); }
 };
 
 struct Site {
-  std::string name;
+  std::string name;  // one of its spellings
   Tally tally;
   std::string cause;  // that of the machine that will finish last, after its name
+  bool done = false;  // nothing that prevents a go can lie here
 };
 
 // The machines that count by their last card.
@@ -99,6 +101,9 @@ struct Assessment {
   Roster missing;                    // on the roster, and never heard from or forgotten
   std::size_t at_unknown_sites = 0;  // so many of those, at the end, have a site that no machine bears out
   Roster elsewhere;                  // on the roster, and left out for the site that each has here
+  Roster unready_elsewhere;          // left out for their sites, on a roster or not, and not known to be ready
+  Roster unlabelled;                 // left out of a site's head count, since they report no site
+  std::size_t placed = 0;            // machines in the count whose label or row has the goal's site
   Roster unplaced;                   // judged or missing, though nothing shows whether they are at the goal's site
   bool site_is_known = false;        // some machine or row has it
   std::vector<Version> versions;     // by bundle, the latest first. None of a withdrawn name that no peer holds

@@ -37,6 +37,11 @@ std::string first_few(const auto& items, auto text_of) {
   return first_few(texts);
 }
 
+std::string with(const std::string& name, const std::string& note) {
+  return note.empty() ? name : fmt::format("{} ({})", name, note);
+}
+std::string with_site(const Machine& machine) { return with(machine.name, machine.site.value_or("")); }
+
 class Decision {
  public:
   Decision(Assessment& all, const Goal& goal) : all_(all), goal_(goal) {
@@ -128,12 +133,14 @@ class Decision {
     return fmt::format("all {} bundles", wanted_.size());
   }
 
+  [[nodiscard]] std::string at_site() const { return goal_.site ? fmt::format(" at the site '{}'", *goal_.site) : ""; }
+
   void count_removals() {
     object(Reason::no_bundle,
-           fmt::format("{} has been withdrawn, so there is nothing to hold. It is gone from {} of {} machines.",
+           fmt::format("{} has been withdrawn, so there is nothing to hold. It is gone from {} of {} machines{}.",
                        goal_.bundle.empty() ? "Every bundle" : goal_.bundle,
                        all_.states.at(static_cast<std::size_t>(State::removed)),
-                       std::max(all_.expected, all_.fleet.peers)));
+                       std::max(all_.expected, all_.fleet.peers), at_site()));
     auto left = names_of([](const Peer& peer) { return !peer.finished(); });
     std::ranges::transform(all_.missing, std::back_inserter(left), &Machine::name);
     for (const census::Row& row : all_.awaited) {  // it hears of no withdrawal
@@ -141,6 +148,8 @@ class Decision {
         left.push_back(row.status.name);
     }
     if (!left.empty()) say(fmt::format("It may still be on: {}.", first_few(left)));
+    if (!all_.unready_elsewhere.empty())
+      say(fmt::format("At other sites, it may still be on: {}.", first_few(all_.unready_elsewhere, with_site)));
     check_namesakes();
   }
 
@@ -149,8 +158,7 @@ class Decision {
     const bool by_roster = !goal_.roster.empty() && needed == all_.fleet.peers + all_.missing.size();
     const char* who = by_roster ? "machines on the roster" : goal_.expected > 0 ? "expected peers" : "known peers";
     const std::string held =
-        fmt::format("{} {}hold a verified copy of {}", goal_.site ? fmt::format(" at the site '{}'", *goal_.site) : "",
-                    goal_.live ? "answer now and " : "", wanted_text());
+        fmt::format("{} {}hold a verified copy of {}", at_site(), goal_.live ? "answer now and " : "", wanted_text());
     say(verified > needed ? fmt::format("{} peers{}; {} expected.", verified, held, needed)
                           : fmt::format("{} of {} {}{}.", verified, needed, who, held));
     if (verified < needed || verified == 0) all_.reasons.push_back(Reason::too_few);
@@ -168,10 +176,6 @@ class Decision {
     const auto list = [&](std::string_view why, const auto& machines, auto text_of) {
       if (!machines.empty()) say(fmt::format("{}: {}.", why, first_few(machines, text_of)));
     };
-    const auto with = [](const std::string& name, const std::string& note) {
-      return note.empty() ? name : fmt::format("{} ({})", name, note);
-    };
-    const auto with_site = [&](const Machine& machine) { return with(machine.name, machine.site.value_or("")); };
     const auto name_on = [](const census::Row& row) { return row.status.name; };
 
     list(fmt::format("Left out, since {} is not meant for them", goal_.bundle), all_.unconcerned,
@@ -195,7 +199,10 @@ class Decision {
     list("Revoked", all_.revoked, name_on);
     const std::size_t heard =
         all_.peers.size() + all_.unconcerned.size() + all_.relays.size() + all_.waiting.size() + all_.revoked.size();
-    if (all_.expected > heard) say(fmt::format("Never heard from: {}.", all_.expected - heard));
+    if (all_.expected <= heard) return;
+    say(fmt::format("{}: {}.", goal_.site ? "Not heard with this site's label" : "Never heard from",
+                    all_.expected - heard));
+    list("Heard with no label, and so not counted here", all_.unlabelled, &Machine::name);
   }
 
   void check_machines() {
@@ -277,8 +284,23 @@ class Decision {
     }
   }
 
+  // Any label may be one more spelling of the site, and no comparison of texts can rule that out. A number has no
+  // spelling. So a machine that is not ready is left out only if the site has its expected number without it.
+  bool confirm_site() {
+    if (all_.unready_elsewhere.empty()) return true;
+    say(fmt::format("Not ready, and taken to be at other sites: {}.", first_few(all_.unready_elsewhere, with_site)));
+    if (goal_.expected > 0 && all_.placed >= goal_.expected) return true;
+    if (goal_.roster.empty()) return false;
+    say(fmt::format(
+        "One of those labels may be another spelling of this site's. The machines that have this one number "
+        "{}: if that is all, confirm it with --expect.",
+        all_.placed));
+    return false;
+  }
+
   // One number cannot name the versions of several bundles.
   Verdict confirm() {
+    const bool site_is_sure = confirm_site();
     const bool version_is_sure = all_.in_touch || (goal_.version > 0 && wanted_.size() == 1);
     if (!version_is_sure) {
       say(
@@ -291,7 +313,7 @@ class Decision {
     } else if (goal_.roster.empty()) {
       say("This is only a head count: a roster would show that they are the right machines.");
     }
-    return version_is_sure && goal_.says_who_must_hold() ? Verdict::go : Verdict::unconfirmed;
+    return site_is_sure && version_is_sure && goal_.says_who_must_hold() ? Verdict::go : Verdict::unconfirmed;
   }
 
   Assessment& all_;

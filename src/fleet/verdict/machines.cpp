@@ -7,6 +7,8 @@ namespace {
 
 using Keys = std::vector<Peer*>;  // of one name
 
+bool owes_nothing(const Peer* peer) { return peer->finished() || peer->excuse != Excuse::none; }
+
 // By the order in which this watcher heard of them, which no clock can upset.
 bool has_answered_since(const census::Row& later, const census::Row& earlier) {
   return later.unheard_for == 0s || later.answer_number > earlier.news_number;
@@ -155,9 +157,7 @@ void drop_wiped(Assessment& all, const Goal& goal) {
     peer.wiped = forerunners.contains(row) || may_follow(waiting, false) || may_follow(revoked, row.is_newcomer) ||
                  (!ids.pass_over(row) && may_follow(passed_over, true));
   }
-  const auto would_count = [](const Peer& peer) {
-    return peer.wiped && (peer.finished() || peer.excuse != Excuse::none);
-  };
+  const auto would_count = [](const Peer& peer) { return peer.wiped && owes_nothing(&peer); };
   for (const Peer& peer : all.peers) {
     if (would_count(peer)) all.wiped.insert(key_of(peer.row.status.name));
   }
@@ -171,16 +171,24 @@ void choose_machines(Assessment& all, const Goal& goal, std::span<const census::
 
   using Place = Sites::Place;
   const auto sites = goal.site ? std::optional(sites_of(goal, by_name, all.waiting, forgotten)) : std::nullopt;
+  std::set<std::string> waiting;
+  for (const census::Row& row : all.waiting) waiting.insert(key_of(row.status.name));
   Roster nowhere;
   for (const Machine& machine : rows_of(goal, by_name)) {
     const Place place = sites ? sites->place_of(machine) : Place::here;
     all.site_is_known |= place == Place::here;
-    if (goal.roster.empty() && place != Place::here) continue;  // it must not make up the site's number
     const auto heard = by_name.find(key_of(machine.name));
     Keys keys = heard == by_name.end() ? Keys{} : heard->second;
     std::erase_if(keys, [&](const Peer* peer) { return !machine.may_have(peer->row.id); });
     if (place == Place::elsewhere) {
-      all.elsewhere.push_back({machine.name, keys.empty() ? machine.site : keys.front()->row.status.site});
+      const Machine there{machine.name, keys.empty() ? machine.site : keys.front()->row.status.site};
+      if (!goal.roster.empty()) all.elsewhere.push_back(there);
+      if (keys.empty() || waiting.contains(heard->first) || !std::ranges::all_of(keys, owes_nothing))
+        all.unready_elsewhere.push_back(there);
+      continue;
+    }
+    if (goal.roster.empty() && place != Place::here) {  // it must not make up the site's number
+      all.unlabelled.push_back(machine);
       continue;
     }
     if (place == Place::unclear) all.unplaced.push_back(machine);
@@ -188,6 +196,8 @@ void choose_machines(Assessment& all, const Goal& goal, std::span<const census::
       nowhere.push_back(machine);
     } else if (!keys.empty()) {
       choose(keys);
+      const auto counts = [](const Peer* peer) { return peer->excuse == Excuse::none; };
+      all.placed += place == Place::here && std::ranges::any_of(keys, counts) ? 1 : 0;
     } else {
       all.missing.push_back(machine);
     }

@@ -1,7 +1,8 @@
 // Which rows of a roster belong to the site that was asked about.
 //
 // People spell one site in several ways, on the roster and on the machines. So a row is elsewhere only if a machine
-// that has been heard shows that its place is another.
+// that has been heard shows that its place is another. Even that may be one more spelling, so the verdict lets no go
+// rest on it alone.
 #pragma once
 
 #include <map>

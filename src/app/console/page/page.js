@@ -7,15 +7,15 @@ const VERDICT_LIFE_MS = REFRESH_MS + TIMEOUT_MS;  // from when it was asked for
 const NO_ANSWER = 'The peer that serves this page is not answering. What is shown is out of date.';
 const PAGE_ROWS = 100;
 const SITES_MAX = 500;
-const WORDS = { no_source: 'no source in reach', no_bundle: 'no bundle yet', indexing: 'fetching the index' };
+const WORDS = { no_source: 'no source in reach', no_bundle: 'no bundle yet', indexing: 'fetching the index', off: 'silent since finishing' };
 const GOAL = ['expect', 'site', 'live', 'bundle', 'version', 'forget'];
-const PARAMETERS = [...GOAL, 'search', 'unfinished'];
+const PARAMETERS = [...GOAL, 'search', 'state', 'unfinished'];
 const PRESS_MS_MAX = 10000;  // the end of a press may never be told, as when it opens a menu
 const CLICK_FOLLOWS_MS = 300;
 const TONES = {
   verified: 'good', removed: 'good', indexing: 'moving', receiving: 'moving', checking: 'moving', hook_running: 'moving',
   paused: 'warn', slow_link: 'warn', slow_disk: 'warn', old_version: 'warn', no_bundle: 'warn', unlisted: 'warn',
-  unmatched_pattern: 'warn', waiting: 'warn',
+  unmatched_pattern: 'warn', waiting: 'warn', off: 'plain',
 };
 
 // The goal and the filters live in the address, so that a bookmark keeps them.
@@ -28,6 +28,7 @@ let asked = 0;
 let expiresAt = Infinity;  // by the calendar, which also runs while this machine sleeps
 let expiry;
 let typing = false;  // in the expected number, whose first digits are a smaller number
+let convertible = new Set();  // the texts in the tables that a spreadsheet would change
 const expectedAt = new Map();  // by site, or null for the whole fleet. One's number means nothing for another
 
 const byId = (id) => document.getElementById(id);
@@ -60,7 +61,7 @@ function clock(secondsAgo, withSeconds) {
 }
 
 function timeLeft(group) {
-  if (group.known > 0 && group.verified === group.known) return 'done';
+  if (group.done) return 'done';
   if (group.seconds_left === null) return group.stalled > 0 ? 'stalled' : '–';
   return (group.stalled > 0 ? '≥ ' : '') + span(group.seconds_left);
 }
@@ -72,10 +73,10 @@ function element(tag, className, ...children) {
   return made;
 }
 
-function button(className, label, filter, value) {
+function button(className, label, value, changes) {
   const made = element('button', className, label);
   made.value = value;
-  made.addEventListener('click', () => ask(filter, value));
+  made.addEventListener('click', () => ask(changes));
   return made;
 }
 
@@ -98,11 +99,12 @@ function row(key, ...cells) {
   return made;
 }
 
-function showVerdict(kind, word, summary) {
+function showVerdict(kind, word, summary, covers = []) {
   byId('banner').className = kind;
   if (byId('verdict').textContent !== word) byId('verdict').textContent = word;
   byId('summary').textContent = summary;
-  document.title = `${word} · Kestrel fleet`;
+  byId('covers').replaceChildren(...covers.map((line) => element('div', '', line)));
+  document.title = [word, ...covers, 'Kestrel fleet'].join(' · ');
 }
 
 const withholdGo = () => showVerdict('unconfirmed', 'UNCONFIRMED', 'Press Enter once the expected number is complete.');
@@ -115,6 +117,36 @@ function scope() {
   if (query.has('forget')) parts.push(`Peers that have been silent for over ${span(Number(query.get('forget')))} are left out.`);
   if (ignored.length > 0) parts.push(`Ignored in the address: ${ignored.join(', ')}.`);
   return parts;
+}
+
+// What a verdict is about. Its list may show less.
+function coverage() {
+  const site = query.get('site');
+  const parts = [site === null ? 'all sites' : `only ${site ? `the site ${site}` : 'peers with no label'}`];
+  if (query.get('bundle')) parts.push(`only the bundle ${query.get('bundle')}`);
+  if (['search', 'state', 'unfinished'].some((name) => query.has(name))) parts.push('listed or not');
+  return parts;
+}
+
+// A head count leaves some rows out, and a search may be for a machine that it has never heard of. Good news would
+// be taken to hold for those too.
+function drawVerdict(fleet) {
+  const summary = [fleet.summary, ...scope()].join(' ');
+  const withdrawn = fleet.withdrawn && fleet.verdict === 'no_go';
+  const good = withdrawn || fleet.verdict === 'go';
+  const unready = Object.entries(fleet.rows).filter(([state, rows]) => rows > 0 && !['good', 'plain'].includes(toneOf(state)));
+  if (typing && ['go', 'unconfirmed'].includes(fleet.verdict)) {
+    withholdGo();
+  } else if (good && unready.length > 0) {
+    const which = unready.map(([state, rows]) => `${count(rows)} ${wordsFor(state)}`).join(', ');
+    showVerdict('unconfirmed', 'UNCONFIRMED', `Not ready, and not counted: ${which}. ${summary}`, coverage());
+  } else if (good && query.get('search') && fleet.matching === 0) {
+    showVerdict('plain', 'NO MATCH', `The list has no machine that fits the search. Of the others: ${summary}`);
+  } else if (withdrawn) {
+    showVerdict('plain', 'WITHDRAWN', summary, coverage());
+  } else {
+    showVerdict(fleet.verdict, fleet.verdict.replace('_', '-').toUpperCase(), summary, coverage());
+  }
 }
 
 const hasSelection = (id) => !getSelection().isCollapsed && getSelection().containsNode(byId(id), true);
@@ -146,22 +178,19 @@ function fill(id, children) {
 }
 
 function drawBanner(fleet) {
-  const summary = [fleet.summary, ...scope()].join(' ');
-  if (typing && ['go', 'unconfirmed'].includes(fleet.verdict)) withholdGo();
-  else if (fleet.withdrawn && fleet.verdict === 'no_go') showVerdict('plain', 'WITHDRAWN', summary);
-  else showVerdict(fleet.verdict, fleet.verdict.replace('_', '-').toUpperCase(), summary);
+  drawVerdict(fleet);
   const states = Object.entries(fleet.states).filter(([, peers]) => peers > 0).reverse();
   const whole = Math.max(fleet.known, fleet.expected ?? 0);
   byId('split').replaceChildren(...states.map(([state, peers]) => slice(toneOf(state), peers / whole)));
-  const tags = states.map(([state, peers]) =>
-    button(`tag ${toneOf(state)}`, `${count(peers)} ${wordsFor(state)}`, 'search', wordsFor(state)));
-  if (fleet.off > 0) tags.push(button('tag plain', `${count(fleet.off)} silent since finishing`, 'search', 'silent'));
-  fill('states', tags);
+  const { off, ...rows } = fleet.rows;
+  fill('states', [...Object.entries(rows).reverse(), ['off', off]].filter(([, listed]) => listed > 0).map(([state, listed]) =>
+    button(`tag ${toneOf(state)}`, `${count(listed)} ${wordsFor(state)}`, state, { state, search: null, unfinished: null })));
   const shutOut = [['Waiting for kestrel admit', fleet.waiting], ['Revoked', fleet.revoked]].filter(([, machines]) => machines?.length);
   fill('shut-out', shutOut.map(([words, machines]) => element('p', '', `${words}: `,
     ...machines.flatMap((machine, i) => [i > 0 ? ', ' : '', named(machine.name, 'unnamed'), ` (${machine.id.slice(0, 6)})`]))));
   byId('progress').textContent = percent(fleet.progress * (fleet.known / (whole || 1)));
-  byId('left').textContent = timeLeft({ ...fleet, known: whole, stalled: fleet.stalled + whole - fleet.known });
+  const done = fleet.known > 0 && fleet.rows.waiting === 0 && fleet.sites.every((site) => site.done);
+  byId('left').textContent = timeLeft({ ...fleet, done, stalled: fleet.stalled + whole - fleet.known });
   byId('rate').textContent = rate(fleet.bytes_per_second);
 }
 
@@ -207,12 +236,15 @@ function versionRow(version) {
 }
 
 function siteRow(site) {
+  const whole = Math.max(site.known, Number(query.has('site') ? query.get('expect') : expectedAt.get(site.name)) || 0);
+  const done = site.done && site.known === whole;
+  const doubt = !done && site.verified === site.known ? 'all that are counted here are ready, but that may not be enough' : '';
   return row(
-    site.name, cell(button('', named(site.name, 'no label'), 'site', site.name), cause(site.cause)),
-    meter(site.verified === site.known ? 'good' : 'moving', site.progress),
-    figure(`${count(site.verified)} / ${count(site.known)}`),
+    site.name, cell(button('', named(site.name, 'no label'), site.name, { site: site.name }), cause(site.cause ?? doubt)),
+    meter(done ? 'good' : 'moving', site.progress * (site.known / whole)),
+    figure(`${count(site.verified)} of ${count(whole)}`),
     figure(site.stragglers > 0 ? element('span', 'toned bad', count(site.stragglers)) : '–'),
-    figure(timeLeft(site)));
+    figure(timeLeft({ ...site, done })));
 }
 
 // The cells that are not given stay blank.
@@ -258,6 +290,7 @@ function peerRow(peer) {
 
 function draw(fleet) {
   drawBanner(fleet);
+  convertible = new Set(fleet.convertible);
   fill('versions', fleet.versions.slice(0, PAGE_ROWS).map(versionRow));
   fill('sites', fleet.sites.slice(0, SITES_MAX).map(siteRow));
   const waiting = fleet.matching_waiting;
@@ -272,13 +305,15 @@ function draw(fleet) {
   byId('freshness').textContent = `Updated ${clock(0, true)}`;
 }
 
-// A browser would give each row several lines, and a spreadsheet would run a name such as =1+1.
+// A browser would give each row several lines, and a spreadsheet would run a name such as =1+1, or take mar-1 for a
+// date.
 function copyRows(event) {
-  const cells = [...byId('peers').querySelectorAll('td')].filter((each) => getSelection().containsNode(each, true));
+  const cells = [...document.querySelectorAll('td')].filter((each) => getSelection().containsNode(each, true));
   if (cells.length < 2 || !/[\t\n]/.test(getSelection().toString().trim())) return;
   const textOf = (each) => {
     const text = [...each.childNodes].map((part) => part.textContent).filter(Boolean).join(', ').replace(/\s/g, ' ');
-    return (each.querySelector('bdi') && !/^\p{L}/u.test(text) ? "'" : '') + text;
+    const typed = each.querySelector('bdi')?.textContent;
+    return (typed && (convertible.has(typed) || !/^\p{L}/u.test(text)) ? "'" : '') + text;
   };
   const lines = [...new Set(cells.map((each) => each.parentNode))].map((line) => `${[...line.cells].map(textOf).join('\t')}\n`);
   event.clipboardData.setData('text/plain', lines.join(''));
@@ -297,7 +332,7 @@ function expireIfDue() {
 function question(...more) {
   const made = new URLSearchParams([...query, ...more]);
   const state = Object.keys(WORDS).find((each) => WORDS[each] === query.get('search')?.toLowerCase());
-  if (state) made.set('search', state);
+  if (state) made.set('search', state === 'off' ? 'silent' : state);
   return made;
 }
 
@@ -347,6 +382,8 @@ function followAddress() {
   byId('unfinished').checked = Number(query.get('unfinished')) > 0;
   byId('every-site').hidden = !query.has('site');
   byId('every-site').replaceChildren(named(query.get('site'), 'no label'), ' ×');
+  byId('every-state').hidden = !query.has('state');
+  byId('every-state').textContent = `${wordsFor(query.get('state') ?? '')} ×`;
   byId('download').href = `fleet.csv?${question()}`;
   if (['sites', 'peers'].some(hasSelection)) getSelection().removeAllRanges();
   pressedUntil = skip = 0;
@@ -354,11 +391,10 @@ function followAddress() {
 }
 
 // Each change is a step that Back undoes. A search that is typed is one step.
-function ask(name, value, typed = false) {
-  if (query.get(name) === value) return followAddress();
-  const changes = { [name]: value };
-  if (name === 'site') changes.expect = expectedAt.get(value) ?? null;
-  const next = Object.entries({ ...Object.fromEntries(query), ...changes }).filter(([, each]) => each !== null);
+function ask(changes, typed = false) {
+  if (Object.entries(changes).every(([name, value]) => query.get(name) === value)) return followAddress();
+  const expect = 'site' in changes ? { expect: expectedAt.get(changes.site) ?? null } : {};
+  const next = Object.entries({ ...Object.fromEntries(query), ...changes, ...expect }).filter(([, each]) => each !== null);
   history[typed && history.state?.typed ? 'replaceState' : 'pushState']({ typed }, '', `?${new URLSearchParams(next)}`);
   followAddress();
 }
@@ -367,8 +403,8 @@ addEventListener('copy', copyRows);
 addEventListener('popstate', followAddress);
 addEventListener('pointerdown', () => { pressedUntil = Date.now() + PRESS_MS_MAX; });
 for (const kind of ['pointerup', 'pointercancel']) addEventListener(kind, () => { pressedUntil = Date.now() + CLICK_FOLLOWS_MS; });
-byId('search').addEventListener('input', () => ask('search', byId('search').value.trim() || null, true));
-byId('unfinished').addEventListener('change', () => ask('unfinished', byId('unfinished').checked ? '1' : null));
+byId('search').addEventListener('input', () => ask({ search: byId('search').value.trim() || null }, true));
+byId('unfinished').addEventListener('change', () => ask({ unfinished: byId('unfinished').checked ? '1' : null }));
 byId('states').addEventListener('click', (event) => {
   if (event.target.closest('button')) byId('peers-card').scrollIntoView();
 });
@@ -380,13 +416,15 @@ for (const kind of ['keydown', 'blur']) {
   byId('expect').addEventListener(kind, (event) => {
     // The field also loses the focus when the whole window does, and then stays the active element.
     if (!typing || (event.key !== 'Enter' && document.activeElement === byId('expect'))) return;
-    ask('expect', byId('expect').value.trim() || null);
+    ask({ expect: byId('expect').value.trim() || null });
   });
 }
-byId('every-site').addEventListener('click', () => {
-  byId('unfinished').focus();  // the next control, since this one is about to go
-  ask('site', null);
-});
+for (const name of ['site', 'state']) {
+  byId(`every-${name}`).addEventListener('click', () => {
+    byId('unfinished').focus();  // the next control, since this one is about to go
+    ask({ [name]: null });
+  });
+}
 for (const [name, step] of [['previous', -PAGE_ROWS], ['next', PAGE_ROWS]]) {
   byId(name).addEventListener('click', () => {
     skip = Math.max(skip + step, 0);
