@@ -50,6 +50,24 @@ TEST_F(ExitCode, ALaptopThatFindsNobodySearchesBeforeItGivesUp) {
   EXPECT_THAT(laptop.log, HasSubstr("no peer answered"));
 }
 
+TEST_F(ExitCode, APublisherStaysForAsLongAsItsOnlyTakerMakesProgress) {
+  const bundle::SignedHead notes = camp.publish("notes", fleet.new_tree());
+  camp.host.config.up_bits_per_second = 4000;
+  camp.start({.exits = true, .contacts = {&office}});
+  ASSERT_EQ(fleet.exit_of(camp, FinishLine::kAwaitFor + 30s), std::nullopt);
+  EXPECT_EQ(fleet.exit_of(camp, 1h), 0);
+  EXPECT_TRUE(office.holds(notes));
+}
+
+TEST_F(ExitCode, ButGivesUpOnOneWhoseDiskIsFull) {
+  camp.publish("notes", fleet.new_tree());
+  office.storage.disk.options().capacity_bytes = 0;
+  camp.start({.exits = true, .contacts = {&office}});
+  EXPECT_EQ(fleet.exit_of(camp, FinishLine::kAwaitFor - 1s), std::nullopt);
+  EXPECT_EQ(fleet.exit_of(camp), 1);
+  EXPECT_THAT(camp.log, HasSubstr("notes v1"));
+}
+
 class ThroughRelays : public ExitCode, public testing::WithParamInterface<std::uint32_t> {};
 INSTANTIATE_TEST_SUITE_P(ExitCode, ThroughRelays, testing::Values(1, 2, 3));
 

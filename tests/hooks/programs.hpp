@@ -102,6 +102,7 @@ class Program final : private sim::Tap {
 
   void open() {
     finish_.emplace();
+    handover_ = {};
     publications_.emplace(storage.disk, storage.config.state, storage.config.publisher);
     if (options_.has_hook) machine.start_peer();
     host.post(now(), [&](node::Node& node, Time own) {
@@ -117,9 +118,13 @@ class Program final : private sim::Tap {
     if (const auto found = publications_->review(now(), status)) {
       host.post(now(), [&](node::Node& node, Time) { node.set_publications(found->records); });
       finish_->on_publications(found->any_ignored);
+      handover_.on_publications(*found);
       for (const std::string& warning : found->warnings) log += warning + '\n';
     }
-    if (!options_.exits || !finish_->observe(now(), host.status())) return;
+    if (!options_.exits) return;
+    Handover::State handover;
+    host.post(now(), [&](node::Node& node, Time own) { handover = handover_.review(own, status, node.census()); });
+    if (!finish_->observe(now(), host.status(), handover)) return;
     exit_code = finish_->succeeded() ? 0 : 1;
     log += finish_->doubt();
     kill();
@@ -128,6 +133,7 @@ class Program final : private sim::Tap {
   sim::Trial& trial_;
   Options options_;
   std::optional<FinishLine> finish_;
+  Handover handover_;
   std::optional<PublicationWatch> publications_;
   std::optional<verify::SteadyCopy> copy_;
   std::vector<node::CompleteEvent> completions_;

@@ -35,7 +35,6 @@ def test_exit_when_complete_gives_1_if_no_contact_could_say_what_is_newest(fleet
     peer = fleet.machine()
     assert peer.start("--exit-when-complete", peers=[source]).wait_for_exit() == 0
     source.stop()
-    source.start("--exit-when-complete")  # with no contact, it has nobody to wait for
     with socket.socket(type=socket.SOCK_DGRAM) as silent:
         silent.bind(("127.0.0.1", 0))
         (peer.state / "contacts").unlink(missing_ok=True)
@@ -43,7 +42,6 @@ def test_exit_when_complete_gives_1_if_no_contact_could_say_what_is_newest(fleet
         assert peer.wait_for_exit() == 1
     assert peer.events("complete")
     assert "no peer answered" in peer.log()
-    assert source.wait_for_exit() == 0
 
 
 def test_on_complete_skips_a_version_that_was_replaced_while_it_waited(fleet, source, tmp_path):

@@ -43,7 +43,7 @@ Every trial that a version ends is kept too, so one `rollback` signs one version
 time, by number.
 
 The fault suite let its operators publish again after a refused rollback, which could hide a stall. That went with the
-refusal. Of mixed seeds 1 to 400, seeds 68 and 82 fail, with the same violations as before this change.
+refusal. Of mixed seeds 1 to 300, seeds 68, 82 and 232 fail, with the same violations as before this change.
 
 Deleted: `goes_back_past`, the refusals in `choose_target`, `import` and `status`, the salt search, the signing of several
 versions by one command, and the suite's model of who knew what. In `src/` 261 lines went and 282 came, for the choice

@@ -86,7 +86,8 @@ class Run final : public Command, private host::Observer {
     options.flag("no-database-wait", no_database_wait_,
                  "Do not let an open database hold up an update. Safe if all its programs have SQLite 3.39 or later");
     casts_.describe(options);
-    options.flag("exit-when-complete", exit_when_complete_, "Exit once every bundle is here and verified");
+    options.flag("exit-when-complete", exit_when_complete_,
+                 "Exit once every bundle is here and verified, and another machine has what was published here");
     options.value("on-complete", "COMMAND", hook_command_, parse_text,
                   "Run by sh for each installed version until it succeeds, with KESTREL_NAME, KESTREL_VERSION and "
                   "KESTREL_PATH set");
@@ -243,6 +244,7 @@ class Run final : public Command, private host::Observer {
       daemon_->post([this, found = std::move(findings)](node::Node& node, Time) {
         node.set_publications(found.records);
         finish_.on_publications(found.any_ignored);
+        handover_.on_publications(found);
       });
     });
     if (hook_command_.empty()) return HookRecords(disk_, config_.store.state).forget_command();
@@ -331,7 +333,7 @@ class Run final : public Command, private host::Observer {
     if (hook_) hook_->on_tick(health.node.bundles);
     review_finish(health.node);
     if (!exit_when_complete_ || stopping_) return;
-    stopping_ = finish_.observe(now, health.node);
+    stopping_ = finish_.observe(now, health.node, handover_.review(now, health.node, daemon_->idle_node().census()));
     if (!stopping_) return;
     if (!finish_.doubt().empty()) screen_->warn(finish_.doubt());
     daemon_->stop(store::Pruning::finish);
@@ -359,6 +361,7 @@ class Run final : public Command, private host::Observer {
   std::shared_ptr<HookHold> hold_ = std::make_shared<HookHold>();  // a hung thread of the store may outlive this
   std::optional<Screen> screen_;
   std::optional<PeerReport> report_;
+  hooks::Handover handover_;
   hooks::FinishLine finish_;
   std::unique_ptr<host::Daemon> daemon_;
   std::optional<PublicationWatch> publications_;

@@ -6,7 +6,7 @@
 
 namespace kestrel::hooks {
 
-bool FinishLine::observe(Time now, const node::NodeStatus& peer) {
+bool FinishLine::observe(Time now, const node::NodeStatus& peer, const Handover::State& handover) {
   news_at_ = std::min(news_at_, now);
   const auto any = [&](census::Obstacle obstacle) {
     return std::ranges::count(peer.bundles, obstacle, &node::BundleStatus::obstacle) > 0;
@@ -18,12 +18,18 @@ bool FinishLine::observe(Time now, const node::NodeStatus& peer) {
         return bundle.phase == census::Phase::complete || !bundle.head.is_trusted();  // which is never fetched
       });
   if (!complete || (peer.neighbours > 0 && !std::exchange(heard_, true))) news_at_ = now;
+  if (handover.stage == Handover::Stage::under_way) news_at_ = now;
+  const bool handed_over = handover.stage == Handover::Stage::done;
   const bool confirmed = peer.currency == census::Currency::confirmed;
   const bool may_succeed = peer.currency == census::Currency::awaited && !any(census::Obstacle::untrusted);
-  const Duration patience = may_succeed ? kAwaitFor : kSearchFor;
-  if (!complete || (!confirmed && now < news_at_ + patience)) return false;
+  const Duration patience = may_succeed || handover.stage == Handover::Stage::awaited ? kAwaitFor : kSearchFor;
+  if (!complete || (!(confirmed && handed_over) && now < news_at_ + patience)) return false;
 
-  if (!confirmed && peer.currency != census::Currency::own_word) {
+  if (!handed_over) {
+    doubt_ = handover.missing +
+             " was published here, and no other machine has said that it holds a verified copy. "
+             "Keep this machine and its state folder, and run its peer until one has";
+  } else if (!confirmed && peer.currency != census::Currency::own_word) {
     doubt_ = heard_ ? "no first contact or publisher confirmed these versions, so the fleet may have newer ones"
                     : "no peer answered, so the fleet may have newer versions than these";
   } else if (any(census::Obstacle::untrusted)) {

@@ -55,7 +55,7 @@ std::optional<PublicationWatch::Findings> PublicationWatch::review(Time now, con
   note_old_ancestors(standing);
   if (peer.protests != protests_ && records::save_protests(disk_, state_, peer.protests)) protests_ = peer.protests;
   Findings findings = reread(standing, peer, objects);
-  heads_ = std::move(heads);
+  findings.heads = heads_ = std::move(heads);
   return findings;
 }
 

@@ -14,6 +14,7 @@ class PublicationWatch {
     records::PublicationRecords records;  // for node::Node::set_publications
     bool any_ignored = false;             // for FinishLine::on_publications
     std::vector<std::string> warnings;
+    std::vector<bundle::VersionId> heads;  // those that the peer knew before the records were read, sorted
   };
 
   PublicationWatch(disk::FileSystem& disk, std::string state, const crypto::PublicKey& publisher);
