@@ -1,4 +1,4 @@
-// Reads that the medium answers, and not the system's cache. See "Reading back" in docs/disks.md.
+// Reads that the medium answers, and not the system's cache. See docs/internals/store.md.
 #pragma once
 
 #include <string>
