@@ -1,11 +1,10 @@
 #include "sim/engine/urgency.hpp"
 
 #include "sim/engine/real_content.hpp"
-#include "sim/engine/simulation.hpp"
 
 namespace kestrel::sim {
 
-double seconds_for(const UrgentJob& job, Scenario scenario) {
+double seconds_for(const UrgentJob& job, Scenario scenario, const std::function<void(Simulation&)>& watch) {
   scenario.payloads = true;
   scenario.bundle.changed_percent.reset();
   scenario.bundle.files = BundleSpec{}.files;
@@ -29,6 +28,7 @@ double seconds_for(const UrgentJob& job, Scenario scenario) {
   while (!std::ranges::all_of(fleet.hosts(), has_it)) {
     if (fleet.seconds(fleet.now()) > scenario.deadline_s) return INFINITY;
     fleet.run_for(20ms);
+    if (watch) watch(fleet);
   }
   return to_seconds(fleet.now() - published);
 }

@@ -1,7 +1,9 @@
 // Times a small urgent bundle that is published while a scenario's own is under way.
 #pragma once
 
-#include "sim/engine/scenario.hpp"
+#include <functional>
+
+#include "sim/engine/simulation.hpp"
 
 namespace kestrel::sim {
 
@@ -12,7 +14,7 @@ struct UrgentJob {
   bool alone = false;  // the scenario's own bundle is made tiny
 };
 
-// Until every host has it. Infinite if the scenario's deadline comes first.
-double seconds_for(const UrgentJob& job, Scenario scenario);
+// Until every host has it. Infinite if the scenario's deadline comes first. `watch` sees the fleet every 20 ms.
+double seconds_for(const UrgentJob& job, Scenario scenario, const std::function<void(Simulation&)>& watch = {});
 
 }  // namespace kestrel::sim

@@ -29,6 +29,22 @@ TEST(Urgent, WithoutAPriorityItWouldShareTheChannel) {
   EXPECT_GT(slowdown(one_channel(3, 12), {.bytes = 3'000'000, .after = 1500ms, .priority = 0}), 1.25);
 }
 
+TEST(Urgent, ABundleThatWaitsForItIsNotSaidToHaveNoSource) {
+  for (const Multicast multicast : {Multicast::site, Multicast::none}) {
+    Scenario scenario = one_channel(5, 8);
+    scenario.multicast = multicast;
+    for (scenario.seed = 1; scenario.seed <= 3; ++scenario.seed) {
+      int alarms = 0;
+      const auto count_alarms = [&](Simulation& fleet) {
+        for (const Host& host : fleet.hosts())
+          alarms += std::ranges::count(host.status().bundles, census::Phase::no_holder, &node::BundleStatus::phase);
+      };
+      EXPECT_GT(seconds_for({.bytes = 12'000'000, .after = 1s}, scenario, count_alarms), 6) << "too short a wait";
+      EXPECT_EQ(alarms, 0) << "seed " << scenario.seed;
+    }
+  }
+}
+
 // The laptops are alike, so that it does not matter which of them is elected.
 TEST(Urgent, GoesFirstThroughAGatewayAndItsCast) {
   const Result<Scenario> team = parse_scenario(R"(

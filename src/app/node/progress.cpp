@@ -191,10 +191,11 @@ Phase Progress::phase(Time now, const assemble::Assembly& assembly) const {
   if (!activity.wanting && assembly.deferral.deferred) return Phase::checking;
   if (now - activity.gained_at < kStalledAfter) return Phase::receiving;
   if (assembly.awaits_store()) return Phase::checking;
-  // It may be waiting its turn. But having parents proves little: they may be dead, or as stuck as this peer.
-  const bool any_gains = now - swarm_.assembler().gained_at() < kParentsTrustedFor;
-  return any_gains && (swarm_.fetcher().active_parents() > 0 || swarm_.casts().holds_back()) ? Phase::receiving
-                                                                                             : starved;
+  // While any bundle gains, this one may be waiting its turn. Having parents proves little: they may be dead, or as
+  // stuck as this peer.
+  const bool is_served = swarm_.fetcher().active_parents() > 0 || swarm_.casts().holds_back();
+  const Duration patience = is_served ? kParentsTrustedFor : kStalledAfter;
+  return now - swarm_.assembler().gained_at() < patience ? Phase::receiving : starved;
 }
 
 PacketCounts Progress::own_packets(const assemble::Assembly& assembly) const {
