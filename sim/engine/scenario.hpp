@@ -141,7 +141,8 @@ struct Scenario {
   double deadline_s = 300;
   double linger_s = 0;  // how long to go on once all have finished
   // What a host with a CPU limit pays for each datagram, in or out, and to decode, hash and store what it receives.
-  // These are the daemon's costs at 100 Mbit/s (journal/simulated-links.md), and must follow it as it gets cheaper.
+  // These are the daemon's costs at 100 Mbit/s (journal/design/testing/simulated-links.md), and must follow it as it
+  // gets cheaper.
   double datagram_cpu_us = 6, intake_cpu_ms_per_mb = 11;
   bool payloads = false;  // true for real bytes, ciphers and stores
   bool recode = true;

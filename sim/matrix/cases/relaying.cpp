@@ -17,6 +17,19 @@ void thirty_percent_loss_costs_at_most_half_as_much_again(Run& run) {
   run.at_most("over_no_loss", lossy["p50_s"].get<double>() / clean, 1.5, Seeds::all);
 }
 
+// The sources can fill only half of the laptops' links. Packets pass in clumps, as through a shaper or an access
+// point, so neither end can tell whose queue it is.
+void laptops_trade_beside_full_sources(Run& run) {
+  const auto fleet = [](double loss_percent) {
+    Scenario scenario = flat_fleet(3, 6, 8, 16, loss_percent);
+    for (HostSpec& host : scenario.hosts) host.link.delay_ms = 1, host.link.slot_ms = 5;
+    return scenario;
+  };
+  const Json lossy = run.finish(fleet(30)), clean = run.finish(fleet(0));
+  run.at_most("over_no_loss", lossy["p50_s"].get<double>() / clean["p50_s"].get<double>(), 1.5, Seeds::all);
+  run.at_most("no_loss_over_bound", clean["p50_over_own"], 1.2, Seeds::all);
+}
+
 void recoding_earns_its_place_on_a_chain(Run& run) {
   Scenario scenario = satellite_fleet(1, 6, 16, 1);
   scenario.chain = Chain::hosts;
@@ -88,6 +101,7 @@ EventSpec trickle(double mbit) { return {.action = Action::set, .hosts = {0}, .t
 void add_relaying_cases(Cases& cases) {
   const EventSpec death{.action = Action::kill, .hosts = {0}};
   cases.push_back({"relaying/promise5", thirty_percent_loss_costs_at_most_half_as_much_again});
+  cases.push_back({"relaying/full_sources", laptops_trade_beside_full_sources});
   cases.push_back({"relaying/chain", recoding_earns_its_place_on_a_chain});
   cases.push_back({"relaying/satellite", little_is_wasted_on_satellite_links});
   cases.push_back({"relaying/thin_sources", little_is_wasted_while_a_fleet_waits_for_thin_sources});

@@ -10,8 +10,8 @@ constexpr double kFirstParents = 6;  // with fewer, a sender's queue passes for 
 // Levels of Intake::hunger(). Parents are shed only below the first and added only above the last, so that their number
 // does not swing. Distant ones are considered once it has stayed above the second.
 constexpr double kHungerToKeep = 0.3, kHungerToGoFar = 0.5, kHungerToRecruit = 0.6;
-// While complete holders promise so many times the downlink's rate, nobody else is needed. The others have thinner
-// uplinks as a rule, and need them for their own reports.
+// While complete holders promise so many times the downlink's rate, the others are spared. They have thinner uplinks as
+// a rule, and need them for their own reports.
 constexpr double kSupplyMargin = 1.5, kNegligibleShare = 0.02;
 constexpr double kFullShare = 0.8;
 constexpr std::size_t kSiblingsMax = 8;
@@ -50,8 +50,10 @@ ParentChooser::Choice ParentChooser::choose(Time now, const View& view) {
   const auto is_poor = [&](link::ConnectionId connection) {
     const Parent& parent = view.parents.at(connection);
     const Duration rtt = parent.path().rtt_min();
+    // Where packets pass in clumps, both ends take a holder's queue for this peer's, and the holder promises room that
+    // it does not have. So its word displaces an able parent only if this link is seen to be full.
+    const bool thin = parent.promised_rate < share / 2 || (view.intake.filled() && !view.holds_all(parent));
     // One that is much closer than the complete holders may be on this side of a link that leads to them.
-    const bool thin = !view.holds_all(parent) || parent.promised_rate < share / 2;
     if (supplied && thin && !is_much_further(found.closest_supplier, rtt)) return true;
     return !near_ && view.in_site && is_much_further(rtt, found.closest);
   };
