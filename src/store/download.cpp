@@ -43,6 +43,7 @@ Download::Download(const Context& context, Account& account, History& history, s
     : context_(context),
       account_(account),
       ledger_(account.ledger()),
+      other_versions_(history),
       location_(std::move(location)),
       scrubber_(context.disk, *location_),
       stager_(context, account, history, *location_, scrubber_, std::move(copies)),
@@ -323,7 +324,9 @@ Status Download::complete_if_sound() {
   waiting_bytes_ = 0;
   stager_.mark_unsaved();
   account_.note_proven(watcher_.changed_ns());
-  return commit();
+  KESTREL_TRY(commit());
+  if (!ledger_.home.empty()) describe_installed(context_, ledger_, *location_->index);
+  return {};
 }
 
 void Download::watch() { watcher_.look_at(location_->top, !installer_.is_pending()); }
@@ -339,6 +342,7 @@ Status Download::place() {
 }
 
 Status Download::show() {
+  KESTREL_TRY(other_versions_.check_not_behind());
   Status shown = installer_.show();
   stager_.mark_unsaved();
   watch();

@@ -115,6 +115,7 @@ class Download final : public Holding {
   const Context& context_;
   Account& account_;
   const Ledger& ledger_;
+  const OtherVersions& other_versions_;
   std::shared_ptr<Location> location_;
   Scrubber scrubber_;
   inspect::Proofs::Member member_{context_.proofs, location_->index->tree, scrubber_.proof()};

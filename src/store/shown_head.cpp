@@ -1,6 +1,7 @@
 #include "store/shown_head.hpp"
 
 #include "net/trust/records.hpp"
+#include "store/shared/staging_mark.hpp"
 
 namespace kestrel::store {
 namespace {
@@ -31,8 +32,10 @@ Result<std::optional<bundle::SignedHead>> read_shown_head(disk::FileSystem& disk
     const bool fits = head && home && home->is_of(head->id()) && (*head)->name == name;
     return fits ? std::optional(std::move(*head)) : std::nullopt;
   };
-  if (const auto linked = KESTREL_TRY(records::linked_home(disk, path, name)))
-    return parse(linked, KESTREL_TRY(read_memo(disk, *linked)));
+  if (const auto linked = KESTREL_TRY(records::linked_home(disk, path, name))) {
+    auto head = parse(linked, KESTREL_TRY(read_memo(disk, *linked)));
+    return head ? head : parse(linked, read_description(disk, config.out, *linked).head);
+  }
   const records::Origin origin = records::read_origin(disk, path);
   if (KESTREL_TRY(exists(disk, path))) return parse(origin.home, origin.head);
 

@@ -2,6 +2,7 @@
 
 #include "bundle/audience.hpp"
 #include "bundle/target.hpp"
+#include "store/found_trees.hpp"
 #include "store/records/packet_log.hpp"
 #include "store/records/paths.hpp"
 #include "store/records/protests.hpp"
@@ -11,6 +12,7 @@ namespace kestrel::store {
 namespace {
 
 constexpr Duration kRecordAgainAfter = 1s;  // a failure
+constexpr Duration kReadDriveEvery = 1s;    // while the target is blocked
 constexpr Duration kWatchAtLeastEvery = 100ms;
 constexpr Duration kOutageKeepsRoom = 10min;
 
@@ -73,28 +75,102 @@ void Succession::learn(const bundle::SignedHead& head) {
 }
 
 // Whoever can write the output folder could sign a head with a key of their own, so one of an unknown key must wait.
-void Succession::learn_shown_head(const std::string& name) {
+// And the folder may be a copy of another machine's.
+bool Succession::heeds(const bundle::SignedHead& head) const {
+  if (!trust_ || head.validity(*trust_) == trust::Validity::early || is_retired(head)) return false;
+  const crypto::PublicKey id = records::read_own_id(context_.disk, context_.config.state).value_or(crypto::PublicKey{});
+  return bundle::Choice(context_.config.machine, id, {}).takes(head);
+}
+
+bool Succession::learn_shown_head(const std::string& name) {
   const auto shown = read_shown_head(context_.disk, context_.config, name);
-  if (!shown) has_read_out_ = false;  // its drive may be away
   const std::optional<bundle::SignedHead> head = shown.value_or(std::nullopt);
-  if (!head || head->validity(*trust_) == trust::Validity::early || is_whole(head->id())) return;
+  if (!head || is_whole(head->id())) return shown.has_value();
   if (is_retired(*head)) {  // nobody will offer it, so its files cannot be checked
     learn(*head);
     Account(context_, *history_.find(head->id()))
         .set_place(Place::installed, paths::installed(context_.config.out, *head));
-    return choose([&](const Ledger& ledger) { return &ledger == keeper_.ledger(); }, mended_);
+    choose([&](const Ledger& ledger) { return &ledger == keeper_.ledger(); }, mended_);
+    return true;
   }
-  // The folder may be a copy of another machine's.
-  const crypto::PublicKey id = records::read_own_id(context_.disk, context_.config.state).value_or(crypto::PublicKey{});
-  if (keeper_.ledger() == nullptr || !bundle::Choice(context_.config.machine, id, {}).takes(*head)) return;
-  const bundle::SignedHead& target = keeper_.ledger()->head;
+  if (target() == nullptr || !heeds(*head)) return true;
   shown_ = head;
-  if (!head->supersedes(target)) return;
-  context_.outputs.notify(
-      Remark{fmt::format("the output folder has version {} of {}, so version {} does not take its place",
-                         (*head)->number, target->name, target->number)});
-  learn(*head);
-  choose([&](const Ledger& ledger) { return ledger.head.id() == head->id(); });
+  const bool is_later = head->supersedes(target()->head);
+  if (is_later) {
+    context_.outputs.notify(
+        Remark{fmt::format("the output folder has version {} of {}, so version {} does not take its place",
+                           (*head)->number, name, target()->head->number)});
+    learn(*head);
+  }
+  const VersionId wanted = is_later ? head->id() : target()->head.id();
+  if (learn_shown_tree(*head) || is_later) choose([&](const Ledger& ledger) { return ledger.head.id() == wanted; });
+  return true;
+}
+
+bool Succession::learn_shown_tree(const bundle::SignedHead& head) {
+  const std::string path = paths::installed(context_.config.out, head);
+  const auto is_ahead = [&](const Ledger* it) {
+    if (it->head.id() != head.id())
+      return bundle::withdraws(it->head, head) || (it->whole() && it->head.supersedes(head));
+    return it->whole() || it->place != Place::staged || (!it->path.empty() && it->path != path);
+  };
+  const std::optional<Home> home = records::linked_home(context_.disk, path, head->name).value_or(std::nullopt);
+  if (!home || !home->is_of(head.id()) || std::ranges::any_of(ledgers(), is_ahead)) return false;
+  learn(head);
+  release_target();  // whose plan did not count on that tree
+  take_installed_tree(context_, *history_.find(head.id()), *home);
+  lender_.hand_over(head.id());
+  unsaved_.insert(head.id());
+  return true;
+}
+
+// Every staged tree is to have a ledger that counts all of it, so that a correction takes its bytes before its room.
+void Succession::learn_staged_trees() {
+  const std::size_t known = history_.versions().size();
+  for (const MarkedTree& tree : list_never_installed(context_, target()->head->name)) {
+    const auto is_indexed = [&](const Ledger* it) {
+      return paths::staged(context_.config.out, it->head) == tree.top && (it->indexed || it->whole());
+    };
+    if (std::ranges::any_of(ledgers(), is_indexed)) continue;
+    const Description description = read_description(context_.disk, tree.mark);
+    const auto head = bundle::SignedHead::parse_any_signer(description.head, context_.config.publisher);
+    const auto withdraws_it = [&](const Ledger* it) { return bundle::withdraws(it->head, *head); };
+    if (!head || paths::staged(context_.config.out, *head) != tree.top || !heeds(*head) ||
+        std::ranges::any_of(ledgers(), withdraws_it))
+      continue;
+    learn(*head);
+    take_index(context_, is_target(head->id()) ? *in_keeping_ : *history_.find(head->id()), description);
+    if (!is_target(head->id())) unsaved_.insert(head->id());
+  }
+  for (const auto& version : history_.versions()) {
+    const VersionId& id = version->head().id();
+    if (version->ledger().place == Place::staged && !history_.withdrawn(version->ledger(), *target()) &&
+        take_staged_tree(context_, history_, *version))
+      unsaved_.insert(id);
+    if (!unsaved_.contains(id)) continue;
+    lender_.lend(*version, *target());  // or the store would take its new ledger for a publication
+    record_at_ = kLongAgo;
+  }
+  if (history_.versions().size() > known) choose([&](const Ledger& ledger) { return &ledger == target(); }, mended_);
+}
+
+// Another drive may have come whenever the target has met trouble.
+void Succession::read_drive(Time now) {
+  if (now < read_drive_at_ || !trust_ || target() == nullptr || !keeper_.ready() || target()->served_in_place()) return;
+  if (!learn_shown_head(target()->head->name) || target() == nullptr || !keeper_.ready()) return;
+  read_drive_at_ = keeper_.is_blocked() ? now + kReadDriveEvery : kNever;
+  if (!std::exchange(knows_staged_trees_, true)) learn_staged_trees();
+}
+
+Status Succession::check_not_behind() {
+  const bundle::SignedHead& own = target()->head;
+  const std::string path = paths::installed(context_.config.out, own);
+  // The name of a home mostly settles it.
+  const std::optional<Home> home = KESTREL_TRY(records::linked_home(context_.disk, path, own->name));
+  if (home && (home->is_of(own.id()) || (!home->adopted && home->number < own->number))) return {};
+  const auto shown = KESTREL_TRY(read_shown_head(context_.disk, context_.config, own->name));
+  if (!shown || !shown->supersedes(own) || !heeds(*shown)) return {};
+  return failure(Error::Kind::busy, "the output folder has version {}, which is later", (*shown)->number);
 }
 
 bool Succession::weigh_again() {
@@ -114,7 +190,8 @@ bool Succession::weigh_again() {
 
 void Succession::take(const Trust& news) {
   trust_ = news.records;
-  has_read_out_ = false;
+  read_drive_at_ = kLongAgo;
+  knows_staged_trees_ = false;
   if (shown_) shown_->weigh(*trust_);
   if (weigh_again()) choose([&](const Ledger& ledger) { return &ledger == keeper_.ledger(); }, mended_);
 }
@@ -154,6 +231,8 @@ void Succession::choose(const Test& obtainable, const std::optional<VersionId>& 
   lender_.hand_over(chosen);
   unsaved_.erase(chosen);
   in_keeping_ = history_.find(chosen);
+  read_drive_at_ = kLongAgo;
+  knows_staged_trees_ = false;
   keeper_.begin(history_.take(chosen));
 }
 
@@ -361,8 +440,7 @@ Time Succession::hide_untrusted(Time now) {
 }
 
 Time Succession::step(Time now) {
-  const bool may_install = target() != nullptr && keeper_.ready() && !target()->served_in_place();
-  if (may_install && trust_ && !std::exchange(has_read_out_, true)) learn_shown_head(target()->head->name);
+  read_drive(now);
   const Time hide_at = hide_untrusted(now);
   if (target() == nullptr) return hide_at;
   // The target's first pages are asked for before these syncs.
@@ -370,10 +448,11 @@ Time Succession::step(Time now) {
   if (record_at_ != kLongAgo) lend_others();
   keep_room_in_outage(now);
   end_refuted_finding();
-  const bool was_completed = keeper_.completed();
+  const bool was_completed = keeper_.completed(), was_blocked = keeper_.is_blocked();
   const bool was_whole = keeper_.ledger()->whole();
   const std::size_t versions = history_.versions().size();
   Time next = std::min({keeper_.step(now), lender_.step(now, *keeper_.ledger()), record_at_, hide_at});
+  if ((was_completed && !keeper_.completed()) || was_blocked != keeper_.is_blocked()) read_drive_at_ = kLongAgo;
   if (keeper_.is_refused()) resumed_room_.release();
   if (keeper_.completed() && !was_completed) note_shown_head(context_, *keeper_.ledger());
   // An update that is served in place after all does not renew its reservation.

@@ -15,7 +15,9 @@ class Succession {
         history_(context, std::bind_front(&Succession::announce_loss, this)),
         keeper_(context, history_),
         lender_(context, history_),
-        quarantine_(context, history_) {}
+        quarantine_(context, history_) {
+    history_.check_not_behind = std::bind_front(&Succession::check_not_behind, this);
+  }
 
   // Versions that have been found on the disk.
   void add(std::vector<Ledger> found);
@@ -47,7 +49,16 @@ class Succession {
   // Returns whether a weight may have changed.
   bool weigh_again();
   void take(const Trust& news);
-  void learn_shown_head(const std::string& name);
+  // Whether a head that lies on the drive counts on this machine.
+  [[nodiscard]] bool heeds(const bundle::SignedHead& head) const;
+  // Returns whether the drive has answered.
+  bool learn_shown_head(const std::string& name);
+  // Records the tree that OUT/NAME leads to as this version's, unless the records are ahead of the drive. Returns
+  // whether it has, and there is then no target.
+  bool learn_shown_tree(const bundle::SignedHead& head);
+  void learn_staged_trees();
+  void read_drive(Time now);
+  Status check_not_behind();
   void tell_if_overtaken(const bundle::SignedHead& published) const;
   void serve_from(const ServeFrom& request);
   [[nodiscard]] std::vector<const Ledger*> ledgers() const;
@@ -75,7 +86,8 @@ class Succession {
   Quarantine quarantine_;
   trust::SharedRecords trust_;
   std::optional<bundle::SignedHead> shown_;  // one that OUT/NAME leads to, though no ledger says so
-  bool has_read_out_ = false;
+  Time read_drive_at_ = kLongAgo;
+  bool knows_staged_trees_ = false;
   std::optional<VersionId> mended_;  // the target, if it was installed already when it was chosen
   std::optional<VersionId> paused_;  // the update that has made way for it, until another version is the target
   std::optional<Room::Reservation> paused_room_, outage_room_;

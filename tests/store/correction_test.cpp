@@ -221,6 +221,45 @@ TEST_F(StagedSegments, OutlastALedgerThatIsSetBack) {
   EXPECT_EQ(finish(first), segments - segments / 2 - 5);
 }
 
+TEST_F(StagedSegments, OfALaterVersionAreNotDeletedForTheOneThatIsHeardOfFirst) {
+  const Release later = maps(2, 2);
+  peer.leave_free(first.bytes() * 14 / 10);
+  begin(later, later.blobs.size() * 3 / 4);
+  peer.stop();
+  must(disk::remove_tree(peer.disk.outside(), "/state"));
+  peer.forget_history();
+  must(peer.start());
+  begin(first, 0);
+  begin(later, 0);
+  EXPECT_EQ(finish(later), later.blobs.size() - later.blobs.size() * 3 / 4);
+}
+
+TEST_F(StagedSegments, GoToACorrectionThoughTheStateFolderIsLost) {
+  peer.leave_free(first.bytes() * 14 / 10);
+  begin(first, segments * 3 / 4);
+  peer.stop();
+  must(disk::remove_tree(peer.disk.outside(), "/state"));
+  peer.forget_history();
+  peer.offer(second);
+  must(peer.start());
+  EXPECT_EQ(finish(second), segments - segments * 3 / 4);
+}
+
+TEST_F(StagedSegments, GoToACorrectionThoughTheirLedgerIsSetBack) {
+  const std::string ledger = records::paths::ledger(records::paths::version("/state", first.head.id()));
+  peer.leave_free(first.bytes() * 14 / 10);
+  begin(first, 5);
+  const Bytes backup = peer.disk.get(ledger).value();
+  begin(first, segments / 2);
+  peer.stop();
+  peer.disk.put(ledger, backup);
+  peer.forget_history();
+  must(records::SavedVersion(peer.disk.outside(), "/state", records::Ledger::empty(publisher(), second.head)).save());
+  peer.offer(second);
+  must(peer.start());
+  EXPECT_EQ(finish(second), segments - segments / 2 - 5);
+}
+
 class CorrectionsInARepair : public Corrections {
  protected:
   // Returns how many segments had to be fetched for the correction.
@@ -244,6 +283,11 @@ TEST_F(CorrectionsInARepair, KeepWhatThatHasFetched) {
 }
 
 TEST_F(CorrectionsInARepair, AlsoWhereOnlyOneCopyFits) {
+  EXPECT_LE(correct_with_free(first.bytes() * 14 / 10), segments / 4 + 2);
+}
+
+TEST_F(CorrectionsInARepair, AlsoOnADiskWithNoHoles) {
+  peer.disk.options().modes = peer.disk.options().hard_links = false;
   EXPECT_LE(correct_with_free(first.bytes() * 14 / 10), segments / 4 + 2);
 }
 

@@ -265,8 +265,9 @@ TEST(Damage, ALostStateFolderCostsNoDownload) {
     EXPECT_TRUE(peer.complete(file_v1()));
     peer.run(1s);
     EXPECT_LE(peer.puts, file_v1().blobs.size() + 1);
-    const std::string note = must(records::linked_home(peer.disk.outside(), "/out/maps", "maps")).value().memo(".head");
-    EXPECT_THAT(peer.disk.files("/out"), ElementsAre(note, "/out/.kestrel/lock", top_of(peer.disk, "/out/maps")));
+    const Home home = must(records::linked_home(peer.disk.outside(), "/out/maps", "maps")).value();
+    EXPECT_THAT(peer.disk.files("/out"),
+                ElementsAre(home.memo(".head"), home.memo(".index"), "/out/.kestrel/lock", home.top));
   }
 }
 

@@ -323,8 +323,9 @@ TEST_F(Downloads, AVersionThatIsStillToBePrunedMakesRoomForTheNext) {
   const Release third = Release::make({{"", noise(300'000, 3)}}, 3);
   peer.disk.options().capacity_bytes += 200'000 - must(peer.disk.outside().free_bytes("/"));
   install(third);
-  const std::string note = must(records::linked_home(peer.disk.outside(), "/out/maps", "maps")).value().memo(".head");
-  EXPECT_THAT(peer.disk.files("/out"), ElementsAre(note, "/out/.kestrel/lock", top_of(peer.disk, "/out/maps")));
+  const Home home = must(records::linked_home(peer.disk.outside(), "/out/maps", "maps")).value();
+  const std::string note = home.memo(".head");
+  EXPECT_THAT(peer.disk.files("/out"), ElementsAre(note, home.memo(".index"), "/out/.kestrel/lock", home.top));
   EXPECT_EQ(peer.disk.get(note), to_bytes(third.head.bytes()));
 }
 

@@ -222,6 +222,7 @@ TEST(ProofOfATree, OneUnderAStagedNameWithNeitherMarkNorRecordIsExamined) {
   }
 }
 
+// The marks are empty, as an earlier release made them, so nothing tells the restored peer of that version.
 TEST(ProofOfATree, ALaterVersionsDownloadOutlastsRecordsThatWereSetBack) {
   const Release next = Release::make({{"other", noise(400'000, 5)}}, 2), third = three_files(3);
   for (const Release* then : {&next, &third}) {
@@ -235,7 +236,8 @@ TEST(ProofOfATree, ALaterVersionsDownloadOutlastsRecordsThatWereSetBack) {
     peer.stop();
 
     Peer restored;
-    for (const std::string& path : peer.disk.files("/out/.kestrel")) restored.disk.put(path, *peer.disk.get(path));
+    for (const std::string& path : peer.disk.files("/out/.kestrel"))
+      restored.disk.put(path, disk::name_of(path).starts_with("_staging.") ? Bytes{} : *peer.disk.get(path));
     for (const auto& [path, bytes] : backup) restored.disk.put(path, bytes);
     folder_v1().put(restored.disk, "/out/maps");
     install(restored, folder_v1());

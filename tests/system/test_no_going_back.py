@@ -2,9 +2,10 @@
 
 import shutil
 
-from harness import expect, known_bug, snapshot, wait_until
+import pytest
+from harness import snapshot, wait_until
 from mounted import mounted, run
-from operating import publish, versions_on
+from operating import publish, run_on, versions_on
 
 
 def test_a_laptop_that_lost_its_state_folder_learns_its_version_from_the_output_folder(fleet):
@@ -17,10 +18,54 @@ def test_a_laptop_that_lost_its_state_folder_learns_its_version_from_the_output_
     office.stop()
     shutil.rmtree(laptop.state)
     laptop.start(peers=[stale.start()])
-    wait_until(lambda: versions_on(laptop) == {"maps": 2} or laptop.events("complete"))
-    assert snapshot(laptop.out / "maps") == snapshot(second)
-    office.start(peers=[laptop])
     assert laptop.wait_for("complete")["version"] == 2
+    assert snapshot(laptop.out / "maps") == snapshot(second)
+
+
+@pytest.mark.parametrize("has_index", [True, False], ids=["this release", "an earlier release"])
+def test_status_names_the_installed_version_after_a_restore(fleet, has_index):
+    office, laptop = map(fleet.machine, ("office", "laptop"))
+    publish(office, 1)
+    assert laptop.start("--exit-when-complete", peers=[office.start()]).wait_for_exit() == 0
+    backup = shutil.copytree(laptop.state, laptop.folder / "backup")
+    second = publish(office, 2)
+    laptop.start(peers=[office]).wait_for("complete", version=2)
+    for machine in (laptop, office):
+        machine.stop()
+    shutil.rmtree(laptop.state)
+    backup.rename(laptop.state)
+    for note in () if has_index else laptop.out.glob(".kestrel/*.index"):
+        note.unlink()
+    installed = (laptop.out / "maps").resolve()
+    laptop.start()
+    wait_until(lambda: [it for it in laptop.status() if it.get("version") == 2 and it["path"]])
+    (status,) = (it for it in laptop.status() if "version" in it)
+    assert (status["place"], status["older_version"], status["modified"]) == ("installed", None, None)
+    if not has_index:
+        assert not status["complete"]
+        office.start(peers=[laptop])
+    assert laptop.wait_for("complete")["version"] == 2
+    run_on(laptop, "verify")
+    assert (laptop.out / "maps").resolve() == installed
+    assert snapshot(laptop.out / "maps") == snapshot(second)
+
+
+def test_the_switch_does_not_go_behind_a_version_that_came_unnoticed(fleet, barrier):
+    office, stale, other, laptop = map(fleet.machine, ("office", "stale", "other", "laptop"))
+    publish(office, 1)
+    assert stale.start("--exit-when-complete", peers=[office.start()]).wait_for_exit() == 0
+    second = publish(office, 2)
+    other.start(peers=[office]).wait_for("complete", version=2)
+    for machine in (other, office):
+        machine.stop()
+    placing = barrier.before("rename", laptop.out / ".kestrel/maps@*")
+    laptop.start(peers=[stale.start()], env=barrier.env())
+    placing.wait()
+    (other.out / ".kestrel/lock").unlink()
+    run("cp", "-a", f"{other.out}/.", laptop.out)
+    placing.release()
+    assert laptop.wait_for("complete")["version"] == 2
+    assert snapshot(laptop.out / "maps") == snapshot(second)
 
 
 def test_so_does_one_that_is_restored_while_its_drive_is_away(fleet):
@@ -44,7 +89,6 @@ def test_so_does_one_that_is_restored_while_its_drive_is_away(fleet):
         assert snapshot(laptop.out / "maps") == snapshot(second)
 
 
-@known_bug("a running peer asks only its first drive which version that has")
 def test_and_one_that_is_given_another_drive_while_it_runs(fleet):
     office, stale, other, laptop = map(fleet.machine, ("office", "stale", "other", "laptop"))
     publish(office, 1)
@@ -61,7 +105,7 @@ def test_and_one_that_is_given_another_drive_while_it_runs(fleet):
             laptop.stop()
         finally:
             run("umount", "--lazy", laptop.out)
-        expect(snapshot(other.out / "maps") == snapshot(second), "the drive is back on version 1")
+        assert snapshot(other.out / "maps") == snapshot(second)
 
 
 def test_but_not_the_version_of_another_fleet(fleet, make_fleet):

@@ -2,6 +2,7 @@
 
 #include "store/homes/door.hpp"
 #include "store/records/paths.hpp"
+#include "store/shared/staging_mark.hpp"
 
 namespace kestrel::store {
 namespace {
@@ -49,7 +50,7 @@ Result<bool> remove_if_vacant(disk::FileSystem& disk, const Home& home) {
   KESTREL_TRY(disk.remove(home.folder));
   for (const std::string_view suffix :
        {paths::kBootMemoSuffix, paths::kDrainMemoSuffix, paths::kKeptMemoSuffix, paths::kJoinedMemoSuffix,
-        paths::kGivenMemoSuffix, kClosedMemoSuffix, kClosersMemoSuffix, kSavedMemoSuffix})
+        paths::kGivenMemoSuffix, kClosedMemoSuffix, kClosersMemoSuffix, kSavedMemoSuffix, kDescriptionMemoSuffix})
     std::ignore = disk.remove(home.memo(suffix));
   return true;
 }

@@ -9,6 +9,9 @@ class OtherVersions {
  public:
   virtual ~OtherVersions() = default;
 
+  // Fails if OUT/NAME shows a later version than the download's, whatever the state folder knows of that.
+  std::function<Status()> check_not_behind;
+
   // Newest first.
   [[nodiscard]] virtual const std::vector<std::unique_ptr<SavedVersion>>& versions() const = 0;
   [[nodiscard]] virtual SavedVersion* find(const VersionId& id) const = 0;

@@ -88,7 +88,7 @@ void Forerunners::measure(const SavedVersion& version, const std::set<BlobRef>& 
 
 std::map<std::uint32_t, Forerunners::File> Forerunners::files_to_take_over() const {
   std::map<std::uint32_t, File> files;
-  const std::vector<SavedVersion*> versions = other_versions_.unfinished(target_);
+  const std::vector<SavedVersion*> versions = with_repairs();
   if (versions.empty() || !context_.disk.may_lack_modes(context_.config.out)) return files;
   const std::uint64_t free = context_.room.unreserved_bytes().value_or(UINT64_MAX);
   for (const SavedVersion* version : versions) {
@@ -107,7 +107,7 @@ std::map<std::uint32_t, Forerunners::File> Forerunners::files_to_take_over() con
         const std::uint64_t offset = had.offset + segment.offset - wanted.offset;
         const std::uint32_t same = index->segment_at(offset);
         const bundle::Segment& there = index->segments[same];
-        if (version->ledger().held.test(same) && there.offset == offset && there.plain == segment.plain)
+        if (held_by(*version).test(same) && there.offset == offset && there.plain == segment.plain)
           file.segments.push_back(at);
       }
       const auto found = context_.disk.stat(file.path);

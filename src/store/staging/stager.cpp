@@ -5,7 +5,9 @@
 #include "core/base/schedule.hpp"
 #include "store/records/paths.hpp"
 #include "store/serving/shelf.hpp"
+#include "store/shared/staging_mark.hpp"
 #include "store/staging/bad_blocks.hpp"
+#include "store/staging/unrecorded.hpp"
 
 namespace kestrel::store {
 namespace {
@@ -31,8 +33,6 @@ constexpr Duration kIdleRoomLasts = 20s, kIdleUpdatesRoomLasts = 10min;
 constexpr std::uint64_t kUsualLogShare = 32;       // of the version
 constexpr std::uint64_t kLogSlackBytes = 1 << 20;  // for the ledger, and for blocks that live and dead records share
 constexpr int kFailedDrainsMax = 8;                // with no segment written between them
-
-constexpr std::size_t kSamples = 8;  // of the segments that the ledger lacks
 
 }  // namespace
 
@@ -256,25 +256,12 @@ void Stager::take_over_files() {
   }
 }
 
-// The ledger may have been lost or set back. A few segments tell whether all are worth reading. Those that are there
-// are written again, since a failed sync may have left them in the cache alone.
+// Those that are there are written again, since a failed sync may have left them in the cache alone.
 void Stager::find_unrecorded() {
-  std::vector<std::uint32_t> lacked;
-  for (auto at = held_.find(false); at < held_.size(); at = held_.find(false, at + 1)) {
-    if (!lies_in_links(at)) lacked.push_back(at);
-  }
-  const auto read = [&](std::uint32_t segment) {
+  for (const std::uint32_t segment : list_possibly_unrecorded(context_.disk, location_.top, index_, held_)) {
     Schedule::note_progress();
-    return bundle::read_segment(context_.disk, location_.top, index_, segment).value_or(nullptr);
-  };
-  const auto is_written = [](const SharedBytes& plain) {  // a hole reads as zeros too
-    return plain && std::ranges::any_of(*plain, [](std::uint8_t byte) { return byte != 0; });
-  };
-  std::size_t sample = 0;
-  while (sample < lacked.size() && !is_written(read(lacked[sample]))) sample += divide_up(lacked.size(), kSamples);
-  if (sample >= lacked.size()) return;
-  for (const std::uint32_t segment : lacked) {
-    if (const SharedBytes plain = read(segment); plain && !write(segment, *plain, nullptr)) return;
+    const SharedBytes plain = bundle::read_segment(context_.disk, location_.top, index_, segment).value_or(nullptr);
+    if (plain && !lies_in_links(segment) && !write(segment, *plain, nullptr)) return;
     if (unsynced_bytes_ >= kUnsyncedBytesMax && !sync_data()) return;
   }
 }
@@ -391,7 +378,9 @@ bool Stager::takes_room_first() {
 
 Status Stager::prepare() {
   KESTREL_TRY(check_space());
-  return files_.prepare();
+  KESTREL_TRY(files_.prepare());
+  describe_staged(context_, ledger_.head, index_);
+  return {};
 }
 
 Status Stager::check_space() {
@@ -411,6 +400,7 @@ void Stager::give_up_staging() {
 
 Status Stager::reserve(bool begun) {
   Need need = footprint_.need(held_, salvage_);
+  if (!begun) need.disk_bytes += bytes_to_describe(context_, ledger_.head, index_);
   const auto fits = [&] { return reservation_.would_fit(ledger_.head, need, begun); };
   if (takes_ahead_ || !fits()) {
     const std::uint64_t taken = footprint_.taken_ahead(location_.top, held_);
