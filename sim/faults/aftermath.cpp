@@ -60,6 +60,11 @@ std::string check_recovery(DiskStorage& copy, const RealContent::Truth& truth, c
     if (opened.target && opened.head->name == truth.head->name && opened.head.supersedes(truth.head)) return "";
   }
   probe.supply_pages(truth);
+  // A peer reads no segment before its plan, and other bundles may keep a slow disk busy for a while first.
+  if (std::ranges::count(probe.all<store::Planned>(), reported.version, &store::Planned::version) == 0) {
+    probe.settle(2s);
+    probe.supply_pages(truth);
+  }
   for (const auto& discarded : probe.all<store::Discarded>()) {
     if (discarded.version == reported.version) return "it discards: " + discarded.reason;
   }
