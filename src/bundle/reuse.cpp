@@ -304,7 +304,8 @@ std::vector<Reuse::Range> Reuse::read_parts(std::uint32_t segment, ByteView chun
     return blob_part(wanted, chunk, ByteView(ahead).subspan(at.offset - ahead_from.offset, chunk.plain_bytes));
   };
   const bool has_guesses = awaited_.contains(segment) || has_promising_lookalikes(segment);
-  const std::vector<Bytes> guesses = has_guesses ? read_guesses(segment) : std::vector<Bytes>{};
+  std::vector<Bytes> guesses = has_guesses ? read_guesses(segment) : std::vector<Bytes>{};
+  if (looks_in_place_ && own_) guesses.push_back(read({*own_, wanted.offset}, wanted.plain.bytes));
   std::vector<Range> ranges;
   for (const Chunk& chunk : parse_chunk_list(wanted, chunk_list).value_or(std::vector<Chunk>{})) {
     std::optional<Bytes> part = read_surveyed(chunk);

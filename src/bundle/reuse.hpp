@@ -20,6 +20,9 @@ class Reuse {
   // `missing` marks the segments to look for. Earlier copies are preferred. Does no I/O.
   Reuse(disk::FileSystem& disk, std::shared_ptr<const Index> index, Bitmap missing, std::vector<LocalCopy> copies);
 
+  // The version's own files may have been an earlier version's, and still have its bytes where they lack their own.
+  void look_in_place() { looks_in_place_ = true; }
+
   // Reads a few MB of the copies.
   void step();
   // True from the start if every copy has an index.
@@ -99,6 +102,7 @@ class Reuse {
   std::multimap<std::uint32_t, std::uint32_t> waiters_;  // for each missing segment, the undecided ones that repeat it
   std::map<std::uint32_t, std::size_t> awaited_;         // for each of those, how many it still waits for
   std::deque<std::uint32_t> decidable_;
+  bool looks_in_place_ = false;
   bool has_dropped_ = false;  // the bundle's copies have segments that the new version lacks
 
   std::vector<std::uint16_t> unknown_;  // copies that came without an index and are not yet cut, last first

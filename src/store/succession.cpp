@@ -236,6 +236,30 @@ void Succession::choose(const Test& obtainable, const std::optional<VersionId>& 
   keeper_.begin(history_.take(chosen));
 }
 
+// Only its index could tell how many files it shares, so this counts on none. The installed version gives its room back
+// to whichever replaces it.
+bool Succession::would_crowd_out(const bundle::SignedHead& later) const {
+  const bundle::SignedHead& own = target()->head;
+  const Ledger* installed = history_.installed_before(own);
+  const auto fits = [&](std::uint64_t given_back) {
+    const Need need{.disk_bytes = later->total_bytes - std::min(later->total_bytes, given_back)};
+    return Room::Reservation(context_.room).would_fit(later, need, false);
+  };
+  const std::uint64_t installed_bytes = installed != nullptr ? installed->head->total_bytes : 0;
+  return !fits(installed_bytes) && fits(own->total_bytes);
+}
+
+// An unfinished version hands its bytes and its room to a correction, and an installed one cannot. Each target that
+// gives way must have got further than the last, so that no pace of versions can starve the machine.
+void Succession::keep_for_later(const bundle::SignedHead& head) {
+  learn(head);
+  const Ledger* own = target();
+  const bool gives_way = own != nullptr && !own->whole() && own->saved_bytes > gave_way_at_bytes_ &&
+                         head.supersedes(own->head) && would_crowd_out(head);
+  if (gives_way) gave_way_at_bytes_ = own->saved_bytes;
+  choose([&](const Ledger& ledger) { return &ledger == own || (gives_way && ledger.head.id() == head.id()); }, mended_);
+}
+
 void Succession::release_target() {
   in_keeping_ = nullptr;
   const bool opened = keeper_.ready(), completed = keeper_.completed();
@@ -259,7 +283,7 @@ void Succession::keep_room(const Ledger& next) {
   const Ledger* target = keeper_.ledger();
   resumed_room_.release();
   if (target == nullptr && !next.whole() && next.saved_bytes > 0)
-    resumed_room_.expect(next.head.id(), next.head->total_bytes - next.decoded_bytes);
+    resumed_room_.expect(next.head, next.head->total_bytes - next.decoded_bytes);
   if (paused_ == next.head.id()) return;
   if (target == nullptr || !next.in_out() || !target->head.supersedes(next.head)) {
     paused_.reset();
@@ -279,7 +303,7 @@ void Succession::keep_room_in_outage(Time now) {
     return outage_room_.reset();
   if (outage_room_) return;
   outage_room_.emplace(context_.room)
-      .expect(last.head.id(), last.head->total_bytes - last.decoded_bytes,
+      .expect(last.head, last.head->total_bytes - last.decoded_bytes,
               std::max(last.head->priority, target()->head->priority));
 }
 
@@ -315,8 +339,7 @@ bool Succession::handle(const Request& request) {
              remember != nullptr && is_retired(remember->head)) {
     learn_shown_head(remember->head->name);
   } else if (remember != nullptr) {
-    learn(remember->head);
-    choose([&](const Ledger& ledger) { return &ledger == target; }, mended_);
+    keep_for_later(remember->head);
   } else if (const auto* trust = std::get_if<Trust>(&request)) {
     take(*trust);
   } else if (const auto* serve = std::get_if<ServeFrom>(&request)) {
@@ -453,6 +476,7 @@ Time Succession::step(Time now) {
   const std::size_t versions = history_.versions().size();
   Time next = std::min({keeper_.step(now), lender_.step(now, *keeper_.ledger()), record_at_, hide_at});
   if ((was_completed && !keeper_.completed()) || was_blocked != keeper_.is_blocked()) read_drive_at_ = kLongAgo;
+  if (keeper_.completed()) gave_way_at_bytes_ = 0;
   if (keeper_.is_refused()) resumed_room_.release();
   if (keeper_.completed() && !was_completed) note_shown_head(context_, *keeper_.ledger());
   // An update that is served in place after all does not renew its reservation.

@@ -65,6 +65,9 @@ class Succession {
   [[nodiscard]] const Ledger& newest() const;
   // An installed version is open to be chosen again only by `mending`.
   void choose(const Test& obtainable, const std::optional<VersionId>& mending = std::nullopt);
+  // Whether the disk has room for that version in the target's place, but may have none once the target is installed.
+  [[nodiscard]] bool would_crowd_out(const bundle::SignedHead& later) const;
+  void keep_for_later(const bundle::SignedHead& head);
   void release_target();
   // Comes before the target changes. A download keeps its room over a restart, and over a pause for a repair.
   void keep_room(const Ledger& next);
@@ -92,6 +95,7 @@ class Succession {
   std::optional<VersionId> paused_;  // the update that has made way for it, until another version is the target
   std::optional<Room::Reservation> paused_room_, outage_room_;
   std::uint64_t newest_saved_bytes_ = 0;  // so a start counts as a gain
+  std::uint64_t gave_way_at_bytes_ = 0;   // that were saved when a target last did, since one was whole
   Time gained_at_ = kLongAgo;
   Room::Reservation resumed_room_{context_.room};
   std::optional<VersionId> questioned_;  // by another reader, which may have recorded that

@@ -64,6 +64,19 @@ TEST_F(Corrections, KeepThemThoughTheyHaveMovedWithinTheFile) {
   EXPECT_LE(finish(longer), segments / 4 + 3);
 }
 
+TEST_F(Corrections, KeepTheChunksThoughEverySegmentHasChanged) {
+  Files files = first.files;
+  for (std::size_t at = 0; at < files["big"].size(); at += 30'000) files["big"][at] ^= 1;
+  const Release scattered = Release::make(files, 2);
+  peer.leave_free(first.bytes() * 13 / 10);
+  begin(first, segments * 3 / 4);
+  const std::uint64_t fetched = peer.progress(first).decoded_bytes;
+  peer.between_steps = [&] { ASSERT_FALSE(peer.blocked); };
+  begin(scattered, 0);
+  finish(scattered);
+  EXPECT_GT(peer.recalled_bytes, fetched * 6 / 10);
+}
+
 TEST_F(Corrections, KeepThemThroughPowerCutsWhileTheyAreMoved) {
   peer.leave_free(first.bytes() * 14 / 10);
   begin(first, segments * 3 / 4);
@@ -76,6 +89,41 @@ TEST_F(Corrections, KeepThemThroughPowerCutsWhileTheyAreMoved) {
   }
   peer.interrupts = {};
   EXPECT_EQ(finish(second), segments - segments * 3 / 4);
+}
+
+TEST_F(Corrections, ThatComeLateAreTakenAtOnceIfTheyFitOnlyInPlaceOfTheMistake) {
+  peer.leave_free(first.bytes() * 14 / 10);
+  begin(first, segments * 3 / 4);
+  peer.send(second, Remember{second.head});
+  EXPECT_EQ(finish(second), segments - segments * 3 / 4);
+  EXPECT_EQ(peer.completions, 1);
+}
+
+TEST_F(Corrections, ThatComeLateWaitWhereBothFit) {
+  peer.leave_free(first.bytes() * 3);
+  begin(first, segments * 3 / 4);
+  peer.send(second, Remember{second.head});
+  finish(first);
+}
+
+TEST_F(Corrections, ThatComeLateWaitIfTheyCannotFitAnyway) {
+  const Release huge = Release::make({{"other", noise(8'000'000, 5)}}, 2);
+  peer.leave_free(first.bytes() * 14 / 10);
+  begin(first, segments * 3 / 4);
+  peer.send(huge, Remember{huge.head});
+  finish(first);
+}
+
+TEST_F(Corrections, ThatKeepComingLateCannotStarveATightDisk) {
+  const Release other = maps(2, 2), third = maps(3, 3);
+  peer.leave_free(first.bytes() * 14 / 10);
+  begin(first, segments * 3 / 4);
+  peer.send(other, Remember{other.head});
+  peer.run(10s);
+  peer.puts_left = segments / 2;
+  peer.run(1min);
+  peer.send(third, Remember{third.head});
+  finish(other);
 }
 
 TEST_F(Corrections, NeverThinOutAFileThatIsAlsoInstalled) {

@@ -1,6 +1,4 @@
 // Room is reserved across bundles, in blocks and inodes.
-#include <gtest/gtest-spi.h>
-
 #include <regex>
 
 #include "store/records/paths.hpp"
@@ -78,46 +76,52 @@ TEST_F(Rooms, ABundleThatGainsNothingGivesItsRoomOnlyToAMoreUrgentOne) {
   EXPECT_THAT(peer.discards, testing::IsEmpty());
 }
 
-TEST_F(Rooms, AndGetsItBackIfThatOneGainsNothingEither) {
-  const Release begun = Release::make({{"", noise(2'000'000, 1)}}, 1, "begun"), urgent = urgent_release();
-  leave_free(2'700'000);
-  peer.unheld = {begun.head.id(), urgent.head.id()};
-  peer.offer(begun);
-  peer.run(2s);
-  peer.offer(urgent);
-  peer.run(30s);
-  peer.unheld.erase(begun.head.id());
-  EXPECT_TRUE(peer.complete(begun));
+class UrgentRooms : public Rooms {
+ protected:
+  UrgentRooms() {
+    leave_free(2'700'000);
+    peer.unheld = {displaced.head.id(), urgent.head.id()};
+    peer.offer(displaced);
+    peer.run(2s);
+    peer.store().submit(PutSegment{displaced.head.id(), 0, displaced.blobs[0]});
+    peer.offer(urgent);
+    peer.run(30s);
+  }
+  void begin_urgent() {
+    peer.store().submit(PutSegment{urgent.head.id(), 0, urgent.blobs[0]});
+    peer.run(2s);
+  }
+  void expect_urgent_to_keep_its_room() {
+    peer.unheld.erase(displaced.head.id());
+    EXPECT_FALSE(peer.complete(displaced, 11min));
+    peer.unheld.clear();
+    EXPECT_TRUE(peer.complete(urgent));
+  }
+
+  const Release displaced = Release::make({{"", noise(2'000'000, 1)}}, 1, "begun"), urgent = urgent_release();
+};
+
+TEST_F(UrgentRooms, AreKeptThoughNothingHasComeYet) { expect_urgent_to_keep_its_room(); }
+
+TEST_F(UrgentRooms, AreKeptThroughALongOutage) {
+  begin_urgent();
+  expect_urgent_to_keep_its_room();
 }
 
-TEST_F(Rooms, ButNotInAShortOutageOnceThatOneHasBegun) {
-  const Release begun = Release::make({{"", noise(2'000'000, 1)}}, 1, "begun"), urgent = urgent_release();
-  leave_free(2'700'000);
-  peer.unheld = {begun.head.id(), urgent.head.id()};
-  peer.offer(begun);
-  peer.run(2s);
-  peer.offer(urgent);
-  peer.run(30s);
-  peer.store().submit(PutSegment{urgent.head.id(), 0, urgent.blobs[0]});
-  peer.unheld.erase(begun.head.id());
-  EXPECT_FALSE(peer.complete(begun));
-  peer.unheld.clear();
-  EXPECT_TRUE(peer.complete(urgent));
+TEST_F(UrgentRooms, AreKeptOverARestart) {
+  begin_urgent();
+  must(peer.start());
+  expect_urgent_to_keep_its_room();
 }
 
-// One of the README's known issues.
-TEST_F(Rooms, InALongOutageTheUrgentOneIsKnownToLoseItsRoom) {
-  const Release begun = Release::make({{"", noise(2'000'000, 1)}}, 1, "begun"), urgent = urgent_release();
-  leave_free(2'700'000);
-  peer.unheld = {begun.head.id(), urgent.head.id()};
-  peer.offer(begun);
-  peer.run(2s);
-  peer.offer(urgent);
-  peer.run(30s);
-  peer.store().submit(PutSegment{urgent.head.id(), 0, urgent.blobs[0]});
-  peer.run(10min + 10s);
+TEST_F(UrgentRooms, GoBackOnceTheirBundleIsWithdrawn) {
+  Release withdrawal = Release::withdrawal(2);
+  bundle::Head head = *withdrawal.head;
+  head.name = urgent.head->name;
+  withdrawal.head = must(bundle::SignedHead::sign(head, kKey));
+  peer.offer(withdrawal);
   peer.unheld.clear();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(peer.complete(urgent)), "urgent");
+  EXPECT_TRUE(peer.complete(displaced));
 }
 
 TEST_F(Rooms, PackedSegmentsThatAreKeptForServingGoForABundleThatThenFits) {

@@ -1,11 +1,10 @@
 """A correction that comes when most of the mistake has arrived."""
 
-from harness import expect, kestrel, known_bug, wait_until, write_random
+from harness import kestrel, snapshot, wait_until, write_random
 from held_link import HeldLink
 from mounted import mounted, run
 
 
-@known_bug("a nearly whole version is installed though its correction then does not fit")
 def test_a_late_correction_needs_no_room_for_a_second_copy(fleet, tmp_path):
     file = write_random(tmp_path / "maps", 20_000_000)
     source, laptop = fleet.source(file), fleet.machine()
@@ -23,8 +22,7 @@ def test_a_late_correction_needs_no_room_for_a_second_copy(fleet, tmp_path):
         source.publish(file)
         wait_until(lambda: any(bundle.get("version") == 2 for bundle in laptop.status()))
         limit("none")
-        wait_until(
-            lambda: "too full" in laptop.log() or any(event["version"] == 2 for event in laptop.events("complete"))
-        )
+        wait_until(lambda: laptop.events("complete"))
+        assert [event["version"] for event in laptop.events("complete")] == [2]
+        assert snapshot(laptop.out / "maps") == snapshot(file)
         laptop.stop()
-        expect("too full" not in laptop.log(), "the correction does not fit")

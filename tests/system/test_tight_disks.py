@@ -68,6 +68,30 @@ def test_a_correction_keeps_what_is_decoded_where_only_one_copy_fits(fleet, held
         laptop.stop()
 
 
+@pytest.mark.parametrize("kind", ["ext4", "exfat"])
+def test_so_does_one_that_changes_a_byte_of_every_segment(fleet, held, tmp_path, kind):
+    tiles = write_random(tmp_path / "tree/tiles", 40 * MB)
+    office, laptop = fleet.source(tiles.parent), fleet.machine()
+    link = held(office, 30 * MB)
+    with mounted(kind, laptop.out):
+        laptop.start(peers=[link])
+        link.wait_for_progress(laptop, lambda event: event["decoded_bytes"] > 20 * MB)
+        for machine in (laptop, office):
+            machine.stop()
+        decoded = laptop.status()[0]["decoded_bytes"]
+        data = bytearray(tiles.read_bytes())
+        for at in range(0, len(data), 60_000):
+            data[at] ^= 1
+        tiles.write_bytes(data)
+        office.publish(tiles.parent, "maps")
+        office.start().wait_for("complete", version=2)
+        link.release()
+        laptop.start(peers=[link]).wait_for("complete", version=2)
+        assert useful_bytes(laptop) < len(data) - decoded / 2
+        laptop.verify()
+        laptop.stop()
+
+
 def test_a_bundle_that_cannot_fit_leaves_another_its_patches(fleet, tmp_path):
     tiles = write_random(tmp_path / "tree/tiles", MB)
     office, laptop = fleet.source(tiles.parent), fleet.machine()

@@ -100,17 +100,13 @@ Need Room::reserved() const {
   return all;
 }
 
-bool Room::yields_to(const Share& share, const bundle::SignedHead& head) const {
-  return (share.yields_above && head->priority > *share.yields_above) ||
-         (share.gives_back && have_yielded_.contains(head.id()));
-}
-
 Need Room::kept_from(const bundle::SignedHead& head, const Need& need, std::uint64_t free_bytes, bool begun,
                      bool for_records) const {
   Need kept;
   for (const auto* shares : {&reserved_, &expected_}) {
     for (const auto& [reservation, share] : *shares) {
-      const bool counts = share.version != head.id() && !yields_to(share, head) && (!begun || shares == &reserved_);
+      const bool binds = !begun || shares == &reserved_ || share.priority > head->priority;
+      const bool counts = binds && share.version != head.id() && !share.yields_to(head);
       if (counts && share.need.disk_bytes <= free_bytes) kept += share.need;
     }
   }
@@ -160,12 +156,9 @@ void Room::Reservation::release() {
   if (room_.reserved_.erase(this) > 0) room_.fit_ballast();
 }
 
-void Room::Reservation::yield_above(std::uint32_t priority, bool gives_back) {
+void Room::Reservation::yield_above(std::uint32_t priority) {
   const std::scoped_lock lock(room_.mutex_);
-  if (const auto own = room_.reserved_.find(this); own != room_.reserved_.end()) {
-    own->second.yields_above = priority;
-    own->second.gives_back = gives_back;
-  }
+  if (const auto own = room_.reserved_.find(this); own != room_.reserved_.end()) own->second.yields_above = priority;
 }
 
 Status Room::Reservation::renew(const bundle::SignedHead& head, const Need& need, bool begun) {
@@ -209,12 +202,10 @@ Status Room::Reservation::take(const bundle::SignedHead& head, const Need& need,
     room_.claims_.erase(this);
     room_.reserved_[this] = {head.id(), need};
     for (const auto& [reservation, share] : std::map(room_.reserved_)) {
-      if (!room_.yields_to(share, head) || room_.reserved().disk_bytes <= free.bytes) continue;
+      if (!share.yields_to(head) || room_.reserved().disk_bytes <= free.bytes) continue;
       room_.refused_.insert(reservation);
       room_.reserved_.erase(reservation);
-      room_.have_yielded_.insert(share.version);
     }
-    room_.have_yielded_.erase(head.id());
     return {};
   }
 
@@ -249,10 +240,10 @@ void Room::Reservation::take_over(const VersionId& version) {
   room_.reserved_[this] = share;
 }
 
-void Room::Reservation::expect(const VersionId& version, std::uint64_t disk_bytes,
+void Room::Reservation::expect(const bundle::SignedHead& head, std::uint64_t disk_bytes,
                                std::optional<std::uint32_t> yields_above) {
   const std::scoped_lock lock(room_.mutex_);
-  room_.expected_[this] = {version, {.disk_bytes = disk_bytes}, yields_above};
+  room_.expected_[this] = {head.id(), {.disk_bytes = disk_bytes}, yields_above, head->priority};
 }
 
 Status Room::Reservation::use(std::uint64_t disk_bytes) {

@@ -77,12 +77,13 @@ class Room {
     bool would_fit_with(Need freed);
     // Keeps the share of a version that is about to pause, until that renews it.
     void take_over(const VersionId& version);
-    // Keeps that much from versions that have not begun, until one that an earlier process began has renewed its share.
-    void expect(const VersionId& version, std::uint64_t disk_bytes, std::optional<std::uint32_t> yields_above = {});
+    // Keeps that much from versions that have not begun or are less urgent, until one that an earlier process began has
+    // renewed its share.
+    void expect(const bundle::SignedHead& head, std::uint64_t disk_bytes,
+                std::optional<std::uint32_t> yields_above = {});
     void release();
-    // Until the next renewal, a version with a higher priority may take this share. If `gives_back`, so may one that
-    // has lost its own so.
-    void yield_above(std::uint32_t priority, bool gives_back);
+    // Until the next renewal, a version with a higher priority may take this share.
+    void yield_above(std::uint32_t priority);
     // That much of it is about to be written. Fails with `no_space` if this version has been refused.
     Status use(std::uint64_t disk_bytes);
     // Writes a little of a ballast that must be written, and returns whether any is left.
@@ -124,7 +125,11 @@ class Room {
     VersionId version;
     Need need;
     std::optional<std::uint32_t> yields_above;  // a priority
-    bool gives_back = false;
+    std::uint32_t priority = 0;                 // of an expected one
+
+    [[nodiscard]] bool yields_to(const bundle::SignedHead& head) const {
+      return yields_above && head->priority > *yields_above;
+    }
   };
 
   struct Claim {
@@ -141,7 +146,6 @@ class Room {
   };
 
   // These need the mutex.
-  [[nodiscard]] bool yields_to(const Share& share, const bundle::SignedHead& head) const;
   [[nodiscard]] Need kept_from(const bundle::SignedHead& head, const Need& need, std::uint64_t free_bytes, bool begun,
                                bool for_records) const;
   // In the order in which they go.
@@ -158,7 +162,6 @@ class Room {
   std::mutex mutex_;
   std::map<const Reservation*, Share> reserved_, expected_;
   std::set<const Reservation*> refused_;
-  std::set<VersionId> have_yielded_;
   std::map<const Reservation*, Claim> claims_;
   std::atomic<bool> shares_blocks_ = false;
   std::atomic<bool> held_records_ = false;  // at the last refusal

@@ -17,6 +17,18 @@ std::optional<std::uint32_t> find_twin(const bundle::Index& index, std::uint32_t
   return found == entries.end() ? std::nullopt : std::optional(static_cast<std::uint32_t>(found - entries.begin()));
 }
 
+// The segment of `other` that lies where the middle of this one does in its file.
+std::optional<std::uint32_t> find_successor(const bundle::Index& index, std::uint32_t segment,
+                                            const bundle::Index& other,
+                                            std::map<std::uint32_t, std::optional<std::uint32_t>>& twins) {
+  const bundle::Segment& own = index.segments[segment];
+  const bundle::Slice middle = index.tree.slices(own.offset + own.plain.bytes / 2, 1).front();
+  if (!twins.contains(middle.entry)) twins[middle.entry] = find_twin(index, middle.entry, other);
+  const std::optional<std::uint32_t> twin = twins.at(middle.entry);
+  if (!twin || middle.file_offset >= other.tree.entries()[*twin].size) return std::nullopt;
+  return other.segment_at(other.tree.entries()[*twin].offset + middle.file_offset);
+}
+
 }  // namespace
 
 std::string Forerunners::top_of(const SavedVersion& version) const {
@@ -37,25 +49,54 @@ const Bitmap& Forerunners::held_by(const SavedVersion& version) const {
   return drained == left_of_repairs_.end() ? version.ledger().held : drained->second;
 }
 
-std::set<BlobRef> Forerunners::lacked() const {
-  std::set<BlobRef> blobs;
-  const Bitmap& held = target_.held;
-  for (auto at = held.find(false); at < held.size(); at = held.find(false, at + 1))
-    blobs.insert(index_.segments[at].plain);
-  return blobs;
+Forerunners::Lack Forerunners::lack() const {
+  Lack lack;
+  for (std::uint32_t at = 0; at < index_.segments.size(); ++at) {
+    const BlobRef& plain = index_.segments[at].plain;
+    (target_.held.test(at) ? lack.held_blobs : lack.blobs).insert(plain);
+    lack.open_bytes.push_back(target_.held.test(at) ? 0 : plain.bytes);
+  }
+  return lack;
+}
+
+Bitmap Forerunners::useful(const SavedVersion& version, const bundle::Index& index, Lack& lack) const {
+  const Bitmap& held = held_by(version);
+  Bitmap kept(held.size());
+  if (lack.blobs.empty()) return kept;
+  std::set<BlobRef> equal;
+  for (auto at = held.find(true); at < held.size(); at = held.find(true, at + 1)) {
+    if (kept.set(at, lack.blobs.contains(index.segments[at].plain))) equal.insert(index.segments[at].plain);
+  }
+  for (std::uint32_t at = 0; at < index_.segments.size(); ++at) {
+    if (equal.contains(index_.segments[at].plain)) lack.open_bytes[at] = 0;
+  }
+  std::map<std::uint32_t, std::optional<std::uint32_t>> twins;
+  for (auto at = held.find(true); at < held.size(); at = held.find(true, at + 1)) {
+    const BlobRef& plain = index.segments[at].plain;
+    if (kept.test(at) || lack.held_blobs.contains(plain)) continue;
+    const std::optional<std::uint32_t> successor = find_successor(index, at, index_, twins);
+    if (!successor || 2 * lack.open_bytes[*successor] <= plain.bytes) continue;
+    kept.set(at);
+    lack.open_bytes[*successor] -= std::min<std::uint64_t>(lack.open_bytes[*successor], plain.bytes);
+  }
+  return kept;
 }
 
 const Forerunners::Size& Forerunners::size() {
+  constexpr std::uint64_t kSteps = 8;  // in which the target's progress makes them less useful
   const std::vector<SavedVersion*> versions = with_repairs();
   std::uint64_t saved_bytes = versions.size();
   for (const SavedVersion* version : versions) saved_bytes += version->ledger().saved_bytes;
+  const std::uint64_t step = kSteps * target_.held.count() / std::max(target_.held.size(), 1U);
+  if (std::exchange(measured_at_step_, step) != step) size_.reset();
   if (std::exchange(measured_at_saved_bytes_, saved_bytes) == saved_bytes && size_) return *size_;
   size_ = Size{};
-  for (const SavedVersion* version : versions) measure(*version, lacked(), *size_);
+  Lack lacked = versions.empty() ? Lack{} : lack();
+  for (const SavedVersion* version : versions) measure(*version, lacked, *size_);
   return *size_;
 }
 
-void Forerunners::measure(const SavedVersion& version, const std::set<BlobRef>& lacked, Size& size) const {
+void Forerunners::measure(const SavedVersion& version, Lack& lack, Size& size) const {
   const Ledger& ledger = version.ledger();
   if (context_.room.holds_records())
     size.all.disk_bytes += records::PacketLog::size_in(context_.disk, version.folder());
@@ -65,22 +106,23 @@ void Forerunners::measure(const SavedVersion& version, const std::set<BlobRef>& 
   const bool has_holes = !context_.disk.may_lack_modes(top);
   const std::uint64_t block = context_.disk.space(context_.config.out).value_or(disk::Space{}).block_bytes;
   std::map<std::string, std::uint64_t> written, ends;  // in whole blocks
-  std::set<std::string> useful;
+  std::set<std::string> in_use;
   const Bitmap& held = held_by(version);
+  const Bitmap kept = index ? useful(version, *index, lack) : Bitmap(held.size());
   for (auto at = held.find(true); index && at < held.size(); at = held.find(true, at + 1)) {
     const BlobRef& plain = index->segments[at].plain;
     for (const bundle::Slice& slice : index->slices(at)) {
       const std::string path = disk::join(top, index->tree.path(slice.entry));
       const std::uint64_t end = round_up(slice.file_offset + slice.size, block);
       written[path] += end - std::max(slice.file_offset / block * block, std::exchange(ends[path], end));
-      if (!has_holes && lacked.contains(plain)) useful.insert(path);
+      if (!has_holes && kept.test(at)) in_use.insert(path);
     }
-    if (lacked.contains(plain)) size.overlap_bytes = std::max(size.overlap_bytes, std::uint64_t{2} * plain.bytes);
+    if (kept.test(at)) size.overlap_bytes = std::max(size.overlap_bytes, std::uint64_t{2} * plain.bytes);
   }
   size.all += freed_by_removing(context_.disk, top,
                                 [&](const std::string& path, const disk::Stat& file) -> std::optional<std::uint64_t> {
                                   if (file.names > 1) return std::nullopt;
-                                  if (useful.contains(path))
+                                  if (in_use.contains(path))
                                     size.overlap_bytes = std::max(size.overlap_bytes, file.size);
                                   return has_holes && index ? std::min(file.size, written[path]) : file.size;
                                 });
@@ -111,8 +153,15 @@ std::map<std::uint32_t, Forerunners::File> Forerunners::files_to_take_over() con
           file.segments.push_back(at);
       }
       const auto found = context_.disk.stat(file.path);
-      const std::size_t best = files.contains(entry) ? files.at(entry).segments.size() : 0;
-      if (found && found->names == 1 && file.segments.size() > best) files[entry] = std::move(file);
+      const auto [had_first, had_end] = index->segments_of(*twin);
+      // The room that stale bytes take is known only of a file with no gaps.
+      const auto has_chunks = [&] {
+        const auto opened = context_.disk.open(file.path, disk::Access::read);
+        return held_by(*version).find(true, had_first) < had_end && opened && (*opened)->has_all_blocks();
+      };
+      const bool is_best = files.contains(entry) ? file.segments.size() > files.at(entry).segments.size()
+                                                 : !file.segments.empty() || has_chunks();
+      if (found && found->names == 1 && is_best) files[entry] = std::move(file);
     }
   }
   return files;
@@ -125,7 +174,8 @@ void Forerunners::announce(const SavedVersion& version) {
 }
 
 Status Forerunners::drain() {
-  for (SavedVersion* version : with_repairs()) KESTREL_TRY(drain(*version, lacked()));
+  Lack lacked = lack();
+  for (SavedVersion* version : with_repairs()) KESTREL_TRY(drain(*version, lacked));
   return {};
 }
 
@@ -139,19 +189,20 @@ void Forerunners::drop_unrecorded() {
 }
 
 Status Forerunners::clear() {
-  for (SavedVersion* version : with_repairs()) KESTREL_TRY(drain(*version, {}));
+  Lack none;
+  for (SavedVersion* version : with_repairs()) KESTREL_TRY(drain(*version, none));
   return {};
 }
 
-Status Forerunners::drain(SavedVersion& version, const std::set<BlobRef>& lacked) {
+Status Forerunners::drain(SavedVersion& version, Lack& lack) {
   const Ledger& ledger = version.ledger();
-  const auto index = lacked.empty() || ledger.held.count() == 0 ? nullptr : other_versions_.index_of(ledger);
-  Bitmap kept(ledger.held.size());
+  const auto index = lack.blobs.empty() || ledger.held.count() == 0 ? nullptr : other_versions_.index_of(ledger);
+  const Bitmap kept = index ? useful(version, *index, lack) : Bitmap(ledger.held.size());
   std::uint64_t kept_bytes = 0;
   std::set<std::uint32_t> entries;  // that lose something
   const Bitmap& held = held_by(version);
   for (auto at = held.find(true); index && at < kept.size(); at = held.find(true, at + 1)) {
-    if (kept.set(at, lacked.contains(index->segments[at].plain))) {
+    if (kept.test(at)) {
       kept_bytes += index->segments[at].plain.bytes;
     } else {
       for (const bundle::Slice& slice : index->slices(at)) entries.insert(slice.entry);

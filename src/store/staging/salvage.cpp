@@ -42,7 +42,9 @@ Salvage::Salvage(const Context& context, const SavedVersion& version, const Loca
       reuse_(context.disk, index_, complement(held),
              all_copies(context, *version.head(), location, held, std::move(copies))),
       arriving_(context.disk, version),
-      saved_lists_(arriving_.read_lists()) {}
+      saved_lists_(arriving_.read_lists()) {
+  if (context.disk.may_lack_modes(context.config.out)) reuse_.look_in_place();  // see Forerunners::File
+}
 
 bool Salvage::planned() const {
   return reuse_.planned() && (!reuse_.can_decide() || decided_bytes_ > kDecidedFirstBytesMax);

@@ -27,7 +27,7 @@ constexpr Duration kFirstRest = 1min;
 constexpr int kRestDoublingsMax = 16;
 
 // A version that gains nothing keeps its room from a more urgent one for this long. An update gives room back once it
-// is installed, so both may fit if it goes first. An urgent version that has begun also waits the longer time.
+// is installed, so both may fit if it goes first.
 constexpr Duration kIdleRoomLasts = 20s, kIdleUpdatesRoomLasts = 10min;
 
 constexpr std::uint64_t kUsualLogShare = 32;       // of the version
@@ -137,7 +137,7 @@ Status Stager::write(std::uint32_t segment, ByteView plain, const Origin* origin
   if (reservation_.is_doubtful()) KESTREL_TRY(check_space());
   const std::uint64_t disk_bytes = footprint_.disk_bytes_of(segment);
   // The forerunners and the log give up the room of a segment only once that is durable.
-  if (((draining_ && !unsynced_copies_.empty()) || (draining_log_ && !unsynced_.empty())) &&
+  if ((draining_ || draining_log_) && !unsynced_.empty() &&
       KESTREL_TRY(context_.disk.free_bytes(context_.config.out)) < 2 * disk_bytes + unsynced_bytes_) {
     KESTREL_TRY(commit());
     KESTREL_TRY(reserve(true));
@@ -238,7 +238,10 @@ bool Stager::has_taken_all() const {
 
 void Stager::take_over_files() {
   for (const auto& [entry, file] : forerunners_.files_to_take_over()) {
-    if (files_.linked(entry)) continue;
+    // The peer may yet fall back on that version, so a file that only may be of use stays where there is room.
+    if (files_.linked(entry) ||
+        (file.segments.empty() && reservation_.would_fit(ledger_.head, footprint_.need(held_, std::nullopt), false)))
+      continue;
     forerunners_.announce(*file.version);
     if (!files_.take_over(entry, file.path)) continue;
     for (const std::uint32_t segment : file.segments) {
@@ -271,7 +274,7 @@ bool Stager::lies_in_links(std::uint32_t segment) const {
 }
 
 Status Stager::release_forerunners() {
-  if (draining_) KESTREL_TRY(has_taken_all() ? forerunners_.clear() : forerunners_.drain());
+  if (draining_) KESTREL_TRY(forerunners_.drain());
   const bool is_ending = held_.all() && !ledger_.whole();  // so an earlier version's repair is of no more use
   if (!has_taken_all() || (limited_ && !is_ending)) return {};
   limited_ = other_versions_.drop_unfinished(ledger_, true).has_value();
@@ -409,7 +412,7 @@ Status Stager::reserve(bool begun) {
   }
   using enum Room::Spare::Kind;
   auto [spare, overlap_bytes] = planned_ ? forerunners_.size() : Forerunners::Size{};
-  const bool are_of_use = overlap_bytes > 0 && !has_taken_all(), drains = are_of_use && !fits();
+  const bool are_of_use = overlap_bytes > 0, drains = are_of_use && !fits();
   if (drains) {
     // The first copies come before any room is given up.
     const std::uint64_t most = std::min(spare.disk_bytes, need.disk_bytes),
@@ -446,8 +449,7 @@ Result<Time> Stager::commit_step(Time now) {
   }
   if (std::exchange(saved_bytes_seen_, ledger_.saved_bytes) != ledger_.saved_bytes) gained_at_ = now;
   if (now - gained_at_ >= (other_versions_.versions().empty() ? kIdleRoomLasts : kIdleUpdatesRoomLasts))
-    reservation_.yield_above(ledger_.head->priority,
-                             ledger_.saved_bytes == 0 || now - gained_at_ >= kIdleUpdatesRoomLasts);
+    reservation_.yield_above(ledger_.head->priority);
   if (spare_forerunners_.called_for()) KESTREL_TRY(make_room());
   // Reuse comes first, since the swarm's work on the changed segments waits for it.
   const Time next = std::min({commit_at_, end_rest(now), salvage_ ? salvage_->poll(now) : kNever});
