@@ -64,7 +64,11 @@ TEST_F(Corrections, KeepThemThoughTheyHaveMovedWithinTheFile) {
   EXPECT_LE(finish(longer), segments / 4 + 3);
 }
 
-TEST_F(Corrections, KeepTheChunksThoughEverySegmentHasChanged) {
+class ScatteredCorrections : public Corrections, public testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(WithAndWithoutHoles, ScatteredCorrections, testing::Bool());
+
+TEST_P(ScatteredCorrections, KeepTheChunksThoughEverySegmentHasChanged) {
+  peer.disk.options().modes = GetParam();
   Files files = first.files;
   for (std::size_t at = 0; at < files["big"].size(); at += 30'000) files["big"][at] ^= 1;
   const Release scattered = Release::make(files, 2);
@@ -73,6 +77,8 @@ TEST_F(Corrections, KeepTheChunksThoughEverySegmentHasChanged) {
   const std::uint64_t fetched = peer.progress(first).decoded_bytes;
   peer.between_steps = [&] { ASSERT_FALSE(peer.blocked); };
   begin(scattered, 0);
+  must(peer.start());
+  peer.recalled_bytes = 0;
   finish(scattered);
   EXPECT_GT(peer.recalled_bytes, fetched * 6 / 10);
 }

@@ -68,7 +68,7 @@ def test_a_correction_keeps_what_is_decoded_where_only_one_copy_fits(fleet, held
         laptop.stop()
 
 
-@pytest.mark.parametrize("kind", ["ext4", "exfat"])
+@pytest.mark.parametrize("kind", ["ext4", "exfat", "ntfs"])
 def test_so_does_one_that_changes_a_byte_of_every_segment(fleet, held, tmp_path, kind):
     tiles = write_random(tmp_path / "tree/tiles", 40 * MB)
     office, laptop = fleet.source(tiles.parent), fleet.machine()

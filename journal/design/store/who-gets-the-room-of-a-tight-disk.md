@@ -20,11 +20,12 @@ the kept bytes never exceed the missing ones by much, in whatever order those ar
 
 In one run of the test above, the laptop had 8.5 MB, and then received 17.3 MB in place of over 24.
 
-FAT and exFAT free only whole files. There a file that cannot be there twice is taken over, even with no equal segment, and each segment looks for its chunks in its own place.
+FAT, exFAT and NTFS free only whole files. There a file that cannot be there twice is taken over, even with no equal segment, and each segment looks for its chunks in its own place.
 
-**What it does not reach.** After a large insertion together with scattered changes, the pairs are off by the shift, and some chunks go too early. On NTFS a file
-with gaps is not taken over for chunks alone, since the peer cannot tell how much room its stale bytes take. A first attempt took it over regardless, and in a test on a
-sparse disk in memory it then reused nothing.
+**What it does not reach.** After a large insertion together with scattered changes, the pairs are off by the shift, and some chunks go too early.
+
+**What failed.** A file with gaps, as NTFS has them, at first reused nothing: the room of its stale bytes was counted as still needed. The peer now reads both ends of each
+missing segment's place once, and counts it as taken if neither is zeros. That needs no record, so it also holds after a restart.
 
 ## A late correction is taken at once if it fits only in the mistake's place
 

@@ -25,6 +25,17 @@ Bitmap find_zeros(const bundle::Index& index) {
   return zeros;
 }
 
+// A gap reads as zeros.
+bool has_bytes_at_both_ends(disk::File& file, const bundle::Slice& slice) {
+  constexpr std::uint64_t kSampleBytes = 512;
+  const auto has_bytes = [&](std::uint64_t offset) {
+    Bytes sample(std::min<std::uint64_t>(kSampleBytes, slice.size));
+    return disk::read_exactly(file, offset, sample) && std::ranges::any_of(sample, [](auto it) { return it != 0; });
+  };
+  return has_bytes(slice.file_offset) &&
+         has_bytes(slice.file_offset + slice.size - std::min<std::uint64_t>(kSampleBytes, slice.size));
+}
+
 }  // namespace
 
 std::uint64_t Footprint::estimate(const Bitmap& held) {
@@ -36,6 +47,7 @@ Status Footprint::measure(const std::string& top) {
   const disk::Space space = KESTREL_TRY(context_.disk.space(context_.config.out));
   names_ = KESTREL_TRY(missing_names(top, space));
   block_bytes_ = space.block_bytes;
+  if (std::exchange(free_bytes_, space.bytes) < space.bytes) stale_.reset();  // those may be what has been freed
   // Of the disks that may lack modes, most lack holes too.
   if (!holes_ && !context_.disk.may_lack_modes(context_.config.out)) holes_ = find_zeros(index_);
   return {};
@@ -81,18 +93,23 @@ Need Footprint::need(const Bitmap& held, const std::optional<Salvage>& salvage) 
   return need;
 }
 
-std::uint64_t Footprint::taken_ahead(const std::string& top, const Bitmap& held) const {
+std::uint64_t Footprint::taken_ahead(const std::string& top, const Bitmap& held) {
+  const bool seeks_stale = !stale_ && context_.disk.may_lack_modes(context_.config.out);
+  if (!stale_) stale_.emplace(held.size());
   std::map<std::uint32_t, std::uint64_t> ends;  // of the blocks, by entry
+  std::unique_ptr<disk::File> file;             // the last of those
   std::uint64_t taken = 0;
   for (auto at = held.find(false); at < held.size(); at = held.find(false, at + 1)) {
     for (const bundle::Slice& slice : index_.slices(at)) {
       if (files_.linked(slice.entry) || slice.size == index_.tree.entries()[slice.entry].size) continue;
       const auto [end, is_new] = ends.try_emplace(slice.entry);
       if (is_new) {
-        const auto file = context_.disk.open(disk::join(top, index_.tree.path(slice.entry)), disk::Access::read);
-        if (file && (*file)->has_all_blocks()) end->second = (*file)->stat().value_or(disk::Stat{}).size;
+        file = context_.disk.open(disk::join(top, index_.tree.path(slice.entry)), disk::Access::read).value_or(nullptr);
+        if (file && file->has_all_blocks()) end->second = file->stat().value_or(disk::Stat{}).size;
       }
-      const auto taken_up_to = [last = end->second, this](std::uint64_t offset) {
+      if (seeks_stale && file && end->second == 0 && slice.size == index_.segments[at].plain.bytes)
+        stale_->set(at, has_bytes_at_both_ends(*file, slice));
+      const auto taken_up_to = [last = stale_->test(at) ? UINT64_MAX : end->second, this](std::uint64_t offset) {
         return round_up(std::min(offset, last), block_bytes_);
       };
       taken += taken_up_to(slice.file_offset + slice.size) - taken_up_to(slice.file_offset);

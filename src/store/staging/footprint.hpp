@@ -24,8 +24,9 @@ class Footprint {
   // can share their blocks.
   Need need(const Bitmap& held, const std::optional<Salvage>& salvage);
   // What the files under `top` have taken already for the missing segments. On exFAT and FAT, a write takes all the
-  // blocks before it. This opens each unfinished file that is large enough to matter.
-  [[nodiscard]] std::uint64_t taken_ahead(const std::string& top, const Bitmap& held) const;
+  // blocks before it, and a file that was a forerunner's has that one's bytes. This opens each unfinished file that is
+  // large enough to matter.
+  std::uint64_t taken_ahead(const std::string& top, const Bitmap& held);
   [[nodiscard]] std::uint64_t disk_bytes_of(std::uint32_t segment) const { return need_of(segment).disk_bytes; }
   // For when such a copy has run out of space after all.
   void stop_counting_on_sharing() { shares_blocks_ = false; }
@@ -41,7 +42,9 @@ class Footprint {
   const TreeWriter& files_;
   std::string probe_;
   std::uint64_t block_bytes_ = 1;
-  std::optional<Bitmap> holes_;  // segments of zeros, which take no blocks
+  std::optional<Bitmap> holes_;   // segments of zeros, which take no blocks
+  std::optional<Bitmap> stale_;   // missing segments in whose place a file with gaps has other bytes
+  std::uint64_t free_bytes_ = 0;  // at the last measure
   Need names_;
   std::optional<bool> shares_blocks_;  // once it has been tried
 };

@@ -154,13 +154,8 @@ std::map<std::uint32_t, Forerunners::File> Forerunners::files_to_take_over() con
       }
       const auto found = context_.disk.stat(file.path);
       const auto [had_first, had_end] = index->segments_of(*twin);
-      // The room that stale bytes take is known only of a file with no gaps.
-      const auto has_chunks = [&] {
-        const auto opened = context_.disk.open(file.path, disk::Access::read);
-        return held_by(*version).find(true, had_first) < had_end && opened && (*opened)->has_all_blocks();
-      };
       const bool is_best = files.contains(entry) ? file.segments.size() > files.at(entry).segments.size()
-                                                 : !file.segments.empty() || has_chunks();
+                                                 : held_by(*version).find(true, had_first) < had_end;
       if (found && found->names == 1 && is_best) files[entry] = std::move(file);
     }
   }
