@@ -3,7 +3,7 @@
 import shutil
 
 import pytest
-from harness import snapshot, wait_until
+from harness import expect, known_bug, snapshot, wait_until
 from mounted import mounted, run
 from operating import publish, run_on, versions_on
 
@@ -22,8 +22,9 @@ def test_a_laptop_that_lost_its_state_folder_learns_its_version_from_the_output_
     assert snapshot(laptop.out / "maps") == snapshot(second)
 
 
-@pytest.mark.parametrize("has_index", [True, False], ids=["this release", "an earlier release"])
-def test_status_names_the_installed_version_after_a_restore(fleet, has_index):
+@pytest.fixture
+def restored(fleet):
+    """An office, a laptop with version 2 and the state folder of version 1, and version 2's file. Both are off."""
     office, laptop = map(fleet.machine, ("office", "laptop"))
     publish(office, 1)
     assert laptop.start("--exit-when-complete", peers=[office.start()]).wait_for_exit() == 0
@@ -34,6 +35,18 @@ def test_status_names_the_installed_version_after_a_restore(fleet, has_index):
         machine.stop()
     shutil.rmtree(laptop.state)
     backup.rename(laptop.state)
+    return office, laptop, second
+
+
+@known_bug("status goes by a restored state folder until the peer has run")
+def test_status_does_not_call_the_earlier_version_complete_meanwhile(restored):
+    _, laptop, _ = restored
+    expect(not any(it.get("complete") for it in laptop.status()), "version 1 passes for installed")
+
+
+@pytest.mark.parametrize("has_index", [True, False], ids=["this release", "an earlier release"])
+def test_status_names_the_installed_version_after_a_restore(restored, has_index):
+    office, laptop, second = restored
     for note in () if has_index else laptop.out.glob(".kestrel/*.index"):
         note.unlink()
     installed = (laptop.out / "maps").resolve()
