@@ -26,11 +26,15 @@ columns are medians of 20 or 40 seeds of the matrix. Switches for rows 2 to 6 ar
 | 5. A holder whose children all report a queue promises only a share | 37.9 to 49.3 | not run | not run |
 | 6. Promises displace only parents that promise little themselves | 37.2 to 37.5 | 1.27 to 1.28, which fails | 80; 42 |
 | 7. As 6, and also those that are fed slowly | not run | 1.28 to 1.29 | 84; not run |
-| **8. Promises displace an able parent only while batches show that this link is full** | 37.2 to 37.4 | 1.17 | 80; passes |
+| 8. Promises displace an able parent only while batches show that this link is full | 37.2 to 37.4 | 1.17 | 80; passes |
+| **9. As 8, but they are believed at the start too, and exploring goes on while they are not** | see below | passes | 80; passes |
 
-Option 8 changes nothing on a link whose batches keep their spacing, where the promises are about right. The new case
-`relaying/full_sources` had a median of 1.48 to 1.60 for promise 5, and 2.17 at worst. It now has 1.43, and 1.44 at worst. The run without loss
-got faster too: its median laptop went from 1.20 to 1.29 times the bound to 1.08.
+Option 8 failed `sites/outsider` on one seed in 20: a link is never full at its start, so a newcomer took a second parent. Believing promises at the
+start without also exploring left one seed in 40 stuck with the sources, at 1.71 for promise 5.
+
+Option 9 changes nothing on a link whose batches keep their spacing, where the promises are about right. The new case
+`relaying/full_sources` had a median of 1.48 to 1.60 for promise 5, and 2.17 at worst. It now has 1.43, and 1.45 at worst. The run without loss
+got faster too: its median laptop went from 1.20 to 1.29 times the bound to 1.09.
 
 ## Wrong guesses
 

@@ -45,16 +45,17 @@ ParentChooser::Choice ParentChooser::choose(Time now, const View& view) {
   Choice& choice = found.choice;
   const std::size_t wanted = parents_wanted(view);
   const double share = view.intake.rate() / static_cast<double>(wanted);
-  const bool supplied = found.supply > kSupplyMargin * view.intake.rate();
+  const bool promised = found.supply > kSupplyMargin * view.intake.rate();
+  // Where packets pass in clumps, both ends take a holder's queue for this peer's, and the holder promises room that it
+  // does not have. So once the rate has settled, its word keeps able parents out only if this link is seen to be full.
+  const bool supplied = promised && (view.intake.starting() || view.intake.filled());
   set_siblings_apart(now, view, found);
   const auto is_poor = [&](link::ConnectionId connection) {
     const Parent& parent = view.parents.at(connection);
     const Duration rtt = parent.path().rtt_min();
-    // Where packets pass in clumps, both ends take a holder's queue for this peer's, and the holder promises room that
-    // it does not have. So its word displaces an able parent only if this link is seen to be full.
-    const bool thin = parent.promised_rate < share / 2 || (view.intake.filled() && !view.holds_all(parent));
+    const bool spared = (promised && parent.promised_rate < share / 2) || (supplied && !view.holds_all(parent));
     // One that is much closer than the complete holders may be on this side of a link that leads to them.
-    if (supplied && thin && !is_much_further(found.closest_supplier, rtt)) return true;
+    if (spared && !is_much_further(found.closest_supplier, rtt)) return true;
     return !near_ && view.in_site && is_much_further(rtt, found.closest);
   };
   // A complete holder with room is held back only by the way here, which those beyond it must take too.
