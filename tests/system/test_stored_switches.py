@@ -40,8 +40,8 @@ def finish(peer):
     """It has no contact, and so fetches nothing."""
     peer.start()
     if "withdrawal" in peer.fleet.folder.name:
+        wait_until(lambda: not list(peer.out.glob("maps*")), "the name to go")
         wait_until(lambda: "Delete them" in str(peer.status()))
-        assert not list(peer.out.glob("maps*"))
         return
     version = 2 if "repair" in peer.fleet.folder.name else 3
     peer.wait_for("complete", version=version)

@@ -59,7 +59,10 @@ std::vector<bundle::Repeat> LocalPeer::exchange(const std::string& name, std::sp
   return known != nullptr ? known->repeats : std::vector<bundle::Repeat>{};
 }
 
-bool LocalPeer::is_in_touch() { return answers_ && control::ask(state_, control::CheckInTouch{}, kAnswerPatience); }
+// A peer that has just started needs a moment to meet the fleet.
+bool LocalPeer::is_in_touch() {
+  return answers_ && soon([&] { return control::ask(state_, control::CheckInTouch{}, kAnswerPatience).has_value(); });
+}
 
 // It counts once the peer's own record says so.
 Status LocalPeer::serve_from(const bundle::SignedHead& head, const std::string& top) {
