@@ -1,4 +1,4 @@
-// A fleet, its links and what happens to them. docs/simulator.md describes the file format and each field.
+// A fleet, its links and what happens to them. sim/README.md describes the file format and each field.
 #pragma once
 
 #include <filesystem>
