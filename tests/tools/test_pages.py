@@ -59,3 +59,16 @@ def test_every_page_of_the_manual_is_reached_from_the_readme():
         unreached -= found
         to_read += found
     assert unreached == set()
+
+
+def test_every_page_that_the_code_names_exists():
+    folders = ("bench", "cmake", "packaging", "scripts", "sim", "src", "tests")
+    files = (path for folder in folders for path in (ROOT / folder).rglob("*") if path.suffix != ".pyc")
+    missing = [
+        f"{path.relative_to(ROOT)}: {page}"
+        for path in files
+        if path.is_file()
+        for page in re.findall(r"\bdocs/[\w/-]+\.md\b", path.read_text(errors="replace"))
+        if not (ROOT / page).exists()
+    ]
+    assert missing == []
