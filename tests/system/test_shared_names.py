@@ -62,12 +62,30 @@ def test_one_that_waits_to_be_admitted_prevents_the_go_too(fleet, roster):
     assert ask_json(fleet, office, *roster("debian"), code=1)["reasons"] == ["peer_not_ready"]
 
 
-def test_a_laptop_that_kept_its_output_folder_needs_no_id(fleet, two_of_one_name, roster):
+@pytest.mark.parametrize("has_note_of_earlier_release", [False, True])
+def test_a_laptop_that_kept_its_output_folder_needs_no_id(fleet, two_of_one_name, roster, has_note_of_earlier_release):
     office, _, failing = two_of_one_name
     failing.stop()
+    if has_note_of_earlier_release:
+        note = failing.out / ".kestrel/lock"
+        note.write_bytes(b"\1" + note.read_bytes()[10:])
     shutil.rmtree(failing.state)
     failing.start("--name", "debian", peers=[office]).wait_for("complete")
     ask(fleet, office, *roster("debian"), "--wait")
+
+
+def test_one_whose_output_folder_was_copied_as_it_ran_is_not_passed_over(fleet, roster):
+    office = fleet.machine("office")
+    publish(office, 1)
+    failing, copy = join(fleet, office.start(), "debian", "--on-complete", "false"), fleet.machine()
+    failing.wait_for("hook")
+    shutil.copytree(failing.out, copy.out, symlinks=True)
+    copy.start("--name", "debian", peers=[office]).wait_for("complete")
+    ask(fleet, office, *roster("debian"), code=1)
+    failing.stop()
+    copy.stop()
+    copy.start("--name", "debian", peers=[office]).wait_for("complete")
+    assert ask_json(fleet, office, *roster("debian"), code=1)["verified"] == 0
 
 
 def test_the_first_machine_still_counts_if_the_watch_ends_at_once(fleet, tmp_path, roster):

@@ -199,6 +199,9 @@ TEST(Machines, AForerunnerIsPassedOverOnlyForAKeyWithItsNameAndUntilItRunsAgain)
   EXPECT_EQ(verdict({old, next}, goal), Verdict::go);
   EXPECT_EQ(verdict({old, after(old, peer("other", {verified()})), peer("pc", {verified()})}, goal), Verdict::no_go);
   EXPECT_EQ(verdict({after(next, old), next, peer("other", {verified()})}, goal), Verdict::no_go);
+  census::Row copy = next;
+  copy.status.forerunners[0].copied = true;
+  EXPECT_EQ(verdict({old, copy}, goal), Verdict::no_go);
   ++old.starts;
   EXPECT_EQ(verdict({old, next}, goal), Verdict::no_go);
 }

@@ -26,8 +26,12 @@ revoked, a later key of that name has signed that it took over its output folder
 **Cost.** After a full wipe or a spare, the old key prevents a go as soon as it is not ready, which is at the next version at
 the latest. The verdict gives both ids and the two ways out.
 
-**Left.** A copy of a *running* laptop's output folder makes that laptop a forerunner until its next start. The copy is byte for byte
-what a power cut and a lost state folder would leave. Inode numbers would tell them apart, but change at each mount of FAT.
+**What failed.** At first any signed forerunner was passed over. But a copy of a *running* laptop's output folder names that laptop as its
+forerunner too, and a test got a go that way. We took it for a limit, since inode numbers change at each mount of FAT. But the two errors are not alike.
+The note now has its own file's inode number. If that differs, the forerunner still does not count, and still objects. So on FAT the cost is a no-go.
+
+**Left.** A copy with the same inode number, as an image of a running disk has, is what a power cut and a lost state folder would leave. So is a copy
+of a note of an earlier release.
 
 **Deleted.** `census/namesakes` (114 lines), its tests (109), `drop_replaced`, and the 12 s for which a count waited when two keys met.
 Saved rosters that list namesakes still open.

@@ -81,6 +81,7 @@ constexpr const char* kManyDropped = "*";  // in place of names that would take 
 struct Forerunner {
   std::uint64_t id = 0;  // as short_id gives it
   std::uint32_t starts = 0;
+  bool copied = false;  // the folder may be a copy of the one that it had, so it may have run on elsewhere
 
   bool operator==(const Forerunner&) const = default;
 };

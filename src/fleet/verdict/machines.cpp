@@ -17,8 +17,15 @@ bool has_answered_since(const census::Row& later, const census::Row& earlier) {
 // By short id, the count of starts up to which some other key has signed that it was that machine.
 class Forerunners {
  public:
-  void add_those_of(const census::Row& row) {
-    for (const auto& [id, starts] : row.status.forerunners) last_starts_[id] = std::max(last_starts_[id], starts);
+  // Enough to keep a key from counting.
+  void add_possible(const census::Row& row) {
+    for (const census::Forerunner& each : row.status.forerunners) add(each);
+  }
+  // Enough to pass over a key that is not ready.
+  void add_certain(const census::Row& row) {
+    for (const census::Forerunner& each : row.status.forerunners) {
+      if (!each.copied) add(each);
+    }
   }
   [[nodiscard]] bool contains(const census::Row& row) const {
     const auto last = last_starts_.find(census::short_id(row.id));
@@ -26,13 +33,15 @@ class Forerunners {
   }
 
  private:
+  void add(const census::Forerunner& it) { last_starts_[it.id] = std::max(last_starts_[it.id], it.starts); }
+
   std::map<std::uint64_t, std::uint32_t> last_starts_;
 };
 
 // Keys can name each other after a restore. All are judged then.
 void drop_forerunners(Keys& keys) {
   Forerunners forerunners;
-  for (const Peer* peer : keys) forerunners.add_those_of(peer->row);
+  for (const Peer* peer : keys) forerunners.add_certain(peer->row);
   if (std::ranges::all_of(keys, [&](const Peer* peer) { return forerunners.contains(peer->row); })) return;
   for (Peer* peer : keys) peer->replaced = forerunners.contains(peer->row);
   std::erase_if(keys, [](const Peer* peer) { return peer->replaced; });
@@ -105,7 +114,7 @@ void choose_shut_out(Assessment& all, const Goal& goal) {
   for (const Machine& machine : all.missing) missing.insert(key_of(machine.name));
   std::map<std::string, Forerunners> judged;  // by name
   for (const Peer& peer : all.peers) {
-    if (peer.judged) judged[key_of(peer.row.status.name)].add_those_of(peer.row);
+    if (peer.judged) judged[key_of(peer.row.status.name)].add_certain(peer.row);
   }
   const auto is_elsewhere = [&](const census::Row& row) {
     const std::string name = key_of(row.status.name);
@@ -131,12 +140,12 @@ void drop_wiped(Assessment& all, const Goal& goal) {
   const Ids ids(goal.roster);
   std::multimap<std::string, const census::Row*> waiting, revoked, passed_over;  // by name
   for (const Peer& peer : all.peers) {
-    forerunners.add_those_of(peer.row);
+    forerunners.add_possible(peer.row);
     if (!peer.finished() && ids.pass_over(peer.row)) passed_over.emplace(key_of(peer.row.status.name), &peer.row);
   }
   for (const auto& [rows, by_name] : {std::pair(&all.waiting, &waiting), std::pair(&all.revoked, &revoked)}) {
     for (const census::Row& row : *rows) {
-      forerunners.add_those_of(row);
+      forerunners.add_possible(row);
       by_name->emplace(key_of(row.status.name), &row);
     }
   }

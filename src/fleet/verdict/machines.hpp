@@ -2,7 +2,7 @@
 //
 // No key stands in for another. A name counts once, for the worst of all the keys that were heard under it. A key is
 // passed over only on somebody's word: it is revoked, a later key of that name has signed that it took over its output
-// folder, or the roster gives the name another id.
+// folder itself and not a copy, or the roster gives the name another id.
 #pragma once
 
 #include "fleet/verdict/assessment.hpp"
