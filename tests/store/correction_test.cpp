@@ -197,6 +197,22 @@ TEST_F(Corrections, KeepThemWhereOnlyOneLogFits) {
   EXPECT_GT(peer.recalled_packets * 1152, first.bytes() * 4 / 10);
 }
 
+TEST_F(Corrections, LeaveThePacketsThatTheyCannotUseWhereBothLogsFit) {
+  const auto with_own = [](std::uint64_t number) {
+    return Release::make({{"a", noise(2'000'000, 1)}, {"b", noise(2'000'000, 1 + number)}}, number);
+  };
+  const Release one = with_own(1), two = with_own(2);
+  peer.leave_free(3 * one.bytes());
+  begin(one, 0);
+  save_halves(one);
+  begin(two, 0);
+  EXPECT_GT(saved(two), two.bytes() / 5);
+  EXPECT_THAT(peer.discards, IsEmpty());
+  peer.send(one, FallBack{one.head});
+  finish(one);
+  EXPECT_GT(peer.recalled_packets * 1152, one.bytes() * 4 / 10);
+}
+
 TEST_F(Corrections, OutlastAnEarlierWithdrawalThatIsHeardOfLate) {
   const Release withdrawal = Release::withdrawal(1), begun = second.with_floor(1), last = maps(3, 2).with_floor(1);
   begin(begun, segments / 2);

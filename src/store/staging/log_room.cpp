@@ -24,6 +24,12 @@ double LogRoom::spare_bytes() const {
   return context_.room.holds_records() ? std::min(bytes, beside_ledgers(context_.room.unreserved_bytes())) : bytes;
 }
 
+bool LogRoom::could_take_all_of(std::uint64_t blob_bytes) const {
+  const Result<std::uint64_t> free = context_.room.holds_records() ? context_.room.unreserved_bytes()
+                                                                   : context_.disk.free_bytes(context_.config.state);
+  return static_cast<double>(free.value_or(UINT64_MAX)) >= kRecordsPerBlob * static_cast<double>(blob_bytes);
+}
+
 bool LogRoom::admits(const SavePackets& request) {
   if (request.spooled && !admits_spooled(request.segment)) return false;
   double bytes = 0;

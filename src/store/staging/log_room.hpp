@@ -18,6 +18,8 @@ class LogRoom {
   bool admits(const SavePackets& request);
   // By how much the log may still grow.
   [[nodiscard]] double spare_bytes() const;
+  // Whether the disk could take all the packets of so many bytes of blobs.
+  [[nodiscard]] bool could_take_all_of(std::uint64_t blob_bytes) const;
 
  private:
   bool admits_spooled(std::uint32_t segment);

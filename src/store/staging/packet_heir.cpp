@@ -37,6 +37,14 @@ bool PacketHeir::step() {
   return false;
 }
 
+// This log can never need more than all its packets, and seldom needs many times the other's.
+bool PacketHeir::has_room_for_both(const records::PacketLog& other) const {
+  std::uint64_t wanted_bytes = 0;
+  for (const auto& [blobs, segment] : wanted_) wanted_bytes += blobs.first.bytes;
+  return room_.could_take_all_of(wanted_bytes) ||
+         room_.spare_bytes() >= kPlentiful * static_cast<double>(other.file_bytes());
+}
+
 Status PacketHeir::open(SavedVersion& other) {
   const VersionId& id = version_.head().id();
   if (disk::read_file(context_.disk, heir_path(other), id.size()) == to_bytes(id)) return {};
@@ -49,8 +57,7 @@ Status PacketHeir::open(SavedVersion& other) {
     const bundle::Segment& segment = index->segments[number];
     if (is_wanted(segment)) giver.entries.push_back({wanted_.at({segment.blob, segment.plain}), extent});
   }
-  if (giver.entries.empty() || room_.spare_bytes() >= kPlentiful * static_cast<double>(giver.log.file_bytes()))
-    return {};
+  if (giver.entries.empty() || has_room_for_both(giver.log)) return {};
   if (std::ranges::count(other_versions_.unfinished(version_.ledger()), &other) == 0)
     return failure(Error::Kind::no_space, "a later version keeps its packets");
   giver.moves = true;
