@@ -17,6 +17,14 @@ bool Judgement::is_named_by_link(const Home& home) const {
   return std::ranges::any_of(context_.disk.list(out_).value_or(std::vector<disk::Entry>{}), leads_there);
 }
 
+// The name does not lead there, and nor does anything else of which the peer knows.
+bool Judgement::is_hidden(const Home& home) const {
+  const Ledger* last = current();
+  return last != nullptr && last != target_ && !last->head.is_trusted() && last->home == home.name() &&
+         target_->place == Place::staged && !is_named_by_link(home) &&
+         !context_.originals.in_the_way(home.folder, false);
+}
+
 bool Judgement::is_spare(const Home& home, const Ledger& record, std::span<const Home> all) {
   if (history_.is_only_noted(record)) return false;
   if (record.home == home.name() && history_.is_kept(record.head.id())) return true;
@@ -58,6 +66,7 @@ Fate Judgement::fate_of(const Home& home, std::span<const Home> all) {
   if (is_withdrawn(history_, home, *target_)) return Fate::withdrawn;
   if (is_former || target_->head->withdrawn) return Fate::in_service;
 
+  if (is_hidden(home)) return Fate::hidden;
   for (const Ledger* ledger : {target_, current()}) {
     if (ledger != nullptr && (ledger->home == home.name() || ledger->arriving == home.name())) return Fate::in_service;
   }

@@ -33,6 +33,7 @@ class Judgement final : public Retention::Judge {
   // The version that OUT/NAME has, if any.
   [[nodiscard]] const Ledger* current() const;
   [[nodiscard]] bool is_named_by_link(const Home& home) const;
+  [[nodiscard]] bool is_hidden(const Home& home) const;
   bool is_spare(const Home& home, const Ledger& record, std::span<const Home> all);
 
   const Context& context_;

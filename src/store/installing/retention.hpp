@@ -11,6 +11,7 @@ enum class Fate : std::uint8_t {
   in_service,  // it is not even looked at
   named,       // a user's link or a seed leads there, so it stays whole
   spare,       // it stays whole while there is room
+  hidden,      // it is untrusted and not shown, and stays whole unless the target cannot be fetched beside it
   replaced,
   withdrawn,
 };
@@ -47,13 +48,13 @@ class Retention {
   // None of the present trees is kept as a spare any longer.
   void give_up();
   // Whether a version needs their room.
-  bool is_called_for() { return spare_.called_for().has_value(); }
+  bool is_called_for();
 
  private:
   struct Left {
     std::vector<std::string> in_use;
     Pruner::Goal goal = Pruner::Goal::list;
-    bool is_spare = false;
+    bool is_spare = false, is_hidden = false;  // and kept whole as such
     Time retry_at = kNever;
     std::optional<std::uint64_t> sum;  // of a glance before its pass
     Time glance_at = kNever;
@@ -63,7 +64,7 @@ class Retention {
   // Returns whether the home needs a pass.
   Result<bool> tidy(const Home& home, Left& left);
   [[nodiscard]] Pruner::Others others_than(const Home& home, std::span<const Home> homes) const;
-  void offer(const Earlier& tree, const bundle::Index* newest);
+  void offer(const Earlier& tree, const bundle::Index* newest, bool is_hidden);
   void end_glance(Time now);
   void end_pass(Time now, const Status& trouble);
   void list_work();
@@ -81,8 +82,8 @@ class Retention {
   // Pruned homes that hold only somebody's work, with their sums from before the last pass.
   std::map<std::string, std::optional<std::uint64_t>> settled_;
   bool listed_ = false;  // no home is waiting for its turn
-  bool giving_up_ = false;
-  Room::Spare spare_{context_.room, name_};
+  bool giving_up_ = false, giving_up_hidden_ = false;
+  Room::Spare spare_{context_.room, name_}, hidden_{context_.room, name_};
   std::pair<Earlier, std::shared_ptr<const bundle::Index>> to_offer_;  // once its pass has found what is a user's
   Need spare_room_;
   std::uint64_t alike_bytes_ = 0;

@@ -100,8 +100,8 @@ class Room {
   // Something that a bundle could delete. Its owner asks every few seconds whether it should.
   class Spare {
    public:
-    // In the order in which they go. The last two are still of use, so they go only for their own bundle's sake.
-    enum class Kind : std::uint8_t { unfinished, patches, previous, patches_in_use, unfinished_in_use };
+    // In the order in which they go. The last three are still of use, so they go only for their own bundle's sake.
+    enum class Kind : std::uint8_t { unfinished, patches, previous, patches_in_use, unfinished_in_use, hidden };
 
     Spare(Room& room, std::string bundle) : room_(room), bundle_(std::move(bundle)) {}
     Spare(const Spare&) = delete;
