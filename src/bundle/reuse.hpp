@@ -45,6 +45,8 @@ class Reuse {
   // It was local, and is to be copied once more.
   void unsettle(std::uint32_t segment) { local_.set(segment); }
 
+  // Whether a copy has stopped answering. It is then not asked until this has been called.
+  bool take_hang() { return !std::exchange(hung_, {}).empty(); }
   // A local segment, or null if it must be fetched after all.
   [[nodiscard]] SharedBytes read_whole(std::uint32_t segment) const;
   struct Source {
@@ -89,7 +91,7 @@ class Reuse {
   bool attempt(std::size_t copy, const std::function<void(disk::FileSystem&)>& task) const;
 
   disk::FileSystem& disk_;
-  mutable std::set<std::size_t> hung_;  // copies, which are not asked again
+  mutable std::set<std::size_t> hung_;  // copies
   std::shared_ptr<const Index> index_;
   std::vector<LocalCopy> copies_;
   Bitmap missing_, local_, undecided_, reusable_;

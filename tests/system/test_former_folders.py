@@ -284,13 +284,14 @@ def test_a_former_folder_is_cleared_though_nothing_sound_was_left_to_copy(fleet,
 
 @contextmanager
 def share_at(point):
-    """Gives a function that makes it hang."""
+    """Gives a function that makes it hang, which returns one that ends that."""
     run("mkdir", point, point.with_name("server"))
     with subprocess.Popen(["bindfs", "-f", "-o", "attr_timeout=0", point.with_name("server"), point]) as server:
 
         def hang():
             server.send_signal(signal.SIGSTOP)
             os.waitpid(server.pid, os.WUNTRACED)
+            return lambda: server.send_signal(signal.SIGCONT)
 
         try:
             wait_until(point.is_mount)
@@ -314,21 +315,58 @@ def test_a_former_share_that_hangs_does_not_hold_up_the_new_folder(fleet, tmp_pa
     assert snapshot(laptop.out / "maps") == snapshot(tree)
 
 
-@known_bug("a bundle waits for a former share that begins to hang while it is copied from there")
+def move_off(share, fleet):
+    """Returns a source, and a stopped laptop that has its bundle on the share, and has been given another folder."""
+    source, laptop = fleet.source(write_random(share.with_name("tree") / "roads", 1000).parent), fleet.machine()
+    laptop.out = share / "out"
+    laptop.start(peers=[source]).wait_for("complete")
+    laptop.stop()
+    laptop.out = share.with_name("new")
+    return source, laptop
+
+
 def test_nor_does_one_that_begins_to_hang_in_the_copying(fleet, barrier, tmp_path):
-    source, laptop = fleet.source(write_random(tmp_path / "tree/roads", 1000).parent), fleet.machine()
     with share_at(share := tmp_path / "share") as hang:
-        laptop.out = share / "out"
-        laptop.start(peers=[source]).wait_for("complete")
-        laptop.stop()
-        laptop.out = tmp_path / "new"
+        source, laptop = move_off(share, fleet)
         with barrier.before("read", share / "*/roads") as copying:
             laptop.start(peers=[source], env=barrier.env())
             copying.wait()
             hang()
-        wait_until(lambda: laptop.events("complete") or "does not return" in laptop.log(), "the copying to end or stop")
-        assert laptop.events("complete") or re.search(f"does not return.*{share}", laptop.log())
-        expect(laptop.events("complete"), "it is not fetched from the source")
+        laptop.wait_for("complete")
+    assert snapshot(laptop.out / "maps") == snapshot(tmp_path / "tree")
+
+
+def test_a_laptop_that_is_cut_off_keeps_its_progress_and_copies_on_once_the_share_answers(fleet, barrier, tmp_path):
+    with share_at(share := tmp_path / "share") as hang:
+        source, laptop = move_off(share, fleet)
+        source.stop()
+        with barrier.before("read", share / "*/roads") as copying:
+            laptop.start(env=barrier.env())
+            copying.wait()
+            resume = hang()
+        laptop.wait_for_log("does not answer")
+        assert laptop.status()[0]["saved_bytes"] == 1000
+        resume()
+        laptop.wait_for("complete")
+    assert snapshot(laptop.out / "maps") == snapshot(tmp_path / "tree")
+
+
+@known_bug("once a former share has answered, only the reading of its copy has a time limit")
+@pytest.mark.parametrize("change", ["update", "withdrawal"])
+def test_nor_does_a_former_share_that_begins_to_hang_hold_up_a_later_version(fleet, barrier, tmp_path, change):
+    with share_at(share := tmp_path / "share") as hang:
+        source, laptop = move_off(share, fleet)
+        later = write_random(tmp_path / "tree/wells", 1000, seed=2).parent
+        source.publish(later) if change == "update" else withdraw(source)
+        call = ("read", share / "*/roads") if change == "update" else ("list", share / "out/_versions/maps")
+        with barrier.before(*call) as using:
+            laptop.start(peers=[source], env=barrier.env())
+            using.wait()
+            hang()
+        if change == "withdrawal":
+            source.publish(later)
+        wait_until(lambda: laptop.events("complete") or "does not return" in laptop.log(), "the version or a warning")
+        expect(laptop.events("complete"), "it waits for the share")
 
 
 @pytest.mark.parametrize("moved", ["before it heard", "as it heard"])

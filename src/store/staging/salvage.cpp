@@ -1,5 +1,8 @@
 #include "store/staging/salvage.hpp"
 
+#include "bundle/names.hpp"
+#include "store/records/paths.hpp"
+
 namespace kestrel::store {
 namespace {
 
@@ -13,6 +16,11 @@ Bitmap complement(const Bitmap& set) {
   return others;
 }
 
+Remark hung_copy_remark(const std::string& top) {
+  return {fmt::format("the earlier copy in {} does not answer, so its files are fetched: check its drive or share",
+                      bundle::shown(top))};
+}
+
 std::vector<bundle::LocalCopy> all_copies(const Context& context, const bundle::Head& head, const Location& location,
                                           const Bitmap& held, std::vector<bundle::LocalCopy> copies) {
   const Config& config = context.config;
@@ -20,10 +28,14 @@ std::vector<bundle::LocalCopy> all_copies(const Context& context, const bundle::
     std::ranges::replace(copies, seed.top, seed, &bundle::LocalCopy::top);
   }
   for (bundle::LocalCopy& copy : copies) {
-    if (!config.seed_guard || std::ranges::count(config.seed_from, copy.top) == 0) continue;
-    copy.guard = [&context](const std::string& top, const auto& task) {
+    const bool is_seed = std::ranges::count(config.seed_from, copy.top) > 0;
+    // A former output folder may lie on a share too. What is being published cannot be done without.
+    const bool is_elsewhere = !copy.read && copy.top != location.origin && !paths::within(copy.top, config.out);
+    if (!config.seed_guard || !(is_seed || is_elsewhere)) continue;
+    copy.guard = [&context, is_seed, has_hung = false](const std::string& top, const auto& task) mutable {
       const bool answered = context.config.seed_guard(top, task);
-      if (!answered) context.outputs.notify(hung_seed_remark(top));
+      if (!std::exchange(has_hung, !answered) && !answered)
+        context.outputs.notify(is_seed ? hung_seed_remark(top) : hung_copy_remark(top));
       return answered;
     };
   }

@@ -31,6 +31,8 @@ class Salvage {
   // Whether a step may add to those.
   [[nodiscard]] bool is_deciding() const { return reuse_.can_decide(); }
   [[nodiscard]] SharedBytes read_whole(std::uint32_t segment) const { return reuse_.read_whole(segment); }
+  // Whether that has failed because a copy does not answer. The next call then asks it again.
+  bool take_hang() { return reuse_.take_hang(); }
   // Where a local segment's blocks could be shared from.
   [[nodiscard]] std::optional<Origin> origin_of(std::uint32_t segment) const;
   // The segment is held, or has been left to the swarm.

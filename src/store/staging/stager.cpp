@@ -456,8 +456,22 @@ Result<Time> Stager::commit_step(Time now) {
   return next <= now || (salvage_ && salvage_->step()) ? now : next;
 }
 
+// What lies in a former output folder counts as saved, and a machine that is cut off has no other way to it. So while
+// that folder does not answer, its segments stay to be copied, and the swarm may bring them first.
+Time Stager::put_off_copying(Time now) {
+  constexpr Duration kAskEvery = 2s;
+  Lost wanted{account_.id()};
+  const Bitmap& local = salvage_->local();
+  for (auto at = local.find(true); at < local.size(); at = local.find(true, at + 1)) {
+    if (left_to_swarm_.insert(at).second) wanted.segments.push_back(at);
+  }
+  if (!wanted.segments.empty()) context_.outputs.notify(std::move(wanted));
+  return copy_at_ = now + kAskEvery;
+}
+
 Result<Time> Stager::copy_local(Time now) {
   if (!copying()) return kNever;
+  if (now < copy_at_) return copy_at_;
   const std::uint32_t segment = salvage_->local().find(true);
   // A segment that lies wholly in linked files is there already, and one read both finds and proves that.
   if (lies_in_links(segment)) {
@@ -470,6 +484,7 @@ Result<Time> Stager::copy_local(Time now) {
     }
   }
   SharedBytes plain = held_.test(segment) ? nullptr : salvage_->read_whole(segment);
+  if (!plain && !held_.test(segment) && !ledger_.formers.empty() && salvage_->take_hang()) return put_off_copying(now);
   const std::optional<Origin> origin = plain ? salvage_->origin_of(segment) : std::nullopt;
   // A later publication may have removed the snapshot.
   if (!plain && !held_.test(segment) && !location_.origin.empty())

@@ -90,6 +90,7 @@ class Stager {
   // Whether it holds, durably, all that it can take whole from local files.
   [[nodiscard]] bool has_taken_all() const;
   void take_over_files();
+  Time put_off_copying(Time now);
   void find_unrecorded();
   [[nodiscard]] bool lies_in_links(std::uint32_t segment) const;
   Status release_forerunners();
@@ -115,7 +116,9 @@ class Stager {
   TreeWriter files_;
   records::PacketLog packets_;
   LogRoom log_room_{context_, index_, packets_};
-  std::optional<PacketHeir> heir_;  // while planning
+  Time copy_at_ = kLongAgo;
+  std::set<std::uint32_t> left_to_swarm_;  // though they are still to be copied
+  std::optional<PacketHeir> heir_;         // while planning
   Forerunners forerunners_{context_, other_versions_, ledger_, index_};
   Room::Spare spare_forerunners_{context_.room, ledger_.head->name};
   bool dropped_unrecorded_ = false, lost_writes_ = false;
