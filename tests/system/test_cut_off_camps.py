@@ -29,12 +29,7 @@ def test_a_bundle_of_its_own_does_not_keep_a_camp_in_touch(camp):
     wait_until(lambda: not any(machine.status()[0]["in_touch"] for machine in (a, b)))
 
 
-ANOTHER_WORD = pytest.mark.xfail(strict=True, reason="first contacts with different labels are taken to be apart")
-
-
-@pytest.mark.parametrize(
-    "other_label", [("--site", "camp-north"), (), pytest.param(("--site", "Northern Camp"), marks=ANOTHER_WORD)]
-)
+@pytest.mark.parametrize("other_label", [("--site", "camp-north"), (), ("--site", "Northern Camp")])
 def test_first_contacts_in_one_camp_do_not_vouch_for_each_other(fleet, camp, roster, other_label):
     _, a, b = camp
     for machine in camp:

@@ -217,15 +217,15 @@ def test_a_first_contact_does_not_vouch_while_all_the_others_are_silent(fleet, o
     assert ask(fleet, box, *roster("box"), code=1).stdout.startswith("UNCONFIRMED")
 
 
-@pytest.mark.parametrize(("other_site", "code"), [("camp", 1), ("depot", 0)])
-def test_two_first_contacts_vouch_for_each_other_only_from_different_sites(fleet, office, roster, other_site, code):
+@pytest.mark.parametrize("other_site", ["camp", "depot"])
+def test_two_first_contacts_do_not_vouch_for_each_other_while_a_third_is_silent(fleet, office, roster, other_site):
     boxes = [fleet.machine(name).start() for name in ("a", "b")]
     for machine, site in zip(boxes, ("camp", other_site), strict=True):
         machine.stop()
         machine.start("--site", site, peers=[office, *boxes], listen=machine.address).wait_for("complete")
     ask(fleet, boxes[0], *roster("a\nb"), "--wait")
     office.stop()
-    ask(fleet, boxes[0], *roster("a\nb"), *([] if code else ["--wait"]), code=code)
+    ask(fleet, boxes[0], *roster("a\nb"), code=1)
 
 
 def test_a_trial_hides_no_ignored_publication_from_a_publisher_whose_peer_is_off(fleet, office, edition, roster):

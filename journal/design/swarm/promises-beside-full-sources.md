@@ -27,7 +27,7 @@ columns are medians of 20 or 40 seeds of the matrix. Switches for rows 2 to 6 ar
 | 6. Promises displace only parents that promise little themselves | 37.2 to 37.5 | 1.27 to 1.28, which fails | 80; 42 |
 | 7. As 6, and also those that are fed slowly | not run | 1.28 to 1.29 | 84; not run |
 | 8. Promises displace an able parent only while batches show that this link is full | 37.2 to 37.4 | 1.17 | 80; passes |
-| **9. As 8, but they are believed at the start too, and exploring goes on while they are not** | see below | passes | 80; passes |
+| **9. As 8, but they are believed at the start too, and exploring goes on while they are not** | 37.3 to 37.5 | passes | 80; passes |
 
 Option 8 failed `sites/outsider` on one seed in 20: a link is never full at its start, so a newcomer took a second parent. Believing promises at the
 start without also exploring left one seed in 40 stuck with the sources, at 1.71 for promise 5.

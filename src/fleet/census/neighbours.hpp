@@ -33,7 +33,6 @@ class Neighbours {
   link::ConnectionId any() { return all_[random_.below(all_.size())]; }
 
   [[nodiscard]] const link::Remote& remote(link::ConnectionId connection) const { return endpoint_.remote(connection); }
-  [[nodiscard]] const std::string& site() const { return site_; }
   [[nodiscard]] bool elsewhere(link::ConnectionId connection) const { return remote(connection).site != site_; }
   [[nodiscard]] bool is_own(const link::Address& address) const { return endpoint_.is_own(address); }
   void set_stopping(link::ConnectionId connection) { endpoint_.set_stopping(connection); }

@@ -2,8 +2,6 @@
 
 #include <ranges>
 
-#include "fleet/census/site_key.hpp"
-
 namespace kestrel::census {
 namespace {
 
@@ -211,14 +209,9 @@ std::vector<link::Address> Witnesses::absent_contacts() const {
   return missing;
 }
 
+// Any that answer may be cut off together with this peer, whatever their labels say.
 bool Witnesses::bring_all_news(std::span<const link::ConnectionId> answering) const {
-  if (touch_.are_all_other_contacts(answering) && !unresolved_) return true;
-  // One at this site would be cut off with it, and a machine with no label may be anywhere.
-  const std::string own = site_key(neighbours_.site().substr(0, link::kSiteBytesMax));
-  return !own.empty() && std::ranges::any_of(answering, [&](link::ConnectionId contact) {
-    const std::string site = site_key(neighbours_.remote(contact).site);
-    return !site.empty() && site != own;
-  });
+  return touch_.are_all_other_contacts(answering) && !unresolved_;
 }
 
 bool Witnesses::misses_contacts(Time now) const {
