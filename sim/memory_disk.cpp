@@ -269,7 +269,8 @@ Status MemoryDisk::make_link(const std::string& path, const std::string& target)
   const auto guard = KESTREL_TRY(enter(*device_, !!outside_, Call::change, path));
   if (target.empty()) return failure(not_found, "the link {} would name nothing", path);
   // Linux looks at the name before it asks the file system.
-  if (!device_->options.links && KESTREL_TRY(device_->locate(path, Links::keep_last)).inode == DiskImage::kNowhere) {
+  if (!device_->options.links && !path.starts_with(kLinksFolder) &&
+      KESTREL_TRY(device_->locate(path, Links::keep_last)).inode == DiskImage::kNowhere) {
     return failure(bad_input, "this file system cannot make the link {}", path);
   }
   const Device::Number inode = KESTREL_TRY(device_->create(path, Kind::link, 0777));

@@ -14,13 +14,16 @@ class Device;
 // Starts as an empty "/", which is also the working folder. Thread-safe.
 class MemoryDisk final : public disk::FileSystem {
  public:
+  // It stands for a folder on the system's own disk, where the rest is a card's.
+  static constexpr std::string_view kLinksFolder = "/state/links/";
+
   struct Options {
     std::uint64_t capacity_bytes = std::uint64_t{1} << 42;
     std::uint64_t inodes_max = UINT64_MAX;
     bool reflinks = true;
     bool exchanges = true;  // otherwise rename_to_free takes two calls too, as on NFS
     bool hard_links = true;
-    bool links = true;
+    bool links = true;             // kLinksFolder has them in any case
     bool whole_syncs = true;       // otherwise sync_all succeeds and keeps nothing, as on FUSE
     bool loses_names = false;      // for good, when their folder's sync fails. Otherwise they stay unsynced
     bool modes = true;             // otherwise it admits to showing modes that nobody set

@@ -3,6 +3,7 @@
 #include "core/base/overloaded.hpp"
 #include "sim/faults/aftermath.hpp"
 #include "sim/faults/commands.hpp"
+#include "sim/top_of.hpp"
 #include "store/records/paths.hpp"
 #include "store/records/stuck_list.hpp"
 
@@ -200,7 +201,7 @@ void Checker::run_commands(Time now) {
 
 void Checker::check_completed(Time now, const store::Completed& completed) {
   const Truth& wanted = truth(completed.version);
-  const std::string in_out = out_path(wanted.head);
+  const std::string in_out = name_at(storage_.disk, out_path(wanted.head));
   const std::string& path = wanted.head->withdrawn ? in_out : completed.path;
   if (path != in_out && storage_.disk.outside().stat(in_out)) {
     history_.violation(now, host_, "promise 1: {} is complete, but programs read {}", version_name(wanted.head),
@@ -244,8 +245,7 @@ void Checker::check_installs(Time now, MemoryDisk& disk) {
     const auto fits = [&, &old = head](const auto& entry) {
       return may_follow(entry.second.head, old) && entry.second.tree == found;
     };
-    // Without links, the name is missing for a moment in each switch.
-    if (found.empty() && (record_.forged.contains(head->name) || !storage_.disk.options().links)) continue;
+    if (found.empty() && record_.forged.contains(head->name)) continue;
     if (std::ranges::any_of(record_.content.truths(), fits)) continue;
     history_.violation(now, host_, "{} is neither {} nor a newer version", path, version_name(head));
   }

@@ -28,11 +28,13 @@ bool has_all(const std::optional<Bytes>& bytes, const std::vector<std::string>& 
 
 std::vector<std::string> installed_files(MemoryDisk& disk) {
   std::vector<std::string> paths;
-  for (const disk::Entry& entry : disk.outside().list("/out").value_or(std::vector<disk::Entry>{})) {
-    if (entry.name.starts_with('.') || entry.name.starts_with('_')) continue;
-    const std::string name = "/out/" + entry.name;
-    std::ranges::copy(disk.files(name), std::back_inserter(paths));
-    if (disk.outside().open(name, disk::Access::read)) paths.push_back(name);
+  for (const std::string& folder : {std::string("/out/"), std::string(MemoryDisk::kLinksFolder)}) {
+    for (const disk::Entry& entry : disk.outside().list(folder).value_or(std::vector<disk::Entry>{})) {
+      if (entry.name.starts_with('.') || entry.name.starts_with('_')) continue;
+      const std::string name = folder + entry.name;
+      std::ranges::copy(disk.files(name), std::back_inserter(paths));
+      if (disk.outside().open(name, disk::Access::read)) paths.push_back(name);
+    }
   }
   std::erase_if(paths, [](const std::string& path) { return disk::principal_of(path) != path; });
   std::ranges::sort(paths);

@@ -59,6 +59,8 @@ std::optional<DriveRecord> recall_hung_drive(disk::FileSystem& disk, const Confi
 Status resolve_paths(disk::FileSystem& disk, Config& config, const std::optional<DriveRecord>& known) {
   config.state = KESTREL_TRY(resolve_new(disk, config.state));
   config.out = known ? known->out : KESTREL_TRY(resolve_new(disk, config.out));
+  config.links =
+      config.links.empty() ? disk::join(config.state, "links") : KESTREL_TRY(resolve_new(disk, config.links));
   for (std::string& seed : config.seed_from) seed = KESTREL_TRY(disk.resolve(seed));
   std::ranges::copy(config.hung_seeds, std::back_inserter(config.seed_from));
   for (const std::string& seed : config.seed_from) {
@@ -71,26 +73,11 @@ Status resolve_paths(disk::FileSystem& disk, Config& config, const std::optional
   return {};
 }
 
-// Also syncs folders that were there, which may be the work of a process that was killed before it could.
-Status make_own_folder(disk::FileSystem& disk, const std::string& parent, const std::string& path,
-                       bool closed = false) {
-  KESTREL_TRY(disk::make_folders(disk, parent));
-  Status made = closed ? disk.make_private_folder(path) : disk.make_folder(path);
-  if (!made && made.error().kind != Error::Kind::exists) return made;
-  if (KESTREL_TRY(disk.stat(path)).kind != disk::Kind::folder) {
-    return failure(Error::Kind::bad_input, "{} is not a folder: move it away", bundle::shown(path));
-  }
-  std::ignore = disk.sync_folder(disk::parent_of(parent));  // which this user may not be allowed to read
-  Status synced = disk.sync_folder(parent);
-  if (made && !synced) std::ignore = disk.remove(path);
-  return synced;
-}
-
 Result<std::unique_ptr<disk::File>> take_out(disk::FileSystem& disk, const std::string& out) {
   // If the workshop were closed only later, and by a user outside that group, it would stop passing the group on.
   constexpr std::uint32_t kSetGroupId = 02000;
   const bool passes_group_on = (disk.stat(out).value_or(disk::Stat{}).mode & kSetGroupId) != 0;
-  KESTREL_TRY(make_own_folder(disk, out, records::paths::workshop(out), passes_group_on));
+  KESTREL_TRY(disk::make_own_folder(disk, out, records::paths::workshop(out), passes_group_on));
   return lock(disk, records::paths::workshop(out), disk::Access::create, "output");
 }
 
@@ -187,7 +174,7 @@ Result<Claim> Claim::take(disk::FileSystem& disk, Config& config) {
     const bool waits = attached.error().kind == Error::Kind::io && config.only_name.empty() && has_used(disk, config);
     if (!waits) return tl::unexpected(attached.error());
   }
-  KESTREL_TRY(make_own_folder(disk, config.state, records::paths::versions(config.state)));
+  KESTREL_TRY(disk::make_own_folder(disk, config.state, records::paths::versions(config.state)));
   if (!claim.state_lock_) claim.state_lock_ = KESTREL_TRY(lock(disk, config.state, disk::Access::create, "state"));
   claim.running_ = KESTREL_TRY(open_sign_of_life(disk, config.state));
   std::ignore = claim.running_->set_mode(0644 & ~disk.creation_mask());  // which tells root's commands the peer's umask

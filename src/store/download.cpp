@@ -8,6 +8,7 @@
 #include "store/homes/door.hpp"
 #include "store/inspect/dates.hpp"
 #include "store/records/paths.hpp"
+#include "store/records/pointer.hpp"
 
 namespace kestrel::store {
 namespace {
@@ -311,6 +312,7 @@ Status Download::finish_installed() {
 
 Status Download::complete_if_sound() {
   assert(installed());
+  const std::string name = records::name_for_programs(context_.disk, ledger_.path);
   const bool has_marks = scrubber_.marks().has_value();  // first, since nothing may follow the last look
   if (!KESTREL_TRY(looks_sound()) || must_show()) return commit();
   const auto marks = has_marks ? std::optional(scrubber_.proof().marks()) : std::nullopt;
@@ -318,7 +320,7 @@ Status Download::complete_if_sound() {
   gave_way_ = false;
   account_.set_complete(true);
   account_.set_modified("");
-  context_.outputs.notify(Completed{account_.id(), ledger_.path, marks});
+  context_.outputs.notify(Completed{account_.id(), name, marks});
   stager_.stop_reusing();
   waiting_.clear();
   waiting_bytes_ = 0;
@@ -365,7 +367,8 @@ Download::Damage Download::assess() const {
   const std::vector<Home> homes =
       records::list_homes(context_.disk, out, ledger_.head->name).value_or(std::vector<Home>{});
   // Messages give the path that users know, and something else may have taken that.
-  const std::string& top = installer_.is_pending() ? location_->top : ledger_.path;
+  const std::string top =
+      installer_.is_pending() ? location_->top : records::name_for_programs(context_.disk, ledger_.path);
   const bool usurped = top == ledger_.path && records::shown_top(context_.disk, top) == top;
   for (const std::uint32_t entry : damage.entries) {
     const std::string relative = location_->index->tree.path(entry), named = disk::join(top, relative);

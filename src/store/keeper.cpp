@@ -3,8 +3,10 @@
 #include "bundle/build.hpp"
 #include "bundle/names.hpp"
 #include "store/homes/door.hpp"
+#include "store/homes/modes.hpp"
 #include "store/installing/installer.hpp"
 #include "store/records/paths.hpp"
+#include "store/records/pointer.hpp"
 #include "store/records/snapshot.hpp"
 #include "store/shared/guarded.hpp"
 
@@ -384,7 +386,8 @@ Status Keeper::download() {
   account_->set_place(ledger.place, target);
   const std::string top = installed ? ledger.top() : paths::staged(context_.config.out, head());
   std::optional<Earlier> earlier;
-  if (!installed) earlier = context_.disk.stat(target) ? history_.shown(ledger) : history_.hidden(ledger);
+  if (!installed)
+    earlier = records::has_name(context_.disk, target) == true ? history_.shown(ledger) : history_.hidden(ledger);
   offer(top, origin);
   if (!ledger.origin.empty()) feed_.emplace(context_, ledger, location_);
   download_.emplace(feed_ ? feed_->context() : context_, *account_, history_, location_, std::move(copies),
@@ -398,6 +401,7 @@ Status Keeper::bring_door_along() {
   const bool moving = ledger.place == Place::staged && ledger.proven_ns != 0;
   const Ledger* last = ledger.in_out() ? &ledger : moving ? nullptr : history_.installed_before(head());
   if (last == nullptr || last->path == paths::installed(context_.config.out, head())) return {};
+  if (shows_modes_of_mount(context_.disk, disk::parent_of(last->path))) return {};  // which nobody has chosen
   return close_door_to_match(context_, head()->name, history_.describe(last->top(), last));
 }
 
@@ -424,7 +428,7 @@ void Keeper::return_to_place() {
   const bool is_needless = location_->origin.empty()
                                ? ledger.saved_bytes == 0
                                : problem_ && problem_->kind == Error::Kind::no_space && ledger.formers.empty() &&
-                                     exists(context_.disk, ledger.path) == false;
+                                     records::has_name(context_.disk, ledger.path) == false;
   if (top.empty() || !is_needless || find_difference(top, place) != "") return;
   download_.reset();
   feed_.reset();
@@ -443,7 +447,7 @@ Status Keeper::leave_place_if_out_exists() {
   copy_owed_ = copy_owed_ || (holds_more && check_way(false)) || history_.hidden(version_->ledger());
   const Result<bool> needed = copy_owed_ || location_->top == records::shown_top(context_.disk, target)
                                   ? copy_owed_
-                                  : exists(context_.disk, target);
+                                  : records::has_name(context_.disk, target);
   copy_owed_ = needed.value_or(false);
   const Status way = !needed ? tl::unexpected(needed.error()) : copy_owed_ || holds_more ? check_way(false) : Status{};
   source_->set_obstacle(way ? "" : way.error().message);

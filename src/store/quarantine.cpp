@@ -5,6 +5,7 @@
 #include "store/installing/former_folder.hpp"
 #include "store/installing/switch.hpp"
 #include "store/records/leftovers.hpp"
+#include "store/records/pointer.hpp"
 #include "store/records/versions.hpp"
 #include "store/shared/account.hpp"
 #include "store/shown_head.hpp"
@@ -92,7 +93,7 @@ Time Quarantine::step(Time now, const Ledger& newest, const trust::Records& trus
 
 Status Quarantine::hide_elsewhere(const Ledger& ledger, const std::string& place) {
   disk::FileSystem& disk = context_.disk;
-  if (!KESTREL_TRY(exists(disk, place))) return {};
+  if (!KESTREL_TRY(records::has_name(disk, place))) return {};
   std::optional<Home> home = KESTREL_TRY(records::linked_home(disk, place, ledger.head->name));
   if (!home) home = records::read_origin(disk, place).home;
   const bool is_named = home && !home->is_of({});
@@ -112,7 +113,7 @@ Status Quarantine::hide_elsewhere(const Ledger& ledger, const std::string& place
 Status Quarantine::hide(SavedVersion& version, const Ledger& newest) {
   const Ledger& ledger = version.ledger();
   KESTREL_TRY(history_.settle_unless_full(newest));
-  if (KESTREL_TRY(exists(context_.disk, ledger.path))) {
+  if (KESTREL_TRY(records::has_name(context_.disk, ledger.path))) {
     const Earlier shown = history_.shown(newest);
     if (!shown.head || shown.head->is_trusted()) return {};  // somebody else has put it there
     if (shown.top == ledger.path) KESTREL_TRY(context_.originals.check_way(ledger.head, ledger.path, false));

@@ -45,6 +45,7 @@ struct PatchBase {
 struct Config {
   std::string state;  // both folders are made if missing
   std::string out;
+  std::string links;  // LINKS of records/pointer.hpp. By default it lies in the state folder
   crypto::PublicKey publisher{};
   std::vector<std::string> seed_from;  // files or folders that may hold a bundle, or parts of one. Never modified
   crypto::Secret fresh_identity{};     // random bytes, which become the identity if the state folder has none

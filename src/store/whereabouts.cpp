@@ -2,6 +2,7 @@
 
 #include "store/inspect/dates.hpp"
 #include "store/records/paths.hpp"
+#include "store/records/pointer.hpp"
 
 namespace kestrel::store {
 namespace {
@@ -18,7 +19,7 @@ bool lies_in(const Context& context, const std::string& out, const Ledger& ledge
   for (const std::string& name : {ledger.home, ledger.arriving}) {
     if (const auto home = Home::named(out, ledger.head->name, name); home && disk.stat(home->top)) return true;
   }
-  if ((!ledger.in_out() && !ledger.switching) || !disk.stat(top)) return false;
+  if ((!ledger.in_out() && !ledger.switching) || !records::has_name(disk, top).value_or(false)) return false;
   const auto index = records::read_index(disk, context.config.state, ledger.head);
   return index && inspect::bears_stamps(disk, records::shown_top(disk, top), index->tree, ledger.stamps);
 }

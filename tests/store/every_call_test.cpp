@@ -1,5 +1,6 @@
 // A mishap at every call of a switch, an adoption, a withdrawal and a pruning, one run for each.
 #include "core/disk/files.hpp"
+#include "sim/top_of.hpp"
 #include "tests/store/harness.hpp"
 #include "tests/store/user.hpp"
 
@@ -67,7 +68,6 @@ std::vector<Scene> all_scenes() {
   for (int number = 0; number <= static_cast<int>(Job::withdrawal_before_adoption); ++number) {
     const auto job = static_cast<Job>(number);
     for (const Disk disk : {Disk::with_links, Disk::no_exchange, Disk::no_links}) {
-      if (disk == Disk::no_links && (job == Job::adoption || job == Job::withdrawal_before_adoption)) continue;
       for (const bool lone : {false, true}) scenes.push_back({job, lone, disk});
     }
   }
@@ -95,7 +95,8 @@ const Release& last_head() {
 
 // Whether a user's write changes nothing for a call on this path, so that it may as well come after that call.
 bool is_out_of_reach(const std::string& path) {
-  return path.starts_with("/state") || (path.starts_with("/out/.kestrel") && !path.ends_with("shared"));
+  return (path.starts_with("/state") && !path.starts_with("/state/links")) ||
+         (path.starts_with("/out/.kestrel") && !path.ends_with("shared"));
 }
 
 // One machine, through one scene and one mishap.
@@ -131,14 +132,12 @@ class Trial {
     return struck;
   }
 
-  // Whether a save was lost to the very next call, which the peer could make only after its last look at the name.
-  [[nodiscard]] bool overran_a_save() const { return overran_a_save_; }
-
  private:
   sim::MemoryDisk& disk() { return peer_.disk; }
   [[nodiscard]] bool withdraws() const { return scene_.job >= Job::withdrawal; }
-  [[nodiscard]] std::string database_path() const { return scene_.lone ? "/out/maps" : "/out/maps/doses.db"; }
-  [[nodiscard]] std::string plain_path() const { return scene_.lone ? "/out/maps" : "/out/maps/tiles/shared"; }
+  std::string name() { return sim::name_at(disk(), "/out/maps"); }
+  std::string database_path() { return scene_.lone ? name() : name() + "/doses.db"; }
+  std::string plain_path() { return scene_.lone ? name() : name() + "/tiles/shared"; }
 
   void prepare() {
     using enum Job;
@@ -148,7 +147,6 @@ class Trial {
     options.loses_names = true;
     if (scene_.disk == Disk::no_links) options.lack_links();
     disk().options() = options;
-    if (job == adoption || job == withdrawal_before_adoption) disk().options().lack_links();
 
     const std::uint64_t installed = job <= takeover ? 0 : job == pruning || job == Job::withdrawal ? 2 : 1;
     peer_.config.publish_poll = 1min;
@@ -159,14 +157,13 @@ class Trial {
       peer_.run(1s);
       if (job == pruning && number == 1) user_.begin(Way::commit, database_path());
     }
+    if (job == adoption || job == withdrawal_before_adoption) make_real(peer_, version(scene_.lone, 1));
     if (job == takeover) version(scene_.lone, 2).put(disk(), "/out/maps");
     if (job != first_install && job != pruning && job != Job::withdrawal) user_.begin(Way::commit, database_path());
     if (!scene_.lone && job != first_install && job != Job::withdrawal) {
-      user_.begin(Way::save, "/out/maps/notes");
+      user_.begin(Way::save, name() + "/notes");
       peer_.tolerated = {"notes"};
     }
-    if (job == adoption || job == withdrawal_before_adoption) peer_.stop();
-    disk().options() = options;
     goal_ = withdraws() ? &last_head() : &version(scene_.lone, job == repair ? 1 : installed + 1);
     before_ = shown();
     first_database_ = disk().outside().resolve(database_path()).value_or(database_path());
@@ -207,7 +204,6 @@ class Trial {
     }
     user_.begin(way, path, mishap == Mishap::lingering_commit);
     after_users_write();
-    just_saved_ = way == Way::save;
   }
 
   void after_users_write() {
@@ -228,6 +224,7 @@ class Trial {
     }
     if (!disk().running() || mishap == Mishap::kill) restart();
     user_.finish();
+    follow_advice();
     if (mishap == Mishap::lingering_commit) after_users_write();
     peer_.leave_free(1 << 20);
     peer_.run(8s);
@@ -241,6 +238,16 @@ class Trial {
     }
   }
 
+  // A file that was saved over a link outside the output folder stays there, and blocks the bundle.
+  void follow_advice() {
+    disk::FileSystem& outside = disk().outside();
+    if (outside.stat("/state/links/maps").value_or(disk::Stat{}).kind != disk::Kind::file) return;
+    peer_.run(8s);
+    must(outside.rename("/state/links/maps", "/out/maps"));
+    for (const char* folder : {"/out", "/state/links"}) must(outside.sync_folder(folder));
+    after_users_write();
+  }
+
   void restart() {
     last_change_ = UINT64_MAX;
     keep_watch();
@@ -251,8 +258,6 @@ class Trial {
   // ---- At every call from the mishap on ----
 
   void keep_watch() {
-    if (std::exchange(just_saved_, false) && scene_.lone && scene_.disk != Disk::with_links)
-      overran_a_save_ = user_.is_last_mark_gone("/out");
     if (++calls_since_write_ > kLastLookCalls) peer_.meddled = false;
     if (user_.carry_on()) after_users_write();
     if (std::exchange(last_change_, disk().counts().changes) == disk().counts().changes) return;
@@ -262,7 +267,8 @@ class Trial {
   }
 
   // The signed files that programs find through OUT/NAME, as they were before the user wrote to them.
-  Files shown(const std::string& top = "/out/maps") {
+  Files shown() { return shown(name()); }
+  Files shown(const std::string& top) {
     Files found;
     for (const auto& [relative, bytes] : version(scene_.lone, 1).files) {
       const Bytes there = User::without_marks(disk().get(disk::join(top, relative)).value_or(Bytes{}));
@@ -273,7 +279,11 @@ class Trial {
 
   // The switch of a folder with a database takes the name away, but only while a link says where it is to lead again.
   bool has_way_back() {
-    if (scene_.lone || disk().outside().stat("/out/maps")) return false;
+    if (scene_.lone || disk().outside().resolve(name())) return false;
+    const Bytes note = disk().get("/out/_link.maps@").value_or(Bytes{});
+    for (const std::string& home : homes_in(disk(), "/out")) {
+      if (as_text(note).find(disk::name_of(home)) != std::string::npos) return is_one_version(shown(home + "/maps"));
+    }
     return std::ranges::any_of(must(disk().outside().list("/out/.kestrel")), [&](const disk::Entry& entry) {
       const auto text = disk().outside().read_link("/out/.kestrel/" + entry.name);
       return entry.name.ends_with(".back") && text && is_one_version(shown("/out/" + *text));
@@ -287,8 +297,7 @@ class Trial {
     if (is_one_version(found) || has_way_back()) return;
     // Without an exchange it takes two renames to replace anything but a link.
     const bool is_real = scene_.job == Job::takeover || scene_.job == Job::adoption;
-    const bool may_be_missing = scene_.disk == Disk::no_links || (scene_.disk == Disk::no_exchange && is_real) ||
-                                (scene_.disk == Disk::no_exchange && scene_.lone && user_wrote_);
+    const bool may_be_missing = scene_.disk != Disk::with_links && (is_real || (scene_.lone && user_wrote_));
     // A program that finds the name free may have made a file of its own.
     EXPECT_TRUE(found.empty() && may_be_missing) << "OUT/NAME is not one whole version";
   }
@@ -318,10 +327,7 @@ class Trial {
     }
   }
 
-  void expect_no_loss() {
-    if (overran_a_save_) return;
-    EXPECT_EQ(user_.find_loss("/out"), std::nullopt);
-  }
+  void expect_no_loss() { EXPECT_EQ(user_.find_loss("/out"), std::nullopt); }
 
   void judge() {
     expect_no_loss();  // the power cut could undo a removal
@@ -347,8 +353,7 @@ class Trial {
     peer_.run(3s);
     EXPECT_TRUE(shown() == goal_->files);
     EXPECT_THAT(peer_.scraps(), IsEmpty());
-    const bool has_home = !withdraws() && scene_.disk != Disk::no_links;
-    EXPECT_THAT(homes_in(disk(), "/out"), testing::SizeIs(has_home ? 1 : 0));
+    EXPECT_THAT(homes_in(disk(), "/out"), testing::SizeIs(withdraws() ? 0 : 1));
   }
 
   Scene scene_;
@@ -359,7 +364,7 @@ class Trial {
   Files before_;
   std::string first_database_;
   std::size_t completions_ = 0;
-  bool had_all_bytes_ = false, user_wrote_ = false, just_saved_ = false, overran_a_save_ = false;
+  bool had_all_bytes_ = false, user_wrote_ = false;
   bool saved_in_old_tree_ = false;
   int calls_since_write_ = 0;
   std::uint64_t last_change_ = UINT64_MAX;
@@ -368,18 +373,14 @@ class Trial {
 
 class EveryCall : public testing::TestWithParam<Scene> {
  protected:
-  // Returns at how many places a save was overrun.
-  static int sweep(Mishap mishap, std::uint64_t draws = 1) {
-    int overrun = 0;
+  static void sweep(Mishap mishap, std::uint64_t draws = 1) {
     std::uint64_t seed = Random::mix(name_of(GetParam()).size()) % kStride;
     for (; !HasFailure(); seed += kStride) {
       SCOPED_TRACE(fmt::format("at place {}, with seed {}", seed / draws, seed));
       Trial trial(GetParam(), seed);
       if (!trial.survive(mishap, seed / draws)) break;
-      overrun += trial.overran_a_save() ? 1 : 0;
     }
     EXPECT_TRUE(HasFailure() || seed / draws > 15);
-    return overrun;
   }
 };
 
@@ -389,11 +390,10 @@ TEST_P(EveryCall, Failure) { sweep(Mishap::failure); }
 TEST_P(EveryCall, FailureAndThenAPowerCut) { sweep(Mishap::failure_then_cut); }
 TEST_P(EveryCall, Commit) { sweep(Mishap::commit); }
 TEST_P(EveryCall, CommitsOfAProgramThatStaysOpen) { sweep(Mishap::lingering_commit); }
-TEST_P(EveryCall, WriteAndThenAPowerCut) { EXPECT_LE(sweep(Mishap::write_then_cut), 1); }
-TEST_P(EveryCall, WriteByTheRealPath) { EXPECT_LE(sweep(Mishap::write_by_real_path, 2), 1); }
+TEST_P(EveryCall, WriteAndThenAPowerCut) { sweep(Mishap::write_then_cut); }
+TEST_P(EveryCall, WriteByTheRealPath) { sweep(Mishap::write_by_real_path, 2); }
 TEST_P(EveryCall, Append) { sweep(Mishap::append); }
-// Without an exchange, no call both replaces a name and tells what it had.
-TEST_P(EveryCall, Save) { EXPECT_LE(sweep(Mishap::save), 1); }
+TEST_P(EveryCall, Save) { sweep(Mishap::save); }
 
 INSTANTIATE_TEST_SUITE_P(Store, EveryCall, testing::ValuesIn(all_scenes()),
                          [](const auto& test) { return name_of(test.param); });

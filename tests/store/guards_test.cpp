@@ -42,8 +42,9 @@ TEST_F(Guards, AWithdrawalWithNoRoomForAFolderLastsAndSoDoesTheClosedDoor) {
 }
 
 TEST_F(Guards, ALoneDatabaseTakesItsVeryLogAlong) {
-  peer.disk.options().lack_links();
   install(Release::make_bare({{"", database(1)}}));
+  make_real(peer, releases.back());
+  must(peer.start());
   peer.disk.put("/out/maps-wal", Bytes{0x37, 0x7f, 0x06, 0x82});
   const std::uint64_t inode = must(outside.stat("/out/maps-wal")).inode;
   peer.disk.before_each_call([&](const std::string& path) {
@@ -60,8 +61,9 @@ TEST_F(Guards, ALoneDatabaseTakesItsVeryLogAlong) {
 
 // A log with content is also copied beforehand.
 TEST_F(Guards, ALoneDatabaseTakesEvenAnEmptyLogAlong) {
-  peer.disk.options().lack_links();
   install(Release::make_bare({{"", database(1)}}));
+  make_real(peer, releases.back());
+  must(peer.start());
   peer.disk.put("/out/maps-wal", {});
   withdraw_and_cut_power();
   EXPECT_FALSE(outside.stat("/out/maps-wal"));

@@ -262,7 +262,7 @@ std::vector<std::string> Peer::scraps() {
   std::vector<std::string> found = disk.files(config.out);
   std::erase_if(found, [&](const std::string& path) {
     return path == top || path.starts_with(top + '/') || path == disk::join(config.out, ".kestrel/lock") ||
-           (path == disk::join(config.out, ".kestrel/_shown.maps@") && disk.outside().stat(top)) ||
+           (path == disk::join(config.out, "_link.maps@") && disk.outside().stat(top)) ||
            std::ranges::any_of(homes, [&](const auto& home) { return is_note_about(home, path); }) ||
            std::ranges::binary_search(listed, path);
   });
@@ -280,6 +280,21 @@ std::vector<Listing> Peer::replaced() {
                   [&](const auto& entry) { return is_kept(disk::join(top, entry.first)); });
   }
   return trees;
+}
+
+void make_real(Peer& peer, const Release& release) {
+  peer.stop();
+  disk::FileSystem& outside = peer.disk.outside();
+  auto ledger = must(records::read_saved_ledger(outside, peer.config.state, to_hex(release.head.id())));
+  const std::string out = peer.config.out, top = ledger.top();
+  for (const std::string& path : {ledger.path, out + "/_link.maps@", peer.config.state + "/links"})
+    must(disk::remove_tree(outside, path));
+  must(outside.rename(top, ledger.path));
+  must(outside.remove(disk::parent_of(top)));
+  ledger.home.clear();
+  must(records::SavedVersion(outside, peer.config.state, ledger).save());
+  for (const std::string& folder : {out, out + "/.kestrel", out + "/_versions/maps", peer.config.state})
+    must(outside.sync_folder(folder));
 }
 
 bool is_amid_switch(Peer& peer, const Release& release) {

@@ -165,6 +165,8 @@ class Peer : private Outputs {
   SharedBytes last_read_;
 };
 
+// Stops the peer, and leaves its installed tree at OUT/NAME itself, as the first releases did.
+void make_real(Peer& peer, const Release& release);
 // Whether the last saved ledger has foretold this version's switch, and has not heard that it is over.
 bool is_amid_switch(Peer& peer, const Release& release);
 // Each kept file is still beneath `top`, and is as `listing` has it.

@@ -164,9 +164,8 @@ class Site:
         write_random(fleet.folder / "tree/readme", 100)
         self.top = self.signed if lone else self.signed.parent
         self.source, self.peer = fleet.source(self.top), peer or fleet.machine()
-        self.name = self.peer.out / "maps"
+        self.name = Path(self.start().wait_for("complete")["path"])
         self.database = self.name if lone else self.name / "notes"
-        self.start().wait_for("complete")
 
     def start(self):
         self.peer.launch([*self.under, *self.peer.command(*self.options, peers=[self.source])])
@@ -176,8 +175,20 @@ class Site:
         """Leaves OUT/NAME as earlier releases did."""
         top = self.name.resolve()
         self.name.unlink()
-        top.rename(self.name)
+        self.name = top.rename(self.peer.out / "maps")
+        self.database = self.name / "notes" if self.top.is_dir() else self.name
         top.parent.rmdir()
+        (self.peer.out / "_link.maps@").unlink(missing_ok=True)
+        shutil.rmtree(self.peer.state / "links", ignore_errors=True)
+
+    def run_with_real_tree(self):
+        """On a drive that cannot exchange names, a start leaves such a tree where it is while its database is open."""
+        self.peer.stop()
+        self.make_real()
+        with program(self.database, "ro"):
+            self.start().wait_for("complete")
+        assert not self.name.is_symlink()
+        return self
 
     def publish(self):
         """A version with the database as it is."""

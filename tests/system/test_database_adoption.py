@@ -139,11 +139,13 @@ def test_a_program_that_comes_in_the_first_switch_gets_the_file_that_its_path_na
     assert site.settled_rows() == {"mine"}
 
 
-@pytest.mark.parametrize("drive", [None, "exfat"])
+@pytest.mark.parametrize("drive", [None, "ntfs"])
 def test_the_log_of_a_real_lone_database_that_was_removed_is_kept_and_never_read(fleet, barrier, tmp_path, drive):
     peer = fleet.machine()
     with mounted(drive, peer.out) if drive else nullcontext():
-        site = Site(fleet, lone=True, peer=peer) if drive else real_site(fleet, lone=True, peer=peer)
+        site = (
+            Site(fleet, lone=True, peer=peer).run_with_real_tree() if drive else real_site(fleet, lone=True, peer=peer)
+        )
         peer.stop()
         commit_and_die(site.database, "old" * 3000)
         log = (peer.out / "maps-wal").read_bytes()

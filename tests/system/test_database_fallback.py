@@ -1,25 +1,24 @@
-"""On a drive with no links, such as exFAT, OUT/NAME is real. It moves only while no program has a database open."""
+"""Where names cannot be exchanged, a real OUT/NAME moves only while no program has a database open."""
 
 from contextlib import suppress
 
 import pytest
 from databases import COMMITTED, Program, Site, content, program, version_of
-from harness import wait_until, write_random
+from harness import wait_until
 from mounted import mounted
-from trees import files_under
 
 
 @pytest.fixture
-def peer(fleet):
+def peer(fleet, request):
     machine = fleet.machine()
-    with mounted("exfat", machine.out):
+    with mounted(getattr(request, "param", "ntfs"), machine.out):
         yield machine
 
 
 @pytest.mark.parametrize("lone", [False, True])
 @pytest.mark.parametrize("change", ["update", "withdraw"])
 def test_even_a_reader_holds_an_update_or_a_withdrawal(fleet, peer, lone, change):
-    site = Site(fleet, lone, "delete", peer=peer)
+    site = Site(fleet, lone, "delete", peer=peer).run_with_real_tree()
     with program(site.database, "ro") as reader:
         getattr(site, change)()
         site.wait_until_held()
@@ -31,7 +30,7 @@ def test_even_a_reader_holds_an_update_or_a_withdrawal(fleet, peer, lone, change
 @pytest.mark.parametrize("change", ["update", "withdraw"])
 @pytest.mark.parametrize("mode", ["rw", "ro"])
 def test_the_move_is_undone_for_a_program_that_comes_in_it(fleet, barrier, peer, lone, change, mode):
-    site = Site(fleet, lone, under=barrier.under(), peer=peer)
+    site = Site(fleet, lone, under=barrier.under(), peer=peer).run_with_real_tree()
     with site.change_held_by_a_writer(getattr(site, change)) as writer, barrier.before("rename", site.name) as stop:
         writer.kill()
         stop.wait()
@@ -47,15 +46,15 @@ def test_the_move_is_undone_for_a_program_that_comes_in_it(fleet, barrier, peer,
 @pytest.mark.parametrize("journal", ["wal", "delete"])
 @pytest.mark.parametrize("moment", ["old file has left", "log has left", "new file has come", "withdrawn"])
 def test_after_a_kill_the_new_file_never_lies_beside_the_old_log(fleet, barrier, peer, journal, moment):
-    site = Site(fleet, True, journal, barrier.under(), peer)
+    site = Site(fleet, True, journal, barrier.under(), peer).run_with_real_tree()
     log = peer.out / ("maps-wal" if journal == "wal" else "maps-journal")
     reached = {"log has left": lambda: not log.exists(), "new file has come": lambda: version_of(site.name) == 2}
     with site.change_held_by_a_writer(site.withdraw if moment == "withdrawn" else site.update) as writer:
         writer.overwrite_half()
-        stop = barrier.after("rename", f"{site.name}*")
+        stop = barrier.after("rename symlink", f"{site.name}*")
         writer.kill()
         while stop.wait() and not reached.get(moment, lambda: not site.name.exists())():
-            stop, passed = barrier.after("rename", f"{site.name}*"), stop
+            stop, passed = barrier.after("rename symlink", f"{site.name}*"), stop
             passed.release()
         peer.kill()
         stop.release()
@@ -65,9 +64,10 @@ def test_after_a_kill_the_new_file_never_lies_beside_the_old_log(fleet, barrier,
     assert not list(peer.out.glob("maps-*"))
 
 
+@pytest.mark.parametrize("peer", ["exfat"], indirect=True)
 def test_a_lone_database_with_a_log_waits_for_room_to_be_withdrawn_from_a_full_drive(fleet, peer):
     """A limit: its file and log can leave only for a new folder."""
-    site = Site(fleet, lone=True, peer=peer)
+    site = Site(fleet, lone=True, peer=peer).run_with_real_tree()
     with site.change_held_by_a_writer(site.withdraw) as writer:
         with (peer.out / "filler").open("wb", buffering=0) as filler:
             for size in (1 << 20, 4096):
@@ -80,36 +80,6 @@ def test_a_lone_database_with_a_log_waits_for_room_to_be_withdrawn_from_a_full_d
     (peer.out / "filler").unlink()
     wait_until(lambda: not list(peer.out.glob("maps*")))
     assert site.withdrawn_rows() == {"old"}
-
-
-def test_the_name_is_missing_between_two_renames_and_never_a_part_of_a_version(fleet, barrier, peer):
-    """A limit: the drive cannot change a name in one step."""
-    site = Site(fleet, under=barrier.under(), peer=peer)
-    seen, stop = [content(site.name)], barrier.after("rename", site.name)
-    site.update()
-    while seen[-1] != content(site.top):
-        stop.wait()
-        seen.append(content(site.name))
-        stop, passed = barrier.after("rename", site.name), stop
-        passed.release()
-    assert None in seen
-    assert all(tree in (seen[0], None, seen[-1]) for tree in seen)
-
-
-@pytest.mark.parametrize("drive", ["with links", "exfat", "exfat, in the very call"])
-def test_a_file_that_is_saved_as_the_signed_one_takes_its_free_name_is_kept(request, fleet, barrier, tmp_path, drive):
-    """A limit: exFAT's FUSE driver cannot refuse to rename over a file."""
-    peer = request.getfixturevalue("peer") if "exfat" in drive else fleet.machine()
-    signed, name = write_random(tmp_path / "v1", 1000), peer.out / "maps"
-    # The first rename asks the drive to refuse a name that is taken.
-    with barrier.before("rename" if "exfat" in drive else "symlink", name, skip=int("very" in drive)) as stop:
-        peer.start(peers=[fleet.source(signed)], env=barrier.env())
-        stop.wait()
-        name.write_text("my work")
-    peer.wait_for("complete")
-    peer.stop()
-    assert name.read_bytes() == signed.read_bytes()
-    assert any(path.read_bytes() == b"my work" for path in files_under(peer.out)) == ("very" not in drive)
 
 
 def test_a_bundle_in_a_lower_layer_stays_whole_and_the_update_is_refused(fleet, tmp_path):

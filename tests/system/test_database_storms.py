@@ -60,6 +60,8 @@ def update_beside_clerks(site, barrier, rest):
 
 def kill_in_an_update(site, barrier, chance):
     side, calls, path = chance.choice(MOMENTS)
+    if path == "*/out/maps" and (site.peer.state / "links").exists():  # the name stays, and its pointer changes
+        calls, path = "rename", "*/links/.current/maps"
     with getattr(barrier, side)(calls, path) as stop:
         site.update()
         stop.wait()

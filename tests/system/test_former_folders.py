@@ -8,6 +8,7 @@ import subprocess
 from contextlib import contextmanager
 
 import pytest
+from cards import name_of, pass_a_restart
 from harness import expect, kestrel, known_bug, snapshot, wait_until, write_random
 from mounted import mounted, run
 from operating import enrol, publish, run_on
@@ -23,6 +24,10 @@ def plugged_in(drive, point):
         yield
     finally:
         run("umount", "--lazy", point)
+
+
+def let_it_delete(laptop, kind):
+    return pass_a_restart(laptop) if kind == "exfat" else None
 
 
 def wait_for_absent_drive(laptop):
@@ -45,8 +50,9 @@ def test_a_withdrawal_waits_for_a_drive_that_was_swapped(fleet, tmp_path, kind, 
         with plugged_in(second, laptop.out):
             if not running:
                 laptop.start(peers=[source])
-            wait_until((second / "maps").exists, "a copy on the second drive")
+            wait_until(lambda: has_records(second / "_versions") and name_of(laptop).exists(), "the second copy")
             withdraw(source)
+            let_it_delete(laptop, kind)
             wait_for_absent_drive(laptop)
             laptop.stop()
         with plugged_in(first, laptop.out):
@@ -92,11 +98,14 @@ def test_and_clears_it_when_it_is_back(fleet, tmp_path, kind, meanwhile):
             if meanwhile == "an update":
                 source.publish(write_random(tmp_path / "v2/records", 1000, 2).parent)
                 laptop.wait_for("complete", version=2)
+                let_it_delete(laptop, kind)
             withdraw(source)
+            let_it_delete(laptop, kind)
             wait_for_absent_drive(laptop)
             laptop.stop()
         with plugged_in(first, laptop.out):
-            wait_for_the_outcome(laptop.start(peers=[source]))
+            let_it_delete(laptop.start(peers=[source]), kind)
+            wait_for_the_outcome(laptop)
         assert laptop.events("withdrawn")
         assert not has_records(first)
     assert not list((laptop.state / "former-drives").rglob("pages")), "which have the files' names"
@@ -129,7 +138,8 @@ def test_a_drive_that_stays_through_the_upgrade_holds_nothing_up(fleet, tmp_path
         laptop.stop()
         forget_the_drive(laptop)
         withdraw(source)
-        laptop.start(peers=[source]).wait_for("withdrawn")
+        let_it_delete(laptop.start(peers=[source]), kind)
+        laptop.wait_for("withdrawn")
         laptop.stop()
 
 

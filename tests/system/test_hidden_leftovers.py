@@ -98,7 +98,7 @@ def test_nor_is_it_if_another_drive_is_mounted_there(fleet, tmp_path, kind):
             wait_until(lambda: laptop.events("withdrawn") or "is not mounted" in laptop.log(), "the withdrawal")
             assert not laptop.events("withdrawn")
         # Where the drive itself can be known, its owner may have deleted the whole folder.
-        shutil.rmtree(own / ("out/maps" if kind == "exfat" else "out"))
+        shutil.rmtree(own / ("out/_versions" if kind == "exfat" else "out"))
         with plugged_in(own):
             laptop.start(peers=[source]).wait_for("withdrawn")
 

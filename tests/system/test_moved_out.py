@@ -170,7 +170,7 @@ def test_the_umask_of_a_former_drive_with_no_modes_closes_nothing(fleet, tmp_pat
         run("cp", beneath / "image", tmp_path / "image")
     run("mount", "-t", "exfat-fuse", "-o", "loop,umask=077", tmp_path / "image", drive)
     try:
-        assert (drive / "out/maps/public").stat().st_mode & 0o777 == 0o700
+        assert (laptop.state / "links/maps/public").stat().st_mode & 0o777 == 0o700
         laptop.out = tmp_path / "new"
         laptop.start(peers=[source]).wait_for("complete")
         laptop.stop()

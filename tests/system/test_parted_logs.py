@@ -12,8 +12,8 @@ from mounted import mounted
 @pytest.mark.parametrize("change", ["update", "withdraw"])
 def test_a_program_that_finds_the_log_without_its_file_destroys_no_row(fleet, barrier, change):
     peer = fleet.machine()
-    with mounted("exfat", peer.out):
-        site = Site(fleet, lone=True, under=barrier.under(), peer=peer)
+    with mounted("ntfs", peer.out):
+        site = Site(fleet, lone=True, under=barrier.under(), peer=peer).run_with_real_tree()
         with site.change_held_by_a_writer(getattr(site, change)) as writer, barrier.after("rename", site.name) as moved:
             writer.kill()
             moved.wait()
@@ -28,7 +28,7 @@ def test_a_program_that_finds_the_log_without_its_file_destroys_no_row(fleet, ba
 
 @pytest.mark.parametrize("waited", [False, True])
 @pytest.mark.parametrize("killed", [False, True])
-@pytest.mark.parametrize("kind", ["exfat", "tmpfs"])
+@pytest.mark.parametrize("kind", ["ntfs", "tmpfs"])
 def test_nor_on_a_drive_with_no_room_for_a_copy_of_the_log(fleet, barrier, tmp_path, kind, killed, waited):
     peer, drive = fleet.machine(), tmp_path / "drive"
     peer.out = drive / "out"
@@ -36,11 +36,7 @@ def test_nor_on_a_drive_with_no_room_for_a_copy_of_the_log(fleet, barrier, tmp_p
         peer.state = drive / "state"
     with mounted(kind, drive):
         site = Site(fleet, lone=True, under=barrier.under(), peer=peer)
-        peer.stop()
-        if kind == "tmpfs":
-            site.make_real()
-            site.start().wait_for("complete")
-            peer.stop()
+        site.run_with_real_tree().peer.stop()
         with program(site.database) as writer, barrier.after("rename", site.name) as moved:
             writer(row := "long" * 750_000)
             if not waited:
@@ -64,14 +60,13 @@ def test_nor_on_a_drive_with_no_room_for_a_copy_of_the_log(fleet, barrier, tmp_p
         assert not list(peer.state.glob("*-wal"))
 
 
-@pytest.mark.parametrize("links", [False, True])
-def test_a_file_that_is_saved_after_a_kill_does_not_take_the_old_log(fleet, barrier, tmp_path, links):
+@pytest.mark.parametrize("exchanges", [False, True])
+def test_a_file_that_is_saved_after_a_kill_does_not_take_the_old_log(fleet, barrier, tmp_path, exchanges):
     peer = fleet.machine()
-    with nullcontext() if links else mounted("exfat", peer.out):
+    with nullcontext() if exchanges else mounted("ntfs", peer.out):
         site = Site(fleet, lone=True, under=barrier.under(), peer=peer)
         peer.stop()
-        if links:
-            site.make_real()
+        site.make_real()
         commit_and_die(site.database, "old")
         site.update()
         with barrier.after("rename exchange", site.name) as moved:

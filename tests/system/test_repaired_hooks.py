@@ -1,6 +1,7 @@
 """What an --on-complete command has set up leads to whole files after a repair too."""
 
 import pytest
+from cards import name_of
 from harness import expect, known_bug, snapshot, wait_until, write_random
 from mounted import mounted
 
@@ -40,14 +41,14 @@ def test_and_for_the_folder_that_takes_the_place_of_any_other_copy(fleet, tmp_pa
     assert snapshot(app.resolve()) == snapshot(folder)
 
 
-def test_and_on_a_drive_with_no_links_where_the_new_folder_has_the_same_path(fleet, tmp_path):
+def test_and_on_a_drive_with_no_links(fleet, tmp_path):
     office, laptop = fleet.source(write_random(tmp_path / "maps/roads", 20_000).parent), fleet.machine()
     options = ["--on-complete", 'echo built > "$KESTREL_PATH/index"', "--exit-when-complete"]
     with mounted("exfat", laptop.out):
         assert laptop.start(*options, peers=[office]).wait_for_exit() == 0
-        (laptop.out / "maps/roads").unlink()
+        (name_of(laptop) / "roads").unlink()
         assert laptop.start(*options, peers=[office]).wait_for_exit() == 0
-        assert (laptop.out / "maps/index").exists()
+        assert (name_of(laptop) / "index").exists()
 
 
 @known_bug("a command whose program changes a signed file uses up the repairs")

@@ -5,6 +5,7 @@ import shutil
 import signal
 
 import pytest
+from cards import name_of
 from harness import snapshot, wait_until, write_random
 from mounted import mounted, run
 from operating import publish, versions_on
@@ -37,18 +38,21 @@ def test_a_file_that_the_newest_version_removed_goes_again(fleet, tmp_path, way)
     peer.verify()
 
 
-@pytest.mark.parametrize("way", ["all of it", "with no note", "the bundle", "with new dates", "under the peer"])
+@pytest.mark.parametrize("way", ["all of it", "the bundle", "with new dates", "under the peer"])
 def test_so_it_does_on_a_drive_with_no_links(fleet, tmp_path, way):
     wrong = write_random(write_random(tmp_path / "tree/roads", 100_001).with_name("wrong"), 100)
     source, peer = fleet.source(wrong.parent), fleet.machine()
     peer.out, backup = tmp_path / "drive/out", tmp_path / "drive/backup"
-    restored = peer.out if way in ("all of it", "with no note") else peer.out / "maps"
+    restored = peer.out if way == "all of it" else peer.out / "maps"
     with mounted("exfat", peer.out.parent):
         peer.start(peers=[source]).wait_for("complete")
         peer.stop()
-        run("cp", "-r" if way == "with new dates" else "-a", restored, backup)
-        if way == "with no note":  # as earlier releases left it
-            (backup / ".kestrel/_shown.maps@").unlink()
+        run(
+            "cp",
+            "-r" if way == "with new dates" else "-a",
+            f"{restored if way == 'all of it' else name_of(peer)}/.",
+            backup,
+        )
         if way == "with new dates":
             run("touch", "-d", "tomorrow", *backup.iterdir())
         wrong.unlink()
@@ -59,7 +63,7 @@ def test_so_it_does_on_a_drive_with_no_links(fleet, tmp_path, way):
             os.waitpid(peer.process.pid, os.WUNTRACED)
         else:
             peer.stop()
-        restored.rename(backup.with_name("newer"))
+        (peer.out if way == "all of it" else name_of(peer).resolve()).rename(backup.with_name("newer"))
         backup.rename(restored)
         if way == "under the peer":
             peer.process.send_signal(signal.SIGCONT)
@@ -67,39 +71,8 @@ def test_so_it_does_on_a_drive_with_no_links(fleet, tmp_path, way):
         else:
             peer.verify(code=1)
             peer.start(peers=[source]).wait_for("complete", version=2)
-        assert [path.name for path in (peer.out / "maps").iterdir()] == ["roads"]
-        peer.stop()
-
-
-@pytest.mark.parametrize("later", ["brings back another file", "was installed by an earlier release"])
-def test_also_if_the_later_version(fleet, tmp_path, later):
-    tree = tmp_path / "tree"
-    for name in ("roads", "form", "wrong"):
-        write_random(tree / name, 1000 + len(name))
-    source, peer = fleet.source(tree), fleet.machine()
-
-    def install(version):
-        source.publish(tree, "maps", "--allow-shrink")
-        peer.wait_for("complete", version=version)
-
-    with mounted("exfat", peer.out):
-        peer.start(peers=[source]).wait_for("complete")
-        run("cp", "-a", peer.out / "maps", tmp_path / "backup")
-        run("rm", tree / "form", tree / "wrong")
-        install(2)
-        if "brings" in later:
-            write_random(tree / "form", 1004)
-            install(3)
-        peer.stop()
-        if "release" in later:
-            run("rm", peer.out / ".kestrel/_shown.maps@", *peer.state.glob("versions/*/dropped"))
-        run("touch", "-d", "yesterday", write_random(peer.out / "maps/mine", 100))
-        peer.verify()
-        shutil.rmtree(peer.out / "maps")
-        run("cp", "-r", "--preserve=timestamps", tmp_path / "backup", peer.out / "maps")
-        peer.verify(code=1)
-        peer.start(peers=[source]).wait_for("complete")
-        assert not (peer.out / "maps/wrong").exists()
+        assert [path.name for path in name_of(peer).iterdir()] == ["roads"]
+        assert not (peer.out / "maps").exists()
         peer.stop()
 
 
@@ -115,7 +88,7 @@ def test_but_a_removed_file_may_be_made_anew_or_put_back_beside_new_ones(fleet, 
         source.publish(cache.parent)
         peer.wait_for("complete", version=2)
         peer.stop()
-        run("touch", "-d", date, made := write_random(peer.out / "maps/cache", 100))
+        run("touch", "-d", date, made := write_random(name_of(peer) / "cache", 100))
         peer.verify()
         peer.start(peers=[source]).wait_for("complete", version=2)
         assert made.exists()

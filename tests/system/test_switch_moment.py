@@ -10,7 +10,6 @@ import pytest
 from databases import NO_WAIT, Program, Site, make_database, program, rows_under, version_of
 from harness import WITHOUT_OVERRIDE, wait_until, write_random
 from mounted import mounted
-from work import WORK, holders
 
 CONTAINER = ["unshare", "--pid", "--kill-child", "--mount-proc"]  # a kill ends every process of the peer
 
@@ -18,8 +17,10 @@ CONTAINER = ["unshare", "--pid", "--kill-child", "--mount-proc"]  # a kill ends 
 @contextmanager
 def switched_under_a_program(site, barrier, old=True):
     """Gives one that waits for the old database, while the peer stands just after it has changed the name."""
-    with barrier.after("exchange rename", site.name) as switched:
-        with barrier.before("exchange rename", site.name) as switching:
+    pointer = site.peer.state / "links/.current/maps"
+    calls = ("unlink", pointer) if pointer.exists() else ("exchange rename", site.name)
+    with barrier.after(*calls) as switched:
+        with barrier.before(*calls) as switching:
             site.update()
             switching.wait()
             late = Program(site.database, old=old).at_a_lease()
@@ -28,10 +29,10 @@ def switched_under_a_program(site, barrier, old=True):
 
 
 @pytest.mark.parametrize("journal", ["wal", "delete"])
-@pytest.mark.parametrize("setting", ["plain", "not root", "bindfs", "ntfs"])
+@pytest.mark.parametrize("setting", ["plain", "not root", "bindfs", "ntfs", "exfat"])
 def test_a_program_that_comes_in_a_switch_gets_the_file_that_its_path_names(fleet, barrier, setting, journal):
     peer, rights = fleet.machine(), WITHOUT_OVERRIDE if "root" in setting else []
-    with mounted(setting, peer.out) if setting.endswith("fs") else nullcontext():
+    with mounted(setting, peer.out) if setting not in ("plain", "not root") else nullcontext():
         site = Site(fleet, journal=journal, under=[*barrier.under(), *rights], peer=peer)
         with switched_under_a_program(site, barrier) as late:
             assert version_of(site.database) is None, "another program could open the new database"
@@ -118,21 +119,3 @@ def test_a_shared_file_that_passes_for_a_database_does_not_hold_the_switch(fleet
     site.journal = "wal"  # so that readers count too
     site.update()
     assert site.settled_rows() == set()
-
-
-def test_a_file_that_is_saved_over_the_link_is_kept_where_names_cannot_be_exchanged(fleet, barrier, tmp_path):
-    source, peer = fleet.source(write_random(tmp_path / "v1", 1000)), fleet.machine()
-    with mounted("ntfs", peer.out):
-        peer.start(peers=[source], env=barrier.env()).wait_for("complete")
-        (peer.out / "draft").write_bytes(WORK)
-        with barrier.before("rename", peer.out / "maps") as switching:
-            source.publish(write_random(tmp_path / "v2", 1000, seed=2))
-            switching.wait()
-            (peer.out / "draft").replace(peer.out / "maps")
-            next_call = barrier.before("fsync symlink", peer.out / "*maps*")
-        with next_call:
-            assert next_call.wait()[0].name.startswith("0-"), "a power cut could keep the link and lose the file"
-        peer.wait_for("complete", version=2)
-        peer.stop()
-        assert holders(peer.out)
-        assert (peer.out / "maps").read_bytes() == (tmp_path / "v2").read_bytes()

@@ -145,7 +145,7 @@ def test_a_half_fetched_version_goes_though_it_is_left_out_and_its_records_are_l
     assert not list(laptop.out.rglob("secret"))
 
 
-@pytest.mark.parametrize("drive", [None, "exfat"])
+@pytest.mark.parametrize("drive", [None, "ntfs"])
 def test_later_versions_and_their_copies_do_not_count(office, laptop, drive):
     withdraw(office)
     with mounted(drive, laptop.out) if drive else nullcontext():

@@ -6,6 +6,7 @@ from contextlib import nullcontext
 from pathlib import Path
 
 import pytest
+from cards import name_of
 from harness import expect, known_bug, snapshot, wait_until, write_random
 from mounted import mounted
 from operating import enrol, event_of, publish, run_on, versions_on
@@ -121,7 +122,7 @@ def test_a_version_that_was_withdrawn_before_the_theft_does_not_return(fleet, tm
 
 
 def wait_until_hidden(machine, name):
-    wait_until(lambda: not os.path.lexists(machine.out / name), f"{name} to leave the output folder")
+    wait_until(lambda: not os.path.lexists(name_of(machine, name)), f"{name} to leave the output folder")
 
 
 @pytest.mark.parametrize("options", [[], ["--only", "maps"]], ids=["taken", "left_out"])
@@ -148,7 +149,7 @@ def test_a_hidden_version_keeps_a_users_work_and_returns_once_it_is_signed_again
     branch.stop()
     with mounted(drive, laptop.out) if drive else nullcontext():
         laptop.start(peers=[office]).wait_for("complete")
-        (laptop.out / "maps/filled").write_text("a patient")
+        (name_of(laptop) / "filled").write_text("a patient")
         office.fleet.key = tmp_path / "new.key"
         recovery = fleet.key.with_name("recovery.key")
         run_on(office, "key", "replace", office.fleet.key, "--recovery", recovery, "--drop", "maps")
@@ -165,7 +166,7 @@ def test_a_hidden_version_keeps_a_users_work_and_returns_once_it_is_signed_again
         office.publish(folder)
         for machine in (office, laptop):
             machine.wait_for("complete", version=2)
-            assert (machine.out / "maps/blank").read_bytes() == (folder / "blank").read_bytes()
+            assert (name_of(machine) / "blank").read_bytes() == (folder / "blank").read_bytes()
         assert laptop.events("progress")[-1]["packets_received"] < 100
         laptop.stop()
         assert laptop.start("--exit-when-complete", peers=[office]).wait_for_exit() == 0

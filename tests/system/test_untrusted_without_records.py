@@ -6,6 +6,7 @@ from contextlib import nullcontext
 from pathlib import Path
 
 import pytest
+from cards import name_of
 from harness import wait_until, write_random
 from mounted import mounted
 from operating import enrol, publish, run_on
@@ -33,9 +34,9 @@ def test_a_laptop_that_has_lost_its_state_folder_hides_a_thiefs_bundle(fleet, tm
             laptop.start(*(["--only", "maps"] if way == "only" else []), peers=[office])
             laptop.wait_for("complete", name="maps")
             laptop.stop()
-        assert not os.path.lexists(laptop.out / "tools")
+        assert not os.path.lexists(name_of(laptop, "tools"))
         assert [path.read_bytes() for path in laptop.out.glob("_versions/tools/*/tools")] == [tools]
-        assert (laptop.out / "maps").exists()
+        assert name_of(laptop).exists()
 
 
 def forget_the_heads(laptop):
@@ -102,6 +103,6 @@ def test_a_laptop_that_is_far_behind_shows_nothing_that_the_replacement_has_not_
     run_on(office, "export", stick, "--name", "notes")
     run_on(laptop, "import", stick, "--out", laptop.out)
     assert (laptop.out / "notes").exists()
-    assert not (laptop.out / "maps").exists()
+    assert not name_of(laptop).exists()
     assert list(laptop.out.glob("_versions/maps/*/maps"))
     assert "untrusted" in laptop.status()[0]["obstacle"]

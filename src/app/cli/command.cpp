@@ -36,6 +36,12 @@ void Options::out(std::string& target) {
   path("out", "DIR", target, "Where bundles are installed, each under its name").configurable = true;
 }
 
+void Options::links(std::string& target) {
+  path("links", "DIR", target,
+       "Where programs find bundles whose drive has no links (default: links in the state folder)")
+      .configurable = true;
+}
+
 void Options::json(bool& target) { flag("json", target, "Print one JSON object a line, for scripts"); }
 
 }  // namespace kestrel::cli

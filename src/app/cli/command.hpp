@@ -49,6 +49,7 @@ class Options {
   void fleet(std::string& target);
   void state(std::string& target);
   void out(std::string& target);
+  void links(std::string& target);
   void json(bool& target);
 
   [[nodiscard]] std::deque<Option>& all() { return options_; }

@@ -27,6 +27,7 @@ class Import final : public Command {
     options.fleet(fleet_path_);
     options.state(request_.state);
     options.out(request_.out);
+    options.links(request_.links);
     Option& seeds = options.list("seed-from", "PATH", request_.seeds, parse_path,
                                  "A seed of this machine's peer, which is never installed over. May be repeated");
     seeds.is_path = seeds.configurable = true;

@@ -66,6 +66,7 @@ class Run final : public Command, private host::Observer {
     options.fleet(fleet_path_);
     options.state(config_.store.state);
     options.out(config_.store.out);
+    options.links(config_.store.links);
     options.value("listen", "ADDR:PORT", config_.listen, parse_listen,
                   "The UDP port, and perhaps one address (default: 7400 on all, IPv4 and IPv6)");
     options.list("peer", "HOST:PORT", config_.contacts, parse_contact,

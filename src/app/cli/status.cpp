@@ -16,6 +16,7 @@
 #include "bundle/names.hpp"
 #include "bundle/target.hpp"
 #include "store/records/leftovers.hpp"
+#include "store/records/pointer.hpp"
 #include "store/records/protests.hpp"
 #include "store/records/report.hpp"
 #include "store/records/stuck_list.hpp"
@@ -143,6 +144,7 @@ void show_passed(Screen& screen, const records::Report& report,
 
 struct Leftovers {
   std::vector<std::string> kept, aside;
+  std::string name;  // by which programs find the bundle
 };
 
 // Nothing if the output folder lies on a share that has stopped answering.
@@ -152,7 +154,8 @@ std::optional<Leftovers> find_leftovers(const records::BundleStatus& bundle) {
   const auto look_in = [&](const std::string& out) {
     return host::within(kPatience, [out, name = bundle.newest.head->name] {
       host::PosixFileSystem disk;
-      return Leftovers{records::list_kept(disk, out, name), records::list_aside(disk, out, name)};
+      return Leftovers{records::list_kept(disk, out, name), records::list_aside(disk, out, name),
+                       records::name_for_programs(disk, disk::join(out, name))};
     });
   };
   std::optional<Leftovers> found = look_in(bundle.out);
@@ -175,10 +178,13 @@ std::string state_text(const records::VersionStatus& version) {
 
 void show(Screen& screen, const records::BundleStatus& bundle, const std::string& obstacle, const Leftovers& leftovers,
           const Peer& peer) {
-  const auto& [kept, aside] = leftovers;
+  const auto& [kept, aside, name] = leftovers;
+  const auto for_programs = [&](const records::VersionStatus& it) {
+    return it.path == disk::join(bundle.out, it.head->name) && !leftovers.name.empty() ? leftovers.name : it.path;
+  };
   const records::VersionStatus& newest = bundle.newest;
   const bundle::Head& head = *newest.head;
-  const std::string path = head.withdrawn ? "" : newest.path;
+  const std::string path = head.withdrawn ? "" : for_programs(newest);
   const std::string problem = problem_text(bundle, peer);
   const std::string& modified = bundle.installed ? bundle.installed->modified : newest.modified;
   const JsonFields fields{{"content_hash", content_hash(head)},
@@ -209,7 +215,7 @@ void show(Screen& screen, const records::BundleStatus& bundle, const std::string
   }
   if (const auto& older = bundle.installed; older && !head.withdrawn) {
     const char* fate = older->head.is_trusted() ? "stays installed until then" : "is untrusted, and is only kept";
-    screen.say(fmt::format("  v{} {}: {}", older->head->number, fate, older->path));
+    screen.say(fmt::format("  v{} {}: {}", older->head->number, fate, for_programs(*older)));
   }
   for (const std::string& file : kept) screen.say(fmt::format("  kept: {}", file));
   for (const std::string& folder : aside) screen.say(fmt::format("  set aside: {}", folder));

@@ -58,6 +58,24 @@ fs::path path_of(int fd) {
 
 }  // namespace
 
+// It asks for a folder above the file in the other case, since a look at the file would leave its size in a cache.
+bool may_ignore_case(int fd) {
+  struct stat file {};
+  if (::fstat(fd, &file) < 0) return true;
+  for (fs::path folder = path_of(fd).parent_path(); folder.has_relative_path(); folder = folder.parent_path()) {
+    struct stat found {};
+    if (::stat(folder.parent_path().c_str(), &found) < 0 || found.st_dev != file.st_dev) break;
+    std::string other = folder.filename();
+    for (char& letter : other) {
+      const auto code = static_cast<unsigned char>(letter);
+      letter = static_cast<char>(std::isupper(code) != 0 ? std::tolower(code) : std::toupper(code));
+    }
+    if (other != folder.filename())
+      return ::stat((folder.parent_path() / other).c_str(), &found) == 0 || errno != ENOENT;
+  }
+  return true;
+}
+
 std::shared_ptr<const OpenFiles> OpenFiles::read() {
   auto table = std::make_shared<OpenFiles>();
   std::error_code error;

@@ -10,6 +10,9 @@
 
 namespace kestrel::host {
 
+// Whether the drive of this open file is not known to heed letter case.
+bool may_ignore_case(int fd);
+
 class OpenFiles {
  public:
   // Reads the table now.

@@ -152,11 +152,13 @@ Writers find_writers(int fd) {
   const Lease lease = take_lease(fd, sight);
   if (lease == Lease::refused) return Writers::some;
   if (lease == Lease::granted) ::fcntl(fd, F_SETLEASE, F_UNLCK);
-  if (lease == Lease::granted && sight == Sight::all) return Writers::none;
+  // The process table may find a program that has spelt the path otherwise, but never proves that there is none.
+  if (lease == Lease::granted && sight == Sight::all)
+    return file_system_type(fd) == FUSE_SUPER_MAGIC && may_ignore_case(fd) ? Writers::unseen : Writers::none;
   const auto table = OpenFiles::recent();
   if (table->has_writer(fd)) return Writers::some;
   if (lease != Lease::granted || sight != Sight::handles) return Writers::unknown;
-  return table->complete() ? Writers::none : Writers::no_handle;
+  return table->complete() ? Writers::none : Writers::unseen;
 }
 
 bool finds_other_handle(int fd) {

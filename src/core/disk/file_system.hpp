@@ -81,7 +81,7 @@ enum class Writers : std::uint8_t {
   none,
   some,
   unknown,
-  no_handle,  // none has it open, but a process that this one may not examine could have it mapped
+  unseen,  // a lease shows none, but misses a mapping or another spelling in a process that this one may not examine
 };
 
 // An open that has found a file shows at a barrier only when it gets there, and its thread may be held up between.

@@ -99,6 +99,19 @@ Status make_folders(FileSystem& disk, const std::string& path) {
   return disk.sync_folder(parent);
 }
 
+Status make_own_folder(FileSystem& disk, const std::string& parent, const std::string& path, bool closed) {
+  KESTREL_TRY(make_folders(disk, parent));
+  Status made = closed ? disk.make_private_folder(path) : disk.make_folder(path);
+  if (!made && made.error().kind != Error::Kind::exists) return made;
+  if (KESTREL_TRY(disk.stat(path)).kind != Kind::folder) {
+    return failure(Error::Kind::bad_input, "{} is not a folder: move it away", path);
+  }
+  std::ignore = disk.sync_folder(parent_of(parent));  // which this user may not be allowed to read
+  Status synced = disk.sync_folder(parent);
+  if (made && !synced) std::ignore = disk.remove(path);
+  return synced;
+}
+
 Status make_private_folder(FileSystem& disk, const std::string& path) {
   KESTREL_TRY(make_folders(disk, parent_of(path)));
   Status made = disk.make_private_folder(path);

@@ -40,6 +40,8 @@ Status replace_file(FileSystem& disk, const std::string& path, const std::functi
 Status make_folders(FileSystem& disk, const std::string& path);
 // The same, but the folder itself is for its owner alone.
 Status make_private_folder(FileSystem& disk, const std::string& path);
+// Makes `path` in `parent`. It also syncs folders that were there, which may be the work of a process that was killed.
+Status make_own_folder(FileSystem& disk, const std::string& parent, const std::string& path, bool closed = false);
 // Fails with `denied` if something is mounted there.
 Status check_not_mounted(FileSystem& disk, const std::string& folder);
 // Removes a name and all beneath it, never following a link or entering a mount. A missing name is no error.

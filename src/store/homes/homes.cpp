@@ -2,6 +2,7 @@
 
 #include "store/homes/door.hpp"
 #include "store/records/paths.hpp"
+#include "store/records/pointer.hpp"
 #include "store/shared/staging_mark.hpp"
 
 namespace kestrel::store {
@@ -43,8 +44,10 @@ Result<Home> make_adoptive_home(const Context& context, const std::string& bundl
 Result<bool> remove_if_vacant(disk::FileSystem& disk, const Home& home) {
   const std::vector<disk::Entry> entries = KESTREL_TRY(disk.list(home.folder));
   const bool has_link = entries.size() == 1 && entries.front().kind == disk::Kind::link;
-  if (has_link ? !disk.read_link(home.top).value_or("").starts_with(paths::kVersionsFolder) : !entries.empty())
-    return false;
+  const std::string text = has_link ? disk.read_link(home.top).value_or("") : "";
+  const bool is_own =
+      text.starts_with(paths::kVersionsFolder) || records::Pointer::is_fixed_link(text, disk::name_of(home.top));
+  if (!entries.empty() && !is_own) return false;
   KESTREL_TRY(disk.sync_folder(home.folder));  // or a power cut could bring back what has just left it
   if (has_link) KESTREL_TRY(disk.remove(home.top));
   KESTREL_TRY(disk.remove(home.folder));

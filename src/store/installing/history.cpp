@@ -5,6 +5,7 @@
 #include "store/records/past.hpp"
 #include "store/records/patch_folder.hpp"
 #include "store/records/paths.hpp"
+#include "store/records/pointer.hpp"
 #include "store/records/snapshot.hpp"
 #include "store/serving/server.hpp"
 #include "store/shared/account.hpp"
@@ -144,7 +145,8 @@ const Ledger* History::returned_at_name(const Ledger& newest) {
 const Ledger* History::recorded_at_name(const Ledger& newest) {
   const std::string path = paths::installed(context_.config.out, newest.head);
   const auto has_name = [&](const Ledger* it) { return it->in_out() && it->path == path; };
-  if (std::ranges::none_of(all_ledgers(newest), has_name) && context_.disk.stat(path)) foreign(newest);
+  if (std::ranges::none_of(all_ledgers(newest), has_name) && records::has_name(context_.disk, path) == true)
+    foreign(newest);
   const std::vector<const Ledger*> all = all_ledgers(newest);
   const auto found = std::ranges::find_if(all, has_name);
   return found == all.end() ? nullptr : *found;
@@ -306,6 +308,10 @@ std::vector<bundle::LocalCopy> History::copies(const Ledger& newest, const std::
   for (const std::string& top : others) {
     if (is_new(top, newest.place == Place::seed && top == newest.path)) copies.push_back({.top = top});
   }
+  // A real tree that is in doubt may well have every file of this version, each in its place.
+  const std::string name = paths::installed(out, newest.head);
+  if (newest.in_out() && std::ranges::count(copies, name, &bundle::LocalCopy::top) > 0)
+    copies.push_back({name, index_of(newest)});
   return copies;
 }
 

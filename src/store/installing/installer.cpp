@@ -2,8 +2,8 @@
 
 #include "bundle/names.hpp"
 #include "store/homes/door.hpp"
-#include "store/records/dropped.hpp"
 #include "store/records/paths.hpp"
+#include "store/records/pointer.hpp"
 
 namespace kestrel::store {
 namespace {
@@ -41,9 +41,13 @@ Result<const Earlier*> Installer::shown() {
 }
 
 void Installer::adopt() {
+  // The watch then misses the name, and so it is shown anew in the present LINKS.
+  if (const auto pointer = records::Pointer::read(context_.disk, ledger_.path).value_or(std::nullopt);
+      pointer && pointer->links != context_.config.links)
+    std::ignore = pointer->unset(context_.disk);
   if (is_pending()) std::ignore = switch_.restore_name(ledger_.home_named(ledger_.home));  // or else show() tries
   if (!ledger_.home.empty() || !context_.originals.check_way(ledger_.head, ledger_.path, false)) return;
-  if (const auto earlier = shown()) std::ignore = switch_.adopt(**earlier);
+  if (const auto earlier = shown()) std::ignore = switch_.give_home(**earlier);
   std::ignore = follow_name(context_, account_);
   const std::scoped_lock gate(location_.gate);
   location_.top = ledger_.top();
@@ -56,22 +60,12 @@ Status Installer::approach() {
   return close_door_for_unlinked(context_, history_, history_.recorded_at_name(ledger_));
 }
 
-Status Installer::note_dropped() {
-  const Ledger* before = history_.installed_before(ledger_.head);
-  const auto index = before != nullptr && !ledger_.in_out() ? history_.index_of(*before) : nullptr;
-  if (!index) return {};
-  Status noted = records::note_dropped(context_.disk, context_.config.state, ledger_.head, location_.index->tree,
-                                       before->head, index->tree);
-  return noted || noted.error().kind == Error::Kind::no_space ? Status{} : noted;
-}
-
 bool Installer::is_set_back() const {
   const Status own = records::check_not_set_back(context_.disk, context_.config.state, ledger_.path, ledger_.head);
   return !own && own.error().kind == Error::Kind::damaged;
 }
 
 Status Installer::foretell() {
-  KESTREL_TRY(note_dropped());
   account_.set_arriving(KESTREL_TRY(choose_home(context_, ledger_.head)).name());
   return {};
 }
@@ -109,11 +103,11 @@ Status Installer::show() {
   if (is_pending()) KESTREL_TRY(switch_.restore_name(home));
   const Earlier* real = KESTREL_TRY(shown());
   KESTREL_TRY(switch_.adopt(*real));
-  Status switched = switch_.show(*KESTREL_TRY(shown()), home, location_);
+  Status switched = switch_.show(*KESTREL_TRY(shown()), home);
   unsynced_ = !switched && records::shown_top(context_.disk, ledger_.path) == location_.top;
   shown_.reset();
   KESTREL_TRY(std::move(switched));
-  account_.set_shown(location_.top == ledger_.path ? "" : ledger_.home);
+  account_.set_shown(ledger_.home);
   return {};
 }
 
@@ -145,9 +139,9 @@ Status follow_name(const Context& context, Account& account) {
   if (linked && own && !linked->is_of({}) &&
       (is_gone || (!linked->adopted && linked->serial > ledger.home_named(ledger.home).serial))) {
     account.set_home(linked->name());
-  } else if (is_gone && KESTREL_TRY(exists(context.disk, ledger.path))) {
+  } else if (is_gone && KESTREL_TRY(records::has_name(context.disk, ledger.path))) {
     const bool may_be_own =
-        !linked && own && !records::has_dropped_file(context.disk, context.config.state, ledger.path, ledger);
+        !linked && own && !records::may_be_earlier_copy(context.disk, context.config.state, ledger.path, ledger);
     may_be_own ? account.set_home("") : rebuild(account);
   }
   return {};

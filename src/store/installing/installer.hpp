@@ -22,7 +22,7 @@ class Installer {
   Status foretell();
   // Updates the location and the ledger's place. After a failure both are still right.
   Status place();
-  // Durably. Where there are no links, this moves the tree.
+  // Durably.
   Status show();
   // Whether the tree is placed, and has yet to be shown.
   [[nodiscard]] bool is_pending() const { return account_.ledger().is_pending(); }
@@ -37,7 +37,6 @@ class Installer {
 
  private:
   Result<const Earlier*> shown();
-  Status note_dropped();
   Status move_to(const std::string& top);
   Status sync_place();
 

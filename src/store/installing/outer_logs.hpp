@@ -17,7 +17,7 @@ Status settle_log_copies(const Context& context, const std::string& path, const 
 Status send_logs_after(disk::FileSystem& disk, const std::string& path, const Home& home);
 // Undoes that, before the file goes back.
 Status call_logs_back(disk::FileSystem& disk, const std::string& path, const Home& home);
-// Before a file takes the free name `path`: gives a home to the logs that are left there.
+// Once the name `path` is free: gives a home to the logs that are left there.
 Status clear_logs(const Context& context, const std::string& path);
 
 }  // namespace kestrel::store

@@ -11,6 +11,8 @@
 namespace kestrel::store {
 namespace {
 
+using records::Pointer;
+
 // A link, in a note about the arriving home, that is a copy of the one which a switch takes away.
 constexpr std::string_view kWayBackMemoSuffix = ".back";
 
@@ -20,13 +22,6 @@ Result<std::optional<disk::Kind>> kind_at(disk::FileSystem& disk, const std::str
   const auto found = disk.stat(path);
   if (!found && !disk::means_absent(found.error())) return tl::unexpected(found.error());
   return found ? std::optional(found->kind) : std::nullopt;
-}
-
-// A program saves a file by writing a draft beside it, and renaming that.
-Result<bool> may_be_saved_over(disk::FileSystem& disk, const std::string& link, const Home& linked) {
-  if (KESTREL_TRY(kind_at(disk, linked.top)) == disk::Kind::folder) return false;
-  const std::vector<disk::Entry> beside = KESTREL_TRY(disk.list(disk::parent_of(link)));
-  return std::ranges::count(beside, disk::Kind::file, &disk::Entry::kind) > 0;
 }
 
 }  // namespace
@@ -50,21 +45,25 @@ Status Switch::holding_hook(bool installs, const std::function<Status()>& change
   return changed;
 }
 
-Result<bool> Switch::has_links() {
-  if (has_links_) return *has_links_;
-  const std::string probe = paths::staged(context_.config.out, head_) + std::string(paths::kProbeSuffix);
-  KESTREL_TRY(disk::remove_tree(disk_, probe));
-  const Status made = disk_.make_link(probe, ".");
-  if (!made && !is_unsupported(made)) return tl::unexpected(made.error());
-  if (made) KESTREL_TRY(disk_.remove(probe));
-  return *(has_links_ = made.has_value());
+Result<Switch::Ability> Switch::ability() {
+  if (ability_) return *ability_;
+  const std::string staged = paths::staged(context_.config.out, head_), suffix(paths::kProbeSuffix);
+  const std::array probes{staged + suffix, staged + ".2" + suffix};
+  for (const std::string& probe : probes) KESTREL_TRY(disk::remove_tree(disk_, probe));
+  const Status linked = disk_.make_link(probes[0], ".");
+  Status exchanged = linked ? disk_.make_link(probes[1], ".") : linked;
+  if (exchanged) exchanged = disk_.exchange(probes[0], probes[1]);
+  for (const std::string& probe : probes) KESTREL_TRY(disk::remove_tree(disk_, probe));
+  if (!exchanged && !is_unsupported(exchanged)) return tl::unexpected(exchanged.error());
+  return *(ability_ = exchanged ? Ability::exchanges : linked ? Ability::links : Ability::none);
 }
 
 // A link to a file gives its programs other logs than the real file had, so that file's readers are in no danger.
 Result<Leases> Switch::wait(const std::string& arriving, const std::string& way_out) {
   const std::optional<disk::Kind> kind = KESTREL_TRY(kind_at(disk_, path_));
   const bool moves_files =
-      kind == disk::Kind::folder || (kind == disk::Kind::file && (arriving.empty() || !KESTREL_TRY(has_links())));
+      kind == disk::Kind::folder ||
+      (kind == disk::Kind::file && (arriving.empty() || KESTREL_TRY(ability()) != Ability::exchanges));
   return wait_.pass(arriving, way_out, moves_files);
 }
 
@@ -83,7 +82,9 @@ Status Switch::make_link_in(const Home& way_out, const std::string& text) {
 }
 
 Status Switch::adopt(const Earlier& shown) {
-  if (!can_adopt_ || KESTREL_TRY(kind_at(disk_, path_)) != disk::Kind::folder || !KESTREL_TRY(has_links())) return {};
+  if (!can_adopt_ || KESTREL_TRY(kind_at(disk_, path_)) != disk::Kind::folder ||
+      KESTREL_TRY(ability()) != Ability::exchanges)
+    return {};
   const Home home = KESTREL_TRY(make_way_out(shown));
   Status adopted = make_link_in(home, home.link());
   if (adopted) adopted = disk_.exchange(home.top, path_);
@@ -97,6 +98,27 @@ Status Switch::adopt(const Earlier& shown) {
   return can_adopt_ ? adopted : Status{};
 }
 
+// A lone database with a log is about to be repaired, and leaves then.
+Status Switch::give_home(const Earlier& shown) {
+  if (KESTREL_TRY(kind_at(disk_, path_)).value_or(disk::Kind::link) == disk::Kind::link) return {};
+  if (KESTREL_TRY(ability()) == Ability::exchanges) return adopt(shown);
+  if (shown.top != path_ || KESTREL_TRY(inspect::own_log(disk_, path_))) return {};
+  return holding_hook(false, [&]() -> Status {
+    KESTREL_TRY(wait(""));
+    const Home home = KESTREL_TRY(make_way_out(shown));
+    const Pointer pointer = KESTREL_TRY(pointer_to(home));
+    Status moved = pointer.set(disk_);  // first, so that a crash never leaves the tree with no name
+    if (moved) moved = move_into(home, false);
+    if (!moved && !KESTREL_TRY(exists(disk_, home.top))) KESTREL_TRY(pointer.forget(disk_));
+    KESTREL_TRY(tidy(home));
+    KESTREL_TRY(std::move(moved));
+    KESTREL_TRY(disk_.sync_folder(context_.config.out));
+    context_.outputs.notify(
+        Remark{fmt::format("programs now find {} at {}", head_->name, bundle::shown(pointer.name()))});
+    return point_at(shown, home);
+  });
+}
+
 Status Switch::approach(const Earlier& shown, const std::string& arriving) {
   const auto& lock = context_.config.switch_lock;
   if (lock && !lock->is_free(head_->name)) return held_by_hook();
@@ -105,19 +127,73 @@ Status Switch::approach(const Earlier& shown, const std::string& arriving) {
   return close_door_to_match(context_, head_->name, shown);  // before the new tree lies behind it
 }
 
-Status Switch::show(const Earlier& shown, const Home& home, Location& location) {
+Status Switch::show(const Earlier& shown, const Home& home) {
+  ability_.reset();  // another drive may have come
   return holding_hook(true, [&]() -> Status {
-    if (location.top == path_) KESTREL_TRY(move_top(location, home.top));  // it got there, and the sync failed
-    if (KESTREL_TRY(exists(disk_, path_))) {
-      KESTREL_TRY(close_door_to_match(context_, head_->name, shown));
-      KESTREL_TRY(replace(shown, home));
-    } else {
-      KESTREL_TRY(wait(home.top));
-    }
-    // The leases have ended, or a look at a log that has been left there would wait for the peer itself.
-    if (records::shown_top(disk_, path_) != home.top) KESTREL_TRY(take_free_name(home, location));
-    return disk_.sync_folder(context_.config.out);
+    if (KESTREL_TRY(records::has_name(disk_, path_))) KESTREL_TRY(close_door_to_match(context_, head_->name, shown));
+    return KESTREL_TRY(ability()) == Ability::exchanges ? show_by_link(shown, home) : show_by_pointer(shown, home);
   });
+}
+
+Status Switch::made_anew() const {
+  return failure(Error::Kind::busy, "a program has just made {} anew", bundle::shown(path_));
+}
+
+Status Switch::show_by_link(const Earlier& shown, const Home& home) {
+  if (KESTREL_TRY(exists(disk_, path_))) {
+    KESTREL_TRY(replace(shown, home));
+  } else {
+    KESTREL_TRY(wait(home.top));
+  }
+  if (disk_.read_link(path_) != home.link()) {
+    Status made = disk_.make_link(path_, home.link());
+    if (!made) return made.error().kind == Error::Kind::exists ? made_anew() : made;
+  }
+  KESTREL_TRY(disk_.sync_folder(context_.config.out));
+  const std::optional<Pointer> stale = KESTREL_TRY(Pointer::read(disk_, path_));  // in a copy of another drive's folder
+  return stale ? stale->forget(disk_) : Status{};
+}
+
+Status Switch::show_by_pointer(const Earlier& shown, const Home& home) {
+  const std::optional<Home> linked = KESTREL_TRY(records::linked_home(disk_, path_, head_->name));
+  const Result<std::string> text = disk_.read_link(path_);
+  if (linked && text == linked->link()) {  // as an earlier release made it
+    KESTREL_TRY(point_at(shown, *linked));
+  } else if (KESTREL_TRY(exists(disk_, path_)) && !Pointer::is_fixed_link(text.value_or(""), head_->name)) {
+    KESTREL_TRY(move_away(shown));
+  }
+  if (!KESTREL_TRY(exists(disk_, path_))) KESTREL_TRY(clear_logs(context_, path_));
+  const std::optional<Pointer> last = KESTREL_TRY(Pointer::read(disk_, path_));
+  Leases leases = KESTREL_TRY(wait(home.top));
+  Status changed = [&]() -> Status {
+    if (last && leases.any() && KESTREL_TRY(kind_at(disk_, last->home.top)) == disk::Kind::folder) {
+      KESTREL_TRY(leases.check_unopposed());
+      KESTREL_TRY(last->unset(disk_));  // as in relink_when_quiet
+      KESTREL_TRY(wait_for_quiet(leases, home.top, ""));
+    }
+    leases = {};
+    return point_at(shown, home);
+  }();
+  if (!changed) KESTREL_TRY(restore_name(home));  // before the leases let a program through
+  return changed;
+}
+
+Result<Pointer> Switch::pointer_to(const Home& home) {
+  return Pointer{home, context_.config.links, KESTREL_TRY(ability()) == Ability::links};
+}
+
+Status Switch::point_at(const Earlier& shown, const Home& home) {
+  const Pointer pointer = KESTREL_TRY(pointer_to(home));
+  KESTREL_TRY(pointer.set(disk_));
+  if (KESTREL_TRY(exists(disk_, path_)) && !(pointer.is_in_out && pointer.has_fixed_link(disk_)))
+    KESTREL_TRY(move_away(shown));
+  KESTREL_TRY(disk::remove_tree(disk_, records::origin_memo(path_)));
+  Status made = pointer.make_fixed_link(disk_);
+  if (made || made.error().kind != Error::Kind::exists) return made;
+  if (pointer.is_in_out) return made_anew();
+  return failure(Error::Kind::bad_input,
+                 "programs should find {} at {}, but something else has that name: move it away", head_->name,
+                 bundle::shown(pointer.name()));
 }
 
 // Leaves either the new link at the name, or nothing.
@@ -129,13 +205,11 @@ Status Switch::replace(const Earlier& shown, const Home& home) {
   const Home way_out = KESTREL_TRY(make_way_out(shown));
   const auto change = [&]() -> Status {
     if (has_databases) return relink_when_quiet(way_out, *linked, home);
-    const bool links = KESTREL_TRY(has_links());
-    if (links) KESTREL_TRY(make_link_in(way_out, home.link()));
+    KESTREL_TRY(make_link_in(way_out, home.link()));
     // No sync may come between this and the change, since a program that comes meanwhile undoes that.
     Leases leases = KESTREL_TRY(wait(home.top, way_out.top));
     if (!KESTREL_TRY(exists(disk_, path_))) return {};
     Status copied = copy_logs(context_, path_, way_out);  // an exchange can do without, as it leaves no name free
-    if (!links) return copied ? move_out(way_out, leases) : copied;
     KESTREL_TRY(leases.check_unopposed());
     const std::optional<Home> leaving = KESTREL_TRY(records::linked_home(disk_, path_, head_->name));
     if (Status exchanged = disk_.exchange(way_out.top, path_); !is_unsupported(exchanged)) {
@@ -150,12 +224,8 @@ Status Switch::replace(const Earlier& shown, const Home& home) {
         std::ignore = send_logs_after(disk_, path_, way_out);  // or else the pruning does
       return unopposed;
     }
-    if (leaving && !KESTREL_TRY(may_be_saved_over(disk_, path_, *leaving))) return disk_.rename(way_out.top, path_);
-    KESTREL_TRY(disk_.remove(way_out.top));
-    KESTREL_TRY(std::move(copied));
-    if (!leaving) return move_out(way_out, leases);
-    leases = {};
-    return relink_when_quiet(way_out, *leaving, home);  // one rename would replace a saved file unseen
+    KESTREL_TRY(disk_.remove(way_out.top));  // it is this very name that cannot be exchanged
+    return copied ? move_out(way_out, leases) : copied;
   };
   Status changed = change();
   // A later sync would not make up for one of this home that has failed.
@@ -178,11 +248,7 @@ Status Switch::relink_when_quiet(const Home& way_out, const Home& linked, const 
     KESTREL_TRY(disk_.rename(path_, way_out.top));
     // A power cut could keep the new link, and lose the move of a file that has just been saved.
     if (KESTREL_TRY(kind_at(disk_, way_out.top)) != disk::Kind::link) KESTREL_TRY(disk_.sync_folder(way_out.folder));
-    KESTREL_TRY(leases.outlast_openers());
-    if (leases.any()) {  // a database may have had no lease, as when it has just been made
-      leases = {};
-      KESTREL_TRY(wait(home.top, way_out.top));
-    }
+    KESTREL_TRY(wait_for_quiet(leases, home.top, way_out.top));
     Status made = disk_.make_link(path_, home.link());
     return made || made.error().kind == Error::Kind::exists ? Status{} : made;  // show() says who has the name
   };
@@ -191,7 +257,18 @@ Status Switch::relink_when_quiet(const Home& way_out, const Home& linked, const 
   return relinked;
 }
 
+Status Switch::wait_for_quiet(Leases& leases, const std::string& arriving, const std::string& way_out) {
+  KESTREL_TRY(leases.outlast_openers());
+  if (!leases.any()) return {};
+  leases = {};
+  KESTREL_TRY(wait(arriving, way_out));  // a database may have had no lease, as when it has just been made
+  return {};
+}
+
 Status Switch::restore_name(const Home& home) {
+  const std::optional<Pointer> last = KESTREL_TRY(Pointer::in_use(disk_, path_));
+  if (last && last->home.top != home.top && last->links == context_.config.links && !last->is_followed(disk_))
+    KESTREL_TRY(last->aim(disk_));
   const std::string way_back = home.memo(kWayBackMemoSuffix);
   if (!KESTREL_TRY(exists(disk_, way_back))) return {};
   Status made = disk_.make_link(path_, KESTREL_TRY(disk_.read_link(way_back)));
@@ -218,41 +295,33 @@ Status Switch::move_out(const Home& way_out, Leases& leases) {
   return left;
 }
 
-Status Switch::take_free_name(const Home& home, Location& location) {
-  Status taken = disk_.make_link(path_, home.link());
-  if (is_unsupported(taken)) {
-    taken = clear_logs(context_, path_);
-    if (taken) taken = records::note_origin(disk_, path_, home, head_);
-    if (taken) taken = move_top(location, path_);
-  }
-  if (taken || taken.error().kind != Error::Kind::exists) return taken;
-  return failure(Error::Kind::busy, "a program has just made {} anew", bundle::shown(path_));
+Status Switch::move_into(const Home& way_out, bool is_link) {
+  Leases leases = is_link ? Leases{} : KESTREL_TRY(wait("", way_out.top));
+  KESTREL_TRY(copy_logs(context_, path_, way_out));
+  return move_out(way_out, leases);
 }
 
-Status Switch::move_top(Location& location, const std::string& to) {
-  const std::scoped_lock gate(location.gate);
-  KESTREL_TRY(disk_.rename_to_free(location.top, to));
-  location.top = to;
-  return {};
+Status Switch::move_away(const Earlier& shown) {
+  const bool is_link = KESTREL_TRY(kind_at(disk_, path_)) == disk::Kind::link &&
+                       KESTREL_TRY(records::linked_home(disk_, path_, head_->name));
+  if (!is_link) KESTREL_TRY(wait(""));  // so that a long wait writes nothing
+  const Result<Home> way_out = make_way_out(shown);
+  Status gone = way_out ? move_into(*way_out, is_link) : tl::unexpected(way_out.error());
+  if (way_out) std::ignore = tidy(*way_out);
+  if (!gone && gone.error().kind == Error::Kind::no_space && is_link) gone = disk_.remove(path_);
+  KESTREL_TRY(std::move(gone));
+  return disk_.sync_folder(context_.config.out);
 }
 
 Status Switch::take_away(const Earlier& shown) {
   return holding_hook(false, [&]() -> Status {
     KESTREL_TRY(adopt(shown));
     KESTREL_TRY(close_door_to_match(context_, head_->name, shown));
-    const bool is_link = KESTREL_TRY(records::linked_home(disk_, path_, head_->name)).has_value();
-    if (!is_link) KESTREL_TRY(wait(""));  // so that a long wait writes nothing
-    const Result<Home> way_out = make_way_out(shown);
-    Status gone = [&]() -> Status {
-      const Home home = KESTREL_TRY(way_out);
-      Leases leases = is_link ? Leases{} : KESTREL_TRY(wait("", home.top));
-      KESTREL_TRY(copy_logs(context_, path_, home));
-      return move_out(home, leases);
-    }();
-    if (way_out) std::ignore = tidy(*way_out);
-    if (!gone && gone.error().kind == Error::Kind::no_space && is_link) gone = disk_.remove(path_);
-    KESTREL_TRY(std::move(gone));
-    return disk_.sync_folder(context_.config.out);
+    const std::optional<Pointer> pointer = KESTREL_TRY(Pointer::read(disk_, path_));
+    if (!pointer) return move_away(shown);
+    KESTREL_TRY(pointer->unset(disk_));
+    if (KESTREL_TRY(exists(disk_, path_))) KESTREL_TRY(move_away(shown));
+    return pointer->forget(disk_);
   });
 }
 

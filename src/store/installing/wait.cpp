@@ -151,7 +151,10 @@ Result<Leases> Wait::lease(std::span<const disk::Database> databases, disk::Bars
 Result<Leases> Wait::pass(const std::string& arriving, const std::string& way_out, bool moves_files) {
   holder_.reset();
   const std::string path = disk::join(context_.config.out, name_);
-  const std::optional<Home> linked = KESTREL_TRY(records::linked_home(context_.disk, path, name_));
+  const auto found = context_.disk.stat(path);  // whatever is real there is about to move, even beside a pointer
+  const std::optional<Home> linked = found && found->kind != disk::Kind::link
+                                         ? std::nullopt
+                                         : KESTREL_TRY(records::linked_home(context_.disk, path, name_));
   const std::string top = linked ? linked->top : path;
   const bool draining = linked && is_draining(*linked), known_by_name = !linked || draining;
   closed_.erase(top);

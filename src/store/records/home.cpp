@@ -4,15 +4,15 @@
 
 #include "bundle/names.hpp"
 #include "core/crypto/hash.hpp"
-#include "store/records/dropped.hpp"
+#include "core/disk/in_use.hpp"
+#include "store/records/ledger.hpp"
 #include "store/records/paths.hpp"
+#include "store/records/pointer.hpp"
 
 namespace kestrel::records {
 namespace {
 
 constexpr std::size_t kSerialDigits = 6, kIdDigits = 10, kRandomDigits = 8;
-
-std::string out_of(const Home& home) { return disk::parent_of(disk::parent_of(disk::parent_of(home.folder))); }
 
 bool is_untrusted(disk::FileSystem& disk, const std::string& state, const Home& home) {
   return std::ranges::any_of(disk.list(paths::versions(state)).value_or(std::vector<disk::Entry>{}),
@@ -43,6 +43,8 @@ std::optional<Home> Home::named(const std::string& out, const std::string& bundl
 
 std::string Home::name() const { return disk::name_of(folder); }
 
+std::string Home::out() const { return disk::parent_of(disk::parent_of(disk::parent_of(folder))); }
+
 bool Home::is_of(const bundle::VersionId& version) const { return to_hex(version).starts_with(id_digits); }
 
 std::string Home::link() const {
@@ -51,7 +53,7 @@ std::string Home::link() const {
 }
 
 std::string Home::memo(std::string_view suffix) const {
-  return paths::memos(out_of(*this), disk::name_of(top)) + name() + std::string(suffix);
+  return paths::memos(out(), disk::name_of(top)) + name() + std::string(suffix);
 }
 
 Result<std::vector<Home>> list_homes(disk::FileSystem& disk, const std::string& out, const std::string& bundle_name) {
@@ -71,10 +73,13 @@ Result<std::optional<Home>> linked_home(disk::FileSystem& disk, const std::strin
                                         const std::string& bundle_name) {
   const auto found = disk.stat(path);
   if (!found && !disk::means_absent(found.error())) return tl::unexpected(found.error());
-  if (!found || found->kind != disk::Kind::link) return std::nullopt;
-  const std::string text = KESTREL_TRY(disk.read_link(path));
-  std::optional<Home> home = Home::named(disk::parent_of(path), bundle_name, disk::name_of(disk::parent_of(text)));
-  return home && home->link() == text ? home : std::nullopt;
+  if (found && found->kind == disk::Kind::link) {
+    const std::string text = KESTREL_TRY(disk.read_link(path));
+    std::optional<Home> home = Home::named(disk::parent_of(path), bundle_name, disk::name_of(disk::parent_of(text)));
+    if (home && home->link() == text) return home;
+  }
+  const std::optional<Pointer> pointer = KESTREL_TRY(Pointer::in_use(disk, path));
+  return pointer ? std::optional(pointer->home) : std::nullopt;
 }
 
 std::string shown_top(disk::FileSystem& disk, const std::string& path) {
@@ -84,14 +89,6 @@ std::string shown_top(disk::FileSystem& disk, const std::string& path) {
 
 std::string origin_memo(const std::string& path) {
   return disk::join(paths::workshop(disk::parent_of(path)), "_shown." + disk::name_of(path) + paths::kLabelMark);
-}
-
-Status note_origin(disk::FileSystem& disk, const std::string& path, const Home& home, const bundle::SignedHead& head) {
-  const std::string memo = origin_memo(path);
-  Status noted = disk::replace_file(disk, memo, as_bytes(home.name() + '\n' + std::string(as_text(head.bytes()))));
-  if (noted || noted.error().kind != Error::Kind::no_space) return noted;
-  KESTREL_TRY(disk::remove_tree(disk, memo));
-  return disk.sync_folder(disk::parent_of(memo));
 }
 
 Origin read_origin(disk::FileSystem& disk, const std::string& path) {
@@ -111,10 +108,24 @@ Status check_not_set_back(disk::FileSystem& disk, const std::string& state, cons
                     (home->number <= head->number || (head.is_trusted() && is_untrusted(disk, state, *home)));
   if (is_real && !is_earlier && (!home || home->number <= head->number)) {
     const Result<Ledger> ledger = read_ledger(disk, state, to_hex(head.id()));
-    is_earlier = ledger && has_dropped_file(disk, state, path, *ledger);
+    is_earlier = ledger && may_be_earlier_copy(disk, state, path, *ledger);
   }
   if (!is_earlier) return {};
-  return failure(Error::Kind::damaged, "{} leads to the files of an earlier version", bundle::shown(path));
+  return failure(Error::Kind::damaged, "{} {} the files of an earlier version",
+                 bundle::shown(name_for_programs(disk, path)), is_real ? "may hold" : "leads to");
+}
+
+bool may_be_earlier_copy(disk::FileSystem& disk, const std::string& state, const std::string& path,
+                         const Ledger& ledger) {
+  const bool is_homeless = ledger.in_out() && !ledger.is_pending() && !ledger.home.empty() && !disk.stat(ledger.top());
+  const auto is_own = [&](const std::string& /*file*/, const disk::Stat& stat) {
+    return !ledger.stamps.empty() && stat.modified_ns == *ledger.stamps.rbegin();
+  };
+  if (!is_homeless && disk::any_file(disk, path, is_own)) return false;
+  const Result<bundle::Index> index = read_index(disk, state, ledger.head, SliceHashes::leave);
+  return disk::any_file(disk, path, [&](const std::string& file, const disk::Stat& /*stat*/) {
+    return file != path && (index ? !index->tree.find(file.substr(path.size() + 1)) : is_homeless);
+  });
 }
 
 std::string name_home(std::uint64_t number, std::uint32_t serial, const bundle::VersionId& id, ByteView seed) {

@@ -16,6 +16,8 @@
 
 namespace kestrel::records {
 
+struct Ledger;
+
 struct Home {
   std::string folder, top;
   std::uint64_t number = 0;  // of its version, or 0 if it is adopted
@@ -26,6 +28,7 @@ struct Home {
   // Nothing unless `name` is of the form that homes have.
   static std::optional<Home> named(const std::string& out, const std::string& bundle_name, const std::string& name);
   [[nodiscard]] std::string name() const;
+  [[nodiscard]] std::string out() const;
   [[nodiscard]] bool is_of(const bundle::VersionId& version) const;
   // The text of a link to its top, from the output folder.
   [[nodiscard]] std::string link() const;
@@ -35,24 +38,27 @@ struct Home {
 
 // Oldest first.
 Result<std::vector<Home>> list_homes(disk::FileSystem& disk, const std::string& out, const std::string& bundle_name);
-// The home that the link at `path`, in an output folder, leads to. Nothing if that is no such link.
+// The home that `path`, which is OUT/NAME, leads to: by its link, or by the note about its pointer (see pointer.hpp).
 Result<std::optional<Home>> linked_home(disk::FileSystem& disk, const std::string& path,
                                         const std::string& bundle_name);
 // Where the files are that programs find at `path`, which is OUT/NAME. It follows only the peer's own link.
 std::string shown_top(disk::FileSystem& disk, const std::string& path);
-// Where there are no links, this file says where the tree at `path` came from.
+// Where there are no links, releases 0.3.0 and 0.3.1 moved a tree to OUT/NAME. This file says where the tree at `path`
+// came from.
 std::string origin_memo(const std::string& path);
 struct Origin {
   std::optional<Home> home;
   Bytes head;  // as signed
 };
-// With no room for the note there is none, as with an earlier release.
-Status note_origin(disk::FileSystem& disk, const std::string& path, const Home& home, const bundle::SignedHead& head);
 Origin read_origin(disk::FileSystem& disk, const std::string& path);
-// Fails with `damaged` if `path`, which is OUT/NAME, has the tree of a version that `head` has replaced. That tree
+// Fails with `damaged` if `path`, which is OUT/NAME, may have the tree of a version that `head` has replaced. That tree
 // must never pass for this version's, even with all of its files: the rest would seem to be a user's additions.
 Status check_not_set_back(disk::FileSystem& disk, const std::string& state, const std::string& path,
                           const bundle::SignedHead& head);
+// A real tree has no name that would tell its version. So one with an unsigned file may be a copy of an earlier
+// version, unless it is where the ledger's version was installed, and has a file that was written for that.
+bool may_be_earlier_copy(disk::FileSystem& disk, const std::string& state, const std::string& path,
+                         const Ledger& ledger);
 
 // The name of a home for that version. `number` is 0 for an adoptive one.
 std::string name_home(std::uint64_t number, std::uint32_t serial, const bundle::VersionId& id, ByteView seed);

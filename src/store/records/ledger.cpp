@@ -4,6 +4,7 @@
 #include "store/records/bookmark.hpp"
 #include "store/records/earlier_switch.hpp"
 #include "store/records/paths.hpp"
+#include "store/records/pointer.hpp"
 
 namespace kestrel::records {
 namespace {
@@ -140,14 +141,15 @@ Status learn_placing(disk::FileSystem& disk, const std::string& state, Ledger& l
   return {};
 }
 
-// Where there are no links, the tree has left its home for OUT/NAME.
+// Where there are no links, an earlier release may have moved the tree from its home to OUT/NAME.
 Status learn_showing(disk::FileSystem& disk, Ledger& ledger) {
   const Home home = ledger.home_named(ledger.home);
   const std::optional<Home> linked = KESTREL_TRY(linked_home(disk, ledger.path, ledger.head->name));
   const bool moved = !linked && !KESTREL_TRY(exists(disk, home.top)) && KESTREL_TRY(exists(disk, home.folder)) &&
                      KESTREL_TRY(exists(disk, ledger.path));
-  if (!moved && !(linked && linked->top == home.top)) return {};
+  if (!moved && !(linked && linked->top == home.top && KESTREL_TRY(is_in_reach(disk, ledger.path)))) return {};
   std::ignore = disk.sync_folder(disk::parent_of(ledger.path));
+  if (const auto pointer = KESTREL_TRY(Pointer::in_use(disk, ledger.path))) pointer->sync(disk);
   if (moved) ledger.home.clear();
   ledger.unshown = false;
   ledger.repair = Repair::none;

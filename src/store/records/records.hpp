@@ -38,8 +38,8 @@ class Records {
     kept = 16,
     heritage,
     bookmark,
-    dropped,
-    leftovers,
+    leftovers = 20,  // release 0.3.1 used 19
+    pointer,
     passed = 24
   };
   static constexpr std::size_t kHeaderBytes = 16;

@@ -7,6 +7,7 @@
 #include "bundle/target.hpp"
 #include "store/records/passed.hpp"
 #include "store/records/paths.hpp"
+#include "store/records/pointer.hpp"
 #include "store/records/stuck_list.hpp"
 #include "store/records/trust_files.hpp"
 #include "store/records/versions.hpp"
@@ -73,7 +74,8 @@ void add_word(Versions& versions, const trust::Records& trust, const PeerWord& w
 void mark_if_uncopied(disk::FileSystem& disk, BundleStatus& bundle, bool running) {
   VersionStatus& newest = bundle.newest;
   const std::optional<VersionStatus>& older = bundle.installed ? bundle.installed : bundle.withdrawn;
-  if (!older || newest.place == Place::staged || newest.path == shown_top(disk, older->path) || !disk.stat(older->path))
+  if (!older || newest.place == Place::staged || newest.path == shown_top(disk, older->path) ||
+      has_name(disk, older->path) != true)
     return;
   newest.place = Place::staged;
   newest.origin = std::exchange(newest.path, "");

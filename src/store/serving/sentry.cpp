@@ -3,6 +3,7 @@
 #include "bundle/names.hpp"
 #include "core/disk/files.hpp"
 #include "store/homes/door.hpp"
+#include "store/records/pointer.hpp"
 
 namespace kestrel::store {
 namespace {
@@ -105,7 +106,8 @@ std::string Sentry::find_problem() const {
     return bundle::shown(disk::join(location_.top, location_.index->tree.path(entry)));
   };
   if (!wrong_.empty()) return not_whole(wrong_.begin()->second);
-  if (watcher_.lacks_name()) return not_whole(bundle::shown(path_) + " is missing");
+  if (watcher_.lacks_name())
+    return not_whole(bundle::shown(records::name_for_programs(context_.disk, path_)) + " is missing");
   if (!watcher_.faults().empty()) {
     return not_whole(named(*watcher_.faults().begin()) + " is missing or changed, or has a database's log beside it");
   }
@@ -119,7 +121,8 @@ std::string Sentry::not_whole(const std::string& reason) const {
 
 void Sentry::tell(std::string problem, bool blemished) {
   if (std::exchange(blemished_, blemished) == blemished && problem == problem_) return;
-  context_.outputs.notify(Watched{head_.id(), head_, problem.empty(), blemished, path_});
+  context_.outputs.notify(
+      Watched{head_.id(), head_, problem.empty(), blemished, records::name_for_programs(context_.disk, path_)});
   if (!problem.empty() && problem != problem_) context_.outputs.notify(Remark{problem});
   problem_ = std::move(problem);
 }

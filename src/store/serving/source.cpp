@@ -4,6 +4,7 @@
 #include "core/disk/database_log.hpp"
 #include "core/disk/files.hpp"
 #include "store/records/paths.hpp"
+#include "store/records/pointer.hpp"
 #include "store/records/snapshot.hpp"
 #include "store/shared/guarded.hpp"
 
@@ -286,9 +287,11 @@ Status Source::finish() {
   const std::string name = paths::installed(context_.config.out, account_.version().head());
   if (location_->top == name) set_guard({});
   const bool is_shown = paths::within(location_->top, paths::door(context_.config.out, disk::name_of(name))) &&
-                        records::shown_top(context_.disk, name) == location_->top;
+                        records::shown_top(context_.disk, name) == location_->top &&
+                        records::is_in_reach(context_.disk, name) == true;
   completed_ = was_whole_ = true;
-  context_.outputs.notify(Completed{account_.id(), is_shown ? name : location_->top});
+  context_.outputs.notify(
+      Completed{account_.id(), is_shown ? records::name_for_programs(context_.disk, name) : location_->top});
   return {};
 }
 

@@ -29,12 +29,16 @@ Result<bool> Watcher::step() {
     if (!lock && lock.error().kind == Error::Kind::io) return tl::unexpected(lock.error());
     changed_ns_ = 0;
     KESTREL_TRY(look_for_earlier_tree());  // here, since nothing slow may follow a pass
+    pointer_ = KESTREL_TRY(records::Pointer::in_use(disk_, name_));
     touches_ = 0;
     top_is_wrong_ = false;
   }
   if (!KESTREL_TRY(survey_.step(top_))) return false;
-  const bool astray = is_shown_ && top_ != name_ && records::shown_top(disk_, name_) != top_;
-  lacks_name_ = astray && !KESTREL_TRY(exists(disk_, name_));
+  const bool is_linked = is_shown_ && top_ != name_;
+  const bool is_followed = is_linked && pointer_ && pointer_->home.top == top_ && pointer_->is_followed(disk_);
+  const bool astray = is_linked && !is_followed && records::shown_top(disk_, name_) != top_;
+  lacks_name_ = astray ? !KESTREL_TRY(records::has_name(disk_, name_))
+                       : is_linked && pointer_ && !is_followed && !KESTREL_TRY(records::is_in_reach(disk_, name_));
   if (astray && !lacks_name_) found_.insert(0);
   faults_ = std::exchange(found_, {});
   return true;
@@ -56,7 +60,7 @@ bool Watcher::proves_sound() {
 
 void Watcher::look_at(std::string top, bool is_shown) {
   is_shown_ = is_shown;
-  lacks_name_ = lacks_name_ && is_shown && !disk_.stat(name_);
+  lacks_name_ = lacks_name_ && is_shown && !records::is_in_reach(disk_, name_).value_or(false);
   if (std::exchange(top_, std::move(top)) != top_) forget();
 }
 

@@ -8,6 +8,7 @@
 #include "store/homes/door.hpp"
 #include "store/inspect/proof.hpp"
 #include "store/inspect/survey.hpp"
+#include "store/records/pointer.hpp"
 
 namespace kestrel::store {
 
@@ -69,6 +70,7 @@ class Watcher : private inspect::Survey::Visitor {
   inspect::Proof& proof_;
   std::string name_, top_;
   std::function<bool()> is_set_back_;
+  std::optional<records::Pointer> pointer_;  // as the pass began
   bool is_shown_ = false, lacks_name_ = false;
   inspect::Survey survey_;
   std::set<std::uint32_t> faults_, found_;  // the second in this pass

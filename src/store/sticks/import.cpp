@@ -161,6 +161,7 @@ struct Inbox : store::Outputs {
 store::Config config_for(const ImportRequest& request, const std::string& name) {
   return {.state = request.state,
           .out = request.out,
+          .links = request.links,
           .publisher = request.fleet.publisher,
           .fresh_identity = request.fresh_identity,
           .only_name = name,

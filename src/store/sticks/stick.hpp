@@ -46,6 +46,7 @@ struct ImportRequest {
   std::vector<std::string> only;
   // Called once the exports are open and before anything is written, so that the caller can drop root. May be empty.
   std::function<Status()> opened;
+  std::string links;  // as for store::Config
 };
 
 struct Carried {

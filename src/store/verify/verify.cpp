@@ -15,6 +15,7 @@
 #include "store/inspect/read_back.hpp"
 #include "store/records/bookmark.hpp"
 #include "store/records/paths.hpp"
+#include "store/records/pointer.hpp"
 #include "store/records/report.hpp"
 #include "store/records/versions.hpp"
 #include "store/records/withdrawn_files.hpp"
@@ -179,7 +180,8 @@ struct Subject {
     if (!version || newest.head->withdrawn) return;
     // Programs read what has the name in the output folder, even if the peer serves the version from elsewhere.
     const std::string in_out = disk::join(request.out, version->head->name);
-    const bool moved = !request.out.empty() && (version->place == Place::installed || disk.stat(in_out));
+    const bool moved =
+        !request.out.empty() && (version->place == Place::installed || records::has_name(disk, in_out) == true);
     path = moved ? in_out : version->path;
     top = records::shown_top(disk, path);
     if (const auto found = disk.stat(top)) inode = found->inode;
@@ -192,7 +194,7 @@ struct Subject {
     };
     return key(*this) == key(other);
   }
-  // Where the file system cannot exchange two names, the bundle's is missing for a moment.
+  // The bundle's name may be missing for a moment in a switch.
   [[nodiscard]] bool between_names() const {
     return version && !inode && newest.place == Place::staged && newest.origin.empty() &&
            newest.decoded_bytes == newest.head->total_bytes;
@@ -215,7 +217,7 @@ std::string describe_doubtful(const std::vector<std::string>& paths) {
 Verdict judge(disk::FileSystem& disk, const VerifyRequest& request, const Subject& subject) {
   const records::VersionStatus& newest = subject.newest;
   const bundle::SignedHead& head = subject.path.empty() ? newest.head : subject.version->head;
-  Verdict verdict{.head = *head, .path = subject.path};
+  Verdict verdict{.head = *head, .path = subject.path.empty() ? "" : records::name_for_programs(disk, subject.path)};
   if (head->withdrawn) {
     if (!newest.complete) verdict.problem = kStillHere;
   } else if (newest.place == Place::staged && !newest.origin.empty() &&
@@ -236,6 +238,8 @@ Verdict judge(disk::FileSystem& disk, const VerifyRequest& request, const Subjec
   const bool in_place = subject.version->place >= Place::published && subject.top == subject.version->path;
   if (const Status own = records::check_not_set_back(disk, request.state, subject.path, head); !own && !in_place)
     add_problem(verdict, own.error().message);
+  if (subject.top != subject.path && records::is_in_reach(disk, subject.path) != true)
+    add_problem(verdict, fmt::format("{} does not lead to its files until the peer runs", bundle::shown(verdict.path)));
 
   const Result<bundle::Index> index = records::read_index(disk, request.state, head);
   if (!index) {
@@ -247,7 +251,7 @@ Verdict judge(disk::FileSystem& disk, const VerifyRequest& request, const Subjec
   const OnFlaws on_flaws = [&](std::vector<std::uint32_t> segments) { verdict.flawed = std::move(segments); };
   for (Difference& found :
        compare(disk, subject.top, *index, request.parallel, request.progress, request.pause, on_flaws)) {
-    found.path.replace(0, subject.top.size(), subject.path);
+    found.path.replace(0, subject.top.size(), verdict.path);
     if (found.kind == Difference::Kind::unchecked) {
       if (!std::exchange(unchecked, true)) add_problem(verdict, "not every byte could be checked: " + found.detail);
     } else if (found.kind == Difference::Kind::doubtful) {

@@ -1,0 +1,155 @@
+#include "store/records/pointer.hpp"
+
+#include "bundle/names.hpp"
+#include "store/records/paths.hpp"
+#include "store/records/records.hpp"
+
+namespace kestrel::records {
+namespace {
+
+constexpr std::string_view kPointersFolder = ".current";
+
+// Not in the workshop, which is closed to other users, who may run `verify`.
+std::string note_path(const std::string& path) {
+  return disk::join(disk::parent_of(path), "_link." + disk::name_of(path) + paths::kLabelMark);
+}
+
+std::string path_in_out(const Pointer& it) { return disk::join(it.home.out(), disk::name_of(it.home.top)); }
+
+std::string pointer_path(const Pointer& it) {
+  return disk::join(disk::join(it.links, kPointersFolder), disk::name_of(it.home.top));
+}
+
+std::string draft_path(const Pointer& it) { return pointer_path(it) + paths::kLabelMark; }
+
+std::string fixed_text(const Pointer& it) {
+  const std::string text = fmt::format("{0}/{1}/{1}", kPointersFolder, disk::name_of(it.home.top));
+  return disk::parent_of(it.name()) == it.links ? text : disk::join(it.links, text);
+}
+
+bool is_same_folder(disk::FileSystem& disk, const std::string& one, const std::string& other) {
+  return one == other || disk.resolve(one).value_or(one) == disk.resolve(other).value_or(other);
+}
+
+Status make_draft(disk::FileSystem& disk, const Pointer& it) {
+  if (!disk.stat(it.links)) KESTREL_TRY(disk::make_own_folder(disk, disk::parent_of(it.links), it.links));
+  KESTREL_TRY(disk::make_own_folder(disk, it.links, disk::parent_of(pointer_path(it))));
+  KESTREL_TRY(disk::remove_tree(disk, draft_path(it)));
+  Status made = disk.make_link(draft_path(it), it.home.folder);
+  if (made || made.error().kind != Error::Kind::bad_input) return made;
+  return failure(Error::Kind::bad_input,
+                 "programs reach the bundles in {} by links, which {} cannot hold: give --links a folder on the "
+                 "system's own disk",
+                 bundle::shown(it.home.out()), bundle::shown(it.links));
+}
+
+Status use_draft(disk::FileSystem& disk, const Pointer& it) {
+  KESTREL_TRY(disk.rename(draft_path(it), pointer_path(it)));
+  return disk.sync_folder(disk::parent_of(pointer_path(it)));
+}
+
+}  // namespace
+
+Result<std::optional<Pointer>> Pointer::read(disk::FileSystem& disk, const std::string& path) {
+  constexpr std::uint64_t kNoteBytesMax = 8192;
+  if (!KESTREL_TRY(exists(disk, note_path(path)))) return std::nullopt;
+  const Result<Bytes> note = disk::read_file(disk, note_path(path), kNoteBytesMax);
+  if (!note && note.error().kind == Error::Kind::io) return tl::unexpected(note.error());
+  const std::optional<ByteView> body = note ? Records(Records::Kind::pointer).parse(*note) : std::nullopt;
+  if (!body) return std::nullopt;
+  Reader in(*body);
+  std::optional<Home> home = Home::named(disk::parent_of(path), disk::name_of(path), std::string(as_text(in.sized())));
+  std::string links(as_text(in.sized()));
+  const bool is_in_out = in.varint(1) == 1;
+  if (!home || !in.done()) return std::nullopt;
+  return Pointer{std::move(*home), std::move(links), is_in_out};
+}
+
+Result<std::optional<Pointer>> Pointer::in_use(disk::FileSystem& disk, const std::string& path) {
+  std::optional<Pointer> pointer = KESTREL_TRY(read(disk, path));
+  if (!pointer || !KESTREL_TRY(exists(disk, path))) return pointer;
+  const Result<std::string> text = disk.read_link(path);
+  if (!text && text.error().kind == Error::Kind::io) return tl::unexpected(text.error());
+  // The note about an earlier release's tree is written before that moves to its home.
+  const bool is_used = text ? is_fixed_link(*text, disk::name_of(path))
+                            : !pointer->is_in_out && KESTREL_TRY(exists(disk, pointer->home.top));
+  return is_used ? pointer : std::nullopt;
+}
+
+bool Pointer::is_fixed_link(const std::string& text, const std::string& bundle_name) {
+  return ('/' + text).ends_with(fmt::format("/{0}/{1}/{1}", kPointersFolder, bundle_name));
+}
+
+std::string Pointer::name() const { return disk::join(is_in_out ? home.out() : links, disk::name_of(home.top)); }
+
+bool Pointer::has_fixed_link(disk::FileSystem& disk) const { return disk.read_link(name()) == fixed_text(*this); }
+
+bool Pointer::is_followed(disk::FileSystem& disk) const {
+  return has_fixed_link(disk) && is_same_folder(disk, disk.read_link(pointer_path(*this)).value_or(""), home.folder) &&
+         (is_in_out || !disk.stat(path_in_out(*this)));
+}
+
+void Pointer::sync(disk::FileSystem& disk) const {
+  for (const std::string& path : {pointer_path(*this), name()}) std::ignore = disk.sync_folder(disk::parent_of(path));
+}
+
+Status Pointer::set(disk::FileSystem& disk) const {
+  KESTREL_TRY(make_draft(disk, *this));
+  // Programs that still use a former LINKS must find nothing there, rather than an old version.
+  if (const auto last = KESTREL_TRY(read(disk, path_in_out(*this))); last && !is_same_folder(disk, last->links, links))
+    std::ignore = last->unset(disk);  // it may be another machine's
+  Bytes body, framed;
+  Writer out(body);
+  out.sized(as_bytes(home.name()));
+  out.sized(as_bytes(links));
+  out.varint(is_in_out ? 1 : 0);
+  Records(Records::Kind::pointer).append(framed, body);
+  KESTREL_TRY(disk::replace_file(disk, note_path(path_in_out(*this)), framed));
+  return use_draft(disk, *this);
+}
+
+Status Pointer::aim(disk::FileSystem& disk) const {
+  KESTREL_TRY(make_draft(disk, *this));
+  return use_draft(disk, *this);
+}
+
+Status Pointer::make_fixed_link(disk::FileSystem& disk) const {
+  const bool is_new = !has_fixed_link(disk);
+  if (is_new) KESTREL_TRY(disk.make_link(name(), fixed_text(*this)));
+  Status synced = disk.sync_folder(disk::parent_of(name()));
+  if (is_new && !synced && has_fixed_link(disk))
+    std::ignore = disk.remove(name());  // only making it again can help now
+  return synced;
+}
+
+Status Pointer::unset(disk::FileSystem& disk) const {
+  const std::string pointer = pointer_path(*this);
+  if (!KESTREL_TRY(exists(disk, disk::parent_of(pointer)))) return {};
+  if (KESTREL_TRY(exists(disk, pointer)) &&
+      is_same_folder(disk, disk::parent_of(KESTREL_TRY(disk.read_link(pointer))), disk::parent_of(home.folder)))
+    KESTREL_TRY(disk.remove(pointer));
+  return disk.sync_folder(disk::parent_of(pointer));
+}
+
+Status Pointer::forget(disk::FileSystem& disk) const {
+  KESTREL_TRY(unset(disk));
+  const std::string note = note_path(path_in_out(*this));
+  for (const std::string& path : {note + ".new", note}) KESTREL_TRY(disk::remove_tree(disk, path));
+  return disk.sync_folder(home.out());
+}
+
+Result<bool> has_name(disk::FileSystem& disk, const std::string& path) {
+  return KESTREL_TRY(exists(disk, path)) || KESTREL_TRY(Pointer::read(disk, path));
+}
+
+Result<bool> is_in_reach(disk::FileSystem& disk, const std::string& path) {
+  const std::optional<Pointer> pointer = KESTREL_TRY(Pointer::in_use(disk, path));
+  return pointer ? pointer->is_followed(disk) : exists(disk, path);
+}
+
+std::string name_for_programs(disk::FileSystem& disk, const std::string& path) {
+  const std::optional<Pointer> pointer = Pointer::in_use(disk, path).value_or(std::nullopt);
+  return pointer ? pointer->name() : path;
+}
+
+}  // namespace kestrel::records
