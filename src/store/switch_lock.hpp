@@ -2,6 +2,7 @@
 #pragma once
 
 #include "bundle/head.hpp"
+#include "core/disk/file_system.hpp"
 
 namespace kestrel::store {
 
@@ -14,6 +15,8 @@ class SwitchLock {
   virtual void unlock(const bundle::SignedHead& head, bool installed) = 0;
   // Only a forecast of `try_lock`.
   [[nodiscard]] virtual bool is_free(const std::string& name) const = 0;
+  // The store has given one of the bundle's files another name, between these two looks at it.
+  virtual void note_link(const std::string& name, const disk::Stat& before, const disk::Stat& after) = 0;
 };
 
 }  // namespace kestrel::store

@@ -26,7 +26,7 @@ class Program final : private sim::Tap {
     machine.proof = [this](const bundle::SignedHead& head, const std::string& path) {
       return copy_.emplace(storage.config.state, head, path).prove(storage.disk);
     };
-    machine.check = [this] { return copy_->check_unchanged(storage.disk); };
+    machine.check = [this] { return copy_->check_unchanged(storage.disk, {.own_links = machine.hold->own_links()}); };
   }
 
   void start() { start(Options{}); }

@@ -242,6 +242,19 @@ TEST_F(RunnerTest, NorIfItsDriveWasAwayMeanwhile) {
   EXPECT_THAT(machine.events, ElementsAre("maps 1: 0"));
 }
 
+TEST_F(RunnerTest, ARunInDoubtNeverCountsAndTheThirdInARowIsAFailure) {
+  machine.check = [] { return Status(failure(Error::Kind::busy, "the mounts changed")); };
+  complete(kMaps);
+  while (standing() == Obstacle::hook_running && machine.runs.size() < 9) machine.run_for(100ms);
+  EXPECT_THAT(machine.runs, SizeIs(3));
+  machine.run_for(1h);
+  EXPECT_EQ(standing(), Obstacle::hook_failed);
+  EXPECT_THAT(machine.events, IsEmpty());
+  machine.check = [] { return Status{}; };
+  machine.run_for(1h);
+  EXPECT_THAT(machine.events, ElementsAre("maps 1: 0"));
+}
+
 TEST_F(RunnerTest, ASuccessIsNotRepeatedBecauseItsRecordCannotBeRead) {
   complete(kMaps);
   machine.run_for(1min);

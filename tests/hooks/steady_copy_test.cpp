@@ -29,8 +29,7 @@ class SteadyCopyTest : public testing::Test {
   std::optional<verify::SteadyCopy> copy;
 };
 
-TEST_F(SteadyCopyTest, LinksAndNewFilesAreNoChangeAndNorIsASwitchOfTheName) {
-  must(disk.make_hard_link("/second/shared", "/first/dosage"));
+TEST_F(SteadyCopyTest, NewFilesAreNoChangeAndNorIsASwitchOfTheName) {
   disk.put("/first/cache", as_bytes("anything"));
   must(disk.remove("/maps"));
   must(disk.make_link("/maps", "second"));
@@ -48,6 +47,24 @@ TEST_F(SteadyCopyTest, AWriteIsOneThoughItIsUndone) {
 TEST_F(SteadyCopyTest, SoIsAWriteThatPutsTheDateBack) {
   disk.edit("/first/dosage", 0, as_bytes("ten"), true);
   EXPECT_FALSE(copy->check_unchanged(disk));
+}
+
+TEST_F(SteadyCopyTest, SoIsALinkUnlessTheStoreMadeItAndNothingElseHappened) {
+  verify::Meanwhile meanwhile;
+  const auto link = [&](const std::string& path) {
+    const disk::Stat before = must(disk.stat("/first/dosage"));
+    disk.advance_clock(1s);
+    must(disk.make_hard_link(path, "/first/dosage"));
+    meanwhile.own_links[{before.inode, before.changed_ns}] = must(disk.stat(path)).changed_ns;
+  };
+  link("/second/one");
+  link("/second/two");
+  EXPECT_FALSE(copy->check_unchanged(disk));
+  EXPECT_TRUE(copy->check_unchanged(disk, meanwhile));
+  disk.advance_clock(1s);
+  disk.edit("/first/dosage", 0, as_bytes("two"), true);
+  link("/second/three");
+  EXPECT_FALSE(copy->check_unchanged(disk, meanwhile));
 }
 
 TEST_F(SteadyCopyTest, SoIsARemoval) {

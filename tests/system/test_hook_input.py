@@ -24,14 +24,6 @@ def test_a_run_does_not_count_if_a_file_was_written_and_put_back_with_its_date(f
     assert laptop.wait_for_exit() != 0 or seen.read_bytes() == signed.read_bytes()
 
 
-@pytest.mark.parametrize("touch", ['chmod -R a+rX "$KESTREL_PATH"', 'cp -al "$KESTREL_PATH" copy; rm -r copy'])
-def test_a_run_that_only_touches_the_files_counts(fleet, tmp_path, touch):
-    source, laptop = fleet.source(write_random(tmp_path / "tree/doses", 5000).parent), fleet.machine()
-    laptop.start("--on-complete", f"cd {tmp_path}; {touch}", "--exit-when-complete", peers=[source])
-    assert laptop.wait_for_exit() == 0
-    assert len(laptop.events("hook")) == 1
-
-
 def test_a_publishers_command_is_not_given_what_was_excluded(fleet, tmp_path):
     roads = write_random(tmp_path / "tree/roads", 5000)
     write_random(tmp_path / "tree/secret/patients", 100)

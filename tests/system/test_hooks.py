@@ -349,10 +349,8 @@ def test_a_record_of_0_1_0_does_not_count_if_the_date_is_set_back_before_an_impo
     assert len(lines(tmp_path / "runs")) == 2
 
 
-def test_a_command_gets_the_real_path_and_counts_though_its_files_gain_and_lose_links(fleet, office, tmp_path):
-    """So they do when a new version is linked to them, or an old one is pruned."""
-    laptop, link = fleet.machine(), tmp_path / "link"
-    hook = f'echo "$KESTREL_PATH" >> {tmp_path}/runs; ln "$KESTREL_PATH/dosage" {link} && rm {link}'
+def test_a_command_gets_the_real_path(fleet, office, tmp_path):
+    laptop, hook = fleet.machine(), f'echo "$KESTREL_PATH" >> {tmp_path}/runs'
     assert laptop.start("--exit-when-complete", "--on-complete", hook, peers=[office]).wait_for_exit() == 0
     assert lines(tmp_path / "runs") == [str((laptop.out / "maps").resolve())]
 

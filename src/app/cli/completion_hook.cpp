@@ -47,10 +47,11 @@ Result<Value> examine(const std::shared_ptr<verify::SteadyCopy>& copy,
 CompletionHook::CompletionHook(std::string command, std::string state, hooks::Hold& hold, Screen& screen, Report report)
     : command_(std::move(command)),
       state_(std::move(state)),
+      hold_(hold),
       screen_(screen),
       report_(std::move(report)),
       sync_log_(hooks::Records(disk_, state_).syncs_path()) {
-  driver_.post([this, &hold] { drive(hold); });
+  driver_.post([this] { drive(); });
 }
 
 CompletionHook::~CompletionHook() {
@@ -86,10 +87,10 @@ void CompletionHook::on_tick(const std::vector<node::BundleStatus>& bundles) {
 
 // ---- On the driver's thread ----
 
-void CompletionHook::drive(hooks::Hold& hold) {
+void CompletionHook::drive() {
   earlier_syncs_ = host::DiskSync::take_over(sync_log_);
   hooks::Ports& ports = *this;
-  runner_.emplace(command_, host::random_seed(), hooks::Records(disk_, state_), hold, ports);
+  runner_.emplace(command_, host::random_seed(), hooks::Records(disk_, state_), hold_, ports);
   host::Waiter waiter;
   waiter.add(mailbox_.fd());
   for (Time deadline = kNever; !closing_ || !runner_->has_stopped();) {
@@ -133,7 +134,10 @@ void CompletionHook::let_go() {
   const auto wait = [this] {
     mounts_.emplace(copy_->tree());
     child_->send_line();
-    while (!child_->has_ended()) mounts_->await_change();
+    while (!child_->has_ended()) {
+      mounts_->await_change();
+      copy_->keep_watch();
+    }
     mounts_->finish();
     const int code = child_->wait().code;
     log_relays_.settle();
@@ -144,10 +148,11 @@ void CompletionHook::let_go() {
 
 void CompletionHook::check_unchanged() {
   const auto check = [this]() -> Status {
-    const Status unchanged = examine(copy_, &verify::SteadyCopy::check_unchanged, mounts_->changed());
+    const verify::Meanwhile meanwhile{mounts_->changed(), hold_.own_links()};
+    const Status unchanged = examine(copy_, &verify::SteadyCopy::check_unchanged, meanwhile);
     if (!unchanged) return failure(Error::Kind::damaged, "{}", unchanged.error().message);
     if (!mounts_->has_missed_any()) return {};
-    return failure(Error::Kind::busy, "a mount came and went too fast to see whether it covered the files");
+    return failure(Error::Kind::busy, "the mounts changed and left no trace, so one may have covered the files");
   };
   send_errand(check, &hooks::Runner::on_checked);
 }

@@ -32,7 +32,7 @@ class CompletionHook final : private hooks::Ports {
   void on_tick(const std::vector<node::BundleStatus>& bundles);
 
  private:
-  void drive(hooks::Hold& hold);
+  void drive();
   // Does the work on the errands' thread, and gives its result to the Runner.
   template <class Work, class Answer>
   void send_errand(Work work, Answer answer);
@@ -50,6 +50,7 @@ class CompletionHook final : private hooks::Ports {
   void warn(const std::string& message) override { screen_.warn(message); }
 
   const std::string command_, state_;
+  hooks::Hold& hold_;
   Screen& screen_;
   Report report_;
   host::Mailbox mailbox_;

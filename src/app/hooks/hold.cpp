@@ -20,6 +20,12 @@ void Hold::take_over(const std::string& name, Time began) {
 void Hold::release() {
   const std::scoped_lock lock(mutex_);
   until_ = kLongAgo;
+  own_links_.clear();
+}
+
+verify::OwnLinks Hold::own_links() const {
+  const std::scoped_lock lock(mutex_);
+  return own_links_;
 }
 
 bool Hold::try_lock(const std::string& name) {
@@ -38,6 +44,12 @@ void Hold::unlock(const bundle::SignedHead& head, bool installed) {
 bool Hold::is_free(const std::string& name) const {
   const std::scoped_lock lock(mutex_);
   return !holds(name);
+}
+
+void Hold::note_link(const std::string& name, const disk::Stat& before, const disk::Stat& after) {
+  const std::scoped_lock lock(mutex_);
+  if (holds(name) && after.changed_ns > before.changed_ns)
+    own_links_[{before.inode, before.changed_ns}] = after.changed_ns;
 }
 
 }  // namespace kestrel::hooks

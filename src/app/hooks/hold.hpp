@@ -8,6 +8,7 @@
 
 #include "core/base/time.hpp"
 #include "store/switch_lock.hpp"
+#include "store/verify/steady_copy.hpp"
 
 namespace kestrel::hooks {
 
@@ -24,10 +25,13 @@ class Hold : public store::SwitchLock {
   // For a command that has outlived its peer. Before the store opens.
   void take_over(const std::string& name, Time began);
   void release();
+  // Those that the store has made since the hold was taken, as it does for the next version.
+  [[nodiscard]] verify::OwnLinks own_links() const;
 
   bool try_lock(const std::string& name) override;
   void unlock(const bundle::SignedHead& head, bool installed) override;
   [[nodiscard]] bool is_free(const std::string& name) const override;
+  void note_link(const std::string& name, const disk::Stat& before, const disk::Stat& after) override;
 
  private:
   [[nodiscard]] bool holds(const std::string& name) const { return name == name_ && clock_() < until_; }
@@ -36,6 +40,7 @@ class Hold : public store::SwitchLock {
   mutable std::mutex mutex_;
   std::string name_;
   Time until_ = kLongAgo;
+  verify::OwnLinks own_links_;
   std::set<std::string> switching_;
   std::map<std::string, bundle::SignedHead> installed_;  // last, by this process
 };

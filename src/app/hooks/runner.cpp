@@ -212,19 +212,11 @@ void Runner::on_exit(Time now, int code) {
 void Runner::on_checked(Time now, const Status& unchanged) {
   Turn turn = end_turn();
   Job& job = *turn.job;
-  const bool is_unsure = !unchanged && unchanged.error().kind == Error::Kind::busy;
-  if ((!unchanged && !is_unsure) || job.disturbed) {
+  if (!unchanged || job.disturbed) {
     save_ending(job, false);
-    return fail(
-        now, job,
-        "its run does not count: " + (unchanged ? "the copy was not whole all the while" : unchanged.error().message));
-  }
-  // Twice in a row, it is the way of this command or machine, as with a remount that changes nothing.
-  job.in_doubt = is_unsure && !job.in_doubt;
-  if (job.in_doubt) {
-    save_ending(job, false);
-    job.due = now;
-    return warn(job, unchanged.error().message + ". It will run once more");
+    const std::string cause = unchanged ? "the copy was not whole all the while" : unchanged.error().message;
+    return fail(now, job, "its run does not count: " + cause,
+                !unchanged && unchanged.error().kind == Error::Kind::busy);
   }
   turn.sync->begin(turn.job->attempts.run_name());  // or a power cut could keep the record and lose the work
   successes_.push_back({std::move(turn), now, now});
@@ -276,12 +268,11 @@ bool Runner::settle(Time now, Success& success) {
   return false;
 }
 
-void Runner::fail(Time now, Job& job, std::string_view reason) {
-  job.in_doubt = false;
+void Runner::fail(Time now, Job& job, std::string_view reason, bool may_be_sound) {
   job.failed_at = std::min(job.failed_at, now);
   job.pause = std::clamp(2 * job.pause, kFirstPause, kPauseMax);
   job.due = now + job.pause;
-  report(job, Obstacle::hook_failed);
+  report(job, may_be_sound && job.pause <= 2 * kFirstPause ? Obstacle::hook_running : Obstacle::hook_failed);
   if (job_of(job.head->name).get() != &job) return warn(job, reason);
   warn(job, fmt::format("{}. It will run again {}", reason,
                         stopping_ ? "at the next start" : "in " + duration_text(job.pause)));

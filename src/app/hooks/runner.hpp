@@ -33,8 +33,8 @@ class Ports {
   // Answered by on_exit.
   virtual void let_go() = 0;
   virtual void abandon() = 0;
-  // Finds out whether the tree has been written since it was proven. Answered by on_checked, with `busy` if
-  // nothing shows, but the machine was too busy to be sure.
+  // Finds out whether the tree has been changed since it was proven. Answered by on_checked, with `busy` if
+  // nothing shows, but something happened on the machine that may have concerned it.
   virtual void check_unchanged() = 0;
 
   // Before a run. `resumes` says that an earlier peer has run the command since the machine started.
@@ -51,9 +51,9 @@ class Ports {
 };
 
 // A run counts if it began on a tree whose every byte was right, exited with 0 without any of those files having been
-// written, and has its own writes on the disk. Any other is repeated, after a pause or at the next start. A command
-// that takes the machine down looks just like one that a power cut ends, so after a few such runs in a row it is left
-// failed. A version that is replaced, withdrawn or found untrusted while it waits is skipped.
+// changed or in doubt, and has its own writes on the disk. Any other is repeated, after a pause or at the next start. A
+// command that takes the machine down looks just like one that a power cut ends, so after a few such runs in a row it
+// is left failed. A version that is replaced, withdrawn or found untrusted while it waits is skipped.
 class Runner {
  public:
   static constexpr Duration kFirstPause = 2s, kPauseMax = 15min;
@@ -93,7 +93,6 @@ class Runner {
     bool flawed = false;                 // its last turn found the copy wrong, and ran nothing
     bool in_repair = false;              // the peer itself says that the copy is not whole
     bool disturbed = false;              // it has found damage, or lost the drive, since the command began
-    bool in_doubt = false;               // its last run is repeated only to be sure
     bool succeeded = false;
     std::string home;         // of the copy, at its last turn
     Time failed_at = kNever;  // first, in this process
@@ -121,7 +120,8 @@ class Runner {
   void note_own_exit();
   // Returns whether that is the end of it.
   bool settle(Time now, Success& success);
-  void fail(Time now, Job& job, std::string_view reason);
+  // A run that `may_be_sound` does not count either, but the first few are reported as a command that has yet to end.
+  void fail(Time now, Job& job, std::string_view reason, bool may_be_sound = false);
 
   [[nodiscard]] std::shared_ptr<Job> job_of(const std::string& name) const;
   void report(const Job& job, census::Obstacle standing);

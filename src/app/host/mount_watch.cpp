@@ -4,7 +4,6 @@
 #include <poll.h>
 
 #include "app/host/clock.hpp"
-#include "app/host/mounts.hpp"
 #include "store/records/paths.hpp"
 
 namespace kestrel::host {
@@ -20,8 +19,12 @@ constexpr int kReadsMax = 10;
 MountWatch::MountWatch(std::string tree)
     : tree_(std::move(tree)),
       news_(::open("/proc/self/mountinfo", O_RDONLY | O_CLOEXEC)),
-      table_(read_steady_table()),
-      looked_at_(now()) {}
+      table_(parse_mounts(read_mount_table())),
+      looked_at_(now()) {
+  // The table may show a change already that is yet to be announced.
+  look({});
+  has_missed_any_ = false;
+}
 
 void MountWatch::await_change() { look(kMoment); }
 
@@ -35,32 +38,33 @@ bool MountWatch::has_news(Duration patience) const {
   return uninterrupted([&] { return ::poll(&news, 1, static_cast<int>(patience / 1ms)); }) > 0;
 }
 
-// Or a change that it shows already would be announced afterwards, and seem to have left no trace.
-std::string MountWatch::read_steady_table() const {
-  std::string table = read_mount_table();
-  for (int reads = 1; reads < kReadsMax && has_news({}); ++reads) table = read_mount_table();
-  return table;
-}
-
-MountWatch::Layers MountWatch::layers_in(const std::string& table) const {
-  std::vector<Mount> mounts = parse_mounts(table);
+MountWatch::Layers MountWatch::layers_in(std::vector<Mount> mounts) const {
   std::erase_if(mounts, [&](const Mount& mount) { return !records::paths::overlap(mount.point, tree_); });
   Layers layers;
   for (const Mount& mount : without_self_binds(mounts)) layers.emplace(mount.point, mount.device, mount.root);
   return layers;
 }
 
-void MountWatch::look(Duration patience) {
-  const Time last = std::exchange(looked_at_, now());
-  if (!has_news(patience)) return;
-  const std::string before = std::exchange(table_, read_steady_table());
-  // A mount that has gone and come back may have another number, and another place in the table.
-  has_missed_any_ |=
-      std::ranges::is_permutation(parse_mounts(table_), parse_mounts(before)) || now() - last > kBreakMax;
+bool MountWatch::read_table() {
+  const std::vector<Mount> before = std::exchange(table_, parse_mounts(read_mount_table()));
   Layers differing;
   std::ranges::set_symmetric_difference(layers_in(before), layers_in(table_),
                                         std::inserter(differing, differing.end()));
   for (const auto& [point, device, root] : differing) changed_.insert(point);
+  // A mount that has gone and come back may have another number, and another place in the table.
+  return !std::ranges::is_permutation(table_, before);
+}
+
+// Each announcement needs a change that shows. One that came during the last read has shown there already.
+void MountWatch::look(Duration patience) {
+  bool has_shown = false;
+  for (int reads = 0;; ++reads) {
+    const Time last = std::exchange(looked_at_, now());
+    if (!has_news(reads == 0 ? patience : Duration{})) return;
+    const bool had_shown = std::exchange(has_shown, read_table());
+    has_missed_any_ |= !(has_shown || had_shown) || now() - last > kBreakMax;
+    if (reads == kReadsMax) return;
+  }
 }
 
 }  // namespace kestrel::host

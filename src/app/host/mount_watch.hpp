@@ -6,6 +6,7 @@
 #include <tuple>
 
 #include "app/host/fd.hpp"
+#include "app/host/mounts.hpp"
 #include "core/base/time.hpp"
 
 namespace kestrel::host {
@@ -29,13 +30,14 @@ class MountWatch {
   using Layers = std::set<std::tuple<std::string, std::string, std::string>>;  // point, device and root
 
   [[nodiscard]] bool has_news(Duration patience) const;
-  [[nodiscard]] std::string read_steady_table() const;
-  [[nodiscard]] Layers layers_in(const std::string& table) const;
+  [[nodiscard]] Layers layers_in(std::vector<Mount> mounts) const;
+  // Returns whether it differs from the last.
+  bool read_table();
   void look(Duration patience);
 
   std::string tree_;
   Fd news_;
-  std::string table_;
+  std::vector<Mount> table_;
   Time looked_at_;
   std::set<std::string> changed_;
   bool has_missed_any_ = false;

@@ -54,7 +54,7 @@ std::vector<Mount> parse_mounts(std::string_view text) {
     const bool shut_down = has(",emergency_ro,") || has(",shutdown,");
     mounts.push_back({words[2], unescaped(words[3]), unescaped(words[4]), dash[1], dash[2], words[5].starts_with("ro"),
                       has(",ro,") || shut_down, words.back(), shut_down,
-                      std::any_of(words.begin() + 6, dash, names_master)});
+                      std::any_of(words.begin() + 6, dash, names_master), words[5]});
   }
   return mounts;
 }

@@ -17,6 +17,7 @@ struct Mount {
   std::string options;          // of the file system
   bool shut_down = false;       // the disk says that a fault has made it read-only. Many do not
   bool follows = false;         // it is a slave of a mount elsewhere, as a service's are of the machine's
+  std::string flags;            // of this mount, such as nosuid
 
   // Of a disk of this machine's own, as opposed to a share, memory or the kernel's tables.
   [[nodiscard]] bool is_local_disk() const;

@@ -15,11 +15,13 @@ namespace {
 
 namespace fs = std::filesystem;
 
+constexpr std::uint32_t kOfContents = IN_MODIFY | IN_CLOSE_WRITE | IN_MOVED_FROM | IN_DELETE;
+
 using Watches = std::map<int, std::string>;  // their paths
 
 std::optional<Watches> watch_all(int events, const std::string& top) {
   Watches watches;
-  const auto add = [&](const std::string& path, std::uint32_t of_contents = IN_MODIFY | IN_MOVED_FROM | IN_DELETE) {
+  const auto add = [&](const std::string& path, std::uint32_t of_contents = kOfContents) {
     const int watch = ::inotify_add_watch(events, path.c_str(), of_contents | IN_MOVE_SELF | IN_DONT_FOLLOW);
     if (watch >= 0) watches.emplace(watch, path);
     return watch >= 0;
@@ -37,20 +39,19 @@ std::optional<Watches> watch_all(int events, const std::string& top) {
   return error ? std::nullopt : std::optional(std::move(watches));
 }
 
-std::optional<verify::Changes> read_changes(int events, const Watches& watches) {
-  verify::Changes changes;
+// Returns false once events have been lost.
+bool read_changes(int events, const Watches& watches, verify::Changes& changes) {
   std::string batch(64 << 10, '\0');
   for (ssize_t size = 0; (size = ::read(events, batch.data(), batch.size())) > 0;) {
     inotify_event event{};
     for (std::size_t at = 0; at < static_cast<std::size_t>(size); at += sizeof event + event.len) {
       std::memcpy(&event, &batch[at], sizeof event);
-      if (!watches.contains(event.wd)) return std::nullopt;  // the queue has overflowed
+      if (!watches.contains(event.wd)) return false;  // the queue has overflowed
       const std::string path = disk::join(watches.at(event.wd), event.len == 0 ? "" : &batch[at + sizeof event]);
-      if ((event.mask & IN_MODIFY) != 0) changes.written.insert(path);
-      if ((event.mask & (IN_MOVED_FROM | IN_MOVE_SELF | IN_DELETE | IN_UNMOUNT)) != 0) changes.removed.insert(path);
+      ((event.mask & IN_CLOSE_WRITE) != 0 ? changes.closed : changes.disturbed).insert(path);
     }
   }
-  return changes;
+  return true;
 }
 
 }  // namespace
@@ -59,7 +60,10 @@ verify::ReadChanges watch_writes(const std::string& top) {
   const auto events = std::make_shared<Fd>(::inotify_init1(IN_NONBLOCK | IN_CLOEXEC));
   std::optional<Watches> watches = watch_all(events->get(), top);
   if (!watches) return {};
-  return [events, watches = std::move(*watches)] { return read_changes(events->get(), watches); };
+  return [events, watches = std::move(*watches), changes = verify::Changes{}, is_whole = true]() mutable {
+    is_whole = is_whole && read_changes(events->get(), watches, changes);
+    return is_whole ? &changes : nullptr;
+  };
 }
 
 }  // namespace kestrel::host

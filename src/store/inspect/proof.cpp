@@ -17,11 +17,15 @@ std::uint32_t content_digest(disk::Stat stat) {
 
 }  // namespace
 
-bool times_show_writes(disk::FileSystem& disk, const std::string& top, const bundle::Tree& tree) {
-  if (disk.may_lack_modes(top) || tree.total_bytes() == 0) return false;
+std::optional<bool> hides_mapped_writes(disk::FileSystem& disk, const std::string& top, const bundle::Tree& tree) {
+  if (tree.total_bytes() == 0) return std::nullopt;
   const auto file = bundle::open_entry(disk, top, tree, tree.slices(0, 1).front().entry, disk::Access::read);
-  if (!file || (*file)->hides_mapped_writes()) return false;
-  const disk::Stat own = (*file)->stat().value_or(disk::Stat{});
+  return file ? std::optional((*file)->hides_mapped_writes()) : std::nullopt;
+}
+
+bool times_show_writes(disk::FileSystem& disk, const std::string& top, const bundle::Tree& tree) {
+  if (disk.may_lack_modes(top) || hides_mapped_writes(disk, top, tree).value_or(true)) return false;
+  const disk::Stat own = disk.stat(disk::join(top, tree.path(tree.slices(0, 1).front().entry))).value_or(disk::Stat{});
   // One whole second may be chance, so the folders above it are asked too.
   disk::Stat found = own;
   for (std::string path = top; coarsely_dated(found) && path != disk::parent_of(path);)

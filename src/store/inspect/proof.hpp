@@ -28,6 +28,8 @@ constexpr Duration kTick = 20ms;
 // store's stamp back unseen, so there the stamp proves nothing.
 inline bool coarsely_dated(const disk::Stat& stat) { return stat.changed_ns % 1'000'000'000 == 0; }
 
+// File::hides_mapped_writes, of the copy's first bytes. Nothing if it has none that can be opened.
+std::optional<bool> hides_mapped_writes(disk::FileSystem& disk, const std::string& top, const bundle::Tree& tree);
 // Whether every write to a file of this copy moves times that last. Only then can a proof be handed to somebody who has
 // not watched the files meanwhile.
 bool times_show_writes(disk::FileSystem& disk, const std::string& top, const bundle::Tree& tree);

@@ -80,6 +80,7 @@ void TreeWriter::note_link(std::uint32_t entry, const disk::Stat& before, const 
   if (inspect::is_stamped(before)) account_.inherit_stamp(before.modified_ns);
   proof_.touched_by_store(entry, before, after);
   context_.proofs.note_touch(index_.tree.path(entry), before, after);
+  if (const auto& lock = context_.config.switch_lock) lock->note_link(ledger_.head->name, before, after);
 }
 
 bool TreeWriter::may_be_inherited(std::uint32_t entry, const disk::Stat& stat) const {

@@ -3,6 +3,7 @@
 #include "bundle/names.hpp"
 #include "core/base/random.hpp"
 #include "core/disk/files.hpp"
+#include "core/disk/in_use.hpp"
 #include "store/inspect/proof.hpp"
 #include "store/records/paths.hpp"
 
@@ -23,13 +24,19 @@ SteadyCopy::Marks SteadyCopy::marks(disk::FileSystem& disk, const bundle::Tree& 
   const bool has_inodes = !disk.may_lack_modes(tree_);  // others make their numbers up
   Marks all;
   all.files.resize(tree.entries().size());
+  const auto add_folder = [&](const std::string& path) {
+    all.folders =
+        Random::mix(all.folders + static_cast<std::uint64_t>(disk.stat(path).value_or(disk::Stat{}).changed_ns));
+  };
+  for (std::string path = tree_; path != disk::parent_of(path);) add_folder(path = disk::parent_of(path));
   for (std::uint32_t entry = 0; entry < tree.entries().size(); ++entry) {
+    if (tree.entries()[entry].kind == bundle::Entry::Kind::folder) add_folder(disk::join(tree_, tree.path(entry)));
     if (tree.entries()[entry].kind != bundle::Entry::Kind::file) continue;
     const disk::Stat stat = disk.stat(disk::join(tree_, tree.path(entry))).value_or(disk::Stat{});
     all.written = Random::mix(Random::mix(Random::mix(all.written + (has_inodes ? stat.inode : 0)) + stat.size) +
                               static_cast<std::uint64_t>(stat.modified_ns));
-    all.files[entry] = {inspect::mark_of(entry, stat), Random::mix(Random::mix(stat.names) + stat.mode) + stat.group};
-    all.touched += all.files[entry].mark;
+    all.touched += inspect::mark_of(entry, stat);
+    all.files[entry] = {stat.inode, stat.changed_ns};
   }
   return all;
 }
@@ -42,10 +49,7 @@ Status SteadyCopy::check_dates(const Marks& now) const {
 Result<std::string> SteadyCopy::prove(disk::FileSystem& disk, std::optional<std::uint64_t> just_read) {
   const bundle::Index index = KESTREL_TRY(records::read_index(disk, state_, head_));
   tree_ = KESTREL_TRY(disk.resolve(path_));
-  // The other trees behind its door have names for the same files.
-  const std::string door = disk::parent_of(disk::parent_of(tree_));
-  const bool has_door = door == records::paths::door(disk::parent_of(disk::parent_of(door)), head_->name);
-  if (watch_) read_changes_ = watch_(has_door ? door : tree_);
+  if (watch_) read_changes_ = watch_(tree_);
   proven_ = marks(disk, index.tree);
   KESTREL_TRY(as_status(proven_.touched == just_read ? compare_names(disk, tree_, index)
                                                      : compare(disk, tree_, index, {}, {}, pause_, on_flaws_)));
@@ -53,35 +57,56 @@ Result<std::string> SteadyCopy::prove(disk::FileSystem& disk, std::optional<std:
   return tree_;
 }
 
-// A writer can put the bytes and the date back, but not the time of change. A link or a chmod moves that too. The watch
-// tells them apart, and without it only one that shows in the file's attributes is believed.
-Status SteadyCopy::check_only_touched(disk::FileSystem& disk, const Marks& now, const bundle::Tree& tree) const {
-  const std::optional<Changes> changes = read_changes_ ? read_changes_() : std::nullopt;
-  const auto was_away = [&](const std::string& path) {
-    return failure(Error::Kind::damaged, "{} was away meanwhile", bundle::shown(path));
-  };
-  if (changes && std::ranges::any_of(changes->removed, std::bind_front(records::paths::within, tree_)))
-    return was_away(tree_);
-  // By last name, since another tree may have the same file. The inode is 0 if that name has gone.
-  std::set<std::pair<std::string, std::uint64_t>> written;
-  const auto inode_of = [&](const std::string& path) { return disk.stat(path).value_or(disk::Stat{}).inode; };
-  for (const std::string& path : changes.value_or(Changes{}).written)
-    written.emplace(disk::name_of(path), inode_of(path));
+void SteadyCopy::keep_watch() const {
+  if (read_changes_) read_changes_();
+}
+
+Status SteadyCopy::check_times_of_change(const Marks& now, const bundle::Tree& tree, const OwnLinks& links) const {
   for (std::uint32_t entry = 0; entry < now.files.size(); ++entry) {
-    const std::string path = disk::join(tree_, tree.path(entry)), name = disk::name_of(path);
-    if (changes && changes->removed.contains(path)) return was_away(path);
-    const Marks::File &before = proven_.files[entry], &after = now.files[entry];
-    if (before.mark == after.mark) continue;
-    if (changes ? written.contains({name, 0}) || written.contains({name, inode_of(path)})
-                : before.attributes == after.attributes)
-      return failure(Error::Kind::damaged, "{} may have been written meanwhile", bundle::shown(path));
+    auto [inode, changed_ns] = proven_.files[entry];
+    while (changed_ns != now.files[entry].changed_ns) {
+      const auto link = links.find({inode, changed_ns});
+      if (link == links.end()) {
+        return failure(Error::Kind::damaged,
+                       "{} may have been written meanwhile. A command must copy signed files, and neither link them "
+                       "nor change their modes or owners",
+                       bundle::shown(disk::join(tree_, tree.path(entry))));
+      }
+      changed_ns = link->second;
+    }
   }
   return {};
 }
 
-Status SteadyCopy::check_unchanged(disk::FileSystem& disk, const std::set<std::string>& mount_points) {
+// A file's times do not show that a folder above it was away, nor every write on every file system.
+Status SteadyCopy::check_watch(disk::FileSystem& disk, const Marks& now, const bundle::Tree& tree) const {
+  if (!watch_) return {};
+  const Changes* changes = read_changes_ ? read_changes_() : nullptr;
+  const bool hides_writes = inspect::hides_mapped_writes(disk, tree_, tree).value_or(false);
+  if (changes == nullptr) {
+    if (now.folders == proven_.folders && !hides_writes) return {};
+    return failure(Error::Kind::damaged, "{} could not be watched meanwhile: raise fs.inotify.max_user_watches",
+                   bundle::shown(tree_));
+  }
+  const auto was_disturbed = [](const std::string& path) {
+    return failure(Error::Kind::damaged, "{} was away or open for writing meanwhile", bundle::shown(path));
+  };
+  if (std::ranges::any_of(changes->disturbed, std::bind_front(records::paths::within, tree_)))
+    return was_disturbed(tree_);
+  for (std::uint32_t entry = 0; entry < tree.entries().size(); ++entry) {
+    const std::string path = disk::join(tree_, tree.path(entry));
+    const bool may_be_mapped =
+        hides_writes && tree.entries()[entry].size > 0 && tree.entries()[entry].kind == bundle::Entry::Kind::file;
+    if (changes->disturbed.contains(path) ||
+        (may_be_mapped && (changes->closed.contains(path) || disk::has_writer(disk, path))))
+      return was_disturbed(path);
+  }
+  return {};
+}
+
+Status SteadyCopy::check_unchanged(disk::FileSystem& disk, const Meanwhile& meanwhile) {
   const bundle::Index index = KESTREL_TRY(records::read_index(disk, state_, head_));
-  for (const std::string& point : mount_points) {
+  for (const std::string& point : meanwhile.mount_points) {
     for (std::uint32_t entry = 0; entry < index.tree.entries().size(); ++entry) {
       const std::string path = disk::join(tree_, index.tree.path(entry));
       if (path == point ? index.tree.entries()[entry].kind == bundle::Entry::Kind::file
@@ -91,9 +116,9 @@ Status SteadyCopy::check_unchanged(disk::FileSystem& disk, const std::set<std::s
   }
   const Marks now = marks(disk, index.tree);
   KESTREL_TRY(check_dates(now));
-  KESTREL_TRY(as_status(now.touched == proven_.touched ? compare_names(disk, tree_, index)
-                                                       : compare(disk, tree_, index, {}, {}, pause_, on_flaws_)));
-  Status untouched = check_only_touched(disk, now, index.tree);
+  KESTREL_TRY(as_status(compare_names(disk, tree_, index)));
+  KESTREL_TRY(check_times_of_change(now, index.tree, meanwhile.own_links));
+  Status untouched = check_watch(disk, now, index.tree);
   read_changes_ = {};
   return untouched;
 }
