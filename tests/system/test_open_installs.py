@@ -1,4 +1,4 @@
-"""Known issues of installed files. See README.md."""
+"""Known issues of installed files. See docs/reference/known-issues.md."""
 
 import os
 import shutil
