@@ -14,3 +14,12 @@ bundle again, and the laptop said for ever that its disk was too full. Programs 
 It is pruned like any replaced tree, so a user's files in it stay, and the successor first links what it can.
 
 **Test.** `test_room_after_a_theft.py`, which never completes without the rule. No lines were deleted.
+
+## The same rule keeps a version that was never shown
+
+Mixed seed 551 was the opposite fault. A laptop with a FAT disk had a version whole in its version folder when a later one overtook it, just before the switch. That tree counted
+as a previous version, which is not kept on FAT or with under 64 MB free, so it was pruned with no word. The later version had no holder, the laptop fell back, and found its
+record promising files that had gone.
+
+Such a tree is now hidden too: it stays until its successor is placed or cannot be fetched beside it. Its loss is then announced and recorded first, like that of any unfinished version.
+The cost is that another bundle can no longer take its room. The tests are `UnshownVersion.*`.

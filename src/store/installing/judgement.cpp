@@ -2,6 +2,7 @@
 
 #include "store/installing/history.hpp"
 #include "store/records/paths.hpp"
+#include "store/shared/account.hpp"
 
 namespace kestrel::store {
 
@@ -17,11 +18,12 @@ bool Judgement::is_named_by_link(const Home& home) const {
   return std::ranges::any_of(context_.disk.list(out_).value_or(std::vector<disk::Entry>{}), leads_there);
 }
 
-// The name does not lead there, and nor does anything else of which the peer knows.
-bool Judgement::is_hidden(const Home& home) const {
-  const Ledger* last = current();
-  return last != nullptr && last != target_ && !last->head.is_trusted() && last->home == home.name() &&
-         target_->place == Place::staged && !is_named_by_link(home) &&
+// It was overtaken just before its switch, or has been taken from programs as untrusted. The target may reuse its
+// bytes.
+bool Judgement::is_hidden(const Home& home, const Ledger& record) const {
+  if (history_.is_only_noted(record) || record.home != home.name() || &record == target_) return false;
+  const bool is_unseen = record.unshown || (&record == current() && !record.head.is_trusted());
+  return is_unseen && target_->place == Place::staged && !is_named_by_link(home) &&
          !context_.originals.in_the_way(home.folder, false);
 }
 
@@ -66,19 +68,30 @@ Fate Judgement::fate_of(const Home& home, std::span<const Home> all) {
   if (is_withdrawn(history_, home, *target_)) return Fate::withdrawn;
   if (is_former || target_->head->withdrawn) return Fate::in_service;
 
-  if (is_hidden(home)) return Fate::hidden;
-  for (const Ledger* ledger : {target_, current()}) {
-    if (ledger != nullptr && (ledger->home == home.name() || ledger->arriving == home.name())) return Fate::in_service;
-  }
   if (record != nullptr && record->home == home.name() && record->publisher == target_->publisher &&
       record->head.supersedes(target_->head))
     return Fate::in_service;
+  if (record != nullptr && is_hidden(home, *record)) return Fate::hidden;
+  for (const Ledger* ledger : {target_, current()}) {
+    if (ledger != nullptr && (ledger->home == home.name() || ledger->arriving == home.name())) return Fate::in_service;
+  }
   if (is_named_by_link(home) || context_.originals.in_the_way(home.folder, false)) return Fate::named;
   return record != nullptr && is_spare(home, *record, all) ? Fate::spare : Fate::replaced;
 }
 
 Earlier Judgement::describe(const Home& home) {
   return history_.describe(home.top, history_.record_of(home, *target_));
+}
+
+// The peer may yet fall back on a version that was never shown, and its progress must not then have fallen unannounced.
+void Judgement::forfeit(const Home& home) {
+  SavedVersion* version = history_.find(history_.record_of(home, *target_)->head.id());
+  if (version == nullptr || !version->ledger().unshown) return;
+  history_.announce_loss(*version, version->ledger().saved_bytes, "its room is needed for another version");
+  Account account(context_, *version);
+  account.start_copy();
+  account.set_held(version->ledger().held, 0, 0);
+  std::ignore = History::save(*version);  // or else a restart finds its segments lost
 }
 
 std::string Judgement::newest_top() {

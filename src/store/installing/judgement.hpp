@@ -26,6 +26,7 @@ class Judgement final : public Retention::Judge {
 
   Fate fate_of(const Home& home, std::span<const Home> all) override;
   Earlier describe(const Home& home) override;
+  void forfeit(const Home& home) override;
   std::string newest_top() override;
   bool is_private() override { return target_->head->is_private; }
 
@@ -33,7 +34,7 @@ class Judgement final : public Retention::Judge {
   // The version that OUT/NAME has, if any.
   [[nodiscard]] const Ledger* current() const;
   [[nodiscard]] bool is_named_by_link(const Home& home) const;
-  [[nodiscard]] bool is_hidden(const Home& home) const;
+  [[nodiscard]] bool is_hidden(const Home& home, const Ledger& record) const;
   bool is_spare(const Home& home, const Ledger& record, std::span<const Home> all);
 
   const Context& context_;

@@ -31,21 +31,22 @@ void Retention::stop() {
   pruner_.reset();
   left_.clear();
   listed_ = giving_up_ = giving_up_hidden_ = false;
-  spare_.withdraw();
-  hidden_.withdraw();
-  spare_room_ = {};
-  alike_bytes_ = 0;
+  for (Offer* it : {&spare_, &hidden_}) {
+    it->spare.withdraw();
+    it->freed = {};
+    it->alike_bytes = 0;
+  }
   to_offer_ = {};
 }
 
 void Retention::give_up() {
-  const bool also_hidden = giving_up_hidden_ || hidden_.called_for();
+  const bool also_hidden = giving_up_hidden_ || hidden_.spare.called_for();
   stop();
   giving_up_ = true;
   giving_up_hidden_ = also_hidden;
 }
 
-bool Retention::is_called_for() { return spare_.called_for() || hidden_.called_for(); }
+bool Retention::is_called_for() { return spare_.spare.called_for() || hidden_.spare.called_for(); }
 
 Result<Time> Retention::step(Time now, const std::shared_ptr<const bundle::Index>& newest) {
   if (glance_) {
@@ -118,8 +119,7 @@ Pruner::Others Retention::others_than(const Home& home, std::span<const Home> ho
   return others;
 }
 
-void Retention::offer(const Earlier& tree, const bundle::Index* newest, bool is_hidden) {
-  std::uint64_t alike_bytes = 0;
+void Retention::offer(const Earlier& tree, const bundle::Index* newest, Offer& to) {
   std::set<BlobRef> lasting;
   for (std::size_t at = 0; newest != nullptr && at < newest->segments.size(); ++at)
     lasting.insert(newest->segments[at].plain);
@@ -135,12 +135,11 @@ void Retention::offer(const Earlier& tree, const bundle::Index* newest, bool is_
     for (auto [at, end] = tree.index->segments_of(*entry); at < end; ++at) {
       if (const BlobRef& plain = tree.index->segments[at].plain; lasting.contains(plain)) alike += plain.bytes;
     }
-    alike_bytes += std::min(alike, file.size);
+    to.alike_bytes += std::min(alike, file.size);
     return file.size;
   };
-  const Need freed = freed_by_removing(context_.disk, tree.top, freed_by);
-  if (is_hidden) return hidden_.offer(Room::Spare::Kind::hidden, freed, alike_bytes);
-  spare_.offer(Room::Spare::Kind::previous, spare_room_ += freed, alike_bytes_ += alike_bytes);
+  to.freed += freed_by_removing(context_.disk, tree.top, freed_by);
+  to.spare.offer(to.kind, to.freed, to.alike_bytes);
 }
 
 Result<bool> Retention::start_next(Time now, const std::shared_ptr<const bundle::Index>& newest) {
@@ -165,6 +164,7 @@ Result<bool> Retention::start_next(Time now, const std::shared_ptr<const bundle:
   // Without hard links each tree is a whole copy, which a stick can seldom spare.
   left.is_spare = fate == Fate::spare && tree.index && !giving_up_ && !context_.disk.may_lack_modes(out_);
   left.is_hidden = fate == Fate::hidden && !giving_up_hidden_;
+  if (fate == Fate::hidden && giving_up_hidden_) judge_.forfeit(*next);
   if (tree.index && (left.is_spare || left.is_hidden)) to_offer_ = {tree, newest};
   const bool stays_whole = left.is_spare || left.is_hidden || fate == Fate::named;
   const Pruner::Goal goal = left.goal = stays_whole               ? Pruner::Goal::list
@@ -210,7 +210,8 @@ void Retention::end_pass(Time now, const Status& trouble) {
   look_at_ = now + kLookEvery;
   const bool refused = !trouble && trouble.error().kind == Error::Kind::denied;
   if (trouble || refused) list_work();
-  if (const auto [tree, newest] = std::exchange(to_offer_, {}); tree.index) offer(tree, newest.get(), left.is_hidden);
+  if (const auto [tree, newest] = std::exchange(to_offer_, {}); tree.index)
+    offer(tree, newest.get(), left.is_hidden ? hidden_ : spare_);
   if (!trouble) {
     left.retry_at = now + (refused ? kRetryAfterRefusal : kRetryAfterFault);
     if (std::exchange(named_[home_.folder], trouble.error().message) != trouble.error().message) {

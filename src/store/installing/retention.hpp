@@ -11,7 +11,7 @@ enum class Fate : std::uint8_t {
   in_service,  // it is not even looked at
   named,       // a user's link or a seed leads there, so it stays whole
   spare,       // it stays whole while there is room
-  hidden,      // it is untrusted and not shown, and stays whole unless the target cannot be fetched beside it
+  hidden,      // programs are not shown it, and it stays whole unless the target cannot be fetched beside it
   replaced,
   withdrawn,
 };
@@ -25,6 +25,8 @@ class Retention {
     virtual Fate fate_of(const Home& home, std::span<const Home> all) = 0;
     // Without an index if there is no record.
     virtual Earlier describe(const Home& home) = 0;
+    // Comes just before a hidden tree loses its room.
+    virtual void forfeit(const Home& home) = 0;
     // The tree that has the target, or is to.
     virtual std::string newest_top() = 0;
     // Whether the target is private.
@@ -60,11 +62,19 @@ class Retention {
     Time glance_at = kNever;
   };
 
+  // The room of all the trees of one kind.
+  struct Offer {
+    Room::Spare spare;
+    Room::Spare::Kind kind;
+    Need freed{};
+    std::uint64_t alike_bytes = 0;
+  };
+
   Result<bool> start_next(Time now, const std::shared_ptr<const bundle::Index>& newest);
   // Returns whether the home needs a pass.
   Result<bool> tidy(const Home& home, Left& left);
   [[nodiscard]] Pruner::Others others_than(const Home& home, std::span<const Home> homes) const;
-  void offer(const Earlier& tree, const bundle::Index* newest, bool is_hidden);
+  void offer(const Earlier& tree, const bundle::Index* newest, Offer& to);
   void end_glance(Time now);
   void end_pass(Time now, const Status& trouble);
   void list_work();
@@ -83,10 +93,9 @@ class Retention {
   std::map<std::string, std::optional<std::uint64_t>> settled_;
   bool listed_ = false;  // no home is waiting for its turn
   bool giving_up_ = false, giving_up_hidden_ = false;
-  Room::Spare spare_{context_.room, name_}, hidden_{context_.room, name_};
+  Offer spare_{{context_.room, name_}, Room::Spare::Kind::previous};
+  Offer hidden_{{context_.room, name_}, Room::Spare::Kind::hidden};
   std::pair<Earlier, std::shared_ptr<const bundle::Index>> to_offer_;  // once its pass has found what is a user's
-  Need spare_room_;
-  std::uint64_t alike_bytes_ = 0;
   Time look_at_ = kLongAgo;
 };
 
