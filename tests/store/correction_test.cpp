@@ -213,6 +213,51 @@ TEST_F(Corrections, LeaveThePacketsThatTheyCannotUseWhereBothLogsFit) {
   EXPECT_GT(peer.recalled_packets * 1152, one.bytes() * 4 / 10);
 }
 
+TEST_F(Corrections, LeaveAFileOnFatWhereBothCopiesFit) {
+  peer.disk.options().modes = false;
+  begin(first, segments / 2);
+  peer.leave_free(second.bytes() * 15 / 10);
+  begin(second, 0);
+  EXPECT_GT(saved(second), second.bytes() * 4 / 10);
+  EXPECT_THAT(peer.discards, IsEmpty());
+  peer.send(first, FallBack{first.head});
+  EXPECT_EQ(finish(first), segments - segments / 2);
+}
+
+TEST_F(Corrections, GetTheRoomOfTheIndexesOfTreesThatHaveGone) {
+  const auto with_long_index = [](std::uint64_t number) {
+    Files files;
+    for (std::uint64_t at = 0; at < 400; ++at) files[to_hex(noise(60, 1000 * number + at))] = {};
+    files["big"] = noise(100'000, number);
+    return Release::make(files, number);
+  };
+  std::deque<Release> earlier;
+  for (std::uint64_t number = 1; number <= 15; ++number) begin(earlier.emplace_back(with_long_index(number)), 0);
+  const auto marks = [&] {
+    return std::ranges::count_if(peer.disk.files("/out"),
+                                 [](const std::string& path) { return disk::name_of(path).starts_with("_staging."); });
+  };
+  const Release last = maps(16);
+  peer.leave_free(0);
+  begin(last, 0);
+  peer.leave_free(last.bytes() / 2);
+  peer.run(10s);
+  ASSERT_TRUE(peer.blocked);
+  EXPECT_LE(marks(), 5);  // those of the four unfinished versions that are kept, and its own
+}
+
+TEST_F(Corrections, GetTheRoomOfALogThatAPowerCutHasBroughtBack) {
+  begin(first, 0);
+  finish(first);
+  peer.stop();
+  peer.disk.put(records::paths::version("/state", first.head.id()) + "/packets", noise(3'000'000, 9));
+  const Release other = maps(2, 2);
+  peer.leave_free(other.bytes() * 8 / 10);
+  must(peer.start());
+  peer.send(other, Adopt{other.head});
+  finish(other);
+}
+
 TEST_F(Corrections, OutlastAnEarlierWithdrawalThatIsHeardOfLate) {
   const Release withdrawal = Release::withdrawal(1), begun = second.with_floor(1), last = maps(3, 2).with_floor(1);
   begin(begun, segments / 2);

@@ -17,3 +17,8 @@ On a shared disk the old log is still a spare, which goes if the version's files
 **A wrong guess.** The seed drew tight disks, so the first suspect was the checker's idea of a full disk. The checker was right.
 
 **Test.** `Corrections.LeaveThePacketsThatTheyCannotUseWhereBothLogsFit`. Without the rule, the fallback recalled 17 kB in place of over 1.6 MB. No lines were deleted.
+
+## And files on FAT
+
+Mixed seed 904 was of the same kind. On FAT a correction took over a forerunner's file if that was larger than half of the free space, though the whole correction fitted beside it.
+Files that only might be of use already stayed where the correction fits. Now all do, which removes a case. The test is `Corrections.LeaveAFileOnFatWhereBothCopiesFit`.

@@ -50,6 +50,17 @@ Status write_description(disk::File& file, const bundle::SignedHead& head, const
   return file.write(0, framed);
 }
 
+bool is_mark_of(const MarkedTree& tree, const Home& home) {
+  return tree.top.substr(tree.top.rfind(paths::kLabelMark) + 1).starts_with(home.id_digits);
+}
+
+Status remove_if_idle(disk::FileSystem& disk, const MarkedTree& tree) {
+  if (KESTREL_TRY(exists(disk, tree.top))) return {};
+  // A tree that a power cut brought back without its mark would be taken for somebody's work.
+  KESTREL_TRY(disk.sync_folder(disk::parent_of(tree.mark)));
+  return disk.remove(tree.mark);
+}
+
 }  // namespace
 
 Status mark_staging(const Context& context, const bundle::SignedHead& head) {
@@ -104,8 +115,7 @@ Description read_description(disk::FileSystem& disk, const std::string& path) {
 Description read_description(disk::FileSystem& disk, const std::string& out, const Home& home) {
   Description description = read_description(disk, home.memo(kDescriptionMemoSuffix));
   for (const MarkedTree& tree : list_marks(disk, out, disk::name_of(home.top))) {
-    if (description.head.empty() && tree.top.substr(tree.top.rfind(paths::kLabelMark) + 1).starts_with(home.id_digits))
-      description = read_description(disk, tree.mark);
+    if (description.head.empty() && is_mark_of(tree, home)) description = read_description(disk, tree.mark);
   }
   return description;
 }
@@ -121,11 +131,16 @@ std::vector<MarkedTree> list_never_installed(const Context& context, const std::
 }
 
 Status remove_idle_marks(const Context& context, const std::string& bundle_name) {
-  for (const MarkedTree& tree : list_marks(context.disk, context.config.out, bundle_name)) {
-    if (KESTREL_TRY(exists(context.disk, tree.top))) continue;
-    // A tree that a power cut brought back without its mark would be taken for somebody's work.
-    KESTREL_TRY(context.disk.sync_folder(disk::parent_of(tree.mark)));
-    KESTREL_TRY(context.disk.remove(tree.mark));
+  for (const MarkedTree& tree : list_marks(context.disk, context.config.out, bundle_name))
+    KESTREL_TRY(remove_if_idle(context.disk, tree));
+  return {};
+}
+
+Status remove_idle_marks_beside(const Context& context, const bundle::SignedHead& target) {
+  const std::vector<Home> homes = KESTREL_TRY(records::list_homes(context.disk, context.config.out, target->name));
+  for (const MarkedTree& tree : list_marks(context.disk, context.config.out, target->name)) {
+    if (tree.mark != mark_of(context, target) && std::ranges::none_of(homes, std::bind_front(is_mark_of, tree)))
+      KESTREL_TRY(remove_if_idle(context.disk, tree));
   }
   return {};
 }

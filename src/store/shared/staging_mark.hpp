@@ -39,5 +39,7 @@ struct MarkedTree {
 std::vector<MarkedTree> list_never_installed(const Context& context, const std::string& bundle_name);
 // Those whose trees have gone. Nothing of this bundle may be being staged.
 Status remove_idle_marks(const Context& context, const std::string& bundle_name);
+// The same while `target` is being staged. Its own stays, and so does any that may describe a tree in a home.
+Status remove_idle_marks_beside(const Context& context, const bundle::SignedHead& target);
 
 }  // namespace kestrel::store

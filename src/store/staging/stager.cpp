@@ -238,9 +238,8 @@ bool Stager::has_taken_all() const {
 
 void Stager::take_over_files() {
   for (const auto& [entry, file] : forerunners_.files_to_take_over()) {
-    // The peer may yet fall back on that version, so a file that only may be of use stays where there is room.
-    if (files_.linked(entry) ||
-        (file.segments.empty() && reservation_.would_fit(ledger_.head, footprint_.need(held_, std::nullopt), false)))
+    // The peer may yet fall back on that version, so its files stay where there is room.
+    if (files_.linked(entry) || reservation_.would_fit(ledger_.head, footprint_.need(held_, std::nullopt), false))
       continue;
     forerunners_.announce(*file.version);
     if (!files_.take_over(entry, file.path)) continue;
@@ -318,8 +317,18 @@ void Stager::drop_unrecorded() {
   measured_ = false;
 }
 
+// A mark outlasts its tree, and a power cut may bring back the log of a version that has every segment.
+void Stager::drop_idle_records() {
+  std::ignore = remove_idle_marks_beside(context_, ledger_.head);
+  for (const auto& version : other_versions_.versions()) {
+    if (version->ledger().place == Place::installed && version->ledger().held.all())
+      std::ignore = records::PacketLog::remove(context_.disk, version->folder());
+  }
+}
+
 Result<bool> Stager::make_room() {
   if (!planned_ || ledger_.place != Place::staged) return false;
+  drop_idle_records();
   if (!std::exchange(dropped_unrecorded_, true) || (lost_writes_ && !files_.dirty())) drop_unrecorded();
   // On a state folder's own disk, nothing else can make room for the ledger.
   if (const std::uint64_t taken = packets_.taken_bytes(); is_log_large() && discarded_.empty() && log_has_holes() &&

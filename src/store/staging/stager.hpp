@@ -86,6 +86,7 @@ class Stager {
   void set_totals();
   bool takes_room_first();
   void drop_unrecorded();
+  void drop_idle_records();
   Status reserve(bool begun);
   // Whether it holds, durably, all that it can take whole from local files.
   [[nodiscard]] bool has_taken_all() const;
