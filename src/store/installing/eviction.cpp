@@ -46,7 +46,9 @@ Status Eviction::check_nothing_left(const Ledger& target) {
   const std::string& state = context_.config.state;
   records::WithdrawnFiles found = records::find_withdrawn_files(disk, state, target.head, target.publisher,
                                                                 history_.all_ledgers(target), places(target));
-  for (const std::string& place : found.empty_now) records::FormerDrives(disk, state).note_cleared(place, found.below);
+  records::FormerDrives drives(disk, state);
+  for (const std::string& place : found.found_now) drives.note_found(place);
+  for (const std::string& place : found.empty_now) drives.note_cleared(place, found.below);
   if (found.unclear != *unclear_ && records::note_unclear_places(disk, state, target.head->name, found.unclear))
     unclear_ = std::move(found.unclear);
   return found.none;

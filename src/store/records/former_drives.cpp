@@ -41,6 +41,9 @@ std::string note_name(const std::string& out, std::uint64_t drive) {
   return fmt::format("{}-{:x}", prefix_of(out), drive);
 }
 
+// With a bundle's name, this names an empty file while the drive that has `out` is known to have withdrawn files of it.
+std::string found_prefix(const std::string& out) { return fmt::format("found-{}@", prefix_of(out)); }
+
 std::uint64_t number_in(std::string_view text) {
   std::uint64_t number = 0;
   std::from_chars(text.begin(), text.end(), number, 16);
@@ -166,6 +169,11 @@ Status FormerDrives::add_swapped(const std::string& out, const std::string& moun
   const std::vector<Ledger> ledgers = ledgers_with_trees(disk_, state_);
   std::set<std::pair<std::uint64_t, std::string>> versions;
   for (const Ledger& it : ledgers) versions.emplace(it.head->number, it.head->name);
+  // Withdrawn files that have no record may be of any version.
+  for (const disk::Entry& entry : disk_.list(folder_).value_or(std::vector<disk::Entry>{})) {
+    if (const std::string prefix = found_prefix(out); entry.name.starts_with(prefix))
+      versions.emplace(0, entry.name.substr(prefix.size()));
+  }
   // It may not have stayed long enough to lose what it had before.
   for (const auto& [name, number] : lines_of(text_in(note, kVersions))) {
     if (may_have(note, name, number_in(number) + 1)) versions.emplace(number_in(number), name);
@@ -253,8 +261,18 @@ Status FormerDrives::check_in_sight(const std::string& place, std::uint64_t floo
   return {};
 }
 
+std::string FormerDrives::found_path(const std::string& place) const {
+  return disk::join(folder_, found_prefix(disk::parent_of(place)) + disk::name_of(place));
+}
+
+void FormerDrives::note_found(const std::string& place) {
+  if (!disk_.stat(found_path(place)) && disk::make_folders(disk_, folder_))
+    std::ignore = disk::replace_file(disk_, found_path(place), ByteView{});
+}
+
 void FormerDrives::note_cleared(const std::string& place, std::uint64_t floor) {
   const std::string out = disk::parent_of(place), name = disk::name_of(place);
+  if (disk_.stat(found_path(place))) std::ignore = disk_.remove(found_path(place));
   for (const std::string& note : notes(prefix_of(out))) {
     if (!may_have(note, name, floor) || !is_mounted(note, out)) continue;
     std::ignore = disk::remove_tree(disk_, records_in(note, name));

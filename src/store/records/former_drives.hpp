@@ -19,7 +19,7 @@ class FormerDrives {
   Status add(const std::string& out, const std::string& mount_point, std::uint64_t drive,
              const std::optional<std::string>& versions = {});
   // The same, if another drive has taken its place. It has only the versions that have been on record while it was
-  // here.
+  // here, and the withdrawn files that were last found on it.
   Status add_swapped(const std::string& out, const std::string& mount_point, std::uint64_t drive);
   // The same, if the last drive has no number on record, and this one has none of the installed trees.
   Status add_unnumbered(const std::string& out, const std::string& mount_point);
@@ -33,12 +33,15 @@ class FormerDrives {
 
   // Fails with `exists` if a drive of `place`, an OUT/NAME, is away and may have files of a version below `floor`.
   Status check_in_sight(const std::string& place, std::uint64_t floor);
-  // That place has just been found to have none, on the drive that is there now.
+  // That place has just been found to have some, on the drive that is there now. They count when that drive leaves.
+  void note_found(const std::string& place);
+  // The same, if it has none.
   void note_cleared(const std::string& place, std::uint64_t floor);
 
  private:
   [[nodiscard]] std::vector<std::string> notes(const std::string& prefix) const;
   [[nodiscard]] std::optional<std::string> text_in(const std::string& note, std::string_view name) const;
+  [[nodiscard]] std::string found_path(const std::string& place) const;
   [[nodiscard]] bool may_have(const std::string& note, const std::string& bundle_name, std::uint64_t floor) const;
   [[nodiscard]] bool is_mounted(const std::string& note, const std::string& out) const;
   [[nodiscard]] bool is_drive(std::uint64_t drive, const std::string& out, const std::string& mount_point) const;

@@ -134,6 +134,7 @@ WithdrawnFiles find_withdrawn_files(disk::FileSystem& disk, const std::string& s
     std::vector<std::string> own;
     Status seen = add_others(disk, place, trees, own);
     if (seen && own.empty()) result.empty_now.push_back(place);
+    if (!own.empty()) result.found_now.push_back(place);
     if (seen) seen = drives.check_in_sight(place, result.below);
     if (!seen || !own.empty()) result.unclear.insert(place);
     if (result.none) result.none = std::move(seen);

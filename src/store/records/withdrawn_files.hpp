@@ -12,6 +12,7 @@ struct WithdrawnFiles {
   Status none;                         // or else it fails, and says what is or may be left
   std::set<std::string> unclear;       // the places that make it fail
   std::vector<std::string> empty_now;  // those that have nothing on the drive that is mounted at present
+  std::vector<std::string> found_now;  // those that have something there
   std::uint64_t below = 0;             // no withdrawn version has this number, or a higher one
 };
 
