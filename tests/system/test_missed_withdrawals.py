@@ -46,7 +46,7 @@ def test_and_a_version_that_a_publisher_with_no_records_has_passed_over(fleet):
 
 
 @pytest.mark.parametrize("by_the_office", [False, True])
-def test_a_new_key_upholds_the_offices_withdrawal_and_not_the_thiefs(fleet, tmp_path, by_the_office):
+def test_a_new_key_upholds_a_thiefs_withdrawal_since_it_may_hide_the_offices(fleet, tmp_path, by_the_office):
     office, laptop, thief = (enrol(fleet, name) for name in ("office", "laptop", "thief"))
     publish(office, 1)
     assert laptop.start("--exit-when-complete", peers=[office.start()]).wait_for_exit() == 0
@@ -63,5 +63,5 @@ def test_a_new_key_upholds_the_offices_withdrawal_and_not_the_thiefs(fleet, tmp_
     recovery = fleet.key.with_name("recovery.key")
     run_on(office, "key", "replace", office.fleet.key, "--recovery", recovery, "--drop", "maps")
     publish(office, 3)
-    assert laptop.start("--exit-when-complete", peers=[office]).wait_for_exit() == (1 if by_the_office else 0)
+    assert laptop.start("--exit-when-complete", peers=[office]).wait_for_exit() == 1
     assert first.read_text() == "a patient"

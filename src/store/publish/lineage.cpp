@@ -119,7 +119,7 @@ std::uint64_t Lineage::highest_lost() const {
 void Lineage::recall_displaced(std::vector<bundle::SignedHead>& heads) {
   for (const auto& head : records::read_heads_by_key(disk_, request_.state, request_.name, request_.fleet())) {
     if (!request_.still_trusts(head) || head->basis.replacements >= request_.trust->basis().replacements) continue;
-    trusted_floor_ = std::max(trusted_floor_, head->floor);
+    highest_floor_ = std::max(highest_floor_, head->floor);
     if (std::ranges::none_of(heads, [&](const bundle::SignedHead& it) { return it.casts_doubt_on(head); }))
       heads.push_back(head);
   }
@@ -148,10 +148,10 @@ Status Lineage::refresh() {
   if (has_replaced) recall_displaced(heads);
   for (const bundle::SignedHead& head : heads) {
     standing_.add(head);
-    if (head->name == request_.name && request_.still_trusts(head))
-      trusted_floor_ = std::max(trusted_floor_, head->floor);
+    if (head->name != request_.name) continue;
+    highest_floor_ = std::max(highest_floor_, head->floor);
     // A peer of an earlier release leaves a thief's version only for a higher number.
-    if (head->name == request_.name) highest_ = std::max(highest_, head->number);
+    highest_ = std::max(highest_, head->number);
   }
   if (!standing().empty()) newest_ = standing().front();
   twin_.reset();
@@ -221,20 +221,21 @@ tl::unexpected<Error> Lineage::unknown() const {
                  request_.name);
 }
 
-// An untrusted head's floor may be a thief's. It holds only if it spares what was last signed here for all.
+// An untrusted head may be the only one that tells of an honest withdrawal, so the first version after a key's
+// replacement upholds every floor that is known. A thief gains by that only what the fleet has carried out already.
 std::uint64_t Lineage::floor() const {
   const std::uint64_t newest = (*newest_)->floor;
   // A trial may have been signed without word of a withdrawal.
   const bundle::SignedHead& oldest = standing().back();
-  if (request_.still_trusts(*newest_)) return std::max(newest, request_.still_trusts(oldest) ? oldest->floor : 0);
+  if (is_current()) return std::max(newest, request_.still_trusts(oldest) ? oldest->floor : 0);
+  if (request_.still_trusts(*newest_)) return highest_floor_;
   const auto last = records::read_publication(disk_, request_.state, request_.name).value_or(records::Publication{});
-  if (last.publisher != request_.fleet()) return trusted_floor_;
-  if (last.kind == records::Publication::Kind::withdrawal) return std::max(trusted_floor_, last.number);
+  if (last.publisher != request_.fleet()) return highest_floor_;
+  if (last.kind == records::Publication::Kind::withdrawal) return std::max(highest_floor_, last.number);
   const Bytes noted =
       disk::read_file(disk_, own_file(request_.name + kFloorEnding), bundle::kHeadBytesMax).value_or(Bytes{});
   const auto own = bundle::SignedHead::parse_any_signer(noted, request_.fleet());
-  return std::max(
-      {trusted_floor_, own ? (*own)->floor : 0, last.audience.empty() && newest <= last.number ? newest : 0});
+  return std::max(highest_floor_, own ? (*own)->floor : 0);
 }
 
 // No copy of a file can have its time of birth or change. Each version makes this one anew, so no restore can leave it
@@ -318,7 +319,7 @@ Result<bundle::Head> Lineage::as_promoted() const {
   head.basis = KESTREL_TRY(basis());
   head.audience.clear();
   head.open_trials = 0;
-  head.floor = floor();
+  head.floor = std::min(floor(), head.number);
   head.trials = numbers_since_general(head.number);
   head.salt = request_.salt;
   head.priority = request_.priority.value_or(head.priority);

@@ -89,7 +89,7 @@ class Lineage {
   bundle::StandingHeads standing_;
   bundle::Repeats repeats_;
   std::uint64_t highest_ = 0;        // number that is known to be taken
-  std::uint64_t trusted_floor_ = 0;  // the highest that a trusted head here has
+  std::uint64_t highest_floor_ = 0;  // that any head here has, trusted or not
   std::optional<std::string> twin_;  // a live bundle whose name differs only in letter case
 };
 
