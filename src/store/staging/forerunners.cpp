@@ -4,32 +4,9 @@
 #include "core/base/schedule.hpp"
 #include "store/records/packet_log.hpp"
 #include "store/shared/account.hpp"
+#include "store/staging/successors.hpp"
 
 namespace kestrel::store {
-namespace {
-
-// The file of `other` that has the same path, or else the same size, as one that has been renamed does.
-std::optional<std::uint32_t> find_twin(const bundle::Index& index, std::uint32_t entry, const bundle::Index& other) {
-  if (const auto same = other.tree.find(index.tree.path(entry))) return same;
-  if (const auto [first, end] = index.segments_of(entry); end - first < 3) return std::nullopt;  // not worth a search
-  const std::vector<bundle::Entry>& entries = other.tree.entries();
-  const auto found = std::ranges::find(entries, index.tree.entries()[entry].size, &bundle::Entry::size);
-  return found == entries.end() ? std::nullopt : std::optional(static_cast<std::uint32_t>(found - entries.begin()));
-}
-
-// The segment of `other` that lies where the middle of this one does in its file.
-std::optional<std::uint32_t> find_successor(const bundle::Index& index, std::uint32_t segment,
-                                            const bundle::Index& other,
-                                            std::map<std::uint32_t, std::optional<std::uint32_t>>& twins) {
-  const bundle::Segment& own = index.segments[segment];
-  const bundle::Slice middle = index.tree.slices(own.offset + own.plain.bytes / 2, 1).front();
-  if (!twins.contains(middle.entry)) twins[middle.entry] = find_twin(index, middle.entry, other);
-  const std::optional<std::uint32_t> twin = twins.at(middle.entry);
-  if (!twin || middle.file_offset >= other.tree.entries()[*twin].size) return std::nullopt;
-  return other.segment_at(other.tree.entries()[*twin].offset + middle.file_offset);
-}
-
-}  // namespace
 
 std::string Forerunners::top_of(const SavedVersion& version) const {
   return paths::staged(context_.config.out, version.head());
@@ -70,11 +47,11 @@ Bitmap Forerunners::useful(const SavedVersion& version, const bundle::Index& ind
   for (std::uint32_t at = 0; at < index_.segments.size(); ++at) {
     if (equal.contains(index_.segments[at].plain)) lack.open_bytes[at] = 0;
   }
-  std::map<std::uint32_t, std::optional<std::uint32_t>> twins;
+  Successors successors(index, index_);
   for (auto at = held.find(true); at < held.size(); at = held.find(true, at + 1)) {
     const BlobRef& plain = index.segments[at].plain;
     if (kept.test(at) || lack.held_blobs.contains(plain)) continue;
-    const std::optional<std::uint32_t> successor = find_successor(index, at, index_, twins);
+    const std::optional<std::uint32_t> successor = successors.of(at);
     if (!successor || 2 * lack.open_bytes[*successor] <= plain.bytes) continue;
     kept.set(at);
     lack.open_bytes[*successor] -= std::min<std::uint64_t>(lack.open_bytes[*successor], plain.bytes);
