@@ -3,7 +3,7 @@
 import shutil
 
 import pytest
-from harness import expect, known_bug, snapshot, wait_until
+from harness import snapshot, wait_until
 from mounted import mounted, run
 from operating import publish, run_on, versions_on
 
@@ -38,10 +38,11 @@ def restored(fleet):
     return office, laptop, second
 
 
-@known_bug("status goes by a restored state folder until the peer has run")
 def test_status_does_not_call_the_earlier_version_complete_meanwhile(restored):
     _, laptop, _ = restored
-    expect(not any(it.get("complete") for it in laptop.status()), "version 1 passes for installed")
+    [status] = laptop.status()
+    assert not status["complete"]
+    assert "version 2" in status["problem"]
 
 
 @pytest.mark.parametrize("has_index", [True, False], ids=["this release", "an earlier release"])

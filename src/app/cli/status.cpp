@@ -144,7 +144,8 @@ void show_passed(Screen& screen, const records::Report& report,
 
 struct Leftovers {
   std::vector<std::string> kept, aside;
-  std::string name;  // by which programs find the bundle
+  std::string name;                   // by which programs find the bundle
+  std::optional<records::Home> home;  // that the drive says it leads to
 };
 
 // Nothing if the output folder lies on a share that has stopped answering.
@@ -154,14 +155,33 @@ std::optional<Leftovers> find_leftovers(const records::BundleStatus& bundle) {
   const auto look_in = [&](const std::string& out) {
     return host::within(kPatience, [out, name = bundle.newest.head->name] {
       host::PosixFileSystem disk;
+      const std::string path = disk::join(out, name);
+      std::optional<records::Home> home = records::linked_home(disk, path, name).value_or(std::nullopt);
+      if (!home && disk.stat(path)) home = records::read_origin(disk, path).home;
       return Leftovers{records::list_kept(disk, out, name), records::list_aside(disk, out, name),
-                       records::name_for_programs(disk, disk::join(out, name))};
+                       records::name_for_programs(disk, path), home};
     });
   };
   std::optional<Leftovers> found = look_in(bundle.out);
   for (const std::string& out : found ? bundle.former_outs : std::set<std::string>{})
     std::ranges::copy(look_in(out).value_or(Leftovers{}).kept, std::back_inserter(found->kept));
   return found;
+}
+
+// The drive's own record outranks the state folder's, which may have been restored, or be about another drive.
+void defer_to_drive(records::BundleStatus& bundle, const records::Home& shown) {
+  records::VersionStatus& newest = bundle.newest;
+  const auto is_shown = [&](const std::optional<records::VersionStatus>& it) {
+    return it && (shown.is_of(it->head.id()) || it->path == shown.top);
+  };
+  if (shown.adopted || newest.head->withdrawn || !(newest.complete || bundle.installed) ||
+      std::ranges::any_of(std::array{std::optional(newest), bundle.installed, bundle.fetching}, is_shown))
+    return;
+  bundle.installed.reset();
+  newest.complete = false;
+  if (!newest.problem.empty()) return;
+  newest.problem =
+      fmt::format("the output folder has a version {} that is not on record as installed. Run the peer", shown.number);
 }
 
 JsonValue number_or_null(const std::optional<records::VersionStatus>& version) {
@@ -178,7 +198,7 @@ std::string state_text(const records::VersionStatus& version) {
 
 void show(Screen& screen, const records::BundleStatus& bundle, const std::string& obstacle, const Leftovers& leftovers,
           const Peer& peer) {
-  const auto& [kept, aside, name] = leftovers;
+  const auto& [kept, aside, name, home] = leftovers;
   const auto for_programs = [&](const records::VersionStatus& it) {
     return it.path == disk::join(bundle.out, it.head->name) && !leftovers.name.empty() ? leftovers.name : it.path;
   };
@@ -270,6 +290,8 @@ class ShowStatus final : public Command {
         hung.insert(bundle.out);
         bundle.newest.complete = false;
         bundle.newest.problem = fmt::format("{} does not answer: check its drive or share", bundle::shown(bundle.out));
+      } else if (leftovers->home) {
+        defer_to_drive(bundle, *leftovers->home);
       }
       show(screen, bundle,
            obstacle_text(disk, state_, bundle.newest, report, publications, withdrawn[bundle.newest.head->name]),
