@@ -1,7 +1,7 @@
 """A drive that leaves with withdrawn files prevents the go until it is back, though no version on it is on record."""
 
 import pytest
-from harness import wait_until, write_random
+from harness import expect, known_bug, wait_until, write_random
 from mounted import mounted, run
 from operating import gives_a_go, publish
 from test_former_folders import plugged_in
@@ -44,3 +44,22 @@ def test_another_drive_in_its_place_gives_no_go(fleet, tmp_path, again, running)
             laptop.start(peers=[office])
             wait_until(lambda: gives_a_go(office, "--expect", "2"), "the go, though the clean drive is away")
             laptop.stop()
+
+
+@known_bug("a download that a drive left with is kept as a user's file, if another drive has had that version since")
+def test_an_unfinished_download_that_comes_back_is_not_kept(fleet, tmp_path, held):
+    office, laptop = fleet.machine("office").start(), fleet.machine("laptop")
+    first, second = tmp_path / "first", tmp_path / "second"
+    publish(office, 1)
+    withdraw(office)
+    office.publish(write_random(tmp_path / "large", 9_000_000))
+    office.wait_for("complete", version=3)
+    with mounted("ext4", first), mounted("ext4", second):
+        with plugged_in(first, laptop.out):
+            laptop.start(peers=[held(office, 6_000_000)]).wait_for("progress", lambda it: it["decoded_bytes"] > 0)
+            laptop.stop()
+        with plugged_in(second, laptop.out):
+            assert laptop.start("--exit-when-complete", peers=[office]).wait_for_exit() == 0
+        with plugged_in(first, laptop.out):
+            assert laptop.start("--exit-when-complete", peers=[office]).wait_for_exit() == 0
+            expect(not laptop.status()[0]["kept"], "its own staged file passes for a changed one")

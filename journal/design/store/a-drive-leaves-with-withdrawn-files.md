@@ -15,5 +15,6 @@ It adds one empty file, `STATE/former-drives/found-OUT@NAME`, and deletes nothin
 **What it does not reach.** Files that the peer never wrote or found, on a card that left before the withdrawal and had no version of that bundle on record.
 They are a copy on a drive in a drawer, like one on any stick.
 
-**Seen on the way.** The test failed now and then, whenever the first card left before the later version was complete on it. Back again, after that version had been installed on the other card,
-its staged file was kept as a changed one, and prevented the go until it was deleted. That fails safe, and is not mended. The test now lets the version complete first.
+**Seen on the way.** The test failed now and then. In the run that was examined, the first card had left before the later version was complete on it. Back again, after that version had been installed on the other card,
+a file of it was kept as a changed one, in a version folder with no id, and so prevented the go. That fails safe, and is not mended. The test now lets the version complete first.
+An expected failure holds a download half way, and shows the file kept. There the folder has the version's id and the exit code is 0, so the moment that loses the id is not known.
