@@ -309,11 +309,19 @@ void tell(const Context& context, const std::string& bundle_name, const std::str
 
 }  // namespace
 
+void remove_if_unused(disk::FileSystem& disk, const std::string& folder) {
+  const disk::Stat found = disk.stat(folder).value_or(disk::Stat{});
+  const bool is_open = (found.mode & kOpen) == kOpen && disk.access_list(folder).value_or(disk::AccessList{}).empty();
+  if (found.kind == disk::Kind::folder && is_open && disk.list(folder).value_or(std::vector<disk::Entry>{}).empty())
+    std::ignore = disk.remove(folder);
+}
+
 Status make_door(const Context& context, const std::string& bundle_name) {
   disk::FileSystem& disk = context.disk;
   const std::string door = paths::door(context.config.out, bundle_name);
   // Until it holds something, it may have been made by a process that did not get to sync it.
   if (disk.list(door).value_or(std::vector<disk::Entry>{}).empty()) {
+    remove_if_unused(disk, door);  // all bundles share the folder above it, so that is left to the start
     for (const std::string& folder : {disk::parent_of(door), door}) {
       Status made = make_with(context, bundle_name, folder, {kOpen, disk.user().group});
       if (!made && made.error().kind != Error::Kind::exists) return made;

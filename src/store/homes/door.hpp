@@ -14,6 +14,9 @@ struct Saves {
   std::function<bool(std::uint32_t entry, const disk::Stat&)> is_unseen;
 };
 
+// An empty door or `_versions` may be the work of a process whose sync then failed, and only making it again can make
+// it durable. This removes such a folder, unless somebody has closed it.
+void remove_if_unused(disk::FileSystem& disk, const std::string& folder);
 // Durably, unless it is there. It also takes over what an earlier release recorded of the bundle's access.
 Status make_door(const Context& context, const std::string& bundle_name);
 // Makes a home's folder. Fails with `exists` if that is there. The caller syncs.
