@@ -171,15 +171,19 @@ class Store::Parts {
     lanes_.work.wake(search_job_);
   }
 
-  // After the loss of the state folder, only the output folder may know of an untrusted version. That may hang.
+  // After the loss of the state folder, or when another machine's drive comes, only the output folder may know of an
+  // untrusted version. So it is searched again whenever its list of bundles is another. That may hang.
   Time search_out(Time now) {
-    for (const Trust& news : searches_.take_all()) search_by_ = news.records;
+    for (const Trust& news : searches_.take_all()) search_by_ = news.records, searched_.reset();
     if (!search_by_) return kNever;
-    const auto heads = read_retired_heads(shared_.disk, config_, *search_by_);
-    for (const bundle::SignedHead& head : heads.value_or(std::vector<bundle::SignedHead>{})) submit(Remember{head});
-    if (!heads || !hide_headless_trees(shared_, outputs_)) return lanes_.closing.load() ? kNever : now + kReviewEvery;
-    search_by_.reset();
-    return kNever;
+    const disk::Stat list =
+        shared_.disk.stat(disk::join(config_.out, records::paths::kVersionsFolder)).value_or(disk::Stat{});
+    if (list != searched_) {
+      const auto heads = read_retired_heads(shared_.disk, config_, *search_by_);
+      for (const bundle::SignedHead& head : heads.value_or(std::vector<bundle::SignedHead>{})) submit(Remember{head});
+      searched_ = heads && hide_headless_trees(shared_, outputs_) ? std::optional(list) : std::nullopt;
+    }
+    return lanes_.closing.load() ? kNever : now + kReviewEvery;
   }
 
   Time look_out(Time now) {
@@ -325,7 +329,8 @@ class Store::Parts {
   Inbox<Head> heads_;
   Inbox<Pass> passes_;
   Inbox<Trust> trusts_, searches_;
-  trust::SharedRecords search_by_;  // that job's own, until it has succeeded
+  trust::SharedRecords search_by_;  // these two are the search's own
+  std::optional<disk::Stat> searched_;
   std::mutex mutex_;
   std::map<VersionId, BundleJobs*> routes_;
 

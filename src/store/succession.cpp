@@ -1,6 +1,7 @@
 #include "store/succession.hpp"
 
 #include "bundle/audience.hpp"
+#include "bundle/names.hpp"
 #include "bundle/target.hpp"
 #include "store/found_trees.hpp"
 #include "store/records/packet_log.hpp"
@@ -169,7 +170,15 @@ Status Succession::check_not_behind() {
   const std::optional<Home> home = KESTREL_TRY(records::linked_home(context_.disk, path, own->name));
   if (home && (home->is_of(own.id()) || (!home->adopted && home->number < own->number))) return {};
   const auto shown = KESTREL_TRY(read_shown_head(context_.disk, context_.config, own->name));
-  if (!shown || !shown->supersedes(own) || !heeds(*shown)) return {};
+  if (!shown || !shown->supersedes(own)) return {};
+  // It cannot be adopted yet, but it may be sound, and this machine the one that is behind.
+  if (trust_ && shown->validity(*trust_) == trust::Validity::early) {
+    return failure(Error::Kind::busy,
+                   "the output folder has version {}, by a key that this machine has not heard of. Let it meet the "
+                   "fleet. If that version is not the fleet's, remove {}",
+                   (*shown)->number, bundle::shown(home ? home->folder : path));
+  }
+  if (!heeds(*shown)) return {};
   return failure(Error::Kind::busy, "the output folder has version {}, which is later", (*shown)->number);
 }
 

@@ -1,7 +1,7 @@
 """`rollback` among versions whose publishers did not know of each other."""
 
 import pytest
-from harness import snapshot, wait_until
+from harness import expect, known_bug, snapshot, wait_until
 from operating import event_of, gives_a_go, publish, put_in_touch, run_on, versions_on
 from test_unseen_versions import miss_a_fix
 from test_way_back import backup_of
@@ -75,3 +75,22 @@ def test_nor_does_it_on_the_machine_that_signed_the_trial(fleet):
     deputy.start(peers=[office])
     put_in_touch(fleet, office).wait_for_log("ignored maps v2")
     assert "no record of what maps had" in run_on(office, "rollback", "maps", code=2).stderr
+
+
+@known_bug("a rollback that missed a withdrawal brings the files back, as a publication does, though under a no-go")
+def test_a_rollback_that_missed_a_withdrawal_does_not_bring_the_files_back(fleet):
+    office, colleague, laptop = map(fleet.machine, ("office", "colleague", "laptop"))
+    publish(office, 1)
+    colleague.start(peers=[office.start()]).wait_for("complete", version=1)
+    publish(office, 2)
+    colleague.wait_for("complete", version=2)
+    colleague.stop()
+    run_on(office, "withdraw", "maps")
+    laptop.start(peers=[office])
+    wait_until(lambda: any(it.get("withdrawn") and it["complete"] for it in laptop.status()))
+    run_on(colleague, "rollback", "maps", "1", "--key", fleet.key)
+    colleague.start(peers=[office])
+    wait_until(lambda: any(it.get("obstacle") for it in laptop.status()))
+    laptop.stop()
+    laptop.start("--exit-when-complete", peers=[office]).wait_for_exit()
+    expect(not (laptop.out / "maps").exists(), "the withdrawn files are back")
