@@ -184,6 +184,13 @@ struct Subject {
         !request.out.empty() && (version->place == Place::installed || records::has_name(disk, in_out) == true);
     path = moved ? in_out : version->path;
     top = records::shown_top(disk, path);
+    // On a drive with no links only a note stands for the name. Its loss is a problem, but no fault of the files.
+    const std::string link = disk::join(disk::join(request.state, "links"), version->head->name);
+    if (records::has_name(disk, path) == false && disk.stat(link)) {
+      const auto ledger = records::read_saved_ledger(disk, request.state, to_hex(version->head.id()));
+      const std::string reached = disk.resolve(link).value_or(link);
+      if (ledger && ledger->path == path && disk.resolve(ledger->top()).value_or("") == reached) top = ledger->top();
+    }
     if (const auto found = disk.stat(top)) inode = found->inode;
   }
 
