@@ -9,6 +9,13 @@ def name_of(machine, name="maps"):
     return link if link.exists() else machine.out / name
 
 
+def like_the_service(machine):
+    """Its peers may not examine other programs, so where letter case is ignored they keep old files until a restart."""
+    command = machine.command
+    machine.command = lambda *words, **options: ["setpriv", "--bounding-set=-sys_ptrace", *command(*words, **options)]
+    return machine
+
+
 def pass_a_restart(machine, out=None, **launch_options):
     """Starts its peer again as if the machine had been restarted, once the peer keeps old files until then."""
     wait_until(lambda: "once this machine has been restarted" in machine.log(), "the peer to wait for a restart")

@@ -6,7 +6,7 @@ import threading
 from pathlib import Path
 
 import pytest
-from cards import name_of, pass_a_restart
+from cards import like_the_service, name_of, pass_a_restart
 from databases import Site, commit_and_die, rows_under
 from harness import kestrel, snapshot, wait_until, write_random
 from mounted import mounted
@@ -187,7 +187,7 @@ def test_a_lone_database_is_withdrawn_though_no_drive_has_room_for_a_copy_of_its
 @pytest.mark.parametrize("kind", ["exfat"])
 def test_where_letter_case_is_ignored_a_withdrawal_is_complete_only_after_a_restart(fleet, laptop, tmp_path):
     source = fleet.source(write_random(tmp_path / "tree/records", 1000).parent)
-    laptop.start(peers=[source]).wait_for("complete")
+    like_the_service(laptop).start(peers=[source]).wait_for("complete")
     withdraw(source)
     wait_for_no_go(laptop, laptop.out / "_versions/maps")
     pass_a_restart(laptop)

@@ -51,12 +51,19 @@ bool is_spelt_as_listed(fs::path path, std::uint64_t device) {
   return true;
 }
 
+// Only the table of the whole machine has them, and the first always has this number and name.
+bool lists_kernel_threads() {
+  std::string name;
+  std::ifstream("/proc/2/comm") >> name;
+  return name == "kthreadd";
+}
+
+}  // namespace
+
 fs::path path_of(int fd) {
   std::error_code error;
   return fs::read_symlink(fmt::format("/proc/self/fd/{}", fd), error);
 }
-
-}  // namespace
 
 // It asks for a folder above the file in the other case, since a look at the file would leave its size in a cache.
 bool may_ignore_case(int fd) {
@@ -86,6 +93,7 @@ std::shared_ptr<const OpenFiles> OpenFiles::read() {
     table->add_mappings(it->path());
   }
   if (error) table->complete_ = false;
+  table->is_contained_ = !lists_kernel_threads();
   return table;
 }
 
@@ -167,6 +175,14 @@ bool OpenFiles::is_open_as_spelt_otherwise(int fd, bool for_writing) const {
     return (handle.writes || !for_writing) && handle.path != own &&
            !(is_spelt_as_listed(handle.path, file.st_dev) && is_spelt_as_listed(own, file.st_dev));
   });
+}
+
+bool OpenFiles::has_writer_by_unlisted_path(int fd, const fs::path& former) const {
+  struct stat file {};
+  if (::fstat(fd, &file) < 0) return true;
+  const auto [first, end] = handles_.equal_range({file.st_dev, name_without_case(former)});
+  return std::any_of(
+      first, end, [&](const auto& it) { return it.second.writes && !is_spelt_as_listed(it.second.path, file.st_dev); });
 }
 
 }  // namespace kestrel::host

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <filesystem>
 #include <map>
 #include <memory>
 #include <set>
@@ -10,6 +11,7 @@
 
 namespace kestrel::host {
 
+std::filesystem::path path_of(int fd);
 // Whether the drive of this open file is not known to heed letter case.
 bool may_ignore_case(int fd);
 
@@ -27,8 +29,12 @@ class OpenFiles {
   // Where letter case is ignored, a FUSE driver gives each spelling of a path its own inode, and so its own leases.
   // Whether a process may have this file open under another spelling, for writing or at all.
   [[nodiscard]] bool is_open_as_spelt_otherwise(int fd, bool for_writing) const;
+  // The same for writing, if the file had the path `former`, and may have been renamed since.
+  [[nodiscard]] bool has_writer_by_unlisted_path(int fd, const std::filesystem::path& former) const;
   // Whether every process could be examined. Root may, and another user sees only their own.
   [[nodiscard]] bool complete() const { return complete_; }
+  // Whether those are all of the machine's, and not just a container's.
+  [[nodiscard]] bool covers_machine() const { return complete_ && !is_contained_; }
 
  private:
   void add_handles(const std::string& process);
@@ -43,7 +49,7 @@ class OpenFiles {
     bool writes;
   };
   std::multimap<std::pair<std::uint64_t, std::string>, Handle> handles_;  // by device, and name without its case
-  bool complete_ = true;
+  bool complete_ = true, is_contained_ = false;
 };
 
 }  // namespace kestrel::host

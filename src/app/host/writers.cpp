@@ -82,9 +82,10 @@ void forget_cached_size(int fd) {
 
 enum class Lease : std::uint8_t { granted, refused, unavailable };
 
+bool is_on_fuse_drive(int fd, Sight sight) { return sight == Sight::all && file_system_type(fd) == FUSE_SUPER_MAGIC; }
+
 Lease take_lease(int fd, Sight sight, int type = F_RDLCK) {
-  if (sight == Sight::all && file_system_type(fd) == FUSE_SUPER_MAGIC &&
-      OpenFiles::recent()->is_open_as_spelt_otherwise(fd, type == F_RDLCK)) {
+  if (is_on_fuse_drive(fd, sight) && OpenFiles::recent()->is_open_as_spelt_otherwise(fd, type == F_RDLCK)) {
     forget_cached_size(fd);
     return Lease::refused;
   }
@@ -111,6 +112,7 @@ class Leases final : public disk::Barrier {
       const Sight sight = sight_of(fds_[file]);
       const Lease lease = take_lease(fds_[file], sight, type_);
       if (lease == Lease::granted) found_[file] = Writers::none;
+      if (type_ == F_RDLCK && is_on_fuse_drive(fds_[file], sight)) fuse_paths_[file] = path_of(fds_[file]);
       // On a share, a lock may show a program of another machine.
       if (lease != Lease::refused && (sight == Sight::all || !meets_lock(fds_[file], F_RDLCK))) continue;
       release();
@@ -127,9 +129,15 @@ class Leases final : public disk::Barrier {
 
   [[nodiscard]] Writers found(std::size_t file) const override { return found_[file]; }
   bool challenged(std::size_t file) override {
-    return found_[file] == Writers::none && ::fcntl(fds_[file], F_GETLEASE) != type_;
+    if (found_[file] != Writers::none) return false;
+    const auto path = fuse_paths_.find(file);
+    return ::fcntl(fds_[file], F_GETLEASE) != type_ ||
+           (path != fuse_paths_.end() && OpenFiles::recent()->has_writer_by_unlisted_path(fds_[file], path->second));
   }
-  void keep_up(Duration time) override { std::this_thread::sleep_for(time); }
+  void keep_up(Duration time) override {
+    std::this_thread::sleep_for(time);
+    if (!fuse_paths_.empty()) OpenFiles::forget();
+  }
 
  private:
   void release() {
@@ -143,6 +151,7 @@ class Leases final : public disk::Barrier {
   std::vector<int> fds_;
   int type_;
   std::vector<Writers> found_;
+  std::map<std::size_t, std::filesystem::path> fuse_paths_;  // a program may pass their leases by another spelling
 };
 
 }  // namespace
@@ -152,10 +161,12 @@ Writers find_writers(int fd) {
   const Lease lease = take_lease(fd, sight);
   if (lease == Lease::refused) return Writers::some;
   if (lease == Lease::granted) ::fcntl(fd, F_SETLEASE, F_UNLCK);
-  // The process table may find a program that has spelt the path otherwise, but never proves that there is none.
-  if (lease == Lease::granted && sight == Sight::all)
-    return file_system_type(fd) == FUSE_SUPER_MAGIC && may_ignore_case(fd) ? Writers::unseen : Writers::none;
+  const bool has_all_leases = lease == Lease::granted && sight == Sight::all;
+  if (has_all_leases && !(is_on_fuse_drive(fd, sight) && may_ignore_case(fd))) return Writers::none;
   const auto table = OpenFiles::recent();
+  // Only the table of the whole machine proves that no program has spelt the path otherwise.
+  if (has_all_leases)
+    return table->covers_machine() && !table->is_open_as_spelt_otherwise(fd, true) ? Writers::none : Writers::unseen;
   if (table->has_writer(fd)) return Writers::some;
   if (lease != Lease::granted || sight != Sight::handles) return Writers::unknown;
   return table->complete() ? Writers::none : Writers::unseen;

@@ -41,10 +41,7 @@ Result<const Earlier*> Installer::shown() {
 }
 
 void Installer::adopt() {
-  // The watch then misses the name, and so it is shown anew in the present LINKS.
-  if (const auto pointer = records::Pointer::read(context_.disk, ledger_.path).value_or(std::nullopt);
-      pointer && pointer->links != context_.config.links)
-    std::ignore = pointer->unset(context_.disk);
+  std::ignore = switch_.drop_stale_pointer();  // if the watch then misses the name, that is shown anew
   if (is_pending()) std::ignore = switch_.restore_name(ledger_.home_named(ledger_.home));  // or else show() tries
   if (!ledger_.home.empty() || !context_.originals.check_way(ledger_.head, ledger_.path, false)) return;
   if (const auto earlier = shown()) std::ignore = switch_.give_home(**earlier);

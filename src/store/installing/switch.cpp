@@ -6,6 +6,7 @@
 #include "store/inspect/companions.hpp"
 #include "store/inspect/proof.hpp"
 #include "store/installing/outer_logs.hpp"
+#include "store/records/links_folders.hpp"
 #include "store/records/paths.hpp"
 
 namespace kestrel::store {
@@ -151,7 +152,23 @@ Status Switch::show_by_link(const Earlier& shown, const Home& home) {
   }
   KESTREL_TRY(disk_.sync_folder(context_.config.out));
   const std::optional<Pointer> stale = KESTREL_TRY(Pointer::read(disk_, path_));  // in a copy of another drive's folder
-  return stale ? stale->forget(disk_) : Status{};
+  if (stale) KESTREL_TRY(stale->forget(disk_));
+  return drop_stale_pointer();
+}
+
+Status Switch::drop_stale_pointer() {
+  const std::optional<Pointer> noted = KESTREL_TRY(Pointer::read(disk_, path_));
+  const std::string links = noted ? links_folder(noted->is_in_out) : "";
+  if (noted && noted->links != links) KESTREL_TRY(noted->unset(disk_));
+  return links == context_.config.links ? Status{} : records::drop_pointer(disk_, context_.config.links, head_->name);
+}
+
+// OUT/NAME must not lead through a folder that shuts its readers out, unless the operator has chosen that one.
+std::string Switch::links_folder(bool has_links) const {
+  const Config& config = context_.config;
+  const bool shuts_out = has_links && config.links == records::default_links(config.state) &&
+                         records::is_closed_to_readers_of(disk_, config.links, config.out);
+  return shuts_out ? config.out : config.links;
 }
 
 Status Switch::show_by_pointer(const Earlier& shown, const Home& home) {
@@ -179,12 +196,14 @@ Status Switch::show_by_pointer(const Earlier& shown, const Home& home) {
 }
 
 Result<Pointer> Switch::pointer_to(const Home& home) {
-  return Pointer{home, context_.config.links, KESTREL_TRY(ability()) == Ability::links};
+  const bool has_links = KESTREL_TRY(ability()) == Ability::links;
+  return Pointer{home, links_folder(has_links), has_links};
 }
 
 Status Switch::point_at(const Earlier& shown, const Home& home) {
   const Pointer pointer = KESTREL_TRY(pointer_to(home));
   KESTREL_TRY(pointer.set(disk_));
+  if (!pointer.is_in_out) KESTREL_TRY(records::note_links_folder(disk_, context_.config.state, pointer.links));
   if (KESTREL_TRY(exists(disk_, path_)) && !(pointer.is_in_out && pointer.has_fixed_link(disk_)))
     KESTREL_TRY(move_away(shown));
   KESTREL_TRY(disk::remove_tree(disk_, records::origin_memo(path_)));
@@ -267,7 +286,7 @@ Status Switch::wait_for_quiet(Leases& leases, const std::string& arriving, const
 
 Status Switch::restore_name(const Home& home) {
   const std::optional<Pointer> last = KESTREL_TRY(Pointer::in_use(disk_, path_));
-  if (last && last->home.top != home.top && last->links == context_.config.links && !last->is_followed(disk_))
+  if (last && last->home.top != home.top && last->links == links_folder(last->is_in_out) && !last->is_followed(disk_))
     KESTREL_TRY(last->aim(disk_));
   const std::string way_back = home.memo(kWayBackMemoSuffix);
   if (!KESTREL_TRY(exists(disk_, way_back))) return {};

@@ -24,6 +24,8 @@ class Switch {
   // If a switch to `home` has left the name free, gives it back to the tree that had it. `home` has not been shown
   // then.
   Status restore_name(const Home& home);
+  // Removes the pointer of a former links folder, and one that leads to a former output folder. Nothing keeps those up.
+  Status drop_stale_pointer();
   // Fails with `busy` while OUT/NAME must stay as it is, and so may show() and take_away().
   Status approach(const Earlier& shown, const std::string& arriving);
   // Fails as the last call did, if the same file still holds OUT/NAME. This is quick.
@@ -50,6 +52,7 @@ class Switch {
   Status wait_for_quiet(Leases& leases, const std::string& arriving, const std::string& way_out);
   Status show_by_link(const Earlier& shown, const Home& home);
   Status show_by_pointer(const Earlier& shown, const Home& home);
+  [[nodiscard]] std::string links_folder(bool has_links) const;
   Result<records::Pointer> pointer_to(const Home& home);
   Status point_at(const Earlier& shown, const Home& home);
   Status move_into(const Home& way_out, bool is_link);

@@ -7,11 +7,11 @@
 namespace kestrel::records {
 namespace {
 
-constexpr std::string_view kPointersFolder = ".current";
+constexpr std::string_view kPointersFolder = ".current", kNotePrefix = "_link.";
 
 // Not in the workshop, which is closed to other users, who may run `verify`.
 std::string note_path(const std::string& path) {
-  return disk::join(disk::parent_of(path), "_link." + disk::name_of(path) + paths::kLabelMark);
+  return disk::join(disk::parent_of(path), std::string(kNotePrefix) + disk::name_of(path) + paths::kLabelMark);
 }
 
 std::string path_in_out(const Pointer& it) { return disk::join(it.home.out(), disk::name_of(it.home.top)); }
@@ -136,6 +136,13 @@ Status Pointer::forget(disk::FileSystem& disk) const {
   const std::string note = note_path(path_in_out(*this));
   for (const std::string& path : {note + ".new", note}) KESTREL_TRY(disk::remove_tree(disk, path));
   return disk.sync_folder(home.out());
+}
+
+Status drop_pointer(disk::FileSystem& disk, const std::string& links, const std::string& bundle_name) {
+  const std::string folder = disk::join(links, kPointersFolder);
+  if (!KESTREL_TRY(exists(disk, disk::join(folder, bundle_name)))) return {};
+  KESTREL_TRY(disk.remove(disk::join(folder, bundle_name)));
+  return disk.sync_folder(folder);
 }
 
 Result<bool> has_name(disk::FileSystem& disk, const std::string& path) {

@@ -45,6 +45,9 @@ struct Pointer {
   Status forget(disk::FileSystem& disk) const;
 };
 
+// Durably removes the bundle's pointer, whichever output folder it leads to.
+Status drop_pointer(disk::FileSystem& disk, const std::string& links, const std::string& bundle_name);
+
 // Below, `path` is OUT/NAME, on a drive of any kind.
 
 // Whether programs are meant to find something under the bundle's name.

@@ -7,6 +7,7 @@
 #include "store/inspect/companions.hpp"
 #include "store/records/former_drives.hpp"
 #include "store/records/leftovers.hpp"
+#include "store/records/links_folders.hpp"
 #include "store/records/paths.hpp"
 #include "store/records/versions.hpp"
 
@@ -130,6 +131,13 @@ WithdrawnFiles find_withdrawn_files(disk::FileSystem& disk, const std::string& s
 
   FormerDrives drives(disk, state);
   std::vector<std::string> files;
+  // This comes first, so that little time lies between the look at OUT/NAME and the answer.
+  const Result<std::vector<std::string>> saved = list_saved_over_links(disk, state, head->name);
+  if (!saved) result.none = tl::unexpected(saved.error());
+  for (const std::string& path : saved.value_or(std::vector<std::string>{})) {
+    // A former links folder may have become an output folder, or lie where a later version was published from.
+    if (std::ranges::count(places, path) == 0 && !trees.has(path)) files.push_back(path);
+  }
   for (const std::string& place : places) {
     std::vector<std::string> own;
     Status seen = add_others(disk, place, trees, own);

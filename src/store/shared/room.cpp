@@ -40,6 +40,14 @@ Need unmet(const Need& wanted, const disk::Space& free, const Need& freed = {}) 
           less(less(wanted.inodes, free.inodes), freed.inodes)};
 }
 
+// The pruning leaves such a memo for each tree that it keeps until a restart.
+std::string restart_text(disk::FileSystem& disk, const std::string& out) {
+  const auto is_memo = [](const disk::Entry& it) { return it.name.ends_with(records::paths::kBootMemoSuffix); };
+  if (std::ranges::none_of(disk.list(records::paths::workshop(out)).value_or(std::vector<disk::Entry>{}), is_memo))
+    return "";
+  return ". A restart of this machine frees the space of old versions that a program may still have open";
+}
+
 }  // namespace
 
 Need& Need::operator+=(const Need& more) {
@@ -224,9 +232,9 @@ Status Room::Reservation::take(const bundle::SignedHead& head, const Need& need,
   }
   return failure(Error::Kind::no_space,
                  "the disk is too full for {} version {}: it needs {} more bytes in {}, which take {} in whole "
-                 "blocks. {} are free{}. Free at least {} bytes, and it will carry on by itself",
+                 "blocks. {} are free{}. Free at least {} bytes, and it will carry on by itself{}",
                  head->name, head->number, need.content_bytes, bundle::shown(out), need.disk_bytes, free.bytes,
-                 kept_text(kept.disk_bytes), lack.disk_bytes + kSlack.disk_bytes);
+                 kept_text(kept.disk_bytes), lack.disk_bytes + kSlack.disk_bytes, restart_text(room_.disk_, out));
 }
 
 void Room::Reservation::take_over(const VersionId& version) {

@@ -1,0 +1,69 @@
+"""Known issues of output folders on removable drives."""
+
+import os
+import shutil
+import threading
+
+from harness import expect, known_bug, wait_until
+from mounted import mounted, run
+from operating import publish
+from work import withdraw
+
+
+@known_bug("two drives with one volume serial pass for one")
+def test_a_withdrawal_waits_for_a_drive_whose_twin_has_taken_its_place(fleet, tmp_path):
+    office, laptop = fleet.machine().start(), fleet.machine()
+    publish(office, 1)
+    with mounted("ntfs", laptop.out) as beneath:
+        shutil.copy(beneath / "image", tmp_path / "twin")  # while it is blank
+        laptop.start(peers=[office]).wait_for("complete")
+        laptop.stop()
+        run("umount", laptop.out)
+        run("mount", "-t", "ntfs-3g", "-o", "loop", tmp_path / "twin", laptop.out)
+        withdraw(office)
+        laptop.start(peers=[office])
+        wait_until(lambda: laptop.events("withdrawn") or "former output folder" in laptop.log(), "the withdrawal")
+        laptop.stop()
+        expect(not laptop.events("withdrawn"), "the withdrawal is complete, though the first drive has the files")
+
+
+@known_bug("after the loss of the state folder, a lone peer does not list the bundles of its output folder")
+def test_a_lone_peer_lists_its_bundles_after_the_loss_of_its_state_folder(fleet):
+    office, laptop = fleet.machine().start(), fleet.machine()
+    publish(office, 1)
+    laptop.start(peers=[office]).wait_for("complete")
+    laptop.stop()
+    office.stop()
+    shutil.rmtree(laptop.state)
+    publish(laptop, 2, name="roads")  # whose check shows that the store has started
+    laptop.start().wait_for("complete", name="roads")
+    laptop.stop()
+    expect("maps" in [it.get("name") for it in laptop.status()], "status leaves the installed bundle out")
+
+
+@known_bug("on NTFS, a state folder that is closed to other users costs a missing name in some updates")
+def test_the_name_is_never_missing_though_the_state_folder_is_closed(fleet):
+    office, laptop = fleet.machine().start(), fleet.machine()
+    laptop.state.mkdir(mode=0o700)
+    publish(office, 1)
+    missed, done = threading.Event(), threading.Event()
+
+    def read():
+        while not done.is_set():
+            if not os.path.exists(laptop.out / "maps"):
+                missed.set()
+
+    with mounted("ntfs", laptop.out):
+        laptop.start(peers=[office]).wait_for("complete")
+        (reader := threading.Thread(target=read)).start()
+        try:
+            for version in range(2, 100):
+                publish(office, version)
+                laptop.wait_for("complete", version=version)
+                if missed.is_set():
+                    break
+        finally:
+            done.set()
+            reader.join()
+        laptop.stop()
+    expect(not missed.is_set(), "a reader found no file")
