@@ -1,7 +1,5 @@
 // A sync that has failed may have dropped its folder's new names for good. A peer that is started just then cannot
 // know.
-#include <gtest/gtest-spi.h>
-
 #include "tests/store/harness.hpp"
 
 namespace kestrel::store {
@@ -54,7 +52,6 @@ class FailedSync : public testing::TestWithParam<Scene> {
 TEST_P(FailedSync, AndARestartLoseNothingThatIsReportedAfterwardsInAPowerCut) {
   const Release& goal = version(GetParam().lone, GetParam().is_update ? 2 : 1);
   std::uint64_t seed = 0;
-  bool has_known_loss = false;
   for (;; seed += kStride) {
     Peer peer(seed);
     peer.disk.options().loses_names = true;
@@ -71,23 +68,33 @@ TEST_P(FailedSync, AndARestartLoseNothingThatIsReportedAfterwardsInAPowerCut) {
     must(peer.start());
     ASSERT_TRUE(peer.complete(goal));
     peer.disk.cut_power(0);
-    const bool is_shown = list_tree(peer.disk, top_of(peer.disk, "/out/maps")) == goal.listing;
-    if (failed->starts_with("/out/.kestrel/maps@") && !is_shown) {
-      has_known_loss = true;
-      continue;
-    }
-    EXPECT_TRUE(is_shown);
-    if (*failed == "/state/versions") continue;  // the files are there, but their record may be lost
+    EXPECT_TRUE(list_tree(peer.disk, top_of(peer.disk, "/out/maps")) == goal.listing);
     peer.puts_left = 0;
     must(peer.start());
     EXPECT_TRUE(peer.complete(goal, 10s));
     EXPECT_THAT(peer.discards, IsEmpty());
   }
-  // A known issue: the names within a staged folder are not renewed.
-  if (kStride == 1 && !GetParam().lone) {
-    EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_known_loss), "has_known_loss");
-  }
   EXPECT_GT(seed / kDraws, 15);
+}
+
+TEST(FailedSyncs, CostAStartNoChangeForEachStagedFile) {
+  constexpr std::uint64_t kFiles = 2000;
+  Files files;
+  for (std::uint64_t at = 0; at < kFiles; ++at) files[fmt::format("{}/{}", at % 10, at)] = noise(1000, at);
+  const Release release = Release::make(files);
+  Peer peer;
+  must(peer.start());
+  peer.puts_left = 1;
+  peer.offer(release);
+  peer.run(5s);
+  const std::uint64_t before = peer.disk.counts().changes;
+  ASSERT_GT(before, kFiles) << "the names have been made";
+  must(peer.start());
+  peer.run(5s);
+  EXPECT_LT(peer.disk.counts().changes - before, kFiles / 2);
+  peer.puts_left = SIZE_MAX;
+  must(peer.start());
+  EXPECT_TRUE(peer.complete(release));
 }
 
 INSTANTIATE_TEST_SUITE_P(Store, FailedSync,

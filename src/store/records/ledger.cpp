@@ -268,6 +268,8 @@ SavedVersion::SavedVersion(disk::FileSystem& disk, const std::string& state, Led
 Status SavedVersion::make_folder() {
   if (folder_durable_ && disk_.stat(folder_)) return {};
   KESTREL_TRY(disk::make_folders(disk_, disk::parent_of(folder_)));
+  // An empty one may be the work of a process whose sync then failed.
+  if (const auto entries = disk_.list(folder_); entries && entries->empty()) std::ignore = disk_.remove(folder_);
   Status made = disk_.make_private_folder(folder_);  // it will hold the bundle's names and some of its bytes
   if (!made && made.error().kind != Error::Kind::exists) return made;
   if (made) {

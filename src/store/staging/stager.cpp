@@ -184,7 +184,7 @@ void Stager::lose(const std::vector<std::uint32_t>& segments, const std::string&
 // ---- Commits ----
 
 Status Stager::sync_data() {
-  Status synced = files_.sync();
+  Status synced = files_.sync(unsynced_);
   lost_writes_ |= !synced && !unsynced_.empty();
   if (!synced) lose(unsynced_, synced.error().message);
   for (const std::uint32_t segment : std::exchange(unsynced_copies_, {})) {

@@ -35,7 +35,8 @@ TreeWriter::TreeWriter(const Context& context, Location& location, Account& acco
       modes_(context, ledger_.head, index_.tree),
       linked_(static_cast<std::uint32_t>(index_.tree.entries().size())),
       can_sync_all_(context.disk.can_sync_all(context.config.out)),
-      failures_seen_(context.whole_sync.failures()) {
+      failures_seen_(context.whole_sync.failures()),
+      unrecorded_names_(linked_.size()) {
   proof_.set_stamp(ledger_.stamp_ns);
   if (ledger_.place != Place::staged) return;
   if (const auto top = context.disk.stat(location.top); !top && disk::means_absent(top.error())) return;
@@ -45,6 +46,15 @@ TreeWriter::TreeWriter(const Context& context, Location& location, Account& acco
   for (std::uint32_t at = 0; at < entries.size(); ++at) {
     const Entry& entry = entries[at];
     if (entry.executable || (entry.kind == Entry::Kind::file && entry.size == 0)) to_reshape_.insert(at);
+  }
+  // A segment goes on record only after a sync has kept the names of its files, and of the folders above them.
+  unrecorded_names_.set_range(0, unrecorded_names_.size(), true);
+  for (std::uint32_t at = unrecorded_names_.size(); at-- > 0;) {
+    const auto [first, end] = index_.segments_of(at);
+    for (std::uint32_t segment = first; segment < end; ++segment) {
+      if (ledger_.held.test(segment)) unrecorded_names_.set(at, false);
+    }
+    if (!unrecorded_names_.test(at)) unrecorded_names_.set(entries[at].parent, false);
   }
 }
 
@@ -65,6 +75,7 @@ void TreeWriter::end() {
   files_synced_ = {};
   names_in_doubt_ = false;
   new_names_.clear();
+  unrecorded_names_ = Bitmap(linked_.size());
   dirty_files_.clear();
   dirty_folders_.clear();
   replaced_.clear();
@@ -78,6 +89,11 @@ void TreeWriter::note_link(std::uint32_t entry, const disk::Stat& before, const 
   new_names_.insert(entry);
   to_reshape_.erase(entry);
   if (inspect::is_stamped(before)) account_.inherit_stamp(before.modified_ns);
+  note_touch(entry, before, after);
+}
+
+// The installed tree may have this file too, and its time of change has then moved there as well.
+void TreeWriter::note_touch(std::uint32_t entry, const disk::Stat& before, const disk::Stat& after) {
   proof_.touched_by_store(entry, before, after);
   context_.proofs.note_touch(index_.tree.path(entry), before, after);
   if (const auto& lock = context_.config.switch_lock) lock->note_link(ledger_.head->name, before, after);
@@ -363,8 +379,9 @@ void TreeWriter::mark_folder(std::uint32_t entry) {
   }
 }
 
-Status TreeWriter::sync() {
-  if (!dirty_) return {};
+Status TreeWriter::sync(std::span<const std::uint32_t> segments) {
+  Status synced = renew_names_of(segments);
+  if (synced && !dirty_) return {};
   // An earlier process may have made names, and been killed before it synced them.
   const auto& entries = index_.tree.entries();
   for (std::uint32_t at = 0; !synced_once_ && at < entries.size(); ++at) {
@@ -372,13 +389,13 @@ Status TreeWriter::sync() {
   }
   // Another bundle's sync of the file system may have met the failure of one of these writes.
   too_many_ = too_many_ || (can_sync_all_ && context_.whole_sync.failures() != failures_seen_);
-  Status synced = names_in_doubt_ ? renew_names() : Status{};
+  if (synced && names_in_doubt_) synced = renew_names();
   if (synced)
     synced = too_many_ ? context_.whole_sync.sync(disk::parent_of(location_.top), failures_seen_) : sync_each();
   dirty_files_.clear();
   if (!synced) to_reshape_.merge(shaped_);
   shaped_.clear();
-  names_in_doubt_ = !synced && synced.error().kind == Error::Kind::io;
+  names_in_doubt_ = !synced && (names_in_doubt_ || synced.error().kind == Error::Kind::io);
   if (!synced) return synced;
   new_names_.clear();
   dirty_folders_.clear();
@@ -389,19 +406,53 @@ Status TreeWriter::sync() {
   return {};
 }
 
-// A failed sync may have dropped new names for good, though the next one succeeds. So each is taken away and given
-// again.
 Status TreeWriter::renew_names() {
-  const std::string spare = location_.top + std::string(paths::kSpareSuffix);
   const bool all_are_new = !synced_once_ && ledger_.held.count() == 0;  // the linker's folders too
-  const std::scoped_lock gate(location_.gate);
   for (std::uint32_t entry = 0; entry < index_.tree.entries().size(); ++entry) {
-    if ((!all_are_new && !new_names_.contains(entry)) || !KESTREL_TRY(exists(context_.disk, path_of(entry)))) continue;
-    KESTREL_TRY(disk::remove_tree(context_.disk, spare));
-    KESTREL_TRY(context_.disk.rename(path_of(entry), spare));
-    KESTREL_TRY(context_.disk.rename(spare, path_of(entry)));
+    if (all_are_new || new_names_.contains(entry)) KESTREL_TRY(renew_name(entry));
   }
   return {};
+}
+
+// Each name waits until it is needed, so a start renames nothing, and short runs still make progress.
+Status TreeWriter::renew_names_of(std::span<const std::uint32_t> segments) {
+  for (std::size_t at = 0; at < segments.size() && unrecorded_names_.count() > 0; ++at) {
+    for (const bundle::Slice& slice : index_.slices(segments[at])) {
+      for (std::uint32_t entry = slice.entry;; entry = index_.tree.entries()[entry].parent) {
+        if (unrecorded_names_.test(entry)) KESTREL_TRY(renew_name(entry));
+        if (entry == 0) break;
+      }
+    }
+  }
+  return {};
+}
+
+// A failed sync may have dropped a new name for good, though the next one succeeds. So it is taken away and given
+// again.
+Status TreeWriter::renew_name(std::uint32_t entry) {
+  disk::FileSystem& disk = context_.disk;
+  const std::string path = path_of(entry), spare = location_.top + std::string(paths::kSpareSuffix);
+  const std::scoped_lock gate(location_.gate);
+  const Result<disk::Stat> before = disk.stat(path);
+  if (!before) return disk::means_absent(before.error()) ? Status{} : tl::unexpected(before.error());
+  note_new_name(entry);
+  unrecorded_names_.set(entry);  // until both renames have worked
+  KESTREL_TRY(disk::remove_tree(disk, spare));
+  KESTREL_TRY(disk.rename(path, spare));
+  KESTREL_TRY(disk.rename(spare, path));
+  unrecorded_names_.set(entry, false);
+  if (before->kind == disk::Kind::file) note_touch(entry, *before, KESTREL_TRY(disk.stat(path)));
+  return {};
+}
+
+void TreeWriter::note_new_name(std::uint32_t entry) {
+  dirty_ = true;
+  new_names_.insert(entry);
+  if (entry == 0) {
+    synced_once_ = false;
+  } else {
+    mark_folder(index_.tree.entries()[entry].parent);
+  }
 }
 
 Status TreeWriter::sync_each() {
@@ -423,6 +474,9 @@ Status TreeWriter::sync_each() {
 Result<bool> TreeWriter::survey_step() { return survey_.step(location_.top); }
 
 Status TreeWriter::survey_run() {
+  // No segment speaks for links, empty files and empty folders.
+  for (auto at = unrecorded_names_.find(true); at < unrecorded_names_.size(); at = unrecorded_names_.find(true, at + 1))
+    KESTREL_TRY(renew_name(at));
   shown_top_ = records::shown_top(context_.disk, ledger_.path);
   replaces_ = context_.disk.stat(shown_top_).has_value();
   strict_ = true;
@@ -478,16 +532,11 @@ Status TreeWriter::shape(std::uint32_t entry, disk::File& file) {
 Status TreeWriter::on_missing(std::uint32_t entry) {
   const Entry& wanted = index_.tree.entries()[entry];
   const std::string path = path_of(entry);
-  dirty_ = true;
-  new_names_.insert(entry);
-  if (entry == 0) {
-    synced_once_ = false;
-  } else {
-    mark_folder(wanted.parent);
-  }
+  note_new_name(entry);
   if (wanted.kind == Entry::Kind::folder) KESTREL_TRY(modes_.make_folder(entry, path));
   if (wanted.kind == Entry::Kind::link) KESTREL_TRY(context_.disk.make_link(path, index_.tree.target(entry)));
   if (wanted.kind == Entry::Kind::file) KESTREL_TRY(make_file(entry));
+  unrecorded_names_.set(entry, false);
   survey_.made(entry);
   return {};
 }

@@ -53,8 +53,9 @@ class TreeWriter : private inspect::Survey::Visitor {
   // Calls `move`, which gives the top another name, and keeps the proof true across that.
   Status follow_move(const std::function<Status()>& move);
   [[nodiscard]] bool dirty() const { return dirty_; }
-  // After a failure, nothing written since the last success is durable until it is written again.
-  Status sync();
+  // `segments` are about to go on record. After a failure, nothing written since the last success is durable until it
+  // is written again.
+  Status sync(std::span<const std::uint32_t> segments = {});
 
   // Both make what is missing and put right what is wrong. Only `run` looks at every mode and date, takes out what a
   // user has added, and parts from linked files that have a writer.
@@ -98,6 +99,10 @@ class TreeWriter : private inspect::Survey::Visitor {
   void sync_files();
   Status sync_each();
   Status renew_names();
+  Status renew_names_of(std::span<const std::uint32_t> segments);
+  Status renew_name(std::uint32_t entry);
+  void note_new_name(std::uint32_t entry);
+  void note_touch(std::uint32_t entry, const disk::Stat& before, const disk::Stat& after);
   void mark_folder(std::uint32_t entry);
 
   const Context& context_;
@@ -135,6 +140,7 @@ class TreeWriter : private inspect::Survey::Visitor {
   std::uint64_t failures_seen_;  // of syncs of the whole file system
   std::map<std::uint32_t, std::unique_ptr<disk::File>> dirty_files_;
   std::set<std::uint32_t> dirty_folders_;
+  Bitmap unrecorded_names_;             // by entry: an earlier process may have made them, and its sync may have failed
   std::set<std::uint32_t> new_names_;   // since the last sync that worked
   bool names_in_doubt_ = false;         // one has failed since
   std::set<std::uint32_t> replaced_;    // dirty files whose names may now lead to other files
