@@ -197,11 +197,7 @@ Result<Claim> Claim::take(disk::FileSystem& disk, Config& config) {
   std::ignore = DriveRecord::save(disk, config.state, apart ? drive : std::nullopt, /*answers=*/!hung);
   if (apart) claim.drive_->keep_recorded();
   std::ignore = drives.add_unrecorded(config.out);
-  if (config.seed_guard) {
-    claim.drive_->doubt_former_drives([guard = config.seed_guard](const std::string& point) {
-      return guard(point, [point](disk::FileSystem& own) { probe(own, point); });
-    });
-  }
+  if (config.seed_guard) claim.drive_->doubt_former_drives(config.seed_guard);
   return claim;
 }
 

@@ -196,26 +196,19 @@ Status Drive::check_state_is_mounted() {
                  bundle::shown(state_), bundle::shown(state_mount_point_));
 }
 
-void Drive::doubt_former_drives(Answers answers) {
-  answers_ = std::move(answers);
+void Drive::doubt_former_drives(bundle::Guard guard) {
+  guard_ = std::move(guard);
   for (const std::string& point : records::FormerDrives(disk_, state_).mount_points()) {
-    if (!records::paths::within(record_.out, point) && !records::paths::within(state_, point)) has_answered_[point];
+    if (!records::paths::within(record_.out, point) && !records::paths::within(state_, point))
+      former_points_.insert(point);
   }
 }
 
-Status Drive::check_answers(const std::string& path) {
-  for (auto& [point, has_answered] : has_answered_) {
-    if (has_answered || !records::paths::within(path, point)) continue;
-    if (!answers_(point)) return failure(Error::Kind::not_found, "{} does not answer", bundle::shown(point));
-    has_answered = true;
-  }
-  return {};
-}
-
-template <class Call>
-auto Drive::guarded(const std::string& path, Call call) -> decltype(call()) {
+template <class Method, class... Arguments>
+Drive::Answer<Method, Arguments...> Drive::guarded(const std::string& path, Method method,
+                                                   const Arguments&... arguments) {
+  const auto call = [&] { return in_time(path, method, arguments...); };
   Schedule::note_progress();  // the last call has returned
-  KESTREL_TRY(check_answers(path));
   if (records::paths::within(path, state_) && state_mount_point_ != record_.mount_point)
     KESTREL_TRY(check_state_is_mounted());
   if (!records::paths::within(path, record_.mount_point.empty() ? record_.out : record_.mount_point)) return call();
@@ -226,78 +219,68 @@ auto Drive::guarded(const std::string& path, Call call) -> decltype(call()) {
 }
 
 Result<disk::Stat> Drive::stat(const std::string& path) {
-  if (record_.mount_point.empty()) return guarded(path, [&] { return disk_.stat(path); });
+  if (record_.mount_point.empty()) return guarded(path, &FileSystem::stat, path);
   Schedule::note_progress();
-  KESTREL_TRY(check_answers(path));
-  Result<disk::Stat> found = disk_.stat(path);
+  Result<disk::Stat> found = in_time(path, &FileSystem::stat, path);
   if (!found && records::paths::within(path, record_.out) && !records::paths::within(path, state_)) {
     if (const auto device = device_of(disk_, record_.mount_point); device && attached_to(*device)) return found;
   }
-  return found && attached_to(found->device) ? found : guarded(path, [&] { return disk_.stat(path); });
+  return found && attached_to(found->device) ? found : guarded(path, &FileSystem::stat, path);
 }
 
 Result<std::unique_ptr<disk::File>> Drive::open(const std::string& path, disk::Access access) {
-  return guarded(path, [&] { return disk_.open(path, access); });
+  return guarded(path, &FileSystem::open, path, access);
 }
 Result<std::unique_ptr<disk::File>> Drive::open_beneath(const std::string& folder, const std::string& relative,
                                                         disk::Access access) {
-  return guarded(folder, [&] { return disk_.open_beneath(folder, relative, access); });
+  return guarded(folder, &FileSystem::open_beneath, folder, relative, access);
 }
-Result<std::string> Drive::resolve(const std::string& path) {
-  return guarded(path, [&] { return disk_.resolve(path); });
-}
+Result<std::string> Drive::resolve(const std::string& path) { return guarded(path, &FileSystem::resolve, path); }
 Result<std::vector<disk::Entry>> Drive::list(const std::string& folder) {
-  return guarded(folder, [&] { return disk_.list(folder); });
+  return guarded(folder, &FileSystem::list, folder);
 }
-Result<std::string> Drive::read_link(const std::string& path) {
-  return guarded(path, [&] { return disk_.read_link(path); });
-}
+Result<std::string> Drive::read_link(const std::string& path) { return guarded(path, &FileSystem::read_link, path); }
 Status Drive::make_folder(const std::string& path) {
-  return hold_if_workshop(path, guarded(path, [&] { return disk_.make_folder(path); }));
+  return hold_if_workshop(path, guarded(path, &FileSystem::make_folder, path));
 }
 Status Drive::make_link(const std::string& path, const std::string& target) {
-  return guarded(path, [&] { return disk_.make_link(path, target); });
+  return guarded(path, &FileSystem::make_link, path, target);
 }
 Status Drive::make_private_folder(const std::string& path) {
-  return hold_if_workshop(path, guarded(path, [&] { return disk_.make_private_folder(path); }));
+  return hold_if_workshop(path, guarded(path, &FileSystem::make_private_folder, path));
 }
 Status Drive::make_hard_link(const std::string& path, const std::string& existing) {
-  return guarded(path, [&] { return disk_.make_hard_link(path, existing); });
+  return guarded(path, &FileSystem::make_hard_link, path, existing);
 }
 Status Drive::set_folder_mode(const std::string& path, std::uint32_t mode) {
-  return guarded(path, [&] { return disk_.set_folder_mode(path, mode); });
+  return guarded(path, &FileSystem::set_folder_mode, path, mode);
 }
 Status Drive::set_group(const std::string& path, std::uint32_t group) {
-  return guarded(path, [&] { return disk_.set_group(path, group); });
+  return guarded(path, &FileSystem::set_group, path, group);
 }
-Status Drive::remove(const std::string& path) {
-  return guarded(path, [&] { return disk_.remove(path); });
-}
+Status Drive::remove(const std::string& path) { return guarded(path, &FileSystem::remove, path); }
 // These three install a version, which cannot wait for the next review.
 Status Drive::rename(const std::string& from, const std::string& to) {
   std::ignore = check_not_left_behind();
-  return guarded(to, [&] { return disk_.rename(from, to); });
+  return guarded(to, &FileSystem::rename, from, to);
 }
 Status Drive::rename_to_free(const std::string& from, const std::string& to) {
   std::ignore = check_not_left_behind();
-  return guarded(to, [&] { return disk_.rename_to_free(from, to); });
+  return guarded(to, &FileSystem::rename_to_free, from, to);
 }
 Status Drive::exchange(const std::string& first, const std::string& second) {
   std::ignore = check_not_left_behind();
-  return guarded(second, [&] { return disk_.exchange(first, second); });
+  return guarded(second, &FileSystem::exchange, first, second);
 }
-Status Drive::sync_folder(const std::string& folder) {
-  return guarded(folder, [&] { return disk_.sync_folder(folder); });
-}
-Status Drive::sync_all(const std::string& folder) {
-  return guarded(folder, [&] { return disk_.sync_all(folder); });
-}
+Status Drive::sync_folder(const std::string& folder) { return guarded(folder, &FileSystem::sync_folder, folder); }
+Status Drive::sync_all(const std::string& folder) { return guarded(folder, &FileSystem::sync_all, folder); }
 // The bare mount point says nothing about the drive, and syncing one by one is always safe.
 bool Drive::can_sync_all(const std::string& folder) {
-  return guarded(folder, [&]() -> Result<bool> { return disk_.can_sync_all(folder); }).value_or(false);
+  return guarded(
+             folder, [](FileSystem& disk, const std::string& it) -> Result<bool> { return disk.can_sync_all(it); },
+             folder)
+      .value_or(false);
 }
-Result<disk::Space> Drive::space(const std::string& folder) {
-  return guarded(folder, [&] { return disk_.space(folder); });
-}
+Result<disk::Space> Drive::space(const std::string& folder) { return guarded(folder, &FileSystem::space, folder); }
 
 }  // namespace kestrel::store

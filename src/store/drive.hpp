@@ -6,13 +6,14 @@
 // state folder while a drive of its own is away, or another is in its place.
 #pragma once
 
-#include <atomic>
 #include <functional>
-#include <map>
 #include <mutex>
 #include <optional>
+#include <set>
 
-#include "core/disk/file_system.hpp"
+#include "bundle/names.hpp"
+#include "store/records/paths.hpp"
+#include "store/shared/guarded.hpp"
 
 namespace kestrel::store {
 
@@ -50,9 +51,9 @@ class Drive final : public disk::FileSystem {
   void note_identity() { identity_ = read_identity(); }
   // Likewise. From now on the record is saved whenever a drive comes, which may be another one.
   void keep_recorded() { is_recorded_ = true; }
-  // Likewise. Until the drive of a former output folder has answered, it seems not to be mounted.
-  using Answers = std::function<bool(const std::string& mount_point)>;
-  void doubt_former_drives(Answers answers);
+  // Likewise. Each call by a path on the drive of a former output folder then has the time limit of a seed. While that
+  // drive does not answer, it seems not to be mounted.
+  void doubt_former_drives(bundle::Guard guard);
 
   Result<std::unique_ptr<disk::File>> open(const std::string& path, disk::Access access) override;
   Result<std::unique_ptr<disk::File>> open_beneath(const std::string& folder, const std::string& relative,
@@ -77,39 +78,56 @@ class Drive final : public disk::FileSystem {
   Status sync_folder(const std::string& folder) override;
   Status sync_all(const std::string& folder) override;
   bool can_sync_all(const std::string& folder) override;
-  Result<disk::AccessList> access_list(const std::string& path) override { return disk_.access_list(path); }
+  Result<disk::AccessList> access_list(const std::string& path) override {
+    return in_time(path, &FileSystem::access_list, path);
+  }
   Result<disk::AccessList> default_access_list(const std::string& folder) override {
-    return disk_.default_access_list(folder);
+    return in_time(folder, &FileSystem::default_access_list, folder);
   }
   Status set_access_list(const std::string& path, const disk::AccessList& list) override {
-    return disk_.set_access_list(path, list);
+    return in_time(path, &FileSystem::set_access_list, path, list);
   }
   void let_go(std::uint64_t device) override { disk_.let_go(device); }
-  bool is_mount_point(const std::string& path) override { return check_answers(path) && disk_.is_mount_point(path); }
+  bool is_mount_point(const std::string& path) override { return in_time(path, &FileSystem::is_mount_point, path); }
   bool follows_outer_mount(const std::string& path) override {
-    return check_answers(path) && disk_.follows_outer_mount(path);
+    return in_time(path, &FileSystem::follows_outer_mount, path);
   }
-  std::uint64_t mount_id(const std::string& path) override { return check_answers(path) ? disk_.mount_id(path) : 0; }
-  std::int64_t born_ns(const std::string& path) override { return check_answers(path) ? disk_.born_ns(path) : 0; }
+  std::uint64_t mount_id(const std::string& path) override { return in_time(path, &FileSystem::mount_id, path); }
+  std::int64_t born_ns(const std::string& path) override { return in_time(path, &FileSystem::born_ns, path); }
   std::uint64_t identity(const std::string& path, const disk::Stat& found) override {
-    return disk_.identity(path, found);
+    return in_time(path, &FileSystem::identity, path, found);
   }
-  std::uint64_t volume_id(const std::string& path) override { return check_answers(path) ? disk_.volume_id(path) : 0; }
+  std::uint64_t volume_id(const std::string& path) override { return in_time(path, &FileSystem::volume_id, path); }
   disk::User user() override { return disk_.user(); }
   bool lacks_until_restart(std::uint32_t group) override { return disk_.lacks_until_restart(group); }
   std::uint32_t creation_mask() override { return disk_.creation_mask(); }
   bool allocates_ahead(const std::string& path) override { return disk_.allocates_ahead(path); }
-  bool may_lack_modes(const std::string& path) override { return check_answers(path) && disk_.may_lack_modes(path); }
+  bool may_lack_modes(const std::string& path) override { return in_time(path, &FileSystem::may_lack_modes, path); }
   std::string boot_id() override { return disk_.boot_id(); }
   Result<disk::Space> space(const std::string& folder) override;
 
  private:
-  template <class Call>
-  auto guarded(const std::string& path, Call call) -> decltype(call());
+  template <class Method, class... Arguments>
+  using Answer = std::invoke_result_t<Method, FileSystem&, const Arguments&...>;
+
+  template <class Method, class... Arguments>
+  Answer<Method, Arguments...> guarded(const std::string& path, Method method, const Arguments&... arguments);
+  // A call that is left behind has its own copy of the arguments. One that cannot fail then answers false or 0.
+  template <class Method, class... Arguments>
+  Answer<Method, Arguments...> in_time(const std::string& path, Method method, const Arguments&... arguments) {
+    const auto point = std::ranges::find_if(former_points_, std::bind_front(records::paths::within, std::cref(path)));
+    if (point == former_points_.end()) return std::invoke(method, disk_, arguments...);
+    const auto call = [method, arguments...](FileSystem& own) { return std::invoke(method, own, arguments...); };
+    if (auto answer = store::guarded(guard_, disk_, *point, call)) return std::move(*answer);
+    if constexpr (std::is_arithmetic_v<Answer<Method, Arguments...>>) {
+      return {};
+    } else {
+      return failure(Error::Kind::not_found, "{} does not answer", bundle::shown(*point));
+    }
+  }
   [[nodiscard]] bool attached_to(std::uint64_t device) const;
   std::optional<std::uint64_t> exchange_device(std::optional<std::uint64_t> device);
   Status check_given_path();
-  Status check_answers(const std::string& path);
   Bytes read_identity();
   Status check_state_is_mounted();
   Status check_not_left_behind();
@@ -121,8 +139,8 @@ class Drive final : public disk::FileSystem {
   Bytes identity_;                             // the file, by which that drive is known as another device
   DriveRecord record_;
   Take take_;
-  Answers answers_;
-  std::map<std::string, std::atomic<bool>> has_answered_;  // by mount point
+  bundle::Guard guard_;
+  std::set<std::string> former_points_;  // where those drives are mounted
   bool is_recorded_ = false;
   bool follows_;       // the drive was a sandbox's copy of an outer mount at the start
   std::mutex taking_;  // guards lock_

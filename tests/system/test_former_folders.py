@@ -296,7 +296,9 @@ def test_a_former_folder_is_cleared_though_nothing_sound_was_left_to_copy(fleet,
 def share_at(point):
     """Gives a function that makes it hang, which returns one that ends that."""
     run("mkdir", point, point.with_name("server"))
-    with subprocess.Popen(["bindfs", "-f", "-o", "attr_timeout=0", point.with_name("server"), point]) as server:
+    with subprocess.Popen(
+        ["bindfs", "-f", "-o", "attr_timeout=0,direct_io", point.with_name("server"), point]
+    ) as server:
 
         def hang():
             server.send_signal(signal.SIGSTOP)
@@ -335,14 +337,17 @@ def move_off(share, fleet):
     return source, laptop
 
 
-def test_nor_does_one_that_begins_to_hang_in_the_copying(fleet, barrier, tmp_path):
+@pytest.mark.parametrize("updated", [False, True])
+def test_nor_does_one_that_begins_to_hang_in_the_copying(fleet, barrier, tmp_path, updated):
     with share_at(share := tmp_path / "share") as hang:
         source, laptop = move_off(share, fleet)
+        if updated:
+            source.publish(write_random(tmp_path / "tree/wells", 1000, seed=2).parent)
         with barrier.before("read", share / "*/roads") as copying:
             laptop.start(peers=[source], env=barrier.env())
             copying.wait()
             hang()
-        laptop.wait_for("complete")
+        laptop.wait_for("complete", version=2 if updated else 1)
     assert snapshot(laptop.out / "maps") == snapshot(tmp_path / "tree")
 
 
@@ -361,22 +366,34 @@ def test_a_laptop_that_is_cut_off_keeps_its_progress_and_copies_on_once_the_shar
     assert snapshot(laptop.out / "maps") == snapshot(tmp_path / "tree")
 
 
-@known_bug("once a former share has answered, only the reading of its copy has a time limit")
-@pytest.mark.parametrize("change", ["update", "withdrawal"])
-def test_nor_does_a_former_share_that_begins_to_hang_hold_up_a_later_version(fleet, barrier, tmp_path, change):
+def hang_in_a_withdrawal(fleet, barrier, share, hang, *call):
+    """Returns a laptop whose former folder hangs from that call on, and what ends that. A new version follows."""
+    source, laptop = move_off(share, fleet)
+    laptop.start(peers=[source], env=barrier.env()).wait_for("complete")
+    with barrier.before(*call) as clearing:
+        withdraw(source)
+        clearing.wait()
+        resume = hang()
+    source.publish(write_random(share.with_name("anew") / "wells", 1000, seed=2).parent)
+    return laptop, resume
+
+
+def test_a_former_share_that_begins_to_hang_in_a_withdrawal_does_not_hold_up_the_next_version(fleet, barrier, tmp_path):
     with share_at(share := tmp_path / "share") as hang:
-        source, laptop = move_off(share, fleet)
-        later = write_random(tmp_path / "tree/wells", 1000, seed=2).parent
-        source.publish(later) if change == "update" else withdraw(source)
-        call = ("read", share / "*/roads") if change == "update" else ("list", share / "out/_versions/maps")
-        with barrier.before(*call) as using:
-            laptop.start(peers=[source], env=barrier.env())
-            using.wait()
-            hang()
-        if change == "withdrawal":
-            source.publish(later)
-        wait_until(lambda: laptop.events("complete") or "does not return" in laptop.log(), "the version or a warning")
-        expect(laptop.events("complete"), "it waits for the share")
+        laptop, resume = hang_in_a_withdrawal(fleet, barrier, share, hang, "list", share / "out/_versions/maps")
+        laptop.wait_for("complete", version=3)
+        assert not laptop.events("withdrawn"), "its files are still there"
+        resume()
+        pass_a_restart(laptop, share / "out")
+        wait_until(lambda: not files_under(share / "out/_versions"), "the withdrawn files to go")
+
+
+@known_bug("a call to a file that is already open on a former share has no time limit, except in the copying")
+def test_nor_does_one_that_begins_to_hang_while_a_withdrawn_file_is_open(fleet, barrier, tmp_path):
+    with share_at(share := tmp_path / "share") as hang:
+        laptop, _ = hang_in_a_withdrawal(fleet, barrier, share, hang, "read", share / "*/roads*")
+        wait_until(lambda: laptop.events("complete")[1:] or "does not return" in laptop.log(), "version 3 or a warning")
+        expect(laptop.events("complete")[1:], "the next version waits for the share")
 
 
 @pytest.mark.parametrize("moved", ["before it heard", "as it heard"])
