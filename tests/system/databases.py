@@ -56,14 +56,23 @@ set_system_call = c.CFUNCTYPE(c.c_int, c.c_void_p, c.c_char_p, c.c_void_p)(vfs[1
 assert set_system_call(vfs, b"lstat", c.CDLL(None).stat) == 0
 """
 
+# The kernel follows the link first, and opens the file later. With two calls, a barrier can stop a program in between.
+OPENS_IN_TWO_STEPS = """import os
+@c.CFUNCTYPE(c.c_int, c.c_char_p, c.c_int, c.c_int)
+def open_in_two_steps(path, flags, mode):
+    return c.CDLL(None).open(os.path.realpath(path), flags, mode)
+assert set_system_call(vfs, b"open", c.cast(open_in_two_steps, c.c_void_p)) == 0
+"""
+
 
 class Program:
     """Another process with one connection, which may still be waiting in its call to open. See `program`."""
 
-    def __init__(self, path, mode="rwc", folder=None, old=False):
-        script = AS_OLD_SQLITE + CONNECTION if old else CONNECTION
+    def __init__(self, path, mode="rwc", folder=None, old=False, barrier=None):
+        script = (AS_OLD_SQLITE if old else "") + (OPENS_IN_TWO_STEPS if barrier else "") + CONNECTION
+        under = barrier.under() if barrier else []
         pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True}
-        self.process = subprocess.Popen([sys.executable, "-c", script, path, mode], cwd=folder, **pipes)
+        self.process = subprocess.Popen([*under, sys.executable, "-c", script, path, mode], cwd=folder, **pipes)
         self._is_open = False
 
     def opened(self):

@@ -8,7 +8,7 @@ from contextlib import contextmanager, nullcontext
 
 import pytest
 from databases import NO_WAIT, Program, Site, make_database, program, rows_under, version_of
-from harness import WITHOUT_OVERRIDE, wait_until, write_random
+from harness import WITHOUT_OVERRIDE, expect, known_bug, wait_until, write_random
 from mounted import mounted
 
 CONTAINER = ["unshare", "--pid", "--kill-child", "--mount-proc"]  # a kill ends every process of the peer
@@ -99,6 +99,38 @@ def test_the_name_goes_back_for_a_database_that_is_made_in_that_moment(fleet, ba
     site.peer.wait_for("complete", version=2)
     site.peer.stop()
     assert rows_under(site.peer.out) == {"mine"}
+
+
+@known_bug("with SQLite before 3.39, an open that is held up behind the link for a whole switch loses its rows")
+def test_a_program_that_is_held_up_between_the_link_and_the_file_keeps_its_rows(fleet, barrier):
+    site = Site(fleet)
+    with barrier.before("open", site.database.resolve()) as opening:
+        slow = Program(site.database, old=True, barrier=barrier)
+        opening.wait()
+        site.update()
+        site.peer.wait_for("complete", version=2)
+    site.peer.stop()
+    slow("mine")
+    slow.kill()
+    expect(rows_under(site.peer.out) == {"mine"}, "its log lies beside the new database")
+
+
+@known_bug("with SQLite before 3.39, a bundle's first database loses its rows if it is made in the instant of a switch")
+def test_a_bundles_first_database_keeps_its_rows_if_it_is_made_in_that_moment(fleet, barrier):
+    site = Site(fleet, under=barrier.under())
+    site.signed.unlink()
+    site.install()
+    with barrier.before("exchange rename", site.name) as switching:
+        site.update()
+        switching.wait()
+        clerk = Program(site.database, old=True)
+        clerk.run("create table note(text)")
+        clerk.run("pragma journal_mode=wal")
+    site.peer.wait_for("complete", version=3)
+    site.peer.stop()
+    clerk("mine")
+    clerk.kill()
+    expect(rows_under(site.peer.out) == {"mine"}, "its log lies beside the new database")
 
 
 @pytest.mark.parametrize("bundle", ["no database", "one file", "the wait is off"])
