@@ -32,6 +32,9 @@ columns are medians of 20 or 40 seeds of the matrix. Switches for rows 2 to 6 ar
 Option 8 failed `sites/outsider` on one seed in 20: a link is never full at its start, so a newcomer took a second parent. Believing promises at the
 start without also exploring left one seed in 40 stuck with the sources, at 1.71 for promise 5.
 
+At first a link with jitter never counted as full. That raised the drops in `short_queue` from 7.9% to 9.5% (medians of 40 seeds), which the matrix
+passed and a system test did not. Going by the spacing alone gives 7.9% again.
+
 Option 9 changes nothing on a link whose batches keep their spacing, where the promises are about right. The new case
 `relaying/full_sources` had a median of 1.48 to 1.60 for promise 5, and 2.17 at worst. It now has 1.43, and 1.45 at worst. The run without loss
 got faster too: its median laptop went from 1.20 to 1.29 times the bound to 1.09.

@@ -81,8 +81,8 @@ class Intake {
   [[nodiscard]] double burst() const { return controller_.burst(); }
   [[nodiscard]] bool starting() const { return controller_.state() == Controller::State::start; }
   [[nodiscard]] bool measured() const { return gauge_.reading().link > 0; }
-  // Whether the spacing of batches shows that the flows fill the link. A queue alone may be at their other ends.
-  [[nodiscard]] bool filled() const { return gauge_.reading().filled(); }
+  // Whether batches arrive much faster than all that the link carries. A queue may then be at the flows' other ends.
+  [[nodiscard]] bool seems_roomy() const { return gauge_.reading().through <= gauge_.reading().link / 2; }
   [[nodiscard]] Loss loss() const { return loss_.loss(); }
   [[nodiscard]] std::optional<double> measured_loss() const { return loss_.measured(); }
   // Whether the flows would fill the budget. If not, more parents would help.

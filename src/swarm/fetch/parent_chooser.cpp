@@ -48,7 +48,7 @@ ParentChooser::Choice ParentChooser::choose(Time now, const View& view) {
   const bool promised = found.supply > kSupplyMargin * view.intake.rate();
   // Where packets pass in clumps, both ends take a holder's queue for this peer's, and the holder promises room that it
   // does not have. So once the rate has settled, its word keeps able parents out only if this link is seen to be full.
-  const bool supplied = promised && (view.intake.starting() || view.intake.filled());
+  const bool supplied = promised && (view.intake.starting() || !view.intake.seems_roomy());
   set_siblings_apart(now, view, found);
   const auto is_poor = [&](link::ConnectionId connection) {
     const Parent& parent = view.parents.at(connection);
