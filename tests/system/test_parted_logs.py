@@ -56,6 +56,7 @@ def test_nor_on_a_drive_with_no_room_for_a_copy_of_the_log(fleet, barrier, tmp_p
             site.start()
         if waited or not killed:  # or else a repair may have come first, and the killed peer have told of it
             peer.wait_for_log('"maps-wal" was added or changed')
+        peer.wait_for_log("Delete them")  # `status` says so before the peer has done its part
         assert site.withdrawn_rows(made_anew=killed) == {row}
         assert not list(peer.state.glob("*-wal"))
 
