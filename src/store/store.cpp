@@ -193,10 +193,12 @@ class Store::Parts {
     return now + kReviewEvery;
   }
 
-  // Once the store works on a bundle, that removes what it can, and tells the Node of the rest.
+  // Once the store works on a bundle that is asked for, that removes what it can, and tells the Node of the rest. The
+  // job of one that is left out may have no trusted version to go by.
   [[nodiscard]] bool is_for_lookout(bundle::SignedHead head) const {
     head.weigh(*trust_);
-    return head->floor > 0 && head.is_trusted() && concerns(head) && !bundles_.contains(head->name);
+    const bool has_own_job = bundles_.contains(head->name) && sideline_.choice().asks_for(head->name);
+    return head->floor > 0 && head.is_trusted() && concerns(head) && !has_own_job;
   }
 
   void aim_lookout() {
@@ -213,7 +215,8 @@ class Store::Parts {
     for (const auto& [head, any] : findings) {
       const auto [told, is_new] = told_of_leftovers_.try_emplace(head->name, any);
       if (std::exchange(told->second, any) != any || is_new) outputs_.notify(Leftovers{head->name, any});
-      if (any && !sideline_.choice().asks_for(head->name)) heard_.push_back({head, Adopt{head}});
+      if (any && !sideline_.choice().asks_for(head->name) && !bundles_.contains(head->name))
+        heard_.push_back({head, Adopt{head}});
     }
     return outdated;
   }

@@ -28,6 +28,13 @@ std::optional<bool> after(Duration wait, const node::NodeStatus& status) {
 
 TEST(FinishLine, AWitnessEndsTheWaitAtOnce) { EXPECT_EQ(after(0s, peer(Currency::confirmed)), true); }
 
+TEST(FinishLine, WaitsAWhileForTheLookUnderAWithdrawnNameThatIsLeftOut) {
+  node::NodeStatus looking = peer(Currency::confirmed);
+  looking.awaits_look = true;
+  EXPECT_EQ(after(0s, looking), std::nullopt);
+  EXPECT_EQ(after(1h, looking), true);  // and the command's own last look then decides
+}
+
 TEST(FinishLine, ACopyThatIsLostWhileThePeerLeavesEndsItsSuccess) {
   for (const census::Phase phase : {census::Phase::checking, census::Phase::modified, census::Phase::no_peers}) {
     FinishLine line;

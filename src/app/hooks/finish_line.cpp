@@ -23,7 +23,9 @@ bool FinishLine::observe(Time now, const node::NodeStatus& peer, const Handover:
   const bool confirmed = peer.currency == census::Currency::confirmed;
   const bool may_succeed = peer.currency == census::Currency::awaited && !any(census::Obstacle::untrusted);
   const Duration patience = may_succeed || handover.stage == Handover::Stage::awaited ? kAwaitFor : kSearchFor;
-  if (!complete || (!(confirmed && handed_over) && now < news_at_ + patience)) return false;
+  // Its last card must say what the look has found, or it would prevent a go for as long as the machine is off.
+  const bool settled = confirmed && handed_over && !peer.awaits_look;
+  if (!complete || (!settled && now < news_at_ + patience)) return false;
 
   if (!handed_over) {
     doubt_ = handover.missing +

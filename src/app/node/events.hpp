@@ -56,6 +56,7 @@ struct NodeStatus {
   std::vector<bundle::Repeat> repeats;     // of the newest versions, on any machine
   bool passes_heads = false;               // it knows of versions that it does not install
   std::vector<bundle::SignedHead> passed;  // those that stand
+  bool awaits_look = false;                // for the files of one of those, which was withdrawn
   std::vector<records::Protest> protests;
   std::vector<std::string> unmatched;  // patterns of --only
   trust::SharedRecords trust;

@@ -102,6 +102,10 @@ census::Obstacle Holdings::obstacle(const bundle::SignedHead& head, const bundle
   return ended ? hook->second.outcome : census::Obstacle::hook_running;
 }
 
+bool Holdings::awaits_look(const bundle::SignedHead& head) const {
+  return head->floor > 0 && head.is_trusted() && !choice_.asks_for(head->name) && !leftovers_.contains(head->name);
+}
+
 census::PeerStatus Holdings::describe(const std::vector<BundleStatus>& bundles, const bundle::StandingHeads& standing) {
   census::PeerStatus status;
   std::vector<census::ListedHead> heads;
@@ -148,8 +152,7 @@ census::PeerStatus Holdings::describe(const std::vector<BundleStatus>& bundles, 
   }
   // A withdrawn name that is left out counts against a go until the store has looked for its files.
   for (const bundle::SignedHead& head : known) {
-    if (head->floor > 0 && head.is_trusted() && !choice_.asks_for(head->name) && !leftovers_.contains(head->name) &&
-        std::ranges::count(status.leftovers, head->name) == 0)
+    if (awaits_look(head) && std::ranges::count(status.leftovers, head->name) == 0)
       status.leftovers.push_back(head->name);
   }
   status.dropped =

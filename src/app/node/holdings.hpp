@@ -18,6 +18,8 @@ class Holdings {
   // Its copy is damaged, so a success counts again only once set_hook says so.
   void doubt_hook(const bundle::VersionId& version);
   void set_leftovers(const std::string& name, bool any) { leftovers_[name] = any; }
+  // Whether that head tells of a withdrawal under a name that is left out, and the store has yet to look for its files.
+  [[nodiscard]] bool awaits_look(const bundle::SignedHead& head) const;
   void set_publications(const std::vector<records::Publication>& publications);
   void add_protest(const records::Protest& protest);
   // Forgets those that are settled. Returns what the fleet has yet to be told of them.

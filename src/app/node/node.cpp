@@ -471,6 +471,7 @@ NodeStatus Node::status(Time now) const {
   const link::Counters& counters = parts_->endpoint_.counters();
   std::vector<bundle::SignedHead> passed;
   std::ranges::transform(catalogue.passed(), std::back_inserter(passed), [](const auto& it) { return it.second; });
+  const bool awaits_look = std::ranges::any_of(passed, std::bind_front(&Holdings::awaits_look, &parts_->holdings_));
   return {.id = parts_->endpoint_.id(),
           .bundles = parts_->bundles(now),
           .neighbours = static_cast<std::uint32_t>(parts_->membership_.contacts()),
@@ -492,6 +493,7 @@ NodeStatus Node::status(Time now) const {
           .repeats = parts_->relay_.repeats().of(""),
           .passes_heads = !catalogue.passed().empty(),
           .passed = std::move(passed),
+          .awaits_look = awaits_look,
           .protests = parts_->holdings_.protests(),
           .unmatched = catalogue.choice().unmatched(catalogue.standing().names()),
           .trust = parts_->gate_.records(),
