@@ -4,6 +4,7 @@
 #include "store/records/former_drives.hpp"
 #include "store/records/ledger.hpp"
 #include "store/records/paths.hpp"
+#include "store/records/pointer.hpp"
 #include "store/records/records.hpp"
 #include "store/records/state_folder.hpp"
 #include "store/records/trust_files.hpp"
@@ -166,10 +167,13 @@ Result<Claim> Claim::take(disk::FileSystem& disk, Config& config) {
       config.only_name.empty() ? std::nullopt : DriveRecord::read(disk, config.state);
   if (drive && last && last->out == drive->out) drive->given_out = last->given_out;  // as the peer spells it
   if (drive) config.out = drive->out;
-  claim.drive_ = std::make_unique<Drive>(disk, config.state, drive.value_or(DriveRecord{given_out, config.out, ""}),
-                                         [&disk, out = config.out, unseen = hung.has_value()] {
-                                           return as_outage(unseen ? take_unseen_out(disk, out) : take_out(disk, out));
-                                         });
+  claim.drive_ = std::make_unique<Drive>(
+      disk, config.state, drive.value_or(DriveRecord{given_out, config.out, ""}),
+      [&disk, out = config.out, links = config.links, unseen = hung.has_value()] {
+        auto taken = as_outage(unseen ? take_unseen_out(disk, out) : take_out(disk, out));
+        if (taken) std::ignore = records::restore_pointers(disk, out, links);  // before any job can switch one
+        return taken;
+      });
   if (const Status attached = missing ? Status{} : claim.drive_->attach(); !attached) {
     const bool waits = attached.error().kind == Error::Kind::io && config.only_name.empty() && has_used(disk, config);
     if (!waits) return tl::unexpected(attached.error());

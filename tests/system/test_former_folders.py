@@ -8,7 +8,7 @@ import subprocess
 from contextlib import contextmanager
 
 import pytest
-from cards import name_of, pass_a_restart
+from cards import like_the_service, name_of, pass_a_restart
 from harness import expect, kestrel, known_bug, snapshot, wait_until, write_random
 from mounted import mounted, run
 from operating import enrol, publish, run_on
@@ -40,7 +40,7 @@ def wait_for_absent_drive(laptop):
 @pytest.mark.parametrize("running", [False, True])
 @pytest.mark.parametrize("kind", ["ext4", "exfat"])
 def test_a_withdrawal_waits_for_a_drive_that_was_swapped(fleet, tmp_path, kind, running):
-    source, laptop = fleet.source(write_random(tmp_path / "v1/records", 1000).parent), fleet.machine()
+    source, laptop = fleet.source(write_random(tmp_path / "v1/records", 1000).parent), like_the_service(fleet.machine())
     first, second = tmp_path / "first", tmp_path / "second"
     with mounted(kind, first), mounted(kind, second):
         with plugged_in(first, laptop.out):
@@ -85,7 +85,7 @@ def forget_the_drive(laptop):
 @pytest.mark.parametrize("meanwhile", ["nothing", "an update", "the upgrade"])
 @pytest.mark.parametrize("kind", ["ext4", "exfat"])
 def test_and_clears_it_when_it_is_back(fleet, tmp_path, kind, meanwhile):
-    source, laptop = fleet.source(write_random(tmp_path / "v1/records", 1000).parent), fleet.machine()
+    source, laptop = fleet.source(write_random(tmp_path / "v1/records", 1000).parent), like_the_service(fleet.machine())
     first, second = tmp_path / "first", tmp_path / "second"
     with mounted(kind, first), mounted(kind, second):
         with plugged_in(first, laptop.out):
@@ -132,7 +132,7 @@ def test_a_drive_that_leaves_again_with_a_file_is_still_waited_for(fleet, tmp_pa
 
 @pytest.mark.parametrize("kind", ["ext4", "exfat"])
 def test_a_drive_that_stays_through_the_upgrade_holds_nothing_up(fleet, tmp_path, kind):
-    source, laptop = fleet.source(write_random(tmp_path / "records", 1000)), fleet.machine()
+    source, laptop = fleet.source(write_random(tmp_path / "records", 1000)), like_the_service(fleet.machine())
     with mounted(kind, laptop.out):
         laptop.start(peers=[source]).wait_for("complete")
         laptop.stop()

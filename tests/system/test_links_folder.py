@@ -1,5 +1,6 @@
 """What programs find in the links folder, for an output folder on a drive that cannot exchange two names."""
 
+import shutil
 import subprocess
 import tempfile
 from pathlib import Path
@@ -69,6 +70,18 @@ def test_the_link_shows_no_old_version_once_the_output_folder_has_moved(fleet, o
         laptop.start(peers=[office]).wait_for("complete", version=2)
         laptop.stop()
         assert not (laptop.state / "links/maps").exists()
+
+
+@pytest.mark.parametrize("kind", ["exfat", "ntfs"])
+def test_programs_keep_their_files_when_a_lone_laptop_loses_its_state_folder(office, laptop, kind):
+    signed = publish(office, 1)
+    name = laptop.out / "maps" if kind == "ntfs" else laptop.state / "links/maps"
+    with mounted(kind, laptop.out):
+        catch_up(laptop, office)
+        office.stop()
+        shutil.rmtree(laptop.state)
+        laptop.start().stop()
+        assert name.read_bytes() == signed.read_bytes()
 
 
 @pytest.mark.parametrize("closed", ["from the start", "later"])

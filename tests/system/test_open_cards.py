@@ -4,7 +4,7 @@ import os
 import shutil
 import threading
 
-from harness import expect, known_bug, wait_until
+from harness import expect, kestrel, known_bug, wait_until
 from mounted import mounted, run
 from operating import publish
 from work import withdraw
@@ -67,3 +67,16 @@ def test_the_name_is_never_missing_though_the_state_folder_is_closed(fleet):
             reader.join()
         laptop.stop()
     expect(not missed.is_set(), "a reader found no file")
+
+
+@known_bug("an import that is not given the peer's --links leaves that link dead until the peer runs")
+def test_an_import_keeps_up_the_link_of_the_peer(fleet, tmp_path):
+    office, laptop = fleet.machine().start(), fleet.machine()
+    publish(office, 1)
+    with mounted("exfat", laptop.out):
+        laptop.start("--links", tmp_path / "bundles", peers=[office]).wait_for("complete")
+        laptop.stop()
+        publish(office, 2)
+        kestrel("export", tmp_path / "stick", *office.places[:6])
+        kestrel("import", tmp_path / "stick", *laptop.places)
+        expect((tmp_path / "bundles/maps").exists(), "programs find nothing")

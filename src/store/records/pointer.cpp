@@ -145,6 +145,29 @@ Status drop_pointer(disk::FileSystem& disk, const std::string& links, const std:
   return disk.sync_folder(folder);
 }
 
+// The pointers' folder appears whole, so that a crash leaves this to be done again.
+Status restore_pointers(disk::FileSystem& disk, const std::string& out, const std::string& links) {
+  const std::string folder = disk::join(links, kPointersFolder), draft = folder + paths::kLabelMark;
+  if (KESTREL_TRY(exists(disk, folder))) return {};
+  std::vector<Pointer> pointers;
+  for (const disk::Entry& entry : KESTREL_TRY(disk.list(out))) {
+    if (!entry.name.starts_with(kNotePrefix) || !entry.name.ends_with(paths::kLabelMark)) continue;
+    const std::string name = entry.name.substr(kNotePrefix.size(), entry.name.size() - kNotePrefix.size() - 1);
+    std::optional<Pointer> pointer = KESTREL_TRY(Pointer::in_use(disk, disk::join(out, name)));
+    if (pointer && pointer->links == links) pointers.push_back(std::move(*pointer));
+  }
+  if (pointers.empty()) return {};
+  KESTREL_TRY(disk::remove_tree(disk, draft));
+  KESTREL_TRY(disk::make_own_folder(disk, links, draft));
+  for (const Pointer& it : pointers) {
+    KESTREL_TRY(disk.make_link(disk::join(draft, disk::name_of(it.home.top)), it.home.folder));
+    std::ignore = it.make_fixed_link(disk);  // something else may have the name
+  }
+  KESTREL_TRY(disk.sync_folder(draft));
+  KESTREL_TRY(disk.rename(draft, folder));
+  return disk.sync_folder(links);
+}
+
 Result<bool> has_name(disk::FileSystem& disk, const std::string& path) {
   return KESTREL_TRY(exists(disk, path)) || KESTREL_TRY(Pointer::read(disk, path));
 }

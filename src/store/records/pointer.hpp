@@ -47,6 +47,8 @@ struct Pointer {
 
 // Durably removes the bundle's pointer, whichever output folder it leads to.
 Status drop_pointer(disk::FileSystem& disk, const std::string& links, const std::string& bundle_name);
+// If `links` has been lost, makes it again from the notes in `out`. That needs no record, and vouches for no file.
+Status restore_pointers(disk::FileSystem& disk, const std::string& out, const std::string& links);
 
 // Below, `path` is OUT/NAME, on a drive of any kind.
 
