@@ -45,6 +45,7 @@ def restored(fleet, edition, tmp_path):
     laptop = join(fleet, office.start(), "laptop")
     laptop.wait_for("complete", version=3)
     office.stop()
+    shutil.copy(office.state / "identity", tmp_path / "backup")  # as in any backup of a peer that has run
     shutil.rmtree(office.state)
     (tmp_path / "backup").rename(office.state)
     return office, laptop

@@ -62,16 +62,27 @@ def test_one_that_waits_to_be_admitted_prevents_the_go_too(fleet, roster):
     assert ask_json(fleet, office, *roster("debian"), code=1)["reasons"] == ["peer_not_ready"]
 
 
-@pytest.mark.parametrize("has_note_of_earlier_release", [False, True])
-def test_a_laptop_that_kept_its_output_folder_needs_no_id(fleet, two_of_one_name, roster, has_note_of_earlier_release):
+def test_a_new_key_in_its_output_folder_does_not_excuse_it(fleet, two_of_one_name, roster):
+    """An image of its disk, started elsewhere without the identity, leaves the fleet just the same cards."""
     office, _, failing = two_of_one_name
+    old = id_of(failing)
     failing.stop()
-    if has_note_of_earlier_release:
-        note = failing.out / ".kestrel/lock"
-        note.write_bytes(b"\1" + note.read_bytes()[10:])
-    shutil.rmtree(failing.state)
+    (failing.state / "identity").unlink()
     failing.start("--name", "debian", peers=[office]).wait_for("complete")
+    ask(fleet, office, *roster("debian"), code=1)
+    sign(office, "revoke", old)
     ask(fleet, office, *roster("debian"), "--wait")
+
+
+def test_nor_does_a_namesake_that_takes_its_card(fleet, two_of_one_name, roster):
+    office, ready, failing = two_of_one_name
+    ask(fleet, office, *roster("debian"), code=1)
+    for laptop in (ready, failing):
+        laptop.stop()
+    shutil.rmtree(ready.out)
+    failing.out.rename(ready.out)
+    ready.start("--name", "debian", peers=[office]).wait_for("complete")
+    ask(fleet, office, *roster("debian"), code=1)
 
 
 def test_one_whose_output_folder_was_copied_as_it_ran_is_not_passed_over(fleet, roster):

@@ -7,6 +7,7 @@ import signal
 import pytest
 from harness import wait_until, write_random
 from laptops import cache, copy_disk, finish, laptop_counts, modified, office, start_unfinished  # noqa: F401
+from operating import id_of, run_on
 from watching import ask_json, by_name, join
 
 # ruff: noqa: F811
@@ -43,7 +44,7 @@ def test_a_standby_that_has_the_publishers_identity_prevents_a_go(fleet, office,
     assert by_name(ask_json(fleet, office, "--expect", "2", code=1))["office"]["state"] == "cloned"
 
 
-def test_clones_that_ran_together_prevent_a_go_until_both_have_new_identities(fleet, office):
+def test_clones_that_ran_together_prevent_a_go_until_both_have_new_identities_and_the_old_one_is_revoked(fleet, office):
     laptop, spare = fleet.machine(), fleet.machine()
     finish(laptop, office)
     copy_disk(laptop, spare)
@@ -56,9 +57,12 @@ def test_clones_that_ran_together_prevent_a_go_until_both_have_new_identities(fl
     finish(laptop, office)
     assert not laptop_counts(office, "--expect", "2", code=1)
 
+    old = id_of(laptop)
     for each, name in [(laptop, "laptop"), (spare, "spare")]:
         (each.state / "identity").unlink()
-        each.start("--name", name, peers=[office])
+        each.start("--name", name, peers=[office]).wait_for("complete")
+    assert "cloned" in ask_json(fleet, office, "--expect", "3", code=1)["reasons"]
+    run_on(office, "revoke", old, "--key", fleet.key)
     assert ask_json(fleet, office, "--expect", "3", "--wait")["verified"] == 3
 
 

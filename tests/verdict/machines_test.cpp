@@ -192,29 +192,21 @@ TEST(Machines, AnIdDoesNotBringBackACopyThatMayHaveBeenWipedSince) {
   EXPECT_EQ(verdict({meant, peer("pc", {fetching(0.1, 1e4)})}, goal), Verdict::go);
 }
 
-TEST(Machines, AForerunnerIsPassedOverOnlyForAKeyWithItsNameAndUntilItRunsAgain) {
-  census::Row old = off("pc", fetching(0.1, 1e4), 0);
-  const census::Row next = after(old, off("pc", verified(), 0));
-  const Goal goal{.expected = 1};
-  EXPECT_EQ(verdict({old, next}, goal), Verdict::go);
-  EXPECT_EQ(verdict({old, after(old, peer("other", {verified()})), peer("pc", {verified()})}, goal), Verdict::no_go);
-  EXPECT_EQ(verdict({after(next, old), next, peer("other", {verified()})}, goal), Verdict::no_go);
-  census::Row copy = next;
-  copy.status.forerunners[0].copied = true;
-  EXPECT_EQ(verdict({old, copy}, goal), Verdict::no_go);
-  ++old.starts;
-  EXPECT_EQ(verdict({old, next}, goal), Verdict::no_go);
+TEST(Machines, AForerunnerIsPassedOverOnlyIfTheRosterGivesAnotherId) {
+  const census::Row old = off("pc", fetching(0.1, 1e4), 0);
+  const census::Row next = after(old, peer("pc", {verified()}));
+  EXPECT_EQ(verdict({old, next}, {.expected = 1}), Verdict::no_go);
+  EXPECT_EQ(verdict({old, next}, {.roster = {{.name = "pc", .id = id_of(next)}}}), Verdict::go);
 }
 
-TEST(Machines, AClonedKeyPreventsAGoUntilItIsReplaced) {
+TEST(Machines, AClonedKeyPreventsAGoEvenAfterANewKeyHasItsOutputFolder) {
   for (const Duration age : std::array<Duration, 2>{0s, 1h}) {
     census::Row clone = off("pc", verified(), 1, age);
     clone.status.cloned = true;
     const Assessment all = assess(settled({clone, peer("spare", {verified()})}), {.expected = 1});
     EXPECT_THAT(all.reasons, ElementsAre(Reason::cloned));
     EXPECT_EQ(all.peers.at(0).state, State::cloned);
-    EXPECT_EQ(verdict({clone, after(clone, peer("pc", {verified()}))}, {.expected = 1}),
-              age > 0s ? Verdict::go : Verdict::no_go);
+    EXPECT_EQ(verdict({clone, after(clone, peer("pc", {verified()}))}, {.expected = 1}), Verdict::no_go);
   }
 }
 

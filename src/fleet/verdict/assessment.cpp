@@ -166,7 +166,7 @@ std::vector<std::string> find_strangers(const std::vector<Version>& versions, co
     if (!trial.stands || trial.audience.empty() || std::ranges::any_of(versions, has_its_files)) continue;
     bundle::Audience words = trial.audience;
     const auto account_for = [&](const Peer& peer) {
-      if (words.empty() || peer.replaced || peer.wiped) return;
+      if (words.empty() || peer.wiped) return;
       if (const bundle::Choice choice = peer.choice(); choice.asks_for(trial.bundle))
         std::erase_if(words, [&](const std::string& word) { return choice.is_called(word); });
     };

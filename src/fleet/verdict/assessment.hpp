@@ -51,7 +51,6 @@ struct Peer {
   State own_state = State::no_bundle;  // by its last card alone
   State state = State::no_bundle;      // as it is shown
   Tally tally;
-  bool replaced = false;         // it is the forerunner of another key with its name
   bool wiped = false;            // its machine may have another key now
   bool judged = false;           // it is in the goal, and still has its name
   bool stands_for_name = false;  // it is the worst off of the keys that its row of the roster means

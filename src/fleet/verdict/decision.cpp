@@ -232,9 +232,12 @@ class Decision {
 
     const auto cloned = names_of([](const Peer& peer) { return peer.row.status.cloned; });
     if (!cloned.empty()) {
-      object(Reason::cloned, fmt::format("Cloned: {}. Two machines have run with that key. On each, stop the peer, "
-                                         "delete the file 'identity' in its state folder, and start it.",
-                                         first_few(cloned)));
+      object(
+          Reason::cloned,
+          fmt::format(
+              "Cloned: {}. Two machines have run with that key. On each, stop the peer, "
+              "delete the file 'identity' in its state folder, and start it. Then give the old id to kestrel revoke.",
+              first_few(cloned)));
     }
     check_namesakes();
   }
@@ -257,8 +260,7 @@ class Decision {
     const std::string sentence = fmt::format(
         "Several keys have one name, which counts once, and only if all are ready: {}. If they are different machines, "
         "give each a --name of its own. If one was wiped or replaced, put the id of the present one in a column 'id' "
-        "of "
-        "the roster, or give the old id to kestrel revoke.",
+        "of the roster, or give the old id to kestrel revoke.",
         first_few(keys, [](const auto& it) { return fmt::format("{} ({})", it.first, first_few(it.second)); }));
     if (all_.waiting_namesakes.empty()) return say(sentence);
     object(Reason::peer_not_ready, sentence);
@@ -326,7 +328,7 @@ class Decision {
 Doubts find_doubts(const std::vector<Peer>& peers, const Targets& targets, const Goal& goal) {
   Doubts doubts{.publication_ignored = ignores_a_publication(targets, goal)};
   for (const Peer& peer : peers) {
-    if (!peer.replaced && targets.overrode_publication_of(peer)) {
+    if (targets.overrode_publication_of(peer)) {
       doubts.publication_ignored = true;
       if (!peer.answers()) doubts.absent_objectors.push_back(peer.row.status.name);
     }

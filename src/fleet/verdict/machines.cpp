@@ -14,18 +14,13 @@ bool has_answered_since(const census::Row& later, const census::Row& earlier) {
   return later.unheard_for == 0s || later.answer_number > earlier.news_number;
 }
 
-// By short id, the count of starts up to which some other key has signed that it was that machine.
+// By short id, the count of starts up to which some other key has signed that it had that key's output folder. The
+// folder may have been moved or copied from another machine, so this keeps a key from counting, but never excuses it.
 class Forerunners {
  public:
-  // Enough to keep a key from counting.
-  void add_possible(const census::Row& row) {
-    for (const census::Forerunner& each : row.status.forerunners) add(each);
-  }
-  // Enough to pass over a key that is not ready.
-  void add_certain(const census::Row& row) {
-    for (const census::Forerunner& each : row.status.forerunners) {
-      if (!each.copied) add(each);
-    }
+  void add(const census::Row& row) {
+    for (const census::Forerunner& each : row.status.forerunners)
+      last_starts_[each.id] = std::max(last_starts_[each.id], each.starts);
   }
   [[nodiscard]] bool contains(const census::Row& row) const {
     const auto last = last_starts_.find(census::short_id(row.id));
@@ -33,19 +28,8 @@ class Forerunners {
   }
 
  private:
-  void add(const census::Forerunner& it) { last_starts_[it.id] = std::max(last_starts_[it.id], it.starts); }
-
   std::map<std::uint64_t, std::uint32_t> last_starts_;
 };
-
-// Keys can name each other after a restore. All are judged then.
-void drop_forerunners(Keys& keys) {
-  Forerunners forerunners;
-  for (const Peer* peer : keys) forerunners.add_certain(peer->row);
-  if (std::ranges::all_of(keys, [&](const Peer* peer) { return forerunners.contains(peer->row); })) return;
-  for (Peer* peer : keys) peer->replaced = forerunners.contains(peer->row);
-  std::erase_if(keys, [](const Peer* peer) { return peer->replaced; });
-}
 
 // By the key of each name, the rows of the roster that give an id.
 class Ids {
@@ -110,11 +94,10 @@ Roster rows_of(const Goal& goal, const std::map<std::string, Keys>& by_name) {
 }
 
 void choose_shut_out(Assessment& all, const Goal& goal) {
-  std::set<std::string> missing, awaited;
+  std::set<std::string> missing, judged, awaited;
   for (const Machine& machine : all.missing) missing.insert(key_of(machine.name));
-  std::map<std::string, Forerunners> judged;  // by name
   for (const Peer& peer : all.peers) {
-    if (peer.judged) judged[key_of(peer.row.status.name)].add_certain(peer.row);
+    if (peer.judged) judged.insert(key_of(peer.row.status.name));
   }
   const auto is_elsewhere = [&](const census::Row& row) {
     const std::string name = key_of(row.status.name);
@@ -126,7 +109,7 @@ void choose_shut_out(Assessment& all, const Goal& goal) {
   const Ids ids(goal.roster);
   for (const census::Row& row : all.waiting) {
     const std::string name = key_of(row.status.name);
-    if (goal.forgets(row) || ids.pass_over(row) || (judged.contains(name) && judged.at(name).contains(row))) continue;
+    if (goal.forgets(row) || ids.pass_over(row)) continue;
     if (judged.contains(name)) all.waiting_namesakes.push_back(row);
     if (judged.contains(name) || ((goal.roster.empty() || missing.contains(name)) && awaited.insert(name).second))
       all.awaited.push_back(row);
@@ -140,12 +123,12 @@ void drop_wiped(Assessment& all, const Goal& goal) {
   const Ids ids(goal.roster);
   std::multimap<std::string, const census::Row*> waiting, revoked, passed_over;  // by name
   for (const Peer& peer : all.peers) {
-    forerunners.add_possible(peer.row);
+    forerunners.add(peer.row);
     if (!peer.finished() && ids.pass_over(peer.row)) passed_over.emplace(key_of(peer.row.status.name), &peer.row);
   }
   for (const auto& [rows, by_name] : {std::pair(&all.waiting, &waiting), std::pair(&all.revoked, &revoked)}) {
     for (const census::Row& row : *rows) {
-      forerunners.add_possible(row);
+      forerunners.add(row);
       by_name->emplace(key_of(row.status.name), &row);
     }
   }
@@ -176,7 +159,6 @@ void drop_wiped(Assessment& all, const Goal& goal) {
 void choose_machines(Assessment& all, const Goal& goal, std::span<const census::Row> forgotten) {
   std::map<std::string, Keys> by_name;
   for (Peer& peer : all.peers) by_name[key_of(peer.row.status.name)].push_back(&peer);
-  for (auto& [name, keys] : by_name) drop_forerunners(keys);
 
   using Place = Sites::Place;
   const auto sites = goal.site ? std::optional(sites_of(goal, by_name, all.waiting, forgotten)) : std::nullopt;

@@ -1,8 +1,7 @@
 // Which peers stand for the operator's machines.
 //
 // No key stands in for another. A name counts once, for the worst of all the keys that were heard under it. A key is
-// passed over only on somebody's word: it is revoked, a later key of that name has signed that it took over its output
-// folder itself and not a copy, or the roster gives the name another id.
+// passed over only on the operator's word: it is revoked, or the roster gives the name another id.
 #pragma once
 
 #include "fleet/verdict/assessment.hpp"
@@ -14,7 +13,7 @@ namespace kestrel::verdict {
 // may prevent a go, but is dropped if it would count, unless it has been heard since.
 void drop_wiped(Assessment& all, const Goal& goal);
 
-// Sets each peer's `replaced`, `judged` and `stands_for_name`, given its states. Each row of the roster is then judged,
+// Sets each peer's `judged` and `stands_for_name`, given its states. Each row of the roster is then judged,
 // missing or elsewhere.
 void choose_machines(Assessment& all, const Goal& goal, std::span<const census::Row> forgotten);
 
