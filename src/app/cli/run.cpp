@@ -24,6 +24,7 @@
 #include "store/publish/spare_room.hpp"
 #include "store/records/passed.hpp"
 #include "store/records/paths.hpp"
+#include "store/records/pointer.hpp"
 #include "store/records/state_folder.hpp"
 #include "store/records/versions.hpp"
 #include "store/shared/originals.hpp"
@@ -52,6 +53,22 @@ Result<std::string> parse_site(std::string_view text) {
   std::string label = KESTREL_TRY(parse_label(text));
   for (char& letter : label) letter = letter >= 'A' && letter <= 'Z' ? static_cast<char>(letter - 'A' + 'a') : letter;
   return label;
+}
+
+// Fails unless programs find each installed version by its bundle's name.
+Status check_names_in_reach(disk::FileSystem& disk, const std::string& state, const crypto::PublicKey& fleet) {
+  const records::Report report = KESTREL_TRY(records::read_report(disk, state, fleet));
+  for (const records::BundleStatus& status : report.bundles) {
+    const records::VersionStatus& version = status.newest;
+    if (version.place != records::VersionStatus::Place::installed || version.head->withdrawn) continue;
+    const records::Ledger ledger = KESTREL_TRY(records::read_saved_ledger(disk, state, to_hex(version.head.id())));
+    const auto reached = disk.resolve(records::name_for_programs(disk, version.path));
+    if (!reached || *reached != disk.resolve(ledger.top()).value_or("")) {
+      return failure(Error::Kind::damaged, "{} no longer leads to its files. The next start puts that right",
+                     bundle::shown(records::name_for_programs(disk, version.path)));
+    }
+  }
+  return {};
 }
 
 class Run final : public Command, private host::Observer {
@@ -165,7 +182,8 @@ class Run final : public Command, private host::Observer {
     publications_.reset();
     hook_.reset();
     daemon_.reset();  // last, since it keeps the state folder locked
-    const bool succeeded = !exit_when_complete_ || (finish_.succeeded() && has_no_withdrawn_files());
+    const bool succeeded =
+        !exit_when_complete_ || (finish_.succeeded() && has_no_withdrawn_files() && shows_every_bundle());
     if (!screen_->drain_while_read([&] { return watch.signalled() ? kReaderHoldsStop : kReaderHoldsExit; })) {
       screen_->warn("standard output did not take all the events");
       if (exit_when_complete_) return Exit::incomplete;
@@ -180,6 +198,18 @@ class Run final : public Command, private host::Observer {
     if (!found) screen_->warn(found.error().message);
     for (const auto& [bundle, left] : found.value_or(WithdrawnFiles{})) screen_->warn(left);
     return found && found->empty();
+  }
+
+  // A command may have taken a name away since the store last looked at it.
+  bool shows_every_bundle() {
+    const auto check = [state = config_.store.state, fleet = config_.store.publisher] {
+      host::PosixFileSystem own;
+      return check_names_in_reach(own, state, fleet);
+    };
+    const Status shown = host::within(store::kDiskPatience, check)
+                             .value_or(failure(Error::Kind::io, "the output folder does not answer"));
+    if (!shown) screen_->warn(shown.error().message);
+    return shown.has_value();
   }
 
   Status become_relay() {

@@ -146,6 +146,7 @@ struct Leftovers {
   std::vector<std::string> kept, aside;
   std::string name;                   // by which programs find the bundle
   std::optional<records::Home> home;  // that the drive says it leads to
+  bool lacks_name = false;
 };
 
 // Nothing if the output folder lies on a share that has stopped answering.
@@ -159,7 +160,7 @@ std::optional<Leftovers> find_leftovers(const records::BundleStatus& bundle) {
       std::optional<records::Home> home = records::linked_home(disk, path, name).value_or(std::nullopt);
       if (!home && disk.stat(path)) home = records::read_origin(disk, path).home;
       return Leftovers{records::list_kept(disk, out, name), records::list_aside(disk, out, name),
-                       records::name_for_programs(disk, path), home};
+                       records::name_for_programs(disk, path), home, records::has_name(disk, path) == false};
     });
   };
   std::optional<Leftovers> found = look_in(bundle.out);
@@ -184,6 +185,14 @@ void defer_to_drive(records::BundleStatus& bundle, const records::Home& shown) {
       fmt::format("the output folder has a version {} that is not on record as installed. Run the peer", shown.number);
 }
 
+// A version whose name has gone, as in a switch that was cut short, does not stay installed.
+void drop_unnamed_version(records::BundleStatus& bundle) {
+  const auto& older = bundle.installed;
+  if (older && older->place == records::VersionStatus::Place::installed && older->head.is_trusted() &&
+      !bundle.newest.head->withdrawn)
+    bundle.installed.reset();
+}
+
 JsonValue number_or_null(const std::optional<records::VersionStatus>& version) {
   return version && version->head.is_trusted() ? JsonValue{version->head->number} : JsonValue{};
 }
@@ -198,7 +207,7 @@ std::string state_text(const records::VersionStatus& version) {
 
 void show(Screen& screen, const records::BundleStatus& bundle, const std::string& obstacle, const Leftovers& leftovers,
           const Peer& peer) {
-  const auto& [kept, aside, name, home] = leftovers;
+  const auto& [kept, aside, name, home, lacks_name] = leftovers;
   const auto for_programs = [&](const records::VersionStatus& it) {
     return it.path == disk::join(bundle.out, it.head->name) && !leftovers.name.empty() ? leftovers.name : it.path;
   };
@@ -292,6 +301,8 @@ class ShowStatus final : public Command {
         bundle.newest.problem = fmt::format("{} does not answer: check its drive or share", bundle::shown(bundle.out));
       } else if (leftovers->home) {
         defer_to_drive(bundle, *leftovers->home);
+      } else if (leftovers->lacks_name) {
+        drop_unnamed_version(bundle);
       }
       show(screen, bundle,
            obstacle_text(disk, state_, bundle.newest, report, publications, withdrawn[bundle.newest.head->name]),

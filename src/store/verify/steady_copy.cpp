@@ -116,7 +116,9 @@ Status SteadyCopy::check_unchanged(disk::FileSystem& disk, const Meanwhile& mean
   }
   const Marks now = marks(disk, index.tree);
   KESTREL_TRY(check_dates(now));
-  KESTREL_TRY(as_status(compare_names(disk, tree_, index)));
+  // A driver for FAT or NTFS may take each spelling of a name for a file of its own, with its own times and watches.
+  KESTREL_TRY(as_status(disk.may_lack_modes(tree_) ? compare(disk, tree_, index, {}, {}, pause_, on_flaws_)
+                                                   : compare_names(disk, tree_, index)));
   KESTREL_TRY(check_times_of_change(now, index.tree, meanwhile.own_links));
   Status untouched = check_watch(disk, now, index.tree);
   read_changes_ = {};
