@@ -1,6 +1,4 @@
 // On a drive that cannot exchange two names, the note about a bundle's link may decay or go like any other file.
-#include <gtest/gtest-spi.h>
-
 #include "tests/publish/office.hpp"
 
 namespace kestrel::verify {
@@ -20,8 +18,8 @@ class DamagedLinkNote : public Office {
     disk.options().exchanges = false;
     deliver();
     harm("/out/_link.kit@");
-    const Verdict found = verdict("/state");
-    EXPECT_NONFATAL_FAILURE(EXPECT_THAT(lines(found.differences), IsEmpty()), "differs /out/kit");  // an open bug
+    EXPECT_THAT(lines(verdict("/state").differences), IsEmpty());
+    EXPECT_TRUE(verdict("/state").ok());
     disk.put("/in/stock.csv", bundle::records(400'000, 3));
     deliver();
     EXPECT_TRUE(verdict("/state").ok());

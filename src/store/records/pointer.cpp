@@ -48,15 +48,26 @@ Status use_draft(disk::FileSystem& disk, const Pointer& it) {
   return disk.sync_folder(disk::parent_of(pointer_path(it)));
 }
 
+// What a damaged or missing note would say, if OUT/NAME is a fixed link that leads to one of this folder's homes.
+std::optional<Pointer> follow_fixed_link(disk::FileSystem& disk, const std::string& path) {
+  const std::string out = disk::parent_of(path), name = disk::name_of(path), text = disk.read_link(path).value_or("");
+  if (!Pointer::is_fixed_link(text, name)) return std::nullopt;
+  const std::string pointer = disk::parent_of(text.starts_with('/') ? text : disk::join(out, text));
+  std::optional<Home> home = Home::named(out, name, disk::name_of(disk.read_link(pointer).value_or("")));
+  if (!home) return std::nullopt;
+  Pointer found{std::move(*home), disk::parent_of(disk::parent_of(pointer)), true};
+  return found.is_followed(disk) ? std::optional(std::move(found)) : std::nullopt;
+}
+
 }  // namespace
 
 Result<std::optional<Pointer>> Pointer::read(disk::FileSystem& disk, const std::string& path) {
   constexpr std::uint64_t kNoteBytesMax = 8192;
-  if (!KESTREL_TRY(exists(disk, note_path(path)))) return std::nullopt;
+  if (!KESTREL_TRY(exists(disk, note_path(path)))) return follow_fixed_link(disk, path);
   const Result<Bytes> note = disk::read_file(disk, note_path(path), kNoteBytesMax);
   if (!note && note.error().kind == Error::Kind::io) return tl::unexpected(note.error());
   const std::optional<ByteView> body = note ? Records(Records::Kind::pointer).parse(*note) : std::nullopt;
-  if (!body) return std::nullopt;
+  if (!body) return follow_fixed_link(disk, path);
   Reader in(*body);
   std::optional<Home> home = Home::named(disk::parent_of(path), disk::name_of(path), std::string(as_text(in.sized())));
   std::string links(as_text(in.sized()));
