@@ -4,7 +4,8 @@ import os
 import shutil
 import threading
 
-from harness import expect, kestrel, known_bug, wait_until
+import pytest
+from harness import BugShown, expect, kestrel, known_bug, wait_until
 from mounted import mounted, run
 from operating import publish
 from work import withdraw
@@ -41,7 +42,8 @@ def test_a_lone_peer_lists_its_bundles_after_the_loss_of_its_state_folder(fleet)
     expect("maps" in [it.get("name") for it in laptop.status()], "status leaves the installed bundle out")
 
 
-@known_bug("on NTFS, a state folder that is closed to other users costs a missing name in some updates")
+# The gap lies inside one call to the NTFS driver, so no barrier can hold it open, and a reader may miss it.
+@pytest.mark.xfail(reason="on NTFS, a closed state folder costs a missing name in some updates", raises=BugShown)
 def test_the_name_is_never_missing_though_the_state_folder_is_closed(fleet):
     office, laptop = fleet.machine().start(), fleet.machine()
     laptop.state.mkdir(mode=0o700)
