@@ -111,7 +111,8 @@ TEST_F(SealedStick, EachBadExportIsNamedAndTheRestAreInstalled) {
   must(disk.remove("/stick/d-data-v1.kestrel/data0000"));
   const Outcome outcome = must(import_all());
   EXPECT_THAT(carried(outcome), ElementsAre("kit 2", "z-sound 1"));
-  EXPECT_THAT(outcome.failed, ElementsAre(Says("a-cut-v1"), Says("b-label-v1"), Says("c-index-v1"), Says("d-data-v1")));
+  EXPECT_THAT(outcome.failed, ElementsAre(Says("a-cut-v1"), Says("b-label-v1"), Says("c-index-v1"), Says("d-data-v1"),
+                                          Says("knows of d-data v1")));
   EXPECT_THAT(outcome.outdated, ElementsAre(Says("kit-v1")));
 }
 
@@ -126,7 +127,7 @@ TEST_F(SealedStick, AnOlderExportIsInstalledIfTheNewerIsDamaged) {
     disk.flip(path, 20);
     const Outcome outcome = must(import_all());
     EXPECT_THAT(carried(outcome), ElementsAre("kit 1")) << path;
-    EXPECT_THAT(outcome.failed, ElementsAre(Says(path)));
+    EXPECT_THAT(outcome.failed, ElementsAre(Says(path), Says("knows of kit v2")));
     EXPECT_THAT(lines(verify::compare(disk, top_of(disk, "/out/kit"), index())), IsEmpty());
     must(to_stick());
     EXPECT_THAT(carried(must(import_all())), ElementsAre("kit 2"));

@@ -106,7 +106,7 @@ def test_a_refused_update_is_told_of_and_costs_no_copy(fleet, tmp_path, peer_run
     take(other, tmp_path / "copy")
     assert snapshot(other.out / "maps") == snapshot(laptop.out / "maps") == editions[0]
     for number in (1, 2, 3):
-        take(laptop, tmp_path / f"v{number}")
+        take(laptop, tmp_path / f"v{number}", code=int(number < 3))
         assert snapshot(laptop.out / "maps") == editions[number - 1]
     laptop.verify()
 

@@ -195,9 +195,12 @@ void Retention::list_work() {
   for (const std::string& path : pruner_->work()) {
     if (++told > kToldMax) break;
     if (std::ranges::count(before, path) > 0) continue;
+    const std::string name = bundle::shown(path.substr(home_.folder.size() + 1)), place = bundle::shown(path);
     context_.outputs.notify(
-        Remark{fmt::format("{} was added or changed on this machine, and stays at {}",
-                           bundle::shown(path.substr(home_.folder.size() + 1)), bundle::shown(path))});
+        Remark{judge_.describe(home_).index
+                   ? fmt::format("{} was added or changed on this machine, and stays at {}", name, place)
+                   : fmt::format("no record tells whether {} was added or changed on this machine, so it stays at {}",
+                                 name, place)});
   }
   if (told > kToldMax)
     context_.outputs.notify(Remark{fmt::format("more such files stay in {}", bundle::shown(home_.folder))});

@@ -221,7 +221,7 @@ class Importer {
         last_put = now_ += kTimePerSegment;
       } else if (idle) {
         if (damage_ && !blocked_) return explain_damage();
-        if (next > last_put + kPatience) return failure(Error::Kind::io, "the import cannot finish. {}", remark_);
+        if (next > last_put + kPatience) return explain_standstill();
         now_ = next;
       }
     }
@@ -308,6 +308,15 @@ class Importer {
                    "version {} of {} is not installed: {}. All but {} bytes are kept: import "
                    "a sound copy, or run the peer to fetch them",
                    parcel_.head()->number, parcel_.head()->name, *damage_, damaged_bytes_);
+  }
+
+  // The store may have found a later version in the output folder, of which the state folder had no record.
+  [[nodiscard]] Status explain_standstill() const {
+    for (const auto& [id, head] : inbox_.heads) {
+      const bool is_news = !known_ || head.supersedes(known_->head);
+      if (is_news && !head->patch && head.supersedes(parcel_.head())) return tl::unexpected(outdated(parcel_, *head));
+    }
+    return failure(Error::Kind::io, "the import cannot finish. {}", remark_);
   }
 
   disk::FileSystem& disk_;
@@ -596,6 +605,31 @@ Status take_away_ended(disk::FileSystem& disk, const ImportRequest& request,
   return {};
 }
 
+// An import succeeds only if the machine then has the newest version that it knows of each bundle that the stick has
+// for it. This goes by the same report as `status`, so the two cannot disagree.
+Status name_bundles_behind(disk::FileSystem& disk, const ImportRequest& request,
+                           std::span<const bundle::SignedHead> heads, Outcome& outcome) {
+  const bundle::Choice choice = choice_of(disk, request);
+  const auto name_if_offered = [&](const std::string& name, std::uint64_t number) {
+    const auto is_offered = [&](const bundle::SignedHead& it) { return it->name == name && choice.takes(it); };
+    if (std::ranges::none_of(heads, is_offered)) return;
+    outcome.failed.push_back(
+        {Error::Kind::not_found,
+         fmt::format("this machine is not up to date: it knows of {} v{}, which is not complete here. Import an export "
+                     "of that version, or run the peer where it can reach the fleet",
+                     name, number)});
+  };
+  const records::Report report = KESTREL_TRY(records::read_report(disk, request.state, request.fleet.publisher));
+  for (const records::BundleStatus& here : report.bundles) {
+    const bundle::SignedHead& newest = here.newest.head;
+    const auto is_it = [&](const Carried& it) { return it.head.id() == newest.id(); };
+    if (!here.newest.complete && std::ranges::none_of(outcome.carried, is_it))
+      name_if_offered(newest->name, newest->number);
+  }
+  for (const records::DamagedRecord& record : report.damaged) name_if_offered(record.name, record.number);
+  return {};
+}
+
 }  // namespace
 
 Result<Outcome> import_bundles(disk::FileSystem& disk, const ImportRequest& given) {
@@ -648,6 +682,9 @@ Result<Outcome> import_bundles(disk::FileSystem& disk, const ImportRequest& give
   }
   KESTREL_TRY(take_away_ended(disk, request, heads));
   if (const Status kept = remember(disk, request, heard); !kept) outcome.failed.push_back(kept.error());
+  if (outcome.carried.empty()) return outcome;
+  if (const Status told = name_bundles_behind(disk, request, heads, outcome); !told)
+    outcome.failed.push_back(told.error());
   return outcome;
 }
 
