@@ -18,6 +18,6 @@ Both histories are tests in `test_shared_names.py`, and both gave a go before.
 **Cost.** After a lost state folder or a new identity, the old key prevents a go once it is not ready, as after a full wipe.
 The verdict gives both ids and the two ways out. The advice for a cloned key now ends with revoking it.
 
-**Deleted.** `drop_forerunners`, `add_certain` and `Peer::replaced`.
+**Deleted.** `drop_forerunners`, `add_certain`, `Peer::replaced`, and the marks of copies on cards and in the note, which no release had.
 
 Supersedes: no-key-stands-in.md

@@ -35,8 +35,7 @@ enum class Tag : std::uint8_t {
   ignored = 22,
   forerunners = 23,
   signers = 25,
-  source = 26,
-  copies = 27
+  source = 26
 };
 
 // A pulse's unit: the low 7 bits of progress; its high 4 bits and the phase; the rate and "another unit follows".
@@ -145,7 +144,6 @@ Bytes write_tagged(const PeerStatus& status, std::size_t list_bytes_max) {
   }
   if (!signers.empty() && signers.size() <= kSignersBytesMax) write_field(out, Tag::signers, signers);
   if (status.source) write_field(out, Tag::source);
-  write_number_field(out, Tag::copies, copy_marks(status.forerunners));
   return fields;
 }
 
@@ -187,9 +185,6 @@ void read_tagged(PeerStatus& status, Tag tag, Reader& value) {
       break;
     case Tag::forerunners:
       status.forerunners = read_forerunners(value);
-      break;
-    case Tag::copies:
-      mark_copies(status.forerunners, value.u8());
       break;
     case Tag::signers:
       while (value.left() > 0) status.signers.insert({value.fixed<std::uint32_t>(), to_bytes(value.sized())});
@@ -296,16 +291,6 @@ std::vector<Forerunner> read_forerunners(Reader& in) {
   std::vector<Forerunner> forerunners;
   while (in.left() > 0) forerunners.push_back({in.fixed<std::uint64_t>(), in.fixed<std::uint32_t>()});
   return forerunners;
-}
-
-std::uint8_t copy_marks(std::span<const Forerunner> forerunners) {
-  unsigned marks = 0;
-  for (const Forerunner& each : std::views::reverse(forerunners)) marks = marks << 1 | (each.copied ? 1 : 0);
-  return static_cast<std::uint8_t>(marks);
-}
-
-void mark_copies(std::span<Forerunner> forerunners, std::uint8_t marks) {
-  for (Forerunner& each : forerunners) each.copied = (std::exchange(marks, marks >> 1) & 1) != 0;
 }
 
 void write_pulse(Writer& out, ByteView pulse) {

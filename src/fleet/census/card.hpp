@@ -41,9 +41,6 @@ struct Card {
 void write_forerunners(Writer& out, std::span<const Forerunner> forerunners);
 // Up to the end of `in`.
 std::vector<Forerunner> read_forerunners(Reader& in);
-// A bit for each, the lowest first, which is set if it is `copied`.
-std::uint8_t copy_marks(std::span<const Forerunner> forerunners);
-void mark_copies(std::span<Forerunner> forerunners, std::uint8_t marks);
 
 // Never an empty one.
 void write_pulse(Writer& out, ByteView pulse);

@@ -77,11 +77,10 @@ struct Limits {
 constexpr std::size_t kDroppedBytesMax = 128;
 constexpr const char* kManyDropped = "*";  // in place of names that would take more, in any list of bundles on a card
 
-// Another identity that has had a peer's output folder. Unless it has started again since, it was the same machine.
+// Another identity that has had a peer's output folder. Unless it has started again since, it has lost its copy.
 struct Forerunner {
   std::uint64_t id = 0;  // as short_id gives it
   std::uint32_t starts = 0;
-  bool copied = false;  // the folder may be a copy of the one that it had, so it may have run on elsewhere
 
   bool operator==(const Forerunner&) const = default;
 };
