@@ -279,6 +279,7 @@ CHECKS: list[Callable[[History], Findings]] = [
     work_checks.untouched_files_stay_out_of_aside,
     work_checks.blunders_are_refused,
     work_checks.obstacles_prevent_a_go,
+    work_checks.withdrawn_work_prevents_a_go,
     work_checks.a_go_follows_the_hooks,
     traffic_checks.stalls_are_real,
     traffic_checks.stalls_are_explained,

@@ -112,7 +112,7 @@ def _hooks(history: History, *edges: str) -> list[Record]:
             killed[record["machine"]] = record.get("signal") == "SIGKILL"
         elif (words := record["text"].split(" ", 5))[:2] in (["hook", edge] for edge in edges):
             about = {"name": words[2], "version": int(words[3]), "content_hash": words[4]}
-            about["path"] = _by_its_link(words[5], words[2], words[3])
+            about |= {"folder": words[5], "path": _by_its_link(words[5], words[2], words[3])}
             hooks.append({**record, **about, "after_kill": killed.get(record["machine"], False)})
     return hooks
 
@@ -227,8 +227,16 @@ def _spoiled_by_the_recorder(history: History, end: Record) -> bool:
     return any(began - PRINT_LAG_S <= harm["at"] <= verdict["at"] + PRINT_LAG_S for harm in harms)
 
 
+def _follows_a_repair(history: History, hook: Record, end: Record) -> bool:
+    """The version has another folder now, and the recorder has done a harm for each new one."""
+    runs = [run for run in _hooks(history, "begins") if _same(run, hook, "machine", "name", "version", "content_hash")]
+    folders = {run["folder"] for run in runs if run["at"] <= hook["at"]}
+    harms = [harm for harm in history.before(hook, "damage") if harm.get("top") in (end["path"], hook["path"])]
+    return hook["folder"] != end["folder"] and len(folders) - 1 <= len(harms) + len(history.before(hook, "reset"))
+
+
 def hooks_run_once(history: History) -> Findings:
-    """One at a time, and never again after a success on a whole copy."""
+    """One at a time, and never again after a success on a whole copy, unless a repair has replaced that."""
     begins, ends = _hooks(history, "begins"), _hooks(history, "ends")
     for hook in begins:
         started_at = history.before(hook, "start")[-1]["at"]
@@ -242,7 +250,7 @@ def hooks_run_once(history: History) -> Findings:
             continue
         for end in ends:
             earlier = end["at"] < hook["at"] and _same(end, hook, "machine", "name", "version", "content_hash")
-            if not earlier or _spoiled_by_the_recorder(history, end):
+            if not earlier or _spoiled_by_the_recorder(history, end) or _follows_a_repair(history, hook, end):
                 continue
             if end["at"] > started_at or not _killed_before_recording(history, end):
                 yield hook, f"ran the command again for {hook['name']} {hook['version']}"
@@ -263,6 +271,11 @@ def _switch_must_wait(stick: Record, version: Record) -> bool:
     return any(f"/out/{version['name']}/" in f"{path}/" for path in named)
 
 
+def _names_withdrawn_files(stick: Record) -> bool:
+    """The import gives 1, and names a file of a withdrawn version that the recorder has found there too."""
+    return stick["code"] == 1 and any(f'"{path}"' in stick["log"] for path in stick.get("withdrawn_files", []))
+
+
 def sticks_carry_versions(history: History) -> Findings:
     for stick in history.of("stick"):
         history.tally["imports that installed" if stick["claims"] else "imports that did not"] += 1
@@ -270,7 +283,7 @@ def sticks_carry_versions(history: History) -> Findings:
             signed = history.signed(claim)
             if signed is None or history.wrong_entries({**claim, **stick}, signed["snapshot"]):
                 yield stick, f"import calls a wrong copy of {claim['name']} {claim['version']} complete"
-        if (stick["code"] == 0) != bool(stick["claims"]):
+        if (stick["code"] == 0) != bool(stick["claims"]) and not _names_withdrawn_files(stick):
             yield stick, f"import exited with {stick['code']} after {len(stick['claims'])} completions"
         for version in stick["exported"]:
             others = [known for known in stick["knew"] if not _same(known, version, "version", "content_hash")]

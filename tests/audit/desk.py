@@ -19,7 +19,8 @@ class Desk:
         """Returns at once. It expects every machine, and keeps its list of peers from one question to the next."""
         fleet = self._fleet
         arguments = ["fleet", "--config", "/dev/null", "--fleet", str(fleet.folder / "keys/fleet.toml"), *options]
-        arguments += ["--state", str(state or fleet.folder / "desk"), "--expect", str(len(fleet.machines))]
+        arguments += ["--state", str(state or fleet.folder / "desk")]
+        arguments += [] if "--roster" in options else ["--expect", str(len(fleet.machines))]
         arguments += [word for contact in self._contacts for word in ("--peer", contact.ip)]
         environment = os.environ | {"XDG_CACHE_HOME": str(fleet.folder / "cache")}
         self._began = fleet.now()
@@ -43,4 +44,17 @@ class Desk:
             raise RuntimeError("kestrel fleet never answered")
 
     def wait_for_go(self) -> None:
-        self.look("--wait", "--timeout", f"{PATIENCE_S}s")
+        self.look("--wait", "--timeout", f"{PATIENCE_S}s", *self._roster_after_wipes())
+
+    def _roster_after_wipes(self) -> list[str]:
+        """A wiped machine has had two ids, so the operator gives the present one. The other rows have none."""
+        fleet = self._fleet
+        wiped = {r["machine"] for r in fleet.records if r["kind"] == "reset" and r["place"] == "state"}
+        if not wiped:
+            return []
+        rows = ["name,id"]
+        for machine in fleet.machines:
+            keys = fleet.command(machine, "key", "list", *fleet.places(machine)) if machine.name in wiped else []
+            rows.append(f"{machine.name},{keys[-1]['id'] if keys else ''}")
+        (roster := fleet.folder / "roster.csv").write_text("\n".join(rows) + "\n")
+        return ["--roster", str(roster)]

@@ -101,11 +101,19 @@ class Siege(Storm):
         events = fleet.command(machine, "import", stick, *fleet.places(machine), "--out", machine.out)
         outcome = {key: fleet.records[-1][key] for key in ("code", "log")}
         outcome |= {"open": self._open_files(machine), "open_databases": self._open_files(machine, "database")}
+        outcome["withdrawn_files"] = sorted(map(str, self._withdrawn_files(machine)))
         claimed = [event for event in events if event["event"] in ("complete", "withdrawn")]
         claims = [e | {"snapshot": trees.snapshot(Path(e.get("path", machine.out / name)))} for e in claimed]
         fleet.note("stick", machine, exported=exported, sound=sound, knew=knew, claims=claims, **outcome)
         fleet.ask_status(machine)
         self._crash(machine, random)
+
+    def _withdrawn_files(self, machine: Machine) -> set[Path]:
+        """All that lie in the folders of versions that have been withdrawn."""
+        ends = [record for record in self._fleet.records if record["kind"] == "withdrawal"]
+        homes = [(home, end) for end in ends for home in machine.out.glob(f"_versions/{end['name']}/[0-9]*-*")]
+        old = [home for home, end in homes if int(home.name.split("-")[0]) < end["version"]]
+        return {path for home in old for path in trees.files(home)}
 
     def _open_files(self, machine: Machine, kind: str | None = None) -> list[str]:
         """Those that users' programs hold there, or only programs of that kind."""

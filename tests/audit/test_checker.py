@@ -166,6 +166,7 @@ OTHER_RUNS = [
     *hook("begins", number=1, name="meds"),
 ]
 EDITED = record("damage", place="installed", how="patch", top="/peer/out/maps", entry="a", left=None)
+LEFT = {"code": 1, "log": 'may be left in "/old/a"', "withdrawn_files": ["/old/a"]}
 REFUSED = record("log", text="--on-complete for maps v2: its run does not count")
 OTHER_ENDS = hook("ends", number=1, name="meds")
 SKIPPED = [*OTHER_RUNS, complete(ONE, 1), complete(TWO), *OTHER_ENDS, *hook("begins", "ends")]
@@ -401,6 +402,8 @@ CASES = [
     ("hooks_run_once", [complete(TWO), *hook("begins")], [complete(TWO), *hook("begins", "begins")]),
     ("sticks_carry_versions", [stick(TWO)], [stick(MIXED)]),
     ("sticks_carry_versions", [stick(sound=False)], [stick()]),
+    ("sticks_carry_versions", [stick(TWO) | LEFT], [stick(TWO) | LEFT | {"withdrawn_files": []}]),
+    ("sticks_carry_versions", [stick(TWO) | LEFT], [stick(TWO) | LEFT | {"log": ""}]),
     ("sticks_carry_versions", [busy_stick()], [busy_stick(knew=1)]),
     ("sticks_carry_versions", [busy_stick()], [busy_stick(held="/out/maps/b")]),
     ("sticks_carry_versions", [busy_stick()], [busy_stick(held="/out/maps2/a", named="/out/maps2/a")]),
@@ -430,6 +433,24 @@ CASES = [
         [complete(TWO), modified("a"), view("go", "verified")],
     ),
     ("obstacles_prevent_a_go", [modified("a")], [modified("")]),
+    (
+        "withdrawn_work_prevents_a_go",
+        [complete(TWO), record("leftovers", None, holders=["peer"]), view("no_go", "old_version")],
+        [complete(TWO), record("leftovers", None, holders=["peer"]), view("go", "verified")],
+    ),
+    *(
+        (
+            "hooks_run_once",
+            [complete(TWO), *hook("begins", "ends"), EDITED, hook_in_home(2)],
+            [complete(TWO), *hook("begins", "ends"), *again],
+        )
+        for again in [
+            [hook_in_home(2)],
+            [EDITED, *hook("begins")],
+            [{**EDITED, "top": "/peer/out/meds"}, hook_in_home(2)],
+            [EDITED, hook_in_home(2), *hook("fails"), hook_in_home(0)],
+        ]
+    ),
     (
         "a_go_follows_the_hooks",
         [HOOKED, complete(TWO), *hook("begins", "ends"), view("go", "verified")],

@@ -62,6 +62,15 @@ def obstacles_prevent_a_go(history: History) -> Findings:
                 yield obstacle, f"the view gives {view['verdict']} and {states} for the obstacle: {what}"
 
 
+def withdrawn_work_prevents_a_go(history: History) -> Findings:
+    for leftovers in history.of("leftovers"):
+        history.tally["machines with withdrawn work"] += len(leftovers["holders"])
+        for view in [view for view in history.of("view") if view["began"] >= leftovers["at"]][:1]:
+            ready = {row["name"] for row in view["peers"] if row["state"] == "verified"} & set(leftovers["holders"])
+            if view["verdict"] == "go" or ready:
+                yield view, f"gives {view['verdict']}, and calls {sorted(ready)} verified, despite withdrawn files"
+
+
 def a_go_follows_the_hooks(history: History) -> Findings:
     hooked = {start["machine"] for start in history.of("start") if "--on-complete" in start.get("arguments", [])}
     for view in history.of("view"):

@@ -3,6 +3,7 @@
 import itertools
 import mmap
 import signal
+from collections import defaultdict
 from collections.abc import Callable, Sequence
 from contextlib import ExitStack
 from functools import partial
@@ -11,10 +12,12 @@ from random import Random
 
 from . import trees, users
 from .fleet import Machine
+from .history import LOGS
 from .siege import Siege
 from .users import Program
 
 NOTICED_S = 6  # a peer looks at its files every 2 s
+RESCUED = "rescued"  # a user's folder in OUT, where marks are still looked for
 MISTAKES = ["half copied", "mapped", "unfolded log", "shrunken", "unmounted", "output folder"]
 
 
@@ -29,6 +32,7 @@ class Workday(Siege):
         self._office = self._publishers[0]
         self._programs: list[Program] = []
         self._editions = itertools.count()
+        self._rescued: dict[str, set[Path]] = defaultdict(set)  # by machine
 
     def _add_machine(self, name: str) -> Machine:
         machine = super()._add_machine(name)
@@ -172,8 +176,33 @@ class Workday(Siege):
 
     def _go(self) -> bool:
         self._accept_the_fleets_versions()
+        self._move_withdrawn_work_away()
         self._desk.wait_for_go()
         return any(view["verdict"] == "go" for view in [r for r in self._fleet.records if r["kind"] == "view"][-1:])
+
+    def _withdrawn_work(self, machine: Machine) -> set[Path]:
+        """What `status` lists as kept in the folders of versions that have been withdrawn."""
+        return self._listed_as_kept(machine) & self._withdrawn_files(machine)
+
+    def _move_withdrawn_work_away(self) -> None:
+        """It must prevent a go until then. Nothing else is moved, so what the peer should have deleted still does."""
+        fleet = self._fleet
+        if holders := [machine.name for machine in fleet.machines if self._withdrawn_work(machine)]:
+            fleet.note("leftovers", None, holders=holders)
+            self._desk.look(steady=False)
+
+        def cleared(machine: Machine) -> bool:
+            work = self._withdrawn_work(machine)
+            for path in work:
+                for part in [path, *(Path(f"{path}{log}") for log in LOGS), *users.scraps_beside(path)]:
+                    if part.exists():
+                        new = machine.out / RESCUED / part.relative_to(machine.out)
+                        new.parent.mkdir(parents=True, exist_ok=True)
+                        part.rename(new)
+                        self._rescued[machine.name] |= {new} if part in work else set()
+            return not any("withdrawn" in (status["obstacle"] or "") for status in fleet.glance(machine))
+
+        fleet.wait_until(lambda: all(map(cleared, fleet.machines)))
 
     def _pester(self) -> None:
         """One program stays open. Two others keep undoing repairs, and the second of those also deletes a file."""
@@ -249,7 +278,7 @@ class Workday(Siege):
             fleet.stop(machine, signal.SIGTERM)
             marks, aside = (
                 users.find_marks(machine.out),
-                {str(p): trees.describe(p) for p in self._listed_as_kept(machine)},
+                {str(p): trees.describe(p) for p in self._listed_as_kept(machine) | self._rescued[machine.name]},
             )
             fleet.note("stock", machine, kept=kept(machine), trees_max=trees_max, marks=marks, aside=aside)
             fleet.start(machine)
