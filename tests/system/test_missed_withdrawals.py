@@ -45,6 +45,27 @@ def test_and_a_version_that_a_publisher_with_no_records_has_passed_over(fleet):
     assert not withdrawn.exists()
 
 
+@pytest.mark.parametrize("case", ["untouched", "edited", "the branch's files again", "accepted"])
+def test_a_withdrawal_that_lost_to_a_colleague_is_upheld_by_the_next_publication(fleet, case):
+    office, laptop, branch = fleet.machine("office").start(), enrol(fleet, "laptop"), enrol(fleet, "branch")
+    publish(office, 1)
+    for machine in (laptop, branch):
+        assert machine.start("--exit-when-complete", peers=[office]).wait_for_exit() == 0
+    first = (laptop.out / "maps").resolve()
+    if case == "edited":
+        first.write_text("a patient")
+    run_on(office, "withdraw", "maps", "--key", fleet.key)
+    for seed in (2, 3):
+        publish(branch, seed)
+    branch.start(peers=[office])
+    office.wait_for("complete", version=3)
+    if case == "accepted":
+        (office.state / "publications/maps.last").unlink()
+    publish(office, 3 if case == "the branch's files again" else 4)
+    assert laptop.start("--exit-when-complete", peers=[office]).wait_for_exit() == (1 if case == "edited" else 0)
+    assert first.exists() == (case in {"edited", "accepted"})
+
+
 @pytest.mark.parametrize("by_the_office", [False, True])
 def test_a_new_key_upholds_a_thiefs_withdrawal_since_it_may_hide_the_offices(fleet, tmp_path, by_the_office):
     office, laptop, thief = (enrol(fleet, name) for name in ("office", "laptop", "thief"))

@@ -194,7 +194,7 @@ bool Lineage::is_current() const {
 
 bool Lineage::has_the_terms_asked() const {
   return request_.priority.value_or((*newest_)->priority) == (*newest_)->priority && !request_.number &&
-         bundle::includes((*newest_)->audience, request_.audience) && is_current();
+         bundle::includes((*newest_)->audience, request_.audience) && is_current() && own_floor() <= (*newest_)->floor;
 }
 
 const records::VersionStatus* Lineage::record() const {
@@ -224,18 +224,21 @@ tl::unexpected<Error> Lineage::unknown() const {
 // An untrusted head may be the only one that tells of an honest withdrawal, so the first version after a key's
 // replacement upholds every floor that is known. A thief gains by that only what the fleet has carried out already.
 std::uint64_t Lineage::floor() const {
-  const std::uint64_t newest = (*newest_)->floor;
+  if (!is_current()) return std::max(highest_floor_, own_floor());
   // A trial may have been signed without word of a withdrawal.
   const bundle::SignedHead& oldest = standing().back();
-  if (is_current()) return std::max(newest, request_.still_trusts(oldest) ? oldest->floor : 0);
-  if (request_.still_trusts(*newest_)) return highest_floor_;
+  return std::max({(*newest_)->floor, request_.still_trusts(oldest) ? oldest->floor : 0, own_floor()});
+}
+
+// A withdrawal that was made here holds even if another's version has taken its place, until the operator accepts that.
+std::uint64_t Lineage::own_floor() const {
   const auto last = records::read_publication(disk_, request_.state, request_.name).value_or(records::Publication{});
-  if (last.publisher != request_.fleet()) return highest_floor_;
-  if (last.kind == records::Publication::Kind::withdrawal) return std::max(highest_floor_, last.number);
+  if (last.publisher != request_.fleet()) return 0;
+  if (last.kind == records::Publication::Kind::withdrawal) return last.number;
   const Bytes noted =
       disk::read_file(disk_, own_file(request_.name + kFloorEnding), bundle::kHeadBytesMax).value_or(Bytes{});
   const auto own = bundle::SignedHead::parse_any_signer(noted, request_.fleet());
-  return std::max(highest_floor_, own ? (*own)->floor : 0);
+  return own ? (*own)->floor : 0;
 }
 
 // No copy of a file can have its time of birth or change. Each version makes this one anew, so no restore can leave it

@@ -77,6 +77,7 @@ class Lineage {
   [[nodiscard]] std::vector<bundle::Ancestry::Mark> own_repeats(const bundle::Repeat& last) const;
   [[nodiscard]] std::uint64_t highest_lost() const;
   [[nodiscard]] std::uint64_t floor() const;
+  [[nodiscard]] std::uint64_t own_floor() const;
   [[nodiscard]] std::uint64_t numbers_since_general(std::uint64_t number) const;
   [[nodiscard]] Bytes stamp() const;
   [[nodiscard]] Origin origin() const;
