@@ -63,6 +63,7 @@ class MixedFleet:
     def __init__(self, fleet, lab, cleanup):
         self.machines = {name: enrol(fleet, name) for name in MACHINES}
         self.only = {}  # the patterns of those that have any
+        self.interrupted = set()  # those that have been stopped since the fleet last gave a verdict in a calm
         self._network = lab.namespace()
         remote, relay = address_of("remote"), address_of("relay")
         self._network.nft(
@@ -98,6 +99,7 @@ class MixedFleet:
 
     def stop(self, name, how=signal.SIGTERM):
         if self.is_on(name):
+            self.interrupted.add(name)
             assert self[name].stop(how) == (0 if how == signal.SIGTERM else -how), self[name].log()
 
     def do(self, name, *words, codes=(0,)):

@@ -69,15 +69,29 @@ class History:
         words += ["--allow-shrink", *(word for name in to for word in ("--to", name))]
         self.sign(signer, bundle, words, content, to=frozenset(to))
 
+    def is_apart(self, signer):
+        """It is off, or its first contact is, or no other machine has a direct link to that."""
+        on = set(filter(self.fleet.is_on, self.model.only))
+        return not ({signer, "office"} <= on and on - {"office", "remote"})
+
     def roll_back(self, signer, bundle):
         earlier, to = self.model.way_back(bundle) or (None, None)
         has_proof = earlier in self.unbroken[bundle] and earlier.signer == signer
         codes = (2,) if earlier is None else (0,) if has_proof else (0, 2)
         fields = {"content": earlier and earlier.content, "codes": codes, "to": to, "is_rollback": True}
-        try:
-            self.sign(signer, bundle, ["rollback", bundle], **fields)
-        except CutOff:
-            if earlier:
+
+        def is_in_touch():
+            try:
+                self.sign(signer, bundle, ["rollback", bundle], **fields)
+            except CutOff:
+                return False
+            return True
+
+        if not is_in_touch():
+            if not self.is_apart(signer):
+                assert {signer, "office"} & self.fleet.interrupted, f"{signer} has been in touch since the last calm"
+                wait_until(is_in_touch, f"{signer} to meet the fleet again")
+            elif earlier:
                 words = ["rollback", bundle, earlier.number, *(word for name in to for word in ("--to", name))]
                 self.sign(signer, bundle, words, **fields)
         for name in PUBLISHERS * bool(to):  # or a further trial might hide it from one of them
@@ -287,6 +301,7 @@ class History:
         self.wait_for_all()
         wait_for_none(lambda: self.verdict_flaws(running))
         self.unreported.clear()
+        self.fleet.interrupted &= {*off, without}
         assert not [flaw for name in running for flaw in self.disk_flaws(name)]
         if behind := [flaw for name in off for flaw in self.disk_flaws(name)]:
             view = self.ask([*running, *off])
