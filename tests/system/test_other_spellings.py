@@ -43,20 +43,25 @@ def writer(inside, path):
         yield
 
 
-@pytest.mark.parametrize("maps", [False, True])
-def test_an_old_file_is_deleted_only_after_a_restart(fleet, tmp_path, maps):
+@pytest.mark.parametrize("use", ["opens", "maps", "appends"])
+def test_an_old_file_is_deleted_only_after_a_restart(fleet, tmp_path, use):
     tree = write_random(tmp_path / "tree/Log.csv", 1000).parent
     source, peer = fleet.source(write_random(tree / "A", 100).parent), fleet.machine()
     with mounted("exfat", peer.out):
         like_the_service(peer).start(peers=[source])
         log = Path(peer.wait_for("complete")["path"], "log.csv").resolve()
-        with mapped(log) if maps else open(log, "ab"):
+        signed, line = (tree / "Log.csv").read_bytes(), b"a note\n" if use == "appends" else b""
+        with mapped(log) if use == "maps" else open(log, "ab") as file:
             source.publish(write_random(tree / "A", 100, seed=2).parent)
             peer.wait_for("complete", version=2)
             wait_until(lambda: "restarted" in peer.log() or not log.parent.exists(), "the pruning")
             assert len([path for path in files_under(peer.out / "_versions") if path.name == "Log.csv"]) == 2
+            assert log.read_bytes() == signed
+            if line:
+                file.write(line)
         pass_a_restart(peer)
-        wait_until(lambda: len(files_under(peer.out / "_versions")) == 2, "the old files to go")
+        wait_until(lambda: len(files_under(peer.out / "_versions")) == 2 + bool(line), "the untouched old files to go")
+        assert not line or log.read_bytes() == signed + line
         peer.stop()
 
 

@@ -116,7 +116,7 @@ def test_the_files_of_a_rollback_stay_while_the_publishers_command_reads_them(fl
     else:
         kestrel(*signing(office, "withdraw", "maps"))
     wait_until(lambda: "is still running" in office.log() or not roads.exists())
-    assert roads.exists()
+    assert roads.read_bytes() == (tmp_path / "v1/roads").read_bytes()
     go_on.touch()
     wait_until(lambda: not roads.exists())
 
