@@ -22,12 +22,16 @@ out of date. [The manual](../README.md) describes today's product. Entries about
 ## Designs: app
 
 - [The command line](design/app/command-line.md)
+- [Doubt voids a command's run](design/app/doubt-voids-a-run.md)
+- [Exit 0 strands nothing that was published here](design/app/exit-0-strands-nothing.md)
 - [When a command's run counts, and where that is decided](design/app/hooks.md)
 - [The loop, the socket and the processor](design/app/host-loop.md)
 - [Packaging, and testing it](design/app/packaging.md)
 - [Processor time (as of 0.3.1)](design/app/processor-time-in-0.3.1.md)
 - [Processor time](design/app/processor.md). **Superseded** by [Keeping up on a fifth of a core](design/swarm/weak-laptops.md)
 - [From the simulator to real sockets](design/app/real-sockets.md)
+- [`status` goes by the drive before the state folder](design/app/status-defers-to-the-drive.md)
+- [The last look goes by the name](design/app/the-last-look-goes-by-the-name.md)
 - [Which version a peer works on](design/app/versions.md)
 
 ## Designs: bundle
@@ -54,11 +58,16 @@ out of date. [The manual](../README.md) describes today's product. Entries about
 
 ## Designs: fleet
 
+- [A site's go does not rest on a spelling](design/fleet/a-number-confirms-a-site.md)
 - [The census, format 3 (as of 0.3.1)](design/fleet/census-in-0.3.1.md)
 - [Carrying 5,000 statuses over a thin link](design/fleet/census.md)
-- [No key stands in for another](design/fleet/no-key-stands-in.md)
+- [A site's label is no proof of being in touch](design/fleet/labels-vouch-for-nothing.md)
+- [No key stands in for another](design/fleet/no-key-stands-in.md). **Superseded** by [Only the operator excuses a key](design/fleet/only-the-operator-excuses-a-key.md)
+- [Only the operator excuses a key](design/fleet/only-the-operator-excuses-a-key.md)
+- [Only this release's word puts a laptop in touch](design/fleet/only-this-release-gives-touch.md)
 - [Ordering a key's cards](design/fleet/order-of-cards.md)
 - [A go is about named machines](design/fleet/roster.md)
+- [The page says nothing good of a row that it is not true of](design/fleet/the-page-claims-no-more.md)
 - [Never saying that all is well when it is not](design/fleet/verdict.md)
 - [Telling why a machine is slow](design/fleet/why-slow.md)
 
@@ -88,20 +97,38 @@ out of date. [The manual](../README.md) describes today's product. Entries about
 
 ## Designs: store
 
+- [A drive that leaves with withdrawn files is waited for](design/store/a-drive-leaves-with-withdrawn-files.md)
+- [A drive's own record outranks the state folder's](design/store/a-drive-says-what-it-holds.md)
+- [A hidden version gives its room to its successor](design/store/a-hidden-version-gives-way.md)
+- [The links still count when their note is lost](design/store/a-lost-link-note.md)
+- [A publisher upholds its own withdrawal](design/store/a-publisher-upholds-its-own-withdrawal.md)
+- [The first version after a key's replacement upholds every floor](design/store/a-thiefs-floor-is-upheld.md)
+- [After a key's replacement, only what a trusted head vouches for is shown or kept](design/store/after-a-key-replacement.md)
+- [An import says when the machine is behind](design/store/an-import-says-when-the-machine-is-behind.md)
 - [Carrying and applying patches](design/store/carrying-patches.md)
 - [Durable progress](design/store/commits.md)
 - [Disks (as of 0.3.1)](design/store/disks-in-0.3.1.md)
 - [One door for each bundle](design/store/door.md)
 - [Exports, formats 2 and 3 (as of 0.3.1)](design/store/exports-in-0.3.1.md)
 - [Proving a copy without reading it twice](design/store/final-check.md). **Superseded** by [Reading every byte back from the medium](design/store/reading-back.md)
+- [A tree never leaves its home, and the name that programs use is never renamed over](design/store/fixed-links.md)
+- [A former output folder is read as a seed is](design/store/former-folders-in-time.md)
 - [Full disks, absent drives and bad sectors](design/store/full-disks.md)
 - [Going back without the old folder](design/store/going-back.md)
 - [The fleet file, the key, the configuration and the host's records (as of 0.3.1)](design/store/host-records-in-0.3.1.md)
+- [Records of nothing give their room to a version that lacks it](design/store/idle-records-give-their-room.md)
 - [Installing and repairing without losing a write](design/store/installing.md). **Superseded** by [A permanent folder for each version](design/store/permanent-folders.md)
+- [The lengths of segments show how far a correction has moved them](design/store/landmarks-in-a-shifted-correction.md)
+- [What the links folder owes to withdrawals, other users and a lost state folder](design/store/links-folder-repairs.md)
+- [No reading outlasts a boot](design/store/no-reading-outlasts-a-boot.md)
 - [A permanent folder for each version](design/store/permanent-folders.md)
+- [A folder with a database loses its name before the new tree is shown](design/store/quiet-switch.md)
 - [Reading every byte back from the medium](design/store/reading-back.md)
 - [An update reads the bundle once](design/store/reading-once.md)
+- [A start assumes that the last sync failed](design/store/renewed-names.md)
 - [A rollback is the publication of a stored version](design/store/rollback-names-its-version.md)
+- [A rollback can pass only a version that no connected machine has heard of](design/store/rollback-past-an-unheard-version.md)
+- [A correction copies saved packets wherever both logs fit](design/store/room-for-both-logs.md)
 - [A stick that is safe to trust and to lose](design/store/sealed-exports.md)
 - [A laptop that is only on briefly](design/store/short-runs.md)
 - [What `publish` may sign](design/store/signing.md)
@@ -113,7 +140,10 @@ out of date. [The manual](../README.md) describes today's product. Entries about
 - [One hung share must stop only itself](design/store/store-lanes.md)
 - [Publishing only what has changed](design/store/unchanged-parts.md)
 - [Archives that cannot be read to their end](design/store/unreadable-archives.md)
+- [A reading waits out any write](design/store/waiting-out-writes.md)
+- [Corrections and urgent bundles on a tight disk](design/store/who-gets-the-room-of-a-tight-disk.md)
 - [A withdrawal removes only its own spare before it is durable](design/store/withdrawing-on-a-full-disk.md)
+- [One test for withdrawn files, by place](design/store/withdrawn-files-by-place.md)
 
 ## Designs: swarm
 
@@ -126,6 +156,7 @@ out of date. [The manual](../README.md) describes today's product. Entries about
 - [What an idle camp costs](design/swarm/idle.md)
 - [A broadcast of which any packets will do](design/swarm/interleaved-broadcast.md)
 - [Members that lie: naming them, and containing the harm](design/swarm/pollution.md)
+- [Whether to believe a holder that promises room](design/swarm/promises-beside-full-sources.md)
 - [A relay that stores nothing](design/swarm/relay-only.md)
 - [Running a cast for an uneven crowd](design/swarm/running-a-cast.md)
 - [Who gets a scarce uplink](design/swarm/scarce-uplinks.md)
@@ -145,6 +176,7 @@ out of date. [The manual](../README.md) describes today's product. Entries about
 
 - [Auditing real processes](design/testing/audit.md)
 - [Checking the tests that this release changed](design/testing/changed-tests.md)
+- [Checking the twelve rules](design/testing/checking-the-rules.md)
 - [Keeping CI short and steady](design/testing/ci-time.md)
 - [What the fixes since b96d476 cost](design/testing/cost-of-the-fixes.md)
 - [The fault suite](design/testing/fault-suite.md)

@@ -65,7 +65,7 @@ known issues at the time, and differ from one release to the next. The [main ind
 - [The service did not start, or ran the old program](bug-52-service-does-not-start.md)
 - [Bug 53: `withdraw` fails on a full disk](bug-53-withdraw-on-full-disk.md). **Superseded** by [A withdrawal removes only its own spare before it is durable](../design/store/withdrawing-on-a-full-disk.md)
 - [Bug 54: nested folders took cubic time](bug-54-deep-trees.md)
-- [Bug 55: OUT/NAME is missing or partial during an update](bug-55-name-missing-or-partial.md)
+- [Bug 55: OUT/NAME is missing or partial during an update](bug-55-name-missing-or-partial.md). **Superseded** by [A tree never leaves its home, and the name that programs use is never renamed over](../design/store/fixed-links.md)
 - [Bug 56: peers flood short queues and policers, and starve TCP](bug-56-floods-short-queues.md)
 - [Bug 57: more than one copy crosses a site's link, and a starved peer takes useless packets](bug-57-extra-copies-and-useless-packets.md)
 - [Bug 58: copies of decayed files, and folders without a ledger, piled up](bug-58-unbounded-leftovers.md)
@@ -119,7 +119,7 @@ known issues at the time, and differ from one release to the next. The [main ind
 - [A laptop went back behind the version that it had installed](bug-going-back-a-version.md)
 - [A command's success outlasted damage to its copy](bug-hook-and-a-damaged-copy.md)
 - [A command and repairs set each other off](bug-hook-and-repairs-feed-each-other.md)
-- [A hung former share stalled the new output folder](bug-hung-former-share.md)
+- [A hung former share stalled the new output folder](bug-hung-former-share.md). **Superseded** by [A former output folder is read as a seed is](../design/store/former-folders-in-time.md)
 - [`import` forgot the heads whose files it did not use (fixed)](bug-import-forgets-heads-that-it-cannot-use.md)
 - [`import` did not go by the peer's name](bug-import-forgets-the-name.md)
 - [`key replace`, or `revoke` after a restore, undid a revocation](bug-k1-revocation-undone.md)
@@ -140,11 +140,11 @@ known issues at the time, and differ from one release to the next. The [main ind
 - [A correction cost a laptop its saved packets](bug-l1-correction-costs-saved-packets.md)
 - [The upgrade left a database without its log](bug-l10-upgrade-parted-a-log.md)
 - [The one useful unfinished version was dropped](bug-l11-useful-unfinished-version-dropped.md)
-- [A file was deleted while it was open under another letter case](bug-l12-open-under-another-case.md)
-- [SQLite before 3.39 lost rows](bug-l2-old-sqlite-lost-rows.md)
+- [A file was deleted while it was open under another letter case](bug-l12-open-under-another-case.md). **Superseded** by [A tree never leaves its home, and the name that programs use is never renamed over](../design/store/fixed-links.md)
+- [SQLite before 3.39 lost rows](bug-l2-old-sqlite-lost-rows.md). **Superseded** by [A folder with a database loses its name before the new tree is shown](../design/store/quiet-switch.md)
 - [A kill parted a lone database from its log](bug-l3-kill-parted-a-log.md)
-- [A failed sync of a folder lost reported files](bug-l4-failed-sync-lost-names.md)
-- [Three races with a user's save or rename](bug-l5-races-with-a-users-rename.md)
+- [A failed sync of a folder lost reported files](bug-l4-failed-sync-lost-names.md). **Superseded** by [A start assumes that the last sync failed](../design/store/renewed-names.md)
+- [Three races with a user's save or rename](bug-l5-races-with-a-users-rename.md). **Superseded** by [A tree never leaves its home, and the name that programs use is never renamed over](../design/store/fixed-links.md)
 - [A correction on a tight disk started from zero](bug-l6-correction-on-a-tight-disk.md)
 - [An update gave a database two names](bug-l7-blank-database-was-linked.md)
 - [A published folder was deleted, if a rollback had made it](bug-l8-published-rollback-folder.md)
@@ -162,11 +162,11 @@ known issues at the time, and differ from one release to the next. The [main ind
 - [A broadcaster's packed segments kept a bundle out](bug-late-packed-segments-keep-the-room.md)
 - [Saved packets were discarded when another program took room](bug-late-packets-discarded-for-room.md)
 - [A repeated parameter gave a go for only one of two sites](bug-late-repeated-parameter.md)
-- [A command's run counted though its drive had been away](bug-late-replugged-drive-unseen.md)
+- [A command's run counted though its drive had been away](bug-late-replugged-drive-unseen.md). **Superseded** by [Doubt voids a command's run](../design/app/doubt-voids-a-run.md)
 - [A slow disk like FAT never proved an update](bug-late-survey-starves-the-checks.md)
-- [A curly apostrophe put a laptop at another site](bug-late-typographic-site.md)
+- [A curly apostrophe put a laptop at another site](bug-late-typographic-site.md). **Superseded** by [A site's go does not rest on a spelling](../design/fleet/a-number-confirms-a-site.md)
 - [Five kinds of mutant were not caught](bug-late-uncaught-mutants.md)
-- [An update never went on in short runs](bug-late-update-stalls-in-short-runs.md)
+- [An update never went on in short runs](bug-late-update-stalls-in-short-runs.md). **Superseded** by [No reading outlasts a boot](../design/store/no-reading-outlasts-a-boot.md)
 - [A publisher logged damage when it withdrew a version](bug-late-withdrawal-in-mid-copy.md)
 - [Withdrawn bytes stayed in a publisher's state folder](bug-late-withdrawn-bytes-in-the-state-folder.md)
 - [A broadcast still filled an XFS disk](bug-late-xfs-takes-blocks-ahead.md)
@@ -268,7 +268,7 @@ known issues at the time, and differ from one release to the next. The [main ind
 - [Another user's open file is set aside](bug-new-hidden-writer-set-aside.md)
 - [`key replace` hid an honest version of an earlier release](bug-new-honest-old-version-hidden.md)
 - [A hook that exited with 255 was given up](bug-new-hook-255-given-up.md)
-- [A run counted though another mount covered its files](bug-new-hook-counted-under-another-mount.md)
+- [A run counted though another mount covered its files](bug-new-hook-counted-under-another-mount.md). **Superseded** by [Doubt voids a command's run](../design/app/doubt-voids-a-run.md)
 - [A run counted though its files were away](bug-new-hook-counted-without-its-files.md)
 - [`--on-complete` began for a version that the machine knew to be withdrawn](bug-new-hook-for-a-withdrawn-version.md)
 - [A waiting hook ran on the next version](bug-new-hook-on-the-next-version.md)
@@ -298,7 +298,7 @@ known issues at the time, and differ from one release to the next. The [main ind
 - [One `fleet` command dropped what another had heard](bug-new-last-command-drops-bad-news.md)
 - [A command's last lines were dropped in silence](bug-new-last-lines-of-a-hook.md)
 - [A late correction never fits (open)](bug-new-late-correction-does-not-fit.md)
-- [A restored laptop went back a version if its drive came late](bug-new-late-drive-after-a-restore.md)
+- [A restored laptop went back a version if its drive came late](bug-new-late-drive-after-a-restore.md). **Superseded** by [A drive's own record outranks the state folder's](../design/store/a-drive-says-what-it-holds.md)
 - [A version was thrown away if its drive was late after a crash at the switch](bug-new-late-drive-after-switch.md)
 - [A reader that came at the switch got the log of a writer of the new file](bug-new-late-reader-gets-no-stoppers.md)
 - [A reader that came at the switch read without the old log](bug-new-late-reader-without-the-log.md)
@@ -426,7 +426,7 @@ known issues at the time, and differ from one release to the next. The [main ind
 - [A peer starved TCP on a short queue (fixed in part)](bug-new-tcp-starved-on-a-short-queue.md)
 - [A peer now and then took TCP's queue for a longer path](bug-new-tcps-queue-taken-for-the-path.md)
 - [System tests that ran side by side could fail each other](bug-new-tests-shared-mounts-and-ports.md)
-- [A thief's version made a publisher forget a colleague's withdrawal](bug-new-thief-hides-a-colleagues-withdrawal.md)
+- [A thief's version made a publisher forget a colleague's withdrawal](bug-new-thief-hides-a-colleagues-withdrawal.md). **Superseded** by [The first version after a key's replacement upholds every floor](../design/store/a-thiefs-floor-is-upheld.md), [After a key's replacement, only what a trusted head vouches for is shown or kept](../design/store/after-a-key-replacement.md)
 - [A thief's high number on a machine that was off prevented a go](bug-new-thiefs-number-prevents-a-go.md)
 - [Machines that a thief had revoked shut each other out after `key replace`](bug-new-thiefs-victims-shut-each-other-out.md)
 - [The view briefly took a camp's thin link for heavy loss](bug-new-thin-link-called-lossy.md)
@@ -452,7 +452,7 @@ known issues at the time, and differ from one release to the next. The [main ind
 - [An urgent version waited for a stopgap after its holder had come back](bug-new-urgent-version-waits-for-a-stopgap.md)
 - [A laptop that had a thief's version does not get the valid one back](bug-new-valid-version-does-not-return.md)
 - [What `verify` found beside a frozen peer was forgotten](bug-new-verify-beside-a-frozen-peer.md)
-- [`verify` did not name withdrawn files once their name was published again](bug-new-verify-beside-withdrawn-files.md)
+- [`verify` did not name withdrawn files once their name was published again](bug-new-verify-beside-withdrawn-files.md). **Superseded** by [One test for withdrawn files, by place](../design/store/withdrawn-files-by-place.md)
 - [Three versions that a verdict did not count](bug-new-versions-that-a-verdict-missed.md)
 - [An update that waited for a database kept another bundle from its room](bug-new-waiting-update-keeps-old-tree.md)
 - [Sealing an old export mishandled the files that it had just learnt to keep](bug-new-what-sealing-carried-over.md)
@@ -495,20 +495,20 @@ known issues at the time, and differ from one release to the next. The [main ind
 - [A test demanded `complete` for a copy that a program had already changed](bug-test-complete-beside-clerks.md)
 - [Two tests failed once each on a crowded machine](bug-test-two-races-under-load.md)
 - [Two waits in the choice of a target](bug-two-waits-in-the-choice-of-a-target.md)
-- [With `--only` and a lost state folder, withdrawn files stayed under a go (open)](bug-unrecorded-files-of-a-bundle-left-out.md)
-- [Publishing a name again gave a go over withdrawn files that had no record (open)](bug-unrecorded-files-under-a-republished-name.md)
+- [With `--only` and a lost state folder, withdrawn files stayed under a go (open)](bug-unrecorded-files-of-a-bundle-left-out.md). **Superseded** by [One test for withdrawn files, by place](../design/store/withdrawn-files-by-place.md)
+- [Publishing a name again gave a go over withdrawn files that had no record (open)](bug-unrecorded-files-under-a-republished-name.md). **Superseded** by [One test for withdrawn files, by place](../design/store/withdrawn-files-by-place.md)
 - [What `verify` found beside a stopping peer was forgotten](bug-verify-beside-a-stopping-peer.md)
 - [`rollback` signed the content of two changes earlier](bug-w1-rollback-signs-stale-content.md)
 - [`status` passed an old version after a kill](bug-w10-status-passed-an-old-version.md)
 - [W11: a wiped and renamed laptop counted twice](bug-w11-renamed-laptop-counts-twice.md)
 - [An unmounted former output folder passed for empty](bug-w12-unmounted-folder-passed-for-empty.md)
-- [A bundle that `--only` left out outlived its withdrawal](bug-w13-left-out-bundle-stays-withdrawn.md)
-- [A republished name hid withdrawn files](bug-w13-republished-name-hid-leftovers.md)
+- [A bundle that `--only` left out outlived its withdrawal](bug-w13-left-out-bundle-stays-withdrawn.md). **Superseded** by [One test for withdrawn files, by place](../design/store/withdrawn-files-by-place.md)
+- [A republished name hid withdrawn files](bug-w13-republished-name-hid-leftovers.md). **Superseded** by [One test for withdrawn files, by place](../design/store/withdrawn-files-by-place.md)
 - [`import` installed a version that was known to be withdrawn](bug-w14-import-of-a-withdrawn-version.md)
 - [W15 and P5: which names of a trial prevent a go](bug-w15-trial-that-reaches-nobody.md)
 - [An older version's tree passed for the newest](bug-w16-older-tree-passed-for-newest.md)
 - [`publish` signed a mix after a mapped write on tmpfs](bug-w17-publish-signs-a-mix.md)
-- [A reading counted though a write was under way](bug-w17-writes-that-times-do-not-show.md)
+- [A reading counted though a write was under way](bug-w17-writes-that-times-do-not-show.md). **Superseded** by [A reading waits out any write](../design/store/waiting-out-writes.md)
 - [A go, though the fleet had ignored a publication](bug-w18-ignored-publication-gets-a-go.md)
 - [A go without a fix whose signer was off](bug-w18-version-overruled-while-its-signer-was-off.md)
 - [W19: a wiped laptop that waits got a go by its old identity](bug-w19-wiped-laptop-gets-a-go.md)
@@ -521,7 +521,7 @@ known issues at the time, and differ from one release to the next. The [main ind
 - [W3: `--min-version` gave a go for laptops with no copy](bug-w3-lowest-version-with-no-copy.md)
 - [W4: `--site` left out laptops when a site was spelt in two ways](bug-w4-site-spelt-in-two-ways.md)
 - [W5: a roster's machine was taken for a heading or a comment](bug-w5-machine-taken-for-a-heading.md)
-- [A command counted though it had read wrong bytes](bug-w6-hook-counted-on-wrong-bytes.md)
+- [A command counted though it had read wrong bytes](bug-w6-hook-counted-on-wrong-bytes.md). **Superseded** by [Doubt voids a command's run](../design/app/doubt-voids-a-run.md)
 - [Readings of any age counted after a clean stop](bug-w7-old-readings-counted.md)
 - [W8: a cut-off camp got a go for old versions](bug-w8-cut-off-camp-gets-a-go.md)
 - [W9: a go ignored withdrawn copies once the name was published again](bug-w9-withdrawn-copy-under-a-name-published-again.md)

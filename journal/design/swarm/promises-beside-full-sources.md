@@ -39,6 +39,18 @@ Option 9 changes nothing on a link whose batches keep their spacing, where the p
 `relaying/full_sources` had a median of 1.48 to 1.60 for promise 5, and 2.17 at worst. It now has 1.43, and 1.45 at worst. The run without loss
 got faster too: its median laptop went from 1.20 to 1.29 times the bound to 1.09.
 
+## On idle cores
+
+5a6e004d and 8f6792c5 ran alternately on 32 idle cores, three times each. The switch's nine peers ran beside `field`.
+
+| | 5a6e004d | 8f6792c5 |
+|---|---|---|
+| The median laptop on that switch, with a bound of 34.3 s | 40.6, 51.3 and 44.9 s | 37.3, 37.5 and 37.4 s |
+| `field`: the last peer over the bound | 1.16, 1.16 and 1.16 | 1.12, 1.16 and 1.16 |
+| `field`: processor time for each MB | 26.3, 23.5 and 23.9 ms | 24.3, 23.1 and 24.7 ms |
+
+The second commit has all the other rules too, so they cost nothing that `field` shows.
+
 ## Wrong guesses
 
 - I blamed the shaper's bucket, and modelled one in the simulator (it is in the patch). With a bucket of 16 to 64 kB at both ends, every seed took

@@ -1,0 +1,51 @@
+# Checking the twelve rules
+
+The rules changed what several fault tests expect, and outdated some earlier scripts. Models that had written none of the code recorded real
+fleets, read the changed tests, and tried for half an hour to break the rules. This entry keeps what they saw.
+
+## Recorded fleets
+
+Each run had 21 histories of the audit, 12 of nine machines and 4 mixed ones, with kills, power cuts, full disks and 30% loss. None used exFAT, NTFS or an upgrade.
+
+| Commit | Result |
+|---|---|
+| 0b765575 | Every promise held. Promise 5 gave 1.41 to 1.47 |
+| d1ca443f | Three histories failed. A go stood over withdrawn files, because a withdrawal had lost a tie and was forgotten: mended in 3e8b33f0. `import` installed an outdated stick, and the audit took that for going back (siege 54255303). A command never ran to its end (workday 54255303). That one is untraced, and its record was deleted by mistake |
+| 8f6792c5 | No wrong byte, lost progress or false go. Promise 5 gave 1.39 to 1.48, with the worst on a cast. In one history, six counts of 15 s in a row stayed at "counting" with all six laptops verified |
+
+The last failure is untraced. By reading, a count waits up to 40 s while a card is contested or a list of heads is awaited. A laptop had been restored
+and then revoked, so it could neither be shown its other card nor give its list. That code is unchanged since 5a6e004d.
+
+`import` now gives 1 for an outdated stick, but the audit's `sticks_carry_versions` still flags such a history.
+
+## Changed fault tests
+
+| Change | Judged by a second reader |
+|---|---|
+| Operators no longer publish again after a refused rollback | Stricter |
+| `short_runs` cuts the power after only its first six runs | As strict on safety. Weaker on finishing, since no reading outlasts a boot |
+| `every_call_test` lets a database folder's name be missing while a durable way back exists | Weaker, as that rule intends |
+| `every_call_test` on drives with no exchange | Stricter on lost saves, with two new excuses |
+| The recovery probe waits 2 s more for the store's plan | The same assertions, but a change of timing after a failure. It should wait for the plan itself |
+| The audit's operators follow the guide | No limit, seed or fault changed. Its check of repeated commands is looser than it need be |
+| Mixed histories accept a cut-off signer's refusal | Weaker at first. Narrowed in 6e33aff8, which no second reader has seen |
+
+Of 91 earlier scripts for losses, wrong answers, leaks and stalls, 86 pass. Four roll back without a version while cut off, and pass once they name it. One opens
+`OUT/NAME` on exFAT. Each has a test of the same promise in `tests/system`, which a second reader has compared with it.
+
+## Trying to break the rules
+
+That gave ten finds, six of them new with the rules, and no lost data. Five of the six came from the fixed links. Seven are mended, and two in part.
+
+One stays: a rollback that has missed a withdrawal brings the files back, under a no-go. I tried ranking a rollback below any other head with its number.
+That is one more term in `SignedHead::supersedes`, and it failed its own test. The census and the verdict each repeat that order, on a list
+that does not say which head is a rollback. It needs that list's format changed, and the order written once.
+
+## Mixed seeds
+
+Beyond the 40 seeds that CI runs, about 1% failed before the rules. After five more fixes, 399 of seeds 3001 to 3400 passed. Seed 3359 showed a `status` of
+0 bytes in the first moment of a withdrawal, and replays only at f7dd6568. Seed 1556 stalled behind relays, and replays only at 0ba4986c. Neither is traced.
+
+## What the rules cost
+
+They were expected to delete about 1,000 lines. `src/` grew instead, from 96,204 lines to about 98,000.
