@@ -106,7 +106,7 @@ class MixedFleet:
         """Runs a command there. Returns its last event, or None if it refuses."""
         command = [*self._network.enter, KESTREL, *map(str, [*words, *self[name].places[:6], "--json"])]
         done = subprocess.run(command, capture_output=True, text=True, timeout=PATIENCE_S, check=False)
-        if words[0] == "rollback" and "no peer that is in touch" in done.stderr:
+        if words[0] == "rollback" and done.returncode == 2 and "no peer that is in touch" in done.stderr:
             raise CutOff
         assert done.returncode in codes, f"{words} on {name} gave {done.returncode}:\n{done.stdout}{done.stderr}"
         return None if done.returncode == 2 else (events_in(done.stdout) or [None])[-1]

@@ -28,14 +28,14 @@ and then revoked, so it could neither be shown its other card nor give its list.
 | `every_call_test` on drives with no exchange | Stricter on lost saves, with two new excuses |
 | The recovery probe waits 2 s more for the store's plan | The same assertions, but a change of timing after a failure. It should wait for the plan itself |
 | The audit's operators follow the guide | No limit, seed or fault changed. Its check of repeated commands is looser than it need be |
-| Mixed histories accept a cut-off signer's refusal | Weaker at first. Narrowed in 6e33aff8, which no second reader has seen |
+| Mixed histories accept a cut-off signer's refusal | Weaker at first, and narrowed in 6e33aff8. A second reader found two gaps. The refusal must now exit with 2. But once the signer or the office has been stopped, a passing wrong refusal is still excused until the next calm |
 
 Of 91 earlier scripts for losses, wrong answers, leaks and stalls, 86 pass. Four roll back without a version while cut off, and pass once they name it. One opens
 `OUT/NAME` on exFAT. Each has a test of the same promise in `tests/system`, which a second reader has compared with it.
 
 ## Trying to break the rules
 
-That gave ten finds, six of them new with the rules, and no lost data. Five of the six came from the fixed links. Seven are mended, and two in part.
+That gave ten finds, six of them new with the rules, and no lost data. Five of the six came from the fixed links. Six are mended, and three in part.
 
 One stays: a rollback that has missed a withdrawal brings the files back, under a no-go. I tried ranking a rollback below any other head with its number.
 That is one more term in `SignedHead::supersedes`, and it failed its own test. The census and the verdict each repeat that order, on a list
