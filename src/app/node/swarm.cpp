@@ -582,9 +582,9 @@ void Swarm::poll(Time now) {
         timers_.earliest({Timer::site, Timer::plan, Timer::target, Timer::relay, Timer::report, Timer::cache});
     timers_.set(Timer::upkeep, std::max(wanted, now + kUpkeepSpacing));
   }
-  Time upload_at = uploader_.poll(now);  // after the reports, which must not wait behind a batch
+  Time upload_at = uploader_.poll(now);        // after the reports, which must not wait behind a batch
+  if (upload_at > now + 1us) beat_.rest(now);  // a beat lasts until all that is due has left
   if (relay_ && relay_->has_notices()) upload_at = now + 1us;
-  beat_.rest(now);
   timers_.set(Timer::upload, std::max(upload_at, beat_.next()));
   timers_.set(Timer::upkeep, std::max(timers_[Timer::upkeep], beat_.next()));
 }
