@@ -24,9 +24,10 @@ class GroupSockets : public testing::Test {
   static Network open() {
     return {UdpSocket::open(kLoopback).value(), {}, 1, [](const std::string&) {}};
   }
-  void cast() {
-    const Bytes datagram(1000, static_cast<std::uint8_t>(link::Kind::cast_data));
-    holder.send(now(), holder.groups()->aim(cast::Scope::lan, kLoopback), datagram);
+  void cast(int count = 1, link::Kind kind = link::Kind::cast_data) {
+    const Bytes datagram(1000, static_cast<std::uint8_t>(kind));
+    while (count-- > 0) holder.send(now(), holder.groups()->aim(cast::Scope::lan, kLoopback), datagram);
+    holder.flush(now());
   }
   static void await(int fd) {
     Waiter waiter;
@@ -51,6 +52,18 @@ TEST_F(GroupSockets, ACastsDatagramsKeepTheirPlacesAmongTheOthers) {
   const std::vector<Time> times = arrivals();
   EXPECT_EQ(times.size(), 2);
   EXPECT_TRUE(std::ranges::is_sorted(times));
+}
+
+// Loopback hands a segmented send on whole, so a read shows how it was sent.
+TEST_F(GroupSockets, DataPassesThroughTheKernelAsOneButATrainDoesNot) {
+  const auto bytes_of_next_read = [&] {
+    await(laptop.groups()->fd(0));
+    return ::recv(laptop.groups()->fd(0), nullptr, 0, MSG_TRUNC);
+  };
+  cast(20);
+  EXPECT_EQ(bytes_of_next_read(), 20'000);
+  cast(20, link::Kind::cast_probe);
+  EXPECT_EQ(bytes_of_next_read(), 1000);
 }
 
 TEST_F(GroupSockets, WhatTheirBufferDropsStaysCounted) {

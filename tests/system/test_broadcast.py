@@ -24,6 +24,7 @@ class Beam:
 
     def plug(self, office="192.168.7.1/24", camp="192.168.7.2/24"):
         self.office.plug(self.hub, "beam", office)
+        self.office.ip("link set eth0 gso_max_segs 1")  # or the firewall would see a segmented send as one packet
         self.camp.plug(self.hub, "beam", camp)
 
     def send(self, *options, group=GROUP):

@@ -21,7 +21,8 @@ void Detours::poll(Time now) {
 }
 
 int Detours::towards(const link::Address& to) {
-  if (!full_ && !lately_full_) return socket_.fd.get();
+  // A group's socket serves one interface already, and has options that another would lack.
+  if ((!full_ && !lately_full_) || to.is_multicast()) return socket_.fd.get();
   const auto [route, is_new] = sources_.try_emplace(to.ip);
   if (is_new) route->second = source_towards(to, socket_.family);
   if (!route->second) return socket_.fd.get();

@@ -112,9 +112,8 @@ std::optional<Groups::Way> Groups::find_routed_way(Group& group) {
   narrow([routed = interface_towards(group.address)](const Interface& one) { return one.index == routed; });
   routed_outlet_ = fit.size() == 1 ? fit.front().name : "";
   if (fit.size() == 1) return Way{fit.front().index, is_wildcard(settings_.listening) ? Ip{} : settings_.listening.ip};
-  failed_ = true;
-  group.outlet_trouble = fmt::format(
-      "no route says by which interface to send to {}. Name it with --multicast-interface", group.address.text());
+  fail_to_send(group, fmt::format("no route says by which interface to send to {}. Name it with --multicast-interface",
+                                  group.address.text()));
   return std::nullopt;
 }
 
@@ -137,42 +136,59 @@ const link::Address& Groups::aim(cast::Scope scope, const link::Address& towards
   return group.address;
 }
 
-Fd Groups::open_outlet(const Group& group, const Way& way) {
-  Fd fd = open_udp(group.family());
+Result<UdpSocket> Groups::open_outlet(const Group& group, const Way& way) {
+  const bool is_v4 = group.address.is_v4();
+  UdpSocket socket =
+      KESTREL_TRY(UdpSocket::open(is_v4 && way.second == Ip{} ? link::Address::v4(0, 0) : link::Address{way.second}));
+  const Fd& fd = socket.fd;
   const int index = static_cast<int>(way.first), hops = group.routed ? kRoutedHops : 1;
   const ip_mreqn interface {
     .imr_ifindex = index
   };
-  const bool aimed = group.address.is_v4()
-                         ? ::setsockopt(fd.get(), IPPROTO_IP, IP_MULTICAST_IF, &interface, sizeof interface) == 0 &&
-                               set_option(fd, IPPROTO_IP, IP_MULTICAST_TTL, hops) &&
-                               set_option(fd, IPPROTO_IP, IP_MULTICAST_LOOP, 0)
-                         : set_option(fd, IPPROTO_IPV6, IPV6_MULTICAST_IF, index) &&
-                               set_option(fd, IPPROTO_IPV6, IPV6_MULTICAST_HOPS, hops) &&
-                               set_option(fd, IPPROTO_IPV6, IPV6_MULTICAST_LOOP, 0);
-  const SocketAddress own = SocketAddress::of({way.second}, group.family());
-  const bool bound = aimed && ::bind(fd.get(), &own.any, own.size()) == 0;
-  // Or the kernel would make a route for each datagram.
-  return bound && connect_to(fd, group.family(), group.address) ? std::move(fd) : Fd();
+  const bool aimed = is_v4 ? ::setsockopt(fd.get(), IPPROTO_IP, IP_MULTICAST_IF, &interface, sizeof interface) == 0 &&
+                                 set_option(fd, IPPROTO_IP, IP_MULTICAST_TTL, hops) &&
+                                 set_option(fd, IPPROTO_IP, IP_MULTICAST_LOOP, 0)
+                           : set_option(fd, IPPROTO_IPV6, IPV6_MULTICAST_IF, index) &&
+                                 set_option(fd, IPPROTO_IPV6, IPV6_MULTICAST_HOPS, hops) &&
+                                 set_option(fd, IPPROTO_IPV6, IPV6_MULTICAST_LOOP, 0);
+  // Once it is connected, nobody can send to it.
+  if (aimed && connect_to(fd, socket.family, group.address)) return socket;
+  return system_failure("send to the multicast group", group.address.text());
 }
 
 void Groups::send(const link::Address& to, ByteView datagram) {
   for (Group& group : groups_) {
     if (group.address != to || !group.way) continue;
-    Fd& outlet = group.outlets[*group.way];
-    if (!outlet) outlet = open_outlet(group, *group.way);
-    if (outlet && ::send(outlet.get(), datagram.data(), datagram.size(), 0) >= 0) return;
-    const int code = errno;
-    if (is_congestion(code)) return;
-    group.outlet_trouble = system_failure("send to the multicast group", to.text(), code).value().message;
-    group.outlets.clear();
-    failed_ = true;
+    auto outlet = group.outlets.find(*group.way);
+    if (outlet == group.outlets.end()) {
+      Result<UdpSocket> opened = open_outlet(group, *group.way);
+      if (!opened) return fail_to_send(group, opened.error().message);
+      outlet = group.outlets.try_emplace(*group.way, std::move(*opened)).first;
+    }
+    outlet->second.sender.send(to, datagram, {});
+    // A train is timed by its gaps, and a virtual device would hand it on as one packet.
+    if (link::Kind{datagram.front()} != link::Kind::cast_data) flush(group);
   }
+}
+
+void Groups::flush(Group& group) {
+  for (auto& [way, outlet] : group.outlets) {
+    outlet.sender.flush(looked_at_);
+    if (const auto why = outlet.sender.take_refusal())
+      return fail_to_send(group, fmt::format("cannot send to the multicast group {}: {}", group.address.text(), *why));
+  }
+}
+
+void Groups::fail_to_send(Group& group, std::string trouble) {
+  group.outlet_trouble = std::move(trouble);
+  group.outlets.clear();
+  failed_ = true;
 }
 
 // ---- Both ----
 
 Time Groups::poll(Time now) {
+  for (Group& group : groups_) flush(group);
   if (now >= looked_at_ + (failed_ ? kLookAfterFailure : kLookEvery)) {
     looked_at_ = now;
     interfaces_.reset();

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "app/host/group_inlet.hpp"
+#include "app/host/udp_sender.hpp"
 #include "core/crypto/signature.hpp"
 #include "swarm/cast/settings.hpp"
 
@@ -28,7 +29,7 @@ class Groups {
   cast::NetworkId network_of(const link::Address& address);
   // Returns the group to send to. The LAN's is from now on sent to on the network by which `towards` is reached.
   const link::Address& aim(cast::Scope scope, const link::Address& towards);
-  // One that the system refuses is lost, like any other.
+  // It leaves by the next poll. One that the system refuses is lost, like any other.
   void send(const link::Address& to, ByteView datagram);
   // As in UdpReceiver, but the times of different groups are in no order.
   std::size_t receive(std::size_t datagrams_max, const Deliver& deliver);
@@ -48,12 +49,18 @@ class Groups {
   using Ip = decltype(link::Address::ip);
   // An interface, and the address to send from. Members report to that one.
   using Way = std::pair<unsigned, Ip>;
+  struct Outlet {
+    explicit Outlet(UdpSocket opened) : socket(std::move(opened)), sender(socket, [](const std::string&) {}) {}
+
+    UdpSocket socket;
+    UdpSender sender;
+  };
   struct Group {
     link::Address address;
     bool routed = false, wanted = false;
     std::optional<GroupInlet> inlet;
     std::optional<Way> way;
-    std::map<Way, Fd> outlets;
+    std::map<Way, Outlet> outlets;
     std::string inlet_trouble, outlet_trouble;
 
     [[nodiscard]] int family() const { return address.is_v4() ? AF_INET : AF_INET6; }
@@ -66,7 +73,9 @@ class Groups {
   std::optional<Way> way_to(Group& group, const link::Address& towards);
   std::optional<Way> find_lan_way(const Group& group, const link::Address& towards);
   std::optional<Way> find_routed_way(Group& group);
-  static Fd open_outlet(const Group& group, const Way& way);
+  static Result<UdpSocket> open_outlet(const Group& group, const Way& way);
+  void flush(Group& group);
+  void fail_to_send(Group& group, std::string trouble);
   void watch_reverse_path(Group& group);
 
   Settings settings_;
