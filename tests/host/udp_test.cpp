@@ -83,6 +83,31 @@ TEST(Udp, BatchingKeepsEveryDatagramsEdgesAndOrder) {
   EXPECT_THAT(a.warnings, IsEmpty());
 }
 
+// Each is filled with its number, from `first` on.
+link::Burst numbered_burst(std::size_t first, std::size_t count, std::size_t bytes) {
+  return {count, bytes, true, [first](const link::Slots& slots) {
+            for (std::size_t i = 0; i < slots.size(); ++i) std::ranges::fill(slots[i], first + i);
+          }};
+}
+
+TEST(Udp, BurstsOfAnySizeKeepTheirPlacesAmongSingleDatagrams) {
+  Side a(at("127.0.0.1")), b(at("127.0.0.1"));
+  Random random(1);
+  for (int round = 0; round < 50; ++round) {
+    std::vector<std::size_t> sizes;
+    while (sizes.size() < 120) {
+      const std::size_t count = 1 + random.below(120 - sizes.size()), bytes = 1199 + random.below(3);
+      a.network.send(now(), b.address(), numbered_burst(sizes.size(), count, bytes));
+      sizes.insert(sizes.end(), count, bytes);
+      a.network.send(now(), b.address(), Bytes(30, sizes.size()));
+      sizes.push_back(30);
+    }
+    a.network.flush(now());
+    ASSERT_EQ(b.receive_bytes(sizes.size()), numbered(sizes));
+  }
+  EXPECT_THAT(a.warnings, IsEmpty());
+}
+
 TEST(Udp, FallsBackToPlainSendsOnceSegmentedOnesAreRefused) {
   Side a(at("127.0.0.1")), b(at("127.0.0.1"));
   if (!a.network.socket().can_segment) GTEST_SKIP() << "this kernel has no UDP GSO";

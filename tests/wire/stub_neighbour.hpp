@@ -22,6 +22,9 @@ class StubNeighbour final : public Transport {
   void send(Time /*now*/, link::ConnectionId /*connection*/, ByteView message) override {
     sent.push_back(to_bytes(message));
   }
+  void send(Time now, link::ConnectionId connection, link::Burst messages) override {
+    messages.for_each([&](ByteView message) { send(now, connection, message); });
+  }
   void close(Time /*now*/, link::ConnectionId /*connection*/) override { closed = true; }
 
   // Delivers and confirms one report's worth of the notes that it has been told.

@@ -242,6 +242,11 @@ void Daemon::send_from(const link::Local& from, const link::Address& to, ByteVie
   network_.send(reader_.now(), to, datagram, from);
 }
 
+void Daemon::send_burst(const link::Local& from, const link::Address& to, link::Burst datagrams) {
+  sent_ += datagrams.count;
+  network_.send(reader_.now(), to, std::move(datagrams), from);
+}
+
 void Daemon::multicast(cast::Scope scope, const link::Address& towards, ByteView datagram) {
   send(network_.groups()->aim(scope, towards), datagram);
 }

@@ -68,6 +68,7 @@ class Daemon final : private node::Ports {
  private:
   void send(const link::Address& to, ByteView datagram) override;
   void send_from(const link::Local& from, const link::Address& to, ByteView datagram) override;
+  void send_burst(const link::Local& from, const link::Address& to, link::Burst datagrams) override;
   void multicast(cast::Scope scope, const link::Address& towards, ByteView datagram) override;
   void listen(bool on) override { network_.groups()->listen(on); }
   cast::NetworkId network_of(const link::Address& address) override { return network_.groups()->network_of(address); }

@@ -55,6 +55,12 @@ void Network::send(Time now, const link::Address& to, ByteView datagram, const l
     transmit(now, to, postdates_->mark(datagram, *due), from);
 }
 
+void Network::send(Time now, const link::Address& to, link::Burst datagrams, const link::Local& from) {
+  if (lines_ || to.is_multicast() || from.spare_port)
+    return datagrams.for_each([&](ByteView datagram) { send(now, to, datagram, from); });
+  own_.sender.send(to, datagrams, from);
+}
+
 void Network::transmit(Time now, const link::Address& to, ByteView datagram, const link::Local& from) {
   if (to.is_multicast()) return groups_ ? groups_->send(to, datagram) : void();
   if (!from.spare_port) return own_.sender.send(to, datagram, from);

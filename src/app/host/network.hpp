@@ -23,6 +23,7 @@ class Network {
   void release(Time now, const Deliver& deliver);
   // `now` must not go back.
   void send(Time now, const link::Address& to, ByteView datagram, const link::Local& from = {});
+  void send(Time now, const link::Address& to, link::Burst datagrams, const link::Local& from = {});
   // Sends all that is ready, and returns when to call release and flush again. Arrivals may wait for `next_beat`.
   Time flush(Time now, Time next_beat = kLongAgo);
 

@@ -9,7 +9,8 @@ namespace {
 
 // Linux takes 64, but older releases count the IP and UDP headers too.
 constexpr std::size_t kSegmentsMax = 60;
-constexpr std::size_t kBatchBytesMax = 64'000;  // one run must fit one IP packet
+constexpr std::size_t kRunBytesMax = 64'000;  // one run must fit one IP packet
+constexpr std::size_t kWaitingBytesMax = 2 * kRunBytesMax, kWaitingRunsMax = 32;
 
 // What drivers, tunnels and small MTUs answer to a segmented send.
 bool may_be_about_segments(int code) {
@@ -18,25 +19,33 @@ bool may_be_about_segments(int code) {
 
 }  // namespace
 
-UdpSender::UdpSender(const UdpSocket& socket, Warn warn) : socket_(socket), detours_(socket), warn_(std::move(warn)) {
-  bytes_.reserve(kBatchBytesMax);
-}
+UdpSender::UdpSender(const UdpSocket& socket, Warn warn) : socket_(socket), detours_(socket), warn_(std::move(warn)) {}
 
 void UdpSender::send(const link::Address& to, ByteView datagram, const link::Local& from) {
   if (datagram.empty() || (socket_.family == AF_INET && !to.is_v4())) return;
-  if (bytes_.size() + datagram.size() > kBatchBytesMax) send_runs();
-  if (runs_.empty() || !can_extend(runs_.back(), to, from, datagram.size())) {
-    if (runs_.size() == kRunsMax) send_runs();
-    runs_.push_back({.to = to, .from = from, .offset = bytes_.size(), .segment_bytes = datagram.size()});
+  std::ranges::copy(datagram, place(to, from, 1, datagram.size()).begin());
+}
+
+void UdpSender::send(const link::Address& to, const link::Burst& datagrams, const link::Local& from) {
+  if (socket_.family == AF_INET && !to.is_v4()) return;
+  datagrams.write({place(to, from, datagrams.count, datagrams.bytes), datagrams.bytes});
+}
+
+ByteSpan UdpSender::place(const link::Address& to, const link::Local& from, std::size_t count, std::size_t bytes) {
+  if (used_ + count * bytes > kWaitingBytesMax || runs_.size() >= kWaitingRunsMax) send_runs();
+  for (std::size_t i = 0; i < count; ++i, used_ += bytes) {
+    if (runs_.empty() || !can_extend(runs_.back(), to, from, bytes))
+      runs_.push_back({.to = to, .from = from, .offset = used_, .segment_bytes = bytes});
+    runs_.back().bytes += bytes;
   }
-  runs_.back().bytes += datagram.size();
-  bytes_.insert(bytes_.end(), datagram.begin(), datagram.end());
+  bytes_.resize(std::max(bytes_.size(), used_));
+  return ByteSpan(bytes_).first(used_).last(count * bytes);
 }
 
 bool UdpSender::can_extend(const Run& run, const link::Address& to, const link::Local& from, std::size_t bytes) const {
   return socket_.can_segment && run.to == to && run.from == from && bytes <= run.segment_bytes &&
          run.bytes % run.segment_bytes == 0 && run.bytes < kSegmentsMax * run.segment_bytes &&
-         !unsegmented_.contains(to);
+         run.bytes + bytes <= kRunBytesMax && !unsegmented_.contains(to);
 }
 
 void UdpSender::flush(Time now) {
@@ -45,6 +54,8 @@ void UdpSender::flush(Time now) {
 }
 
 void UdpSender::send_runs() {
+  envelopes_.resize(runs_.size());
+  messages_.resize(runs_.size());
   for (std::size_t i = 0; i < runs_.size(); ++i) messages_[i].msg_hdr = address(runs_[i], envelopes_[i]);
   for (std::size_t next = 0; next < runs_.size();) {
     const int fd = detours_.towards(runs_[next].to);
@@ -58,7 +69,7 @@ void UdpSender::send_runs() {
     }
   }
   runs_.clear();
-  bytes_.clear();
+  used_ = 0;
 }
 
 msghdr UdpSender::address(const Run& run, Envelope& envelope) {

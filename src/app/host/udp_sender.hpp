@@ -5,6 +5,7 @@
 
 #include "app/host/control_message.hpp"
 #include "app/host/detours.hpp"
+#include "net/link/burst.hpp"
 
 namespace kestrel::host {
 
@@ -14,13 +15,14 @@ class UdpSender {
 
   // Copies the datagram, which leaves by the next flush. One that the system refuses is lost, like any other.
   void send(const link::Address& to, ByteView datagram, const link::Local& from);
+  // The same, but makes them in the send buffer.
+  void send(const link::Address& to, const link::Burst& datagrams, const link::Local& from);
   void flush(Time now);
 
   // The system's reason for the latest refusal since the last call, if there was one.
   std::optional<std::string> take_refusal();
 
  private:
-  static constexpr std::size_t kRunsMax = 32;
   static constexpr std::size_t kUnsegmentedMax = 1024;
 
   // Datagrams that lie one after another in `bytes_`. Only the last may be shorter than `segment_bytes`.
@@ -38,6 +40,8 @@ class UdpSender {
 
   [[nodiscard]] bool can_extend(const Run& run, const link::Address& to, const link::Local& from,
                                 std::size_t bytes) const;
+  // Counts so many datagrams as waiting, and gives the room for them.
+  ByteSpan place(const link::Address& to, const link::Local& from, std::size_t count, std::size_t bytes);
   void send_runs();
   msghdr address(const Run& run, Envelope& envelope);
   bool send_now(const Run& run);
@@ -50,9 +54,10 @@ class UdpSender {
   std::set<link::Address> unsegmented_;
   int refusal_ = 0;
   Bytes bytes_;
+  std::size_t used_ = 0;  // of those
   std::vector<Run> runs_;
-  std::array<Envelope, kRunsMax> envelopes_;
-  std::array<mmsghdr, kRunsMax> messages_{};
+  std::vector<Envelope> envelopes_;
+  std::vector<mmsghdr> messages_;
 };
 
 }  // namespace kestrel::host

@@ -64,7 +64,8 @@ class Node::Parts final : trust::Inside, membership::Surroundings, Swarm::Surrou
         progress_(swarm_, ports),
         limits_(limits_of(config)),
         holdings_(config.has_hook, config.dropped, config.only),
-        relay_(std::bind_front(&link::Endpoint::send, &endpoint_), std::bind_front(&Parts::is_stale, this)),
+        relay_([this](Time now, link::ConnectionId to, ByteView message) { endpoint_.send(now, to, message); },
+               std::bind_front(&Parts::is_stale, this)),
         census_(
             endpoint_, config.link,
             [this, name = config.name, site = config.link.site](Time now) {

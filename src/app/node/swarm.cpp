@@ -49,6 +49,10 @@ void Swarm::send(Time now, link::ConnectionId connection, ByteView message) {
   endpoint_.send(now, connection, message);
 }
 
+void Swarm::send(Time now, link::ConnectionId connection, link::Burst messages) {
+  endpoint_.send(now, connection, std::move(messages));
+}
+
 void Swarm::close(Time now, link::ConnectionId connection) { endpoint_.close(now, connection); }
 
 void Swarm::on_side_changed(link::ConnectionId connection, bool near) {

@@ -90,6 +90,7 @@ class Swarm final : wire::Transport, site::Outputs, assemble::Outputs, serve::Ou
  private:
   // The parts' outputs.
   void send(Time now, link::ConnectionId connection, ByteView message) override;
+  void send(Time now, link::ConnectionId connection, link::Burst messages) override;
   void close(Time now, link::ConnectionId connection) override;
   void on_side_changed(link::ConnectionId connection, bool near) override;
   void on_redirected(link::ConnectionId connection, bool redirected) override;

@@ -3,7 +3,6 @@
 #include <utility>
 
 #include "core/code/strips.hpp"
-#include "core/field/field.hpp"
 
 namespace kestrel::code {
 namespace {
@@ -37,15 +36,22 @@ struct Pass {
 }  // namespace
 
 void encode(const Layout& layout, ByteView segment, std::uint32_t group, ByteView coefficients, ByteSpan payloads) {
-  if (payloads.empty()) return;
+  thread_local std::vector<std::uint8_t*> places;
+  places.clear();
+  for (std::size_t at = 0; at < payloads.size(); at += layout.symbol_bytes()) places.push_back(&payloads[at]);
+  encode(layout, segment, group, coefficients, places);
+}
+
+void encode(const Layout& layout, ByteView segment, std::uint32_t group, ByteView coefficients,
+            field::Targets payloads) {
   const std::size_t length = layout.symbol_bytes(), members = layout.members(group).size(), strips = strips_in(members);
   thread_local std::vector<Pass> passes;  // the dense one is last
   passes.resize(strips + 1);
-  for (; !payloads.empty(); payloads = payloads.subspan(length), coefficients = coefficients.subspan(members)) {
-    const ByteView row = coefficients.first(members);
+  for (std::size_t mix = 0; mix < payloads.size(); ++mix) {
+    const ByteView row = coefficients.subspan(mix * members, members);
     const std::optional<Strip> strip = strip_of(row);
     Pass& pass = strip ? passes[*strip] : passes.back();
-    pass.targets.push_back(payloads.data());
+    pass.targets.push_back(payloads[mix]);
     if (!strip) Writer(pass.factors).raw(row);
     for (std::size_t i = strip ? *strip : members; i < members; i += strips) pass.factors.push_back(row[i]);
   }

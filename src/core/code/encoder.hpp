@@ -3,6 +3,7 @@
 
 #include "core/code/geometry.hpp"
 #include "core/code/packet.hpp"
+#include "core/field/field.hpp"
 
 namespace kestrel::code {
 
@@ -10,6 +11,9 @@ namespace kestrel::code {
 // size and `payloads` n symbols, both back to back. Several rows a call cost far less than one at a time,
 // and sparse rows less than dense ones.
 void encode(const Layout& layout, ByteView segment, std::uint32_t group, ByteView coefficients, ByteSpan payloads);
+// The same, with each payload in a place of its own.
+void encode(const Layout& layout, ByteView segment, std::uint32_t group, ByteView coefficients,
+            field::Targets payloads);
 
 // Whether `packet` is a true mix of `segment`.
 [[nodiscard]] bool is_true_mix(const Layout& layout, ByteView segment, PacketView packet);

@@ -73,9 +73,19 @@ void Connection::signal_both_ways(Signal kind) {
 void Connection::send(Time now, ByteView message) {
   if (state_ != State::open) return;
   if (session_.worn_out()) return close(now);
-  if (!transmit(local_, remote_.address, message)) return;
+  if (transmit(local_, remote_.address, message)) on_sent(now, message.size());
+}
+
+void Connection::send(Time now, Burst messages) {
+  if (state_ != State::open) return;
+  if (session_.worn_out()) return close(now);
+  on_sent(now, messages.bytes);
+  sender_.send(local_, remote_.address, session_.seal(std::move(messages)));
+}
+
+void Connection::on_sent(Time now, std::size_t message_bytes) {
   if (remote_.vigil == Vigil::dormant) return;
-  size_check_.on_sent(now, message.size() + kOverheadBytes);
+  size_check_.on_sent(now, message_bytes + kOverheadBytes);
   if (remote_.vigil == Vigil::active) signal_at_ = std::min(signal_at_, now + kOwedTime);
 }
 

@@ -24,6 +24,7 @@ class Connection {
   Connection(Time now, const Agreement& agreement, Sender& sender, Handshaker& handshaker);
 
   void send(Time now, ByteView message);
+  void send(Time now, Burst messages);
   // Empty if the datagram is not authentic and new.
   std::optional<Arrival> receive(Time now, const Address& from, const Local& at, ByteSpan datagram);
   void close(Time now);
@@ -77,6 +78,7 @@ class Connection {
   // Also signals by the system's own choice of address and port. If that gets through, the other end moves there.
   void signal_both_ways(Signal kind);
   static std::optional<std::uint64_t> validation_token(ByteView message);
+  void on_sent(Time now, std::size_t message_bytes);
   void on_heard(Time now);
   void expect_from(Time since);
   std::optional<Trouble> on_signal(Time now, ByteView message);

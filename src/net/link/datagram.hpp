@@ -49,6 +49,11 @@ class Sender {
     from == Local{} ? wire_.send(to, datagram) : wire_.send_from(from, to, datagram);
     return true;
   }
+  void send(const Local& from, const Address& to, Burst data) {
+    counters_.data_bytes_sent += data.count * (data.bytes + to.header_bytes());
+    counters_.data_packets_sent += data.count;
+    wire_.send_burst(from, to, std::move(data));
+  }
   UpCap& cap() { return cap_; }
   Counters& counters() { return counters_; }
 

@@ -91,6 +91,14 @@ void Endpoint::send(Time now, ConnectionId connection, ByteView message) {
   }
 }
 
+void Endpoint::send(Time now, ConnectionId connection, Burst messages) {
+  if (messages.bytes > kMessageBytesMax) throw std::length_error("a message must fit a datagram");
+  if (Connection* found = find(connection)) {
+    found->send(now, std::move(messages));
+    schedule(*found);
+  }
+}
+
 void Endpoint::close(Time now, ConnectionId connection) {
   if (Connection* found = find(connection)) {
     found->close(now);

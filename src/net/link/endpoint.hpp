@@ -10,6 +10,7 @@
 #include "core/base/time.hpp"
 #include "core/crypto/signature.hpp"
 #include "net/link/address.hpp"
+#include "net/link/burst.hpp"
 #include "net/link/up_cap.hpp"
 
 namespace kestrel::link {
@@ -62,6 +63,11 @@ class Wire {
   virtual void send(const Address& to, ByteView datagram) = 0;
   // For a wire with more than one address or port. It is not called with the default Local.
   virtual void send_from(const Local& /*from*/, const Address& to, ByteView datagram) { send(to, datagram); }
+  virtual void send_burst(const Local& from, const Address& to,
+                          Burst datagrams) {  // NOLINT(*-value-param): some keep it
+    datagrams.for_each(
+        [&](ByteView datagram) { from == Local{} ? send(to, datagram) : send_from(from, to, datagram); });
+  }
 };
 
 // How closely one end watches a connection. Every end answers pings.
@@ -206,6 +212,8 @@ class Endpoint {
 
   // Sends one message, which may be lost. Does nothing on a closed connection.
   void send(Time now, ConnectionId connection, ByteView message);
+  // The same for messages of Channel::data.
+  void send(Time now, ConnectionId connection, Burst messages);
   // on_closed follows in the next poll.
   void close(Time now, ConnectionId connection);
   // Has the goodbye say that this peer is stopping.

@@ -1,5 +1,7 @@
 #include "net/link/session.hpp"
 
+#include <utility>
+
 #include "net/link/datagram.hpp"
 
 namespace kestrel::link {
@@ -34,18 +36,35 @@ void ReplayWindow::add(std::uint64_t counter) {
   words_[counter / 64 % kWords] |= std::uint64_t{1} << (counter % 64);
 }
 
+void Session::Sealer::seal(std::uint64_t counter, const Slots& datagrams) {
+  const std::scoped_lock lock(mutex_);
+  for (std::size_t i = 0; i < datagrams.size(); ++i, ++counter) {
+    const std::array<std::uint8_t, kHeaderBytes> header{static_cast<std::uint8_t>(Kind::sealed),
+                                                        byte_of(remote_index_, 0),
+                                                        byte_of(remote_index_, 1),
+                                                        byte_of(counter, 0),
+                                                        byte_of(counter, 1),
+                                                        byte_of(counter, 2)};
+    std::ranges::copy(header, datagrams[i].begin());
+    const ByteSpan sealed = datagrams[i].subspan(kHeaderBytes);
+    key_->seal(counter, header, sealed.first(sealed.size() - crypto::kTagBytes), sealed);
+  }
+}
+
 ByteView Session::seal(ByteView message, ByteSpan buffer) {
-  const std::uint64_t counter = sealed_++;
-  const std::array<std::uint8_t, kHeaderBytes> header{static_cast<std::uint8_t>(Kind::sealed),
-                                                      byte_of(remote_index_, 0),
-                                                      byte_of(remote_index_, 1),
-                                                      byte_of(counter, 0),
-                                                      byte_of(counter, 1),
-                                                      byte_of(counter, 2)};
   const ByteSpan datagram = buffer.first(message.size() + kOverheadBytes);
-  std::ranges::copy(header, datagram.begin());
-  send_->seal(counter, header, message, datagram.subspan(kHeaderBytes));
+  std::ranges::copy(message, datagram.begin() + kHeaderBytes);
+  send_->seal(sealed_++, {datagram, datagram.size()});
   return datagram;
+}
+
+Burst Session::seal(Burst messages) {
+  const std::uint64_t counter = std::exchange(sealed_, sealed_ + messages.count);
+  return {messages.count, messages.bytes + kOverheadBytes, messages.portable,
+          [write = std::move(messages.write), sealer = send_, counter](const Slots& datagrams) {
+            write(datagrams.inner(kHeaderBytes, crypto::kTagBytes));
+            sealer->seal(counter, datagrams);
+          }};
 }
 
 std::optional<Session::Opened> Session::open(ByteSpan datagram) {

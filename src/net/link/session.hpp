@@ -1,6 +1,8 @@
 // Sealing and opening one connection's datagrams.
 #pragma once
 
+#include <mutex>
+
 #include "net/link/exchange.hpp"
 
 namespace kestrel::link {
@@ -37,10 +39,13 @@ class Session {
   };
 
   Session(const Suite& suite, crypto::Cipher cipher, const SessionKeys& keys, std::uint16_t remote_index)
-      : send_(suite.seal(cipher, keys.send)), receive_(suite.seal(cipher, keys.receive)), remote_index_(remote_index) {}
+      : send_(std::make_shared<Sealer>(suite.seal(cipher, keys.send), remote_index)),
+        receive_(suite.seal(cipher, keys.receive)) {}
 
   // Gives the datagram, which is the start of `buffer`. That must have room for kOverheadBytes more than the message.
   ByteView seal(ByteView message, ByteSpan buffer);
+  // Gives the datagrams. Their counters are spent at once.
+  Burst seal(Burst messages);
   // Decrypts in place. Empty for a forgery, a repeat or an empty message.
   std::optional<Opened> open(ByteSpan datagram);
   // From now on, refuses all that was sealed before the datagram that it opened last.
@@ -49,10 +54,23 @@ class Session {
   [[nodiscard]] bool worn_out() const { return sealed_ >= kSealedMax || forgeries_ >= kForgeriesMax; }
 
  private:
-  std::unique_ptr<Seal> send_, receive_;
+  // Bursts share it, which may be made on another thread, and after the session has ended.
+  class Sealer {
+   public:
+    Sealer(std::unique_ptr<Seal> key, std::uint16_t remote_index) : key_(std::move(key)), remote_index_(remote_index) {}
+    // Each has its message in place. `counter` is that of the first.
+    void seal(std::uint64_t counter, const Slots& datagrams);
+
+   private:
+    std::mutex mutex_;
+    std::unique_ptr<Seal> key_;
+    std::uint16_t remote_index_;
+  };
+
+  std::shared_ptr<Sealer> send_;
+  std::unique_ptr<Seal> receive_;
   ReplayWindow window_;
   std::uint64_t sealed_ = 0, forgeries_ = 0, last_opened_ = 0, first_wanted_ = 0;
-  std::uint16_t remote_index_;
 };
 
 }  // namespace kestrel::link

@@ -1,7 +1,5 @@
 #include "swarm/serve/transmitter.hpp"
 
-#include "core/code/encoder.hpp"
-
 namespace kestrel::serve {
 namespace {
 
@@ -37,7 +35,7 @@ int Transmitter::add(const Child& child, Upload& upload, const code::Decoder* un
 
 void Transmitter::send(Time now, Child& child) {
   if (batch_.empty()) return;
-  for (const Run& run : batch_) send_mixes(now, child, run);
+  for (const Run& run : batch_) run.unfinished == nullptr ? send_mixes(now, child, run) : send_recoded(now, child, run);
   assert(packets_sent_ == batch_packets_);
   child.sent_at = now;
   admission_.outlet(child.near).on_sent(child.outflow, packets_sent_, bytes_sent_, random_);
@@ -48,56 +46,60 @@ void Transmitter::send(Time now, Child& child) {
 }
 
 void Transmitter::send_mixes(Time now, Child& child, const Run& run) {
-  const auto& [request, quota, unfinished, need] = run;
-  Upload& upload = *child.upload(request);
-  const std::size_t width = upload.layout->members(quota.group).size();
-  const std::size_t length = coder_.payload_bytes(upload.layout->symbol_bytes());
-  coefficients_.resize(quota.packets * width);
-  payloads_.resize(quota.packets * length);
-  const auto row = [&](std::size_t i) { return ByteSpan(coefficients_).subspan(i * width, width); };
-  std::size_t sparse = 0;
-  if (unfinished != nullptr) {
-    unfinished->recode(quota.group, random_, coefficients_, payloads_);
-  } else {
-    wire::DataHeader header{.request = upload.request.id, .sequence = child.next_sequence};
-    for (int i = 0; i < quota.packets; ++i, ++header.sequence)
-      code::coefficients_from_seed(header.seed(child.neighbour->remote().salt), row(i));
-    const rate::Loss& loss = child.feedback().loss;
-    strips_.resize(quota.packets);
-    // One that is in a hurry would pay for an unlucky strip with a round trip.
-    if (child.sparse && !upload.request.eager && !upload.request.page)
-      sparse = upload.opening.choose(*upload.layout, quota.group, need, {loss.share, loss.run}, strips_);
-    for (std::size_t i = 0; i < sparse; ++i) code::keep_strip(strips_[i], row(i));
-    code::encode(*upload.layout, *upload.bytes, quota.group, coefficients_, payloads_);
-  }
-  for (std::size_t i = 0; std::cmp_less(i, quota.packets); ++i) {
-    // The child works out coefficients that came from a seed.
-    const ByteView coefficients = unfinished != nullptr ? row(i) : ByteSpan(strips_).subspan(i, i < sparse ? 1 : 0);
-    transmit(now, child, upload, unfinished != nullptr,
-             {quota.group, coefficients, ByteView(payloads_).subspan(i * length, length)});
-  }
+  Upload& upload = *child.upload(run.request);
+  const rate::Loss& loss = child.feedback().loss;
+  Bytes strips(run.quota.packets);
+  // One that is in a hurry would pay for an unlucky strip with a round trip.
+  const bool sparse = child.sparse && !upload.request.eager && !upload.request.page;
+  strips.resize(
+      sparse ? upload.opening.choose(*upload.layout, run.quota.group, run.need, {loss.share, loss.run}, strips) : 0);
+  const auto send = [&](std::size_t count, Bytes of_strips) {
+    if (count == 0) return;
+    const std::size_t bytes = Headers::kBytes + (of_strips.empty() ? 0 : 1) + upload.layout->symbol_bytes();
+    transmit(now, child,
+             {count, bytes, true,
+              Mixes{number(now, child, run, count), child.neighbour->remote().salt, upload.layout,
+                    coder_.payload_bytes(1) > 0 ? upload.bytes : nullptr, std::move(of_strips)}});
+  };
+  const std::size_t dense = run.quota.packets - strips.size();
+  send(run.quota.packets - dense, std::move(strips));
+  send(dense, {});
 }
 
-void Transmitter::transmit(Time now, Child& child, const Upload& upload, bool recoded, code::PacketView packet) {
-  const wire::DataHeader header{.recoded = recoded,
-                                .spare = child.outflow.spare(),
-                                .queued = child.outflow.queued(),
-                                .deaf = child.silence(now) > kDeafAfter,
-                                .request = upload.request.id,
-                                .group = static_cast<std::uint8_t>(packet.group),
-                                .sequence = child.next_sequence++,
-                                .stamp = rate::stamp_of(now),
-                                .half = rate::half_of(packets_sent_++, batch_packets_)};
-  message_.clear();
-  Writer out(message_);
-  header.write(out);
-  out.raw(packet.coefficients);
-  const std::size_t message_bytes = message_.size() + upload.layout->symbol_bytes();
-  out.raw(packet.payload);
-  message_.resize(message_bytes);  // whatever the Coder puts in it
-  bytes_sent_ += child.neighbour->packet_bytes(message_bytes);
-  child.neighbour->send(now, message_);
-  child.in_flight.push_back({now, header.request, header.group});
+void Transmitter::send_recoded(Time now, Child& child, const Run& run) {
+  const code::Layout& layout = run.unfinished->layout();
+  const std::size_t count = run.quota.packets, width = layout.members(run.quota.group).size();
+  const std::size_t length = coder_.payload_bytes(layout.symbol_bytes());
+  coefficients_.resize(count * width);
+  payloads_.resize(count * length);
+  run.unfinished->recode(run.quota.group, random_, coefficients_, payloads_);
+  const auto write = [&, headers = number(now, child, run, count)](const link::Slots& messages) {
+    headers.write(messages);
+    for (std::size_t i = 0; i < count; ++i) {
+      const auto payload = std::copy_n(&coefficients_[i * width], width, messages[i].begin() + Headers::kBytes);
+      std::fill(std::ranges::copy(ByteView(payloads_).subspan(i * length, length), payload).out, messages[i].end(), 0);
+    }
+  };
+  transmit(now, child, {count, Headers::kBytes + width + layout.symbol_bytes(), false, write});
+}
+
+Headers Transmitter::number(Time now, Child& child, const Run& run, std::size_t count) {
+  const wire::DataHeader first{.recoded = run.unfinished != nullptr,
+                               .spare = child.outflow.spare(),
+                               .queued = child.outflow.queued(),
+                               .deaf = child.silence(now) > kDeafAfter,
+                               .request = run.request,
+                               .group = static_cast<std::uint8_t>(run.quota.group),
+                               .sequence = child.next_sequence,
+                               .stamp = rate::stamp_of(now)};
+  child.next_sequence += count;
+  child.in_flight.insert(child.in_flight.end(), count, {now, first.request, first.group});
+  return {first, std::exchange(packets_sent_, packets_sent_ + static_cast<int>(count)), batch_packets_};
+}
+
+void Transmitter::transmit(Time now, Child& child, link::Burst messages) {
+  bytes_sent_ += static_cast<double>(messages.count * child.neighbour->packet_bytes(messages.bytes));
+  child.neighbour->send(now, std::move(messages));
 }
 
 }  // namespace kestrel::serve

@@ -5,6 +5,7 @@
 #include "net/link/up_cap.hpp"
 #include "swarm/assemble/coder.hpp"
 #include "swarm/serve/admission.hpp"
+#include "swarm/serve/mixes.hpp"
 #include "swarm/serve/quota.hpp"
 
 namespace kestrel::serve {
@@ -33,8 +34,10 @@ class Transmitter {
   };
 
   void send_mixes(Time now, Child& child, const Run& run);
-  // The coefficients of a packet that is not recoded are its strip, if it has one.
-  void transmit(Time now, Child& child, const Upload& upload, bool recoded, code::PacketView packet);
+  void send_recoded(Time now, Child& child, const Run& run);
+  // Takes the next `count` packets of the run to be on their way.
+  Headers number(Time now, Child& child, const Run& run, std::size_t count);
+  void transmit(Time now, Child& child, link::Burst messages);
 
   site::Caps caps_;
   link::UpCap& up_cap_;
@@ -44,7 +47,7 @@ class Transmitter {
   std::vector<Run> batch_;
   int batch_packets_ = 0, packets_sent_ = 0;  // of the batch
   double bytes_sent_ = 0;
-  Bytes strips_, coefficients_, payloads_, message_;
+  Bytes coefficients_, payloads_;
 };
 
 }  // namespace kestrel::serve

@@ -12,6 +12,7 @@ class Transport {
  public:
   virtual ~Transport() = default;
   virtual void send(Time now, link::ConnectionId connection, ByteView message) = 0;
+  virtual void send(Time now, link::ConnectionId connection, link::Burst messages) = 0;
   virtual void close(Time now, link::ConnectionId connection) = 0;
 };
 
@@ -41,6 +42,7 @@ class Neighbour {
   }
 
   void send(Time now, ByteView message) { transport_.send(now, connection_, message); }
+  void send(Time now, link::Burst messages) { transport_.send(now, connection_, std::move(messages)); }
   void close(Time now) { transport_.close(now, connection_); }
 
   // The note goes with the next report, and with each one after that until it is confirmed.
