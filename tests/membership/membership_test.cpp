@@ -222,6 +222,26 @@ TEST(Membership, AStarvedPeerTriesOtherNeighbours) {
   EXPECT_LE(starved.neighbours.size(), Membership::kFull);
 }
 
+TEST(Membership, AStrayBehindManyLossyHopsGoesOnAskingAfterAnAnswerThatNamedNobody) {
+  constexpr std::uint32_t kStray = 1;
+  for (std::uint64_t seed = 1; seed <= 5; ++seed) {
+    Fleet fleet(1, kFieldLink, seed);
+    fleet.start(0);
+    Member& stray = fleet.start(kStray);
+    stray.membership.set_need(Need::more);
+    fleet.net.run(20s);
+    // Nobody can dial it, and one round trip in fifty to its contact succeeds.
+    fleet.net.filter = [&](const Datagram& d) {
+      const std::uint32_t from = testing::number_of(d.from), to = testing::number_of(d.to);
+      if (from + to == kStray) return fleet.net.random.below(5) == 0;
+      return to != kStray || link::Kind{d.bytes[0]} != link::Kind::initiation;
+    };
+    for (std::uint32_t number = 2; number < 10; ++number) fleet.start(number);
+    fleet.net.run(1min);
+    EXPECT_GE(stray.neighbours.size(), 4U) << seed;
+  }
+}
+
 TEST(Membership, SeekGetsIntoAFullPeer) {
   Fleet fleet(1, {.delay = {.fixed = 50ms}});
   fleet.start_all(150);

@@ -10,7 +10,8 @@ constexpr unsigned kRefusalsMax = 8;     // after which a lonely peer insists
 constexpr std::size_t kUnprovenMax = 6;  // neighbours that were said to be near and have not proved so
 // Under way at once. A site may be one channel, which all its members would otherwise fill with handshakes.
 constexpr std::size_t kNearDialsMax = 3;
-constexpr Duration kRttPerNearDial = 60ms;  // more, for namesakes that are too far away to share one
+constexpr Duration kRttPerNearDial = 60ms;              // more, for namesakes that are too far away to share one
+constexpr unsigned kEagerAsks = 150, kStrayAsks = 600;  // in a row: until it first hears of others, and later
 constexpr std::size_t kExploreDials = 2, kInsistAtOnce = 4;
 
 constexpr Duration kStandingTime = 500ms;  // by when the rest of the peer has said whether it needs a new neighbour
@@ -96,15 +97,20 @@ void Membership::fill(Time now, Tally tally) {
   const Aim wanted = aim(now);
   const Tally expected = dial_spares(now, tally, wanted);
   const bool affords = affords_dial(now), has_site = neighbours_.tally_by_distance(now).near > 0;
-  const bool mateless = !site_.empty() && expected.near == 0 && now >= settled_at_ && unanswered_asks_ < kEagerAsks;
+  const bool uninformed = !informed_ && unanswered_asks_ < kEagerAsks;
+  const bool mateless = !site_.empty() && expected.near == 0 && now >= settled_at_ && uninformed;
   const bool too_few = (affords || mateless) && (expected.total() < wanted.total || expected.far < wanted.sides.far);
   const bool too_few_near = (affords || has_site) && tally.near > 0 && expected.near < wanted.sides.near;
   if (!too_few && !too_few_near) return;
   // More long shots are of no use to a peer whose dials all fail.
   const bool in_vain = dialler_.has_spares() && dialler_.fails_often() && access() != Access::closed;
   // Over many lossy hops, most asks or their answers are lost.
-  const bool unheard = (mateless || tally.total() < kFarMin) && !dialler_.has_spares() && unanswered_asks_ < kEagerAsks;
-  if (ask_.fire(now, unheard ? kEagerAskGap : kQuietGap, random_) && !in_vain) ask_for_peers(now, !too_few);
+  const bool unheard = (mateless || tally.total() < kFarMin) && !dialler_.has_spares() && uninformed;
+  // The first answer may have named nobody within reach. So a peer that is all but alone repeats the later asks too.
+  const bool stray = need_ != Need::none && !on_cast_ && tally.total() < kFarMin && unanswered_asks_ > 0 &&
+                     unanswered_asks_ < kStrayAsks;
+  if (ask_.fire(now, unheard || stray ? kEagerAskGap : kQuietGap, random_) && (!in_vain || stray))
+    ask_for_peers(now, !too_few);
   review_at_ = std::min(review_at_, ask_.due());
 }
 
@@ -117,10 +123,12 @@ void Membership::ask_for_peers(Time now, bool only_near) {
     std::ranges::copy_if(contacts_.all(), std::back_inserter(candidates),
                          [](const Contact* contact) { return !contact->neighbour && contact->remote->dialled; });
   }
-  std::erase_if(candidates, [&](const Contact* contact) { return is_silent(now, *contact->remote); });
+  // Over many lossy hops, the only neighbour seems silent most of the time.
+  const auto silent = [&](const Contact* contact) { return is_silent(now, *contact->remote); };
+  if (need_ == Need::none || !std::ranges::all_of(candidates, silent)) std::erase_if(candidates, silent);
   if (candidates.empty()) return;
   tell(now, *candidates[random_.below(candidates.size())], Gossip::Kind::ask);
-  unanswered_asks_ = std::min(unanswered_asks_ + 1, kEagerAsks);
+  ++unanswered_asks_;
 }
 
 Tally Membership::dial_spares(Time now, Tally tally, Aim wanted) {

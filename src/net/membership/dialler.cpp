@@ -28,7 +28,7 @@ constexpr Duration kAskGapMin = 50ms;
 constexpr Duration kAloneGap = 1s, kLongAloneTime = 2min;
 constexpr Duration kStarvedRetryGap = 4s, kRetryGap = 60s;
 constexpr Duration kStarvedReconnectGap = 10s, kStarvedRevisitGap = 20s, kIdleGap = 10min;
-constexpr int kAgeForGap = 10, kAloneForGap = 30;
+constexpr int kAgeForGap = 10, kAloneForGap = 600;
 constexpr std::size_t kMissingAtOnce = 8;  // when one has come back, others probably have too
 
 }  // namespace

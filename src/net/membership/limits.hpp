@@ -12,7 +12,6 @@ constexpr std::size_t kKeptMax = 8;  // contacts that a lonely peer keeps, besid
 constexpr std::size_t kNearOfGatewayMax = 28;  // or a large site would leave it no room for outsiders
 constexpr std::size_t kOnCastMin = 2;          // neighbours, for a peer that a cast feeds
 constexpr double kOnCastLinkRate = 4000;       // bytes a second, as far as handshakes go
-constexpr unsigned kEagerAsks = 150;           // until a peer first hears of others
 constexpr Duration kOnCastGap = 500ms;
 constexpr Duration kReviewGap = 3s, kStillReviewGap = 15s;
 constexpr Duration kQuietGap = 60s;  // between asks, or offers to part, that change nothing

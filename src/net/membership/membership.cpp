@@ -22,7 +22,8 @@ constexpr std::size_t kSavedMax = 128;
 
 constexpr Duration kSettleTime = 500ms;  // and three round trips
 constexpr Duration kInsistGapMax = 4s;
-constexpr Duration kPeersGap = 25ms, kPeersGapInDebt = 10s;
+constexpr Duration kPeersGap = 25ms, kPeersGapInDebt = 10s, kAskedAgainWithin = 10s;
+constexpr int kPeersCopies = 4;
 constexpr Duration kWaitMin = 150ms, kWaitMax = 60s;  // that a deferral asks for
 
 // A member cannot have this peer dial a group, or a port on this machine that is not its own to name.
@@ -378,7 +379,8 @@ void Membership::on_message(Time now, link::ConnectionId connection, ByteView me
         send_peers(now, *contact);
       return;
     case Gossip::Kind::peers:
-      unanswered_asks_ = kEagerAsks;
+      informed_ = true;
+      unanswered_asks_ = 0;
       return learn(now, *contact, *gossip);
     case Gossip::Kind::terms:
       return on_terms(now, *contact, *gossip);
@@ -427,8 +429,10 @@ Gossip Membership::peers_for(Time now, const Contact& contact) {
 
 void Membership::send_peers(Time now, Contact& contact) {
   if (now < contact.told_at + kPeersGap) return;
-  contact.told_at = now;
-  endpoint_.send(now, contact.id, peers_for(now, contact).encode());
+  // One that has too few others, and asks again soon, has not heard the answer.
+  const bool again = now - std::exchange(contact.told_at, now) < kAskedAgainWithin && contact.theirs.keeps;
+  const int copies = again && allowance_.has_credit(now) ? kPeersCopies : 1;
+  for (int copy = 0; copy < copies; ++copy) endpoint_.send(now, contact.id, peers_for(now, contact).encode());
 }
 
 void Membership::tell(Time now, const Contact& contact, Gossip::Kind kind) {

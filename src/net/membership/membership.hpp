@@ -204,7 +204,8 @@ class Membership final : Enclosures {
   Time crowded_at_ = kLongAgo;    // the latest dial that it could not afford to answer
   Time settled_at_ = kNever;      // until then it leaves room for peers that started with it to dial it
   unsigned refusals_ = 0;         // since it last had enough neighbours
-  unsigned unanswered_asks_ = 0;  // since it started. The first answer ends the count
+  unsigned unanswered_asks_ = 0;  // for peers, in a row
+  bool informed_ = false;         // one has been answered
   Counts others_;
   Post post_ = Post::alone;
   bool supplied_ = false, short_ = true;
