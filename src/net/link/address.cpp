@@ -70,6 +70,7 @@ bool Address::is_unicast() const {
 }
 
 std::string Address::text() const {
+  if (is_stream()) return is_unicast() ? by(0).text() + " by TCP" : "a stream";
   if (is_v4()) return fmt::format("{}:{}", fmt::join(ip.begin() + kV4Offset, ip.end(), "."), port);
   if (zone() != 0) return fmt::format("[{}%{}]:{}", v6_text(in_zone(0).ip), zone(), port);
   return fmt::format("[{}]:{}", v6_text(ip), port);

@@ -1,4 +1,4 @@
-// A UDP address.
+// A UDP address, and the way by which this machine reaches it.
 #pragma once
 
 #include <array>
@@ -10,12 +10,20 @@
 
 namespace kestrel::link {
 
+// A number that means something only on this machine. Zero is the peer's own port, by the system's routes. The next
+// are its other uplinks, and those from kFirstStream on are streams, which carry datagrams over TCP.
+using Way = std::uint16_t;
+constexpr Way kFirstStream = 0x100;
+
 struct Address {
   std::array<std::uint8_t, 16> ip{};  // IPv6, or IPv4 mapped into it (::ffff:a.b.c.d)
   std::uint16_t port = 0;
+  Way way = 0;  // never sent or stored
 
   static Address v4(std::uint32_t ip, std::uint16_t port);
   [[nodiscard]] bool is_v4() const;
+  [[nodiscard]] bool is_stream() const { return way >= kFirstStream; }
+  [[nodiscard]] Address by(Way other) const { return {ip, port, other}; }
   // Of IP and UDP, in each datagram to or from here.
   [[nodiscard]] std::uint32_t header_bytes() const { return is_v4() ? 28 : 48; }
   // From how far away the address means the same machine.
@@ -29,7 +37,8 @@ struct Address {
   [[nodiscard]] Address in_zone(std::uint32_t zone) const;
   // An address that the peer at `teller` has named, as this machine must dial it.
   [[nodiscard]] Address heard_from(const Address& teller) const {
-    return teller.is_link_local() ? in_zone(teller.zone()) : *this;
+    if (teller.is_link_local()) return in_zone(teller.zone());
+    return teller.is_stream() ? *this : by(teller.way);
   }
   [[nodiscard]] bool is_multicast() const { return is_v4() ? ip[12] >> 4 == 0xe : ip[0] == 0xff; }
   // Names one port of one machine: not multicast, the all-ones broadcast, unspecified or port zero.
