@@ -344,6 +344,14 @@ bool SignedHead::weigh(const trust::Records& records, bool whole) {
   return std::exchange(weight_, weight) != weight;
 }
 
+bool SignedHead::supersedes(const SignedHead& other) const {
+  const auto key = [](const SignedHead& one) {
+    const std::uint32_t era = one.is_trusted() ? 0 : one->basis.replacements;  // a thief's number tells no order
+    return std::tuple(one.weight_, era, one->rank().key(), one.id_);
+  };
+  return key(*this) > key(other);
+}
+
 bool SignedHead::casts_doubt_on(const SignedHead& other) const {
   if (is_trusted() || !other.is_trusted() || other->name != head_.name ||
       other->basis.replacements > head_.basis.replacements)

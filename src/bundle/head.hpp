@@ -5,6 +5,7 @@
 #include <optional>
 #include <tuple>
 
+#include "bundle/rank.hpp"
 #include "core/base/result.hpp"
 #include "core/code/geometry.hpp"
 #include "core/crypto/hash.hpp"
@@ -99,6 +100,7 @@ struct Head {
   std::uint64_t restores = 0;     // of a rollback: the number of the version whose content it has
   std::uint64_t open_trials = 0;  // so many of its nearest ancestors are trials that nothing has ended or rolled back
 
+  [[nodiscard]] Rank rank() const { return {number, total_bytes, withdrawn, restores != 0, !audience.empty()}; }
   // Earlier releases, whose heads have no salt, did not record them.
   [[nodiscard]] bool may_omit_handovers() const { return salt == 0 && number > 1; }
   [[nodiscard]] bool may_have_changed_hands() const { return may_omit_handovers() || !ancestry.handovers.empty(); }
@@ -140,16 +142,9 @@ class SignedHead {
   static void spread_doubt(std::span<SignedHead* const> heads);
   // Only release 0.1.0 signed those.
   [[nodiscard]] bool has_first_format() const;
-  // For two heads of one name, so that the whole fleet picks the same one: the higher number wins, then one that is not
-  // empty, which an unmounted drive is, then one that is for all machines, and then the higher id.
-  // But trust comes first. An untrusted version counts only where it is whole already, and only for want of any other.
-  [[nodiscard]] bool supersedes(const SignedHead& other) const {
-    const auto rank = [](const SignedHead& one) {
-      const std::uint32_t era = one.is_trusted() ? 0 : one->basis.replacements;  // a thief's number tells no order
-      return std::tuple(one.weight_, era, one->number, one->total_bytes > 0, one->audience.empty(), one.id_);
-    };
-    return rank(*this) > rank(other);
-  }
+  // For two heads of one name. Trust comes before rank: an untrusted version counts only where it is whole already, and
+  // only for want of any other.
+  [[nodiscard]] bool supersedes(const SignedHead& other) const;
 
  private:
   enum class Weight : std::uint8_t { none, only_held, trusted };

@@ -1,7 +1,7 @@
 """`rollback` among versions whose publishers did not know of each other."""
 
 import pytest
-from harness import expect, known_bug, snapshot, wait_until
+from harness import snapshot, wait_until
 from operating import event_of, gives_a_go, publish, put_in_touch, run_on, versions_on
 from test_unseen_versions import miss_a_fix
 from test_way_back import backup_of
@@ -20,9 +20,9 @@ def test_the_fleet_settles_on_one_of_a_rollback_and_a_fix_and_gives_no_go(fleet,
     assert not gives_a_go(office, "--expect", 3)
 
 
-def test_the_fleet_settles_on_one_of_a_rollback_and_a_withdrawal(fleet):
+def test_a_withdrawal_wins_over_a_rollback_that_missed_it_and_there_is_no_go(fleet):
     office, deputy, laptop = (fleet.machine() for _ in range(3))
-    first = publish(office, 1)
+    publish(office, 1)
     publish(office, 2)
     deputy.start(peers=[office.start()]).wait_for("complete", version=2)
     office.stop()
@@ -31,10 +31,10 @@ def test_the_fleet_settles_on_one_of_a_rollback_and_a_withdrawal(fleet):
     deputy.stop()
     run_on(office, "rollback", "maps", 1)
     deputy.start(peers=[office.start()])
-    for machine in (deputy, laptop.start(peers=[office, deputy])):
-        machine.wait_for("complete", version=3)
-        assert snapshot(machine.out / "maps") == snapshot(first)
-    wait_until(lambda: "ignored" in run_on(deputy, "status").stdout)
+    for machine in (office, laptop.start(peers=[office, deputy])):
+        machine.wait_for("withdrawn")
+    assert not (deputy.out / "maps").exists() and not (laptop.out / "maps").exists()
+    wait_until(lambda: "ignored" in run_on(office, "status").stdout)
     assert not gives_a_go(office, "--expect", 3)
 
 
@@ -77,7 +77,6 @@ def test_nor_does_it_on_the_machine_that_signed_the_trial(fleet):
     assert "no record of what maps had" in run_on(office, "rollback", "maps", code=2).stderr
 
 
-@known_bug("a rollback that missed a withdrawal brings the files back, as a publication does, though under a no-go")
 def test_a_rollback_that_missed_a_withdrawal_does_not_bring_the_files_back(fleet):
     office, colleague, laptop = map(fleet.machine, ("office", "colleague", "laptop"))
     publish(office, 1)
@@ -90,7 +89,7 @@ def test_a_rollback_that_missed_a_withdrawal_does_not_bring_the_files_back(fleet
     wait_until(lambda: any(it.get("withdrawn") and it["complete"] for it in laptop.status()))
     run_on(colleague, "rollback", "maps", "1", "--key", fleet.key)
     colleague.start(peers=[office])
-    wait_until(lambda: any(it.get("obstacle") for it in laptop.status()))
+    wait_until(lambda: any(it.get("withdrawn") for it in colleague.status()))
     laptop.stop()
     laptop.start("--exit-when-complete", peers=[office]).wait_for_exit()
-    expect(not (laptop.out / "maps").exists(), "the withdrawn files are back")
+    assert not (laptop.out / "maps").exists()

@@ -4,7 +4,8 @@ namespace kestrel::node {
 namespace {
 
 census::ListedHead listed(const bundle::SignedHead& head) {
-  return {head->name, head->number, head->total_bytes, head.id(), head->root.hash, head->withdrawn, head->audience};
+  return {head->name,      head->number,    head->total_bytes, head.id(),
+          head->root.hash, head->withdrawn, head->audience,    head->restores != 0};
 }
 
 census::Holding holding_of(const census::ListedHead& head, const BundleStatus& status) {

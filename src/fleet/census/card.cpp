@@ -19,7 +19,8 @@ constexpr std::size_t kFieldsBytesMax = 512;  // past which lists of bundles shr
 constexpr std::size_t kSignersBytesMax = 128;
 
 // A holding's standing.
-constexpr unsigned kVerified = 1, kWithdrawn = 2, kObstacleShift = 2, kLimited = 0x40, kHasSaving = 0x80;
+constexpr unsigned kVerified = 1, kWithdrawn = 2, kObstacleShift = 2, kRollback = 0x20, kLimited = 0x40,
+                   kHasSaving = 0x80;
 
 // docs/internals/formats/census.md has those that are set aside.
 enum class Tag : std::uint8_t {
@@ -60,7 +61,8 @@ void write_holding(Writer& out, const Holding& holding) {
   out.varint(holding.total_bytes);
   out.u8(static_cast<std::uint8_t>((holding.verified ? kVerified : 0) | (holding.withdrawn ? kWithdrawn : 0) |
                                    static_cast<unsigned>(holding.obstacle) << kObstacleShift |
-                                   (holding.limited ? kLimited : 0) | (holding.saving > 0 ? kHasSaving : 0)));
+                                   (holding.is_rollback ? kRollback : 0) | (holding.limited ? kLimited : 0) |
+                                   (holding.saving > 0 ? kHasSaving : 0)));
   if (holding.saving > 0) out.u8(holding.saving);
 }
 
@@ -73,7 +75,8 @@ Holding read_holding(Reader& in) {
   holding.verified = (standing & kVerified) != 0;
   holding.withdrawn = (standing & kWithdrawn) != 0;
   holding.limited = (standing & kLimited) != 0;
-  holding.obstacle = static_cast<Obstacle>((standing & ~kHasSaving & ~kLimited) >> kObstacleShift);
+  holding.is_rollback = (standing & kRollback) != 0;
+  holding.obstacle = static_cast<Obstacle>(standing % kRollback >> kObstacleShift);
   if ((standing & kHasSaving) != 0) holding.saving = in.u8();
   holding.progress = holding.verified ? 1 : 0;
   return holding;

@@ -5,14 +5,12 @@ namespace {
 
 constexpr std::uint8_t kListVersion = 1;
 constexpr std::size_t kHashBytes = sizeof(crypto::Hash);
-constexpr unsigned kWithdrawn = 1, kHasAudience = 2;
+constexpr unsigned kWithdrawn = 1, kHasAudience = 2, kRollback = 4;
 
-// By name, and then as SignedHead::supersedes has it.
+// By name, and the newest first.
 bool goes_before(const ListedHead& a, const ListedHead& b) {
-  const auto rank = [](const ListedHead& it) {
-    return std::tuple(it.number, it.total_bytes > 0, it.audience.empty(), it.id);
-  };
-  return a.bundle != b.bundle ? a.bundle < b.bundle : rank(a) > rank(b);
+  return std::tuple(std::string_view(a.bundle), b.rank().key(), b.id) <
+         std::tuple(std::string_view(b.bundle), a.rank().key(), a.id);
 }
 
 }  // namespace
@@ -41,7 +39,8 @@ HeadList::HeadList(std::vector<ListedHead> heads) : heads_(std::move(heads)) {
     out.varint(head.total_bytes);
     out.raw(head.id);
     out.raw(head.content_hash);
-    out.u8((head.withdrawn ? kWithdrawn : 0) | (head.audience.empty() ? 0 : kHasAudience));
+    out.u8((head.withdrawn ? kWithdrawn : 0) | (head.audience.empty() ? 0 : kHasAudience) |
+           (head.is_rollback ? kRollback : 0));
     if (!head.audience.empty()) out.sized(bundle::encode_words(head.audience));
     if (std::exchange(last, head.bundle) != head.bundle) digest_.height += head.number;
   }
@@ -58,9 +57,11 @@ std::optional<HeadList> HeadList::parse(ByteView bytes) {
                     .total_bytes = in.varint(),
                     .id = in.array<kHashBytes>(),
                     .content_hash = in.array<kHashBytes>()};
-    const std::uint64_t kind = in.varint(kHasAudience);
-    head.withdrawn = kind == kWithdrawn;
-    if (kind == kHasAudience) {
+    const std::uint64_t kind = in.varint(kHasAudience | kRollback);
+    head.withdrawn = (kind & kWithdrawn) != 0;
+    head.is_rollback = (kind & kRollback) != 0;
+    if (head.withdrawn && kind != kWithdrawn) in.fail();
+    if ((kind & kHasAudience) != 0) {
       Reader words(in.sized(bundle::kHeadBytesMax));
       head.audience = bundle::read_words(words);
       if (!words.ok() || head.audience.empty()) in.fail();

@@ -19,7 +19,9 @@ struct ListedHead {
   crypto::Hash id{}, content_hash{};
   bool withdrawn = false;
   bundle::Audience audience;
+  bool is_rollback = false;
 
+  [[nodiscard]] bundle::Rank rank() const { return {number, total_bytes, withdrawn, is_rollback, !audience.empty()}; }
   bool operator==(const ListedHead&) const = default;
 };
 

@@ -45,7 +45,8 @@ struct Holding {
   bool on_cast = false;  // it is receiving as a member of one. The phase then says nothing
   // Signed, since it seldom changes. See cost_of().
   std::uint8_t saving = 0;
-  bool limited = false;  // it is for some machines only. Signed
+  bool limited = false;      // it is for some machines only. Signed
+  bool is_rollback = false;  // signed
 
   static Holding ready_copy(const ListedHead& head) {
     return {.bundle = head.bundle,
@@ -55,7 +56,8 @@ struct Holding {
             .verified = true,
             .withdrawn = head.withdrawn,
             .progress = 1,
-            .limited = !head.audience.empty()};
+            .limited = !head.audience.empty(),
+            .is_rollback = head.is_rollback};
   }
   [[nodiscard]] bool ready() const { return verified && obstacle == Obstacle::none; }
   bool operator==(const Holding&) const = default;

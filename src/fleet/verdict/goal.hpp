@@ -20,7 +20,9 @@ struct Version {
   bundle::Audience audience;               // empty too if it is known only from a card, which does not name them
   bool stands = false;                     // it is the latest, or may still be some machine's target
   crypto::Hash content{};                  // zeros if it is known only from a card
+  bool is_rollback = false;
 
+  [[nodiscard]] bundle::Rank rank() const { return {number, total_bytes, withdrawn, is_rollback, limited}; }
   static Version of(const bundle::SignedHead& head) {
     return {.bundle = head->name,
             .number = head->number,
@@ -29,7 +31,8 @@ struct Version {
             .withdrawn = head->withdrawn,
             .limited = !head->audience.empty(),
             .audience = head->audience,
-            .content = head->root.hash};
+            .content = head->root.hash,
+            .is_rollback = head->restores != 0};
   }
 };
 

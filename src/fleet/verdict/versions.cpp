@@ -22,27 +22,36 @@ class Count {
          .fetching = holding.verified ? 0 : peers,
          .limited = holding.limited,
          .audience = head.audience,
-         .content = head.content_hash});
+         .content = head.content_hash,
+         .is_rollback = holding.is_rollback});
   }
 
-  // By bundle, the newest first, as SignedHead::supersedes has it.
-  [[nodiscard]] const auto& found() const { return found_; }
+  // By bundle, and the newest first.
+  [[nodiscard]] std::vector<Version> found() const {
+    std::vector<Version> all;
+    for (const auto& [key, version] : found_) all.push_back(version);
+    std::ranges::sort(all, [](const Version& a, const Version& b) {
+      return std::tuple(std::string_view(a.bundle), b.rank().key(), b.id) <
+             std::tuple(std::string_view(b.bundle), a.rank().key(), a.id);
+    });
+    return all;
+  }
 
  private:
   void add(const Version& more) {
     if ((!bundle_.empty() && more.bundle != bundle_) || dropped_.contains(more.id)) return;
-    const auto [place, is_new] =
-        found_.try_emplace({more.bundle, ~more.number, more.total_bytes == 0, more.limited, ~more.id}, more);
+    const auto [place, is_new] = found_.try_emplace({more.bundle, more.number, more.id}, more);
     if (is_new) return;
     if (!more.audience.empty()) place->second.audience = more.audience;
     if (more.content != crypto::Hash{}) place->second.content = more.content;
+    place->second.is_rollback |= more.is_rollback;  // a card that an earlier release saved does not say
     place->second.verified += more.verified;
     place->second.fetching += more.fetching;
   }
 
   std::string bundle_;
   std::set<std::uint64_t> dropped_;
-  std::map<std::tuple<std::string, std::uint64_t, bool, bool, std::uint64_t>, Version> found_;
+  std::map<std::tuple<std::string, std::uint64_t, std::uint64_t>, Version> found_;
 };
 
 // The peers that have one list of heads, and hold all of it that their cards leave out.
@@ -108,7 +117,7 @@ std::vector<Version> list_versions(const std::vector<Peer>& peers, const Goal& g
   }
 
   std::vector<Version> versions;
-  for (std::size_t start = 0; const auto& [key, version] : count.found()) {
+  for (std::size_t start = 0; const Version& version : count.found()) {
     const bool first = versions.empty() || versions.back().bundle != version.bundle;
     if (first) start = versions.size();
     const bool stands = !is_replaced(version, std::span(versions).subspan(start));
