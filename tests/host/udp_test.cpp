@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 #include <sys/socket.h>
 
+#include <future>
 #include <thread>
 
 #include "app/host/clock.hpp"
@@ -108,6 +109,59 @@ TEST(Udp, BurstsOfAnySizeKeepTheirPlacesAmongSingleDatagrams) {
   EXPECT_THAT(a.warnings, IsEmpty());
 }
 
+TEST(SendThreads, KeepEachAddressInOrder) {
+  Side a(at("127.0.0.1"));
+  std::deque<Side> children;
+  for (int i = 0; i < 5; ++i) children.emplace_back(at("127.0.0.1"));
+  SendThreads threads(a.network.socket(), 3);
+  threads.flush(true);
+  ASSERT_TRUE(threads.in_use());
+  Random random(1);
+  for (int round = 0; round < 50; ++round) {
+    std::vector<std::vector<std::size_t>> sizes(children.size());
+    for (int i = 0; i < 30; ++i) {
+      const std::size_t child = random.below(children.size()), count = 1 + random.below(20);
+      link::Burst burst = numbered_burst(sizes[child].size(), count, 100 + random.below(2));
+      sizes[child].insert(sizes[child].end(), count, burst.bytes);
+      if (random.chance(0.2)) {
+        burst.portable = false;
+        burst.write = [write = burst.write, own = std::this_thread::get_id()](const link::Slots& slots) {
+          EXPECT_EQ(std::this_thread::get_id(), own);
+          write(slots);
+        };
+      }
+      threads.send(now(), children[child].address(), std::move(burst), {});
+    }
+    threads.flush(true);
+    for (std::size_t child = 0; child < children.size(); ++child)
+      ASSERT_EQ(children[child].receive_bytes(sizes[child].size()), numbered(sizes[child]));
+  }
+}
+
+TEST(SendThreads, StayInUseUntilAllHasLeft) {
+  Side a(at("127.0.0.1")), b(at("127.0.0.1"));
+  SendThreads threads(a.network.socket(), 1);
+  threads.flush(true);
+  std::promise<void> release;
+  const auto held = [released = release.get_future().share()](const link::Slots& slots) {
+    released.wait();
+    std::ranges::fill(slots[0], 0);
+  };
+  threads.send(now(), b.address(), {1, 10, true, held}, {});
+  threads.flush(false);
+  EXPECT_TRUE(threads.in_use());
+  release.set_value();
+  EXPECT_EQ(b.receive_bytes(1), numbered({10}));
+  while (threads.in_use()) threads.flush(false);
+}
+
+TEST(SendThreads, AreNotUsedOnOneCore) {
+  const Side a(at("127.0.0.1"));
+  SendThreads threads(a.network.socket(), 0);
+  threads.flush(true);
+  EXPECT_FALSE(threads.in_use());
+}
+
 TEST(Udp, FallsBackToPlainSendsOnceSegmentedOnesAreRefused) {
   Side a(at("127.0.0.1")), b(at("127.0.0.1"));
   if (!a.network.socket().can_segment) GTEST_SKIP() << "this kernel has no UDP GSO";
@@ -188,6 +242,9 @@ TEST(Detours, SendFromThePeersPortAndLeaveItAllThatArrives) {
     EXPECT_EQ(from, at("127.0.0.1", a.address().port));
     b.send(from, numbered({10}));
     EXPECT_EQ(a.receive(1).size(), 1);
+    Detours of_another_thread(a.network.socket());
+    of_another_thread.on_full();
+    EXPECT_NE(of_another_thread.towards(b.address()), a.network.socket().fd.get()) << listen;
     EXPECT_FALSE(UdpSocket::open(a.address()));
     detours.poll(Time{});
     detours.poll(Time{} + 2min);

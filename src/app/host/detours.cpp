@@ -2,6 +2,8 @@
 
 #include <sys/socket.h>
 
+#include <mutex>
+
 namespace kestrel::host {
 namespace {
 
@@ -31,18 +33,17 @@ int Detours::towards(const link::Address& to) {
   return entry->second ? entry->second.get() : socket_.fd.get();
 }
 
-// It is connected to a port that never sends, so all that arrives still goes to the peer's own socket. The port can be
-// shared only for this moment, so a second peer is still refused it.
+// It is connected to a port that never sends, so all that arrives still goes to the peer's own socket. That one shares
+// the port only for this moment, so a second peer is still refused it.
 Fd Detours::open_from(const Ip& source) const {
+  static std::mutex sharing;  // each sending thread has detours of its own
+  const std::scoped_lock lock(sharing);
   Fd fd = open_udp(socket_.family);
   const SocketAddress own = SocketAddress::of(socket_.address, socket_.family);
-  const auto share = [&](int allowed) {
-    for (const Fd* each : {&socket_.fd, &std::as_const(fd)}) set_option(*each, SOL_SOCKET, SO_REUSEADDR, allowed);
-    for (const auto& [ip, other] : sockets_) set_option(other, SOL_SOCKET, SO_REUSEADDR, allowed);
-  };
-  share(1);
+  set_option(fd, SOL_SOCKET, SO_REUSEADDR, 1);
+  set_option(socket_.fd, SOL_SOCKET, SO_REUSEADDR, 1);
   const bool bound = ::bind(fd.get(), &own.any, own.size()) == 0;
-  share(0);
+  set_option(socket_.fd, SOL_SOCKET, SO_REUSEADDR, 0);
   return bound && connect_to(fd, socket_.family, {source, kDiscardPort}) ? std::move(fd) : Fd();
 }
 

@@ -1,9 +1,16 @@
 #include "app/host/network.hpp"
 
+#include "app/host/parallel.hpp"
+
 namespace kestrel::host {
+namespace {
+
+constexpr Duration kLull = 1s;  // with no burst, after which the threads rest however busy the loop is
+
+}  // namespace
 
 Network::Network(UdpSocket socket, const Impairment& impairment, std::uint64_t seed, Warn warn)
-    : warn_(std::move(warn)), own_(std::move(socket), false, warn_) {
+    : warn_(std::move(warn)), own_(std::move(socket), false, warn_), threads_(own_.socket, core_count() - 1) {
   if (impairment.changes_anything())
     lines_ = Lines{{impairment.up(), seed, impairment.channel}, {impairment.down(), ~seed}};
   if (lines_ && impairment.postdates) postdates_.emplace();
@@ -58,7 +65,8 @@ void Network::send(Time now, const link::Address& to, ByteView datagram, const l
 void Network::send(Time now, const link::Address& to, link::Burst datagrams, const link::Local& from) {
   if (lines_ || to.is_multicast() || from.spare_port)
     return datagrams.for_each([&](ByteView datagram) { send(now, to, datagram, from); });
-  own_.sender.send(to, datagrams, from);
+  burst_at_ = now;
+  threads_.in_use() ? threads_.send(now, to, std::move(datagrams), from) : own_.sender.send(to, datagrams, from);
 }
 
 void Network::transmit(Time now, const link::Address& to, ByteView datagram, const link::Local& from) {
@@ -80,6 +88,7 @@ Time Network::flush(Time now, Time next_beat) {
     });
   }
   own_.sender.flush(now);
+  load_.add(threads_.flush(now < burst_at_ + kLull && load_.busy(now)));
   const Time groups_due = groups_ ? groups_->poll(now) : kNever;
   if (spare_) {
     spare_->sender.flush(now);

@@ -3,7 +3,9 @@
 #pragma once
 
 #include "app/host/groups.hpp"
+#include "app/host/load.hpp"
 #include "app/host/postdates.hpp"
+#include "app/host/send_threads.hpp"
 #include "app/host/udp_receiver.hpp"
 #include "app/host/udp_sender.hpp"
 
@@ -59,6 +61,9 @@ class Network {
 
   Warn warn_;
   Port own_;
+  SendThreads threads_;
+  Load load_;
+  Time burst_at_ = kLongAgo;
   std::optional<Port> spare_;
   Time spare_closes_at_ = kNever;
   bool spare_heard_ = false;  // since the last flush
