@@ -147,6 +147,21 @@ TEST(Assembler, SavesASlowPieceOnceAndResumesFromWhatTheDiskHas) {
   EXPECT_EQ(after.state(0), SegmentState::held);
 }
 
+TEST(Assembler, SavesNoPacketThatWasOnlyCountedAsUseful) {
+  Workbench bench(1);
+  bench.feed_counted_twice(0, 4, kHonest);
+  bench.assembler.save(bench.now + 4s);
+  EXPECT_EQ(bench.submitted<store::SavePackets>().at(0).packets.size(), 3);
+}
+
+TEST(Assembler, GoesOnWithASegmentThatWasOnlyCountedAsFull) {
+  Workbench bench(1);
+  EXPECT_EQ(bench.feed_counted_twice(0, kSymbols, kHonest), Outcome::gained);
+  EXPECT_EQ(bench.feed(0, 1, kHonest), Outcome::finished);
+  EXPECT_EQ(bench.state(0), SegmentState::held);
+  EXPECT_THAT(bench.accused, IsEmpty());
+}
+
 TEST(Assembler, KeepsAClaimWhileThereIsASenderAndAPieceWhileItHasPackets) {
   Workbench bench(2);
   const Bitmap& claimed = bench.assembler.at(bench.slot).segments.marks()[wire::Mark::claimed];

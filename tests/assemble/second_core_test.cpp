@@ -44,6 +44,17 @@ TEST_F(OnASecondCore, AWrongSegmentStartsOver) {
   EXPECT_TRUE(bench.submitted<store::PutSegment>().empty());
 }
 
+TEST_F(OnASecondCore, AMiscountedSegmentKeepsItsPacketsAndBlamesNobody) {
+  bench.feed_counted_twice(0, kSymbols, kSender);
+  run_and_collect();
+  EXPECT_EQ(bench.piece(0)->missing(), 1);
+  bench.feed(0, 1, kSender);
+  run_and_collect();
+  EXPECT_EQ(bench.state(0), SegmentState::held);
+  EXPECT_EQ(bench.assembler.failures(), 0);
+  EXPECT_THAT(bench.accused, ::testing::IsEmpty());
+}
+
 TEST_F(OnASecondCore, AVersionThatClosesMeanwhileGetsNothing) {
   bench.feed(0, kSymbols, kSender);
   bench.assembler.close(bench.slot);

@@ -37,6 +37,17 @@ class Workbench : public Outputs, public Accuser {
     for (; packets > 0; --packets) outcome = assembler.accept(now, {slot, segment}, mix(segment).view(), origin);
     return outcome;
   }
+  // The same as fresh mixes, of which the first comes twice.
+  Assembler::Outcome feed_counted_twice(std::uint32_t segment, std::uint32_t packets,
+                                        const std::optional<Origin>& origin = {}) {
+    auto outcome = Assembler::Outcome::unwanted;
+    code::Packet packet;
+    for (std::uint32_t i = 0; i < packets; ++i) {
+      if (i != 1) packet = mix(segment);
+      outcome = assembler.accept(now, {slot, segment}, {0, packet.coefficients, packet.payload, true}, origin);
+    }
+    return outcome;
+  }
   [[nodiscard]] SegmentState state(std::uint32_t segment) const { return assembler.at(slot).segments[segment]; }
   [[nodiscard]] std::shared_ptr<Piece> piece(std::uint32_t segment) const {
     return assembler.at(slot).pieces.at(segment);

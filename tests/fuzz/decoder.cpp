@@ -16,8 +16,14 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   while (in.left() > 0) {
     const std::uint32_t group = in.u8() % layout.groups();
     Bytes coefficients = to_bytes(in.raw(layout.members(group).size()));
-    if (in.ok()) decoder.add(holder.mix(group, std::move(coefficients)).view());
+    if (!in.ok()) break;
+    // A sender may repeat itself, or choose its seeds, so what passes for fresh can be anything but all zeros.
+    const bool fresh = (size & 1) != 0 && std::ranges::count(coefficients, 0) < std::ssize(coefficients);
+    const code::Packet packet = holder.mix(group, std::move(coefficients));
+    decoder.add({group, packet.coefficients, packet.payload, fresh});
   }
+  const bool singular = decoder.full() && decoder.solve().empty();
+  if (decoder.verify().empty() && singular) std::abort();
   for (std::uint32_t i = 0; i < layout.symbols(); ++i) decoder.add_symbol(i, holder.symbol(i));
   if (!decoder.full() || !holder.matches(decoder.solve())) std::abort();
   return 0;

@@ -6,6 +6,8 @@
 
 #include <utility>
 
+#include "core/base/recycling.hpp"
+
 // NOLINTBEGIN(concurrency-mt-unsafe): glibc's mallopt takes the heap's lock
 namespace kestrel::host {
 namespace {
@@ -42,7 +44,9 @@ void Heap::on_traffic(Time now, std::size_t datagrams) {
   if (datagrams_ >= kHugeDatagrams && std::exchange(advised_until_, ::sbrk(0)) != ::sbrk(0)) advise(MADV_HUGEPAGE);
   if (now < since_ + kPeriod) return;
   since_ = now;
-  if (std::exchange(datagrams_, 0) >= kFlowDatagrams / 2 || !std::exchange(flowing_, false)) return;
+  if (std::exchange(datagrams_, 0) >= kFlowDatagrams / 2) return;
+  drop_recycled();
+  if (!std::exchange(flowing_, false)) return;
   advised_until_ = nullptr;
   advise(MADV_NOHUGEPAGE);  // or the kernel would fill the holes again
   set_slack(kIdleSlackBytes);

@@ -1,6 +1,6 @@
 #include "core/code/decoder.hpp"
 
-#include "core/field/field.hpp"
+#include <utility>
 
 namespace kestrel::code {
 
@@ -13,10 +13,16 @@ bool Decoder::fits(PacketView packet) const {
 }
 
 bool Decoder::add(PacketView packet) {
-  kept_.prepare(packet.group);
-  if (full() || !joint_.add(*layout_, packet.group, packet.coefficients)) return false;
-  kept_.add(packet);
-  return true;
+  if (full()) return false;
+  if (packet.fresh && rank() == 0 && layout_->groups() <= kGroupsMax) counted_.emplace(*layout_);
+  if (!packet.fresh && counted_) {
+    verify();
+    counted_.reset();
+  }
+  const bool useful = counted_ ? counted_->add(*layout_, packet.group, strip_of(packet.coefficients))
+                               : joint_.add(*layout_, packet.group, packet.coefficients);
+  if (useful) kept_.add(packet);
+  return useful;
 }
 
 bool Decoder::add_symbol(std::uint32_t symbol, ByteView payload) {
@@ -28,24 +34,47 @@ bool Decoder::add_symbol(std::uint32_t symbol, ByteView payload) {
   return add(plain.view());
 }
 
-void Decoder::shortfall(std::span<std::uint16_t> need) const { std::ranges::copy(joint_.need(), need.begin()); }
+std::vector<std::uint32_t> Decoder::verify() {
+  std::vector<std::uint32_t> useless;
+  for (; counted_ && verified_ < rank(); ++verified_) {
+    const PacketView one = packet(verified_);
+    if (!joint_.add(*layout_, one.group, one.coefficients)) useless.push_back(verified_);
+  }
+  if (useless.empty()) return useless;
+  counted_.reset();
+  const PacketSet all = std::exchange(kept_, PacketSet(*layout_, kept_.payload_bytes()));
+  for (std::uint32_t i = 0; i < all.size(); ++i) {
+    if (!std::ranges::binary_search(useless, i)) kept_.add(all.packet(i));
+  }
+  return useless;
+}
+
+void Decoder::shortfall(std::span<std::uint16_t> need) const {
+  std::ranges::copy(counted_ ? counted_->need() : joint_.need(), need.begin());
+}
 
 void Decoder::recode(std::uint32_t group, Random& random, ByteSpan coefficients, ByteSpan payload) const {
+  const std::size_t members = layout_->members(group).size();
+  std::vector<std::uint8_t*> rows, payloads;
+  for (std::size_t i = 0; i < coefficients.size() / members; ++i) {
+    rows.push_back(&coefficients[i * members]);
+    payloads.push_back(payload.data() + i * kept_.payload_bytes());
+  }
+  recode(group, random, rows, payloads);
+}
+
+void Decoder::recode(std::uint32_t group, Random& random, field::Targets coefficients, field::Targets payloads) const {
   thread_local Bytes factors;
   thread_local std::vector<const std::uint8_t*> sources;
-  thread_local std::vector<std::uint8_t*> targets;
   sources.resize(rank(group));
-  targets.resize(coefficients.size() / layout_->members(group).size());
-  factors.resize(sources.size() * targets.size());
+  factors.resize(sources.size() * coefficients.size());
   coefficients_from_seed(random.next(), factors);
-  const auto mix = [&](ByteView PacketView::*part, ByteSpan out) {
-    const std::size_t length = (kept_.packet(group, 0).*part).size();
-    for (std::uint32_t i = 0; i < sources.size(); ++i) sources[i] = (kept_.packet(group, i).*part).data();
-    for (std::size_t i = 0; i < targets.size(); ++i) targets[i] = &out[i * length];
-    field::multiply(factors.data(), sources, targets, length);
+  const auto mix = [&](ByteView PacketView::*part, field::Targets targets) {
+    for (std::uint32_t i = 0; i < sources.size(); ++i) sources[i] = (packet(group, i).*part).data();
+    field::multiply(factors.data(), sources, targets, (packet(group, 0).*part).size());
   };
   mix(&PacketView::coefficients, coefficients);
-  if (kept_.payload_bytes() > 0) mix(&PacketView::payload, payload);
+  if (kept_.payload_bytes() > 0) mix(&PacketView::payload, payloads);
 }
 
 Solution Decoder::solution() const { return kept_.payload_bytes() == 0 ? Solution{} : code::solve(*layout_, kept_); }

@@ -10,6 +10,7 @@ struct PacketView {
   std::uint32_t group = 0;
   ByteView coefficients;  // one for each member of the group
   ByteView payload;
+  bool fresh = false;  // a complete holder drew its coefficients at random, over one strip or the whole group
 };
 
 struct Packet {

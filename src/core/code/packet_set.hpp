@@ -6,43 +6,48 @@
 
 namespace kestrel::code {
 
-// Memory grows in small steps with the packets held. Views are valid until the next add.
+// Memory grows in small steps with the packets held. A group holds no more packets than it has members.
 class PacketSet {
  public:
   PacketSet(const Layout& layout, std::uint32_t payload_bytes);
 
-  // Sends for the memory that the group's next packet will fill, so that it comes while the rank is worked out.
-  void prepare(std::uint32_t group) const;
   void add(PacketView packet);
   [[nodiscard]] std::size_t memory_bytes() const;
 
-  [[nodiscard]] std::uint32_t payload_bytes() const { return payload_bytes_; }
-  [[nodiscard]] std::uint32_t size() const { return static_cast<std::uint32_t>(arrivals_.size()); }
+  [[nodiscard]] std::uint32_t payload_bytes() const { return payloads_.row_bytes; }
+  [[nodiscard]] std::uint32_t size() const { return static_cast<std::uint32_t>(group_of_.size()); }
   [[nodiscard]] std::uint32_t size(std::uint32_t group) const { return groups_[group].size; }
-  [[nodiscard]] PacketView packet(std::uint32_t i) const { return packet(arrivals_[i].group, arrivals_[i].row); }
+  [[nodiscard]] PacketView packet(std::uint32_t i) const { return view(group_of_[i], i); }
   [[nodiscard]] PacketView packet(std::uint32_t group, std::uint32_t row) const {
-    const Group& held = groups_[group];
-    const std::size_t length = held.members + payload_bytes_;
-    const ByteView record = ByteView(held.blocks[row / kBlockRows]).subspan(row % kBlockRows * length, length);
-    return {group, record.last(held.members), record.first(payload_bytes_)};
+    return view(group, places_[group * coefficients_.row_bytes + row]);
   }
 
  private:
-  static constexpr std::uint32_t kBlockRows = 8;
+  // Rows in order of arrival. So writing them is one stream, and reading all coefficients touches no payload.
+  template <std::uint32_t BlockRows>
+  struct Pile {
+    std::uint32_t row_bytes;
+    std::vector<Bytes> blocks;
 
+    void put(std::uint32_t i, std::uint32_t rows_max, ByteView row);
+    const std::uint8_t* operator[](std::size_t i) const {
+      return blocks[i / BlockRows].data() + i % BlockRows * row_bytes;
+    }
+  };
   struct Group {
-    std::uint32_t members = 0;
-    std::uint32_t size = 0;
-    std::vector<Bytes> blocks;  // of kBlockRows records: a payload, then its coefficients
-  };
-  struct Place {
-    std::uint16_t group;
-    std::uint16_t row;
+    std::uint16_t members = 0, size = 0;
   };
 
-  std::uint32_t payload_bytes_;
+  [[nodiscard]] PacketView view(std::uint32_t group, std::uint32_t i) const {
+    return {group, {coefficients_[i], groups_[group].members}, {payloads_[i], payloads_.row_bytes}};
+  }
+
+  std::uint32_t symbols_;
+  Pile<128> coefficients_;  // each as long as the largest group's
+  Pile<32> payloads_;
   std::vector<Group> groups_;
-  std::vector<Place> arrivals_;
+  std::vector<std::uint16_t> group_of_;
+  std::vector<std::uint32_t> places_;  // of each group's packets among all
 };
 
 }  // namespace kestrel::code

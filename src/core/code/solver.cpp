@@ -7,9 +7,9 @@
 // strip.
 #include "core/code/solver.hpp"
 
-#include <cassert>
 #include <numeric>
 
+#include "core/base/recycling.hpp"
 #include "core/code/strips.hpp"
 #include "core/code/tableau.hpp"
 #include "core/field/field.hpp"
@@ -50,14 +50,17 @@ struct Postponed {
   std::vector<std::uint8_t*> targets;
 };
 
-// Equally long rows in one buffer.
+// Equally long rows in one buffer. They start with no particular value.
 class Rows {
  public:
-  Rows(std::size_t count, std::size_t length) : length_(length), bytes_(count * length) {}
+  Rows(std::size_t count, std::size_t length) : length_(length), bytes_(recycled(count * length)) {}
+  ~Rows() { recycle(std::move(bytes_)); }
   [[nodiscard]] std::size_t length() const { return length_; }
   std::uint8_t* operator[](std::size_t i) { return &bytes_[i * length_]; }
   void set(std::size_t i, const std::uint8_t* from) { std::copy_n(from, length_, (*this)[i]); }
-  void append(ByteView row) { bytes_.insert(bytes_.end(), row.begin(), row.end()); }
+  void clear(std::size_t i) { std::fill_n((*this)[i], length_, 0); }
+  void clear() { std::ranges::fill(bytes_, 0); }
+  void add_rows(std::size_t count) { bytes_.resize(bytes_.size() + count * length_); }
   [[nodiscard]] std::size_t size() const { return bytes_.size() / length_; }
   Bytes take() { return std::move(bytes_); }
 
@@ -92,11 +95,10 @@ class Solver {
       const auto next = std::ranges::min_element(waiting, {}, [&](std::uint32_t g) { return lack_[g]; });
       solve_group(*next);
       waiting.erase(next);
+      if (singular_) return {};
     }
-    if (!inactive_.empty()) {
-      solve_inactive();
-      pay_debts();
-    }
+    if (!inactive_.empty() && !solve_inactive()) return {};
+    pay_debts();
     solve_strips();
     return {symbols_.take(), static_cast<std::uint32_t>(inactive_.size()), row_operations_};
   }
@@ -151,14 +153,19 @@ class Solver {
       mark(group, symbol, debt.inputs.empty() ? State::settled : State::pending);
 
     const std::size_t first_residue = residues_.size();
-    for (const std::uint32_t row : tableau_.spare_rows()) {
-      plan_.rows.push_back(row);
-      residues_.append(mixes[row].payload);
-      ++debt.spares;
-    }
+    const auto spares = tableau_.spare_rows();
+    debt.spares = spares.size();
+    plan_.rows.insert(plan_.rows.end(), spares.begin(), spares.end());
+    residues_.add_rows(debt.spares);
     aim_at(debt.outputs);
     for (std::size_t i = 0; i < debt.spares; ++i) targets_.push_back(residues_[first_residue + i]);
     carry_out_plan();
+    for (std::size_t i = 0; i < debt.spares; ++i) {
+      const ByteView own = mixes[spares[i]].payload;
+      std::transform(own.begin(), own.end(), residues_[first_residue + i], residues_[first_residue + i],
+                     std::bit_xor{});
+    }
+    singular_ |= debt.inputs.empty() && debt.spares > 0;
     if (debt.inputs.empty()) return;
     tableau_.append_cells(plan_.rows, plan_.owed_columns, debt_factors_);
     debts_.push_back(debt);
@@ -228,7 +235,7 @@ class Solver {
   }
 
   void inactivate(std::uint32_t group, std::uint32_t symbol) {
-    assert(link_of_[symbol] != Layout::kNoLink);
+    singular_ |= link_of_[symbol] == Layout::kNoLink;  // no other group could solve it
     inactive_.push_back(symbol);
     mark(group, symbol, State::pending);
   }
@@ -254,12 +261,13 @@ class Solver {
     return operations;
   }
 
-  void solve_inactive() {
+  bool solve_inactive() {
     const auto count = static_cast<std::uint32_t>(inactive_.size());
-    assert(residues_.size() == count);
+    if (residues_.size() != count) return false;
 
     // What each spare equation comes to if the inactive links are zero.
     Rows values(layout_.links(), symbols_.length());
+    for (const std::uint32_t symbol : inactive_) values.clear(link_of_[symbol]);
     for (const Debt& debt : debts_) {
       for (const std::uint32_t symbol : debt.outputs.last(debt.link_outputs)) {
         values.set(link_of_[symbol], symbols_[symbol]);
@@ -270,6 +278,8 @@ class Solver {
     // How it changes with each of them.
     Rows weights(layout_.links(), field::padded(count));
     Rows equations(count, weights.length());
+    weights.clear();
+    equations.clear();
     for (std::uint32_t i = 0; i < count; ++i) weights[link_of_[inactive_[i]]][i] = 1;
     propagate(weights, equations);
 
@@ -279,10 +289,12 @@ class Solver {
     for (std::uint32_t column = 0; column < count; ++column) {
       plan_.known_columns.push_back(column);
       plan_.rows.push_back(tableau_.exchange(column));
+      if (plan_.rows.back() == Tableau::kNoRow) return false;
       plan_.sources.push_back(residues_[plan_.rows.back()]);
     }
     aim_at(inactive_);
     carry_out_plan();
+    return true;
   }
 
   void pay_debts() {
@@ -290,7 +302,8 @@ class Solver {
       plan_.clear();
       for (const std::uint32_t symbol : debt.inputs) plan_.sources.push_back(symbols_[symbol]);
       aim_at(debt.outputs);
-      add_payloads(debt_factors_.data() + debt.factors_at);
+      field::multiply_add(debt_factors_.data() + debt.factors_at, plan_.sources, targets_, symbols_.length());
+      row_operations_ += plan_.sources.size() * targets_.size();
     }
   }
 
@@ -315,13 +328,8 @@ class Solver {
   void carry_out_plan() {
     factors_.clear();
     tableau_.append_cells(plan_.rows, plan_.known_columns, factors_);
-    add_payloads(factors_.data());
-  }
-
-  // From the plan's sources to the targets.
-  void add_payloads(const std::uint8_t* factors) {
-    field::multiply_add(factors, plan_.sources, targets_, symbols_.length());
-    row_operations_ += plan_.sources.size() * targets_.size();
+    field::multiply(factors_.data(), plan_.sources, targets_, symbols_.length());
+    row_operations_ += factors_.size();
   }
 
   const Layout& layout_;
@@ -345,6 +353,7 @@ class Solver {
   std::vector<std::uint8_t*> targets_;
   Bytes factors_;
   std::uint64_t row_operations_ = 0;
+  bool singular_ = false;
 };
 
 }  // namespace

@@ -1,5 +1,6 @@
 #include "core/code/strips.hpp"
 
+#include <cstring>
 #include <numeric>
 
 namespace kestrel::code {
@@ -21,22 +22,34 @@ constexpr auto kPatterns = [] {
 
 const std::uint8_t* mask_of(std::size_t strip, std::size_t strips) { return &kPatterns[strips][strips - strip]; }
 
+// A row that has strips is longer than a word. Its last word may overlap the one before.
+void for_each_word(ByteView row, const std::uint8_t* masks, auto visit) {
+  std::uint64_t word = 0, mask = 0;
+  for (std::size_t next = 0; next < row.size(); next += sizeof word) {
+    const std::size_t at = std::min(next, row.size() - sizeof word);
+    std::memcpy(&word, &row[at], sizeof word);
+    std::memcpy(&mask, masks + at, sizeof mask);
+    visit(at, word, mask);
+  }
+}
+
 }  // namespace
 
 void keep_strip(Strip strip, ByteSpan coefficients) {
-  const std::uint8_t* mask = mask_of(strip, strips_in(coefficients.size()));
-  for (std::uint8_t& coefficient : coefficients) coefficient &= *mask++;
+  for_each_word(coefficients, mask_of(strip, strips_in(coefficients.size())), [&](auto at, auto word, auto mask) {
+    word &= mask;
+    std::memcpy(&coefficients[at], &word, sizeof word);
+  });
 }
 
 std::optional<Strip> strip_of(ByteView coefficients) {
   const std::size_t strips = strips_in(coefficients.size());
-  if (strips < 2) return std::nullopt;
+  if (strips < 2 || (coefficients[0] != 0 && coefficients[1] != 0)) return std::nullopt;
   // A seed gives no zeros, so a sparse mix has its strip's first member.
   std::size_t strip = 0;
   for (std::size_t i = 1; i < strips; ++i) strip = coefficients[i] != 0 ? i : strip;
-  const std::uint8_t* mask = mask_of(strip, strips);
-  std::uint8_t elsewhere = 0;
-  for (const std::uint8_t coefficient : coefficients) elsewhere |= coefficient & ~*mask++;
+  std::uint64_t elsewhere = 0;
+  for_each_word(coefficients, mask_of(strip, strips), [&](auto, auto word, auto mask) { elsewhere |= word & ~mask; });
   return elsewhere == 0 ? std::optional(static_cast<Strip>(strip)) : std::nullopt;
 }
 

@@ -1,5 +1,7 @@
 #include "swarm/assemble/assembler.hpp"
 
+#include <ranges>
+
 namespace kestrel::assemble {
 namespace {
 
@@ -366,6 +368,8 @@ Assembler::Outcome Assembler::accept(Time now, Piece& piece, code::PacketView pa
   // What is saved must stay independent, so the disk's packets go in first.
   if (piece.closed() || piece.recalling()) return Outcome::unwanted;
   if (!piece.decoder_.fits(packet)) return Outcome::malformed;
+  if (piece.decoder_.full()) return Outcome::useless;  // another core is reading it
+  if (!packet.fresh) verify(piece);
   if (!piece.decoder_.add(packet)) return Outcome::useless;
   Assembly& assembly = assemblies_.at(piece.slot());
   piece.provenance_.add(origin);
@@ -375,9 +379,9 @@ Assembler::Outcome Assembler::accept(Time now, Piece& piece, code::PacketView pa
   piece.gained_at_ = assembly.gained_at = now;
   assembly.useful_packets += piece.is_page() ? 0 : 1;
   if (piece.decoder_.full()) {
-    if (!origin || piece.is_page() || !second_core_.start(assembly.pieces.at(*piece.segment()), piece.blob_))
-      finish(now, assembly, piece);
-    return Outcome::finished;
+    const bool elsewhere =
+        origin && !piece.is_page() && second_core_.start(assembly.pieces.at(*piece.segment()), piece.blob_);
+    if (elsewhere || finish(now, assembly, piece)) return Outcome::finished;
   }
   offer(piece);
   if (trickles) save_page(now, assembly, piece);
@@ -403,8 +407,14 @@ bool Assembler::spool(Time now, wire::Slot slot, std::uint32_t segment, std::vec
   return false;
 }
 
-void Assembler::finish(Time now, Assembly& assembly, Piece& piece) {
-  conclude(now, assembly, piece, coder().decode(piece.decoder_, piece.blob_));
+bool Assembler::verify(Piece& piece) {
+  const std::vector<std::uint32_t> dropped = piece.decoder_.verify();
+  for (const std::uint32_t packet : dropped | std::views::reverse) piece.provenance_.forget(packet);
+  return !dropped.empty();
+}
+
+bool Assembler::finish(Time now, Assembly& assembly, Piece& piece) {
+  return conclude(now, assembly, piece, coder().decode(piece.decoder_, piece.blob_));
 }
 
 bool Assembler::collect(Time now) {
@@ -415,8 +425,9 @@ bool Assembler::collect(Time now) {
   return any;
 }
 
-void Assembler::conclude(Time now, Assembly& assembly, Piece& piece, const std::optional<Decoded>& decoded) {
-  if (!decoded) return start_over(now, assembly, piece);
+bool Assembler::conclude(Time now, Assembly& assembly, Piece& piece, const std::optional<Decoded>& decoded) {
+  if (!decoded && verify(piece)) return false;
+  if (!decoded) return start_over(now, assembly, piece), true;
   reputation_.credit(piece.provenance_);
   if (piece.evidence_) reputation_.judge(now, piece.blob_id(), *piece.evidence_, *decoded->bytes);
   const SharedBytes& bytes = decoded->bytes;
@@ -430,6 +441,7 @@ void Assembler::conclude(Time now, Assembly& assembly, Piece& piece, const std::
     outputs_.submit(store::PutSegment{assembly.head.id(), *piece.segment(), bytes, decoded->fingerprint});
   }
   close_piece(assembly, piece, SegmentState::held);
+  return true;
 }
 
 // A new piece takes the place of the spoilt one, so that no packet still on its way for the old one can join it.
@@ -475,8 +487,9 @@ void Assembler::drop_tainted(const std::function<bool(const Reputation::Case&)>&
 
 std::vector<code::Packet> Assembler::take_unsaved(Time now, Piece& piece) {
   std::vector<code::Packet> packets;
-  const bool slow = piece.began_at_ <= now - (piece.is_page() ? kSavePageAfter : kSaveAfter);
-  for (; slow && piece.rank_saved_ < piece.decoder_.rank(); ++piece.rank_saved_)
+  if (piece.began_at_ > now - (piece.is_page() ? kSavePageAfter : kSaveAfter) || piece.decoder_.full()) return packets;
+  verify(piece);  // each packet that is saved counts as progress
+  for (; piece.rank_saved_ < piece.decoder_.rank(); ++piece.rank_saved_)
     packets.push_back(code::Packet::copy(piece.decoder_.packet(piece.rank_saved_)));
   return packets;
 }

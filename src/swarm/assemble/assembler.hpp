@@ -40,7 +40,7 @@ class Assembler {
     malformed,  // it does not fit its blob
     useless,    // it added nothing to those before it
     gained,
-    // It was the last. The piece is closed, whether or not it passed its hash, or else collect() will close it.
+    // It was the last. The piece is closed, whether or not it passed its hash, or else it is left to collect().
     finished,
   };
 
@@ -166,8 +166,11 @@ class Assembler {
   void save_page(Time now, const Assembly& assembly, Piece& page);
   // Puts idle pieces on the disk until one more fits in memory. Returns whether it does.
   bool make_room(Assembly& assembly);
-  void finish(Time now, Assembly& assembly, Piece& piece);
-  void conclude(Time now, Assembly& assembly, Piece& piece, const std::optional<Decoded>& decoded);
+  // Makes its rank exact, and returns whether that lowered it.
+  static bool verify(Piece& piece);
+  // Both return false if the piece lacks a packet after all, and so stays open.
+  bool finish(Time now, Assembly& assembly, Piece& piece);
+  bool conclude(Time now, Assembly& assembly, Piece& piece, const std::optional<Decoded>& decoded);
   void start_over(Time now, Assembly& assembly, Piece& piece);
   // Closes a spoilt piece, and has the store drop its packets.
   void discard(Assembly& assembly, Piece& piece);

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "bundle/recogniser.hpp"
+#include "core/base/recycling.hpp"
 #include "core/code/decoder.hpp"
 
 namespace kestrel::assemble {
@@ -20,13 +21,14 @@ class Coder {
 
   // The length of a packet's payload.
   [[nodiscard]] virtual std::uint32_t payload_bytes(std::uint32_t symbol_bytes) const { return symbol_bytes; }
-  // Requires a full decoder. Nothing if the bytes do not match the blob's hash.
+  // Requires a full decoder. Nothing if its rank is too high, or if the bytes do not match the blob's hash.
   [[nodiscard]] virtual std::optional<Decoded> decode(const code::Decoder& decoder, const bundle::BlobRef& blob) const {
     Bytes solved = decoder.solve();
+    if (solved.empty()) return std::nullopt;
     solved.resize(blob.bytes);
     const auto fingerprint = bundle::check(blob, solved);
     if (!fingerprint) return std::nullopt;
-    return Decoded{std::make_shared<const Bytes>(std::move(solved)), fingerprint};
+    return Decoded{share(std::move(solved)), fingerprint};
   }
 };
 

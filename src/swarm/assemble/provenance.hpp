@@ -29,6 +29,8 @@ class Provenance {
     of_packet_.push_back(static_cast<std::uint16_t>(index));
   }
 
+  void forget(std::uint32_t packet) { of_packet_.erase(of_packet_.begin() + packet); }
+
   [[nodiscard]] std::size_t packets() const { return of_packet_.size(); }
   [[nodiscard]] const std::vector<Origin>& origins() const { return origins_; }
   // An index into origins(), if the packet has one.

@@ -59,7 +59,7 @@ Outcome Receiver::take(Arrival arrival, Transfer* transfer, const Destination& t
 
 code::PacketView Receiver::read_packet(Reader& in, const wire::DataHeader& header, const code::Layout& layout,
                                        std::uint64_t salt) {
-  code::PacketView packet{header.group};
+  code::PacketView packet{.group = header.group, .fresh = !header.recoded};
   if (header.group >= layout.groups()) return packet;
   coefficients_.resize(layout.members(header.group).size());
   if (!header.recoded) code::coefficients_from_seed(header.seed(salt), coefficients_);
