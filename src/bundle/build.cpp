@@ -27,7 +27,7 @@ tl::unexpected<Error> changed(const std::string& path) {
 }
 
 // Fills in all but the segment's offset, and returns its list of chunks.
-Bytes describe(Segment& segment, const Tree& tree, ByteView plain, const BuildOptions& options) {
+Bytes describe(std::uint32_t number, Segment& segment, const Tree& tree, ByteView plain, const BuildOptions& options) {
   segment.plain = segment.blob = BlobRef::of(plain);
   const std::vector<Slice> slices = tree.slices(segment.offset, plain.size());
   segment.seams = seams_between(slices);
@@ -41,6 +41,7 @@ Bytes describe(Segment& segment, const Tree& tree, ByteView plain, const BuildOp
     const Bytes frames = options.compress ? frame_chunks(plain, segment.seams) : Bytes{};
     const bool packed = options.compress && frames.size() < plain.size() - plain.size() / kSavingMin;
     if (packed) segment.blob = BlobRef::of(frames);
+    if (packed && options.copy_packed) options.copy_packed(number, frames);
     chunk_list = make_chunk_list(segment, plain, packed ? frames : plain);
   }
   segment.chunk_list = BlobRef::short_of(chunk_list);
@@ -71,19 +72,19 @@ Status make_segments(disk::FileSystem& disk, const std::string& top, Index& inde
     const bool to_end = start + batch.size() == total;
     const std::vector<ByteView> cut = cut_segments(batch.first(batch.size() - (to_end ? 0 : kInspectionOverlapBytes)),
                                                    index.segment_target, to_end, options.parallel);
+    const auto first = static_cast<std::uint32_t>(index.segments.size());
     index.segments.resize(index.segments.size() + cut.size());
     const std::span<Segment> segments = std::span(index.segments).last(cut.size());
     std::vector<Bytes> chunk_lists(cut.size());
     std::vector<std::vector<crypto::Hash>> hashes(cut.size());
     KESTREL_TRY(for_each(options.parallel, cut.size(), [&](std::size_t i) {
       segments[i].offset = start + (cut[i].data() - batch.data());
-      chunk_lists[i] = describe(segments[i], index.tree, cut[i], options);
+      chunk_lists[i] = describe(first + i, segments[i], index.tree, cut[i], options);
       if (options.copy) options.copy(segments[i], cut[i]);
       const std::vector<Slice> slices = index.tree.slices(segments[i].offset, cut[i].size());
       if (slices.size() > 1) hashes[i] = hash_slices(slices, cut[i]);
       return Status{};
     }));
-    const auto first = static_cast<std::uint32_t>(index.segments.size() - cut.size());
     for (std::uint32_t i = 0; i < cut.size(); ++i) {
       if (!hashes[i].empty()) index.slice_hashes[first + i] = std::move(hashes[i]);
       finder.add(segments[i], chunk_lists[i]);

@@ -53,6 +53,7 @@ Keeper::Released Keeper::release() {
     const Ledger& old = version_->ledger();
     account_->set_held(download_->held(), old.decoded_bytes, old.saved_bytes - old.decoded_bytes);
   }
+  if (location_) spare_shelf_->retire(location_->shelf, *location_->index);
   if (download_ && !download_->planned() && location_->origin.empty()) location_.reset();
   auto proof = download_ && location_ ? download_->hand_over_proof() : std::nullopt;
   download_.reset();
@@ -476,7 +477,8 @@ Result<Time> Keeper::step_holding(Time now) {
   if (now >= look_at_places_at_) {
     return_to_place();
     look_at_places_at_ = now + kLookAtPlacesEvery;
-    if (location_) spare_shelf_->review(*location_);
+    const bool published = ledger()->place == Place::published || !ledger()->origin.empty();
+    if (location_) spare_shelf_->review(now, location_->shelf, *location_->index, published);
     if (source_) KESTREL_TRY(leave_place_if_out_exists());
   }
   if (source_ && source_->hung()) std::erase(seeds_, lapsed_seed_ = location_->top);

@@ -5,7 +5,6 @@
 #include "store/installing/history.hpp"
 #include "store/installing/removal.hpp"
 #include "store/origin_feed.hpp"
-#include "store/serving/shelf.hpp"
 #include "store/serving/source.hpp"
 #include "store/staging/index_fetch.hpp"
 

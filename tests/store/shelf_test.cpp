@@ -1,5 +1,6 @@
 #include "bundle/packing.hpp"
 #include "bundle/pages.hpp"
+#include "core/disk/files.hpp"
 #include "tests/store/harness.hpp"
 
 namespace kestrel::store {
@@ -64,6 +65,50 @@ TEST(ReadOften, APackedSegmentIsKeptAndIsMadeAgainIfThatIsDamaged) {
   ASSERT_TRUE(peer.disk.outside().stat(kept));
   peer.disk.flip(kept, 100);
   EXPECT_THAT(peer.ask(request), testing::Pointee(*release.blobs[0]));
+}
+
+class PackedTwice : public testing::Test {
+ protected:
+  PackedTwice() {
+    peer.offer(release);
+    must(peer.start());
+    EXPECT_TRUE(peer.complete(release));
+    for (const bool again : {false, true}) {
+      EXPECT_THAT(serve(peer, release), testing::Pointee(*release.blobs[0]));
+      EXPECT_EQ(is_kept(), again);
+    }
+  }
+  bool is_kept() { return peer.disk.outside().stat(kept).has_value(); }
+
+  Release release = Release::make({{"", bundle::records(40'000, 1)}});
+  std::string kept = "/state/versions/" + to_hex(release.head.id()) + "/packed/0";
+  Peer peer;
+};
+
+TEST_F(PackedTwice, ABlobThatIsDamagedAfterItHasBeenServedIsReplaced) {
+  EXPECT_THAT(serve(peer, release), testing::Pointee(*release.blobs[0]));
+  peer.disk.flip(kept, 100);
+  EXPECT_THAT(serve(peer, release), testing::Pointee(*release.blobs[0]));
+  EXPECT_EQ(must(disk::read_file(peer.disk.outside(), kept, 1 << 20)), *release.blobs[0]);
+}
+
+TEST_F(PackedTwice, ItGoesAfterAnHourWithoutUse) {
+  peer.run(50min);
+  ASSERT_NE(serve(peer, release), nullptr);
+  peer.run(50min);
+  EXPECT_TRUE(is_kept());
+  peer.run(30min);
+  EXPECT_FALSE(is_kept());
+}
+
+TEST_F(PackedTwice, ItGoesWithTheNextVersionAndIsNotKeptAgain) {
+  const Release next = Release::make({{"", bundle::records(40'000, 2)}}, 2);
+  peer.store().submit(Pin{release.head.id(), true});
+  peer.offer(next);
+  ASSERT_TRUE(peer.complete(next));
+  EXPECT_FALSE(is_kept());
+  for (int i = 0; i < 2; ++i) EXPECT_THAT(serve(peer, release), testing::Pointee(*release.blobs[0]));
+  EXPECT_FALSE(is_kept());
 }
 
 }  // namespace

@@ -209,13 +209,17 @@ Result<Published> publish(disk::FileSystem& disk, const PublishRequest& request,
 
   if (!request.dry_run) SnapshotDraft::sweep(disk, lineage.own_file(""));
   const std::uint64_t room = room_for_snapshot(disk, request, lineage, input.scan.tree.total_bytes());
-  const bool fits = disk.free_bytes(request.state).value_or(0) >= room;
+  const std::uint64_t free_bytes = disk.free_bytes(request.state).value_or(0);
+  const bool fits = free_bytes >= room;
   std::optional<SnapshotDraft> draft;
   if (request.snapshot && fits && !request.dry_run)
     draft.emplace(disk, lineage.own_file(""), request.name, input.scan.tree.total_bytes());
 
   const std::optional<Lineage::Indexed> old = lineage.newest_indexed();
   bundle::BuildOptions options = request.build;
+  // Packed blobs must never take the room of the next snapshot.
+  if (draft && free_bytes - room >= 2 * input.scan.tree.total_bytes())
+    options.copy_packed = std::bind_front(&SnapshotDraft::shelve, &*draft);
   Memo memo(method_of(request));
   Novelty novelty;
   if (old) {

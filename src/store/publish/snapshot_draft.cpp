@@ -1,6 +1,7 @@
 #include "store/publish/snapshot_draft.hpp"
 
 #include "core/disk/files.hpp"
+#include "store/records/shelf_files.hpp"
 
 namespace kestrel::publish {
 namespace {
@@ -38,6 +39,7 @@ SnapshotDraft::SnapshotDraft(disk::FileSystem& disk, const std::string& folder, 
 }
 
 SnapshotDraft::~SnapshotDraft() {
+  if (shelved_) std::ignore = disk::remove_tree(disk_, records::shelf_beside(path_));
   if (file_ && disk_.stat(path_)) std::ignore = disk_.remove(path_);
   if (base_ && disk_.stat(base_path_)) std::ignore = disk_.remove(base_path_);
 }
@@ -75,6 +77,12 @@ void SnapshotDraft::write(const bundle::Segment& segment, ByteView plain) {
   shared_.emplace(segment.offset, segment.plain);
 }
 
+void SnapshotDraft::shelve(std::uint32_t segment, ByteView blob) {
+  if (failed_) return;
+  shelved_ = true;
+  records::put_on_shelf(disk_, records::shelf_beside(path_), segment, blob);
+}
+
 void SnapshotDraft::put(std::uint64_t offset, ByteView bytes) {
   if (failed_) return;
   own_bytes_ += bytes.size();
@@ -105,6 +113,11 @@ bool SnapshotDraft::keep_as(const std::string& path) {
   if (!snapshot || !records::remove_snapshot(disk_, path)) return false;
   if (!shared_.empty() && !(disk_.rename(base_path_, records::base_of(path)) && snapshot->save_runs(disk_, path)))
     return false;
+  // The draft's lock guards the shelf, so that must be gone first.
+  const std::string shelf = records::shelf_beside(path_);
+  if (shelved_ && !disk_.rename(shelf, records::shelf_in(disk::parent_of(path))))
+    std::ignore = disk::remove_tree(disk_, shelf);
+  shelved_ = false;
   return disk_.rename(path_, path) && disk_.sync_folder(disk::parent_of(path));
 }
 

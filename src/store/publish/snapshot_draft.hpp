@@ -26,6 +26,8 @@ class SnapshotDraft {
   void build_on(const std::string& snapshot, const bundle::Index& index, std::uint64_t salt);
   // From any thread.
   void write(const bundle::Segment& segment, ByteView plain);
+  // The same for a packed blob, which the peer then need not make again. It becomes the version's shelf.
+  void shelve(std::uint32_t segment, ByteView blob);
   // After the last write. If the base has turned out to be of little use, this fills in what was left out, from the
   // published files.
   void finish(const std::function<Status(std::uint64_t offset, ByteSpan out)>& read_files);
@@ -51,7 +53,7 @@ class SnapshotDraft {
   std::mutex mutex_;
   std::map<std::uint64_t, bundle::BlobRef> shared_;  // the segments that are left out, by offset
   std::atomic<std::uint64_t> own_bytes_ = 0;
-  std::atomic<bool> failed_ = false, decayed_ = false;
+  std::atomic<bool> failed_ = false, decayed_ = false, shelved_ = false;
 };
 
 }  // namespace kestrel::publish

@@ -2,6 +2,7 @@
 
 #include "bundle/names.hpp"
 #include "store/records/paths.hpp"
+#include "store/records/shelf_files.hpp"
 #include "store/records/versions.hpp"
 
 namespace kestrel::records {
@@ -136,14 +137,16 @@ std::string draft_path(const std::string& publisher_folder, const std::string& b
 
 void drop_idle_draft(disk::FileSystem& disk, const std::string& path) {
   const auto file = disk.open(path, disk::Access::write);
-  if (file && (*file)->lock() && disk.remove(path)) std::ignore = disk.sync_folder(disk::parent_of(path));
+  if (file && (*file)->lock() && disk::remove_tree(disk, shelf_beside(path)) && disk.remove(path))
+    std::ignore = disk.sync_folder(disk::parent_of(path));
 }
 
 void drop_snapshots(disk::FileSystem& disk, const std::string& state, const std::string& bundle_name,
                     std::span<const bundle::SignedHead> kept) {
   const auto drop = [&](const std::string& path) {
-    if ((disk.stat(path) || disk.stat(base_of(path))) && remove_snapshot(disk, path))
-      std::ignore = disk.sync_folder(disk::parent_of(path));
+    if (!disk.stat(path) && !disk.stat(base_of(path))) return;
+    std::ignore = disk::remove_tree(disk, shelf_in(disk::parent_of(path)));
+    if (remove_snapshot(disk, path)) std::ignore = disk.sync_folder(disk::parent_of(path));
   };
   const Versions versions =
       read_versions_named(disk, state, bundle_name, std::nullopt, IfDenied::leave_out).value_or(Versions{});

@@ -7,8 +7,8 @@
 #include "bundle/packing.hpp"
 #include "bundle/stream.hpp"
 #include "core/disk/files.hpp"
+#include "store/records/shelf_files.hpp"
 #include "store/records/snapshot.hpp"
-#include "store/serving/shelf.hpp"
 #include "store/shared/guarded.hpp"
 
 namespace kestrel::store {
@@ -25,7 +25,7 @@ std::shared_ptr<Location> Server::offer(const VersionId& version, std::shared_pt
   location->index = std::move(index);
   location->top = std::move(top);
   location->origin = std::move(origin);
-  location->shelf = disk::join(folder, "packed");
+  location->shelf.folder = records::shelf_in(folder);
   std::unique_lock lock(mutex_);
   locations_[version] = location;
   lists_.erase(version);
@@ -118,9 +118,10 @@ SharedBytes Server::read(const VersionId& version, Location& location, std::uint
   return {};
 }
 
-SharedBytes Server::pack(Location& location, std::uint32_t segment, const SharedBytes& plain) {
+SharedBytes Server::pack(Location& location, std::uint32_t segment, const SharedBytes& plain, bool often) {
   if (!plain) return nullptr;
-  SharedBytes blob = blob_to_serve(disk_, location.shelf, *location.index, segment, plain);
+  SharedBytes blob = bundle::pack(location.index->segments[segment], plain);
+  if (blob && blob != plain) location.shelf.on_packed(disk_, *location.index, segment, *blob, often);
   if (!blob && !location.told_of_packer.exchange(true)) {
     const std::shared_lock gate(location.gate);
     outputs_.notify(Remark{fmt::format(
@@ -131,15 +132,11 @@ SharedBytes Server::pack(Location& location, std::uint32_t segment, const Shared
 }
 
 void Server::read_packed(const ReadSegment& request, Location& location, BlobRead& answer) {
-  if (request.often) answer.bytes = take_from_shelf(disk_, location.shelf, *location.index, request.segment);
+  answer.bytes = location.shelf.take(disk_, *location.index, request.segment);
   if (answer.bytes) return;
   const SharedBytes plain = read(request.version, location, request.segment);
-  answer.bytes = pack(location, request.segment, plain);
+  answer.bytes = pack(location, request.segment, plain, request.often);
   answer.only_plain = plain && !answer.bytes;
-  // It leaves room for the next version.
-  if (request.often && answer.bytes && !location.shelf_gave_way &&
-      disk_.free_bytes(disk::parent_of(location.shelf)).value_or(0) / 2 > location.index->tree.total_bytes())
-    put_on_shelf(disk_, location.shelf, request.segment, *answer.bytes);
 }
 
 void Server::answer(const ReadSegment& request) {
@@ -165,7 +162,9 @@ void Server::answer(const ReadPage& request) {
     } else if (request.of_segment && *request.of_segment < index.segments.size() &&
                index.segments[*request.of_segment].chunk_list == request.blob) {
       const SharedBytes plain = read(request.version, *location, *request.of_segment);
-      const SharedBytes blob = pack(*location, *request.of_segment, plain);
+      const bool may_be_kept = plain && index.segments[*request.of_segment].packed();
+      SharedBytes blob = may_be_kept ? location->shelf.take(disk_, index, *request.of_segment) : nullptr;
+      if (!blob) blob = pack(*location, *request.of_segment, plain, false);
       answer.only_plain = plain && !blob;
       Bytes list = blob ? bundle::make_chunk_list(index.segments[*request.of_segment], *plain, *blob) : Bytes{};
       if (blob && request.blob.matches(list)) answer.bytes = std::make_shared<const Bytes>(std::move(list));

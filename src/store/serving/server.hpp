@@ -7,6 +7,7 @@
 
 #include "bundle/index.hpp"
 #include "bundle/recogniser.hpp"
+#include "store/serving/shelf.hpp"
 #include "store/store.hpp"
 
 namespace kestrel::store {
@@ -15,12 +16,11 @@ namespace kestrel::store {
 struct Location {
   std::shared_ptr<const bundle::Index> index;
   std::string top;
-  std::string origin;           // the published files, while they are being copied to `top`
-  std::string snapshot;         // see snapshot.hpp. Only once the version is replaced or edited
-  std::string shelf;            // see shelf.hpp
+  std::string origin;    // the published files, while they are being copied to `top`
+  std::string snapshot;  // see snapshot.hpp. Only once the version is replaced or edited
+  Shelf shelf;
   std::optional<Bitmap> novel;  // the segments that no local copy holds, if that is plain before the plan is made
   std::atomic<bool> told_of_packer = false;  // that some segment can be served only as plain bytes
-  std::atomic<bool> shelf_gave_way = false;  // to a version, so a broadcaster does not fill it again
   bundle::Guard guard;                       // while `top` is a seed that would be given up if it hung
   mutable bundle::Recogniser recogniser;     // both lanes teach it and ask it
   // The serve lane holds this shared while it has a file open. The work lane holds it to change `top` or `guard`, and
@@ -65,7 +65,7 @@ class Server {
   // A failure becomes a doubt.
   SharedBytes read(const VersionId& version, Location& location, std::uint32_t segment);
   // Null if it does not give the signed blob.
-  SharedBytes pack(Location& location, std::uint32_t segment, const SharedBytes& plain);
+  SharedBytes pack(Location& location, std::uint32_t segment, const SharedBytes& plain, bool often);
   void read_packed(const ReadSegment& request, Location& location, BlobRead& answer);
 
   disk::FileSystem& disk_;

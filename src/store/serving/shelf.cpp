@@ -1,46 +1,58 @@
 #include "store/serving/shelf.hpp"
 
 #include "bundle/packing.hpp"
-#include "core/disk/files.hpp"
-#include "store/serving/server.hpp"
+#include "store/records/shelf_files.hpp"
 
 namespace kestrel::store {
+namespace {
 
-void SpareShelf::review(Location& location) {
-  if (spare_.called_for()) {
-    location.shelf_gave_way = true;
-    std::ignore = disk::remove_tree(disk_, location.shelf);
-  }
-  const disk::Stat folder = disk_.stat(location.shelf).value_or(disk::Stat{});
-  if (std::exchange(measured_, folder) == folder) return;
-  const auto size = [](const std::string& /*path*/, const disk::Stat& file) { return file.size; };
-  spare_.offer(Room::Spare::Kind::patches, freed_by_removing(disk_, location.shelf, size));
-}
+constexpr Duration kUnusedMax = 1h;
 
-void put_on_shelf(disk::FileSystem& disk, const std::string& shelf, std::uint32_t segment, ByteView blob) {
-  std::ignore = disk.make_folder(shelf);
-  const auto file = disk.open_beneath(shelf, std::to_string(segment), disk::Access::create);
-  if (file && (*file)->write(0, blob)) std::ignore = (*file)->resize(blob.size());
-}
+}  // namespace
 
-SharedBytes take_from_shelf(disk::FileSystem& disk, const std::string& shelf, const bundle::Index& index,
-                            std::uint32_t segment) {
+SharedBytes Shelf::take(disk::FileSystem& disk, const bundle::Index& index, std::uint32_t segment) {
+  used_ = true;
   const bundle::BlobRef& blob = index.segments[segment].blob;
-  Result<Bytes> kept = disk::read_file(disk, disk::join(shelf, std::to_string(segment)), blob.bytes);
-  return kept && blob.matches(*kept) ? std::make_shared<const Bytes>(std::move(*kept)) : nullptr;
+  Result<Bytes> kept = disk::read_file(disk, records::on_shelf(folder, segment), blob.bytes);
+  return kept && recogniser_.matches(segment, blob, *kept) ? std::make_shared<const Bytes>(std::move(*kept)) : nullptr;
 }
 
-void shelve(disk::FileSystem& disk, const std::string& shelf, const bundle::Index& index, std::uint32_t segment,
-            const SharedBytes& plain, ByteView blob) {
+void Shelf::on_packed(disk::FileSystem& disk, const bundle::Index& index, std::uint32_t segment, ByteView blob,
+                      bool often) {
+  const std::scoped_lock lock(mutex_);
+  if (closed_ || (packed_once_.insert(segment).second && !often)) return;
+  // It leaves room for the next version.
+  if (disk.free_bytes(disk::parent_of(folder)).value_or(0) / 2 > index.tree.total_bytes())
+    records::put_on_shelf(disk, folder, segment, blob);
+}
+
+void Shelf::on_fetched(disk::FileSystem& disk, const bundle::Index& index, std::uint32_t segment,
+                       const SharedBytes& plain, ByteView blob) const {
   const bundle::Segment& signed_as = index.segments[segment];
   if (bundle::packs_alike(index) || bundle::pack(signed_as, plain) || !signed_as.blob.matches(blob)) return;
-  put_on_shelf(disk, shelf, segment, blob);
+  records::put_on_shelf(disk, folder, segment, blob);
 }
 
-SharedBytes blob_to_serve(disk::FileSystem& disk, const std::string& shelf, const bundle::Index& index,
-                          std::uint32_t segment, const SharedBytes& plain) {
-  const SharedBytes made = bundle::pack(index.segments[segment], plain);
-  return made ? made : take_from_shelf(disk, shelf, index, segment);
+void Shelf::close() {
+  const std::scoped_lock lock(mutex_);
+  closed_ = true;
+}
+
+void SpareShelf::review(Time now, Shelf& shelf, const bundle::Index& index, bool published) {
+  if (shelf.take_use() || used_at_ == kNever) used_at_ = now;
+  const bool unused = now - used_at_ > kUnusedMax && !published && bundle::packs_alike(index);
+  const bool gives_way = spare_.called_for().has_value();
+  if (gives_way) shelf.close();
+  if (gives_way || (unused && measured_ != disk::Stat{})) std::ignore = disk::remove_tree(disk_, shelf.folder);
+  const disk::Stat folder = disk_.stat(shelf.folder).value_or(disk::Stat{});
+  if (std::exchange(measured_, folder) == folder) return;
+  const auto size = [](const std::string& /*path*/, const disk::Stat& file) { return file.size; };
+  spare_.offer(Room::Spare::Kind::patches, freed_by_removing(disk_, shelf.folder, size));
+}
+
+void SpareShelf::retire(Shelf& shelf, const bundle::Index& index) {
+  shelf.close();
+  if (index.packer == bundle::packer()) std::ignore = disk::remove_tree(disk_, shelf.folder);
 }
 
 }  // namespace kestrel::store

@@ -4,7 +4,6 @@
 #include "bundle/stream.hpp"
 #include "core/base/schedule.hpp"
 #include "store/records/paths.hpp"
-#include "store/serving/shelf.hpp"
 #include "store/shared/staging_mark.hpp"
 #include "store/staging/bad_blocks.hpp"
 #include "store/staging/unrecorded.hpp"
@@ -75,7 +74,7 @@ Status Stager::store(const PutSegment& request) {
     const auto plain = bundle::unpack(index_.segments[request.segment], request.bytes, fingerprint);
     stored = plain ? write(request.segment, **plain, nullptr) : tl::unexpected(plain.error());
     if (stored && fingerprint) location_.recogniser.learn(request.segment, *fingerprint);
-    if (stored) shelve(context_.disk, location_.shelf, index_, request.segment, *plain, *request.bytes);
+    if (stored) location_.shelf.on_fetched(context_.disk, index_, request.segment, *plain, *request.bytes);
   }
   if (!held_.test(request.segment)) context_.outputs.notify(Lost{request.version, {request.segment}});
   return stored;
