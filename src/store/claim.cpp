@@ -3,6 +3,7 @@
 #include "bundle/names.hpp"
 #include "store/records/former_drives.hpp"
 #include "store/records/ledger.hpp"
+#include "store/records/links_folders.hpp"
 #include "store/records/paths.hpp"
 #include "store/records/pointer.hpp"
 #include "store/records/records.hpp"
@@ -60,8 +61,12 @@ std::optional<DriveRecord> recall_hung_drive(disk::FileSystem& disk, const Confi
 Status resolve_paths(disk::FileSystem& disk, Config& config, const std::optional<DriveRecord>& known) {
   config.state = KESTREL_TRY(resolve_new(disk, config.state));
   config.out = known ? known->out : KESTREL_TRY(resolve_new(disk, config.out));
-  config.links =
-      config.links.empty() ? disk::join(config.state, "links") : KESTREL_TRY(resolve_new(disk, config.links));
+  if (!config.links.empty()) {
+    config.links = KESTREL_TRY(resolve_new(disk, config.links));
+  } else {
+    const bool is_peer = config.only_name.empty();
+    config.links = is_peer ? records::default_links(config.state) : records::read_last_links(disk, config.state);
+  }
   for (std::string& seed : config.seed_from) seed = KESTREL_TRY(disk.resolve(seed));
   std::ranges::copy(config.hung_seeds, std::back_inserter(config.seed_from));
   for (const std::string& seed : config.seed_from) {
@@ -187,6 +192,7 @@ Result<Claim> Claim::take(disk::FileSystem& disk, Config& config) {
   forget_past(disk, config);
   // An import must leave none, or each clone of a disk that it has loaded would be the same peer.
   if (config.only_name.empty()) claim.identity_ = KESTREL_TRY(load_identity(disk, config));
+  if (config.only_name.empty()) std::ignore = records::note_last_links(disk, config.state, config.links);
   claim.drive_->note_identity();
   // A drive that has the state folder too takes this record with it.
   const bool apart = drive && !drive->mount_point.empty() && !records::paths::within(config.state, drive->mount_point);

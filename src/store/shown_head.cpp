@@ -1,6 +1,5 @@
 #include "store/shown_head.hpp"
 
-#include "net/trust/records.hpp"
 #include "store/shared/staging_mark.hpp"
 
 namespace kestrel::store {
@@ -49,14 +48,13 @@ Result<std::optional<bundle::SignedHead>> read_shown_head(disk::FileSystem& disk
   return last;
 }
 
-Result<std::vector<bundle::SignedHead>> read_retired_heads(disk::FileSystem& disk, const Config& config,
-                                                           const trust::Records& trust) {
+Result<std::vector<bundle::SignedHead>> read_shown_heads(disk::FileSystem& disk, const Config& config) {
   std::vector<bundle::SignedHead> heads;
   const std::string doors = disk::join(config.out, paths::kVersionsFolder);
-  if (trust.retired().empty() || !KESTREL_TRY(exists(disk, doors))) return heads;
+  if (!KESTREL_TRY(exists(disk, doors))) return heads;
   for (const disk::Entry& door : KESTREL_TRY(disk.list(doors))) {
     std::optional<bundle::SignedHead> head = read_shown_head(disk, config, door.name).value_or(std::nullopt);
-    if (head && head->validity(trust) == trust::Validity::retired) heads.push_back(std::move(*head));
+    if (head) heads.push_back(std::move(*head));
   }
   return heads;
 }

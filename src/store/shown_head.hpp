@@ -12,8 +12,7 @@ void note_shown_head(const Context& context, const Ledger& installed);
 // Nothing if it is not on record, or is another fleet's. It has yet to be weighed.
 Result<std::optional<bundle::SignedHead>> read_shown_head(disk::FileSystem& disk, const Config& config,
                                                           const std::string& name);
-// The same of all bundles, but only those that went with a replaced key.
-Result<std::vector<bundle::SignedHead>> read_retired_heads(disk::FileSystem& disk, const Config& config,
-                                                           const trust::Records& trust);
+// The same of all bundles.
+Result<std::vector<bundle::SignedHead>> read_shown_heads(disk::FileSystem& disk, const Config& config);
 
 }  // namespace kestrel::store

@@ -131,6 +131,9 @@ class Store::Parts {
         by_key_.add(head);
         if (sideline_.must_adopt(head)) heard_.push_back({head, Adopt{head}});
       }
+      for (const bundle::SignedHead& head : shown_.take_all()) {
+        if (is_news(head)) heard_.push_back({head, Adopt{head}});
+      }
       for (Head& heard : std::exchange(heard_, {})) {
         heard.head.weigh(*trust_);
         const bool may_be_in_out = std::holds_alternative<Remember>(heard.request);
@@ -166,21 +169,25 @@ class Store::Parts {
   }
 
   void ask_for_search() {
-    if (trust_->retired().empty()) return;
+    if (trust_->retired().empty() && (has_looked_ || !config_.only_name.empty())) return;
     searches_.push({trust_});
     lanes_.work.wake(search_job_);
   }
 
-  // After the loss of the state folder, or when another machine's drive comes, only the output folder may know of an
-  // untrusted version. So it is searched again whenever its list of bundles is another. That may hang.
+  // After the loss of the state folder, or when another machine's drive comes, only the output folder may know of a
+  // version. So it is searched at the start, and for untrusted ones whenever its list of bundles is another. That may
+  // hang.
   Time search_out(Time now) {
     for (const Trust& news : searches_.take_all()) search_by_ = news.records, searched_.reset();
     if (!search_by_) return kNever;
     const disk::Stat list =
         shared_.disk.stat(disk::join(config_.out, records::paths::kVersionsFolder)).value_or(disk::Stat{});
     if (list != searched_) {
-      const auto heads = read_retired_heads(shared_.disk, config_, *search_by_);
-      for (const bundle::SignedHead& head : heads.value_or(std::vector<bundle::SignedHead>{})) submit(Remember{head});
+      const auto heads = read_shown_heads(shared_.disk, config_);
+      for (const bundle::SignedHead& head : heads.value_or(std::vector<bundle::SignedHead>{})) {
+        head.validity(*search_by_) == trust::Validity::retired ? submit(Remember{head}) : shown_.push(head);
+      }
+      if (search_by_->retired().empty()) return kNever;
       searched_ = heads && hide_headless_trees(shared_, outputs_) ? std::optional(list) : std::nullopt;
     }
     return lanes_.closing.load() ? kNever : now + kReviewEvery;
@@ -288,6 +295,14 @@ class Store::Parts {
     if (concerns(ledger.head)) found_[ledger.head->name].push_back(std::move(ledger));
   }
 
+  // Whether only the output folder tells of this bundle.
+  [[nodiscard]] bool is_news(const bundle::SignedHead& head) const {
+    const auto is_of_name = [&](const bundle::SignedHead& it) { return it->name == head->name; };
+    return head.validity(*trust_) == trust::Validity::valid && sideline_.choice().takes(head) &&
+           !bundles_.contains(head->name) && std::ranges::none_of(sideline_.heads(), is_of_name) &&
+           std::ranges::none_of(heard_, is_of_name, &Head::head);
+  }
+
   [[nodiscard]] bool concerns(const bundle::SignedHead& head) const {
     return config_.only_name.empty() || head->name == config_.only_name;
   }
@@ -330,6 +345,7 @@ class Store::Parts {
   Lookout lookout_;
   Inbox<Lookout::Finding> findings_;
   Inbox<Head> heads_;
+  Inbox<bundle::SignedHead> shown_;
   Inbox<Pass> passes_;
   Inbox<Trust> trusts_, searches_;
   trust::SharedRecords search_by_;  // these two are the search's own

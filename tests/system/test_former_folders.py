@@ -262,7 +262,7 @@ def test_it_waits_for_a_drive_that_an_earlier_release_has_left(fleet, tmp_path, 
 
 
 @pytest.mark.parametrize("kind", ["exfat", "ntfs"])
-def test_a_former_folder_may_be_deleted_whole(fleet, tmp_path, kind):
+def test_a_former_folder_that_is_deleted_whole_looks_like_a_blank_twin_until_its_note_is_removed(fleet, tmp_path, kind):
     source, laptop = fleet.source(write_random(tmp_path / "records", 1000)), fleet.machine()
     with mounted(kind, tmp_path / "stick"):
         for laptop.out in (tmp_path / "stick/out", tmp_path / "new"):
@@ -270,9 +270,11 @@ def test_a_former_folder_may_be_deleted_whole(fleet, tmp_path, kind):
             laptop.stop()
         shutil.rmtree(tmp_path / "stick/out")
         withdraw(source)
-        laptop.start(peers=[source])
-        wait_until(lambda: laptop.events("withdrawn") or "is not mounted" in laptop.log(), "the withdrawal")
-        assert laptop.events("withdrawn")
+        laptop.start(peers=[source]).wait_for_log("is not mounted")
+        laptop.stop()
+        assert not laptop.events("withdrawn")
+        shutil.rmtree(re.search(r'gone for good, remove "([^"]+)"', laptop.log())[1])
+        laptop.start(peers=[source]).wait_for("withdrawn")
 
 
 @pytest.mark.parametrize("damage", ["edited", "deleted"])

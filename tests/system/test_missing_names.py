@@ -1,6 +1,6 @@
 """What the commands say while programs find nothing at a bundle's name."""
 
-from databases import Site, program
+from databases import Site, content, program
 from harness import expect, kestrel, known_bug
 from mounted import mounted
 from operating import publish, run_on
@@ -29,22 +29,20 @@ def test_a_start_that_leaves_the_bundle_out_gives_it_its_name_back(fleet, barrie
     expect(site.name.exists(), "the name is still missing")
 
 
-@known_bug("an import without the peer's --links leaves the peer's link dead until the peer runs")
 def test_an_import_keeps_the_links_where_the_peer_has_them(fleet, tmp_path):
     office, laptop = map(fleet.machine, ("office", "laptop"))
     publish(office, 1)
     with mounted("exfat", laptop.out):
         laptop.start("--links", tmp_path / "bundles", peers=[office.start()]).wait_for("complete")
         laptop.stop()
-        publish(office, 2)
+        second = publish(office, 2)
         run_on(office, "export", tmp_path / "stick")
         kestrel("import", tmp_path / "stick", *laptop.places)
-        expect((tmp_path / "bundles/maps").exists(), "the link leads nowhere")
+        assert content(tmp_path / "bundles/maps") == content(second)
 
 
-@known_bug("on exFAT, a bundle that a writer has open at the upgrade is complete with no link")
 def test_a_bundle_that_is_complete_after_the_upgrade_has_its_link():
     with restored() as laptop, program(laptop.out / "notes"):
         laptop.start().wait_for("complete", name="notes")
         laptop.stop()
-        expect((laptop.state / "links/notes").exists(), "programs find it only by its former path")
+        assert (laptop.state / "links/notes").samefile(laptop.out / "notes")

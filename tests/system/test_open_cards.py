@@ -1,17 +1,16 @@
-"""Known issues of output folders on removable drives."""
+"""Output folders on removable drives, where only the drive can tell what it has."""
 
 import os
 import shutil
 import threading
 
 import pytest
-from harness import BugShown, expect, kestrel, known_bug, wait_until
+from harness import BugShown, expect, wait_until
 from mounted import mounted, run
 from operating import publish
 from work import withdraw
 
 
-@known_bug("two drives with one volume serial pass for one")
 def test_a_withdrawal_waits_for_a_drive_whose_twin_has_taken_its_place(fleet, tmp_path):
     office, laptop = fleet.machine().start(), fleet.machine()
     publish(office, 1)
@@ -25,10 +24,9 @@ def test_a_withdrawal_waits_for_a_drive_whose_twin_has_taken_its_place(fleet, tm
         laptop.start(peers=[office])
         wait_until(lambda: laptop.events("withdrawn") or "former output folder" in laptop.log(), "the withdrawal")
         laptop.stop()
-        expect(not laptop.events("withdrawn"), "the withdrawal is complete, though the first drive has the files")
+        assert not laptop.events("withdrawn"), "the first drive has the files"
 
 
-@known_bug("after the loss of the state folder, a lone peer does not list the bundles of its output folder")
 def test_a_lone_peer_lists_its_bundles_after_the_loss_of_its_state_folder(fleet):
     office, laptop = fleet.machine().start(), fleet.machine()
     publish(office, 1)
@@ -36,10 +34,9 @@ def test_a_lone_peer_lists_its_bundles_after_the_loss_of_its_state_folder(fleet)
     laptop.stop()
     office.stop()
     shutil.rmtree(laptop.state)
-    publish(laptop, 2, name="roads")  # whose check shows that the store has started
-    laptop.start().wait_for("complete", name="roads")
+    laptop.start().wait_for("complete", name="maps")
     laptop.stop()
-    expect("maps" in [it.get("name") for it in laptop.status()], "status leaves the installed bundle out")
+    assert [(it["name"], it["complete"]) for it in laptop.status()] == [("maps", True)]
 
 
 # The gap lies inside one call to the NTFS driver, so no barrier can hold it open, and a reader may miss it.
@@ -69,16 +66,3 @@ def test_the_name_is_never_missing_though_the_state_folder_is_closed(fleet):
             reader.join()
         laptop.stop()
     expect(not missed.is_set(), "a reader found no file")
-
-
-@known_bug("an import that is not given the peer's --links leaves that link dead until the peer runs")
-def test_an_import_keeps_up_the_link_of_the_peer(fleet, tmp_path):
-    office, laptop = fleet.machine().start(), fleet.machine()
-    publish(office, 1)
-    with mounted("exfat", laptop.out):
-        laptop.start("--links", tmp_path / "bundles", peers=[office]).wait_for("complete")
-        laptop.stop()
-        publish(office, 2)
-        kestrel("export", tmp_path / "stick", *office.places[:6])
-        kestrel("import", tmp_path / "stick", *laptop.places)
-        expect((tmp_path / "bundles/maps").exists(), "programs find nothing")

@@ -103,7 +103,14 @@ Status Switch::adopt(const Earlier& shown) {
 Status Switch::give_home(const Earlier& shown) {
   if (KESTREL_TRY(kind_at(disk_, path_)).value_or(disk::Kind::link) == disk::Kind::link) return {};
   if (KESTREL_TRY(ability()) == Ability::exchanges) return adopt(shown);
-  if (shown.top != path_ || KESTREL_TRY(inspect::own_log(disk_, path_))) return {};
+  if (shown.top != path_) return {};
+  if (KESTREL_TRY(ability()) == Ability::none) {  // programs find it by the links folder even while it cannot move
+    const Pointer meanwhile{{.folder = context_.config.out, .top = path_}, context_.config.links, false};
+    KESTREL_TRY(meanwhile.aim(disk_));
+    KESTREL_TRY(records::note_links_folder(disk_, context_.config.state, meanwhile.links));
+    std::ignore = meanwhile.make_fixed_link(disk_);  // point_at() says if something else has the name
+  }
+  if (KESTREL_TRY(inspect::own_log(disk_, path_))) return {};
   return holding_hook(false, [&]() -> Status {
     KESTREL_TRY(wait(""));
     const Home home = KESTREL_TRY(make_way_out(shown));

@@ -15,7 +15,8 @@ namespace {
 
 constexpr std::string_view kMountPoint = "mount-point", kVersions = "versions", kDrivePrefix = "drive-",
                            kCleared = "cleared@", kTrees = "trees";
-constexpr std::uint64_t kIsSerial = 1ULL << 63;
+// A marked drive's number has this bit if its low half is from the drive's serial number.
+constexpr std::uint64_t kIsSerial = 1ULL << 63, kLowHalf = 0xffff'ffff;
 
 // Names an empty file in the note, and on a drive that needs a mark.
 std::string mark_name(std::uint64_t drive) { return fmt::format("{}{:016x}", kDrivePrefix, drive); }
@@ -123,8 +124,9 @@ std::vector<std::string> FormerDrives::mount_points() const {
 }
 
 bool FormerDrives::is_drive(std::uint64_t drive, const std::string& out, const std::string& mount_point) const {
-  if (const std::uint64_t serial = serial_number(disk_, mount_point); (serial & drive & kIsSerial) != 0)
-    return serial == drive;
+  // A copy of the folder has the mark, and a copy of a blank drive has the serial number. So neither is enough.
+  const std::uint64_t serial = serial_number(disk_, mount_point);
+  if ((serial & drive & kIsSerial) != 0 && ((serial ^ drive) & kLowHalf) != 0) return false;
   return drive == own_number(disk_, mount_point) || disk_.stat(disk::join(paths::workshop(out), mark_name(drive)));
 }
 
@@ -144,12 +146,11 @@ bool FormerDrives::is_mounted(const std::string& note, const std::string& out) c
 
 std::uint64_t FormerDrives::identify(const std::string& out, const std::string& mount_point, std::uint64_t last) {
   if (const std::uint64_t own = own_number(disk_, mount_point); own != 0) return own;
-  std::uint64_t drive = last != 0 && is_drive(last, out, mount_point) ? last : serial_number(disk_, mount_point);
-  if (drive == 0)
-    drive = (last + static_cast<std::uint64_t>(disk_.stat(paths::running(state_)).value_or(disk::Stat{}).changed_ns)) &
-            ~kIsSerial;
-  const std::string mark = disk::join(paths::workshop(out), mark_name(drive));
-  return disk_.stat(mark) || disk::replace_file(disk_, mark, ByteView{}) || (drive & kIsSerial) != 0 ? drive : 0;
+  if (last != 0 && is_drive(last, out, mount_point)) return last;
+  const std::int64_t started_ns = disk_.stat(paths::running(state_)).value_or(disk::Stat{}).changed_ns;
+  const std::uint64_t fresh = ((last >> 32) + static_cast<std::uint64_t>(started_ns | 1)) << 32 & ~kIsSerial;
+  const std::uint64_t drive = fresh | (serial_number(disk_, mount_point) & (kIsSerial | kLowHalf));
+  return disk::replace_file(disk_, disk::join(paths::workshop(out), mark_name(drive)), ByteView{}) ? drive : 0;
 }
 
 Status FormerDrives::add(const std::string& out, const std::string& mount_point, std::uint64_t drive,

@@ -9,12 +9,15 @@
 namespace kestrel::records {
 namespace {
 
+constexpr std::uint64_t kPathBytesMax = 4096;
+
+std::string last_note(const std::string& state) { return disk::join(state, "last-links"); }
+
 // Each note is named after the hash of the path that it holds.
 std::string notes_folder(const std::string& state) { return disk::join(state, "links-folders"); }
 
 // The default one needs no note.
 Result<std::vector<std::string>> read_links_folders(disk::FileSystem& disk, const std::string& state) {
-  constexpr std::uint64_t kPathBytesMax = 4096;
   std::vector<std::string> folders{default_links(state)};
   if (!KESTREL_TRY(exists(disk, notes_folder(state)))) return folders;
   for (const disk::Entry& note : KESTREL_TRY(disk.list(notes_folder(state)))) {
@@ -42,6 +45,15 @@ Status note_links_folder(disk::FileSystem& disk, const std::string& state, const
   if (links == default_links(state) || KESTREL_TRY(exists(disk, note))) return {};
   KESTREL_TRY(disk::make_own_folder(disk, state, notes_folder(state)));
   return disk::replace_file(disk, note, as_bytes(links));
+}
+
+std::string read_last_links(disk::FileSystem& disk, const std::string& state) {
+  const Result<Bytes> path = disk::read_file(disk, last_note(state), kPathBytesMax);
+  return path && as_text(*path).starts_with('/') ? std::string(as_text(*path)) : default_links(state);
+}
+
+Status note_last_links(disk::FileSystem& disk, const std::string& state, const std::string& links) {
+  return links == read_last_links(disk, state) ? Status{} : disk::replace_file(disk, last_note(state), as_bytes(links));
 }
 
 Result<std::vector<std::string>> list_saved_over_links(disk::FileSystem& disk, const std::string& state,

@@ -565,7 +565,9 @@ Status remember(disk::FileSystem& disk, const ImportRequest& request, std::span<
 
 // A store finds such a version by itself, and hides it.
 Status hide_unrecorded(disk::FileSystem& disk, const ImportRequest& request, const trust::Records& trust) {
-  const auto heads = store::read_retired_heads(disk, config_for(request, ""), trust);
+  if (trust.retired().empty()) return {};
+  auto heads = store::read_shown_heads(disk, config_for(request, ""));
+  if (heads) std::erase_if(*heads, [&](const auto& head) { return head.validity(trust) != trust::Validity::retired; });
   for (const bundle::SignedHead& head : heads.value_or(std::vector<bundle::SignedHead>{})) {
     if (records::read_saved_ledger(disk, request.state, to_hex(head.id()))) continue;
     Inbox inbox(request);
