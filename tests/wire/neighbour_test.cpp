@@ -59,7 +59,7 @@ TEST(Marks, ASegmentThatBecomesHeldIsNoLongerStartedOrClaimed) {
 TEST(SiteMessage, KeepsItsCandidatesAndRoundsTheirAgesUp) {
   const Candidate candidate{{7}, link::Address::v4(0x0a000001, 7400), 40, kStart - 120ms};
   Bytes bytes = SiteMessage{SiteMessage::Kind::redirect, {candidate}}.encode(kStart);
-  EXPECT_EQ(bytes.size(), 54);
+  EXPECT_EQ(bytes.size(), 55);
   EXPECT_EQ(bytes[0], 0x41);
   const SiteMessage read = SiteMessage::parse(kStart, bytes).value();
   const Candidate& again = read.candidates.at(0);

@@ -187,6 +187,18 @@ void sites_serve_each_other_when_the_source_can_feed_only_one(Run& run) {
   run.at_most("copies", result["site_copies_max"], 1.15);
 }
 
+// Each team's own link is no limit, and the source can feed only one.
+void several_gateways_share_the_work_where_each_laptops_radio_is_the_limit(Run& run) {
+  constexpr LinkSpec kRadio{.up_mbit = 3, .down_mbit = 3, .delay_ms = 3, .loss_percent = 30};
+  Scenario scenario{.bundle = {.bytes = 8'000'000}};
+  scenario.add_hosts(1, {.role = Role::source, .link = {.up_mbit = 5, .down_mbit = 5, .delay_ms = 15}});
+  for (std::uint32_t team = 1; team <= 4; ++team) {
+    scenario.sites.push_back({.name = "team" + std::to_string(team), .link = {.delay_ms = 15}});
+    scenario.add_hosts(4, {.group = scenario.sites.back().name, .site = team, .link = kRadio});
+  }
+  run.at_most("over_bound", run.finish(scenario)["last_over_bound"], 1.45);
+}
+
 // The camp's members have filled the sources' places, so the newcomer is referred to them. Its own link needs 5 s, and
 // a copy through the camp's uplink 24.
 void a_peer_on_its_own_finds_the_sources_among_a_camps_members(Run& run) {
@@ -283,6 +295,7 @@ void add_site_cases(Cases& cases) {
   cases.push_back({"sites/slow_parents", members_keep_up_with_a_gateway_that_has_slow_parents_too});
   cases.push_back({"sites/capped", members_that_are_capped_and_lossy_alike_leave_the_link_to_one});
   cases.push_back({"sites/loner", a_peer_on_its_own_finds_the_sources_among_a_camps_members});
+  cases.push_back({"sites/wide", several_gateways_share_the_work_where_each_laptops_radio_is_the_limit});
   cases.push_back({"sites/outsider", only_the_gateway_serves_an_outsider_that_has_just_connected});
   cases.push_back({"sites/no_broadcasts", [](Run& run) { a_site_forms_behind_a_nat_without_broadcasts(run, true); }});
   cases.push_back({"sites/nor_label", [](Run& run) { a_site_forms_behind_a_nat_without_broadcasts(run, false); }});

@@ -533,7 +533,9 @@ void Swarm::keep_house(Time now) {
                                             .uplink_found = uploader_.admission().has_met_limit(true),
                                             .cast = casts_.part_inside(now),
                                             .casting = casts_.casting(),
-                                            .hears_caster = casts_.hears_caster(now)}));
+                                            .hears_caster = casts_.hears_caster(now),
+                                            .batch_rate = uploader_.admission().outlet(true).link(),
+                                            .served = uploader_.admission().outlet(false).arrived_bytes()}));
   if (casts_.part_inside(now) != site::InCast::none) targets_.on_cast(now);
   if (now - targeted_at_ >= kTargetEvery)
     targets_.review(targeted_at_ = now), patching_.review(now), review_search(now);

@@ -6,12 +6,16 @@ namespace kestrel::site {
 namespace {
 
 using wire::Candidate;
+using wire::Help;
+using wire::SiteMessage;
 
 // Candidates hear each other directly, so they need less time than other members to tell that one has gone.
-constexpr Duration kTakeOverAfter = 1500ms, kForgetAfter = wire::SiteMessage::kAgeMax;
+constexpr Duration kTakeOverAfter = 1500ms, kForgetAfter = SiteMessage::kAgeMax;
 constexpr Duration kElectionTime = 120ms, kDisplaceAfter = 1s;  // the second for a gateway that is feeding the site
 // Scores count quarters of a doubling. A member keeps its place until another is clearly faster.
 constexpr double kScoreSteps = 4, kGatewayBonus = 8, kCandidateBonus = 3;
+constexpr double kDeputySlack =
+    11;  // under the gateway's score. What a far slower member fetched would be slow to leave it
 constexpr double kDefeatCost = 6;  // so that the next challenge is another member's
 constexpr int kDefeatsMax = 2;
 constexpr std::size_t kFallenMax = 16;
@@ -29,6 +33,18 @@ bool Election::is_candidate(const link::PeerId& peer) const {
   return std::ranges::find(best_, peer, &Candidate::id) != best_.end();
 }
 
+std::span<const Candidate> Election::gateways() const {
+  const auto is_fit = [&](const Candidate& c) {
+    return &c == best_.data() || (help() != Help::none && c.score + kDeputySlack >= best_.front().score);
+  };
+  return {best_.begin(), std::ranges::find_if_not(best_, is_fit)};
+}
+
+bool Election::is_deputy() const {
+  const auto all = gateways();
+  return !all.empty() && std::ranges::count(all.subspan(1), own_id_, &Candidate::id) > 0;
+}
+
 bool Election::hear(Time now, const link::PeerId& member, std::span<const Candidate> list) {
   for (const Candidate& candidate : list) {
     if (candidate.id != own_id_ && now - candidate.alive_at < kForgetAfter) consider(candidate);
@@ -44,6 +60,7 @@ bool Election::hear(Time now, const link::PeerId& member, std::span<const Candid
 void Election::consider(const Candidate& candidate) {
   const auto known = std::ranges::find(best_, candidate.id, &Candidate::id);
   const bool is_new = known == best_.end();
+  const Help help_before = help();
   if (is_new) {
     // An old score would otherwise come back from others' lists, and keep a live member from watching the gateway.
     const auto is_later = [&](const Candidate& c) { return c.id == candidate.id && c.alive_at > candidate.alive_at; };
@@ -51,16 +68,17 @@ void Election::consider(const Candidate& candidate) {
     best_.push_back(candidate);
   } else if (candidate.alive_at > known->alive_at) {
     const link::Address address = candidate.address.is_unicast() ? candidate.address : known->address;
-    *known = {candidate.id, address, candidate.score, candidate.alive_at, candidate.wins};
+    *known = candidate;
+    known->address = address;
   }
   std::ranges::sort(best_, std::greater{}, [](const Candidate& c) { return std::tie(c.wins, c.score, c.id); });
-  if (best_.size() > wire::SiteMessage::kCandidatesMax) {
+  while (best_.size() > (help() == Help::none ? SiteMessage::kCandidatesUsual : SiteMessage::kCandidatesMax)) {
     std::erase_if(fallen_, [&](const Candidate& c) { return c.id == best_.back().id; });
     if (fallen_.size() == kFallenMax) fallen_.erase(fallen_.begin());
     fallen_.push_back(best_.back());
     best_.pop_back();
   }
-  changed_ |= is_new && best_.front().id == candidate.id;
+  changed_ |= best_.front().id == candidate.id && (is_new || help() != help_before);
 }
 
 void Election::assume_office(Time now) {
@@ -112,7 +130,7 @@ void Election::stand(Time now, const Standing& standing, const IsNeighbour& is_n
     had_rematch_ = true;
   }
   had_rematch_ &= standing.eligible;
-  if (standing.eligible) consider({own_id_, {}, score(standing, for_hearing), now, wins_});
+  if (standing.eligible) consider({own_id_, {}, score(standing, for_hearing), now, wins_, standing.help});
   if (is_candidate(own_id_)) candidate_at_ = now;
   candidate_since_ = now - candidate_at_ < kTakeOverAfter / 2 ? std::min(candidate_since_, now) : kNever;
 

@@ -3,7 +3,7 @@
 // Members that could fetch from outside are candidates, ranked by how fast they can send and how well they
 // hear. One that has proved a better
 // way in than the gateway goes before them all. Everyone passes on the best few that it has lately heard of, so all
-// agree on them. The first is the gateway, and the others watch it.
+// agree on them. The first is the gateway, and the others watch it, or help it if it asks.
 #pragma once
 
 #include <functional>
@@ -23,7 +23,8 @@ class Election {
     double intake;       // and at which it is fetching from outside
     Time fed_inside_at;  // its latest useful packet from a member
     wire::Neighbour::Hearing hearing{};
-    bool stranded = false;  // it gets nothing, and no outsider answers it. Any other candidate goes first
+    bool stranded = false;               // it gets nothing, and no outsider answers it. Any other candidate goes first
+    wire::Help help = wire::Help::none;  // that it would need as the gateway
   };
   using IsNeighbour = std::function<bool(const link::PeerId&)>;
 
@@ -50,6 +51,10 @@ class Election {
   [[nodiscard]] bool is_candidate(const link::PeerId& peer) const;
   [[nodiscard]] bool is_runner_up() const { return best_.size() > 1 && best_[1].id == own_id_; }
   [[nodiscard]] bool is_gateway() const { return gateway_; }
+  // The first candidate, and its deputies.
+  [[nodiscard]] std::span<const wire::Candidate> gateways() const;
+  [[nodiscard]] wire::Help help() const { return best_.empty() ? wire::Help::none : best_.front().help; }
+  [[nodiscard]] bool is_deputy() const;
 
  private:
   void consider(const wire::Candidate& candidate);

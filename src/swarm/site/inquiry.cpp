@@ -42,7 +42,7 @@ std::vector<wire::Candidate> Inquiry::answer(Time now, const wire::Neighbour& as
   std::ranges::stable_sort(left, {}, [&](const wire::Neighbour* one) {
     return std::chrono::abs(one->path().rtt_best() - asker.path().rtt_best());
   });
-  while (!left.empty() && named.size() < wire::SiteMessage::kCandidatesMax) name(one_of_first(left, random));
+  while (!left.empty() && named.size() < wire::SiteMessage::kCandidatesUsual) name(one_of_first(left, random));
   return named;
 }
 

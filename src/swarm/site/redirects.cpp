@@ -111,8 +111,9 @@ void Site::decide_redirect(Time now, Member& member) {
 
 bool Site::is_sheltered(Time now) const {
   const std::vector<Candidate>& best = election_.candidates();
-  return wanting_ && !election_.is_gateway() && !trials_.trying() && (shares_link() || now < alone_from_) &&
-         !best.empty() && best.front().id != own_id_;
+  const bool serves = election_.is_gateway() || (election_.help() == wire::Help::serving && election_.is_deputy());
+  return wanting_ && !serves && !trials_.trying() && (shares_link() || now < alone_from_) && !best.empty() &&
+         best.front().id != own_id_;
 }
 
 void Site::redirect(Time now) {
@@ -122,7 +123,9 @@ void Site::redirect(Time now) {
     wire::Neighbour& neighbour = *member.neighbour;
     if (!sheltered || member.near || !neighbour.wants_news() || now < member.redirect_at) continue;
     member.redirect_at = now + std::min(kRedirectGapMax, kRedirectGapFirst * ++member.redirects_sent);
-    const std::vector<Candidate> gateway = shared_with(neighbour.remote(), {election_.candidates().front()});
+    const auto all =
+        election_.gateways().first(election_.help() == wire::Help::serving ? election_.gateways().size() : 1);
+    const std::vector<Candidate> gateway = shared_with(neighbour.remote(), {all[neighbour.remote().salt % all.size()]});
     neighbour.send(now, SiteMessage{SiteMessage::Kind::redirect, gateway}.encode(now));
   }
 }

@@ -1,5 +1,7 @@
 #include "swarm/site/site.hpp"
 
+#include <ranges>
+
 #include "net/rate/loss.hpp"
 #include "swarm/wire/fields.hpp"
 
@@ -41,7 +43,8 @@ std::vector<Candidate> Site::shared_with(const link::Remote& remote, std::vector
 }
 
 Reach Site::reach(Time now) const {
-  const bool fetches = shares_link() ? election_.is_gateway() || challenges_.running() : now >= alone_from_;
+  const bool fetches =
+      shares_link() ? election_.is_gateway() || election_.is_deputy() || challenges_.running() : now >= alone_from_;
   if (!fetches) return trials_.trying() ? Reach::copies : Reach::inside;
   return trials_.trying() || !shares_link() ? Reach::anywhere : Reach::one_copy;
 }
@@ -57,7 +60,7 @@ void Site::on_fallen_behind(Time now) {
 }
 
 void Site::on_claimed() {
-  if (election_.is_gateway()) return;
+  if (election_.is_gateway() && election_.gateways().size() < 2) return;
   for (Member& member : members_) {
     if (member.near && is_candidate(member.neighbour->remote().id)) member.neighbour->report_soon(1);
   }
@@ -217,6 +220,13 @@ void Site::gossip(Time now) {
   for (const Candidate& candidate : election_.candidates()) {
     if (involved && candidate.address.is_unicast()) outputs_.seek(now, candidate.id, candidate.address);
   }
+  // The first few watch each other. Further deputies hear of the rest from the gateway.
+  const auto watches = [&](const link::PeerId& peer) {
+    const auto first = election_.candidates() | std::views::take(SiteMessage::kCandidatesUsual);
+    const auto is_first = [&](const link::PeerId& id) { return std::ranges::count(first, id, &Candidate::id) > 0; };
+    return is_candidate(peer) &&
+           (leads() || is_leader(peer) || !is_candidate(own_id_) || (is_first(peer) && is_first(own_id_)));
+  };
   std::uint64_t left = inside_;
   std::uint64_t wanted = election_.take_change() ? kNewsFanOut : 1;
   if (hears_lists()) wanted = 0;
@@ -225,7 +235,7 @@ void Site::gossip(Time now) {
     assert(left > 0);
     const bool drawn = random_.below(left--) < wanted;
     wanted -= drawn ? 1 : 0;
-    if (drawn || (involved && is_candidate(member.neighbour->remote().id))) send_list(now, *member.neighbour);
+    if (drawn || (involved && watches(member.neighbour->remote().id))) send_list(now, *member.neighbour);
   }
   gossiped_at_ = now;
 }
@@ -403,15 +413,18 @@ Time Site::poll(Time now, const Demand& demand) {
   measure_uplink(now, demand, elapsed);
   defers_ = defers_to_caster(now, demand);
   challenge(now, demand, elapsed);
+  workload_.review({intake_, demand.batch_rate, demand.loss, demand.served, election_.help()}, elapsed);
   const double ample = std::max(kProbedRateMax, kAmpleUplink * (intake_.far + intake_.near));
   // Where there is a cast, an uplink need carry only one copy, whatever unicast has measured.
   const bool could_cast = demand.cast == InCast::casts || (demand.cast != InCast::none && uplink_ > intake_.near / 2);
-  // No other member would get more of a channel than the gateway does.
-  const double channel = std::min(demand.channel, relay_cap());
+  // No other member would get more of a channel than the gateway does, nor of its own uplink once it served outsiders
+  // too.
+  const double whole_uplink = election_.help() == wire::Help::none ? 0 : workload_.uplink();
+  const double channel = std::min(std::max(demand.channel, whole_uplink), relay_cap());
   const double useful_uplink = could_cast ? ample : std::min(std::max(uplink_, channel), ample);
   election_.stand(now,
                   {wanting_ && inside_ > 0 && met_outside_ && !defers_, useful_uplink, intake_.far, fed_inside_at_,
-                   hearing_, is_stranded(now)},
+                   hearing_, is_stranded(now), demand.cast == InCast::none ? workload_.help() : wire::Help::none},
                   [&](const link::PeerId& peer) { return find(peer) != nullptr; });
   try_outside(now, demand, elapsed);
   redirect(now);

@@ -1,4 +1,4 @@
-// Keeps a site's shared link to one copy: one member, its gateway, fetches from outside, and the rest fetch inside.
+// Keeps a site's shared link to one copy: its gateway and any deputies fetch from outside, and the rest fetch inside.
 // See docs/internals/formats/site.md.
 #pragma once
 
@@ -12,6 +12,7 @@
 #include "swarm/site/probes.hpp"
 #include "swarm/site/standby.hpp"
 #include "swarm/site/trials.hpp"
+#include "swarm/site/workload.hpp"
 #include "swarm/wire/neighbour.hpp"
 
 namespace kestrel::site {
@@ -46,6 +47,8 @@ class Site {
     InCast cast = InCast::none;
     std::optional<Casting> casting;
     bool hears_caster = false;  // another member, which is casting
+    double batch_rate = 0;      // of what it sends inside the site
+    double served = 0;          // the bytes that outsiders have had of it so far
   };
 
   Site(const link::PeerId& own_id, std::string label, const Caps& caps, Random& random, Outputs& outputs)
@@ -168,6 +171,7 @@ class Site {
   std::vector<link::ConnectionId> nearest_;  // outsiders, while it inquires
   Duration nearest_within_{};
   Time supplied_at_ = kNever;  // or when it began to fetch from outside
+  Workload workload_;
   Trials trials_;
   Standby standby_;
   Challenges challenges_;

@@ -27,6 +27,7 @@ Bytes SiteMessage::encode(Time now) const {
     out.u8(candidate.score);
     out.u8(static_cast<std::uint8_t>(std::min<Duration>(now - candidate.alive_at + kAgeUnit, kAgeMax) / kAgeUnit));
     out.u8(candidate.wins);
+    out.u8(static_cast<std::uint8_t>(candidate.help));
   }
   return message;
 }
@@ -39,8 +40,13 @@ std::optional<SiteMessage> SiteMessage::parse(Time sent_at, ByteView message) {
     if (first == first_byte_of(kind)) parsed.kind = kind;
   }
   while (in.left() > 0 && parsed.candidates.size() < kCandidatesMax) {
-    parsed.candidates.push_back(
-        {in.array<32>(), {in.array<16>(), in.fixed<std::uint16_t>()}, in.u8(), sent_at - in.u8() * kAgeUnit, in.u8()});
+    parsed.candidates.push_back({in.array<32>(),
+                                 {in.array<16>(), in.fixed<std::uint16_t>()},
+                                 in.u8(),
+                                 sent_at - in.u8() * kAgeUnit,
+                                 in.u8(),
+                                 static_cast<Help>(in.u8())});
+    if (parsed.candidates.back().help > Help::serving) return std::nullopt;
   }
   return in.done() ? std::optional(std::move(parsed)) : std::nullopt;
 }

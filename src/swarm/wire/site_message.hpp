@@ -5,17 +5,22 @@
 
 namespace kestrel::wire {
 
+// What the next candidates do beside a gateway, as its deputies. Those that serve outsiders fetch too.
+enum class Help : std::uint8_t { none, fetching, serving };
+
 // A member that could be its site's gateway.
 struct Candidate {
   link::PeerId id;
   link::Address address;  // zero if the sender knows none that the receiver could use
   std::uint8_t score;
   Time alive_at;
-  std::uint8_t wins = 0;  // one more than the gateway that it has beaten had. They count before the score
+  std::uint8_t wins = 0;   // one more than the gateway that it has beaten had. They count before the score
+  Help help = Help::none;  // that it needs, if it is the gateway
 };
 
 struct SiteMessage {
-  static constexpr std::size_t kCandidatesMax = 3;
+  static constexpr std::size_t kCandidatesMax = 6;
+  static constexpr std::size_t kCandidatesUsual = 3;  // more are listed only behind one that needs help
   static constexpr Duration kAgeMax = 6s;  // a candidate that has been silent for longer is said to be this old
   enum class Kind : std::uint8_t {
     list,      // to a member: the best candidates, best first

@@ -1,0 +1,28 @@
+#include "swarm/site/workload.hpp"
+
+#include "net/rate/filters.hpp"
+
+namespace kestrel::site {
+namespace {
+
+// Of what the uplink carries. Deputies serve outsiders only once the shared uplink has proved wide: on a thin one, each
+// would keep a queue of its own.
+constexpr double kBusyShare = 0.55, kServingShare = 0.4, kKeptShare = 0.3;
+constexpr double kUplinkMemorySeconds = 30;
+
+}  // namespace
+
+void Workload::review(const Reading& reading, double elapsed) {
+  using wire::Help;
+  // Other traffic spreads batches out, so the best of late counts.
+  uplink_ = std::max(reading.uplink, uplink_ * std::exp(-elapsed / kUplinkMemorySeconds));
+  rate::smooth(serving_, (reading.served - std::exchange(served_, reading.served)) / elapsed, elapsed, 1);
+  const double carries = uplink_ * (1 - reading.loss);
+  // With help, this peer's own part says nothing. What counts then is how fast the site is fed.
+  const bool busy = reading.given == Help::none ? uplink_ > 0 && reading.intake.far + serving_ > kBusyShare * carries
+                                                : reading.intake.far + reading.intake.near > kKeptShare * carries;
+  const bool serves_much = reading.given == Help::serving || serving_ > kServingShare * carries;
+  help_ = !busy ? Help::none : serves_much ? Help::serving : Help::fetching;
+}
+
+}  // namespace kestrel::site

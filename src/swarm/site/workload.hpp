@@ -1,0 +1,33 @@
+// Tells when a site is limited by its gateway's own uplink, and not by the link that its members share.
+//
+// A gateway passes on all that it fetches twice: to its site, and to other sites in return. Once that takes much of its
+// uplink, deputies must help. Only what has really arrived counts, since time slots and policers let a batch through a
+// thin link at any rate.
+#pragma once
+
+#include "swarm/site/sides.hpp"
+#include "swarm/wire/site_message.hpp"
+
+namespace kestrel::site {
+
+class Workload {
+ public:
+  struct Reading {
+    Sides<double> intake;  // the rates of useful packets
+    double uplink;         // the rate at which this peer's batches reach members, or zero
+    double loss;           // the share of packets
+    double served;         // the bytes that outsiders have had of this peer so far
+    wire::Help given;      // to the present gateway
+  };
+
+  void review(const Reading& reading, double elapsed);
+  // What this peer would need as the gateway.
+  [[nodiscard]] wire::Help help() const { return help_; }
+  [[nodiscard]] double uplink() const { return uplink_; }
+
+ private:
+  double uplink_ = 0, serving_ = 0, served_ = 0;
+  wire::Help help_ = wire::Help::none;
+};
+
+}  // namespace kestrel::site
