@@ -7,15 +7,6 @@
 #include "core/disk/files.hpp"
 
 namespace kestrel::bundle {
-namespace {
-
-// Compares part by part, as the entries are sorted.
-bool path_before(std::string_view a, std::string_view b) {
-  const auto rank = [](char c) { return c == '/' ? 0 : 1 + static_cast<unsigned char>(c); };
-  return std::ranges::lexicographical_compare(a, b, {}, rank, rank);
-}
-
-}  // namespace
 
 // `depth` is the parent's place in way_.
 Status Tree::check_place(const NewEntry& entry, std::size_t depth) const {
@@ -105,17 +96,21 @@ std::string Tree::target(std::uint32_t entry) const {
 }
 
 std::optional<std::uint32_t> Tree::find(std::string_view wanted) const {
-  const auto place = [&](const Entry& entry) { return static_cast<std::uint32_t>(&entry - entries_.data()); };
-  std::string joined;
-  const auto path_of = [&](const Entry& entry) -> std::string_view {
-    joined.clear();
-    write_path(place(entry), joined);
-    return joined;
-  };
-  const auto found =
-      std::ranges::partition_point(entries_, [&](const Entry& e) { return path_before(path_of(e), wanted); });
-  if (found == entries_.end() || path_of(*found) != wanted) return std::nullopt;
-  return place(*found);
+  if (entries_.empty() || wanted.ends_with('/')) return std::nullopt;
+  std::uint32_t folder = 0;
+  while (!wanted.empty()) {
+    const std::string_view name = wanted.substr(0, wanted.find('/'));
+    wanted.remove_prefix(std::min(name.size() + 1, wanted.size()));
+    const auto comes_before = [&](const Entry& entry) {
+      const Entry* above = &entry;
+      while (above->parent > folder) above = &entries_[above->parent];
+      return above->parent == folder && above->name < name;
+    };
+    const auto found = std::partition_point(entries_.begin() + folder + 1, entries_.end(), comes_before);
+    if (found == entries_.end() || found->parent != folder || found->name != name) return std::nullopt;
+    folder = static_cast<std::uint32_t>(found - entries_.begin());
+  }
+  return folder;
 }
 
 std::vector<Slice> Tree::slices(std::uint64_t offset, std::uint64_t size) const {

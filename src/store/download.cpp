@@ -48,7 +48,7 @@ Download::Download(const Context& context, Account& account, History& history, s
       location_(std::move(location)),
       scrubber_(context.disk, *location_),
       stager_(context, account, history, *location_, scrubber_, std::move(copies)),
-      installer_(context, account, history, *location_),
+      installer_(context, account, history, *location_, std::bind_front(&TreeWriter::linked, &stager_.files())),
       watcher_(context.disk, location_->index->tree, scrubber_.proof(), ledger_.path,
                [this] { return installer_.is_set_back(); }),
       put_back_(context.disk, *location_->index, ledger_.top()) {

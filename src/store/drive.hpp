@@ -78,6 +78,7 @@ class Drive final : public disk::FileSystem {
   Status sync_folder(const std::string& folder) override;
   Status sync_all(const std::string& folder) override;
   bool can_sync_all(const std::string& folder) override;
+  std::uint64_t unsynced_bytes() override { return disk_.unsynced_bytes(); }
   Result<disk::AccessList> access_list(const std::string& path) override {
     return in_time(path, &FileSystem::access_list, path);
   }

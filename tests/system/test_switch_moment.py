@@ -115,7 +115,6 @@ def test_a_program_that_is_held_up_between_the_link_and_the_file_keeps_its_rows(
     expect(rows_under(site.peer.out) == {"mine"}, "its log lies beside the new database")
 
 
-@known_bug("with SQLite before 3.39, a bundle's first database loses its rows if it is made in the instant of a switch")
 def test_a_bundles_first_database_keeps_its_rows_if_it_is_made_in_that_moment(fleet, barrier):
     site = Site(fleet, under=barrier.under())
     site.signed.unlink()
@@ -126,11 +125,13 @@ def test_a_bundles_first_database_keeps_its_rows_if_it_is_made_in_that_moment(fl
         clerk = Program(site.database, old=True)
         clerk.run("create table note(text)")
         clerk.run("pragma journal_mode=wal")
-    site.peer.wait_for("complete", version=3)
-    site.peer.stop()
+    site.wait_until_held(next(site.peer.out.glob(f"_versions/maps/2-*/maps/{site.database.name}")))
+    wait_until(lambda: os.path.lexists(site.name))
     clerk("mine")
     clerk.kill()
-    expect(rows_under(site.peer.out) == {"mine"}, "its log lies beside the new database")
+    site.peer.wait_for("complete", version=3)
+    site.peer.stop()
+    assert rows_under(site.peer.out) == {"mine"}
 
 
 @pytest.mark.parametrize("bundle", ["no database", "one file", "the wait is off"])

@@ -35,9 +35,8 @@ enum class Direct : std::uint8_t {
   has_no_medium,   // tmpfs
 };
 
-Direct direct_reads_of(int fd) {
-  struct statx found {};
-  if (::statx(fd, "", AT_EMPTY_PATH, STATX_DIOALIGN, &found) == 0 && (found.stx_mask & STATX_DIOALIGN) != 0) {
+Direct direct_reads_of(int fd, const struct statx& found) {
+  if ((found.stx_mask & STATX_DIOALIGN) != 0) {
     if (found.stx_dio_offset_align == 0) return Direct::may_read_cache;
     if (std::max(found.stx_dio_offset_align, found.stx_dio_mem_align) <= kBlockBytes) return Direct::reads_medium;
   }
@@ -59,14 +58,12 @@ struct Extent {
 // Linux dates a file when a write begins, so a read that overtook the write would pass bytes that then change unseen.
 // A write holds the file's lock, and these calls do nothing but wait for that. See waiting-out-writes.md in the
 // journal.
-void wait_out_writes(int fd) {
-  struct stat found {};
-  if (::fstat(fd, &found) < 0) return;
+void wait_out_writes(int fd, const struct statx& found) {
   // This works on a read-only mount too, but not on FAT, and it shares the lock with a direct write.
-  ::lseek(fd, found.st_size, SEEK_HOLE);
+  ::lseek(fd, static_cast<off_t>(found.stx_size), SEEK_HOLE);
   // This takes the whole lock on any file system, and then fails, since no attribute has such a name. It holds up other
   // readers, so it is spared where the last change was no write, as with every file that the store has dated.
-  if (found.st_mtim.tv_sec == found.st_ctim.tv_sec) ::fremovexattr(fd, "kestrel.none");
+  if (found.stx_mtime.tv_sec == found.stx_ctime.tv_sec) ::fremovexattr(fd, "kestrel.none");
 }
 
 // ---- Past the cache ----
@@ -89,10 +86,12 @@ class ReadQueue {
     }
     const long queued = std::max(::syscall(SYS_io_submit, context_, list.size(), list.data()), 0L);
     std::vector<std::int64_t> outcomes(static_cast<std::size_t>(queued));
-    for (long left = queued; left > 0; --left) {
-      io_event done{};
-      while (::syscall(SYS_io_getevents, context_, 1, 1, &done, nullptr) != 1) assert(errno == EINTR);
-      outcomes[done.data] = done.res;
+    std::array<io_event, disk::kRangesMax> events{};
+    for (long left = queued; left > 0;) {
+      const long count = std::max(::syscall(SYS_io_getevents, context_, left, left, events.data(), nullptr), 0L);
+      assert(count > 0 || errno == EINTR);
+      for (const io_event& done : std::span(events).first(count)) outcomes[done.data] = done.res;
+      left -= count;
     }
     return outcomes;
   }
@@ -137,9 +136,8 @@ std::uint8_t* aligned_buffer(std::size_t size) {
 }
 
 void set_direct(int fd, bool direct) {
-  const int flags = ::fcntl(fd, F_GETFL);
-  ::fcntl(fd, F_SETFL, direct ? flags | O_DIRECT : flags & ~O_DIRECT);
-}
+  ::fcntl(fd, F_SETFL, direct ? O_DIRECT : 0);
+}  // it has no other flag that counts
 
 // Leaves the cache as it is, for serving.
 std::vector<Result<std::size_t>> read_direct(const std::vector<OpenRange>& ranges) {
@@ -270,8 +268,10 @@ std::vector<Result<disk::ReadBack>> read_medium(std::span<const OpenRange> range
   for (std::size_t i = 0; i < ranges.size(); ++i) {
     const OpenRange& range = ranges[i];
     if (range.out.empty()) continue;
-    wait_out_writes(range.fd);
-    const Direct direct = direct_reads_of(range.fd);
+    struct statx found {};
+    ::statx(range.fd, "", AT_EMPTY_PATH, STATX_BASIC_STATS | STATX_DIOALIGN, &found);
+    wait_out_writes(range.fd, found);
+    const Direct direct = direct_reads_of(range.fd, found);
     if (direct == Direct::reads_medium) {
       direct_at.push_back(i);
     } else if (direct == Direct::has_no_medium) {

@@ -22,6 +22,7 @@
 #include <cstdio>
 #include <cstdlib>
 #include <cstring>
+#include <fstream>
 #include <thread>
 
 #include "app/host/access.hpp"
@@ -100,6 +101,10 @@ class PosixFile final : public disk::File {
   }
   Status allocate(std::uint64_t size) override {
     return check(::fallocate(fd_.get(), 0, 0, as_offset(size)), "take room for", path_);
+  }
+  std::uint64_t skip_hole(std::uint64_t offset) override {
+    if (const off_t data = ::lseek(fd_.get(), as_offset(offset), SEEK_DATA); data >= 0) return data;
+    return errno == ENXIO ? std::max(offset, stat().value_or(disk::Stat{}).size) : offset;
   }
   Status set_mode(std::uint32_t mode) override { return check(::fchmod(fd_.get(), mode), "set the mode of", path_); }
   Status sync() override { return check(::fsync(fd_.get()), "sync", path_); }
@@ -243,10 +248,19 @@ Result<Fd> open_folder(const std::string& path, int flags) {
   return fd;
 }
 
-bool lies_on(const std::string& path, std::span<const std::uint32_t> file_system_types) {
+std::uint32_t type_at(const std::string& path) {
   struct statfs found {};
-  return ::statfs(path.c_str(), &found) == 0 &&
-         std::ranges::count(file_system_types, static_cast<std::uint32_t>(found.f_type)) > 0;
+  return ::statfs(path.c_str(), &found) == 0 ? static_cast<std::uint32_t>(found.f_type) : 0;
+}
+
+bool is_among(std::uint32_t type, std::initializer_list<std::uint32_t> types) {
+  return std::ranges::count(types, type) > 0;
+}
+
+bool may_be_modeless(std::uint32_t type) {
+  constexpr std::uint32_t kNtfs = 0x5346544e, kNtfs3 = 0x7366746e;  // which <linux/magic.h> leaves out
+  return is_among(type, {MSDOS_SUPER_MAGIC, EXFAT_SUPER_MAGIC, kNtfs, kNtfs3, FUSE_SUPER_MAGIC, CIFS_SUPER_MAGIC,
+                         SMB2_SUPER_MAGIC});
 }
 
 // What openat2 does in one call, for kernels before 5.6 and for sandboxes that hide it.
@@ -273,10 +287,17 @@ Result<std::unique_ptr<disk::File>> PosixFileSystem::open_beneath(const std::str
                                                                   const std::string& relative, Access access) {
   if (relative.empty()) return open(folder, access);
   const std::string path = disk::join(folder, relative);
+  const auto open_from = [&](int start, const std::string& rest, std::uint64_t limits) {
+    open_how how{static_cast<unsigned>(flags_for(access)), mode_for(access), RESOLVE_NO_SYMLINKS | limits};
+    return open_past_leases(
+        [&] { return static_cast<int>(::syscall(SYS_openat2, start, rest.c_str(), &how, sizeof how)); });
+  };
+  // Mostly the folder's own path has no link either, and then one call will do.
+  if (!relative.starts_with('/') && relative.find("..") == std::string::npos) {
+    if (Fd fd = open_from(AT_FDCWD, path, 0); fd || errno == EWOULDBLOCK) return adopt(std::move(fd), path, access);
+  }
   Fd root = KESTREL_TRY(open_folder(folder, O_PATH));
-  open_how how{static_cast<unsigned>(flags_for(access)), mode_for(access), RESOLVE_BENEATH | RESOLVE_NO_SYMLINKS};
-  Fd fd = open_past_leases(
-      [&] { return static_cast<int>(::syscall(SYS_openat2, root.get(), relative.c_str(), &how, sizeof how)); });
+  Fd fd = open_from(root.get(), relative, RESOLVE_BENEATH);
   if (!fd && (errno == ENOSYS || errno == EPERM)) fd = open_step_by_step(std::move(root), relative, access);
   return adopt(std::move(fd), path, access);
 }
@@ -295,7 +316,7 @@ Result<disk::Stat> PosixFileSystem::stat(const std::string& path) {
 }
 
 std::int64_t PosixFileSystem::born_ns(const std::string& path) {
-  if (lies_on(path, std::array<std::uint32_t, 1>{OVERLAYFS_SUPER_MAGIC})) return 0;  // a first change makes it anew
+  if (type_at(path) == OVERLAYFS_SUPER_MAGIC) return 0;  // a first change makes it anew
   struct statx found {};
   const bool answered = ::statx(AT_FDCWD, path.c_str(), AT_SYMLINK_NOFOLLOW, STATX_BTIME, &found) == 0;
   if (!answered || (found.stx_mask & STATX_BTIME) == 0) return 0;
@@ -303,13 +324,13 @@ std::int64_t PosixFileSystem::born_ns(const std::string& path) {
 }
 
 std::uint64_t PosixFileSystem::identity(const std::string& path, const disk::Stat& found) {
+  const std::uint32_t type = type_at(path);
   // At its first change, a file that has several names in a lower layer becomes another.
-  if (lies_on(path, std::array<std::uint32_t, 1>{OVERLAYFS_SUPER_MAGIC}))
-    return found.names > 1 && found.kind == Kind::file ? 0 : found.inode;
+  if (type == OVERLAYFS_SUPER_MAGIC) return found.names > 1 && found.kind == Kind::file ? 0 : found.inode;
   // A handle has the inode's generation. Those of FUSE and FAT change with the cache, or with the file's place.
   alignas(file_handle) std::array<std::uint8_t, sizeof(file_handle) + MAX_HANDLE_SZ> bytes{};
   auto* handle = new (bytes.data()) file_handle{MAX_HANDLE_SZ};
-  if (int mount = 0; may_lack_modes(path) || ::name_to_handle_at(AT_FDCWD, path.c_str(), handle, &mount, 0) < 0)
+  if (int mount = 0; may_be_modeless(type) || ::name_to_handle_at(AT_FDCWD, path.c_str(), handle, &mount, 0) < 0)
     return found.inode + static_cast<std::uint64_t>(born_ns(path));
   return Reader(crypto::sha256(bytes)).fixed<std::uint64_t>() | 1;
 }
@@ -359,9 +380,7 @@ Status PosixFileSystem::make_link(const std::string& path, const std::string& ta
 
 Status PosixFileSystem::make_hard_link(const std::string& path, const std::string& existing) {
   // A FUSE driver may give each name an inode of its own, so that a lease on one misses a writer of the other.
-  if (lies_on(existing, std::array<std::uint32_t, 1>{FUSE_SUPER_MAGIC})) {
-    return system_failure("make the hard link", path, EOPNOTSUPP);
-  }
+  if (type_at(existing) == FUSE_SUPER_MAGIC) return system_failure("make the hard link", path, EOPNOTSUPP);
   if (::linkat(AT_FDCWD, existing.c_str(), AT_FDCWD, path.c_str(), 0) == 0) return {};
   const bool lacking = errno == EPERM || errno == EMLINK || errno == ENOSYS;
   return system_failure("make the hard link", path, lacking ? EOPNOTSUPP : errno);
@@ -419,13 +438,18 @@ Status PosixFileSystem::sync_all(const std::string& folder) {
 
 bool PosixFileSystem::can_sync_all(const std::string& folder) {
   // FUSE does not pass syncfs on to its driver, and an overlay does not report the failed writes of the layer beneath.
-  constexpr std::array<std::uint32_t, 7> kKnown{EXT4_SUPER_MAGIC, XFS_SUPER_MAGIC,   BTRFS_SUPER_MAGIC,
-                                                F2FS_SUPER_MAGIC, MSDOS_SUPER_MAGIC, EXFAT_SUPER_MAGIC,
-                                                TMPFS_MAGIC};
   utsname system{};
   return ::uname(&system) == 0 &&
          ::strverscmp(std::data(system.release), "5.8") >= 0 &&  // which made it report failures
-         lies_on(folder, kKnown);
+         is_among(type_at(folder), {EXT4_SUPER_MAGIC, XFS_SUPER_MAGIC, BTRFS_SUPER_MAGIC, F2FS_SUPER_MAGIC,
+                                    MSDOS_SUPER_MAGIC, EXFAT_SUPER_MAGIC, TMPFS_MAGIC});
+}
+
+std::uint64_t PosixFileSystem::unsynced_bytes() {
+  std::ifstream memory("/proc/meminfo");
+  std::uint64_t kibibytes = 0;
+  for (std::string word; memory >> word && !(word == "Dirty:" && memory >> kibibytes);) continue;
+  return kibibytes << 10;
 }
 
 Result<disk::AccessList> PosixFileSystem::access_list(const std::string& path) { return read_access_list(path); }
@@ -469,7 +493,7 @@ std::uint64_t PosixFileSystem::mount_id(const std::string& path) {
 std::uint64_t PosixFileSystem::volume_id(const std::string& path) {
   if (may_lack_modes(path)) return volume_serial(path);
   struct statvfs found {};
-  const bool lasts = lies_on(path, std::array<std::uint32_t, 3>{EXT4_SUPER_MAGIC, BTRFS_SUPER_MAGIC, TMPFS_MAGIC});
+  const bool lasts = is_among(type_at(path), {EXT4_SUPER_MAGIC, BTRFS_SUPER_MAGIC, TMPFS_MAGIC});
   return lasts && ::statvfs(path.c_str(), &found) == 0 ? found.f_fsid : 0;
 }
 
@@ -479,16 +503,10 @@ bool PosixFileSystem::lacks_until_restart(std::uint32_t group) { return host::la
 
 std::uint32_t PosixFileSystem::creation_mask() { return host::creation_mask(); }
 
-bool PosixFileSystem::may_lack_modes(const std::string& path) {
-  constexpr std::uint32_t kNtfs = 0x5346544e, kNtfs3 = 0x7366746e;  // which <linux/magic.h> leaves out
-  constexpr std::array<std::uint32_t, 7> kKinds{MSDOS_SUPER_MAGIC, EXFAT_SUPER_MAGIC, kNtfs,           kNtfs3,
-                                                FUSE_SUPER_MAGIC,  CIFS_SUPER_MAGIC,  SMB2_SUPER_MAGIC};
-  return lies_on(path, kKinds);
-}
+bool PosixFileSystem::may_lack_modes(const std::string& path) { return may_be_modeless(type_at(path)); }
 
 bool PosixFileSystem::allocates_ahead(const std::string& path) {
-  constexpr std::array<std::uint32_t, 2> kKinds{XFS_SUPER_MAGIC, OVERLAYFS_SUPER_MAGIC};  // which may lie on XFS
-  return lies_on(path, kKinds);
+  return is_among(type_at(path), {XFS_SUPER_MAGIC, OVERLAYFS_SUPER_MAGIC});  // which may lie on XFS
 }
 
 std::string PosixFileSystem::boot_id() { return host::boot_id(); }
@@ -509,8 +527,8 @@ void PosixFileSystem::let_go(std::uint64_t device) {
 Result<disk::Space> PosixFileSystem::space(const std::string& folder) {
   struct statvfs found {};
   KESTREL_TRY(check(::statvfs(folder.c_str(), &found), "find the free space of", folder));
-  const auto is = [&](std::uint32_t type) { return lies_on(folder, std::array{type}); };
-  const std::uint64_t inode_bytes = is(F2FS_SUPER_MAGIC) ? found.f_frsize : is(XFS_SUPER_MAGIC) ? 512 : 0;
+  const std::uint32_t type = type_at(folder);
+  const std::uint64_t inode_bytes = type == F2FS_SUPER_MAGIC ? found.f_frsize : type == XFS_SUPER_MAGIC ? 512 : 0;
   // Some FUSE drivers give no figures, and Btrfs and FAT count no inodes.
   return disk::Space{.bytes = found.f_blocks == 0 ? UINT64_MAX : std::uint64_t{found.f_bavail} * found.f_frsize,
                      .inodes = found.f_files == 0 ? UINT64_MAX : found.f_favail,

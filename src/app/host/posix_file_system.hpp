@@ -35,6 +35,7 @@ class PosixFileSystem final : public disk::FileSystem {
   Status sync_folder(const std::string& folder) override;
   Status sync_all(const std::string& folder) override;
   bool can_sync_all(const std::string& folder) override;
+  std::uint64_t unsynced_bytes() override;
   Result<disk::AccessList> access_list(const std::string& path) override;
   Result<disk::AccessList> default_access_list(const std::string& folder) override;
   Status set_access_list(const std::string& path, const disk::AccessList& list) override;

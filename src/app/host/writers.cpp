@@ -22,6 +22,7 @@ using disk::Writers;
 // What the kernel knows of a file's writers.
 enum class Sight : std::uint8_t {
   all,
+  drive,    // all, but FUSE may give another spelling of the name an inode of its own
   handles,  // a mapping holds only the file beneath an overlay
   local,    // another machine may write it, or a program that has opened it by another name
   none,     // a network share also refuses a lease for want of its server's promise
@@ -61,7 +62,7 @@ Sight sight_of(int fd) {
     case FUSE_SUPER_MAGIC: {
       // The driver of a block device has it to itself, but may give each name of a file an inode of its own.
       struct stat file {};
-      return ::fstat(fd, &file) == 0 && major(file.st_dev) != 0 && file.st_nlink == 1 ? Sight::all : Sight::local;
+      return ::fstat(fd, &file) == 0 && major(file.st_dev) != 0 && file.st_nlink == 1 ? Sight::drive : Sight::local;
     }
     case NFS_SUPER_MAGIC:
     case CIFS_SUPER_MAGIC:
@@ -82,10 +83,8 @@ void forget_cached_size(int fd) {
 
 enum class Lease : std::uint8_t { granted, refused, unavailable };
 
-bool is_on_fuse_drive(int fd, Sight sight) { return sight == Sight::all && file_system_type(fd) == FUSE_SUPER_MAGIC; }
-
 Lease take_lease(int fd, Sight sight, int type = F_RDLCK) {
-  if (is_on_fuse_drive(fd, sight) && OpenFiles::recent()->is_open_as_spelt_otherwise(fd, type == F_RDLCK)) {
+  if (sight == Sight::drive && OpenFiles::recent()->is_open_as_spelt_otherwise(fd, type == F_RDLCK)) {
     forget_cached_size(fd);
     return Lease::refused;
   }
@@ -112,9 +111,9 @@ class Leases final : public disk::Barrier {
       const Sight sight = sight_of(fds_[file]);
       const Lease lease = take_lease(fds_[file], sight, type_);
       if (lease == Lease::granted) found_[file] = Writers::none;
-      if (type_ == F_RDLCK && is_on_fuse_drive(fds_[file], sight)) fuse_paths_[file] = path_of(fds_[file]);
+      if (type_ == F_RDLCK && sight == Sight::drive) fuse_paths_[file] = path_of(fds_[file]);
       // On a share, a lock may show a program of another machine.
-      if (lease != Lease::refused && (sight == Sight::all || !meets_lock(fds_[file], F_RDLCK))) continue;
+      if (lease != Lease::refused && (sight <= Sight::drive || !meets_lock(fds_[file], F_RDLCK))) continue;
       release();
       found_[file] = Writers::some;
       return;
@@ -161,8 +160,8 @@ Writers find_writers(int fd) {
   const Lease lease = take_lease(fd, sight);
   if (lease == Lease::refused) return Writers::some;
   if (lease == Lease::granted) ::fcntl(fd, F_SETLEASE, F_UNLCK);
-  const bool has_all_leases = lease == Lease::granted && sight == Sight::all;
-  if (has_all_leases && !(is_on_fuse_drive(fd, sight) && may_ignore_case(fd))) return Writers::none;
+  const bool has_all_leases = lease == Lease::granted && sight <= Sight::drive;
+  if (has_all_leases && !(sight == Sight::drive && may_ignore_case(fd))) return Writers::none;
   const auto table = OpenFiles::recent();
   // Only the table of the whole machine proves that no program has spelt the path otherwise.
   if (has_all_leases)

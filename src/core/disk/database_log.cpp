@@ -5,10 +5,13 @@
 namespace kestrel::disk {
 
 Result<Journal> journal_of(FileSystem& disk, const std::string& path) {
+  return journal_of(*KESTREL_TRY(disk.open(path, Access::read)));
+}
+
+Result<Journal> journal_of(File& file) {
   constexpr std::size_t kWriteVersionAt = 18;
   std::array<std::uint8_t, kWriteVersionAt + 1> first{};
-  const auto file = KESTREL_TRY(disk.open(path, Access::read));
-  KESTREL_TRY(file->read(0, first));
+  KESTREL_TRY(file.read(0, first));
   if (!as_text(first).starts_with("SQLite format 3")) return Journal::none;
   return first[kWriteVersionAt] == 2 ? Journal::write_ahead : Journal::rollback;
 }

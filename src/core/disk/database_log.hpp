@@ -13,6 +13,7 @@ constexpr std::array<std::string_view, 2> kLogSuffixes{"-wal", "-journal"};
 enum class Journal : std::uint8_t { none, rollback, write_ahead };
 // Which log a file's header asks for. `none` if it does not begin as an SQLite database does.
 Result<Journal> journal_of(FileSystem& disk, const std::string& path);
+Result<Journal> journal_of(File& file);
 
 // The name or path of the file that `name` would be the log of: "a.db" for "a.db-wal" and for "a.db-journal".
 std::optional<std::string> logged_file(std::string_view name);

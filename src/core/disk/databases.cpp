@@ -11,19 +11,19 @@ namespace {
 
 // An encrypted database has no header, and no log until its program first reads it. It has at least two pages, and even
 // its first bytes look random, which those of hardly any other format do.
-bool looks_encrypted(FileSystem& disk, const std::string& path, std::uint64_t size) {
+bool looks_encrypted(File& file, std::uint64_t size) {
   constexpr std::size_t kPageBytes = 1024, kValuesMin = 230;  // random bytes have 251 values, give or take 2
   if (size % kPageBytes != 0 || size < 2 * kPageBytes) return false;
   std::array<std::uint8_t, kPageBytes> first{};
-  const auto file = disk.open(path, Access::read);
-  return file && read_exactly(**file, 0, first) && std::set(first.begin(), first.end()).size() >= kValuesMin;
+  return read_exactly(file, 0, first) && std::set(first.begin(), first.end()).size() >= kValuesMin;
 }
 
 // All that shows of one that is still empty, or is encrypted and idle.
-bool has_database_name(std::string path) {
+bool has_database_name(std::string_view path) {
   constexpr std::array kEndings{".db", ".db3", ".s3db", ".sqlite", ".sqlite3", ".sqlitedb", ".gpkg", ".mbtiles"};
-  std::ranges::transform(path, path.begin(), [](unsigned char letter) { return std::tolower(letter); });
-  return std::ranges::any_of(kEndings, [&](std::string_view ending) { return path.ends_with(ending); });
+  std::string ending(path.substr(std::min(path.rfind('.'), path.size())));
+  std::ranges::transform(ending, ending.begin(), [](unsigned char letter) { return std::tolower(letter); });
+  return std::ranges::count(kEndings, ending) > 0;
 }
 
 // SQLite takes a file of one byte for an empty one.
@@ -31,9 +31,12 @@ bool is_blank(std::uint64_t size) { return size <= 1; }
 
 }  // namespace
 
-bool may_be_database(FileSystem& disk, const std::string& path, std::uint64_t size) {
-  return is_blank(size) || has_database_name(path) || journal_of(disk, path) != Journal::none ||
-         looks_encrypted(disk, path, size);
+bool is_database(File& file, std::string_view name) {
+  return has_database_name(name) || journal_of(file) != Journal::none;
+}
+
+bool may_be_database(File& file, std::string_view name, std::uint64_t size) {
+  return is_blank(size) || is_database(file, name) || looks_encrypted(file, size);
 }
 
 Status Databases::refresh() {
@@ -60,13 +63,14 @@ Status Databases::search_folders(std::vector<std::string> todo) {
     const auto entries = disk_.list(folder);
     if (!entries && entries.error().kind == Error::Kind::io) return tl::unexpected(entries.error());
     if (!entries) continue;
-    std::set<std::string> files;
+    std::set<std::string, std::less<>> files;
     for (const Entry& entry : *entries) {
-      std::string path = join(folder, entry.name);
-      if (entry.kind == Kind::file) files.insert(path);
-      if (entry.kind == Kind::folder && !folders_.contains(path)) todo.push_back(std::move(path));
+      if (entry.kind == Kind::file) files.insert(entry.name);
+      if (entry.kind == Kind::folder && !folders_.contains(join(folder, entry.name)))
+        todo.push_back(join(folder, entry.name));
     }
-    for (const std::string& path : files) examine(path, [&](const std::string& it) { return files.contains(it); });
+    const auto exists = [&](std::string_view path) { return files.contains(path.substr(path.rfind('/') + 1)); };
+    for (const std::string& name : files) examine(join(folder, name), exists);
   }
   return {};
 }
@@ -83,11 +87,13 @@ void Databases::examine(const std::string& path, const std::function<bool(const 
     found_[path] = false;
   } else {
     if (is_blank(stat->size)) empty_.insert(path);
+    const auto file = is_blank(stat->size) ? nullptr : disk_.open(path, Access::read).value_or(nullptr);
     // One that cannot be read may be a database too.
-    const Result<Journal> journal = is_blank(stat->size) ? Journal::none : journal_of(disk_, path);
-    if (journal != Journal::none || has_database_name(path)) found_[path] = journal == Journal::write_ahead;
-    if (journal == Journal::none && looks_encrypted(disk_, path, stat->size) && has_writer(disk_, path))
+    if (file ? is_database(*file, path) : !is_blank(stat->size) || has_database_name(path)) {
+      found_[path] = file && journal_of(*file) == Journal::write_ahead;
+    } else if (file && looks_encrypted(*file, stat->size) && file->writers() == Writers::some) {
       found_[path] = false;
+    }
   }
 }
 

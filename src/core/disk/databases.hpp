@@ -10,9 +10,11 @@
 
 namespace kestrel::disk {
 
-// Whether a file is blank, has a database's name or SQLite's header, or looks encrypted. Such a file must never have
-// two names: each would get a log of its own, and SQLite would apply each to the other's pages.
-bool may_be_database(FileSystem& disk, const std::string& path, std::uint64_t size);
+// Whether a file has a database's name or SQLite's header.
+bool is_database(File& file, std::string_view name);
+// Whether it is one, is blank, or looks encrypted. Such a file must never have two names: each would get a log of its
+// own, and SQLite would apply each to the other's pages.
+bool may_be_database(File& file, std::string_view name, std::uint64_t size);
 
 struct Database {
   std::string path;

@@ -125,6 +125,8 @@ class File {
   }
   // Whether it is known to take its whole size on the disk, as every file does where there are no holes.
   [[nodiscard]] virtual bool has_all_blocks() { return false; }
+  // The first offset from this one on that is not known to lie in a hole.
+  [[nodiscard]] virtual std::uint64_t skip_hole(std::uint64_t offset) { return offset; }
   virtual Status set_mode(std::uint32_t mode) = 0;
   virtual Status sync() = 0;
   virtual Result<Stat> stat() = 0;
@@ -255,6 +257,8 @@ class FileSystem {
   virtual Status sync_all(const std::string& folder) = 0;
   // Whether sync_all is known to do all that for `folder`.
   [[nodiscard]] virtual bool can_sync_all(const std::string& /*folder*/) { return false; }
+  // What all programs together have written and not yet synced, which sync_all may have to wait for.
+  [[nodiscard]] virtual std::uint64_t unsynced_bytes() { return 0; }
   // Closes what is kept open on a device that has been unmounted, which could otherwise not be mounted afresh.
   virtual void let_go(std::uint64_t /*device*/) {}
   // Whether something is mounted on `path`, so that what lies beneath it is really somewhere else.

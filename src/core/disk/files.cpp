@@ -18,9 +18,12 @@ Result<Value> persist(File& file, Result<Value> read, Again again) {
 }  // namespace
 
 std::string join(std::string_view folder, std::string_view name) {
-  std::string path(folder);
+  std::string path;
+  path.reserve(folder.size() + 1 + name.size());
+  path = folder;
   if (!name.empty() && !path.empty() && path.back() != '/') path += '/';
-  return path.append(name);
+  path += name;
+  return path;
 }
 
 std::string parent_of(std::string_view path) {
@@ -36,6 +39,26 @@ Result<bool> exists(FileSystem& disk, const std::string& path) {
   const auto found = disk.stat(path);
   if (found || means_absent(found.error())) return found.has_value();
   return tl::unexpected(found.error());
+}
+
+bool Walk::next() {
+  while (!todo_.empty()) {
+    path_ = std::move(todo_.back());
+    todo_.pop_back();
+    const Result<Stat> found = disk_.stat(path_);
+    if (!found) continue;
+    stat_ = *found;
+    if (stat_.kind != Kind::folder) return true;
+    for (const Entry& entry : disk_.list(path_).value_or(std::vector<Entry>{}))
+      todo_.push_back(join(path_, entry.name));
+    return true;
+  }
+  return false;
+}
+
+bool is_worth_syncing_all(FileSystem& disk, std::uint64_t syncs) {
+  constexpr std::uint64_t kBytesPerSync = 256 << 10;  // what a disk writes in the time of one flush
+  return syncs * kBytesPerSync >= disk.unsynced_bytes();
 }
 
 Status read_exactly(File& file, std::uint64_t offset, ByteSpan out) {

@@ -21,6 +21,25 @@ inline bool means_absent(const Error& error) {
 // Whether anything has that name. Fails only if the disk cannot tell.
 Result<bool> exists(FileSystem& disk, const std::string& path);
 
+// Goes through a name and all beneath it, and follows no link. What cannot be looked at is left out.
+class Walk {
+ public:
+  Walk(FileSystem& disk, std::string top) : disk_(disk), todo_{std::move(top)} {}
+  // Moves on to the next, if there is one.
+  bool next();
+  [[nodiscard]] const std::string& path() const { return path_; }
+  [[nodiscard]] const Stat& stat() const { return stat_; }
+
+ private:
+  FileSystem& disk_;
+  std::vector<std::string> todo_;
+  std::string path_;
+  Stat stat_;
+};
+
+// Whether one sync_all of a trusted kind is likely to be over sooner than this many syncs of files or folders.
+bool is_worth_syncing_all(FileSystem& disk, std::uint64_t syncs);
+
 // Fails with `damaged` if the file ends first.
 Status read_exactly(File& file, std::uint64_t offset, ByteSpan out);
 // Reads up to kRangesMax ranges from the medium, and tries again where that fails. A range fails with `damaged` if its

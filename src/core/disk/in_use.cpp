@@ -7,15 +7,8 @@
 namespace kestrel::disk {
 
 bool any_file(FileSystem& disk, const std::string& path, const FileTest& test) {
-  for (std::vector todo{path}; !todo.empty();) {
-    const std::string at = std::move(todo.back());
-    todo.pop_back();
-    const Stat stat = disk.stat(at).value_or(Stat{});
-    if (stat.kind == Kind::file && test(at, stat)) return true;
-    if (stat.kind != Kind::folder) continue;
-    for (const Entry& entry : disk.list(at).value_or(std::vector<Entry>{})) {
-      todo.push_back(join(at, entry.name));
-    }
+  for (Walk walk(disk, path); walk.next();) {
+    if (walk.stat().kind == Kind::file && test(walk.path(), walk.stat())) return true;
   }
   return false;
 }
@@ -34,11 +27,13 @@ bool is_empty_file(FileSystem& disk, const std::string& path) {
   return found && found->kind == Kind::file && found->size == 0;
 }
 
+bool has_writer(const Result<std::unique_ptr<File>>& file) {
+  return file ? (*file)->writers() == Writers::some : file.error().kind == Error::Kind::busy;
+}
+
 bool has_writer(FileSystem& disk, const std::string& path) {
-  return any_file(disk, path, [&](const std::string& at, const Stat& /*stat*/) {
-    const auto file = disk.open(at, Access::read);
-    return file ? (*file)->writers() == Writers::some : file.error().kind == Error::Kind::busy;
-  });
+  return any_file(disk, path,
+                  [&](const std::string& at, const Stat& /*stat*/) { return has_writer(disk.open(at, Access::read)); });
 }
 
 bool has_handle(FileSystem& disk, const std::string& path) {

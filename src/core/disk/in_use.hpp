@@ -21,6 +21,8 @@ bool is_empty_file(FileSystem& disk, const std::string& path);
 
 // Whether a program is known to have this file open for writing, or any file beneath this folder.
 bool has_writer(FileSystem& disk, const std::string& path);
+// The same, for what an open for reading has given.
+bool has_writer(const Result<std::unique_ptr<File>>& file);
 // The same, for the files that go with it too.
 bool in_use(FileSystem& disk, const std::string& path);
 // Whether a lease shows that a program has this file open, if only for reading.

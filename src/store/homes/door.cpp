@@ -153,14 +153,14 @@ class Inspection {
     const auto stat = disk_.stat(path);
     if (!stat) return is_fault(tl::unexpected(stat.error())) ? Result<bool>(tl::unexpected(stat.error())) : false;
     const bool is_folder = stat->kind == disk::Kind::folder;
-    if (tree_.index && !relative.empty() && !tree_.index->tree.find(relative)) return false;
+    const std::optional<std::uint32_t> signed_as = tree_.index ? tree_.index->tree.find(relative) : 0;
+    if (!signed_as) return false;
     const bool is_file = stat->kind == disk::Kind::file, is_stamped = is_file && inspect::is_stamped(*stat);
     if (is_stamped) ++stamped_files_;
     // An editor gives a closed file's mode to the one that it saves, so any file with a signed name counts.
     bool installed = tree_.index ? is_folder || is_file : is_stamped;
     if (is_file) sum += inspect::Proof::digest({.inode = stat->inode, .modified_ns = stat->modified_ns});
-    if (is_file && tree_.index && saves_.is_unseen &&
-        saves_.is_unseen(tree_.index->tree.find(relative).value_or(0), *stat)) {
+    if (is_file && tree_.index && saves_.is_unseen && saves_.is_unseen(*signed_as, *stat)) {
       is_partial = true;
       return false;
     }

@@ -2,16 +2,24 @@
 #pragma once
 
 #include "core/base/time.hpp"
-#include "core/disk/file_system.hpp"
+#include "core/disk/files.hpp"
+#include "store/inspect/proof.hpp"
 
 namespace kestrel::inspect {
 
 class Glance {
  public:
-  Glance(disk::FileSystem& disk, std::string top) : disk_(disk), top_(std::move(top)), todo_{top_} {}
+  Glance(disk::FileSystem& disk, std::string top) : top_(std::move(top)), walk_(disk, top_) {}
 
-  // Returns whether it is done. What cannot be looked at is left out.
-  bool step();
+  // Returns whether it is done.
+  bool step() {
+    constexpr int kStepEntries = 256;
+    for (int done = 0; done < kStepEntries; ++done, ++count_) {
+      if (!walk_.next()) return true;
+      sum_ += Proof::digest(walk_.stat());
+    }
+    return false;
+  }
 
   [[nodiscard]] const std::string& top() const { return top_; }
   [[nodiscard]] std::uint64_t sum() const { return sum_; }
@@ -19,9 +27,8 @@ class Glance {
   [[nodiscard]] Duration pause() const { return std::max<Duration>(10s, 2ms * count_); }
 
  private:
-  disk::FileSystem& disk_;
   std::string top_;
-  std::vector<std::string> todo_;
+  disk::Walk walk_;
   std::uint64_t sum_ = 0;
   std::int64_t count_ = 0;
 };

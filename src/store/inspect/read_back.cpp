@@ -2,6 +2,7 @@
 
 #include "bundle/names.hpp"
 #include "bundle/stream.hpp"
+#include "core/base/recycling.hpp"
 #include "core/disk/files.hpp"
 
 namespace kestrel::inspect {
@@ -23,6 +24,7 @@ Status read_slices(disk::FileSystem& disk, const std::string& top, const bundle:
       const Error& error = file.error();
       if (error.kind == Error::Kind::io || error.kind == Error::Kind::busy) return tl::unexpected(error);
       check.flaws.push_back({slice.entry, Flaw::Kind::absent, error.message});
+      std::ranges::fill(plain.subspan(slice.range_offset, slice.size), 0);
       continue;
     }
     if (on_open) {
@@ -39,6 +41,7 @@ Status read_slices(disk::FileSystem& disk, const std::string& top, const bundle:
     if (!read && read.error().kind != Error::Kind::damaged) return tl::unexpected(read.error());
     if (!read) check.flaws.push_back({entries[i], Flaw::Kind::unreadable, read.error().message});
     if (read && read->count < ranges[i].out.size()) check.flaws.push_back({entries[i], Flaw::Kind::wrong});
+    std::ranges::fill(ranges[i].out.subspan(read ? read->count : 0), 0);  // the buffer may have had the right bytes
     if (read && read->cached) check.cached.push_back(entries[i]);
   }
   return {};
@@ -57,7 +60,7 @@ Result<std::vector<SegmentCheck>> read_back(disk::FileSystem& disk, const std::s
                                             std::uint32_t first, std::uint32_t end, const OnOpen& on_open,
                                             const OnPass& on_pass, bundle::Recogniser* recogniser, const Moved& moved) {
   const std::uint64_t start = index.segments[first].offset;
-  Bytes run(index.segments[end - 1].end() - start);
+  Bytes run = recycled(index.segments[end - 1].end() - start);
   const std::vector<bundle::Slice> slices = index.tree.slices(start, run.size());
   SegmentCheck of_run;
   for (std::size_t at = 0; at < slices.size(); at += disk::kRangesMax) {
@@ -88,6 +91,7 @@ Result<std::vector<SegmentCheck>> read_back(disk::FileSystem& disk, const std::s
       on_pass(segment, plain);
     }
   }
+  recycle(std::move(run));
   return checks;
 }
 

@@ -1,6 +1,7 @@
 #include "store/installing/installer.hpp"
 
 #include "bundle/names.hpp"
+#include "bundle/stream.hpp"
 #include "store/homes/door.hpp"
 #include "store/records/paths.hpp"
 #include "store/records/pointer.hpp"
@@ -26,18 +27,31 @@ void rebuild(Account& account) {
 
 }  // namespace
 
-Installer::Installer(const Context& context, Account& account, History& history, Location& location)
+Installer::Installer(const Context& context, Account& account, History& history, Location& location,
+                     std::function<bool(std::uint32_t)> is_linked)
     : context_(context),
       account_(account),
       ledger_(account.ledger()),
       history_(history),
       location_(location),
+      is_linked_(std::move(is_linked)),
       switch_(context, ledger_.head) {}
 
 Result<const Earlier*> Installer::shown() {
   KESTREL_TRY(history_.settle(ledger_));
   if (!shown_ || shown_->top != records::shown_top(context_.disk, ledger_.path)) shown_ = history_.shown(ledger_);
   return &*shown_;
+}
+
+// A database is never shared.
+std::optional<std::string> Installer::find_database() const {
+  const bundle::Tree& tree = location_.index->tree;
+  for (std::uint32_t entry = 1; entry < tree.entries().size(); ++entry) {
+    if (tree.entries()[entry].kind != bundle::Entry::Kind::file || is_linked_(entry)) continue;
+    const auto file = bundle::open_entry(context_.disk, location_.top, tree, entry, disk::Access::read);
+    if (file && disk::is_database(**file, tree.entries()[entry].name)) return tree.path(entry);
+  }
+  return std::nullopt;
 }
 
 void Installer::adopt() {
@@ -100,7 +114,10 @@ Status Installer::show() {
   if (is_pending()) KESTREL_TRY(switch_.restore_name(home));
   const Earlier* real = KESTREL_TRY(shown());
   KESTREL_TRY(switch_.adopt(*real));
-  Status switched = switch_.show(*KESTREL_TRY(shown()), home);
+  const Earlier* leaving = KESTREL_TRY(shown());
+  if (context_.config.database_wait && leaving->top != ledger_.path) switch_.expect(find_database());
+  Status switched = switch_.show(*leaving, home);
+  switch_.expect(std::nullopt);
   unsynced_ = !switched && records::shown_top(context_.disk, ledger_.path) == location_.top;
   shown_.reset();
   KESTREL_TRY(std::move(switched));

@@ -10,7 +10,9 @@ namespace kestrel::store {
 
 class Installer {
  public:
-  Installer(const Context& context, Account& account, History& history, Location& location);
+  // `is_linked` tells the entries that the tree is known to share with an earlier one.
+  Installer(const Context& context, Account& account, History& history, Location& location,
+            std::function<bool(std::uint32_t)> is_linked);
 
   // Gives a home to the version's own tree, if an earlier release installed that and it can be done.
   void adopt();
@@ -37,6 +39,7 @@ class Installer {
 
  private:
   Result<const Earlier*> shown();
+  [[nodiscard]] std::optional<std::string> find_database() const;
   Status move_to(const std::string& top);
   Status sync_place();
 
@@ -45,6 +48,7 @@ class Installer {
   const Ledger& ledger_;
   History& history_;
   Location& location_;
+  std::function<bool(std::uint32_t)> is_linked_;
   Switch switch_;
   std::optional<Earlier> shown_;
   bool unsynced_ = false;

@@ -117,7 +117,8 @@ std::optional<std::string> Pruner::other_name(std::uint32_t entry, const disk::S
 }
 
 bool Pruner::is_read_database(std::uint32_t entry, const disk::Stat& stat) {
-  return disk::may_be_database(disk_, path_of(entry), stat.size) && disk::has_handle(disk_, path_of(entry));
+  const auto file = disk_.open(path_of(entry), disk::Access::read);
+  return file && disk::may_be_database(**file, path_of(entry), stat.size) && (*file)->has_other_handle();
 }
 
 Status Pruner::on_file(std::uint32_t entry, const disk::Stat& stat) {

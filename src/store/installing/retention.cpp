@@ -128,9 +128,9 @@ void Retention::offer(const Earlier& tree, const bundle::Index* newest, Offer& t
     const auto has_it = [&](const std::string& top) {
       return context_.disk.stat(disk::join(top, relative)).value_or(disk::Stat{}).inode == file.inode;
     };
-    const auto entry = relative.empty() ? 0 : tree.index->tree.find(relative);
-    if (!entry || (file.names > 1 && file.names > 1 + std::ranges::count_if(unfinished_, has_it))) return std::nullopt;
-    if (pruner_->work().contains(path)) return std::nullopt;
+    if (file.names > 1 && file.names > 1 + std::ranges::count_if(unfinished_, has_it)) return std::nullopt;
+    const auto entry = tree.index->tree.find(relative);
+    if (!entry || pruner_->work().contains(path)) return std::nullopt;
     std::uint64_t alike = 0;
     for (auto [at, end] = tree.index->segments_of(*entry); at < end; ++at) {
       if (const BlobRef& plain = tree.index->segments[at].plain; lasting.contains(plain)) alike += plain.bytes;

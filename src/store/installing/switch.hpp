@@ -28,6 +28,7 @@ class Switch {
   Status drop_stale_pointer();
   // Fails with `busy` while OUT/NAME must stay as it is, and so may show() and take_away().
   Status approach(const Earlier& shown, const std::string& arriving);
+  void expect(std::optional<std::string> database) { wait_.expect(std::move(database)); }
   // Fails as the last call did, if the same file still holds OUT/NAME. This is quick.
   Status recheck() { return wait_.recheck(); }
   // Durably makes the name lead to the tree in `home`. After a failure the name may have changed all the same, and only

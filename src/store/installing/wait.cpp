@@ -169,6 +169,8 @@ Result<Leases> Wait::pass(const std::string& arriving, const std::string& way_ou
   const bool wary = moves_files || (draining && std::ranges::any_of(shown, &disk::Database::write_ahead)) ||
                     std::ranges::any_of(all, std::bind_front(is_written, std::ref(context_.disk))) ||
                     KESTREL_TRY(turns_to_write_ahead(shown, top, arriving));
+  // Its lease holds nobody up, but makes the switch take the way of a tree with databases.
+  if (all.empty() && linked && expected_ && !arriving.empty()) all.push_back({disk::join(arriving, *expected_)});
   const disk::Bars bars = wary ? disk::Bars::everyone : disk::Bars::writers;
   // Those for which there are no descriptors to spare get one look, and the shown tree's come last.
   const std::size_t most = leases_max();

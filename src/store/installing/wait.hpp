@@ -38,6 +38,9 @@ class Wait {
   // `way_out` is the top in the home that has been made for what leaves, or empty.
   // `moves_files` says that a real OUT/NAME is to be moved, so that its paths come to mean other files.
   Result<Leases> pass(const std::string& arriving, const std::string& way_out, bool moves_files);
+  // The arriving tree has this database, relative to its top. A program may make the same in the shown one at any
+  // moment.
+  void expect(std::optional<std::string> database) { expected_ = std::move(database); }
   // Fails as that did, if the same file still holds the switch. This is quick.
   Status recheck();
   // Comes just after an adoption. If no program has a database of that tree open, none knows it by its old path.
@@ -64,6 +67,7 @@ class Wait {
   std::map<std::string, disk::Databases> searches_;  // by top
   std::set<std::string> closed_;                     // tops of replaced trees that have been seen with no database open
   std::optional<Holder> holder_;
+  std::optional<std::string> expected_;
 };
 
 }  // namespace kestrel::store

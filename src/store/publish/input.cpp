@@ -251,7 +251,8 @@ Status sync_input(disk::FileSystem& disk, const Input& input) {
   const std::vector<disk::Stat>& stats = input.scan.stats;
   const bool one_device = std::ranges::count(stats, stats[0].device, &disk::Stat::device) == std::ssize(stats);
   // A sync of all also fails for the lost writes of other files, so each file is then asked for itself.
-  if (stats.size() <= kSingleSyncsMax || !one_device || !disk.can_sync_all(input.top) || !disk.sync_all(input.top)) {
+  if (stats.size() <= kSingleSyncsMax || !one_device || !disk.can_sync_all(input.top) ||
+      !disk::is_worth_syncing_all(disk, stats.size()) || !disk.sync_all(input.top)) {
     KESTREL_TRY(for_each_entry(input.scan.tree, input.options.parallel,
                                std::bind_front(sync_entry, std::ref(disk), std::cref(input))));
   }

@@ -60,17 +60,10 @@ Need& Need::operator+=(const Need& more) {
 Need freed_by_removing(disk::FileSystem& disk, const std::string& top, const FreedBy& freed_by) {
   const std::uint64_t block_bytes = disk.space(disk::parent_of(top)).value_or(disk::Space{}).block_bytes;
   Need freed;
-  for (std::vector<std::string> paths{top}; !paths.empty();) {
-    Schedule::note_progress();
-    const std::string path = std::move(paths.back());
-    paths.pop_back();
-    const Result<disk::Stat> found = disk.stat(path);
-    if (!found) continue;
-    if (const auto bytes = found->kind == disk::Kind::file ? freed_by(path, *found) : found->size)
+  for (disk::Walk walk(disk, top); walk.next();) {
+    const disk::Stat& found = walk.stat();
+    if (const auto bytes = found.kind == disk::Kind::file ? freed_by(walk.path(), found) : found.size)
       freed += {0, round_up(*bytes, block_bytes), 1};
-    if (found->kind != disk::Kind::folder) continue;
-    for (const disk::Entry& entry : disk.list(path).value_or(std::vector<disk::Entry>{}))
-      paths.push_back(disk::join(path, entry.name));
   }
   return freed;
 }

@@ -59,6 +59,7 @@ Result<Need> Footprint::missing_names(const std::string& top, const disk::Space&
   Need need;
   for (std::uint32_t at = 0; at < entries.size(); ++at) {
     const bundle::Entry& entry = entries[at];
+    if (files_.linked(at) && present.test(entry.parent)) continue;
     if (at == 0 || present.test(entry.parent)) {
       const auto found = context_.disk.stat(disk::join(top, index_.tree.path(at)));
       if (!found && !disk::means_absent(found.error())) return tl::unexpected(found.error());

@@ -27,7 +27,9 @@ Linker::Linker(const Context& context, const bundle::Index& index, TreeWriter& f
       from_(std::move(installed)),
       is_original_(context.originals.in_the_way(from_.top, false)),
       damaged_(std::move(damaged)),
-      made_(static_cast<std::uint32_t>(tree_.entries().size())) {}
+      made_(static_cast<std::uint32_t>(tree_.entries().size())),
+      is_afresh_(exists(disk_, top_) == false),
+      is_behind_link_(disk_.stat(from_.top).value_or(disk::Stat{.kind = disk::Kind::link}).kind == disk::Kind::link) {}
 
 Result<bool> Linker::step() {
   KESTREL_TRY(files_.mark());
@@ -35,6 +37,7 @@ Result<bool> Linker::step() {
     if (cost_ >= kStepBytes) return false;
     const Result<bool> done = try_entry();
     if (!done && candidate_ && candidate_->copy) std::ignore = disk_.remove(path_in(top_));
+    is_afresh_ = is_afresh_ && done;
     if (done.value_or(true)) candidate_.reset();
     if (KESTREL_TRY(Result<bool>(done))) ++entry_;
   }
@@ -45,7 +48,8 @@ Result<bool> Linker::try_entry() {
   const bundle::Entry& wanted = tree_.entries()[entry_];
   if (wanted.kind != bundle::Entry::Kind::file) return true;
   if (!candidate_) {
-    if (const auto staged = disk_.stat(path_in(top_)); staged && !damaged_) {  // by an earlier process
+    if (const auto staged =
+            is_afresh_ || damaged_ ? tl::unexpected(Error{}) : disk_.stat(path_in(top_))) {  // by an earlier process
       if (staged->kind == disk::Kind::file && staged->names > 1) files_.note_link(entry_, *staged, *staged);
       return !pick_staged(*staged);
     }
@@ -127,9 +131,10 @@ Result<bool> Linker::match_more() {
 Result<bool> Linker::link() {
   disk::File& file = *candidate_->file;
   const std::string source = path_in(from_.top);
-  if (file.writers() == disk::Writers::some || KESTREL_TRY(disk::unfolded_log(disk_, source))) return false;
+  if (file.writers() == disk::Writers::some || (may_have_log() && KESTREL_TRY(disk::unfolded_log(disk_, source))))
+    return false;
   // A database must never have two names, since each would have its own log.
-  const bool moves = disk::may_be_database(disk_, source, candidate_->stat.size);
+  const bool moves = disk::may_be_database(file, source, candidate_->stat.size);
   if (moves && (boot_memo_.empty() || !is_left_alone())) return false;
   if (disk::principal_of(source) != source) return false;  // nor may two databases share a log that was signed
   if (entry_ != 0) KESTREL_TRY(make_folders(tree_.entries()[entry_].parent));  // which shows whether modes work
@@ -138,7 +143,7 @@ Result<bool> Linker::link() {
   read_only.mode &= ~0222U;
   if (!files_.modes().satisfied(wanted, read_only, source)) return false;
   // A file behind a link, or with another name, may be a published one or a seed, and those are never changed.
-  if (KESTREL_TRY(disk_.stat(from_.top)).kind == disk::Kind::link) return false;
+  if (is_behind_link_) return false;
   if (candidate_->stat.mode != read_only.mode && (candidate_->stat.names > 1 || is_original_)) return false;
 
   if (!from_.index) KESTREL_TRY(file.sync());  // no record says that it is durable
@@ -156,6 +161,15 @@ Result<bool> Linker::link() {
   if (before.mode != read_only.mode) std::ignore = file.set_mode(read_only.mode);  // or the tree writer copies it
   files_.note_link(entry_, before, file.stat().value_or(disk::Stat{}));
   return true;
+}
+
+bool Linker::may_have_log() {
+  if (entry_ == 0) return true;
+  const auto [folder, is_new] = logs_.try_emplace(tree_.entries()[entry_].parent);
+  if (!is_new) return folder->second;
+  const auto names = disk_.list(disk::parent_of(path_in(from_.top)));
+  return folder->second =
+             !names || std::ranges::any_of(*names, [](auto& it) { return disk::logged_file(it.name).has_value(); });
 }
 
 bool Linker::is_left_alone() const {

@@ -45,6 +45,8 @@ class Linker {
   Result<bool> link();
   // Whether it is proven that no program has the file open, or has changed it.
   [[nodiscard]] bool is_left_alone() const;
+  // False if its folder lists no log of any file.
+  bool may_have_log();
   Status make_folders(std::uint32_t folder);
   [[nodiscard]] bool known_to_match(const bundle::Segment& segment) const;
   [[nodiscard]] std::string path_in(const std::string& top) const { return disk::join(top, tree_.path(entry_)); }
@@ -60,6 +62,10 @@ class Linker {
   bool is_original_;                                // that tree has been published, or is a seed
   std::optional<std::set<std::uint32_t>> damaged_;  // in a repair
   Bitmap made_;                                     // folders
+
+  bool is_afresh_;                      // nothing is staged but what this object has put there
+  bool is_behind_link_;                 // that tree
+  std::map<std::uint32_t, bool> logs_;  // by folder: whether it has any
 
   std::uint32_t entry_ = 0;
   std::optional<Candidate> candidate_;

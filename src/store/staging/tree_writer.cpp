@@ -16,7 +16,7 @@ namespace {
 using bundle::Entry;
 
 // Up to this many files or folders are synced one by one. More get one sync of the whole file system, which is far
-// cheaper for each but also waits for other programs' writes. Where that cannot be trusted, all are synced one by one.
+// cheaper for each, unless that cannot be trusted or would wait longer for other programs' writes.
 constexpr std::size_t kSyncsMax = 32;
 constexpr std::size_t kWritebackBytesMin = 64 << 10;  // smaller writes are left for the sync to gather
 constexpr std::uint64_t kPresizeBytesMin = 1 << 30;   // so that a limit on the size of files shows at once
@@ -36,7 +36,8 @@ TreeWriter::TreeWriter(const Context& context, Location& location, Account& acco
       linked_(static_cast<std::uint32_t>(index_.tree.entries().size())),
       can_sync_all_(context.disk.can_sync_all(context.config.out)),
       failures_seen_(context.whole_sync.failures()),
-      unrecorded_names_(linked_.size()) {
+      unrecorded_names_(linked_.size()),
+      new_names_(linked_.size()) {
   proof_.set_stamp(ledger_.stamp_ns);
   if (ledger_.place != Place::staged) return;
   if (const auto top = context.disk.stat(location.top); !top && disk::means_absent(top.error())) return;
@@ -74,7 +75,7 @@ void TreeWriter::end() {
   dirty_ = too_many_ = false;
   files_synced_ = {};
   names_in_doubt_ = false;
-  new_names_.clear();
+  new_names_ = Bitmap(linked_.size());
   unrecorded_names_ = Bitmap(linked_.size());
   dirty_files_.clear();
   dirty_folders_.clear();
@@ -86,7 +87,7 @@ void TreeWriter::end() {
 void TreeWriter::note_link(std::uint32_t entry, const disk::Stat& before, const disk::Stat& after) {
   dirty_ = true;
   linked_.set(entry);
-  new_names_.insert(entry);
+  new_names_.set(entry);
   to_reshape_.erase(entry);
   if (inspect::is_stamped(before)) account_.inherit_stamp(before.modified_ns);
   note_touch(entry, before, after);
@@ -227,7 +228,7 @@ Status TreeWriter::take_over(std::uint32_t entry, const std::string& path) {
   if (entry != 0) KESTREL_TRY(survey_.visit_path(location_.top, parent));
   KESTREL_TRY(context_.disk.rename(path, path_of(entry)));
   if (entry != 0) mark_folder(parent);
-  new_names_.insert(entry);
+  new_names_.set(entry);
   to_reshape_.insert(entry);
   dirty_ = true;
   return {};
@@ -357,9 +358,13 @@ disk::File& TreeWriter::keep_open(std::uint32_t entry, std::unique_ptr<disk::Fil
   return *(dirty_files_[entry] = std::move(file));
 }
 
+bool TreeWriter::turns_to_whole_sync() {
+  return too_many_ = too_many_ ||
+                     (can_sync_all_ && disk::is_worth_syncing_all(context_.disk, linked_.size() - linked_.count()));
+}
+
 void TreeWriter::close_files() {
-  too_many_ = can_sync_all_;
-  if (!can_sync_all_) sync_files();
+  if (!turns_to_whole_sync()) sync_files();
   dirty_files_.clear();
 }
 
@@ -372,11 +377,9 @@ void TreeWriter::sync_files() {
 }
 
 void TreeWriter::mark_folder(std::uint32_t entry) {
-  if (can_sync_all_ && dirty_folders_.size() >= kSyncsMax && !dirty_folders_.contains(entry)) {
-    too_many_ = true;
-  } else {
-    dirty_folders_.insert(entry);
-  }
+  if (!too_many_ && dirty_folders_.insert(entry).second && dirty_folders_.size() % kSyncsMax == 1 &&
+      dirty_folders_.size() > 1)
+    turns_to_whole_sync();
 }
 
 Status TreeWriter::sync(std::span<const std::uint32_t> segments) {
@@ -389,6 +392,7 @@ Status TreeWriter::sync(std::span<const std::uint32_t> segments) {
   }
   // Another bundle's sync of the file system may have met the failure of one of these writes.
   too_many_ = too_many_ || (can_sync_all_ && context_.whole_sync.failures() != failures_seen_);
+  if (synced) synced = std::exchange(files_synced_, {});
   if (synced && names_in_doubt_) synced = renew_names();
   if (synced)
     synced = too_many_ ? context_.whole_sync.sync(disk::parent_of(location_.top), failures_seen_) : sync_each();
@@ -397,7 +401,7 @@ Status TreeWriter::sync(std::span<const std::uint32_t> segments) {
   shaped_.clear();
   names_in_doubt_ = !synced && (names_in_doubt_ || synced.error().kind == Error::Kind::io);
   if (!synced) return synced;
-  new_names_.clear();
+  new_names_ = Bitmap(linked_.size());
   dirty_folders_.clear();
   replaced_.clear();
   dirty_ = too_many_ = false;
@@ -409,7 +413,7 @@ Status TreeWriter::sync(std::span<const std::uint32_t> segments) {
 Status TreeWriter::renew_names() {
   const bool all_are_new = !synced_once_ && ledger_.held.count() == 0;  // the linker's folders too
   for (std::uint32_t entry = 0; entry < index_.tree.entries().size(); ++entry) {
-    if (all_are_new || new_names_.contains(entry)) KESTREL_TRY(renew_name(entry));
+    if (all_are_new || new_names_.test(entry)) KESTREL_TRY(renew_name(entry));
   }
   return {};
 }
@@ -447,7 +451,7 @@ Status TreeWriter::renew_name(std::uint32_t entry) {
 
 void TreeWriter::note_new_name(std::uint32_t entry) {
   dirty_ = true;
-  new_names_.insert(entry);
+  new_names_.set(entry);
   if (entry == 0) {
     synced_once_ = false;
   } else {
@@ -496,7 +500,7 @@ Status TreeWriter::on_file(std::uint32_t entry, const disk::Stat& stat) {
   proof_.observe(entry, stat);
   changed_ns_ = std::max(changed_ns_, stat.changed_ns);
   if (entry == 0) top_file_ = stat;
-  if (strict_ && linked(entry) && disk::has_writer(context_.disk, path_of(entry))) {
+  if (strict_ && linked(entry) && disk::has_writer(context_.disk.open(path_of(entry), disk::Access::read))) {
     // Its program must go on with the old tree's file alone. The copy has the same bytes, if it is proven.
     if (inspect::is_stamped(stat)) keep_date(entry, shown_top_, stat.modified_ns);
     distrust(entry);

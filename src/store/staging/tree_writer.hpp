@@ -96,6 +96,7 @@ class TreeWriter : private inspect::Survey::Visitor {
   Status modify(std::uint32_t entry, disk::File& file, const std::function<Status()>& change);
   // Closes the open files. What was written to them becomes durable now, or with the next sync of the file system.
   void close_files();
+  bool turns_to_whole_sync();
   void sync_files();
   Status sync_each();
   Status renew_names();
@@ -141,7 +142,7 @@ class TreeWriter : private inspect::Survey::Visitor {
   std::map<std::uint32_t, std::unique_ptr<disk::File>> dirty_files_;
   std::set<std::uint32_t> dirty_folders_;
   Bitmap unrecorded_names_;             // by entry: an earlier process may have made them, and its sync may have failed
-  std::set<std::uint32_t> new_names_;   // since the last sync that worked
+  Bitmap new_names_;                    // since the last sync that worked
   bool names_in_doubt_ = false;         // one has failed since
   std::set<std::uint32_t> replaced_;    // dirty files whose names may now lead to other files
   std::set<std::uint32_t> shaped_;      // files whose mode or size the next sync may have to keep
