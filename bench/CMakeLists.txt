@@ -1,5 +1,6 @@
 add_subdirectory(census)
 add_subdirectory(codec)
+add_subdirectory(fleet)
 add_subdirectory(layouts)
 add_subdirectory(patches)
 
@@ -14,6 +15,3 @@ find_package(benchmark REQUIRED)
 add_executable(bench-link link.cpp)
 target_include_directories(bench-link PRIVATE ${PROJECT_SOURCE_DIR})
 target_link_libraries(bench-link PRIVATE kestrel_link kestrel_netem kestrel_null_cipher benchmark::benchmark)
-add_library(thin-disk MODULE thin_disk.cpp)
-target_include_directories(thin-disk PRIVATE ${PROJECT_SOURCE_DIR}/src)
-set_target_properties(thin-disk PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
