@@ -14,6 +14,7 @@ install(FILES ${packaging}/completion.zsh DESTINATION ${CMAKE_INSTALL_DATADIR}/z
 install(FILES ${packaging}/kestrel.service DESTINATION lib/systemd/system)
 install(FILES ${packaging}/sysusers.conf DESTINATION lib/sysusers.d RENAME kestrel.conf)
 install(FILES ${packaging}/sysctl.conf DESTINATION lib/sysctl.d RENAME 30-kestrel.conf)
+install(FILES ${packaging}/modules-load.conf DESTINATION lib/modules-load.d RENAME kestrel.conf)
 install(FILES ${packaging}/kestrel.toml DESTINATION ${CMAKE_INSTALL_DATADIR}/kestrel)
 install(PROGRAMS ${packaging}/set-up-service DESTINATION ${CMAKE_INSTALL_DATADIR}/kestrel)
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs/ DESTINATION ${CMAKE_INSTALL_DOCDIR})

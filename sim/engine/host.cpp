@@ -115,6 +115,7 @@ void Host::kill(Time now, bool power_cut) {
   node_.reset();
   listening_ = false;
   socket_.clear();
+  streams_.drop_all();
   free_at_ = now;
   storage_->halt(power_cut);
 }
@@ -148,12 +149,26 @@ void Host::deliver(DatagramPtr datagram) {
   ++tally_.socket_drops;
 }
 
+void Host::give_contacts() {
+  std::vector<link::Address> all = contacts_;
+  if (dials_streams)
+    std::ranges::transform(contacts_, std::back_inserter(all), std::bind_front(&Streams::to, &streams_));
+  node_->set_contacts(clock(), all, unresolved_);
+}
+
+void Host::hand_over(Datagram& datagram) {
+  const ByteSpan bytes = whole_bytes(datagram);
+  if (!Streams::is_segment(bytes)) return node_->receive(clock(), datagram.source.address(), bytes);
+  if (const auto arrival = streams_.receive(now_, datagram.source.address(), bytes))
+    node_->receive(clock(), arrival->from, arrival->datagram);
+}
+
 void Host::take_turn() {
   bool stirred = poll_at_ <= now_ || !socket_.empty();
-  if (std::exchange(contacts_changed_, false)) node_->set_contacts(clock(), contacts_, unresolved_);
+  if (std::exchange(contacts_changed_, false)) give_contacts();
   for (std::size_t i = 0; i < kBatchDatagrams && !socket_.empty(); ++i, socket_.pop_front()) {
     Datagram& datagram = *socket_.front();
-    node_->receive(clock(), datagram.source.address(), whole_bytes(datagram));
+    hand_over(datagram);
     owed_us_ += slowness_ * (scenario_.datagram_cpu_us + scenario_.intake_cpu_ms_per_mb * datagram.wire_bytes / 1e3);
     recycle(std::move(socket_.front()));
     --datagrams_to_milestone_;
@@ -177,11 +192,16 @@ void Host::take_turn() {
   ++tally_.polls;
   const Time due = node_->poll(clock());
   poll_at_ = due == kNever ? kNever : std::max(clock_.when(due), now_ + kTimerSlack);
+  poll_at_ = std::min(poll_at_, streams_.poll(now_));
   const Duration spent{static_cast<Duration::rep>(owed_us_)};
   owed_us_ -= spent.count();
   free_at_ = now_ + spent;
   node_->add_busy_time(clock(), spent);
   if (datagrams_to_milestone_ <= 0 && reached.last_percent == kNever) note_milestones();
+}
+
+void Host::send(const link::Address& to, ByteView datagram) {
+  to.is_stream() ? streams_.send(now_, to, datagram) : send(to, datagram, 1);
 }
 
 void Host::multicast(cast::Scope scope, const link::Address& /*towards*/, ByteView datagram) {

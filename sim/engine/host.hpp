@@ -6,6 +6,7 @@
 #include "sim/engine/clock.hpp"
 #include "sim/engine/flow.hpp"
 #include "sim/engine/storage.hpp"
+#include "sim/engine/streams.hpp"
 
 namespace kestrel::sim {
 
@@ -78,13 +79,15 @@ class Host final : private node::Ports {
   struct Milestones {
     Time heard = kNever, first_percent = kNever, last_percent = kNever, completed = kNever;
   } reached;
-  node::Config config;        // for each start. The keys and the seed are filled in then
-  Duration reboot_time = 1s;  // after a power cut that the disk chose, or a start that failed
+  node::Config config;         // for each start. The keys and the seed are filled in then
+  Duration reboot_time = 1s;   // after a power cut that the disk chose, or a start that failed
+  bool dials_streams = false;  // to its contacts, as the daemon does. Every host takes them
   std::vector<Tap*> taps;
   std::vector<Flow> flows;  // that it sends
 
  private:
-  void send(const link::Address& to, ByteView datagram) override { send(to, datagram, 1); }
+  void send(const link::Address& to, ByteView datagram) override;
+  [[nodiscard]] std::size_t backlog(link::Way way) const override { return streams_.backlog(way); }
   void multicast(cast::Scope scope, const link::Address& towards, ByteView datagram) override;
   void listen(bool on) override { listening_ = on; }
   void send(const link::Address& to, ByteView datagram, std::uint8_t hop_limit);
@@ -95,6 +98,8 @@ class Host final : private node::Ports {
   [[nodiscard]] Time next_local() const;
   void start();
   void deliver(DatagramPtr datagram);
+  void give_contacts();
+  void hand_over(Datagram& datagram);
   void take_turn();
   void note_milestones();
   crypto::Secret draw_secret();
@@ -113,6 +118,7 @@ class Host final : private node::Ports {
   double slowness_;  // the time that passes for each unit of CPU time. Zero with no limit
   double owed_us_ = 0;
   std::deque<DatagramPtr> socket_;
+  Streams streams_{[this](const link::Address& to, ByteView segment) { send(to, segment, 1); }};
   std::vector<store::Notice> notices_;
   std::vector<link::Address> contacts_;
   std::vector<link::Address> saved_addresses_;  // from one start to the next, as the daemon keeps them

@@ -1,5 +1,7 @@
 #include "sim/engine/network.hpp"
 
+#include "sim/engine/streams.hpp"
+
 namespace kestrel::sim {
 
 namespace {
@@ -62,6 +64,12 @@ bool Network::joins(std::uint32_t from, std::uint32_t to) const {
   return later - earlier <= 1 && (!reaches || reaches(from, to));
 }
 
+bool Network::is_filtered(const Datagram& datagram) const {
+  const bool from = ports_[datagram.from].no_udp, to = ports_[datagram.to].no_udp;
+  if ((!from && !to) || Streams::is_segment(datagram.bytes)) return false;
+  return from != to || scenario_.hosts[datagram.from].site != scenario_.hosts[datagram.to].site;
+}
+
 void Network::depart(DatagramPtr datagram) {
   Port& sender = ports_[datagram->from];
   datagram->at = sender.stalls.release(datagram->at);
@@ -113,7 +121,8 @@ void Network::begin_window(std::uint32_t host, Time end) {
 
   for (DatagramPtr& datagram : due) {
     const bool admitted = port.mischief.cuts == 0 && (datagram->mark || addresses_.admits(*datagram));
-    if (!admitted || !port.down.pass(*datagram) || !port.down.survives(*datagram, port.loss, port.random)) {
+    if (!admitted || is_filtered(*datagram) || !port.down.pass(*datagram) ||
+        !port.down.survives(*datagram, port.loss, port.random)) {
       recycle(std::move(datagram));
       continue;
     }

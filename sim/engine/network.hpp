@@ -27,6 +27,7 @@ class Network {
  public:
   struct Access : sim::Access {
     Mischief mischief;
+    bool no_udp = false;  // only streams pass, except to the others in its site that have this too
   };
 
   explicit Network(const Scenario& scenario);
@@ -80,6 +81,7 @@ class Network {
 
   bool leaves_host(Time now, std::uint32_t from, Datagram& datagram);
   [[nodiscard]] bool joins(std::uint32_t from, std::uint32_t to) const;
+  [[nodiscard]] bool is_filtered(const Datagram& datagram) const;
   void depart(DatagramPtr datagram);
   void misbehave(Port& sender, Datagram& datagram);
   void launch(Port& sender, DatagramPtr datagram);

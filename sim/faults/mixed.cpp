@@ -39,13 +39,17 @@ constexpr auto kDeeds = std::to_array<Deed>({{"update", &Operators::update, 0.8}
 class Mixed {
  public:
   Mixed(std::uint64_t seed, std::ostream* history)
-      : dice_(Random::mix(~seed)), trial_(draw_scenario(seed), history), faults_(trial_, dice_.next()) {}
+      : dice_(Random::mix(~seed)),
+        link_dice_(Random::mix(seed ^ 0x7c9)),
+        trial_(draw_scenario(seed), history),
+        faults_(trial_, dice_.next()) {}
 
   SeedOutcome run() {
     trial_.record.between_questions = 2s;  // a broadcaster's store gives notices without end
     vary_disks(trial_, dice_);
     if (has("fat")) format_as_fat();
     choose_bundles();
+    for (Host& host : fleet_.hosts()) host.dials_streams = has("no_udp");
     trial_.begin();
     operators_.note_first_versions();
     faults_.has_finished = [this, end = fleet_.now() + storm_ + kShortRunsOutlastStorm](const Host& host) {
@@ -57,6 +61,7 @@ class Mixed {
     plan_wider_choices();
     plan_deeds();
     plan_faults();
+    if (has("no_udp")) plan_udp_cuts();
     if (stolen_) plan_theft(*stolen_);
     if (!has("full_disk") && arises("deleted_folders", 0.2)) plan_deletions();
     if (pass(storm_ + (dice_.chance(0.15) ? 2min : 0s))) settle();
@@ -87,6 +92,7 @@ class Mixed {
     }
     if (arises("nats", 0.2)) add_nats(scenario, dice_);
     if (arises("fat", 0.15)) scenario.bundle.files = 1;  // a folder would have a link
+    if (link_dice_.chance(0.2)) result_.struck["no_udp"] = 1;
     if (arises("caps", 0.2)) {
       for (HostSpec& host : scenario.hosts) {
         if (dice_.chance(0.3)) host.up_cap_mbit = host.link.up_mbit * dice_.log_between(0.3, 1);
@@ -237,6 +243,22 @@ class Mixed {
     }
   }
 
+  // Half of the cuts are for good.
+  void plan_udp_cuts() {
+    const auto plan = [&](Time when, std::uint32_t host, bool cut) {
+      fleet_.at(when, [this, host, cut] {
+        trial_.history.record(fleet_.now(), fleet_.host(host), cut ? "no_udp" : "udp");
+        fleet_.network().access(host).no_udp = cut;
+      });
+    };
+    for (const std::uint32_t host : peers_) {
+      if (link_dice_.chance(0.4)) continue;
+      const Time from = fleet_.now() + (link_dice_.chance(0.5) ? 0s : Duration{link_dice_.below(storm_.count())});
+      plan(from, host, true);
+      if (link_dice_.chance(0.5)) plan(from + from_seconds(link_dice_.log_between(1, 60)), host, false);
+    }
+  }
+
   void plan_theft(std::uint32_t stolen) {
     excused_.insert(stolen);
     const auto [theft, answer] = std::minmax({draw_moment(), draw_moment()});
@@ -304,7 +326,7 @@ class Mixed {
   }
 
   SeedOutcome result_;
-  Dice dice_;
+  Dice dice_, link_dice_;
   double seconds_ = dice_.log_between(3, 15);  // about what the first bundle would take without faults
   Duration storm_ = from_seconds(seconds_ * dice_.log_between(1, 8));
   Trial trial_;

@@ -1,5 +1,6 @@
 """Fixtures for tests through the real binary, which is $KESTREL or build/kestrel. See harness.py."""
 
+import os
 import subprocess
 from contextlib import ExitStack
 from pathlib import Path
@@ -21,6 +22,13 @@ def mounts_and_ports_of_the_worker():
 def cache_of_the_test(tmp_path_factory, monkeypatch):
     """What one test's commands note in the user's cache folder must not reach another."""
     monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path_factory.mktemp("cache")))
+
+
+@pytest.fixture(scope="session", autouse=True)
+def no_proxy_of_the_machine():
+    """A peer whose contacts do not answer would dial them through it."""
+    for name in ["https_proxy", "HTTPS_PROXY", "no_proxy", "NO_PROXY"]:
+        os.environ.pop(name, None)
 
 
 @pytest.fixture

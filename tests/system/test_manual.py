@@ -38,6 +38,7 @@ SAMPLES = {
     "SECONDS": "600",
     "SIZE": "1MB",
     "TIME": "30min",
+    "URL": "relay.example:443",
     "VERSION": "1",
 }
 # A run has no such hosts or ports, and no time for a fleet or a bundle of the size shown.

@@ -18,6 +18,12 @@ constexpr Duration kMemory = 1min;  // dialling backs off, so refusals and stran
 constexpr std::size_t kContactsNamedMax = 5;
 constexpr std::string_view kPaused = "paused: it neither fetches nor serves until `kestrel resume`";
 
+std::string way_in_text(node::WayIn way) {
+  if (way == node::WayIn::udp) return "no longer reaches the fleet by TCP";
+  return fmt::format("reaches the fleet by TCP, since UDP {}",
+                     way == node::WayIn::tcp_for_slow_udp ? "was slow" : "does not get through");
+}
+
 // Empty if nothing is wrong, or if the cause is not this bundle's.
 std::string explanation(const node::BundleStatus& bundle, const node::NodeStatus& peer) {
   if (bundle.obstacle == census::Obstacle::untrusted)
@@ -63,6 +69,8 @@ std::vector<node::LogEvent> Diagnosis::review(Time now, const host::Health& heal
   if (now > std::exchange(reviewed_at_, now) + kPatience) episodes_.clear();  // the machine slept: judge afresh
   if (peer.foreign_initiations > std::exchange(strangers_, peer.foreign_initiations)) stranger_at_ = now;
   if (health.refusal) std::tie(refusal_, refused_at_) = std::tie(*health.refusal, now);
+
+  stream_trouble_ = health.stream_trouble.empty() ? "" : ". TCP fails to reach " + health.stream_trouble;
 
   std::vector<node::LogEvent> notes;
   std::map<std::string, Episode> present;
@@ -118,6 +126,10 @@ std::vector<node::LogEvent> Diagnosis::review(Time now, const host::Health& heal
                         fingerprint_));
   }
 
+  if (peer.way_in != node::WayIn::udp) standing_.push_back({"", way_in_text(peer.way_in)});
+  if (std::exchange(way_in_, peer.way_in) != peer.way_in && (peer.neighbours > 0 || way_in_ != node::WayIn::udp))
+    notes.push_back({Level::info, way_in_text(way_in_)});
+
   if (peer.paused) standing_.push_back({"", std::string(kPaused)});
   if (std::exchange(paused_, peer.paused) != peer.paused)
     notes.push_back({Level::info, std::string(paused_ ? kPaused : "resumed")});
@@ -159,11 +171,14 @@ std::string Diagnosis::why_unreached(Time now, const node::NodeStatus& peer) con
         "is stuck: no neighbour answers, and sending fails: {}. This machine may be offline. Will carry on by itself",
         refusal_);
   }
-  return "is stuck: no neighbour answers. Check this machine's network, and that a machine with a full copy is running";
+  return "is stuck: no neighbour answers. Check this machine's network, and that a machine with a full copy is "
+         "running" +
+         stream_trouble_;
 }
 
 std::string Diagnosis::why_alone(Time now) const {
   if (contacts_.empty()) {
+    if (!stream_trouble_.empty()) return "no other peer is connected" + stream_trouble_;
     return "no other peer is connected. None is named by --peer or in fleet.toml, so this one waits to be found";
   }
   std::vector<std::string> names;
@@ -171,13 +186,13 @@ std::string Diagnosis::why_alone(Time now) const {
     if (names.size() <= kContactsNamedMax) names.push_back(names.size() < kContactsNamedMax ? contact.text() : "...");
   }
   if (now < refused_at_ + kMemory) {
-    return fmt::format("cannot send to any contact ({}): {}. This machine may be offline. Will carry on by itself",
-                       fmt::join(names, ", "), refusal_);
+    return fmt::format("cannot send to any contact ({}): {}. This machine may be offline{}. Will carry on by itself",
+                       fmt::join(names, ", "), refusal_, stream_trouble_);
   }
   return fmt::format(
       "no contact answers ({}). Check that one is running there, that no firewall blocks its UDP port, and that it has "
-      "the same fleet.toml: this one's fingerprint is {}, and other fleets get no reply. Will keep trying",
-      fmt::join(names, ", "), fingerprint_);
+      "the same fleet.toml: this one's fingerprint is {}, and other fleets get no reply{}. Will keep trying",
+      fmt::join(names, ", "), fingerprint_, stream_trouble_);
 }
 
 }  // namespace kestrel::cli

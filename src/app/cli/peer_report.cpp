@@ -29,9 +29,18 @@ std::string links_line(const node::NodeStatus& peer) {
 
 }  // namespace
 
-void PeerReport::on_listening(const link::Address& address, const std::string& fingerprint) {
-  screen_.result({{"event", "listening"}, {"address", address.text()}, {"fingerprint", fingerprint}}, "");
-  screen_.inform(fmt::format("listening on UDP {} in fleet {}", address.text(), fingerprint));
+void PeerReport::on_listening(const link::Address& address, const std::optional<link::Address>& tcp,
+                              const std::string& fingerprint) {
+  JsonFields listening{{"event", "listening"}, {"address", address.text()}, {"fingerprint", fingerprint}};
+  if (tcp) listening.emplace_back("tcp_address", tcp->text());
+  screen_.result(listening, "");
+  screen_.inform(fmt::format("listening on UDP {}{} in fleet {}", address.text(), tcp ? " and TCP " + tcp->text() : "",
+                             fingerprint));
+  if (tcp && !host::Lanes::has_bbr()) {
+    screen_.warn(
+        "this system does not let the peer use BBR, so peers that come by TCP over a lossy link will be very slow. As "
+        "root, run: modprobe tcp_bbr && sysctl -w net.ipv4.tcp_allowed_congestion_control='reno cubic bbr'");
+  }
   contact_.emplace(state_);
   for (const JsonFields& event : unheard_.left_over()) announce_loss(event);
   unheard_.settle();
@@ -80,6 +89,7 @@ void PeerReport::on_progress(const node::BundleStatus& bundle, const node::NodeS
                                  {"bytes_per_second", std::round(bundle.bytes_per_second)},
                                  {"phase", std::string(phase_text(bundle.phase))},
                                  {"on_cast", bundle.cast == cast::Part::member},
+                                 {"way_in", peer.way_in == node::WayIn::udp ? "udp" : "tcp"},
                                  {"neighbours", std::uint64_t{peer.neighbours}},
                                  {"parents", std::uint64_t{peer.parents}},
                                  {"loss", peer.loss},

@@ -14,7 +14,8 @@ class PeerReport final : public host::Observer {
 
   // Call these two while the state folder is locked.
   void on_stopping() { contact_.reset(); }
-  void on_listening(const link::Address& address, const std::string& fingerprint);
+  void on_listening(const link::Address& address, const std::optional<link::Address>& tcp,
+                    const std::string& fingerprint);
   void on_event(Time now, const node::Event& event, const node::NodeStatus& status) override;
   void on_tick(Time now, const host::Health& health) override;
   void await_output() override { unheard_.settle(); }

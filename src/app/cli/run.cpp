@@ -10,6 +10,7 @@
 #include "app/cli/peer_report.hpp"
 #include "app/cli/places.hpp"
 #include "app/cli/publication_watch.hpp"
+#include "app/cli/stream_options.hpp"
 #include "app/cli/trust_service.hpp"
 #include "app/cli/withdrawn_files.hpp"
 #include "app/hooks/finish_line.hpp"
@@ -88,6 +89,7 @@ class Run final : public Command, private host::Observer {
                   "The UDP port, and perhaps one address (default: 7400 on all, IPv4 and IPv6)");
     options.list("peer", "HOST:PORT", config_.contacts, parse_contact,
                  "A first contact, besides those in fleet.toml. May be repeated");
+    describe_streams(options, config_.streams);
     options.value("site", "LABEL", node.link.site, parse_site,
                   "Machines that share one link to the outside share a label");
     options.value("name", "NAME", node.name, parse_label, "This machine in the fleet's view (default: its host name)");
@@ -152,6 +154,7 @@ class Run final : public Command, private host::Observer {
       screen_->warn(fmt::format("--out: {} does not answer: check its drive or share. Bundles wait until it does",
                                 bundle::shown(config_.store.out)));
     }
+    if (const auto warning = take_proxy_from_environment(config_.streams)) screen_->warn(*warning);
     KESTREL_TRY(drop_missing_seeds(fleet));
     report_.emplace(*screen_, config_.store.state, Diagnosis(config_.contacts, fleet.fingerprint()));
     config_.node.has_hook = !hook_command_.empty();
@@ -159,14 +162,15 @@ class Run final : public Command, private host::Observer {
       config_.store.switch_lock = hold_;
       hold_->take_over(HookRecords(disk_, config_.store.state));
     }
-    config_.node.witness_role = {exit_when_complete_, !config_.contacts.empty(), count_stored_bundles()};
+    config_.node.witness_role = {exit_when_complete_, !config_.contacts.empty() || !config_.streams.urls.empty(),
+                                 count_stored_bundles()};
     if (http_) KESTREL_TRY(check_http(*http_));
     HookRecords(disk_, config_.store.state).upgrade();
     daemon_ = KESTREL_TRY(open_once_there_is_room(signals));
     if (!daemon_) return exit_when_complete_ ? Exit::incomplete : Exit::done;
     start_helpers();
 
-    report_->on_listening(daemon_->address(), fleet.fingerprint());
+    report_->on_listening(daemon_->address(), daemon_->tcp_address(), fleet.fingerprint());
     trust_.emplace(*daemon_, config_.store.state, fleet, *screen_);
     page_.emplace(*daemon_, config_.store, fleet, *screen_);
     if (http_) KESTREL_TRY(page_->serve(*http_));

@@ -1,6 +1,4 @@
 find_package(nlohmann_json 3 REQUIRED)
-find_library(EVENT_CORE_LIBRARY event_core REQUIRED)
-find_library(EVENT_EXTRA_LIBRARY event_extra REQUIRED)
 
 kestrel_library(console kestrel_verdict kestrel_census kestrel_membership kestrel_host kestrel_bundle nlohmann_json::nlohmann_json
                 ${EVENT_EXTRA_LIBRARY} ${EVENT_CORE_LIBRARY})

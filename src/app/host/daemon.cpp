@@ -23,6 +23,7 @@ constexpr Duration kAnnounceTimeMax = 2s;  // a loop that is held up must not st
 Result<std::unique_ptr<Daemon>> Daemon::open(DaemonConfig config, Observer& observer) {
   Heap::set_up();
   auto daemon = std::make_unique<Daemon>(KESTREL_TRY(UdpSocket::open(config.listen)), config, observer);
+  daemon->tcp_address_ = KESTREL_TRY(daemon->streams_.open(config.streams, config.contacts));
   const auto on_notice = [self = daemon.get()](store::Notice notice) { self->on_notice(std::move(notice)); };
   config.store.fresh_identity = random_secret();
   config.store.open_files_max = static_cast<std::size_t>(::sysconf(_SC_OPEN_MAX));
@@ -62,6 +63,10 @@ Daemon::Daemon(UdpSocket socket, const DaemonConfig& config, Observer& observer)
       network_(std::move(socket), config.impairment, random_seed(), warner()),
       cadence_(config.impairment, network_.socket().buffer_bytes),
       resolver_(config.contacts, mailbox_, warner()),
+      streams_(config.node.link.fleet_secret, address().port, mailbox_,
+               [this](const link::Address& from, ByteSpan datagram) {
+                 if (!left_) node_->receive(reader_.now(), from, datagram);
+               }),
       space_(config.store.out,
              [post = poster()](std::optional<double> bytes) {
                post([bytes](node::Node& node, Time) { node.set_free_bytes(bytes); });
@@ -124,6 +129,7 @@ void Daemon::shut_down() {
   const Time now = reader_.advance(host::now());
   node_->census().leave(now);
   node_->leave(now);
+  left_ = true;
   node_->poll(now);
   network_.flush(now);
 
@@ -171,7 +177,9 @@ Cadence::Turn Daemon::take_turn(bool lan_ready) {
   }
   if (resolver_.take_change()) {
     node_->census().witnesses().set_names(resolver_.by_name());
-    node_->set_contacts(now, resolver_.addresses(), resolver_.has_unresolved());
+    std::vector<link::Address> contacts = resolver_.addresses();
+    std::ranges::copy(streams_.addresses(resolver_), std::back_inserter(contacts));
+    node_->set_contacts(now, contacts, resolver_.has_unresolved());
   }
   const Time lan_due = lan_ ? lan_->poll(now) : kNever;
   if (lan_ && lan_->take_change()) node_->set_own_addresses(lan_->own_addresses());
@@ -213,7 +221,8 @@ void Daemon::report() {
   if (!stopping_ && status.neighbours > 0 && now >= saved_at_ + kSaveContactsEvery) save_contacts();
   space_.poll(now, !stopping_ && node_->census().is_watched());
   const Groups& groups = *network_.groups();
-  observer_.on_tick(now, {std::move(status), network_.take_refusal(), groups.trouble(), groups.routed_outlet()});
+  observer_.on_tick(
+      now, {std::move(status), network_.take_refusal(), groups.trouble(), groups.routed_outlet(), streams_.trouble()});
 }
 
 void Daemon::save_contacts() {
@@ -239,10 +248,11 @@ void Daemon::send(const link::Address& to, ByteView datagram) { send_from({}, to
 
 void Daemon::send_from(const link::Local& from, const link::Address& to, ByteView datagram) {
   ++sent_;
-  network_.send(reader_.now(), to, datagram, from);
+  to.is_stream() ? streams_.send(to, datagram) : network_.send(reader_.now(), to, datagram, from);
 }
 
 void Daemon::send_burst(const link::Local& from, const link::Address& to, link::Burst datagrams) {
+  if (to.is_stream()) return Wire::send_burst(from, to, std::move(datagrams));
   sent_ += datagrams.count;
   network_.send(reader_.now(), to, std::move(datagrams), from);
 }

@@ -11,6 +11,7 @@
 #include "app/host/resolver.hpp"
 #include "app/host/space_gauge.hpp"
 #include "app/host/store_threads.hpp"
+#include "app/host/streams.hpp"
 #include "app/host/system.hpp"
 #include "app/host/turn_reader.hpp"
 #include "app/host/worker.hpp"
@@ -24,6 +25,7 @@ struct DaemonConfig {
   link::Address listen;
   std::vector<HostPort> contacts;
   bool lan = true;  // look for peers by broadcast
+  StreamSettings streams;
   Impairment impairment;
   std::string multicast_interface;  // as in Groups::Settings
 };
@@ -32,6 +34,7 @@ struct Health {
   node::NodeStatus node;
   std::optional<std::string> refusal;       // why the system would not send a datagram since the last tick
   std::string cast_trouble, routed_outlet;  // as in Groups
+  std::string stream_trouble;               // as in Streams
 };
 
 // Called on the loop's thread, so it must not block.
@@ -54,6 +57,7 @@ class Daemon final : private node::Ports {
   Daemon(UdpSocket socket, const DaemonConfig& config, Observer& observer);
 
   [[nodiscard]] const link::Address& address() const { return network_.socket().address; }
+  [[nodiscard]] const std::optional<link::Address>& tcp_address() const { return tcp_address_; }
   // Returns after stop(), once all is saved and reported.
   void run();
   // From the loop's thread.
@@ -69,6 +73,7 @@ class Daemon final : private node::Ports {
   void send(const link::Address& to, ByteView datagram) override;
   void send_from(const link::Local& from, const link::Address& to, ByteView datagram) override;
   void send_burst(const link::Local& from, const link::Address& to, link::Burst datagrams) override;
+  [[nodiscard]] std::size_t backlog(link::Way way) const override { return streams_.backlog(way); }
   void multicast(cast::Scope scope, const link::Address& towards, ByteView datagram) override;
   void listen(bool on) override { network_.groups()->listen(on); }
   cast::NetworkId network_of(const link::Address& address) override { return network_.groups()->network_of(address); }
@@ -94,6 +99,8 @@ class Daemon final : private node::Ports {
   Network network_;
   Cadence cadence_;
   Resolver resolver_;
+  Streams streams_;
+  std::optional<link::Address> tcp_address_;
   SpaceGauge space_;
   std::optional<Lan> lan_;
   Fd current_mark_;
@@ -110,6 +117,7 @@ class Daemon final : private node::Ports {
   std::size_t sent_ = 0;
   control::CastStatus::Mode cast_mode_ = control::CastStatus::Mode::casts;
   std::optional<store::Pruning> stopping_;
+  bool left_ = false;  // the fleet, so it takes no more datagrams
 };
 
 }  // namespace kestrel::host

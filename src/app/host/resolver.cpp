@@ -54,6 +54,11 @@ std::vector<std::vector<link::Address>> Resolver::by_name() const {
   return names;
 }
 
+link::Address Resolver::first_address(const HostPort& contact) const {
+  const std::vector<link::Address>& addresses = contacts_.at(contact).addresses;
+  return addresses.empty() ? link::Address{} : addresses.front();
+}
+
 std::vector<HostPort> Resolver::besides(const std::vector<link::Address>& addresses) const {
   std::vector<HostPort> places;
   for (const auto& [place, contact] : contacts_) {

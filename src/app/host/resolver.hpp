@@ -24,6 +24,8 @@ class Resolver {
   // A name that stops resolving keeps its last addresses.
   [[nodiscard]] std::vector<link::Address> addresses() const;
   [[nodiscard]] std::vector<std::vector<link::Address>> by_name() const;
+  // The default address if it has none.
+  [[nodiscard]] link::Address first_address(const HostPort& contact) const;
   // The contacts that have none of these addresses.
   [[nodiscard]] std::vector<HostPort> besides(const std::vector<link::Address>& addresses) const;
   // Whether some name has given no address yet.

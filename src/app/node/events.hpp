@@ -39,6 +39,8 @@ struct BundleStatus {
   std::optional<bundle::SignedHead> later;  // the newest of that name, if it is for other machines
 };
 
+enum class WayIn : std::uint8_t { udp, tcp_for_blocked_udp, tcp_for_slow_udp };
+
 struct NodeStatus {
   link::PeerId id{};
   std::vector<BundleStatus> bundles;
@@ -52,6 +54,7 @@ struct NodeStatus {
   std::uint64_t segments_failed = 0, peers_shunned = 0;
   std::uint64_t buffer_drops = 0;            // datagrams for which this machine's receive buffer had no room
   std::optional<link::Address> narrow_path;  // a peer whose path to this one drops full-size packets
+  WayIn way_in = WayIn::udp;
   bool paused = false;
   std::vector<bundle::Repeat> repeats;     // of the newest versions, on any machine
   bool passes_heads = false;               // it knows of versions that it does not install

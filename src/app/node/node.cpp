@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "app/node/fallback.hpp"
 #include "app/node/gauges.hpp"
 #include "app/node/holdings.hpp"
 #include "app/node/news.hpp"
@@ -94,12 +95,14 @@ class Node::Parts final : trust::Inside, membership::Surroundings, Swarm::Surrou
   link::Reception screen(Time now, const link::Remote& caller) override { return membership_.screen(now, caller); }
 
   void on_deferred(Time now, const link::Address& address, Duration wait, ByteView advice) override {
+    fallback_.on_deferred(now, address, wait);
     membership_.on_deferred(now, address, wait, advice);
-    census_.witnesses().on_deferred(now, address, wait);
+    census_.witnesses().on_deferred(now, address.by(0), wait);
   }
 
   void on_reached(const link::Address& address, const link::PeerId& peer) override {
-    census_.witnesses().on_reached(address, peer);
+    fallback_.on_reached(received_at_, address, peer);
+    census_.witnesses().on_reached(address.by(0), peer);
   }
 
   void on_connected(Time now, link::ConnectionId connection, ByteView greeting) override {
@@ -255,6 +258,7 @@ class Node::Parts final : trust::Inside, membership::Surroundings, Swarm::Surrou
   // Tells membership which neighbours matter, and whether it should look for others.
   void review(Time now) {
     gauges_.review(now);
+    fallback_.review(now, gauges_.readings().bottleneck);
     for (const auto& neighbour : swarm_.neighbours()) {
       const link::ConnectionId connection = neighbour->connection();
       const Time traded_at =
@@ -353,8 +357,9 @@ class Node::Parts final : trust::Inside, membership::Surroundings, Swarm::Surrou
   News news_;
   std::uint64_t newest_count_ = 0;  // the catalogue's, when the news was last brought up to date
   census::Census census_;
+  Fallback fallback_{endpoint_, membership_, swarm_, census_.touch()};
   link::Counters cast_;  // of the datagrams that belong to no connection
-  Time fed_at_ = kLongAgo;
+  Time fed_at_ = kLongAgo, received_at_ = kLongAgo;
   bool parting_ = false;
 };
 
@@ -362,9 +367,11 @@ Node::Node(const Config& config, Ports& ports) : parts_(std::make_unique<Parts>(
 Node::~Node() = default;
 
 void Node::set_contacts(Time now, const std::vector<link::Address>& contacts, bool unresolved) {
-  parts_->census_.witnesses().set_contacts(contacts, unresolved);
-  if (!contacts.empty()) parts_->swarm_.aim_casts(contacts.front());
-  parts_->membership_.set_contacts(now, contacts);
+  std::vector<link::Address> plain = contacts;
+  std::erase_if(plain, [](const link::Address& contact) { return contact.way != 0; });
+  parts_->census_.witnesses().set_contacts(plain, unresolved);
+  if (!plain.empty()) parts_->swarm_.aim_casts(plain.front());
+  parts_->fallback_.set_contacts(now, contacts);
 }
 std::vector<link::Address> Node::worth_saving() const { return parts_->membership_.worth_saving(); }
 void Node::add_saved(Time now, const std::vector<link::Address>& addresses) {
@@ -408,6 +415,7 @@ void Node::set_publications(const records::PublicationRecords& records) {
 }
 
 void Node::receive(Time now, const link::Address& from, ByteSpan datagram, const link::Local& at) {
+  parts_->received_at_ = now;
   parts_->swarm_.on_datagram(now, datagram.size() + from.header_bytes(), link::is_of_cast(datagram));
   if (!link::is_of_cast(datagram)) return parts_->endpoint_.receive(now, from, datagram, at);
   parts_->cast_.bytes_received += link::Sender::ip_bytes(from, datagram);
@@ -490,6 +498,7 @@ NodeStatus Node::status(Time now) const {
           .peers_shunned = swarm.reputation().convictions(),
           .buffer_drops = parts_->ports_.buffer_drops(),
           .narrow_path = parts_->progress_.narrow_path(now),
+          .way_in = parts_->fallback_.way_in(),
           .paused = swarm.paused(),
           .repeats = parts_->relay_.repeats().of(""),
           .passes_heads = !catalogue.passed().empty(),

@@ -92,6 +92,7 @@ class Swarm final : wire::Transport, site::Outputs, assemble::Outputs, serve::Ou
   void send(Time now, link::ConnectionId connection, ByteView message) override;
   void send(Time now, link::ConnectionId connection, link::Burst messages) override;
   void close(Time now, link::ConnectionId connection) override;
+  [[nodiscard]] std::size_t backlog(link::Way way) const override { return endpoint_.wire().backlog(way); }
   void on_side_changed(link::ConnectionId connection, bool near) override;
   void on_redirected(link::ConnectionId connection, bool redirected) override;
   void seek(Time now, const link::PeerId& peer, const link::Address& address) override;

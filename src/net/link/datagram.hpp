@@ -54,6 +54,7 @@ class Sender {
     counters_.data_packets_sent += data.count;
     wire_.send_burst(from, to, std::move(data));
   }
+  [[nodiscard]] const Wire& wire() const { return wire_; }
   UpCap& cap() { return cap_; }
   Counters& counters() { return counters_; }
 

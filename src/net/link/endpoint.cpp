@@ -26,6 +26,7 @@ Endpoint::~Endpoint() = default;
 
 const PeerId& Endpoint::id() const { return handshaker_->id(); }
 const Counters& Endpoint::counters() const { return sender_->counters(); }
+const Wire& Endpoint::wire() const { return sender_->wire(); }
 UpCap& Endpoint::up_cap() { return sender_->cap(); }
 bool Endpoint::is_own(const Address& address) const { return handshaker_->is_own(address); }
 const Remote& Endpoint::remote(ConnectionId connection) const {

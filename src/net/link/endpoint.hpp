@@ -63,6 +63,8 @@ class Wire {
   virtual void send(const Address& to, ByteView datagram) = 0;
   // For a wire with more than one address or port. It is not called with the default Local.
   virtual void send_from(const Local& /*from*/, const Address& to, ByteView datagram) { send(to, datagram); }
+  // The bytes that it has taken for a stream, and that still wait for room there.
+  [[nodiscard]] virtual std::size_t backlog(Way /*way*/) const { return 0; }
   virtual void send_burst(const Local& from, const Address& to,
                           Burst datagrams) {  // NOLINT(*-value-param): some keep it
     datagrams.for_each(
@@ -233,6 +235,7 @@ class Endpoint {
   // Those between on_connected and on_closed.
   [[nodiscard]] std::vector<ConnectionId> connections_with(const PeerId& peer) const;
   [[nodiscard]] const Counters& counters() const;
+  [[nodiscard]] const Wire& wire() const;
   // Those who send data or reports must wait for it, and spend it.
   UpCap& up_cap();
   // Whether a dial to this address came back to this very peer. Only a hint: an eavesdropper can cause it.

@@ -55,7 +55,8 @@ std::vector<link::Address> Membership::worth_saving() const {
   std::vector<link::Address> addresses;
   for (const Neighbour& neighbour : neighbours_.all()) {
     const bool can_dial = neighbour.standing.near || neighbour.contact->theirs.access != Access::closed;
-    if (can_dial && addresses.size() < kLimit) addresses.push_back(neighbour.remote().address);
+    if (can_dial && !neighbour.remote().address.is_stream() && addresses.size() < kLimit)
+      addresses.push_back(neighbour.remote().address);
   }
   std::ranges::copy(dialler_.missing(), std::back_inserter(addresses));
   addresses.resize(std::min(addresses.size(), kSavedMax));

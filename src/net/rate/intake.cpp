@@ -11,6 +11,7 @@ constexpr double kTrendSeconds = 1;
 
 void Inflow::on_data(Time now, const Label& label, double bytes) {
   meter_.add(now, label, bytes);
+  unfollowed_bytes_ += bytes;
   packet_bytes_ += (bytes - packet_bytes_) / 8;
   spare_ +=
       ((label.spare ? 1 : 0) - spare_) / std::max(8.0, 2 * std::min(next_.burst, kBurstMax) * through() / kPacketBytes);
@@ -24,6 +25,15 @@ void Inflow::restart(bool failed) {
   spare_ = 0;
   if (!failed) silence_ = 0;
   share_ = {};
+}
+
+void Inflow::follow_stream(double elapsed, double cap) {
+  constexpr double kGrantMin = 400e3, kMemorySeconds = 1.5;
+  meter_.expect_stream();
+  if (elapsed > 0) smooth(share_.through, std::exchange(unfollowed_bytes_, 0) / elapsed, elapsed, kMemorySeconds);
+  next_.grant = std::clamp(std::max(3 * through(), kGrantMin), Feedback::kGrantMin, std::max(cap, Feedback::kGrantMin));
+  next_.burst = kBurstMax;
+  next_.loss = {.share = 0, .run = 1};
 }
 
 Feedback Inflow::feedback(Time now) {

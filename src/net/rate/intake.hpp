@@ -16,6 +16,8 @@ class Inflow {
   // The flow begins again after a rest. If it has `failed`, no share is kept for it until it is heard.
   void restart(bool failed);
   void limit_grant(double rate) { next_.grant = std::min(next_.grant, rate); }
+  // In place of Intake::update, for a flow over a stream. Its grant only keeps it within `cap`, and is for planning.
+  void follow_stream(double elapsed, double cap);
   // For the next report.
   Feedback feedback(Time now);
 
@@ -30,6 +32,7 @@ class Inflow {
   [[nodiscard]] double expected() const { return held_back() ? std::min(grant(), through()) : grant(); }
   // Whether the sender has more to send than its grant or its uplink allows.
   [[nodiscard]] bool keeps_busy() const { return sender_queues_ || !held_back(); }
+  [[nodiscard]] std::size_t overtaken() const { return meter_.overtaken(); }
   [[nodiscard]] bool sender_deaf() const { return sender_deaf_; }
   // How good a parent this is: one whose packets queue has little more to give.
   [[nodiscard]] double merit() const;
@@ -54,6 +57,7 @@ class Inflow {
   double silence_ = 0;      // while other flows have been heard
   double limit_ = kUnlimited;
   double through_peak_ = 0;
+  double unfollowed_bytes_ = 0;      // since follow_stream
   double queued_for_ = -kUnlimited;  // at its own queue. Negative: since it has met one
   bool flowing_ = false, sender_queues_ = false, sender_deaf_ = false;
 };
@@ -68,22 +72,24 @@ class Intake {
 
   // Measures, then sets the grant of each of `flows`, which are all that have requests. Call every few milliseconds.
   void update(Time now, std::span<const Flow> flows, double cap);
+  // What comes over streams, which is no part of the budget.
+  void set_streamed(double rate) { streamed_ = rate; }
   void share_with(std::size_t others) { controller_.share_with(others); }
 
-  [[nodiscard]] double rate() const { return rate_; }
+  [[nodiscard]] double rate() const { return rate_ + 1.3 * streamed_; }
   [[nodiscard]] double cap() const { return cap_; }
   // A parent sends at least a packet a second, so the cap has room for only so many.
   [[nodiscard]] double flows_max() const { return std::max(1.0, std::floor(cap_ / (1.5 * kPacketBytes))); }
-  [[nodiscard]] double through() const { return through_; }
+  [[nodiscard]] double through() const { return through_ + streamed_; }
   // The delay that all its flows have had in common lately.
   [[nodiscard]] double queue() const { return queue_trend_; }
-  [[nodiscard]] double capacity() const { return controller_.capacity(); }
+  [[nodiscard]] double capacity() const { return std::max(controller_.capacity(), streamed_); }
   [[nodiscard]] double burst() const { return controller_.burst(); }
   [[nodiscard]] bool starting() const { return controller_.state() == Controller::State::start; }
   [[nodiscard]] bool measured() const { return gauge_.reading().link > 0; }
   // Whether batches arrive much faster than all that the link carries. A queue may then be at the flows' other ends.
   [[nodiscard]] bool seems_roomy() const { return gauge_.reading().through <= gauge_.reading().link / 2; }
-  [[nodiscard]] Loss loss() const { return loss_.loss(); }
+  [[nodiscard]] Loss loss() const { return streamed_ > through_ ? Loss{0, 1} : loss_.loss(); }
   [[nodiscard]] std::optional<double> measured_loss() const { return loss_.measured(); }
   // Whether the flows would fill the budget. If not, more parents would help.
   [[nodiscard]] bool saturated() const { return saturated_; }
@@ -99,7 +105,7 @@ class Intake {
   LossMeter loss_;
   Time measured_at_ = kLongAgo;
   double rate_ = controller_.budget(), level_ = rate_, through_ = 0, hunger_ = 1;
-  double cap_ = kUnlimited, queue_trend_ = 0;
+  double cap_ = kUnlimited, queue_trend_ = 0, streamed_ = 0;
   double carried_ = 0, carried_peak_ = 0;  // the throughput over a second or so
   bool saturated_ = false;
 };

@@ -3,7 +3,7 @@
 namespace kestrel::rate {
 namespace {
 
-constexpr int kOpenMax = 1024;
+constexpr int kOpenMax = 1024, kStreamOpenMax = 16000;
 constexpr Duration kAnchorLife = 3s;                         // longer than between reports
 constexpr double kPatienceMax = 0.1, kPatienceKept = 0.998;  // with each packet that comes in its turn
 
@@ -22,7 +22,8 @@ void Meter::add(Time now, const Label& label, double bytes) {
     if (alike ? ahead(packet.transit(), anchor->transit()) <= 0 : !anchor || anchor->small) anchor = packet;
   }
   int place = ahead(label.sequence, totals_.settled);
-  if (place < std::ssize(open_) && place > -kOpenMax) {
+  const int open_max = streamed_ ? kStreamOpenMax : kOpenMax;
+  if (place < std::ssize(open_) && place > -open_max) {
     const double late = to_seconds(kStampUnit) + seconds_between(top_.transit(), packet.transit());
     patience_ = std::clamp(late, patience_, kPatienceMax);
   } else {
@@ -30,7 +31,7 @@ void Meter::add(Time now, const Label& label, double bytes) {
     top_ = packet;
     time_batch(now, label, bytes);
   }
-  if (std::abs(place) >= kOpenMax) {  // an outage
+  if (std::abs(place) >= open_max) {  // an outage
     settle(kNever);
     if (totals_.settled != label.sequence) count({});
     totals_.settled = label.sequence;

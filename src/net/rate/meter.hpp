@@ -14,10 +14,16 @@ class Meter {
   enum class Reader : std::uint8_t { receiver, sender };
 
   void add(Time now, const Label& label, double bytes);
+  // From now on, a missing packet is late and not lost.
+  void expect_stream() { streamed_ = true; }
   Sample take(Time now, Reader reader);
 
   // For how long a missing packet is waited for, which is no time at all unless packets overtake each other.
-  [[nodiscard]] Duration patience() const { return from_seconds(patience_); }
+  [[nodiscard]] Duration patience() const { return streamed_ ? kStreamLateness : from_seconds(patience_); }
+  // The packets that are waited for.
+  [[nodiscard]] std::size_t overtaken() const {
+    return std::ranges::count_if(open_, [](const Open& it) { return !it.label; });
+  }
 
  private:
   // A packet that is missing, or that came after one that still is.
@@ -38,6 +44,7 @@ class Meter {
   Time arrived_at_ = kLongAgo;
   Anchor top_;  // the packet with the highest number
   double patience_ = 0;
+  bool streamed_ = false;
 
   bool last_arrived_ = false;  // of the settled packets
   Stamp skew_stamp_ = 0;

@@ -24,7 +24,7 @@ double Outlet::rate() const {
 void Outlet::on_feedback(Time now, FlowId id, Outflow& flow, Path& path, const Feedback& feedback) {
   flow.feedback_ = feedback;
   const Sample& sample = feedback.sample;
-  if (!sample.anchor) return;
+  if (!sample.anchor || path.streamed()) return;
   const Time heard_at = std::exchange(flow.heard_at_, now);
   if (heard_at <= longer_at_ && heard_at > longer_at_ - report_interval(0)) path.lengthen(path.outbound, longer_by_);
 
@@ -85,7 +85,19 @@ Outlet::Batch Outlet::next_batch(Time now, Outflow& flow) {
           static_cast<int>(due / kPacketBytes + 0.01)};
 }
 
+Outlet::Batch Outlet::next_streamed_batch(Time now, Outflow& flow, double backlog) {
+  constexpr double kRestSeconds = 0.005;
+  const double grant = flow.feedback_.grant, depth = 2 * kRestSeconds * grant + 4 * kPacketBytes;
+  flow.streamed_ = true;
+  flow.rest_ = kRestSeconds;
+  flow.spare_ |= flow.bucket_.fill(now, grant, depth);
+  const double packets =
+      std::min({flow.bucket_.credit(), depth - backlog, kBatchPacketsMax * kPacketBytes}) / kPacketBytes;
+  return {packets < 1 ? now + flow.rest() : now, static_cast<int>(packets)};
+}
+
 void Outlet::on_sent(Outflow& flow, int packets, double bytes, Random& random) {
+  if (flow.streamed_) return flow.bucket_.spend(bytes);
   flow.unsettled_ += packets;
   packets_sent_ += packets;
   flow.spare_ = false;

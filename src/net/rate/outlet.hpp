@@ -26,7 +26,7 @@ class Outflow {
   Bucket bucket_;
   double rest_ = 0;
   double queue_ = 0;  // that its packets last met, less what the receiver keeps
-  bool spare_ = false, queued_ = false;
+  bool spare_ = false, queued_ = false, streamed_ = false;
   double packet_bytes_ = kPacketBytes, unsettled_ = 0;
   Time heard_at_ = kLongAgo;
 };
@@ -42,6 +42,8 @@ class Outlet {
   // When the flow may next send, and how much at once: half a batch if asked at that time, and all that is due if
   // later.
   Batch next_batch(Time now, Outflow& flow);
+  // The same over a stream, in which `backlog` bytes still wait.
+  static Batch next_streamed_batch(Time now, Outflow& flow, double backlog);
   void on_sent(Outflow& flow, int packets, double bytes, Random& random);
   void share_with(std::size_t others) { controller_.share_with(others); }
 

@@ -12,6 +12,7 @@ namespace kestrel::rate {
 // A sender's clock, modulo about 16 seconds. The two ends' clocks need not agree.
 using Stamp = std::uint16_t;
 constexpr Duration kStampUnit = 250us;
+constexpr Duration kStreamLateness = 8s;
 
 constexpr Stamp stamp_of(Time time) { return static_cast<Stamp>(time.time_since_epoch() / kStampUnit); }
 // How far `later` is ahead of `earlier`, for stamps and counters that wrap.
@@ -45,7 +46,8 @@ class Direction {
 
 class Path {
  public:
-  explicit Path(Duration first_rtt) : rtt_(first_rtt), rtt_min_(first_rtt) {}
+  explicit Path(Duration first_rtt, bool streamed = false)
+      : rtt_(first_rtt), rtt_min_(first_rtt), streamed_(streamed) {}
 
   // A report came. `echo` is this end's clock as the neighbour reckoned it, by its echo().
   void on_report(Time now, Stamp stamp, std::optional<Stamp> echo);
@@ -60,6 +62,9 @@ class Path {
 
   // The stamp that a message arriving just now would carry: all that was sent earlier has arrived or is lost.
   [[nodiscard]] std::optional<Stamp> echo(Time now) const;
+  // Over a stream TCP finds the rate, and turns loss into delay: a packet that is missing may be this late.
+  [[nodiscard]] bool streamed() const { return streamed_; }
+  [[nodiscard]] Duration lateness() const { return streamed_ ? kStreamLateness : 0s; }
   [[nodiscard]] Duration rtt() const { return rtt_; }
   [[nodiscard]] Duration rtt_min() const { return rtt_min_; }
   [[nodiscard]] Duration rtt_best() const { return rtt_best_; }
@@ -90,7 +95,7 @@ class Path {
   Time first_timed_at_ = kNever, timed_at_ = kLongAgo, heard_at_ = kLongAgo;
   Stamp transit_ = 0;                                       // of the latest message
   Time local_at_ = kLongAgo, earlier_local_at_ = kLongAgo;  // the latest two short round trips
-  bool was_local_ = false;
+  bool was_local_ = false, streamed_;
 };
 
 }  // namespace kestrel::rate

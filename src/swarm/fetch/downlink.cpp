@@ -32,10 +32,15 @@ void Downlink::on_report(bool near, std::uint32_t packet_bytes) {
 void Downlink::update_grants(Time now, Parents& parents) {
   site::Sides<std::vector<rate::Intake::Flow>> flows;
   std::vector<rate::Inflow*> strays;  // of members that may lie beyond the metered link
+  site::Sides<std::vector<rate::Inflow*>> streams;
   double stray_rate = 0;
   double page_packets = 0;
   for (Parent& parent : parents) {
     if (!parent.active()) continue;
+    if (parent.path().streamed()) {
+      streams[parent.near].push_back(&parent.inflow);
+      continue;
+    }
     if (const assemble::Piece& first = *parent.requests.front().piece; first.is_page())
       page_packets = std::max<double>(page_packets, first.missing() - 1);
     flows[parent.near].push_back(
@@ -67,6 +72,13 @@ void Downlink::update_grants(Time now, Parents& parents) {
   const double cap = for_data * (1 + unused_seconds_ / kMakeUpSeconds);
   // What comes from outside feeds the whole site, so it has the first call on the cap.
   const double far_cap = std::max(cap / 2, cap - counted_inside);
+  for (const bool near : {false, true}) {
+    double streamed = 0;
+    for (rate::Inflow* inflow : streams[near]) streamed += inflow->through();
+    const double left = cap - (through() - streamed);
+    for (rate::Inflow* inflow : streams[near]) inflow->follow_stream(elapsed, left / streams[near].size());
+    intakes_[near].set_streamed(streamed);
+  }
   // The first guess at the link's rate may be far too low, and must not hold up the index.
   const double guess =
       std::max({kOverLinkRate * link_rate_.by_spacing(), kPageRate * page_packets, rate::Feedback::kGrantMin});

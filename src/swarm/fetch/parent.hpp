@@ -84,7 +84,7 @@ struct Parent {
   }
   // Useful packets a second that it is likely to deliver.
   [[nodiscard]] double goodput(const rate::Loss& loss) const {
-    return std::max(1.0, inflow.expected() * (1 - loss.share) / rate::kPacketBytes);
+    return std::max(1.0, inflow.expected() * (path().streamed() ? 1 : 1 - loss.share) / rate::kPacketBytes);
   }
 };
 

@@ -105,7 +105,7 @@ bool Planner::is_ending(const assemble::Assembly& assembly, const Parents& paren
   double missing = 0, rtt = 0;
   for (const auto& [segment, piece] : assembly.pieces) missing += piece->missing();
   for (const Parent& parent : parents) {
-    if (parent.active()) rtt = std::max(rtt, to_seconds(parent.path().rtt()));
+    if (parent.active()) rtt = std::max(rtt, to_seconds(parent.path().rtt() + parent.path().lateness() / 16));
   }
   const double capacity = std::max(downlink_.intake(true).capacity(), downlink_.intake(false).capacity());
   return missing * rate::kPacketBytes < kEndingRoundTrips * (rtt + rate::kFeedbackDelay) * capacity;
@@ -222,8 +222,10 @@ bool Planner::needs_work(const Parent& parent, Work work) const {
   const double rate = std::min(parent.goodput(intake.loss()), proven);
   const double report_wait = std::min(kReportWaitMax, 0.02 + 100 / rate);
   const double lost_reports = rate::lost_report_seconds(intake.loss().burstiness());
-  const double seconds_ahead = kRoundTripsAhead * to_seconds(parent.path().rtt()) + report_wait + lost_reports;
-  const double enough = rate * seconds_ahead + kPacketsAheadMin;
+  const double seconds_ahead = kRoundTripsAhead * to_seconds(parent.path().rtt()) + report_wait + lost_reports +
+                               to_seconds(parent.path().lateness()) / 4;
+  const double enough =
+      rate * seconds_ahead + kPacketsAheadMin + (parent.path().streamed() ? parent.inflow.overtaken() : 0);
   // Inside a site, a few pieces that reach the gateway slowly must not hold up what it already has.
   const bool ignores_followed = work == Work::whole && (parent.near || parent.relay);
   const double followed_max = parent.relay ? kFollowedOfRelayMax : kFollowedMax;

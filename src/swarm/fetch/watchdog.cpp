@@ -100,7 +100,8 @@ void Watchdog::check_for_stall(Time now, Parent& parent, double owed) {
       from_seconds(rate::lost_report_seconds(downlink_.intake(parent.near).loss().burstiness()));
   // The average round trip is slow to show a queue that has just formed at a thin uplink.
   const Duration latest = parent.path().rtt_min() + from_seconds(parent.path().report_queue(now).value_or(0));
-  const Duration patience = 400ms + 2 * std::max(parent.path().rtt(), latest) + eight_runs_of_loss + lost_reports;
+  const Duration patience =
+      400ms + 2 * std::max(parent.path().rtt(), latest) + eight_runs_of_loss + lost_reports + parent.path().lateness();
   // An honest parent with a full uplink can be silent for a moment, so one that is about to be named gets longer.
   if (now - parent.delivered_at < (reliability.suspected() ? 4 : 1) * patience) return;
   if (now - parent.reading_at < kReadingLasts + patience && now - parent.delivered_at < kReadingMax) return;

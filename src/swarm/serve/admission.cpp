@@ -34,7 +34,7 @@ void Admission::Load::add(const Child& child) {
   first_admitted_at = std::min(first_admitted_at, child.admitted_at);
   links += child.feedback().sample.link;
   independent += child.dependent ? 0 : 1;
-  granted += child.feedback().grant;
+  granted += child.path().streamed() ? 0 : child.feedback().grant;
   claim_min = std::min(claim_min, claim_of(child));
   claim_max = std::max(claim_max, claim_of(child));
   if (!child.takes_first_copy()) return;

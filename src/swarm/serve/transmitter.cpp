@@ -8,11 +8,13 @@ constexpr Duration kDeafAfter = 50ms;
 }  // namespace
 
 rate::Outlet::Batch Transmitter::next_batch(Time now, Child& child) {
-  const rate::Outlet::Batch batch = admission_.outlet(child.near).next_batch(now, child.outflow);
+  const rate::Outlet::Batch batch =
+      child.path().streamed() ? rate::Outlet::next_streamed_batch(now, child.outflow, child.neighbour->backlog())
+                              : admission_.outlet(child.near).next_batch(now, child.outflow);
   if (caps_.up == rate::kUnlimited || !caps_.apply(now, child.near, child.path())) return batch;
   const double most = link::UpCap::kBurstSecondsMax * caps_.up / rate::kPacketBytes;
   return {std::max(batch.ready_at, up_cap_.data_ready_at(now)),
-          static_cast<int>(std::clamp<double>(most, 1, batch.packets))};
+          static_cast<int>(std::min<double>(std::max(most, 1.0), batch.packets))};
 }
 
 int Transmitter::add(const Child& child, Upload& upload, const code::Decoder* unfinished, int packets_max) {

@@ -21,7 +21,7 @@ constexpr double kOwedSeconds = 0.03, kOwedPacketsMax = 32;
 
 bool listening(const Child& child, Time now) {
   const Duration lost_reports = from_seconds(rate::lost_report_seconds(child.feedback().loss.burstiness()));
-  return child.silence(now) < 1s + child.path().rtt() + lost_reports;
+  return child.silence(now) < 1s + child.path().rtt() + lost_reports + child.path().lateness();
 }
 
 // A request ends by being left out, unless the report had no room for it.
@@ -57,7 +57,7 @@ void Uploader::fill(link::ConnectionId connection, wire::Report& report) const {
   report.uplink = admission_.usable_rate(child.near);
   report.weak = weak_;
   report.reading = child.awaits_disk;
-  report.child_rate = admission_.child_rate(child.near);
+  report.child_rate = std::max(admission_.child_rate(child.near), child.path().streamed() ? child.feedback().grant : 0);
 }
 
 int Uploader::on_report(Time now, link::ConnectionId connection, wire::Report& report) {
@@ -93,7 +93,9 @@ void Uploader::take_feedback(Time now, Child& child, const wire::Report& report)
       .on_feedback(now, static_cast<rate::FlowId>(neighbour.connection()), child.outflow, neighbour.path(), feedback);
   child.requested_at = now;
   // Packets can overtake each other, and a queue can grow: only those well before the echo are surely lost.
-  const Duration doubt = 10ms + child.path().rtt() / 16 + feedback.patience;
+  // At the end, a fresh mix is quicker than one that is stuck in a stream.
+  const Duration late = child.path().lateness() / (std::ranges::any_of(report.requests, &wire::Request::eager) ? 8 : 1);
+  const Duration doubt = 10ms + child.path().rtt() / 16 + std::max(late, feedback.patience);
   child.settle(feedback.sample.totals.settled, report.echo ? now - rate::age_of(*report.echo, now) - doubt : kLongAgo);
   child.drained = false;
 }
@@ -189,7 +191,7 @@ void Uploader::take_stock(Time now) {
   site::Sides<Admission::Load> loads;
   std::erase_if(turns_, [&](link::ConnectionId connection) {
     Child& child = children_.at(connection);
-    if (child.silence(now) > kAbandonAfter || admission_.overstays(now, child))
+    if (child.silence(now) > kAbandonAfter + child.path().lateness() || admission_.overstays(now, child))
       refuse_uploads(child, [](const Upload&) { return true; });
     refuse_uploads(child, [&](const Upload& upload) { return assembler_.at(upload.request.slot).segments.hidden(); });
     explain_slow_disk(now, child);

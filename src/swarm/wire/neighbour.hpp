@@ -14,6 +14,7 @@ class Transport {
   virtual void send(Time now, link::ConnectionId connection, ByteView message) = 0;
   virtual void send(Time now, link::ConnectionId connection, link::Burst messages) = 0;
   virtual void close(Time now, link::ConnectionId connection) = 0;
+  [[nodiscard]] virtual std::size_t backlog(link::Way /*way*/) const { return 0; }  // as in link::Wire
 };
 
 // The parts that talk to a neighbour share this, and each keeps what it knows of the neighbour to itself.
@@ -30,7 +31,10 @@ class Neighbour {
   enum class Rejection { outdated, malformed };
 
   Neighbour(link::ConnectionId connection, const link::Remote& remote, Transport& transport)
-      : connection_(connection), remote_(remote), transport_(transport), path_(remote.rtt) {}
+      : connection_(connection),
+        remote_(remote),
+        transport_(transport),
+        path_(remote.rtt, remote.address.is_stream()) {}
 
   [[nodiscard]] link::ConnectionId connection() const { return connection_; }
   [[nodiscard]] const link::Remote& remote() const { return remote_; }
@@ -43,6 +47,7 @@ class Neighbour {
 
   void send(Time now, ByteView message) { transport_.send(now, connection_, message); }
   void send(Time now, link::Burst messages) { transport_.send(now, connection_, std::move(messages)); }
+  [[nodiscard]] std::size_t backlog() const { return transport_.backlog(remote_.address.way); }
   void close(Time now) { transport_.close(now, connection_); }
 
   // The note goes with the next report, and with each one after that until it is confirmed.

@@ -1,0 +1,66 @@
+// Lanes: WebSocket connections over TLS, dialled or taken, and the thread that they run on. No certificate is checked,
+// since each datagram is sealed already. So a wrong clock or an intercepting proxy does no harm.
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "app/host/stream_url.hpp"
+#include "core/base/time.hpp"
+
+namespace kestrel::host {
+
+// Only for the lanes' thread.
+class Lane {
+ public:
+  struct Load {
+    unsigned unacknowledged = 0;  // segments
+    bool stalled = false;         // it waits for a timeout
+    Duration rtt{};
+  };
+
+  virtual ~Lane() = default;
+  // Whether it is open, and has next to nothing that waits to be sent.
+  [[nodiscard]] virtual bool is_free() const = 0;
+  [[nodiscard]] virtual Load load() = 0;
+  // Requires is_free.
+  virtual void write(Bytes message) = 0;
+};
+
+class Lanes {
+ public:
+  // Each lane is given a way, which these calls repeat. They come on the lanes' thread.
+  class Owner {
+   public:
+    virtual ~Owner() = default;
+    // Nothing refuses the caller. Its port in `from` means nothing.
+    virtual std::optional<link::Way> on_call(std::shared_ptr<Lane> lane, const link::Address& from,
+                                             std::string_view ticket) = 0;
+    virtual void on_free(link::Way way) = 0;
+    virtual void on_message(link::Way way, ByteView message) = 0;
+    // `failure` is empty if the lane had been open.
+    virtual void on_closed(link::Way way, const Lane& lane, const std::string& failure) = 0;
+    virtual void on_second() = 0;
+  };
+  struct Route {
+    StreamUrl url;
+    std::optional<Proxy> proxy;
+    std::string ticket;  // for the other end's on_call
+  };
+
+  static std::unique_ptr<Lanes> start(Owner& owner);
+  // Whether this process may use BBR. With other congestion control, loss brings a lane almost to a stop.
+  static bool has_bbr();
+
+  // Call stop first, and let go of every lane.
+  virtual ~Lanes() = default;
+  // Returns once the thread has ended.
+  virtual void stop() = 0;
+  // Gives the address, with the port that the system chose if it was asked to.
+  virtual Result<link::Address> listen(const link::Address& address) = 0;
+  virtual void post(std::function<void()> task) = 0;
+  // Only on the lanes' thread.
+  virtual std::shared_ptr<Lane> dial(link::Way way, const Route& route) = 0;
+};
+
+}  // namespace kestrel::host

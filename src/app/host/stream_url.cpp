@@ -1,0 +1,66 @@
+#include "app/host/stream_url.hpp"
+
+#include <event2/http.h>
+#include <event2/util.h>
+
+#include <algorithm>
+#include <memory>
+
+namespace kestrel::host {
+namespace {
+
+constexpr std::uint16_t kProxyPort = 80;
+
+struct Url {
+  HostPort place;
+  std::string login, path;
+};
+
+std::string or_empty(const char* text) { return text != nullptr ? text : ""; }
+bool same_word(const char* a, const char* b) { return evutil_ascii_strcasecmp(a, b) == 0; }
+
+// The first of `schemes` may be left out.
+std::optional<Url> parse_url(std::string_view text, std::initializer_list<const char*> schemes, std::uint16_t port) {
+  const std::string whole =
+      text.find("://") == std::string_view::npos ? fmt::format("{}://{}", *schemes.begin(), text) : std::string(text);
+  const std::unique_ptr<evhttp_uri, decltype(&evhttp_uri_free)> uri(evhttp_uri_parse(whole.c_str()), evhttp_uri_free);
+  if (!uri || evhttp_uri_get_port(uri.get()) == 0) return std::nullopt;
+  const std::string scheme = or_empty(evhttp_uri_get_scheme(uri.get()));
+  if (std::ranges::none_of(schemes, [&](const char* it) { return same_word(it, scheme.c_str()); })) return std::nullopt;
+  if (const int given = evhttp_uri_get_port(uri.get()); given > 0) port = static_cast<std::uint16_t>(given);
+  const Result<HostPort> place = parse_host_port(or_empty(evhttp_uri_get_host(uri.get())), port);
+  const std::unique_ptr<char, decltype(&std::free)> login(
+      evhttp_uridecode(or_empty(evhttp_uri_get_userinfo(uri.get())).c_str(), 0, nullptr), std::free);
+  if (!place) return std::nullopt;
+  Url url{*place, or_empty(login.get()), or_empty(evhttp_uri_get_path(uri.get()))};
+  if (const char* query = evhttp_uri_get_query(uri.get())) url.path += fmt::format("?{}", query);
+  return url;
+}
+
+}  // namespace
+
+bool Proxy::is_for(const std::string& host) const {
+  const std::string dotted = "." + host;
+  return std::ranges::none_of(exceptions, [&](const std::string& exception) {
+    const std::string domain = exception.starts_with('.') ? exception : "." + exception;
+    return exception == "*" ||
+           (dotted.size() >= domain.size() && same_word(&dotted[dotted.size() - domain.size()], domain.c_str()));
+  });
+}
+
+Result<StreamUrl> parse_stream_url(std::string_view text) {
+  const std::optional<Url> url = parse_url(text, {"https", "wss"}, kStreamPort);
+  if (!url || !url->login.empty() || url->path.starts_with('?'))
+    return failure(Error::Kind::bad_input, "give a URL such as https://hq.example.org/kestrel");
+  return url->path.size() > 1 ? StreamUrl{url->place, url->path} : StreamUrl{url->place};
+}
+
+Result<Proxy> parse_proxy(std::string_view text) {
+  const std::optional<Url> url = parse_url(text, {"http"}, kProxyPort);
+  if (!url || url->path.size() > 1)
+    return failure(Error::Kind::bad_input,
+                   "give an HTTP proxy, such as http://proxy:3128 or http://USER:PASSWORD@proxy:3128");
+  return Proxy{url->place, url->login};
+}
+
+}  // namespace kestrel::host

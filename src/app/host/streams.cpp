@@ -1,0 +1,233 @@
+#include "app/host/streams.hpp"
+
+#include <unistd.h>
+
+#include <charconv>
+
+#include "app/host/clock.hpp"
+#include "app/host/system.hpp"
+#include "core/crypto/hash.hpp"
+
+namespace kestrel::host {
+namespace {
+
+constexpr std::size_t kContactsMax = 8;
+// A stream starts with a few lanes. Once it is in use, it has a share of some more, and more again as it speeds up:
+// at heavy loss most lanes are stalled at any moment, but each keeps four segments in flight however thin the link.
+constexpr std::size_t kIdleLanes = 3, kSharedLanes = 16, kBusyLanesMax = 24;
+constexpr unsigned kBusyDatagrams = 4, kDatagramsForLane = 24;     // a second
+constexpr std::size_t kLanesMax = 64;                              // of one caller, with those that it has given up
+constexpr std::size_t kCalledLanesMax = 4096;                      // of all callers
+constexpr std::size_t kQueueMax = 2048, kQueueWithoutLaneMax = 8;  // datagrams
+constexpr std::size_t kUndeliveredMax = 8192;
+constexpr Duration kWantedFor = 5s, kQueueTime = 40ms;
+constexpr Duration kDialGapMin = 1s, kDialGapMax = 30s;
+constexpr std::size_t kClaimLetters = 20;  // the UDP port and a random number, in hex
+
+std::size_t called_lanes_max() { return std::min<std::size_t>(kCalledLanesMax, ::sysconf(_SC_OPEN_MAX) / 4); }
+
+}  // namespace
+
+Streams::Streams(const crypto::Secret& fleet_secret, std::uint16_t udp_port, std::shared_ptr<Mailbox> mailbox,
+                 Deliver deliver)
+    : fleet_secret_(fleet_secret), udp_port_(udp_port), mailbox_(std::move(mailbox)), deliver_(std::move(deliver)) {}
+
+Streams::~Streams() {
+  if (!lanes_) return;
+  lanes_->stop();
+  pools_.clear();
+}
+
+Lanes& Streams::lanes() {
+  if (!lanes_) lanes_ = Lanes::start(*this);
+  return *lanes_;
+}
+
+std::string Streams::ticket_for(std::string_view claim) const {
+  return std::string(claim) + to_hex(crypto::hmac(fleet_secret_, as_bytes(fmt::format("kestrel stream 1 {}", claim))));
+}
+
+Result<std::optional<link::Address>> Streams::open(const StreamSettings& settings,
+                                                   const std::vector<HostPort>& contacts) {
+  const auto add = [&](const StreamUrl& url) {
+    routes_.push_back({url, settings.proxy && settings.proxy->is_for(url.place.host) ? settings.proxy : std::nullopt,
+                       ticket_for(fmt::format("{:04x}{:016x}", udp_port_, random_seed()))});
+  };
+  for (const HostPort& contact : contacts) {
+    const auto host_of = [](const StreamUrl& url) { return url.place.host; };
+    if (std::ranges::count(contacts_, contact.host, &HostPort::host) > 0 || contacts_.size() == kContactsMax ||
+        std::ranges::count(settings.urls, contact.host, host_of) > 0)
+      continue;
+    contacts_.push_back(contact);
+    add({{contact.host, kStreamPort}});
+  }
+  std::ranges::for_each(settings.urls, add);
+  if (!settings.listen) return std::nullopt;
+  return lanes().listen(*settings.listen);
+}
+
+std::vector<link::Address> Streams::addresses(const Resolver& resolver) const {
+  std::vector<link::Address> found;
+  for (std::size_t i = 0; i < routes_.size(); ++i) {
+    const link::Address known = i < contacts_.size() ? resolver.first_address(contacts_[i]) : link::Address{};
+    // Nothing blocks UDP within one machine, and only a proxy can know a name that this machine does not.
+    if (i < contacts_.size() && (known.is_loopback() || (known.port == 0 && !routes_[i].proxy))) continue;
+    found.push_back(known.by(static_cast<link::Way>(link::kFirstStream + i)));
+  }
+  return found;
+}
+
+const Lanes::Route* Streams::route_of(link::Way way) const {
+  const std::size_t index = way - link::kFirstStream;
+  return index < routes_.size() ? &routes_[index] : nullptr;
+}
+
+void Streams::send(const link::Address& to, ByteView datagram) {
+  const std::scoped_lock lock(mutex_);
+  backlogs_[to.way] += datagram.size();
+  lanes().post([this, to, held = to_bytes(datagram)]() mutable { enqueue(to, std::move(held)); });
+}
+
+std::size_t Streams::backlog(link::Way way) const {
+  const std::scoped_lock lock(mutex_);
+  const auto found = backlogs_.find(way);
+  return found == backlogs_.end() ? 0 : found->second;
+}
+
+std::string Streams::trouble() const {
+  const std::scoped_lock lock(mutex_);
+  return trouble_;
+}
+
+// ---- On the lanes' thread ----
+
+void Streams::enqueue(const link::Address& to, Bytes datagram) {
+  Pool& pool = pools_[to.way];
+  if (pool.ticket.empty()) pool.address = to;
+  pool.queue.push_back(std::move(datagram));
+  pool.sent_at = now();
+  if (pool.lanes.empty()) widen(pool);
+  pump(pool);
+  while (pool.queue.size() > (pool.opened ? kQueueMax : kQueueWithoutLaneMax)) dequeue(pool);
+}
+
+Bytes Streams::dequeue(Pool& pool) {
+  Bytes datagram = std::move(pool.queue.front());
+  pool.queue.pop_front();
+  const std::scoped_lock lock(mutex_);
+  if ((backlogs_[pool.address.way] -= datagram.size()) == 0) backlogs_.erase(pool.address.way);
+  return datagram;
+}
+
+// Many lanes get past loss, but they would overflow a link that is full. So while there is a queue, all but the first
+// few only tick over.
+Lane* Streams::choose_lane(Pool& pool) {
+  Lane* best = nullptr;
+  std::pair<bool, unsigned> least;
+  for (std::size_t left = pool.lanes.size(); left > 0 && (best == nullptr || least.second > 0); --left) {
+    const std::size_t index = ++pool.turn % pool.lanes.size();
+    Lane& lane = *pool.lanes[index];
+    if (!lane.is_free()) continue;
+    const auto [unacknowledged, stalled, rtt] = lane.load();
+    if (rtt > 0s) pool.rtt_min = std::min(pool.rtt_min, rtt);
+    if (index >= kIdleLanes && unacknowledged > 0 && rtt - pool.rtt_min > kQueueTime + pool.rtt_min / 8) continue;
+    if (best == nullptr || std::pair(stalled, unacknowledged) < least) {
+      best = &lane;
+      least = {stalled, unacknowledged};
+    }
+  }
+  return best;
+}
+
+void Streams::pump(Pool& pool) {
+  while (Lane* lane = pool.queue.empty() ? nullptr : choose_lane(pool)) lane->write(dequeue(pool));
+}
+
+void Streams::widen(Pool& pool) {
+  const Lanes::Route* route = route_of(pool.address.way);
+  if (route == nullptr || now() < pool.dial_at || now() > pool.sent_at + kWantedFor) return;
+  std::size_t wanted = kIdleLanes;
+  if (pool.opened && pool.received >= kBusyDatagrams) {
+    const auto is_open = [&](const auto& it) { return it.second.opened && route_of(it.first) != nullptr; };
+    const std::size_t share = std::max(kIdleLanes, kSharedLanes / std::ranges::count_if(pools_, is_open));
+    wanted = std::min(kBusyLanesMax, share + pool.received / kDatagramsForLane);
+  }
+  while (pool.lanes.size() < wanted) pool.lanes.push_back(lanes_->dial(pool.address.way, *route));
+}
+
+std::optional<link::Way> Streams::on_call(std::shared_ptr<Lane> lane, const link::Address& from,
+                                          std::string_view ticket) {
+  if (!crypto::same_secret(as_bytes(ticket), as_bytes(ticket_for(ticket.substr(0, kClaimLetters)))))
+    return std::nullopt;
+  const auto known = callers_.find(ticket);
+  const std::size_t own = known == callers_.end() ? 0 : pools_.at(known->second).lanes.size();
+  // The last half of the room is for those that have next to none.
+  if (own >= kLanesMax || called_lanes_ >= called_lanes_max() / (own < kIdleLanes ? 1 : 2)) return std::nullopt;
+  if (own == 0) {
+    while (++last_way_ < link::kFirstStream + routes_.size() || pools_.contains(last_way_)) {
+    }
+    Pool& pool = pools_[last_way_] = {.address = from.by(last_way_), .ticket = std::string(ticket)};
+    std::from_chars(ticket.data(), ticket.data() + 4, pool.address.port, 16);
+    callers_.emplace(ticket, last_way_);
+  }
+  Pool& pool = pools_.at(callers_.find(ticket)->second);
+  pool.lanes.push_back(std::move(lane));
+  ++called_lanes_;
+  return pool.address.way;
+}
+
+void Streams::on_free(link::Way way) {
+  Pool& pool = pools_.at(way);
+  if (!std::exchange(pool.opened, true) && route_of(way) != nullptr) {
+    pool.dial_gap = {};
+    pool.dial_at = kLongAgo;
+    const std::scoped_lock lock(mutex_);
+    trouble_.clear();
+  }
+  pump(pool);
+}
+
+void Streams::on_message(link::Way way, ByteView message) {
+  Pool& pool = pools_.at(way);
+  if (++pool.received == kBusyDatagrams) widen(pool);
+  pump(pool);
+  if (undelivered_ >= kUndeliveredMax) return;
+  ++undelivered_;
+  mailbox_->post([this, from = pool.address, datagram = to_bytes(message)]() mutable {
+    --undelivered_;
+    deliver_(from, datagram);
+  });
+}
+
+void Streams::on_closed(link::Way way, const Lane& lane, const std::string& failure) {
+  Pool& pool = pools_.at(way);
+  std::erase_if(pool.lanes, [&](const auto& it) { return it.get() == &lane; });
+  pool.opened &= !pool.lanes.empty();
+  const Lanes::Route* route = route_of(way);
+  if (route == nullptr) {
+    --called_lanes_;
+    if (pool.lanes.empty()) callers_.erase(pool.ticket);
+  } else if (!failure.empty() && now() >= pool.dial_at) {
+    pool.dial_gap = std::clamp(2 * pool.dial_gap, kDialGapMin, pool.opened ? kDialGapMin : kDialGapMax);
+    pool.dial_at = now() + pool.dial_gap;
+    const std::scoped_lock lock(mutex_);
+    if (!pool.opened) {
+      trouble_ = fmt::format("{}{}: {}", route->url.place.text(),
+                             route->proxy ? " through the proxy " + route->proxy->place.text() : "", failure);
+    }
+  }
+}
+
+void Streams::on_second() {
+  for (auto at = pools_.begin(); at != pools_.end();) {
+    Pool& pool = at->second;
+    const bool dials = route_of(at->first) != nullptr;
+    widen(pool);
+    pool.received = 0;
+    pool.rtt_min += 1ms;  // in case the path has become longer
+    while (!dials && pool.lanes.empty() && !pool.queue.empty()) dequeue(pool);
+    at = !dials && pool.lanes.empty() ? pools_.erase(at) : std::next(at);
+  }
+}
+
+}  // namespace kestrel::host

@@ -1,0 +1,91 @@
+// Streams: datagrams over TCP, for networks that pass no UDP. A stream is a pool of lanes to one peer, since one lost
+// segment holds up a whole lane. See docs/internals/formats/streams.md.
+#pragma once
+
+#include <atomic>
+#include <deque>
+#include <map>
+#include <mutex>
+
+#include "app/host/lanes.hpp"
+#include "app/host/resolver.hpp"
+#include "core/crypto/signature.hpp"
+
+namespace kestrel::host {
+
+struct StreamSettings {
+  std::optional<link::Address> listen;
+  std::vector<StreamUrl> urls;
+  std::optional<Proxy> proxy;
+};
+
+// Nothing is dialled, and no thread runs, until a datagram is sent to a stream.
+class Streams final : private Lanes::Owner {
+ public:
+  using Deliver = std::function<void(const link::Address& from, ByteSpan datagram)>;
+
+  // Arrivals are delivered through `mailbox`, which must not be run once this is gone.
+  Streams(const crypto::Secret& fleet_secret, std::uint16_t udp_port, std::shared_ptr<Mailbox> mailbox,
+          Deliver deliver);
+  ~Streams() override;
+
+  // Once, before any other call. Gives the address at which it listens, if it does.
+  Result<std::optional<link::Address>> open(const StreamSettings& settings, const std::vector<HostPort>& contacts);
+  // One for each URL, and for each first contact's host. The second kind has that contact's address, once it is known.
+  [[nodiscard]] std::vector<link::Address> addresses(const Resolver& resolver) const;
+
+  void send(const link::Address& to, ByteView datagram);
+  // The bytes that wait for a lane.
+  [[nodiscard]] std::size_t backlog(link::Way way) const;
+  // Where the latest dial failed and why, unless a lane has opened since.
+  [[nodiscard]] std::string trouble() const;
+
+ private:
+  struct Pool {
+    link::Address address;
+    std::string ticket;                        // of one that was called
+    std::vector<std::shared_ptr<Lane>> lanes;  // the oldest first
+    std::size_t turn = 0;
+    std::deque<Bytes> queue;
+    Time sent_at = kLongAgo, dial_at = kLongAgo;
+    Duration dial_gap{}, rtt_min = 1h;
+    unsigned received = 0;  // in this second
+    bool opened = false;    // some lane has, since it last had none
+  };
+
+  std::optional<link::Way> on_call(std::shared_ptr<Lane> lane, const link::Address& from,
+                                   std::string_view ticket) override;
+  void on_free(link::Way way) override;
+  void on_message(link::Way way, ByteView message) override;
+  void on_closed(link::Way way, const Lane& lane, const std::string& failure) override;
+  void on_second() override;
+
+  Lanes& lanes();
+  [[nodiscard]] std::string ticket_for(std::string_view claim) const;
+  [[nodiscard]] const Lanes::Route* route_of(link::Way way) const;
+  void enqueue(const link::Address& to, Bytes datagram);
+  Bytes dequeue(Pool& pool);
+  static Lane* choose_lane(Pool& pool);
+  void pump(Pool& pool);
+  void widen(Pool& pool);
+
+  crypto::Secret fleet_secret_;
+  std::uint16_t udp_port_;
+  std::shared_ptr<Mailbox> mailbox_;
+  Deliver deliver_;
+  std::vector<Lanes::Route> routes_;  // from link::kFirstStream on
+  std::vector<HostPort> contacts_;    // to which the first of those lead
+
+  mutable std::mutex mutex_;  // for the next two
+  std::map<link::Way, std::size_t> backlogs_;
+  std::string trouble_;
+  std::atomic<std::size_t> undelivered_ = 0;
+
+  std::unique_ptr<Lanes> lanes_;  // and these belong to its thread:
+  std::map<link::Way, Pool> pools_;
+  std::map<std::string, link::Way, std::less<>> callers_;  // by ticket
+  std::size_t called_lanes_ = 0;
+  link::Way last_way_ = 0;
+};
+
+}  // namespace kestrel::host

@@ -1,0 +1,188 @@
+#include "app/node/fallback.hpp"
+
+namespace kestrel::node {
+namespace {
+
+constexpr Duration kAskAfter = 750ms, kBlockedAfter = 2s;
+constexpr Duration kProbeGap = 10s, kIdleProbeGap = 5min;
+constexpr link::DialOptions kProbe{.gap_first = 2s, .gap_max = 2s, .note = membership::kFirstContact};
+// A trial needs so low a rate for so long, with so many seconds of it still to come.
+constexpr double kTrickleRate = 250e3, kTrickleSecondsLeft = 60;
+constexpr Duration kTrickleTime = 2s, kTrialTime = 15s, kFasterLasts = 1h;
+constexpr Duration kTrialGapMin = 10min, kTrialGapMax = 24h;
+constexpr double kFasterBy = 2, kSharedQueue = 0.02, kRateSeconds = 2;
+
+}  // namespace
+
+void Fallback::set_contacts(Time now, const std::vector<link::Address>& contacts) {
+  by_udp_.clear();
+  by_stream_.clear();
+  for (const link::Address& contact : contacts) (contact.is_stream() ? by_stream_ : by_udp_).push_back(contact);
+  std::erase_if(answerers_,
+                [&](const auto& it) { return !it.first.is_stream() && std::ranges::count(by_udp_, it.first) == 0; });
+  set_mode(now, mode_);
+}
+
+void Fallback::set_mode(Time now, Mode mode) {
+  const bool leaves_streams = mode_ != Mode::udp && mode == Mode::udp;
+  if (std::exchange(mode_, mode) != mode) mode_since_ = probed_at_ = now;
+  std::vector<link::Address> contacts = by_udp_;
+  const auto is_other = [&](const link::Address& stream) { return !endpoint_.is_own(stream.by(0)); };
+  if (mode != Mode::udp) std::ranges::copy_if(by_stream_, std::back_inserter(contacts), is_other);
+  membership_.set_contacts(now, contacts);
+  if (!leaves_streams) return;
+  unsure_since_ = trickles_since_ = kNever;
+  for (const link::Address& contact : silent_contacts())
+    endpoint_.dial(now, contact, {.note = membership::kFirstContact});
+  for (const link::ConnectionId connection : stream_connections()) endpoint_.close(now, connection);
+}
+
+// A peer has one connection, and the link keeps the older. So the one that is to give way is closed first.
+void Fallback::on_reached(Time now, const link::Address& address, const link::PeerId& peer) {
+  if (by_stream_.empty() || std::ranges::count(address.is_stream() ? by_stream_ : by_udp_, address) == 0) return;
+  answerers_[address] = peer;
+  if (!address.is_stream()) return on_deferred(now, address, {});
+  for (const link::ConnectionId connection : endpoint_.connections_with(peer)) {
+    const link::Remote& remote = endpoint_.remote(connection);
+    const bool is_worse = mode_ == Mode::blocked ? remote.unanswered_since != kNever : mode_ != Mode::udp;
+    if (is_worse && !remote.address.is_stream()) endpoint_.close(now, connection);
+  }
+}
+
+void Fallback::on_deferred(Time now, const link::Address& address, Duration wait) {
+  if (std::ranges::count(by_udp_, address) == 0) return;
+  vouched_until_ = std::max(vouched_until_, now + 2 * wait);
+  if (mode_ == Mode::blocked) set_mode(now, Mode::udp);
+}
+
+std::vector<link::ConnectionId> Fallback::connections_to(const link::Address& contact) const {
+  const auto answerer = answerers_.find(contact);
+  if (answerer == answerers_.end()) return {};
+  std::vector<link::ConnectionId> found = endpoint_.connections_with(answerer->second);
+  std::erase_if(found, [&](link::ConnectionId it) {
+    const link::Address& address = endpoint_.remote(it).address;
+    return contact.is_stream() ? address.way != contact.way : address.is_stream();
+  });
+  return found;
+}
+
+std::vector<link::ConnectionId> Fallback::stream_connections() const {
+  std::vector<link::ConnectionId> found;
+  for (const auto& [contact, peer] : answerers_) {
+    if (contact.is_stream()) std::ranges::copy(connections_to(contact), std::back_inserter(found));
+  }
+  return found;
+}
+
+// The first contacts that no UDP connection is known to reach.
+std::vector<link::Address> Fallback::silent_contacts() const {
+  std::vector<link::Address> silent = by_udp_;
+  std::erase_if(silent, [&](const link::Address& contact) {
+    const auto answers = [&](link::ConnectionId it) { return endpoint_.remote(it).unanswered_since == kNever; };
+    return endpoint_.is_own(contact) || std::ranges::any_of(connections_to(contact), answers);
+  });
+  return silent;
+}
+
+// Those that are awake, by UDP. A camp's laptops may take each other for outsiders, but not if they are cut off.
+std::vector<link::ConnectionId> Fallback::outsiders() const {
+  std::set<link::ConnectionId> found;
+  for (const link::Address& contact : by_udp_)
+    std::ranges::copy(connections_to(contact), std::inserter(found, found.end()));
+  for (const auto& neighbour : swarm_.neighbours()) {
+    if (swarm_.site().is_near(neighbour->connection())) {
+      found.erase(neighbour->connection());
+    } else if (touch_.is_anchored()) {
+      found.insert(neighbour->connection());
+    }
+  }
+  std::erase_if(found, [&](link::ConnectionId it) {
+    return endpoint_.remote(it).address.is_stream() || endpoint_.remote(it).vigil == link::Vigil::dormant;
+  });
+  return {found.begin(), found.end()};
+}
+
+bool Fallback::fetches_outside(Time now) const {
+  return swarm_.assembler().wanting() && !swarm_.paused() && swarm_.site().may_fetch_outside(now);
+}
+
+bool Fallback::is_blocked(Time now) {
+  const std::vector<link::ConnectionId> all = outsiders();
+  Time heard_at = vouched_until_, pinged_at = kLongAgo;
+  Duration rtt{};
+  for (const link::ConnectionId connection : all) {
+    const link::Remote& remote = endpoint_.remote(connection);
+    heard_at = std::max(heard_at, remote.heard_at);
+    if (remote.unanswered_since != kNever) pinged_at = std::max(pinged_at, remote.unanswered_since);
+    rtt = std::max(rtt, std::min<Duration>(remote.rtt, kBlockedAfter));
+  }
+  const auto owes_data = [](const fetch::Parent& parent) { return !parent.near && parent.active(); };
+  // A member that its site keeps in touch leaves the way out to others.
+  const bool needs_outsider = fetches_outside(now) || !touch_.has_nearer();
+  if (heard_at > unsure_since_ || (all.empty() && !needs_outsider)) unsure_since_ = kNever;
+  const bool expects =
+      all.empty() ? needs_outsider : pinged_at > heard_at || std::ranges::any_of(swarm_.fetcher().parents(), owes_data);
+  if (unsure_since_ == kNever && expects && now >= heard_at) std::tie(unsure_since_, asked_) = std::pair(now, false);
+  if (unsure_since_ == kNever) return false;
+  if (now > unsure_since_ + kAskAfter + rtt && !std::exchange(asked_, true)) {
+    for (const link::ConnectionId connection : all) endpoint_.check(now, connection);
+  }
+  return now > unsure_since_ + kBlockedAfter + 2 * rtt && (by_udp_.empty() || !silent_contacts().empty());
+}
+
+// A policer drops most packets, and a shaper looks like a thin link. But where others keep a queue on a faster link,
+// TCP would gain only by taking their shares.
+bool Fallback::trickles(Time now, census::Bottleneck bottleneck) const {
+  const rate::Intake& outside = swarm_.fetcher().downlink().intake(false);
+  const auto has_faster_link = [&](const fetch::Parent& it) {
+    return it.active() && it.inflow.link() > kFasterBy * rate_;
+  };
+  const bool shared =
+      outside.queue() > kSharedQueue && std::ranges::any_of(swarm_.fetcher().parents(), has_faster_link);
+  const bool held_back = outside.loss().share > census::kHeavyLoss || bottleneck == census::Bottleneck::link;
+  return fetches_outside(now) && outside.through() > 0 && held_back && !shared && rate_ < kTrickleRate &&
+         swarm_.fetcher().unopened_bytes() > kTrickleSecondsLeft * rate_;
+}
+
+void Fallback::judge_trial(Time now) {
+  if (rate_ > kFasterBy * udp_rate_ && now > mode_since_ + kTrialTime / 2 && !stream_connections().empty())
+    return set_mode(now, Mode::faster);
+  if (now < mode_since_ + kTrialTime) return;
+  trial_gap_ = std::clamp(4 * trial_gap_, kTrialGapMin, kTrialGapMax);
+  trial_at_ = now + trial_gap_;
+  set_mode(now, Mode::udp);
+}
+
+void Fallback::review(Time now, census::Bottleneck bottleneck) {
+  if (by_stream_.empty()) return;
+  const double elapsed = to_seconds(now - std::exchange(reviewed_at_, now) + 1us);
+  const std::uint64_t received = swarm_.fetcher().downlink().bytes_received();
+  rate::smooth(rate_, static_cast<double>(received - std::exchange(received_, received)) / elapsed, elapsed,
+               kRateSeconds);
+  switch (mode_) {
+    case Mode::udp:
+      if (is_blocked(now)) return set_mode(now, Mode::blocked);
+      trickles_since_ = trickles(now, bottleneck) ? std::min(trickles_since_, now) : kNever;
+      if (now - kTrickleTime < trickles_since_ || now < trial_at_) return;
+      udp_rate_ = rate_;
+      return set_mode(now, Mode::trial);
+    case Mode::blocked:
+      if (stream_connections().empty() && !is_blocked(now)) return set_mode(now, Mode::udp);
+      if (now < probed_at_ + (fetches_outside(now) ? kProbeGap : kIdleProbeGap)) return;
+      probed_at_ = now;
+      for (const link::Address& contact : silent_contacts()) endpoint_.dial(now, contact, kProbe);
+      return;
+    case Mode::trial:
+      return judge_trial(now);
+    case Mode::faster:
+      if (!swarm_.assembler().wanting() || stream_connections().empty() || now > mode_since_ + kFasterLasts)
+        set_mode(now, Mode::udp);
+  }
+}
+
+WayIn Fallback::way_in() const {
+  if (mode_ == Mode::udp || stream_connections().empty()) return WayIn::udp;
+  return mode_ == Mode::blocked ? WayIn::tcp_for_blocked_udp : WayIn::tcp_for_slow_udp;
+}
+
+}  // namespace kestrel::node

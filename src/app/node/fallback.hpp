@@ -1,0 +1,62 @@
+// Turns to streams when UDP does not get through, or only trickles, and back when it does. See docs/guide/links.md.
+#pragma once
+
+#include "app/node/events.hpp"
+#include "app/node/swarm.hpp"
+#include "fleet/census/readings.hpp"
+#include "fleet/census/touch.hpp"
+#include "net/membership/membership.hpp"
+
+namespace kestrel::node {
+
+class Fallback {
+ public:
+  Fallback(link::Endpoint& endpoint, membership::Membership& membership, const Swarm& swarm, const census::Touch& touch)
+      : endpoint_(endpoint), membership_(membership), swarm_(swarm), touch_(touch) {}
+
+  // The first contacts by every way. Membership is given the streams among them only while they are needed.
+  void set_contacts(Time now, const std::vector<link::Address>& contacts);
+  // As in link::Listener.
+  void on_reached(Time now, const link::Address& address, const link::PeerId& peer);
+  void on_deferred(Time now, const link::Address& address, Duration wait);
+  // Call a few times a second.
+  void review(Time now, census::Bottleneck bottleneck);
+
+  [[nodiscard]] WayIn way_in() const;
+
+ private:
+  enum class Mode : std::uint8_t {
+    udp,
+    blocked,  // nothing comes by UDP
+    trial,    // little does, so it finds out whether more comes by streams
+    faster,   // and it does
+  };
+
+  [[nodiscard]] std::vector<link::ConnectionId> connections_to(const link::Address& contact) const;
+  [[nodiscard]] std::vector<link::ConnectionId> stream_connections() const;
+  [[nodiscard]] std::vector<link::ConnectionId> outsiders() const;
+  [[nodiscard]] std::vector<link::Address> silent_contacts() const;
+  [[nodiscard]] bool fetches_outside(Time now) const;
+  [[nodiscard]] bool trickles(Time now, census::Bottleneck bottleneck) const;
+  bool is_blocked(Time now);
+  void judge_trial(Time now);
+  void set_mode(Time now, Mode mode);
+
+  link::Endpoint& endpoint_;
+  membership::Membership& membership_;
+  const Swarm& swarm_;
+  const census::Touch& touch_;
+  std::vector<link::Address> by_udp_, by_stream_;
+  std::map<link::Address, link::PeerId> answerers_;
+  Mode mode_ = Mode::udp;
+  Time mode_since_ = kLongAgo, probed_at_ = kLongAgo, reviewed_at_ = kLongAgo;
+  Time unsure_since_ = kNever;     // that UDP gets through
+  Time vouched_until_ = kLongAgo;  // by a first contact's answer
+  Time trickles_since_ = kNever, trial_at_ = kLongAgo;
+  Duration trial_gap_{};
+  std::uint64_t received_ = 0;
+  double rate_ = 0, udp_rate_ = 0;  // of the data that arrives, now and before the trial
+  bool asked_ = false;              // all outsiders, since it became unsure
+};
+
+}  // namespace kestrel::node

@@ -1,0 +1,101 @@
+// When a peer turns to streams, and when it turns back.
+#include "tests/sim/fleets.hpp"
+
+namespace kestrel::sim {
+namespace {
+
+using node::WayIn;
+
+// Counts what a host sends by streams, and may police the rest.
+class Firewall final : public Tap {
+ public:
+  bool on_send(Time now, Host& /*host*/, const link::Address& /*to*/, Bytes& datagram) override {
+    if (Streams::is_segment(datagram)) return ++segments > 0;
+    if (free_at_ > now + 1s) return false;
+    free_at_ = std::max(free_at_, now) + gap;
+    return true;
+  }
+
+  int segments = 0;
+  Duration gap{};  // between datagrams
+
+ private:
+  Time free_at_{};
+};
+
+class ByStreams : public testing::Test {
+ protected:
+  // One source, and a camp of that many behind one link.
+  void start(std::uint32_t laptops, double mbit, double mb) {
+    Scenario scenario = flat_fleet(1, laptops, 20, mb, 0);
+    scenario.sites.push_back(
+        {.name = "camp", .link = {.up_mbit = mbit, .down_mbit = mbit, .delay_ms = 25, .loss_percent = 10}});
+    for (HostSpec& host : std::span(scenario.hosts).last(laptops)) host.site = 1, host.link.delay_ms = 1;
+    fleet_.emplace(scenario);
+    for (Host& host : fleet_->hosts()) host.dials_streams = true;
+    fleet_->host(0).taps.push_back(&firewall_);
+    ASSERT_TRUE(fleet_->prime());
+  }
+  void cut_udp(bool cut) {
+    for (const std::uint32_t host : fleet_->scenario().hosts_with(Role::peer))
+      fleet_->network().access(host).no_udp = cut;
+  }
+  bool comes_by(WayIn way, Duration within) {
+    return fleet_->run_until(fleet_->now() + within, [&] { return fleet_->host(1).status().way_in == way; });
+  }
+
+  Firewall firewall_;
+  std::optional<Simulation> fleet_;
+};
+
+TEST_F(ByStreams, ACampWithNoUdpDrawsAboutOneCopyAndHearsOfLaterVersions) {
+  start(4, 4, 12);
+  cut_udp(true);
+  ASSERT_TRUE(fleet_->finish());
+  EXPECT_LT(fleet_->host(0).tally().data_bytes_sent, 1.4 * 12e6);
+  fleet_->run_for(30min);
+  fleet_->publish();
+  EXPECT_TRUE(fleet_->run_until(fleet_->now() + 2min, [&] { return fleet_->host(4).reached.completed != kNever; }));
+}
+
+TEST_F(ByStreams, ALaptopLeavesUdpWhenItIsCutAndReturnsWithIt) {
+  start(1, 4, 30);
+  fleet_->run_for(5s);
+  cut_udp(true);
+  ASSERT_TRUE(comes_by(WayIn::tcp_for_blocked_udp, 5s));
+  const double share = fleet_->host(1).share();
+  fleet_->run_for(10s);
+  EXPECT_GT(fleet_->host(1).share(), share + 0.03);
+  cut_udp(false);
+  ASSERT_TRUE(comes_by(WayIn::udp, 15s));
+  fleet_->run_for(10s);
+  const int segments = firewall_.segments;
+  EXPECT_TRUE(fleet_->finish());
+  EXPECT_EQ(firewall_.segments, segments);
+}
+
+TEST_F(ByStreams, PolicedUdpIsLeftUntilTheBundleIsThere) {
+  firewall_.gap = 80ms;
+  start(1, 4, 12);
+  ASSERT_TRUE(comes_by(WayIn::tcp_for_slow_udp, 15s));
+  EXPECT_TRUE(fleet_->run_until(fleet_->now() + 90s, [&] { return fleet_->host(1).reached.completed != kNever; }));
+  EXPECT_TRUE(comes_by(WayIn::udp, 5s));
+}
+
+TEST_F(ByStreams, AThinLinkIsTriedOnceAndThenLeftToUdp) {
+  start(1, 0.5, 12);
+  ASSERT_TRUE(comes_by(WayIn::tcp_for_slow_udp, 30s));
+  ASSERT_TRUE(comes_by(WayIn::udp, 20s));
+  EXPECT_FALSE(comes_by(WayIn::tcp_for_slow_udp, 5min));
+  EXPECT_EQ(fleet_->host(1).share(), 1);
+}
+
+TEST_F(ByStreams, NoneIsDialledWhileUdpServes) {
+  start(6, 8, 20);
+  ASSERT_TRUE(fleet_->finish());
+  fleet_->run_for(1h);
+  EXPECT_EQ(firewall_.segments, 0);
+}
+
+}  // namespace
+}  // namespace kestrel::sim

@@ -1,0 +1,161 @@
+"""Networks that pass only TCP, with a real proxy and a real web server. All of it runs in the test's own namespaces."""
+
+import os
+import shutil
+import socket
+import ssl
+import subprocess
+
+import pytest
+from harness import kestrel, snapshot, status_text, wait_until, write_random
+from test_reach import CONTACT, NAT, behind, office_and_router
+
+BY_TCP = "reaches the fleet by TCP, since UDP does not get through"
+FILTER = "table ip wall {{ chain through {{ type filter hook forward priority 0; {} drop; }}; }}"
+NGINX = """daemon off; master_process off; pid {0}/pid; events {{}}
+http {{
+  access_log off; client_body_temp_path {0}; proxy_temp_path {0}; fastcgi_temp_path {0}; uwsgi_temp_path {0};
+  scgi_temp_path {0};
+  server {{
+    listen 8443 ssl; ssl_certificate {0}/own.pem; ssl_certificate_key {0}/own.key;
+    location /kestrel {{
+      proxy_pass https://127.0.0.1:7443;
+      proxy_http_version 1.1;
+      proxy_set_header Upgrade $http_upgrade;
+      proxy_set_header Connection upgrade;
+      proxy_set_header X-Forwarded-For $remote_addr;
+    }}
+  }}
+}}"""
+
+
+class World:
+    """An office, and a field network behind a router that passes no UDP."""
+
+    def __init__(self, fleet, lab, folder):
+        self.fleet, self.folder, self.servers = fleet, folder, []
+        self.office, self.router = office_and_router(lab)
+        self.router.nft(NAT.format(rule="oifname wan masquerade;"))
+        self.router.nft(FILTER.format("ip protocol udp"))
+        self.field = behind(lab, self.router)
+        self.bundle = write_random(folder / "maps.bin", 3_000_000)
+
+    def source(self, listen_tcp="443"):
+        source = self.fleet.machine()
+        source.publish(self.bundle)
+        return self.office.start(source, "--no-lan", "--site", "hq", "--listen-tcp", listen_tcp)
+
+    def laptop(self, *options, peers=(CONTACT,), **variables):
+        laptop = self.fleet.machine()
+        command = laptop.command("--no-lan", "--site", "camp", *options, peers=peers, listen="0.0.0.0:0")
+        laptop.launch([*self.field.enter, *command], env=os.environ | variables)
+        return laptop
+
+    def serve(self, namespace, port, *command):
+        program = shutil.which(command[0], path=f"{os.defpath}:/usr/sbin") or pytest.skip(f"needs {command[0]}")
+        self.servers.append(subprocess.Popen([*namespace.enter, program, *map(str, command[1:])]))
+        wait_until(lambda: f":{port} " in namespace.run("ss", "-Hltn"), command[0])
+
+    def assert_delivered(self, laptop, **fields):
+        laptop.wait_for("complete", **fields)
+        assert snapshot(laptop.out / "maps") == snapshot(self.bundle)
+
+
+@pytest.fixture
+def world(fleet, lab, tmp_path):
+    made = World(fleet, lab, tmp_path)
+    yield made
+    for server in made.servers:
+        server.kill()
+        server.wait()
+
+
+def test_a_laptop_gets_through_with_no_option_and_returns_to_udp(world):
+    source, laptop = world.source(), world.laptop()
+    world.assert_delivered(laptop)
+    assert laptop.events("progress")[-1]["way_in"] == "tcp"
+    wait_until(lambda: BY_TCP in status_text(laptop), "status to name the way in")
+
+    world.router.nft("delete table ip wall")
+    world.router.nft(FILTER.format("ip protocol tcp"))
+    source.stop()
+    source.publish(write_random(world.bundle, 3_000_000, seed=2))
+    world.office.start(source, "--no-lan", "--site", "hq")
+    world.assert_delivered(laptop, version=2)
+    assert laptop.events("progress")[-1]["way_in"] == "udp"
+
+
+def test_a_run_by_tcp_alone_ends_with_success(world):
+    world.source()
+    laptop = world.laptop("--exit-when-complete")
+    assert laptop.wait_for_exit() == 0
+    world.assert_delivered(laptop)
+
+
+def test_through_a_proxy_that_wants_a_password(world):
+    world.source()
+    world.router.nft(FILTER.format("ip protocol tcp"))
+    settings = world.folder / "tinyproxy.conf"
+    settings.write_text("Port 3128\nListen 192.168.1.1\nConnectPort 443\nBasicAuth nurse a-b\nLogLevel Error\n")
+    world.serve(world.router, 3128, "tinyproxy", "-d", "-c", settings)
+    right, wrong = "http://nurse:a%2Db@192.168.1.1:3128/", "nurse:secret@192.168.1.1:3128"
+    by_variable, by_option = world.laptop(HTTPS_PROXY=right), world.laptop("--proxy", right, HTTPS_PROXY=wrong)
+    refused = world.laptop(https_proxy=wrong)
+    world.assert_delivered(by_variable)
+    world.assert_delivered(by_option)
+    refused.wait_for_log("TCP fails to reach 198.51.100.1:443 through the proxy 192.168.1.1:3128: the proxy answers")
+    assert "secret" not in refused.log()
+
+
+def test_a_host_in_no_proxy_is_dialled_directly(world):
+    world.source()
+    world.assert_delivered(world.laptop(HTTPS_PROXY="192.168.1.1:9", NO_PROXY="example.org, 198.51.100.1"))
+
+
+def test_behind_nginx_at_another_port(world):
+    world.source("127.0.0.1:7443")
+    make = "openssl req -x509 -newkey ed25519 -nodes -subj /CN=hq -keyout own.key -out own.pem"
+    subprocess.run(make.split(), cwd=world.folder, check=True, capture_output=True)
+    (world.folder / "nginx.conf").write_text(NGINX.format(world.folder))
+    world.serve(world.office, 8443, "nginx", "-e", "stderr", "-c", world.folder / "nginx.conf")
+    laptop = world.laptop("--stream", " HTTPS://198.51.100.1:8443/ ", "--exit-when-complete", peers=())
+    assert laptop.wait_for_exit() == 0
+    world.assert_delivered(laptop)
+
+
+def test_strangers_hold_little_and_keep_no_member_out(fleet, make_fleet, tmp_path):
+    bundle = write_random(tmp_path / "maps.bin", 200_000)
+    source = fleet.source(bundle, "--listen-tcp", "127.0.0.1:0")
+    address = source.wait_for("listening")["tcp_address"]
+    place = ("127.0.0.1", int(address.rpartition(":")[2]))
+    outsider = make_fleet().machine().start("--stream", address)
+
+    tls = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    tls.check_hostname, tls.verify_mode = False, ssl.CERT_NONE
+    upgrade = b"GET / HTTP/1.1\r\nHost: a\r\nConnection: upgrade\r\nUpgrade: websocket\r\n"
+    for request in [b"GET / HTTP/1.1\r\n\r\n", upgrade + b"\r\n", upgrade + b"Kestrel-Stream: 00\r\n\r\n"]:
+        with tls.wrap_socket(socket.create_connection(place)) as caller:
+            caller.sendall(request)
+            assert caller.recv(100).startswith(b"HTTP/1.1 403")
+
+    silent = [socket.create_connection(place, source_address=("127.0.0.2", 0)) for _ in range(600)]
+    assert silent[300].recv(1) == b""
+    assert len(os.listdir(f"/proc/{source.process.pid}/fd")) < 400
+    laptop = fleet.machine().start("--stream", address)
+    laptop.wait_for("complete")
+    assert snapshot(laptop.out / "maps") == snapshot(bundle)
+    outsider.wait_for_log("it answers HTTP 403")
+    for caller in silent:
+        caller.close()
+
+
+@pytest.mark.parametrize(
+    ("option", "value", "message"),
+    [
+        ("--stream", "http://hq.invalid", "give a URL such as"),
+        ("--proxy", "socks5://proxy.invalid:1080", "give an HTTP proxy"),
+        ("--listen-tcp", "192.0.2.7:443", "cannot listen on TCP"),
+    ],
+)
+def test_a_wrong_option_is_explained(fleet, option, value, message):
+    assert message in kestrel(*fleet.machine().command(option, value)[1:], code=2).stderr
