@@ -92,6 +92,28 @@ TEST_F(Uploading, RecodesAnUnfinishedSegmentAsFarAsItLeads) {
   EXPECT_EQ(rank_sent(1), 5);
 }
 
+TEST_F(Uploading, AWeakPeerPassesEachNewPacketOnOnceAndRecodesTheRest) {
+  uploader.set_weak(true);
+  const auto is_held = [&](const Bytes& message) {
+    const code::Decoder& decoder = assembler.at(slot).pieces.at(1)->decoder();
+    const ByteView payload = ByteView(message).last(decoder.layout().symbol_bytes());
+    for (std::uint32_t i = 0; i < decoder.rank(); ++i) {
+      if (std::ranges::equal(decoder.packet(i).payload, payload)) return true;
+    }
+    return false;
+  };
+  // The child's one packet may be any of the three that are here.
+  request({{.id = 0, .segment = 1, .mode = Mode::follow, .ranks = {1}}});
+  ASSERT_EQ(child.sent.size(), 2);
+  EXPECT_EQ(std::ranges::count_if(child.sent, is_held), 0);
+  feed(1, 2);
+  uploader.on_holdings_changed();
+  serve();
+  ASSERT_EQ(child.sent.size(), 4);
+  EXPECT_EQ(std::ranges::count_if(child.sent, is_held), 2);
+  EXPECT_EQ(rank_sent(1), 4);
+}
+
 TEST_F(Uploading, RefusesWhatItDoesNotHoldOrCannotRead) {
   request({{.id = 0, .segment = 1}, {.id = 1, .segment = 2, .mode = Mode::follow}, {.id = 2, .segment = 0}});
   answer_read(nullptr);

@@ -20,10 +20,14 @@ struct Upload {
   bool first_copy = false;  // to leave this source
   code::Opening opening;
   wire::GroupCounts in_flight;
+  wire::GroupCounts passed;  // of each group of an unfinished segment: the packets here that are no news to the child
   std::uint32_t in_flight_total = 0, need_total = 0;
 
   // Takes a newer statement of the request. Returns whether it fits the blob.
   bool restate(wire::Request newer);
+  // A packet that the child cannot have is as good as a new mix, and costs no arithmetic. So each goes on once as it
+  // came, and only losses are made good by recoding. Gives the first of a group's `held` and their count, up to `most`.
+  std::pair<std::uint32_t, std::uint32_t> take_news(std::uint32_t group, std::uint32_t held, std::uint32_t most);
 };
 
 struct Child {
@@ -42,7 +46,8 @@ struct Child {
   std::vector<Sent> in_flight;
   std::vector<bundle::BlobRef> reads;  // submitted to the store for this child, and not answered yet
   std::uint16_t next_sequence = 0;
-  bool sparse = false;  // one end is short of processor time, which is worth the few packets that sparse mixes waste
+  // Processor time matters more than the few packets that sparse mixes waste, so the least is mixed.
+  bool thrifty = false;
   int highest_request = -1;
   rate::Outflow outflow;
   Time requested_at = kLongAgo, sent_at = kLongAgo, admitted_at = kLongAgo;

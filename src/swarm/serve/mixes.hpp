@@ -1,7 +1,7 @@
 // Writes the data messages of one link::Burst. All are of one group.
 #pragma once
 
-#include "core/code/geometry.hpp"
+#include "core/code/decoder.hpp"
 #include "net/link/burst.hpp"
 #include "swarm/wire/messages.hpp"
 
@@ -24,6 +24,16 @@ struct Mixes {
   std::shared_ptr<const code::Layout> layout;
   SharedBytes blob;  // null in a simulation that leaves payloads out
   Bytes strips;      // one for each, or none if they are dense
+
+  void operator()(const link::Slots& messages) const;
+};
+
+// Of an unfinished blob, with their coefficients. The first `news` are packets that it holds, as they came.
+struct Recoded {
+  Headers headers;
+  const code::Decoder& decoder;
+  Random& random;
+  std::uint32_t first_new, news;
 
   void operator()(const link::Slots& messages) const;
 };

@@ -52,7 +52,7 @@ void Transmitter::send_mixes(Time now, Child& child, const Run& run) {
   const rate::Loss& loss = child.feedback().loss;
   Bytes strips(run.quota.packets);
   // One that is in a hurry would pay for an unlucky strip with a round trip.
-  const bool sparse = child.sparse && !upload.request.eager && !upload.request.page;
+  const bool sparse = child.thrifty && !upload.request.eager && !upload.request.page;
   strips.resize(
       sparse ? upload.opening.choose(*upload.layout, run.quota.group, run.need, {loss.share, loss.run}, strips) : 0);
   const auto send = [&](std::size_t count, Bytes of_strips) {
@@ -69,20 +69,13 @@ void Transmitter::send_mixes(Time now, Child& child, const Run& run) {
 }
 
 void Transmitter::send_recoded(Time now, Child& child, const Run& run) {
-  const code::Layout& layout = run.unfinished->layout();
-  const std::size_t count = run.quota.packets, width = layout.members(run.quota.group).size();
-  const std::size_t length = coder_.payload_bytes(layout.symbol_bytes());
-  coefficients_.resize(count * width);
-  payloads_.resize(count * length);
-  run.unfinished->recode(run.quota.group, random_, coefficients_, payloads_);
-  const auto write = [&, headers = number(now, child, run, count)](const link::Slots& messages) {
-    headers.write(messages);
-    for (std::size_t i = 0; i < count; ++i) {
-      const auto payload = std::copy_n(&coefficients_[i * width], width, messages[i].begin() + Headers::kBytes);
-      std::fill(std::ranges::copy(ByteView(payloads_).subspan(i * length, length), payload).out, messages[i].end(), 0);
-    }
-  };
-  transmit(now, child, {count, Headers::kBytes + width + layout.symbol_bytes(), false, write});
+  const code::Decoder& decoder = *run.unfinished;
+  const std::uint32_t group = run.quota.group, count = run.quota.packets;
+  const std::size_t bytes = Headers::kBytes + decoder.layout().members(group).size() + decoder.layout().symbol_bytes();
+  const auto [first_new, news] =
+      child.thrifty ? child.upload(run.request)->take_news(group, decoder.rank(group), count) : std::pair(0U, 0U);
+  transmit(now, child,
+           {count, bytes, false, Recoded{number(now, child, run, count), decoder, random_, first_new, news}});
 }
 
 Headers Transmitter::number(Time now, Child& child, const Run& run, std::size_t count) {

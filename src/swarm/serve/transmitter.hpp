@@ -47,7 +47,6 @@ class Transmitter {
   std::vector<Run> batch_;
   int batch_packets_ = 0, packets_sent_ = 0;  // of the batch
   double bytes_sent_ = 0;
-  Bytes coefficients_, payloads_;
 };
 
 }  // namespace kestrel::serve

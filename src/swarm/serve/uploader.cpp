@@ -16,6 +16,7 @@ constexpr std::size_t kInFlightMax = 30'000;                // under half of the
 constexpr double kReadAheadSeconds = 0.3, kReadAheadBytesMax = 8e6;
 constexpr std::uint64_t kChildBlobBytesMax = 40 << 20;  // however little it needs of each blob
 constexpr int kRoundsMax = 4;                           // in one poll, so that input is read between them
+constexpr double kThriftRateMin = 6e6;                  // in all. Under it, mixing is a small part of the work
 // A child that has taken less than its part may catch up by so much. The others would take a longer wait for a stall.
 constexpr double kOwedSeconds = 0.03, kOwedPacketsMax = 32;
 
@@ -71,7 +72,7 @@ int Uploader::on_report(Time now, link::ConnectionId connection, wire::Report& r
     return 0;
   }
   take_feedback(now, child, report);
-  child.sparse = report.weak || weak_;
+  child.thrifty = report.weak || weak_ || through() > kThriftRateMin;
   int malformed = 0;
   for (wire::Request& request : report.requests) {
     if (Served* served = served_.find(request.slot)) served->requested_at = now;
