@@ -14,7 +14,7 @@ bool Decoder::fits(PacketView packet) const {
 
 bool Decoder::add(PacketView packet) {
   if (full()) return false;
-  if (packet.fresh && rank() == 0 && layout_->groups() <= kGroupsMax) counted_.emplace(*layout_);
+  if (packet.fresh && rank() == 0 && Matching::suits(*layout_)) counted_.emplace(*layout_);
   if (!packet.fresh && counted_) {
     verify();
     counted_.reset();
@@ -50,7 +50,7 @@ std::vector<std::uint32_t> Decoder::verify() {
 }
 
 void Decoder::shortfall(std::span<std::uint16_t> need) const {
-  std::ranges::copy(counted_ ? counted_->need() : joint_.need(), need.begin());
+  for (std::uint32_t g = 0; g < layout_->groups(); ++g) need[g] = counted_ ? counted_->need(g) : joint_.need()[g];
 }
 
 void Decoder::recode(std::uint32_t group, Random& random, ByteSpan coefficients, ByteSpan payload) const {

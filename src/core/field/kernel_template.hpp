@@ -78,10 +78,14 @@ void multiply_band(const Product& job, std::size_t first_row, std::size_t offset
   }
 }
 
+// Each band reads all sources, so there are as few as can be, and of nearly equal height.
 template <std::size_t Rows, class... Lanes>
 void multiply_rows(const Product& job, std::size_t first_row) {
-  for (; first_row + Rows <= job.target_count; first_row += Rows) multiply_band<Rows, Lanes...>(job, first_row, 0);
-  if constexpr (Rows > 1) multiply_rows<Rows / 2, Lanes...>(job, first_row);
+  for (std::size_t left = job.target_count - first_row; left > (left + Rows - 1) / Rows * (Rows - 1); left -= Rows) {
+    multiply_band<Rows, Lanes...>(job, first_row, 0);
+    first_row += Rows;
+  }
+  if constexpr (Rows > 1) multiply_rows<Rows - 1, Lanes...>(job, first_row);
 }
 
 // A strip of the pivot, of `vectors` registers, goes down the rows.
