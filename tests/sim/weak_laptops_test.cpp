@@ -32,5 +32,21 @@ TEST(WeakLaptop, IsSentSparseMixesAndAStrongOneNone) {
   }
 }
 
+TEST(WeakLaptop, LeavesTheSourceToThoseThatCanPassDataOn) {
+  double copies = 0;
+  constexpr int kSeeds = 4;
+  for (int seed = 1; seed <= kSeeds; ++seed) {
+    Scenario scenario = flat_fleet(1, 6, 50, 40);
+    scenario.seed = seed;
+    for (HostSpec& host : std::span(scenario.hosts).last(3)) host.cpu_percent = 2;
+    Simulation fleet(scenario);
+    ASSERT_TRUE(fleet.prime());
+    while (fleet.host(1).share() < 1 && fleet.host(6).share() < 1) fleet.run_for(100ms);
+    EXPECT_LT(fleet.host(6).share(), 0.5);
+    copies += summarise(fleet)["source_copies_out"].get<double>() / kSeeds;
+  }
+  EXPECT_LT(copies, 1.69);  // one copy takes 1.52 at this loss
+}
+
 }  // namespace
 }  // namespace kestrel::sim

@@ -132,7 +132,7 @@ PlanOutcome Fetcher::plan(Time now, const site::Policy& policy) {
   watchdog_.review(now, parents_);
   review_hops(now, policy);
   requests_.estimate(now, parents_, downlink_.loss());  // to see who needs work, and which pieces are late
-  const PlanOutcome outcome = planner_.plan(now, parents_, transfers_, policy);
+  const PlanOutcome outcome = planner_.plan(now, parents_, transfers_, policy, strained_);
   downlink_.update_grants(now, parents_);
   requests_.estimate(now, parents_, downlink_.loss());  // to split needs by the new requests and grants
   lacking_ = 0;

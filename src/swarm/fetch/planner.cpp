@@ -34,10 +34,19 @@ bool has_packer(const Parents& parents, bool near, const bundle::VersionId& vers
   });
 }
 
+// Whether a parent on that side is still fetching too, and has far more of the version.
+bool trails_a_relay(const Parents& parents, bool near, const assemble::Assembly& assembly) {
+  const std::uint32_t held = assembly.segments.marks()[wire::Mark::held].count();
+  return std::ranges::any_of(parents, [&](const Parent& parent) {
+    const Offer* offer = parent.near == near && parent.active() ? parent.packed_offer(assembly.head.id()) : nullptr;
+    return offer != nullptr && !offer->whole() && offer->marks[wire::Mark::held].count() > 2 * (held + 1);
+  });
+}
+
 }  // namespace
 
-PlanOutcome Planner::plan(Time now, Parents& parents, Transfers& transfers, const site::Policy& policy) {
-  Round round{now, parents, transfers, policy};
+PlanOutcome Planner::plan(Time now, Parents& parents, Transfers& transfers, const site::Policy& policy, bool strained) {
+  Round round{now, parents, transfers, policy, strained};
   for (Parent& parent : parents) parent.reliability.set_shunned(reputation_.shuns(now, parent.remote().id));
   for (const catalogue::Version* version : wanted_versions()) prepare(round, *version);
   if (round.choosers.empty()) return round.outcome;
@@ -274,6 +283,8 @@ bool Planner::give(Round& round, Parent& parent, Work work) {
     const Offer* offer = parent.offers.find(chooser.assembly().head.id());
     if (is_left_to_cast(chooser.assembly(), parent) || !(parent.near || chooser.assembly().wanting())) continue;
     if (offer == nullptr || (offer->only_plain && has_packer(round.parents, parent.near, offer->version))) continue;
+    // What it took from a complete holder, it would be too slow to pass on. That uplink is left to those who can.
+    if (round.strained && offer->whole() && trails_a_relay(round.parents, parent.near, chooser.assembly())) continue;
     auto chosen = pick(round.now, chooser, parent, *offer, work);
     if (!chosen) continue;
     if (!chosen->piece) {

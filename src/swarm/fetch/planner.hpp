@@ -29,8 +29,8 @@ class Planner {
         requests_(requests),
         random_(random) {}
 
-  // Makes one round's new requests.
-  PlanOutcome plan(Time now, Parents& parents, Transfers& transfers, const site::Policy& policy);
+  // Makes one round's new requests. A `strained` peer is short of processor time.
+  PlanOutcome plan(Time now, Parents& parents, Transfers& transfers, const site::Policy& policy, bool strained);
 
  private:
   // What a parent may be given, from the most wanted down.
@@ -42,6 +42,7 @@ class Planner {
     Parents& parents;
     Transfers& transfers;
     const site::Policy& policy;
+    bool strained;
     std::vector<BlobChooser> choosers;  // one for each version that is wanted, the most urgent first
     std::span<BlobChooser> tier;        // those that are being planned for, which have this priority
     std::uint32_t priority = 0;

@@ -1,0 +1,25 @@
+# Laptops that are far too slow for their links
+
+**Problem.** One source and three strong laptops, all at 250 Mbit/s and 30% loss, took 1.18 times the bound for 300 MB on the link
+bed. With three more laptops that had 5% of a core each, the strong ones took 1.30 and 1.37. The simulator agreed: 15.7 s became 18.2.
+
+A slow laptop already served few children. But it still asked the source for the rarest segments, which it could not pass on. So the source
+sent those twice, and its uplink is what the strong ones were waiting for.
+
+| Option (simulated, the last strong laptop, four seeds) | Seconds |
+|---|---|
+| No slow laptops | 15.5 to 15.9 |
+| With them | 17.7 to 18.7 |
+| A strained peer reports no uplink, so that the source takes it for a poor carrier | 17.7 to 18.7. That rule seldom applies |
+| It reports no need, so that it weighs least | 17.6 to 18.6 |
+| It asks no complete holder while a parent that is still fetching has more than it has | 16.0 to 17.1 |
+| The same, on four other seeds, where the parent must have over twice as much (chosen) | 15.8 to 16.6, from 17.0 to 18.0 |
+
+Asking for twice as much keeps the rule out of fleets in which all are equally slow. With a quarter more, `weak` at 30% of a core was
+already unchanged (15.6 s), and three strong laptops among seven slow ones took 16.0 to 18.2 s instead of 16.6 to 19.5. The rule corrects
+itself: a peer that is fed too little by relays is no longer strained.
+
+## More solvers
+
+On loopback, a receiver held to SSSE3 without SHA instructions had its one solving thread 97% busy, and its loop did the rest. Solving now takes
+further threads while tasks wait. On four cores, 1.5 GB took 7.8 s instead of 11.0 (one run each, with the source on the same cores).
