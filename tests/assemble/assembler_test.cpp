@@ -162,6 +162,18 @@ TEST(Assembler, GoesOnWithASegmentThatWasOnlyCountedAsFull) {
   EXPECT_THAT(bench.accused, IsEmpty());
 }
 
+TEST(Assembler, LeavesToServingWhatItsPiecesDoNotTakeOfOneBudget) {
+  constexpr std::uint32_t kBytes = 1 << 20;
+  Workbench bench(100, kBytes);
+  const std::uint64_t budget = bench.assembler.spare_bytes();
+  std::uint32_t opened = 0;
+  for (; bench.assembler.room().for_whole; ++opened) {
+    EXPECT_EQ(bench.assembler.spare_bytes(), std::max<std::uint64_t>(budget - opened * kBytes, 24 << 20));
+    bench.assembler.open_segment(bench.now, bench.slot, opened);
+  }
+  EXPECT_EQ(opened * kBytes, budget);
+}
+
 TEST(Assembler, KeepsAClaimWhileThereIsASenderAndAPieceWhileItHasPackets) {
   Workbench bench(2);
   const Bitmap& claimed = bench.assembler.at(bench.slot).segments.marks()[wire::Mark::claimed];

@@ -13,8 +13,7 @@ class Workbench : public Outputs, public Accuser {
  public:
   static constexpr std::uint32_t kSegmentBytes = 8000, kSymbols = 7;
 
-  explicit Workbench(std::uint32_t segments, std::uint32_t segment_bytes = kSegmentBytes,
-                     SecondCore::Offload offload = {})
+  explicit Workbench(std::uint32_t segments, std::uint32_t segment_bytes = kSegmentBytes, Solvers::Offload offload = {})
       : version(segments, segment_bytes),
         slot(catalogue.open(version.head, true)),
         assembler({.offload = std::move(offload)}, reputation, random, *this) {

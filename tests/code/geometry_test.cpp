@@ -102,5 +102,14 @@ TEST(CodingFormat, SeedsAreFixed) {
   EXPECT_THAT(coefficients, ElementsAre(114, 215, 194, 221, 48, 128, 239, 191, 71, 170, 242, 130));
 }
 
+TEST(Layout, IsKeptOnlyWhileItIsInUseOrRecent) {
+  const Geometry geometry{.symbol_bytes = 17};
+  const auto used = Layout::of(geometry, 17);
+  const std::weak_ptr<const Layout> unused = Layout::of(geometry, 2 * 17);
+  for (std::uint32_t symbols = 3; symbols < 200; ++symbols) Layout::of(geometry, symbols * 17);
+  EXPECT_TRUE(unused.expired());
+  EXPECT_EQ(Layout::of(geometry, 17), used);
+}
+
 }  // namespace
 }  // namespace kestrel::code

@@ -8,7 +8,6 @@
 
 #include "app/host/clock.hpp"
 #include "app/host/lineage_file.hpp"
-#include "app/host/parallel.hpp"
 #include "app/host/waiter.hpp"
 #include "fleet/census/census.hpp"
 
@@ -197,7 +196,7 @@ Cadence::Turn Daemon::take_turn(bool lan_ready) {
 
 bool Daemon::offload(std::function<void()> task) {
   if (!load_.busy(reader_.now())) return false;
-  second_core_.post([held = std::move(task), mailbox = mailbox_] {
+  solvers_.post([held = std::move(task), mailbox = mailbox_] {
     held();
     mailbox->post([] {});
   });

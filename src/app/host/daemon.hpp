@@ -7,6 +7,7 @@
 #include "app/host/heap.hpp"
 #include "app/host/lan.hpp"
 #include "app/host/load.hpp"
+#include "app/host/parallel.hpp"
 #include "app/host/posix_file_system.hpp"
 #include "app/host/resolver.hpp"
 #include "app/host/space_gauge.hpp"
@@ -111,7 +112,7 @@ class Daemon final : private node::Ports {
   TurnReader reader_;
   Load load_;
   Heap heap_;
-  Worker second_core_;
+  Worker solvers_{core_count() - 1};
   Time tick_at_ = kLongAgo, events_at_ = kLongAgo, saved_at_ = kLongAgo;
   std::vector<link::Address> saved_contacts_;
   std::size_t sent_ = 0;

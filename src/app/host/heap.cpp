@@ -15,7 +15,7 @@ namespace {
 constexpr Duration kPeriod = 3s;
 constexpr std::size_t kFlowDatagrams = 3000;   // in that time
 constexpr std::size_t kHugeDatagrams = 30000;  // huge pages take more memory, and in some guests 5 ms each to get
-constexpr int kIdleSlackBytes = 1 << 20, kFlowingSlackBytes = 32 << 20;
+constexpr int kIdleSlackBytes = 1 << 20, kFlowingSlackBytes = 8 << 20;
 constexpr int kOwnMappingBytes = 8 << 20;  // more than any segment
 
 void set_slack(int bytes) {

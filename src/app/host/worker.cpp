@@ -1,20 +1,31 @@
 #include "app/host/worker.hpp"
 
+#include <system_error>
+
 namespace kestrel::host {
+
+Worker::Worker(std::size_t threads_max) : threads_max_(threads_max) {
+  threads_.emplace_back([this] { run(); });  // from the start, since there may be none to be had later
+}
 
 Worker::~Worker() {
   {
     const std::lock_guard lock(mutex_);
     closing_ = true;
   }
-  changed_.notify_one();
-  thread_.join();
+  changed_.notify_all();
+  for (std::thread& thread : threads_) thread.join();
 }
 
 void Worker::post(std::function<void()> task) {
   {
     const std::lock_guard lock(mutex_);
     tasks_.push_back(std::move(task));
+    try {
+      if (tasks_.size() > 1 && threads_.size() < threads_max_ && !closing_) threads_.emplace_back([this] { run(); });
+    } catch (const std::system_error&) {
+      threads_max_ = threads_.size();
+    }
   }
   changed_.notify_one();
 }

@@ -1,4 +1,4 @@
-// A thread for calls that may block.
+// A thread for calls that may block, or several for work that one core cannot keep up with.
 #pragma once
 
 #include <condition_variable>
@@ -6,12 +6,16 @@
 #include <functional>
 #include <mutex>
 #include <thread>
+#include <vector>
 
 namespace kestrel::host {
 
-// Runs tasks in order. The destructor waits for the last.
+// Starts tasks in order. The destructor waits for the last.
 class Worker {
  public:
+  Worker() : Worker(1) {}
+  // It adds a thread only when tasks have to wait.
+  explicit Worker(std::size_t threads_max);
   ~Worker();
 
   // From any thread.
@@ -24,7 +28,8 @@ class Worker {
   std::condition_variable changed_;
   std::deque<std::function<void()>> tasks_;
   bool closing_ = false;
-  std::thread thread_{[this] { run(); }};  // from the start, since there may be none to be had later
+  std::size_t threads_max_;
+  std::vector<std::thread> threads_;
 };
 
 }  // namespace kestrel::host

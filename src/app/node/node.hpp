@@ -6,7 +6,7 @@
 #include "fleet/census/witnesses.hpp"
 #include "net/trust/papers.hpp"
 #include "store/messages.hpp"
-#include "swarm/assemble/second_core.hpp"
+#include "swarm/assemble/solvers.hpp"
 #include "swarm/cast/settings.hpp"
 
 namespace kestrel::census {
@@ -37,11 +37,11 @@ struct Config {
   bool recode = true;                                       // false only to measure what recoding gains
   std::shared_ptr<const assemble::Coder> coder = std::make_shared<assemble::Coder>();
   cast::Settings casts;
-  assemble::SecondCore::Offload offload;  // empty if there is no other core
-  bool has_hook = false;                  // a copy counts for a go only after set_hook
-  std::vector<std::string> only;          // the patterns of --only
-  std::uint64_t relay_bytes = 64 << 20;   // of segments in memory, if those patterns make it a relay
-  std::vector<std::string> dropped;       // the bundles on the disk that those leave out
+  assemble::Solvers::Offload offload;    // empty if there is no other core
+  bool has_hook = false;                 // a copy counts for a go only after set_hook
+  std::vector<std::string> only;         // the patterns of --only
+  std::uint64_t relay_bytes = 64 << 20;  // of segments in memory, if those patterns make it a relay
+  std::vector<std::string> dropped;      // the bundles on the disk that those leave out
   census::Witnesses::Role witness_role;
   census::Lineage lineage;  // see Census::set_lineage_listener
   trust::Papers papers;

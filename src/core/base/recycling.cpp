@@ -9,7 +9,7 @@ constexpr std::size_t kSizeMin = 64 << 10, kSizeMax = 4 << 20, kKeptMax = 6;
 
 struct Bin {
   std::mutex mutex;
-  std::vector<Bytes> kept;  // the latest first, since it may still be in the cache
+  std::vector<Bytes> kept;  // the latest first
 };
 
 Bin& bin() {
@@ -20,16 +20,16 @@ Bin& bin() {
 }  // namespace
 
 Bytes recycled(std::size_t size) {
-  const auto fits = [&](const Bytes& old) { return old.capacity() >= size && old.capacity() <= size + size / 4; };
+  const auto excess = [&](const Bytes& old) { return old.capacity() - size; };  // huge if it is too small
   Bytes bytes;
   if (size >= kSizeMin) {
     const std::scoped_lock lock(bin().mutex);
-    if (const auto found = std::ranges::find_if(bin().kept, fits); found != bin().kept.end()) {
+    const auto found = std::ranges::min_element(bin().kept, {}, excess);
+    if (found != bin().kept.end() && excess(*found) < size) {
       bytes = std::move(*found);
       bin().kept.erase(found);
     }
   }
-  if (bytes.empty() && size >= kSizeMin) bytes.reserve(size + size / 32);  // so that it fits others of about its size
   bytes.resize(size);
   return bytes;
 }

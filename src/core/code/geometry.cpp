@@ -8,7 +8,7 @@
 namespace kestrel::code {
 namespace {
 
-constexpr std::size_t kCachedLayoutsMax = 2048;
+constexpr std::size_t kCachedLayoutsMax = 128;  // beyond those in use. A long segment's takes 30 kB
 
 // How far ahead lies the group that lends the j-th borrowed symbol. Odd steps reach furthest, but in a short
 // segment they would wrap onto each other or onto the borrower, so there every other group takes its turn.
@@ -56,7 +56,8 @@ std::shared_ptr<const Layout> Layout::of(const Geometry& geometry, std::uint32_t
   const Key key{symbols, geometry.symbol_bytes, geometry.own, geometry.borrowed, geometry.overlap};
   const std::lock_guard lock(mutex);
   if (const auto found = cache.find(key); found != cache.end()) return found->second;
-  if (cache.size() == kCachedLayoutsMax) cache.clear();
+  if (static std::size_t made = 0; ++made % kCachedLayoutsMax == 0)
+    std::erase_if(cache, [](const auto& entry) { return entry.second.use_count() == 1; });
   return cache[key] = std::make_shared<const Layout>(Layout(geometry, symbols));
 }
 

@@ -5,7 +5,7 @@
 namespace kestrel::assemble {
 namespace {
 
-constexpr std::uint64_t kOpenBytesMax = 96 << 20, kUnwrittenBytesMax = 32 << 20;
+constexpr std::uint64_t kBudgetBytes = 96 << 20, kUnwrittenBytesMax = 32 << 20, kSpareBytesMin = 24 << 20;
 constexpr std::size_t kPagesOpenMax = 256, kRecalledAheadMax = 64;
 constexpr std::ptrdiff_t kRipeRecallsMax = 8;
 // A piece that finishes sooner is written once, decoded. One that takes longer may have its packets logged first.
@@ -70,14 +70,22 @@ Time Assembler::gained_at() const {
 
 bool Assembler::disk_behind() const { return unwritten_bytes_ >= kUnwrittenBytesMax; }
 
-Assembler::Room Assembler::room() const {
-  if (disk_behind()) return {};
-  std::uint64_t open_bytes = 0;
+std::uint64_t Assembler::used_bytes() const {
+  std::uint64_t bytes = unwritten_bytes_;
   for (const Assembly& assembly : assemblies_) {
     for (const auto& [segment, piece] : assembly.pieces)
-      open_bytes += std::uint64_t{piece->blob_.bytes} * (piece->evidence_ ? 2 : 1);
+      bytes += std::uint64_t{piece->blob_.bytes} * (piece->evidence_ ? 2 : 1);
   }
-  return {.for_whole = open_bytes < kOpenBytesMax, .for_unfinished = open_bytes < kOpenBytesMax / 2};
+  return bytes;
+}
+
+Assembler::Room Assembler::room() const {
+  const std::uint64_t used = disk_behind() ? kBudgetBytes : used_bytes();
+  return {.for_whole = used < kBudgetBytes, .for_unfinished = used < kBudgetBytes / 2};
+}
+
+std::uint64_t Assembler::spare_bytes() const {
+  return kBudgetBytes - std::min(used_bytes(), kBudgetBytes - kSpareBytesMin);
 }
 
 void Assembler::on_pages_wanted(wire::Slot slot, std::span<const store::WantedPage> pages, bool are_lists) {
@@ -380,7 +388,7 @@ Assembler::Outcome Assembler::accept(Time now, Piece& piece, code::PacketView pa
   assembly.useful_packets += piece.is_page() ? 0 : 1;
   if (piece.decoder_.full()) {
     const bool elsewhere =
-        origin && !piece.is_page() && second_core_.start(assembly.pieces.at(*piece.segment()), piece.blob_);
+        origin && !piece.is_page() && solvers_.start(assembly.pieces.at(*piece.segment()), piece.blob_);
     if (elsewhere || finish(now, assembly, piece)) return Outcome::finished;
   }
   offer(piece);
@@ -419,7 +427,7 @@ bool Assembler::finish(Time now, Assembly& assembly, Piece& piece) {
 
 bool Assembler::collect(Time now) {
   bool any = false;
-  for (; const auto job = second_core_.take_done(); any = true) {
+  for (; const auto job = solvers_.take_done(); any = true) {
     if (!job->piece->closed()) conclude(now, assemblies_.at(job->piece->slot()), *job->piece, job->decoded);
   }
   return any;

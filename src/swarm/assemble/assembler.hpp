@@ -5,7 +5,7 @@
 #include "swarm/assemble/assembly.hpp"
 #include "swarm/assemble/coder.hpp"
 #include "swarm/assemble/reputation.hpp"
-#include "swarm/assemble/second_core.hpp"
+#include "swarm/assemble/solvers.hpp"
 
 namespace kestrel::assemble {
 
@@ -27,7 +27,7 @@ class Assembler {
   struct Settings {
     bool recode = true;  // whether unfinished segments are offered
     std::shared_ptr<const Coder> coder = std::make_shared<Coder>();
-    SecondCore::Offload offload;
+    Solvers::Offload offload;
   };
   // Whether memory and the disk have room for one more piece.
   struct Room {
@@ -125,6 +125,8 @@ class Assembler {
   [[nodiscard]] bool wanting() const { return std::ranges::any_of(assemblies_, &Assembly::wanting); }
   [[nodiscard]] Time gained_at() const;
   [[nodiscard]] Room room() const;
+  // What pieces and unwritten segments leave of the peer's one budget of memory, for the blobs that it serves.
+  [[nodiscard]] std::uint64_t spare_bytes() const;
   [[nodiscard]] bool disk_behind() const;
   // Whether a held segment is still on its way to the disk.
   [[nodiscard]] bool is_unwritten(const bundle::VersionId& version, std::uint32_t segment) const;
@@ -147,6 +149,7 @@ class Assembler {
     std::map<bundle::BlobRef, std::shared_ptr<const Piece>> pieces;
   };
 
+  [[nodiscard]] std::uint64_t used_bytes() const;
   // Makes an empty piece, and enters it in the assembly.
   std::shared_ptr<Piece> open_piece(Time now, Assembly& assembly, const BlobId& id, const bundle::BlobRef& blob);
   // Takes the piece out of its assembly, which may destroy it. `next` is for its segment, if it is one.
@@ -178,7 +181,7 @@ class Assembler {
   void set_aside(Time now, Assembly& assembly) const;
 
   Settings settings_;
-  SecondCore second_core_{settings_.offload, settings_.coder};
+  Solvers solvers_{settings_.offload, settings_.coder};
   Reputation& reputation_;
   Random& random_;
   Outputs& outputs_;

@@ -10,7 +10,7 @@ using Outcome = Assembler::Outcome;
 constexpr std::uint32_t kSymbols = Workbench::kSymbols;
 const Origin kSender{{1}, {}, 1, false};
 
-struct OnASecondCore : ::testing::Test {
+struct OnOtherCores : ::testing::Test {
   bool run_and_collect() {
     for (const auto& task : std::exchange(tasks, {})) task();
     return bench.assembler.collect(bench.now);
@@ -18,13 +18,13 @@ struct OnASecondCore : ::testing::Test {
 
   std::vector<std::function<void()>> tasks;
   bool willing = true;
-  Workbench bench{6, Workbench::kSegmentBytes, [this](std::function<void()> task) {
+  Workbench bench{8, Workbench::kSegmentBytes, [this](std::function<void()> task) {
                     if (willing) tasks.push_back(std::move(task));
                     return willing;
                   }};
 };
 
-TEST_F(OnASecondCore, ASegmentIsHeldOnlyOnceItsHashHasPassedThere) {
+TEST_F(OnOtherCores, ASegmentIsHeldOnlyOnceItsHashHasPassedThere) {
   EXPECT_EQ(bench.feed(1, kSymbols, kSender), Outcome::finished);
   EXPECT_EQ(bench.feed(1, 1, kSender), Outcome::useless);
   EXPECT_FALSE(bench.assembler.collect(bench.now));
@@ -35,7 +35,7 @@ TEST_F(OnASecondCore, ASegmentIsHeldOnlyOnceItsHashHasPassedThere) {
   EXPECT_EQ(*bench.submitted<store::PutSegment>()[0].bytes, Version::content(1, Workbench::kSegmentBytes));
 }
 
-TEST_F(OnASecondCore, AWrongSegmentStartsOver) {
+TEST_F(OnOtherCores, AWrongSegmentStartsOver) {
   bench.assembler.accept(bench.now, {bench.slot, 0}, bench.mix(1).view(), kSender);
   bench.feed(0, kSymbols - 1, kSender);
   run_and_collect();
@@ -44,7 +44,7 @@ TEST_F(OnASecondCore, AWrongSegmentStartsOver) {
   EXPECT_TRUE(bench.submitted<store::PutSegment>().empty());
 }
 
-TEST_F(OnASecondCore, AMiscountedSegmentKeepsItsPacketsAndBlamesNobody) {
+TEST_F(OnOtherCores, AMiscountedSegmentKeepsItsPacketsAndBlamesNobody) {
   bench.feed_counted_twice(0, kSymbols, kSender);
   run_and_collect();
   EXPECT_EQ(bench.piece(0)->missing(), 1);
@@ -55,21 +55,21 @@ TEST_F(OnASecondCore, AMiscountedSegmentKeepsItsPacketsAndBlamesNobody) {
   EXPECT_THAT(bench.accused, ::testing::IsEmpty());
 }
 
-TEST_F(OnASecondCore, AVersionThatClosesMeanwhileGetsNothing) {
+TEST_F(OnOtherCores, AVersionThatClosesMeanwhileGetsNothing) {
   bench.feed(0, kSymbols, kSender);
   bench.assembler.close(bench.slot);
   run_and_collect();
   EXPECT_TRUE(bench.submitted<store::PutSegment>().empty());
 }
 
-TEST_F(OnASecondCore, WhatItDeclinesOrHasNoRoomForIsDecodedAtOnce) {
-  for (std::uint32_t segment = 0; segment < 5; ++segment) bench.feed(segment, kSymbols, kSender);
-  EXPECT_EQ(bench.state(3), SegmentState::started);
-  EXPECT_EQ(bench.state(4), SegmentState::held);
+TEST_F(OnOtherCores, WhatItDeclinesOrHasNoRoomForIsDecodedAtOnce) {
+  for (std::uint32_t segment = 0; segment < 7; ++segment) bench.feed(segment, kSymbols, kSender);
+  EXPECT_EQ(bench.state(5), SegmentState::started);
+  EXPECT_EQ(bench.state(6), SegmentState::held);
   run_and_collect();
   willing = false;
-  bench.feed(5, kSymbols, kSender);
-  EXPECT_EQ(bench.submitted<store::PutSegment>().size(), 6);
+  bench.feed(7, kSymbols, kSender);
+  EXPECT_EQ(bench.submitted<store::PutSegment>().size(), 8);
 }
 
 }  // namespace

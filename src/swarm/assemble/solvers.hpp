@@ -1,4 +1,4 @@
-// Solves and hashes full pieces on another core, while this one goes on reading packets.
+// Solves and hashes full pieces on other cores, while this one goes on reading packets.
 #pragma once
 
 #include <atomic>
@@ -10,9 +10,9 @@
 
 namespace kestrel::assemble {
 
-class SecondCore {
+class Solvers {
  public:
-  // Runs the task on another thread, after those before it, and then has the peer polled. Or it declines, by false.
+  // Runs the task on another thread, and then has the peer polled. Or it declines, by false.
   using Offload = std::function<bool(std::function<void()> task)>;
   struct Job {
     std::shared_ptr<Piece> piece;
@@ -20,7 +20,7 @@ class SecondCore {
     std::atomic<bool> done = false;
   };
 
-  SecondCore(Offload offload, std::shared_ptr<const Coder> coder)
+  Solvers(Offload offload, std::shared_ptr<const Coder> coder)
       : offload_(std::move(offload)), coder_(std::move(coder)) {}
 
   // Requires a full piece, whose decoder therefore no longer changes. Returns false if the caller must decode it.
@@ -44,7 +44,7 @@ class SecondCore {
   }
 
  private:
-  static constexpr std::size_t kJobsMax = 4;  // beyond that, the two cores share the work
+  static constexpr std::size_t kJobsMax = 6;  // beyond that, this core shares the work
 
   Offload offload_;
   std::shared_ptr<const Coder> coder_;
