@@ -26,74 +26,126 @@ tl::unexpected<Error> changed(const std::string& path) {
                  shown(path));
 }
 
-// Fills in all but the segment's offset, and returns its list of chunks.
-Bytes describe(std::uint32_t number, Segment& segment, const Tree& tree, ByteView plain, const BuildOptions& options) {
-  segment.plain = segment.blob = BlobRef::of(plain);
-  const std::vector<Slice> slices = tree.slices(segment.offset, plain.size());
+Described describe(const Tree& tree, std::uint64_t offset, ByteView plain, const BuildOptions& options) {
+  Described described{{.offset = offset, .plain = BlobRef::of(plain)}};
+  auto& [segment, chunk_list, slice_hashes] = described;
+  segment.blob = segment.plain;
+  const std::vector<Slice> slices = tree.slices(offset, plain.size());
   segment.seams = seams_between(slices);
   if (slices.size() > 1) {
-    for (const Slice& slice : slices) {
+    slice_hashes = hash_slices(slices, plain);
+    for (const Slice& slice : slices)
       segment.slice_checks.push_back(short_check(plain.subspan(slice.range_offset, slice.size)));
-    }
   }
-  Bytes chunk_list = options.recall ? options.recall(segment) : Bytes{};
+  if (options.recall) chunk_list = options.recall(segment);
   if (chunk_list.empty()) {
     const Bytes frames = options.compress ? frame_chunks(plain, segment.seams) : Bytes{};
     const bool packed = options.compress && frames.size() < plain.size() - plain.size() / kSavingMin;
     if (packed) segment.blob = BlobRef::of(frames);
-    if (packed && options.copy_packed) options.copy_packed(number, frames);
     chunk_list = make_chunk_list(segment, plain, packed ? frames : plain);
   }
   segment.chunk_list = BlobRef::short_of(chunk_list);
-  return chunk_list;
+  return described;
 }
 
-Status read_batch(disk::FileSystem& disk, const std::string& top, const Tree& tree, std::uint64_t start, ByteSpan batch,
-                  const BuildOptions& options) {
-  const auto for_each_range = [&](std::size_t overlap, const auto& task) {
-    return for_each(options.parallel, divide_up(batch.size(), kReadBytes), [&](std::size_t i) {
-      const std::size_t at = i * kReadBytes;
-      return task(tree, start + at, batch.subspan(at, std::min(kReadBytes + overlap, batch.size() - at)));
+// Cuts the stream into segments. It reads only what is neither a hole nor untouched, in batches that grow.
+class Cutter {
+ public:
+  Cutter(disk::FileSystem& disk, const std::string& top, Built& built, const BuildOptions& options)
+      : disk_(disk), top_(top), built_(built), index_(built.index), options_(options) {}
+
+  Status run() {
+    const std::uint64_t total = index_.tree.total_bytes();
+    for (std::size_t batch_bytes = 0; end_ < total;) {
+      const bool is_spared = add_untouched() || add_hole();
+      batch_bytes = is_spared ? 0 : std::clamp(2 * batch_bytes, kReadBytes, kBatchBytes);
+      if (!is_spared) KESTREL_TRY(add_batch(std::min<std::uint64_t>(batch_bytes + deciding_, total - end_)));
+      if (options_.progress) options_.progress(end_, total);
+    }
+    return {};
+  }
+
+  // A write within the same clock tick as the one before it leaves a file's times alone. Such a write can only have
+  // come just after the scan, so what was looked at first is read again.
+  [[nodiscard]] Status check_same_first_bytes() const {
+    return for_each(options_.parallel, first_.size(), [&](std::size_t i) -> Status {
+      const auto again = read_segment(disk_, top_, index_, first_[i]);
+      if (again) return {};
+      return failure(Error::Kind::busy, "{}: publish again when nothing is writing there", again.error().message);
     });
-  };
-  KESTREL_TRY(for_each_range(0, std::bind_front(read_stream, std::ref(disk), top)));
-  return options.inspect ? for_each_range(kInspectionOverlapBytes, options.inspect) : Status{};
-}
+  }
 
-// Reads, cuts and hashes the stream, a batch at a time.
-Status make_segments(disk::FileSystem& disk, const std::string& top, Index& index, DuplicateFinder& finder,
-                     const BuildOptions& options) {
-  const std::uint64_t total = index.tree.total_bytes();
-  const std::size_t longest = segment_bytes_max(index.segment_target);
-  Bytes buffer(std::min<std::uint64_t>(total, kBatchBytes + longest + kInspectionOverlapBytes));
-  for (std::uint64_t start = 0; start < total; start = index.segments.back().end()) {
-    const ByteSpan batch = ByteSpan(buffer).first(std::min<std::uint64_t>(buffer.size(), total - start));
-    KESTREL_TRY(read_batch(disk, top, index.tree, start, batch, options));
-    const bool to_end = start + batch.size() == total;
-    const std::vector<ByteView> cut = cut_segments(batch.first(batch.size() - (to_end ? 0 : kInspectionOverlapBytes)),
-                                                   index.segment_target, to_end, options.parallel);
-    const auto first = static_cast<std::uint32_t>(index.segments.size());
-    index.segments.resize(index.segments.size() + cut.size());
-    const std::span<Segment> segments = std::span(index.segments).last(cut.size());
-    std::vector<Bytes> chunk_lists(cut.size());
-    std::vector<std::vector<crypto::Hash>> hashes(cut.size());
-    KESTREL_TRY(for_each(options.parallel, cut.size(), [&](std::size_t i) {
-      segments[i].offset = start + (cut[i].data() - batch.data());
-      chunk_lists[i] = describe(first + i, segments[i], index.tree, cut[i], options);
-      if (options.copy) options.copy(segments[i], cut[i]);
-      const std::vector<Slice> slices = index.tree.slices(segments[i].offset, cut[i].size());
-      if (slices.size() > 1) hashes[i] = hash_slices(slices, cut[i]);
+  DuplicateFinder finder;
+
+ private:
+  void add(Described described) {
+    described.segment.offset = std::exchange(end_, end_ + described.segment.plain.bytes);
+    if (!described.slice_hashes.empty()) index_.slice_hashes[next()] = std::move(described.slice_hashes);
+    const Segment& segment = index_.segments.emplace_back(std::move(described.segment));
+    finder.add(segment, described.chunk_list);
+    if (options_.on_segment) options_.on_segment(segment, described.chunk_list);
+  }
+
+  bool add_untouched() {
+    std::optional<Described> known = options_.untouched ? options_.untouched(built_, end_) : std::nullopt;
+    if (known) add(std::move(*known));
+    return known.has_value();
+  }
+
+  bool add_hole() {
+    if (!lies_in_hole(disk_, top_, index_.tree, end_, deciding_)) return false;
+    if (zeros_.empty()) {
+      zeros_.resize(deciding_);
+      zeros_.resize(cut_segments(zeros_, index_.segment_target, false).front().size());
+      hole_ = describe(index_.tree, end_, zeros_, options_);
+    }
+    if (read_bytes_ < kBatchBytes) first_.push_back(next());
+    add(hole_);
+    if (options_.copy) options_.copy(index_.segments.back(), zeros_);
+    return true;
+  }
+
+  Status add_batch(std::size_t size) {
+    buffer_.resize(std::max(buffer_.size(), size));
+    const ByteSpan batch = ByteSpan(buffer_).first(size);
+    const auto for_each_range = [&](std::size_t overlap, const auto& task) {
+      return for_each(options_.parallel, divide_up(size, kReadBytes), [&](std::size_t i) {
+        const std::size_t at = i * kReadBytes;
+        return task(index_.tree, end_ + at, batch.subspan(at, std::min(kReadBytes + overlap, size - at)));
+      });
+    };
+    KESTREL_TRY(for_each_range(0, std::bind_front(read_stream, std::ref(disk_), top_)));
+    if (options_.inspect) KESTREL_TRY(for_each_range(kInspectionOverlapBytes, options_.inspect));
+    const bool to_end = end_ + size == index_.tree.total_bytes();
+    const std::vector<ByteView> cut = cut_segments(batch.first(size - (to_end ? 0 : kInspectionOverlapBytes)),
+                                                   index_.segment_target, to_end, options_.parallel);
+    std::vector<Described> all(cut.size());
+    KESTREL_TRY(for_each(options_.parallel, cut.size(), [&](std::size_t i) {
+      all[i] = describe(index_.tree, end_ + (cut[i].data() - batch.data()), cut[i], options_);
+      if (options_.copy) options_.copy(all[i].segment, cut[i]);
       return Status{};
     }));
-    for (std::uint32_t i = 0; i < cut.size(); ++i) {
-      if (!hashes[i].empty()) index.slice_hashes[first + i] = std::move(hashes[i]);
-      finder.add(segments[i], chunk_lists[i]);
-      if (options.on_segment) options.on_segment(segments[i], chunk_lists[i]);
+    for (Described& described : all) {
+      if (std::exchange(read_bytes_, read_bytes_ + described.segment.plain.bytes) < kBatchBytes)
+        first_.push_back(next());
+      add(std::move(described));
     }
-    if (options.progress) options.progress(index.segments.back().end(), total);
+    return {};
   }
-  return {};
-}
+
+  [[nodiscard]] std::uint32_t next() const { return static_cast<std::uint32_t>(index_.segments.size()); }
+
+  disk::FileSystem& disk_;
+  const std::string& top_;
+  const Built& built_;
+  Index& index_;
+  const BuildOptions& options_;
+  const std::size_t deciding_ = deciding_bytes(index_.segment_target);
+  std::uint64_t end_ = 0, read_bytes_ = 0;
+  std::vector<std::uint32_t> first_;  // segments
+  Bytes buffer_, zeros_;
+  Described hole_;  // the segment of those zeros
+};
 
 Status check_same_names_and_times(disk::FileSystem& disk, const std::string& top, const Built& built,
                                   const BuildOptions& options) {
@@ -111,17 +163,6 @@ Status check_same_names_and_times(disk::FileSystem& disk, const std::string& top
     }
   }
   return {};
-}
-
-// A write within the same clock tick as the one before it leaves a file's times alone. Such a write can only have
-// come just after the scan, so what was read first is read again.
-Status check_same_first_bytes(disk::FileSystem& disk, const std::string& top, const Index& index,
-                              const ParallelFor& parallel) {
-  return for_each(parallel, index.segment_at(kBatchBytes), [&](std::size_t i) -> Status {
-    const auto again = read_segment(disk, top, index, static_cast<std::uint32_t>(i));
-    if (again) return {};
-    return failure(Error::Kind::busy, "{}: publish again when nothing is writing there", again.error().message);
-  });
 }
 
 }  // namespace
@@ -154,19 +195,19 @@ Result<Built> build_version(disk::FileSystem& disk, const std::string& path, Sca
     return failure(Error::Kind::bad_input, "that would be more than {} segments: use larger ones", kSegmentsMax);
   }
 
-  DuplicateFinder finder;
-  Status read = make_segments(disk, path, index, finder, options);
+  Cutter cutter(disk, path, built, options);
+  Status read = cutter.run();
   if (read && options.after_reading) read = options.after_reading(index.tree);
   KESTREL_TRY(check_same_names_and_times(disk, path, built, options));  // it may explain a failed read
   KESTREL_TRY(read);
-  KESTREL_TRY(check_same_first_bytes(disk, path, index, options.parallel));
+  KESTREL_TRY(cutter.check_same_first_bytes());
 
   if (std::ranges::any_of(index.segments, [](const Segment& s) { return s.chunk_list.bytes > kPageBytesMax; })) {
     return failure(Error::Kind::bad_input, "a segment has too many chunks to list: use smaller groups or segments");
   }
   if (std::ranges::any_of(index.segments, &Segment::packed)) index.packer = packer();
   const BlobRef root = KESTREL_TRY(make_pages(index));
-  DuplicateFinder::Found repeated = finder.finish(index);
+  DuplicateFinder::Found repeated = cutter.finder.finish(index);
   index.duplicates = std::move(repeated.duplicates);
   built.duplicate_bytes = repeated.spared_bytes;
   built.head = {.total_bytes = total,

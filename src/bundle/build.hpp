@@ -7,6 +7,23 @@ namespace kestrel::bundle {
 
 constexpr std::size_t kInspectionOverlapBytes = 1024;
 
+// So many bytes from a segment's start decide where it ends, and are searched with it.
+constexpr std::size_t deciding_bytes(std::size_t target) { return segment_bytes_max(target) + kInspectionOverlapBytes; }
+
+// All that a build finds out about a segment.
+struct Described {
+  Segment segment;
+  Bytes chunk_list;
+  std::vector<crypto::Hash> slice_hashes;  // if it spans several files
+};
+
+struct Built {
+  Head head;  // all but its name and number
+  Index index;
+  std::vector<disk::Stat> stats;      // of each entry, the same before and after it was read
+  std::uint64_t duplicate_bytes = 0;  // of the blobs, which a peer makes from others
+};
+
 struct BuildOptions {
   code::Geometry geometry;
   std::uint32_t previous_target = 0;  // the segment_target of the last version of this name, if there is one
@@ -18,7 +35,7 @@ struct BuildOptions {
   OnProgress progress;
   // Shown each segment's list of chunks, in order, on the calling thread. May be empty.
   std::function<void(const Segment&, ByteView chunk_list)> on_segment;
-  // Shown the whole stream, in ranges that overlap by kInspectionOverlapBytes or more, on any thread. A failure ends
+  // Shown all that is read, in ranges that overlap by kInspectionOverlapBytes or more, on any thread. A failure ends
   // the build. May be empty.
   std::function<Status(const Tree&, std::uint64_t offset, ByteView bytes)> inspect;
   // Given each segment's bytes, the very ones that are hashed, on any thread. May be empty.
@@ -28,6 +45,9 @@ struct BuildOptions {
   // Given a segment with its hash and seams, on any thread. If that has been built before, it sets the blob and returns
   // the list of chunks, and otherwise nothing. May be empty.
   std::function<Bytes(Segment&)> recall;
+  // The segment at an offset, if its deciding bytes are proven untouched since an earlier build. It is then not read,
+  // inspected or copied. May be empty.
+  std::function<std::optional<Described>(const Built& so_far, std::uint64_t offset)> untouched;
   // Called once all has been read, and before the files are shown to be unchanged. A failure ends the build. May be
   // empty.
   std::function<Status(const Tree&)> after_reading;
@@ -35,13 +55,6 @@ struct BuildOptions {
   [[nodiscard]] ScanOptions scan_options() const {
     return {skip_outside_links ? Unfit::skip_outside_links : Unfit::refuse, exclusions, parallel};
   }
-};
-
-struct Built {
-  Head head;  // all but its name and number
-  Index index;
-  std::vector<disk::Stat> stats;      // of each entry, the same before and after it was read
-  std::uint64_t duplicate_bytes = 0;  // of the blobs, which a peer makes from others
 };
 
 // Reads all of `path`, which must not be a link itself. Fails, naming the file, if something cannot be carried or

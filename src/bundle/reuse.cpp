@@ -274,6 +274,7 @@ Bytes Reuse::read(Place place, std::size_t bytes) const {
 
 SharedBytes Reuse::read_whole(std::uint32_t segment) const {
   if (!local_.test(segment)) return nullptr;
+  if (SharedBytes zeros = zeros_of(*index_, segment)) return zeros;
   const BlobRef& wanted = index_->segments[segment].plain;
   std::vector<Bytes> guesses = places_[segment] ? std::vector<Bytes>{} : read_guesses(segment);
   if (places_[segment]) guesses.push_back(read(*places_[segment], wanted.bytes));

@@ -33,6 +33,27 @@ void read_what_is_there(disk::FileSystem& disk, const std::string& top, const Tr
   for (const Slice& slice : tree.slices(offset, out.size())) std::ignore = read_slice(disk, top, tree, slice, out);
 }
 
+bool lies_in_hole(disk::FileSystem& disk, const std::string& top, const Tree& tree, std::uint64_t offset,
+                  std::uint64_t size) {
+  const Slice first = tree.slices(offset, 1).front();
+  if (first.file_offset + size > tree.entries()[first.entry].size) return false;
+  const auto file = open_entry(disk, top, tree, first.entry, disk::Access::read);
+  return file && (*file)->skip_hole(first.file_offset) >= first.file_offset + size;
+}
+
+// A long run of zeros is cut into equal segments, so only those that repeat need a look.
+SharedBytes zeros_of(const Index& index, std::uint32_t segment) {
+  thread_local std::pair<BlobRef, SharedBytes> last;
+  const BlobRef& plain = index.segments[segment].plain;
+  if (segment == 0 || plain != index.segments[segment - 1].plain || !index.segments[segment].slice_checks.empty())
+    return nullptr;
+  if (last.first.bytes != plain.bytes) {
+    last.second = std::make_shared<const Bytes>(plain.bytes);
+    last.first = BlobRef::of(*last.second);
+  }
+  return plain == last.first ? last.second : nullptr;
+}
+
 std::vector<crypto::Hash> hash_slices(const std::vector<Slice>& slices, ByteView plain) {
   std::vector<crypto::Hash> hashes;
   hashes.reserve(slices.size());
@@ -65,6 +86,9 @@ std::vector<std::uint32_t> doubtful_entries(const Index& index, std::uint32_t se
 Result<SharedBytes> read_segment(disk::FileSystem& disk, const std::string& top, const Index& index,
                                  std::uint32_t segment) {
   const Segment& wanted = index.segments[segment];
+  if (SharedBytes zeros = zeros_of(index, segment);
+      zeros && lies_in_hole(disk, top, index.tree, wanted.offset, zeros->size()))
+    return zeros;
   Bytes plain(wanted.plain.bytes);
   KESTREL_TRY(read_stream(disk, top, index.tree, wanted.offset, plain));
   if (wanted.plain.matches(plain)) return std::make_shared<const Bytes>(std::move(plain));

@@ -18,6 +18,12 @@ Status read_stream(disk::FileSystem& disk, const std::string& top, const Tree& t
 void read_what_is_there(disk::FileSystem& disk, const std::string& top, const Tree& tree, std::uint64_t offset,
                         ByteSpan out);
 
+// Whether a range that begins in the stream is known to lie in a hole of one file.
+bool lies_in_hole(disk::FileSystem& disk, const std::string& top, const Tree& tree, std::uint64_t offset,
+                  std::uint64_t size);
+// A segment's bytes, if it lies amid a long run of zeros in one file. Otherwise null.
+SharedBytes zeros_of(const Index& index, std::uint32_t segment);
+
 // For Index::slice_hashes. `plain` has the bytes of the range.
 std::vector<crypto::Hash> hash_slices(const std::vector<Slice>& slices, ByteView plain);
 

@@ -5,6 +5,7 @@
 // While SHIM_SHARE.cold exists, no name is cached, so resolving a path asks the server too.
 #include <dlfcn.h>
 #include <sys/stat.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <cstdlib>
@@ -41,6 +42,12 @@ long call_once_it_answers(const char* name, const char* path, long flags, long m
 
 extern "C" long open(const char* path, long flags, long mode) {
   return call_once_it_answers("open", path, flags, mode);
+}
+// The library declares it with any number of arguments.
+extern "C" long shim_syscall(long, long, const char*, long, long, long, long) __asm__("syscall");
+long shim_syscall(long number, long a, const char* path, long c, long d, long e, long f) {
+  if (number == SYS_openat2) wait_for_answer("open", path);
+  return reinterpret_cast<decltype(&shim_syscall)>(::dlsym(RTLD_NEXT, "syscall"))(number, a, path, c, d, e, f);
 }
 extern "C" long opendir(const char* path) { return call_once_it_answers("opendir", path, 0, 0); }
 extern "C" void sync() noexcept { call_once_it_answers("sync", std::getenv("SHIM_SHARE"), 0, 0); }

@@ -151,8 +151,7 @@ def test_a_damaged_snapshot_is_not_served_and_publishing_again_mends_it(fleet, t
 def test_the_files_are_read_once(fleet, tmp_path):
     """But for their first 32 MiB, and a little at the end of each batch."""
     tiles, office, size = tmp_path / "tiles", fleet.machine(), 300 * MIB
-    with tiles.open("wb") as file:
-        file.truncate(size)
+    tiles.write_bytes(bytes(size))
     trace = ["strace", "-ff", "-o", tmp_path / "trace", "-P", tiles, "-e", "trace=pread64", "-s", "0"]
     done = kestrel(*publishing(office, tiles, "--json"), under=trace)
     assert events_in(done.stdout)[0]["snapshot"]

@@ -72,6 +72,13 @@ Status check(long result, std::string_view action, std::string_view subject) {
   return {};
 }
 
+thread_local std::function<void()> on_sync;  // NOLINT(cppcoreguidelines-avoid-non-const-global-variables)
+
+int announced_fsync(int fd) {
+  if (on_sync) on_sync();
+  return ::fsync(fd);
+}
+
 off_t as_offset(std::uint64_t value) { return static_cast<off_t>(value); }
 
 class PosixFile final : public disk::File {
@@ -107,7 +114,7 @@ class PosixFile final : public disk::File {
     return errno == ENXIO ? std::max(offset, stat().value_or(disk::Stat{}).size) : offset;
   }
   Status set_mode(std::uint32_t mode) override { return check(::fchmod(fd_.get(), mode), "set the mode of", path_); }
-  Status sync() override { return check(::fsync(fd_.get()), "sync", path_); }
+  Status sync() override { return check(announced_fsync(fd_.get()), "sync", path_); }
 
   Result<disk::Stat> stat() override {
     SystemStat found{};
@@ -278,6 +285,8 @@ Fd open_step_by_step(Fd folder, const std::string& relative, Access access) {
 
 }  // namespace
 
+void PosixFileSystem::before_each_sync(std::function<void()> call) { on_sync = std::move(call); }
+
 Result<std::unique_ptr<disk::File>> PosixFileSystem::open(const std::string& path, Access access) {
   return adopt(open_past_leases([&] { return ::open(path.c_str(), flags_for(access), mode_for(access)); }), path,
                access);
@@ -417,7 +426,7 @@ Status PosixFileSystem::exchange(const std::string& first, const std::string& se
 Status PosixFileSystem::sync_folder(const std::string& folder) {
   Fd fd = KESTREL_TRY(open_folder(folder, O_RDONLY));
   // EINVAL: a file system, such as a network share, that has nothing to sync in a folder.
-  if (::fsync(fd.get()) < 0 && errno != EINVAL) return system_failure("sync", folder);
+  if (announced_fsync(fd.get()) < 0 && errno != EINVAL) return system_failure("sync", folder);
   std::ignore = sync_handle(std::move(fd), folder);
   return {};
 }

@@ -11,6 +11,9 @@ namespace kestrel::host {
 
 class PosixFileSystem final : public disk::FileSystem {
  public:
+  // From now on, this thread calls that whenever it is about to wait for a sync.
+  static void before_each_sync(std::function<void()> call);
+
   Result<std::unique_ptr<disk::File>> open(const std::string& path, disk::Access access) override;
   Result<std::unique_ptr<disk::File>> open_beneath(const std::string& folder, const std::string& relative,
                                                    disk::Access access) override;

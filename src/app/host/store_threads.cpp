@@ -9,8 +9,10 @@
 
 #include "app/host/clock.hpp"
 
+#include "app/host/posix_file_system.hpp"
 #include "app/host/share_guard.hpp"
 #include "app/host/threads.hpp"
+#include "core/base/schedule.hpp"
 
 namespace kestrel::host {
 namespace {
@@ -18,6 +20,7 @@ namespace {
 // A thread is replaced once its step has taken this long. While one after another is held up, as when many bundles lie
 // on one share, the next gets less time.
 constexpr Duration kHeldUpAfter = 200ms, kHeldUpAgainAfter = 20ms;
+constexpr std::size_t kStepsAtOnceMax = 32;  // past which a thread that syncs is not replaced at once
 constexpr Duration kCloseCheckEvery = 2ms;
 constexpr Duration kStopPatience = 2s;  // for a step that is under way
 
@@ -99,7 +102,15 @@ class StoreThreads::Crew final : public store::Outputs, public std::enable_share
     post(lane).stepping_since = kNever;
   }
 
+  // Syncs that wait together share the journal's commits and the drive's flushes, so the next bundle starts meanwhile.
+  void make_way(store::Lane lane, std::uint64_t holder) {
+    if (!Schedule::has_others_due()) return;
+    const std::scoped_lock lock(mutex_);
+    if (!stopping_ && post(lane).holder == holder && steps_.size() < kStepsAtOnceMax) hire(lane);
+  }
+
   void run(store::Lane lane, std::uint64_t holder) {
+    PosixFileSystem::before_each_sync([=, this] { make_way(lane, holder); });
     ::pthread_setname_np(::pthread_self(), lane == store::Lane::serve ? "kestrel-serve" : "kestrel-disk");
     Post& own = post(lane);
     std::unique_lock lock(mutex_);

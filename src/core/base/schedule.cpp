@@ -9,12 +9,22 @@ namespace {
 constexpr Duration kLookForProgressEvery = 250ms;
 
 // Of the job that this thread is stepping.
-thread_local std::atomic<bool>* moved = nullptr;  // NOLINT(cppcoreguidelines-avoid-non-const-global-variables)
+struct Stepping {
+  const Schedule* schedule = nullptr;
+  std::atomic<bool>* moved = nullptr;
+};
+thread_local Stepping stepping;  // NOLINT(cppcoreguidelines-avoid-non-const-global-variables)
 
 }  // namespace
 
 void Schedule::note_progress() {
-  if (moved != nullptr) moved->store(true, std::memory_order_relaxed);
+  if (stepping.moved != nullptr) stepping.moved->store(true, std::memory_order_relaxed);
+}
+
+bool Schedule::has_others_due() {
+  if (stepping.schedule == nullptr) return false;
+  const std::scoped_lock lock(stepping.schedule->mutex_);
+  return stepping.schedule->next_due() <= stepping.schedule->now_;
 }
 
 Schedule::JobId Schedule::add(Job job) {
@@ -90,9 +100,9 @@ Time Schedule::step(Time now) {
     running_.emplace(job, now);
     entry.moved_at = now;
     lock.unlock();
-    std::atomic<bool>* const outer = std::exchange(moved, &entry.moved);
+    const Stepping outer = std::exchange(stepping, {this, &entry.moved});
     const Time next = entry.job.step(now);
-    moved = outer;
+    stepping = outer;
     lock.lock();
     running_.erase(job);
     if (std::exchange(entry.hung, false)) entry.job.on_hang(false);

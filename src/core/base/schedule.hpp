@@ -41,6 +41,8 @@ class Schedule {
   Time step(Time now);
   // From within a step, after a call that might have hung. A long step on a slow machine is then no hang.
   static void note_progress();
+  // From within a step: whether another job was due when that began, or has been woken since.
+  [[nodiscard]] static bool has_others_due();
   // Tells the jobs that have hung since the last call, and returns when to look again.
   Time find_hung(Time now);
   // Whether no job has work to do or to finish, but for steps that began before `given_up_before`.

@@ -47,6 +47,21 @@ Status read_slices(disk::FileSystem& disk, const std::string& top, const bundle:
   return {};
 }
 
+// A hole has no bytes on the medium, so to find it in its place is the whole check.
+bool are_holes(disk::FileSystem& disk, const std::string& top, const bundle::Index& index, std::uint32_t first,
+               std::uint32_t end, const OnOpen& on_open) {
+  for (std::uint32_t segment = first; segment < end; ++segment) {
+    if (!bundle::zeros_of(index, segment)) return false;
+    const bundle::Slice slice = index.slices(segment).front();
+    const auto file = bundle::open_entry(disk, top, index.tree, slice.entry, disk::Access::read);
+    const auto stat = file ? (*file)->stat() : tl::unexpected(file.error());
+    if (!stat) return false;
+    if (on_open) on_open(slice.entry, *stat);
+    if ((*file)->skip_hole(slice.file_offset) < slice.file_offset + slice.size) return false;
+  }
+  return true;
+}
+
 }  // namespace
 
 std::uint32_t end_of_run(const bundle::Index& index, std::uint32_t first, std::uint32_t limit) {
@@ -59,6 +74,7 @@ std::uint32_t end_of_run(const bundle::Index& index, std::uint32_t first, std::u
 Result<std::vector<SegmentCheck>> read_back(disk::FileSystem& disk, const std::string& top, const bundle::Index& index,
                                             std::uint32_t first, std::uint32_t end, const OnOpen& on_open,
                                             const OnPass& on_pass, bundle::Recogniser* recogniser, const Moved& moved) {
+  if (moved.empty() && are_holes(disk, top, index, first, end, on_open)) return std::vector<SegmentCheck>(end - first);
   const std::uint64_t start = index.segments[first].offset;
   Bytes run = recycled(index.segments[end - 1].end() - start);
   const std::vector<bundle::Slice> slices = index.tree.slices(start, run.size());

@@ -27,14 +27,11 @@ class Comparison {
   Comparison(const ReadAt& read, const bundle::Index& index, const bundle::Index& old)
       : read_(read), index_(index), old_(old), changed_(old.tree.entries().size()), doubtful_(changed_.size()) {
     const std::vector<Entry>& entries = index.tree.entries();
-    std::map<std::pair<std::uint32_t, std::string_view>, std::uint32_t> by_place;
-    for (std::uint32_t i = 0; i < entries.size(); ++i) by_place[{entries[i].parent, entries[i].name}] = i;
-    for (const Entry& was : old.tree.entries()) {
-      const Entry* parent = successors_.empty() ? entries.data() : successors_[was.parent];
-      const auto found = parent == nullptr ? by_place.end() : by_place.find({place_of(parent), was.name});
-      const bool stays = found != by_place.end() && is_folder(entries[found->second]) == is_folder(was);
-      const Entry* now = successors_.emplace_back(stays ? &entries[found->second] : nullptr);
-      const auto at = static_cast<std::uint32_t>(successors_.size() - 1);
+    for (std::uint32_t at = 0; at < old.tree.entries().size(); ++at) {
+      const Entry& was = old.tree.entries()[at];
+      const std::optional<std::uint32_t> found = index.tree.find(old.tree.path(at));
+      const bool stays = found && is_folder(entries[*found]) == is_folder(was);
+      const Entry* now = successors_.emplace_back(stays ? &entries[*found] : nullptr);
       changed_[at] =
           stays && (std::tie(was.kind, was.executable, was.size) != std::tie(now->kind, now->executable, now->size) ||
                     old.tree.target(at) != index.tree.target(place_of(now)));

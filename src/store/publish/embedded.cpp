@@ -36,11 +36,31 @@ constexpr std::size_t pair_at(std::string_view text, std::size_t at) {
   return static_cast<std::uint8_t>(text[at]) | static_cast<std::size_t>(static_cast<std::uint8_t>(text[at + 1])) << 8;
 }
 
-constexpr std::array<bool, 1 << 16> kBeginsSignature = [] {
-  std::array<bool, 1 << 16> begins{};
-  for (const Signature& signature : kSignatures) begins.at(pair_at(signature.bytes, 0)) = true;
-  return begins;
+// For each value of a byte, a bit for each signature that has it as its first, and the same for its second.
+constexpr auto kBeginnings = [] {
+  std::array<std::array<std::uint32_t, 256>, 2> bits{};
+  for (std::size_t place = 0; place < bits.size(); ++place) {
+    for (std::size_t i = 0; i < kSignatures.size(); ++i)
+      bits.at(place).at(static_cast<std::uint8_t>(kSignatures.at(i).bytes[place])) |= 1U << i;
+  }
+  return bits;
 }();
+
+// The first place from `at` on whose two bytes may begin a signature, or else `end`, which must lie within the bytes.
+std::size_t next_candidate(ByteView bytes, std::size_t at, std::size_t end) {
+  constexpr std::size_t kStride = 16;  // with one branch
+  const auto bits_at = [data = bytes.data()](std::size_t it) {
+    return kBeginnings[0][data[it]] & kBeginnings[1][data[it + 1]];
+  };
+  for (; at + kStride <= end; at += kStride) {
+    std::uint32_t any = 0;
+#pragma GCC unroll 16
+    for (std::size_t i = 0; i < kStride; ++i) any |= bits_at(at + i);
+    if (any != 0) break;
+  }
+  while (at < end && bits_at(at) == 0) ++at;
+  return at;
+}
 
 // Whether the CRC-32 of a range of the text is the number at `sum_at`, in the bits of `mask`.
 bool has_checksum(std::string_view text, std::size_t sum_at, std::string_view summed, std::uint32_t mask = ~0U) {
@@ -132,8 +152,8 @@ bool repeats_itself(std::string_view text) {
 
 std::optional<Embedded> find_embedded(ByteView bytes, std::size_t to) {
   const std::string_view text = as_text(bytes);
-  for (std::size_t at = 0; at < to && at + 1 < text.size(); ++at) {
-    if (!kBeginsSignature[pair_at(text, at)]) continue;
+  const std::size_t end = text.empty() ? 0 : std::min(to, text.size() - 1);
+  for (std::size_t at = 0; (at = next_candidate(bytes, at, end)) < end; ++at) {
     const std::string_view rest = text.substr(at);
     const auto* const found = std::ranges::find_if(kSignatures, [&](auto it) { return rest.starts_with(it.bytes); });
     if (found == kSignatures.end() || (found->kind == Kind::zip_member && !is_packed_zip_member(rest))) continue;

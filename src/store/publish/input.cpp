@@ -97,20 +97,23 @@ Status check_logs_folded(disk::FileSystem& disk, const Input& input) {
 // The files in which a write may go unseen.
 struct Doubts {
   std::vector<std::uint32_t> unknown_writers, hidden_writes;
+  Bitmap beyond_doubt;
 };
 
 Result<Doubts> check_no_writers(disk::FileSystem& disk, const std::string& top, const bundle::Tree& tree,
-                                const bundle::ParallelFor& parallel) {
+                                const bundle::ParallelFor& parallel,
+                                const std::function<bool(std::uint32_t)>& is_spared = {}) {
   std::mutex mutex;
-  Doubts doubts;
+  Doubts doubts{.beyond_doubt = Bitmap(static_cast<std::uint32_t>(tree.entries().size()))};
   const auto check = [&](std::uint32_t i) -> Status {
-    if (tree.entries()[i].kind != bundle::Entry::Kind::file) return {};
+    if (tree.entries()[i].kind != bundle::Entry::Kind::file || (is_spared && is_spared(i))) return {};
     const auto file = KESTREL_TRY(bundle::open_entry(disk, top, tree, i, disk::Access::read));
     const disk::Writers writers = file->writers();
     const bool hides_writes = file->hides_mapped_writes();
     const std::scoped_lock lock(mutex);
     if (writers == disk::Writers::unknown) doubts.unknown_writers.push_back(i);
     if (hides_writes) doubts.hidden_writes.push_back(i);
+    if (writers == disk::Writers::none && !hides_writes) doubts.beyond_doubt.set(i);
     if (writers != disk::Writers::some) return {};
     return failure(Error::Kind::busy,
                    "another program has {} open for writing, so it may not be whole: publish again once that program "
@@ -174,15 +177,21 @@ Result<Input> inspect_input(disk::FileSystem& disk, const std::string& path, bun
     if (!place.ends_with('/' + workshop)) continue;
     KESTREL_TRY(check_not_output(disk, input.top, "holds", disk::parent_of(place)));
   }
-  input.unproven =
-      KESTREL_TRY(check_no_writers(disk, input.top, input.scan.tree, input.options.parallel)).unknown_writers;
+  Doubts doubts = KESTREL_TRY(check_no_writers(disk, input.top, input.scan.tree, input.options.parallel));
+  input.unproven = std::move(doubts.unknown_writers);
+  if (!disk.may_lack_modes(input.top)) input.always_dated = std::move(doubts.beyond_doubt);
   KESTREL_TRY(check_logs_folded(disk, input));
   return input;
 }
 
 Status check_still_as_read(disk::FileSystem& disk, const std::string& top, const bundle::Index& index,
-                           const bundle::ParallelFor& parallel) {
-  const Doubts doubts = KESTREL_TRY(check_no_writers(disk, top, index.tree, parallel));
+                           const std::set<std::uint32_t>& spared, const bundle::ParallelFor& parallel) {
+  const auto is_spared = [&](std::uint32_t entry) {
+    auto [at, end] = index.segments_of(entry);
+    while (at + 1 < end && spared.contains(at)) ++at;
+    return at < end && spared.contains(at);
+  };
+  const Doubts doubts = KESTREL_TRY(check_no_writers(disk, top, index.tree, parallel, is_spared));
   std::vector<bool> doubtful(index.segments.size());
   for (const std::uint32_t entry : doubts.hidden_writes) {
     const auto [first, end] = index.segments_of(entry);

@@ -1,7 +1,10 @@
 // Decides whether a file or folder is fit to be signed: whole, durable, and the operator's own.
 #pragma once
 
+#include <set>
+
 #include "bundle/build.hpp"
+#include "core/base/bitmap.hpp"
 #include "core/base/time.hpp"
 
 namespace kestrel::publish {
@@ -12,6 +15,7 @@ struct Input {
   bundle::Scan scan;
   std::string first_private;            // a path that not every user may read, if there is one
   std::vector<std::uint32_t> unproven;  // files of which this process cannot find out whether they have a writer
+  Bitmap always_dated;                  // files that had no writer, and whose times any later write is sure to move
 };
 
 // Lists `path`, and reads no content. Refuses it, naming the file, if it overlaps an output folder, or holds a file
@@ -19,10 +23,10 @@ struct Input {
 // before dropping root. A later write moves the file's times, which the build then finds changed.
 Result<Input> inspect_input(disk::FileSystem& disk, const std::string& path, bundle::ScanOptions options);
 
-// Once it has been read as `index`. Refuses a file that has got a writer since, and reads again what a program can have
-// written through a map without moving the file's times.
+// Once it has been read as `index`, but for the `spared` segments. Refuses a file that has got a writer since, and
+// reads again what a program can have written through a map without moving the file's times.
 Status check_still_as_read(disk::FileSystem& disk, const std::string& top, const bundle::Index& index,
-                           const bundle::ParallelFor& parallel);
+                           const std::set<std::uint32_t>& spared, const bundle::ParallelFor& parallel);
 
 // Where a path leads, seen from a folder that holds it, whatever links or mounts lie on the way. Empty for that folder.
 std::optional<std::string> place_in(disk::FileSystem& disk, const std::string& folder, const std::string& path);

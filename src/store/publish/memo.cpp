@@ -3,12 +3,24 @@
 #include "bundle/chunk_list.hpp"
 #include "bundle/pages.hpp"
 #include "core/disk/files.hpp"
+#include "store/inspect/proof.hpp"
 
 namespace kestrel::publish {
 namespace {
 
-constexpr std::uint8_t kFormat = 2;
+constexpr std::uint8_t kFormat = 3;
 constexpr std::size_t kListsBytesMax = 192 << 20;  // for about 60 GB
+
+// A mark is stored like this, so that damage cannot give it to another segment.
+crypto::Hash blend(crypto::Hash mark, const bundle::Segment& segment) {
+  std::ranges::transform(mark, segment.plain.hash, mark.begin(), std::bit_xor{});
+  return mark;
+}
+
+std::vector<bundle::Slice> deciding_slices(const bundle::Index& index, std::uint64_t offset) {
+  return index.tree.slices(
+      offset, std::min<std::uint64_t>(bundle::deciding_bytes(index.segment_target), index.tree.total_bytes() - offset));
+}
 
 }  // namespace
 
@@ -20,8 +32,10 @@ void Memo::load(disk::FileSystem& disk, const std::string& path, const bundle::S
   const auto subject = in.array<sizeof(crypto::Hash)>();
   while (format == 1 && subject == head.id() && in.left() >= sizeof(std::uint64_t))
     chunks_.push_back(in.fixed<std::uint64_t>());
-  if (format != kFormat || subject != head->root.hash) return;
+  if (format < 2 || format > kFormat || subject != head->root.hash) return;
   if (in.array<sizeof(crypto::Hash)>() == method_) last_ = &last;
+  for (std::uint32_t at = 0; format == kFormat && at < last.segments.size(); ++at)
+    marked_.emplace(blend(in.array<sizeof(crypto::Hash)>(), last.segments[at]), at);
   const bundle::Pages lists = bundle::split_pages(in.rest());
   for (const bundle::Segment& segment : last.segments) {
     const auto list = lists.lower_bound(segment.chunk_list);  // which has only the start of the hash
@@ -38,6 +52,47 @@ Bytes Memo::recall(bundle::Segment& segment) const {
   if (known == known_.end() || known->second.segment->seams != segment.seams) return {};
   segment.blob = known->second.segment->blob;
   return *known->second.chunk_list;
+}
+
+crypto::Hash Memo::mark_at(const bundle::Built& built, std::uint64_t offset) const {
+  Bytes facts;
+  Writer out(facts);
+  out.fixed(mounting_);
+  out.fixed(built.index.segment_target);
+  for (const bundle::Slice& slice : deciding_slices(built.index, offset)) {
+    const disk::Stat& file = built.stats[slice.entry];
+    const std::array fields{slice.file_offset,
+                            slice.size,
+                            file.device,
+                            file.inode,
+                            file.size,
+                            static_cast<std::uint64_t>(file.modified_ns),
+                            static_cast<std::uint64_t>(file.changed_ns)};
+    out.raw({reinterpret_cast<const std::uint8_t*>(fields.data()), sizeof fields});
+  }
+  return crypto::sha256(facts);
+}
+
+// A second write within a tick of the last would leave the same times.
+bool Memo::can_mark(const bundle::Built& built, std::uint64_t offset) const {
+  return std::ranges::all_of(deciding_slices(built.index, offset), [&](const bundle::Slice& slice) {
+    const disk::Stat& file = built.stats[slice.entry];
+    return always_dated_.test(slice.entry) && file.device == built.stats[0].device && !inspect::coarsely_dated(file) &&
+           std::cmp_less(file.changed_ns / 1'000'000 + inspect::kTick / 1ms, began_ms_);
+  });
+}
+
+std::optional<bundle::Described> Memo::untouched(const bundle::Built& so_far, std::uint64_t offset) const {
+  const auto marked = known_.empty() ? marked_.end() : marked_.find(mark_at(so_far, offset));
+  if (marked == marked_.end()) return std::nullopt;
+  bundle::Described described{last_->segments[marked->second]};
+  described.segment.offset = offset;
+  described.chunk_list = recall(described.segment);
+  const auto hashes = last_->slice_hashes.find(marked->second);
+  if (hashes != last_->slice_hashes.end()) described.slice_hashes = hashes->second;
+  const bool is_whole =
+      !described.chunk_list.empty() && described.slice_hashes.size() == described.segment.slice_checks.size();
+  return is_whole ? std::optional(std::move(described)) : std::nullopt;
 }
 
 void Memo::add(const bundle::Segment& segment, ByteView chunk_list) {
@@ -59,10 +114,13 @@ bool Memo::has_searched(const bundle::Tree& tree, std::uint32_t entry) const {
   return true;
 }
 
-Status Memo::save(disk::FileSystem& disk, const std::string& path, const bundle::Head& head) const {
+Status Memo::save(disk::FileSystem& disk, const std::string& path, const bundle::Built& built) const {
   Bytes start{kFormat};
-  Writer(start).raw(head.root.hash);
+  Writer(start).raw(built.head.root.hash);
   Writer(start).raw(method_);
+  for (const bundle::Segment& segment : built.index.segments)
+    Writer(start).raw(can_mark(built, segment.offset) ? blend(mark_at(built, segment.offset), segment)
+                                                      : crypto::Hash{});
   return disk::replace_file(disk, path, [&](disk::File& file) -> Status {
     KESTREL_TRY(file.write(0, start));
     return file.write(start.size(), lists_);

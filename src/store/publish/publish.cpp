@@ -16,6 +16,7 @@
 #include "store/publish/snapshot_draft.hpp"
 #include "store/publish/spare_room.hpp"
 #include "store/publish/way_back.hpp"
+#include "store/records/bookmark.hpp"
 #include "store/records/patch_folder.hpp"
 #include "store/records/paths.hpp"
 #include "store/records/publications.hpp"
@@ -68,12 +69,19 @@ Result<bundle::Built> read_input(disk::FileSystem& disk, const PublishRequest& r
   options.exclusions = input.options.exclusions;
   options.inspect = std::bind_front(check_no_copy_of_a_secret, std::cref(finder), input.top);
   if (draft) options.copy = std::bind_front(&SnapshotDraft::write, &*draft);
+  std::set<std::uint32_t> spared;
+  options.untouched = [&](const bundle::Built& so_far, std::uint64_t offset) -> std::optional<bundle::Described> {
+    std::optional<bundle::Described> known = memo.untouched(so_far, offset);
+    if (!known || (draft && !draft->share(known->segment))) return std::nullopt;
+    spared.insert(static_cast<std::uint32_t>(so_far.index.segments.size()));
+    return known;
+  };
   options.after_reading = [&](const bundle::Tree& tree) {
     return check_no_packed_secret(disk, finder, input.top, tree, draft ? draft->flat() : nullptr, memo,
                                   options.parallel);
   };
   bundle::Built built = KESTREL_TRY(bundle::build_version(disk, input.top, std::move(input.scan), options));
-  KESTREL_TRY(check_still_as_read(disk, input.top, built.index, options.parallel));
+  KESTREL_TRY(check_still_as_read(disk, input.top, built.index, spared, options.parallel));
   built.head.is_private = !input.first_private.empty();
   if (draft)
     draft->finish(std::bind_front(bundle::read_stream, std::ref(disk), input.top, std::cref(built.index.tree)));
@@ -220,7 +228,7 @@ Result<Published> publish(disk::FileSystem& disk, const PublishRequest& request,
   // Packed blobs must never take the room of the next snapshot.
   if (draft && free_bytes - room >= 2 * input.scan.tree.total_bytes())
     options.copy_packed = std::bind_front(&SnapshotDraft::shelve, &*draft);
-  Memo memo(method_of(request));
+  Memo memo(method_of(request), records::mounting_of(disk, top), input.always_dated, request.date_ms);
   Novelty novelty;
   if (old) {
     if (options.previous_target == 0) options.previous_target = old->index.segment_target;
@@ -254,6 +262,8 @@ Result<Published> publish(disk::FileSystem& disk, const PublishRequest& request,
       KESTREL_TRY(lineage.reaffirm());
       if (!request.dry_run) set_room_aside(disk, lineage.own_file(""), request.name);
       published.has_snapshot = keep_snapshot(disk, request, *newest, draft);
+      if (!request.dry_run && built.head.root == old->head->root)
+        std::ignore = memo.save(disk, memo_path(lineage, request.name), built);
       return as_unchanged(std::move(published), *newest);
     }
     if (!request.allow_shrink) KESTREL_TRY(check_not_shrunk(published, novelty, **newest, old));
@@ -284,7 +294,7 @@ Result<Published> publish(disk::FileSystem& disk, const PublishRequest& request,
   };
   KESTREL_TRY(release_with_patch(disk, patch, draft ? draft->whole() : std::nullopt, release, published));
   way_back.trim();
-  std::ignore = memo.save(disk, memo_path(lineage, request.name), published.head);
+  std::ignore = memo.save(disk, memo_path(lineage, request.name), built);
   set_room_aside(disk, lineage.own_file(""), request.name);
   return published;
 }

@@ -63,18 +63,23 @@ bool SnapshotDraft::base_is_useful() const {
   return !decayed_ && own_bytes_ + std::max(base_bytes_, bytes_) <= bytes_ + bytes_ / kOwnShare;
 }
 
-bool SnapshotDraft::is_sound(std::uint64_t source, const bundle::Segment& segment, ByteView plain) const {
+bool SnapshotDraft::is_sound(std::uint64_t source, const bundle::Segment& segment) const {
   if ((segment.plain.hash[0] + salt_) % kComparedShare != 0) return true;
-  Bytes there(plain.size());
-  return disk::read_exactly(*base_, source, there) && std::ranges::equal(there, plain);
+  Bytes there(segment.plain.bytes);
+  return disk::read_exactly(*base_, source, there) && segment.plain.matches(there);
+}
+
+bool SnapshotDraft::share(const bundle::Segment& segment) {
+  const auto source = sources_.find(segment.plain);
+  if (source == sources_.end() || !base_is_useful()) return false;
+  if (!is_sound(source->second, segment)) decayed_ = true;
+  const std::scoped_lock lock(mutex_);
+  shared_.emplace(segment.offset, segment.plain);
+  return true;
 }
 
 void SnapshotDraft::write(const bundle::Segment& segment, ByteView plain) {
-  const auto source = sources_.find(segment.plain);
-  if (source == sources_.end() || !base_is_useful()) return put(segment.offset, plain);
-  if (!is_sound(source->second, segment, plain)) decayed_ = true;
-  const std::scoped_lock lock(mutex_);
-  shared_.emplace(segment.offset, segment.plain);
+  if (!share(segment)) put(segment.offset, plain);
 }
 
 void SnapshotDraft::shelve(std::uint32_t segment, ByteView blob) {

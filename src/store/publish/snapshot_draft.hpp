@@ -24,7 +24,9 @@ class SnapshotDraft {
   // Before any write: it may leave out the segments that the last snapshot's base has, or that snapshot if it has no
   // base. `salt` chooses the few of them that are compared, to find out whether that file has decayed.
   void build_on(const std::string& snapshot, const bundle::Index& index, std::uint64_t salt);
-  // From any thread.
+  // From any thread. Whether the base has the segment, which is then left out.
+  bool share(const bundle::Segment& segment);
+  // Likewise from any thread.
   void write(const bundle::Segment& segment, ByteView plain);
   // The same for a packed blob, which the peer then need not make again. It becomes the version's shelf.
   void shelve(std::uint32_t segment, ByteView blob);
@@ -41,7 +43,7 @@ class SnapshotDraft {
 
  private:
   void put(std::uint64_t offset, ByteView bytes);
-  [[nodiscard]] bool is_sound(std::uint64_t source, const bundle::Segment& segment, ByteView plain) const;
+  [[nodiscard]] bool is_sound(std::uint64_t source, const bundle::Segment& segment) const;
   [[nodiscard]] bool base_is_useful() const;
   void note(const Status& status);
 

@@ -67,6 +67,11 @@ class FileStream final : public SeekableStream {
 
   [[nodiscard]] FileStream from(std::uint64_t offset) const { return {*file_, start_ + offset, size() - offset}; }
 
+  // How many bytes from there on lie in a hole.
+  [[nodiscard]] std::uint64_t hole_at(std::uint64_t at) const {
+    return std::min(file_->skip_hole(start_ + at) - start_, size()) - at;
+  }
+
   Status status;
 
  private:
@@ -103,6 +108,14 @@ class Window {
     const std::uint64_t begin = std::min(at - kWindowBytes, end());
     bytes_.erase(bytes_.begin(), bytes_.begin() + static_cast<std::ptrdiff_t>(begin - begin_));
     begin_ = begin;
+  }
+
+  // Leaves out all before `at`. The stream must be one that can seek.
+  void jump(std::uint64_t at) {
+    if (at <= end()) return;
+    rest_.seek(static_cast<la_int64_t>(at), SEEK_SET);
+    bytes_.clear();
+    begin_ = at;
   }
 
   [[nodiscard]] std::uint64_t begin() const { return begin_; }
@@ -442,6 +455,12 @@ void search_within(Stream& stream, FileStream* file, Walk& walk, Layer layer) {
     window.pass(at);
     const ByteView ahead = window.from(at, 2 * kHeaderBytesMax);
     if (ahead.empty()) return;
+    // Nothing begins in a hole.
+    const bool may_be_hole = file != nullptr && ahead.size() > kHeaderBytesMax && ahead.front() == 0;
+    if (const auto hole = may_be_hole ? std::min(file->hole_at(at), starts.room(at)) : 0; hole > kWindowBytes) {
+      window.jump(at += hole - kHeaderBytesMax);
+      continue;
+    }
     const std::optional<Embedded> archive = starts.reach(at, ahead) ? recognise_archive(ahead) : std::nullopt;
     const std::size_t span = std::min({ahead.size(), kHeaderBytesMax, starts.room(at)});
     const std::optional<Embedded> found = archive ? archive : find_embedded(ahead, span);

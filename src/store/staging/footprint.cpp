@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "bundle/stream.hpp"
 #include "core/disk/files.hpp"
 #include "store/inspect/proof.hpp"
 #include "store/staging/sharing.hpp"
@@ -12,16 +13,9 @@ namespace {
 // Besides the name itself, in a folder whose blocks are only partly full.
 constexpr std::uint64_t kEntryBytes = 32;
 
-// A long run of zeros is cut into equal segments, so only those that repeat need a look.
 Bitmap find_zeros(const bundle::Index& index) {
   Bitmap zeros(static_cast<std::uint32_t>(index.segments.size()));
-  std::map<std::uint32_t, BlobRef> by_size;
-  for (std::uint32_t at = 1; at < zeros.size(); ++at) {
-    const BlobRef& plain = index.segments[at].plain;
-    if (plain != index.segments[at - 1].plain || !index.segments[at].slice_checks.empty()) continue;
-    if (!by_size.contains(plain.bytes)) by_size[plain.bytes] = BlobRef::of(Bytes(plain.bytes));
-    zeros.set(at, plain == by_size[plain.bytes]);
-  }
+  for (std::uint32_t at = 0; at < zeros.size(); ++at) zeros.set(at, bundle::zeros_of(index, at) != nullptr);
   return zeros;
 }
 
