@@ -89,6 +89,7 @@ class Host final : private node::Ports {
   void send(const link::Address& to, ByteView datagram) override;
   [[nodiscard]] std::size_t backlog(link::Way way) const override { return streams_.backlog(way); }
   void multicast(cast::Scope scope, const link::Address& towards, ByteView datagram) override;
+  [[nodiscard]] std::uint64_t buffer_drops() const override { return tally_.socket_drops; }
   void listen(bool on) override { listening_ = on; }
   void send(const link::Address& to, ByteView datagram, std::uint8_t hop_limit);
   void submit(store::Request request) override;

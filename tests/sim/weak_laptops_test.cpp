@@ -48,5 +48,17 @@ TEST(WeakLaptop, LeavesTheSourceToThoseThatCanPassDataOn) {
   EXPECT_LT(copies, 1.69);  // one copy takes 1.52 at this loss
 }
 
+// At this speed a full socket is a queue of a few milliseconds, which rate control does not mind.
+TEST(WeakLaptop, AsksForLittleMoreThanItCanRead) {
+  constexpr double kMb = 2000, kMsPerMb = 3;
+  Scenario scenario = flat_fleet(1, 1, 10'000, kMb, 0);
+  for (HostSpec& host : scenario.hosts) host.link.delay_ms = 0.5;
+  scenario.hosts[1].cpu_percent = 100;
+  scenario.datagram_cpu_us = 0, scenario.intake_cpu_ms_per_mb = kMsPerMb;
+  const Json result = run_to_end(scenario);
+  EXPECT_LT(result["source_copies_out"], 1.5);
+  EXPECT_LT(result["last_s"], 1.3 * kMb * kMsPerMb / 1000);
+}
+
 }  // namespace
 }  // namespace kestrel::sim

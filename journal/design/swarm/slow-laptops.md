@@ -19,6 +19,20 @@ Asking for twice as much keeps the rule out of fleets in which all are equally s
 already unchanged (15.6 s), and three strong laptops among seven slow ones took 16.0 to 18.2 s instead of 16.6 to 19.5. The rule corrects
 itself: a peer that is fed too little by relays is no longer strained.
 
+## A socket that overflows
+
+On loopback, with no loss, a receiver held to SSSE3 was sent 2.15 copies. A backlog in the socket counts as a queue, but at gigabits the whole
+socket holds a few milliseconds, which rate control allows. What it dropped passed for random loss, so the parent sent more. The small
+buffers that an unprivileged peer gets should bring that about at far lower rates, though we did not measure it.
+
+A busy peer now reads its socket's count of drops four times a second. If over 2% were dropped, it grants only what it has been reading, and
+then lets that limit rise ever faster (`node::Overrun`).
+
+| One pair, with no loss | Before | After |
+|---|---|---|
+| Simulated: 2 GB at 10 Gbit/s, to a peer that can read 333 MB/s | 7.06 copies, 12.5 s | 1.30 copies, 7.2 s |
+| Loopback: 2.5 GB on four busy cores, one run each | 1.50 copies, 17.6 s | 1.20 copies, 18.4 s |
+
 ## More solvers
 
 On loopback, a receiver held to SSSE3 without SHA instructions had its one solving thread 97% busy, and its loop did the rest. Solving now takes

@@ -469,7 +469,9 @@ void Node::leave(Time now) {
   parts_->membership_.leave(now);
 }
 
-void Node::add_busy_time(Time now, Duration busy) { parts_->swarm_.add_busy_time(now, busy); }
+void Node::add_busy_time(Time now, Duration busy) {
+  parts_->swarm_.add_busy_time(now, busy, [&] { return parts_->ports_.buffer_drops(); });
+}
 
 Time Node::next_beat() const { return parts_->swarm_.next_beat(); }
 

@@ -541,6 +541,7 @@ void Swarm::keep_house(Time now) {
     targets_.review(targeted_at_ = now), patching_.review(now), review_search(now);
   timers_.set(Timer::target, targets_.waiting() || patching_.waiting() ? targeted_at_ + kTargetEvery : kNever);
   fetcher_.set_strained(strain_.strained());
+  fetcher_.set_readable(overrun_.limit(now));
   const Time relay_at = relay_ ? relay_->review(now) : kNever;
   hear_relay(now);
   timers_.set(Timer::relay, std::min(relay_at, needs_.tell(now, site_.may_fetch_outside(now))));

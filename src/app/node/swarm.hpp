@@ -4,6 +4,7 @@
 
 #include "app/node/beat.hpp"
 #include "app/node/early_heads.hpp"
+#include "app/node/overrun.hpp"
 #include "app/node/patching.hpp"
 #include "app/node/reporter.hpp"
 #include "app/node/search.hpp"
@@ -48,7 +49,10 @@ class Swarm final : wire::Transport, site::Outputs, assemble::Outputs, serve::Ou
   // A greeting's heads count even if its sender does not stay as a neighbour.
   void on_connected(Time now, link::ConnectionId connection, ByteView greeting, bool stays);
   // Of any kind and from anyone, with its headers.
-  void on_datagram(Time now, std::size_t bytes, bool of_cast) { fetcher_.on_datagram(now, bytes, of_cast); }
+  void on_datagram(Time now, std::size_t bytes, bool of_cast) {
+    overrun_.on_datagram(bytes);
+    fetcher_.on_datagram(now, bytes, of_cast);
+  }
   void on_message(Time now, link::ConnectionId connection,
                   ByteView message);  // Channel::data, report, site, cast, search
   void on_cast_datagram(Time now, const link::Address& from, ByteSpan datagram);
@@ -68,7 +72,11 @@ class Swarm final : wire::Transport, site::Outputs, assemble::Outputs, serve::Ou
   void leave(Time now) { casts_.leave(now); }
   // Does what is due, and sets Timer::upload, cast and upkeep. Cheap when nothing is due.
   void poll(Time now);
-  void add_busy_time(Time now, Duration busy) { strain_.add(now, busy); }
+  // `drops` gives the count of datagrams for which the socket has had no room.
+  void add_busy_time(Time now, Duration busy, const auto& drops) {
+    strain_.add(now, busy);
+    overrun_.review(now, strain_.weak(), fetcher_.downlink().through(), drops);
+  }
   [[nodiscard]] Time next_beat() const { return beat_.next(); }
 
   [[nodiscard]] const wire::PerNeighbour<std::shared_ptr<wire::Neighbour>>& neighbours() const { return neighbours_; }
@@ -161,6 +169,7 @@ class Swarm final : wire::Transport, site::Outputs, assemble::Outputs, serve::Ou
   Reporter reporter_;
   Beat beat_;
   Strain strain_;
+  Overrun overrun_;
   Targets targets_;
   Patching patching_{catalogue_, assembler_, fetcher_, casts_, announcer_, *this};
   cast::Casts casts_;

@@ -71,7 +71,8 @@ void Downlink::update_grants(Time now, Parents& parents) {
   unused_seconds_ = std::clamp(unused_seconds_ + (1 - used) * elapsed, 0.0, unused_max);
   const double cap = for_data * (1 + unused_seconds_ / kMakeUpSeconds);
   // What comes from outside feeds the whole site, so it has the first call on the cap.
-  const double far_cap = std::max(cap / 2, cap - counted_inside);
+  const auto readable = [&](bool near) { return std::max(readable_ / 2, readable_ - intakes_[!near].through()); };
+  const double far_cap = std::min(std::max(cap / 2, cap - counted_inside), readable(false));
   for (const bool near : {false, true}) {
     double streamed = 0;
     for (rate::Inflow* inflow : streams[near]) streamed += inflow->through();
@@ -85,7 +86,7 @@ void Downlink::update_grants(Time now, Parents& parents) {
   intakes_.far.update(now, flows.far, intakes_.far.starting() ? std::min(far_cap, guess) : far_cap);
   const double left = std::max(cap / 20, cap - intakes_.far.through());
   intakes_.near.share_with(std::ranges::count_if(parents, &Parent::near));
-  intakes_.near.update(now, flows.near, caps_.exempt_site ? rate::kUnlimited : left);
+  intakes_.near.update(now, flows.near, std::min(caps_.exempt_site ? rate::kUnlimited : left, readable(true)));
   for (rate::Inflow* stray : strays) stray->limit_grant(left / static_cast<double>(strays.size()));
 }
 

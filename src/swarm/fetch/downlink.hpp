@@ -14,6 +14,8 @@ class Downlink {
   explicit Downlink(const site::Caps& caps) : caps_(caps) {}
 
   void set_caps(const site::Caps& caps) { caps_ = caps; }
+  // The most that this peer can read, of both sides together.
+  void set_readable(double rate) { readable_ = rate; }
   void on_datagram(Time now, std::size_t bytes, bool of_cast);
   // For each packet, whether or not it is still wanted.
   void on_arrival(Time now, Parent& parent, const wire::DataHeader& header, std::uint32_t packet_bytes);
@@ -44,6 +46,7 @@ class Downlink {
   std::uint64_t bytes_received_ = 0;
   double other_bytes_ = 0, other_rate_ = 0;  // that count against the cap, besides data. The rate is before loss
   double unused_seconds_ = 0;                // of the cap
+  double readable_ = rate::kUnlimited;
   Time updated_at_ = kLongAgo;
 };
 

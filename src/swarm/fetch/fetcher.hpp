@@ -30,6 +30,7 @@ class Fetcher {
   void set_near(link::ConnectionId connection, bool near) { parents_.at(connection).near = near; }
   // It lacks the processor time for all that its links could bring.
   void set_strained(bool strained) { strained_ = strained; }
+  void set_readable(double rate) { downlink_.set_readable(rate); }
   void open(wire::Slot slot, const bundle::SignedHead& head) { transfers_.add(slot, {Bitmap(head->segment_count)}); }
   void close(wire::Slot slot);
   // Ends all requests made of that peer.
