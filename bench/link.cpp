@@ -19,8 +19,8 @@ void seal_and_open(benchmark::State& state, crypto::Cipher cipher) {
     if (!receiver.open(datagram)) state.SkipWithError("it did not open");
   }
 }
-BENCHMARK_CAPTURE(seal_and_open, aes, crypto::Cipher::aes256_gcm)->Arg(40)->Arg(kMessageBytesMax);
-BENCHMARK_CAPTURE(seal_and_open, chacha, crypto::Cipher::chacha20_poly1305)->Arg(40)->Arg(kMessageBytesMax);
+BENCHMARK_CAPTURE(seal_and_open, aes, crypto::Cipher::aes256_ocb)->Arg(40)->Arg(kDataBytesMax);
+BENCHMARK_CAPTURE(seal_and_open, chacha, crypto::Cipher::chacha20_poly1305)->Arg(40)->Arg(kDataBytesMax);
 
 void handshake_at_both_ends(benchmark::State& state) {
   Network net({.delay = {.fixed = 1ms}});

@@ -23,6 +23,7 @@ void Access::configure(const LinkSpec& link) {
   netem::QueueConfig downward = queue_of(spec.down_mbit);
   if (recording_.trace) downward.trace = recording_.trace.get(), downward.trace_began = zero_ - recording_.from;
   down.set(downward);
+  up.mtu = down.mtu = spec.mtu;
   loss.set(spec.loss_percent / 100, spec.burst);
 }
 

@@ -76,6 +76,7 @@ class HollowStorage final : public Storage {
     std::set<BlobRef> pages;
     Bitmap held;
     std::map<std::uint32_t, std::vector<code::Packet>> packets;
+    std::map<std::uint32_t, bundle::Form> forms;  // of those
   };
 
   [[nodiscard]] const VersionId& id() const { return disk_.version->head.id(); }
@@ -164,6 +165,7 @@ class HollowStorage final : public Storage {
     if (!current(request.version) || disk_.held.test(request.segment)) return;
     const std::uint64_t bytes = request.packets.size() * disk_.version->head->geometry.symbol_bytes;
     work_done_at_ = std::max(work_done_at_, now) + write_time(bytes);
+    if (std::exchange(disk_.forms[request.segment], request.form) != request.form) disk_.packets.erase(request.segment);
     std::ranges::move(request.packets, std::back_inserter(disk_.packets[request.segment]));
     commit_at_ = std::min(commit_at_, now + kCommitPeriod);
   }
@@ -187,6 +189,7 @@ class HollowStorage final : public Storage {
     if (!current(request.version)) return;
     Recalled recalled{request.version, request.segment};
     if (disk_.packets.contains(request.segment)) recalled.packets = disk_.packets[request.segment];
+    if (disk_.forms.contains(request.segment)) recalled.form = disk_.forms[request.segment];
     after_work(now, kCallTime, std::move(recalled));
   }
   void handle(Time now, const ReadSegment& request) {

@@ -35,7 +35,9 @@ Traffic& Traffic::operator+=(const Traffic& other) {
 }
 
 bool MeteredQueue::pass(Datagram& datagram, double own_bits_per_second, Duration own_room) {
-  const auto passage = queue_.admit(datagram.at, datagram.wire_bytes, own_bits_per_second, own_room);
+  const auto passage = datagram.wire_bytes > mtu
+                           ? std::nullopt
+                           : queue_.admit(datagram.at, datagram.wire_bytes, own_bits_per_second, own_room);
   if (!passage) {
     traffic.dropped_bytes += datagram.wire_bytes;
     return false;

@@ -39,6 +39,7 @@ class MeteredQueue {
 
   void reset_meters() { traffic = {}, waits = {}; }
 
+  double mtu = 1500;
   Traffic traffic;
   DelayHistogram waits;
 

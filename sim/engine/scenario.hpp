@@ -17,6 +17,7 @@ struct LinkSpec {
   double delay_ms = 0, jitter_ms = 0;
   double loss_percent = 0, burst = 1;
   double queue_ms = 100;
+  double mtu = 1500;       // longer packets vanish, and no ICMP tells of it
   double medium_mbit = 0;  // sites only
   double stall_ms = 0;     // hosts only
   bool policer = false, codel = false;

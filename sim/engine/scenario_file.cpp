@@ -35,6 +35,7 @@ constexpr auto kLinkKeys = std::to_array<LinkKey>({
     {"loss_percent", &LinkSpec::loss_percent},
     {"burst", &LinkSpec::burst},
     {"queue_ms", &LinkSpec::queue_ms},
+    {"mtu", &LinkSpec::mtu},
     {"policer", &LinkSpec::policer},
     {"codel", &LinkSpec::codel},
     {"slot_ms", &LinkSpec::slot_ms},

@@ -8,26 +8,28 @@ namespace kestrel::sim {
 
 namespace {
 
-std::shared_ptr<const code::Layout> layout_of(const RealContent::Truth& truth, std::uint32_t segment) {
-  return code::Layout::of(truth.head->geometry, truth.blobs[segment]->size());
+std::shared_ptr<const code::Layout> layout_of(const RealContent::Truth& truth, std::uint32_t segment,
+                                              bundle::Form form) {
+  return form.layout(truth.head->geometry, truth.index.segments[segment].blob);
 }
 
 // The plain bytes that a segment's packets stand for, by their joint rank.
 std::uint64_t worth(const RealContent::Truth& truth, const store::Recalled& recalled) {
-  code::Decoder decoder(layout_of(truth, recalled.segment), true);
+  code::Decoder decoder(layout_of(truth, recalled.segment, recalled.form), true);
   for (const code::Packet& packet : recalled.packets) {
     if (decoder.fits(packet.view())) decoder.add(packet.view());
   }
   const bundle::Segment& segment = truth.index.segments[recalled.segment];
-  const std::uint64_t blob_bytes = std::uint64_t{decoder.rank()} * truth.head->geometry.symbol_bytes;
+  const std::uint64_t blob_bytes = std::uint64_t{decoder.rank()} * decoder.layout().symbol_bytes();
   return std::min<std::uint64_t>(segment.plain.bytes, divide_up(blob_bytes * segment.plain.bytes, segment.blob.bytes));
 }
 
 }  // namespace
 
-bool is_true_mix(const RealContent::Truth& truth, std::uint32_t segment, const code::Packet& packet) {
+bool is_true_mix(const RealContent::Truth& truth, std::uint32_t segment, bundle::Form form,
+                 const code::Packet& packet) {
   if (segment >= truth.blobs.size()) return false;
-  const auto layout = layout_of(truth, segment);
+  const auto layout = layout_of(truth, segment, form);
   return packet.group < layout->groups() && packet.coefficients.size() == layout->members(packet.group).size() &&
          packet.payload.size() == layout->symbol_bytes() &&
          code::is_true_mix(*layout, *truth.blobs[segment], packet.view());
@@ -89,7 +91,9 @@ std::string check_recovery(DiskStorage& copy, const RealContent::Truth& truth, c
   probe.settle();
   std::uint64_t saved = decoded;
   for (const auto& recalled : probe.all<store::Recalled>()) {
-    const auto sound = [&](const code::Packet& packet) { return is_true_mix(truth, recalled.segment, packet); };
+    const auto sound = [&](const code::Packet& packet) {
+      return is_true_mix(truth, recalled.segment, recalled.form, packet);
+    };
     if (!polluted && !std::ranges::all_of(recalled.packets, sound)) return "a saved packet is wrong";
     saved += worth(truth, recalled);
   }

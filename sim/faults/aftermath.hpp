@@ -14,6 +14,6 @@ std::string check_recovery(DiskStorage& copy, const RealContent::Truth& truth, c
                            bool polluted);
 
 // Whether a packet fits a version's segment and is a true mix of it.
-bool is_true_mix(const RealContent::Truth& truth, std::uint32_t segment, const code::Packet& packet);
+bool is_true_mix(const RealContent::Truth& truth, std::uint32_t segment, bundle::Form form, const code::Packet& packet);
 
 }  // namespace kestrel::sim

@@ -105,7 +105,7 @@ void Checker::on_request(Time now, Host& /*host*/, store::Request& request) {
                    check_resumes(now, put.version, put.segment);
                  },
                  [&](const store::SavePackets& save) {
-                   check_packets(now, save.version, save.segment, save.packets);
+                   check_packets(now, save.version, save.segment, save.form, save.packets);
                    // A broadcast's packets are logged without reading the earlier ones.
                    if (!save.spooled || known_[save.version].held.contains(save.segment))
                      check_resumes(now, save.version, save.segment);
@@ -147,7 +147,7 @@ bool Checker::on_notice(Time now, Host& /*host*/, store::Notice& notice) {
                    if (!read.bytes && harmed_) record_.ailing.insert(id_);
                  },
                  [&](const store::Recalled& recalled) {
-                   check_packets(now, recalled.version, recalled.segment, recalled.packets);
+                   check_packets(now, recalled.version, recalled.segment, recalled.form, recalled.packets);
                  },
                  [](const auto&) {},
              },
@@ -351,9 +351,9 @@ void Checker::check_no_rollback(Time now, const bundle::SignedHead& head) {
   }
 }
 
-void Checker::check_packets(Time now, const bundle::VersionId& version, std::uint32_t segment,
+void Checker::check_packets(Time now, const bundle::VersionId& version, std::uint32_t segment, bundle::Form form,
                             const std::vector<code::Packet>& packets) {
-  const auto sound = [&](const code::Packet& packet) { return is_true_mix(truth(version), segment, packet); };
+  const auto sound = [&](const code::Packet& packet) { return is_true_mix(truth(version), segment, form, packet); };
   if (polluted() || std::ranges::all_of(packets, sound)) return;
   history_.violation(now, host_, "promise 3: a packet is no mix of segment {} of {}", segment,
                      version_name(truth(version).head));

@@ -74,7 +74,7 @@ class Checker final : public Tap {
   void check_progress(Time now, const node::BundleStatus& status);
   void check_accusation(Time now, const node::CulpritEvent& culprit);
   void check_no_rollback(Time now, const bundle::SignedHead& head);
-  void check_packets(Time now, const bundle::VersionId& version, std::uint32_t segment,
+  void check_packets(Time now, const bundle::VersionId& version, std::uint32_t segment, bundle::Form form,
                      const std::vector<code::Packet>& packets);
   void check_blob(Time now, const bundle::BlobRef& blob, const SharedBytes& bytes, std::string_view where);
   void check_resumes(Time now, const bundle::VersionId& version, std::uint32_t segment);

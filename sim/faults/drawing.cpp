@@ -114,6 +114,15 @@ void add_broadcast(Scenario& scenario, Dice& dice) {
   scenario.hosts[scenario.hosts_with(Role::source).front()].broadcast_mbit = channel * dice.log_between(0.1, 0.3);
 }
 
+void add_narrow_paths(Scenario& scenario, double seconds, Dice& dice) {
+  for (std::uint32_t host = 0; host < scenario.hosts.size(); ++host) {
+    if (!dice.chance(0.4)) continue;
+    const LinkChange mtu{&LinkSpec::mtu, dice.one_of({1200.0, 1200.0, 1000.0})};
+    scenario.events.push_back(
+        {dice.one_of({0.0, seconds * dice.uniform()}), Action::set, dice.log_between(2, 60), {host}, {}, {mtu}});
+  }
+}
+
 void add_idle_hours(Scenario& scenario, Dice& dice) {
   scenario.idle_hours = dice.log_between(0.5, 4);
   for (HostSpec& host : scenario.hosts) host.clock_ppm = dice.one_of({-1, 1}) * dice.log_between(5, 200);

@@ -29,6 +29,8 @@ class Dice : public Random {
 Scenario draw_fleet(std::uint64_t seed, double seconds, Dice& dice);
 // The sources and the first two peers can still be dialled, so that the fleet has a way to meet.
 void add_nats(Scenario& scenario, Dice& dice);
+// For a while, some hosts' links silently drop long packets.
+void add_narrow_paths(Scenario& scenario, double seconds, Dice& dice);
 // Each site's hosts are close together on one channel, which is too slow for a copy each.
 void add_channels(Scenario& scenario, Dice& dice);
 // The camp's only way out leads through one or two relays. They hold a few segments, and lose their power now and then.

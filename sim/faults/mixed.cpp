@@ -99,6 +99,11 @@ class Mixed {
         if (dice_.chance(0.3)) host.down_cap_mbit = host.link.down_mbit * dice_.log_between(0.3, 1);
       }
     }
+    // Smaller symbols pass anyway. Its own dice leave each seed's other faults as they are.
+    if (Dice dice(~seed); scenario.bundle.geometry.symbol_bytes > code::kNarrowSymbolBytes && dice.chance(0.6)) {
+      ++result_.struck["narrow_paths"];
+      add_narrow_paths(scenario, seconds_, dice);
+    }
     return scenario;
   }
 

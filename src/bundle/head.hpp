@@ -38,6 +38,17 @@ struct BlobRef {
   auto operator<=>(const BlobRef&) const = default;
 };
 
+// Which bytes of a segment are coded, and in which symbols. Packets of two forms never mix.
+struct Form {
+  bool plain = false;   // a packed segment's plain bytes, in place of its blob
+  bool narrow = false;  // the symbols of Geometry::narrowed, in place of the head's
+
+  [[nodiscard]] std::shared_ptr<const code::Layout> layout(const code::Geometry& geometry, const BlobRef& blob) const {
+    return code::Layout::of(narrow ? geometry.narrowed(blob.bytes) : geometry, blob.bytes);
+  }
+  bool operator==(const Form&) const = default;
+};
+
 // The versions that a head's publisher knew itself to be replacing.
 struct Ancestry {
   using Mark = std::array<std::uint8_t, 4>;

@@ -77,13 +77,13 @@ struct PutSegment {
   SharedBytes bytes;
   std::optional<crypto::Fingerprint> fingerprint;  // of `bytes`, if bundle::check was what hashed them
 };
-// More packets of an unfinished segment, each of which raised its joint rank. A packed segment's plain bytes are
-// another blob, and only one of the two has saved packets.
+// More packets of an unfinished segment, each of which raised its joint rank. Only one form of a segment has
+// saved packets.
 struct SavePackets {
   VersionId version;
   std::uint32_t segment;
   std::vector<code::Packet> packets;
-  bool plain = false;
+  bundle::Form form;
   // They are fresh mixes from a broadcast, and their rank has not been examined. They are dropped if the disk could not
   // hold all that their segment needs. Answered by Stored.
   bool spooled = false;
@@ -212,7 +212,7 @@ struct Recalled {
   std::uint32_t segment;
   std::vector<code::Packet> packets;
   std::vector<Range> known;  // checked bytes of its blob, in order, with touching ranges joined
-  bool plain = false;        // the packets are of its plain bytes
+  bundle::Form form;         // of the packets
 };
 // `bytes` has passed its hash, or is null if the blob cannot be served.
 struct BlobRead {

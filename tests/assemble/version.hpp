@@ -37,7 +37,7 @@ struct Version {
     return {head.id(), std::make_shared<const std::vector<bundle::BlobRef>>(segments), none, none, none, none};
   }
 
-  static constexpr std::uint32_t kRealBytesMax = 8192;  // longer segments are for rigs without payloads
+  static constexpr std::uint32_t kRealBytesMax = 9000;  // longer segments are for rigs without payloads
   bundle::SignedHead head;
   std::vector<bundle::BlobRef> segments;
 };

@@ -11,7 +11,7 @@ namespace kestrel::assemble::testing {
 // Fetch and serve are tested on top of it too.
 class Workbench : public Outputs, public Accuser {
  public:
-  static constexpr std::uint32_t kSegmentBytes = 8000, kSymbols = 7;
+  static constexpr std::uint32_t kSegmentBytes = 8500, kSymbols = 7;
 
   explicit Workbench(std::uint32_t segments, std::uint32_t segment_bytes = kSegmentBytes, Solvers::Offload offload = {})
       : version(segments, segment_bytes),

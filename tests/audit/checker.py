@@ -11,7 +11,7 @@ from . import command_checks, traffic_checks, work_checks
 from .evidence import TOTALS, Findings, History, affected
 from .history import Record, Snapshot, differences, unnamed_damage
 
-SYMBOL_BYTES = 1152
+SYMBOL_BYTES = 1376
 LOSS_FACTOR_MAX = 1.5
 REPLACED = "replaces this one"  # costs a version its packets, and none of its decoded bytes
 UNFINISHED_KEPT = 4  # versions of a bundle, unless the disk is full

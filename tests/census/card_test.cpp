@@ -79,7 +79,7 @@ TEST(Card, ProgressNeedsNoNewSignature) {
   EXPECT_EQ(shown.holdings[0].phase, 1);
 }
 
-constexpr Readings kReadings{0.65, 600ms, 5e9, Bottleneck::narrow_path, true, (1U << 19) - 1};
+constexpr Readings kReadings{0.65, 600ms, 5e9, Bottleneck::turn, true, (1U << 19) - 1};
 
 TEST(Card, CarriesTheReleaseAndTheLimitsAndItsPulseTheReadings) {
   for (const bool verified : {false, true}) {
@@ -146,7 +146,7 @@ TEST(Card, TheLargestStatusStillFitsOneMessage) {
     const Entry entry = signer(1, 1, longest).describe(large);
     const Bytes bytes =
         encode(kNow, Report{{}, UINT32_MAX, UINT32_MAX, kSlotsMax, true, true, {{kSlotsMax - 1, entry}}});
-    EXPECT_LE(bytes.size(), link::kMessageBytesMax);
+    EXPECT_LE(bytes.size(), link::kDataBytesMax);
     EXPECT_TRUE(decode(kNow, bytes));
     EXPECT_TRUE(signed_by_its_peer(*entry.card));
   }

@@ -65,9 +65,7 @@ class Fleet {
       if (fleet_.garble) fleet_.garble(index_, last_message);
       census.on_message(now, connection, last_message);
     }
-    void on_trouble(Time now, link::Trouble trouble, const link::Remote& remote) override {
-      if (trouble == link::Trouble::cloned_identity) census.on_cloned(now, remote.id);
-    }
+    void on_cloned(Time now, const link::Remote& remote) override { census.on_cloned(now, remote.id); }
     void on_closed(Time now, link::ConnectionId connection) override {
       std::erase(connections, connection);
       census.on_closed(now, connection);

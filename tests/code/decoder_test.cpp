@@ -29,7 +29,7 @@ void finish(Holder& holder, Decoder& decoder) {
 }
 
 TEST(Decoder, DecodesSegmentsOfAnyLength) {
-  for (const std::uint32_t bytes : {1, 300, 1152, 1153, 36'864, 36'865, 80'000, 500'001, 1'179'648}) {
+  for (const std::uint32_t bytes : {1, 300, 1376, 1377, 44'032, 44'033, 80'000, 500'001, 1'179'648}) {
     SCOPED_TRACE(bytes);
     Holder holder({}, bytes, bytes);
     Decoder decoder = holder.decoder();
@@ -275,12 +275,12 @@ TEST(Encoder, ABatchEqualsItsRowsOneByOne) {
   const std::uint32_t group = holder.layout().groups() - 1;
   const std::size_t size = holder.layout().members(group).size();
   Bytes coefficients(kRows * size);
-  Bytes payloads(kRows * 1152);
+  Bytes payloads(kRows * 1376);
   coefficients_from_seed(15, coefficients);
   encode(holder.layout(), holder.segment(), group, coefficients, payloads);
   for (std::size_t i = 0; i < kRows; ++i) {
     EXPECT_EQ(holder.mix(group, to_bytes(ByteView(coefficients).subspan(i * size, size))).payload,
-              to_bytes(ByteView(payloads).subspan(i * 1152, 1152)));
+              to_bytes(ByteView(payloads).subspan(i * 1376, 1376)));
   }
 }
 

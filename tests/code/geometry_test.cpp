@@ -32,9 +32,19 @@ TEST(Geometry, TheBoundsThemselvesAreAccepted) {
   EXPECT_EQ(refusal({kPacketBytesMax - kMembersMax, kMembersMax - kBorrowedMax, kBorrowedMax}), "");
 }
 
+TEST(Geometry, NarrowSymbolsKeepEveryBlobWithinItsGroups) {
+  for (const Geometry& geometry : {Geometry{}, Geometry{.symbol_bytes = 1152}}) {
+    const auto longest = static_cast<std::uint32_t>(geometry.segment_bytes_max());
+    EXPECT_EQ(geometry.narrowed(longest / 2), Geometry{.symbol_bytes = kNarrowSymbolBytes});
+    EXPECT_EQ(geometry.narrowed(longest).symbol_bytes, kNarrowSymbolBytes);
+    EXPECT_LE(Layout::of(geometry.narrowed(longest), longest)->groups(), kGroupsMax);
+  }
+  EXPECT_EQ(Geometry{.symbol_bytes = 512}.narrowed(1000).symbol_bytes, 512);
+}
+
 TEST(Geometry, PastTheBoundsItIsRefusedWithTheWayOut) {
-  EXPECT_THAT(refusal({15, 32, 8}), HasSubstr("use 16 to 1152"));
-  EXPECT_THAT(refusal({1153, 32, 8}), HasSubstr("use 16 to 1152"));
+  EXPECT_THAT(refusal({15, 32, 8}), HasSubstr("use 16 to 1376"));
+  EXPECT_THAT(refusal({1377, 32, 8}), HasSubstr("use 16 to 1376"));
   EXPECT_THAT(refusal({1024, 0, 8}), HasSubstr("at least 1"));
   EXPECT_THAT(refusal({1024, 32, 25}), HasSubstr("at most 24"));
   EXPECT_THAT(refusal({1024, 121, 8}), HasSubstr("at most 128"));
@@ -83,8 +93,8 @@ TEST(Layout, EveryLengthIsCoveredOnceAndOverlapsWhereItCan) {
 
 TEST(Layout, AShortLastSymbolCountsAsOne) {
   EXPECT_EQ(Layout::of({}, 1)->symbols(), 1);
-  EXPECT_EQ(Layout::of({}, 1152)->symbols(), 1);
-  EXPECT_EQ(Layout::of({}, 1153)->symbols(), 2);
+  EXPECT_EQ(Layout::of({}, 1376)->symbols(), 1);
+  EXPECT_EQ(Layout::of({}, 1377)->symbols(), 2);
 }
 
 // The examples in docs/internals/formats/coding.md. Peers of different builds must agree on them.

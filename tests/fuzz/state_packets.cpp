@@ -10,8 +10,8 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   std::ignore = records::PagePackets::parse({data, size});
   const auto record = records::PacketRecord::parse({data, size});
   if (!record) return 0;
-  const Bytes body = records::PacketRecord::encode(record->segment, record->packets, record->plain);
+  const Bytes body = records::PacketRecord::encode(record->segment, record->packets, record->form);
   const auto again = records::PacketRecord::parse(body);
-  if (!again || records::PacketRecord::encode(again->segment, again->packets, again->plain) != body) std::abort();
+  if (!again || records::PacketRecord::encode(again->segment, again->packets, again->form) != body) std::abort();
   return 0;
 }

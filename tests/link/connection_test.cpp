@@ -70,10 +70,11 @@ TEST_F(Connected, AnIdleConnectionIsNearlySilentAndKeepsANatOpen) {
 TEST_F(Connected, HeavyLossNeverReplacesOrEndsIt) {
   net.filter = [&](const Datagram&) { return !net.random.chance(0.35); };
   net.run(10h);
-  stream(kMessageBytesMax, 1h);
+  stream(kDataBytesMax, 1h);
+  EXPECT_EQ(b->remote().narrow, false);
   EXPECT_TRUE(joined(a, *b));
   EXPECT_EQ(a.connects, 1);
-  EXPECT_TRUE(a.troubles.empty());
+  EXPECT_EQ(a.clones, 0);
 }
 
 TEST_F(Connected, OutlastsAMinutesOutage) {
@@ -108,7 +109,7 @@ TEST_F(Connected, ARestartedPeerThatDialsReplacesItselfAtOnce) {
   b->dial(a);
   net.run(150ms);
   EXPECT_TRUE(joined(a, *b));
-  EXPECT_TRUE(a.troubles.empty());
+  EXPECT_EQ(a.clones, 0);
 }
 
 TEST_F(Connected, ARestartedPeerThatKnowsNobodyIsFoundAgain) {
@@ -122,7 +123,7 @@ TEST_F(Connected, APeerThatRestartedElsewhereIsNoClone) {
   b->dial(a);
   net.run(4s);
   EXPECT_TRUE(joined(a, *b));
-  EXPECT_TRUE(a.troubles.empty());
+  EXPECT_EQ(a.clones, 0);
 }
 
 TEST_F(Connected, ClonesAreReportedAndBothServed) {
@@ -133,8 +134,8 @@ TEST_F(Connected, ClonesAreReportedAndBothServed) {
   EXPECT_EQ(a.open.size(), 2U);
   EXPECT_EQ(a.connects, 2);
   EXPECT_EQ(clone.open.size(), 2U);
-  EXPECT_THAT(a.troubles, ElementsAre(Trouble::cloned_identity));
-  EXPECT_THAT(clone.troubles, ElementsAre(Trouble::cloned_identity));
+  EXPECT_EQ(a.clones, 1);
+  EXPECT_EQ(clone.clones, 1);
 }
 
 TEST_F(Connected, FollowsAPeerToANewAddress) {
@@ -193,14 +194,41 @@ TEST_F(Connected, AForgedSourceGetsNoMoreThanItSentAndNoData) {
   EXPECT_EQ(a.remote().address, b->address());
 }
 
-TEST_F(Connected, ReportsAPathThatDropsFullDatagramsOnce) {
-  stream(kMessageBytesMax, 20s);
-  EXPECT_TRUE(a.troubles.empty());
+TEST_F(Connected, FollowsALossyPathThatNarrowsAndWidensAgain) {
+  std::size_t path_bytes = 0;
+  net.filter = [&](const Datagram& datagram) {
+    return datagram.bytes.size() <= path_bytes && !net.random.chance(0.35);
+  };
+  // A message arrives if all its slices do.
+  for (const auto& [bytes, slices] : {std::pair{1472, 1}, {1252, 2}, {972, 3}, {1172, 2}, {1452, 1}}) {
+    path_bytes = bytes;
+    stream(kDataBytesMax, 2min);
+    b->messages.clear();
+    stream(kDataBytesMax, 200s);
+    EXPECT_NEAR(b->messages.size() / 2000.0, std::pow(0.65, slices), 0.04) << bytes;
+    EXPECT_THAT(b->messages, ::testing::Each(message_of(kDataBytesMax)));
+    EXPECT_EQ(b->remote().narrow, slices > 1) << bytes;
+  }
+}
+
+TEST_F(Connected, SlicesThatOvertakeEachOtherMakeOnlyTheirOwnMessages) {
   net.filter = [](const Datagram& datagram) { return datagram.bytes.size() <= 1000; };
-  stream(kMessageBytesMax, 20s);
-  EXPECT_EQ(a.troubles.size(), 1U);
-  stream(kMessageBytesMax, 2min);
-  EXPECT_THAT(a.troubles, ElementsAre(Trouble::narrow_path));
+  stream(kDataBytesMax, 30s);
+  net.filter = [&](const Datagram& datagram) {
+    if (datagram.bytes.size() <= 1000) net.deliver_at(net.now + 1ms * net.random.below(300), datagram);
+    return false;
+  };
+  net.run(1s);
+  b->messages.clear();
+  std::vector<Bytes> sent;
+  for (std::size_t size = 500; size <= kDataBytesMax; ++size, net.run(50ms)) {
+    Bytes& message = sent.emplace_back(message_of(size));
+    std::ranges::fill(std::span(message).subspan(1), static_cast<std::uint8_t>(size));
+    a.say(message);
+  }
+  net.run(1s);
+  std::ranges::sort(b->messages, {}, &Bytes::size);
+  EXPECT_EQ(b->messages, sent);
 }
 
 TEST_F(Connected, LeavesANarrowPathForAnotherAtWhichTheSenderAnswers) {
@@ -212,11 +240,12 @@ TEST_F(Connected, LeavesANarrowPathForAnotherAtWhichTheSenderAnswers) {
     return true;
   };
   stream(kMessageBytesMax, 30s);
-  ASSERT_TRUE(b->messages.empty());
+  ASSERT_EQ(b->remote().narrow, true);
   b->endpoint.dial(net.now, wide.at(a.address()), {});
   b->attend();
   stream(kMessageBytesMax, 30s);
-  EXPECT_GE(b->messages.size(), 270U);
+  EXPECT_EQ(b->remote().address, wide.at(a.address()));
+  EXPECT_EQ(b->remote().narrow, false);
   EXPECT_TRUE(joined(a, *b));
 }
 

@@ -1,9 +1,9 @@
 #!/usr/bin/python3
-"""Prints noise_vector.hpp: a handshake and two datagrams as made by dissononce, an independent Noise library."""
+"""Prints noise_vector.hpp: a handshake by dissononce, an independent Noise library, and two datagrams by OpenSSL."""
 
 import hmac
 
-from dissononce.cipher.aesgcm import AESGCMCipher
+from cryptography.hazmat.primitives.ciphers.aead import AESOCB3, ChaCha20Poly1305
 from dissononce.cipher.chachapoly import ChaChaPolyCipher
 from dissononce.dh.private import PrivateKey
 from dissononce.dh.x25519.x25519 import X25519DH
@@ -33,10 +33,10 @@ def begin(initiator: bool, static: int, ephemeral: int) -> HandshakeState:
     return state
 
 
-def datagram(cipher: AESGCMCipher | ChaChaPolyCipher, split: CipherState, message: bytes) -> bytes:
+def datagram(cipher: type[AESOCB3 | ChaCha20Poly1305], name: bytes, split: CipherState, message: bytes) -> bytes:
     """Number 258 of those to index 5."""
-    header = bytes([0x33, 5, 0, 2, 1, 0])
-    return header + bytes(cipher.encrypt(derive(split._key, cipher.name.encode()), 258, header, message))
+    header = bytes([0x43, 5, 0, 2, 1, 0])
+    return header + bytes(cipher(derive(split._key, name)).encrypt(bytes(4) + (258).to_bytes(8, "little"), message, header))
 
 
 def main() -> None:
@@ -48,8 +48,8 @@ def main() -> None:
     values = {
         "kFirst": first,
         "kSecond": second,
-        "kForwards": datagram(ChaChaPolyCipher(), forwards, b"third"),
-        "kBackwardsAes": datagram(AESGCMCipher(), backwards, b"fourth"),
+        "kForwards": datagram(ChaCha20Poly1305, b"ChaChaPoly", forwards, b"third"),
+        "kBackwardsAes": datagram(AESOCB3, b"AESOCB", backwards, b"fourth"),
     }
     print(f"// {initiator.protocol_name}, made by make_noise_vector.py.\n#pragma once\n")
     print("namespace kestrel::link::testing {\n")

@@ -36,7 +36,7 @@ TEST_F(Noise, MatchesAnIndependentImplementation) {
   EXPECT_EQ(to_hex(second), kSecond);
   EXPECT_EQ(initiator.read(second), to_bytes(as_bytes("second")));
   EXPECT_EQ(sealed_hex(crypto::Cipher::chacha20_poly1305, initiator.keys(), "third"), kForwards);
-  EXPECT_EQ(sealed_hex(crypto::Cipher::aes256_gcm, responder.keys(), "fourth"), kBackwardsAes);
+  EXPECT_EQ(sealed_hex(crypto::Cipher::aes256_ocb, responder.keys(), "fourth"), kBackwardsAes);
   EXPECT_EQ(initiator.keys().send, responder.keys().receive);
   EXPECT_EQ(initiator.keys().receive, responder.keys().send);
 }

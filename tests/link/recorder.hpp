@@ -23,7 +23,7 @@ class Recorder : public Station {
   void on_closed(Time /*now*/, ConnectionId connection) override {
     if (open.erase(connection) != 1) std::abort();
   }
-  void on_trouble(Time /*now*/, Trouble trouble, const Remote& /*remote*/) override { troubles.push_back(trouble); }
+  void on_cloned(Time /*now*/, const Remote& /*remote*/) override { ++clones; }
 
   void dial(const Station& other, const DialOptions& options = {}) {
     endpoint.dial(net.now, other.address(), options);
@@ -41,7 +41,7 @@ class Recorder : public Station {
   std::set<ConnectionId> open;
   int connects = 0;
   std::vector<Bytes> messages;
-  std::vector<Trouble> troubles;
+  int clones = 0;
 };
 
 inline Bytes message_of(std::size_t size) { return Bytes(size, first_byte(Channel::data, 7)); }

@@ -38,7 +38,7 @@ class Sessions : public ::testing::TestWithParam<std::optional<crypto::Cipher>> 
 };
 
 TEST_P(Sessions, CarryEverySizeWithTheStatedOverhead) {
-  for (std::size_t size = 1; size <= kMessageBytesMax; ++size) {
+  for (std::size_t size = 1; size <= kDataBytesMax; ++size) {
     Bytes datagram = seal(message_of(size));
     ASSERT_EQ(datagram.size(), size + kOverheadBytes);
     const auto opened = receiver.open(datagram);
@@ -69,7 +69,7 @@ TEST_P(Sessions, TakeLateDatagramsOnlyWithinTheWindow) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Each, Sessions,
-                         ::testing::Values(crypto::Cipher::aes256_gcm, crypto::Cipher::chacha20_poly1305, std::nullopt),
+                         ::testing::Values(crypto::Cipher::aes256_ocb, crypto::Cipher::chacha20_poly1305, std::nullopt),
                          [](const auto& each) {
                            return each.index == 0 ? "Aes" : each.index == 1 ? "ChaCha" : "Plain";
                          });

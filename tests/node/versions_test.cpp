@@ -251,10 +251,10 @@ TEST(PlainBytes, AreFetchedAsAnotherBlobFromAHolderThatCannotPack) {
   open_packed(rig, version);
   rig.a.offer(version);
   const Request packed = rig.a.requests.at(0);
-  EXPECT_FALSE(packed.plain);
+  EXPECT_FALSE(packed.form.plain);
   rig.a.tell({RefuseNote{packed.id, RefuseNote::Reason::only_plain}});
   rig.a.tell({});
-  EXPECT_TRUE(rig.a.requests.at(0).plain);
+  EXPECT_TRUE(rig.a.requests.at(0).form.plain);
   EXPECT_NE(rig.a.requests.at(0).id, packed.id) << "late packets of the packed blob must not join the plain one";
   EXPECT_EQ(rig.subject.take<store::DiscardPackets>().at(0).cause, store::DiscardPackets::Cause::only_plain);
   EXPECT_THAT(rig.subject.accusations, IsEmpty());
@@ -268,7 +268,7 @@ TEST(PlainBytes, AreCarriedOnWithAfterARestart) {
   ASSERT_THAT(rig.subject.take<store::Recall>(), SizeIs(1));
   rig.subject.notify(store::Recalled{version.head.id(), 0, {code::Packet{}}, {}, true});
   rig.a.tell({});
-  EXPECT_TRUE(rig.a.requests.at(0).plain);
+  EXPECT_TRUE(rig.a.requests.at(0).form.plain);
 }
 
 }  // namespace

@@ -12,6 +12,7 @@ class Rollback : public Office {
  protected:
   Rollback() {
     asked.snapshot = true;
+    asked.build.geometry.symbol_bytes = 1152;  // as earlier releases published
     first = must(publish(disk, asked)).head;
     disk.put("/in/maps/north", bundle::inserted(noise(500'000, 1), 1000, noise(3000, 3)));
     must(disk.remove("/in/latest"));

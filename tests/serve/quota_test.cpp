@@ -33,7 +33,7 @@ TEST(Quota, StaysJustUnderTheNeedUnlessEager) {
 }
 
 TEST(Quota, RecodesOnlyTheGroupsInWhichItLeads) {
-  code::Decoder unfinished(code::Layout::of({}, 128 * 1152), false);
+  code::Decoder unfinished(code::Layout::of({}, 128 * 1376), false);
   for (std::uint32_t i = 0; i < 10; ++i) unfinished.add_symbol(i, {}), unfinished.add_symbol(32 + i, {});
   Upload upload = upload_for(Mode::follow);
   upload.request.ranks = {4, 10, 3, 0};

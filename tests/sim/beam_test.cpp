@@ -121,7 +121,7 @@ TEST(Broadcast, OfMoreThanFitsInMemoryWaitsOnTheDiskAndSurvivesAPowerCut) {
   EXPECT_GE(fleet.host(1).status().bundles.at(0).saved_bytes, before.saved_bytes);
   ASSERT_TRUE(fleet.finish());
   EXPECT_LT(summarise(fleet)["last_s"], 30 + 1.25 * beam_s(scenario));
-  EXPECT_GT(disk.spooled * 1152, 200e6);
+  EXPECT_GT(disk.spooled * 1376, 200e6);
   EXPECT_LT(disk.recalls, 1.5 * before.head->segment_count);
 }
 
@@ -184,6 +184,7 @@ TEST(Broadcast, GivesAWholeVersionThoughEachIsCorrectedBeforeACopyHasBeenHeard) 
 
 TEST(Broadcast, SendsACorrectionOfMoreSegmentsThanAlternate) {
   Scenario scenario = one_way(1, 1, 8);
+  scenario.bundle.geometry.symbol_bytes = 1152;  // which makes enough segments
   scenario.hosts[0].broadcast_mbit = 4;
   Trial trial(scenario);
   trial.begin();

@@ -153,7 +153,6 @@ TEST(SmallUp, HoldsFromTheStartAmongManyHolders) {
     ASSERT_TRUE(fleet.prime());
     EXPECT_LE(most_mbit_out(fleet, 24), 1.02 * cap);
     EXPECT_EQ(fleet.host(24).share(), 1) << cap;
-    EXPECT_FALSE(fleet.host(24).status().narrow_path);
   }
 }
 

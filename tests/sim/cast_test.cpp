@@ -41,7 +41,7 @@ TEST(Cast, UnderBeaconsFillsTheirBufferAndUsesTheRestOfTheAir) {
   Scenario scenario = one_channel(16, 24, 20);
   scenario.sites[0].link = {.medium_mbit = 60, .multicast_mbit = 24, .dtim_ms = 205, .access_point = true};
   scenario.hosts[0].link.wired = true;
-  const double by_beacons_alone_s = 24e6 / 1152 / 0.8 / 128 * 0.205;
+  const double by_beacons_alone_s = 24e6 / 1376 / 0.8 / 128 * 0.205;
   const Json result = run_to_end(scenario);
   EXPECT_LT(result["last_s"], 0.9 * by_beacons_alone_s);
   EXPECT_LT(result["dropped_percent"], 3);

@@ -166,7 +166,7 @@ TEST(Promise2, PacketsOfAnUnfinishedSegmentSurviveAPowerCut) {
   trial.fleet.run_for(2s);
   expect_settles(trial);
   const std::uint64_t fetched_after = trial.fleet.host(1).status().bundles.at(0).packets.innovative;
-  EXPECT_LE(fetched_after, divide_up(scenario.bundle.bytes - before.saved_bytes, 1152));
+  EXPECT_LE(fetched_after, divide_up(scenario.bundle.bytes - before.saved_bytes, 1376));
 }
 
 TEST(ReadErrors, APublisherThatCouldNotReadItsIndexAtStartTriesAgain) {

@@ -29,7 +29,8 @@ void put_files(sim::MemoryDisk& disk, const std::string& top, const Files& files
 Release build(const Files& files, std::uint64_t number, const std::string& name, bool is_private, bool bare) {
   sim::MemoryDisk disk;
   put_files(disk, "/top", files, bare);
-  bundle::Built built = must(bundle::build_version(disk, "/top", {.segment_groups = 1}));
+  bundle::Built built =
+      must(bundle::build_version(disk, "/top", {.geometry = {.symbol_bytes = 1152}, .segment_groups = 1}));
   built.head.name = name;
   built.head.number = number;
   built.head.is_private = is_private;

@@ -18,7 +18,7 @@ import threading
 from harness import wait_until
 
 DATA_BYTES_MIN = 1000  # only the packets of a bundle's index and files are this large
-DATA_BYTES = 1152
+DATA_BYTES = 1376
 BUFFER_BYTES = 4 << 20
 
 

@@ -121,7 +121,7 @@ def test_what_was_heard_before_both_ends_were_killed_still_counts(beam):
     beam.wait_for_all()
     progress = beam.laptop.events("progress")
     assert all(event["saved_bytes"] >= saved for event in progress)
-    assert (progress[-1]["packets_innovative"] - 20) * 1152 < progress[-1]["total_bytes"] - saved
+    assert (progress[-1]["packets_innovative"] - 20) * 1376 < progress[-1]["total_bytes"] - saved
 
 
 def test_both_ends_follow_an_interface_that_is_made_anew_with_its_old_address(beam):

@@ -93,16 +93,6 @@ def test_a_laptop_that_goes_offline_says_so(fleet, tmp_path, lab):
     assert "offline" in laptop.status()[0]["problem"]
 
 
-def test_a_laptop_behind_a_narrow_path_says_so(fleet, tmp_path, lab):
-    office, camp, source = cabled(fleet, tmp_path, lab)
-    rule = "table inet f { chain i { type filter hook input priority 0; udp length > 1108 drop; }; }"
-    camp.run("nft", "-f", "-", stdin=rule)
-    office.start(source, "--no-lan")
-    laptop = camp.start(fleet.machine(), "--no-lan", peers=["10.9.0.1"])
-    laptop.wait_for_log("is stuck: the path from 10.9.0.1")
-    assert laptop.events("progress")[-1]["phase"] == "no peer in reach"
-
-
 def test_the_metrics_count_the_buffers_drops(fleet, tmp_path):
     peer = fleet.source(write_random(tmp_path / "maps", 1000), *PAGE)
     peer.process.send_signal(signal.SIGSTOP)

@@ -29,7 +29,7 @@ def test_a_folder_reaches_every_peer_at_30_percent_loss(fleet, tmp_path):
         assert peer.stop() == 0
 
 
-@pytest.mark.parametrize("size", [0, 1, 1153])
+@pytest.mark.parametrize("size", [0, 1, 1377])
 def test_a_tiny_file(fleet, tmp_path, size):
     file = write_random(tmp_path / "file", size)
     peer = fleet.machine().start(peers=[fleet.source(file)])
@@ -95,7 +95,7 @@ def test_progress_survives_a_restart(fleet, held, tmp_path, how):
     peer.start(peers=[source]).wait_for("complete")
     after = peer.events("progress")
     assert after[0]["saved_bytes"] >= before["saved_bytes"]
-    assert after[-1]["packets_innovative"] * 1152 < 5_000_000
+    assert after[-1]["packets_innovative"] * 1376 < 5_000_000
     assert snapshot(peer.out / "maps") == snapshot(file)
 
 

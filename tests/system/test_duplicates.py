@@ -5,7 +5,7 @@ import os
 from harness import snapshot, write_random
 
 MB = 1_000_000
-SYMBOL_BYTES = 1152
+SYMBOL_BYTES = 1376
 
 
 def useful_bytes(laptop, name):

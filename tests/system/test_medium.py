@@ -243,7 +243,7 @@ def test_a_correction_that_comes_meanwhile_keeps_the_download(make_volume, fleet
     volume.mount()
     kestrel("limit", "--down", "none", "--config", "/dev/null", "--state", laptop.state)
     laptop.wait_for("complete", version=2)
-    assert laptop.events("progress")[-1]["packets_innovative"] * 1152 < 30_000_000
+    assert laptop.events("progress")[-1]["packets_innovative"] * 1376 < 30_000_000
 
 
 def test_a_peer_whose_drive_is_away_offers_nothing_until_it_is_back(make_volume, fleet, tmp_path):

@@ -6,7 +6,7 @@ import pytest
 from harness import kestrel, snapshot, write_random
 
 SIZE = 4_000_000
-SYMBOL_BYTES = 1152
+SYMBOL_BYTES = 1376
 
 
 def sprinkle(path, seed):

@@ -6,7 +6,7 @@ import pytest
 from harness import events_in, kestrel, snapshot, write_random
 
 MB = 1_000_000
-SYMBOL_BYTES = 1152
+SYMBOL_BYTES = 1376
 
 
 def sign(machine, command, *words):

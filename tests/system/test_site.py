@@ -8,7 +8,7 @@ def test_a_shared_label_does_not_lift_a_cap_for_a_distant_machine(fleet, tmp_pat
     laptop = fleet.machine().start("--site", "image", "--down", "2mbit", "--exempt-site", peers=[source])
     seen = laptop.wait_for("progress", lambda event: event["packets_received"] > 700)
     assert max(event["bytes_per_second"] for event in laptop.events("progress")) < 2e6 / 8
-    assert seen["packets_received"] * 1152 / seen["uptime_s"] < 2e6 / 8  # a complete copy shows no rate
+    assert seen["packets_received"] * 1376 / seen["uptime_s"] < 2e6 / 8  # a complete copy shows no rate
 
 
 def test_a_members_loopback_address_is_not_dialled_from_another_machine(fleet, tmp_path, lab):

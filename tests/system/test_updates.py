@@ -11,7 +11,7 @@ from harness import events_in, kestrel, snapshot, wait_until, write_random, writ
 from work import wait_for_kept
 
 SIZE = 6_000_000
-SYMBOL = 1152
+SYMBOL = 1376
 
 
 def insert(path, at, extra):
@@ -276,5 +276,5 @@ def test_an_outage_does_not_make_an_update_larger(fleet, tmp_path):
     time.sleep(26)  # the outage
     source.start(listen=source.address)
     laptop.wait_for("complete", version=2)
-    fetched = laptop.events("progress")[-1]["packets_innovative"] * 1152
+    fetched = laptop.events("progress")[-1]["packets_innovative"] * 1376
     assert fetched < 2 * new_bytes, f"it fetched {fetched} bytes for {new_bytes} new ones"

@@ -17,7 +17,7 @@ def test_a_gateway_that_hears_badly_does_not_waste_the_link(fleet, tmp_path, lab
     for port, laptop in enumerate(sound, 7402):
         here.start(laptop, "--site", "camp", peers=["127.0.0.1:7400", "127.0.0.1:7401"], listen=f"127.0.0.1:{port}")
     wait_until(lambda: all(laptop.events("complete") for laptop in sound), "the sound laptops' copies")
-    assert (here.counted() - before) * 1152 < 4 * SIZE  # through the deaf one it takes over six copies
+    assert (here.counted() - before) * 1376 < 4 * SIZE  # through the deaf one it takes over six copies
 
 
 def test_data_flows_through_a_camp_whose_gateway_the_next_hop_cannot_reach(fleet, tmp_path, lab):

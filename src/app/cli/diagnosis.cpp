@@ -151,7 +151,7 @@ std::vector<node::LogEvent> Diagnosis::review(Time now, const host::Health& heal
       if (was_held_up || present.at("alone").told_at != kLongAgo) standing_.push_back({name, alone});
       continue;
     }
-    const std::string why = bundle.phase == Phase::no_peers ? why_unreached(now, peer) : explanation(bundle, peer);
+    const std::string why = bundle.phase == Phase::no_peers ? why_unreached(now) : explanation(bundle, peer);
     if (why.empty()) continue;
     const std::string message = fmt::format("{} {}", version_text(*bundle.head), why);
     if (tell(fmt::format("{} {}", phase_text(bundle.phase), name), Level::warning, message) || was_held_up)
@@ -161,11 +161,7 @@ std::vector<node::LogEvent> Diagnosis::review(Time now, const host::Health& heal
   return notes;
 }
 
-std::string Diagnosis::why_unreached(Time now, const node::NodeStatus& peer) const {
-  if (peer.narrow_path) {
-    return fmt::format("is stuck: the path from {} drops full-size packets. It must carry 1,280 bytes",
-                       peer.narrow_path->text());
-  }
+std::string Diagnosis::why_unreached(Time now) const {
   if (now < refused_at_ + kPatience) {
     return fmt::format(
         "is stuck: no neighbour answers, and sending fails: {}. This machine may be offline. Will carry on by itself",

@@ -31,7 +31,7 @@ class Diagnosis {
 
   [[nodiscard]] std::string why_alone(Time now) const;
   // It still has connections, but no data can come over them.
-  [[nodiscard]] std::string why_unreached(Time now, const node::NodeStatus& peer) const;
+  [[nodiscard]] std::string why_unreached(Time now) const;
 
   std::vector<host::HostPort> contacts_;
   std::string fingerprint_;

@@ -72,6 +72,9 @@ class Daemon final : private node::Ports {
 
  private:
   void send(const link::Address& to, ByteView datagram) override;
+  [[nodiscard]] std::size_t datagram_bytes_max(const link::Address& to) const override {
+    return datagram_bytes_towards(to);
+  }
   void send_from(const link::Local& from, const link::Address& to, ByteView datagram) override;
   void send_burst(const link::Local& from, const link::Address& to, link::Burst datagrams) override;
   [[nodiscard]] std::size_t backlog(link::Way way) const override { return streams_.backlog(way); }

@@ -141,6 +141,7 @@ Result<UdpSocket> Groups::open_outlet(const Group& group, const Way& way) {
   UdpSocket socket =
       KESTREL_TRY(UdpSocket::open(is_v4 && way.second == Ip{} ? link::Address::v4(0, 0) : link::Address{way.second}));
   const Fd& fd = socket.fd;
+  allow_fragments(fd.get(), true);  // a cast has one size for all its paths
   const int index = static_cast<int>(way.first), hops = group.routed ? kRoutedHops : 1;
   const ip_mreqn interface {
     .imr_ifindex = index

@@ -100,6 +100,15 @@ bool UdpSender::send_now(const Run& run) {
   return ::sendmsg(detours_.towards(run.to), &message, 0) >= 0;
 }
 
+bool UdpSender::send_one_by_one(const Run& run) {
+  bool any_left = false;
+  for (std::size_t at = 0; at < run.bytes; at += run.segment_bytes) {
+    const std::size_t bytes = std::min(run.segment_bytes, run.bytes - at);
+    any_left = send_now({run.to, run.from, run.offset + at, bytes, bytes}) || any_left;
+  }
+  return any_left;
+}
+
 void UdpSender::recover(Run run, int code) {
   if (code == EAGAIN) {
     const int full = detours_.towards(run.to);
@@ -111,14 +120,13 @@ void UdpSender::recover(Run run, int code) {
   if (send_now(run)) return;
   code = errno;
 
-  bool plain_works = false;
-  if (run.bytes > run.segment_bytes && may_be_about_segments(code)) {
-    for (std::size_t at = 0; at < run.bytes; at += run.segment_bytes) {
-      const std::size_t bytes = std::min(run.segment_bytes, run.bytes - at);
-      plain_works = send_now({run.to, run.from, run.offset + at, bytes, bytes}) || plain_works;
-    }
+  if (may_be_about_segments(code) && run.segment_bytes > datagram_bytes_towards(run.to)) {
+    // A link is about to send shorter ones, but a handshake or a cast cannot.
+    allow_fragments(detours_.towards(run.to), true);
+    send_one_by_one(run);
+    return allow_fragments(detours_.towards(run.to), run.to.is_multicast());
   }
-  if (!plain_works) {
+  if (run.bytes == run.segment_bytes || !may_be_about_segments(code) || !send_one_by_one(run)) {
     refusal_ = code;
     return;
   }

@@ -45,12 +45,13 @@ class UdpSender {
   void send_runs();
   msghdr address(const Run& run, Envelope& envelope);
   bool send_now(const Run& run);
+  bool send_one_by_one(const Run& run);
   void recover(Run run, int code);
 
   const UdpSocket& socket_;
   Detours detours_;
   Warn warn_;
-  // A refusal belongs to a route: its driver, its tunnel, or its MTU, which any ICMP message can lower.
+  // A refusal belongs to a route: its driver or its tunnel.
   std::set<link::Address> unsegmented_;
   int refusal_ = 0;
   Bytes bytes_;

@@ -61,12 +61,16 @@ bool set_membership(const Fd& fd, int how, const link::Address& group, unsigned 
   return ::setsockopt(fd.get(), group.is_v4() ? IPPROTO_IP : IPPROTO_IPV6, how, &request, sizeof request) == 0;
 }
 
+void allow_fragments(int fd, bool allowed) {
+  const int mode = allowed ? IP_PMTUDISC_DONT : IP_PMTUDISC_DO;
+  ::setsockopt(fd, IPPROTO_IP, IP_MTU_DISCOVER, &mode, sizeof mode);
+}
+
 Fd open_udp(int family) {
   Fd fd(::socket(family, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
   if (!fd) return fd;
   if (family == AF_INET6) set_option(fd, IPPROTO_IPV6, IPV6_V6ONLY, 0);
-  // An IPv4 path below 1,280 bytes can still carry the datagrams, if its routers may cut them up.
-  set_option(fd, IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_DONT);
+  allow_fragments(fd.get(), false);  // a link must notice that its datagrams are too long
   enlarge_buffer(fd, SO_SNDBUFFORCE, SO_SNDBUF);
   return fd;
 }
@@ -83,6 +87,17 @@ std::optional<decltype(link::Address::ip)> source_towards(const link::Address& t
   socklen_t size = sizeof source;
   if (!connect_to(probe, family, to) || ::getsockname(probe.get(), &source.any, &size) < 0) return std::nullopt;
   return source.address().ip;
+}
+
+std::size_t datagram_bytes_towards(const link::Address& to) {
+  if (to.is_stream()) return UINT16_MAX;
+  const int family = to.is_v4() ? AF_INET : AF_INET6;
+  const Fd probe(::socket(family, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  int mtu = UINT16_MAX;
+  socklen_t size = sizeof mtu;
+  if (connect_to(probe, family, to))
+    ::getsockopt(probe.get(), to.is_v4() ? IPPROTO_IP : IPPROTO_IPV6, to.is_v4() ? IP_MTU : IPV6_MTU, &mtu, &size);
+  return static_cast<std::size_t>(mtu) - to.header_bytes();
 }
 
 Result<UdpSocket> UdpSocket::open(const link::Address& address, Sharing sharing) {

@@ -20,6 +20,8 @@ using Warn = std::function<void(std::string message)>;
 // Non-blocking, not bound, and set up for sending. With AF_INET6 it takes IPv4 too.
 Fd open_udp(int family);
 bool set_option(const Fd& fd, int level, int name, int value);
+// Whether IPv4 may cut its datagrams up.
+void allow_fragments(int fd, bool allowed);
 // `how` is MCAST_JOIN_GROUP or MCAST_LEAVE_GROUP.
 bool set_membership(const Fd& fd, int how, const link::Address& group, unsigned interface);
 // Whether a send that failed with this code only found a queue full.
@@ -27,6 +29,8 @@ bool set_membership(const Fd& fd, int how, const link::Address& group, unsigned 
 bool connect_to(const Fd& fd, int family, const link::Address& to);
 // The address of this machine that the system's routes choose for sending there.
 std::optional<decltype(link::Address::ip)> source_towards(const link::Address& to, int family);
+// The longest datagram that goes there in one packet, as far as the system knows from its routes and from ICMP.
+std::size_t datagram_bytes_towards(const link::Address& to);
 
 enum class Sharing : std::uint8_t { exclusive, shared };  // of a port, with other programs
 

@@ -52,8 +52,7 @@ struct NodeStatus {
   std::uint64_t datagrams_dropped = 0;                                            // not authentic, or malformed
   std::uint64_t foreign_initiations = 0;  // those of them that look like a dial with another fleet's secret
   std::uint64_t segments_failed = 0, peers_shunned = 0;
-  std::uint64_t buffer_drops = 0;            // datagrams for which this machine's receive buffer had no room
-  std::optional<link::Address> narrow_path;  // a peer whose path to this one drops full-size packets
+  std::uint64_t buffer_drops = 0;  // datagrams for which this machine's receive buffer had no room
   WayIn way_in = WayIn::udp;
   bool paused = false;
   std::vector<bundle::Repeat> repeats;     // of the newest versions, on any machine

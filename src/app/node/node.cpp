@@ -77,7 +77,7 @@ class Node::Parts final : trust::Inside, membership::Surroundings, Swarm::Surrou
               status.site = site;
               status.release = link::own_release();
               status.limits = limits_;
-              status.readings = readings(now);
+              status.readings = readings();
               status.ticket = gate_.ticket();
               return status;
             },
@@ -165,14 +165,12 @@ class Node::Parts final : trust::Inside, membership::Surroundings, Swarm::Surrou
     ports_.emit(LogEvent{LogEvent::Level::info, "the operator has changed the fleet's members or keys"});
   }
 
-  void on_trouble(Time now, link::Trouble trouble, const link::Remote& remote) override {
-    if (trouble == link::Trouble::cloned_identity) census_.on_cloned(now, remote.id);
-    if (trouble == link::Trouble::narrow_path && !progress_.on_narrow_path(now, remote.address)) return;
-    warn(trouble == link::Trouble::narrow_path
-             ? fmt::format("the path to {} drops full-size packets: it must carry 1,280 bytes", remote.address.text())
-             : fmt::format("{} has the identity of another running peer. On each of the two machines, stop the peer, "
-                           "delete `identity` from its state folder, and start it again",
-                           remote.address.text()));
+  void on_cloned(Time now, const link::Remote& remote) override {
+    census_.on_cloned(now, remote.id);
+    warn(
+        fmt::format("{} has the identity of another running peer. On each of the two machines, stop the peer, "
+                    "delete `identity` from its state folder, and start it again",
+                    remote.address.text()));
   }
 
   void on_other_wire(Time /*now*/, const link::Address& address, unsigned version) override {
@@ -247,11 +245,10 @@ class Node::Parts final : trust::Inside, membership::Surroundings, Swarm::Surrou
     return all;
   }
 
-  [[nodiscard]] census::Readings readings(Time now) const {
+  [[nodiscard]] census::Readings readings() const {
     census::Readings readings = gauges_.readings();
     if (readings.bottleneck != census::Bottleneck::unknown || !swarm_.assembler().wanting()) return readings;
     if (membership_.awaits_turn()) readings.bottleneck = census::Bottleneck::turn;
-    if (progress_.narrow_path(now)) readings.bottleneck = census::Bottleneck::narrow_path;
     return readings;
   }
 
@@ -499,7 +496,6 @@ NodeStatus Node::status(Time now) const {
           .segments_failed = swarm.assembler().failures(),
           .peers_shunned = swarm.reputation().convictions(),
           .buffer_drops = parts_->ports_.buffer_drops(),
-          .narrow_path = parts_->progress_.narrow_path(now),
           .way_in = parts_->fallback_.way_in(),
           .paused = swarm.paused(),
           .repeats = parts_->relay_.repeats().of(""),

@@ -47,7 +47,7 @@ Activity activity_of(const assemble::Assembly& version, const catalogue::Catalog
   for (const assemble::Assembly* patch : patches_for(version, catalogue, assembler)) {
     activity.wanting |= version.takes_data() && patch->wanting();
     activity.gained_at = std::max(activity.gained_at, patch->gained_at);
-    activity.patch_bytes += patch->useful_packets * patch->head->geometry.symbol_bytes;
+    activity.patch_bytes += patch->useful_bytes;
   }
   return activity;
 }

@@ -10,7 +10,6 @@ namespace {
 
 constexpr Duration kTickEvery = 1s, kStalledAfter = 5s, kParentsTrustedFor = 10s, kBadDataShownFor = 10s;
 constexpr Duration kSilentAfter = 5s;   // of pings. The connection itself lasts for over a minute
-constexpr Duration kNarrowLasts = 30s;  // the sender repeats its finding every 5 s
 constexpr double kSavingStepsKept = 2;  // a new value takes a new signed card, so it follows only large changes
 constexpr int kFewMax = 16;
 
@@ -148,23 +147,14 @@ Time Progress::poll(Time now) {
     record.saving = weigh_saving(record.saving, assembly, record.durable.value_or(store::Progress{}).saved_bytes);
     const std::uint64_t innovative = count_packets(assembly).innovative;
     const std::uint64_t packets = innovative - std::exchange(record.innovative, innovative);
-    const auto bytes = static_cast<double>(packets * assembly.head->geometry.symbol_bytes);
+    const code::Geometry& geometry = assembly.head->geometry;
+    const auto bytes =
+        static_cast<double>(packets * (swarm_.assembler().narrow() ? geometry.narrowed(0) : geometry).symbol_bytes);
     rate::smooth(record.bytes_per_second, bytes / elapsed, elapsed, 1.5);
     if (!record.complete && record.durable && assembly.fetched && !assembly.head->withdrawn)
       ports_.emit(ProgressEvent{status(now, assembly)});
   }
   return now + kTickEvery;
-}
-
-bool Progress::on_narrow_path(Time now, const link::Address& address) {
-  std::erase_if(narrow_paths_, [&](const auto& path) { return now - path.second >= kNarrowLasts; });
-  return narrow_paths_.insert_or_assign(address, now).second;
-}
-
-std::optional<link::Address> Progress::narrow_path(Time now) const {
-  const auto found =
-      std::ranges::find_if(narrow_paths_, [&](const auto& it) { return now - it.second < kNarrowLasts; });
-  return found == narrow_paths_.end() ? std::nullopt : std::optional(found->first);
 }
 
 Phase Progress::phase(Time now, const assemble::Assembly& assembly) const {
@@ -179,10 +169,9 @@ Phase Progress::phase(Time now, const assemble::Assembly& assembly) const {
   const auto silent = [&](const auto& neighbour) { return neighbour->remote().unanswered_since < now - kSilentAfter; };
   const bool on_cast = cast_of(assembly).part == cast::Part::member;
   if (!on_cast && std::ranges::all_of(swarm_.neighbours(), silent)) return Phase::no_peers;
-  const Phase starved = narrow_path(now) ? Phase::no_peers : Phase::no_holder;
   if (swarm_.catalogue().versions().at(assembly.slot).stage == wire::Stage::head) {
     const Duration quiet = now - std::max(record.opened_at, assembly.gained_at);
-    return !assembly.pages.empty() && quiet >= kParentsTrustedFor ? starved : Phase::indexing;
+    return !assembly.pages.empty() && quiet >= kParentsTrustedFor ? Phase::no_holder : Phase::indexing;
   }
   if (!assembly.blobs) return Phase::checking;
   if (now - swarm_.assembler().failed_at() < kBadDataShownFor) return Phase::bad_data;
@@ -195,7 +184,7 @@ Phase Progress::phase(Time now, const assemble::Assembly& assembly) const {
   // stuck as this peer.
   const bool is_served = swarm_.fetcher().active_parents() > 0 || swarm_.casts().holds_back();
   const Duration patience = is_served ? kParentsTrustedFor : kStalledAfter;
-  return now - swarm_.assembler().gained_at() < patience ? Phase::receiving : starved;
+  return now - swarm_.assembler().gained_at() < patience ? Phase::receiving : Phase::no_holder;
 }
 
 PacketCounts Progress::own_packets(const assemble::Assembly& assembly) const {

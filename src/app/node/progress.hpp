@@ -16,9 +16,6 @@ class Progress {
   // answer costs a look at all bundles, so while many are under way, good news is left to the next regular look.
   bool notify(Time now, const store::Notice& notice);
   Time poll(Time now);
-  // The path to this peer drops full-size packets. Returns whether that is news.
-  bool on_narrow_path(Time now, const link::Address& address);
-  [[nodiscard]] std::optional<link::Address> narrow_path(Time now) const;
 
   // One for each name, and always of its newest head, so that an older version never passes for up to date.
   [[nodiscard]] std::vector<BundleStatus> statuses(Time now) const;
@@ -56,7 +53,6 @@ class Progress {
   std::map<wire::Slot, Record> records_;
   std::set<std::string> hung_;                       // bundles
   std::map<std::string, bundle::SignedHead> sound_;  // by bundle
-  std::map<link::Address, Time> narrow_paths_;       // when each was last found so
   Time ticked_at_ = kLongAgo;
 };
 

@@ -165,8 +165,7 @@ bundle::Candidate Targets::judge_target(Time now, const catalogue::Version& targ
   if (!obtainable) pursuit.ran_dry.insert(target.head.id());
   if (is_newest && !obtainable) pursuit.starved = target.head.id();
   // What is saved lags some seconds behind what has come.
-  const std::uint64_t bytes = std::max(
-      pursuit.saved_bytes, assembly.reused_bytes + assembly.useful_packets * target.head->geometry.symbol_bytes);
+  const std::uint64_t bytes = std::max(pursuit.saved_bytes, assembly.reused_bytes + assembly.useful_bytes);
   const bool half_patched = assembly.deferral.bytes_to_fetch && activity.patch_bytes >= assembly.bytes_to_fetch();
   // A crowd changes over together. If each went by its own progress, the channel would have to carry both versions.
   const bool goes_with_crowd = now - cast_at_ < kStarvedAfter && pursuit.given_up == 0 && assembly.lacking();

@@ -26,6 +26,12 @@ std::vector<std::uint32_t> random_cycle(std::uint32_t groups, Random& random) {
 
 }  // namespace
 
+Geometry Geometry::narrowed(std::uint32_t blob_bytes) const {
+  const std::uint32_t narrow_own = std::max(own, divide_up(blob_bytes, kNarrowSymbolBytes * kGroupsMax));
+  if (symbol_bytes <= kNarrowSymbolBytes || narrow_own + borrowed > kMembersMax) return *this;
+  return {kNarrowSymbolBytes, narrow_own, borrowed, overlap};
+}
+
 Status check(const Geometry& geometry) {
   if (geometry.own == 0) return failure(Error::Kind::bad_input, "a group must own at least 1 symbol");
   if (geometry.borrowed > kBorrowedMax) {

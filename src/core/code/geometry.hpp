@@ -11,20 +11,24 @@ namespace kestrel::code {
 constexpr std::uint32_t kGroupsMax = 64;
 // The other hard bounds on a published geometry. docs/internals/coding.md gives their reasons.
 constexpr std::uint32_t kSymbolBytesMin = 16;
-constexpr std::uint32_t kPacketBytesMax = 1192;  // a symbol and its coefficients, which must fit one datagram
+constexpr std::uint32_t kPacketBytesMax = 1416;  // a symbol and its coefficients, which must fit one datagram
 constexpr std::uint32_t kMembersMax = 128;
 constexpr std::uint32_t kBorrowedMax = 24;
+// With its coefficients and headers, such a symbol fits an IPv4 packet of 1,200 bytes.
+constexpr std::uint32_t kNarrowSymbolBytes = 1088;
 
 enum class Overlap : std::uint8_t { disjoint, head_to_toe, annex, expander, grid };
 
 // Fixed for a version by its signed head.
 struct Geometry {
-  std::uint32_t symbol_bytes = 1152;
+  std::uint32_t symbol_bytes = 1376;
   std::uint32_t own = 32;      // the most symbols that a group owns
   std::uint32_t borrowed = 8;  // the most that it borrows from other groups
   Overlap overlap = Overlap::grid;
 
   [[nodiscard]] std::uint64_t segment_bytes_max() const { return std::uint64_t{symbol_bytes} * own * kGroupsMax; }
+  // How a blob of that length is cut for a narrow path. Its groups grow only if it would have too many.
+  [[nodiscard]] Geometry narrowed(std::uint32_t blob_bytes) const;
   bool operator==(const Geometry&) const = default;
 };
 

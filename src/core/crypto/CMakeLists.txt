@@ -1,1 +1,3 @@
-kestrel_library(crypto kestrel_base OpenSSL::Crypto)
+find_package(PkgConfig REQUIRED)
+pkg_check_modules(ciphers REQUIRED libgcrypt gpg-error nettle)
+kestrel_library(crypto kestrel_base OpenSSL::Crypto ${ciphers_LDFLAGS})

@@ -1,70 +1,66 @@
 #include "core/crypto/aead.hpp"
 
-#include <openssl/core_names.h>
-#include <openssl/evp.h>
+#include <gcrypt.h>
 
-#if defined(__aarch64__)
-#include <sys/auxv.h>
-#endif
+#include <cstdlib>
+#include <stdexcept>
 
 namespace kestrel::crypto {
 namespace {
 
-const EVP_CIPHER* algorithm(Cipher cipher) {
-  static const EVP_CIPHER* const aes = EVP_CIPHER_fetch(nullptr, "AES-256-GCM", nullptr);
-  static const EVP_CIPHER* const chacha = EVP_CIPHER_fetch(nullptr, "ChaCha20-Poly1305", nullptr);
-  return cipher == Cipher::aes256_gcm ? aes : chacha;
+// Sets the library up, once, and gives the names of the processor's features that it uses.
+const std::string& features() {
+  static const std::string names = [] {
+    gcry_control(GCRYCTL_NO_FIPS_MODE);  // the formats fix every algorithm
+    // NOLINTNEXTLINE(concurrency-mt-unsafe): nothing sets the environment
+    if (const char* denied = std::getenv("KESTREL_CIPHERS_WITHOUT")) gcry_control(GCRYCTL_DISABLE_HWF, denied, nullptr);
+    gcry_check_version(nullptr);
+    gcry_control(GCRYCTL_INITIALIZATION_FINISHED);
+    const std::unique_ptr<char, decltype(&gcry_free)> list(gcry_get_config(0, "hwflist"), gcry_free);
+    return std::string(list ? list.get() : "");
+  }();
+  return names;
 }
 
-std::array<OSSL_PARAM, 2> tag_at_end_of(ByteSpan sealed) {
-  return {
-      {OSSL_PARAM_octet_string(OSSL_CIPHER_PARAM_AEAD_TAG, sealed.last(kTagBytes).data(), kTagBytes), OSSL_PARAM_END}};
+// For calls that no input can make fail.
+void must(gcry_error_t error) {
+  if (error != 0) throw std::runtime_error(std::string("Libgcrypt failed: ") + gcry_strerror(error));
 }
 
 }  // namespace
 
-bool has_aes_instructions() {
-#if defined(__x86_64__)
-  return __builtin_cpu_supports("aes") && __builtin_cpu_supports("pclmul");
-#elif defined(__aarch64__)
-  return (~getauxval(AT_HWCAP) & (HWCAP_AES | HWCAP_PMULL)) == 0;
-#else
-  return false;
-#endif
+bool has_aes_instructions() { return features().find("-aes") != std::string::npos; }
+
+void Aead::Close::operator()(gcry_cipher_handle* handle) const { gcry_cipher_close(handle); }
+
+Aead::Aead(Cipher cipher, const Secret& key) {
+  features();
+  gcry_cipher_hd_t handle = nullptr;
+  must(cipher == Cipher::aes256_ocb ? gcry_cipher_open(&handle, GCRY_CIPHER_AES256, GCRY_CIPHER_MODE_OCB, 0)
+                                    : gcry_cipher_open(&handle, GCRY_CIPHER_CHACHA20, GCRY_CIPHER_MODE_POLY1305, 0));
+  handle_.reset(handle);
+  must(gcry_cipher_setkey(handle, key.data(), key.size()));
 }
 
-Aead::Aead(Cipher cipher, const Secret& key) : cipher_(cipher), context_(own(EVP_CIPHER_CTX_new())) {
-  require(EVP_EncryptInit_ex2(context_.get(), algorithm(cipher), key.data(), nullptr, nullptr) == 1);
-}
-
-void Aead::transform(bool encrypt, std::uint64_t nonce, ByteView associated, ByteView in, ByteSpan out) {
+void Aead::begin(std::uint64_t nonce, ByteView associated) {
   std::array<std::uint8_t, 12> iv{};
-  for (std::size_t i = 0; i < sizeof nonce; ++i) {
-    iv[cipher_ == Cipher::aes256_gcm ? 11 - i : 4 + i] = static_cast<std::uint8_t>(nonce >> (8 * i));
-  }
-  require(EVP_CipherInit_ex2(context_.get(), nullptr, nullptr, iv.data(), encrypt ? 1 : 0, nullptr) == 1);
-  const auto update = [&](std::uint8_t* to, ByteView from) {
-    int written = 0;
-    require(from.empty() ||
-            EVP_CipherUpdate(context_.get(), to, &written, from.data(), static_cast<int>(from.size())) == 1);
-  };
-  update(nullptr, associated);
-  update(out.data(), in);
+  for (std::size_t i = 0; i < sizeof nonce; ++i) iv[4 + i] = static_cast<std::uint8_t>(nonce >> (8 * i));
+  must(gcry_cipher_setiv(handle_.get(), iv.data(), iv.size()));
+  must(gcry_cipher_authenticate(handle_.get(), associated.data(), associated.size()));
+  must(gcry_cipher_final(handle_.get()));
 }
 
 void Aead::seal(std::uint64_t nonce, ByteView associated, ByteView plain, ByteSpan sealed) {
-  transform(true, nonce, associated, plain, sealed);
-  int written = 0;
-  require(EVP_EncryptFinal_ex(context_.get(), sealed.data(), &written) == 1);
-  require(EVP_CIPHER_CTX_get_params(context_.get(), tag_at_end_of(sealed).data()) == 1);
+  begin(nonce, associated);
+  must(gcry_cipher_encrypt(handle_.get(), sealed.data(), plain.size(), plain.data(), plain.size()));
+  must(gcry_cipher_gettag(handle_.get(), sealed.last(kTagBytes).data(), kTagBytes));
 }
 
 bool Aead::open(std::uint64_t nonce, ByteView associated, ByteSpan sealed) {
   if (sealed.size() < kTagBytes) return false;
-  transform(false, nonce, associated, sealed.first(sealed.size() - kTagBytes), sealed);
-  require(EVP_CIPHER_CTX_set_params(context_.get(), tag_at_end_of(sealed).data()) == 1);
-  int written = 0;
-  return EVP_DecryptFinal_ex(context_.get(), sealed.data(), &written) == 1;
+  begin(nonce, associated);
+  must(gcry_cipher_decrypt(handle_.get(), sealed.data(), sealed.size() - kTagBytes, nullptr, 0));
+  return gcry_cipher_checktag(handle_.get(), sealed.last(kTagBytes).data(), kTagBytes) == 0;
 }
 
 }  // namespace kestrel::crypto

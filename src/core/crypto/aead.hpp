@@ -1,16 +1,20 @@
-// Authenticated encryption with a counter for a nonce, laid out as in the Noise specification, section 12.
+// Authenticated encryption with a counter for a nonce, laid out as the Noise specification has it for ChaChaPoly. It is
+// Libgcrypt's, whose calls cost half as much as OpenSSL's (journal/design/link/ciphers.md).
 #pragma once
 
-#include "core/crypto/handle.hpp"
+#include <memory>
+
 #include "core/crypto/signature.hpp"
+
+struct gcry_cipher_handle;
 
 namespace kestrel::crypto {
 
-enum class Cipher : std::uint8_t { chacha20_poly1305, aes256_gcm };
+enum class Cipher : std::uint8_t { chacha20_poly1305, aes256_ocb };
 
 constexpr std::size_t kTagBytes = 16;
 
-// Whether this processor runs AES-GCM in hardware. Without that, ChaCha20 is faster and safer from timing attacks.
+// Whether this processor runs AES in hardware. Without that, ChaCha20 is faster and safer from timing attacks.
 [[nodiscard]] bool has_aes_instructions();
 
 // One key, expanded once. Sealing and opening allocate nothing. Not for two threads at once.
@@ -25,10 +29,13 @@ class Aead {
   [[nodiscard]] bool open(std::uint64_t nonce, ByteView associated, ByteSpan sealed);
 
  private:
-  void transform(bool encrypt, std::uint64_t nonce, ByteView associated, ByteView in, ByteSpan out);
+  struct Close {
+    void operator()(gcry_cipher_handle* handle) const;
+  };
 
-  Cipher cipher_;
-  Handle<evp_cipher_ctx_st> context_;
+  void begin(std::uint64_t nonce, ByteView associated);
+
+  std::unique_ptr<gcry_cipher_handle, Close> handle_;
 };
 
 }  // namespace kestrel::crypto

@@ -1,21 +1,24 @@
 #include "core/crypto/fingerprint.hpp"
 
+#include <nettle/umac.h>
 #include <openssl/rand.h>
 
-#include "core/crypto/aead.hpp"
 #include "core/crypto/handle.hpp"
 
 namespace kestrel::crypto {
 
 Fingerprint fingerprint(ByteView bytes) {
-  static const Secret key = [] {
-    Secret drawn{};
-    require(RAND_priv_bytes(drawn.data(), sizeof drawn) == 1);
-    return drawn;
+  static const umac96_ctx keyed = [] {
+    std::array<std::uint8_t, UMAC_KEY_SIZE> key{};
+    require(RAND_priv_bytes(key.data(), key.size()) == 1);
+    umac96_ctx context{};
+    umac96_set_key(&context, key.data());
+    return context;
   }();
-  thread_local Aead mac(Cipher::chacha20_poly1305, key);
+  umac96_ctx context = keyed;  // with its first nonce. One is enough, since no tag is shown
+  umac96_update(&context, bytes.size(), bytes.data());
   Fingerprint tag{};
-  mac.seal(0, bytes, {}, tag);  // one nonce is enough, since no tag is shown
+  umac96_digest(&context, tag.size(), tag.data());
   return tag;
 }
 

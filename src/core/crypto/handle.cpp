@@ -11,7 +11,6 @@ namespace kestrel::crypto {
 
 void Release::operator()(BN_CTX* object) const { BN_CTX_free(object); }
 void Release::operator()(BIGNUM* object) const { BN_free(object); }
-void Release::operator()(EVP_CIPHER_CTX* object) const { EVP_CIPHER_CTX_free(object); }
 void Release::operator()(EVP_MD_CTX* object) const { EVP_MD_CTX_free(object); }
 void Release::operator()(EVP_PKEY_CTX* object) const { EVP_PKEY_CTX_free(object); }
 void Release::operator()(EVP_PKEY* object) const { EVP_PKEY_free(object); }

@@ -5,7 +5,6 @@
 
 struct bignum_ctx;
 struct bignum_st;
-struct evp_cipher_ctx_st;
 struct evp_md_ctx_st;
 struct evp_pkey_ctx_st;
 struct evp_pkey_st;
@@ -15,7 +14,6 @@ namespace kestrel::crypto {
 struct Release {
   void operator()(bignum_ctx* object) const;
   void operator()(bignum_st* object) const;
-  void operator()(evp_cipher_ctx_st* object) const;
   void operator()(evp_md_ctx_st* object) const;
   void operator()(evp_pkey_ctx_st* object) const;
   void operator()(evp_pkey_st* object) const;

@@ -1,4 +1,4 @@
-// The library behind all of this folder.
+// OpenSSL, which is behind this folder's hashes, signatures and key exchange.
 #pragma once
 
 namespace kestrel::crypto {

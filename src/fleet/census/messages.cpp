@@ -7,8 +7,7 @@ namespace {
 
 constexpr std::uint8_t kVersion = 3;
 constexpr std::uint32_t kCostMax = 1 << 16;
-static_assert(kReportHeaderBytesMax + kRecordOverheadBytesMax + kCardBytesMax + kPulseBytesMax <=
-              link::kMessageBytesMax);
+static_assert(kReportHeaderBytesMax + kRecordOverheadBytesMax + kCardBytesMax + kPulseBytesMax <= link::kDataBytesMax);
 
 // The low two bits of a record's first varint. With neither set, a run of pulses for neighbouring slots follows.
 constexpr unsigned kHasCard = 1, kGone = 2;

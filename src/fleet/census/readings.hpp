@@ -10,12 +10,11 @@ namespace kestrel::census {
 // What sets the pace of a download.
 enum class Bottleneck : std::uint8_t {
   unknown,
-  cap,          // its own --down
-  link,         // the way to it is full
-  senders,      // they send less than it allows them
-  processor,    // its own
-  turn,         // the only peers that it can reach have no room for it yet
-  narrow_path,  // full-size packets do not get through
+  cap,        // its own --down
+  link,       // the way to it is full
+  senders,    // they send less than it allows them
+  processor,  // its own
+  turn,       // the only peers that it can reach have no room for it yet
 };
 
 // A few bits of a key, by which a watcher finds that peer among its rows. Never 0.

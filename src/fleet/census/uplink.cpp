@@ -24,7 +24,7 @@ std::size_t fitting(std::span<const Record> records) {
     const auto plain = [&](std::size_t at) { return !records[at].entry.card && !records[at].entry.gone_since; };
     const bool in_run = i > 0 && plain(i) && plain(i - 1) && records[i].slot == records[i - 1].slot + 1;
     bytes += content_bytes(records[i].entry) + (in_run ? 0 : kRecordOverheadBytesMax);
-    if (bytes > link::kMessageBytesMax) return i;
+    if (bytes > link::kMessageBytesMax && i > 0) return i;
   }
   return records.size();
 }

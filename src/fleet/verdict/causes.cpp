@@ -87,11 +87,8 @@ std::string own_bottleneck(const Peer& peer) {
 }
 
 std::string own_cause(const Peer& peer) {
-  if (peer.state > State::silent && peer.answers()) {
-    if (peer.row.status.limits.paused) return std::string(advice_for(State::paused));
-    if (peer.state == State::no_source && peer.readings().bottleneck == Bottleneck::narrow_path)
-      return "its path drops full-size packets. It must carry 1,280 bytes";
-  }
+  if (peer.state > State::silent && peer.answers() && peer.row.status.limits.paused)
+    return std::string(advice_for(State::paused));
   if (peer.state == State::old_version && !peer.row.status.leftovers.empty())
     return "withdrawn files may be left on it. kestrel status there says where";
   if (!is_fetching(peer)) return advice_for(peer);

@@ -25,7 +25,6 @@ constexpr Duration kGoodbyeGap = 40ms;  // each gap is four times the last
 constexpr std::uint8_t kGoodbyes = 4;
 constexpr unsigned kValidationRepeats = 13;
 
-constexpr std::uint64_t kSizeToken = 1;  // in a ping that belongs to the SizeCheck
 constexpr std::size_t kPingBytes = kOverheadBytes + 1 + sizeof(std::uint64_t);
 
 }  // namespace
@@ -42,11 +41,24 @@ Connection::Connection(Time now, const Agreement& agreement, Sender& sender, Han
       first_salt_(remote_.salt),
       signal_at_(remote_.dialled ? now : kNever),
       ends_at_(now + kConfirmTime),
-      state_(remote_.dialled ? State::open : State::unconfirmed) {}
+      size_check_(sender.wire().datagram_bytes_max(remote_.address)),
+      state_(remote_.dialled ? State::open : State::unconfirmed) {
+  if (size_check_.limit() < kDatagramBytesMax) remote_.narrow = true;  // most paths are alike both ways
+}
 
-bool Connection::transmit(const Local& from, const Address& to, ByteView message) {
+bool Connection::transmit(const Local& from, const Address& to, ByteView message, Channel channel) {
   std::array<std::uint8_t, kDatagramBytesMax> buffer;  // NOLINT(*-member-init): sealing writes all that is sent
-  return sender_.send(from, to, session_.seal(message, buffer), channel_of(message[0]), exemption_.holds());
+  return sender_.send(from, to, session_.seal(message, buffer), channel, exemption_.holds());
+}
+
+bool Connection::transmit_in_slices(ByteView message) {
+  const std::size_t count = Slices::count(message.size(), size_check_.limit() - kOverheadBytes);
+  for (std::size_t index = 0; index < count; ++index) {
+    Bytes slice = compose(Signal::slice);
+    Slices::write(Writer(slice), message, index, count);
+    if (!transmit(local_, remote_.address, slice, channel_of(message[0]))) return false;
+  }
+  return true;
 }
 
 Bytes Connection::compose(Signal kind, std::uint64_t token, std::size_t datagram_bytes) {
@@ -54,8 +66,6 @@ Bytes Connection::compose(Signal kind, std::uint64_t token, std::size_t datagram
   message.reserve(kPingBytes);
   message.push_back(first_byte(Channel::link, static_cast<std::uint8_t>(kind)));
   if (kind == Signal::ping || kind == Signal::pong) Writer(message).fixed(token);
-  if (kind == Signal::pong && token == kSizeToken) Writer(message).fixed(std::exchange(largest_arrived_, 0));
-  if (kind == Signal::ping && token == kSizeToken && size_check_.too_narrow()) message.push_back(1);
   if (kind == Signal::goodbye && stopping_) message.push_back(1);
   if (kind == Signal::filler) message.resize(datagram_bytes - kOverheadBytes);
   return message;
@@ -73,19 +83,22 @@ void Connection::signal_both_ways(Signal kind) {
 void Connection::send(Time now, ByteView message) {
   if (state_ != State::open) return;
   if (session_.worn_out()) return close(now);
-  if (transmit(local_, remote_.address, message)) on_sent(now, message.size());
+  const bool left = fits(message.size()) ? transmit(local_, remote_.address, message, channel_of(message[0]))
+                                         : transmit_in_slices(message);
+  if (left) on_sent(now, message.size(), 1);
 }
 
 void Connection::send(Time now, Burst messages) {
   if (state_ != State::open) return;
   if (session_.worn_out()) return close(now);
-  on_sent(now, messages.bytes);
+  if (!fits(messages.bytes)) return messages.for_each([&](ByteView message) { send(now, message); });
+  on_sent(now, messages.bytes, messages.count);
   sender_.send(local_, remote_.address, session_.seal(std::move(messages)));
 }
 
-void Connection::on_sent(Time now, std::size_t message_bytes) {
+void Connection::on_sent(Time now, std::size_t message_bytes, std::size_t count) {
   if (remote_.vigil == Vigil::dormant) return;
-  size_check_.on_sent(now, message_bytes + kOverheadBytes);
+  size_check_.on_sent(now, message_bytes + kOverheadBytes, count);
   if (remote_.vigil == Vigil::active) signal_at_ = std::min(signal_at_, now + kOwedTime);
 }
 
@@ -98,19 +111,15 @@ std::optional<Connection::Arrival> Connection::receive(Time now, const Address& 
   if (state_ == State::closing || state_ == State::ended) return arrival;
   // What waited in the socket through a long sleep is no sign of life: the other end has given up by now.
   if (now >= ends_at_) return arrival;
-  if (std::exchange(challenged_, false)) arrival.trouble = Trouble::cloned_identity;
+  arrival.cloned = std::exchange(challenged_, false);
   on_heard(now);
-  largest_arrived_ = std::max(largest_arrived_, static_cast<std::uint16_t>(datagram.size()));
+  size_witness_.on_arrival(datagram.size());
   if (const auto token = validation_token(opened->message)) {
     local_ = remote_.dialled ? Local{.spare_port = at.spare_port} : at;  // the other end is moving here
     transmit(at, from, compose(Signal::pong, *token));  // not to the known address, because both ends may have moved
     return arrival;
   }
-  if (channel_of(opened->message[0]) != Channel::link) {
-    arrival.message = opened->message;
-  } else if (const auto trouble = on_signal(now, opened->message)) {
-    arrival.trouble = trouble;
-  }
+  arrival.message = channel_of(opened->message[0]) == Channel::link ? on_signal(now, *opened) : opened->message;
   // An address that has not proved itself gets no more bytes than came from it.
   if (from == remote_.address || !opened->newest) return arrival;
   // But a keepalive is too small to pay for a ping, and the next is long in coming. So it buys a few, now and then.
@@ -127,7 +136,7 @@ std::optional<std::uint64_t> Connection::validation_token(ByteView message) {
   Reader in(message);
   if (static_cast<Signal>(in.u8()) != Signal::ping) return std::nullopt;
   const auto token = in.fixed<std::uint64_t>();
-  return token > kSizeToken ? std::optional(token) : std::nullopt;
+  return token != 0 ? std::optional(token) : std::nullopt;
 }
 
 void Connection::on_heard(Time now) {
@@ -165,28 +174,32 @@ void Connection::expect_from(Time since) {
   }
 }
 
-std::optional<Trouble> Connection::on_signal(Time now, ByteView message) {
+ByteView Connection::on_signal(Time now, const Session::Opened& opened) {
+  const ByteView message = opened.message;
   Reader in(message);
   const auto kind = static_cast<Signal>(in.u8());
-  const auto token = in.fixed<std::uint64_t>();
+  const auto token = Reader(in).fixed<std::uint64_t>();
   if (kind == Signal::goodbye) {
     remote_.stopped = message.size() > 1 && message[1] == 1;
     state_ = State::ended;
     signal_at_ = remote_.heard_at;
   } else if (kind == Signal::ping) {
     signal(Signal::pong, token);
-    if (token != kSizeToken) return std::nullopt;
-    told_narrow_ = in.u8() == 1;  // which only the sender can find out
-    if (told_narrow_) return Trouble::narrow_path;
   } else if (kind == Signal::pong && token == 0) {
     exemption_.on_answer(now);
   } else if (kind == Signal::pong && move_ && token == move_->token) {
     remote_.address = move_->to;
     move_.reset();
-  } else if (kind == Signal::pong && token == kSizeToken && size_check_.on_answer(in.fixed<std::uint16_t>())) {
-    return Trouble::narrow_path;
+  } else if (kind == Signal::size_question) {
+    answer_size(in);
+  } else if (kind == Signal::size_answer) {
+    const std::uint8_t round = in.u8();
+    size_check_.on_answer(now, round, in.fixed<std::uint16_t>());
+  } else if (kind == Signal::slice) {
+    if (!slices_) slices_ = std::make_unique<Slices>();
+    return slices_->add(opened.counter, in);
   }
-  return std::nullopt;
+  return {};
 }
 
 void Connection::validate(Time now, const Address& from, const Local& at) {
@@ -230,7 +243,7 @@ void Connection::set_vigil(Time now, Vigil vigil) {
       remote_.is_quiet() ? std::min(keepalive_at_, std::max(now, remote_.heard_at + kKeepaliveGap / 2)) : kNever;
   if (challenged_) return;
   if (vigil == Vigil::passive || vigil == Vigil::dormant) remote_.unanswered_since = kNever;
-  if (vigil == Vigil::dormant) size_check_ = {};
+  if (vigil == Vigil::dormant) size_check_.rest();
   if (vigil == Vigil::dormant) waking_ = false;
   if (remote_.unanswered_since != kNever || waking_ || now >= ends_at_) return;  // it is in doubt already
   if (was_resting) remote_.woken_at = now;
@@ -259,7 +272,7 @@ bool Connection::poll(Time now) {
     state_ = State::ended;
     return false;
   }
-  if (now >= size_check_.due()) check_size(now);
+  if (now >= size_check_.due()) ask_size(now);
   if (now >= exemption_.due()) {
     if (remote_.vigil != Vigil::passive && remote_.vigil != Vigil::dormant) signal(Signal::ping);
     exemption_.on_asking(now);
@@ -280,13 +293,30 @@ bool Connection::poll(Time now) {
   return true;
 }
 
-void Connection::check_size(Time now) {
-  if (const std::size_t bytes = size_check_.on_asking(now)) {
-    if (!signal(Signal::filler, 0, bytes)) return;  // or the path would get the blame
+void Connection::ask_size(Time now) {
+  const SizeCheck::Question question =
+      size_check_.ask(now, remote_.rtt, sender_.wire().datagram_bytes_max(remote_.address));
+  if (question.filler_bytes > 0) {
+    if (!signal(Signal::filler, 0, question.filler_bytes)) return;  // or the path would get the blame
     // The kernel sends a short datagram in one piece with the long ones before it, and a router may drop that whole.
     signal(Signal::filler, 0, kPingBytes);
   }
-  signal(Signal::ping, kSizeToken);
+  Bytes message = compose(Signal::size_question);
+  message.push_back(question.round);
+  Writer(message).fixed(static_cast<std::uint16_t>(size_check_.limit()));
+  transmit(local_, remote_.address, message);
+}
+
+void Connection::answer_size(Reader& question) {
+  const std::uint8_t round = question.u8();
+  inbound_limit_ = question.fixed<std::uint16_t>();
+  const std::uint16_t largest = size_witness_.largest_for(round);
+  if (inbound_limit_ < kDatagramBytesMax || largest > kNarrowDatagramBytes)
+    remote_.narrow = inbound_limit_ < kDatagramBytesMax;
+  Bytes message = compose(Signal::size_answer);
+  message.push_back(round);
+  Writer(message).fixed(largest);
+  transmit(local_, remote_.address, message);
 }
 
 void Connection::ping(Time now) {

@@ -5,6 +5,7 @@
 #include "net/link/handshaker.hpp"
 #include "net/link/session.hpp"
 #include "net/link/size_check.hpp"
+#include "net/link/slices.hpp"
 
 namespace kestrel::link {
 
@@ -17,8 +18,8 @@ class Connection {
     ended
   };
   struct Arrival {
-    ByteView message;  // empty if it was the link's own
-    std::optional<Trouble> trouble;
+    ByteView message;     // empty if it was the link's own
+    bool cloned = false;  // it has answered challenge_identity
   };
 
   Connection(Time now, const Agreement& agreement, Sender& sender, Handshaker& handshaker);
@@ -45,8 +46,8 @@ class Connection {
 
   [[nodiscard]] State state() const { return state_; }
   [[nodiscard]] bool is_doubted() const { return doubting_; }
-  // Whether its path drops full datagrams, in either direction.
-  [[nodiscard]] bool is_narrow() const { return told_narrow_ || size_check_.too_narrow(); }
+  // Whether its path cannot carry even narrow symbols whole, in either direction.
+  [[nodiscard]] bool is_narrow() const { return std::min(inbound_limit_, size_check_.limit()) < kNarrowDatagramBytes; }
   [[nodiscard]] ConnectionId id() const { return id_; }
   [[nodiscard]] ConnectionId remote_id() const { return remote_id_; }
   [[nodiscard]] std::uint64_t run() const { return run_; }
@@ -62,7 +63,7 @@ class Connection {
   bool disarm(Time at);
 
  private:
-  enum class Signal : std::uint8_t { ping, pong, goodbye, filler };
+  enum class Signal : std::uint8_t { ping, pong, goodbye, filler, size_question, size_answer, slice };
   struct Move {
     Address to;
     std::uint64_t token;
@@ -72,18 +73,24 @@ class Connection {
   };
 
   // These return whether --up let it leave.
-  bool transmit(const Local& from, const Address& to, ByteView message);
+  bool transmit(const Local& from, const Address& to, ByteView message, Channel channel = Channel::link);
+  bool transmit_in_slices(ByteView message);
   bool signal(Signal kind, std::uint64_t token = 0, std::size_t datagram_bytes = 0);
   Bytes compose(Signal kind, std::uint64_t token = 0, std::size_t datagram_bytes = 0);
   // Also signals by the system's own choice of address and port. If that gets through, the other end moves there.
   void signal_both_ways(Signal kind);
   static std::optional<std::uint64_t> validation_token(ByteView message);
-  void on_sent(Time now, std::size_t message_bytes);
+  void on_sent(Time now, std::size_t message_bytes, std::size_t count);
+  [[nodiscard]] bool fits(std::size_t message_bytes) const {
+    return message_bytes + kOverheadBytes <= size_check_.limit();
+  }
   void on_heard(Time now);
   void expect_from(Time since);
-  std::optional<Trouble> on_signal(Time now, ByteView message);
+  // Gives the message that it completes, if it is a slice.
+  ByteView on_signal(Time now, const Session::Opened& opened);
   void validate(Time now, const Address& from, const Local& at);
-  void check_size(Time now);
+  void ask_size(Time now);
+  void answer_size(Reader& question);
   [[nodiscard]] Time validation_due() const;
   void ask_new_address(Time now);
   void ping(Time now);
@@ -105,12 +112,13 @@ class Connection {
   Time armed_at_ = kNever;
   SizeCheck size_check_;
   Exemption exemption_;
-  std::unique_ptr<Move> move_;         // an address that has yet to prove that it receives
-  std::uint16_t largest_arrived_ = 0;  // since the other end last asked
+  std::unique_ptr<Move> move_;  // an address that has yet to prove that it receives
+  std::unique_ptr<Slices> slices_;
+  SizeWitness size_witness_;
+  std::size_t inbound_limit_ = kDatagramBytesMax;  // as the other end has found it
   State state_;
   std::uint8_t goodbyes_ = 0;
   bool ever_heard_ = false, challenged_ = false, doubting_ = false, waking_ = false, stopping_ = false;
-  bool told_narrow_ = false;
 };
 
 }  // namespace kestrel::link

@@ -84,7 +84,7 @@ void Endpoint::set_credentials(Bytes credentials) { handshaker_->set_credentials
 void Endpoint::set_link_rate(double rate) { handshaker_->set_link_rate(rate); }
 
 void Endpoint::send(Time now, ConnectionId connection, ByteView message) {
-  if (message.empty() || message.size() > kMessageBytesMax) throw std::length_error("a message must fit a datagram");
+  if (message.empty() || message.size() > kDataBytesMax) throw std::length_error("a message must fit a datagram");
   if (Connection* found = find(connection)) {
     sender_->set_time(now);
     found->send(now, message);
@@ -93,7 +93,7 @@ void Endpoint::send(Time now, ConnectionId connection, ByteView message) {
 }
 
 void Endpoint::send(Time now, ConnectionId connection, Burst messages) {
-  if (messages.bytes > kMessageBytesMax) throw std::length_error("a message must fit a datagram");
+  if (messages.bytes > kDataBytesMax) throw std::length_error("a message must fit a datagram");
   if (Connection* found = find(connection)) {
     found->send(now, std::move(messages));
     schedule(*found);
@@ -245,7 +245,7 @@ bool Endpoint::receive_sealed(Time now, const Address& from, const Local& at, By
   schedule(connection);
   if (!arrival) return false;
   if (!was_open && is_open(connection)) admit(now, connection, {});
-  if (arrival->trouble) listener_.on_trouble(now, *arrival->trouble, connection.remote());
+  if (arrival->cloned) listener_.on_cloned(now, connection.remote());
   if (!is_open(connection) || arrival->message.empty()) return true;
   if (channel_of(arrival->message[0]) == Channel::data) ++sender_->counters().data_packets_received;
   listener_.on_message(now, connection.id(), arrival->message);
@@ -268,7 +268,7 @@ void Endpoint::admit(Time now, Connection& connection, ByteView greeting) {
   handshaker_->cancel_dial(remote.address);
   announced_.emplace(remote.id, connection.id());
   listener_.on_connected(now, connection.id(), greeting);
-  if (remote.id == id()) listener_.on_trouble(now, Trouble::cloned_identity, remote);
+  if (remote.id == id()) listener_.on_cloned(now, remote);
 }
 
 // Closes a connection and, if the listener knows it, says so.

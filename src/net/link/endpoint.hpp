@@ -15,16 +15,18 @@
 
 namespace kestrel::link {
 
-constexpr std::size_t kDatagramBytesMax = 1232;  // fits a 1,280-byte IPv6 path
-constexpr std::size_t kOverheadBytes = 22;       // what sealing adds to a message
-constexpr std::size_t kMessageBytesMax = kDatagramBytesMax - kOverheadBytes;
+constexpr std::size_t kDatagramBytesMax = 1452;                                  // fits a 1,500-byte IPv6 path
+constexpr std::size_t kNarrowDatagramBytes = 1172;                               // fits a 1,200-byte IPv4 path
+constexpr std::size_t kOverheadBytes = 22;                                       // what sealing adds to a message
+constexpr std::size_t kDataBytesMax = kDatagramBytesMax - kOverheadBytes;        // of a message on Channel::data
+constexpr std::size_t kMessageBytesMax = kNarrowDatagramBytes - kOverheadBytes;  // of any other
 constexpr std::size_t kGreetingBytesMax = 352;
 constexpr std::size_t kAdviceBytesMax = 256;
 constexpr std::size_t kSiteBytesMax = 64;  // a longer label is cut to this
 constexpr Duration kDialTime = 5s;         // a dial sends copies for so long, and then only listens
 constexpr Duration kRoundTripMax = 8s;     // with queues
 constexpr Duration kKeepaliveGap = 28s;    // NATs forget a quiet port after 30 s or more
-constexpr unsigned kWireVersion = 3;
+constexpr unsigned kWireVersion = 4;
 
 // Names one connection within one Endpoint. Never reused.
 enum class ConnectionId : std::uint32_t {};
@@ -70,6 +72,8 @@ class Wire {
     datagrams.for_each(
         [&](ByteView datagram) { from == Local{} ? send(to, datagram) : send_from(from, to, datagram); });
   }
+  // The largest datagram that the way there is not known to refuse.
+  [[nodiscard]] virtual std::size_t datagram_bytes_max(const Address& /*to*/) const { return kDatagramBytesMax; }
 };
 
 // How closely one end watches a connection. Every end answers pings.
@@ -98,6 +102,7 @@ struct Remote {
   Vigil vigil = Vigil::active;     // this end's
   Time woken_at = kLongAgo;        // when that last changed. Earlier silence means nothing
   Bytes credentials;               // from its hello, for trust::Gate
+  std::optional<bool> narrow;      // whether the path from it is too narrow for kDatagramBytesMax, once that is known
 
   [[nodiscard]] bool is_quiet() const { return vigil == Vigil::quiet || vigil == Vigil::sole; }
   [[nodiscard]] bool is_onlooker() const { return (capabilities & kOnlooker) != 0; }
@@ -129,12 +134,6 @@ struct Counters {
   std::uint64_t foreign_initiations = 0;  // those of them that look like a dial with another fleet's secret
 };
 
-// What a person should be told about a connection.
-enum class Trouble : std::uint8_t {
-  narrow_path,     // small datagrams arrive, and full-size ones do not
-  cloned_identity  // two running peers have this identity
-};
-
 // Calls come only from within Endpoint::receive and Endpoint::poll, and may call send, dial and close.
 class Listener {
  public:
@@ -157,7 +156,8 @@ class Listener {
   virtual void on_message(Time now, ConnectionId connection, ByteView message) = 0;
   // Once for each on_connected, whichever end closed it.
   virtual void on_closed(Time now, ConnectionId connection) = 0;
-  virtual void on_trouble(Time /*now*/, Trouble /*trouble*/, const Remote& /*remote*/) {}
+  // Two running peers have its identity.
+  virtual void on_cloned(Time /*now*/, const Remote& /*remote*/) {}
   // Something at this address dials as another version of the wire does. That is not authenticated, so it is said of
   // only a few addresses in an hour.
   virtual void on_other_wire(Time /*now*/, const Address& /*address*/, unsigned /*version*/) {}
@@ -212,7 +212,8 @@ class Endpoint {
   // When to call poll. Any other call may bring it forward.
   [[nodiscard]] Time due() const;
 
-  // Sends one message, which may be lost. Does nothing on a closed connection.
+  // Sends one message, which may be lost. One that is too long for the path goes in slices, and is lost if any is. Does
+  // nothing on a closed connection.
   void send(Time now, ConnectionId connection, ByteView message);
   // The same for messages of Channel::data.
   void send(Time now, ConnectionId connection, Burst messages);

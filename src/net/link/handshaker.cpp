@@ -231,7 +231,7 @@ Agreement Handshaker::agree(Time now, ConnectionId id, const Address& address, H
   agreement.remote = agreement.hello.describe(now, address);
   agreement.remote.salt = agreement.keys.salt;
   const bool aes = (own_.capabilities & agreement.hello.capabilities & kHasAes) != 0;
-  agreement.cipher = aes ? crypto::Cipher::aes256_gcm : crypto::Cipher::chacha20_poly1305;
+  agreement.cipher = aes ? crypto::Cipher::aes256_ocb : crypto::Cipher::chacha20_poly1305;
   return agreement;
 }
 

@@ -35,7 +35,7 @@ class AeadSeal final : public Seal {
  public:
   // Noise's own keys may meet only the cipher in its protocol's name, and no associated data (sections 14 and 5).
   AeadSeal(crypto::Cipher cipher, const crypto::Secret& key)
-      : aead_(cipher, crypto::hmac(key, as_bytes(cipher == crypto::Cipher::aes256_gcm ? "kestrel link 3 AESGCM"
+      : aead_(cipher, crypto::hmac(key, as_bytes(cipher == crypto::Cipher::aes256_ocb ? "kestrel link 3 AESOCB"
                                                                                       : "kestrel link 3 ChaChaPoly"))) {
   }
 

@@ -77,7 +77,8 @@ std::optional<Session::Opened> Session::open(ByteSpan datagram) {
   }
   window_.add(counter);
   last_opened_ = counter;
-  return Opened{datagram.subspan(kHeaderBytes, datagram.size() - kOverheadBytes), counter + 1 == window_.end()};
+  return Opened{datagram.subspan(kHeaderBytes, datagram.size() - kOverheadBytes), counter,
+                counter + 1 == window_.end()};
 }
 
 }  // namespace kestrel::link

@@ -29,12 +29,13 @@ class ReplayWindow {
 
 class Session {
  public:
-  // The limits of RFC 9001, appendix B, for datagrams of up to 2 KiB under either cipher.
+  // The limits of RFC 9001, appendix B, for datagrams of up to 2 KiB. OCB's own (RFC 7253, section 5) are wider.
   static constexpr std::uint64_t kSealedMax = std::uint64_t{1} << 28;
   static constexpr std::uint64_t kForgeriesMax = std::uint64_t{1} << 36;
 
   struct Opened {
     ByteView message;
+    std::uint64_t counter;
     bool newest;  // none sent after it has arrived
   };
 

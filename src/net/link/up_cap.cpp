@@ -9,7 +9,7 @@ namespace {
 constexpr Duration kWindowGrain = 20ms;
 constexpr double kWindowShareMax = 1.02;
 constexpr double kCatchUpSeconds = 0.02;  // so that a late wake-up loses nothing
-constexpr double kPacketBytesMax = 1280;
+constexpr double kPacketBytesMax = 1500;
 // Upkeep may come in bursts, as at the start. In the long run it must leave room for reports, or nothing is fetched.
 constexpr double kUpkeepShareMax = 0.6, kUpkeepBurstSeconds = 0.3, kUpkeepBurstBytesMin = 3 * kPacketBytesMax;
 constexpr double kReportShareMax = 0.95;

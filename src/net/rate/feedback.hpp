@@ -56,7 +56,7 @@ struct Sample {
 };
 
 struct Feedback {
-  static constexpr double kGrantMin = kPacketBytes / 2;
+  static constexpr double kGrantMin = 600;  // about a packet in two seconds
 
   double grant = kGrantMin;  // the rate to keep under
   double burst = 0;          // the seconds of that rate to send at once

@@ -11,7 +11,7 @@
 namespace kestrel::rate {
 
 // Rates are in bytes a second of whole IP packets, before any are lost. Delays are in seconds.
-constexpr double kPacketBytes = 1210;  // a typical data packet: the unit in which thin links are judged
+constexpr double kPacketBytes = 1434;  // a typical data packet: the unit in which thin links are judged
 constexpr double kUnlimited = std::numeric_limits<double>::infinity();
 
 // Moves `average` towards `sample` as a first-order filter does in `elapsed` seconds.

@@ -83,9 +83,7 @@ class Gate final : link::Listener {
   void on_connected(Time now, link::ConnectionId connection, ByteView greeting) override;
   void on_message(Time now, link::ConnectionId connection, ByteView message) override;
   void on_closed(Time now, link::ConnectionId connection) override;
-  void on_trouble(Time now, link::Trouble trouble, const link::Remote& remote) override {
-    inside_.on_trouble(now, trouble, remote);
-  }
+  void on_cloned(Time now, const link::Remote& remote) override { inside_.on_cloned(now, remote); }
   void on_other_wire(Time now, const link::Address& address, unsigned version) override {
     inside_.on_other_wire(now, address, version);
   }

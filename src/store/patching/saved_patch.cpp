@@ -78,7 +78,7 @@ void SavedPatch::take(const PutSegment& request) {
 
 void SavedPatch::take(const SavePackets& request) {
   if (!planned_ || request.segment >= held_.size() || held_.test(request.segment)) return;
-  failed_ |= !packets_->append(request.segment, request.packets, false);
+  failed_ |= !packets_->append(request.segment, request.packets, request.form);
   unsaved_ = true;
 }
 
@@ -91,9 +91,9 @@ void SavedPatch::take(const DiscardPackets& request) {
 
 void SavedPatch::take(const Recall& request) {
   if (request.hurry) return;
-  Recalled answer{request.version, request.segment};
-  if (planned_) answer.packets = packets_->read(request.segment).value_or(records::PacketRecord{}).packets;
-  context_.outputs.notify(std::move(answer));
+  records::PacketRecord saved;
+  if (planned_) saved = packets_->read(request.segment).value_or(saved);
+  context_.outputs.notify(Recalled{request.version, request.segment, std::move(saved.packets), {}, saved.form});
 }
 
 // ---- What is here ----

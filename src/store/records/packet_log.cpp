@@ -8,7 +8,7 @@
 namespace kestrel::records {
 namespace {
 
-constexpr std::uint32_t kPlainBit = 1 << 24;
+constexpr std::uint32_t kPlainBit = 1 << 24, kNarrowBit = 1 << 25;
 static_assert(bundle::kSegmentsMax < kPlainBit);
 // Dead records may take the space of the live ones, or this share of the bundle within these bounds.
 constexpr std::uint64_t kSlackShare = 32;
@@ -19,14 +19,14 @@ constexpr std::uint64_t kBlockBytes = 4096;
 std::string log_path(const std::string& folder) { return disk::join(folder, "packets"); }
 
 PacketLog::Extent extent_of(std::uint64_t offset, std::size_t bytes, std::span<const code::Packet> packets,
-                            bool plain) {
+                            bundle::Form form) {
   std::size_t payload_bytes = 0, digest = 0;
   for (const code::Packet& packet : packets) {
     payload_bytes += packet.payload.size();
     digest += packet.group + std::hash<std::string_view>{}(as_text(packet.coefficients));
   }
   return {offset, static_cast<std::uint32_t>(bytes), static_cast<std::uint32_t>(payload_bytes),
-          static_cast<std::uint32_t>(digest), plain};
+          static_cast<std::uint32_t>(digest), form};
 }
 
 std::optional<PacketRecord> parse_framed(ByteView framed) {
@@ -51,18 +51,18 @@ std::vector<code::Packet> read_packets(Reader& in) {
   return packets;
 }
 
-Bytes PacketRecord::encode(std::uint32_t segment, std::span<const code::Packet> packets, bool plain) {
+Bytes PacketRecord::encode(std::uint32_t segment, std::span<const code::Packet> packets, bundle::Form form) {
   Bytes body;
   Writer out(body);
-  out.varint(segment + (plain ? kPlainBit : 0));
+  out.varint(segment + (form.plain ? kPlainBit : 0) + (form.narrow ? kNarrowBit : 0));
   write_packets(out, packets);
   return body;
 }
 
 std::optional<PacketRecord> PacketRecord::parse(ByteView body) {
   Reader in(body);
-  const std::uint32_t blob = in.varint32(2 * kPlainBit - 1);
-  PacketRecord record{blob % kPlainBit, read_packets(in), blob >= kPlainBit};
+  const std::uint32_t blob = in.varint32(2 * kNarrowBit - 1);
+  PacketRecord record{blob % kPlainBit, read_packets(in), {(blob & kPlainBit) != 0, (blob & kNarrowBit) != 0}};
   if (!in.done()) return std::nullopt;
   return record;
 }
@@ -94,7 +94,7 @@ Status PacketLog::load(const Bitmap& finished) {
       extents_.erase(record->segment);
       burials_[offset] = offset + Records::kHeaderBytes + body.size();
     } else if (!finished.test(record->segment)) {
-      add(record->segment, extent_of(offset, Records::kHeaderBytes + body.size(), record->packets, record->plain));
+      add(record->segment, extent_of(offset, Records::kHeaderBytes + body.size(), record->packets, record->form));
     }
   }));
   return {};
@@ -102,30 +102,31 @@ Status PacketLog::load(const Bitmap& finished) {
 
 void PacketLog::add(std::uint32_t segment, const Extent& extent) {
   std::vector<Extent>& extents = extents_[segment];
-  if (!extents.empty() && extents.back().plain != extent.plain) extents.clear();
+  if (!extents.empty() && extents.back().form != extent.form) extents.clear();
   extents.push_back(extent);
 }
 
-Result<PacketLog::Extent> PacketLog::write(std::uint32_t segment, std::span<const code::Packet> packets, bool plain) {
+Result<PacketLog::Extent> PacketLog::write(std::uint32_t segment, std::span<const code::Packet> packets,
+                                           bundle::Form form) {
   if (!file_) {
     file_ = KESTREL_TRY(disk_.open(path_, disk::Access::create));
     file_bytes_ = 0;
     needs_rewrite_ = true;  // which also makes its name durable
   }
   Bytes record;
-  records_.append(record, PacketRecord::encode(segment, packets, plain));
+  records_.append(record, PacketRecord::encode(segment, packets, form));
   KESTREL_TRY(file_->write(file_bytes_, record));
-  const Extent extent = extent_of(file_bytes_, record.size(), packets, plain);
+  const Extent extent = extent_of(file_bytes_, record.size(), packets, form);
   file_bytes_ += record.size();
   unsynced_ = true;
   return extent;
 }
 
-Status PacketLog::append(std::uint32_t segment, std::span<const code::Packet> packets, bool plain) {
+Status PacketLog::append(std::uint32_t segment, std::span<const code::Packet> packets, bundle::Form form) {
   KESTREL_TRY(bury(segment));  // its old packets might be wrong, or not independent of these
   for (std::size_t at = 0; at < packets.size(); at += kRecordPacketsMax) {
     const auto some = packets.subspan(at, std::min(kRecordPacketsMax, packets.size() - at));
-    add(segment, KESTREL_TRY(write(segment, some, plain)));
+    add(segment, KESTREL_TRY(write(segment, some, form)));
   }
   return {};
 }
@@ -139,7 +140,7 @@ std::uint64_t PacketLog::discard(std::uint32_t segment) {
 
 Status PacketLog::bury(std::uint32_t segment) {
   if (!forgotten_.contains(segment)) return {};
-  const Extent burial = KESTREL_TRY(write(segment, {}, false));
+  const Extent burial = KESTREL_TRY(write(segment, {}, {}));
   burials_[burial.offset] = burial.offset + burial.bytes;
   forgotten_.erase(segment);
   return {};
@@ -162,7 +163,7 @@ Result<PacketRecord> PacketLog::read(std::uint32_t segment) {
     auto record = parse_framed(KESTREL_TRY(read_record(extent)));
     if (!record || record->segment != segment) continue;
     std::ranges::move(record->packets, std::back_inserter(all.packets));
-    all.plain = record->plain;
+    all.form = record->form;
     sound.push_back(extent);
   }
   saved->second = std::move(sound);
@@ -175,9 +176,9 @@ Bitmap PacketLog::segments() const {
   return set;
 }
 
-std::optional<bool> PacketLog::is_plain(std::uint32_t segment) const {
+std::optional<bundle::Form> PacketLog::form_of(std::uint32_t segment) const {
   const auto saved = extents_.find(segment);
-  return saved == extents_.end() || saved->second.empty() ? std::nullopt : std::optional(saved->second.back().plain);
+  return saved == extents_.end() || saved->second.empty() ? std::nullopt : std::optional(saved->second.back().form);
 }
 
 bool PacketLog::has_enough(std::uint32_t segment) const {
@@ -216,11 +217,11 @@ std::vector<PacketLog::Entry> PacketLog::entries() const {
 }
 
 Status PacketLog::copy(PacketLog& from, const Extent& extent, std::uint32_t segment) {
-  const auto rules_it_out = [&](const Extent& it) { return it.digest == extent.digest || it.plain != extent.plain; };
+  const auto rules_it_out = [&](const Extent& it) { return it.digest == extent.digest || it.form != extent.form; };
   if (const auto own = extents_.find(segment); own != extents_.end() && std::ranges::any_of(own->second, rules_it_out))
     return {};
   const std::optional<PacketRecord> record = parse_framed(KESTREL_TRY(from.read_record(extent)));
-  return record ? append(segment, record->packets, record->plain) : Status{};
+  return record ? append(segment, record->packets, record->form) : Status{};
 }
 
 Status PacketLog::cut(std::uint64_t size) {

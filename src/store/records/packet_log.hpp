@@ -15,10 +15,10 @@ namespace kestrel::records {
 struct PacketRecord {
   std::uint32_t segment = 0;
   std::vector<code::Packet> packets;
-  bool plain = false;  // they are mixes of a packed segment's plain bytes
+  bundle::Form form;
 
   static std::optional<PacketRecord> parse(ByteView body);
-  static Bytes encode(std::uint32_t segment, std::span<const code::Packet> packets, bool plain);
+  static Bytes encode(std::uint32_t segment, std::span<const code::Packet> packets, bundle::Form form);
 };
 
 // The most packets in one record, and so the most that one flipped byte can cost.
@@ -34,7 +34,7 @@ class PacketLog {
     std::uint32_t bytes;
     std::uint32_t payload_bytes;
     std::uint32_t digest;  // of its packets, which is the same in any version's log
-    bool plain;
+    bundle::Form form;
   };
   struct Entry {
     std::uint32_t segment;
@@ -51,8 +51,8 @@ class PacketLog {
   // Reads what an earlier process left, but for the packets of `finished` segments.
   Status load(const Bitmap& finished);
 
-  // Packets of the segment's other blob stop counting.
-  Status append(std::uint32_t segment, std::span<const code::Packet> packets, bool plain);
+  // Packets of the segment's other forms stop counting.
+  Status append(std::uint32_t segment, std::span<const code::Packet> packets, bundle::Form form);
   // Stops counting a segment's packets, and returns the bytes that they counted for. They stay in the file until
   // bury().
   std::uint64_t discard(std::uint32_t segment);
@@ -62,8 +62,8 @@ class PacketLog {
   Result<PacketRecord> read(std::uint32_t segment);
 
   [[nodiscard]] Bitmap segments() const;
-  // Nothing if the segment has no packets. Otherwise whether they are of its plain bytes.
-  [[nodiscard]] std::optional<bool> is_plain(std::uint32_t segment) const;
+  // That of the segment's packets, if it has any.
+  [[nodiscard]] std::optional<bundle::Form> form_of(std::uint32_t segment) const;
   // Whether its packets are as long as its blob, so that it may be decodable.
   [[nodiscard]] bool has_enough(std::uint32_t segment) const;
   // Of the segments that have packets: the length of their blobs, and of their records.
@@ -95,7 +95,7 @@ class PacketLog {
   using Extents = std::map<std::uint32_t, std::vector<Extent>>;
   using Runs = std::map<std::uint64_t, std::uint64_t>;  // to their ends
 
-  Result<Extent> write(std::uint32_t segment, std::span<const code::Packet> packets, bool plain);
+  Result<Extent> write(std::uint32_t segment, std::span<const code::Packet> packets, bundle::Form form);
   void add(std::uint32_t segment, const Extent& extent);
   // Empty if it is damaged.
   Result<Bytes> read_record(const Extent& extent);

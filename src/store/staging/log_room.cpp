@@ -58,7 +58,7 @@ double LogRoom::measure() const {
 }
 
 bool LogRoom::admits_spooled(std::uint32_t segment) {
-  if (const std::optional<bool> plain = packets_.is_plain(segment)) return !*plain;  // those must go on counting
+  if (const auto form = packets_.form_of(segment)) return form == bundle::Form{};  // those must go on counting
   if (questions_++ % kMeasureEvery == 0) allowance_ = measure();
   const double bytes = index_.segments[segment].blob.bytes;
   if (bytes <= allowance_) return allowance_ -= bytes, true;

@@ -85,7 +85,7 @@ Status Stager::save(const SavePackets& request) {
   KESTREL_TRY(reservation_.use(0));
   if (!log_room_.admits(request)) return {};
   unsaved_ = true;
-  return packets_.append(request.segment, request.packets, request.plain);
+  return packets_.append(request.segment, request.packets, request.form);
 }
 
 void Stager::discard(const DiscardPackets& request) {
@@ -114,7 +114,7 @@ void Stager::recall(const Recall& request) {
   Recalled answer{request.version, request.segment};
   if (auto saved = packets_.read(request.segment)) {
     answer.packets = std::move(saved->packets);
-    answer.plain = saved->plain;
+    answer.form = saved->form;
   }
   if (salvage_) return salvage_->recall(std::move(answer));
   context_.outputs.notify(std::move(answer));

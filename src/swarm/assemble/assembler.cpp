@@ -156,12 +156,12 @@ void Assembler::on_recalled(Time now, wire::Slot slot, const store::Recalled& re
   const auto found = assembly.pieces.find(recalled.segment);
   if (found == assembly.pieces.end() || !found->second->recalling()) return;
   std::shared_ptr<Piece> piece = found->second;
-  if (!recalled.packets.empty() && recalled.plain != piece->blob_id().plain) {
+  if (!recalled.packets.empty() && recalled.form != piece->blob_id().form) {
     close_piece(assembly, *piece, SegmentState::wanted);
-    piece = open_segment(now, slot, recalled.segment, recalled.plain);
+    piece = open_segment(now, slot, recalled.segment, recalled.form);
   }
   restore(now, assembly, *piece, recalled.packets,
-          std::span(recalled.known).first(piece->blob_id().plain ? 0 : recalled.known.size()));
+          std::span(recalled.known).first(piece->blob_id().form.plain ? 0 : recalled.known.size()));
   inherit(now, *piece);
 }
 
@@ -183,7 +183,8 @@ void Assembler::carry_over(Time now, wire::Slot slot) {
     if (!assembly.segments.unopened().test(segment) ||
         !legacy->second.pieces.insert(earlier.extract(assembly.blob_of(segment, false))).inserted)
       continue;
-    if (const auto piece = open_segment(now, slot, segment); !piece->recalling()) inherit(now, *piece);
+    const bundle::Form form = legacy->second.pieces.at(assembly.blob_of(segment, false))->blob_id().form;
+    if (const auto piece = open_segment(now, slot, segment, form); !piece->recalling()) inherit(now, *piece);
   }
 }
 
@@ -191,7 +192,8 @@ void Assembler::inherit(Time now, Piece& piece) {
   const auto legacy = legacies_.find(assemblies_.at(piece.slot()).head->name);
   if (legacy == legacies_.end()) return;
   const auto earlier = legacy->second.pieces.extract(piece.blob_);
-  for (std::uint32_t i = 0; earlier && i < earlier.mapped()->decoder_.rank(); ++i)
+  if (!earlier || earlier.mapped()->blob_id().form.narrow != piece.blob_id().form.narrow) return;
+  for (std::uint32_t i = 0; i < earlier.mapped()->decoder_.rank(); ++i)
     accept(now, piece, earlier.mapped()->decoder_.packet(i), std::nullopt);
 }
 
@@ -228,7 +230,7 @@ void Assembler::on_stored(const store::Stored& stored) {
 std::shared_ptr<Piece> Assembler::open_piece(Time now, Assembly& assembly, const BlobId& id,
                                              const bundle::BlobRef& blob) {
   const code::Geometry& geometry = assembly.head->geometry;
-  code::Decoder decoder(code::Layout::of(geometry, blob.bytes), coder().payload_bytes(geometry.symbol_bytes) > 0);
+  code::Decoder decoder(id.form.layout(geometry, blob), coder().payload_bytes(geometry.symbol_bytes) > 0);
   auto piece = std::make_shared<Piece>(now, PieceId{pieces_opened_++}, id, blob, std::move(decoder));
   if (id.page) return assembly.pages.emplace_back(std::move(piece));
   assert(assembly.segments.unopened().test(*id.segment) && !assembly.pieces.contains(*id.segment));
@@ -236,11 +238,13 @@ std::shared_ptr<Piece> Assembler::open_piece(Time now, Assembly& assembly, const
   return assembly.pieces[*id.segment] = std::move(piece);
 }
 
-std::shared_ptr<Piece> Assembler::open_segment(Time now, wire::Slot slot, std::uint32_t segment, bool plain) {
+std::shared_ptr<Piece> Assembler::open_segment(Time now, wire::Slot slot, std::uint32_t segment, bundle::Form form) {
   Assembly& assembly = assemblies_.at(slot);
-  plain = plain && assembly.is_packed(segment);
+  form.plain = form.plain && assembly.is_packed(segment);
+  narrow_ = form.narrow;
+  form.narrow = form.narrow && assembly.head->geometry.symbol_bytes > code::kNarrowSymbolBytes;
   const bool saved = assembly.segments[segment] == SegmentState::saved;
-  auto piece = open_piece(now, assembly, {slot, segment, std::nullopt, plain}, assembly.blob_of(segment, plain));
+  auto piece = open_piece(now, assembly, {slot, segment, std::nullopt, form}, assembly.blob_of(segment, form.plain));
   if (!saved) return piece;
   piece->state_ = Piece::State::recalling;
   outputs_.submit(store::Recall{assembly.head.id(), segment});
@@ -249,13 +253,13 @@ std::shared_ptr<Piece> Assembler::open_segment(Time now, wire::Slot slot, std::u
 
 void Assembler::fall_back_to_plain(Time now, Piece& piece) {
   const BlobId id = piece.blob_id();
-  assert(id.segment && !id.plain);
+  assert(id.segment && !id.form.plain);
   Assembly& assembly = assemblies_.at(id.slot);
   if (!assembly.blobs || !assembly.is_packed(*id.segment)) return;
   if (id.page) return do_without(piece);
   close_piece(assembly, piece, SegmentState::wanted);
   outputs_.submit(store::DiscardPackets{assembly.head.id(), *id.segment, store::DiscardPackets::Cause::only_plain});
-  open_segment(now, id.slot, *id.segment, true);
+  open_segment(now, id.slot, *id.segment, {.plain = true, .narrow = id.form.narrow});
 }
 
 void Assembler::do_without_list(const Piece& piece) {
@@ -283,7 +287,7 @@ void Assembler::open_ahead(Time now, wire::Slot slot) {
     if (assembly.segments[segment] != SegmentState::saved) continue;
     const auto recalling = [](const auto& entry) { return entry.second->recalling(); };
     if (std::ranges::count_if(assembly.pieces, recalling) >= kRipeRecallsMax || !make_room(assembly)) return;
-    open_segment(now, slot, segment);
+    open_segment(now, slot, segment, {.narrow = narrow_});
   }
 
   const Bitmap& saved = assembly.segments.saved();
@@ -291,7 +295,7 @@ void Assembler::open_ahead(Time now, wire::Slot slot) {
   std::size_t ahead = std::ranges::count_if(assembly.pieces, [](const auto& p) { return p.second->senders() == 0; });
   // Peers take them in different orders, so that they have something for each other.
   for (; ahead < kRecalledAheadMax && saved.count() > 0 && room().for_unfinished; ++ahead)
-    open_segment(now, slot, saved.draw(true, random_));
+    open_segment(now, slot, saved.draw(true, random_), {.narrow = narrow_});
 }
 
 void Assembler::close_piece(Assembly& assembly, Piece& piece, SegmentState next) {
@@ -360,7 +364,7 @@ std::shared_ptr<Piece> Assembler::find_or_open(Time now, const BlobId& blob) {
   }
   if (!blob.segment) return nullptr;
   if (assembly->segments.unopened().test(*blob.segment) && make_room(assemblies_.at(blob.slot)))
-    open_segment(now, blob.slot, *blob.segment, blob.plain);
+    open_segment(now, blob.slot, *blob.segment, blob.form);
   const auto found = assembly->pieces.find(*blob.segment);
   return found != assembly->pieces.end() && found->second->blob_id() == blob ? found->second : nullptr;
 }
@@ -386,6 +390,7 @@ Assembler::Outcome Assembler::accept(Time now, Piece& piece, code::PacketView pa
   piece.began_at_ = trickles ? kLongAgo : std::min(piece.began_at_, now);
   piece.gained_at_ = assembly.gained_at = now;
   assembly.useful_packets += piece.is_page() ? 0 : 1;
+  assembly.useful_bytes += piece.is_page() ? 0 : piece.decoder_.layout().symbol_bytes();
   if (piece.decoder_.full()) {
     const bool elsewhere =
         origin && !piece.is_page() && solvers_.start(assembly.pieces.at(*piece.segment()), piece.blob_);
@@ -410,6 +415,7 @@ bool Assembler::spool(Time now, wire::Slot slot, std::uint32_t segment, std::vec
   assembly.segments.set(segment, SegmentState::saved);
   assembly.gained_at = now;
   assembly.useful_packets += packets.size();
+  assembly.useful_bytes += bytes;
   outputs_.submit(store::SavePackets{
       .version = assembly.head.id(), .segment = segment, .packets = std::move(packets), .spooled = true});
   return false;
@@ -504,8 +510,7 @@ std::vector<code::Packet> Assembler::take_unsaved(Time now, Piece& piece) {
 
 void Assembler::save_piece(Time now, const Assembly& assembly, Piece& piece) {
   if (auto packets = take_unsaved(now, piece); !packets.empty())
-    outputs_.submit(
-        store::SavePackets{assembly.head.id(), *piece.segment(), std::move(packets), piece.blob_id().plain});
+    outputs_.submit(store::SavePackets{assembly.head.id(), *piece.segment(), std::move(packets), piece.blob_id().form});
 }
 
 void Assembler::save_page(Time now, const Assembly& assembly, Piece& page) {

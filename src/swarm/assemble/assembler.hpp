@@ -87,9 +87,8 @@ class Assembler {
   // packet had an origin may go there.
   bool collect(Time now);
 
-  // Requires a segment that is wanted or saved. `plain` asks for its plain bytes if it is packed, but packets that the
-  // disk has of it decide.
-  std::shared_ptr<Piece> open_segment(Time now, wire::Slot slot, std::uint32_t segment, bool plain = false);
+  // Requires a segment that is wanted or saved. If the disk has packets of it, they decide its form.
+  std::shared_ptr<Piece> open_segment(Time now, wire::Slot slot, std::uint32_t segment, bundle::Form form = {});
   // Nobody can send this piece of a packed segment. Its plain bytes are fetched instead, and its list done without.
   void fall_back_to_plain(Time now, Piece& piece);
   // A piece that is being recalled is not to wait for its list of chunks any longer.
@@ -133,6 +132,8 @@ class Assembler {
   // Decodings that failed their hash, and the time of the latest.
   [[nodiscard]] std::uint64_t failures() const { return failures_; }
   [[nodiscard]] Time failed_at() const { return failed_at_; }
+  // Whether the segment that it opened last is in narrow symbols.
+  [[nodiscard]] bool narrow() const { return narrow_; }
   [[nodiscard]] bool recodes() const { return settings_.recode; }
   [[nodiscard]] const Coder& coder() const { return *settings_.coder; }
 
@@ -190,6 +191,7 @@ class Assembler {
   std::vector<Unwritten> unwritten_;
   std::uint64_t unwritten_bytes_ = 0, pieces_opened_ = 0, failures_ = 0;
   Time failed_at_ = kLongAgo;
+  bool narrow_ = false;
 };
 
 }  // namespace kestrel::assemble

@@ -47,6 +47,7 @@ struct Assembly {
 
   Time gained_at = kLongAgo;         // the latest useful packet
   std::uint64_t useful_packets = 0;  // of segments
+  std::uint64_t useful_bytes = 0;    // in those
   std::uint64_t reused_bytes = 0;    // of the segments that the store has found in local files
 
   [[nodiscard]] bool wants_pages() const { return !pages.empty() || !pages_wanted.empty(); }

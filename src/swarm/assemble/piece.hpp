@@ -11,7 +11,7 @@ struct BlobId {
   wire::Slot slot = 0;
   std::optional<std::uint32_t> segment;
   std::optional<bundle::BlobRef> page;  // with `segment`: that segment's list of chunks
-  bool plain = false;  // a packed segment's plain bytes, whose packets never mix with those of its blob
+  bundle::Form form;
 
   bool operator==(const BlobId&) const = default;
 };

@@ -20,7 +20,7 @@ std::unique_ptr<link::Suite> suite_for(link::EndpointConfig config) {
 crypto::Cipher cheapest_cipher(const fetch::Fetcher& fetcher) {
   const auto has_aes = [](const fetch::Parent& other) { return (other.remote().capabilities & link::kHasAes) != 0; };
   return crypto::has_aes_instructions() && std::ranges::all_of(fetcher.parents(), has_aes)
-             ? crypto::Cipher::aes256_gcm
+             ? crypto::Cipher::aes256_ocb
              : crypto::Cipher::chacha20_poly1305;
 }
 

@@ -24,7 +24,9 @@ struct Envelope {
   }
   [[nodiscard]] bool has_member() const { return kind != link::Kind::cast_data && !is_tick(); }
   [[nodiscard]] std::size_t bytes() const { return has_member() ? 15 : 7; }
-  [[nodiscard]] std::size_t message_bytes_max() const { return link::kDatagramBytesMax - bytes() - crypto::kTagBytes; }
+  [[nodiscard]] std::size_t message_bytes_max() const {
+    return link::kNarrowDatagramBytes - bytes() - crypto::kTagBytes;
+  }
 };
 
 class Cipher {

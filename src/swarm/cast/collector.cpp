@@ -110,7 +110,7 @@ bool Collector::is_needed(const Piece& piece) const {
       within > 0s && !piece.is_page() && settled_at_ - piece.gained_at() < kMendersChance + within)
     return false;
   const auto track = tracks_.find(piece.id());
-  return !piece.closed() && !piece.recalling() && !piece.blob_id().plain && piece.missing() > 0 &&
+  return !piece.closed() && !piece.recalling() && piece.blob_id().form == bundle::Form{} && piece.missing() > 0 &&
          (track == tracks_.end() || !track->second.arriving);
 }
 

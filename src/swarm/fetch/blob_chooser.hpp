@@ -45,6 +45,7 @@ class BlobChooser {
   // How many segments that it lacks, up to the end of the window, are held inside the site.
   std::uint32_t backlog_inside(bool gateway);
 
+  [[nodiscard]] const Parents& parents() const { return view_.parents; }
   [[nodiscard]] const assemble::Assembly& assembly() const { return view_.assembly; }
   [[nodiscard]] wire::Stage stage() const { return view_.stage; }
 

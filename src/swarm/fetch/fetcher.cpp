@@ -49,6 +49,7 @@ void Fetcher::on_report(Time now, link::ConnectionId connection, const wire::Rep
     parent.neighbour->path().compare(now, others);
   }
   parent.promised_rate = report.child_rate;
+  parent.gets_narrow = report.gets_narrow;
   if (report.reading) parent.reading_at = now;
   parent.busy_until = report.busy ? now + 1s + 2 * parent.path().rtt() : kLongAgo;
 }
@@ -160,6 +161,7 @@ bool Fetcher::is_eager(const assemble::Piece& piece) const {
 
 void Fetcher::fill(Time now, link::ConnectionId connection, wire::Report& report) {
   Parent& parent = parents_.at(connection);
+  report.gets_narrow = assembler_.narrow();
   if (!parent.active()) return;
   report.relayed = std::ranges::any_of(parents_, [&](const Parent& other) {
     const Offer* offer = other.active() ? other.offers.find(other.requests.front().version) : nullptr;

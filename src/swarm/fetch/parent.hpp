@@ -49,6 +49,7 @@ struct Parent {
   Time busy_until = kLongAgo;  // it takes no more children
   Time reading_at = kLongAgo;  // it last said that this peer's requests wait for its disk
   double promised_rate = 3e5;  // what it last said that one more child would get
+  bool gets_narrow = false;    // as in its report
 
   std::vector<OpenRequest> requests;  // by rising id. Requests makes and ends them
   std::vector<Route> ended;           // the latest few
@@ -89,6 +90,16 @@ struct Parent {
 };
 
 using Parents = wire::PerNeighbour<Parent>;
+
+// Whether its segments should come in narrow symbols. Until its path is known, that is taken to be like most on its
+// side.
+inline bool is_narrow(const Parent& parent, const Parents& parents) {
+  const auto count = [&](bool narrow) {
+    return std::ranges::count_if(
+        parents, [&](const Parent& one) { return one.near == parent.near && one.remote().narrow == narrow; });
+  };
+  return parent.remote().narrow ? *parent.remote().narrow : count(true) > count(false);
+}
 
 inline bool any_has_index(const Parents& parents, const bundle::VersionId& version) {
   return std::ranges::any_of(parents, [&](const Parent& parent) {

@@ -263,7 +263,9 @@ std::optional<Pick> Planner::pick(Time now, BlobChooser& chooser, Parent& parent
     case Work::unfinished:
       if (!assembler_.recodes() || offer.marks[wire::Mark::started].count() == 0) return std::nullopt;
       if (!reputation_.takes_recoded(now, parent.remote().id)) return std::nullopt;
-      return chooser.unfinished(parent, offer, room_.for_unfinished);
+      // It can recode a segment only in the symbols in which it gets it.
+      return chooser.unfinished(parent, offer,
+                                room_.for_unfinished && parent.gets_narrow == is_narrow(parent, chooser.parents()));
     case Work::straggler:
       return chooser.straggler(parent, offer);
   }
@@ -288,7 +290,8 @@ bool Planner::give(Round& round, Parent& parent, Work work) {
     auto chosen = pick(round.now, chooser, parent, *offer, work);
     if (!chosen) continue;
     if (!chosen->piece) {
-      chosen->piece = assembler_.open_segment(round.now, chooser.assembly().slot, chosen->segment, offer->only_plain);
+      chosen->piece = assembler_.open_segment(round.now, chooser.assembly().slot, chosen->segment,
+                                              {offer->only_plain, is_narrow(parent, round.parents)});
       room_ = assembler_.room();
       if (chosen->piece->recalling()) continue;
     }

@@ -123,7 +123,7 @@ wire::Request statement_of(const Parent& parent, const OpenRequest& request, boo
                        .page = piece.blob_id().page,
                        .mode = parent.serves_whole(request) ? Mode::whole : request.mode,
                        .eager = eager,
-                       .plain = piece.blob_id().plain};
+                       .form = piece.blob_id().form};
   const bool scouts = parent.scout == request.id;
   if (decoder.rank() == 0 && piece.senders() == 1 && !scouts && stated.mode != Mode::probe) return stated;
 

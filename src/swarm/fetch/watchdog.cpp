@@ -17,7 +17,7 @@ void Watchdog::on_refusal(Time now, Parent& parent, const wire::RefuseNote& refu
   const Piece& piece = *request->piece;
   if (refusal.reason == wire::RefuseNote::Reason::busy) {
     parent.reliability.rest_until(now + parent.path().rtt() + from_seconds(0.5 * random_.uniform()));
-  } else if (refusal.reason == wire::RefuseNote::Reason::only_plain && piece.segment() && !piece.blob_id().plain) {
+  } else if (refusal.reason == wire::RefuseNote::Reason::only_plain && piece.segment() && !piece.blob_id().form.plain) {
     on_only_plain(now, parent, *request, all);
   } else if (request->mode == Mode::probe) {
     requests_.avoid(*request, parent, now + 5min);

@@ -10,7 +10,7 @@ constexpr std::size_t kChildReadsMax = 32;  // however fast it changes its reque
 std::optional<bundle::BlobRef> blob_of(const assemble::Assembly& assembly, const wire::Request& request) {
   if (request.page) return assembly.fits_page(*request.page) ? request.page : std::nullopt;
   if (!assembly.blobs || !request.segment || *request.segment >= assembly.blobs->size()) return std::nullopt;
-  return assembly.blob_of(*request.segment, request.plain);
+  return assembly.blob_of(*request.segment, request.form.plain);
 }
 
 }  // namespace
@@ -20,7 +20,7 @@ std::optional<Upload> BlobSource::upload_for(wire::Request request) const {
   const auto blob = assembly == nullptr ? std::nullopt : blob_of(*assembly, request);
   if (!blob) return std::nullopt;
   Upload upload{.request = request, .version = assembly->head.id(), .blob = *blob};
-  upload.layout = code::Layout::of(assembly->head->geometry, blob->bytes);
+  upload.layout = request.form.layout(assembly->head->geometry, *blob);
   upload.in_flight.resize(upload.layout->groups());
   return upload.restate(std::move(request)) ? std::optional(std::move(upload)) : std::nullopt;
 }
@@ -63,7 +63,7 @@ const code::Decoder* BlobSource::unfinished(const Upload& upload) const {
   const std::uint32_t segment = *upload.request.segment;
   if (assembly.segments[segment] != SegmentState::started) return nullptr;
   const assemble::Piece& piece = *assembly.pieces.at(segment);
-  return piece.blob_id().plain == upload.request.plain ? &piece.decoder() : nullptr;
+  return piece.blob_id().form == upload.request.form ? &piece.decoder() : nullptr;
 }
 
 }  // namespace kestrel::serve

@@ -81,8 +81,8 @@ std::size_t hash_bytes_of(const Request& request) {
 void write_request(Writer& out, const Request& request, int previous_id) {
   out.u8(static_cast<std::uint8_t>(request.mode) | bit(request.eager, 2) | bit(request.segment.has_value(), 3) |
          bit(request.page.has_value(), 4) | bit(!request.need.empty(), 5) | bit(!request.ranks.empty(), 6) |
-         bit(request.plain, 7));
-  out.varint(request.id - previous_id - 1);
+         bit(request.form.plain, 7));
+  out.varint((request.id - previous_id - 1) << 1 | bit(request.form.narrow, 0));
   out.varint(request.slot);
   if (request.segment) out.varint(*request.segment);
   if (request.page) {
@@ -96,11 +96,11 @@ void write_request(Writer& out, const Request& request, int previous_id) {
 Request read_request(Reader& in, int previous_id) {
   Request request;
   const std::uint8_t flags = in.u8();
-  const std::uint32_t id = previous_id + 1 + in.varint32(UINT16_MAX);
+  const std::uint32_t gap = in.varint32(2 * UINT16_MAX + 1), id = previous_id + 1 + gap / 2;
   if ((flags & 3) == 3 || id > UINT16_MAX || !(has(flags, 3) || has(flags, 4))) in.fail();
   request.mode = static_cast<Request::Mode>(flags & 3);
   request.eager = has(flags, 2);
-  request.plain = has(flags, 7);
+  request.form = {.plain = has(flags, 7), .narrow = gap % 2 == 1};
   request.id = static_cast<RequestId>(id);
   request.slot = in.varint32();
   if (has(flags, 3)) request.segment = in.varint32();
@@ -230,7 +230,7 @@ Bytes Report::encode(std::size_t bytes_max) const {
   Bytes message;
   message.reserve(128);
   Writer out(message);
-  out.u8(link::first_byte(link::Channel::report, bit(weak, 0)));
+  out.u8(link::first_byte(link::Channel::report, bit(weak, 0) | bit(gets_narrow, 1)));
   out.u8(bit(echo.has_value(), 0) | bit(busy, 1) | bit(wants_news, 2) | bit(!notes.empty(), 3) |
          bit(feedback.has_value(), 4) | bit(reading, 6) | bit(relayed, 7));
   out.fixed(serial);
@@ -262,7 +262,9 @@ Bytes Report::encode(std::size_t bytes_max) const {
 std::optional<Report> Report::parse(ByteView message) {
   Reader in(message);
   Report report;
-  report.weak = has(in.u8(), 0);
+  const std::uint8_t kind = in.u8();
+  report.weak = has(kind, 0);
+  report.gets_narrow = has(kind, 1);
   const std::uint8_t flags = in.u8();
   report.busy = has(flags, 1);
   report.wants_news = has(flags, 2);

@@ -50,7 +50,7 @@ struct Request {
   bool eager = false;  // time matters more than waste: send enough to finish in one round
   GroupCounts need;    // empty: the whole blob
   GroupCounts ranks;   // empty: all zero
-  bool plain = false;  // it wants a packed segment's plain bytes, which are another blob
+  bundle::Form form;
 };
 
 // How far a peer has got with a version's index.
@@ -132,7 +132,8 @@ std::optional<std::vector<Note>> parse_notes(ByteView bytes);
 // A peer's whole present state towards one neighbour. Any report may be lost, and a later one replaces it.
 struct Report {
   static constexpr std::size_t kRequestsMax = 128;
-  bool weak = false;  // it has lately had little processor time to spare
+  bool weak = false;         // it has lately had little processor time to spare
+  bool gets_narrow = false;  // its latest segment comes in narrow symbols
   std::uint16_t serial = 0;
   rate::Stamp stamp = 0;
   std::optional<rate::Stamp> echo;

@@ -1,0 +1,59 @@
+// Paths that silently drop full-size packets get narrow symbols, and lose next to nothing by it.
+#include "tests/sim/fleets.hpp"
+
+namespace kestrel::sim {
+namespace {
+
+EventSpec narrowing(double at_s, std::uint32_t host, double mtu) {
+  return {.at_s = at_s, .action = Action::set, .hosts = {host}, .to = {{&LinkSpec::mtu, mtu}}};
+}
+
+// In slices, each symbol would take 2.04 times its length at this loss.
+TEST(NarrowPath, CostsNoMoreBytesAtHeavyLossWheneverItNarrows) {
+  for (std::uint64_t seed = 1; seed <= 6; ++seed) {
+    Scenario scenario = flat_fleet(1, 1, 20, 40);
+    scenario.seed = seed;
+    scenario.events = {narrowing(seed % 2 == 0 ? 0 : 8, 1, 1200)};
+    const Json result = run_to_end(scenario);
+    EXPECT_LT(result["source_copies_out"], 1.7) << seed;
+    EXPECT_LT(result["last_over_bound"], 1.3) << seed;
+  }
+}
+
+TEST(NarrowPath, PeersBehindSuchPathsStillRecode) {
+  Scenario scenario = flat_fleet(1, 8, 20, 12);
+  for (HostSpec& host : scenario.hosts) host.link.mtu = 1280;
+  EXPECT_GT(run_to_end(scenario)["recoded_share"], 0.15);
+}
+
+TEST(NarrowPath, SavedPacketsOfEitherSizeCountAfterThePathHasChanged) {
+  for (const auto& [before, after] : {std::pair{1500, 1200}, {1200, 1500}}) {
+    Scenario scenario = flat_fleet(1, 1, 0.25, 0.5);
+    scenario.bundle.segment_groups = 20;
+    scenario.hosts[1].link.mtu = before;
+    Trial trial(scenario);
+    trial.begin();
+    const auto status = [&] { return trial.fleet.host(1).status().bundles.at(0); };
+    while (trial.fleet.host(1).status().bundles.empty() || status().saved_bytes < 250'000) trial.fleet.run_for(1s);
+    ASSERT_EQ(status().decoded_bytes, 0);
+    trial.fleet.apply({.action = Action::power, .for_s = 1, .hosts = {1}});
+    trial.fleet.apply(narrowing(0, 1, after));
+    trial.fleet.run_for(2s);
+    expect_settles(trial);
+    EXPECT_LE(status().packets.innovative, 250'000 / (before == 1200 ? code::kNarrowSymbolBytes : 1376) + 1) << before;
+  }
+}
+
+TEST(NarrowPath, ACampBehindOneStillTakesOneCopyAndCastsIt) {
+  Scenario scenario = flat_fleet(1, 12, 100, 48, 10);
+  scenario.multicast = Multicast::site;
+  scenario.sites = {
+      {}, {.name = "camp", .link = {.up_mbit = 10, .down_mbit = 10, .delay_ms = 50, .mtu = 1280, .medium_mbit = 30}}};
+  for (HostSpec& host : scenario.hosts) host.link.delay_ms = 2, host.site = host.role == Role::peer ? 1 : 0;
+  const Json result = run_to_end(scenario);
+  EXPECT_LT(result["site_copies_max"], 1.5);
+  EXPECT_LT(result["last_over_bound"], 1.5);
+}
+
+}  // namespace
+}  // namespace kestrel::sim
