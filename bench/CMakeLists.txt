@@ -1,4 +1,5 @@
 add_subdirectory(census)
+add_subdirectory(children)
 add_subdirectory(codec)
 add_subdirectory(fleet)
 add_subdirectory(layouts)
