@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <numeric>
+
 #include <deque>
 
 #include "tests/assemble/workbench.hpp"
@@ -136,6 +138,41 @@ TEST_F(Uploading, ReadsTheNextSegmentBeforeItIsDue) {
   EXPECT_EQ(submitted<store::ReadSegment>().size(), 2);
 }
 
+class UploadingMuch : public testing::Test, protected assemble::testing::Workbench, Outputs {
+ protected:
+  static constexpr std::uint32_t kSegments = 800, kBytes = 1'000'000;
+  UploadingMuch() : Workbench(kSegments, kBytes) {}
+  void submit(store::Request request) override { Workbench::submit(std::move(request)); }
+
+  link::UpCap up_cap;
+  Uploader uploader{{}, up_cap, catalogue, assembler, random, *this};
+};
+
+TEST_F(UploadingMuch, ChildrenThatNeedLittleOfManySegmentsShareOneBudgetOfMemory) {
+  store::Held all{version.head.id(), std::vector<std::uint32_t>(kSegments)};
+  std::iota(all.segments.begin(), all.segments.end(), 0);
+  assembler.on_held(slot, all);
+  uploader.open(slot, version.head);
+  wire::GroupCounts little(code::Layout::of(version.head->geometry, kBytes)->groups());
+  little[0] = 1;
+  std::deque<wire::testing::StubNeighbour> children;
+  std::uint32_t segment = 0;
+  for (std::uint8_t number = 1; number <= 8; ++number) {
+    uploader.add(children.emplace_back(number).neighbour);
+    wire::Report report{.feedback = rate::Feedback{.grant = 1e6, .loss = {0, 1}}};
+    for (wire::RequestId id = 0; id < 100; ++id)
+      report.requests.push_back({.id = id, .segment = segment++, .need = little});
+    ASSERT_EQ(uploader.on_report(now, children.back().id, report), 0);
+  }
+  for (std::size_t answered = 0; uploader.poll(now += 1ms), answered < submitted<store::ReadSegment>().size();
+       ++answered) {
+    const store::ReadSegment read = submitted<store::ReadSegment>().at(answered);
+    uploader.on_read(now, {read.version, read.blob, std::make_shared<const Bytes>(kBytes)});
+  }
+  EXPECT_LT(submitted<store::ReadSegment>().size() * kBytes, 1.5 * assembler.spare_bytes());
+  for (const auto& each : children) EXPECT_FALSE(each.sent.empty());
+}
+
 TEST_F(Uploading, SendsNothingToAChildThatHasFallenSilent) {
   request({{.id = 0, .segment = 0}});
   now += 3s;
@@ -200,7 +237,8 @@ class ThinUplink : public testing::Test {
  protected:
   // It has a place, and would take the whole uplink.
   Child& add_child(double need, bool first_copy = false) {
-    Child& child = children.emplace_back(Child{.relayed = true, .need = need, .uplink = 1e6, .admitted_at = now});
+    Child& child = children.emplace_back(
+        Child{.neighbour = stub.neighbour, .relayed = true, .need = need, .uplink = 1e6, .admitted_at = now});
     rate::Path path(50ms);
     admission.outlet(false).on_feedback(now, children.size(), child.outflow, path, {.grant = 1e5});
     child.uploads.push_back({.first_copy = first_copy, .need_total = 500});
@@ -210,6 +248,7 @@ class ThinUplink : public testing::Test {
   }
 
   const Time now{1h};
+  wire::testing::StubNeighbour stub{1};
   Admission admission{{.up = 1e5}};
   Admission::Load load;
   std::deque<Child> children;

@@ -6,6 +6,7 @@
 #include "bundle/names.hpp"
 #include "bundle/packing.hpp"
 #include "bundle/stream.hpp"
+#include "core/base/recycling.hpp"
 #include "core/disk/files.hpp"
 #include "store/records/shelf_files.hpp"
 #include "store/records/snapshot.hpp"
@@ -93,16 +94,16 @@ bool Server::is_out_of_reach(const Doubt& doubt) {
 
 SharedBytes Server::read(Location& location, std::uint32_t segment) {
   const bundle::Segment& wanted = location.index->segments[segment];
-  auto plain = std::make_shared<Bytes>(wanted.plain.bytes);
   for (const std::string* top : {&location.origin, &location.top}) {
     std::shared_lock gate(location.gate);
     if (top->empty()) continue;
+    const auto plain = std::make_shared<Bytes>(recycled(wanted.plain.bytes));  // a read that hangs keeps it
     const auto fill = [index = location.index, from = *top, offset = wanted.offset, plain](disk::FileSystem& disk) {
       return bundle::read_stream(disk, from, index->tree, offset, *plain).has_value();
     };
     const bool filled = guarded(location.guard, disk_, *top, fill).value_or(false);
     gate.unlock();
-    if (filled && location.recogniser.matches(segment, wanted.plain, *plain)) return plain;
+    if (filled && location.recogniser.matches(segment, wanted.plain, *plain)) return share(std::move(*plain));
   }
   const std::shared_lock gate(location.gate);
   if (location.snapshot.empty()) return nullptr;

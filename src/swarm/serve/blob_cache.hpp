@@ -14,8 +14,10 @@ class BlobCache {
  public:
   void put(Time now, const bundle::BlobRef& blob, const SharedBytes& bytes);
   [[nodiscard]] SharedBytes get(const bundle::BlobRef& blob) const;
+  // What the latest ones may take, above a small least amount.
+  void set_room(std::uint64_t bytes) { room_ = bytes; }
   // Lets go of what is old. Returns when to call again.
-  Time trim(Time now) { return std::min(plain_.trim(now), packed_.trim(now)); }
+  Time trim(Time now);
 
  private:
   struct Recent {
@@ -24,16 +26,16 @@ class BlobCache {
     SharedBytes bytes;
   };
   struct Shelf {
-    std::size_t bytes_max;
     Duration keep_for;
     std::deque<Recent> recent;
     std::size_t bytes = 0;
 
-    Time trim(Time now);
+    Time trim(Time now, std::uint64_t bytes_max);
   };
 
   std::map<bundle::BlobRef, std::weak_ptr<const Bytes>> all_;
-  Shelf plain_{12 << 20, 5s}, packed_{64 << 20, 1min};
+  Shelf plain_{5s}, packed_{1min};
+  std::uint64_t room_ = 0;
   std::size_t sweep_at_size_ = 64;
 };
 

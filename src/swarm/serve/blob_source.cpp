@@ -25,15 +25,16 @@ std::optional<Upload> BlobSource::upload_for(wire::Request request) const {
   return upload.restate(std::move(request)) ? std::optional(std::move(upload)) : std::nullopt;
 }
 
-bool BlobSource::supply(Child& child, Upload& upload, bool due_soon) {
+bool BlobSource::supply(Child& child, Upload& upload, Effort effort) {
   if (upload.bytes || upload.reading) return true;
   const wire::Request& request = upload.request;
   if (!request.page && assembler_.at(request.slot).segments[*request.segment] != SegmentState::held)
     return can_recode(upload);
+  if (effort == Effort::none) return true;
   upload.bytes = cache_.get(upload.blob);
   if (request.page && request.mode == Mode::follow && catalogue_.versions().at(request.slot).stage == wire::Stage::head)
     return true;  // it is on its way
-  if (upload.bytes || !due_soon || child.reads.size() >= kChildReadsMax) return true;
+  if (upload.bytes || effort != Effort::disk || child.reads.size() >= kChildReadsMax) return true;
   // It came as its other blob, and cannot be read until it has been written.
   if (request.segment && !request.page && assembler_.is_unwritten(upload.version, *request.segment)) return true;
   upload.reading = true;

@@ -17,14 +17,16 @@ class Outputs {
 
 class BlobSource {
  public:
+  enum class Effort : std::uint8_t { none, cache, disk };
+
   BlobSource(const catalogue::Catalogue& catalogue, const assemble::Assembler& assembler, Outputs& outputs)
       : catalogue_(catalogue), assembler_(assembler), outputs_(outputs) {}
 
   // Nothing if the request names no blob of a version here, or does not fit it.
   [[nodiscard]] std::optional<Upload> upload_for(wire::Request request) const;
-  // Gives the upload its blob from the cache or, if `due_soon`, has the store read it.
+  // Gives the upload its blob, as far as `effort` allows.
   // Returns false if it cannot be served at all.
-  bool supply(Child& child, Upload& upload, bool due_soon);
+  bool supply(Child& child, Upload& upload, Effort effort);
   // This peer's decoder, if the upload is to be served by recoding. Otherwise null.
   [[nodiscard]] const code::Decoder* unfinished(const Upload& upload) const;
 

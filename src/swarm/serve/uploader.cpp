@@ -7,6 +7,7 @@
 namespace kestrel::serve {
 namespace {
 
+using Effort = BlobSource::Effort;
 using Reason = wire::RefuseNote::Reason;
 
 constexpr Duration kAbandonAfter = 5s, kHungAfter = 5s;
@@ -14,9 +15,11 @@ constexpr Duration kAsksAgainWithin = 4s, kLongWait = 20s;  // of a child that i
 constexpr Duration kExplainEvery = 100ms;                   // a quarter of the least patience of a child
 constexpr std::size_t kInFlightMax = 30'000;                // under half of the sequence numbers
 constexpr double kReadAheadSeconds = 0.3, kReadAheadBytesMax = 8e6;
-constexpr std::uint64_t kChildBlobBytesMax = 40 << 20;  // however little it needs of each blob
-constexpr int kRoundsMax = 4;                           // in one poll, so that input is read between them
-constexpr double kThriftRateMin = 6e6;                  // in all. Under it, mixing is a small part of the work
+// Blobs are held until their losses are made good, so a hub needs more than a laptop's budget: this much of its rate.
+constexpr double kHeldSeconds = 0.5;
+constexpr int kChildBlobsMin = 2;       // one to send, and one that awaits its child's report
+constexpr int kRoundsMax = 4;           // in one poll, so that input is read between them
+constexpr double kThriftRateMin = 6e6;  // in all. Under it, mixing is a small part of the work
 // A child that has taken less than its part may catch up by so much. The others would take a longer wait for a stall.
 constexpr double kOwedSeconds = 0.03, kOwedPacketsMax = 32;
 
@@ -105,7 +108,7 @@ void Uploader::take_request(Time now, Child& child, wire::Request request) {
   const wire::RequestId id = request.id;
   const bool has_room = child.uploads.size() < wire::Report::kRequestsMax;
   auto upload = has_room ? source_.upload_for(std::move(request)) : std::nullopt;
-  if (!upload || !source_.supply(child, *upload, false)) return refuse(child, id, Reason::lacking);
+  if (!upload || !source_.supply(child, *upload, Effort::none)) return refuse(child, id, Reason::lacking);
   const assemble::Assembly& assembly = assembler_.at(upload->request.slot);
   if (assembly.segments.hidden()) return refuse(child, id, Reason::busy);
   // The top page is small, and nobody can do anything without it.
@@ -204,11 +207,37 @@ void Uploader::take_stock(Time now) {
     return false;
   });
   serving_ = !turns_.empty();
+  held_bytes_ = count_held_bytes();
   admission_.outlet(true).share_with(std::ranges::count_if(children_, &Child::near));
   admission_.update(now, loads);
   for (const bool near : {false, true}) {
     if (admission_.is_scarce(near)) refuse_second_copies(near);
   }
+}
+
+std::uint64_t Uploader::blob_budget() const {
+  return std::max(assembler_.spare_bytes(), static_cast<std::uint64_t>(kHeldSeconds * through()));
+}
+
+std::uint64_t Uploader::count_held_bytes() const {
+  std::vector<std::pair<const Bytes*, std::uint32_t>> shared;
+  std::uint64_t bytes = 0;
+  for_each_served([&](const Child& child) {
+    for (const Upload& upload : child.uploads) {
+      if (upload.bytes) shared.emplace_back(upload.bytes.get(), upload.blob.bytes);
+      if (upload.reading) bytes += upload.blob.bytes;
+    }
+  });
+  std::ranges::sort(shared);
+  shared.erase(std::unique(shared.begin(), shared.end()), shared.end());
+  for (const auto& [blob, size] : shared) bytes += size;
+  return bytes;
+}
+
+Time Uploader::trim_cache(Time now) {
+  const std::uint64_t spare = assembler_.spare_bytes();
+  source_.cache().set_room(spare - std::min(spare, held_bytes_));
+  return source_.cache().trim(now);
 }
 
 void Uploader::on_read(Time now, const store::BlobRead& read) {
@@ -285,8 +314,15 @@ int Uploader::work_through(Child& child, int packets_max) {
   int sent = 0;
   double bytes_ahead = 0;        // still to send, of the blobs so far
   std::uint64_t blob_bytes = 0;  // their whole size
+  int blobs = 0;
+  const std::uint64_t budget = blob_budget();
   std::erase_if(child.uploads, [&](Upload& upload) {
-    if (!source_.supply(child, upload, bytes_ahead < read_ahead && blob_bytes < kChildBlobBytesMax)) {
+    const bool fits = held_bytes_ < budget || blobs < kChildBlobsMin || blob_bytes < budget / turns_.size() / 2;
+    const bool had_blob = upload.bytes || upload.reading;
+    if (!source_.supply(child, upload,
+                        !fits                      ? Effort::none
+                        : bytes_ahead < read_ahead ? Effort::disk
+                                                   : Effort::cache)) {
       refuse(child, upload.request.id, Reason::lacking);
       return true;
     }
@@ -296,7 +332,9 @@ int Uploader::work_through(Child& child, int packets_max) {
       sent += packets;
     }
     if (upload.bytes || upload.reading) {
+      ++blobs;
       blob_bytes += upload.blob.bytes;
+      if (!had_blob) held_bytes_ += upload.blob.bytes;
       bytes_ahead += std::max(0.0, 1.0 * upload.need_total - upload.in_flight_total) * rate::kPacketBytes;
     }
     return false;

@@ -41,7 +41,7 @@ class Uploader {
 
   // Each returns when to call it again.
   Time poll(Time now);
-  Time trim_cache(Time now) { return source_.cache().trim(now); }
+  Time trim_cache(Time now);
 
   // The latest data packet to that neighbour.
   [[nodiscard]] Time sent_at(link::ConnectionId connection) const { return children_.at(connection).sent_at; }
@@ -78,6 +78,8 @@ class Uploader {
   void explain_slow_disk(Time now, Child& child) const;
   // Drops the children that want nothing more, and tells Admission of the rest.
   void take_stock(Time now);
+  [[nodiscard]] std::uint64_t blob_budget() const;
+  [[nodiscard]] std::uint64_t count_held_bytes() const;
   void serve_round(Time now);
   // Sends one batch if it may. Returns when it could next send.
   Time serve(Time now, Child& child);
@@ -95,6 +97,7 @@ class Uploader {
   site::Sides<double> turn_;               // the highest that has been served
   bool serving_ = false;                   // from the first upload until take_stock finds none
   bool any_awaits_holdings_ = false;       // a child is drained, and has an upload with no blob
+  std::uint64_t held_bytes_ = 0;           // of the blobs that uploads have or await. Too high between two take_stocks
   Time next_send_ = kNever;
   bool weak_ = false;
 };
