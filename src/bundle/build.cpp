@@ -26,7 +26,8 @@ tl::unexpected<Error> changed(const std::string& path) {
                  shown(path));
 }
 
-Described describe(const Tree& tree, std::uint64_t offset, ByteView plain, const BuildOptions& options) {
+Described describe(const Tree& tree, std::uint32_t number, std::uint64_t offset, ByteView plain,
+                   const BuildOptions& options) {
   Described described{{.offset = offset, .plain = BlobRef::of(plain)}};
   auto& [segment, chunk_list, slice_hashes] = described;
   segment.blob = segment.plain;
@@ -42,6 +43,7 @@ Described describe(const Tree& tree, std::uint64_t offset, ByteView plain, const
     const Bytes frames = options.compress ? frame_chunks(plain, segment.seams) : Bytes{};
     const bool packed = options.compress && frames.size() < plain.size() - plain.size() / kSavingMin;
     if (packed) segment.blob = BlobRef::of(frames);
+    if (packed && options.copy_packed) options.copy_packed(number, frames);
     chunk_list = make_chunk_list(segment, plain, packed ? frames : plain);
   }
   segment.chunk_list = BlobRef::short_of(chunk_list);
@@ -97,7 +99,7 @@ class Cutter {
     if (zeros_.empty()) {
       zeros_.resize(deciding_);
       zeros_.resize(cut_segments(zeros_, index_.segment_target, false).front().size());
-      hole_ = describe(index_.tree, end_, zeros_, options_);
+      hole_ = describe(index_.tree, next(), end_, zeros_, options_);
     }
     if (read_bytes_ < kBatchBytes) first_.push_back(next());
     add(hole_);
@@ -121,7 +123,7 @@ class Cutter {
                                                    index_.segment_target, to_end, options_.parallel);
     std::vector<Described> all(cut.size());
     KESTREL_TRY(for_each(options_.parallel, cut.size(), [&](std::size_t i) {
-      all[i] = describe(index_.tree, end_ + (cut[i].data() - batch.data()), cut[i], options_);
+      all[i] = describe(index_.tree, next() + i, end_ + (cut[i].data() - batch.data()), cut[i], options_);
       if (options_.copy) options_.copy(all[i].segment, cut[i]);
       return Status{};
     }));
