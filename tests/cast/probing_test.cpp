@@ -40,6 +40,14 @@ TEST(Verdict, CastsOnASwitchedLanOnlyForALargeAndProvenGain) {
   EXPECT_EQ(with(1e6, 5s), Obstacle::none);
 }
 
+TEST(Verdict, IsUnsureWhileItRestsOnATrainAlone) {
+  Finding found{.members = 10, .tested = 400ms, .unicast = 3e5, .cast = 6e5, .direct = 8e6};
+  EXPECT_EQ(judge(Scope::lan, found, found.cast), Obstacle::slower);
+  EXPECT_TRUE(may_yet_pay(Scope::lan, found));
+  found.unicast = 7e5;
+  EXPECT_FALSE(may_yet_pay(Scope::lan, found));
+}
+
 TEST(CallCipher, OpensOnlyItsOwnFleetsCallsAndEachOnlyOnce) {
   const link::EndpointConfig config;
   const auto suite = config.cryptography.suite(config);

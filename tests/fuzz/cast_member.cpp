@@ -111,8 +111,8 @@ class Play final : public cast::Outputs {
     cast::Report report{.in_turn = flags % 2 == 0, .end = in.u8(), .echo = in.u8()};
     report.hearing = {amount(), in.u8() / 255.0, 1 + amount()};
     report.lack = static_cast<std::uint32_t>(amount());
-    report.stretch = {in.u8(),        in.u8(),        amount() / 1e3, amount() / 1e3,
-                      amount() / 1e3, amount() / 1e3, amount() / 1e3, amount()};
+    report.stretch = {in.u8(), in.u8(), amount() / 1e3, amount() / 1e3, amount() / 1e3, amount() / 1e3, amount()};
+    report.direct = {in.u8(), amount() / 1e3};
     report.runs.push_back({in.u8() % 8U, in.u8() % 8U});
     report.needs.push_back({{in.u8() % 8U}, wire::GroupCounts(flags / 64, in.u8() % 8), flags % 4 < 2});
     return report;

@@ -37,14 +37,31 @@ TEST(Cast, CarriesRealBytesUnderRealKeys) {
   EXPECT_LT(result["source_copies_out"], 2.2);
 }
 
-TEST(Cast, UnderBeaconsFillsTheirBufferAndUsesTheRestOfTheAir) {
-  Scenario scenario = one_channel(16, 24, 20);
+constexpr double kDozingMegabytes = 24;
+
+Scenario dozing_crowd(std::uint32_t laptops) {
+  Scenario scenario = one_channel(laptops, kDozingMegabytes, 20);
   scenario.sites[0].link = {.medium_mbit = 60, .multicast_mbit = 24, .dtim_ms = 205, .access_point = true};
   scenario.hosts[0].link.wired = true;
-  const double by_beacons_alone_s = 24e6 / 1376 / 0.8 / 128 * 0.205;
+  return scenario;
+}
+
+double by_beacons_alone_s(const Scenario& scenario) {
+  return kDozingMegabytes * 1e6 / scenario.bundle.geometry.symbol_bytes / 0.8 / 128 * 0.205;
+}
+
+TEST(Cast, UnderBeaconsFillsTheirBufferAndUsesTheRestOfTheAir) {
+  const Scenario scenario = dozing_crowd(16);
   const Json result = run_to_end(scenario);
-  EXPECT_LT(result["last_s"], 0.9 * by_beacons_alone_s);
+  EXPECT_LT(result["last_s"], 0.9 * by_beacons_alone_s(scenario));
   EXPECT_LT(result["dropped_percent"], 3);
+}
+
+TEST(Cast, UnderBeaconsGivesTheSpareAirToThoseWhoLackMost) {
+  Scenario scenario = dozing_crowd(32);
+  scenario.hosts[1].start_s = scenario.hosts[2].start_s = 15;
+  scenario.hosts[3].link.loss_percent = scenario.hosts[4].link.loss_percent = 45;
+  EXPECT_LT(last_s(scenario), 1.09 * by_beacons_alone_s(scenario));
 }
 
 TEST(Cast, TellsAStrangerOnTheChannelNothing) {

@@ -6,6 +6,7 @@ namespace {
 constexpr std::size_t kCallersMax = 32;
 constexpr Duration kSpread = 20ms, kTrainEndsAfter = 5ms, kForgetAfter = 2s;
 constexpr Duration kSpacingMin = 1us, kBeaconMin = 40ms;
+constexpr Duration kBunchGapMax = 3ms, kBunchSilenceMin = 70ms;
 constexpr int kTimedMin = 3;
 
 }  // namespace
@@ -30,6 +31,14 @@ void TrainTimer::add(Time at, const TrainPacket& packet) {
   survival_ = 1.0 * timed_ / std::max(timed_, highest_ - lowest_);
 }
 
+void BunchTimer::add(Time at) {
+  const Duration gap = at - std::exchange(last_at_, at);
+  bunched_ = bunched_ || gap < kBunchGapMax;
+  if (gap < kBunchSilenceMin) return;
+  const Duration period = at - std::exchange(began_at_, at);
+  if (std::exchange(bunched_, false) && (period_ == 0s || period < period_)) period_ = period;
+}
+
 Answers::Caller* Answers::find(Time now, const Envelope& envelope) {
   const std::pair key(envelope.member, envelope.id);
   if (callers_.size() == kCallersMax && !callers_.contains(key)) return nullptr;
@@ -44,6 +53,7 @@ void Answers::on_call(Time now, const link::Address& from, const Envelope& envel
   if (caller == nullptr) return;
   if (caller->serial != 0 && call.serial > caller->serial + 1) caller->missed = call.serial - 1;
   caller->serial = call.serial;
+  if (call.asks() && scope_of(envelope.id) == Scope::lan) caller->calls.add(now);
   caller->address.reset();
   if (!call.asks() || CallCipher::lot_of(peer_.calls.own()) > call.limit) return;
   caller->address = {from.ip, call.port};
@@ -71,6 +81,8 @@ Time Answers::poll(Time now) {
       answer.cast = caller.cast.rate();
       answer.direct = caller.direct.rate();
       answer.survival = caller.cast.survival();
+      if (answer.dozing.beacon == 0 && answer.survival > 0)
+        answer.dozing = {to_seconds(caller.calls.period()), answer.cast / answer.survival};
       peer_.outputs.unicast(*caller.address, peer_.calls.seal(link::Kind::cast_answer, key.second, answer.encode()));
       caller.due = kNever;
     }

@@ -21,6 +21,19 @@ class TrainTimer {
   double rate_ = 0, survival_ = 0;
 };
 
+// Calls are sent apart, so bunches of them have waited for an access point's beacons.
+class BunchTimer {
+ public:
+  void add(Time at);
+  // The least time from one bunch to the next, or zero.
+  [[nodiscard]] Duration period() const { return period_; }
+
+ private:
+  Time began_at_ = kLongAgo, last_at_ = kLongAgo;
+  bool bunched_ = false;
+  Duration period_{};
+};
+
 class Answers {
  public:
   explicit Answers(const Peer& peer) : peer_(peer) {}
@@ -38,6 +51,7 @@ class Answers {
     std::uint8_t serial = 0, missed = 0;
     Answer answer;
     TrainTimer cast, direct;
+    BunchTimer calls;
   };
 
   // Null if there is no room.

@@ -43,6 +43,9 @@ std::optional<Report> Audience::receive(Time now, const link::Address& from, con
   member.end = report->end;
   member.lack = report->lack;
   member.behind = report->lack > lack_ + kBehindPackets;
+  // When the rest have finished, its loss must not pass for an overflow.
+  if (is_from_deaf(*report)) member.deaf_below = kDeafShare * (1 - loss_.share);
+  if (report->stretch && 1 - report->hearing.share < member.deaf_below) report->stretch->counts = {};
   if (report->in_turn || sample_.size() < kSampleMax) {
     std::erase(sample_, envelope.member);
     sample_.push_back(envelope.member);
@@ -53,14 +56,13 @@ std::optional<Report> Audience::receive(Time now, const link::Address& from, con
 
 void Audience::review(Time now, Counter counter, Duration patience, Duration short_patience) {
   std::erase_if(members_, [&](const auto& entry) { return now - entry.second.heard_at > patience; });
-  addresses_.clear();
+  size_ = 0;
   for (auto& [id, member] : members_) {
     const bool served =
         !member.behind && (1.0 * counter - member.end) * (1 - member.hearing.loss(loss_).share) >= member.lack;
     member.left = member.left || (served && now - member.heard_at > short_patience);
-    if (!member.left) addresses_.push_back(member.address);
+    size_ += member.left ? 0 : 1;
   }
-  size_ = addresses_.size();
   std::erase_if(sample_, [&](MemberId id) { return !members_.contains(id) || members_.at(id).left; });
   if (sample_.empty()) return;
   const auto median = [&](auto value_of) {

@@ -25,9 +25,9 @@ class Audience {
 
   [[nodiscard]] std::size_t size() const { return size_; }
   // The rest are as of the last review.
-  [[nodiscard]] const std::vector<link::Address>& addresses() const { return addresses_; }
   // That of the middling member.
   [[nodiscard]] const rate::Loss& loss() const { return loss_; }
+  [[nodiscard]] double lack() const { return lack_; }
   // Whether its sender hears so much less than the rest that it says nothing about the channel.
   [[nodiscard]] bool is_from_deaf(const Report& report) const;
   // Whether its sender lacks much more than the rest.
@@ -43,6 +43,7 @@ class Audience {
     link::Address address;
     bool left = false, behind = false;
     Hearing hearing;
+    double deaf_below = 0;  // a survival that has been far under the crowd's
     Counter end = 0;
     double lack = 0;  // as of that counter
   };
@@ -53,7 +54,6 @@ class Audience {
   std::size_t size_ = 0;
   // The latest to report in their turn. They are a fair sample, which those who hurry are not.
   std::deque<MemberId> sample_;
-  std::vector<link::Address> addresses_;
   rate::Loss presumed_, loss_;
   double reports_ = 0, missed_ = 0;  // the second lately, for each that arrived
   double lack_ = rate::kUnlimited;

@@ -3,25 +3,34 @@
 
 #include <deque>
 
+#include "net/rate/loss.hpp"
 #include "net/rate/path.hpp"
 
 namespace kestrel::cast {
 
+// The mean of the largest set of periods that are alike, and the size of that set.
+std::pair<Duration, std::size_t> commonest(const std::deque<Duration>& periods);
+
 class BeaconFinder {
  public:
-  // Takes each multicast packet's arrival, and the caster's stamp on it.
-  void add(Time now, rate::Stamp sent);
+  // Takes each multicast packet's arrival, with its counter and the caster's stamp. It is known to have taken `longer`
+  // than unicast does.
+  void add(Time now, std::uint32_t counter, rate::Stamp sent, Duration longer);
   // Zero if multicast does not wait.
   [[nodiscard]] Duration period() const;
   [[nodiscard]] Time beacon_at() const { return beacon_at_; }
+  // The bytes a second at which a beacon's packets follow each other, or zero.
+  [[nodiscard]] double link() const {
+    return period() > 0s && seconds_ > 0 ? packets_ * rate::kPacketBytes / seconds_ : 0;
+  }
   // Whether the latest beacon's packets are probably still filling the channel.
   [[nodiscard]] bool is_bursting(Time now) const { return period() > 0s && now < beacon_at_ + burst_; }
 
  private:
-  [[nodiscard]] Duration most_common() const;
-
   Time heard_at_ = kLongAgo, beacon_at_ = kLongAgo;
   rate::Stamp sent_ = 0;
+  std::uint32_t last_ = 0;            // the highest counter
+  double packets_ = 0, seconds_ = 0;  // outside silences, fading
   std::deque<Duration> periods_;
   Duration period_{}, burst_{};
 };

@@ -114,7 +114,11 @@ Time Bid::poll(Time now) {
 void Bid::end(Time now, Obstacle why) {
   if (!probe_ && !casting_) return;
   const bool has_verdict = why == Obstacle::slower || why == Obstacle::needless;
-  const Duration least = !has_verdict ? 0s : probe_ ? pause_after(probe_->finding(), probe_->cost(now)) : kSlowPatience;
+  // A train overrates unicast where that crosses an access point twice, which only time shows.
+  const bool is_sure = probe_ && !(why == Obstacle::slower && may_yet_pay(scope_, probe_->finding()));
+  const Duration least = !has_verdict ? 0s
+                         : is_sure    ? pause_after(probe_->finding(), probe_->cost(now))
+                                      : kSlowPatience;
   pause_ =
       why == Obstacle::none ? 0s : std::min(std::max({(has_verdict ? 4 : 2) * pause_, kPauseFirst, least}), kPauseMax);
   obstacle_ = why;
@@ -189,6 +193,7 @@ void Bid::begin_cast(Time now, const Finding& found, double promise) {
                                    .link = link_,
                                    .survival = survival,
                                    .direct = found.direct,
+                                   .dozing = {found.beacon, found.beacon_link},
                                    .round_trip = round_trip_,
                                    .fresh = found.fresh,
                                    .port = peer_.settings.port,

@@ -71,6 +71,8 @@ Bytes Answer::encode() const {
   out.u8(missed);
   for (const double rate : {rival, cast, direct}) write_rate(out, rate);
   out.u8(static_cast<std::uint8_t>(std::lround(std::min(survival, 1.0) * UINT8_MAX)));
+  out.fixed(static_cast<std::uint16_t>(from_seconds(dozing.beacon) / rate::kStampUnit));
+  write_rate(out, dozing.link);
   return message;
 }
 
@@ -85,7 +87,8 @@ std::optional<Answer> Answer::parse(ByteView message) {
                       .rival = read_rate(in),
                       .cast = read_rate(in),
                       .direct = read_rate(in),
-                      .survival = 1.0 * in.u8() / UINT8_MAX};
+                      .survival = 1.0 * in.u8() / UINT8_MAX,
+                      .dozing = {in.fixed<std::uint16_t>() * to_seconds(rate::kStampUnit), read_rate(in)}};
   return in.done() ? std::optional(answer) : std::nullopt;
 }
 

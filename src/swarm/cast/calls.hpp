@@ -67,6 +67,7 @@ struct Answer {
   double rival = 0;         // the strength of a cast that it hears already
   // The useful bytes a second of the latest trains, or zero, and the share of the group's that arrived.
   double cast = 0, direct = 0, survival = 0;
+  Dozing dozing{};  // by an earlier cast, or else by these calls and trains
 
   [[nodiscard]] Bytes encode() const;
   static std::optional<Answer> parse(ByteView message);

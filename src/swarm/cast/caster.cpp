@@ -11,7 +11,13 @@ constexpr double kReportPackets = 220, kStartingReportPackets = 60;
 constexpr Duration kReportGapMin = 10ms, kReportGapMax = 120ms, kRestMin = 25ms;
 // If every member hurries, there is a report for so many packets, and the first to tell of a loss speaks for the rest.
 constexpr double kSpreadPackets = 8, kEndingSpreadPackets = 2;
-constexpr double kDirectGainMin = 0.05;  // over multicast alone, for which it is worth filling the air
+constexpr double kDirectRoomMin = 0.5;                           // over the rate of the multicast
+constexpr double kShortGap = 0.3;                                // of the time from one beacon to the next
+constexpr double kLaneOpensSeconds = 6, kLaneClosesSeconds = 3;  // of first passes in hand
+// A lane that is so far behind gives up a blob which a multicast would bring to more members than a first pass's end
+// does.
+constexpr Duration kLaneBacklogMax = 2s;
+constexpr double kPriceMin = 5, kPriceRatio = 1.25;
 constexpr double kAirLossMin = 0.03;
 constexpr std::uint64_t kLossKnownAfter = 500;  // packets
 constexpr std::size_t kRoundTripsKept = 15;
@@ -27,7 +33,7 @@ Caster::Caster(Time now, const Settings& settings, const link::Suite& suite, con
       emitter_(suite, settings.invitation, settings.towards, assembler.coder(), outputs),
       stock_(assembler, settings.slot, outputs),
       audience_(suite, settings.invitation.key, settings.survival),
-      pace_(now, settings.link, settings.direct / settings.survival, settings.cap),
+      pace_(now, settings.link, settings.direct / settings.survival, settings.dozing, settings.cap),
       expected_(settings.members),
       round_trip_(settings.round_trip),
       began_at_(now),
@@ -35,24 +41,26 @@ Caster::Caster(Time now, const Settings& settings, const link::Suite& suite, con
       tick_due_(now),
       tick_gap_(kTickGapFirst) {
   review(now);
-  if (settings.fresh)
-    plan_.on_report(now, {}, {.runs = {{0, std::min(stock_.held().size(), kUnaskedSegments)}}}, false);
+  if (settings.fresh) plan_.presume(now, kUnaskedSegments);
 }
 
 bool Caster::on_report(Time now, const link::Address& from, const Envelope& envelope, ByteSpan datagram) {
   const auto heard = audience_.receive(now, from, envelope, datagram);
   if (!heard || heard->end > emitter_.counter()) return false;
   const Report& report = *heard;
-  if (report.leaving) return true;
+  if (report.leaving) return direct_.on_report(now, from, report, {}, pace_.beacon() + 1ms), true;
   round_trips_.push_back(to_seconds(rate::age_of(report.echo, now)));
   if (round_trips_.size() > kRoundTripsKept) round_trips_.pop_front();
   round_trip_ = from_seconds(quantile({round_trips_.begin(), round_trips_.end()}, 0.5));
   round_trip_min_ = std::min(round_trip_min_, round_trip_);
-  plan_.on_report(now, from, report, audience_.is_from_behind(report));
+  const bool behind = audience_.is_from_behind(report);
+  direct_.on_report(now, from, report,
+                    {plan_.on_report(now, from, report, behind), report.hearing.loss(audience_.loss()),
+                     behind ? report.lack - audience_.lack() : 0, round_trip_ + pace_.bursts().length() + kRestMin},
+                    pace_.beacon() + 1ms);
   if (!report.stretch || audience_.is_from_deaf(report)) return true;
   // Beyond a LAN, the way back has queues of its own.
   pace_.on_report(now, envelope.member, report, round_trip_, on_lan() ? round_trip_min_ : round_trip_, report_gap());
-  if (direct_.rate() > 0 && !idle_) direct_.on_queue(now, report.stretch->direct_queue, pace_.beacon() + 1ms);
   return true;
 }
 
@@ -72,7 +80,9 @@ double Caster::loss_gap() const {
 
 // ---- Running ----
 
-Duration Caster::packet_times(double count) const { return from_seconds(count * rate::kPacketBytes / pace_.rate()); }
+Duration Caster::packet_times(double count) const {
+  return from_seconds(count * rate::kPacketBytes / (pace_.rate() + direct_.rate()));
+}
 
 Duration Caster::report_gap() const {
   return std::clamp(packet_times(pace_.starting() ? kStartingReportPackets : kReportPackets), kReportGapMin,
@@ -97,23 +107,46 @@ Tick Caster::tick() const {
 
 void Caster::review(Time now) {
   reviewed_at_ = now;
-  ending_ = stock_.held().all() && plan_.running_out();
+  ending_ = stock_.held().all() && plan_.running_out() && direct_.backlog() < kLinger;
   const Tick state = tick();
   const Duration answer_time = 2 * round_trip_ + pace_.beacon() + state.spread + state.rest + kReviewEvery;
   if (now - began_at_ > kLinger + 2 * answer_time) expected_ = 0;
-  audience_.review(now, emitter_.counter(), 2s + 2 * round_trip_ + 8 * state.gap, kLinger + 4 * answer_time);
-  plan_.review(now, emitter_.counter(), {audience_.loss(), rate() / rate::kPacketBytes, crowd(), answer_time});
+  const Duration silence = 2s + 2 * round_trip_ + 8 * state.gap;
+  audience_.review(now, emitter_.counter(), silence, kLinger + 4 * answer_time);
+  direct_.review(now, lane_room(), silence);
+  Plan::Conditions conditions{audience_.loss(), pace_.rate() / rate::kPacketBytes, crowd(), answer_time};
+  if (direct_.rate() > 0) {
+    const auto [first_pass, price] =
+        direct_.split(plan_.symbols_waiting() + 1, plan_.segment_symbols() + 1, pace_.rate(), crowd());
+    conditions.first_pass = first_pass;
+    if (direct_.backlog() > kLaneBacklogMax) relieve_lane(now, std::max(kPriceMin, kPriceRatio * price));
+    pace_.set_direct(direct_link() * direct_.surplus());
+  }
+  plan_.review(now, emitter_.counter(), conditions);
   stock_.trim(now);
-
-  const double room = std::min(direct_link() * pace_.air_left(), (settings_.cap - pace_.rate()) / 1.5);
-  const bool pays = on_lan() && room > kDirectGainMin * pace_.rate() * crowd();
-  direct_.set_room(pays ? room : 0);
 
   // Members that have finished may never be heard to leave.
   const bool served = state.idle && state.whole;
   if (crowd() >= 2 && !served) worthwhile_at_ = now;
   const Duration patience = kLinger + 2 * round_trip_ + (served ? kLinger + 2 * answer_time : 0s);
   if (now - worthwhile_at_ > patience || emitter_.worn_out()) stop(now);
+}
+
+double Caster::lane_room() const {
+  // A caster that waits for its own source has multicast to spare, and may need the air to fetch.
+  const double in_hand = plan_.symbols_waiting() * rate::kPacketBytes / pace_.rate();
+  if (!on_lan() || !(stock_.held().all() || in_hand > (direct_.rate() > 0 ? kLaneClosesSeconds : kLaneOpensSeconds)))
+    return 0;
+  // Unicast is never the slower, and a probe of a large crowd does not time it.
+  const double link = std::max(direct_link(), pace_.rate() / (1 - pace_.air_left()));
+  const double room = std::min(link * pace_.air_left(), (settings_.cap - pace_.rate()) / 1.5);
+  // In a short gap the multicast may need all of it for its own way up, and what that loses shows in no queue.
+  return room > (kDirectRoomMin + (pace_.air_left() < kShortGap ? 1 : 0)) * pace_.rate() ? room : 0;
+}
+
+void Caster::relieve_lane(Time now, double price) {
+  const auto wants = direct_.hand_over(price);
+  for (const auto& [want, loss] : wants) plan_.adopt(now, want, loss, 2 * wants.size() < crowd());
 }
 
 double Caster::send_copy(const link::Address& to, ByteView datagram) {
@@ -124,19 +157,17 @@ double Caster::send_copy(const link::Address& to, ByteView datagram) {
 
 bool Caster::send_to_few(Time now, const Plan::Choice& choice) {
   const auto few = static_cast<double>(choice.only_for.size());
-  const bool has_lane = direct_.ready_at(now, pace_.bursts()) < now + kWaitForSupply;
   // A multicast would also have helped some who have yet to ask.
-  const bool is_cheaper = has_lane || (std::isinf(settings_.cap) && 2 * (few + 1) * pace_.best_rate() < direct_link());
+  const bool is_cheaper = std::isinf(settings_.cap) && 2 * (few + 1) * pace_.best_rate() < direct_link();
   if (few == 0 || !on_lan() || !is_cheaper) return false;
   const Bytes datagram = emitter_.seal_direct(now, choice, stock_.bytes(choice.blob));
-  for (const link::Address& to : choice.only_for) {
-    const double bytes = send_copy(to, datagram);
-    has_lane ? direct_.on_sent(bytes) : pace_.on_sent(bytes * pace_.best_rate() / direct_link());
-  }
+  for (const link::Address& to : choice.only_for)
+    pace_.on_sent(send_copy(to, datagram) * pace_.best_rate() / direct_link());
   return true;
 }
 
 bool Caster::send_batch(Time now) {
+  if (plan_.is_hungry() && direct_.backlog() > pace_.beacon()) relieve_lane(now, 0);
   const int count = pace_.batch();
   for (int place = 0; place < count; ++place) {
     const auto choice = plan_.next(now, emitter_.counter());
@@ -157,14 +188,11 @@ bool Caster::send_batch(Time now) {
 
 Time Caster::send_direct(Time now) {
   while (direct_.ready_at(now, pace_.bursts()) <= now) {
-    if (direct_to_.empty()) {
-      const auto choice = audience_.addresses().empty() ? std::nullopt : plan_.next(now, emitter_.counter());
-      if (!choice) return kNever;
-      direct_packet_ = emitter_.seal_direct(now, *choice, stock_.bytes(choice->blob));
-      direct_to_ = audience_.addresses();
-    }
-    direct_.on_sent(send_copy(direct_to_.back(), direct_packet_));
-    direct_to_.pop_back();
+    const auto choice = direct_.next(now);
+    if (!choice) return direct_.backlog() > 0s ? now + kWaitForSupply : kNever;
+    const auto& [to, packet] = *choice;
+    direct_.on_sent(send_copy(to, emitter_.seal_direct(now, packet, stock_.bytes(packet.blob))));
+    idle_ = false;
   }
   return direct_.ready_at(now, pace_.bursts());
 }
@@ -180,7 +208,7 @@ Time Caster::run(Time now) {
     const bool whole = send_batch(now);
     emitter_.send_added();
     if (whole) continue;
-    if (!plan_.idle()) return now + kWaitForSupply;
+    if (!plan_.idle() || direct_due != kNever) return std::min(now + kWaitForSupply, direct_due);
     if (!std::exchange(idle_, true)) tick_soon(now);
     return reviewed_at_ + kReviewEvery;
   }

@@ -19,6 +19,7 @@ class Caster {
     std::size_t members;
     double link, survival;
     double direct;  // useful bytes a second by unicast, or zero
+    Dozing dozing{};
     Duration round_trip;
     bool fresh;          // most members have nothing, so the first pass need not wait for their reports
     std::uint16_t port;  // this peer's
@@ -64,6 +65,10 @@ class Caster {
   [[nodiscard]] bool on_lan() const { return scope_of(invitation().id) == Scope::lan; }
   Time run(Time now);
   void review(Time now);
+  // In bytes a second. Zero unless beacons hold the multicast back.
+  [[nodiscard]] double lane_room() const;
+  // Takes a blob back into the multicast, if each packet then serves more than `price` members.
+  void relieve_lane(Time now, double price);
   // Returns whether it sent a whole batch.
   bool send_batch(Time now);
   // Returns whether it has sent that by unicast, which is then the cheaper way.
@@ -84,9 +89,7 @@ class Caster {
   Plan plan_{stock_};
   Audience audience_;
   Pace pace_;
-  DirectLane direct_;
-  Bytes direct_packet_;
-  std::vector<link::Address> direct_to_;  // who has yet to be sent it
+  DirectLane direct_{stock_};
   std::size_t expected_;
   bool ended_ = false;
   Duration round_trip_, round_trip_min_ = round_trip_;

@@ -5,7 +5,7 @@ namespace {
 
 constexpr Duration kDistrustFirst = 30s, kDistrustMax = 1h;
 constexpr Duration kHushOnLan = 200ms, kHushBeyond = 700ms;  // after each call
-constexpr Duration kCrowdLasts = 2s;
+constexpr Duration kCrowdLasts = 2s, kDozingLasts = 30s;
 constexpr std::size_t kMembersMax = 16;
 constexpr double kFreshShare = 0.75;  // of the segments
 
@@ -64,7 +64,8 @@ void Following::on_call(Time now, const assemble::Assembly* assembly, const link
                    {.unicast = wishes.unicast(now, assembly->slot),
                     .fresh = is_fresh(*assembly),
                     .paused = call.stage == Call::Stage::timing,
-                    .rival = wishes.rival(now, assembly->slot)});
+                    .rival = wishes.rival(now, assembly->slot),
+                    .dozing = scope == Scope::lan && now < dozing_at_ + kDozingLasts ? dozing_ : Dozing{}});
 }
 
 void Following::hush(Time now, Scope scope, Duration by) {
@@ -142,6 +143,7 @@ Time Following::poll_members(Time now) {
       continue;
     }
     due = std::min(due, member.poll(now, role(now, member)));
+    if (scope_of(id) == Scope::lan && member.dozing().beacon > 0) dozing_ = member.dozing(), dozing_at_ = now;
     const auto [sent, heard] = member.take_hearing();
     if (scope_of(id) == Scope::lan) hearing_.sent += sent, hearing_.heard += heard;
     ++at;

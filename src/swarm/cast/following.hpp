@@ -93,6 +93,8 @@ class Following {
   std::map<CastId, Member> members_;
   site::Sides<std::uint64_t> useful_packets_;
   wire::Neighbour::Hearing hearing_;
+  Dozing dozing_;  // on the LAN, as of that time
+  Time dozing_at_ = kLongAgo;
   Time due_ = kNever;
   Time crowd_at_ = kLongAgo;  // a call has said that a crowd shares the LAN
   std::optional<CastId> crowded_cast_;

@@ -170,6 +170,7 @@ void Member::send(Time now, Report report) {
   report.end = sensor_.end();
   report.echo = sensor_.echo(now);
   report.hearing = sensor_.hearing();
+  report.direct = sensor_.take_direct();
   const Envelope envelope{link::Kind::cast_report, invitation_.id, serial_++, id_};
   const Bytes message = report.encode(envelope.message_bytes_max());
   report_bytes_ = static_cast<double>(message.size());

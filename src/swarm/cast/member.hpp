@@ -50,6 +50,7 @@ class Member {
   [[nodiscard]] bool silent(Time now) const;
   [[nodiscard]] Collector& collector() { return collector_; }
   [[nodiscard]] Hearing hearing() const { return sensor_.hearing(); }
+  [[nodiscard]] Dozing dozing() const { return sensor_.dozing(); }
   wire::Neighbour::Hearing take_hearing() { return std::exchange(hearing_, {}); }
   // Data packets of segments since the last call.
   std::uint64_t take_packets() { return std::exchange(packets_, 0); }

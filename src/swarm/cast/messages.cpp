@@ -31,8 +31,8 @@ void write_hearing(Writer& out, const Hearing& hearing) {
 
 Hearing read_hearing(Reader& in) { return {read_count(in), read_share(in), 1 + read_count(in) / kRunUnits}; }
 
-constexpr std::array kSeconds{&Stretch::sending, &Stretch::arriving,     &Stretch::queue,
-                              &Stretch::beacon,  &Stretch::since_beacon, &Stretch::direct_queue};
+constexpr std::array kSeconds{&Stretch::sending, &Stretch::arriving, &Stretch::queue, &Stretch::beacon,
+                              &Stretch::since_beacon};
 constexpr std::array kCounts{&rate::Counts::settled, &rate::Counts::received, &rate::Counts::gaps,
                              &rate::Counts::skew_squared};
 
@@ -239,11 +239,13 @@ rate::Loss Hearing::loss(const rate::Loss& prior) const {
 Bytes Report::encode(std::size_t bytes_max) const {
   Bytes message;
   Writer out(message);
-  out.u8(bit(leaving, 0) | bit(in_turn, 1) | bit(stretch.has_value(), 2));
+  out.u8(bit(leaving, 0) | bit(in_turn, 1) | bit(stretch.has_value(), 2) | bit(direct.queue.has_value(), 3));
   out.varint(end);
   out.fixed(echo);
   write_hearing(out, hearing);
   out.varint(lack);
+  out.varint(direct.heard);
+  if (direct.queue) write_count(out, *direct.queue / to_seconds(rate::kStampUnit));
   if (stretch) write_stretch(out, *stretch);
   const auto listed = std::span(runs).first(std::min(runs.size(), kRunsMax));
   out.varint(listed.size());
@@ -270,7 +272,9 @@ std::optional<Report> Report::parse(ByteView message) {
                 .end = in.varint32(),
                 .echo = in.fixed<rate::Stamp>(),
                 .hearing = read_hearing(in),
-                .lack = in.varint32()};
+                .lack = in.varint32(),
+                .direct = {in.varint32()}};
+  if (has(flags, 3)) report.direct.queue = read_count(in) * to_seconds(rate::kStampUnit);
   if (has(flags, 2)) report.stretch = read_stretch(in);
   report.runs.resize(in.varint(kRunsMax));
   for (std::uint32_t after = 0; Run & run : report.runs) {

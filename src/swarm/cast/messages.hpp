@@ -146,9 +146,20 @@ struct Stretch {
   double queue = 0;                      // that the later one met
   double beacon = 0;                     // the period for which multicast waits, or zero
   double since_beacon = 0;
-  double direct_queue = 0;  // the mean that the packets by unicast have lately met
-  double link = 0;          // the rate at which the packets of a batch follow each other, or zero
+  double link = 0;  // the rate at which the packets of a batch follow each other, or zero
   rate::Counts counts;
+};
+
+// Of the packets that have come to a member's own port.
+struct Direct {
+  std::uint32_t heard = 0;
+  std::optional<double> queue;  // the mean that they have met since the last report
+};
+
+// What a member has found of an access point whose stations doze. Zero if none do.
+struct Dozing {
+  double beacon = 0;  // the period for which multicast waits
+  double link = 0;    // the rate at which it then comes
 };
 
 struct Need {
@@ -170,6 +181,7 @@ struct Report {
   rate::Stamp echo = 0;  // the caster's clock, as the member reckons it
   Hearing hearing;
   std::uint32_t lack = 0;  // roughly, in packets
+  Direct direct;
   std::optional<Stretch> stretch;
   std::vector<Run> runs;  // rising
   std::vector<Need> needs;

@@ -1,6 +1,7 @@
 #include "swarm/cast/pace.hpp"
 
 #include "swarm/cast/audience.hpp"
+#include "swarm/cast/beacons.hpp"
 
 namespace kestrel::cast {
 namespace {
@@ -11,22 +12,24 @@ constexpr double kBucketSeconds = 0.008;
 constexpr double kBatchSeconds = 0.004;  // for which everyone else on the channel must wait
 constexpr double kBatchMax = 64;
 // Linux keeps 128 packets for a beacon. Ticks and other programs need a few, and reports need some of the air.
-constexpr double kBeaconPackets = 124, kBeaconAirMax = 0.88;
+constexpr double kBeaconPackets = 124, kBeaconAirMax = 0.88, kBothWaysAirMax = 0.93;
 // The rate that has come out of a queue is remembered for so long. A cast that has no queue under that share of it
 // starts again from there, and believes it less each time.
 constexpr double kProofSeconds = 20, kRecoverBelow = 0.85, kProofDoubt = 0.93;
-constexpr Duration kBeaconLasts = 8s;    // since a full channel hides the gaps between bursts
-constexpr Duration kHops = 6ms;          // from the access point to a member, and from there to the caster
-constexpr double kFilterSeconds = 0.06;  // by which a member's measure lags
-constexpr double kQueueMax = 0.016;      // since everything else on the channel waits behind it
+constexpr Duration kBeaconLasts = 8s;      // since a full channel hides the gaps between bursts
+constexpr std::size_t kBeaconsKept = 128;  // since a caster that goes by twice the period makes members find that
+constexpr Duration kHops = 6ms;            // from the access point to a member, and from there to the caster
+constexpr double kFilterSeconds = 0.06;    // by which a member's measure lags
+constexpr double kQueueMax = 0.016;        // since everything else on the channel waits behind it
 
 }  // namespace
 
-Pace::Pace(Time now, double link, double direct, double cap)
+Pace::Pace(Time now, double link, double direct, const Dozing& dozing, double cap)
     : Pace(now, rate::Controller(rate::End::downlink, std::min(link, kOpeningMax), kQueueMax), cap) {
   best_ = link / 2;
   proven_ = std::min(link, kOpeningMax) / 2;
   direct_ = direct;
+  if (dozing.link > 0) beacon_ = dozing.beacon, link_ = dozing.link, beacon_at_ = now - kBeaconLasts / 2;
 }
 
 // Members behind one dish lose the same packets, which must count once.
@@ -61,10 +64,11 @@ void Pace::on_report(Time now, MemberId member, const Report& report, Duration r
                         .round_trip = to_seconds(round_trip),
                         .link = median([](const Witness& w) { return w.stretch.link; })};
   // Waiting for a beacon is no queue, and goes on whatever the rate. The access point's buffer sets the pace instead.
-  if (const double beacon = median([](const Witness& w) { return w.stretch.beacon; }); beacon > 0 && reading.link > 0) {
-    const double weight = beacon_ == 0 ? 1 : 0.2;
-    beacon_ = std::lerp(beacon_, beacon, weight);
-    link_ = std::lerp(link_, reading.link, weight);
+  if (stretch.beacon > 0) beacons_.push_back(from_seconds(stretch.beacon));
+  if (beacons_.size() > kBeaconsKept) beacons_.pop_front();
+  if (median([](const Witness& w) { return w.stretch.beacon; }) > 0 && reading.link > 0) {
+    link_ = std::lerp(link_, reading.link, beacon_ == 0 ? 1 : 0.2);
+    beacon_ = to_seconds(commonest(beacons_).first);
     beacon_at_ = now;
   }
   if (now - beacon_at_ >= kBeaconLasts) beacon_ = 0;
@@ -105,7 +109,7 @@ void Pace::recover(const rate::Reading& reading) {
 double Pace::rate() const {
   if (beacon_ == 0) return std::min(controller_.budget(), cap_);
   // The packets may also need the air to reach the access point.
-  const double air_max = std::min(kBeaconAirMax, direct_ > link_ ? direct_ / (direct_ + link_) : 1);
+  const double air_max = std::min(kBeaconAirMax, direct_ > link_ ? kBothWaysAirMax * direct_ / (direct_ + link_) : 1);
   return std::min({kBeaconPackets * rate::kPacketBytes / beacon_, std::max(air_max * link_, rate::kRateMin), cap_});
 }
 

@@ -13,7 +13,7 @@ namespace kestrel::cast {
 class Pace {
  public:
   // `link` and `direct` are the rates that the probes showed, by multicast and by unicast.
-  Pace(Time now, double link, double direct, double cap);
+  Pace(Time now, double link, double direct, const Dozing& dozing, double cap);
   // Carries on from what another cast on the same channel has learnt.
   Pace(Time now, const rate::Controller& learnt, double cap) : controller_(learnt), cap_(cap), read_at_(now) {
     bucket_.fill(now, rate(), 0);
@@ -22,6 +22,8 @@ class Pace {
   // `gap` is the mean time between any two reports.
   void on_report(Time now, MemberId member, const Report& report, Duration round_trip, Duration round_trip_min,
                  Duration gap);
+
+  void set_direct(double direct) { direct_ = direct; }
 
   // When the next batch may leave.
   Time ready_at(Time now);
@@ -59,7 +61,8 @@ class Pace {
   double best_ = 0, proven_ = 0, calm_ = 0;
   double own_delay_ = 0;  // that seemed a queue, and has not answered to the rate
   double beacon_ = 0, link_ = 0, direct_ = 0;
-  Time beacon_at_ = kLongAgo;  // when the witnesses last agreed on one
+  std::deque<Duration> beacons_;  // that members have lately found
+  Time beacon_at_ = kLongAgo;     // when the witnesses last agreed on one
   Time read_at_;
   double busy_ = 1;  // the share of the time that there has been enough to send
   bool spilled_ = false;

@@ -20,15 +20,26 @@ constexpr double kPromptDeviations = 2.5, kPromptShareMin = 0.07, kPromptShareMa
 // packets are chosen at once, and sorted. That is never all that is left, since a claim may shrink.
 constexpr double kBurstShare = 0.6;
 constexpr double kBurstPackets = 24;  // over the length of a run of losses, which must not fall on one group
-constexpr std::size_t kClaimsMax = 2048, kWholeNeedsMax = 96, kAskersMax = 8;
+constexpr std::size_t kClaimsMax = 2048, kWholeNeedsMax = 96, kAskersMax = 8, kVotersMax = 15;
 constexpr Duration kMemory = 3s, kWorkInHand = 300ms;
+
+// No counts stand for the whole blob.
+std::vector<float> needs_of(const code::Layout& layout, const wire::GroupCounts& counts = {}) {
+  std::vector<float> needs(layout.groups());
+  for (std::uint32_t group = 0; group < layout.groups(); ++group) {
+    const std::uint32_t owned = layout.owned(group);
+    needs[group] = counts.size() == needs.size() ? std::min<std::uint32_t>(counts[group], owned) : owned;
+  }
+  return needs;
+}
 
 }  // namespace
 
 // ---- Needs ----
 
-void Plan::on_report(Time now, const link::Address& from, const Report& report, bool behind) {
-  if (report.end < forgotten_) return;
+std::vector<Want> Plan::on_report(Time now, const link::Address& from, const Report& report, bool behind) {
+  if (report.end < forgotten_) return {};
+  count_votes(from, report);
   for (const Need& need : report.needs) take_need(now, report, behind, need);
   if (const auto repairs = queues_.find(kRepair); repairs != queues_.end()) {
     for (Claim& claim : repairs->second) {
@@ -37,18 +48,56 @@ void Plan::on_report(Time now, const link::Address& from, const Report& report, 
         claim.askers.push_back(from);
     }
   }
-  take_runs(now, report, behind);
+  take_runs(now, report);
+  admit(now);
+  return std::exchange(left_, {});
+}
+
+void Plan::adopt(Time now, const Want& want, const rate::Loss& loss, bool waits) {
+  if (Entry* entry = job_for(want.blob))
+    claim(now, *entry, waits ? kWaiting : kRepair, want.needs, entry->second.sent, loss);
+}
+
+void Plan::presume(Time now, std::uint32_t segments) {
+  wanted_.set_range(0, std::min(segments, wanted_.size()), true);
   admit(now);
 }
 
-void Plan::take_runs(Time now, const Report& report, bool behind) {
-  const Bitmap& must_wait = behind ? supply_.held() : passed_;
+// A segment has a first pass if half of the crowd lacks all of it.
+void Plan::count_votes(const link::Address& from, const Report& report) {
+  const auto own = std::ranges::find(voters_, from, [](const auto& voter) { return voter.first; });
+  if (!report.in_turn && (own == voters_.end() ? voters_.size() == kVotersMax : report.runs.empty())) return;
+  if (own != voters_.end()) voters_.erase(own);
+  voters_.emplace_back(from, report.runs);
+  const std::size_t voters = std::clamp<std::size_t>(conditions_.members, 1, kVotersMax);
+  while (voters_.size() > voters) voters_.pop_front();
+
+  std::map<std::uint32_t, int> changes;
+  for (const auto& [address, runs] : voters_) {
+    for (const auto& [first, count] : runs) ++changes[first], --changes[first + count];
+  }
+  std::uint32_t since = 0;
+  for (std::size_t votes = 0; const auto& [segment, change] : changes) {
+    if (segment > wanted_.size()) return;
+    if (2 * votes >= voters) wanted_.set_range(since, segment, true);
+    since = segment, votes += change;
+  }
+}
+
+void Plan::take_runs(Time now, const Report& report) {
+  const Bitmap& held = supply_.held();
   for (std::size_t taken = 0; const auto& [first, count] : report.runs) {
-    if (first + count > wanted_.size()) return;
-    if (!behind) wanted_.set_range(first, first + count, true);
-    for (std::uint32_t segment = must_wait.find(true, first); segment < first + count && taken++ < kWholeNeedsMax;
-         segment = must_wait.find(true, segment + 1))
-      take_need(now, report, behind, {.blob = {segment}, .waits = true});
+    const std::uint32_t end = std::min(first + count, held.size());
+    // What the caster has yet to fetch, the crowd cannot have had from it.
+    for (std::uint32_t from = held.find(false, first); from < end; from = held.find(false, held.find(true, from)))
+      wanted_.set_range(from, std::min(held.find(true, from), end), true);
+    // It passes over those whose first pass is still to come.
+    const auto next = [&](std::uint32_t from) {
+      return held.find(true, std::min(wanted_.find(false, from), passed_.find(true, from)));
+    };
+    for (std::uint32_t segment = next(first); segment < end && taken++ < kWholeNeedsMax; segment = next(segment + 1)) {
+      if (!awaits_pass(segment)) take_need(now, report, true, {.blob = {segment}, .waits = true});
+    }
   }
 }
 
@@ -71,18 +120,22 @@ void Plan::take_need(Time now, const Report& report, bool behind, const Need& ne
                     : !need.waits       ? kRepair
                     : unsent && !behind ? kFirst
                                         : kWaiting + standing_of(report.lack);
-  claim(now, *entry, rank, need.counts, sent,
-        rank == kFirst ? conditions_.loss : report.hearing.loss(conditions_.loss));
+  const rate::Loss loss = rank == kFirst ? conditions_.loss : report.hearing.loss(conditions_.loss);
+  std::vector<float> needs = needs_of(*job.layout, need.counts);
+  if (rank == kPage || rank == kFirst || !conditions_.first_pass)
+    return claim(now, *entry, rank, std::move(needs), sent, loss);
+  // A later report will say what the multicast has left of it.
+  if (sent == job.sent && !is_under_way(*entry)) left_.push_back({need.blob, job.layout, std::move(needs)});
 }
 
-void Plan::claim(Time now, Entry& entry, Rank rank, const wire::GroupCounts& counts, std::int64_t sent,
-                 const rate::Loss& loss, const std::vector<float>& since) {
-  const code::Layout& layout = *entry.second.layout;
-  std::vector<float> needs(layout.groups());
-  for (std::uint32_t group = 0; group < layout.groups(); ++group) {
-    const std::uint32_t owned = layout.owned(group);
-    needs[group] = counts.size() == needs.size() ? std::min<std::uint32_t>(counts[group], owned) : owned;
-  }
+bool Plan::is_under_way(const Entry& entry) const {
+  return awaits_pass(*entry.first.segment) || std::ranges::any_of(queues_, [&](const auto& one) {
+           return one.first != kSpare && std::ranges::count(one.second, &entry, &Claim::entry) > 0;
+         });
+}
+
+void Plan::claim(Time now, Entry& entry, Rank rank, std::vector<float> needs, std::int64_t sent, const rate::Loss& loss,
+                 const std::vector<float>& since) {
   const double total = std::reduce(needs.begin(), needs.end());
   const auto until = [&](double deviations) { return sent + packets_for(total, deviations, loss); };
   const double margin = rank == kFirst ? first_margin() : rank == kPage ? kPageMargin : kRepairMargin;
@@ -92,7 +145,7 @@ void Plan::claim(Time now, Entry& entry, Rank rank, const wire::GroupCounts& cou
   }
   // A member that waits may have gone by the time that its turn comes. If it has not, it asks again.
   const Time lapses_at = rank >= kWaiting ? now + kMemory + 2 * conditions_.answer_time : kNever;
-  raise(rank, {&entry, until(margin), needs, since, lapses_at});
+  raise(rank, {&entry, rank == kFirst ? sent + first_packets(total) : until(margin), needs, since, lapses_at});
   // With nothing else to send, more packets cost nothing and may save a round trip.
   const double spare = kSpareMargin * (1 + std::min(1.0, to_seconds(conditions_.answer_time)));
   if (rank == kFirst) std::ranges::fill(needs, 0.5F);  // so that what members go on to ask for outweighs it
@@ -108,6 +161,11 @@ std::int64_t Plan::packets_for(double need, double deviations, const rate::Loss&
 double Plan::first_margin() const {
   const double odds = std::max(1.0, static_cast<double>(conditions_.members) / kShortMembers);
   return std::max(kRepairMargin, std::sqrt(2 * std::log(odds)) - 0.9);
+}
+
+std::int64_t Plan::first_packets(double need) const {
+  const std::int64_t usual = packets_for(need, first_margin(), conditions_.loss);
+  return std::min<std::int64_t>(usual, std::llround(need * conditions_.first_pass.value_or(usual)));
 }
 
 void Plan::raise(Rank rank, Claim fresh) {
@@ -140,7 +198,7 @@ void Plan::admit(Time now) {
         Entry* entry = job_for({segment});
         if (entry == nullptr) return;
         const std::int64_t sent = std::ssize(entry->second.log) + std::lround(std::reduce(early.begin(), early.end()));
-        claim(now, *entry, kFirst, {}, entry->second.sent - sent, conditions_.loss, early);
+        claim(now, *entry, kFirst, needs_of(*entry->second.layout), entry->second.sent - sent, conditions_.loss, early);
       }
       wanted_.set(segment, false);
     }
@@ -163,7 +221,7 @@ void Plan::review(Time now, Counter counter, const Conditions& conditions) {
   if (const auto first = queues_.find(kFirst); first != queues_.end()) {
     for (Claim& claim : first->second) {
       const Job& job = claim.entry->second;
-      claim.until = job.first_from + packets_for(job.first_need, first_margin(), conditions.loss);
+      claim.until = job.first_from + first_packets(job.first_need);
     }
   }
   drop_claims([&](Rank rank, const Claim& claim) {
@@ -198,14 +256,12 @@ double Plan::scatter(const rate::Loss& loss) const {
   return loss.share * (1 + alike) / (1 - alike);
 }
 
-// Each group gets its share of the need, and equals take turns.
-std::uint32_t Plan::next_group(const Claim& claim) {
-  const auto groups = static_cast<std::uint32_t>(claim.needs.size());
-  const std::uint32_t last = claim.entry->second.group;
-  std::uint32_t best = (last + 1) % groups;
-  for (std::uint32_t step = 2; step <= groups; ++step) {
-    const std::uint32_t group = (last + step) % groups;
-    if (claim.needs[group] * (claim.sent[best] + 0.5F) > claim.needs[best] * (claim.sent[group] + 0.5F)) best = group;
+std::uint32_t next_group(std::span<const float> needs, std::span<const float> sent, std::uint32_t last) {
+  const auto after = [&](std::uint32_t group) { return group + 1 < needs.size() ? group + 1 : 0; };
+  const std::uint32_t first = after(last);
+  std::uint32_t best = first;
+  for (std::uint32_t group = after(first); group != first; group = after(group)) {
+    if (needs[group] * (sent[best] + 0.5F) > needs[best] * (sent[group] + 0.5F)) best = group;
   }
   return best;
 }
@@ -217,7 +273,7 @@ std::uint32_t Plan::take_group(Claim& claim) const {
                                               kBurstPackets / std::max(conditions_.loss.run, 1.5)));
     claim.ahead.resize(rounds < 2 ? 1 : std::lround(rounds * groups));
     for (std::uint8_t& group : claim.ahead) {
-      group = claim.entry->second.group = next_group(claim);
+      group = claim.entry->second.group = next_group(claim.needs, claim.sent, claim.entry->second.group);
       ++claim.sent[group];
     }
     std::ranges::sort(claim.ahead, std::greater{});
@@ -277,6 +333,24 @@ bool Plan::lasts(const Queue& queue) const {
   return packets > to_seconds(kWorkInHand + 2 * conditions_.answer_time) * conditions_.packets_per_second;
 }
 
+double Plan::symbols_waiting() const {
+  double segments = 0;
+  for (std::uint32_t at = wanted_.find(true); at < wanted_.size(); at = wanted_.find(true, (at / 64 + 1) * 64))
+    segments += std::popcount(wanted_.word(at / 64) & supply_.held().word(at / 64) & ~passed_.word(at / 64));
+  double symbols = segments * symbols_mean_;
+  if (!queues_.contains(kFirst)) return symbols;
+  for (const Claim& claim : queues_.at(kFirst)) {
+    const Job& job = claim.entry->second;
+    symbols += job.first_need * std::max(0.0, 1.0 * claim.left()) / std::max(1.0, 1.0 * claim.until - job.first_from);
+  }
+  return symbols;
+}
+
+bool Plan::is_hungry() const {
+  const std::size_t spares = queues_.contains(kSpare) ? queues_.at(kSpare).size() : 0;
+  return claims_ - spares < width();
+}
+
 bool Plan::running_out() const {
   return std::ranges::none_of(queues_, [&](const auto& one) { return one.first != kSpare && lasts(one.second); });
 }
@@ -284,7 +358,8 @@ bool Plan::running_out() const {
 void Plan::instruct(Tick& tick) const {
   const auto stocked = std::ranges::find_if(
       queues_, [&](const auto& one) { return one.first >= kFirst && one.first != kSpare && has_enough(one.second); });
-  tick.asks_below = stocked == queues_.end() ? Tick::kAsksAll : std::max(0, stocked->first - kWaiting);
+  tick.asks_below =
+      stocked == queues_.end() || conditions_.first_pass ? Tick::kAsksAll : std::max(0, stocked->first - kWaiting);
   tick.width = width() + (queues_.contains(kRepair) ? queues_.at(kRepair).size() : 0);
   const double by_chance = jobs_made_ == 0 ? 0 : std::sqrt(scatter(conditions_.loss) / symbols_mean_);
   tick.prompt_share = std::clamp(kPromptDeviations * by_chance, kPromptShareMin, kPromptShareMax);

@@ -2,7 +2,8 @@
 //
 // A blob's first pass sends enough for all but a few members, and those few then report. Nobody reports what has
 // arrived, so neither the work nor the memory grows with the audience. Whatever would hold up the others waits until
-// the first passes are over, and then whoever lacks least is served first.
+// the first passes are over, and then whoever lacks least is served first. Under beacons, repairs and waiting needs are
+// left to the DirectLane.
 #pragma once
 
 #include <deque>
@@ -27,6 +28,16 @@ class Supply {
   virtual std::vector<float> take_sent(std::uint32_t segment) = 0;
 };
 
+// What one member lacks of a blob.
+struct Want {
+  Blob blob;
+  std::shared_ptr<const code::Layout> layout;
+  std::vector<float> needs;  // for each group
+};
+
+// Each group gets its share of the need, and equals take turns.
+std::uint32_t next_group(std::span<const float> needs, std::span<const float> sent, std::uint32_t last);
+
 class Plan {
  public:
   // How the cast is going.
@@ -35,6 +46,8 @@ class Plan {
     double packets_per_second = 0;
     std::size_t members = 0;
     Duration answer_time{};  // from asking the members until it has heard from them
+    // Only if a DirectLane makes up the rest: the most packets that a first pass needs for each symbol.
+    std::optional<double> first_pass{};
   };
   struct Choice {
     const Blob& blob;
@@ -47,13 +60,22 @@ class Plan {
 
   // Also forgets what is old. `counter` is that of the next packet.
   void review(Time now, Counter counter, const Conditions& conditions);
-  // A member that is `behind` lacks much more than the rest, so they need not want what it does.
-  void on_report(Time now, const link::Address& from, const Report& report, bool behind);
+  // The crowd is known to lack the first so many segments.
+  void presume(Time now, std::uint32_t segments);
+  // A member that is `behind` lacks much more than the rest. Returns what it leaves to the DirectLane.
+  std::vector<Want> on_report(Time now, const link::Address& from, const Report& report, bool behind);
+  // Takes one of those back, for a member with that loss.
+  void adopt(Time now, const Want& want, const rate::Loss& loss, bool waits);
   // What the packet with that counter is to be, if there is anything to send. It is valid until the next call.
   std::optional<Choice> next(Time now, Counter counter);
 
   // The segments that the crowd needs whole, and whose first pass is still to come.
   [[nodiscard]] const Bitmap& wanted() const { return wanted_; }
+  // Those of them that are held, in symbols, and the mean of one.
+  [[nodiscard]] double symbols_waiting() const;
+  [[nodiscard]] double segment_symbols() const { return symbols_mean_; }
+  // Whether it has fewer blobs in hand than should take turns.
+  [[nodiscard]] bool is_hungry() const;
   // Whether nothing is under way, not even a read.
   [[nodiscard]] bool idle() const { return queues_.empty(); }
   // Whether it will soon have sent all that it has been asked for.
@@ -92,13 +114,19 @@ class Plan {
 
   // Null if it cannot be sent.
   Entry* job_for(const Blob& blob);
-  void take_runs(Time now, const Report& report, bool behind);
+  void count_votes(const link::Address& from, const Report& report);
+  void take_runs(Time now, const Report& report);
   void take_need(Time now, const Report& report, bool behind, const Need& need);
-  // For a member that lacked `counts` when the job had sent `sent`. The packets since then were of these groups.
-  void claim(Time now, Entry& entry, Rank rank, const wire::GroupCounts& counts, std::int64_t sent,
-             const rate::Loss& loss, const std::vector<float>& since = {});
+  // For a member that had those `needs` when the job had sent `sent`. The packets since then were of these groups.
+  void claim(Time now, Entry& entry, Rank rank, std::vector<float> needs, std::int64_t sent, const rate::Loss& loss,
+             const std::vector<float>& since = {});
   [[nodiscard]] std::int64_t packets_for(double need, double deviations, const rate::Loss& loss) const;
   [[nodiscard]] double first_margin() const;
+  [[nodiscard]] std::int64_t first_packets(double need) const;
+  [[nodiscard]] bool awaits_pass(std::uint32_t segment) const {
+    return wanted_.test(segment) && !passed_.test(segment);
+  }
+  [[nodiscard]] bool is_under_way(const Entry& entry) const;
   void raise(Rank rank, Claim fresh);
   void admit(Time now);
   template <class Test>
@@ -106,7 +134,6 @@ class Plan {
 
   // The next packet of one of the first `width`, which take turns.
   std::optional<Choice> take_turn(Time now, Counter counter, Rank rank, Queue& queue);
-  static std::uint32_t next_group(const Claim& claim);
   std::uint32_t take_group(Claim& claim) const;
   // How many segments take turns.
   [[nodiscard]] std::size_t width() const;
@@ -118,12 +145,15 @@ class Plan {
 
   Supply& supply_;
   Conditions conditions_;
-  Bitmap wanted_, passed_;   // segments that the crowd needs whole, and those whose first pass has been claimed
+  Bitmap wanted_, passed_;  // segments that the crowd needs whole, and those whose first pass has been claimed
+  // The latest members to report in their turn, and the segments of which they had nothing.
+  std::deque<std::pair<link::Address, std::vector<Report::Run>>> voters_;
   double symbols_mean_ = 0;  // of the segments that have had a job
   double jobs_made_ = 0;
   std::map<Blob, Job> jobs_;
   std::map<Rank, Queue> queues_;
   std::size_t claims_ = 0;
+  std::vector<Want> left_;                       // of the report in hand, to the DirectLane
   Counter forgotten_ = 0;                        // the end of the packets that are in no log
   std::array<std::size_t, kSpare + 1> turns_{};  // taken in each queue
   double repair_credit_ = 0;

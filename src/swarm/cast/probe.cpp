@@ -77,6 +77,10 @@ Finding Probe::finding() const {
                 .direct = std::min(middling(&Answer::direct, direct_share), kRateMax),
                 .survival = train_length_ == 0 ? 1 : middling(&Answer::survival),
                 .rival = most([](const Answer& one) { return one.rival > 0; }) ? middling(&Answer::rival) : 0};
+  if (most([](const Answer& one) { return one.dozing.beacon > 0; })) {
+    found.beacon = middling([](const Answer& one) { return one.dozing.beacon; });
+    found.beacon_link = middling([](const Answer& one) { return one.dozing.link; });
+  }
   std::vector<double> goodputs;
   for (const Answer& answer : answers) {
     goodputs.push_back(answer.unicast.goodput);

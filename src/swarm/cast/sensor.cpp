@@ -7,7 +7,7 @@ constexpr Duration kSampleTime = 35ms, kFlowLasts = 250ms;
 constexpr Duration kBasePeriod = 15s;  // older transits are forgotten, since clocks drift
 constexpr std::uint32_t kSamplePackets = 8;
 constexpr std::size_t kSamples = 4;
-constexpr double kDirectWeight = 0.06;  // of each packet, in the mean queue
+constexpr double kDirectWaitMax = 0.03;  // so that the few which meet a beacon's burst do not make the mean
 constexpr int kBeaconsToSettle = 7;
 constexpr Counter kOvertakingMax = 4096;
 
@@ -24,14 +24,17 @@ void LeastTransit::add(Time now, rate::Stamp transit, Duration period) {
 void Sensor::add(Time now, Counter counter, const DataHeader& header, double bytes) {
   const auto transit = static_cast<rate::Stamp>(rate::stamp_of(now) - header.stamp);
   if (is_direct(counter)) {
+    if (heard_ > 0) direct_base_.add(now, base_.get(), kBasePeriod);  // which may be from before a queue stood
     direct_base_.add(now, transit, kBasePeriod);
-    direct_queue_ = std::lerp(direct_queue_, rate::seconds_between(direct_base_.get(), transit), kDirectWeight);
+    direct_waits_ += std::min(rate::seconds_between(direct_base_.get(), transit), kDirectWaitMax);
+    ++direct_heard_;
     return;
   }
   if (heard_ == 0) first_ = end_ = newest_ = counter, began_at_ = sampled_at_ = heard_at_ = now;
   if (counter < first_ || end_ - std::min(end_, counter) > kOvertakingMax) return;  // a replay
   base_.add(now, transit, kBasePeriod);
-  beacons_.add(now, header.stamp);
+  beacons_.add(now, counter, header.stamp,
+               direct_heard_ > 0 ? rate::ahead(transit, direct_base_.get()) * rate::kStampUnit : 0s);
 
   const bool resumes = now - heard_at_ > kFlowLasts && now - heard_at_ > 2 * beacons_.period();
   if (resumes || (now - sampled_at_ >= kSampleTime && heard_ - heard_when_sampled_ >= kSamplePackets)) take_sample(now);
@@ -62,6 +65,12 @@ void Sensor::on_end(Counter end) {
   newest_ = std::min(newest_, end);
 }
 
+Direct Sensor::take_direct() {
+  if (direct_heard_ - direct_told_ < kSamplePackets) return {direct_heard_};
+  return {direct_heard_,
+          std::exchange(direct_waits_, 0) / (direct_heard_ - std::exchange(direct_told_, direct_heard_))};
+}
+
 std::optional<Stretch> Sensor::stretch(Time now) const {
   const Duration beacon = beacons_.period();
   if (samples_.size() < 2 || now - heard_at_ > kFlowLasts / 2 + beacon) return std::nullopt;
@@ -73,7 +82,6 @@ std::optional<Stretch> Sensor::stretch(Time now) const {
                  .queue = rate::seconds_between(base_.get(), newer.transit()),
                  .beacon = to_seconds(beacon),
                  .since_beacon = beacon > 0s ? to_seconds(now - beacons_.beacon_at()) : 0,
-                 .direct_queue = direct_queue_,
                  .link = link(),
                  .counts = samples_.back().totals.since(samples_.front().totals)};
 }

@@ -29,11 +29,15 @@ class Sensor {
   [[nodiscard]] Counter end() const { return end_; }
   [[nodiscard]] double survival() const { return (heard_ + 1.0) / (end_ - first_ + 1.0); }
   // The rate at which packets that were sent together follow each other, or zero.
-  [[nodiscard]] double link() const { return samples_.empty() ? 0 : samples_.back().link; }
+  [[nodiscard]] double link() const {
+    return beacons_.link() > 0 || samples_.empty() ? beacons_.link() : samples_.back().link;
+  }
+  [[nodiscard]] Dozing dozing() const { return {to_seconds(beacons_.period()), beacons_.link()}; }
   [[nodiscard]] Hearing hearing() const { return losses_.hearing(); }
   [[nodiscard]] bool is_bursting(Time now) const { return beacons_.is_bursting(now); }
   // Nothing unless data has flowed lately.
   [[nodiscard]] std::optional<Stretch> stretch(Time now) const;
+  Direct take_direct();
   // The caster's clock, less the path's own delay.
   [[nodiscard]] rate::Stamp echo(Time now) const { return static_cast<rate::Stamp>(rate::stamp_of(now) - base_.get()); }
 
@@ -48,7 +52,8 @@ class Sensor {
   std::deque<rate::Sample> samples_;
   Time began_at_ = kLongAgo, sampled_at_ = kLongAgo, heard_at_ = kLongAgo;
   LeastTransit base_, direct_base_;
-  double direct_queue_ = 0;
+  std::uint32_t direct_heard_ = 0, direct_told_ = 0;
+  double direct_waits_ = 0;  // of those that have come since, summed
 };
 
 }  // namespace kestrel::cast

@@ -1,6 +1,7 @@
 #include "swarm/cast/verdict.hpp"
 
 #include <algorithm>
+#include <utility>
 
 namespace kestrel::cast {
 namespace {
@@ -28,6 +29,10 @@ Obstacle judge(Scope scope, const Finding& found, double promise) {
   if (scope == Scope::lan && found.carried > kSwitchedRatio * std::max(found.direct, found.cast))
     return found.tested >= kWellTested && promise > kSwitchedGain * each ? Obstacle::none : Obstacle::needless;
   return promise > kGain * each ? Obstacle::none : Obstacle::slower;
+}
+
+bool may_yet_pay(Scope scope, Finding found) {
+  return std::exchange(found.tested, kWellTested) < kWellTested && judge(scope, found, found.cast) == Obstacle::none;
 }
 
 }  // namespace kestrel::cast

@@ -15,6 +15,7 @@ struct Finding {
   double cast = 0, direct = 0;      // of a train to the group and one to a member, with the channel to itself
   double survival = 1;
   double rival = 0;
+  double beacon = 0, beacon_link = 0;  // as in Dozing
 
   // What all the members together would get without a cast.
   [[nodiscard]] double without_cast() const;
@@ -22,5 +23,7 @@ struct Finding {
 
 // `promise` is what a cast would give each member. Returns Obstacle::none if it should begin.
 Obstacle judge(Scope scope, const Finding& found, double promise);
+// Whether a cast would pay if unicast proved no faster than it has been so far.
+bool may_yet_pay(Scope scope, Finding found);
 
 }  // namespace kestrel::cast
