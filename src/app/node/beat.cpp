@@ -8,6 +8,8 @@ constexpr Duration kMemberRest = 20ms;  // as often as it looks at its own timer
 // A request waits for a beat at each end, so a rest is a small share of the round trip.
 constexpr int kRestsInRoundTrip = 4, kRestsInHurriedRoundTrip = 16;
 constexpr double kPacketsMax = 256;  // each way. More would gain nothing, and outgrow the cache
+// A beat looks at every neighbour, which must leave a hub time for its packets.
+constexpr Duration kRestForEachNeighbour = 6us;
 
 }  // namespace
 
@@ -42,7 +44,9 @@ void Beat::rest(Time now) {
   const bool follows_cast = std::ranges::any_of(assembler_.assemblies(), [](const assemble::Assembly& assembly) {
     return assembly.wanting() && (assembly.on_cast.near || assembly.on_cast.far);
   });
-  next_ = now + rest.value_or(follows_cast && !hurried ? kMemberRest : Duration{});
+  const Duration least = static_cast<int>(fetcher_.parents().size()) * kRestForEachNeighbour;
+  next_ = now + std::max(rest.value_or(follows_cast && !hurried ? kMemberRest : Duration{}),
+                         rest && least > kRestMin ? std::min(least, kMemberRest) : Duration{});
 }
 
 }  // namespace kestrel::node

@@ -44,8 +44,10 @@ void Fetcher::on_report(Time now, link::ConnectionId connection, const wire::Rep
   Parent& parent = parents_.at(connection);
   downlink_.on_report(parent.near, packet_bytes);
   if (parent.path().young(now)) {
+    constexpr std::size_t kWitnessesMax = 64;  // of the thousands that a hub may have
     std::vector<const rate::Path*> others;
-    for (const Parent& other : parents_) others.push_back(&other.path());
+    for (auto other = parents_.begin(); other != parents_.end() && others.size() < kWitnessesMax; ++other)
+      others.push_back(&other->path());
     parent.neighbour->path().compare(now, others);
   }
   parent.promised_rate = report.child_rate;

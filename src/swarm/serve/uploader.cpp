@@ -15,6 +15,7 @@ constexpr Duration kAsksAgainWithin = 4s, kLongWait = 20s;  // of a child that i
 constexpr Duration kExplainEvery = 100ms;                   // a quarter of the least patience of a child
 constexpr std::size_t kInFlightMax = 30'000;                // under half of the sequence numbers
 constexpr double kReadAheadSeconds = 0.3, kReadAheadBytesMax = 8e6;
+constexpr std::size_t kFewChildren = 64;  // with more, one place is not worth counting them all again
 // Blobs are held until their losses are made good, so a hub needs more than a laptop's budget: this much of its rate.
 constexpr double kHeldSeconds = 0.5;
 constexpr int kChildBlobsMin = 2;       // one to send, and one that awaits its child's report
@@ -45,7 +46,7 @@ void refuse(Child& child, wire::RequestId id, Reason reason) {
 
 void Uploader::remove(link::ConnectionId connection) {
   end_uploads(children_.at(connection), [](const Upload&) { return true; });
-  std::erase(turns_, connection);
+  std::erase(turns_, &children_.at(connection));
   children_.remove(connection);
 }
 
@@ -113,7 +114,7 @@ void Uploader::take_request(Time now, Child& child, wire::Request request) {
   if (assembly.segments.hidden()) return refuse(child, id, Reason::busy);
   // The top page is small, and nobody can do anything without it.
   if (upload->blob != assembly.head->root) {
-    if (!child.admitted()) take_stock(now);
+    if (!child.admitted() && turns_.size() <= kFewChildren) take_stock(now);
     if (is_outranked(child, *upload)) return refuse(child, id, Reason::busy);
     if (now - child.refused_at > kAsksAgainWithin) child.refused_since = now;
     if (jumps_the_line(now, child) || !admission_.admit(now, child)) {
@@ -123,8 +124,7 @@ void Uploader::take_request(Time now, Child& child, wire::Request request) {
     child.refused_at = kLongAgo;
   }
 
-  const link::ConnectionId connection = child.neighbour->connection();
-  if (std::ranges::find(turns_, connection) == turns_.end()) turns_.push_back(connection);
+  if (child.uploads.empty() && std::ranges::count(turns_, &child) == 0) turns_.push_back(&child);
   serving_ = true;
   if (!upload->request.page && assembly.is_source()) {
     upload->first_copy = !assembly.segments.marks()[wire::Mark::given].test(*upload->request.segment);
@@ -145,10 +145,12 @@ bool Uploader::jumps_the_line(Time now, const Child& child) const {
 // A full uplink is kept for the most urgent bundle that any child wants.
 bool Uploader::is_outranked(const Child& child, const Upload& upload) const {
   const auto priority_of = [&](const Upload& of) { return assembler_.at(of.request.slot).head->priority; };
-  return admission_.saturated(child.near) && std::ranges::any_of(turns_, [&](link::ConnectionId connection) {
-           const Child& other = children_.at(connection);
-           return &other != &child && other.near == child.near && !other.drained && !other.uploads.empty() &&
-                  priority_of(other.uploads.back()) > priority_of(upload);
+  const bool may_be = std::ranges::any_of(assembler_.assemblies(), [&](const assemble::Assembly& assembly) {
+    return assembly.head->priority > priority_of(upload);
+  });
+  return may_be && admission_.saturated(child.near) && std::ranges::any_of(turns_, [&](const Child* other) {
+           return other != &child && other->near == child.near && !other->drained && !other->uploads.empty() &&
+                  priority_of(other->uploads.back()) > priority_of(upload);
          });
 }
 
@@ -169,10 +171,9 @@ void Uploader::refuse_uploads(Child& child, const Selector& ends) {
 // Children choose before they have heard of each other's choices, and ask again for what is merely late. One
 // that has only sources for parents has no other way to get a segment.
 void Uploader::refuse_second_copies(bool near) {
-  for (const link::ConnectionId connection : turns_) {
-    Child& child = children_.at(connection);
-    if (child.near != near || !child.relayed) continue;
-    refuse_uploads(child, [&](const Upload& upload) {
+  for (Child* child : turns_) {
+    if (child->near != near || !child->relayed) continue;
+    refuse_uploads(*child, [&](const Upload& upload) {
       return !upload.first_copy && !upload.request.page && assembler_.at(upload.request.slot).is_source();
     });
   }
@@ -193,8 +194,8 @@ void Uploader::explain_slow_disk(Time now, Child& child) const {
 
 void Uploader::take_stock(Time now) {
   site::Sides<Admission::Load> loads;
-  std::erase_if(turns_, [&](link::ConnectionId connection) {
-    Child& child = children_.at(connection);
+  std::erase_if(turns_, [&](Child* each) {
+    Child& child = *each;
     if (child.silence(now) > kAbandonAfter + child.path().lateness() || admission_.overstays(now, child))
       refuse_uploads(child, [](const Upload&) { return true; });
     refuse_uploads(child, [&](const Upload& upload) { return assembler_.at(upload.request.slot).segments.hidden(); });
@@ -265,10 +266,9 @@ void Uploader::on_read(Time now, const store::BlobRead& read) {
 
 void Uploader::on_holdings_changed() {
   if (!std::exchange(any_awaits_holdings_, false)) return;
-  for (const link::ConnectionId connection : turns_) {
-    Child& child = children_.at(connection);
-    if (!child.drained || std::ranges::all_of(child.uploads, has_blob)) continue;
-    child.drained = false;
+  for (Child* child : turns_) {
+    if (!child->drained || std::ranges::all_of(child->uploads, has_blob)) continue;
+    child->drained = false;
     next_send_ = kLongAgo;
   }
 }
@@ -283,9 +283,8 @@ Time Uploader::poll(Time now) {
 // A child that is sent something goes back in the line, and the further the less it weighs.
 void Uploader::serve_round(Time now) {
   next_send_ = kNever;
-  std::ranges::stable_sort(turns_, {}, [&](link::ConnectionId connection) { return children_.at(connection).turn; });
-  for (const link::ConnectionId connection : turns_)
-    next_send_ = std::min(next_send_, serve(now, children_.at(connection)));
+  std::ranges::stable_sort(turns_, {}, &Child::turn);
+  for (Child* child : turns_) next_send_ = std::min(next_send_, serve(now, *child));
 }
 
 Time Uploader::serve(Time now, Child& child) {

@@ -49,7 +49,7 @@ class Uploader {
   // The latest report that requested anything of that version.
   [[nodiscard]] Time requested_at(wire::Slot slot) const { return served_.at(slot).requested_at; }
   void for_each_served(const std::invocable<const Child&> auto& visit) const {
-    for (const link::ConnectionId connection : turns_) visit(children_.at(connection));
+    for (const Child* child : turns_) visit(*child);
   }
   [[nodiscard]] const Admission& admission() const { return admission_; }
   [[nodiscard]] double through() const { return serving_ ? admission_.through() : 0; }
@@ -93,11 +93,11 @@ class Uploader {
   Transmitter transmitter_;
   wire::PerNeighbour<Child> children_;  // every neighbour
   IdMap<wire::Slot, Served> served_;
-  std::vector<link::ConnectionId> turns_;  // all that have uploads, in the order of Child::turn
-  site::Sides<double> turn_;               // the highest that has been served
-  bool serving_ = false;                   // from the first upload until take_stock finds none
-  bool any_awaits_holdings_ = false;       // a child is drained, and has an upload with no blob
-  std::uint64_t held_bytes_ = 0;           // of the blobs that uploads have or await. Too high between two take_stocks
+  std::vector<Child*> turns_;         // all that have uploads, in the order of Child::turn
+  site::Sides<double> turn_;          // the highest that has been served
+  bool serving_ = false;              // from the first upload until take_stock finds none
+  bool any_awaits_holdings_ = false;  // a child is drained, and has an upload with no blob
+  std::uint64_t held_bytes_ = 0;      // of the blobs that uploads have or await. Too high between two take_stocks
   Time next_send_ = kNever;
   bool weak_ = false;
 };
