@@ -1,6 +1,7 @@
 #include "store/inspect/companions.hpp"
 
 #include "core/disk/database_log.hpp"
+#include "core/disk/files.hpp"
 #include "store/inspect/dates.hpp"
 
 namespace kestrel::inspect {
@@ -17,6 +18,16 @@ bool is_companion(disk::FileSystem& disk, const std::string& path) {
 Result<std::optional<std::string>> own_log(disk::FileSystem& disk, const std::string& path) {
   std::optional<std::string> log = KESTREL_TRY(disk::unfolded_log(disk, path));
   return log && is_companion(disk, *log) ? log : std::nullopt;
+}
+
+Result<std::optional<std::uint32_t>> file_changed_by(disk::FileSystem& disk, const std::string& top,
+                                                     const bundle::Tree& tree, const std::string& stranger) {
+  const std::optional<std::string> logged = disk::logged_file(stranger);
+  const std::optional<std::uint32_t> entry = logged ? tree.find(*logged) : std::nullopt;
+  if (!entry || tree.entries()[*entry].kind != bundle::Entry::Kind::file) return std::nullopt;
+  const Result<bool> changes = disk::may_hold_changes(disk, disk::join(top, stranger));
+  if (!changes && !disk::means_absent(changes.error())) return tl::unexpected(changes.error());
+  return changes.value_or(false) ? entry : std::nullopt;
 }
 
 }  // namespace kestrel::inspect

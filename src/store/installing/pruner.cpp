@@ -216,23 +216,13 @@ bool Pruner::is_in_newest(const bundle::Slice& slice) {
   const bundle::Index& newest = *others_.newest;
   const auto twin = newest.tree.find(index_.tree.path(slice.entry));
   if (!twin || newest.tree.entries()[*twin].size != index_.tree.entries()[slice.entry].size) return false;
-  Bytes own(slice.size);
+  Bytes own(slice.size), right(slice.size);
   const auto file = bundle::open_entry(disk_, tree_.top, index_.tree, slice.entry, disk::Access::read);
   if (!file || disk::read_patiently(**file, slice.file_offset, own) != own.size()) return false;
-  std::uint64_t offset = newest.tree.entries()[*twin].offset + slice.file_offset;
-  for (ByteView rest = own; !rest.empty();) {
-    const std::uint32_t segment = newest.segment_at(offset);
-    if (std::exchange(signed_segment_, segment) != segment) {
-      signed_bytes_ = bundle::read_segment(disk_, others_.tops.front(), newest, segment).value_or(nullptr);
-    }
-    if (!signed_bytes_) return false;
-    const ByteView right = ByteView(*signed_bytes_).subspan(offset - newest.segments[segment].offset);
-    const std::size_t size = std::min(rest.size(), right.size());
-    if (!std::ranges::equal(rest.first(size), right.first(size))) return false;
-    rest = rest.subspan(size);
-    offset += size;
-  }
-  return true;
+  if (!newest_)
+    newest_.emplace(newest,
+                    std::bind_front(bundle::read_segment, std::ref(disk_), others_.tops.front(), std::cref(newest)));
+  return (*newest_)(newest.tree.entries()[*twin].offset + slice.file_offset, right) && own == right;
 }
 
 // A database and its logs are of use only together, whatever the bytes of each.

@@ -2,6 +2,7 @@
 // and only if it has no writer and no log with content. All else stays where it is, and holds up nothing.
 #pragma once
 
+#include "bundle/segment_index.hpp"
 #include "store/inspect/survey.hpp"
 #include "store/installing/disposal.hpp"
 #include "store/records/bookmark.hpp"
@@ -103,11 +104,10 @@ class Pruner : private inspect::Survey::Visitor {
   std::vector<std::uint64_t> marks_;  // of each file as it was surveyed, or 0 if it had a writer
   Bitmap to_check_;                   // segments
   std::set<std::string> work_;
-  std::vector<std::uint32_t> changed_;           // the entries among those that only a reading has shown to be
-  std::vector<std::string> scraps_;              // what SQLite's readers leave: an empty log, and its index
-  std::optional<std::uint32_t> signed_segment_;  // the last one that is_in_newest has read
-  SharedBytes signed_bytes_;                     // null unless it passed
-  std::uint32_t next_ = 0;                       // in the stage's own list
+  std::vector<std::uint32_t> changed_;         // the entries among those that only a reading has shown to be
+  std::vector<std::string> scraps_;            // what SQLite's readers leave: an empty log, and its index
+  std::optional<bundle::PlainStream> newest_;  // as its tree has it
+  std::uint32_t next_ = 0;                     // in the stage's own list
   std::uint32_t early_ = 0, passed_ = 0;  // the entries between these two have passed, and may go ahead of the rest
   std::uint64_t unsaved_bytes_ = 0;       // checked since passed_ was set
   records::Bookmark earlier_;             // of the runs before this one that ended in the pass

@@ -1,7 +1,7 @@
 // What a version adds to the one before it, changes and removes, file by file.
 #pragma once
 
-#include "bundle/index.hpp"
+#include "bundle/segment_index.hpp"
 #include "bundle/work.hpp"
 
 namespace kestrel::publish {
@@ -17,12 +17,11 @@ struct Changes {
   [[nodiscard]] bool none() const { return added.empty() && changed.empty() && removed.empty(); }
 };
 
-// Fills `out` from a version's stream. Thread-safe.
-using ReadAt = std::function<Status(std::uint64_t offset, ByteSpan out)>;
+using bundle::ReadAt;
 
-// `read` gives the bytes of `index`. The old files are not needed: where the two indexes cut the same file differently,
-// it is read again and held against the old hashes. So the result does not depend on how either version was packed.
-// An `old` with no entries stands for none.
+// `read` gives the bytes of `index`, on any thread. The old files are not needed: where the two indexes cut the same
+// file differently, it is read again and held against the old hashes. So the result does not depend on how either
+// version was packed. An `old` with no entries stands for none.
 Result<Changes> find_changes(const ReadAt& read, const bundle::Index& index, const bundle::Index& old,
                              const bundle::ParallelFor& parallel);
 

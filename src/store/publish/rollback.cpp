@@ -14,37 +14,12 @@ namespace {
 
 using Kind = bundle::Entry::Kind;
 
-// Reads a version's stream, a checked segment at a time.
-class CheckedStream {
- public:
-  CheckedStream(const bundle::Index& index, const SegmentSources& sources) : index_(index), sources_(sources) {}
+bundle::PlainStream stream_of(const bundle::Index& index, const SegmentSources& sources) {
+  return {index, [&](std::uint32_t at) { return sources.read(index.segments[at].plain); }};
+}
 
-  // Some of the next `size` bytes, which stay valid until the next call.
-  Result<ByteView> some(std::uint64_t offset, std::uint64_t size) {
-    const bundle::Segment& segment = index_.segments[index_.segment_at(offset)];
-    if (in_hand_ != segment.plain) bytes_ = KESTREL_TRY(sources_.read(segment.plain));
-    in_hand_ = segment.plain;
-    return ByteView(bytes_).subspan(offset - segment.offset, std::min(size, segment.end() - offset));
-  }
-
-  Status read(std::uint64_t offset, ByteSpan out) {
-    for (std::size_t done = 0; done < out.size();) {
-      const ByteView part = KESTREL_TRY(some(offset + done, out.size() - done));
-      std::ranges::copy(part, out.subspan(done).begin());
-      done += part.size();
-    }
-    return {};
-  }
-
- private:
-  const bundle::Index& index_;
-  const SegmentSources& sources_;
-  bundle::BlobRef in_hand_;
-  Bytes bytes_;
-};
-
-Status write_file(disk::FileSystem& disk, const std::string& path, const bundle::Entry& entry, CheckedStream& stream,
-                  const std::function<void(std::uint64_t)>& progress) {
+Status write_file(disk::FileSystem& disk, const std::string& path, const bundle::Entry& entry,
+                  bundle::PlainStream& stream, const std::function<void(std::uint64_t)>& progress) {
   const auto file = KESTREL_TRY(disk.open(path, disk::Access::create_new));
   for (std::uint64_t done = 0; done < entry.size; progress(entry.offset + done)) {
     const ByteView part = KESTREL_TRY(stream.some(entry.offset + done, entry.size - done));
@@ -63,7 +38,7 @@ Result<Input> restore(disk::FileSystem& disk, const PublishRequest& request, con
   };
   KESTREL_TRY(disk::remove_tree(disk, request.path));
   KESTREL_TRY(disk::make_private_folder(disk, disk::parent_of(request.path)));
-  CheckedStream stream(version.index, sources);
+  bundle::PlainStream stream = stream_of(version.index, sources);
   for (std::uint32_t at = 0; at < tree.entries().size(); ++at) {
     const bundle::Entry& entry = tree.entries()[at];
     const std::string path = disk::join(request.path, tree.path(at));
@@ -90,9 +65,7 @@ Result<Published> foretell(const PublishRequest& request, const Lineage& lineage
   KESTREL_TRY(bundle::for_each(parallel, earlier.index.segments.size(), check));
   Published published{.head = KESTREL_TRY(lineage.as_next(*earlier.head))};
   published.previous_number = (*lineage.newest())->number;
-  const auto read = [&](std::uint64_t offset, ByteSpan out) {
-    return CheckedStream(earlier.index, sources).read(offset, out);
-  };
+  const auto read = [&](std::uint64_t offset, ByteSpan out) { return stream_of(earlier.index, sources)(offset, out); };
   const bundle::Index none;
   published.changes = KESTREL_TRY(find_changes(read, earlier.index, last ? last->index : none, parallel));
   if (last) published.compared_number = last->head->number;

@@ -1,7 +1,7 @@
-// Finds segments by their hashes, in whatever this machine still has of some versions.
+// Whatever a publisher still has of some versions.
 #pragma once
 
-#include "store/publish/changes.hpp"
+#include "bundle/segment_index.hpp"
 #include "store/records/ledger.hpp"
 
 namespace kestrel::publish {
@@ -18,20 +18,12 @@ class SegmentSources {
   void add_stream(const std::string& path, const bundle::Index& index);
 
   // Bytes that have passed that hash. Thread-safe.
-  [[nodiscard]] Result<Bytes> read(const bundle::BlobRef& plain) const;
+  [[nodiscard]] Result<SharedBytes> read(const bundle::BlobRef& plain) const;
 
  private:
-  struct Place {
-    std::size_t source;
-    std::uint64_t offset;
-  };
-
-  void add(ReadAt read_at, const bundle::Index& index);
-
   disk::FileSystem& disk_;
   std::string state_;
-  std::vector<ReadAt> sources_;
-  std::multimap<bundle::BlobRef, Place> places_;
+  bundle::SegmentIndex segments_;
 };
 
 }  // namespace kestrel::publish

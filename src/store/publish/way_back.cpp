@@ -228,8 +228,8 @@ Status WayBack::copy_dropped(const Old& old) {
   sources.add_recorded(old.head, old.index);
   const auto fill = [&](disk::File& file) -> Status {
     for (const auto& [plain, offset] : old.dropped) {
-      const Bytes segment = KESTREL_TRY(sources.read(plain));
-      KESTREL_TRY(file.write(offset, segment));
+      const SharedBytes segment = KESTREL_TRY(sources.read(plain));
+      KESTREL_TRY(file.write(offset, *segment));
     }
     return {};
   };

@@ -14,6 +14,8 @@ static_assert(bundle::kSegmentsMax < kPlainBit);
 constexpr std::uint64_t kSlackShare = 32;
 constexpr std::uint64_t kSlackBytesMin = 64 << 10;
 constexpr std::uint64_t kSlackBytesMax = 64 << 20;
+// Each compaction writes the live ones again, so where room is plentiful it waits for this many times their size.
+constexpr std::uint64_t kRoomySlack = 8, kRoomyBytesMin = 1 << 30;
 constexpr std::uint64_t kBlockBytes = 4096;
 
 std::string log_path(const std::string& folder) { return disk::join(folder, "packets"); }
@@ -283,7 +285,8 @@ Status PacketLog::compact(const Bitmap& finished) {
   if (!file_) return {};
   const std::uint64_t live = size().record_bytes;
   const std::uint64_t slack = std::clamp(index_.tree.total_bytes() / kSlackShare, kSlackBytesMin, kSlackBytesMax);
-  if (!finished.all() && file_bytes_ - live <= std::max(live, slack)) return {};
+  const bool is_roomy = disk_.free_bytes(disk::parent_of(path_)).value_or(0) >= kRoomyBytesMin + 2 * kRoomySlack * live;
+  if (!finished.all() && file_bytes_ - live <= std::max(is_roomy ? kRoomySlack * live : live, slack)) return {};
   if (!finished.all()) return has_room_for_copy() ? rewrite() : Status{};
   file_.reset();
   forgotten_.clear();

@@ -1,6 +1,5 @@
 #include "store/records/snapshot.hpp"
 
-#include "bundle/names.hpp"
 #include "store/records/paths.hpp"
 #include "store/records/shelf_files.hpp"
 #include "store/records/versions.hpp"
@@ -77,6 +76,13 @@ Status Snapshot::read(std::uint64_t offset, ByteSpan out) const {
   return {};
 }
 
+Result<SharedBytes> Snapshot::read_segment(const bundle::Segment& segment) const {
+  auto plain = std::make_shared<Bytes>(segment.plain.bytes);
+  KESTREL_TRY(read(segment.offset, *plain));
+  if (!segment.plain.matches(*plain)) return failure(Error::Kind::damaged, "a snapshot is damaged");
+  return plain;
+}
+
 std::string base_of(const std::string& path) { return path + "-base"; }
 
 Status read_snapshot(disk::FileSystem& disk, const std::string& path, std::uint64_t offset, ByteSpan out) {
@@ -84,10 +90,7 @@ Status read_snapshot(disk::FileSystem& disk, const std::string& path, std::uint6
 }
 
 Result<SharedBytes> read_snapshot(disk::FileSystem& disk, const std::string& path, const bundle::Segment& segment) {
-  auto plain = std::make_shared<Bytes>(segment.plain.bytes);
-  KESTREL_TRY(read_snapshot(disk, path, segment.offset, *plain));
-  if (!segment.plain.matches(*plain)) return failure(Error::Kind::damaged, "{} is damaged", bundle::shown(path));
-  return plain;
+  return KESTREL_TRY(Snapshot::open(disk, path)).read_segment(segment);
 }
 
 Status link_snapshot(disk::FileSystem& disk, const std::string& from, const std::string& to) {

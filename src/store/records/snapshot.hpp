@@ -25,12 +25,13 @@ struct Snapshot {
   [[nodiscard]] std::optional<std::uint64_t> source_of(std::uint64_t offset) const;
   // From any thread.
   Status read(std::uint64_t offset, ByteSpan out) const;
+  // Bytes that have passed the segment's hash.
+  [[nodiscard]] Result<SharedBytes> read_segment(const bundle::Segment& segment) const;
 };
 
 // These take the path of a snapshot.
 std::string base_of(const std::string& path);
 Status read_snapshot(disk::FileSystem& disk, const std::string& path, std::uint64_t offset, ByteSpan out);
-// Bytes that have passed the segment's hash.
 Result<SharedBytes> read_snapshot(disk::FileSystem& disk, const std::string& path, const bundle::Segment& segment);
 Status link_snapshot(disk::FileSystem& disk, const std::string& from, const std::string& to);
 Status remove_snapshot(disk::FileSystem& disk, const std::string& path);

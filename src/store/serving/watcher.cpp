@@ -3,7 +3,6 @@
 #include <utility>
 
 #include "bundle/stream.hpp"
-#include "core/disk/database_log.hpp"
 #include "core/disk/files.hpp"
 #include "core/disk/in_use.hpp"
 #include "store/homes/modes.hpp"
@@ -147,12 +146,8 @@ Status Watcher::on_wrong(std::uint32_t entry) {
 }
 
 Status Watcher::on_stranger(const std::string& relative) {
-  const std::optional<std::string> logged = disk::logged_file(relative);
-  const std::optional<std::uint32_t> entry = logged ? tree_.find(*logged) : std::nullopt;
-  if (!entry || tree_.entries()[*entry].kind != bundle::Entry::Kind::file) return {};
-  const Result<bool> changes = disk::may_hold_changes(disk_, disk::join(top_, relative));
-  if (!changes) return disk::means_absent(changes.error()) ? Status{} : tl::unexpected(changes.error());
-  return *changes ? fault(*entry) : Status{};
+  const std::optional<std::uint32_t> entry = KESTREL_TRY(inspect::file_changed_by(disk_, top_, tree_, relative));
+  return entry ? fault(*entry) : Status{};
 }
 
 }  // namespace kestrel::store

@@ -2,6 +2,7 @@
 
 #include "bundle/fate.hpp"
 #include "bundle/names.hpp"
+#include "bundle/segment_index.hpp"
 #include "bundle/stream.hpp"
 #include "bundle/target.hpp"
 #include "core/base/overloaded.hpp"
@@ -110,25 +111,18 @@ std::vector<std::string> seeds_in_the_way(disk::FileSystem& disk, const ImportRe
 }
 
 // The content that an update starts from, where the store would not find it by itself.
-class Footing {
- public:
+struct Footing {
   using ReadSegment = std::function<Result<SharedBytes>(const bundle::Index&, std::uint32_t)>;
-  Footing(const bundle::VersionId& base, bundle::Index index, ReadSegment read)
-      : base_(base), index_(std::make_shared<const bundle::Index>(std::move(index))), read_(std::move(read)) {
-    for (std::uint32_t at = 0; at < index_->segments.size(); ++at) segments_.emplace(index_->segments[at].plain, at);
+  Footing(const bundle::VersionId& version, bundle::Index contents, const ReadSegment& read)
+      : id(version), base{std::make_shared<const bundle::Index>(std::move(contents))} {
+    const auto source = std::bind_front(read, std::cref(*base.index));
+    base.read = bundle::PlainStream(*base.index, source);
+    segments.add(*base.index, source);
   }
 
-  void offer(store::Config& config) {
-    config.other_bases[base_] = {index_, PlainStream(index_, std::bind_front(read_, std::cref(*index_)))};
-  }
-  [[nodiscard]] bool has(const bundle::BlobRef& plain) const { return segments_.contains(plain); }
-  Result<SharedBytes> read(const bundle::BlobRef& plain) { return read_(*index_, segments_.at(plain)); }
-
- private:
-  bundle::VersionId base_;
-  std::shared_ptr<const bundle::Index> index_;
-  ReadSegment read_;
-  std::map<bundle::BlobRef, std::uint32_t> segments_;
+  bundle::VersionId id;
+  store::PatchBase base;
+  bundle::SegmentIndex segments;
 };
 
 struct Inbox : store::Outputs {
@@ -188,7 +182,7 @@ class Importer {
     store::Config config = config_for(request_, parcel_.head()->name);
     config.seed_from = seeds_in_use(disk_, parcel_, known_);
     std::ranges::copy(seeds_in_the_way(disk_, request_, parcel_.head()), std::back_inserter(config.seed_from));
-    if (footing_) footing_->offer(config);
+    if (footing_) config.other_bases[footing_->id] = footing_->base;
     store_ = KESTREL_TRY(store::Store::open(disk_, config, inbox_));
     for (Parcel& patch : parcel_.patches()) {
       if (const Status unloaded = unload_patch(disk_, request_.state, patch); !unloaded) why_unmade_ = unloaded.error();
@@ -282,7 +276,7 @@ class Importer {
   Result<SharedBytes> read(std::uint32_t segment) {
     if (parcel_.has(segment)) return parcel_.read_segment(contents_, segment);
     const bundle::BlobRef& plain = contents_.segments[segment].plain;
-    return footing_ && footing_->has(plain) ? footing_->read(plain) : tl::unexpected(why_unmade_);
+    return footing_ && footing_->segments.has(plain) ? footing_->segments.read(plain) : tl::unexpected(why_unmade_);
   }
 
   Status put_next() {

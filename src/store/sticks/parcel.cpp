@@ -141,20 +141,4 @@ tl::unexpected<Error> Parcel::damage_in(std::string_view name) const {
   return failure(Error::Kind::damaged, "{} is damaged or cut short", shown(disk::join(folder_, name)));
 }
 
-Status PlainStream::operator()(std::uint64_t offset, ByteSpan out) {
-  if (offset + out.size() > index_->tree.total_bytes()) return failure(Error::Kind::damaged, "an export is too short");
-  Status all;
-  while (!out.empty()) {
-    const std::uint32_t at = index_->segment_at(offset);
-    if (std::exchange(segment_, at) != at) plain_ = read_(at);
-    const bundle::Segment& segment = index_->segments[at];
-    const std::size_t count = std::min<std::uint64_t>(out.size(), segment.end() - offset);
-    if (plain_) std::ranges::copy(ByteView(**plain_).subspan(offset - segment.offset, count), out.begin());
-    if (!plain_) all = tl::unexpected(plain_.error());
-    offset += count;
-    out = out.subspan(count);
-  }
-  return all;
-}
-
 }  // namespace kestrel::sticks

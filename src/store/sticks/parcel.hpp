@@ -66,21 +66,4 @@ class Parcel {
   std::vector<std::uint64_t> places_;  // of each segment in the stored stream, once one has been read
 };
 
-// Reads a version's stream from its segments, and keeps the last one at hand. A read fails if one of them does, but
-// fills all the rest.
-class PlainStream {
- public:
-  using ReadSegment = std::function<Result<SharedBytes>(std::uint32_t)>;
-  PlainStream(std::shared_ptr<const bundle::Index> index, ReadSegment read)
-      : index_(std::move(index)), read_(std::move(read)) {}
-
-  Status operator()(std::uint64_t offset, ByteSpan out);
-
- private:
-  std::shared_ptr<const bundle::Index> index_;
-  ReadSegment read_;
-  std::optional<std::uint32_t> segment_;
-  Result<SharedBytes> plain_;
-};
-
 }  // namespace kestrel::sticks

@@ -1,5 +1,6 @@
 #include "store/sticks/sealed_seeds.hpp"
 
+#include "bundle/segment_index.hpp"
 #include "store/sticks/parcel.hpp"
 
 namespace kestrel::sticks {
@@ -13,7 +14,7 @@ void unseal_seeds(disk::FileSystem& disk, const FleetKeys& fleet, store::Config&
     if (!read) continue;
     const auto index = std::make_shared<const bundle::Index>(std::move(*read));
     // It keeps no file open between reads, so that the stick can be unmounted.
-    PlainStream stream(index, [&disk, seed, label, index](std::uint32_t segment) {
+    bundle::PlainStream stream(*index, [&disk, seed, label, index](std::uint32_t segment) {
       return Parcel(disk, seed, *label).read_segment(*index, segment);
     });
     config.sealed_seeds.push_back({.top = seed,

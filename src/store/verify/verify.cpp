@@ -1,18 +1,9 @@
 #include "store/verify/verify.hpp"
 
-#include <mutex>
-#include <set>
-
 #include "bundle/audience.hpp"
 #include "bundle/names.hpp"
-#include "bundle/scan.hpp"
-#include "bundle/stream.hpp"
 #include "bundle/target.hpp"
-#include "core/base/bitmap.hpp"
-#include "core/disk/database_log.hpp"
 #include "core/disk/files.hpp"
-#include "store/inspect/companions.hpp"
-#include "store/inspect/read_back.hpp"
 #include "store/records/bookmark.hpp"
 #include "store/records/paths.hpp"
 #include "store/records/pointer.hpp"
@@ -24,146 +15,11 @@
 namespace kestrel::verify {
 namespace {
 
-using bundle::Entry;
 using Place = records::VersionStatus::Place;
 
-constexpr std::uint32_t kRunsPerBatch = 64;
 constexpr std::size_t kDoubtfulNamedMax = 8;
 constexpr Duration kPause = 100ms;
-constexpr Duration kLeasePatience = 60s;  // the kernel takes a lease away after 45 s
-constexpr int kAttemptsMax = 20;          // for a bundle that is replaced while it is read
-
-std::string describe(const bundle::NewEntry& entry) {
-  if (entry.kind == Entry::Kind::folder) return "a folder";
-  if (entry.kind == Entry::Kind::link) return "a link to " + bundle::shown(entry.target);
-  return fmt::format("{} file of {} bytes", entry.executable ? "an executable" : "a", entry.size);
-}
-
-// NTFS and exFAT usually show every file as executable, even the lock that a peer made beside its installed copies.
-bool all_seem_executable(disk::FileSystem& disk, const std::string& top) {
-  const std::string out = top.substr(0, top.rfind(fmt::format("/{}/", records::paths::kVersionsFolder)));
-  const auto lock = disk.stat(records::paths::lock(records::paths::workshop(out == top ? disk::parent_of(top) : out)));
-  const auto copy = disk.stat(top);
-  return disk.may_lack_modes(top) && lock && copy && lock->device == copy->device && (lock->mode & 0100) != 0;
-}
-
-class Comparison {
- public:
-  Comparison(disk::FileSystem& disk, const std::string& top, const bundle::Index& index)
-      : disk_(disk),
-        top_(top),
-        index_(index),
-        all_seem_executable_(all_seem_executable(disk, top)),
-        named_(static_cast<std::uint32_t>(index.tree.entries().size())) {}
-
-  // In order of the entries, so that nothing is looked at through a folder that has become a link.
-  void check_names() {
-    const std::vector<Entry>& entries = index_.tree.entries();
-    for (std::uint32_t i = 0; i < entries.size(); ++i) {
-      if (named_.test(entries[i].parent)) {
-        named_.set(i);
-      } else if (const Status checked = check_entry(i); !checked) {
-        const bool missing = checked.error().kind == Error::Kind::not_found;
-        note(i, missing ? Difference::Kind::missing : Difference::Kind::differs,
-             missing ? "" : checked.error().message);
-      }
-    }
-  }
-
-  // Thread-safe.
-  void check_content(std::uint32_t first, std::uint32_t end, const Pause& pause) {
-    auto checks = inspect::read_back(disk_, top_, index_, first, end);
-    const auto leased = [&] { return !checks && checks.error().kind == Error::Kind::busy; };
-    for (Duration waited{}; pause && leased() && waited < kLeasePatience; waited += kPause) {
-      pause(kPause);
-      checks = inspect::read_back(disk_, top_, index_, first, end);
-    }
-    const std::scoped_lock lock(mutex_);
-    if (!checks) unchecked_.try_emplace(index_.slices(first).front().entry, checks.error().message);
-    if (!checks && !leased()) flawed_.push_back(first);
-    for (std::uint32_t segment = first; checks && segment < end; ++segment) note(segment, (*checks)[segment - first]);
-  }
-
-  [[nodiscard]] const std::vector<std::uint32_t>& flawed() const { return flawed_; }
-
-  std::vector<Difference> take() {
-    for (auto& [entry, reason] : unchecked_) note(entry, Difference::Kind::unchecked, std::move(reason));
-    for (const std::uint32_t entry : doubtful_) note(entry, Difference::Kind::doubtful, "it may differ");
-    std::ranges::sort(differences_, {}, &Difference::path);
-    return std::move(differences_);
-  }
-
- private:
-  void note(std::uint32_t segment, const inspect::SegmentCheck& check) {
-    if (!check.flaws.empty()) {
-      flawed_.push_back(segment);
-      for (const std::uint32_t entry : bundle::doubtful_entries(index_, segment)) doubtful_.insert(entry);
-    }
-    for (const inspect::Flaw& flaw : check.flaws) {
-      note(flaw.entry, Difference::Kind::differs,
-           flaw.detail.empty() ? "its content is not what was signed" : flaw.detail);
-    }
-    for (const std::uint32_t entry : check.cached) {
-      unchecked_.try_emplace(entry, inspect::describe_cached(top_, index_.tree, entry));
-    }
-  }
-
-  [[nodiscard]] std::string path_of(std::uint32_t entry) const { return disk::join(top_, index_.tree.path(entry)); }
-
-  void note(std::uint32_t entry, Difference::Kind kind, std::string detail) {
-    if (named_.set(entry)) differences_.push_back({kind, path_of(entry), std::move(detail)});
-  }
-
-  Status check_entry(std::uint32_t i) {
-    const Entry& listed = index_.tree.entries()[i];
-    const bundle::NewEntry wanted{
-        .kind = listed.kind, .executable = listed.executable, .size = listed.size, .target = index_.tree.target(i)};
-    const std::string path = path_of(i);
-    const disk::Stat stat = KESTREL_TRY(disk_.stat(path));
-    bundle::NewEntry found = KESTREL_TRY(bundle::entry_at(disk_, path, stat));
-    if (all_seem_executable_ && found.executable) found.executable = wanted.executable;
-    if (std::tie(found.kind, found.executable, found.size, found.target) !=
-        std::tie(wanted.kind, wanted.executable, wanted.size, wanted.target)) {
-      return failure(Error::Kind::damaged, "it is {}, and should be {}", describe(found), describe(wanted));
-    }
-    const auto log =
-        i == 0 && wanted.kind == Entry::Kind::file ? KESTREL_TRY(inspect::own_log(disk_, path)) : std::nullopt;
-    if (log) note_log(i, *log);
-    if (wanted.kind != Entry::Kind::folder) return {};
-    const std::string relative = i == 0 ? "" : index_.tree.path(i) + '/';
-    for (const disk::Entry& child : KESTREL_TRY(disk_.list(path))) {
-      if (index_.tree.find(relative + child.name)) continue;
-      differences_.push_back({Difference::Kind::extra, disk::join(path, child.name)});
-      KESTREL_TRY(check_log(relative + child.name));
-    }
-    return {};
-  }
-
-  void note_log(std::uint32_t entry, const std::string& log) {
-    note(entry, Difference::Kind::differs, fmt::format("programs read it with the changes in {}", bundle::shown(log)));
-  }
-
-  // An extra file may be a log that changes what programs read in a signed one.
-  Status check_log(const std::string& extra) {
-    const std::optional<std::string> logged = disk::logged_file(extra);
-    const std::optional<std::uint32_t> entry = logged ? index_.tree.find(*logged) : std::nullopt;
-    if (!entry || index_.tree.entries()[*entry].kind != Entry::Kind::file) return {};
-    const std::string log = path_of(*entry) + extra.substr(logged->size());
-    if (KESTREL_TRY(disk::may_hold_changes(disk_, log))) note_log(*entry, log);
-    return {};
-  }
-
-  disk::FileSystem& disk_;
-  const std::string& top_;
-  const bundle::Index& index_;
-  const bool all_seem_executable_;
-  std::mutex mutex_;
-  Bitmap named_;  // entries that a difference names, and all beneath them
-  std::vector<Difference> differences_;
-  std::map<std::uint32_t, std::string> unchecked_;  // by entry
-  std::set<std::uint32_t> doubtful_;
-  std::vector<std::uint32_t> flawed_;  // segments
-};
+constexpr int kAttemptsMax = 20;  // for a bundle that is replaced while it is read
 
 constexpr std::string_view kStillHere = "it has been withdrawn, and its files are still here";
 
@@ -329,37 +185,6 @@ void add_withdrawn_files(disk::FileSystem& disk, const VerifyRequest& request, c
 }
 
 }  // namespace
-
-std::string_view to_string(Difference::Kind kind) {
-  constexpr std::array<std::string_view, 5> kNames{"missing", "extra", "differs", "unchecked", "doubtful"};
-  return kNames[static_cast<std::size_t>(kind)];
-}
-
-std::vector<Difference> compare(disk::FileSystem& disk, const std::string& top, const bundle::Index& index,
-                                const bundle::ParallelFor& parallel, const bundle::OnProgress& progress,
-                                const Pause& pause, const OnFlaws& on_flaws) {
-  Comparison comparison(disk, top, index);
-  comparison.check_names();
-  const auto segments = static_cast<std::uint32_t>(index.segments.size());
-  for (std::vector<std::uint32_t> bounds{0}; bounds.back() < segments; bounds = {bounds.back()}) {
-    while (bounds.size() <= kRunsPerBatch && bounds.back() < segments) {
-      bounds.push_back(inspect::end_of_run(index, bounds.back(), segments));
-    }
-    std::ignore = bundle::for_each(parallel, bounds.size() - 1, [&](std::size_t i) {
-      comparison.check_content(bounds[i], bounds[i + 1], pause);
-      return Status{};
-    });
-    if (progress) progress(index.segments[bounds.back() - 1].end(), index.tree.total_bytes());
-  }
-  if (on_flaws && !comparison.flawed().empty()) on_flaws(comparison.flawed());
-  return comparison.take();
-}
-
-std::vector<Difference> compare_names(disk::FileSystem& disk, const std::string& top, const bundle::Index& index) {
-  Comparison comparison(disk, top, index);
-  comparison.check_names();
-  return comparison.take();
-}
 
 Result<std::vector<Verdict>> verify(disk::FileSystem& disk, const VerifyRequest& request) {
   const records::Report report =
