@@ -1,5 +1,7 @@
 #include "store/records/links_folders.hpp"
 
+#include <mutex>
+
 #include "core/crypto/hash.hpp"
 #include "store/records/leftovers.hpp"
 #include "store/records/paths.hpp"
@@ -41,6 +43,8 @@ bool is_closed_to_readers_of(disk::FileSystem& disk, const std::string& links, c
 }
 
 Status note_links_folder(disk::FileSystem& disk, const std::string& state, const std::string& links) {
+  static std::mutex mutex;  // all bundles share the note
+  const std::scoped_lock lock(mutex);
   const std::string note = disk::join(notes_folder(state), to_hex(crypto::sha256(as_bytes(links))));
   if (links == default_links(state) || KESTREL_TRY(exists(disk, note))) return {};
   KESTREL_TRY(disk::make_own_folder(disk, state, notes_folder(state)));
