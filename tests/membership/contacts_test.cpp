@@ -80,7 +80,7 @@ struct Allowed : ::testing::Test {
   link::Counters counters;
   Allowance allowance{counters};
   Time now{1h};
-  Upload source{.serving = true, .full = true, .delivered = 1e5, .source_bytes = 20'000'000, .source_edition = 1};
+  Upload source{.children = 1, .full = true, .delivered = 1e5, .source_bytes = 20'000'000, .source_edition = 1};
 };
 
 TEST_F(Allowed, ASourceHasANinthOfItsFirstCopyAndThenHalfOfItsLink) {

@@ -261,7 +261,7 @@ TEST(Membership, SeekGetsIntoAFullPeer) {
 TEST(Membership, ALoneLaptopIsSoonBackAfterEachRestartThoughTheSourceIsInDebt) {
   Fleet fleet(1, {.bits_per_second = 40e6, .delay = {.fixed = 1ms}});
   Member& source = fleet.start(0, link::testing::config_of(0, 255, false));
-  source.membership.set_upload(fleet.net.now, {.serving = true, .source_bytes = 1, .source_edition = 1});
+  source.membership.set_upload(fleet.net.now, {.children = 1, .source_bytes = 1, .source_edition = 1});
   for (std::uint8_t life = 0; life < 250; ++life) {
     const Member& laptop = fleet.start(1, link::testing::config_of(1, life, false));
     const Time started_at = fleet.net.now;

@@ -23,6 +23,30 @@ TEST(Turns, AFastSourceLendsPlacesUntilItsUplinkIsFull) {
   EXPECT_LT(summarise(fleet)["last_over_bound"], 4);
 }
 
+// More stations than a peer has neighbours. They can dial each other, but their uplinks are of little use.
+Scenario hub_fleet() {
+  Scenario scenario = flat_fleet(1, 80, 240, 4);
+  for (const std::uint32_t peer : scenario.hosts_with(Role::peer))
+    scenario.hosts[peer].link = {.up_mbit = 0.5, .down_mbit = 10, .delay_ms = 40, .loss_percent = 20};
+  scenario.hosts[0].link.loss_percent = 0;
+  return scenario;
+}
+
+TEST(AHub, IsFoundByAllWhoseOtherParentsAreThin) {
+  Simulation fleet(hub_fleet());
+  ASSERT_TRUE(fleet.prime() && fleet.finish());
+  EXPECT_LT(summarise(fleet)["last_over_bound"], 3);
+}
+
+TEST(AHub, IsFilledAgainAfterARestart) {
+  Simulation fleet(hub_fleet());
+  ASSERT_TRUE(fleet.prime());
+  fleet.run_for(4s);
+  fleet.apply({.action = Action::kill, .for_s = 3, .hosts = {0}});
+  ASSERT_TRUE(fleet.finish());
+  EXPECT_LT(summarise(fleet)["last_over_bound"], 3.5);
+}
+
 struct AThinContact : testing::TestWithParam<std::uint64_t> {};
 
 TEST_P(AThinContact, IsNotChokedByItsCrowd) {

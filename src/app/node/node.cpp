@@ -258,12 +258,15 @@ class Node::Parts final : trust::Inside, membership::Surroundings, Swarm::Surrou
     fallback_.review(now, gauges_.readings().bottleneck);
     for (const auto& neighbour : swarm_.neighbours()) {
       const link::ConnectionId connection = neighbour->connection();
-      const Time traded_at =
-          std::max(swarm_.fetcher().parents().at(connection).delivered_at, swarm_.uploader().sent_at(connection));
+      const fetch::Parent& parent = swarm_.fetcher().parents().at(connection);
+      const Time traded_at = std::max(parent.delivered_at, swarm_.uploader().sent_at(connection));
       const bool trading = now - traded_at < kTradingLasts + 2 * neighbour->remote().rtt ||
                            swarm_.site().is_candidate(neighbour->remote().id) ||
                            swarm_.site().is_among_nearest(connection);
-      membership_.set_standing(now, connection, {.near = swarm_.site().is_near(connection), .trading = trading});
+      const double spare =
+          parent.active() && now >= parent.busy_until ? std::min(parent.promised_rate, parent.inflow.through()) : 0;
+      membership_.set_standing(now, connection,
+                               {.near = swarm_.site().is_near(connection), .trading = trading, .spare = spare});
       swarm_.uploader().set_dependent(connection, membership_.is_dependent(connection));
     }
     swarm_.uploader().set_queue(membership_.has_queue());
@@ -274,6 +277,11 @@ class Node::Parts final : trust::Inside, membership::Surroundings, Swarm::Surrou
                          : now - fed_at_ > kStarvedAfter ? Need::starved
                                                          : Need::more,
                          swarm_.fetcher().unopened_bytes());
+    // Rate control cannot tell: it takes the queues of thin parents for its own, if all have one.
+    const fetch::Downlink& downlink = swarm_.fetcher().downlink();
+    const bool hungry = swarm_.assembler().wanting() &&
+                        downlink.through() < std::min(downlink.link_rate().by_spacing(), downlink.cap()) / 2;
+    membership_.set_hunger(now, hungry ? std::optional(downlink.through()) : std::nullopt);
     membership_.set_upload(now, upload());
     for (const link::Address& contact : census_.witnesses().contacts_to_seek(now)) {
       endpoint_.dial(now, contact, {.gap_first = 200ms, .gap_max = 200ms, .note = link::kLastCall});
@@ -321,11 +329,9 @@ class Node::Parts final : trust::Inside, membership::Surroundings, Swarm::Surrou
 
   [[nodiscard]] membership::Upload upload() const {
     const serve::Admission& admission = swarm_.uploader().admission();
-    membership::Upload upload{.serving = admission.children() > 0,
+    membership::Upload upload{.children = admission.children(),
                               .full = admission.children() > 0 && admission.is_sought_after(false),
                               .saturated = admission.children() > 0 && admission.saturated(false),
-                              .starting = !admission.has_met_limit(false),
-                              .child_link = admission.child_link(false),
                               .delivered = swarm_.uploader().delivered(),
                               .arrived_bytes = swarm_.uploader().arrived_bytes()};
     for (const assemble::Assembly& assembly : swarm_.assembler().assemblies()) {

@@ -102,6 +102,9 @@ std::uint32_t Reporter::send(Time now, Recipient& to) {
       1 - (fetcher_.downlink().intake(false).through() + 1) / (uploader_.admission().outlet(false).through(now) + 1);
   wire::Report report{.need = std::max(fetcher_.lacking(), surplus), .wants_news = to.news_requested};
   uploader_.fill(connection, report);
+  // Until data has timed the uplink, the downlink is the best guess at it.
+  if (uploader_.arrived_bytes() == 0)
+    report.child_rate = std::min(report.child_rate, fetcher_.downlink().link_rate().by_spacing());
   fetcher_.fill(now, connection, report);
   announcer_.tell_news(connection);
   return to.neighbour->send_report(now, std::move(report));

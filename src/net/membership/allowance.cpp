@@ -22,7 +22,7 @@ constexpr double kIdleGrowth = 4, kIdleSecondsMax = 10;  // of that, in each sec
 constexpr double kDebtShare = 1.0 / 4;                   // of the advance
 constexpr double kNeighbourBytes = 2e3;                  // for its handshake and its first reports
 constexpr double kLinkRateGain = 1.0 / 8, kUnlimited = std::numeric_limits<double>::infinity();
-constexpr Duration kServingLasts = 2s, kShortBreak = 2s, kRefillTime = 4s, kLinkMemory = 2min;
+constexpr Duration kCallsLast = 250ms, kServingLasts = 2s, kShortBreak = 2s, kRefillTime = 4s, kLinkMemory = 2min;
 constexpr std::size_t kExcusedMax = 32, kAnswersMax = 17;
 constexpr Duration kExcusedGap = 500ms, kExcuseMemory = 5min;
 constexpr Duration kRampTime = 6s;  // for which rate control may call a link full while it is still speeding up
@@ -39,7 +39,7 @@ void Allowance::set_upload(Time now, const Upload& upload) {
   upload_ = upload;
   if (is_new_copy) {
     first_copy_left_ = kDeliveredForCopy * static_cast<double>(upload.source_bytes);
-    delivered_peak_ = 0;
+    delivered_peak_ = replies_peak_ = 0;
     credit_ = advance();
   }
   raise_peak(upload.delivered);
@@ -57,6 +57,7 @@ void Allowance::on_reply_delivered(Time now, const link::PeerId& caller) {
   if (const auto excused = excused_.find(caller); excused != excused_.end()) excused->second.answers = 0;
   const double kept = std::exp(-to_seconds(now - std::exchange(replied_at_, now)) / kReplyMemorySeconds);
   replies_rate_ = kept * replies_rate_ + kReplyBytes / kReplyMemorySeconds;
+  replies_peak_ = std::max(replies_peak_, replies_rate_);
   raise_peak(replies_rate_);
 }
 
@@ -80,7 +81,12 @@ std::size_t Allowance::neighbours_affordable() const { return static_cast<std::s
 double Allowance::rate(Time now) const {
   const bool first_copy = first_copy_left_ > 0;
   const double link_share = link_rate_ ? kLaterShare * *link_rate_ : kUnlimited;
-  if (now - served_at_ <= kServingLasts) return first_copy ? kFirstCopyShare * upload_.delivered : link_share;
+  if (now - served_at_ <= kServingLasts) {
+    if (!first_copy) return link_share;
+    // A few thin children cannot show what the link carries, as a crowd's handshakes do. Callers may have the rest.
+    const double spare = now - called_at_ < kCallsLast ? replies_peak_ - 2 * upload_.delivered : 0;
+    return std::max(kFirstCopyShare * upload_.delivered, spare);
+  }
   const double refill = advance() / to_seconds(kRefillTime);
   const double limit = std::max(link_share, refill);  // a flooded link seems to have next to no rate
   if (!first_copy) return limit;
@@ -94,7 +100,7 @@ void Allowance::settle(Time now) {
   const link::Counters before = std::exchange(settled_, counters_);
   const auto since = [&](auto counter) { return static_cast<double>(counters_.*counter - before.*counter); };
   const double seconds = to_seconds(now - std::exchange(settled_at_, now));
-  if (upload_.serving || since(&link::Counters::data_packets_sent) > 0) served_at_ = now;
+  if (upload_.children > 0 || since(&link::Counters::data_packets_sent) > 0) served_at_ = now;
   const double received = link::kDatagramBytesMax * since(&link::Counters::data_packets_received);
   // The census is left out, or watching the fleet would change who is served.
   const double spent = since(&link::Counters::control_bytes_sent) - since(&link::Counters::census_bytes_sent);
@@ -115,6 +121,7 @@ bool Allowance::has_credit(Time now) {
 }
 
 bool Allowance::excuses(Time now, const link::PeerId& caller) {
+  called_at_ = now;
   std::erase_if(excused_, [&](const auto& entry) { return now > entry.second.since + kExcuseMemory; });
   if (is_crowded()) return false;
   Excused& excused = excused_.try_emplace(caller, Excused{now}).first->second;

@@ -12,15 +12,15 @@ namespace kestrel::membership {
 // How the rest of the peer is serving.
 struct Upload {
   bool offers = false;       // it holds something
-  bool serving = false;      // some child is asking
+  std::size_t children = 0;  // that are asking, and have a place
   bool full = false;         // it would refuse one more child outside its site
   bool saturated = false;    // it sends as fast as rate control allows
-  bool starting = false;     // rate control has yet to find the link's limit
-  double child_link = 0;     // the mean rate of its children's own links, if known
   double delivered = 0;      // bytes a second that have lately reached its children, by their reports
   double arrived_bytes = 0;  // all that they have counted
   // Of the versions that it holds without having fetched them: their size, and a number that each new one raises.
   std::uint64_t source_bytes = 0, source_edition = 0;
+
+  [[nodiscard]] bool has_room() const { return !full && !saturated; }
 };
 
 class Allowance {
@@ -59,9 +59,9 @@ class Allowance {
   double credit_ = 1;           // bytes
   double first_copy_left_ = 0;  // bytes to deliver
   double delivered_peak_ = 0;   // during that
-  double replies_rate_ = 0;
-  Time replied_at_ = kLongAgo;
-  std::optional<double> link_rate_;  // what reached children while the uplink was last full
+  double replies_rate_ = 0, replies_peak_ = 0;
+  Time replied_at_ = kLongAgo, called_at_ = kLongAgo;  // the second: while it had no credit
+  std::optional<double> link_rate_;                    // what reached children while the uplink was last full
   Time full_at_ = kLongAgo, full_since_ = kLongAgo;
   Time settled_at_ = kLongAgo, served_at_ = kLongAgo;
   struct Excused {

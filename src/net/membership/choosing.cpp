@@ -12,6 +12,8 @@ constexpr std::size_t kUnprovenMax = 6;  // neighbours that were said to be near
 constexpr std::size_t kNearDialsMax = 3;
 constexpr Duration kRttPerNearDial = 60ms;              // more, for namesakes that are too far away to share one
 constexpr unsigned kEagerAsks = 150, kStrayAsks = 600;  // in a row: until it first hears of others, and later
+// Each handshake that ends lets the next begin, so they keep to the pace of the link, whichever way that is thin.
+constexpr std::size_t kDialsAtOnce = 8;
 constexpr std::size_t kExploreDials = 2, kInsistAtOnce = 4;
 
 constexpr Duration kStandingTime = 500ms;  // by when the rest of the peer has said whether it needs a new neighbour
@@ -101,7 +103,7 @@ void Membership::fill(Time now, Tally tally) {
   const bool mateless = !site_.empty() && expected.near == 0 && now >= settled_at_ && uninformed;
   const bool too_few = (affords || mateless) && (expected.total() < wanted.total || expected.far < wanted.sides.far);
   const bool too_few_near = (affords || has_site) && tally.near > 0 && expected.near < wanted.sides.near;
-  if (!too_few && !too_few_near) return;
+  if ((!too_few && !too_few_near) || expected.total() >= tally.total() + kDialsAtOnce) return;
   // More long shots are of no use to a peer whose dials all fail.
   const bool in_vain = dialler_.has_spares() && dialler_.fails_often() && access() != Access::closed;
   // Over many lossy hops, most asks or their answers are lost.
@@ -143,6 +145,7 @@ Tally Membership::dial_spares(Time now, Tally tally, Aim wanted) {
   for (const Neighbour& n : neighbours_.all()) closest = n.near() ? std::min(closest, n.remote().rtt) : closest;
   const std::size_t near_dials_max = kNearDialsMax + (tally.near == 0 ? 0 : tally.near / 3 + closest / kRttPerNearDial);
   const auto dial = [&](bool near) {
+    if (expected.total() >= tally.total() + kDialsAtOnce) return false;
     if (near && expected.near >= tally.near + near_dials_max) return false;
     // However thin its link seems, one member of its site could spare it all the rest.
     const bool first_mate = near && !site_.empty() && expected.near == 0 && now >= settled_at_;

@@ -103,6 +103,7 @@ Dialler::Origin Dialler::on_connected(Time now, const link::Remote& remote) {
     origin.dialled_lately = true;
   }
   failures_ = 0;
+  if (remote.dialled) rtt_min_ = rtt_ == Duration{} ? remote.rtt : std::min(rtt_min_, remote.rtt);
   if (remote.dialled) rtt_ = rtt_ == Duration{} ? remote.rtt : (3 * rtt_ + remote.rtt) / 4;
   if (origin.missing) dial_missing(now, kMissingAtOnce, {});
   return origin;
@@ -138,9 +139,9 @@ bool Dialler::dial(Time now, const link::Address& address, const link::DialOptio
   return true;
 }
 
-// About three copies leave before the first reply can arrive, however long the path.
+// Other dials are under way too, and no one of them is urgent. So at most two leave before a reply can come.
 link::DialOptions Dialler::quick_dial(std::uint8_t note) const {
-  return {.gap_first = std::max(link::DialOptions{}.gap_first, rtt_ / 6), .note = note};
+  return {.gap_first = std::max(link::DialOptions{}.gap_first, rtt_min_ / 2), .note = note};
 }
 
 bool Dialler::dial_on_hearsay(Time now, const link::Address& address, const link::DialOptions& options, bool near) {
@@ -180,16 +181,20 @@ bool Dialler::dial_spare(Time now, bool near, std::uint8_t note) {
     std::optional<Spare> spare = closed || fails_often() ? spares.take(random_, is_sure) : std::nullopt;
     if (!spare && !is_discouraged(now)) spare = spares.take(random_, has_chance);
     if (!spare) return false;
-    if (!dial_on_hearsay(now, spare->address, quick_dial(note), near)) continue;
-    if (closed || spare->access == Access::open || !may_ask(now, spare->teller)) return true;
-    // Most peers of unknown access answer by themselves, and an introduction would double the handshake.
-    Attempt& attempt = attempts_.back();
-    attempt.id = spare->id;
-    attempt.teller = spare->teller;
-    attempt.ask_at = spare->access == Access::filtered ? now : now + kAskGapMin + 2 * rtt_;
-    return true;
+    if (dial_known(now, *spare, near, note)) return true;
   }
   return false;
+}
+
+bool Dialler::dial_known(Time now, const Spare& peer, bool near, std::uint8_t note) {
+  if (!dial_on_hearsay(now, peer.address, quick_dial(note), near)) return false;
+  if (access_ == Access::closed || peer.access == Access::open || !may_ask(now, peer.teller)) return true;
+  // Most peers of unknown access answer by themselves, and an introduction would double the handshake.
+  Attempt& attempt = attempts_.back();
+  attempt.id = peer.id;
+  attempt.teller = peer.teller;
+  attempt.ask_at = peer.access == Access::filtered ? now : now + kAskGapMin + 2 * rtt_;
+  return true;
 }
 
 // A contact that has turned this peer away is probably introducing a whole crowd. A few neighbours can do the rest.

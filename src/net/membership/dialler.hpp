@@ -32,6 +32,10 @@ class Backoff {
 
 class Dialler {
  public:
+  struct Spare : Record {
+    link::ConnectionId teller;
+  };
+
   Dialler(link::Endpoint& endpoint, const Contacts& contacts, std::uint64_t seed)
       : endpoint_(endpoint), contacts_(contacts), random_(seed) {}
 
@@ -55,8 +59,9 @@ class Dialler {
 
   // Does nothing for a contact, or for an address that is being dialled. Returns whether it dialled.
   bool dial(Time now, const link::Address& address, const link::DialOptions& options = {}, bool near = false);
-  // These three dial on another peer's word, so they stop when the allowance of such dials is used up.
+  // These four dial on another peer's word, so they stop when the allowance of such dials is used up.
   bool dial_spare(Time now, bool near, std::uint8_t note);
+  bool dial_known(Time now, const Spare& peer, bool near, std::uint8_t note);
   bool dial_introduced(Time now, const link::Address& address);
   bool dial_advised(Time now, const link::Address& address);
 
@@ -90,9 +95,6 @@ class Dialler {
     link::Address address;
     unsigned unanswered = 0;     // dials in a row
     Time come_back_at = kNever;  // as it has said
-  };
-  struct Spare : Record {
-    link::ConnectionId teller;
   };
   struct Missing {
     link::Address address;
@@ -135,7 +137,7 @@ class Dialler {
   std::vector<Attempt> attempts_;  // for as long as a NAT may remember them
   Time allowance_at_ = kLongAgo;   // each dial on hearsay moves it on, and it may not pass the present
   unsigned failures_ = 0;          // of those, since the latest connection
-  Duration rtt_{};                 // smoothed over handshakes
+  Duration rtt_{}, rtt_min_{};     // of handshakes, which lost copies lengthen
   Backoff retry_{kRetryGapFirst}, reconnect_{1s}, revisit_{10min}, complain_{20s}, long_shot_{2s};
   Backoff rested_{10min};
   bool woken_ = false;

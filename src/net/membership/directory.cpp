@@ -8,7 +8,7 @@ namespace {
 using Neighbour = Neighbours::Entry;
 
 constexpr Duration kGuestTime = 30s;  // after which it may have gone
-constexpr Duration kCrowdTime = 2s;
+constexpr Duration kCrowdTime = 2s, kRoomLasts = 30s;
 constexpr std::size_t kLoneCount = 3, kAdviceCount = 4;
 constexpr int kDrawsMax = 256;
 constexpr std::size_t kSiteSampleFrom = 256;  // guests
@@ -53,6 +53,16 @@ void Directory::on_access(Time now, const Contact& contact) {
 }
 
 void Directory::on_closed(const Contact& contact) { guests_.update(contact.guest, contact.record(), false); }
+
+void Directory::on_spare(Time now, const Contact& parent, double rate) {
+  if (rate > roomiest_.rate || now > roomiest_.until) roomiest_ = {parent.record(), rate, now + kRoomLasts};
+}
+
+std::optional<Record> Directory::referral_for(Time now, const Contact& asker, double rate) const {
+  const bool helps = now < roomiest_.until && roomiest_.rate > rate;
+  return helps && can_dial(roomiest_.record, *asker.remote, asker.theirs.access) ? std::optional(roomiest_.record)
+                                                                                 : std::nullopt;
+}
 
 void Directory::forget_old(Time now) {
   guests_.forget_old(now);

@@ -54,7 +54,8 @@ Bytes Gossip::encode() const {
   Writer out(message);
   out.u8(link::first_byte(link::Channel::membership, static_cast<std::uint8_t>(kind)));
   if (kind == Kind::introduce) out.fixed(static_cast<std::uint64_t>(subject.id));
-  if (kind == Kind::meet) write_record(out, subject);
+  if (kind == Kind::hunger) out.varint(rate);
+  if (kind == Kind::meet || kind == Kind::referral) write_record(out, subject);
   if (kind == Kind::terms || kind == Kind::receipt) out.varint(serial);
   if (kind == Kind::terms) {
     write_terms(out, terms);
@@ -73,7 +74,8 @@ std::optional<Gossip> Gossip::parse(ByteView message) {
   const auto kind = static_cast<Kind>(in.u8() & 0xf);
   Gossip gossip{.kind = kind};
   if (kind == Kind::introduce) gossip.subject.id = ShortId{in.fixed<std::uint64_t>()};
-  if (kind == Kind::meet) gossip.subject = read_record(in);
+  if (kind == Kind::hunger) gossip.rate = in.varint();
+  if (kind == Kind::meet || kind == Kind::referral) gossip.subject = read_record(in);
   if (kind == Kind::terms || kind == Kind::receipt) gossip.serial = in.varint32();
   if (kind == Kind::terms) {
     gossip.terms = read_terms(in);
@@ -85,7 +87,7 @@ std::optional<Gossip> Gossip::parse(ByteView message) {
       for (Record& record : *list) record = read_record(in);
     }
   }
-  if (!in.ok() || kind > Kind::meet) return std::nullopt;
+  if (!in.ok() || kind > Kind::referral) return std::nullopt;
   return gossip;
 }
 

@@ -59,13 +59,16 @@ struct Gossip {
     part,       // the sender has neighbours to spare, so part from it if you do too
     introduce,  // have this contact of yours dial me
     meet,       // this contact of mine is dialling you, so dial it
+    hunger,     // the sender's downlink has room, so name a holder that would do better than all its parents
+    referral,   // such a holder
   };
   static constexpr std::size_t kListMax = 16;
   static constexpr std::size_t kNewsBytesMax = 1100;  // in terms that have no peers
 
   Kind kind = Kind::ask;
   std::vector<Record> near, far;  // from the receiver, as far as the sender can tell
-  Record subject;                 // to introduce or meet. The first needs only its id
+  Record subject;                 // to introduce, meet or refer to. The first needs only its id
+  std::uint64_t rate = 0;         // with hunger: the bytes a second that the sender gets
   std::uint32_t serial = 0;
   Terms terms;
   Bytes news;

@@ -21,7 +21,7 @@ constexpr std::size_t kAffordableMin = 4;
 constexpr std::size_t kSavedMax = 128;
 
 constexpr Duration kSettleTime = 500ms;  // and three round trips
-constexpr Duration kInsistGapMax = 4s;
+constexpr Duration kInsistGapMax = 4s, kHungerGapMax = 4s;
 constexpr Duration kPeersGap = 25ms, kPeersGapInDebt = 10s, kAskedAgainWithin = 10s;
 constexpr int kPeersCopies = 4;
 constexpr Duration kWaitMin = 150ms, kWaitMax = 60s;  // that a deferral asks for
@@ -90,6 +90,7 @@ void Membership::set_standing(Time now, link::ConnectionId connection, Standing 
   if (neighbour == nullptr) return;
   if (standing.near != neighbour->standing.near) review_at_ = kLongAgo;
   if (standing.trading) neighbour->traded_at = now;
+  if (!standing.near) directory_.on_spare(now, *neighbour->contact, standing.spare);
   neighbour->standing = standing;
 }
 
@@ -118,6 +119,17 @@ void Membership::set_need(Need need, double remaining_bytes) {
   const auto remaining = static_cast<std::uint8_t>(std::max(1.0, std::ceil(share * Terms::kRemainingMax)));
   if (std::exchange(remaining_, remaining) != remaining && takes_turns_) tend_soon();
   if (std::exchange(need_, need) != need) tend_soon();
+}
+
+void Membership::set_hunger(Time now, std::optional<double> rate) {
+  hunger_ = post_ == Post::sheltered || on_cast_ ? std::nullopt : rate;
+  if (!hunger_) return hunger_gap_.restart(now);
+  if (!hunger_gap_.fire(now, kHungerGapMax, random_)) return;
+  const auto is_live = [&](const Neighbour& n) { return !is_silent(now, n.remote()); };
+  if (const Neighbour* asked = neighbours_.pick(random_, is_live)) {
+    const Gossip ask{.kind = Gossip::Kind::hunger, .rate = static_cast<std::uint64_t>(*rate)};
+    endpoint_.send(now, asked->contact->id, ask.encode());
+  }
 }
 
 void Membership::set_link_rate(double rate) {
@@ -243,6 +255,7 @@ bool Membership::make_room(Time now, const link::Remote& remote, bool pressing) 
   if (!pressing && !inside && overspent(now)) return false;
   if (!inside && !remote.dialled && tally.total() >= allowance_.neighbours_affordable() && !allowance_.has_credit(now))
     return false;
+  if (tally.total() < kPlacesForEachChild * upload_.children) return true;
   if (!pressing && full && tally.side(near) >= kAlwaysTaken.side(near)) return false;
   if (neighbours_.all().size() < kLimit) return true;
   const Neighbour* least = neighbours_.pick(random_, [&](const Neighbour& n) { return is_silent(now, n.remote()); });
@@ -402,6 +415,12 @@ void Membership::on_message(Time now, link::ConnectionId connection, ByteView me
       return;
     case Gossip::Kind::meet:
       return meet(now, *contact, gossip->subject);
+    case Gossip::Kind::hunger:
+      if (const auto holder = directory_.referral_for(now, *contact, static_cast<double>(gossip->rate)))
+        endpoint_.send(now, connection, Gossip{.kind = Gossip::Kind::referral, .subject = *holder}.encode());
+      return;
+    case Gossip::Kind::referral:
+      return follow_referral(now, *contact, gossip->subject);
   }
 }
 
@@ -453,6 +472,14 @@ void Membership::learn(Time now, const Contact& teller, const Gossip& gossip) {
       dialler_.add_spare(record, list == &gossip.near, teller.id);
     }
   }
+  review_at_ = now;
+}
+
+void Membership::follow_referral(Time now, const Contact& teller, Record holder) {
+  if (!hunger_ || !is_dialable(holder.address, teller.remote->address)) return;
+  if (Contact* known = contacts_.find(holder.id)) return propose(now, *known);
+  holder.address = holder.address.heard_from(teller.remote->address);
+  dialler_.dial_known(now, {holder, teller.id}, false, 0);
   review_at_ = now;
 }
 

@@ -45,7 +45,7 @@ class Membership final : Enclosures {
  public:
   static constexpr std::size_t kTarget = 32;  // neighbours that it dials for
   static constexpr std::size_t kFull = 48;    // from here on, most newcomers are only contacts
-  static constexpr std::size_t kLimit = 64;   // but for turns
+  static constexpr std::size_t kLimit = 64;   // but for turns, and for children while the uplink has room
 
   Membership(link::Endpoint& endpoint, Surroundings& surroundings, std::string site, std::uint64_t seed);
 
@@ -77,6 +77,9 @@ class Membership final : Enclosures {
   void set_supply(Time now, bool supplied, bool is_short);
   // While it is starved, it looks for other neighbours.
   void set_need(Need need, double remaining_bytes = 0);
+  // What it gets, in bytes a second, while its downlink has room for much more. It then asks around for a better
+  // parent. Call several times a second.
+  void set_hunger(Time now, std::optional<double> rate);
   // A cast on a shared channel feeds it, and handshakes take that channel too. So a few neighbours are enough.
   void set_on_cast(bool on_cast, bool awaits_key);
   // Call at least every few seconds. A peer that is never told this never rests.
@@ -151,6 +154,7 @@ class Membership final : Enclosures {
   void on_round(Time now, Contact& contact);
   void send_peers(Time now, Contact& contact);
   void learn(Time now, const Contact& teller, const Gossip& gossip);
+  void follow_referral(Time now, const Contact& teller, Record holder);
   void meet(Time now, const Contact& teller, const Record& caller);
   void tell(Time now, const Contact& contact, Gossip::Kind kind);
 
@@ -199,7 +203,7 @@ class Membership final : Enclosures {
   Directory directory_;
   Reachability reachability_;
   Turns turns_;
-  Backoff ask_{40ms}, thin_{500ms}, insist_{250ms}, explore_{kExploreGapFirst};
+  Backoff ask_{40ms}, thin_{500ms}, insist_{250ms}, explore_{kExploreGapFirst}, hunger_gap_{100ms};
   Time review_at_ = kLongAgo, tend_at_ = kNever, tended_at_ = kLongAgo;
   Time crowded_at_ = kLongAgo;    // the latest dial that it could not afford to answer
   Time settled_at_ = kNever;      // until then it leaves room for peers that started with it to dial it
@@ -210,6 +214,7 @@ class Membership final : Enclosures {
   Post post_ = Post::alone;
   bool supplied_ = false, short_ = true;
   Need need_ = Need::none;
+  std::optional<double> hunger_;
   bool on_cast_ = false, awaits_key_ = false, quiet_ = false;
   double link_rate_ = std::numeric_limits<double>::infinity();
   bool takes_turns_ = false;    // it has waited for one since it last needed nothing

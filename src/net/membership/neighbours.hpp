@@ -10,6 +10,7 @@ namespace kestrel::membership {
 struct Standing {
   bool near = false;     // in this peer's site, by label or by round trip
   bool trading = false;  // data has flowed lately, either way, or it is otherwise needed: keep it
+  double spare = 0;      // the rate that it could give one more child, going by what it gives this peer
 };
 
 // The bits of link::DialOptions::note.

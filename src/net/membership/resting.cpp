@@ -28,7 +28,7 @@ bool has_work(const Contact& contact, const Terms& terms) { return !terms.rests 
 void Membership::set_activity(Time now, const Activity& activity) {
   activity_ = activity;
   const bool alone = others_.awake == 0;
-  if (activity.busy || alone || (upload_.serving && !resting_) || busy_at_ == kNever) busy_at_ = now;
+  if (activity.busy || alone || (upload_.children > 0 && !resting_) || busy_at_ == kNever) busy_at_ = now;
   if (std::exchange(resting_, now - busy_at_ >= kRestAfter) == resting_) return;
   way_in_ = {};
   review_at_ = tend_at_ = now;

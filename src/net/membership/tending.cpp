@@ -141,12 +141,16 @@ void Membership::give_turns(Time now) {
   }
 
   // Even an idle neighbour costs reports, which a thin uplink cannot afford.
-  if (neighbours_.all().size() <= (short_of_credit ? kShedDownTo : kLimit)) return;
-  const Neighbour* idle = neighbours_.pick(random_, [&](const Neighbour& n) {
+  const auto is_spare = [&](const Neighbour& n) {
     return n.is_idle(now) && !n.standing.near && n.remote().vigil != link::Vigil::dormant &&
            (short_of_credit || n.contact->theirs.need == Need::none);
-  });
-  if (idle != nullptr) part(now, *idle->contact);
+  };
+  while (neighbours_.all().size() > (short_of_credit ? kShedDownTo : kLimit)) {
+    const Neighbour* idle = neighbours_.pick(random_, is_spare);
+    if (idle == nullptr) return;
+    part(now, *idle->contact);
+    if (short_of_credit) return;
+  }
 }
 
 }  // namespace kestrel::membership

@@ -1,7 +1,5 @@
 #include "net/membership/turns.hpp"
 
-#include <cmath>
-
 namespace kestrel::membership {
 namespace {
 
@@ -18,12 +16,8 @@ constexpr std::size_t kEndingQueueForEachPlace = 2;
 constexpr Duration kHeadStartForRemaining = 5s, kEndingTurn = 2s;
 constexpr int kRemainingLead = 3;
 constexpr std::size_t kPlacesForEachSwap = 16;  // at one time
-// Places for each that is known to be too few. Turns end at any time, and the next takes a second to start.
-constexpr double kPlacesWhenFull = 1.4, kPlacesWithRoom = 1.75, kExtraPlaces = 3, kFewPlaces = 24;
-constexpr std::size_t kLentForEachServedMax = 4;
-constexpr double kChildrenForEachLink = 3;  // of theirs that the delivered rate would fill. Each has other parents too
-constexpr double kPlaceRateMin = 4e3;       // bytes a second: with less, reports take more than data gains
-constexpr double kMemorySeconds = 120, kSmoothingSeconds = 0.7;
+// For each child. Turns end at any time, and the next takes a second to start.
+constexpr double kPlacesWhenFull = 1.4, kExtraPlaces = 3;
 constexpr Duration kFullLasts = 3s;
 
 // One that does not say has only just begun to wait.
@@ -87,35 +81,15 @@ bool is_waiting(Time now, const Contact& contact) {
          !is_silent(now, *contact.remote);
 }
 
-bool Turns::measure(Time now, std::size_t lent, const Upload& upload) {
-  const double seconds = to_seconds(now - std::exchange(measured_at_, now));
-  const double kept = std::exp(-seconds / kMemorySeconds);
-  const double gain = 1 - std::exp(-seconds / kSmoothingSeconds);
-  too_few_ *= kept;
-  peak_ = std::max(kept * peak_, upload.delivered);
-  const bool has_room = !upload.full && !upload.saturated;
-  if (has_room) too_few_ = std::max(too_few_, std::lerp(too_few_, static_cast<double>(lent), gain));
-  return has_room;
-}
-
 Turns::Changes Turns::plan(Time now, std::vector<Contact*> waiting, std::size_t proposed, const Neighbours& neighbours,
                            const Upload& upload, bool lacking) {
   if (waiting.empty() || !upload.offers) return {};
-  if (upload.full || upload.saturated) full_at_ = now;
+  if (!upload.has_room()) full_at_ = now;
   auto [served, reserve, finished] = sort_borrowers(now, neighbours, now < full_at_ + kFullLasts, lacking);
   Changes changes{.end = std::move(finished)};
   std::size_t lent = served.size() + reserve.size() + proposed;
-  // With a small bundle, most of a turn goes on starting.
-  const bool has_room = measure(now, std::min(lent, kLentForEachServedMax * served.size()), upload);
-  double to_fill = too_few_ * (has_room ? kPlacesWithRoom : kPlacesWhenFull);
-  if (upload.child_link > 0) {
-    // Hundreds of children that each get a trickle are too much for rate control, and leave no queue to put in order.
-    const double served_max = (upload.starting ? 2 : 1) * kChildrenForEachLink * peak_ / upload.child_link;
-    // With a small bundle, most of those who have a place are still starting.
-    const auto brief = static_cast<double>(std::max(lent, std::size_t{1})) / static_cast<double>(served.size() + 1);
-    to_fill = std::min(to_fill, std::max(kFewPlaces, served_max * std::clamp(brief, 1.0, 1.0 * kLentForEachServedMax)));
-  }
-  const auto wanted = static_cast<std::size_t>(std::min(to_fill, peak_ / kPlaceRateMin) + kExtraPlaces);
+  const double for_each_child = upload.has_room() ? kPlacesForEachChild : kPlacesWhenFull;
+  const auto wanted = static_cast<std::size_t>(for_each_child * static_cast<double>(upload.children) + kExtraPlaces);
 
   std::ranges::stable_sort(reserve, {}, [](const Neighbour* neighbour) { return neighbour->contact->theirs.audience; });
   for (const Neighbour* neighbour : reserve) {
@@ -124,11 +98,9 @@ Turns::Changes Turns::plan(Time now, std::vector<Contact*> waiting, std::size_t 
     --lent;
   }
 
-  const std::size_t others = neighbours.all().size() + proposed - changes.end.size() - lent;
-  const std::size_t places = std::min(wanted, kNeighboursMax - std::min(kNeighboursMax, others));
-  const std::size_t count = std::min(places - std::min(places, lent), waiting.size());
+  const std::size_t count = std::min(wanted - std::min(wanted, lent), waiting.size());
   const auto first_left = waiting.begin() + static_cast<std::ptrdiff_t>(count);
-  const bool ending = waiting.size() <= kEndingQueueForEachPlace * places;
+  const bool ending = waiting.size() <= kEndingQueueForEachPlace * wanted;
   const auto sorted_end = ending ? waiting.end() : first_left + (first_left == waiting.end() ? 0 : 1);
   std::ranges::partial_sort(waiting, sorted_end, {}, [&](const Contact* c) { return place_in_queue(*c, ending); });
   changes.begin.assign(waiting.begin(), first_left);

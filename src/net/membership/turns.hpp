@@ -8,13 +8,14 @@
 
 namespace kestrel::membership {
 
+// A peer takes on so many neighbours for each child, whatever the limits, so that children soon fill a fast uplink.
+constexpr std::size_t kPlacesForEachChild = 3;
+
 // Whether it is in the queue for a turn.
 bool is_waiting(Time now, const Contact& contact);
 
 class Turns {
  public:
-  static constexpr std::size_t kNeighboursMax = 256;
-
   struct Changes {
     std::vector<Contact*> begin, end;
   };
@@ -24,13 +25,7 @@ class Turns {
                const Upload& upload, bool lacking);
 
  private:
-  // Returns whether one more child would add to what the uplink delivers.
-  bool measure(Time now, std::size_t lent, const Upload& upload);
-
-  // These two fade, so that they follow a link that changes.
-  double too_few_ = 0;  // the most places that were lent while the uplink had room
-  double peak_ = 0;     // the most that it has delivered, in bytes a second
-  Time measured_at_ = kLongAgo, full_at_ = kLongAgo;
+  Time full_at_ = kLongAgo;
 };
 
 }  // namespace kestrel::membership

@@ -3,6 +3,8 @@
 namespace kestrel::rate {
 namespace {
 
+constexpr double kMistakenLink = 4;
+
 // Handshakes alone can fill so thin an uplink, and a flow that begins in a full queue takes it for the path.
 bool hides_its_queue(End end, const Reading& reading) {
   constexpr double kThinUplink = 50 * kPacketBytes;
@@ -19,6 +21,14 @@ std::optional<double> Controller::update(const Reading& reading, bool wanted) {
     latest_.through = std::min(reading.through, std::max(reading.link, taken));
   }
   binding_ = wanted && reading.sent > 0.8 * std::min(capacity_, budget());
+  // A downlink whose parents were all thin has taken their links for its own. It starts again when another shows more.
+  if (end_ == End::downlink && state_ != State::start && reading.spaced() && !reading.jittery && link_ > 0 &&
+      reading.link > kMistakenLink * link_) {
+    ceiling_.lift();
+    trial_.reset();
+    enter(State::start);
+    empty_at_ = clock_;
+  }
   observe();
   watch_overflow();
   if (state_ == State::cruise || state_ == State::drain) {
@@ -101,8 +111,9 @@ void Controller::follow_capacity() {
   }
   capacity_ = std::max(capacity_, through);
   idle_rounds_ = std::max(0.0, idle_rounds_ + (binding_ ? 1 : -0.5) * elapsed / latest_.round);
-  // A downlink with few parents may have taken their queues for its own.
-  const bool mistaken = end_ == End::downlink && knows_link() && !target_.narrowed() && capacity_ < 0.9 * link_;
+  // A downlink with few parents may have taken their queues for its own, and their drops too.
+  const bool wary = target_.narrowed() && (ceiling_.stands() || capacity_ > link_ / 8);
+  const bool mistaken = end_ == End::downlink && knows_link() && !wary && capacity_ < 0.9 * link_;
   if (mistaken && latest_.sent > 0.4 * capacity_) capacity_ *= std::exp(elapsed / kRecoveryTime);
 }
 

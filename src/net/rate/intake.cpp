@@ -6,6 +6,9 @@ namespace {
 constexpr Duration kMeasureEvery = 10ms, kWaitingReportEvery = 250ms;
 constexpr double kChanceOfNewFlow = 0.5;  // its parent may refuse
 constexpr double kTrendSeconds = 1;
+// If senders with queues of their own bring the first share of the data, the link is taken to make none until it
+// carries the second share of its batches' rate. Otherwise the other flows can tell, from half of that rate.
+constexpr double kNoWitness = 0.75, kRoomShare = 0.85;
 
 }  // namespace
 
@@ -104,7 +107,8 @@ void Intake::measure(Time now, std::span<const Flow> flows) {
         path->inbound.on_data(now, sample.anchor->transit(), std::max(sample.link, through_), sample.anchor->small);
     // Yielding to the queue that a busy sender keeps would only leave this share of it to others.
     const Reading& link = gauge_.reading();
-    const bool room = (link.spaced() && !link.jittery && !link.filled()) ||
+    const double room_share = link.queued_before > kNoWitness ? kRoomShare : 0.5;
+    const bool room = (link.spaced() && !link.jittery && link.through < room_share * link.link) ||
                       (link.jittery && link.queued_before > kQueuedShare && link.through < kNearPeak * carried_peak_);
     if (in->sender_queues_ && room) queue = std::max(0.0, queue - kTargetMax);
     gauge_.add(now, id,

@@ -1,5 +1,6 @@
 #include "net/rate/path.hpp"
 
+#include <cmath>
 #include <vector>
 
 namespace kestrel::rate {
@@ -11,6 +12,7 @@ constexpr double kDriftMax = 500e-6;
 constexpr Duration kClockLife = 10s;
 // Stamps wrap, so a pause of seconds can leave a base that is seconds out. No error of a round trip's is this large.
 constexpr double kSlipMin = 1;
+constexpr double kHiddenSeconds = 1;
 constexpr Duration kYouth = 10s, kWitnessLife = 2s;
 // A local round trip is under the first, and has not grown by the second: it is then no longer the same path.
 constexpr Duration kLocalRtt = 50ms, kLocalGrowth = 25ms;
@@ -38,6 +40,8 @@ void Direction::on_report(Time now, Stamp transit, double queue_max) {
 }
 
 double Direction::on_data(Time now, Stamp transit, double link, bool small) {
+  // Half of that was a guess, and a parent that holds all may never report again to correct it.
+  hidden_ *= std::exp(-to_seconds(now - heard_at_) / kHiddenSeconds);
   move_to(now, transit);
   if (!small) over_data_ = std::max(0.0, over_data_);
   // Data may never have met an empty queue, where earlier reports did. But a full packet takes longer than a report to

@@ -285,6 +285,10 @@ bool Hops::serves(Time now, const Holder& relay, const Holders& past) const {
 
 // A relay's own link may be thinner than the way. That shows only if a little is fetched from the next holder.
 void Hops::scout(Time now, const View& view, const Holders& holders) {
+  // The nearest of those that promise more than this peer gets.
+  const auto rank = [&](const Parent& of) {
+    return std::pair(of.promised_rate < view.downlink.through(), delay_of(of));
+  };
   const Holder* next = nullptr;
   for (const Holder& holder : holders) {
     const auto& [parent, offer] = holder;
@@ -292,7 +296,7 @@ void Hops::scout(Time now, const View& view, const Holders& holders) {
     const bool shown = parent->inflow.counts().received > scouted_from_ + kScoutPackets;
     if (shown || now - scouted_at_ > patience()) parent->scout.reset();
     if (offer->role != Role::beyond) continue;
-    if (offer->way.rate > 0 && is_upstream(holder) && (next == nullptr || delay_of(*parent) < delay_of(*next->parent)))
+    if (offer->way.rate > 0 && is_upstream(holder) && (next == nullptr || rank(*parent) < rank(*next->parent)))
       next = &holder;
   }
   relayed_since_ = next != nullptr ? std::min(relayed_since_, now) : kNever;

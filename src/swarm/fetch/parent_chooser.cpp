@@ -12,12 +12,13 @@ constexpr double kFirstParents = 6;  // with fewer, a sender's queue passes for 
 constexpr double kHungerToKeep = 0.3, kHungerToGoFar = 0.5, kHungerToRecruit = 0.6;
 // While complete holders promise so many times the downlink's rate, the others are spared. They have thinner uplinks as
 // a rule, and need them for their own reports.
-constexpr double kSupplyMargin = 1.5, kNegligibleShare = 0.02;
+constexpr double kSupplyMargin = 1.5, kNegligibleShare = 0.05;
 constexpr double kFullShare = 0.8;
 constexpr std::size_t kSiblingsMax = 8;
 constexpr Duration kSharedAfter = 700ms, kSharedLasts = 2min;
 // This often, it tries one more parent, in case all are the limit and it has taken their queues for its own.
 constexpr double kExploreEveryRounds = 6;
+constexpr Duration kTryEvery = 500ms;
 constexpr double kRoundExtraSeconds = 0.1;  // added to round trips, so that very short ones count as alike
 
 // Roughly the seconds to a first 100 kB from this neighbour, multiplied for each time that it has failed this peer.
@@ -71,6 +72,7 @@ ParentChooser::Choice ParentChooser::choose(Time now, const View& view) {
   // With more parents than the link needs, the poor ones or else the slowest are left to run out of work.
   const bool settled = now - std::max(had_room_at_, recruited_at_) > 300ms + 2 * found.closest;
   if (settled && std::erase_if(choice.kept, is_poor) == 0 && choice.kept.size() > wanted) choice.kept.pop_back();
+  if (!promised && view.intake.through() > 0) try_best_holder(now, view, found, is_poor);
   const bool patient = now - sated_at_ < 1s + 4 * found.closest;
   if (patient) std::erase_if(choice.idle, is_poor);
   if (patient && supplied) {
@@ -83,6 +85,21 @@ ParentChooser::Choice ParentChooser::choose(Time now, const View& view) {
   choice.recruits = std::min(count_recruits(now, view, found), most - std::min(most, found.parents));
   if (choice.recruits > 0) recruited_at_ = now;
   return std::move(choice);
+}
+
+// Thin parents can make this link seem full, so a holder that would do better than all of them is tried in any case.
+void ParentChooser::try_best_holder(Time now, const View& view, Survey& found,
+                                    const std::function<bool(link::ConnectionId)>& is_poor) {
+  if (view.intake.through() > kFullShare * view.link_rate || now - tried_at_ < kTryEvery + 2 * found.closest) return;
+  const auto offer = [&](link::ConnectionId connection) {
+    const Parent& parent = view.parents.at(connection);
+    return view.holds_all(parent) && !parent.passed_over && !is_poor(connection) ? parent.promised_rate : 0;
+  };
+  Choice& choice = found.choice;
+  const auto best = std::ranges::max_element(choice.idle, {}, offer);
+  if (best == choice.idle.end() || offer(*best) < kSupplyMargin * view.intake.rate()) return;
+  choice.kept.insert(choice.kept.begin(), *best);
+  tried_at_ = now;
 }
 
 void ParentChooser::watch(Time now, const rate::Intake& intake) {
@@ -133,8 +150,9 @@ ParentChooser::Survey ParentChooser::survey(Time now, const View& view) const {
     found.parents += parent.active() ? 1 : 0;
     if (parent.reliability.resting(now)) continue;
     const bool has_room = now >= parent.busy_until && parent.promised_rate > kSupplyMargin * parent.inflow.through();
+    // With its present queues, since a newer neighbour's least round trip may have met this peer's own.
     if (has_room && parent.reliability.dependable() && parent.reliability.failings() == 0 && view.holds_all(parent))
-      found.closest_with_room = std::min(found.closest_with_room, parent.path().rtt_min());
+      found.closest_with_room = std::min(found.closest_with_room, parent.path().rtt());
     if (parent.active()) {
       const bool delivers = parent.inflow.through() > 0 || (view.intake.starting() && now >= parent.busy_until);
       if (delivers && view.holds_all(parent)) {

@@ -43,12 +43,15 @@ class ParentChooser {
   };
 
   void watch(Time now, const rate::Intake& intake);
+  void try_best_holder(Time now, const View& view, Survey& found,
+                       const std::function<bool(link::ConnectionId)>& is_poor);
   void set_siblings_apart(Time now, const View& view, Survey& found);
   [[nodiscard]] Survey survey(Time now, const View& view) const;
   [[nodiscard]] std::size_t count_recruits(Time now, const View& view, const Survey& found) const;
 
   bool near_;
   Time recruited_at_ = kLongAgo, had_room_at_ = kLongAgo, sated_at_ = kLongAgo, full_at_ = kLongAgo;
+  Time tried_at_ = kLongAgo;
   Time squeezed_since_ = kNever, shared_at_ = kLongAgo;
 };
 

@@ -6,6 +6,9 @@ namespace {
 constexpr std::uint32_t kChildrenMin = 4, kChildrenMax = 24;
 // Spreading an uplink thinner than this only makes every segment late.
 constexpr double kChildRateMin = 450e3;
+// But an uplink that is many times its children's links needs more. It takes so many for each link that it could fill,
+// or the last to get a place would finish alone.
+constexpr double kChildrenForEachLink = 3;
 constexpr Duration kTenure = 15s;     // after which a child makes way, if others are being refused
 constexpr Duration kTenureMax = 25s;  // even in the middle of a segment
 // Those that can fetch elsewhere still need a way in for what only this peer has.
@@ -13,7 +16,7 @@ constexpr std::uint32_t kIndependentMin = 1, kPlacesForEachIndependent = 4;
 constexpr double kLastResortRate = 20e3;
 constexpr Duration kUpdateEvery = 10ms;
 // A child gets in, and another makes way for it, if its claim is so many times as strong.
-constexpr double kOutbid = 3;
+constexpr double kOutbid = 3, kOverbooking = 1.25;
 // With less, a child would take its parent for dead. Beside a first copy, a second one has that part of its weight.
 constexpr double kWeightMin = 0.1, kSecondCopyWeight = 0.2;
 constexpr Duration kScarceLasts = 2s;       // since grants and the budget swing
@@ -33,6 +36,7 @@ void Admission::Load::add(const Child& child) {
   ++children;
   first_admitted_at = std::min(first_admitted_at, child.admitted_at);
   links += child.feedback().sample.link;
+  timed += child.feedback().sample.link > 0 ? 1 : 0;
   independent += child.dependent ? 0 : 1;
   granted += child.path().streamed() ? 0 : child.feedback().grant;
   claim_min = std::min(claim_min, claim_of(child));
@@ -56,8 +60,11 @@ void Admission::update(Time now, const site::Sides<Load>& loads) {
     const auto lasts = [&](double backlog) { return backlog > kCarrierSecondsMin * rate / side.places; };
     side.carriers = static_cast<double>(std::ranges::count_if(load.carriers_backlogs, lasts));
     const bool carried = load.carriers_granted > rate;
-    if (carried && is_limiting(near)) side.scarce_at = now;
+    const bool ramping = side.outlet.starting() && rate == side.outlet.rate();
+    if (carried && is_limiting(near) && !ramping) side.scarce_at = now;
     side.scarce = now - side.scarce_at < kScarceLasts && !load.carriers_backlogs.empty();
+    if (!side.scarce && load.timed > 0)
+      side.places = std::max(side.places, kChildrenForEachLink * rate * load.timed / load.links);
     side.full = side.scarce ? side.carriers >= side.places && (carried || is_limiting(near))
                             : oversold && load.children >= side.places;
     side.full |= strained_ && load.children > 0;
@@ -119,8 +126,8 @@ bool Admission::is_poor_carrier(const Child& child) const {
 
 bool Admission::shuts_out(const Child& child) const {
   const Side& side = sides_[child.near];
-  const bool outbids =
-      !strained_ && side.load.children < kChildrenMax && claim_of(child) > kOutbid * side.load.claim_min;
+  const bool outbids = !strained_ && side.load.children < std::max<double>(kChildrenMax, kOverbooking * side.places) &&
+                       claim_of(child) > kOutbid * side.load.claim_min;
   return (side.full && !outbids) || is_poor_carrier(child);
 }
 

@@ -14,7 +14,7 @@ class Admission {
   struct Load {
     std::uint32_t children = 0;     // that have a place
     std::uint32_t independent = 0;  // of those
-    double links = 0;               // the sum of their links' rates
+    double links = 0, timed = 0;    // the sum of their links' rates, and how many of those are known
     double granted = 0;             // by those, in bytes a second
     double claim_min = rate::kUnlimited, claim_max = 0;
     // Of the carriers, which are the children that are sent a segment that the fleet lacks.
@@ -59,9 +59,6 @@ class Admission {
   [[nodiscard]] bool saturated(bool near) const { return sides_[near].outlet.saturated(); }
   [[nodiscard]] double capacity(bool near) const { return sides_[near].outlet.capacity(); }
   [[nodiscard]] bool has_met_limit(bool near) const { return !sides_[near].outlet.starting(); }
-  [[nodiscard]] double child_link(bool near) const {
-    return sides_[near].load.links / std::max(sides_[near].load.children, 1U);
-  }
   // The budget, or the cap if that is less.
   [[nodiscard]] double usable_rate(bool near) const;
   // What one more child would get.

@@ -101,7 +101,7 @@ void Site::place(Member& member) {
 }
 
 void Site::add(Time now, std::shared_ptr<wire::Neighbour> neighbour) {
-  Member& member = members_.add(neighbour->connection(), {neighbour});
+  Member& member = members_.add(neighbour->connection(), {neighbour, now});
   measure(member);
   place(member);
   met_outside_ |= is_outsider(member);
@@ -271,7 +271,8 @@ void Site::survey(Time now) {
     closest = std::min(closest, neighbour.path().rtt_min());
     // Nothing else need ever measure a doubtful one again.
     const bool doubtful = locality_.may_be_near(neighbour.remote().site, neighbour.path().rtt_min());
-    if (doubtful && wanting_ && now - neighbour.reported_at() > kMeasureEvery) neighbour.report_soon(1);
+    const Duration gap = std::max(kMeasureEvery, (now - member.since) / 3);
+    if (doubtful && wanting_ && now - neighbour.reported_at() > gap) neighbour.report_soon(1);
   }
   patience_ = kPatience + 3 * closest;
   if (was_alone && inside_ > 0 && met_outside_) election_.assume_office(now);

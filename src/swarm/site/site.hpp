@@ -111,6 +111,7 @@ class Site {
   // A neighbour, as a possible member of the site.
   struct Member {
     std::shared_ptr<wire::Neighbour> neighbour;
+    Time since;
     bool near = false;
     bool vouched_for = false;
     bool redirected = false;
