@@ -47,8 +47,9 @@ One loop alone had sent 4.5 to 4.8. With Libgcrypt's cipher and strips, sending 
 | Strips, and each packet of an unfinished segment passed on once as it came | 10.38 to 10.33 ms/MB | 15.18 to 14.21, and 13.74 to 13.25 |
 
 They were measured together. Both apply only where an end is weak, or the sender sends over 48 Mbit/s. Strips waste 0.2% of the packets.
-Passing on at every rate failed the test of pollution. Over ten seeds and two kinds of lie, 6 of 20 runs took 66 s or more where none had, though the
-mean rose only from 57 to 58 s. The cause was not found, and pollution of a fast fleet was not timed.
+Passing on at every rate failed the test of pollution, and on ten seeds with two kinds of lie, 6 of 20 runs took 66 s or more where none had.
+I took that for an effect, and was wrong: on twenty more seeds it was 5 of 40 either way, with means of 59.7 and 59.6 s. The limit to high rates stayed,
+since at low ones mixing is a small part of the work.
 
 A packet is passed on only if it arrived after the request, or the child had none of its group. Otherwise the child may have it from a sibling.
 
