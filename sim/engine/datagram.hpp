@@ -44,8 +44,9 @@ struct alignas(64) Datagram {
   std::uint8_t hop_limit = 1;  // of multicast: above 1, it may leave its site
   std::uint16_t zeros = 0;     // that are left out of `bytes`, just before the tag
   Position position;
-  Duration flight{};  // the delay that it still has to spend
-  Duration queued{};  // so far
+  bool from_second = false, to_second = false;  // it leaves or arrives by that host's second uplink
+  Duration flight{};                            // the delay that it still has to spend
+  Duration queued{};                            // so far
   std::optional<FlowMark> mark;
   Bytes bytes;
 };

@@ -11,6 +11,8 @@ namespace {
 constexpr std::size_t kSocketDatagrams = 2048, kBatchDatagrams = 64;
 constexpr Duration kTimerSlack = 50us;  // as on Linux. It also keeps a deadline in the past from stopping time
 constexpr std::uint32_t kLanGroup = 0xefff0001, kRoutedGroup = 0xef4a0001;
+// Others see a host's second uplink at its usual address with one byte changed, which makes that an IPv6 one.
+constexpr std::uint8_t kSecondMarkAt = 10, kSecondMark = 0xfe;
 }  // namespace
 
 Tally& Tally::operator+=(const Tally& other) {
@@ -100,6 +102,7 @@ void Host::start() {
   });
   node_->add_saved(clock(), saved_addresses_);
   node_->set_own_addresses({network_.address(index_)});
+  node_->set_uplinks(uplinks_);
   contacts_changed_ = true;
   poll_at_ = now_;
   for (Tap* tap : taps) tap->on_start(now_, *this);
@@ -138,6 +141,11 @@ void Host::set_contacts(std::vector<link::Address> contacts, bool unresolved) {
   poll_at_ = now_;
 }
 
+void Host::set_uplinks(std::vector<node::Uplink> uplinks) {
+  uplinks_ = std::move(uplinks);
+  if (node_) node_->set_uplinks(uplinks_);
+}
+
 void Host::deliver(DatagramPtr datagram) {
   if (datagram->mark) {
     const auto own = std::ranges::find(flows, datagram->mark->flow, &Flow::index);
@@ -157,9 +165,12 @@ void Host::give_contacts() {
 }
 
 void Host::hand_over(Datagram& datagram) {
+  if (!uplinks_.empty() && dead_uplinks.contains((datagram.to_second ? uplinks_.back() : uplinks_.front()).way)) return;
+  link::Address from = datagram.source.address();
+  if (datagram.from_second) from.ip[kSecondMarkAt] = kSecondMark;
   const ByteSpan bytes = whole_bytes(datagram);
-  if (!Streams::is_segment(bytes)) return node_->receive(clock(), datagram.source.address(), bytes);
-  if (const auto arrival = streams_.receive(now_, datagram.source.address(), bytes))
+  if (!Streams::is_segment(bytes)) return node_->receive(clock(), from, bytes);
+  if (const auto arrival = streams_.receive(now_, from, bytes))
     node_->receive(clock(), arrival->from, arrival->datagram);
 }
 
@@ -213,9 +224,19 @@ void Host::send(const link::Address& to, ByteView datagram, std::uint8_t hop_lim
   const std::uint32_t zeros = scenario_.payloads ? 0 : scenario_.bundle.geometry.symbol_bytes;
   DatagramPtr outgoing = make_datagram(datagram, datagram.size() + netem::kHeaderBytes, zeros);
   outgoing->hop_limit = hop_limit;
+  outgoing->to_second = to.ip[kSecondMarkAt] == kSecondMark;
+  link::Address plain = to;
+  if (outgoing->to_second) plain.ip[kSecondMarkAt] = 0xff;
+  outgoing->from_second = false;
+  if (!uplinks_.empty() && !to.is_multicast()) {
+    const link::Way way = Streams::is_segment(datagram) ? uplinks_.front().way : to.way != 0 ? to.way : used_uplink_;
+    bytes_by_uplink[way] += datagram.size();
+    if (dead_uplinks.contains(way)) return;
+    outgoing->from_second = way == uplinks_.back().way;
+  }
   owed_us_ += slowness_ * scenario_.datagram_cpu_us;
   if (!std::ranges::all_of(taps, [&](Tap* tap) { return tap->on_send(now_, *this, to, outgoing->bytes); })) return;
-  network_.send(now_, index_, to, std::move(outgoing));
+  network_.send(now_, index_, plain, std::move(outgoing));
 }
 
 void Host::submit(store::Request request) {

@@ -57,6 +57,8 @@ class Host final : private node::Ports {
   // From now on its clock is fast by this much.
   void set_clock_ppm(Time now, double ppm);
   void set_contacts(std::vector<link::Address> contacts, bool unresolved = false);
+  // Two, which share its one link.
+  void set_uplinks(std::vector<node::Uplink> uplinks);
   // From now on, the milestones are about this version.
   void expect(const Release& release);
 
@@ -79,9 +81,11 @@ class Host final : private node::Ports {
   struct Milestones {
     Time heard = kNever, first_percent = kNever, last_percent = kNever, completed = kNever;
   } reached;
-  node::Config config;         // for each start. The keys and the seed are filled in then
-  Duration reboot_time = 1s;   // after a power cut that the disk chose, or a start that failed
-  bool dials_streams = false;  // to its contacts, as the daemon does. Every host takes them
+  node::Config config;                                 // for each start. The keys and the seed are filled in then
+  Duration reboot_time = 1s;                           // after a power cut that the disk chose, or a start that failed
+  bool dials_streams = false;                          // to its contacts, as the daemon does. Every host takes them
+  std::set<link::Way> dead_uplinks;                    // nothing passes these
+  std::map<link::Way, std::uint64_t> bytes_by_uplink;  // sent
   std::vector<Tap*> taps;
   std::vector<Flow> flows;  // that it sends
 
@@ -90,6 +94,7 @@ class Host final : private node::Ports {
   [[nodiscard]] std::size_t backlog(link::Way way) const override { return streams_.backlog(way); }
   void multicast(cast::Scope scope, const link::Address& towards, ByteView datagram) override;
   [[nodiscard]] std::uint64_t buffer_drops() const override { return tally_.socket_drops; }
+  void use_uplink(link::Way way) override { used_uplink_ = way; }
   void listen(bool on) override { listening_ = on; }
   void send(const link::Address& to, ByteView datagram, std::uint8_t hop_limit);
   void submit(store::Request request) override;
@@ -123,6 +128,8 @@ class Host final : private node::Ports {
   std::vector<store::Notice> notices_;
   std::vector<link::Address> contacts_;
   std::vector<link::Address> saved_addresses_;  // from one start to the next, as the daemon keeps them
+  std::vector<node::Uplink> uplinks_;
+  link::Way used_uplink_ = 0;
   bool contacts_changed_ = false, unresolved_ = false;
   bool listening_ = false;  // to the LAN's group
 

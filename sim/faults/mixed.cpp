@@ -62,6 +62,7 @@ class Mixed {
     plan_deeds();
     plan_faults();
     if (has("no_udp")) plan_udp_cuts();
+    if (link_dice_.chance(0.2)) plan_uplinks();
     if (stolen_) plan_theft(*stolen_);
     if (!has("full_disk") && arises("deleted_folders", 0.2)) plan_deletions();
     if (pass(storm_ + (dice_.chance(0.15) ? 2min : 0s))) settle();
@@ -261,6 +262,22 @@ class Mixed {
       const Time from = fleet_.now() + (link_dice_.chance(0.5) ? 0s : Duration{link_dice_.below(storm_.count())});
       plan(from, host, true);
       if (link_dice_.chance(0.5)) plan(from + from_seconds(link_dice_.log_between(1, 60)), host, false);
+    }
+  }
+
+  // Some laptops have two, of which either may be metered, and one dies.
+  void plan_uplinks() {
+    result_.struck["uplinks"] = 1;
+    for (const std::uint32_t index : peers_) {
+      if (link_dice_.chance(0.4)) continue;
+      Host& host = fleet_.host(index);
+      host.set_uplinks({{1, link_dice_.chance(0.2)}, {2, link_dice_.chance(0.2)}});
+      // A stream goes by the first.
+      const link::Way dies = has("no_udp") || link_dice_.chance(0.3) ? 2 : 1;
+      fleet_.at(fleet_.now() + Duration{link_dice_.below(storm_.count())}, [this, &host, dies] {
+        trial_.history.record(fleet_.now(), host, "dead_uplink", {{"way", dies}});
+        host.dead_uplinks = {dies};
+      });
     }
   }
 

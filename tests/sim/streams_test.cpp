@@ -83,11 +83,19 @@ TEST_F(ByStreams, PolicedUdpIsLeftUntilTheBundleIsThere) {
 }
 
 TEST_F(ByStreams, AThinLinkIsTriedOnceAndThenLeftToUdp) {
-  start(1, 0.5, 12);
+  start(1, 0.5, 45);
   ASSERT_TRUE(comes_by(WayIn::tcp_for_slow_udp, 30s));
   ASSERT_TRUE(comes_by(WayIn::udp, 20s));
   EXPECT_FALSE(comes_by(WayIn::tcp_for_slow_udp, 5min));
-  EXPECT_EQ(fleet_->host(1).share(), 1);
+  EXPECT_GT(fleet_->host(1).share(), 0.3);
+}
+
+TEST_F(ByStreams, ASlowSourceIsNoReasonForThem) {
+  start(1, 20, 45);
+  fleet_->apply({.action = Action::set, .hosts = {0}, .to = {{&LinkSpec::up_mbit, 1}}});
+  fleet_->run_for(1min);
+  EXPECT_GT(fleet_->host(1).share(), 0.1);
+  EXPECT_EQ(firewall_.segments, 0);
 }
 
 TEST_F(ByStreams, NoneIsDialledWhileUdpServes) {

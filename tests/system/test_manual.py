@@ -27,6 +27,7 @@ SAMPLES = {
     "DIR": "folder",
     "FILE": "file",
     "HOST:PORT": "relay.example:7400",
+    "INTERFACE": "eth1",
     "MS": "50",
     "N": "1",
     "NAME": "maps",

@@ -36,7 +36,8 @@ The receiver first asked 8 s ahead. Counting the packets that are overtaken, and
 ## Policed UDP
 
 The first rule went by the gauge's rate and verdict. Under a policer those swing between 1,250 kB/s and nothing, so it never fired. It now goes by the bytes that
-arrive, with heavy loss or a full link. It makes no trial where others keep a queue on a faster link, since BBR would win there by taking their shares.
+arrive, and at first asked only for heavy loss or a full link. Beside an overloaded hub, 40 of 120 laptops then made a needless trial. So it needs a policer's own sign, which is
+over 60% loss with no queue, or else packets' spacing that shows a thin link and ten minutes still to go.
 
 After the switch the rate often stuck at 600 kB/s (2.2 to 2.3). We blamed the lanes, wrongly. The source still promised the rate that it had found by UDP,
 and a child drops a parent that promises under 2% of what arrives. A child by stream is now promised its grant: 1.26 to 1.31.

@@ -23,13 +23,6 @@ Result<link::Address> parse_group(std::string_view text) {
                  "{}: give a multicast address that your network routes, such as 239.1.2.3 or ff18::1", objection);
 }
 
-// It need not exist yet, since a modem may be plugged in later.
-Result<std::string> parse_interface(std::string_view text) {
-  std::string name = KESTREL_TRY(parse_text(text));
-  if (!host::literal_address({name})) return name;
-  return failure(Error::Kind::bad_input, "give the interface's name, such as eth1, and not its address");
-}
-
 }  // namespace
 
 void CastOptions::describe(Options& options) {

@@ -130,6 +130,10 @@ std::vector<node::LogEvent> Diagnosis::review(Time now, const host::Health& heal
   if (std::exchange(way_in_, peer.way_in) != peer.way_in && (peer.neighbours > 0 || way_in_ != node::WayIn::udp))
     notes.push_back({Level::info, way_in_text(way_in_)});
 
+  if (!health.uplink_note.empty()) standing_.push_back({"", health.uplink_note});
+  if (std::exchange(uplink_note_, health.uplink_note) != health.uplink_note)
+    notes.push_back({Level::info, uplink_note_.empty() ? "uses the system's choice of uplink again" : uplink_note_});
+
   if (peer.paused) standing_.push_back({"", std::string(kPaused)});
   if (std::exchange(paused_, peer.paused) != peer.paused)
     notes.push_back({Level::info, std::string(paused_ ? kPaused : "resumed")});

@@ -37,7 +37,7 @@ class Diagnosis {
   std::string fingerprint_;
   std::map<std::string, Episode> episodes_;
   std::vector<node::Cause> standing_;
-  std::string refusal_, routed_outlet_, stream_trouble_;
+  std::string refusal_, routed_outlet_, stream_trouble_, uplink_note_;
   node::WayIn way_in_ = node::WayIn::udp;
   Time refused_at_ = kLongAgo, stranger_at_ = kLongAgo, reviewed_at_ = kLongAgo;
   std::uint64_t strangers_ = 0;

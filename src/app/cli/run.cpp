@@ -101,6 +101,8 @@ class Run final : public Command, private host::Observer {
     options.flag("relay-only", relay_only_, "Pass bundles on through memory, and install nothing");
     options.value("up", "RATE", node.up_bits_per_second, parse_rate, "A cap on sending, such as 20mbit");
     options.value("down", "RATE", node.down_bits_per_second, parse_rate, "A cap on receiving");
+    options.list("metered", "INTERFACE", config_.metered, parse_interface,
+                 "Use this uplink only when no other answers. May be repeated");
     options.flag("exempt-site", node.caps_exempt_site, "Traffic inside this site does not count against the caps");
     options.flag("no-lan", no_lan_, "Do not look for peers on the local network by broadcast");
     options.flag("no-database-wait", no_database_wait_,

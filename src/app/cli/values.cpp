@@ -174,4 +174,10 @@ Result<link::Address> parse_local_address(std::string_view text, std::string_vie
                fmt::format("a port or one of this machine's addresses, such as {0} or 192.0.2.7:{0}", default_port));
 }
 
+Result<std::string> parse_interface(std::string_view text) {
+  std::string name = KESTREL_TRY(parse_text(text));
+  if (!host::literal_address({name})) return name;
+  return failure(Error::Kind::bad_input, "give the interface's name, such as eth1, and not its address");
+}
+
 }  // namespace kestrel::cli

@@ -16,6 +16,8 @@ Result<bool> parse_switch(std::string_view text);
 Result<std::string> parse_path(std::string_view text);
 // Trimmed, and not empty.
 Result<std::string> parse_text(std::string_view text);
+// It need not exist yet, since a modem may be plugged in later.
+Result<std::string> parse_interface(std::string_view text);
 Result<std::uint32_t> parse_count(std::string_view text);
 // As large as a head holds, so that a date and time such as 202701060800 will do.
 Result<std::uint64_t> parse_version_number(std::string_view text);

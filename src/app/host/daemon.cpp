@@ -62,6 +62,7 @@ Daemon::Daemon(UdpSocket socket, const DaemonConfig& config, Observer& observer)
       network_(std::move(socket), config.impairment, random_seed(), warner()),
       cadence_(config.impairment, network_.socket().buffer_bytes),
       resolver_(config.contacts, mailbox_, warner()),
+      uplinks_(config.metered, is_wildcard(config.listen)),
       streams_(config.node.link.fleet_secret, address().port, mailbox_,
                [this](const link::Address& from, ByteSpan datagram) {
                  if (!left_) node_->receive(reader_.now(), from, datagram);
@@ -174,6 +175,7 @@ Cadence::Turn Daemon::take_turn(bool lan_ready) {
   if (lan_ready) {
     for (const link::Address& nearby : lan_->receive(now)) node_->add_nearby(nearby);
   }
+  if (uplinks_.poll(now)) node_->set_uplinks(uplinks_.all());
   if (resolver_.take_change()) {
     node_->census().witnesses().set_names(resolver_.by_name());
     std::vector<link::Address> contacts = resolver_.addresses();
@@ -220,8 +222,8 @@ void Daemon::report() {
   if (!stopping_ && status.neighbours > 0 && now >= saved_at_ + kSaveContactsEvery) save_contacts();
   space_.poll(now, !stopping_ && node_->census().is_watched());
   const Groups& groups = *network_.groups();
-  observer_.on_tick(
-      now, {std::move(status), network_.take_refusal(), groups.trouble(), groups.routed_outlet(), streams_.trouble()});
+  observer_.on_tick(now, {std::move(status), network_.take_refusal(), groups.trouble(), groups.routed_outlet(),
+                          streams_.trouble(), uplinks_.note()});
 }
 
 void Daemon::save_contacts() {
@@ -247,13 +249,14 @@ void Daemon::send(const link::Address& to, ByteView datagram) { send_from({}, to
 
 void Daemon::send_from(const link::Local& from, const link::Address& to, ByteView datagram) {
   ++sent_;
-  to.is_stream() ? streams_.send(to, datagram) : network_.send(reader_.now(), to, datagram, from);
+  if (to.is_stream()) return streams_.send(to, datagram);
+  if (const auto steered = uplinks_.steer(from, to)) network_.send(reader_.now(), *steered, datagram, from);
 }
 
 void Daemon::send_burst(const link::Local& from, const link::Address& to, link::Burst datagrams) {
   if (to.is_stream()) return Wire::send_burst(from, to, std::move(datagrams));
   sent_ += datagrams.count;
-  network_.send(reader_.now(), to, std::move(datagrams), from);
+  if (const auto steered = uplinks_.steer(from, to)) network_.send(reader_.now(), *steered, std::move(datagrams), from);
 }
 
 void Daemon::multicast(cast::Scope scope, const link::Address& towards, ByteView datagram) {

@@ -15,6 +15,7 @@
 #include "app/host/streams.hpp"
 #include "app/host/system.hpp"
 #include "app/host/turn_reader.hpp"
+#include "app/host/uplinks.hpp"
 #include "app/host/worker.hpp"
 #include "app/node/node.hpp"
 
@@ -27,6 +28,7 @@ struct DaemonConfig {
   std::vector<HostPort> contacts;
   bool lan = true;  // look for peers by broadcast
   StreamSettings streams;
+  std::vector<std::string> metered;  // interfaces
   Impairment impairment;
   std::string multicast_interface;  // as in Groups::Settings
 };
@@ -36,6 +38,7 @@ struct Health {
   std::optional<std::string> refusal;       // why the system would not send a datagram since the last tick
   std::string cast_trouble, routed_outlet;  // as in Groups
   std::string stream_trouble;               // as in Streams
+  std::string uplink_note;                  // as in Uplinks
 };
 
 // Called on the loop's thread, so it must not block.
@@ -79,6 +82,7 @@ class Daemon final : private node::Ports {
   void send_burst(const link::Local& from, const link::Address& to, link::Burst datagrams) override;
   [[nodiscard]] std::size_t backlog(link::Way way) const override { return streams_.backlog(way); }
   void multicast(cast::Scope scope, const link::Address& towards, ByteView datagram) override;
+  void use_uplink(link::Way way) override { uplinks_.use(way); }
   void listen(bool on) override { network_.groups()->listen(on); }
   cast::NetworkId network_of(const link::Address& address) override { return network_.groups()->network_of(address); }
   void submit(store::Request request) override { store_->store().submit(std::move(request)); }
@@ -103,6 +107,7 @@ class Daemon final : private node::Ports {
   Network network_;
   Cadence cadence_;
   Resolver resolver_;
+  Uplinks uplinks_;
   Streams streams_;
   std::optional<link::Address> tcp_address_;
   SpaceGauge space_;

@@ -116,7 +116,7 @@ class Socket final : public Lane, public std::enable_shared_from_this<Socket> {
     open_ = false;
     closed_ = true;
     timer_.cancel();
-    socket().close(ignored);
+    std::ignore = socket().close(ignored);
   }
 
   // Carries messages from when `opening` is done until either end closes it.
@@ -264,14 +264,14 @@ class Loop final : public Lanes {
     const tcp::endpoint endpoint = endpoint_of(address);
     tcp::acceptor acceptor(*loop_);
     Code failed, ignored;
-    acceptor.open(endpoint.protocol(), failed);
+    std::ignore = acceptor.open(endpoint.protocol(), failed);
     if (failed.value() == EAFNOSUPPORT && !address.is_v4() && is_wildcard(address))
       return listen(link::Address::v4(INADDR_ANY, address.port));
     ::fcntl(acceptor.native_handle(), F_SETFD, FD_CLOEXEC);
-    acceptor.set_option(tcp::acceptor::reuse_address(true), ignored);
-    acceptor.set_option(asio::ip::v6_only(false), ignored);
-    if (!failed) acceptor.bind(endpoint, failed);
-    if (!failed) acceptor.listen(SOMAXCONN, failed);
+    std::ignore = acceptor.set_option(tcp::acceptor::reuse_address(true), ignored);
+    std::ignore = acceptor.set_option(asio::ip::v6_only(false), ignored);
+    if (!failed) std::ignore = acceptor.bind(endpoint, failed);
+    if (!failed) std::ignore = acceptor.listen(SOMAXCONN, failed);
     if (failed) return system_failure("listen on TCP", address.text(), failed.value());
     make_certificate(tls_);
     const link::Address bound = address_of(acceptor.local_endpoint());

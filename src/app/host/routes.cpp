@@ -59,6 +59,24 @@ std::optional<unsigned> interface_towards(const link::Address& to) {
   return std::nullopt;
 }
 
+// IPv6's list has the routes of every table, so only those with a router count.
+std::set<std::string> interfaces_with_default_routes() {
+  std::set<std::string> names;
+  const auto read = [&](const char* path, std::size_t name, auto is_default) {
+    std::ifstream file(path);
+    for (std::string line; std::getline(file, line);) {
+      std::istringstream in(line);
+      const std::vector<std::string> words(std::istream_iterator<std::string>(in), {});
+      if (words.size() >= 10 && is_default(words)) names.insert(words[name]);
+    }
+  };
+  const auto is_zero = [](const std::string& hex) { return hex.find_first_not_of('0') == std::string::npos; };
+  read("/proc/thread-self/net/route", 0, [&](const auto& words) { return is_zero(words[7]); });
+  read("/proc/thread-self/net/ipv6_route", 9,
+       [&](const auto& words) { return is_zero(words[1]) && !is_zero(words[4]); });
+  return names;
+}
+
 // The file has pairs of lines: the counters' names, and then their values.
 std::uint64_t reverse_path_drops() {
   std::ifstream file("/proc/thread-self/net/netstat");

@@ -115,7 +115,9 @@ Bytes Streams::dequeue(Pool& pool) {
   Bytes datagram = std::move(pool.queue.front());
   pool.queue.pop_front();
   const std::scoped_lock lock(mutex_);
-  if ((backlogs_[pool.address.way] -= datagram.size()) == 0) backlogs_.erase(pool.address.way);
+  const auto backlog = backlogs_.find(pool.address.way);
+  backlog->second -= datagram.size();
+  if (backlog->second == 0) backlogs_.erase(backlog);
   return datagram;
 }
 
@@ -164,11 +166,10 @@ std::optional<link::Way> Streams::on_call(std::shared_ptr<Lane> lane, const link
   // The last half of the room is for those that have next to none.
   if (own >= kLanesMax || called_lanes_ >= called_lanes_max() / (own < kIdleLanes ? 1 : 2)) return std::nullopt;
   if (own == 0) {
-    while (++last_way_ < link::kFirstStream + routes_.size() || pools_.contains(last_way_)) {
-    }
+    while (last_way_ < link::kFirstStream + routes_.size() || pools_.contains(last_way_)) ++last_way_;
     Pool& pool = pools_[last_way_] = {.address = from.by(last_way_), .ticket = std::string(ticket)};
-    std::from_chars(ticket.data(), ticket.data() + 4, pool.address.port, 16);
-    callers_.emplace(ticket, last_way_);
+    std::from_chars(pool.ticket.data(), pool.ticket.data() + 4, pool.address.port, 16);
+    callers_.emplace(ticket, last_way_++);
   }
   Pool& pool = pools_.at(callers_.find(ticket)->second);
   pool.lanes.push_back(std::move(lane));

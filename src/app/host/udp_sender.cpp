@@ -83,12 +83,16 @@ msghdr UdpSender::address(const Run& run, Envelope& envelope) {
   if (run.bytes > run.segment_bytes) {
     append_control(message, SOL_UDP, UDP_SEGMENT, static_cast<std::uint16_t>(run.segment_bytes));
   }
-  if (run.from.ip != link::Local{}.ip) {
-    const SocketAddress source = SocketAddress::of({run.from.ip}, socket_.family);
+  if (const bool has_source = run.from.ip != link::Local{}.ip; has_source || run.to.way != 0) {
+    const link::Address own =
+        !has_source && run.to.is_v4() ? link::Address::v4(INADDR_ANY, 0) : link::Address{run.from.ip};
+    const SocketAddress source = SocketAddress::of(own, socket_.family);
     if (socket_.family == AF_INET) {
-      append_control(message, IPPROTO_IP, IP_PKTINFO, in_pktinfo{.ipi_spec_dst = source.v4.sin_addr});
+      append_control(message, IPPROTO_IP, IP_PKTINFO,
+                     in_pktinfo{.ipi_ifindex = run.to.way, .ipi_spec_dst = source.v4.sin_addr});
     } else {
-      append_control(message, IPPROTO_IPV6, IPV6_PKTINFO, in6_pktinfo{.ipi6_addr = source.v6.sin6_addr});
+      append_control(message, IPPROTO_IPV6, IPV6_PKTINFO,
+                     in6_pktinfo{.ipi6_addr = source.v6.sin6_addr, .ipi6_ifindex = run.to.way});
     }
   }
   return message;

@@ -39,6 +39,12 @@ struct BundleStatus {
   std::optional<bundle::SignedHead> later;  // the newest of that name, if it is for other machines
 };
 
+struct Uplink {
+  link::Way way = 0;
+  bool metered = false;
+  bool operator==(const Uplink&) const = default;
+};
+
 enum class WayIn : std::uint8_t { udp, tcp_for_blocked_udp, tcp_for_slow_udp };
 
 struct NodeStatus {

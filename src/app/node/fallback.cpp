@@ -7,10 +7,10 @@ constexpr Duration kAskAfter = 750ms, kBlockedAfter = 2s;
 constexpr Duration kProbeGap = 10s, kIdleProbeGap = 5min;
 constexpr link::DialOptions kProbe{.gap_first = 2s, .gap_max = 2s, .note = membership::kFirstContact};
 // A trial needs so low a rate for so long, with so many seconds of it still to come.
-constexpr double kTrickleRate = 250e3, kTrickleSecondsLeft = 60;
-constexpr Duration kTrickleTime = 2s, kTrialTime = 15s, kFasterLasts = 1h;
+constexpr double kTrickleRate = 250e3, kPolicedSecondsLeft = 60, kThinSecondsLeft = 600;
+constexpr Duration kTrickleTime = 2s, kPolicedLasts = 20s, kTrialTime = 15s, kFasterLasts = 1h;
 constexpr Duration kTrialGapMin = 10min, kTrialGapMax = 24h;
-constexpr double kFasterBy = 2, kSharedQueue = 0.02, kRateSeconds = 2;
+constexpr double kFasterBy = 2, kPolicedLoss = 0.6, kNoQueue = 0.02, kRateSeconds = 2;
 
 }  // namespace
 
@@ -39,7 +39,7 @@ void Fallback::set_mode(Time now, Mode mode) {
 
 // A peer has one connection, and the link keeps the older. So the one that is to give way is closed first.
 void Fallback::on_reached(Time now, const link::Address& address, const link::PeerId& peer) {
-  if (by_stream_.empty() || std::ranges::count(address.is_stream() ? by_stream_ : by_udp_, address) == 0) return;
+  if (std::ranges::count(address.is_stream() ? by_stream_ : by_udp_, address) == 0) return;
   answerers_[address] = peer;
   if (!address.is_stream()) return on_deferred(now, address, {});
   for (const link::ConnectionId connection : endpoint_.connections_with(peer)) {
@@ -59,10 +59,7 @@ std::vector<link::ConnectionId> Fallback::connections_to(const link::Address& co
   const auto answerer = answerers_.find(contact);
   if (answerer == answerers_.end()) return {};
   std::vector<link::ConnectionId> found = endpoint_.connections_with(answerer->second);
-  std::erase_if(found, [&](link::ConnectionId it) {
-    const link::Address& address = endpoint_.remote(it).address;
-    return contact.is_stream() ? address.way != contact.way : address.is_stream();
-  });
+  std::erase_if(found, [&](link::ConnectionId it) { return endpoint_.remote(it).address.way != contact.way; });
   return found;
 }
 
@@ -97,7 +94,7 @@ std::vector<link::ConnectionId> Fallback::outsiders() const {
     }
   }
   std::erase_if(found, [&](link::ConnectionId it) {
-    return endpoint_.remote(it).address.is_stream() || endpoint_.remote(it).vigil == link::Vigil::dormant;
+    return endpoint_.remote(it).address.way != 0 || endpoint_.remote(it).vigil == link::Vigil::dormant;
   });
   return {found.begin(), found.end()};
 }
@@ -130,18 +127,19 @@ bool Fallback::is_blocked(Time now) {
   return now > unsure_since_ + kBlockedAfter + 2 * rtt && (by_udp_.empty() || !silent_contacts().empty());
 }
 
-// A policer drops most packets, and a shaper looks like a thin link. But where others keep a queue on a faster link,
-// TCP would gain only by taking their shares.
-bool Fallback::trickles(Time now, census::Bottleneck bottleneck) const {
+// A slow sender or a shared link is no reason: TCP would gain there only by taking others' shares. A policer shows by
+// dropping most of a burst with no queue. A shaper looks like any thin link, so only a long download pays for its
+// trial.
+bool Fallback::trickles(Time now) {
   const rate::Intake& outside = swarm_.fetcher().downlink().intake(false);
-  const auto has_faster_link = [&](const fetch::Parent& it) {
-    return it.active() && it.inflow.link() > kFasterBy * rate_;
-  };
-  const bool shared =
-      outside.queue() > kSharedQueue && std::ranges::any_of(swarm_.fetcher().parents(), has_faster_link);
-  const bool held_back = outside.loss().share > census::kHeavyLoss || bottleneck == census::Bottleneck::link;
-  return fetches_outside(now) && outside.through() > 0 && held_back && !shared && rate_ < kTrickleRate &&
-         swarm_.fetcher().unopened_bytes() > kTrickleSecondsLeft * rate_;
+  if (!fetches_outside(now) || outside.through() == 0) return false;
+  if (outside.loss().share > kPolicedLoss && outside.queue() < kNoQueue) policed_at_ = now;
+  const bool is_thin = std::ranges::all_of(swarm_.fetcher().parents(), [&](const fetch::Parent& it) {
+    return it.near || !it.active() || (it.inflow.link() > 0 && it.inflow.link() < kFasterBy * rate_);
+  });
+  const double seconds_left = swarm_.fetcher().unopened_bytes() / (rate_ + 1);
+  return rate_ < kTrickleRate && (now < policed_at_ + kPolicedLasts ? seconds_left > kPolicedSecondsLeft
+                                                                    : is_thin && seconds_left > kThinSecondsLeft);
 }
 
 void Fallback::judge_trial(Time now) {
@@ -153,8 +151,7 @@ void Fallback::judge_trial(Time now) {
   set_mode(now, Mode::udp);
 }
 
-void Fallback::review(Time now, census::Bottleneck bottleneck) {
-  if (by_stream_.empty()) return;
+void Fallback::review(Time now) {
   const double elapsed = to_seconds(now - std::exchange(reviewed_at_, now) + 1us);
   const std::uint64_t received = swarm_.fetcher().downlink().bytes_received();
   rate::smooth(rate_, static_cast<double>(received - std::exchange(received_, received)) / elapsed, elapsed,
@@ -162,8 +159,8 @@ void Fallback::review(Time now, census::Bottleneck bottleneck) {
   switch (mode_) {
     case Mode::udp:
       if (is_blocked(now)) return set_mode(now, Mode::blocked);
-      trickles_since_ = trickles(now, bottleneck) ? std::min(trickles_since_, now) : kNever;
-      if (now - kTrickleTime < trickles_since_ || now < trial_at_) return;
+      trickles_since_ = trickles(now) ? std::min(trickles_since_, now) : kNever;
+      if (now - kTrickleTime < trickles_since_ || now < trial_at_ || !has_streams()) return;
       udp_rate_ = rate_;
       return set_mode(now, Mode::trial);
     case Mode::blocked:

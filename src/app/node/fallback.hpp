@@ -3,7 +3,6 @@
 
 #include "app/node/events.hpp"
 #include "app/node/swarm.hpp"
-#include "fleet/census/readings.hpp"
 #include "fleet/census/touch.hpp"
 #include "net/membership/membership.hpp"
 
@@ -20,8 +19,11 @@ class Fallback {
   void on_reached(Time now, const link::Address& address, const link::PeerId& peer);
   void on_deferred(Time now, const link::Address& address, Duration wait);
   // Call a few times a second.
-  void review(Time now, census::Bottleneck bottleneck);
+  void review(Time now);
 
+  [[nodiscard]] bool has_streams() const { return !by_stream_.empty(); }
+  // kNever while UDP gets through.
+  [[nodiscard]] Time blocked_since() const { return mode_ == Mode::blocked ? mode_since_ : kNever; }
   [[nodiscard]] WayIn way_in() const;
 
  private:
@@ -37,7 +39,7 @@ class Fallback {
   [[nodiscard]] std::vector<link::ConnectionId> outsiders() const;
   [[nodiscard]] std::vector<link::Address> silent_contacts() const;
   [[nodiscard]] bool fetches_outside(Time now) const;
-  [[nodiscard]] bool trickles(Time now, census::Bottleneck bottleneck) const;
+  bool trickles(Time now);
   bool is_blocked(Time now);
   void judge_trial(Time now);
   void set_mode(Time now, Mode mode);
@@ -52,7 +54,7 @@ class Fallback {
   Time mode_since_ = kLongAgo, probed_at_ = kLongAgo, reviewed_at_ = kLongAgo;
   Time unsure_since_ = kNever;     // that UDP gets through
   Time vouched_until_ = kLongAgo;  // by a first contact's answer
-  Time trickles_since_ = kNever, trial_at_ = kLongAgo;
+  Time trickles_since_ = kNever, policed_at_ = kLongAgo, trial_at_ = kLongAgo;
   Duration trial_gap_{};
   std::uint64_t received_ = 0;
   double rate_ = 0, udp_rate_ = 0;  // of the data that arrives, now and before the trial

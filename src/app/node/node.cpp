@@ -6,6 +6,7 @@
 #include "app/node/gauges.hpp"
 #include "app/node/holdings.hpp"
 #include "app/node/news.hpp"
+#include "app/node/paths.hpp"
 #include "app/node/progress.hpp"
 #include "app/node/repeat_relay.hpp"
 #include "fleet/census/census.hpp"
@@ -81,7 +82,8 @@ class Node::Parts final : trust::Inside, membership::Surroundings, Swarm::Surrou
               status.ticket = gate_.ticket();
               return status;
             },
-            Random::mix(config.seed + 3), config.lineage) {
+            Random::mix(config.seed + 3), config.lineage),
+        paths_(endpoint_, ports, swarm_, Random::mix(config.seed + 5)) {
     census_.witnesses().set_role(config.witness_role);
     census_.set_judge(std::bind_front(&trust::Gate::standing_of, &gate_));
     swarm_.set_records(kLongAgo, gate_.records(), gate_.standing());
@@ -95,12 +97,15 @@ class Node::Parts final : trust::Inside, membership::Surroundings, Swarm::Surrou
   link::Reception screen(Time now, const link::Remote& caller) override { return membership_.screen(now, caller); }
 
   void on_deferred(Time now, const link::Address& address, Duration wait, ByteView advice) override {
+    paths_.on_answer(now, address);
     fallback_.on_deferred(now, address, wait);
     membership_.on_deferred(now, address, wait, advice);
     census_.witnesses().on_deferred(now, address.by(0), wait);
   }
 
   void on_reached(const link::Address& address, const link::PeerId& peer) override {
+    paths_.on_answer(received_at_, address);
+    paths_.on_reached(address, peer);
     fallback_.on_reached(received_at_, address, peer);
     census_.witnesses().on_reached(address.by(0), peer);
   }
@@ -255,7 +260,8 @@ class Node::Parts final : trust::Inside, membership::Surroundings, Swarm::Surrou
   // Tells membership which neighbours matter, and whether it should look for others.
   void review(Time now) {
     gauges_.review(now);
-    fallback_.review(now, gauges_.readings().bottleneck);
+    if (fallback_.has_streams() || paths_.has_choice()) fallback_.review(now);
+    paths_.review(now, fallback_.blocked_since(), fallback_.way_in() != WayIn::udp);
     for (const auto& neighbour : swarm_.neighbours()) {
       const link::ConnectionId connection = neighbour->connection();
       const fetch::Parent& parent = swarm_.fetcher().parents().at(connection);
@@ -361,6 +367,7 @@ class Node::Parts final : trust::Inside, membership::Surroundings, Swarm::Surrou
   std::uint64_t newest_count_ = 0;  // the catalogue's, when the news was last brought up to date
   census::Census census_;
   Fallback fallback_{endpoint_, membership_, swarm_, census_.touch()};
+  Paths paths_;
   link::Counters cast_;  // of the datagrams that belong to no connection
   Time fed_at_ = kLongAgo, received_at_ = kLongAgo;
   bool parting_ = false;
@@ -374,6 +381,7 @@ void Node::set_contacts(Time now, const std::vector<link::Address>& contacts, bo
   std::erase_if(plain, [](const link::Address& contact) { return contact.way != 0; });
   parts_->census_.witnesses().set_contacts(plain, unresolved);
   if (!plain.empty()) parts_->swarm_.aim_casts(plain.front());
+  parts_->paths_.set_contacts(plain);
   parts_->fallback_.set_contacts(now, contacts);
 }
 std::vector<link::Address> Node::worth_saving() const { return parts_->membership_.worth_saving(); }
@@ -382,11 +390,13 @@ void Node::add_saved(Time now, const std::vector<link::Address>& addresses) {
 }
 void Node::add_nearby(const link::Address& address) {
   parts_->membership_.add_nearby(address);
+  parts_->paths_.add_nearby(address);
   parts_->swarm_.add_nearby(address);
 }
 void Node::set_own_addresses(std::vector<link::Address> addresses) {
   parts_->membership_.set_own_addresses(std::move(addresses));
 }
+void Node::set_uplinks(std::vector<Uplink> uplinks) { parts_->paths_.set_uplinks(std::move(uplinks)); }
 census::Census& Node::census() { return parts_->census_; }
 trust::Gate& Node::gate() { return parts_->gate_; }
 

@@ -24,6 +24,8 @@ class Ports : public link::Wire, public cast::Medium {
  public:
   virtual void submit(store::Request request) = 0;
   virtual void emit(Event event) = 0;
+  // From now on, for datagrams that name no way and leave the LAN.
+  virtual void use_uplink(link::Way /*way*/) {}
   [[nodiscard]] virtual std::uint64_t buffer_drops() const { return 0; }
 };
 
@@ -58,6 +60,8 @@ class Node {
   void add_saved(Time now, const std::vector<link::Address>& addresses);
   void add_nearby(const link::Address& address);
   void set_own_addresses(std::vector<link::Address> addresses);  // on its LANs
+  // The system's choice is first. Empty unless there is a choice.
+  void set_uplinks(std::vector<Uplink> uplinks);
 
   // One that was just made on this machine.
   void add_repeat(const bundle::Repeat& repeat);

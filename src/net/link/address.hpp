@@ -10,10 +10,11 @@
 
 namespace kestrel::link {
 
-// A number that means something only on this machine. Zero is the peer's own port, by the system's routes. The next
-// are its other uplinks, and those from kFirstStream on are streams, which carry datagrams over TCP.
+// A number that means something only on this machine. Zero is the usual way. A small one is the index of an interface
+// to leave by, and those from kFirstStream on are streams, which carry datagrams over TCP.
 using Way = std::uint16_t;
-constexpr Way kFirstStream = 0x100;
+constexpr Way kFirstStream = 0x8000;
+constexpr Way kSecondPath = kFirstStream - 1;  // the usual way, for a connection beside the first
 
 struct Address {
   std::array<std::uint8_t, 16> ip{};  // IPv6, or IPv4 mapped into it (::ffff:a.b.c.d)
@@ -23,6 +24,10 @@ struct Address {
   static Address v4(std::uint32_t ip, std::uint16_t port);
   [[nodiscard]] bool is_v4() const;
   [[nodiscard]] bool is_stream() const { return way >= kFirstStream; }
+  // Unless it is zero, a connection to here may stand beside the peer's first.
+  [[nodiscard]] Way uplink() const { return is_stream() ? 0 : way; }
+  // As it stands on what arrives from there.
+  [[nodiscard]] Address as_sender() const { return is_stream() ? *this : by(0); }
   [[nodiscard]] Address by(Way other) const { return {ip, port, other}; }
   // Of IP and UDP, in each datagram to or from here.
   [[nodiscard]] std::uint32_t header_bytes() const { return is_v4() ? 28 : 48; }
@@ -37,8 +42,7 @@ struct Address {
   [[nodiscard]] Address in_zone(std::uint32_t zone) const;
   // An address that the peer at `teller` has named, as this machine must dial it.
   [[nodiscard]] Address heard_from(const Address& teller) const {
-    if (teller.is_link_local()) return in_zone(teller.zone());
-    return teller.is_stream() ? *this : by(teller.way);
+    return teller.is_link_local() ? in_zone(teller.zone()) : *this;
   }
   [[nodiscard]] bool is_multicast() const { return is_v4() ? ip[12] >> 4 == 0xe : ip[0] == 0xff; }
   // Names one port of one machine: not multicast, the all-ones broadcast, unspecified or port zero.

@@ -121,7 +121,7 @@ std::optional<Connection::Arrival> Connection::receive(Time now, const Address& 
   }
   arrival.message = channel_of(opened->message[0]) == Channel::link ? on_signal(now, *opened) : opened->message;
   // An address that has not proved itself gets no more bytes than came from it.
-  if (from == remote_.address || !opened->newest) return arrival;
+  if (from == remote_.address.as_sender() || !opened->newest) return arrival;
   // But a keepalive is too small to pay for a ping, and the next is long in coming. So it buys a few, now and then.
   const bool repeats = remote_.is_quiet() && now >= repeated_at_ + kKeepaliveGap / 2;
   if (repeats || datagram.size() >= kPingBytes) validate(now, from, at);
@@ -188,7 +188,7 @@ ByteView Connection::on_signal(Time now, const Session::Opened& opened) {
   } else if (kind == Signal::pong && token == 0) {
     exemption_.on_answer(now);
   } else if (kind == Signal::pong && move_ && token == move_->token) {
-    remote_.address = move_->to;
+    remote_.address = move_->to.is_stream() ? move_->to : move_->to.by(remote_.address.uplink());
     move_.reset();
   } else if (kind == Signal::size_question) {
     answer_size(in);

@@ -197,7 +197,7 @@ bool Endpoint::receive_initiation(Time now, const Address& from, const Local& at
   // From another address it needs a new connection, since a pong would go to the old one.
   Connection* doubted = find(knock->hello.doubted);
   if (doubted != nullptr && is_open(*doubted) && doubted->run() == knock->hello.run &&
-      doubted->remote().address == from) {
+      doubted->remote().address.as_sender() == from) {
     doubted->reassure();
     return true;
   }
@@ -220,6 +220,7 @@ bool Endpoint::receive_reply(Time now, ByteView datagram) {
   if (Connection* forgotten = find(agreement->doubted)) retire(now, *forgotten);
   for (Connection* other : connections_to(agreement->remote.id)) {
     if (other->run() != agreement->hello.run || !is_open(*other) || other->is_doubted()) continue;
+    if (other->remote().path() != agreement->remote.path()) continue;
     if (other->is_narrow() && other->remote().address != agreement->remote.address) continue;
     // The same peer under another address, or it dialled first. If it has dropped that connection, a ping tells.
     other->check(now);
@@ -257,6 +258,7 @@ void Endpoint::admit(Time now, Connection& connection, ByteView greeting) {
   const Remote& remote = connection.remote();
   for (Connection* other : connections_to(remote.id)) {
     const bool same_run = other->run() == connection.run();
+    if (same_run && other->remote().path() != remote.path()) continue;
     if (same_run && is_open(*other) && other->rank() > connection.rank()) return retire(now, connection);
     if (same_run || other->remote().address == remote.address) {
       retire(now, *other);

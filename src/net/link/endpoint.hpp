@@ -85,6 +85,8 @@ enum class Vigil : std::uint8_t {
   dormant,  // nothing is sent or expected, and the connection never times out
 };
 
+constexpr unsigned kPathShift = 4;  // the top bits of a note are the link's
+
 struct Remote {
   PeerId id{};
   Address address;
@@ -104,6 +106,8 @@ struct Remote {
   Bytes credentials;               // from its hello, for trust::Gate
   std::optional<bool> narrow;      // whether the path from it is too narrow for kDatagramBytesMax, once that is known
 
+  // Which of the dialler's uplinks the connection is tied to, as a number that both ends know. Zero for none.
+  [[nodiscard]] unsigned path() const { return note >> kPathShift; }
   [[nodiscard]] bool is_quiet() const { return vigil == Vigil::quiet || vigil == Vigil::sole; }
   [[nodiscard]] bool is_onlooker() const { return (capabilities & kOnlooker) != 0; }
 };
@@ -190,8 +194,9 @@ class Handshaker;
 class Sender;
 struct Agreement;
 
-// Keeps at most one connection to each running peer, alive until either end closes it or it has long been silent.
-// Two connections share a PeerId only if a state folder was cloned, or briefly after a restart at a new address.
+// Keeps at most one connection to each running peer by each path, alive until either end closes it or it has long been
+// silent. Two of one path share a PeerId only if a state folder was cloned, or briefly after a restart at a new
+// address.
 class Endpoint {
  public:
   Endpoint(const EndpointConfig& config, Wire& wire, Listener& listener);

@@ -17,6 +17,11 @@ constexpr double kBlindCopiesRate = 6000, kUnknownRateMax = 1;
 constexpr Duration kDeferralMax = 10min;
 constexpr std::size_t kOwnAddressesMax = 32;
 
+std::uint8_t path_note(const Address& to) {
+  constexpr unsigned kPaths = UINT8_MAX >> kPathShift;
+  return static_cast<std::uint8_t>(to.uplink() == 0 ? 0 : (1 + to.uplink() % kPaths) << kPathShift);
+}
+
 }  // namespace
 
 Handshaker::Handshaker(const EndpointConfig& config, Sender& sender)
@@ -43,7 +48,7 @@ void Handshaker::dial(Time now, const Address& to, ConnectionId id, const DialOp
   hello.connection = id;
   hello.ticket = fresh_token();
   hello.doubted = doubt.theirs;
-  hello.note = options.note;
+  hello.note = options.note | path_note(to);
   Bytes payload = hello.encode();
   payload.resize(kInitiationBytes - 1 - kExchangeOverheadBytes);
   Dial dial{.to = to,
@@ -114,6 +119,8 @@ std::optional<Agreement> Handshaker::read_reply(Time now, ByteView datagram) {
   Agreement agreement = agree(now, ended.id, ended.to, std::move(*hello), *ended.exchange);
   agreement.local = ended.from;
   if (ended.from.spare_port) agreement.remote.seen_as.reset();
+  agreement.remote.note = path_note(ended.to);
+  if (ended.to.uplink() != 0) agreement.remote.seen_as.reset();
   agreement.remote.dialled = true;
   agreement.remote.rtt = now - ended.started_at;
   agreement.doubted = ended.doubted;

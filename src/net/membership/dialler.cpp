@@ -73,8 +73,8 @@ void Dialler::add_missing(Time now, const link::Address& address, bool near) {
     first->unanswered = std::max(first->unanswered, 1U);
     reconnect_.restart(now);
   }
-  // A stream leads only to a first contact, or back to a caller.
-  if (!address.is_stream()) (near ? near_missing_ : far_missing_).add({address}, random_);
+  // Whoever chose another way sees to that.
+  if (address.way == 0) (near ? near_missing_ : far_missing_).add({address}, random_);
   retry_.restart(now);
   missed_at_ = now;
 }

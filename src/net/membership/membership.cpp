@@ -55,7 +55,7 @@ std::vector<link::Address> Membership::worth_saving() const {
   std::vector<link::Address> addresses;
   for (const Neighbour& neighbour : neighbours_.all()) {
     const bool can_dial = neighbour.standing.near || neighbour.contact->theirs.access != Access::closed;
-    if (can_dial && !neighbour.remote().address.is_stream() && addresses.size() < kLimit)
+    if (can_dial && neighbour.remote().address.way == 0 && addresses.size() < kLimit)
       addresses.push_back(neighbour.remote().address);
   }
   std::ranges::copy(dialler_.missing(), std::back_inserter(addresses));
@@ -272,7 +272,7 @@ void Membership::on_closed(Time now, link::ConnectionId connection) {
   const bool near = neighbour != nullptr && neighbour->standing.near;
   // A dormant one has made room for a newcomer. To dial it again would only displace another.
   const bool needed = (neighbour != nullptr && remote.vigil != link::Vigil::dormant) || contact->own.keeps;
-  const bool can_dial = near || contact->theirs.access != Access::closed;
+  const bool can_dial = (near || contact->theirs.access != Access::closed) && remote.path() == 0;
   if (needed && can_dial) dialler_.add_missing(now, remote.address, near);
   if (contact->neighbour) remove_neighbour(now, *contact);
   directory_.on_closed(*contact);

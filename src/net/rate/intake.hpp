@@ -72,18 +72,18 @@ class Intake {
 
   // Measures, then sets the grant of each of `flows`, which are all that have requests. Call every few milliseconds.
   void update(Time now, std::span<const Flow> flows, double cap);
-  // What comes over streams, which is no part of the budget.
-  void set_streamed(double rate) { streamed_ = rate; }
+  // What comes over streams and by other uplinks, which is no part of the budget.
+  void set_beside(double streamed, double elsewhere) { streamed_ = streamed, elsewhere_ = elsewhere; }
   void share_with(std::size_t others) { controller_.share_with(others); }
 
   [[nodiscard]] double rate() const { return rate_ + 1.3 * streamed_; }
   [[nodiscard]] double cap() const { return cap_; }
   // A parent sends at least a packet a second, so the cap has room for only so many.
   [[nodiscard]] double flows_max() const { return std::max(1.0, std::floor(cap_ / (1.5 * kPacketBytes))); }
-  [[nodiscard]] double through() const { return through_ + streamed_; }
+  [[nodiscard]] double through() const { return through_ + streamed_ + elsewhere_; }
   // The delay that all its flows have had in common lately.
   [[nodiscard]] double queue() const { return queue_trend_; }
-  [[nodiscard]] double capacity() const { return std::max(controller_.capacity(), streamed_); }
+  [[nodiscard]] double capacity() const { return std::max(controller_.capacity(), streamed_) + elsewhere_; }
   [[nodiscard]] double burst() const { return controller_.burst(); }
   [[nodiscard]] bool starting() const { return controller_.state() == Controller::State::start; }
   [[nodiscard]] bool measured() const { return gauge_.reading().link > 0; }
@@ -105,7 +105,7 @@ class Intake {
   LossMeter loss_;
   Time measured_at_ = kLongAgo;
   double rate_ = controller_.budget(), level_ = rate_, through_ = 0, hunger_ = 1;
-  double cap_ = kUnlimited, queue_trend_ = 0, streamed_ = 0;
+  double cap_ = kUnlimited, queue_trend_ = 0, streamed_ = 0, elsewhere_ = 0;
   double carried_ = 0, carried_peak_ = 0;  // the throughput over a second or so
   bool saturated_ = false;
 };

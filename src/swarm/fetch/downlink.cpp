@@ -29,18 +29,40 @@ void Downlink::on_report(bool near, std::uint32_t packet_bytes) {
   if (caps_.exempt_site && !near) other_bytes_ += packet_bytes;
 }
 
+void Downlink::update_beside(Time now, double elapsed, Parents& parents, bool near, double cap) {
+  std::vector<rate::Inflow*> streams;
+  std::map<link::Way, std::vector<rate::Intake::Flow>> flows;
+  double streamed = 0, elsewhere = 0;
+  for (Parent& parent : parents) {
+    if (parent.near != near || (!parent.path().streamed() && parent.uplink() == 0)) continue;
+    if (parent.uplink() != 0) {
+      auto& own = flows[parent.uplink()];
+      if (parent.active())
+        own.push_back({static_cast<rate::FlowId>(parent.connection()), &parent.inflow, &parent.neighbour->path()});
+    } else if (parent.active()) {
+      streams.push_back(&parent.inflow);
+      streamed += parent.inflow.through();
+    }
+  }
+  // These get what the others leave of a cap.
+  const double left = cap - through();
+  for (rate::Inflow* inflow : streams) inflow->follow_stream(elapsed, (left + streamed) / streams.size());
+  std::erase_if(uplinks_[near], [&](const auto& it) { return !flows.contains(it.first); });
+  for (const auto& [uplink, own] : flows) {
+    rate::Intake& intake = uplinks_[near][uplink];
+    intake.update(now, own, std::max(left + intake.through(), rate::Feedback::kGrantMin));
+    elsewhere += intake.through();
+  }
+  intakes_[near].set_beside(streamed, elsewhere);
+}
+
 void Downlink::update_grants(Time now, Parents& parents) {
   site::Sides<std::vector<rate::Intake::Flow>> flows;
   std::vector<rate::Inflow*> strays;  // of members that may lie beyond the metered link
-  site::Sides<std::vector<rate::Inflow*>> streams;
   double stray_rate = 0;
   double page_packets = 0;
   for (Parent& parent : parents) {
-    if (!parent.active()) continue;
-    if (parent.path().streamed()) {
-      streams[parent.near].push_back(&parent.inflow);
-      continue;
-    }
+    if (!parent.active() || parent.path().streamed() || parent.uplink() != 0) continue;
     if (const assemble::Piece& first = *parent.requests.front().piece; first.is_page())
       page_packets = std::max<double>(page_packets, first.missing() - 1);
     flows[parent.near].push_back(
@@ -73,13 +95,7 @@ void Downlink::update_grants(Time now, Parents& parents) {
   // What comes from outside feeds the whole site, so it has the first call on the cap.
   const auto readable = [&](bool near) { return std::max(readable_ / 2, readable_ - intakes_[!near].through()); };
   const double far_cap = std::min(std::max(cap / 2, cap - counted_inside), readable(false));
-  for (const bool near : {false, true}) {
-    double streamed = 0;
-    for (rate::Inflow* inflow : streams[near]) streamed += inflow->through();
-    const double left = cap - (through() - streamed);
-    for (rate::Inflow* inflow : streams[near]) inflow->follow_stream(elapsed, left / streams[near].size());
-    intakes_[near].set_streamed(streamed);
-  }
+  for (const bool near : {false, true}) update_beside(now, elapsed, parents, near, cap);
   // The first guess at the link's rate may be far too low, and must not hold up the index.
   const double guess =
       std::max({kOverLinkRate * link_rate_.by_spacing(), kPageRate * page_packets, rate::Feedback::kGrantMin});

@@ -1,6 +1,8 @@
 // Measures what arrives on each side of the site's link, and shares the downlink out among the parents as grants.
 #pragma once
 
+#include <map>
+
 #include "net/rate/intake.hpp"
 #include "swarm/fetch/link_rate.hpp"
 #include "swarm/fetch/parent.hpp"
@@ -24,6 +26,10 @@ class Downlink {
   void update_grants(Time now, Parents& parents);
 
   [[nodiscard]] const rate::Intake& intake(bool near) const { return intakes_[near]; }
+  [[nodiscard]] const rate::Intake& intake(bool near, link::Way uplink) const {
+    const auto found = uplinks_[near].find(uplink);
+    return found == uplinks_[near].end() ? intakes_[near] : found->second;
+  }
   [[nodiscard]] double through() const { return intake(true).through() + intake(false).through(); }
   [[nodiscard]] double cap() const { return caps_.down; }
   [[nodiscard]] bool caps_site() const { return caps_.down != rate::kUnlimited && !caps_.exempt_site; }
@@ -39,8 +45,12 @@ class Downlink {
   [[nodiscard]] std::uint64_t bytes_received() const { return bytes_received_; }
 
  private:
+  // Grants what has a bottleneck of its own, over streams and other uplinks.
+  void update_beside(Time now, double elapsed, Parents& parents, bool near, double cap);
+
   site::Caps caps_;
   site::Sides<rate::Intake> intakes_;
+  site::Sides<std::map<link::Way, rate::Intake>> uplinks_;  // besides the usual one
   LinkRate link_rate_;
   site::Sides<Time> gained_at_{kLongAgo, kLongAgo};
   std::uint64_t bytes_received_ = 0;

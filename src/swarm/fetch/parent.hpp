@@ -63,6 +63,7 @@ struct Parent {
   [[nodiscard]] link::ConnectionId connection() const { return neighbour->connection(); }
   [[nodiscard]] const link::Remote& remote() const { return neighbour->remote(); }
   [[nodiscard]] const rate::Path& path() const { return neighbour->path(); }
+  [[nodiscard]] link::Way uplink() const { return remote().address.uplink(); }
   [[nodiscard]] bool active() const { return !requests.empty(); }
   [[nodiscard]] bool serves(std::uint32_t priority) const { return active() && requests.front().priority == priority; }
   [[nodiscard]] OpenRequest* request(wire::RequestId id) {

@@ -141,7 +141,7 @@ void ParentChooser::set_siblings_apart(Time now, const View& view, Survey& found
 ParentChooser::Survey ParentChooser::survey(Time now, const View& view) const {
   Survey found;
   for (const Parent& parent : view.parents) {
-    if (parent.near != near_) continue;
+    if (parent.near != near_ || parent.uplink() != view.uplink) continue;
     if (parent.path().rtt_min() < found.closest && !parent.sibling && parent.reliability.dependable() &&
         parent.offers.hold_anything())
       found.closest = parent.path().rtt_min();

@@ -17,6 +17,7 @@ class ParentChooser {
     bool in_site;   // some neighbours are near
     bool indexing;  // busy neighbours then count too, since they still serve the top page
     std::function<bool(const Parent&)> holds_all;  // that this peer wants
+    link::Way uplink = 0;                          // only its parents are chosen among
   };
   struct Choice {
     std::vector<link::ConnectionId> kept;  // parents that may be given more, the best first. Others run out of work

@@ -1,5 +1,7 @@
 #include "swarm/fetch/planner.hpp"
 
+#include <set>
+
 namespace kestrel::fetch {
 namespace {
 
@@ -148,10 +150,20 @@ void Planner::release_slow_claims(Parents& parents) {
   }
 }
 
+// Each uplink has parents of its own, however much further they seem.
 void Planner::plan_side(Round& round, bool near) {
+  std::set<link::Way> others;
   for (Parent& parent : round.parents) {
+    if (parent.near == near && parent.uplink() != 0) others.insert(parent.uplink());
     if (parent.out_of_ids() && parent.near == near && !parent.active()) parent.neighbour->close(round.now);
   }
+  std::erase_if(uplink_choosers_,
+                [&](const auto& it) { return it.first.first == near && !others.contains(it.first.second); });
+  plan_uplink(round, near, 0);
+  for (const link::Way uplink : others) plan_uplink(round, near, uplink);
+}
+
+void Planner::plan_uplink(Round& round, bool near, link::Way uplink) {
   const bool indexing = std::ranges::count(round.choosers, wire::Stage::head, &BlobChooser::stage) > 0;
   const auto holds_all = [&](const Parent& parent) {
     return std::ranges::all_of(round.choosers, [&](const BlobChooser& chooser) {
@@ -159,9 +171,11 @@ void Planner::plan_side(Round& round, bool near) {
       return offer != nullptr && offer->whole();
     });
   };
-  const ParentChooser::Choice choice = parent_choosers_[near].choose(
-      round.now, {round.parents, downlink_.intake(near), near ? rate::kUnlimited : downlink_.link_rate().by_spacing(),
-                  round.policy.has_inside, indexing, holds_all});
+  const ParentChooser::Choice choice =
+      (uplink == 0 ? parent_choosers_[near] : uplink_choosers_.try_emplace({near, uplink}, near).first->second)
+          .choose(round.now, {round.parents, downlink_.intake(near, uplink),
+                              near || uplink != 0 ? rate::kUnlimited : downlink_.link_rate().by_spacing(),
+                              round.policy.has_inside, indexing, holds_all, uplink});
   std::size_t recruits = choice.recruits;
   for (std::span<BlobChooser> left = round.choosers; !left.empty(); left = left.subspan(round.tier.size())) {
     round.priority = priority_of(left.front());
@@ -224,7 +238,7 @@ std::size_t Planner::recruit(Round& round, std::span<const link::ConnectionId> i
 
 bool Planner::needs_work(const Parent& parent, Work work) const {
   if (parent.requests.size() >= kRequestsMax || parent.out_of_ids()) return false;
-  const rate::Intake& intake = downlink_.intake(parent.near);
+  const rate::Intake& intake = downlink_.intake(parent.near, parent.uplink());
   // A grant is only an offer, so the rate counts just so far beyond what the parent has delivered.
   const double hoped_for = std::min(intake.rate() / 4, parent.promised_rate);
   const double proven = (2 * parent.inflow.through() + hoped_for) / rate::kPacketBytes;

@@ -62,6 +62,7 @@ class Planner {
   [[nodiscard]] bool is_behind_site(const Round& round, BlobChooser& chooser) const;
   void release_slow_claims(Parents& parents);
   void plan_side(Round& round, bool near);
+  void plan_uplink(Round& round, bool near, link::Way uplink);
   void top_up(Round& round, Parent& parent);
   bool presses(const Round& round, bool near);
   void end_less_urgent(const Round& round, Parent& parent);
@@ -79,6 +80,7 @@ class Planner {
   const Downlink& downlink_;
   Requests& requests_;
   Random& random_;
+  std::map<std::pair<bool, link::Way>, ParentChooser> uplink_choosers_;  // by side too, besides the usual ones:
   site::Sides<ParentChooser> parent_choosers_{ParentChooser(false), ParentChooser(true)};
   site::Sides<Pressure> pressures_;
   assemble::Assembler::Room room_;  // as of the latest round or the latest piece opened

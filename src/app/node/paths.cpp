@@ -1,0 +1,154 @@
+#include "app/node/paths.hpp"
+
+#include "net/membership/neighbours.hpp"
+
+namespace kestrel::node {
+namespace {
+
+constexpr link::DialOptions kPrompt{.gap_first = 200ms, .note = membership::kInsists};
+constexpr link::DialOptions kFrugal{.gap_first = 2s, .gap_max = 2s};
+constexpr Duration kSettleTime = 5s;  // after a move to another uplink
+constexpr Duration kLastResortAfter = 10s;
+// The gap between probes is a part of the time for which they have failed.
+constexpr Duration kProbeGapMin = 1s, kProbeGapMax = 30s, kMeteredProbeGapMin = 10s;
+constexpr int kOutageForGap = 8;
+constexpr std::size_t kParentsByUplink = 3, kLanAddressesMax = 4;
+constexpr Duration kAddGapMin = 250ms, kAddGapMax = 30s, kKeptFor = 10s;
+
+}  // namespace
+
+bool Paths::is_metered(link::Way way) const { return std::ranges::count(uplinks_, Uplink{way, true}) > 0; }
+
+void Paths::set_uplinks(std::vector<Uplink> uplinks) {
+  uplinks_ = std::move(uplinks);
+  const auto free = std::ranges::find(uplinks_, false, &Uplink::metered);
+  used_ = uplinks_.empty() ? 0 : free != uplinks_.end() ? free->way : uplinks_.front().way;
+  ports_.use_uplink(used_);
+  add_gap_ = {};
+  add_at_ = kLongAgo;
+}
+
+void Paths::on_answer(Time now, const link::Address& address) {
+  if (std::ranges::count(uplinks_, address.way, &Uplink::way) == 0 || address.way == used_) return;
+  const bool rescues = blocked_since_ != kNever && now > switched_at_ + kSettleTime;
+  if (!rescues && (!is_metered(used_) || is_metered(address.way))) return;
+  ports_.use_uplink(used_ = address.way);
+  switched_at_ = now;
+  // They would follow by themselves, but what was measured of the old path would mislead.
+  for (const fetch::Parent& parent : swarm_.fetcher().parents()) {
+    const link::Remote& remote = parent.remote();
+    if (parent.near || !remote.dialled || remote.address.way != 0) continue;
+    endpoint_.close(now, parent.connection());
+    endpoint_.dial(now, remote.address, kPrompt);
+  }
+}
+
+void Paths::on_reached(const link::Address& address, const link::PeerId& peer) {
+  if (address.uplink() != 0) seconds_.emplace(peer, address.way);
+  if (address.way != 0 || address.scope() == link::Address::Scope::world) return;
+  for (const link::ConnectionId connection : endpoint_.connections_with(peer)) {
+    const link::Address& known = endpoint_.remote(connection).address;
+    if (known.way != 0 || known.ip == address.ip || lan_addresses_[peer].size() >= kLanAddressesMax) continue;
+    const cast::NetworkId network = ports_.network_of(address);
+    if (network == ports_.network_of(known)) continue;
+    lan_addresses_[peer].insert(address.by(link::kSecondPath));
+    add_at_ = kLongAgo;
+  }
+}
+
+// Membership may have no use for one more neighbour, but it may be a parent.
+void Paths::try_other_lans(Time now) {
+  if (nearby_.empty()) return;
+  bool fetches_nearby = false;
+  for (const fetch::Parent& parent : swarm_.fetcher().parents()) {
+    if (!parent.active() || !parent.near) continue;
+    nearby_.erase(ports_.network_of(parent.remote().address));
+    fetches_nearby = true;
+  }
+  if (!fetches_nearby) return;
+  for (const auto& [network, address] : std::exchange(nearby_, {})) endpoint_.dial(now, address, kPrompt);
+}
+
+std::vector<link::Address> Paths::far_parents() const {
+  std::vector<link::Address> found;
+  for (const fetch::Parent& parent : swarm_.fetcher().parents()) {
+    if (!parent.near && parent.active() && parent.remote().address.way == 0) found.push_back(parent.remote().address);
+  }
+  return found;
+}
+
+void Paths::dial_one(Time now, link::Way way, std::vector<link::Address> addresses, const link::DialOptions& options) {
+  if (!addresses.empty()) endpoint_.dial(now, addresses[random_.below(addresses.size())].by(way), options);
+}
+
+void Paths::probe(Time now, bool has_stream) {
+  const bool blocked = blocked_since_ != kNever;
+  const Duration gap = std::clamp((now - std::max(blocked ? blocked_since_ : kLongAgo, switched_at_)) / kOutageForGap,
+                                  blocked ? kProbeGapMin : kMeteredProbeGapMin, kProbeGapMax);
+  if ((!blocked && !is_metered(used_)) || now < probed_at_ + gap) return;
+  probed_at_ = now;
+  const bool last_resort = blocked && !has_stream && now > blocked_since_ + kLastResortAfter;
+  std::vector<link::Address> outsiders;
+  for (const fetch::Parent& parent : swarm_.fetcher().parents()) {
+    if (!parent.near && parent.remote().dialled && !parent.remote().address.is_stream())
+      outsiders.push_back(parent.remote().address);
+  }
+  for (const auto& [way, metered] : uplinks_) {
+    if (way == used_ || (metered && !last_resort)) continue;
+    const link::DialOptions& options = metered || gap == kProbeGapMax ? kFrugal : kPrompt;
+    dial_one(now, way, contacts_, options);
+    if (!metered) dial_one(now, way, outsiders, options);
+  }
+}
+
+void Paths::add_paths(Time now) {
+  const fetch::Parents& parents = swarm_.fetcher().parents();
+  if (now < add_at_ || std::ranges::none_of(parents, &fetch::Parent::active)) return;
+  add_gap_ = std::clamp(add_gap_ * 3 / 2, kAddGapMin, kAddGapMax);
+  add_at_ = now + add_gap_;
+  const auto is_connected = [&](const link::Address& address) {
+    return std::ranges::any_of(parents, [&](const fetch::Parent& it) { return it.remote().address == address; });
+  };
+  for (const auto& [way, metered] : uplinks_) {
+    const auto serves = [&, by = way](const fetch::Parent& it) { return it.remote().address.way == by && it.active(); };
+    if (way == used_ || metered || std::cmp_greater_equal(std::ranges::count_if(parents, serves), kParentsByUplink))
+      continue;
+    std::vector<link::Address> lacking = far_parents();
+    std::erase_if(lacking, [&, by = way](const link::Address& it) { return is_connected(it.by(by)); });
+    dial_one(now, way, lacking, kPrompt);
+  }
+  for (const fetch::Parent& parent : parents) {
+    const auto others = lan_addresses_.find(parent.remote().id);
+    if (others == lan_addresses_.end() || !parent.active()) continue;
+    for (const link::Address& address : others->second) {
+      if (!is_connected(address) && !is_connected(address.by(0))) endpoint_.dial(now, address, kPrompt);
+    }
+  }
+}
+
+// One by the uplink in use stays until the others have been made afresh.
+void Paths::close_needless(Time now) {
+  std::erase_if(lan_addresses_, [&](const auto& it) { return endpoint_.connections_with(it.first).empty(); });
+  std::erase_if(seconds_, [&](const auto& second) {
+    const auto& [peer, way] = second;
+    const bool usable = way == link::kSecondPath || std::ranges::count(uplinks_, Uplink{way, false}) > 0;
+    if (usable && now < wanted_at_ + kKeptFor && (way != used_ || now < switched_at_ + kSettleTime)) return false;
+    for (const link::ConnectionId connection : endpoint_.connections_with(peer)) {
+      if (endpoint_.remote(connection).address.way == second.second) endpoint_.close(now, connection);
+    }
+    return true;
+  });
+}
+
+void Paths::review(Time now, Time blocked_since, bool has_stream) {
+  blocked_since_ = blocked_since;
+  if (swarm_.assembler().wanting() && !swarm_.paused()) {
+    if (now > std::exchange(wanted_at_, now) + kKeptFor) std::tie(add_at_, add_gap_) = std::pair(now, Duration{});
+    try_other_lans(now);
+    if (has_choice() || !lan_addresses_.empty()) add_paths(now);
+  }
+  if (has_choice()) probe(now, has_stream);
+  close_needless(now);
+}
+
+}  // namespace kestrel::node

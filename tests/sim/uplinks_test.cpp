@@ -1,0 +1,67 @@
+// Which of its uplinks a peer uses. They share one simulated link, so their speeds are not judged here.
+#include "tests/sim/fleets.hpp"
+
+namespace kestrel::sim {
+namespace {
+
+constexpr link::Way kFirst = 1, kSecond = 2;
+
+class TwoUplinks : public testing::Test {
+ protected:
+  void start(bool first_metered, bool second_metered) {
+    laptop_.set_uplinks({{kFirst, first_metered}, {kSecond, second_metered}});
+    ASSERT_TRUE(fleet_.prime());
+    fleet_.run_for(5s);
+  }
+  bool gains_within(Duration time) {
+    const double share = laptop_.share();
+    return fleet_.run_until(fleet_.now() + time, [&] { return laptop_.share() > share + 0.02; });
+  }
+
+  Simulation fleet_{flat_fleet(1, 1, 4, 15, 10)};
+  Host& laptop_ = fleet_.host(1);
+};
+
+TEST_F(TwoUplinks, BothLeadToALoneSourceUntilTheBundleIsThere) {
+  start(false, false);
+  EXPECT_EQ(laptop_.status().parents, 2);
+  ASSERT_TRUE(fleet_.finish());
+  fleet_.run_for(20s);
+  EXPECT_EQ(fleet_.host(0).status().neighbours, 1);
+}
+
+TEST_F(TwoUplinks, ADeadOneIsLeftForGood) {
+  start(false, false);
+  laptop_.dead_uplinks = {kFirst};
+  fleet_.run_for(5s);
+  const std::uint64_t wasted = laptop_.bytes_by_uplink[kFirst];
+  EXPECT_TRUE(gains_within(2s));
+  ASSERT_TRUE(fleet_.finish());
+  EXPECT_LT(laptop_.bytes_by_uplink[kFirst] - wasted, 50'000);
+  fleet_.run_for(10min);
+  fleet_.publish();
+  EXPECT_TRUE(gains_within(10s));
+}
+
+TEST_F(TwoUplinks, AMeteredOneCarriesNothingBesideOneThatWorks) {
+  start(true, false);
+  ASSERT_TRUE(fleet_.finish());
+  fleet_.run_for(1h);
+  EXPECT_EQ(laptop_.bytes_by_uplink[kFirst], 0);
+}
+
+TEST_F(TwoUplinks, AMeteredOneIsTheLastResortOnlyWhileTheOtherIsDead) {
+  start(false, true);
+  laptop_.dead_uplinks = {kFirst};
+  fleet_.run_for(10s);
+  EXPECT_EQ(laptop_.bytes_by_uplink[kSecond], 0);
+  EXPECT_TRUE(gains_within(10s));
+  laptop_.dead_uplinks = {};
+  fleet_.run_for(15s);
+  const std::uint64_t spent = laptop_.bytes_by_uplink[kSecond];
+  EXPECT_TRUE(fleet_.finish());
+  EXPECT_EQ(laptop_.bytes_by_uplink[kSecond], spent);
+}
+
+}  // namespace
+}  // namespace kestrel::sim
