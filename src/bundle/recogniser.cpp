@@ -13,6 +13,16 @@ void Recogniser::learn(std::uint32_t segment, const crypto::Fingerprint& fingerp
   known_[segment] = fingerprint;
 }
 
+void Recogniser::inherit(const Index& own, Recogniser& other, const Index& others) {
+  std::map<BlobRef, crypto::Fingerprint> known;
+  for (std::uint32_t at = 0; at < others.segments.size(); ++at) {
+    if (const auto fingerprint = other.find(at)) known.emplace(others.segments[at].plain, *fingerprint);
+  }
+  for (std::uint32_t at = 0; at < own.segments.size(); ++at) {
+    if (const auto same = known.find(own.segments[at].plain); same != known.end()) learn(at, same->second);
+  }
+}
+
 std::optional<crypto::Fingerprint> Recogniser::find(std::uint32_t segment) {
   const std::scoped_lock lock(mutex_);
   return segment < known_.size() ? known_[segment] : std::nullopt;

@@ -4,7 +4,7 @@
 #include <mutex>
 #include <optional>
 
-#include "bundle/head.hpp"
+#include "bundle/index.hpp"
 #include "core/crypto/fingerprint.hpp"
 
 namespace kestrel::bundle {
@@ -18,6 +18,8 @@ class Recogniser {
  public:
   // Requires a fingerprint that check() gave for that segment's plain bytes.
   void learn(std::uint32_t segment, const crypto::Fingerprint& fingerprint);
+  // Learns what `other` knows of the segments of its index that this one has too.
+  void inherit(const Index& own, Recogniser& other, const Index& others);
   // The same as plain.matches(bytes), where `plain` names that segment's plain bytes.
   [[nodiscard]] bool matches(std::uint32_t segment, const BlobRef& plain, ByteView bytes);
   [[nodiscard]] bool knows(std::uint32_t segment) { return find(segment).has_value(); }

@@ -272,13 +272,15 @@ Bytes Reuse::read(Place place, std::size_t bytes) const {
   return attempt(place.copy, fill) ? std::move(*out) : Bytes(bytes);
 }
 
-SharedBytes Reuse::read_whole(std::uint32_t segment) const {
+SharedBytes Reuse::read_whole(std::uint32_t segment, Recogniser* recogniser) const {
   if (!local_.test(segment)) return nullptr;
   if (SharedBytes zeros = zeros_of(*index_, segment)) return zeros;
   const BlobRef& wanted = index_->segments[segment].plain;
   std::vector<Bytes> guesses = places_[segment] ? std::vector<Bytes>{} : read_guesses(segment);
   if (places_[segment]) guesses.push_back(read(*places_[segment], wanted.bytes));
-  const auto right = std::ranges::find_if(guesses, [&](const Bytes& guess) { return wanted.matches(guess); });
+  const auto right = std::ranges::find_if(guesses, [&](const Bytes& guess) {
+    return recogniser != nullptr ? recogniser->matches(segment, wanted, guess) : wanted.matches(guess);
+  });
   return right == guesses.end() ? nullptr : std::make_shared<const Bytes>(std::move(*right));
 }
 

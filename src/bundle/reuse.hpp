@@ -10,6 +10,7 @@
 
 #include "bundle/chunk_list.hpp"
 #include "bundle/lookalikes.hpp"
+#include "bundle/recogniser.hpp"
 
 namespace kestrel::bundle {
 
@@ -48,7 +49,7 @@ class Reuse {
   // Whether a copy has stopped answering. It is then not asked until this has been called.
   bool take_hang() { return !std::exchange(hung_, {}).empty(); }
   // A local segment, or null if it must be fetched after all.
-  [[nodiscard]] SharedBytes read_whole(std::uint32_t segment) const;
+  [[nodiscard]] SharedBytes read_whole(std::uint32_t segment, Recogniser* recogniser = nullptr) const;
   struct Source {
     const LocalCopy* copy;  // its index is never null here
     std::uint64_t offset;   // in that index's stream

@@ -1,5 +1,8 @@
 #include "bundle/stream.hpp"
 
+#define XXH_INLINE_ALL
+#include <xxhash.h>
+
 #include "bundle/names.hpp"
 #include "core/disk/files.hpp"
 
@@ -12,6 +15,20 @@ Status read_slice(disk::FileSystem& disk, const std::string& top, const Tree& tr
   if (KESTREL_TRY(file->read(slice.file_offset, range.subspan(slice.range_offset, slice.size))) == slice.size)
     return {};
   return failure(Error::Kind::damaged, "{} has become shorter", shown(disk::join(top, tree.path(slice.entry))));
+}
+
+// It only tells which file of a failed segment has changed, and that need not withstand a forger. The rest is zeros.
+crypto::Hash hash_slice(ByteView bytes) {
+  XXH128_canonical_t canonical;
+  XXH128_canonicalFromHash(&canonical, XXH3_128bits(bytes.data(), bytes.size()));
+  crypto::Hash hash{};
+  std::ranges::copy(canonical.digest, hash.begin());
+  return hash;
+}
+
+// Releases before 0.4.0 kept a SHA-256.
+bool matches_slice(const crypto::Hash& kept, ByteView bytes) {
+  return kept == hash_slice(bytes) || kept == crypto::sha256(bytes);
 }
 
 }  // namespace
@@ -57,7 +74,7 @@ SharedBytes zeros_of(const Index& index, std::uint32_t segment) {
 std::vector<crypto::Hash> hash_slices(const std::vector<Slice>& slices, ByteView plain) {
   std::vector<crypto::Hash> hashes;
   hashes.reserve(slices.size());
-  for (const Slice& slice : slices) hashes.push_back(crypto::sha256(plain.subspan(slice.range_offset, slice.size)));
+  for (const Slice& slice : slices) hashes.push_back(hash_slice(plain.subspan(slice.range_offset, slice.size)));
   return hashes;
 }
 
@@ -69,7 +86,7 @@ std::vector<std::uint32_t> damaged_entries(const Index& index, std::uint32_t seg
   for (std::size_t i = 0; i < slices.size(); ++i) {
     all.push_back(slices[i].entry);
     const ByteView bytes = plain.subspan(slices[i].range_offset, slices[i].size);
-    const bool differs = hashes != index.slice_hashes.end() ? hashes->second[i] != crypto::sha256(bytes)
+    const bool differs = hashes != index.slice_hashes.end() ? !matches_slice(hashes->second[i], bytes)
                                                             : i < checks.size() && checks[i] != short_check(bytes);
     if (differs) failed.push_back(slices[i].entry);
   }

@@ -25,5 +25,18 @@ TEST(Recogniser, AFingerprintThatHasDecayedCondemnsNothing) {
   EXPECT_TRUE(recogniser.matches(0, BlobRef::of(bytes), bytes));
 }
 
+TEST(Recogniser, InheritsOnlyWhatHasTheSameHash) {
+  const Bytes kept(5000, 1), dropped(5000, 2), added(5000, 3);
+  const Index earlier{.segments = {{.plain = BlobRef::of(dropped)}, {.plain = BlobRef::of(kept)}}};
+  const Index later{.segments = {{.plain = BlobRef::of(kept)}, {.plain = BlobRef::of(added)}}};
+  Recogniser first, second;
+  ASSERT_TRUE(first.matches(0, BlobRef::of(dropped), dropped) && first.matches(1, BlobRef::of(kept), kept));
+  second.inherit(later, first, earlier);
+  EXPECT_TRUE(second.knows(0));
+  EXPECT_FALSE(second.knows(1));
+  EXPECT_FALSE(second.matches(0, BlobRef::of(kept), dropped));
+  EXPECT_FALSE(second.matches(1, BlobRef::of(added), kept));
+}
+
 }  // namespace
 }  // namespace kestrel::bundle

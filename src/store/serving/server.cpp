@@ -28,6 +28,8 @@ std::shared_ptr<Location> Server::offer(const VersionId& version, std::shared_pt
   location->origin = std::move(origin);
   location->shelf.folder = records::shelf_in(folder);
   std::unique_lock lock(mutex_);
+  for (const auto& [id, other] : locations_)
+    location->recogniser.inherit(*location->index, other->recogniser, *other->index);
   locations_[version] = location;
   lists_.erase(version);
   lock.unlock();

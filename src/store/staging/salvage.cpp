@@ -51,6 +51,7 @@ Salvage::Salvage(const Context& context, const SavedVersion& version, const Loca
     : context_(context),
       version_(version.head().id()),
       index_(location.index),
+      recogniser_(location.recogniser),
       reuse_(context.disk, index_, complement(held),
              all_copies(context, *version.head(), location, held, std::move(copies))),
       arriving_(context.disk, version),

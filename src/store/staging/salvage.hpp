@@ -30,7 +30,7 @@ class Salvage {
   [[nodiscard]] const Bitmap& local() const { return reuse_.local(); }
   // Whether a step may add to those.
   [[nodiscard]] bool is_deciding() const { return reuse_.can_decide(); }
-  [[nodiscard]] SharedBytes read_whole(std::uint32_t segment) const { return reuse_.read_whole(segment); }
+  [[nodiscard]] SharedBytes read_whole(std::uint32_t segment) const { return reuse_.read_whole(segment, &recogniser_); }
   // Whether that has failed because a copy does not answer. The next call then asks it again.
   bool take_hang() { return reuse_.take_hang(); }
   // Where a local segment's blocks could be shared from.
@@ -57,6 +57,7 @@ class Salvage {
   const Context& context_;
   VersionId version_;
   std::shared_ptr<const bundle::Index> index_;
+  bundle::Recogniser& recogniser_;
   bundle::Reuse reuse_;
   std::map<BlobRef, SharedBytes> lists_;  // null while wanted
   records::ArrivingPages arriving_;
