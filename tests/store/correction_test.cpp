@@ -99,6 +99,16 @@ TEST_F(Corrections, KeepThemThroughPowerCutsWhileTheyAreMoved) {
   EXPECT_EQ(finish(second), segments - segments * 3 / 4);
 }
 
+TEST_F(Corrections, KeepTheRoomThatTheyHaveTakenThroughAPowerCut) {
+  peer.leave_free(first.bytes() * 14 / 10);
+  begin(first, segments * 3 / 4);
+  peer.interrupts = [&] { return peer.progress(second).decoded_bytes > 0; };
+  begin(second, 0);
+  const std::uint64_t free = must(peer.disk.outside().free_bytes("/out"));
+  peer.disk.cut_power(0);
+  EXPECT_GE(must(peer.disk.outside().free_bytes("/out")), free);
+}
+
 TEST_F(Corrections, ThatComeLateAreTakenAtOnceIfTheyFitOnlyInPlaceOfTheMistake) {
   peer.leave_free(first.bytes() * 14 / 10);
   begin(first, segments * 3 / 4);

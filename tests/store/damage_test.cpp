@@ -346,6 +346,32 @@ TEST(Damage, AFlakyDiskWithPowerCutsCostsOnlyTime) {
   }
 }
 
+// After a failed sync the store gives each new name again, and a file has none for that moment.
+TEST(Damage, AFailedSyncAfterARestartLeavesRecordedLinksAlone) {
+  for (std::uint64_t changes = 0; changes < 40 && !HasFailure(); ++changes) {
+    SCOPED_TRACE(changes);
+    Peer peer;
+    must(peer.start());
+    peer.offer(folder_v1());
+    ASSERT_TRUE(peer.complete(folder_v1()));
+    peer.puts_left = 0;
+    peer.offer(folder_v2());
+    peer.run(5s);
+    const std::string staged = records::paths::staged("/out", folder_v2().head);
+    must(peer.start());
+    peer.disk.before_each_call(
+        [&](const std::string& path) { peer.disk.options().sync_failure = path == staged && !peer.blocked ? 1 : 0; });
+    peer.interrupts = [&] { return peer.blocked.has_value(); };
+    peer.run(5s);
+    ASSERT_TRUE(peer.blocked);
+    peer.interrupts = {};
+    peer.disk.fail_after(changes);
+    peer.puts_left = SIZE_MAX;
+    EXPECT_TRUE(peer.complete(folder_v2()));
+    EXPECT_THAT(peer.discards, testing::IsEmpty());
+  }
+}
+
 // Their many files are synced all at once, and only one such sync hears of a failure.
 TEST(Damage, AFailedSyncOfTheFileSystemIsHeededByEveryBundle) {
   std::vector<Release> releases;

@@ -230,7 +230,7 @@ Status Forerunners::thin_out(const std::string& top, const bundle::Index& index,
     if (from < to) KESTREL_TRY((*writable)->punch_hole(from, to - from));
     at = kept.find(false, next);
   }
-  return {};
+  return (*writable)->sync();  // or a power cut could give this version back the room that another has used
 }
 
 }  // namespace kestrel::store

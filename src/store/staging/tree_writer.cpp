@@ -87,7 +87,7 @@ void TreeWriter::end() {
 void TreeWriter::note_link(std::uint32_t entry, const disk::Stat& before, const disk::Stat& after) {
   dirty_ = true;
   linked_.set(entry);
-  new_names_.set(entry);
+  if (before != after) new_names_.set(entry);  // one that was there may be on record, and must then stay in place
   to_reshape_.erase(entry);
   if (inspect::is_stamped(before)) account_.inherit_stamp(before.modified_ns);
   note_touch(entry, before, after);
