@@ -13,6 +13,13 @@ constexpr Duration kTimerSlack = 50us;  // as on Linux. It also keeps a deadline
 constexpr std::uint32_t kLanGroup = 0xefff0001, kRoutedGroup = 0xef4a0001;
 // Others see a host's second uplink at its usual address with one byte changed, which makes that an IPv6 one.
 constexpr std::uint8_t kSecondMarkAt = 10, kSecondMark = 0xfe;
+
+double useful_packets(const node::Node& node, Time now) {
+  double packets = 0;
+  for (const node::BundleStatus& bundle : node.status(now).bundles) packets += bundle.packets.innovative;
+  return packets;
+}
+
 }  // namespace
 
 Tally& Tally::operator+=(const Tally& other) {
@@ -177,13 +184,19 @@ void Host::hand_over(Datagram& datagram) {
 void Host::take_turn() {
   bool stirred = poll_at_ <= now_ || !socket_.empty();
   if (std::exchange(contacts_changed_, false)) give_contacts();
-  for (std::size_t i = 0; i < kBatchDatagrams && !socket_.empty(); ++i, socket_.pop_front()) {
+  // A cast also brings what is meant for others, and that is dropped once it has been read.
+  const bool on_cast = slowness_ > 0 && !socket_.empty() && socket_.front()->destination.is_multicast();
+  const double useful_before = on_cast ? useful_packets(*node_, clock()) : 0;
+  double read = 0, intake_us = 0;
+  for (; read < kBatchDatagrams && !socket_.empty(); ++read, socket_.pop_front()) {
     Datagram& datagram = *socket_.front();
     hand_over(datagram);
-    owed_us_ += slowness_ * (scenario_.datagram_cpu_us + scenario_.intake_cpu_ms_per_mb * datagram.wire_bytes / 1e3);
+    intake_us += scenario_.intake_cpu_ms_per_mb * datagram.wire_bytes / 1e3;
     recycle(std::move(socket_.front()));
     --datagrams_to_milestone_;
   }
+  if (on_cast) intake_us *= std::clamp((useful_packets(*node_, clock()) - useful_before) / read, 0.0, 1.0);
+  owed_us_ += slowness_ * (read * scenario_.datagram_cpu_us + intake_us);
   if (storage_->next() <= now_) {
     notices_.clear();
     storage_->step(now_, notices_);

@@ -38,7 +38,9 @@ TEST(Member, TellsAnIdleCasterAllItsNeedsThoughNoReportHasRoomForThem) {
   bench.feed(0, 1);
 
   Listener caster;
-  Member member(bench.now, {.key = caster.key}, *caster.suite, bench.assembler, bench.slot, bench.random, caster);
+  Shedding shedding;
+  Member member(bench.now, {.key = caster.key}, *caster.suite, bench.assembler, bench.slot, shedding, bench.random,
+                caster);
   const Tick idle{.stage = Tick::Stage::running, .idle = true, .rate = 1e6, .gap = 50ms, .asks_below = Tick::kAsksAll};
   for (Counter counter = 0; counter < 250; ++counter, bench.now += 20ms) {
     member.receive(bench.now, {}, {link::Kind::cast_tick, 0, counter}, idle.encode());

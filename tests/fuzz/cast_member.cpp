@@ -129,7 +129,7 @@ class Play final : public cast::Outputs {
       Writer out(message);
       cast::DataHeader{.name = cast::Name::of({.segment = segment}), .group = group, .recoded = recoded}.write(out);
       const Bytes coefficients =
-          to_bytes(cast::Coefficients(heard_.key).of(counter_ + (recoded ? how : 0), *layout, group));
+          to_bytes(cast::Coefficients(heard_.key).of(counter_ + (recoded ? how : 0), *layout, {.group = group}));
       if (recoded) out.raw(coefficients);
       message.resize(message.size() + kGeometry.symbol_bytes);
       code::encode(*layout, blob, group, coefficients, ByteSpan(message).last(kGeometry.symbol_bytes));

@@ -36,6 +36,24 @@ TEST(CastMember, ThatIsLateRestartedLossyOrSlowCostsTheRestUnderATenth) {
   }
 }
 
+// Its socket would drop some of each segment, and it would have to write them all twice.
+TEST(CastMember, WhoseProcessorIsTooSlowLeavesWholeSegmentsForLater) {
+  struct Logged final : Tap {
+    void on_request(Time /*now*/, Host& /*host*/, store::Request& request) override {
+      if (const auto* saved = std::get_if<store::SavePackets>(&request)) packets += saved->packets.size();
+    }
+    std::size_t packets = 0;
+  } logged;
+  Scenario scenario = one_channel(3, 200);
+  scenario.sites[0].link.medium_mbit = 80;
+  scenario.hosts.back().cpu_percent = 7;
+  Simulation fleet(scenario);
+  fleet.host(3).taps.push_back(&logged);
+  ASSERT_TRUE(fleet.prime() && fleet.finish());
+  EXPECT_LT(logged.packets * scenario.bundle.geometry.symbol_bytes, 0.25 * 200e6);
+  EXPECT_LT(fleet.seconds(fleet.host(1).reached.completed), 1.15 * 200 * 8 / 80 / 0.7);
+}
+
 TEST(CastMembers, ThatLoseInRunsTakeLittleLongerThanOthers) {
   Scenario scenario = one_channel(6, 64);
   const double usual = last_s(scenario);

@@ -76,6 +76,7 @@ class Swarm final : wire::Transport, site::Outputs, assemble::Outputs, serve::Ou
   void add_busy_time(Time now, Duration busy, const auto& drops) {
     strain_.add(now, busy);
     overrun_.review(now, strain_.weak(), fetcher_.downlink().through(), drops);
+    casts_.review_load(now, strain_.strained(), drops);
   }
   [[nodiscard]] Time next_beat() const { return beat_.next(); }
 
@@ -110,6 +111,7 @@ class Swarm final : wire::Transport, site::Outputs, assemble::Outputs, serve::Ou
   void on_paused(wire::Slot slot, std::uint32_t segment) override;
   void tell(Time now, link::ConnectionId connection, const cast::Notice& notice) override;
   void unicast(const link::Address& to, ByteView datagram) override;
+  [[nodiscard]] SharedBytes cached(const bundle::BlobRef& blob) override { return uploader_.cached(blob); }
   void charge_cast(const link::Address& to, ByteView datagram);
   void multicast(cast::Scope scope, const link::Address& towards, ByteView datagram) override;
   void on_heard(Time now, const link::Address& peer, ByteView word) override { site_.on_heard(now, peer, word); }

@@ -4,8 +4,9 @@ namespace kestrel::cast {
 namespace {
 
 constexpr std::size_t kMembersMax = 16384, kSampleMax = 15;
-constexpr double kBehindPackets = 1000;
+constexpr double kBehindPackets = 1000, kLossKnownPackets = 4000;
 constexpr double kReportsRemembered = 150, kMissedMax = 8, kCasterDeafShare = 0.72;
+constexpr double kNearlyShare = 0.85;
 constexpr double kDeafShare = 0.8, kBehindRatio = 1.25;  // of the middling member's survival, and of its lack
 
 }  // namespace
@@ -42,9 +43,10 @@ std::optional<Report> Audience::receive(Time now, const link::Address& from, con
   member.hearing = report->hearing;
   member.end = report->end;
   member.lack = report->lack;
+  member.usable = report->usable;
   member.behind = report->lack > lack_ + kBehindPackets;
   // When the rest have finished, its loss must not pass for an overflow.
-  if (is_from_deaf(*report)) member.deaf_below = kDeafShare * (1 - loss_.share);
+  if (knows_loss_ && is_from_deaf(*report)) member.deaf_below = kDeafShare * (1 - loss_.share);
   if (report->stretch && 1 - report->hearing.share < member.deaf_below) report->stretch->counts = {};
   if (report->in_turn || sample_.size() < kSampleMax) {
     std::erase(sample_, envelope.member);
@@ -74,7 +76,18 @@ void Audience::review(Time now, Counter counter, Duration patience, Duration sho
   // Of two halves, the better counts: the other then waits, whereas packets that nobody needs are lost for good.
   loss_ = {.share = -median([&](const Member& one) { return -one.hearing.loss(presumed_).share; }),
            .run = median([&](const Member& one) { return one.hearing.loss(presumed_).run; })};
+  knows_loss_ = -median([](const Member& one) { return -one.hearing.sent; }) >= kLossKnownPackets;
   lack_ = median([](const Member& one) { return one.lack; });
+}
+
+double Audience::usable(double rate) const {
+  std::vector<double> rates;
+  rates.reserve(sample_.size());
+  for (const MemberId id : sample_) rates.push_back(members_.at(id).usable);
+  double least = rates.empty() ? rate::kUnlimited : quantile(rates, 0.5);
+  const double floor = kNearlyShare * std::min(rate, least);
+  for (const double one : rates) least = one >= floor ? std::min(least, one) : least;
+  return least;
 }
 
 bool Audience::is_from_deaf(const Report& report) const {

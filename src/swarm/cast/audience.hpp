@@ -28,6 +28,8 @@ class Audience {
   // That of the middling member.
   [[nodiscard]] const rate::Loss& loss() const { return loss_; }
   [[nodiscard]] double lack() const { return lack_; }
+  // The fastest cast for the middling member's processor, and for any that nearly keeps up with that and with `rate`.
+  [[nodiscard]] double usable(double rate) const;
   // Whether its sender hears so much less than the rest that it says nothing about the channel.
   [[nodiscard]] bool is_from_deaf(const Report& report) const;
   // Whether its sender lacks much more than the rest.
@@ -43,6 +45,7 @@ class Audience {
     link::Address address;
     bool left = false, behind = false;
     Hearing hearing;
+    double usable = rate::kUnlimited;
     double deaf_below = 0;  // a survival that has been far under the crowd's
     Counter end = 0;
     double lack = 0;  // as of that counter
@@ -55,6 +58,7 @@ class Audience {
   // The latest to report in their turn. They are a fair sample, which those who hurry are not.
   std::deque<MemberId> sample_;
   rate::Loss presumed_, loss_;
+  bool knows_loss_ = false;          // by more than presumption
   double reports_ = 0, missed_ = 0;  // the second lately, for each that arrived
   double lack_ = rate::kUnlimited;
 };

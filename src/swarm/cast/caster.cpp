@@ -113,6 +113,7 @@ void Caster::review(Time now) {
   if (now - began_at_ > kLinger + 2 * answer_time) expected_ = 0;
   const Duration silence = 2s + 2 * round_trip_ + 8 * state.gap;
   audience_.review(now, emitter_.counter(), silence, kLinger + 4 * answer_time);
+  pace_.set_usable(audience_.usable(pace_.controller().budget()));
   direct_.review(now, lane_room(), silence);
   Plan::Conditions conditions{audience_.loss(), pace_.rate() / rate::kPacketBytes, crowd(), answer_time};
   if (direct_.rate() > 0) {
@@ -160,7 +161,7 @@ bool Caster::send_to_few(Time now, const Plan::Choice& choice) {
   // A multicast would also have helped some who have yet to ask.
   const bool is_cheaper = std::isinf(settings_.cap) && 2 * (few + 1) * pace_.best_rate() < direct_link();
   if (few == 0 || !on_lan() || !is_cheaper) return false;
-  const Bytes datagram = emitter_.seal_direct(now, choice, stock_.bytes(choice.blob));
+  const ByteView datagram = emitter_.seal_direct(now, choice, stock_.bytes(choice.blob));
   for (const link::Address& to : choice.only_for)
     pace_.on_sent(send_copy(to, datagram) * pace_.best_rate() / direct_link());
   return true;
@@ -174,7 +175,7 @@ bool Caster::send_batch(Time now) {
     if (!choice) {
       const auto early = stock_.onward().next(now, plan_.wanted(), audience_.loss().share);
       if (!early) return false;
-      pace_.on_sent(emitter_.send_recoded(now, *early, rate::half_of(place, count)));
+      pace_.on_sent(emitter_.add_recoded(now, *early, rate::half_of(place, count)));
       ++packets_sent_;
       continue;
     }

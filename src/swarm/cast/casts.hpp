@@ -35,6 +35,8 @@ class Casts {
   }
   // This peer is about to dial that one, so its crowd is likely to be on the way there.
   void aim(const link::Address& contact) { presence_.aim(contact); }
+  // As in Following.
+  void review_load(Time now, bool strained, const auto& drops) { following_.review_load(now, strained, drops); }
   void close(Time now, wire::Slot slot);
   // The catalogue's trust records have changed, so a machine that is now refused may have this peer's keys.
   void renew_keys(Time now, bool admitted);

@@ -33,14 +33,20 @@ Cipher Cipher::of_member(const link::Suite& suite, const crypto::Secret& cast_ke
 }
 
 ByteView Cipher::seal(const Envelope& envelope, ByteView message) {
-  assert(!message.empty() && message.size() <= envelope.message_bytes_max());
-  datagram_.clear();
-  Writer out(datagram_);
-  envelope.write(out);
   datagram_.resize(envelope.bytes() + message.size() + crypto::kTagBytes);
-  const ByteSpan all = datagram_;
-  seal_->seal(nonce_of(envelope), all.first(envelope.bytes()), message, all.subspan(envelope.bytes()));
-  return all;
+  std::ranges::copy(message, ByteSpan(datagram_).subspan(envelope.bytes()).begin());
+  seal_in_place(envelope, datagram_);
+  return datagram_;
+}
+
+void Cipher::seal_in_place(const Envelope& envelope, ByteSpan datagram) {
+  assert(datagram.size() > envelope.bytes() + crypto::kTagBytes && datagram.size() <= link::kDatagramBytesMax);
+  clear_.clear();
+  Writer out(clear_);
+  envelope.write(out);
+  std::ranges::copy(clear_, datagram.begin());
+  const ByteSpan sealed = datagram.subspan(clear_.size());
+  seal_->seal(nonce_of(envelope), clear_, sealed.first(sealed.size() - crypto::kTagBytes), sealed);
 }
 
 ByteView Cipher::open(const Envelope& envelope, ByteSpan datagram) {
@@ -52,9 +58,10 @@ ByteView Cipher::open(const Envelope& envelope, ByteSpan datagram) {
 Coefficients::Coefficients(const crypto::Secret& cast_key)
     : salt_(link::first_word(crypto::hmac(cast_key, as_bytes("kestrel cast 1 coefficients")))) {}
 
-ByteView Coefficients::of(Counter counter, const code::Layout& layout, std::uint32_t group) {
-  row_.resize(layout.members(group).size());
+ByteView Coefficients::of(Counter counter, const code::Layout& layout, const DataHeader& header) {
+  row_.resize(layout.members(header.group).size());
   code::coefficients_from_seed(salt_ + counter, row_);
+  if (header.strip && *header.strip < code::strips_in(row_.size())) code::keep_strip(*header.strip, row_);
   return row_;
 }
 

@@ -38,6 +38,8 @@ class Cipher {
 
   // Valid until the next call.
   ByteView seal(const Envelope& envelope, ByteView message);
+  // The message lies between the room for the envelope and that for the tag.
+  void seal_in_place(const Envelope& envelope, ByteSpan datagram);
   // Decrypts in place. Empty for a forgery.
   ByteView open(const Envelope& envelope, ByteSpan datagram);
 
@@ -45,7 +47,7 @@ class Cipher {
   explicit Cipher(std::unique_ptr<link::Seal> seal) : seal_(std::move(seal)) {}
 
   std::unique_ptr<link::Seal> seal_;
-  Bytes datagram_;
+  Bytes datagram_, clear_;
 };
 
 // The coefficients of a cast's data packets, which follow from its key and their counters.
@@ -54,7 +56,7 @@ class Coefficients {
   explicit Coefficients(const crypto::Secret& cast_key);
 
   // Valid until the next call.
-  ByteView of(Counter counter, const code::Layout& layout, std::uint32_t group);
+  ByteView of(Counter counter, const code::Layout& layout, const DataHeader& header);
 
  private:
   std::uint64_t salt_;

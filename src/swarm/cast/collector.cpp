@@ -21,16 +21,20 @@ void Collector::add(Time now, Counter counter, const DataHeader& header, ByteVie
   if (header.recoded ? body.size() <= symbol_bytes : body.size() != symbol_bytes) return;
   body = body.first(body.size() - symbol_bytes + assembler_.coder().payload_bytes(symbol_bytes));
   heard_ += is_direct(counter) ? 0 : 1;
-  if (deliver(now, counter, header, body)) return;
+  // One that is out of order may be a duplicate, which counting would take for news.
+  Counter& end = ends_.at(is_direct(counter) ? 1 : 0);
+  const bool fresh = counter >= end && !header.recoded;
+  end = std::max(end, counter + 1);
+  if (sheds(now, header.name) || deliver(now, counter, header, fresh, body)) return;
   if (early_.size() == kEarlyMax) early_.pop_front();
-  early_.push_back({now, counter, header, to_bytes(body)});
+  early_.push_back({now, counter, header, fresh, to_bytes(body)});
 }
 
 void Collector::retry(Time now) {
   if (early_.empty()) return;
   if (assembly_.wanting()) assembler_.open_ahead(now, assembly_.slot);
   std::erase_if(early_, [&](const Early& early) {
-    return deliver(now, early.counter, early.header, early.body) || now - early.at > kEarlyLasts;
+    return deliver(now, early.counter, early.header, early.fresh, early.body) || now - early.at > kEarlyLasts;
   });
 }
 
@@ -40,7 +44,14 @@ std::shared_ptr<Piece> Collector::find_page(const Name& name) const {
   return found == assembly_.pages.end() ? nullptr : *found;
 }
 
-bool Collector::deliver(Time now, Counter counter, const DataHeader& header, ByteView body) {
+bool Collector::sheds(Time now, const Name& name) {
+  if (name.kind != Name::Kind::segment || spool_ || name.number >= assembly_.segments.size()) return false;
+  const auto segment = static_cast<std::uint32_t>(name.number);
+  const bool open = assembly_.segments.has_piece(segment);
+  return (open || assembly_.segments.unopened().test(segment)) && !shedding_.takes(now, segment, open);
+}
+
+bool Collector::deliver(Time now, Counter counter, const DataHeader& header, bool fresh, ByteView body) {
   if (!assembly_.wanting()) return !assembly_.fetched || assembly_.holds_all();
   // The caster may have passed on another's forgery in good faith, and still be worth following.
   if (header.recoded && (spool_ || assembler_.wary(now))) return true;
@@ -49,7 +60,7 @@ bool Collector::deliver(Time now, Counter counter, const DataHeader& header, Byt
   const bool of_segment = name.kind == Name::Kind::segment;
   if (const auto segment = static_cast<std::uint32_t>(name.number); of_segment && spool_ && spool_->takes(segment)) {
     if (const auto layout = spool_->layout(segment); header.group < layout->groups())
-      spool_->add(counter, segment, {header.group, coefficients_.of(counter, *layout, header.group), payload});
+      spool_->add(counter, segment, {header.group, coefficients_.of(counter, *layout, header), payload});
     return true;
   }
   const std::shared_ptr<Piece> piece =
@@ -70,8 +81,8 @@ bool Collector::deliver(Time now, Counter counter, const DataHeader& header, Byt
   if (!std::exchange(track.arriving, true)) assembler_.add_sender(*piece, false);
   const std::uint64_t failures = assembler_.failures();
   const ByteView coefficients =
-      header.recoded ? body.first(body.size() - payload.size()) : coefficients_.of(counter, layout, header.group);
-  const Outcome outcome = assembler_.accept(now, *piece, {header.group, coefficients, payload}, std::nullopt);
+      header.recoded ? body.first(body.size() - payload.size()) : coefficients_.of(counter, layout, header);
+  const Outcome outcome = assembler_.accept(now, *piece, {header.group, coefficients, payload, fresh}, std::nullopt);
   if (outcome != Outcome::gained && outcome != Outcome::finished) return true;
   gained_at_ = now;
   ++useful_packets_;
@@ -153,9 +164,10 @@ void Collector::add_runs(Report& report) const {
   if (!assembly_.wanting() || !assembly_.blobs || assembler_.disk_behind()) return;
   const Bitmap &unopened = assembly_.segments.unopened(), &saved = assembly_.segments.saved();
   for (std::uint32_t first = unopened.find(true); first < unopened.size() && report.runs.size() < Report::kRunsMax;) {
-    const std::uint32_t end = std::min(unopened.find(false, first), saved.find(true, first));
+    const std::uint32_t end =
+        std::min({unopened.find(false, first), saved.find(true, first), shedding_.next_shed(first)});
     if (end > first) report.runs.push_back({first, end - first});
-    first = unopened.find(true, end > first ? end : saved.find(false, first));
+    first = unopened.find(true, end > first ? end : std::max(saved.find(false, first), first + 1));
   }
 }
 

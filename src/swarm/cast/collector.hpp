@@ -6,13 +6,14 @@
 #include "swarm/assemble/assembler.hpp"
 #include "swarm/cast/broadcast_spool.hpp"
 #include "swarm/cast/cipher.hpp"
+#include "swarm/cast/shedding.hpp"
 
 namespace kestrel::cast {
 
 class Collector {
  public:
-  Collector(const Invitation& invitation, assemble::Assembler& assembler, wire::Slot slot)
-      : assembler_(assembler), assembly_(assembler.at(slot)), coefficients_(invitation.key) {}
+  Collector(const Invitation& invitation, assemble::Assembler& assembler, wire::Slot slot, Shedding& shedding)
+      : assembler_(assembler), assembly_(assembler.at(slot)), shedding_(shedding), coefficients_(invitation.key) {}
   Collector(const Collector&) = delete;
   Collector& operator=(const Collector&) = delete;
   ~Collector() { release(); }
@@ -52,6 +53,7 @@ class Collector {
     Time at;
     Counter counter;
     DataHeader header;
+    bool fresh;
     Bytes body;
   };
   // A piece that the cast has added to.
@@ -61,15 +63,18 @@ class Collector {
     bool arriving = false, recoded = false;
   };
 
-  // Returns false if it is too early for it.
-  bool deliver(Time now, Counter counter, const DataHeader& header, ByteView body);
+  bool sheds(Time now, const Name& name);
+  // Returns false if it is too early for it. It is `fresh` as in code::PacketView.
+  bool deliver(Time now, Counter counter, const DataHeader& header, bool fresh, ByteView body);
   [[nodiscard]] std::shared_ptr<assemble::Piece> find_page(const Name& name) const;
   [[nodiscard]] bool is_needed(const assemble::Piece& piece) const;
   [[nodiscard]] bool waits(const assemble::Piece& piece) const;
 
   assemble::Assembler& assembler_;
   const assemble::Assembly& assembly_;
+  Shedding& shedding_;
   Coefficients coefficients_;
+  std::array<Counter, 2> ends_{};  // of the packets by multicast and by unicast
   std::deque<Early> early_;
   std::optional<BroadcastSpool> spool_;
   std::map<assemble::PieceId, Track> tracks_;

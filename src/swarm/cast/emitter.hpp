@@ -25,13 +25,13 @@ class Emitter {
         outputs_(outputs) {}
 
   // Each returns the size of the IP packet.
-  // This one leaves with send_added(), which mixes all those of a group in one pass. Its blob and layout must last.
+  // These two leave with send_added(), which mixes all those of a group in one pass. The blob and layout must last.
   std::uint32_t add_data(Time now, const Plan::Choice& choice, ByteView blob, rate::Half half);
+  std::uint32_t add_recoded(Time now, const Onward::Choice& choice, rate::Half half);
   void send_added();
   std::uint32_t send_data(Time now, const Plan::Choice& choice, ByteView blob, rate::Half half);
-  std::uint32_t send_recoded(Time now, const Onward::Choice& choice, rate::Half half);
-  // A data packet that is to go by unicast.
-  Bytes seal_direct(Time now, const Plan::Choice& choice, ByteView blob);
+  // A data packet that is to go by unicast. It is valid until the next call.
+  ByteView seal_direct(Time now, const Plan::Choice& choice, ByteView blob);
   std::uint32_t send(ByteView datagram);
   // Its `end` is filled in here.
   std::uint32_t send_tick(Tick tick);
@@ -42,19 +42,22 @@ class Emitter {
   [[nodiscard]] bool worn_out() const { return data_ + (direct_ - kFirstDirect) >= link::Session::kSealedMax; }
 
  private:
+  // A data packet in `datagrams_`, with its header written.
   struct Mix {
     DataHeader header;
     Counter counter;
     const code::Layout* layout;
-    ByteView blob;
-    std::optional<std::size_t> offset{};  // in payloads_, once it is mixed
+    ByteView blob;  // empty once it is mixed
+    std::size_t offset, bytes;
   };
 
-  std::uint32_t multicast(link::Kind kind, Counter& counter, ByteView message);
-  static Mix mix_for(Time now, const Plan::Choice& choice, ByteView blob, rate::Half half, Counter counter);
+  // Makes room for a datagram with so many bytes after its header.
+  Mix& place(const DataHeader& header, Counter counter, std::size_t bytes);
+  Mix& place(Time now, const Plan::Choice& choice, ByteView blob, rate::Half half, Counter counter);
+  // The last so many bytes of its message.
+  ByteSpan end_of(const Mix& mix, std::size_t bytes);
   // Mixes the first, and the others of its group.
   void mix_group(std::span<Mix> mixes);
-  std::size_t begin_message(const DataHeader& header);
   ByteView seal(const Mix& mix);
 
   CastId id_;
@@ -66,7 +69,8 @@ class Emitter {
   Outputs& outputs_;
   Counter data_ = 0, ticks_ = 0, direct_ = kFirstDirect;
   std::vector<Mix> added_;
-  Bytes rows_, payloads_, message_;
+  Bytes datagrams_, rows_, header_;
+  std::vector<std::uint8_t*> payloads_;
 };
 
 }  // namespace kestrel::cast

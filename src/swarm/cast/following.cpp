@@ -27,8 +27,8 @@ void Following::deliver(Time now, Time at, const Invitation& invitation, const l
     const catalogue::Version* version = peer_.catalogue.find(invitation.version);
     if (version == nullptr || !may_lack(peer_.assembler.at(version->slot)) || members_.size() == kMembersMax) return;
     member = members_
-                 .try_emplace(invitation.id, now, invitation, peer_.suite, peer_.assembler, version->slot, peer_.random,
-                              peer_.outputs)
+                 .try_emplace(invitation.id, now, invitation, peer_.suite, peer_.assembler, version->slot, shedding_,
+                              peer_.random, peer_.outputs)
                  .first;
     due_ = now;
     if (!trusts(now, version->slot)) member->second.poll(now, role(now, member->second));

@@ -24,6 +24,10 @@ class Following {
   void on_outlook(Time now, wire::Slot slot, link::ConnectionId from, const Outlook& outlook) {
     side(outlook.scope).wishes.on_outlook(now, slot, from, outlook.obstacle);
   }
+  // `drops` gives the count for Shedding::Load.
+  void review_load(Time now, bool strained, const auto& drops) {
+    if (!members_.empty() && shedding_.is_due(now)) shedding_.review(now, {strained, drops()});
+  }
   void hush(Time now, Scope scope, Duration by);
   // Call before each review, with what Presence says.
   void set_gathering(Time now, bool gathering, bool jammed) {
@@ -89,6 +93,7 @@ class Following {
   const Peer& peer_;
   std::array<Side, kScopes.size()> sides_;
   Answers answers_;
+  Shedding shedding_;
   std::map<wire::Slot, Version> versions_;
   std::map<CastId, Member> members_;
   site::Sides<std::uint64_t> useful_packets_;

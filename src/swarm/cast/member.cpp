@@ -24,14 +24,15 @@ constexpr Duration kSavingMax = 800ms;
 }  // namespace
 
 Member::Member(Time now, const Invitation& invitation, const link::Suite& suite, assemble::Assembler& assembler,
-               wire::Slot slot, Random& random, Outputs& outputs)
+               wire::Slot slot, Shedding& shedding, Random& random, Outputs& outputs)
     : invitation_(invitation),
       assembly_(assembler.at(slot)),
+      shedding_(shedding),
       random_(random),
       outputs_(outputs),
       id_(random.next()),
       cipher_(Cipher::of_member(suite, invitation.key, id_)),
-      collector_(invitation, assembler, slot),
+      collector_(invitation, assembler, slot, shedding),
       joined_at_(now),
       heard_at_(now),
       busy_at_(now),
@@ -170,6 +171,7 @@ void Member::send(Time now, Report report) {
   report.end = sensor_.end();
   report.echo = sensor_.echo(now);
   report.hearing = sensor_.hearing();
+  report.usable = shedding_.limit() * rate::kPacketBytes / (1 - report.hearing.loss({}).share);
   report.direct = sensor_.take_direct();
   const Envelope envelope{link::Kind::cast_report, invitation_.id, serial_++, id_};
   const Bytes message = report.encode(envelope.message_bytes_max());

@@ -24,7 +24,7 @@ class Member {
   };
 
   Member(Time now, const Invitation& invitation, const link::Suite& suite, assemble::Assembler& assembler,
-         wire::Slot slot, Random& random, Outputs& outputs);
+         wire::Slot slot, Shedding& shedding, Random& random, Outputs& outputs);
 
   // An authentic message from the caster, or from a member that forges one. Returns false if it is malformed.
   bool receive(Time now, const link::Address& from, const Envelope& envelope, ByteView message);
@@ -68,6 +68,7 @@ class Member {
 
   Invitation invitation_;
   const assemble::Assembly& assembly_;
+  const Shedding& shedding_;
   Random& random_;
   Outputs& outputs_;
   MemberId id_;

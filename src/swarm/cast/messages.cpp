@@ -173,8 +173,8 @@ Name Name::of(const Blob& blob) {
 }
 
 void DataHeader::write(Writer& out) const {
-  out.u8(
-      static_cast<std::uint8_t>(static_cast<unsigned>(name.kind) | static_cast<unsigned>(half) << 2 | bit(recoded, 4)));
+  out.u8(static_cast<std::uint8_t>(static_cast<unsigned>(name.kind) | static_cast<unsigned>(half) << 2 |
+                                   bit(recoded, 4) | (strip ? *strip + 1 : 0) << 5));
   out.fixed(stamp);
   static_assert(bundle::kSegmentsMax < 1 << 24);
   const bool is_page = name.kind == Name::Kind::page;
@@ -184,11 +184,12 @@ void DataHeader::write(Writer& out) const {
 
 DataHeader DataHeader::read(Reader& in) {
   const std::uint8_t flags = in.u8();
-  if (flags >> 5 != 0 || (flags >> 2 & 3) > static_cast<int>(rate::Half::second)) in.fail();
+  if ((flags >> 2 & 3) > static_cast<int>(rate::Half::second)) in.fail();
   DataHeader header{.name = {static_cast<Name::Kind>(flags & 3)},
                     .stamp = in.fixed<rate::Stamp>(),
                     .half = static_cast<rate::Half>(flags >> 2 & 3),
                     .recoded = has(flags, 4)};
+  if (flags >> 5 != 0) header.strip = (flags >> 5) - 1;
   if (header.recoded && header.name.kind != Name::Kind::segment) in.fail();
   const auto word = in.fixed<std::uint32_t>();
   header.group = static_cast<std::uint8_t>(word);
@@ -239,13 +240,15 @@ rate::Loss Hearing::loss(const rate::Loss& prior) const {
 Bytes Report::encode(std::size_t bytes_max) const {
   Bytes message;
   Writer out(message);
-  out.u8(bit(leaving, 0) | bit(in_turn, 1) | bit(stretch.has_value(), 2) | bit(direct.queue.has_value(), 3));
+  out.u8(bit(leaving, 0) | bit(in_turn, 1) | bit(stretch.has_value(), 2) | bit(direct.queue.has_value(), 3) |
+         bit(std::isfinite(usable), 4));
   out.varint(end);
   out.fixed(echo);
   write_hearing(out, hearing);
   out.varint(lack);
   out.varint(direct.heard);
   if (direct.queue) write_count(out, *direct.queue / to_seconds(rate::kStampUnit));
+  if (std::isfinite(usable)) write_rate(out, usable);
   if (stretch) write_stretch(out, *stretch);
   const auto listed = std::span(runs).first(std::min(runs.size(), kRunsMax));
   out.varint(listed.size());
@@ -275,6 +278,7 @@ std::optional<Report> Report::parse(ByteView message) {
                 .lack = in.varint32(),
                 .direct = {in.varint32()}};
   if (has(flags, 3)) report.direct.queue = read_count(in) * to_seconds(rate::kStampUnit);
+  if (has(flags, 4)) report.usable = read_rate(in);
   if (has(flags, 2)) report.stretch = read_stretch(in);
   report.runs.resize(in.varint(kRunsMax));
   for (std::uint32_t after = 0; Run & run : report.runs) {

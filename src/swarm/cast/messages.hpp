@@ -4,6 +4,7 @@
 #include <cassert>
 #include <variant>
 
+#include "core/code/strips.hpp"
 #include "core/crypto/aead.hpp"
 #include "net/link/endpoint.hpp"
 #include "net/rate/filters.hpp"
@@ -97,6 +98,9 @@ struct DataHeader {
   rate::Stamp stamp = 0;
   rate::Half half = rate::Half::neither;
   bool recoded = false;
+  std::optional<code::Strip> strip{};  // of a sparse mix. It is below kStripsMax
+
+  static constexpr std::uint32_t kStripsMax = 7;
 
   void write(Writer& out) const;
   static DataHeader read(Reader& in);
@@ -180,7 +184,8 @@ struct Report {
   Counter end = 0;       // all before it has arrived or is lost
   rate::Stamp echo = 0;  // the caster's clock, as the member reckons it
   Hearing hearing;
-  std::uint32_t lack = 0;  // roughly, in packets
+  std::uint32_t lack = 0;            // roughly, in packets
+  double usable = rate::kUnlimited;  // the fastest cast that its processor keeps up with
   Direct direct;
   std::optional<Stretch> stretch;
   std::vector<Run> runs;  // rising

@@ -89,7 +89,7 @@ void Pace::on_report(Time now, MemberId member, const Report& report, Duration r
   // A trickle says nothing of the channel's capacity, but the controller would take it for that at the next queue.
   if (busy_ < 0.5 && reading.sent < rate() / 2 && reading.queue < 2 * kQueueMax) return;
   if (restarted_ && starting()) reading.link = std::min(reading.link, best_);
-  own_delay_ += controller_.update(reading, busy_ > 0.5 && controller_.budget() < cap_).value_or(0);
+  own_delay_ += controller_.update(reading, busy_ > 0.5 && controller_.budget() < std::min(cap_, usable_)).value_or(0);
 }
 
 // When a crowd starts or finishes, its other traffic fills the channel for a moment. The controller then climbs back as
@@ -99,7 +99,9 @@ void Pace::recover(const rate::Reading& reading) {
   if (queued)
     rate::smooth(proven_, reading.through, reading.elapsed, reading.through > proven_ ? reading.round : kProofSeconds);
   best_ = std::max(best_, proven_);
-  calm_ = queued || busy_ < 0.5 || rate() > kRecoverBelow * std::min(proven_, cap_) ? 0 : calm_ + reading.elapsed;
+  calm_ = queued || busy_ < 0.5 || rate() > kRecoverBelow * std::min({proven_, cap_, usable_})
+              ? 0
+              : calm_ + reading.elapsed;
   if (calm_ < reading.round) return;
   calm_ = 0;
   restarted_ = true;
@@ -107,7 +109,7 @@ void Pace::recover(const rate::Reading& reading) {
 }
 
 double Pace::rate() const {
-  if (beacon_ == 0) return std::min(controller_.budget(), cap_);
+  if (beacon_ == 0) return std::min({controller_.budget(), cap_, usable_});
   // The packets may also need the air to reach the access point.
   const double air_max = std::min(kBeaconAirMax, direct_ > link_ ? kBothWaysAirMax * direct_ / (direct_ + link_) : 1);
   return std::min({kBeaconPackets * rate::kPacketBytes / beacon_, std::max(air_max * link_, rate::kRateMin), cap_});

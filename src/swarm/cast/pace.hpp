@@ -23,6 +23,8 @@ class Pace {
   void on_report(Time now, MemberId member, const Report& report, Duration round_trip, Duration round_trip_min,
                  Duration gap);
 
+  // As in Audience.
+  void set_usable(double usable) { usable_ = std::max(usable, rate::kRateMin); }
   void set_direct(double direct) { direct_ = direct; }
 
   // When the next batch may leave.
@@ -54,7 +56,7 @@ class Pace {
   rate::Controller controller_;
   rate::Bucket bucket_, peak_;  // the second for the rate between bursts
   Bursts bursts_;
-  double cap_;
+  double cap_, usable_ = rate::kUnlimited;
   std::deque<Witness> witnesses_;
   std::optional<std::uint16_t> counted_;  // the end of the packets that have been counted
   bool restarted_ = false;

@@ -20,6 +20,9 @@ constexpr double kPromptDeviations = 2.5, kPromptShareMin = 0.07, kPromptShareMa
 // packets are chosen at once, and sorted. That is never all that is left, since a claim may shrink.
 constexpr double kBurstShare = 0.6;
 constexpr double kBurstPackets = 24;  // over the length of a run of losses, which must not fall on one group
+// Sparse mixes save both ends processor time, and waste a few packets. They are chosen as for a member that loses so
+// little, since a strip must not bring the luckiest more than it can use.
+constexpr double kSparseFromPackets = 4000, kLuckiestLoss = 0.1;
 constexpr std::size_t kClaimsMax = 2048, kWholeNeedsMax = 96, kAskersMax = 8, kVotersMax = 15;
 constexpr Duration kMemory = 3s, kWorkInHand = 300ms;
 
@@ -199,6 +202,7 @@ void Plan::admit(Time now) {
         if (entry == nullptr) return;
         const std::int64_t sent = std::ssize(entry->second.log) + std::lround(std::reduce(early.begin(), early.end()));
         claim(now, *entry, kFirst, needs_of(*entry->second.layout), entry->second.sent - sent, conditions_.loss, early);
+        if (sent == 0 && conditions_.packets_per_second >= kSparseFromPackets) entry->second.opening.emplace();
       }
       wanted_.set(segment, false);
     }
@@ -271,16 +275,29 @@ std::uint32_t Plan::take_group(Claim& claim) const {
     const auto groups = static_cast<double>(claim.needs.size());
     const double rounds = std::floor(std::min(kBurstShare * static_cast<double>(claim.left()) / groups,
                                               kBurstPackets / std::max(conditions_.loss.run, 1.5)));
-    claim.ahead.resize(rounds < 2 ? 1 : std::lround(rounds * groups));
-    for (std::uint8_t& group : claim.ahead) {
-      group = claim.entry->second.group = next_group(claim.needs, claim.sent, claim.entry->second.group);
-      ++claim.sent[group];
+    const double for_each = rounds < 2 ? 0
+                                       : (std::reduce(claim.sent.begin(), claim.sent.end()) + rounds * groups) /
+                                             std::max(std::reduce(claim.needs.begin(), claim.needs.end()), 1.F);
+    for (std::size_t group = claim.needs.size(); for_each > 0 && group-- > 0;) {
+      const double count =
+          std::clamp(std::floor(for_each * claim.needs[group] - claim.sent[group]), 0.0, kBurstPackets);
+      claim.ahead.insert(claim.ahead.end(), std::lround(count), group);
     }
-    std::ranges::sort(claim.ahead, std::greater{});
+    std::uint32_t& last = claim.entry->second.group;
+    if (claim.ahead.empty()) claim.ahead.push_back(last = next_group(claim.needs, claim.sent, last));
+    for (const std::uint8_t group : claim.ahead) ++claim.sent[group];
   }
   const std::uint32_t group = claim.ahead.back();
   claim.ahead.pop_back();
   return group;
+}
+
+std::optional<code::Strip> Plan::take_strip(Job& job, std::uint32_t group) const {
+  code::Strip strip = 0;
+  const code::Opening::Losses losses{std::min(conditions_.loss.share, kLuckiestLoss), conditions_.loss.run};
+  const bool sparse =
+      job.opening && job.opening->choose(*job.layout, group, job.layout->owned(group), losses, {&strip, 1}) > 0;
+  return sparse && strip < DataHeader::kStripsMax ? std::optional(strip) : std::nullopt;
 }
 
 std::optional<Plan::Choice> Plan::take_turn(Time now, Counter counter, Rank rank, Queue& queue) {
@@ -301,7 +318,8 @@ std::optional<Plan::Choice> Plan::take_turn(Time now, Counter counter, Rank rank
     job.log.push_back(counter);
     if (rank != kSpare) job.needed_at = now;
     any_met_ = any_met_ || claim.left() <= 0;
-    return Choice{blob, *job.layout, group, std::span(claim.askers).first(claim.askers.size() % kAskersMax)};
+    return Choice{blob, *job.layout, group, std::span(claim.askers).first(claim.askers.size() % kAskersMax),
+                  rank == kFirst ? take_strip(job, group) : std::nullopt};
   }
   return std::nullopt;
 }

@@ -54,6 +54,7 @@ class Plan {
     const code::Layout& layout;
     std::uint32_t group;
     std::span<const link::Address> only_for{};  // of a repair: those who have asked, unless they are many
+    std::optional<code::Strip> strip{};
   };
 
   explicit Plan(Supply& supply) : supply_(supply), wanted_(supply.held().size()), passed_(wanted_.size()) {}
@@ -94,9 +95,10 @@ class Plan {
     std::vector<Counter> log;  // of the latest
     std::uint32_t group = 0;   // of the last
     int claims = 0;
-    double first_need = 0;        // that its first pass is to meet, if it has one,
-    std::int64_t first_from = 0;  // with the packets after so many
-    Time needed_at = kLongAgo;    // its latest packet that was no spare
+    double first_need = 0;                 // that its first pass is to meet, if it has one,
+    std::int64_t first_from = 0;           // with the packets after so many
+    std::optional<code::Opening> opening;  // if its first pass begins with sparse mixes
+    Time needed_at = kLongAgo;             // its latest packet that was no spare
   };
   using Entry = std::map<Blob, Job>::value_type;
   // A reason to go on with a job. Any packet of it counts towards all its claims.
@@ -135,6 +137,7 @@ class Plan {
   // The next packet of one of the first `width`, which take turns.
   std::optional<Choice> take_turn(Time now, Counter counter, Rank rank, Queue& queue);
   std::uint32_t take_group(Claim& claim) const;
+  std::optional<code::Strip> take_strip(Job& job, std::uint32_t group) const;
   // How many segments take turns.
   [[nodiscard]] std::size_t width() const;
   // The variance of how many packets of one blob arrive, for each that does.

@@ -4,8 +4,8 @@ namespace kestrel::cast {
 namespace {
 
 // A blob is kept for its repairs, and for less long once there is this much.
-constexpr Duration kKeepFor = 3s, kKeepWhenFullFor = 1s;
-constexpr std::uint64_t kBytesMax = 32 << 20;
+constexpr Duration kKeepFor = 3s, kKeepWhenFullFor = 1s, kKeepWhenOverFor = 200ms;
+constexpr std::uint64_t kFullBytes = 16 << 20, kBytesMax = 64 << 20;  // at the second, further blobs wait
 
 }  // namespace
 
@@ -27,16 +27,20 @@ Supply::State Stock::prepare(Time now, const Blob& blob) {
   }
   const auto ref = ref_of(blob);
   if (!ref) return State::failed;
+  if (bytes_ >= kBytesMax && !often_) return State::coming;
+  Entry entry{.ref = *ref, .bytes = outputs_.cached(*ref), .used_at = now};
   const bundle::VersionId& version = assembly_.head.id();
-  if (blob.page) {
+  if (entry.bytes) {
+    entry.state = State::ready;
+  } else if (blob.page) {
     outputs_.submit(store::ReadPage{version, *ref, blob.segment});
   } else if (assembler_.is_unwritten(version, *blob.segment)) {
     return State::coming;
   } else {
     outputs_.submit(store::ReadSegment{version, *blob.segment, *ref, often_});
   }
-  entries_.emplace(blob, Entry{.ref = *ref, .used_at = now});
-  return State::coming;
+  bytes_ += ref->bytes;
+  return entries_.emplace(blob, std::move(entry)).first->second.state;
 }
 
 void Stock::on_read(const store::BlobRead& read) {
@@ -49,15 +53,18 @@ void Stock::on_read(const store::BlobRead& read) {
 }
 
 void Stock::trim(Time now) {
-  std::uint64_t bytes = 0;
-  for (const auto& [blob, entry] : entries_) bytes += entry.ref.bytes;
   std::erase_if(entries_, [&](const auto& pair) {
     const Entry& entry = pair.second;
-    const bool brief = bytes > kBytesMax || entry.state == State::failed;
-    if (now - entry.used_at < (brief ? kKeepWhenFullFor : kKeepFor)) return false;
-    bytes -= entry.ref.bytes;
+    const bool brief = bytes_ > kFullBytes || entry.state == State::failed;
+    if (now - entry.used_at < (bytes_ > kBytesMax / 2 ? kKeepWhenOverFor : brief ? kKeepWhenFullFor : kKeepFor))
+      return false;
+    bytes_ -= entry.ref.bytes;
     return true;
   });
+}
+
+void Stock::forget(const Blob& blob) {
+  if (const auto entry = entries_.extract(blob)) bytes_ -= entry.mapped().ref.bytes;
 }
 
 }  // namespace kestrel::cast

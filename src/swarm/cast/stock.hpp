@@ -28,7 +28,7 @@ class Stock final : public Supply {
   void on_read(const store::BlobRead& read);
   // Lets go of what has not been used lately.
   void trim(Time now);
-  void forget(const Blob& blob) { entries_.erase(blob); }
+  void forget(const Blob& blob);
 
  private:
   struct Entry {
@@ -43,9 +43,10 @@ class Stock final : public Supply {
   const assemble::Assembler& assembler_;
   const assemble::Assembly& assembly_;
   Outputs& outputs_;
-  bool often_;  // as in store::ReadSegment
+  bool often_;  // as in store::ReadSegment. Such a user also keeps count of its own blobs
   Onward onward_;
   std::map<Blob, Entry> entries_;
+  std::uint64_t bytes_ = 0;  // of those
 };
 
 }  // namespace kestrel::cast

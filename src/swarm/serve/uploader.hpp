@@ -42,6 +42,7 @@ class Uploader {
   // Each returns when to call it again.
   Time poll(Time now);
   Time trim_cache(Time now);
+  [[nodiscard]] SharedBytes cached(const bundle::BlobRef& blob) { return source_.cache().get(blob); }
 
   // The latest data packet to that neighbour.
   [[nodiscard]] Time sent_at(link::ConnectionId connection) const { return children_.at(connection).sent_at; }
