@@ -9,7 +9,7 @@ from held_link import HeldHost
 from operating import run_on
 
 GROUP = "239.74.0.1"
-SEGMENT_PACKETS = "udp length 1190"  # the packets of the index are longer
+SEGMENT_PACKETS = "udp length 1414"  # the packets of the index are longer
 
 
 class Beam:
