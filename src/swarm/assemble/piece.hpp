@@ -47,6 +47,10 @@ class Piece {
   [[nodiscard]] Time gained_at() const { return gained_at_; }
   // How many earlier attempts at this blob have failed their hash.
   [[nodiscard]] int failures() const { return failures_; }
+  // Whether that peer had a part in its last failed hash, and it is not known whose fault that was.
+  [[nodiscard]] bool suspects(const link::PeerId& peer) const {
+    return evidence_ && std::ranges::count(evidence_->provenance.origins(), peer, &Origin::peer) > 0;
+  }
   // It has packets from a broadcast. Neighbours then have others of them, however alike their ranks are.
   [[nodiscard]] bool overheard() const { return overheard_; }
 

@@ -89,12 +89,22 @@ bool BlobChooser::reachable(const Parent& parent, std::uint32_t segment) {
   return view_.reach == Reach::copies ? coming_inside(segment) : !coming_inside(segment);
 }
 
+bool BlobChooser::gives_whole(const Holder& holder, std::uint32_t segment, Busy busy) {
+  const auto& [parent, marks] = holder;
+  if (busy == Busy::excluded && now_ < parent.busy_until) return false;
+  return parent.reliability.dependable() && marks[Mark::held].test(segment) && reachable(parent, segment);
+}
+
 bool BlobChooser::has_whole_holder(std::uint32_t segment, Busy busy) {
-  return std::ranges::any_of(holders(), [&](const Holder& holder) {
-    const auto& [parent, marks] = holder;
-    if (busy == Busy::excluded && now_ < parent.busy_until) return false;
-    return parent.reliability.dependable() && marks[Mark::held].test(segment) && reachable(parent, segment);
-  });
+  return std::ranges::any_of(holders(), [&](const Holder& holder) { return gives_whole(holder, segment, busy); });
+}
+
+// One of those who spoilt a segment would spoil it again, and is found out only once it is right.
+bool BlobChooser::is_left_to_others(const Piece& piece, const Parent& parent) {
+  return careful(now_, piece) && piece.segment() && piece.suspects(parent.remote().id) &&
+         std::ranges::any_of(holders(), [&](const Holder& it) {
+           return !piece.suspects(it.parent.remote().id) && gives_whole(it, *piece.segment(), Busy::excluded);
+         });
 }
 
 const std::vector<BlobChooser::Word>& BlobChooser::window() {
@@ -201,6 +211,7 @@ std::optional<Pick> BlobChooser::orphan(const Parent& parent, const Offer& offer
   std::pair<std::ptrdiff_t, std::uint64_t> fewest{PTRDIFF_MAX, 0};  // holders, and a draw to break ties
   for (const auto& [segment, piece] : assembly().pieces) {
     if (!offer.holds(segment) || !idle(*piece, parent) || !reachable(parent, segment)) continue;
+    if (is_left_to_others(*piece, parent)) continue;
     if (may_open && offer.marks[Mark::given].test(segment) && is_relayed(segment) && has_fresh(offer)) continue;
     const auto holds = [wanted = segment](const Holder& holder) { return holder.marks[Mark::held].test(wanted); };
     const std::pair rarity{std::ranges::count_if(holders(), holds), random_.below(64)};
@@ -261,7 +272,7 @@ std::optional<Pick> BlobChooser::straggler(const Parent& parent, const Offer& of
       return;
     const bool far_faster = 2 * piece->missing() < parent.goodput({}) * attempt.seconds_left;
     if (piece->senders() >= kParentsOfPieceMax && !far_faster) return;
-    if (segment && !reachable(parent, *segment)) return;
+    if (segment && (!reachable(parent, *segment) || is_left_to_others(*piece, parent))) return;
     if (std::ranges::find(parent.requests, piece, &OpenRequest::piece) != parent.requests.end()) return;
     longest = attempt.seconds_left;
     pick = Pick{piece};

@@ -88,6 +88,8 @@ class BlobChooser {
   std::optional<std::uint32_t> rarest(const Parent& parent, const wire::Marks& marks, wire::Mark mark);
   bool needs_probe(const assemble::Piece& piece, Duration rtt);
   bool has_whole_holder(std::uint32_t segment, Busy busy);
+  bool gives_whole(const Holder& holder, std::uint32_t segment, Busy busy);
+  bool is_left_to_others(const assemble::Piece& piece, const Parent& parent);
 
   // A word of the segments that this holder has or is bringing into the site. Zero for an outsider.
   [[nodiscard]] std::uint64_t inside(const Holder& holder, std::uint32_t word) const;

@@ -267,6 +267,9 @@ std::optional<Pick> Planner::pick(Time now, BlobChooser& chooser, Parent& parent
   if (fed && work == Work::unfinished && assembler_.wary(now)) return std::nullopt;
   if (parent.reliability.shunned() && (now < reputation_.rests_until(parent.remote().id) || !chooser.last_resort()))
     return std::nullopt;
+  // Until a spoilt segment is explained, the relays that had a part in it get no more to spoil.
+  const auto suspects_it = [&](const auto& entry) { return entry.second->suspects(parent.remote().id); };
+  if (fed && !offer.whole() && std::ranges::any_of(chooser.assembly().pieces, suspects_it)) return std::nullopt;
   if (chooser.assembly().on_cast[parent.near])
     return work == Work::whole ? chooser.whole_piece(parent, offer, false) : std::nullopt;
   if (offer.passed_over() && parent.scout != parent.next_id) return chooser.page(parent, offer);
