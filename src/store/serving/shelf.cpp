@@ -1,6 +1,7 @@
 #include "store/serving/shelf.hpp"
 
 #include "bundle/packing.hpp"
+#include "core/base/recycling.hpp"
 #include "store/records/shelf_files.hpp"
 
 namespace kestrel::store {
@@ -13,8 +14,11 @@ constexpr Duration kUnusedMax = 1h;
 SharedBytes Shelf::take(disk::FileSystem& disk, const bundle::Index& index, std::uint32_t segment) {
   used_ = true;
   const bundle::BlobRef& blob = index.segments[segment].blob;
-  Result<Bytes> kept = disk::read_file(disk, records::on_shelf(folder, segment), blob.bytes);
-  return kept && recogniser_.matches(segment, blob, *kept) ? std::make_shared<const Bytes>(std::move(*kept)) : nullptr;
+  const auto file = disk.open(records::on_shelf(folder, segment), disk::Access::read);
+  if (!file) return nullptr;
+  Bytes kept = recycled(blob.bytes);
+  return disk::read_exactly(**file, 0, kept) && recogniser_.matches(segment, blob, kept) ? share(std::move(kept))
+                                                                                         : nullptr;
 }
 
 void Shelf::on_packed(disk::FileSystem& disk, const bundle::Index& index, std::uint32_t segment, ByteView blob,

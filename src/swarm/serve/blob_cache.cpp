@@ -5,7 +5,7 @@
 namespace kestrel::serve {
 namespace {
 
-constexpr std::uint64_t kRoomMin = 16 << 20, kPlainBytesMax = 12 << 20;
+constexpr std::uint64_t kRoomMin = 16 << 20, kRoomMax = 48 << 20, kPlainBytesMax = 12 << 20;
 
 }  // namespace
 
@@ -26,7 +26,7 @@ SharedBytes BlobCache::get(const bundle::BlobRef& blob) const {
 }
 
 Time BlobCache::trim(Time now) {
-  const std::uint64_t room = std::max(room_, kRoomMin);
+  const std::uint64_t room = std::clamp(room_, kRoomMin, kRoomMax);
   const Time plain_due = plain_.trim(now, std::min(kPlainBytesMax, room / 2));
   return std::min(plain_due, packed_.trim(now, room - plain_.bytes));
 }

@@ -14,7 +14,7 @@ class BlobCache {
  public:
   void put(Time now, const bundle::BlobRef& blob, const SharedBytes& bytes);
   [[nodiscard]] SharedBytes get(const bundle::BlobRef& blob) const;
-  // What the latest ones may take, above a small least amount.
+  // What the latest ones may take, within fixed bounds.
   void set_room(std::uint64_t bytes) { room_ = bytes; }
   // Lets go of what is old. Returns when to call again.
   Time trim(Time now);
