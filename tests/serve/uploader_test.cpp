@@ -116,6 +116,15 @@ TEST_F(Uploading, AWeakPeerPassesEachNewPacketOnOnceAndRecodesTheRest) {
   EXPECT_EQ(rank_sent(1), 4);
 }
 
+TEST_F(Uploading, APeerThatBecomesWeakPassesOnNothingThatItHasRecoded) {
+  request({{.id = 0, .segment = 1, .mode = Mode::follow}});
+  uploader.set_weak(true);
+  feed(1, 2);
+  request({{.id = 0, .segment = 1, .mode = Mode::follow}});
+  EXPECT_EQ(child.sent.size(), 5);
+  EXPECT_EQ(rank_sent(1), 5);
+}
+
 TEST_F(Uploading, RefusesWhatItDoesNotHoldOrCannotRead) {
   request({{.id = 0, .segment = 1}, {.id = 1, .segment = 2, .mode = Mode::follow}, {.id = 2, .segment = 0}});
   answer_read(nullptr);

@@ -16,9 +16,12 @@ that it sent, where random bytes took 3.2. Nearly all of that is on one thread, 
 The source fell from 31.08 to 5.34 ms/MB, in a pair on the link bed, and its child finished in 5.4 s in place of 7.8. That figure includes the
 check of all plain bytes at the start, which is 3.6 times as large for each MB sent.
 
+On other content (800 MB of headers and static libraries, to three children at 200 Mbit/s), a source took 4.25 and 3.63 ms/MB where random bytes took 3.08 and 2.96.
+That is 1.2 to 1.4 times. It hashes each blob at its first read, and makes the lists of chunks that children want for duplicates. To one child, 5a6e004d took 49.9.
+
 **A wrong blob** is never served. The first read of a run checks its hash, and later ones its fingerprint. One that fails is packed again and replaced.
 
 **Withdrawn bytes.** The draft lies beside the snapshot's, under that one's lock, so whatever clears a killed command's snapshot clears it too.
 A version's shelf is closed under a lock before it is emptied. Otherwise a read that was under way could put a blob back after a withdrawal.
 
-**What is left.** An update keeps only the segments that it packed anew, and a promoted trial starts with none.
+**What is left.** An update keeps only the segments that it packed anew, and a promoted trial starts with none. Lists of chunks are not kept.

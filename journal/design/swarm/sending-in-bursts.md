@@ -52,6 +52,8 @@ I took that for an effect, and was wrong: on twenty more seeds it was 5 of 40 ei
 since at low ones mixing is a small part of the work.
 
 A packet is passed on only if it arrived after the request, or the child had none of its group. Otherwise the child may have it from a sibling.
+My first version forgot the packets that had been recoded before a sender became fast. It passed those on too, and a gateway near the limit
+wasted 0.64% in the matrix's `sites/slow_parents`, where it now wastes 0.10% as before.
 
 **What did not help.**
 
@@ -62,5 +64,32 @@ A packet is passed on only if it arrived after the request, or the child had non
 ## Memory
 
 Each child could hold 40 MiB of blobs, and the cache 76. Now all uploads share what the pieces leave of the peer's budget, and the cache gets what
-they leave, but at least 16 MiB. Two floors keep that from limiting speed: each child may hold two blobs, and a hub half a second of its rate.
-So a hub with a thousand children at once takes about 900 MB.
+they leave, from 16 to 48 MiB. Two floors keep that from limiting speed: each child may hold two blobs, and a hub half a second of its rate.
+So a hub with one or two thousand children at once took 900 to 1,400 MB.
+
+## Two thousand children
+
+`bench/hub --light 2000` runs real `Node`s that keep no payloads. With a thousand at once the loop was saturated, and the rate fell to 1 Gbit/s. Nearly all of that
+was work that walks every child: sorting them for each round, counting them for each request, comparing each young path with all others, and the upkeep every 2 ms.
+Those are now bounded, and a beat lasts at least 6 µs for each neighbour. The changes were measured only together.
+
+| Children, and the hub on eight cores | Rate | Loop, ms/MB | Sending | Refill after a kill |
+|---|---|--:|--:|---|
+| 2,000 at 100 Mbit/s, seconds 8 to 16, at a load of 38 | 12.8 Gbit/s | 0.40 | 1.46 | 5.0 s |
+| The same with six real ones, seconds 32 to 64 | 6.4, swinging from 2.4 to 12.2 | 0.64 | 1.49 | 0.7 s |
+| 2,000 at 5 Mbit/s, at a load of 67 | 2.1 | 1.76 | 1.72 | Not run |
+
+One run each. In the second, the threads waited for a core longer than they ran, so only idle cores can show whether it holds 10 Gbit/s. The light
+children mostly wanted segments that were in memory, so reading cost 0.03 ms/MB, where it costs real ones 0.5.
+
+A restarted hub dials the contacts that it saved, which it does once a minute. In the first run it had saved few, and the rest took 3 s to dial it.
+A reply to datagrams for unknown connections would be quicker, but a peer must stay silent to strangers.
+
+**What is missed.** Children so slow that thousands are needed at once. Their reports and short batches would limit one loop to about 4.5 Gbit/s, and a fifth of that work is
+membership's. That needs several loops over one store.
+
+## Distance from the floor
+
+A relay at 300 Mbit/s took 8.95 and 8.43 ms/MB beside 11.79 and 10.99 for 5a6e004d, with that day's other changes. That is 0.76 of it, where the aim was half.
+Its source took 0.73. Of a source's 4.1 ms on AVX2, mixing is 0.9 against a floor of about 0.7, and the kernel 1.1. The link bed's device has no offload, so the kernel cuts up,
+copies and sums every segmented send itself.

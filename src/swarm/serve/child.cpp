@@ -21,14 +21,15 @@ bool Upload::restate(wire::Request newer) {
   return true;
 }
 
-std::pair<std::uint32_t, std::uint32_t> Upload::take_news(std::uint32_t group, std::uint32_t held, std::uint32_t most) {
+std::pair<std::uint32_t, std::uint32_t> Upload::take_news(std::uint32_t group, std::uint32_t held,
+                                                          std::uint32_t packets, bool wanted) {
   constexpr std::uint16_t kUnknown = UINT16_MAX;
-  if (request.mode != Mode::follow) return {0, 0};
   passed.resize(layout->groups(), kUnknown);
   // What it has already may be these very packets, by another way.
   if (passed[group] == kUnknown && request.ranks[group] == 0) passed[group] = 0;
-  const std::uint32_t first = std::min<std::uint32_t>(passed[group], held), count = std::min(held - first, most);
-  passed[group] = first + count;
+  const std::uint32_t first = std::min<std::uint32_t>(passed[group], held);
+  const std::uint32_t count = wanted && request.mode == Mode::follow ? std::min(held - first, packets) : 0;
+  passed[group] = count < packets ? held : first + count;  // a recoded packet has some of all that are held
   return {first, count};
 }
 

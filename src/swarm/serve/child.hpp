@@ -26,8 +26,10 @@ struct Upload {
   // Takes a newer statement of the request. Returns whether it fits the blob.
   bool restate(wire::Request newer);
   // A packet that the child cannot have is as good as a new mix, and costs no arithmetic. So each goes on once as it
-  // came, and only losses are made good by recoding. Gives the first of a group's `held` and their count, up to `most`.
-  std::pair<std::uint32_t, std::uint32_t> take_news(std::uint32_t group, std::uint32_t held, std::uint32_t most);
+  // came, and only losses are made good by recoding. Of the next `packets`, gives how many are news, and the first of
+  // those among the group's `held`.
+  std::pair<std::uint32_t, std::uint32_t> take_news(std::uint32_t group, std::uint32_t held, std::uint32_t packets,
+                                                    bool wanted);
 };
 
 struct Child {

@@ -72,8 +72,7 @@ void Transmitter::send_recoded(Time now, Child& child, const Run& run) {
   const code::Decoder& decoder = *run.unfinished;
   const std::uint32_t group = run.quota.group, count = run.quota.packets;
   const std::size_t bytes = Headers::kBytes + decoder.layout().members(group).size() + decoder.layout().symbol_bytes();
-  const auto [first_new, news] =
-      child.thrifty ? child.upload(run.request)->take_news(group, decoder.rank(group), count) : std::pair(0U, 0U);
+  const auto [first_new, news] = child.upload(run.request)->take_news(group, decoder.rank(group), count, child.thrifty);
   transmit(now, child,
            {count, bytes, false, Recoded{number(now, child, run, count), decoder, random_, first_new, news}});
 }
