@@ -18,6 +18,11 @@ using testing::HasSubstr;
 
 constexpr Time kStart{1h};
 
+TEST(Cadence, AChildBehindATinyQueueIsNotKeptWaiting) {
+  const Cadence::Turn turn{.started_at = kStart, .sent = 4, .deadline = kStart + 200us, .sleep_max = 400us};
+  EXPECT_EQ(Cadence().after(turn).until, kStart + 400us);
+}
+
 TEST(Cadence, AnIdleLoopSleepsToItsDeadlineAndListens) {
   Cadence cadence;
   const auto rest = cadence.after({.started_at = kStart, .received = 1, .deadline = kStart + 300ms});

@@ -34,6 +34,12 @@ TEST_F(Metering, CountsRunsOfLossesAcrossTheWrap) {
   EXPECT_EQ(counts.gaps, 999);
 }
 
+TEST_F(Metering, TimesALinkWithSlotsByTheBatchesThatItSplits) {
+  // The link carries 50 kB/s, and lets five packets go together onto a radio of 5 MB/s.
+  for (int i = 0; i < 100; ++i) arrives(i, i / 2 * 40ms, (i / 5 + 1) * 100ms + i % 5 * 200us);
+  EXPECT_NEAR(meter.take(now, Meter::Reader::sender).link, 50e3, 15e3);
+}
+
 TEST_F(Metering, TakesAnOutageForOneRunThatTheSenderNeedNotAllowFor) {
   arrives(0, 0ms, 0ms);
   arrives(20'000, 1s, 1s);

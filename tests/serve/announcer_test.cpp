@@ -86,6 +86,16 @@ TEST_F(Announcing, TellsOnlyOfPatchesThatTheNeighbourCanUseAndOfALongChainLast) 
   EXPECT_EQ(all_notes(2), "mppp");
 }
 
+TEST_F(Announcing, SendsNoHeadBackToARedirectedOutsiderThatHasNamedIt) {
+  wire::testing::StubNeighbour outsider{2};
+  announcer.add(outsider.neighbour);
+  announcer.set_redirected(outsider.id, true);
+  announcer.set_has_named([](link::ConnectionId, const bundle::VersionId&) { return true; });
+  EXPECT_FALSE(announcer.has_news(outsider.id));
+  announcer.set_redirected(outsider.id, false);
+  EXPECT_TRUE(announcer.has_news(outsider.id));
+}
+
 TEST_F(Announcing, RepeatsAStartOnRequest) {
   feed(4, 1);
   news();

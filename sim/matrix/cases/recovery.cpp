@@ -30,6 +30,17 @@ void a_short_queue_stops_overflowing_after_a_spell_of_loss(Run& run) {
   run.at_most("dropped_percent", Run::finish(*fleet)["dropped_percent"], 10, Seeds::nineteen_in_twenty);
 }
 
+// The child's requests get through, and nothing comes back.
+void little_is_sent_into_a_black_hole(Run& run) {
+  const auto fleet = run.start(flat_fleet(1, 1, 20, 40, 0));
+  fleet->run_for(4s);
+  fleet->apply({.action = Action::set, .hosts = {1}, .to = {{&LinkSpec::loss_percent, 100}}});
+  fleet->run_for(3s);
+  const std::uint64_t before = fleet->host(0).tally().data_bytes_sent;
+  fleet->run_for(10s);
+  run.at_most("mb", static_cast<double>(fleet->host(0).tally().data_bytes_sent - before) / 1e6, 1.5);
+}
+
 // An update begins with a trickle of lists, which brings few packets to learn the new loss from.
 void an_update_does_not_crawl_over_links_that_were_clean(Run& run) {
   Scenario scenario = flat_fleet(1, 6, 40, 40, 0);
@@ -76,6 +87,7 @@ void add_recovery_cases(Cases& cases) {
   cases.push_back(
       {"recovery/restart", [](Run& run) { run.at_least("speed", speed_after(run, Action::kill, 2), 0.5); }});
   cases.push_back({"recovery/short_queue", a_short_queue_stops_overflowing_after_a_spell_of_loss});
+  cases.push_back({"recovery/black_hole", little_is_sent_into_a_black_hole});
   cases.push_back({"recovery/new_loss", an_update_does_not_crawl_over_links_that_were_clean});
   cases.push_back({"recovery/sleep", after_hours_asleep_data_flows_within_seconds_and_without_a_flood});
   cases.push_back({"recovery/drift", drift_in_idle_hours_does_not_slow_the_next_version});

@@ -28,7 +28,8 @@ Cadence::Cadence(const Impairment& link, std::size_t socket_bytes)
 Cadence::Rest Cadence::after(const Turn& turn) {
   const auto moved = static_cast<Duration::rep>(std::max(turn.received, turn.sent));
   if (moved >= kBatchCount) flooded_at_ = turn.started_at;
-  const Duration rest = rest_ == kRest && turn.started_at < flooded_at_ + kFloodMemory ? kFastLinkRest : rest_;
+  const Duration rest =
+      std::min(turn.sleep_max, rest_ == kRest && turn.started_at < flooded_at_ + kFloodMemory ? kFastLinkRest : rest_);
   const Duration elapsed = turn.started_at - std::exchange(started_at_, turn.started_at);
   const Time earliest =
       turn.started_at + (moved < kBatchCount ? rest : std::min(elapsed, rest) * kBatchCount / moved / 2);

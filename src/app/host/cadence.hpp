@@ -17,7 +17,8 @@ class Cadence {
     Time started_at;
     std::size_t received = 0, sent = 0;
     Time deadline = kNever;
-    Time next_beat = kLongAgo;  // as in node::Node
+    Time next_beat = kLongAgo;             // as in node::Node
+    Duration sleep_max = Duration::max();  // the same
   };
   struct Rest {
     Time until;

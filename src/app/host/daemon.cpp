@@ -186,6 +186,7 @@ Cadence::Turn Daemon::take_turn(bool lan_ready) {
   if (lan_ && lan_->take_change()) node_->set_own_addresses(lan_->own_addresses());
   const Time node_due = node_->poll(now);
   turn.next_beat = node_->next_beat();
+  turn.sleep_max = node_->sleep_max();
   const Time link_due = network_.flush(now, turn.next_beat);
   if (now >= tick_at_ || (!events_.empty() && now >= events_at_)) report();
 

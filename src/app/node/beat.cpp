@@ -36,9 +36,11 @@ void Beat::rest(Time now) {
     if (parent.active())
       allow_for({from_seconds(downlink.intake(parent.near).burst()), parent.path().rtt_min(), hurried});
   }
+  sleep_max_ = Duration::max();
   uploader_.for_each_served([&](const serve::Child& child) {
-    if (!child.uploads.empty())
-      allow_for({child.outflow.rest(), child.path().rtt_min(), child.uploads.front().request.eager});
+    if (child.uploads.empty()) return;
+    if (child.outflow.rest() > 0s) sleep_max_ = std::min(sleep_max_, child.outflow.rest());
+    allow_for({child.outflow.rest(), child.path().rtt_min(), child.uploads.front().request.eager});
   });
   // A member of a cast reports by its own timer, and has nothing else to be prompt about.
   const bool follows_cast = std::ranges::any_of(assembler_.assemblies(), [](const assemble::Assembly& assembly) {

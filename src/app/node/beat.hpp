@@ -26,12 +26,15 @@ class Beat {
   void rest(Time now);
   // The time of the last beat if there is no rest.
   [[nodiscard]] Time next() const { return next_; }
+  // The longest that the loop may sleep while it has something to send, or a child's queue would overflow.
+  [[nodiscard]] Duration sleep_max() const { return sleep_max_; }
 
  private:
   const assemble::Assembler& assembler_;
   const fetch::Fetcher& fetcher_;
   const serve::Uploader& uploader_;
   Time next_ = kLongAgo;
+  Duration sleep_max_ = Duration::max();
 };
 
 }  // namespace kestrel::node

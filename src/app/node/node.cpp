@@ -488,6 +488,8 @@ void Node::add_busy_time(Time now, Duration busy) {
 
 Time Node::next_beat() const { return parts_->swarm_.next_beat(); }
 
+Duration Node::sleep_max() const { return parts_->swarm_.sleep_max(); }
+
 NodeStatus Node::status(Time now) const {
   const Swarm& swarm = parts_->swarm_;
   const catalogue::Catalogue& catalogue = swarm.catalogue();

@@ -85,6 +85,8 @@ class Node {
   void add_busy_time(Time now, Duration busy);
   // While data flows, inputs may wait until this time, or until poll is due. Otherwise it has come.
   [[nodiscard]] Time next_beat() const;
+  // The most by which a poll may be late without harm to a short queue.
+  [[nodiscard]] Duration sleep_max() const;
 
   // The first step of stopping: it only hands its last status over. Go on receiving and polling until that is done.
   void part(Time now);

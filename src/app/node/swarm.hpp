@@ -79,6 +79,7 @@ class Swarm final : wire::Transport, site::Outputs, assemble::Outputs, serve::Ou
     casts_.review_load(now, strain_.strained(), drops);
   }
   [[nodiscard]] Time next_beat() const { return beat_.next(); }
+  [[nodiscard]] Duration sleep_max() const { return beat_.sleep_max(); }
 
   [[nodiscard]] const wire::PerNeighbour<std::shared_ptr<wire::Neighbour>>& neighbours() const { return neighbours_; }
   [[nodiscard]] const site::Site& site() const { return site_; }

@@ -22,8 +22,9 @@ std::optional<double> Controller::update(const Reading& reading, bool wanted) {
   }
   binding_ = wanted && reading.sent > 0.8 * std::min(capacity_, budget());
   // A downlink whose parents were all thin has taken their links for its own. It starts again when another shows more.
-  if (end_ == End::downlink && state_ != State::start && reading.spaced() && !reading.jittery && link_ > 0 &&
-      reading.link > kMistakenLink * link_) {
+  // A new flow through time slots does that too, but not for long.
+  if (!reading.spaced() || reading.jittery || link_ == 0 || reading.link <= kMistakenLink * link_) agreed_at_ = clock_;
+  if (end_ == End::downlink && state_ != State::start && clock_ - agreed_at_ > 2 * reading.round_trip) {
     ceiling_.lift();
     trial_.reset();
     enter(State::start);
@@ -200,7 +201,9 @@ std::optional<double> Controller::compete() {
     spell_ = {clock_, queue, queue, queue, capacity_, flat ? 1 : 0};
     yielding_ = !yielding_;
   }
-  capacity_ = rate_ = share_beside_tcp_ * link_ * (yielding_ ? 0.85 : 1);
+  // Batches can overstate the link, so the share is approached by what has really been carried.
+  const double share = std::min(share_beside_tcp_ * link_, std::max(2 * carried_peak_, kRateMin));
+  capacity_ = rate_ = share * (yielding_ ? 0.85 : 1);
   unsqueezed_at_ = clock_;
   if (queue > std::min(target(), kFlatQueue)) busy_at_ = clock_;
   if (latest_.through > 0.85 * latest_.sent) kept_up_at_ = clock_;
@@ -285,7 +288,7 @@ void Controller::cut(double share) {
   if (again && queue_peak_ > target() / 2 && try_to_compete(true)) return;
   // Steering can see a queue this long, and needs no ceiling.
   if (queue_peak_ > 2 * target() && spell_.unanswered == 0) return trial_.reset();
-  target_.narrow(std::min(queue_peak_, target()));
+  target_.narrow(std::min(queue_peak_, target()), knows_link() && overflow_.link_is_clean() && capacity_ < 0.7 * link_);
   ceiling_.set(capacity_);
 }
 

@@ -94,6 +94,7 @@ class Controller {
   bool binding_ = false;  // the flows want more, and do use what they have
   double clock_ = 0;      // the sum of the readings' times, which the next two lines are in
   double empty_at_ = 0, under_target_at_ = 0, unsqueezed_at_ = 0, busy_at_ = 0, kept_up_at_ = 0;
+  double agreed_at_ = 0;  // no flow's batches were far faster than the link
   double cut_at_ = -kUnlimited, deaf_until_ = 0;
   double queue_peak_ = 0;  // over about a round
   double bytes_since_cut_ = 0;

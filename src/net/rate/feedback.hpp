@@ -6,6 +6,9 @@
 
 namespace kestrel::rate {
 
+// A batch that arrives this fast was held up and let go at once, and shows nothing of the link.
+constexpr double kUnspaced = 1e5 * kPacketBytes;
+
 // Where a packet stands in its batch. The packets of one batch leave together, and have the same stamp.
 enum class Half : std::uint8_t { neither, first, second };
 

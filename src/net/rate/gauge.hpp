@@ -7,9 +7,6 @@
 
 namespace kestrel::rate {
 
-// A batch that arrives this fast was held up and let go at once, and shows nothing of the link.
-constexpr double kUnspaced = 1e5 * kPacketBytes;
-
 enum class End : std::uint8_t { uplink, downlink };
 
 struct Reading {

@@ -18,7 +18,7 @@ void Inflow::on_data(Time now, const Label& label, double bytes) {
   packet_bytes_ += (bytes - packet_bytes_) / 8;
   spare_ +=
       ((label.spare ? 1 : 0) - spare_) / std::max(8.0, 2 * std::min(next_.burst, kBurstMax) * through() / kPacketBytes);
-  flowing_ = true;
+  flowing_ = true, in_doubt_ = false;
   sender_queues_ = label.queued;
   sender_deaf_ = label.deaf;
 }
@@ -27,6 +27,7 @@ void Inflow::restart(bool failed) {
   flowing_ = false;
   spare_ = 0;
   if (!failed) silence_ = 0;
+  in_doubt_ = failed;
   share_ = {};
 }
 
@@ -174,6 +175,7 @@ void Intake::share_out(std::span<const Flow> flows) {
     const double want = want_of(flow);
     next.grant = std::max(std::min(Feedback::kGrantMin, cap_ / count),
                           std::min({level_, in.limit_, kRoomToSpeedUp * want + room}));
+    if (in.in_doubt_) next.grant = std::min(next.grant, kOpeningDownlink);
     const double used = starting() ? kUnlimited : kRoomToSpeedUp * want;
     in.error_ = std::abs(std::min(next.grant, used) - std::min(in.grant_heard_, used));
     next.burst = opening ? kOpeningPackets * kPacketBytes / kOpeningDownlink : controller_.burst();

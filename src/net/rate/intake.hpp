@@ -13,7 +13,8 @@ namespace kestrel::rate {
 class Inflow {
  public:
   void on_data(Time now, const Label& label, double bytes);
-  // The flow begins again after a rest. If it has `failed`, no share is kept for it until it is heard.
+  // The flow begins again after a rest. If it has `failed`, no share is kept for it until it is heard, and its grant is
+  // small.
   void restart(bool failed);
   void limit_grant(double rate) { next_.grant = std::min(next_.grant, rate); }
   // In place of Intake::update, for a flow over a stream. Its grant only keeps it within `cap`, and is for planning.
@@ -33,6 +34,7 @@ class Inflow {
   // Whether the sender has more to send than its grant or its uplink allows.
   [[nodiscard]] bool keeps_busy() const { return sender_queues_ || !held_back(); }
   [[nodiscard]] std::size_t overtaken() const { return meter_.overtaken(); }
+  [[nodiscard]] bool sender_queues() const { return sender_queues_; }
   [[nodiscard]] bool sender_deaf() const { return sender_deaf_; }
   // How good a parent this is: one whose packets queue has little more to give.
   [[nodiscard]] double merit() const;
@@ -59,6 +61,7 @@ class Inflow {
   double through_peak_ = 0;
   double unfollowed_bytes_ = 0;      // since follow_stream
   double queued_for_ = -kUnlimited;  // at its own queue. Negative: since it has met one
+  bool in_doubt_ = false;            // it has failed, and sent nothing since
   bool flowing_ = false, sender_queues_ = false, sender_deaf_ = false;
 };
 

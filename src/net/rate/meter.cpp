@@ -7,6 +7,9 @@ constexpr int kOpenMax = 1024, kStreamOpenMax = 16000;
 constexpr Duration kAnchorLife = 3s;                         // longer than between reports
 constexpr double kPatienceMax = 0.1, kPatienceKept = 0.998;  // with each packet that comes in its turn
 
+constexpr double kSpanKept = 0.97;  // with each batch
+constexpr double kSlotted = 2;      // times the mean rate of batches, that their median must be
+
 }  // namespace
 
 void Meter::drop_stale_anchors(Time now) {
@@ -54,9 +57,14 @@ void Meter::time_batch(Time now, const Label& label, double bytes) {
     batch_timed_ = false;
     return;
   }
-  if (!std::exchange(batch_timed_, true)) ++batches_timed_;
-  batch_rates_.at((batches_timed_ - 1) % batch_rates_.size()) =
-      bytes * std::max(1, ahead(label.sequence, batch_first_.sequence)) / to_seconds(now - batch_arrived_at_ + 1us);
+  if (!std::exchange(batch_timed_, true)) {
+    spanned_ = {kSpanKept * (spanned_.bytes + latest_.bytes), kSpanKept * (spanned_.seconds + latest_.seconds)};
+    longest_seconds_ = kSpanKept * std::max(longest_seconds_, latest_.seconds);
+    ++batches_timed_;
+  }
+  latest_ = {bytes * std::max(1, ahead(label.sequence, batch_first_.sequence)),
+             to_seconds(now - batch_arrived_at_ + 1us)};
+  batch_rates_.at((batches_timed_ - 1) % batch_rates_.size()) = latest_.bytes / latest_.seconds;
 }
 
 void Meter::settle(Time now) {
@@ -82,7 +90,14 @@ double Meter::link() const {
   auto rates = batch_rates_;
   const auto count = static_cast<std::ptrdiff_t>(std::min(batches_timed_, rates.size()));
   std::nth_element(rates.begin(), rates.begin() + count / 2, rates.begin() + count);
-  return rates.at(count / 2);
+  const double median = rates.at(count / 2);
+  if (count == 0 || median >= kUnspaced) return median;
+  // A link with time slots lets most batches go whole, at the rate of the next link. The few that it splits show its
+  // own.
+  // One alone may have met a pause.
+  const double seconds = spanned_.seconds + latest_.seconds - std::max(longest_seconds_, latest_.seconds);
+  const double bytes = spanned_.bytes + latest_.bytes;
+  return median * seconds > kSlotted * bytes ? bytes / seconds : median;
 }
 
 Sample Meter::take(Time now, Reader reader) {

@@ -32,6 +32,11 @@ class Meter {
     std::optional<Label> label;
   };
 
+  // From the first packet of a batch to its latest.
+  struct Span {
+    double bytes = 0, seconds = 0;
+  };
+
   void drop_stale_anchors(Time now);
   void time_batch(Time now, const Label& label, double bytes);
   void settle(Time now);
@@ -55,6 +60,8 @@ class Meter {
   bool batch_timed_ = false;
   std::array<double, 15> batch_rates_{};
   std::size_t batches_timed_ = 0;
+  Span latest_, spanned_;       // of that batch, and of those before it, which fade
+  double longest_seconds_ = 0;  // of those
 };
 
 }  // namespace kestrel::rate

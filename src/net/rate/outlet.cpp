@@ -7,8 +7,11 @@ namespace {
 
 constexpr double kThinLink = 100 * kPacketBytes;
 
-// A bucket holds this much, to ride out the loop's rest and the wait for a turn.
-double depth_for(double burst, double rate) { return std::max(1.5 * burst, burst + 0.006) * rate; }
+// A bucket holds this much, to ride out the loop's rest and the wait for a turn. A tiny queue could not take the
+// catching up.
+double depth_for(double burst, double rate) {
+  return std::max(1.5 * burst, burst + (burst < kRoomTiny ? burst : 0.006)) * rate;
+}
 
 }  // namespace
 

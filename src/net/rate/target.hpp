@@ -36,9 +36,10 @@ class Target {
   }
   // The link has gone on for so long without overflowing.
   void widen(double seconds) { room_ = std::min(kTargetMax, room_ * std::exp(seconds / room_time_)); }
-  // It has overflowed at a queue that long.
-  void narrow(double queue) {
-    room_ = std::max(kRoomMin, kRoomAfterOverflow * queue);
+  // It has overflowed at a queue that long. If it `has_room` otherwise, even the shortest usual bursts may be too long.
+  void narrow(double queue, bool has_room) {
+    const bool tiny = has_room && room_ < 1.5 * kRoomMin;
+    room_ = tiny ? std::max(kRoomTinyMin, room_ / 2) : std::max(std::min(room_, kRoomMin), kRoomAfterOverflow * queue);
     room_time_ = std::min(4 * room_time_, kRoomTimeMax);
   }
   // For so many rounds, the queue was or was not too short to keep the link busy.

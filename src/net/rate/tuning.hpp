@@ -54,6 +54,7 @@ constexpr double kPeakMemory = 60;   // of the throughput. Far under it, a queue
 // The room is the queue that a link is believed to bear. It grows by a factor of e in a time that overflow lengthens.
 constexpr double kRoomFirst = 0.004;
 constexpr double kRoomMin = 0.0015;
+constexpr double kRoomTiny = 0.001, kRoomTinyMin = 0.0004;  // for one that goes on overflowing far under its rate
 constexpr double kRoomTime = 1;
 constexpr double kRoomTimeMax = 40;
 constexpr double kRoomAfterOverflow = 0.33;  // of the queue that was seen

@@ -15,6 +15,7 @@ constexpr double kDebtSecondsMax = 10;  // of a cap. That is paid off within the
 
 void Downlink::on_datagram(Time now, std::size_t bytes, bool of_cast) {
   link_rate_.on_datagram(now, bytes);
+  guard_.on_datagram(now, through());
   if (!caps_.exempt_site && !of_cast) other_bytes_ += static_cast<double>(bytes);
 }
 
@@ -93,7 +94,8 @@ void Downlink::update_grants(Time now, Parents& parents) {
   unused_seconds_ = std::clamp(unused_seconds_ + (1 - used) * elapsed, 0.0, unused_max);
   const double cap = for_data * (1 + unused_seconds_ / kMakeUpSeconds);
   // What comes from outside feeds the whole site, so it has the first call on the cap.
-  const auto readable = [&](bool near) { return std::max(readable_ / 2, readable_ - intakes_[!near].through()); };
+  const double most = std::min(readable_, guard_.rate(now));
+  const auto readable = [&](bool near) { return std::max(most / 2, most - intakes_[!near].through()); };
   const double far_cap = std::min(std::max(cap / 2, cap - counted_inside), readable(false));
   for (const bool near : {false, true}) update_beside(now, elapsed, parents, near, cap);
   // The first guess at the link's rate may be far too low, and must not hold up the index.

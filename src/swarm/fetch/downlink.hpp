@@ -3,6 +3,7 @@
 
 #include <map>
 
+#include "net/rate/guard.hpp"
 #include "net/rate/intake.hpp"
 #include "swarm/fetch/link_rate.hpp"
 #include "swarm/fetch/parent.hpp"
@@ -52,6 +53,7 @@ class Downlink {
   site::Sides<rate::Intake> intakes_;
   site::Sides<std::map<link::Way, rate::Intake>> uplinks_;  // besides the usual one
   LinkRate link_rate_;
+  rate::Guard guard_;
   site::Sides<Time> gained_at_{kLongAgo, kLongAgo};
   std::uint64_t bytes_received_ = 0;
   double other_bytes_ = 0, other_rate_ = 0;  // that count against the cap, besides data. The rate is before loss

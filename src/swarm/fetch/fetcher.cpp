@@ -149,8 +149,11 @@ std::optional<Duration> Fetcher::report_interval(const Parent& parent) const {
   const assemble::Piece& first = *parent.requests.front().piece;
   const bool hurry = first.is_page() || transfers_.at(first.slot()).ending;
   const Duration interval = parent.inflow.report_interval() / (hurry ? 2 : 1);
-  const Duration usual = std::max<Duration>({interval, std::min<Duration>(parent.path().rtt() / 8, 50ms), 2ms});
-  const bool overdue = parent.neighbour->reported_at() - parent.delivered_at > parent.path().rtt() + kOverdue * usual;
+  // Until data flows there is nothing new to say, and a camp's repeats would fill its uplink.
+  const Duration rtt = parent.path().rtt();
+  const Duration least = parent.inflow.through() == 0 ? rtt / 4 : std::min<Duration>(rtt / 8, 50ms);
+  const Duration usual = std::max<Duration>({interval, least, 2ms});
+  const bool overdue = parent.neighbour->reported_at() - parent.delivered_at > rtt + kOverdue * usual;
   if (!overdue && !parent.inflow.sender_deaf()) return usual;
   const double haste = std::min(1 + downlink_.intake(parent.near).loss().burstiness(), kHasteMax);
   return std::max(from_seconds(to_seconds(usual) / haste), std::min(usual, kHastenedMin));

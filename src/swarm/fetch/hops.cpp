@@ -24,6 +24,7 @@ constexpr Duration kScoutGapFirst = 20s;
 constexpr double kScoutBytesMin = 1e6;  // still to fetch. With less, scouting would cost too much
 constexpr double kRoom = 1.5;           // times this peer's rate, that a relay must promise if it is to do without help
 constexpr double kStarvedShare = 0.33;  // of the path from a relay. One that gets less is looked past at once
+constexpr double kDetourLoss = 0.42;    // a third less arrives
 constexpr double kUsualParents = 3;
 constexpr Duration kCrowdedLasts = 3s, kBacklogLasts = 20s;
 
@@ -50,6 +51,13 @@ double clear_loss_lead(const Parent& nearer, const Parent& further) {
   const Length near = loss_of(nearer), far = loss_of(further);
   const double lead = far.value - near.value;
   return lead > std::max(kLossStep, std::hypot(near.doubt, far.doubt)) ? lead : 0;
+}
+
+// Whether the holder is further than the source, and much less of what it sends arrives, or is likely to.
+bool is_detour(const Parent& holder, const Way& its, const Parent& source) {
+  if (delay_of(holder) <= delay_of(source) + kDelayStep) return false;
+  if (is_measured(holder) && is_measured(source)) return clear_loss_lead(source, holder) > kDetourLoss;
+  return its.loss > kDetourLoss;
 }
 
 // Three peers' paths meet at one point. Whether that is close to the middle peer, and far from both ends.
@@ -133,6 +141,13 @@ void Hops::weigh(Time now, double elapsed, const View& view, const Holder& holde
   const auto assign = [](const Holder& to, Role role) { to.offer->role = std::max(to.offer->role, role); };
   assign(holder, Role::relay);
   for (const Holder& other : branches.beyond) assign(other, Role::beyond);
+  // A source also seems crowded when it takes a queue on this side for its own, which a detour would only lengthen.
+  if (offer->way.delay == 0 && now - offer->relaying.full_at > kCrowdedLasts) {
+    for (const Holder& other : all) {
+      if (other.parent->near == parent->near && is_detour(*other.parent, other.offer->way, *parent))
+        assign(other, Role::beside);
+    }
+  }
   if (now - offer->relaying.crowded_at < kCrowdedLasts) return;
   for (const Holder& other : branches.beside) assign(other, Role::beside);
   // While this peer keeps up with the relay, nobody behind that has anything to add.
@@ -261,6 +276,7 @@ void Hops::watch(Time now, double elapsed, const View& view, const Holder& relay
   const bool lags = seen.shortfall > 0.5 && taken < 2 * share && now - seen.since > patience();
   const bool full = parent.promised_rate < kRoom * std::max(taken, share) || now < parent.busy_until;
   if (seen.backlog && (full || lags)) seen.crowded_at = now;
+  if (seen.backlog && (now < parent.busy_until || (full && parent.inflow.sender_queues()))) seen.full_at = now;
   if (relay.offer->way.delay == 0) return;
 
   // A relay that is waiting for data has nothing to say, and must not be taken for dead.

@@ -21,6 +21,7 @@ enum class Role {
 struct Relaying {
   Time since = kNever, fed_at = kLongAgo, backlog_at = kLongAgo;
   Time crowded_at = kLongAgo;  // it had more for this peer than its uplink had room for
+  Time full_at = kLongAgo;     // and it was sure of that: it kept a queue there, or took no more children
   double supply = 0;           // the rate of what arrives from it, and from all others that are not beyond it
   bool backlog = false;        // it holds more than this peer is about to request
   double shortfall = 0;        // from 0 to 1: how much of the time it has then failed to fill its grant

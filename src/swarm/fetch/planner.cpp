@@ -12,7 +12,7 @@ static_assert(kRequestsMax <= wire::Report::kRequestsMax);
 // Some more packets cover the ends of earlier requests, which wait to be topped up.
 constexpr double kRoundTripsAhead = 1.3, kReportWaitMax = 0.15, kPacketsAheadMin = 16;
 // What an unfinished holder will deliver is unknown, so this many such requests count as enough, whatever their size.
-// A relay's pieces must all come from it in the end, and some of them may stand still.
+// A relay's or a sibling's pieces must all come from it in the end, and some of them may stand still.
 constexpr double kFollowedMax = 3, kFollowedOfRelayMax = 16;
 // Requests turn eager once what is missing would take fewer round trips than this. A longer endgame gained nothing.
 constexpr double kEndingRoundTrips = 2;
@@ -250,8 +250,9 @@ bool Planner::needs_work(const Parent& parent, Work work) const {
   const double enough =
       rate * seconds_ahead + kPacketsAheadMin + (parent.path().streamed() ? parent.inflow.overtaken() : 0);
   // Inside a site, a few pieces that reach the gateway slowly must not hold up what it already has.
-  const bool ignores_followed = work == Work::whole && (parent.near || parent.relay);
-  const double followed_max = parent.relay ? kFollowedOfRelayMax : kFollowedMax;
+  const bool on_way = parent.relay || parent.sibling;
+  const bool ignores_followed = work == Work::whole && (parent.near || on_way);
+  const double followed_max = on_way ? kFollowedOfRelayMax : kFollowedMax;
   const double of_followed_max = ignores_followed ? 0 : enough / followed_max + 0.01;  // more, in case of rounding
 
   double backlog = 0;

@@ -53,11 +53,17 @@ bool Announcer::has_news(link::ConnectionId connection) const {
          !patches_owed(listener).empty() ||
          std::ranges::any_of(catalogue_.versions(), [&](const catalogue::Version& version) {
            const Told* told = listener.told.find(version.slot);
-           if (told == nullptr && version.head->patch) return false;
+           if (told == nullptr && (version.head->patch || is_needless(listener, version))) return false;
            if (told == nullptr || told->stage != stage_of(version)) return true;
            const assemble::Assembly& assembly = assembler_.at(version.slot);
            return owes_marks(listener, *told, assembly) || told->way != way_for(listener, *told, assembly);
          });
+}
+
+// A whole camp that sent each new head back to where it came from would fill its uplink just as its gateway needs that.
+bool Announcer::is_needless(const Listener& listener, const catalogue::Version& version) const {
+  return has_named_ && !listener.near && (listener.redirected || !listener.neighbour->wants_news()) &&
+         assembler_.at(version.slot).lacking() && has_named_(listener.neighbour->connection(), version.head.id());
 }
 
 wire::Stage Announcer::stage_of(const catalogue::Version& version) const {
@@ -109,7 +115,7 @@ void Announcer::tell_news(link::ConnectionId connection) {
   for (const catalogue::Version& version : catalogue_.versions()) {
     if (!neighbour.notes().has_room()) return;
     if (!listener.told.contains(version.slot)) {
-      if (version.head->patch) continue;
+      if (version.head->patch || is_needless(listener, version)) continue;
       introduce(listener, catalogue_.latest_of(version));  // first, or the older one might pass for the newest
       introduce(listener, version);
     }

@@ -60,6 +60,8 @@ class Announcer {
 
   [[nodiscard]] static bool owes_marks(const Listener& listener, const Told& told, const assemble::Assembly& assembly);
   [[nodiscard]] wire::Way way_for(const Listener& listener, const Told& told, const assemble::Assembly& assembly) const;
+  // Whether the neighbour has no use for that version's head, for now.
+  [[nodiscard]] bool is_needless(const Listener& listener, const catalogue::Version& version) const;
   [[nodiscard]] wire::Stage stage_of(const catalogue::Version& version) const;
   // The patches that it could use and has not been told of, oldest first.
   [[nodiscard]] std::vector<wire::Slot> patches_owed(const Listener& listener) const;

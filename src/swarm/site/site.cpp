@@ -26,7 +26,7 @@ constexpr double kSoundShare = 0.85, kSoundRateRatio = 2;  // of a probe of the 
 constexpr double kHearingMemory = 1000;                    // packets
 constexpr Duration kCasterSilence = 800ms, kOfficeLasts = 10s, kResignGap = 10min;
 constexpr double kDeafLossMin = 0.3;
-constexpr int kPatiencesAfterLagging = 4, kPatiencesForCast = 2;
+constexpr int kPatiencesAfterLagging = 4, kPatiencesForCast = 2, kRoundTripsToStart = 4;
 // A peer counts as behind once it has had the time to measure its rate inside the site.
 constexpr Duration kBehindAfter = 1s, kBehindLasts = 250ms;
 constexpr double kTrialsPerSecond = 6, kStarvedPerSecond = 0.25;  // among a member and its neighbours inside
@@ -288,11 +288,17 @@ void Site::take_demand(Time now, const Demand& demand, double elapsed) {
   for (const bool near : {false, true}) {
     const std::uint64_t packets = demand.useful[near] - std::exchange(useful_[near], demand.useful[near]);
     rate::smooth(intake_[near], static_cast<double>(packets) * rate::kPacketBytes / elapsed, elapsed, 1);
-    if (packets > 0) content_at_ = now;
+    if (packets > 0) content_at_ = std::max(content_at_, now);
     if (packets > 0 && near) fed_inside_at_ = now;
   }
   fed_inside_since_ = now - fed_inside_at_ < kBehindAfter ? std::min(fed_inside_since_, now) : kNever;
   wanting_since_ = wanting_ ? std::min(wanting_since_, now) : kNever;
+  // Nobody is late until the head, the index and the first packets can have come from afar.
+  if (wanting_since_ == now) {
+    Duration furthest{};
+    for (const Member& member : members_) furthest = std::max(furthest, member.neighbour->path().rtt_best());
+    content_at_ = now + kRoundTripsToStart * std::min<Duration>(furthest, 1s);
+  }
   if (!wanting_ || content_at_ == kLongAgo || (demand.cast != InCast::none && !has_run_dry(now))) content_at_ = now;
 }
 

@@ -7,7 +7,7 @@ namespace {
 
 // Of what the uplink carries. Deputies serve outsiders only once the shared uplink has proved wide: on a thin one, each
 // would keep a queue of its own.
-constexpr double kBusyShare = 0.55, kServingShare = 0.4, kKeptShare = 0.3;
+constexpr double kBusyShare = 0.55, kServingShare = 0.4, kKeptShare = 0.3, kHopelessShare = 4;
 constexpr double kUplinkMemorySeconds = 30;
 
 }  // namespace
@@ -22,7 +22,9 @@ void Workload::review(const Reading& reading, double elapsed) {
   const bool busy = reading.given == Help::none ? uplink_ > 0 && reading.intake.far + serving_ > kBusyShare * carries
                                                 : reading.intake.far + reading.intake.near > kKeptShare * carries;
   const bool serves_much = reading.given == Help::serving || serving_ > kServingShare * carries;
-  help_ = !busy ? Help::none : serves_much ? Help::serving : Help::fetching;
+  // Members then need copies of their own, and what a deputy had claimed would only be slow to leave it.
+  const bool hopeless = reading.intake.far > kHopelessShare * carries;
+  help_ = !busy || hopeless ? Help::none : serves_much ? Help::serving : Help::fetching;
 }
 
 }  // namespace kestrel::site
