@@ -9,3 +9,6 @@ If the second move failed too, the file was gone, and its segments were discarde
 and the correction got room only by discarding all of it. The holes are synced now.
 
 The third failure is only a cost. A peer that finds unrecorded copies reads them once more, which takes it past that test's bound on the bytes read.
+
+**Found with 6,000 seeds of the flaky disk, in place of 100.** A power cut brought back a replaced version's staged tree without its ledger, and the peer reported that version again with less progress.
+A tree that the installed version replaces is no longer taken up.

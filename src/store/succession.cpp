@@ -135,9 +135,12 @@ void Succession::learn_staged_trees() {
     if (std::ranges::any_of(ledgers(), is_indexed)) continue;
     const Description description = read_description(context_.disk, tree.mark);
     const auto head = bundle::SignedHead::parse_any_signer(description.head, context_.config.publisher);
-    const auto withdraws_it = [&](const Ledger* it) { return bundle::withdraws(it->head, *head); };
+    // A power cut may have brought back a tree that was removed with its ledger.
+    const auto ends_it = [&](const Ledger* it) {
+      return bundle::withdraws(it->head, *head) || (it == target() && it->in_out() && it->head.supersedes(*head));
+    };
     if (!head || paths::staged(context_.config.out, *head) != tree.top || !heeds(*head) ||
-        std::ranges::any_of(ledgers(), withdraws_it))
+        std::ranges::any_of(ledgers(), ends_it))
       continue;
     learn(*head);
     take_index(context_, is_target(head->id()) ? *in_keeping_ : *history_.find(head->id()), description);

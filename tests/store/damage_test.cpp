@@ -346,6 +346,30 @@ TEST(Damage, AFlakyDiskWithPowerCutsCostsOnlyTime) {
   }
 }
 
+// A power cut can keep the removal of its records, and lose that of its tree.
+TEST(Damage, AReplacedDownloadThatComesBackIsNotReportedAgain) {
+  Peer peer;
+  must(peer.start());
+  peer.puts_left = 3;
+  peer.offer(folder_v1());
+  peer.run(5s);
+  const std::string mark = "/out/.kestrel/_staging.maps." + records::paths::short_id(folder_v1().head) + ".1";
+  const Bytes description = peer.disk.get(mark).value();
+  peer.puts_left = SIZE_MAX;
+  peer.offer(folder_v2());
+  ASSERT_TRUE(peer.complete(folder_v2()));
+  peer.run(5s);
+  const std::uint64_t reported = peer.progress(folder_v1()).saved_bytes;
+  peer.stop();
+  peer.disk.put(mark, description);
+  peer.disk.put(records::paths::staged("/out", folder_v1().head) + "/run", {});
+  must(peer.start());
+  ASSERT_TRUE(peer.complete(folder_v2()));
+  peer.run(5s);
+  EXPECT_EQ(peer.progress(folder_v1()).saved_bytes, reported);
+  EXPECT_THAT(peer.scraps(), testing::IsEmpty());
+}
+
 // After a failed sync the store gives each new name again, and a file has none for that moment.
 TEST(Damage, AFailedSyncAfterARestartLeavesRecordedLinksAlone) {
   for (std::uint64_t changes = 0; changes < 40 && !HasFailure(); ++changes) {
