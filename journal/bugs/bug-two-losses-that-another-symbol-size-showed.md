@@ -12,3 +12,6 @@ The third failure is only a cost. A peer that finds unrecorded copies reads them
 
 **Found with 6,000 seeds of the flaky disk, in place of 100.** A power cut brought back a replaced version's staged tree without its ledger, and the peer reported that version again with less progress.
 A tree that the installed version replaces is no longer taken up.
+
+**Found by a mixed seed: a correction that never began.** On a disk like FAT it took over the earlier version's file, whose blocks it could only estimate by samples, and was then refused for good.
+The one attempt to free unrecorded blocks had come while the move was unsynced. It is now made again afterwards. A test of the same kind shows it; the seed itself no longer replays.

@@ -85,6 +85,18 @@ TEST_P(ScatteredCorrections, KeepTheChunksThoughEverySegmentHasChanged) {
   EXPECT_GT(peer.recalled_bytes, fetched * 6 / 10);
 }
 
+// The blocks that such a file has are found by samples, and these are nearly all zeros.
+TEST_F(Corrections, GiveUpAFileThatTheyTookOverIfItsBlocksKeepThemOut) {
+  peer.disk.options().modes = false;
+  Bytes bytes = first.files.at("big");
+  for (std::size_t at = 0; at < bytes.size(); ++at) bytes[at] *= at % 4096 < 64 ? 1 : 0;
+  const Release thin = Release::make({{"big", bytes}}, 1), other = maps(2, 2);
+  peer.leave_free(first.bytes() * 14 / 10);
+  begin(thin, thin.blobs.size() * 3 / 4);
+  begin(other, 0);
+  finish(other);
+}
+
 TEST_F(Corrections, KeepThemThroughPowerCutsWhileTheyAreMoved) {
   peer.leave_free(first.bytes() * 14 / 10);
   begin(first, segments * 3 / 4);

@@ -242,6 +242,7 @@ void Stager::take_over_files() {
       continue;
     forerunners_.announce(*file.version);
     if (!files_.take_over(entry, file.path)) continue;
+    lost_writes_ = true;  // the rest of it takes room in the same way
     for (const std::uint32_t segment : file.segments) {
       hold(segment);
       unsynced_.push_back(segment);
