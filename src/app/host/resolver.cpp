@@ -10,16 +10,18 @@ Resolver::Resolver(const std::vector<HostPort>& contacts, std::shared_ptr<Mailbo
     : mailbox_(std::move(mailbox)), warn_(std::move(warn)), look_up_(std::move(look)) {
   for (const HostPort& place : contacts) {
     const auto address = literal_address(place);
-    contacts_[place] = address ? Contact{.addresses = {*address}, .literal = true} : Contact{};
+    contacts_[place] = address ? Contact{.addresses = {*address}, .literal = address} : Contact{};
   }
 }
 
 void Resolver::poll(Time now, bool cut_off) {
   for (auto& [place, contact] : contacts_) {
-    if (contact.literal || contact.asking ||
-        now < contact.asked_at + (cut_off || contact.failing ? kRetryEvery : kRefreshEvery))
-      continue;
+    if (contact.asking || now < contact.asked_at + (cut_off || contact.failing ? kRetryEvery : kRefreshEvery)) continue;
     contact.asked_at = now;
+    if (contact.literal && !needs_nat64(*contact.literal)) {
+      answer(place, std::vector{*contact.literal});
+      continue;
+    }
     // A look-up cannot be cancelled. On a thread that nobody waits for, it holds up neither other names nor the exit.
     contact.asking = try_detach([this, mailbox = mailbox_, look = look_up_, name = place] {
       mailbox->post([this, name, found = look(name)] { answer(name, found); });

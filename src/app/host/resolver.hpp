@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "app/host/mailbox.hpp"
+#include "app/host/nat64.hpp"
 #include "app/host/udp_socket.hpp"
 
 namespace kestrel::host {
@@ -15,7 +16,8 @@ class Resolver {
   static constexpr Duration kRetryEvery = 5s, kRefreshEvery = 5min;
 
   // Answers come through `mailbox`, which must not be run once the Resolver is gone.
-  Resolver(const std::vector<HostPort>& contacts, std::shared_ptr<Mailbox> mailbox, Warn warn, LookUp look = look_up);
+  Resolver(const std::vector<HostPort>& contacts, std::shared_ptr<Mailbox> mailbox, Warn warn,
+           LookUp look = look_up_for_this_network);
 
   // Starts the look-ups that are due. A peer that is `cut_off` looks often, as its contacts may have moved.
   void poll(Time now, bool cut_off);
@@ -35,7 +37,8 @@ class Resolver {
   struct Contact {
     std::vector<link::Address> addresses;
     Time asked_at = kLongAgo;
-    bool literal = false, asking = false, failing = false;
+    std::optional<link::Address> literal;
+    bool asking = false, failing = false;
   };
   void answer(const HostPort& place, Result<std::vector<link::Address>> found);
 
