@@ -13,6 +13,14 @@ TEST(Beat, RestsForWhatTheQueueAndTheRoundTripBear) {
   EXPECT_EQ(Beat::rest_for({.burst = 20ms, .round_trip = 80ms, .hurried = true}, kSlow), 5ms);
 }
 
+TEST(Beat, ALongSlowDownloadRestsLongerThanAShortRoundTripWouldAllow) {
+  const Beat::Flow flow{.burst = 20ms, .round_trip = 4ms};
+  EXPECT_EQ(Beat::rest_for(flow, kSlow, 600), 20ms);
+  EXPECT_EQ(Beat::rest_for(flow, kSlow, 4), 8ms);
+  EXPECT_EQ(Beat::rest_for(flow, kFast, 600), 0ms);
+  EXPECT_EQ(Beat::rest_for({.burst = 20ms, .round_trip = 4ms, .hurried = true}, kSlow, 600), 0ms);
+}
+
 TEST(Beat, AThinFlowWhosePacketsAreFarApartDoesNotLengthenIt) {
   EXPECT_EQ(Beat::rest_for({.burst = 2s, .round_trip = 2s}, 8000), from_seconds(rate::kBurstMax));
 }

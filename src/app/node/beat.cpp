@@ -7,26 +7,45 @@ constexpr Duration kRestMin = 2ms;      // the loop takes shorter ones by itself
 constexpr Duration kMemberRest = 20ms;  // as often as it looks at its own timer
 // A request waits for a beat at each end, so a rest is a small share of the round trip.
 constexpr int kRestsInRoundTrip = 4, kRestsInHurriedRoundTrip = 16;
-constexpr double kPacketsMax = 256;  // each way. More would gain nothing, and outgrow the cache
+// But with fewer packets than this a beat is mostly overhead, so it may wait for them for a small share of the time
+// that its download still takes.
+constexpr double kPacketsMin = 20, kRestsInTimeLeft = 500;
+constexpr Duration kFlowing = 100ms;  // since its latest useful packet
+constexpr double kPacketsMax = 256;   // each way. More would gain nothing, and outgrow the cache
 // A beat looks at every neighbour, which must leave a hub time for its packets.
 constexpr Duration kRestForEachNeighbour = 6us;
 
 }  // namespace
 
-Duration Beat::rest_for(const Flow& flow, double rate) {
+Duration Beat::rest_for(const Flow& flow, double rate, double seconds_left) {
   if (rate < rate::kPacketBytes) return {};
-  const Duration rest =
-      std::min({flow.burst, from_seconds(std::min(rate::kBurstMax, kPacketsMax * rate::kPacketBytes / rate)),
-                flow.round_trip / (flow.hurried ? kRestsInHurriedRoundTrip : kRestsInRoundTrip)});
+  const double packet = rate::kPacketBytes / rate;
+  const Duration patience =
+      flow.hurried ? flow.round_trip / kRestsInHurriedRoundTrip
+                   : std::max(flow.round_trip / kRestsInRoundTrip,
+                              from_seconds(std::min(kPacketsMin * packet, seconds_left / kRestsInTimeLeft)));
+  const Duration rest = std::min({flow.burst, from_seconds(std::min(rate::kBurstMax, kPacketsMax * packet)), patience});
   return rest > kRestMin ? rest : Duration{};
 }
 
 void Beat::rest(Time now) {
   const fetch::Downlink& downlink = fetcher_.downlink();
   const double rate = std::max(downlink.through(), uploader_.through());
+  double seconds_left = 0;
+  // On a shared channel, everybody's long bursts would meet in one queue. And a gateway that has just taken over must
+  // find its link's rate.
+  const bool starting =
+      downlink.intake(false).starting() && std::ranges::any_of(fetcher_.parents(), [](const fetch::Parent& parent) {
+        return !parent.near && parent.active();
+      });
+  if (!starting && now - assembler_.gained_at() < kFlowing && downlink.through() > 0 &&
+      uploader_.admission().outlet(true).shared_link() < rate) {
+    for (const assemble::Assembly& assembly : assembler_.assemblies())
+      seconds_left += assembly.wanting() ? static_cast<double>(assembly.bytes_to_fetch()) / downlink.through() : 0;
+  }
   std::optional<Duration> rest;
   const auto allow_for = [&](const Flow& flow) {
-    rest = std::min(rest.value_or(Duration::max()), rest_for(flow, rate));
+    rest = std::min(rest.value_or(Duration::max()), rest_for(flow, rate, seconds_left));
   };
 
   const bool hurried = std::ranges::any_of(assembler_.assemblies(), [&](const assemble::Assembly& assembly) {

@@ -19,8 +19,9 @@ class Beat {
   Beat(const assemble::Assembler& assembler, const fetch::Fetcher& fetcher, const serve::Uploader& uploader)
       : assembler_(assembler), fetcher_(fetcher), uploader_(uploader) {}
 
-  // The rest that such a flow allows a peer which moves `rate` bytes a second. Zero if it is not worth having.
-  [[nodiscard]] static Duration rest_for(const Flow& flow, double rate);
+  // The rest that such a flow allows a peer which moves `rate` bytes a second, and will be fetching for so long. Zero
+  // if it is not worth having.
+  [[nodiscard]] static Duration rest_for(const Flow& flow, double rate, double seconds_left = 0);
 
   // The work of a beat is done, and its rest begins.
   void rest(Time now);
