@@ -9,7 +9,7 @@ constexpr const char* kFirst =
 constexpr const char* kSecond =
     "9a7c393f85137b3ee5127b6b3c25179088ef8a109843e29fcfe9b95171c3f21a35d3dc4b0dfe5830cb50c8311b8d74c4223cd15bfa7bc636c9"
     "60827e3c322e2080400537f86314beb23a6067cc26d54d2cd9e303290e462255ced4f84c1f2ad32971a70a9dc3";
-constexpr const char* kForwards = "430500020100af00fc64eb80957cfdee170f3c5b5f4510a308d7e7";
-constexpr const char* kBackwardsAes = "430500020100ee0bdd0fa8c715fdafc98d797a34cd698184fdc04d92";
+constexpr const char* kForwards = "4305000201009fd9c3c8a4980b3996a99c0e4d88c59cd8b9ba2391";
+constexpr const char* kBackwardsAes = "430500020100099f1c4d4663d53dc6200bbdc8513938c7048df54e1f";
 
 }  // namespace kestrel::link::testing

@@ -46,7 +46,7 @@ void Aead::begin(std::uint64_t nonce, ByteView associated) {
   std::array<std::uint8_t, 12> iv{};
   for (std::size_t i = 0; i < sizeof nonce; ++i) iv[4 + i] = static_cast<std::uint8_t>(nonce >> (8 * i));
   must(gcry_cipher_setiv(handle_.get(), iv.data(), iv.size()));
-  must(gcry_cipher_authenticate(handle_.get(), associated.data(), associated.size()));
+  if (!associated.empty()) must(gcry_cipher_authenticate(handle_.get(), associated.data(), associated.size()));
   must(gcry_cipher_final(handle_.get()));
 }
 

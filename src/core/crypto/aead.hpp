@@ -1,5 +1,5 @@
 // Authenticated encryption with a counter for a nonce, laid out as the Noise specification has it for ChaChaPoly. It is
-// Libgcrypt's, whose calls cost half as much as OpenSSL's (journal/design/link/ciphers.md).
+// Libgcrypt's, whose calls cost half as much as OpenSSL's (journal/design/net/ciphers.md).
 #pragma once
 
 #include <memory>

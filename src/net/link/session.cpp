@@ -14,6 +14,12 @@ constexpr std::uint8_t byte_of(std::uint64_t value, std::size_t i) {
   return static_cast<std::uint8_t>(value >> (8 * i));
 }
 
+// The kind and the index go into the nonce, above the counter. As associated data they would cost a fifth more.
+std::uint64_t nonce_of(ByteView header, std::uint64_t counter) {
+  static_assert(Session::kSealedMax < std::uint64_t{1} << 39);
+  return std::uint64_t{Reader(header).fixed<std::uint32_t>()} << 40 | counter;
+}
+
 }  // namespace
 
 std::uint64_t ReplayWindow::widen(std::uint32_t low_bits) const {
@@ -47,7 +53,7 @@ void Session::Sealer::seal(std::uint64_t counter, const Slots& datagrams) {
                                                         byte_of(counter, 2)};
     std::ranges::copy(header, datagrams[i].begin());
     const ByteSpan sealed = datagrams[i].subspan(kHeaderBytes);
-    key_->seal(counter, header, sealed.first(sealed.size() - crypto::kTagBytes), sealed);
+    key_->seal(nonce_of(header, counter), {}, sealed.first(sealed.size() - crypto::kTagBytes), sealed);
   }
 }
 
@@ -71,7 +77,7 @@ std::optional<Session::Opened> Session::open(ByteSpan datagram) {
   if (datagram.size() <= kOverheadBytes) return std::nullopt;
   const std::uint64_t counter = window_.widen(Reader(datagram.subspan(2)).fixed<std::uint32_t>() >> 8);
   if (counter < first_wanted_ || window_.seen(counter)) return std::nullopt;
-  if (!receive_->open(counter, datagram.first(kHeaderBytes), datagram.subspan(kHeaderBytes))) {
+  if (!receive_->open(nonce_of(datagram, counter), {}, datagram.subspan(kHeaderBytes))) {
     ++forgeries_;
     return std::nullopt;
   }
