@@ -5,8 +5,6 @@
 namespace kestrel::link::testing {
 namespace {
 
-using ::testing::ElementsAre;
-
 struct Connected : ::testing::Test {
   Connected() {
     a.dial(*b);

@@ -8,10 +8,11 @@ EventSpec narrowing(double at_s, std::uint32_t host, double mtu) {
   return {.at_s = at_s, .action = Action::set, .hosts = {host}, .to = {{&LinkSpec::mtu, mtu}}};
 }
 
-// In slices, each symbol would take 2.04 times its length at this loss.
+// Finding out takes some seconds, whatever the size. In slices, each symbol would take 2.04 times its length at this
+// loss.
 TEST(NarrowPath, CostsNoMoreBytesAtHeavyLossWheneverItNarrows) {
   for (std::uint64_t seed = 1; seed <= 6; ++seed) {
-    Scenario scenario = flat_fleet(1, 1, 20, 40);
+    Scenario scenario = flat_fleet(1, 1, 20, 80);
     scenario.seed = seed;
     scenario.events = {narrowing(seed % 2 == 0 ? 0 : 8, 1, 1200)};
     const Json result = run_to_end(scenario);

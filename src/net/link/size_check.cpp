@@ -37,10 +37,13 @@ SizeCheck::Question SizeCheck::ask(Time now, Duration round_trip, std::size_t kn
   if (std::max(known_max, kSureBytes) < largest_) set_limit(now, step_within(known_max));
   asking_ = true;
   // Fillers go no faster than the data did until several have missed, and ever slower if the other end is silent.
-  const Duration gap = misses_ == 0 ? round_trip / 2 : std::max(round_trip / 8, data_gap_ / (1 << misses_ / 2));
+  Duration gap = std::max(round_trip / 8, data_gap_ / (1 << misses_ / 2));
+  if (misses_ == 0)
+    gap = proven_ == 0 || largest_ > proven_ ? round_trip / 2 : sent_ >= kFastDatagrams ? kGapMax / 4 : kGapMax;
   unanswered_ = std::min(unanswered_ + 1, 64);
   due_ = now + std::min(std::max(gap, kGapMin) * (1 + unanswered_ * unanswered_ / 32), kGapMax);
-  if (misses_ > 0) return {round_, largest_};
+  const bool follows_data = std::exchange(asked_after_, sent_) < sent_;
+  if (misses_ > 0) return {round_, follows_data ? 0 : largest_};
   const std::size_t wider = limit_ < kNarrowDatagramBytes ? kNarrowDatagramBytes : kDatagramBytesMax;
   const bool is_narrow_flow = sent_ >= kFlowDatagrams && std::max(largest_, proven_) <= kNarrowDatagramBytes;
   if (!is_narrow_flow || wider > known_max || now < widen_at_) return {round_, 0};
@@ -65,7 +68,7 @@ void SizeCheck::on_answer(Time now, std::uint8_t round, std::size_t largest_arri
 
 void SizeCheck::rest() {
   ++round_;
-  largest_ = sent_ = misses_ = unanswered_ = 0;
+  largest_ = sent_ = asked_after_ = misses_ = unanswered_ = 0;
   asking_ = false;
   due_ = kNever;
 }

@@ -8,7 +8,7 @@
 namespace kestrel::link {
 
 // The sending end. While large datagrams leave, it asks now and then for the size of the largest that arrived. After a
-// miss it asks more often, each time behind a filler of the size in question, and after many it lowers its limit. A
+// miss it asks more often, each time behind new data or a filler of that size, and after many it lowers its limit. A
 // rare filler then looks for a wider path. Each question also tells the other end the limit.
 class SizeCheck {
  public:
@@ -36,6 +36,7 @@ class SizeCheck {
 
   std::size_t limit_;
   std::size_t largest_ = 0, sent_ = 0;  // in this round
+  std::size_t asked_after_ = 0;         // so many of those were sent
   std::size_t proven_ = 0;              // the largest that has arrived under this limit
   Time due_ = kNever, settled_at_ = kLongAgo, first_sent_at_{};
   Duration data_gap_{};  // between the datagrams of this round, up to its first miss

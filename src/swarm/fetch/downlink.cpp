@@ -6,7 +6,7 @@ namespace {
 constexpr double kOtherShare = 0.001;   // of a capped downlink, left for what is neither data nor a report
 constexpr double kIdleRate = 8;         // and for the pings of each neighbour
 constexpr double kOverLinkRate = 1.05;  // at the start, so that a thin link is not sent a fast one's first burst
-constexpr double kPageRate = 7 * rate::kPacketBytes;  // for each packet: enough for a page to fit the opening burst
+constexpr double kPageRate = 5 * rate::kPacketBytes;  // for each packet: enough for a page to fit the opening burst
 // Parents fall short of their grants now and then, and never pass them. So what is left of a cap is slowly made up.
 constexpr double kUnusedSecondsMax = 0.3, kMakeUpSeconds = 10;
 constexpr double kDebtSecondsMax = 10;  // of a cap. That is paid off within the 20 s over which a cap is judged
