@@ -8,6 +8,7 @@
 #include <unistd.h>
 
 #include <array>
+#include <atomic>
 #include <cerrno>
 #include <csignal>
 #include <cstdlib>
@@ -57,16 +58,14 @@ extern "C" int syncfs(int fd) noexcept {
   return real<decltype(syncfs)>("syncfs")(fd);
 }
 
-extern "C" int EVP_CipherUpdate(void* context, unsigned char* out, int* written, const unsigned char* in, int size) {
-  static auto* const next = real<decltype(EVP_CipherUpdate)>("EVP_CipherUpdate");
-  static auto* const is_encrypting = real<int(const void*)>("EVP_CIPHER_CTX_is_encrypting");
+extern "C" unsigned gcry_cipher_encrypt(void* handle, void* out, std::size_t room, const void* in, std::size_t size) {
+  static auto* const next = real<decltype(gcry_cipher_encrypt)>("gcry_cipher_encrypt");
   static const bool flips = std::getenv("SHIM_BAD_MEMORY") != nullptr;
-  static int packets = 0;
-  const bool is_data = flips && out != nullptr && size > 1150 && size < 1300 && is_encrypting(context) != 0;
-  if (!is_data || ++packets % 2000 != 0) return next(context, out, written, in, size);
-  std::array<unsigned char, 1300> copy{};
+  static std::atomic<int> packets = 0;
+  if (!flips || size <= 1376 || size > 1500 || ++packets % 2000 != 0) return next(handle, out, room, in, size);
+  std::array<unsigned char, 1500> copy{};
   std::memcpy(copy.data(), in, size);
   copy.at(size - 9) ^= 4;
-  return next(context, out, written, copy.data(), size);
+  return next(handle, out, room, copy.data(), size);
 }
 // NOLINTEND(readability-inconsistent-declaration-parameter-name)
