@@ -29,7 +29,11 @@ The listener speaks only TLS, also behind a web server. That halves the template
 | 12 as soon as the first contact speaks; after 2 s | 1.36 | 1.91 | |
 | 24 lanes | 1.33 (20 lanes) | 1.67 to 1.73 | On a clean link 26% of segments were sent again |
 | The dialler replaces a lane after 3 s of silence | | 1.96 | Lost. The kernel's timeout of 12 s does the job, so the code went |
-| **While there is a queue, only three lanes fill** | 1.29 | 1.63 to 1.88 | 5% sent again on the clean link |
+| While a lane's round trip shows a queue, only three lanes fill | 1.27 to 1.32 | 1.63 to 1.93 | 5% sent again in the first 10 s on the clean link |
+| The same, with up to 40 lanes | 1.29 to 1.34 | 1.67 to 2.08 | Lost |
+| The same, and no lane has more than twice the mean in flight ([patch](streams-over-tcp-even-lanes.patch)) | 2.14 | 1.90 to 2.28 | Lost. The rate ran down over time |
+| **The queue is judged by the best lane in use** | 1.34 | 1.63 to 1.76 | Lost acknowledgments had passed for a queue |
+| No such rule at all | 1.32 | 1.66 to 1.69 | At 2% loss the link's queue dropped 42% of what was offered, against 21% |
 
 The receiver first asked 8 s ahead. Counting the packets that are overtaken, and asking 1 to 3 s ahead, did as well.
 
@@ -44,5 +48,5 @@ and a child drops a parent that promises under 2% of what arrives. A child by st
 
 ## What remains
 
-About 4 s pass before the first byte, which is a tenth of these runs. A proxy at the camp costs nothing (1.31 at 100 ms and 30%). Behind nginx that link took 1.91,
+BBR overflows a short queue, so a stream is a poor neighbour. The goal of 1.25 at 100 ms and 30% is missed. About 4 s pass before the first byte, which is a tenth of these runs. A proxy at the camp costs nothing (1.31 at 100 ms and 30%). Behind nginx that link took 1.91,
 since its buffers hide which lanes are stalled.

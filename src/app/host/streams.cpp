@@ -20,7 +20,7 @@ constexpr std::size_t kLanesMax = 64;                              // of one cal
 constexpr std::size_t kCalledLanesMax = 4096;                      // of all callers
 constexpr std::size_t kQueueMax = 2048, kQueueWithoutLaneMax = 8;  // datagrams
 constexpr std::size_t kUndeliveredMax = 8192;
-constexpr Duration kWantedFor = 5s, kQueueTime = 40ms;
+constexpr Duration kWantedFor = 5s, kQueueTime = 40ms, kTimeEvery = 10ms;
 constexpr Duration kDialGapMin = 1s, kDialGapMax = 30s;
 constexpr std::size_t kClaimLetters = 20;  // the UDP port and a random number, in hex
 
@@ -121,9 +121,22 @@ Bytes Streams::dequeue(Pool& pool) {
   return datagram;
 }
 
+// A lost acknowledgment lengthens one lane's round trips, and a queue lengthens those of all that are in use.
+void Streams::time_lanes(Pool& pool) {
+  pool.timed_at = now();
+  Duration least = 1h;
+  for (const auto& lane : pool.lanes) {
+    const Lane::Load load = lane->load();
+    if (load.unacknowledged > 0 && load.rtt > 0s) least = std::min(least, load.rtt);
+  }
+  pool.rtt_min = std::min(pool.rtt_min, least);
+  pool.queued = least != 1h && least - pool.rtt_min > kQueueTime + pool.rtt_min / 8;
+}
+
 // Many lanes get past loss, but they would overflow a link that is full. So while there is a queue, all but the first
 // few only tick over.
 Lane* Streams::choose_lane(Pool& pool) {
+  if (now() > pool.timed_at + kTimeEvery) time_lanes(pool);
   Lane* best = nullptr;
   std::pair<bool, unsigned> least;
   for (std::size_t left = pool.lanes.size(); left > 0 && (best == nullptr || least.second > 0); --left) {
@@ -131,8 +144,7 @@ Lane* Streams::choose_lane(Pool& pool) {
     Lane& lane = *pool.lanes[index];
     if (!lane.is_free()) continue;
     const auto [unacknowledged, stalled, rtt] = lane.load();
-    if (rtt > 0s) pool.rtt_min = std::min(pool.rtt_min, rtt);
-    if (index >= kIdleLanes && unacknowledged > 0 && rtt - pool.rtt_min > kQueueTime + pool.rtt_min / 8) continue;
+    if (index >= kIdleLanes && unacknowledged > 0 && pool.queued) continue;
     if (best == nullptr || std::pair(stalled, unacknowledged) < least) {
       best = &lane;
       least = {stalled, unacknowledged};

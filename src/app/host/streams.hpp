@@ -46,6 +46,8 @@ class Streams final : private Lanes::Owner {
     std::string ticket;                        // of one that was called
     std::vector<std::shared_ptr<Lane>> lanes;  // the oldest first
     std::size_t turn = 0;
+    bool queued = false;  // its segments meet a queue
+    Time timed_at = kLongAgo;
     std::deque<Bytes> queue;
     Time sent_at = kLongAgo, dial_at = kLongAgo;
     Duration dial_gap{}, rtt_min = 1h;
@@ -65,6 +67,7 @@ class Streams final : private Lanes::Owner {
   [[nodiscard]] const Lanes::Route* route_of(link::Way way) const;
   void enqueue(const link::Address& to, Bytes datagram);
   Bytes dequeue(Pool& pool);
+  static void time_lanes(Pool& pool);
   static Lane* choose_lane(Pool& pool);
   void pump(Pool& pool);
   void widen(Pool& pool);
