@@ -2,7 +2,7 @@
 
 **Problem.** One parent could not fill a gigabit, one process could not send more than one core's worth, and each packet
 was copied three times between its mixing and the kernel. The figures are from a shared Xeon guest of 32 cores with GFNI. Its load was
-between 30 and 80 throughout, so processor time can be trusted and rates are lower bounds.
+between 20 and 80 throughout, so processor time can be trusted and rates are lower bounds.
 
 ## The beat capped the rate
 
@@ -14,7 +14,7 @@ rate*, so the rate could never rise.
 | Four rounds, then a rest | 4.42; simulated with 600 MB, 4.31 | What we had |
 | Sixteen rounds | 1.43, in a prototype on another machine | It only moves the cap |
 | No limit on rounds | Not built | Input would go unread, and all packets would carry one old stamp |
-| No rest while packets are due | 1.11 (one run) | Chosen. The rate controller needed no change |
+| No rest while packets are due | 1.11, and later 1.10 | Chosen. The rate controller needed no change |
 
 ## Bursts
 
@@ -38,7 +38,7 @@ The threads are used while the loop and its sending together take over half a co
 as they had relieved it. Finished jobs go back to the loop to be freed, since the process has one heap.
 
 Six real children took 11.2 Gbit/s (one run, with every copy exact). The hub used 3.8 cores: 0.22 ms/MB on the loop, 0.48 reading and 2.02 sending.
-One loop alone had sent 4.5 to 4.8. With Libgcrypt's cipher and strips, sending fell to 1.4.
+One loop alone had sent 4.5 to 4.8. With Libgcrypt's cipher and strips, sending fell to 1.4. `bench/hub --mb 1000` then gave 11.1 and 13.8 Gbit/s on eight cores, and 3.2 for 5a6e004d between them.
 
 ## Mixing less
 
@@ -69,7 +69,7 @@ So a hub with one or two thousand children at once took 900 to 1,400 MB.
 
 ## Two thousand children
 
-`bench/hub --light 2000` runs real `Node`s that keep no payloads. With a thousand at once the loop was saturated, and the rate fell to 1 Gbit/s. Nearly all of that
+`bench/hub --light 2000` runs real `Node`s that keep no payloads. With a thousand at once the loop was saturated, and the rate fell to 1 Gbit/s. Much of that
 was work that walks every child: sorting them for each round, counting them for each request, comparing each young path with all others, and the upkeep every 2 ms.
 Those are now bounded, and a beat lasts at least 6 µs for each neighbour. The changes were measured only together.
 
@@ -77,9 +77,10 @@ Those are now bounded, and a beat lasts at least 6 µs for each neighbour. The c
 |---|---|--:|--:|---|
 | 2,000 at 100 Mbit/s, seconds 8 to 16, at a load of 38 | 12.8 Gbit/s | 0.40 | 1.46 | 5.0 s |
 | The same with six real ones, seconds 32 to 64 | 6.4, swinging from 2.4 to 12.2 | 0.64 | 1.49 | 0.7 s |
+| The same again, seconds 20 to 40 | 8.4, swinging from 4.4 to 23.6 | 0.47 | 1.54 | 3.7 s |
 | 2,000 at 5 Mbit/s, at a load of 67 | 2.1 | 1.76 | 1.72 | Not run |
 
-One run each. In the second, the threads waited for a core longer than they ran, so only idle cores can show whether it holds 10 Gbit/s. The light
+One run each. In the second and third, the threads waited for a core longer than they ran, so only idle cores can show whether it holds 10 Gbit/s. A refill is to nine tenths of that run's rate, or of 10. The light
 children mostly wanted segments that were in memory, so reading cost 0.03 ms/MB, where it costs real ones 0.5.
 
 A restarted hub dials the contacts that it saved, which it does once a minute. In the first run it had saved few, and the rest took 3 s to dial it.
