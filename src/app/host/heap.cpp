@@ -20,7 +20,7 @@ constexpr int kOwnMappingBytes = 8 << 20;  // more than any segment
 
 void set_slack(int bytes) {
   ::mallopt(M_TOP_PAD, bytes);
-  ::mallopt(M_TRIM_THRESHOLD, bytes + kOwnMappingBytes);
+  ::mallopt(M_TRIM_THRESHOLD, 3 * bytes + kOwnMappingBytes);
   ::mallopt(M_MMAP_THRESHOLD, kOwnMappingBytes);
 }
 

@@ -20,16 +20,21 @@ Bin& bin() {
 }  // namespace
 
 Bytes recycled(std::size_t size) {
-  const auto excess = [&](const Bytes& old) { return old.capacity() - size; };  // huge if it is too small
+  // What it grows by is cleared, so the nearest in size is the best.
+  const auto distance = [&](const Bytes& old) {
+    const bool fits = old.capacity() >= size && old.capacity() < 2 * size;
+    return fits ? std::max(old.size(), size) - std::min(old.size(), size) : SIZE_MAX;
+  };
   Bytes bytes;
   if (size >= kSizeMin) {
     const std::scoped_lock lock(bin().mutex);
-    const auto found = std::ranges::min_element(bin().kept, {}, excess);
-    if (found != bin().kept.end() && excess(*found) < size) {
+    const auto found = std::ranges::min_element(bin().kept, {}, distance);
+    if (found != bin().kept.end() && distance(*found) != SIZE_MAX) {
       bytes = std::move(*found);
       bin().kept.erase(found);
     }
   }
+  if (bytes.empty() && size >= kSizeMin) bytes.reserve(size + size / 8);
   bytes.resize(size);
   return bytes;
 }
