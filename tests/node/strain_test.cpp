@@ -18,19 +18,20 @@ TEST(Strain, ComesWithASaturatedProcessorAndGoesOnlyWhenThereIsRoomAgain) {
   EXPECT_FALSE(run_at(60));
 }
 
-TEST(Strain, MakesAPeerServeLessOnlyWhereMostNeighboursHaveTime) {
-  constexpr std::size_t kNeighbours = 3;
+TEST(Strain, MakesAPeerServeLessOnlyOnceItIsBehindThoseThatStillFetch) {
   Strain strain;
   Time now{1h};
-  EXPECT_FALSE(strain.gives_way(kNeighbours));
+  strain.set_need(link::ConnectionId{1}, 0.3);
+  EXPECT_FALSE(strain.gives_way(0.5));
   for (int turn = 0; turn < 3; ++turn) strain.add(now += 1s, 1s);
   EXPECT_TRUE(strain.weak());
-  strain.set_weak(link::ConnectionId{1}, true);
-  EXPECT_TRUE(strain.gives_way(kNeighbours));
-  strain.set_weak(link::ConnectionId{2}, true);
-  EXPECT_FALSE(strain.gives_way(kNeighbours));
-  strain.set_weak(link::ConnectionId{1}, false);
-  EXPECT_TRUE(strain.gives_way(kNeighbours));
+  EXPECT_TRUE(strain.gives_way(0.5));
+  EXPECT_FALSE(strain.gives_way(0.3));
+  strain.set_need(link::ConnectionId{2}, 0.8);
+  strain.set_need(link::ConnectionId{3}, 0);
+  EXPECT_FALSE(strain.gives_way(0.5));
+  strain.set_need(link::ConnectionId{2}, 0);
+  EXPECT_TRUE(strain.gives_way(0.5));
 
   strain.add(now += 1s, 0s);
   EXPECT_TRUE(strain.weak());  // or those that have given way would pass for strong

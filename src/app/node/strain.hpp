@@ -1,7 +1,7 @@
 // Whether this peer is short of processor time, and whether its neighbours could do its share of the serving.
 #pragma once
 
-#include <set>
+#include <map>
 #include <utility>
 
 #include "net/link/endpoint.hpp"
@@ -22,25 +22,29 @@ class Strain {
   // It has lately had little time to spare. Its reports say so.
   [[nodiscard]] bool weak() const { return weak_for_ > 0; }
 
-  // One that has left is not weak.
-  void set_weak(link::ConnectionId neighbour, bool weak) {
-    weak ? void(weak_neighbours_.insert(neighbour)) : void(weak_neighbours_.erase(neighbour));
+  // The share that a neighbour lacks. One that has left lacks nothing.
+  void set_need(link::ConnectionId neighbour, double need) {
+    need > 0 ? void(needs_[neighbour] = need) : void(needs_.erase(neighbour));
   }
-  // Whether it should serve less. Where most are weak, that would leave them all waiting for the few.
-  [[nodiscard]] bool gives_way(std::size_t neighbours) const {
-    return strained_ && 2 * weak_neighbours_.size() < neighbours;
+  // Whether it should serve less, since it has fallen behind those that still fetch. So where all are weak, those in
+  // front serve on, and all end together.
+  [[nodiscard]] bool gives_way(double own_need) const {
+    if (!weak()) return false;
+    double lead = 0;
+    for (const auto& [neighbour, need] : needs_) lead += own_need - kLag - need;
+    return lead > 0;
   }
 
  private:
   static constexpr Duration kPeriod = 500ms;
-  static constexpr double kStrained = 0.88, kRelieved = 0.75;
+  static constexpr double kStrained = 0.88, kRelieved = 0.75, kLag = 0.01;
   static constexpr int kWeakPeriods = 10;
 
   Time since_ = kLongAgo;
   Duration busy_{};
   bool strained_ = false;
   int weak_for_ = 0;
-  std::set<link::ConnectionId> weak_neighbours_;
+  std::map<link::ConnectionId, double> needs_;
 };
 
 }  // namespace kestrel::node

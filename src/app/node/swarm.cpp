@@ -147,7 +147,7 @@ void Swarm::on_closed(link::ConnectionId connection) {
   casts_.remove(connection);
   needs_.remove(connection);
   early_.remove(connection);
-  strain_.set_weak(connection, false);
+  strain_.set_need(connection, 0);
   assert(neighbours_.at(connection).use_count() == 1);  // its link::Remote is about to go
   neighbours_.remove(connection);
   stirred_ = replan_ = true;
@@ -197,7 +197,7 @@ void Swarm::on_report(Time now, wire::Neighbour& neighbour, ByteView message) {
   }
   const link::ConnectionId connection = neighbour.connection();
   site_.on_report(connection);
-  strain_.set_weak(connection, heard->report.weak);
+  strain_.set_need(connection, heard->report.need);
   // An idle member sends no reports, so from here on the link sees for itself whether the round trips stay local.
   if (caps_.exempt_site && caps_.up != rate::kUnlimited) {
     const bool local = site_.is_near(connection) && neighbour.path().was_local();
@@ -548,7 +548,7 @@ void Swarm::keep_house(Time now) {
   timers_.set(Timer::plan, plan(now));
   // The site waits for its gateway, so that serves on.
   uploader_.set_channel_full(casts_.is_channel_full(now));
-  uploader_.set_strained(strain_.gives_way(neighbours_.size()) && assembler_.wanting() && !site_.represents(now));
+  uploader_.set_strained(strain_.gives_way(fetcher_.lacking()) && !site_.represents(now));
   uploader_.set_weak(strain_.weak());
   for (const assemble::Assembly& assembly : assembler_.assemblies()) {
     if (assembly.fetches_lists && !assembly.wants_pages())

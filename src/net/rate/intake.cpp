@@ -96,7 +96,7 @@ void Intake::update(Time now, std::span<const Flow> flows, double cap) {
 
 void Intake::measure(Time now, std::span<const Flow> flows) {
   const double elapsed = to_seconds(now - std::exchange(measured_at_, now));
-  for (const auto& [id, in, path] : flows) {
+  for (const auto& [id, in, path, weight] : flows) {
     const Sample sample = in->meter_.take(now, Meter::Reader::receiver);
     if (!sample.anchor) continue;
     in->silence_ = 0;
@@ -136,7 +136,7 @@ void Intake::measure(Time now, std::span<const Flow> flows) {
   smooth(hunger_, room ? 1 : 0, elapsed, std::max(0.1, 60 * kPacketBytes / rate_));
 }
 
-// Max-min shares. What a held-back flow leaves goes to the others, but it keeps some room to speed up.
+// Weighted max-min shares. What a held-back flow leaves goes to the others, but it keeps some room to speed up.
 void Intake::share_out(std::span<const Flow> flows) {
   // What a flow is taken to need, if that is less than its share.
   const auto want_of = [&](const Flow& flow) {
@@ -145,18 +145,20 @@ void Intake::share_out(std::span<const Flow> flows) {
         to_seconds(flow.path->rtt()) + kFeedbackDelay + kFilterPackets * kPacketBytes / level_;
     return in.silence_ > expected_within ? 0 : in.held_back() ? in.through() : kUnlimited;
   };
-  std::vector<std::pair<double, double>> wants;  // rate, and the chance that the flow turns up
-  double sharers = 0;
+  std::vector<std::pair<double, double>> wants;  // rate over weight, and weight times the chance that it turns up
+  double sharers = 0, lightest = 1;
   for (const Flow& flow : flows) {
     const bool sure = flow.inflow->flowing_ || controller_.queued();
-    wants.emplace_back(std::min(want_of(flow), flow.inflow->limit_), sure ? 1 : kChanceOfNewFlow);
+    wants.emplace_back(std::min(want_of(flow), flow.inflow->limit_) / flow.weight,
+                       flow.weight * (sure ? 1 : kChanceOfNewFlow));
+    lightest = std::min(lightest, flow.weight);
     sharers += wants.back().second;
   }
   std::ranges::sort(wants);
   double left = level_ = rate_;
   for (const auto& [want, chance] : wants) {
     if (want * sharers >= left) {
-      level_ = std::exchange(left, 0) / std::max(sharers, 1.0);
+      level_ = std::exchange(left, 0) / std::max(sharers, lightest);
       break;
     }
     left -= want * chance;
@@ -174,7 +176,7 @@ void Intake::share_out(std::span<const Flow> flows) {
     Feedback& next = in.next_;
     const double want = want_of(flow);
     next.grant = std::max(std::min(Feedback::kGrantMin, cap_ / count),
-                          std::min({level_, in.limit_, kRoomToSpeedUp * want + room}));
+                          std::min({level_ * flow.weight, in.limit_, kRoomToSpeedUp * want + room}));
     if (in.in_doubt_) next.grant = std::min(next.grant, kOpeningDownlink);
     const double used = starting() ? kUnlimited : kRoomToSpeedUp * want;
     in.error_ = std::abs(std::min(next.grant, used) - std::min(in.grant_heard_, used));

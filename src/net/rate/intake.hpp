@@ -71,6 +71,7 @@ class Intake {
     FlowId id;
     Inflow* inflow;
     Path* path;
+    double weight = 1;  // in sharing the link. At most 1
   };
 
   // Measures, then sets the grant of each of `flows`, which are all that have requests. Call every few milliseconds.

@@ -11,6 +11,9 @@ constexpr double kPageRate = 5 * rate::kPacketBytes;  // for each packet: enough
 constexpr double kUnusedSecondsMax = 0.3, kMakeUpSeconds = 10;
 constexpr double kDebtSecondsMax = 10;  // of a cap. That is paid off within the 20 s over which a cap is judged
 
+// So parents with processor time to spare do most of the sending.
+double weight_of(const Parent& parent) { return parent.weak ? 0.3 : 1; }
+
 }  // namespace
 
 void Downlink::on_datagram(Time now, std::size_t bytes, bool of_cast) {
@@ -39,7 +42,7 @@ void Downlink::update_beside(Time now, double elapsed, Parents& parents, bool ne
     if (parent.uplink() != 0) {
       auto& own = flows[parent.uplink()];
       if (parent.active())
-        own.push_back({static_cast<rate::FlowId>(parent.connection()), &parent.inflow, &parent.neighbour->path()});
+        own.push_back({static_cast<rate::FlowId>(parent.connection()), &parent.inflow, &parent.neighbour->path(), weight_of(parent)});
     } else if (parent.active()) {
       streams.push_back(&parent.inflow);
       streamed += parent.inflow.through();
@@ -67,7 +70,7 @@ void Downlink::update_grants(Time now, Parents& parents) {
     if (const assemble::Piece& first = *parent.requests.front().piece; first.is_page())
       page_packets = std::max<double>(page_packets, first.missing() - 1);
     flows[parent.near].push_back(
-        {static_cast<rate::FlowId>(parent.connection()), &parent.inflow, &parent.neighbour->path()});
+        {static_cast<rate::FlowId>(parent.connection()), &parent.inflow, &parent.neighbour->path(), weight_of(parent)});
     if (!parent.near || caps_.down == rate::kUnlimited || !caps_.exempt_site) continue;
     if (caps_.apply(now, true, parent.path())) {
       strays.push_back(&parent.inflow);

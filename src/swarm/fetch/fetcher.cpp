@@ -51,6 +51,7 @@ void Fetcher::on_report(Time now, link::ConnectionId connection, const wire::Rep
     parent.neighbour->path().compare(now, others);
   }
   parent.promised_rate = report.child_rate;
+  parent.weak = report.weak;
   parent.gets_narrow = report.gets_narrow;
   if (report.reading) parent.reading_at = now;
   parent.busy_until = report.busy ? now + 1s + 2 * parent.path().rtt() : kLongAgo;

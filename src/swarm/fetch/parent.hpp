@@ -44,6 +44,7 @@ struct Route {
 struct Parent {
   std::shared_ptr<wire::Neighbour> neighbour;
   bool near = false;  // in this peer's site
+  bool weak = false;  // short of processor time
   Offers offers;
   Reliability reliability;
   Time busy_until = kLongAgo;  // it takes no more children

@@ -43,7 +43,8 @@ void Admission::Load::add(const Child& child) {
   claim_max = std::max(claim_max, claim_of(child));
   if (!child.takes_first_copy()) return;
   carriers_backlogs.push_back(child.first_copy_backlog());
-  carriers_granted += child.drained ? 0 : child.feedback().grant;
+  // One that is short of processor time is not waiting for this uplink.
+  carriers_granted += child.drained || child.weak ? 0 : child.feedback().grant;
   carriers_uplink_max = std::max(carriers_uplink_max, child.uplink);
 }
 

@@ -41,6 +41,7 @@ struct Child {
   std::shared_ptr<wire::Neighbour> neighbour;
   bool near = false;            // in this peer's site
   bool relayed = false;         // as in its latest report
+  bool weak = false;            // likewise
   bool dependent = false;       // it has few other peers to fetch from
   double need = 1, uplink = 0;  // as in its latest report
   double turn = 0;              // the packets sent to it, over its weight. The lowest goes first

@@ -68,6 +68,7 @@ void Uploader::fill(link::ConnectionId connection, wire::Report& report) const {
 int Uploader::on_report(Time now, link::ConnectionId connection, wire::Report& report) {
   Child& child = children_.at(connection);
   child.relayed = report.relayed;
+  child.weak = report.weak;
   child.need = report.need;
   child.uplink = report.uplink;
   end_uploads(child, [&](const Upload& upload) { return !still_requests(report, upload.request.id); });
