@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "app/node/overrun.hpp"
+
 namespace kestrel::node {
 namespace {
 
@@ -37,6 +39,21 @@ TEST(Strain, MakesAPeerServeLessOnlyOnceItIsBehindThoseThatStillFetch) {
   EXPECT_TRUE(strain.weak());  // or those that have given way would pass for strong
   for (int turn = 0; turn < 10; ++turn) strain.add(now += 1s, 0s);
   EXPECT_FALSE(strain.weak());
+}
+
+TEST(Overrun, LimitsAPeerThatCannotKeepUpButNotOneThatStalled) {
+  Overrun overrun;
+  Time now{1h};
+  std::uint64_t drops = 0;
+  const auto period = [&](int read) {
+    for (int i = 0; i < read; ++i) overrun.on_datagram(1000);
+    overrun.review(now += 250ms, true, 4e6, [&] { return drops += 1000 - read; });
+    return overrun.limit(now);
+  };
+  for (const int read : {1000, 1000, 100, 1000}) EXPECT_EQ(period(read), rate::kUnlimited);
+  period(500);
+  EXPECT_NEAR(period(100), 2e6, 1e5);
+  EXPECT_GT(overrun.limit(now + 10s), 1e7);
 }
 
 }  // namespace

@@ -42,7 +42,8 @@ void Downlink::update_beside(Time now, double elapsed, Parents& parents, bool ne
     if (parent.uplink() != 0) {
       auto& own = flows[parent.uplink()];
       if (parent.active())
-        own.push_back({static_cast<rate::FlowId>(parent.connection()), &parent.inflow, &parent.neighbour->path(), weight_of(parent)});
+        own.push_back({static_cast<rate::FlowId>(parent.connection()), &parent.inflow, &parent.neighbour->path(),
+                       weight_of(parent)});
     } else if (parent.active()) {
       streams.push_back(&parent.inflow);
       streamed += parent.inflow.through();
