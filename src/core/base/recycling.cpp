@@ -5,7 +5,7 @@
 namespace kestrel {
 namespace {
 
-constexpr std::size_t kSizeMin = 64 << 10, kSizeMax = 4 << 20, kKeptMax = 6;
+constexpr std::size_t kSizeMin = 64 << 10, kSizeMax = 4 << 20, kKeptMax = 4;
 
 struct Bin {
   std::mutex mutex;
