@@ -47,6 +47,15 @@ TEST(AHub, IsFilledAgainAfterARestart) {
   EXPECT_LT(summarise(fleet)["last_over_bound"], 3.5);
 }
 
+TEST(AHub, DoesNotTakeTheQueuesOfThinChildrenForItsOwn) {
+  Scenario scenario = flat_fleet(1, 120, 0.1, 0.25);
+  scenario.sites[0].labelled = false;
+  scenario.hosts[0].link.up_mbit = scenario.hosts[0].link.down_mbit = 10;
+  Simulation fleet(scenario);
+  ASSERT_TRUE(fleet.prime() && fleet.finish());
+  EXPECT_LT(summarise(fleet)["p50_over_own"], 2.3);
+}
+
 struct AThinContact : testing::TestWithParam<std::uint64_t> {};
 
 TEST_P(AThinContact, IsNotChokedByItsCrowd) {

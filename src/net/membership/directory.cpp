@@ -10,6 +10,7 @@ using Neighbour = Neighbours::Entry;
 constexpr Duration kGuestTime = 30s;  // after which it may have gone
 constexpr Duration kCrowdTime = 2s, kRoomLasts = 30s;
 constexpr std::size_t kLoneCount = 3, kAdviceCount = 4;
+constexpr std::size_t kSampleMax = 128;
 constexpr int kDrawsMax = 256;
 constexpr std::size_t kSiteSampleFrom = 256;  // guests
 constexpr std::size_t kPrefixHints = 3;       // few, because a shared prefix may mean nothing
@@ -75,6 +76,11 @@ bool Directory::has_housemate(const Contact& contact) const {
       [&](const Guestbook::Guest* guest) { return are_housemates(guest->record, *contact.remote); });
 }
 
+std::span<const Neighbour> Directory::sample() {
+  const auto all = neighbours_.all();
+  return all.size() <= kSampleMax ? all : all.subspan(random_.below(all.size() - kSampleMax + 1), kSampleMax);
+}
+
 std::vector<Record> Directory::near_to(Time now, const Contact& asker, bool asker_is_near) {
   const link::Remote& remote = *asker.remote;
   const Locality locality = locality_of(remote);
@@ -85,7 +91,7 @@ std::vector<Record> Directory::near_to(Time now, const Contact& asker, bool aske
   for (const Guestbook::Guest* guest : guests_.in_locality(locality, by_locality ? kSiteSampleFrom : 0)) {
     found.push_back(record_of(*guest));
   }
-  for (const Neighbour& neighbour : neighbours_.all() | std::views::reverse) {
+  for (const Neighbour& neighbour : sample() | std::views::reverse) {
     const bool together = (by_locality && neighbour.locality == locality) || (asker_is_near && neighbour.near());
     if (together && !is_silent(now, neighbour.remote())) found.push_back(record_of(neighbour));
   }
@@ -110,14 +116,16 @@ std::vector<Record> Directory::near_to(Time now, const Contact& asker, bool aske
 std::size_t Directory::far_count_for(Time now, const link::Remote& asker) const {
   if ((asker.note & kFirstContact) == 0) return Gossip::kListMax;
   const auto is_new = [&](const Neighbour& neighbour) { return neighbour.since >= now - kCrowdTime; };
-  const std::size_t crowd = guests_.count_since(now - kCrowdTime) + std::ranges::count_if(neighbours_.all(), is_new);
+  const std::size_t crowd =
+      guests_.count_since(now - kCrowdTime) +
+      std::ranges::count_if(neighbours_.all() | std::views::reverse | std::views::take(Gossip::kListMax), is_new);
   return std::clamp(crowd, kLoneCount, Gossip::kListMax);
 }
 
 template <class Offer>
 void Directory::draw(Time now, bool leave_out_near, Offer offer) {
   std::vector<const Neighbour*> candidates;
-  for (const Neighbour& neighbour : neighbours_.all()) {
+  for (const Neighbour& neighbour : sample()) {
     if (!(leave_out_near && neighbour.near()) && !is_silent(now, neighbour.remote())) candidates.push_back(&neighbour);
   }
   // When recent guests are many, older ones count too, or a steady stream of newcomers would form a chain.

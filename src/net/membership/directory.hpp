@@ -29,6 +29,8 @@ class Directory {
   [[nodiscard]] bool has_housemate(const Contact& contact) const;
 
  private:
+  // All the neighbours, or some of a hub's thousands.
+  std::span<const Neighbours::Entry> sample();
   std::vector<Record> near_to(Time now, const Contact& asker, bool asker_is_near);
   [[nodiscard]] std::size_t far_count_for(Time now, const link::Remote& asker) const;
   // Offers random neighbours and guests, each with the same chance, until `offer` returns that it has enough.

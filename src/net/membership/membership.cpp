@@ -18,6 +18,8 @@ constexpr std::size_t kBridgeDials = 4, kAdvisedDials = 4;
 // Of a link, for each neighbour. Meeting them all then takes about a second of it.
 constexpr double kNeighbourRate = 3000;
 constexpr std::size_t kAffordableMin = 4;
+// A holder is worth dialling if it gives so many times the present rate, and soon makes up for the handshake.
+constexpr double kWorthMoving = 1.5, kHandshakeRate = 2000;
 constexpr std::size_t kSavedMax = 128;
 
 constexpr Duration kSettleTime = 500ms;  // and three round trips
@@ -127,7 +129,8 @@ void Membership::set_hunger(Time now, std::optional<double> rate) {
   if (!hunger_gap_.fire(now, kHungerGapMax, random_)) return;
   const auto is_live = [&](const Neighbour& n) { return !is_silent(now, n.remote()); };
   if (const Neighbour* asked = neighbours_.pick(random_, is_live)) {
-    const Gossip ask{.kind = Gossip::Kind::hunger, .rate = static_cast<std::uint64_t>(*rate)};
+    const Gossip ask{.kind = Gossip::Kind::hunger,
+                     .rate = static_cast<std::uint64_t>(kWorthMoving * *rate + kHandshakeRate)};
     endpoint_.send(now, asked->contact->id, ask.encode());
   }
 }

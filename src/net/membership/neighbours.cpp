@@ -16,7 +16,7 @@ void Neighbours::remove(const Contact& contact) {
 }
 
 Neighbours::Entry* Neighbours::find(link::ConnectionId id) {
-  const auto found = std::ranges::find_if(entries_, [&](const Entry& entry) { return entry.contact->id == id; });
+  const auto found = std::ranges::find(entries_, id, &Entry::id);
   return found == entries_.end() ? nullptr : &*found;
 }
 

@@ -32,6 +32,7 @@ class Neighbours {
  public:
   struct Entry {
     Contact* contact = nullptr;
+    link::ConnectionId id = contact->id;  // here too, so that a search stays in the cache
     Locality locality = 0;
     Time since, traded_at = kLongAgo;
     Standing standing;

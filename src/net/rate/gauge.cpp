@@ -7,6 +7,7 @@ namespace {
 
 constexpr Duration kReadEvery = 10ms;
 constexpr Duration kFlowLife = 6s;  // of silence. Stamps wrap soon after
+constexpr double kThinFlows = 4;
 constexpr double kReportWait = 0.025;
 constexpr std::size_t kPointsMax = 256, kCrowdFlows = 16, kSureFlowsMin = 3;
 
@@ -88,7 +89,9 @@ std::optional<Reading> Gauge::read(Time now) {
   }
   // A flow that began in a standing queue cannot see it, and a crowd that takes turns has many such.
   std::ranges::sort(queues);
-  if (!queues.empty()) next.queue = queues[queues.size() < kCrowdFlows ? 0 : queues.size() / 2];
+  // But where each is far thinner than this link, most have a queue of their own.
+  const bool thin = reading_.link_median > 0 && reading_.link_median < next.through / kThinFlows;
+  if (!queues.empty()) next.queue = queues[queues.size() < kCrowdFlows ? 0 : queues.size() / (thin ? 10 : 2)];
   std::ranges::sort(sure_queues);
   if (sure_queues.size() >= kSureFlowsMin) next.queue = std::max(next.queue, sure_queues[(sure_queues.size() - 1) / 2]);
   if (next.queue == kUnlimited) next.queue = 0;

@@ -11,7 +11,8 @@ using wire::Way;
 constexpr Duration kReviewEvery = 40ms;
 // Smaller differences show no link.
 constexpr double kDelayStep = 0.005, kLossStep = 0.06;
-constexpr double kLocalDelay = 0.025;      // only within this may links be too short to show, so that loss must tell
+constexpr double kLocalDelay = 0.025;  // only within this may links be too short to show, so that loss must tell
+constexpr double kBlurMax = 0.05;
 constexpr double kDeviations = 2.5;        // of a measured loss, that may be chance
 constexpr double kMeasuredPackets = 24;    // that must have come over a path
 constexpr double kSpurShare = 0.5;         // a relay is off the way by less than this much of either part of it
@@ -129,7 +130,10 @@ void Hops::review(Time now, const View& view) {
 
 void Hops::weigh(Time now, double elapsed, const View& view, const Holder& holder, const Holders& all) const {
   const auto& [parent, offer] = holder;
-  const bool in_reach = (view.goes_outside || parent->near) && !view.assembly.on_cast[parent->near];
+  // On a link that is itself very thin, a packet's wait hides more than a relay's lead could show.
+  const double blur = 2 * rate::kPacketBytes / view.downlink.link_rate().by_spacing();
+  const bool blurred = blur > kBlurMax && offer->way.delay > 0 && own_.delay - offer->way.delay < blur;
+  const bool in_reach = !blurred && (view.goes_outside || parent->near) && !view.assembly.on_cast[parent->near];
   const std::optional<Branches> found = in_reach ? branches_at(holder, all) : std::nullopt;
   if (!found || (parent->near && found->beyond.empty() && found->beside.empty())) {
     offer->relaying = {};

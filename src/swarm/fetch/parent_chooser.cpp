@@ -5,7 +5,7 @@ namespace {
 
 // Few parents finish each segment sooner and need fewer reports. Many even out each other's ups and downs.
 constexpr double kParentsMin = 3, kParentsMax = 10, kParentRate = 300e3;
-constexpr double kParentRateMin = 12e3;  // a thinner flow has too few packets to be steered by
+constexpr double kParentRateMin = 6e3;  // a thinner flow has too few packets to be steered by
 constexpr double kFirstParents = 6;  // with fewer, a sender's queue passes for this peer's own while it finds its rate
 // Levels of Intake::hunger(). Parents are shed only below the first and added only above the last, so that their number
 // does not swing. Distant ones are considered once it has stayed above the second.
