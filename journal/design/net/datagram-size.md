@@ -34,6 +34,9 @@ dozing stations, but its recoded packets need 1,506. **Why 1,088.** With 49 coef
 **The header stayed.** Of its 58 bytes, 28 are IP and UDP and 16 the tag. Deriving the sequence from the counter and folding the kind into
 the index would save 3, which is 0.2%, and would tie rate control to the cipher's counter. Data is now 96.0% of a packet, from 95.2%.
 
+**What it gained.** In the simulator, the link bed's `dozing` fell from 1.36 and 1.61 times the bound to 1.22 and 1.19 (two seeds, with builds a few
+commits apart). A flat fleet of 20 took 1.16 with either size. The gain in processor time was not measured by itself.
+
 ## Finding the limit
 
 The sender starts from what the kernel knows of the route, and otherwise from the full size. It asks for the largest datagram that arrived,
@@ -77,5 +80,6 @@ bound, with no failed reassembly (real sockets, one run).
 ## What is left
 
 - A cast has one size, the head's. A network below 1,500 bytes gets it in fragments, where 1,280 used to be enough.
+- Rate control counts in packets of 1,434 bytes, so it misjudges old heads' packets and narrow ones by a fifth.
 - A gateway behind a narrow path passes a segment on to its camp only once it has all of it.
 - Two peers that each have a part of a segment, in different sizes, cannot finish it between them.
