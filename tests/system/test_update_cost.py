@@ -93,3 +93,13 @@ def test_holes_are_not_read_and_are_signed_as_zeros(fleet, tmp_path):
     with (laptop.out / "maps/disk.img").open("r+b") as file:
         file.seek(size // 4), file.write(b"x")
     laptop.verify(code=1)
+
+
+@pytest.mark.parametrize("pack", [bytes, gzip.compress])
+def test_a_key_just_after_a_hole_is_found(fleet, tmp_path, pack):
+    office, image = fleet.machine(), tmp_path / "disk.img"
+    with image.open("wb") as file:
+        file.seek(50 << 20), file.write(pack(office.fleet.key.read_bytes()))
+        file.truncate(100 << 20)
+    refusal = kestrel("publish", image, "--name", "maps", *office.places[:6], "--key", office.fleet.key, code=2)
+    assert "would give the secret" in refusal.stderr
