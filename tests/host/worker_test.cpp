@@ -5,6 +5,8 @@
 #include <latch>
 #include <set>
 
+#include "tests/assemble/workbench.hpp"
+
 namespace kestrel::host {
 namespace {
 
@@ -28,6 +30,24 @@ std::size_t threads_used(std::size_t threads_max, std::ptrdiff_t at_once) {
 TEST(Worker, AddsThreadsUpToItsLimitWhileTasksWait) {
   EXPECT_EQ(threads_used(1, 1), 1);
   EXPECT_EQ(threads_used(3, 3), 3);
+}
+
+// For the thread sanitizer: the loop goes on using full pieces while they are being solved.
+TEST(Worker, SolvesSegmentsBesideTheLoop) {
+  using assemble::testing::Workbench;
+  constexpr std::uint32_t kSegments = 200;
+  Worker pool(3);
+  Workbench bench(kSegments, Workbench::kSegmentBytes, [&](auto task) { return pool.post(std::move(task)), true; });
+  const assemble::Origin sender{{1}, {}, 1, false};
+  for (std::uint32_t segment = 0; segment < kSegments; ++segment)
+    bench.feed_counted_twice(segment, Workbench::kSymbols, sender);
+  while (!bench.assembler.at(bench.slot).holds_all()) {
+    bench.assembler.save(bench.now += 1s);
+    for (std::uint32_t segment = 0; segment < kSegments; ++segment) bench.feed(segment, 1, sender);
+    bench.assembler.collect(bench.now);
+  }
+  EXPECT_EQ(bench.assembler.failures(), 0);
+  EXPECT_EQ(bench.submitted<store::PutSegment>().size(), kSegments);
 }
 
 }  // namespace

@@ -35,8 +35,8 @@ void PacketSet::add(PacketView packet) {
 
 std::size_t PacketSet::memory_bytes() const {
   std::size_t bytes = std::span(groups_).size_bytes() + std::span(group_of_).size_bytes();
-  for (const Bytes& block : coefficients_.blocks) bytes += sizeof block + block.capacity();
-  for (const Bytes& block : payloads_.blocks) bytes += sizeof block + block.capacity();
+  for (const Bytes& block : coefficients_.blocks) bytes += block.capacity();
+  for (const Bytes& block : payloads_.blocks) bytes += block.capacity();
   return bytes + std::span(places_).size_bytes();
 }
 
