@@ -109,6 +109,7 @@ void Host::start() {
   });
   node_->add_saved(clock(), saved_addresses_);
   node_->set_own_addresses({network_.address(index_)});
+  node_->set_cabled(spec().link.wired);
   node_->set_uplinks(uplinks_);
   contacts_changed_ = true;
   poll_at_ = now_;

@@ -40,6 +40,15 @@ TEST_F(Electing, KeepsTheGatewayUntilAnotherIsClearlyFaster) {
   EXPECT_FALSE(election.is_gateway());
 }
 
+TEST_F(Electing, TakesTheSystemsWordForACableUntilPacketsAreLost) {
+  election.set_cabled(true);
+  run(300ms, 80);
+  EXPECT_TRUE(election.is_gateway());
+  standing.hearing = {.sent = 500, .heard = 400};
+  run(300ms, 80);
+  EXPECT_FALSE(election.is_gateway());
+}
+
 TEST_F(Electing, PutsAMemberThatLosesNothingBeforeAGatewayThatLosesATenth) {
   standing.hearing = {.sent = 500, .heard = 450};
   run(2s, 65);

@@ -45,3 +45,18 @@ Two guesses were wrong.
 Asking for both directions also failed because a gateway that outsiders do not happen to use never serves, and yet feeds its team at only 0.57 of its uplink.
 
 The matrix's `sites/wide` takes 1.26, and the same fleet took 1.65 before.
+
+The whole of `wide` takes 1.33 on a fresh seed, and its median peer 1.22. With real processes, the small one went from 1.73 to 1.45 in one pair of runs, and its median peer from 1.62 to 1.26.
+The last site's lag was not traced. Three sites of thirty, with 12 MB, took 1.40 with an earlier trigger, and larger sites were not run.
+
+## A box that knows its cable
+
+A box had to prove that it is wired by losing nothing, and a laptop could get the job first. The system now says so: a real Ethernet port has a carrier, and no Wi-Fi is up.
+Its word counts only while next to nothing is lost, and not against a caster that is wired too.
+
+| Simulated | Without | With |
+|---|---|---|
+| The 14 crowds with a box and no correction from 9001 to 9110, but for 9025: geometric mean, and worst | 1.30, 2.31 | 1.22, 1.49 |
+| `blackout`, two seeds | 1.90 | 1.75 |
+
+Most of the first row's gain is one seed. The link bed's hosts have only a tunnel, so it cannot show this, and no real port was tried.

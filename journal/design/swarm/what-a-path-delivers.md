@@ -33,6 +33,8 @@ Its seeds range from 1.5 to 3.5, so a mean of twelve is good only to about 0.12.
 | The west of `valley`, 4 | 1.26 | 1.27 |
 | Nested 8001 to 8012 | 1.21, worst 1.75 | 1.20, worst 1.47 |
 
+With real processes, one pair of runs of `errata` took 2.14 at 2a338353 and 1.94 afterwards, and drops fell from 6.4 to 1.8%.
+
 ## What failed
 
 | Tried | Result |

@@ -14,6 +14,7 @@
 namespace kestrel::host {
 namespace {
 
+constexpr Duration kCableEvery = 30s;
 constexpr Duration kTickEvery = 1s, kSaveContactsEvery = 1min;
 constexpr Duration kAnnounceTimeMax = 2s;  // a loop that is held up must not stop the store for longer
 
@@ -176,6 +177,10 @@ Cadence::Turn Daemon::take_turn(bool lan_ready) {
     for (const link::Address& nearby : lan_->receive(now)) node_->add_nearby(nearby);
   }
   if (uplinks_.poll(now)) node_->set_uplinks(uplinks_.all());
+  if (now - cable_seen_at_ > kCableEvery) {
+    cable_seen_at_ = now;
+    node_->set_cabled(is_cabled(list_interfaces().value_or(std::vector<Interface>{})));
+  }
   if (resolver_.take_change()) {
     node_->census().witnesses().set_names(resolver_.by_name());
     std::vector<link::Address> contacts = resolver_.addresses();

@@ -108,6 +108,7 @@ class Daemon final : private node::Ports {
   Cadence cadence_;
   Resolver resolver_;
   Uplinks uplinks_;
+  Time cable_seen_at_ = kLongAgo;
   Streams streams_;
   std::optional<link::Address> tcp_address_;
   SpaceGauge space_;

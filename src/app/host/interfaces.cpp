@@ -5,6 +5,8 @@
 
 #include <algorithm>
 #include <cstring>
+#include <filesystem>
+#include <fstream>
 #include <memory>
 
 namespace kestrel::host {
@@ -43,6 +45,19 @@ std::optional<std::vector<Interface>> list_interfaces() {
     if (address && netmask) found->subnets.push_back({*address, *netmask});
   }
   return interfaces;
+}
+
+bool is_cabled(std::span<const Interface> interfaces, const std::string& sysfs) {
+  bool cabled = false;
+  for (const Interface& interface : interfaces) {
+    const std::filesystem::path folder = std::filesystem::path(sysfs) / interface.name;
+    std::error_code ignored;
+    if (std::filesystem::exists(folder / "phy80211", ignored)) return false;
+    int mbit = 0;
+    if (std::filesystem::exists(folder / "device", ignored)) std::ifstream(folder / "speed") >> mbit;
+    cabled |= mbit > 0;
+  }
+  return cabled;
 }
 
 }  // namespace kestrel::host

@@ -22,4 +22,7 @@ struct Interface {
 // Nothing if the system will not say.
 std::optional<std::vector<Interface>> list_interfaces();
 
+// Whether one is an Ethernet port with a carrier, and none is on Wi-Fi. A virtual or tethered one is neither.
+bool is_cabled(std::span<const Interface> interfaces, const std::string& sysfs = "/sys/class/net");
+
 }  // namespace kestrel::host

@@ -396,6 +396,7 @@ void Node::add_nearby(const link::Address& address) {
 void Node::set_own_addresses(std::vector<link::Address> addresses) {
   parts_->membership_.set_own_addresses(std::move(addresses));
 }
+void Node::set_cabled(bool cabled) { parts_->swarm_.set_cabled(cabled); }
 void Node::set_uplinks(std::vector<Uplink> uplinks) { parts_->paths_.set_uplinks(std::move(uplinks)); }
 census::Census& Node::census() { return parts_->census_; }
 trust::Gate& Node::gate() { return parts_->gate_; }

@@ -60,6 +60,7 @@ class Node {
   void add_saved(Time now, const std::vector<link::Address>& addresses);
   void add_nearby(const link::Address& address);
   void set_own_addresses(std::vector<link::Address> addresses);  // on its LANs
+  void set_cabled(bool cabled);                                  // it reaches its site by Ethernet alone
   // The system's choice is first. Empty unless there is a choice.
   void set_uplinks(std::vector<Uplink> uplinks);
 

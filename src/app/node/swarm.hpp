@@ -64,6 +64,7 @@ class Swarm final : wire::Transport, site::Outputs, assemble::Outputs, serve::Ou
   // Returns whether any head now weighs otherwise.
   bool set_records(Time now, trust::SharedRecords records, trust::Standing standing);
   // LAN discovery has found a peer.
+  void set_cabled(bool cabled) { site_.set_cabled(cabled); }
   void add_nearby(const link::Address& address) { site_.add_nearby(address); }
   // Returns false if the notice is of no concern: a relay takes only heads and withdrawals from its store.
   bool notify(Time now, const store::Notice& notice);

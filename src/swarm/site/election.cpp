@@ -102,7 +102,9 @@ double Election::hearing_bonus(const wire::Neighbour::Hearing& hearing) {
   const double share = heard / (sent + 1), doubt = kDoubt / std::sqrt(sent + 1), lost = std::max(0.0, sent - heard);
   hears_well_ = hears_well_ ? share > kHearingKept : share - doubt > kHearingProved;
   const bool may_be_wired = lost - 2 * std::sqrt(lost) <= kWiredLossKept * sent;
-  wired_ = wired_ ? may_be_wired : lost <= kWiredLoss * (sent - kWiredPackets);
+  wired_ = wired_ || cabled_ ? may_be_wired : lost <= kWiredLoss * (sent - kWiredPackets);
+  // A laptop may pass for wired by luck, so this puts it before a gateway that does.
+  if (is_cabled()) return kHearingBonus + 2 * kWiredBonus;
   const bool trusted = gateway_ && share > kHearingProved;
   return (hears_well_ || trusted ? kHearingBonus : 0) + (wired_ || (trusted && may_be_wired) ? kWiredBonus : 0);
 }

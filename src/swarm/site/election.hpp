@@ -32,6 +32,9 @@ class Election {
 
   // Takes a member's list. Returns whether that member overrates its own place, or this peer's.
   bool hear(Time now, const link::PeerId& member, std::span<const wire::Candidate> list);
+  // The system says so, which counts as proof for as long as next to nothing is lost.
+  void set_cabled(bool cabled) { cabled_ = cabled; }
+  [[nodiscard]] bool is_cabled() const { return cabled_ && wired_; }
   // For a peer that was fetching by itself when it met its site.
   void assume_office(Time now);
   // This peer has proved a better way in than the gateway, or has failed to.
@@ -67,7 +70,7 @@ class Election {
   Time candidate_at_ = kLongAgo;
   bool gateway_ = false, changed_ = false;
   Time candidate_since_ = kNever, first_since_ = kNever;
-  bool hears_well_ = false, wired_ = false, had_rematch_ = false;
+  bool hears_well_ = false, cabled_ = false, wired_ = false, had_rematch_ = false;
   std::uint8_t wins_ = 0;
   int defeats_ = 0;
   Time overtaken_at_ = kNever;  // as the gateway

@@ -153,7 +153,8 @@ Bytes Site::lan_word(Time now) const {
   Bytes word;
   Writer out(word);
   out.sized(as_bytes(locality_.label()));
-  out.u8(wire::bit(now - cast_at_ < kOfficeLasts && election_.is_gateway(), 0) | wire::bit(standby_.is_wired(), 1));
+  out.u8(wire::bit(now - cast_at_ < kOfficeLasts && election_.is_gateway(), 0) |
+         wire::bit(standby_.is_wired() || election_.is_cabled(), 1));
   out.varint(std::llround(casting_.value_or(Casting{}).loss_gap));
   const wire::Neighbour* outsider = election_.is_gateway() ? closest_outsider(now - kMeasureEvery) : nullptr;
   out.varint(outsider != nullptr ? outsider->path().rtt() / 1ms : 0);
@@ -418,6 +419,7 @@ Time Site::poll(Time now, const Demand& demand) {
   survey(now);
   take_demand(now, demand, elapsed);
   measure_uplink(now, demand, elapsed);
+  standby_.set_cabled(election_.is_cabled());
   defers_ = defers_to_caster(now, demand);
   challenge(now, demand, elapsed);
   workload_.review({intake_, demand.batch_rate, demand.loss, demand.served, election_.help()}, elapsed);

@@ -57,6 +57,7 @@ class Site {
   void add(Time now, std::shared_ptr<wire::Neighbour> neighbour);
   void remove(link::ConnectionId connection) { members_.remove(connection); }
   void set_caps(const Caps& caps) { caps_ = caps; }
+  void set_cabled(bool cabled) { election_.set_cabled(cabled); }
   // LAN discovery has found a peer.
   void add_nearby(const link::Address& address) { locality_.add_nearby(address); }
   // A peer has been heard on the LAN's multicast group, perhaps with its lan_word.

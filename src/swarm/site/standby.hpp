@@ -22,7 +22,9 @@ class Standby {
   void add_hearing(const wire::Neighbour::Hearing& more);
   // Whether it should take the job now. That is so ever more seldom, in case several have the proof.
   bool claims_office(Time now);
-  [[nodiscard]] bool is_wired() const { return passes_ >= passes_needed_; }
+  [[nodiscard]] bool is_wired() const { return std::max(passes_, cabled_ ? kPasses : 0) >= passes_needed_; }
+  // That needs no proof, unless the gateway is wired too.
+  void set_cabled(bool cabled) { cabled_ = cabled; }
 
  private:
   static constexpr int kPasses = 6, kPassesAgainstWired = 18;  // in a row
@@ -33,6 +35,7 @@ class Standby {
   Duration claim_gap_ = 2s;
   wire::Neighbour::Hearing streak_;
   double loss_gap_ = 0;
+  bool cabled_ = false;
   int passes_ = 0, passes_needed_ = kPasses;
 };
 
