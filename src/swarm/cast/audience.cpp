@@ -6,7 +6,7 @@ namespace {
 constexpr std::size_t kMembersMax = 16384, kSampleMax = 15;
 constexpr double kBehindPackets = 1000, kLossKnownPackets = 4000;
 constexpr double kReportsRemembered = 150, kMissedMax = 8, kCasterDeafShare = 0.72;
-constexpr double kNearlyShare = 0.85;
+constexpr double kNearlyShare = 0.85, kNearlyShareOfSlow = 0.6;
 constexpr double kDeafShare = 0.8, kBehindRatio = 1.25;  // of the middling member's survival, and of its lack
 
 }  // namespace
@@ -85,7 +85,8 @@ double Audience::usable(double rate) const {
   rates.reserve(sample_.size());
   for (const MemberId id : sample_) rates.push_back(members_.at(id).usable);
   double least = rates.empty() ? rate::kUnlimited : quantile(rates, 0.5);
-  const double floor = kNearlyShare * std::min(rate, least);
+  // Where most are short of time, each segment that some leave for later costs all of those the reading of it.
+  const double floor = (std::isfinite(least) ? kNearlyShareOfSlow : kNearlyShare) * std::min(rate, least);
   for (const double one : rates) least = one >= floor ? std::min(least, one) : least;
   return least;
 }
