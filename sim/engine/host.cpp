@@ -189,7 +189,8 @@ void Host::take_turn() {
   const bool on_cast = slowness_ > 0 && !socket_.empty() && socket_.front()->destination.is_multicast();
   const double useful_before = on_cast ? useful_packets(*node_, clock()) : 0;
   double read = 0, intake_us = 0;
-  for (; read < kBatchDatagrams && !socket_.empty(); ++read, socket_.pop_front()) {
+  for (std::size_t i = 0; i < kBatchDatagrams && !socket_.empty(); ++i, socket_.pop_front()) {
+    ++read;
     Datagram& datagram = *socket_.front();
     hand_over(datagram);
     intake_us += scenario_.intake_cpu_ms_per_mb * datagram.wire_bytes / 1e3;

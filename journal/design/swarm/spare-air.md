@@ -56,3 +56,17 @@ We expected the lane's policy to be most of the gain. For a hundred members it i
 - A station has no measure of what it loses on the way up. It only keeps clear of the bursts, by reckoning.
 - With over five late members the lane cannot keep up, and the multicast serves them last. The bound lets each of them have the channel to itself.
 - A change of gateway costs a cast 5 s or more.
+
+## On fresh seeds
+
+`bench/uneven --crowds`, seeds 9001 to 9040, run once after all tuning. The later build also has longer symbols and other work on gateways.
+The goals were 1.2, 1.5 and 2.0, and **only the last is met.**
+
+| | Median | 90th percentile | Worst |
+|---|--:|--:|--:|
+| 2a338353 | 1.31 | 1.74 | 2.26 |
+| Now | 1.33 | 1.54 | 1.72 |
+
+Six seeds got slower by 0.05 or more. The worst, 9017, went from 1.45 to 1.61: its caster is a wired box, but the pace does not know that, and leaves a quarter of the air for a way up that it does not need.
+The median is set by awake channels, where a laptop fetches over the air or a few late members are served by slow multicast.
+`school` stays at 1.53, because 1.42 copies cross its dish.
