@@ -44,6 +44,10 @@ Two guesses were wrong.
 
 Asking for both directions also failed because a gateway that outsiders do not happen to use never serves, and yet feeds its team at only 0.57 of its uplink.
 
+That trigger also fired on one shared channel, where a gateway that fetches at first takes most of the air. Copies across the link went from 1.2 to 1.9.
+So what it fetches now counts only as far as its members have really received as much. A gateway that gets four times what it can send asks for no help either:
+its members need copies of their own, and `sites/thin_uplinks` had outliers of 1.6.
+
 The matrix's `sites/wide` takes 1.26, and the same fleet took 1.65 before.
 
 The whole of `wide` takes 1.33 on a fresh seed, and its median peer 1.22. With real processes, the small one went from 1.73 to 1.45 in one pair of runs, and its median peer from 1.62 to 1.26.

@@ -535,7 +535,8 @@ void Swarm::keep_house(Time now) {
                                             .casting = casts_.casting(),
                                             .hears_caster = casts_.hears_caster(now),
                                             .batch_rate = uploader_.admission().outlet(true).link(),
-                                            .served = uploader_.admission().outlet(false).arrived_bytes()}));
+                                            .served = {uploader_.admission().outlet(false).arrived_bytes(),
+                                                       uploader_.admission().outlet(true).arrived_bytes()}}));
   if (casts_.part_inside(now) != site::InCast::none) targets_.on_cast(now);
   if (now - targeted_at_ >= kTargetEvery)
     targets_.review(targeted_at_ = now), patching_.review(now), review_search(now);

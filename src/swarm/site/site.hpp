@@ -48,7 +48,7 @@ class Site {
     std::optional<Casting> casting;
     bool hears_caster = false;  // another member, which is casting
     double batch_rate = 0;      // of what it sends inside the site
-    double served = 0;          // the bytes that outsiders have had of it so far
+    Sides<double> served = {};  // the bytes that others have had of it so far
   };
 
   Site(const link::PeerId& own_id, std::string label, const Caps& caps, Random& random, Outputs& outputs)

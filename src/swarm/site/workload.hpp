@@ -16,7 +16,7 @@ class Workload {
     Sides<double> intake;  // the rates of useful packets
     double uplink;         // the rate at which this peer's batches reach members, or zero
     double loss;           // the share of packets
-    double served;         // the bytes that outsiders have had of this peer so far
+    Sides<double> served;  // the bytes that others have had of this peer so far
     wire::Help given;      // to the present gateway
   };
 
@@ -26,7 +26,8 @@ class Workload {
   [[nodiscard]] double uplink() const { return uplink_; }
 
  private:
-  double uplink_ = 0, serving_ = 0, served_ = 0;
+  double uplink_ = 0;
+  Sides<double> serving_, served_;
   wire::Help help_ = wire::Help::none;
 };
 
