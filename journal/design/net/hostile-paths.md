@@ -4,11 +4,11 @@ The first and last were measured once each with real processes, on one router.
 
 | Path | Before | Cause and change | After |
 |---|---|---|---|
-| 60 MB over 100 Mbit/s, with a queue of 10 kB | 23 to 26 s | The loop rests for 2 ms, and a late wake-up sent up to 7.5 ms of the rate at once. Batches now shrink to 0.4 ms, are not caught up on, and bound the loop's rest | 8.1 s |
+| 60 MB over 100 Mbit/s, with a queue of 10 kB | 23 to 26 s | The loop rests for 2 ms, and a late wake-up sent up to 7.5 ms of the rate at once. Batches now shrink to 0.4 ms, are not caught up on, and bound the loop's rest | 6.5 s |
 | Requests get through, and nothing comes back (simulated) | 10.8 MB in 10 s | Each new request had the whole grant. A parent that has stalled now gets the opening one | 0.73 MB |
 | 40 MB past a guard that bars UDP for 10 s above 2,000 packets a second | Unfinished at 60 s, with 202 MB sent | Each resumption was as fast as the last. After two outages that follow a fast start, the peer keeps to a third | 37 s, with 49 MB |
 
 The simulator took 7.6 s over the tiny queue before the change, since its peers wake on time. Batches shrink only on a clean link that overflows a second time far under its rate,
-because each halving doubles the wake-ups.
+because each halving doubles the wake-ups. At first a bucket held only two such batches, which is under a packet on a thin link. That took a camp with policed uplinks of 0.5 Mbit/s from 1.31 to 1.50, so it now holds three packets at least.
 
 The first guard limited only traffic from outside the site, and did nothing: a source one router away counts as inside.

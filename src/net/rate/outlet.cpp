@@ -5,12 +5,13 @@
 namespace kestrel::rate {
 namespace {
 
-constexpr double kThinLink = 100 * kPacketBytes;
+constexpr double kThinLink = 100 * kPacketBytes, kTinyQueuePackets = 3;
 
-// A bucket holds this much, to ride out the loop's rest and the wait for a turn. A tiny queue could not take the
-// catching up.
+// A bucket holds this much, to ride out the loop's rest and the wait for a turn. A tiny queue could take only a few
+// packets of the catching up.
 double depth_for(double burst, double rate) {
-  return std::max(1.5 * burst, burst + (burst < kRoomTiny ? burst : 0.006)) * rate;
+  const double usual = std::max(1.5 * burst, burst + 0.006) * rate;
+  return burst < kRoomTiny ? std::min(usual, std::max(2 * burst * rate, kTinyQueuePackets * kPacketBytes)) : usual;
 }
 
 }  // namespace
