@@ -19,6 +19,9 @@ from harness import wait_until
 
 DATA_BYTES_MIN = 1000  # only the packets of a bundle's index and files are this large
 DATA_BYTES = 1376
+# A peer takes a hold for a narrow path, and in the end cuts each packet into two or three slices of about one length.
+SLICE_BYTES_MIN = 400
+SLICE_LENGTHS = "485-515, 572-607"  # with UDP's header
 BUFFER_BYTES = 4 << 20
 
 
@@ -40,6 +43,7 @@ class HeldLink:
         self._source = source
         self._allowance = allowance
         self._dropped = 0
+        self._last = {}  # by receiver: the length of its last datagram, and how much of that has yet to count
         self._lock = threading.Lock()  # of those two
         self._front = loopback_socket()
         self._backs = {}  # by receiver, as in a NAT
@@ -97,7 +101,7 @@ class HeldLink:
                 datagram, sender = key.fileobj.recvfrom(65536)
                 source = ("127.0.0.1", int(self._source.address.rpartition(":")[2]))
                 if key.fileobj is not self._front:
-                    if sender == source and self._passes(datagram):
+                    if sender == source and self._passes(self._data_bytes(len(datagram), key.data)):
                         self._front.sendto(datagram, key.data)
                 elif datagram:
                     self._back_for(sender).sendto(datagram, source)
@@ -108,21 +112,27 @@ class HeldLink:
             self._selector.register(self._backs[receiver], selectors.EVENT_READ, receiver)
         return self._backs[receiver]
 
-    def _passes(self, datagram):
-        if len(datagram) < DATA_BYTES_MIN:
-            return True
+    def _data_bytes(self, length, receiver):
+        """A first slice looks like any other message. It is useless alone, and counts with the second."""
+        last, uncounted = self._last.get(receiver, (0, 0))
+        is_slice = SLICE_BYTES_MIN <= length < DATA_BYTES_MIN and abs(length - last) <= 2
+        data_bytes = length + uncounted if is_slice else length if length >= DATA_BYTES_MIN else 0
+        self._last[receiver] = (length, 0 if data_bytes else length)
+        return data_bytes
+
+    def _passes(self, data_bytes):
         with self._lock:
-            if len(datagram) > self._allowance:
+            if data_bytes > self._allowance:
                 self._dropped += 1
                 return False
-            self._allowance -= len(datagram)
+            self._allowance -= data_bytes
             return True
 
 
 class HeldHost:
     """The same for a network namespace, whose firewall lets `allowance` bytes of data packets in."""
 
-    def __init__(self, namespace, allowance, match=f"udp length >= {DATA_BYTES_MIN}"):
+    def __init__(self, namespace, allowance, match=f"udp length {{ {SLICE_LENGTHS}, {DATA_BYTES_MIN}-65535 }}"):
         """It takes the place of an earlier one, with no gap."""
         self._namespace = namespace
         rule = f"{match} quota over {allowance} bytes drop"

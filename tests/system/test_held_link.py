@@ -16,6 +16,13 @@ def test_a_download_stays_at_its_allowance_until_it_is_released(fleet, tmp_path)
     assert snapshot(laptop.out / "maps") == snapshot(maps)
 
 
+def test_also_once_the_source_has_taken_the_hold_for_a_narrow_path(fleet, tmp_path):
+    with HeldLink(fleet.source(write_random(tmp_path / "maps", 3_000_000)), 1_000_000) as link:
+        laptop = fleet.machine().start(peers=[link])
+        laptop.wait_for("progress", lambda event: event["uptime_s"] > 12 or event["saved_bytes"] > 1_000_000)
+        assert laptop.events("progress")[-1]["saved_bytes"] < 1_000_000
+
+
 def test_news_crosses_a_held_link_and_restarts_find_no_way_round_it(fleet, tmp_path):
     source = fleet.source(write_random(tmp_path / "v1", 1000))
     with HeldLink(source, 1_000_000) as link:
