@@ -275,6 +275,8 @@ void Controller::judge_trial(Trial& trial) {
 }
 
 void Controller::cut(double share) {
+  // Drops at under half of a known capacity are more likely the parents' own. If not, they will come again.
+  const bool doubtful = end_ == End::downlink && state_ != State::start && latest_.sent < capacity_ / 2;
   overflow_.restart();
   // The parents may not yet have heard of the last cut.
   capacity_ = std::clamp(share * latest_.through, kRateMin, ceiling_.stands() ? budget() : kUnlimited);
@@ -287,7 +289,7 @@ void Controller::cut(double share) {
   if (state_ == State::start) enter(State::cruise);
   if (again && queue_peak_ > target() / 2 && try_to_compete(true)) return;
   // Steering can see a queue this long, and needs no ceiling.
-  if (queue_peak_ > 2 * target() && spell_.unanswered == 0) return trial_.reset();
+  if (doubtful || (queue_peak_ > 2 * target() && spell_.unanswered == 0)) return trial_.reset();
   target_.narrow(std::min(queue_peak_, target()), knows_link() && overflow_.link_is_clean() && capacity_ < 0.7 * link_);
   ceiling_.set(capacity_);
 }
