@@ -32,6 +32,17 @@ TEST(WeakLaptop, IsSentSparseMixesAndAStrongOneNone) {
   }
 }
 
+TEST(BusySource, KeepsItsChildren) {
+  Scenario scenario = flat_fleet(1, 6, 20, 100);
+  scenario.hosts[0].cpu_percent = 1;
+  for (const std::uint32_t peer : scenario.hosts_with(Role::peer))
+    scenario.hosts[peer].nat.kind = NatKind::port_changing;
+  Simulation fleet(scenario);
+  ASSERT_TRUE(fleet.prime());
+  fleet.run_for(3s);
+  EXPECT_FALSE(fleet.run_until(fleet.now() + 10s, [&] { return fleet.host(0).status().children < 2; }));
+}
+
 TEST(WeakLaptop, LeavesTheSourceToThoseThatCanPassDataOn) {
   double copies = 0;
   constexpr int kSeeds = 4;

@@ -62,6 +62,12 @@ In a fleet without labels, 60% of all reports were pings to neighbours that migh
   Putting those moves off gave 22 s. But six of 200 runs with restarts or many watchers then failed, against none. [The patch](finding-a-hub.patch) has it.
   We first blamed long handshakes and the search for lifelines, and changing those did nothing.
 
+## On real processes
+
+One run of `hub` on four shared cores, before the last step above, had a median of 1.21 times the bound. Two stations lagged, and one was unfinished at 2.0.
+Later runs delivered under 60% by then. One cause was that a busy source gave way as a weak laptop does, and kept a single child. That is mended, but the
+only run since was on an overloaded machine and was no better. So the real figure is not known.
+
 ## Left
 
 - A thin uplink beside a fast downlink drops half its packets for its first 12 s, and its own reports with them.
