@@ -22,3 +22,7 @@ The cache kept 2,048 of them. It alone grew with the bundle, towards 45 MB, and 
 - The cache keeps the layouts in use, and at most 128 others.
 - The heap grows by 8 MiB at a time, not 32. In huge pages, slack is resident.
 - Pieces and unwritten segments share 96 MiB. Serving gets what they leave, and at least 24 MiB.
+
+**Result.** Five peers fetched 12 GB in 10,000 files at 300 Mbit/s, 40 ms and 30% loss, on thin disks. They peaked at **148 MB** at most, and took
+1.055 times the bound. That is one run, and the 265 MB was of twelve peers. Laptops of `weak`, which have more parents and children, peaked at up to 158 MB with 800 MB.
+About 35 MB of their heap is still free but resident, probably because blocks of packets split the buffers that segments leave.
