@@ -69,4 +69,4 @@ The goals were 1.2, 1.5 and 2.0, and **only the last is met.**
 
 Six seeds got slower by 0.05 or more. The worst, 9017, went from 1.45 to 1.61: its caster is a wired box, but the pace does not know that, and leaves a quarter of the air for a way up that it does not need.
 The median is set by awake channels, where a laptop fetches over the air or a few late members are served by slow multicast.
-`school` stays at 1.53, because 1.42 copies cross its dish.
+`school` stays at 1.55, because about 1.4 copies cross its dish. `shelter` takes 1.40, `dozing` 1.20, and `teams` 1.17 where it took 1.15.
