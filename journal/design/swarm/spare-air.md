@@ -46,6 +46,7 @@ Leaving 7% of the air free where a station's cast needs nearly all of it took se
 |---|---|
 | A lane beside a gateway that fetches over the air | Seed 7027's usual laptop went from 1.21 to 1.74. The fetch slowed, and the site changed its gateway |
 | Backing off by up to 30% for each beacon | 7087 went from 1.53 to 1.73, and 7027 gained nothing |
+| A lane that aims at 15 ms of queue and grows by 5% for each beacon | It overran the air. With 10 ms and 3%, four seeds of 16 laptops dropped 1.4% in place of 1.8%, in the same time |
 | Votes for partial needs too | Awake crowds with a correction took about 3% longer |
 | Leaving members that still fetch the index out of the median lack | No gain on 7077. Late members had caught up in amount, and lacked other segments |
 

@@ -9,8 +9,8 @@ namespace kestrel::cast {
 namespace {
 
 // Unicast that keeps a longer queue, such as the gateway's own, goes first.
-constexpr double kQueueGoal = 0.015;
-constexpr double kStartStep = 0.1, kStepUp = 0.05, kStepDownMin = 0.01, kStepDownMax = 0.06;  // for each beacon
+constexpr double kQueueGoal = 0.010;
+constexpr double kStartStep = 0.1, kStepUp = 0.03, kStepDownMin = 0.01, kStepDownMax = 0.06;  // for each beacon
 constexpr double kShareMin = 0.05, kShareMax = 3;  // since the room is only a guess
 constexpr double kBucketSeconds = 0.006, kBatchSeconds = 0.003;
 constexpr std::size_t kInTurnMax = 16;  // since each may keep a blob in memory
