@@ -16,7 +16,7 @@ def mount(tool: Path, data: Path, homes: list[Path], gb: float) -> None:
         (data / folder).mkdir()
     start_service(data, "thin-disk", [tool, "serve", data / "fuse", data / "spill", len(homes), round(gb * 1e9)])
     if not wait_until((data / "fuse/0").exists, 60):
-        sys.exit(f"rig: there is no FUSE mount: see {data}/thin-disk.log")
+        sys.exit(f"fleet-rig: there is no FUSE mount: see {data}/thin-disk.log")
     for number, home in enumerate(homes):
         device = run("losetup", "--find", "--show", "--direct-io=on", "--sector-size", 4096, data / f"fuse/{number}")
         try:
@@ -31,7 +31,7 @@ def unmount(folder: Path) -> None:
         return not folder.is_mount() or subprocess.run(["umount", "--quiet", folder], check=False).returncode == 0
 
     if not wait_until(is_gone, 60):
-        sys.exit(f"rig: {folder} is busy")
+        sys.exit(f"fleet-rig: {folder} is busy")
 
 
 def remove(data: Path) -> None:

@@ -45,6 +45,7 @@ struct alignas(64) Datagram {
   std::uint16_t zeros = 0;     // that are left out of `bytes`, just before the tag
   Position position;
   bool from_second = false, to_second = false;  // it leaves or arrives by that host's second uplink
+  bool by_tcp = false;                          // whatever its bytes are, which a stranger may draw at random
   Duration flight{};                            // the delay that it still has to spend
   Duration queued{};                            // so far
   std::optional<FlowMark> mark;

@@ -177,7 +177,7 @@ void Host::hand_over(Datagram& datagram) {
   link::Address from = datagram.source.address();
   if (datagram.from_second) from.ip[kSecondMarkAt] = kSecondMark;
   const ByteSpan bytes = whole_bytes(datagram);
-  if (!Streams::is_segment(bytes)) return node_->receive(clock(), from, bytes);
+  if (!datagram.by_tcp || !Streams::is_segment(bytes)) return node_->receive(clock(), from, bytes);
   if (const auto arrival = streams_.receive(now_, from, bytes))
     node_->receive(clock(), arrival->from, arrival->datagram);
 }
@@ -243,8 +243,9 @@ void Host::send(const link::Address& to, ByteView datagram, std::uint8_t hop_lim
   link::Address plain = to;
   if (outgoing->to_second) plain.ip[kSecondMarkAt] = 0xff;
   outgoing->from_second = false;
+  outgoing->by_tcp = Streams::is_segment(datagram);
   if (!uplinks_.empty() && !to.is_multicast()) {
-    const link::Way way = Streams::is_segment(datagram) ? uplinks_.front().way : to.way != 0 ? to.way : used_uplink_;
+    const link::Way way = outgoing->by_tcp ? uplinks_.front().way : to.way != 0 ? to.way : used_uplink_;
     bytes_by_uplink[way] += datagram.size();
     if (dead_uplinks.contains(way)) return;
     outgoing->from_second = way == uplinks_.back().way;

@@ -1,7 +1,5 @@
 #include "sim/engine/network.hpp"
 
-#include "sim/engine/streams.hpp"
-
 namespace kestrel::sim {
 
 namespace {
@@ -66,7 +64,7 @@ bool Network::joins(std::uint32_t from, std::uint32_t to) const {
 
 bool Network::is_filtered(const Datagram& datagram) const {
   const bool from = ports_[datagram.from].no_udp, to = ports_[datagram.to].no_udp;
-  if ((!from && !to) || Streams::is_segment(datagram.bytes)) return false;
+  if ((!from && !to) || datagram.by_tcp) return false;
   return from != to || scenario_.hosts[datagram.from].site != scenario_.hosts[datagram.to].site;
 }
 
