@@ -282,3 +282,14 @@ Resigning and standing in still go by gains in all bundles together.
 Redirects followed membership's rule for scopes, and lists did not. A member that one machine knew as 127.0.0.1 was dialled at
 127.0.0.1 by another. Dropping such a candidate would leave members disagreeing about the gateway, so it stays in the list with its
 address blanked, by the sender and again by the receiver.
+
+## An outsider with two parents in one site
+
+The matrix's `sites/outsider` failed on 7 seeds of 300, so on about two sets of 20 in five. Three of them were traced. In two, the outsider was
+still waiting for the index's top page from the first member that it had met when it asked the gateway too. In the third it kept
+fetching segments from that member beside the gateway, as an appeal allows for ten seconds once a dial has been slow.
+
+An outsider now leaves a member that has redirected it in the last three seconds, as soon as it requests the same version of that member's
+gateway. A member that has finished is exempt, and so is one whose gateway has been silent for a second. Without the second exemption a dead
+gateway kept its successor out, and the median of `hops/gateway_dies` rose from 1.3 to 2.3 s. The case then passed on all 300 seeds. A longer wait before an appeal was not tried: it would
+leave the first two seeds as they were, and delay every site behind a NAT.

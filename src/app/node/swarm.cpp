@@ -65,6 +65,10 @@ void Swarm::on_redirected(link::ConnectionId connection, bool redirected) {
   announcer_.set_redirected(connection, redirected);
 }
 
+void Swarm::on_sent_on(Time now, link::ConnectionId connection, const link::PeerId& gateway) {
+  fetcher_.set_redirect(connection, {gateway, now});
+}
+
 void Swarm::seek(Time now, const link::PeerId& peer, const link::Address& address) {
   surroundings_.seek(now, peer, address);
 }

@@ -28,6 +28,7 @@ class Fetcher {
   void remove(link::ConnectionId connection);
   void set_caps(const site::Caps& caps) { downlink_.set_caps(caps); }
   void set_near(link::ConnectionId connection, bool near) { parents_.at(connection).near = near; }
+  void set_redirect(link::ConnectionId connection, const Redirect& to) { parents_.at(connection).redirect = to; }
   // It lacks the processor time for all that its links could bring.
   void set_strained(bool strained) { strained_ = strained; }
   void set_readable(double rate) { downlink_.set_readable(rate); }

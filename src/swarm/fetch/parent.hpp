@@ -41,12 +41,19 @@ struct Route {
   }
 };
 
+// From a member of another site, which repeats it every second for as long as it holds.
+struct Redirect {
+  link::PeerId gateway{};
+  Time heard_at = kLongAgo;
+};
+
 struct Parent {
   std::shared_ptr<wire::Neighbour> neighbour;
   bool near = false;  // in this peer's site
   bool weak = false;  // short of processor time
   Offers offers;
   Reliability reliability;
+  Redirect redirect;
   Time busy_until = kLongAgo;  // it takes no more children
   Time reading_at = kLongAgo;  // it last said that this peer's requests wait for its disk
   double promised_rate = 3e5;  // what it last said that one more child would get

@@ -22,6 +22,8 @@ constexpr Duration kFedLasts = 2s;
 constexpr double kClaimSeconds = 2, kClaimSlowness = 4;
 constexpr double kTrickleRate = 8 * rate::kPacketBytes;
 constexpr Duration kListPatience = 20s, kSilentAfter = 5s;
+// A redirect holds so long, and only while its gateway is heard: the member may be the next one.
+constexpr Duration kRedirectLasts = 3s, kGatewaySilence = 1s;
 // A bundle that goes before others has at least so many parents, and keeps the others out for so long.
 constexpr std::size_t kUrgentParents = 3;
 constexpr Duration kPressureLasts = 1s;
@@ -45,6 +47,16 @@ bool trails_a_relay(const Parents& parents, bool near, const assemble::Assembly&
   });
 }
 
+// A member of another site stands in for its gateway only until that serves this peer. Two would crowd their uplink.
+bool is_left_to_gateway(Time now, const Parents& parents, const Parent& member, const Offer& offer) {
+  if (member.near || member.redirect.heard_at < now - kRedirectLasts || offer.whole()) return false;
+  return std::ranges::any_of(parents, [&](const Parent& other) {
+    return &other != &member && other.remote().id == member.redirect.gateway &&
+           now - other.remote().heard_at < kGatewaySilence &&
+           std::ranges::count(other.requests, offer.version, &OpenRequest::version) > 0;
+  });
+}
+
 }  // namespace
 
 PlanOutcome Planner::plan(Time now, Parents& parents, Transfers& transfers, const site::Policy& policy, bool strained) {
@@ -56,6 +68,13 @@ PlanOutcome Planner::plan(Time now, Parents& parents, Transfers& transfers, cons
   plan_side(round, true);
   policy.reach == site::Reach::inside ? release_slow_claims(parents) : plan_side(round, false);
   if (round.helped) requests_.end_overtaken(parents);
+  for (Parent& parent : parents) {
+    if (!parent.active() || parent.redirect.heard_at == kLongAgo) continue;
+    requests_.end(parent, [&](const OpenRequest& request) {
+      const Offer* offer = parent.offers.find(request.version);
+      return offer != nullptr && is_left_to_gateway(now, parents, parent, *offer);
+    });
+  }
   return round.outcome;
 }
 
@@ -303,6 +322,7 @@ bool Planner::give(Round& round, Parent& parent, Work work) {
     const Offer* offer = parent.offers.find(chooser.assembly().head.id());
     if (is_left_to_cast(chooser.assembly(), parent) || !(parent.near || chooser.assembly().wanting())) continue;
     if (offer == nullptr || (offer->only_plain && has_packer(round.parents, parent.near, offer->version))) continue;
+    if (is_left_to_gateway(round.now, round.parents, parent, *offer)) continue;
     // What it took from a complete holder, it would be too slow to pass on. That uplink is left to those who can.
     if (round.strained && offer->whole() && trails_a_relay(round.parents, parent.near, chooser.assembly())) continue;
     auto chosen = pick(round.now, chooser, parent, *offer, work);

@@ -27,6 +27,7 @@ void Site::follow_redirect(Time now, Member& from, const Candidate& gateway) {
     from.redirect = {gateway.id, now, now + dial_time};
   }
   from.redirect->heard_at = now;
+  outputs_.on_sent_on(now, from.neighbour->connection(), gateway.id);
   if (dialable && (needs_outsiders(now) || from.neighbour->path().rtt_best() < nearest_within_))
     outputs_.seek(now, gateway.id, gateway.address.heard_from(from.neighbour->remote().address));
 }

@@ -24,6 +24,8 @@ class Outputs {
   virtual void on_side_changed(link::ConnectionId connection, bool near) = 0;
   // An outsider is now sent to the gateway for what this peer is still fetching, or no longer is.
   virtual void on_redirected(link::ConnectionId connection, bool redirected) = 0;
+  // A member of another site has sent this peer to its gateway.
+  virtual void on_sent_on(Time now, link::ConnectionId connection, const link::PeerId& gateway) = 0;
   // This peer should be connected to that one.
   virtual void seek(Time now, const link::PeerId& peer, const link::Address& address) = 0;
 };
