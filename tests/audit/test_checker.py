@@ -240,8 +240,8 @@ CASES = [
     ),
     (
         "saved_packets_count",
-        [progress(0, 500_000), progress(TOTAL, innovative=440)],
-        [progress(0, 500_000), progress(TOTAL, innovative=480)],
+        [progress(0, 500_000), progress(TOTAL, innovative=368)],
+        [progress(0, 500_000), progress(TOTAL, innovative=402)],
     ),
     ("decodings_are_clean", [damage(), discarded(3)], [damage(), discarded(3, "bytes that failed its hash")]),
     ("decodings_are_clean", [progress(1)], [progress(1, phase="bad data")]),
