@@ -266,7 +266,7 @@ TEST(PlainBytes, AreCarriedOnWithAfterARestart) {
   open_packed(rig, version, true);
   rig.a.offer(version);
   ASSERT_THAT(rig.subject.take<store::Recall>(), SizeIs(1));
-  rig.subject.notify(store::Recalled{version.head.id(), 0, {code::Packet{}}, {}, true});
+  rig.subject.notify(store::Recalled{version.head.id(), 0, {code::Packet{}}, {}, {.plain = true}});
   rig.a.tell({});
   EXPECT_TRUE(rig.a.requests.at(0).form.plain);
 }

@@ -29,6 +29,7 @@ class Count {
   // By bundle, and the newest first.
   [[nodiscard]] std::vector<Version> found() const {
     std::vector<Version> all;
+    all.reserve(found_.size());
     for (const auto& [key, version] : found_) all.push_back(version);
     std::ranges::sort(all, [](const Version& a, const Version& b) {
       return std::tuple(std::string_view(a.bundle), b.rank().key(), b.id) <
