@@ -20,6 +20,8 @@ constexpr double kEndingRoundTrips = 2;
 constexpr Duration kFedLasts = 2s;
 // A claim is given up if it would take these seconds and so many times as long as the gateway would need.
 constexpr double kClaimSeconds = 2, kClaimSlowness = 4;
+// A parent whose disk takes so long gets a second request, to read for while it sends the first.
+constexpr Duration kSlowRead = 1s;
 constexpr double kTrickleRate = 8 * rate::kPacketBytes;
 constexpr Duration kListPatience = 20s, kSilentAfter = 5s;
 // A redirect holds so long, and only while its gateway is heard: the member may be the next one.
@@ -257,6 +259,8 @@ std::size_t Planner::recruit(Round& round, std::span<const link::ConnectionId> i
 
 bool Planner::needs_work(const Parent& parent, Work work) const {
   if (parent.requests.size() >= kRequestsMax || parent.out_of_ids()) return false;
+  if (work == Work::whole && parent.requests.size() == 1 && parent.reading_at > parent.delivered_at + kSlowRead)
+    return true;
   const rate::Intake& intake = downlink_.intake(parent.near, parent.uplink());
   // A grant is only an offer, so the rate counts just so far beyond what the parent has delivered.
   const double hoped_for = std::min(intake.rate() / 4, parent.promised_rate);

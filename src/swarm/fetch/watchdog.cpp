@@ -7,7 +7,8 @@ using assemble::Piece;
 
 constexpr double kTellingPackets = 32;  // fewer may all be lost by chance
 // How long a parent's word that it is reading holds, and how long it may go on saying so without delivering.
-constexpr Duration kReadingLasts = 2s, kReadingMax = 2min;
+// It does not repeat the word while it sends a blob, and may have to wait for the next.
+constexpr Duration kReadingLasts = 5s, kReadingMax = 2min;
 
 }  // namespace
 

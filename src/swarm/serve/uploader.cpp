@@ -10,7 +10,8 @@ namespace {
 using Effort = BlobSource::Effort;
 using Reason = wire::RefuseNote::Reason;
 
-constexpr Duration kAbandonAfter = 5s, kHungAfter = 5s;
+constexpr Duration kAbandonAfter = 5s;
+constexpr Duration kHungAfter = 15s;                        // the largest segment takes that long at 0.2 MB/s
 constexpr Duration kAsksAgainWithin = 4s, kLongWait = 20s;  // of a child that is refused
 constexpr Duration kExplainEvery = 100ms;                   // a quarter of the least patience of a child
 constexpr std::size_t kInFlightMax = 30'000;                // under half of the sequence numbers
@@ -319,10 +320,9 @@ int Uploader::work_through(Child& child, int packets_max) {
   std::erase_if(child.uploads, [&](Upload& upload) {
     const bool fits = held_bytes_ < budget || blobs < kChildBlobsMin || blob_bytes < budget / turns_.size() / 2;
     const bool had_blob = upload.bytes || upload.reading;
-    if (!source_.supply(child, upload,
-                        !fits                      ? Effort::none
-                        : bytes_ahead < read_ahead ? Effort::disk
-                                                   : Effort::cache)) {
+    // A slow disk is kept at work while the blob before is sent.
+    const bool due_soon = bytes_ahead < read_ahead || (child.awaits_disk && blobs < kChildBlobsMin);
+    if (!source_.supply(child, upload, !fits ? Effort::none : due_soon ? Effort::disk : Effort::cache)) {
       refuse(child, upload.request.id, Reason::lacking);
       return true;
     }
