@@ -52,6 +52,10 @@ In a fleet without labels, 60% of all reports were pings to neighbours that migh
 | No relays on links so thin that a packet hides the distance; a referral must repay its handshake | 2.51. Without any relays, 2.24 |
 | Half a packet's time is not a queue | 2.37, and 2.35 on a new seed |
 
+Places by children slowed a small update to 100 peers behind port-changing NATs. A child had its 20 kB between two counts, so sources with room often
+lent only three places, and the last peer took 9.0 to 12.1 s on eight seeds. With room, borrowers that have just been served now count as children:
+5.3 to 9.7 s on twelve seeds, on which the rule was also chosen. Counting them only when there was no child at all gave 6.5 to 11.0 s.
+
 ## What failed
 
 - Ending the requests of poor parents once a holder promises enough. It gained nothing on `hub`, doubled the useless packets of `cellular`, and raised

@@ -89,7 +89,9 @@ Turns::Changes Turns::plan(Time now, std::vector<Contact*> waiting, std::size_t 
   Changes changes{.end = std::move(finished)};
   std::size_t lent = served.size() + reserve.size() + proposed;
   const double for_each_child = upload.has_room() ? kPlacesForEachChild : kPlacesWhenFull;
-  const auto wanted = static_cast<std::size_t>(for_each_child * static_cast<double>(upload.children) + kExtraPlaces);
+  // With a small bundle, most children come and go between two counts, and would leave the uplink idle.
+  const std::size_t children = std::max(upload.children, upload.has_room() ? served.size() : 0);
+  const auto wanted = static_cast<std::size_t>(for_each_child * static_cast<double>(children) + kExtraPlaces);
 
   std::ranges::stable_sort(reserve, {}, [](const Neighbour* neighbour) { return neighbour->contact->theirs.audience; });
   for (const Neighbour* neighbour : reserve) {
