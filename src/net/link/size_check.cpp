@@ -8,6 +8,7 @@ constexpr std::size_t kSureBytes = 600;  // a handshake of this length got throu
 constexpr Duration kInterval = 5s, kFastInterval = 1s;
 constexpr std::size_t kFastDatagrams = 256;
 constexpr Duration kGapMin = 20ms, kGapMax = 1s, kWidenGapMin = 1s, kWidenGapMax = 20s;
+constexpr Duration kTrickleGap = 100ms;    // between datagrams, the wait for the answer included
 constexpr std::uint8_t kMissesMax = 8;     // by chance, one round in 4,400 of a trickle at 35% loss
 constexpr std::size_t kFlowDatagrams = 8;  // fewer in a round are not worth a wider path
 
@@ -64,6 +65,11 @@ void SizeCheck::on_answer(Time now, std::uint8_t round, std::size_t largest_arri
   if (misses_ == 0) data_gap_ = (now - first_sent_at_) / static_cast<Duration::rep>(sent_);
   if (++misses_ == kMissesMax) return set_limit(now, step_within(largest_ - 1));
   due_ = now;
+  if (data_gap_ <= kTrickleGap || largest_ <= proven_) return;
+  // A new path that trickles may be behind a full queue, which fillers would keep full. Only new data tests it again.
+  largest_ = 0;
+  asking_ = false;
+  due_ = kNever;
 }
 
 void SizeCheck::rest() {
