@@ -293,3 +293,9 @@ An outsider now leaves a member that has redirected it in the last three seconds
 gateway. A member that has finished is exempt, and so is one whose gateway has been silent for a second. Without the second exemption a dead
 gateway kept its successor out, and the median of `hops/gateway_dies` rose from 1.3 to 2.3 s. The case then passed on all 300 seeds. A longer wait before an appeal was not tried: it would
 leave the first two seeds as they were, and delay every site behind a NAT.
+
+## A lost request for news
+
+On seed 8 of `sites/two_radios` a member challenged a gateway that had no way in, and then waited 12 s to hear what the source held: 1.76.
+Its request for news went unanswered, and it repeated that only every four seconds. For the first four seconds after it has asked again, a
+starved peer now reminds a neighbour that has told it of no segment every second. The worst of 20 seeds became 1.32.

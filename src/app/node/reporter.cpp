@@ -10,7 +10,7 @@ constexpr double kNewsRateMin = 400, kNewsBurstBytes = 24e3, kNewsReportBytes = 
 // On a link under this rate, the least rate and the burst shrink with it.
 constexpr double kThinRate = 100e3, kThinnest = 0.2;
 constexpr Duration kNewsIntervalMin = 25ms, kNewsIntervalMax = 3s;
-constexpr Duration kStarvedReminder = 4s;
+constexpr Duration kReminderMin = 1s, kStarvedReminder = 4s;
 constexpr double kCapBurstSeconds = 0.2;
 
 }  // namespace
@@ -33,7 +33,9 @@ Time Reporter::news_due(Time now, const Recipient& to, const fetch::Parent& pare
   // The report that asked for news may have been lost.
   const bool waiting =
       to.news_requested && fetcher_.downlink().through() < rate::kPacketBytes && !parent.offers.empty();
-  return waiting ? std::max(now - kStarvedReminder, last) + kStarvedReminder : kNever;
+  const bool answered = parent.offers.hold_anything() || last > to.news_resumed_at + kStarvedReminder;
+  const Duration gap = answered ? kStarvedReminder : kReminderMin;
+  return waiting ? std::max(now - gap, last) + gap : kNever;
 }
 
 Duration Reporter::news_interval(Time now, bool near) {
@@ -72,7 +74,10 @@ Time Reporter::poll(Time now, const site::Sides<bool>& wants_news, Time next) {
     const fetch::Parent& parent = *to.parent;
     const bool wanted = (wants_news[parent.near] && (parent.active() || !parent.passed_over)) ||
                         (!parent.near && parent.path().rtt_min() < menders_within_);
-    if (!std::exchange(to.news_requested, wanted) && wanted) to.neighbour->report_soon(3);
+    if (!std::exchange(to.news_requested, wanted) && wanted) {
+      to.neighbour->report_soon(3);
+      to.news_resumed_at = now;
+    }
     // Most neighbours can be owed nothing before the next call, whatever the news.
     const bool quiet = !parent.active() && !to.neighbour->urgent() &&
                        to.neighbour->reported_at() + intervals[parent.near] > std::max(next, now);

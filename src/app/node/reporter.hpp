@@ -30,6 +30,7 @@ class Reporter {
     std::shared_ptr<wire::Neighbour> neighbour;
     const fetch::Parent* parent;
     bool news_requested = true;
+    Time news_resumed_at = kLongAgo;
   };
 
   // For the sake of this peer's requests, or of something urgent.
