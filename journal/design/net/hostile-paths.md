@@ -12,3 +12,8 @@ The simulator took 7.6 s over the tiny queue before the change, since its peers 
 because each halving doubles the wake-ups. At first a bucket held only two such batches, which is under a packet on a thin link. That took a camp with policed uplinks of 0.5 Mbit/s from 1.31 to 1.50, so it now holds three packets at least.
 
 The first guard limited only traffic from outside the site, and did nothing: a source one router away counts as inside.
+
+## The stake on a first guess
+
+When packets grew from 1,210 to 1,434 bytes, the 1,700 that a start may stake on its first batches grew with them, and `fleet/policer` dropped 10.0% for 8.9.
+With 1,430 packets, which are the old bytes, it drops 9.0% over twelve seeds at the same speed. With 1,000 it drops 8.3%, but takes 4% longer.
