@@ -21,7 +21,9 @@ needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="mounts need root")
 
 
 def rig(*words):
-    return subprocess.run([ROOT / "bench/fleet/fleet-rig", *map(str, words)], capture_output=True, text=True, check=False)
+    return subprocess.run(
+        [ROOT / "bench/fleet/fleet-rig", *map(str, words)], capture_output=True, text=True, check=False
+    )
 
 
 @pytest.fixture
