@@ -292,7 +292,8 @@ class Fleet:
             event["snapshot"] = trees.snapshot(Path(event["path"]))
             machine.complete[event["name"]] = event
         elif event["event"] == "discarded":
-            if machine.complete.get(event["name"], {}).get("version") == event["version"]:
+            held = machine.complete.get(event["name"], {})
+            if all(held.get(key) == event[key] for key in ("version", "content_hash")):  # rivals share a number
                 del machine.complete[event["name"]]
         elif "name" in event and event["event"] != "hook":
             machine.complete.pop(event["name"], None)

@@ -104,7 +104,7 @@ def test_a_write_with_its_date_put_back_while_a_lone_file_is_installed_is_notice
         os.write(opened, b"wrong")
         os.close(opened)
         os.utime(file, ns=(before.st_atime_ns, before.st_mtime_ns))
-    peer.wait_for("discarded")
+    assert len(peer.wait_for("discarded")["content_hash"]) == 64
 
 
 def test_a_publishers_peer_makes_the_record_that_an_earlier_release_did_not_keep(fleet, tmp_path):

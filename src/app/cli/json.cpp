@@ -48,7 +48,7 @@ JsonFields version_event(std::string event, const bundle::Head& head, const Json
 }
 
 JsonFields discarded_event(const bundle::Head& head, std::uint64_t bytes, const std::string& reason) {
-  return version_event("discarded", head, {{"bytes", bytes}, {"reason", reason}});
+  return version_event("discarded", head, {{"content_hash", content_hash(head)}, {"bytes", bytes}, {"reason", reason}});
 }
 
 JsonFields complete_event(const bundle::Head& head, const std::string& path) {

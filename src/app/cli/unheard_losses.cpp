@@ -23,6 +23,7 @@ std::vector<JsonFields> parse_unheard(std::string_view text) {
     events.push_back({{"event", event.text("event")},
                       {"name", event.text("name")},
                       {"version", whole(event.number("version"))},
+                      {"content_hash", event.text("content_hash")},  // empty if an earlier release left it
                       {"bytes", whole(event.number("bytes"))},
                       {"reason", event.text("reason")},
                       {"repeated", true}});
