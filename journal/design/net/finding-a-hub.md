@@ -79,3 +79,6 @@ only run since was on an overloaded machine and was no better. So the real figur
 - Control traffic at 1 Mbit/s is 4.3% with 100 peers.
 - Peers that are short of processor time still set off a storm in the simulator. There a batch of datagrams shares one time of arrival, so a thin
   link seems fast and takes 45 neighbours. Real peers have the kernel's stamps, so the real storm may have another cause.
+
+**A mistake in the rule for doubtful drops.** Such a cut set no ceiling, and also dropped its trial. So a cut for mere loss was never undone, and at 70% loss seven fleets
+of 80 took over 1.47 times the bound. With the trial kept, one does, and the next takes 1.32. The matrix's `fleet/heavy_loss` showed it.

@@ -289,7 +289,8 @@ void Controller::cut(double share) {
   if (state_ == State::start) enter(State::cruise);
   if (again && queue_peak_ > target() / 2 && try_to_compete(true)) return;
   // Steering can see a queue this long, and needs no ceiling.
-  if (doubtful || (queue_peak_ > 2 * target() && spell_.unanswered == 0)) return trial_.reset();
+  if (queue_peak_ > 2 * target() && spell_.unanswered == 0) return trial_.reset();
+  if (doubtful) return;  // but its trial goes on, to undo a cut for mere loss
   target_.narrow(std::min(queue_peak_, target()), knows_link() && overflow_.link_is_clean() && capacity_ < 0.7 * link_);
   ceiling_.set(capacity_);
 }

@@ -24,10 +24,10 @@ void Inflow::on_data(Time now, const Label& label, double bytes) {
 }
 
 void Inflow::restart(bool failed) {
+  in_doubt_ = failed && !flowing_;
   flowing_ = false;
   spare_ = 0;
   if (!failed) silence_ = 0;
-  in_doubt_ = failed;
   share_ = {};
 }
 
