@@ -20,3 +20,7 @@ With 1,430 packets, which are the old bytes, it drops 9.0% over twelve seeds at 
 
 **A small grant only after an attempt that brought nothing.** At first every flow that had failed began again with a small grant. After a peer's own outage of 20 s, four runs
 of 120 were then below 0.9 of their speed 3 s later. Now the first new attempt has its full share. The worst of 40 runs had 0.92, and a black hole takes no more than before.
+
+**A long queue undoes a narrowing behind time slots.** In one run of 160 of `fleet/slots`, the start's drops were reported before its queue, so the link was taken for one with a tiny queue. The
+target fell below the wait for a slot, and the peer ran at half its rate for 20 s (1.66 times the bound). A queue of over 80 ms now undoes that, and the run takes at most 1.16. A lower
+threshold for a starved link changed nothing.

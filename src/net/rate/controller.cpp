@@ -50,6 +50,8 @@ void Controller::observe() {
   target_.observe(latest_, overflow_.link_is_clean());
   if (empty()) empty_at_ = clock_;
   if (!ceiling_.stands() || queued()) target_.widen(elapsed);
+  // Time slots can report a flood's drops before its queue. A short target would then pass for full at any rate.
+  if (!latest_.spaced() && target_.narrowed() && queue > kTargetMax) target_.widen(kUnlimited);
   spell_.queue_min = std::min(spell_.queue_min, queue);
   spell_.queue_max = std::max(spell_.queue_max, queue);
   queue_peak_ = std::max(queue, queue_peak_ * std::exp(-elapsed / latest_.round));
