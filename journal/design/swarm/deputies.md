@@ -64,3 +64,7 @@ Its word counts only while next to nothing is lost, and not against a caster tha
 | `blackout`, two seeds | 1.90 | 1.75 |
 
 Most of the first row's gain is one seed. The link bed's hosts have only a tunnel, so it cannot show this, and no real port was tried.
+
+**A thin member gets no bonus for a cable.** In `sites/relay_box`, two runs of 60 took 1.6 and 2.0 times the bound. A laptop with 0.5 Mbit/s was the first to prove that it lost nothing, and that
+outweighed the box's twentyfold uplink for 7 s. Under 1 Mbit/s the bonus no longer counts, and the worst run takes 1.37. I first suspected the deputies, the later challenge and a false
+narrowing of the path. Switching each off left the worst run as slow.

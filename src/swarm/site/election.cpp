@@ -14,8 +14,8 @@ constexpr Duration kTakeOverAfter = 1500ms, kForgetAfter = SiteMessage::kAgeMax;
 constexpr Duration kElectionTime = 120ms, kDisplaceAfter = 1s;  // the second for a gateway that is feeding the site
 // Scores count quarters of a doubling. A member keeps its place until another is clearly faster.
 constexpr double kScoreSteps = 4, kGatewayBonus = 8, kCandidateBonus = 3;
-constexpr double kDeputySlack =
-    11;  // under the gateway's score. What a far slower member fetched would be slow to leave it
+// Under the gateway's score. What a far slower member fetched would be slow to leave it.
+constexpr double kDeputySlack = 11;
 constexpr double kDefeatCost = 6;  // so that the next challenge is another member's
 constexpr int kDefeatsMax = 2;
 constexpr std::size_t kFallenMax = 16;
@@ -25,6 +25,7 @@ constexpr double kHearingBonus = 12, kHearingProved = 0.85, kHearingKept = 0.78,
 // One that loses next to nothing is wired, and wastes none of what crosses the link. A gateway is taken to be so until
 // it has clearly lost more, or equals would take the job from each other.
 constexpr double kWiredBonus = 18, kWiredLoss = 0.01, kWiredLossKept = 0.02, kWiredPackets = 120;
+constexpr double kWiredUplinkMin = 125e3;
 constexpr double kIntakeMin = 100;  // of a gateway that is bringing something in
 
 }  // namespace
@@ -123,7 +124,10 @@ void Election::stand(Time now, const Standing& standing, const IsNeighbour& is_n
   std::erase_if(best_, [&](const Candidate& c) {
     return now - c.alive_at > kForgetAfter || (c.id == own_id_ && !standing.eligible);
   });
-  const double for_hearing = hearing_bonus(standing.hearing);
+  // No cable is that thin. Such a member may be the first with proof, and would then outrank a box that lacks only
+  // that.
+  const double for_hearing =
+      std::min(hearing_bonus(standing.hearing), standing.uplink < kWiredUplinkMin ? kHearingBonus : rate::kUnlimited);
   // A laptop may have won only because the way in was idle just before. So a wired member has one more go.
   if (standing.eligible && wired_ && !had_rematch_ && !best_.empty() && best_.front().wins > wins_ &&
       score(standing, for_hearing) + kDefeatCost * defeats_ > best_.front().score) {
