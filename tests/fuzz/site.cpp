@@ -7,7 +7,7 @@
 using namespace kestrel;
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
-  constexpr std::size_t kCandidateBytes = 53;
+  constexpr std::size_t kCandidateBytes = 54;
   const Time now{1h};
   const auto probe = wire::ProbeMessage::parse({data, size});
   if (probe && probe->encode().size() != size) std::abort();
@@ -15,7 +15,9 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   if (search && !std::ranges::equal(search->encode(), ByteView(data, size))) std::abort();
   const auto message = wire::SiteMessage::parse(now, {data, size});
   if (!message) return 0;
-  if (message->candidates.size() > 3 || size != 1 + kCandidateBytes * message->candidates.size()) std::abort();
+  if (message->candidates.size() > wire::SiteMessage::kCandidatesMax ||
+      size != 1 + kCandidateBytes * message->candidates.size())
+    std::abort();
   for (const wire::Candidate& candidate : message->candidates) {
     if (candidate.alive_at > now) std::abort();
   }
