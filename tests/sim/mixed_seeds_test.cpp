@@ -1,6 +1,5 @@
 // The features together, under faults. Replay a seed with kestrel-faults --mixed --seed N.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "sim/faults/model.hpp"
 #include "sim/faults/seed.hpp"
@@ -20,14 +19,7 @@ constexpr int kSeeds = 4;  // sanitizers make each seed several times dearer
 class MixedSeed : public testing::TestWithParam<int> {};
 TEST_P(MixedSeed, EndsAsTheModelSays) { EXPECT_THAT(run_seed(GetParam(), {.mixed = true}).violations, IsEmpty()); }
 INSTANTIATE_TEST_SUITE_P(Each, MixedSeed, testing::Range(1, kSeeds + 1), testing::PrintToStringParamName());
-INSTANTIATE_TEST_SUITE_P(OnceFailed, MixedSeed, testing::Values(5100, 9088), testing::PrintToStringParamName());
-
-// An open bug. A trial's only holder and its only taker are both behind NATs that change ports, and no other machine
-// carries it between them. A change of timing may hide it from this seed without mending it.
-TEST(OpenMixedSeeds, ATrialCrossesTwoNatsThatChangePorts) {
-  const std::vector<std::string> violations = run_seed(1762, {.mixed = true}).violations;
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(violations, IsEmpty()), "it never finishes bundle 7");
-}
+INSTANTIATE_TEST_SUITE_P(OnceFailed, MixedSeed, testing::Values(1762, 5100, 9088), testing::PrintToStringParamName());
 
 std::vector<model::Content> due(const model::Bundle& bundle, const std::string& machine) {
   std::vector<model::Content> contents;
