@@ -82,3 +82,6 @@ only run since was on an overloaded machine and was no better. So the real figur
 
 **A mistake in the rule for doubtful drops.** Such a cut set no ceiling, and also dropped its trial. So a cut for mere loss was never undone, and at 70% loss seven fleets
 of 80 took over 1.47 times the bound. With the trial kept, one does, and the next takes 1.32. The matrix's `fleet/heavy_loss` showed it.
+
+**A thin child's packet waits for a whole packet before it.** The source at first discounted half of one. With 120 children at 100 kbit/s, three runs in 16 then left its start at a tenth of its
+uplink, and the median child took 2.5 to 3.2 times its bound. Discounting a whole packet gave 1.37 to 1.52 on twelve seeds.

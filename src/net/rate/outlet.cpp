@@ -45,7 +45,7 @@ void Outlet::on_feedback(Time now, FlowId id, Outflow& flow, Path& path, const F
   // Nor is the queue this link's if its batches pass a good deal faster than all that it carries.
   const bool apart = sample.link < through(now) / 2 || sample.link > 1.5 * through(now) || sample.link >= kUnspaced;
   // There a packet also waits for the one before it, however little the link carries.
-  const double in_turn = sample.link > 0 && sample.link < through(now) / 4 ? kPacketBytes / sample.link / 2 : 0;
+  const double in_turn = sample.link > 0 && sample.link < through(now) / 4 ? kPacketBytes / sample.link : 0;
   const double own_queue = std::max(0.0, queue - (apart ? feedback.queue : 0) - in_turn);
   flow.queue_ = own_queue;
   // Beside TCP a receiver puts up with a full queue and its drops, so that flow says nothing of this link.
