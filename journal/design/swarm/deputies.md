@@ -68,3 +68,6 @@ Most of the first row's gain is one seed. The link bed's hosts have only a tunne
 **A thin member gets no bonus for a cable.** In `sites/relay_box`, two runs of 60 took 1.6 and 2.0 times the bound. A laptop with 0.5 Mbit/s was the first to prove that it lost nothing, and that
 outweighed the box's twentyfold uplink for 7 s. Under 1 Mbit/s the bonus no longer counts, and the worst run takes 1.37. I first suspected the deputies, the later challenge and a false
 narrowing of the path. Switching each off left the worst run as slow.
+
+That made gateways change more often where all members are thin, and two runs in 40 of `sites/thin_uplinks` passed its limit. A former gateway judged its trial against the rate that it
+still had from outside, saw no gain, and paused for 10 s. It now judges against what its site gives it, and the worst of 60 runs takes 1.35.

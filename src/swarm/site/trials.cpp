@@ -29,7 +29,8 @@ bool Trials::review(Time now, const Reading& reading) {
 }
 
 void Trials::start(Time now, const Reading& reading) {
-  through_before_ = reading.through;
+  // A former gateway is about to lose what still comes from outside, so that is no yardstick.
+  through_before_ = reading.gateway ? reading.through : reading.inside;
   keeps_on_for_ = 0s;
   keeps_on_until_ = now;
   trying_ = true;
