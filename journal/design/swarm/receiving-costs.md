@@ -41,3 +41,6 @@ In ms for each MB, from one sampled run of each role. The floors are the early s
 | Four parents in place of ten, for longer bursts | No less work. Not kept |
 | Decrypting into place | Not built. It would save only a copy whose cost is the cold destination |
 | One look-up for a train of packets | Not built. The chain of calls takes about 0.6, but its hottest instructions wait on earlier stores and cold lines. We estimate a gain of 0.2 |
+
+**Fewer pieces are opened as the disk falls behind.** New pieces used to stop only once 32 MiB waited for the disk. In one run of 20 on a fast link, 87 MB were then ahead of it. What waits
+now counts three times against the budget, which replaces that special case. The worst of 60 runs has 38 MB.

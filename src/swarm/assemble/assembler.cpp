@@ -80,7 +80,8 @@ std::uint64_t Assembler::used_bytes() const {
 }
 
 Assembler::Room Assembler::room() const {
-  const std::uint64_t used = disk_behind() ? kBudgetBytes : used_bytes();
+  // Each open piece will wait for the disk too, so fewer are opened the further that is behind.
+  const std::uint64_t used = used_bytes() + unwritten_bytes_ * (kBudgetBytes / kUnwrittenBytesMax - 1);
   return {.for_whole = used < kBudgetBytes, .for_unfinished = used < kBudgetBytes / 2};
 }
 
