@@ -26,6 +26,8 @@ out of date. [The manual](../README.md) describes today's product. Entries about
 - [Exit 0 strands nothing that was published here](design/app/exit-0-strands-nothing.md)
 - [When a command's run counts, and where that is decided](design/app/hooks.md)
 - [The loop, the socket and the processor](design/app/host-loop.md)
+- [Processor time at low rates](design/app/low-rates.md)
+- [One budget of memory](design/app/memory-budget.md)
 - [Packaging, and testing it](design/app/packaging.md)
 - [Processor time (as of 0.3.1)](design/app/processor-time-in-0.3.1.md)
 - [Processor time](design/app/processor.md). **Superseded** by [Keeping up on a fifth of a core](design/swarm/weak-laptops.md)
@@ -36,6 +38,7 @@ out of date. [The manual](../README.md) describes today's product. Entries about
 
 ## Designs: bundle
 
+- [A rollback loses to a withdrawal of the same number](design/bundle/a-rollback-loses-to-a-withdrawal.md)
 - [Who gets which version](design/bundle/audiences.md)
 - [Versions (as of 0.3.1)](design/bundle/choosing-versions-in-0.3.1.md)
 - [Chunk size, and where chunks end](design/bundle/chunks.md)
@@ -52,6 +55,7 @@ out of date. [The manual](../README.md) describes today's product. Entries about
 ## Designs: core
 
 - [The cost of coding](design/core/codec-speed.md)
+- [Counting ranks](design/core/counting-ranks.md)
 - [Knowing the joint rank after every packet](design/core/joint-rank.md)
 - [Which groups should overlap](design/core/layouts.md)
 - [What overlap and recoding gain in a running swarm](design/core/recoding.md)
@@ -73,8 +77,12 @@ out of date. [The manual](../README.md) describes today's product. Entries about
 
 ## Designs: net
 
+- [Ciphers, fingerprints and the segment hash](design/net/ciphers.md)
+- [Sizing datagrams by path](design/net/datagram-size.md)
 - [How long a queue a downlink keeps](design/net/downlink-target.md)
+- [Finding a hub, and starting a crowd](design/net/finding-a-hub.md)
 - [The handshake](design/net/handshake.md)
+- [Tiny queues, black holes and flood guards](design/net/hostile-paths.md)
 - [Link format, version 3 (as of 0.3.1)](design/net/link-in-0.3.1.md)
 - [Membership messages, version 3 (as of 0.3.1)](design/net/membership-in-0.3.1.md)
 - [Forming the neighbour graph](design/net/membership.md)
@@ -83,6 +91,8 @@ out of date. [The manual](../README.md) describes today's product. Entries about
 - [Rate control without configured rates](design/net/rate-control.md). **Superseded** by [A second rate controller](design/net/second-rate-controller.md)
 - [Reaching every laptop](design/net/reach.md)
 - [A second rate controller](design/net/second-rate-controller.md)
+- [Several uplinks](design/net/several-uplinks.md)
+- [Streams over TCP](design/net/streams-over-tcp.md)
 - [Trust records, format 1 (as of 0.3.1)](design/net/trust-in-0.3.1.md)
 - [Shutting out a lost laptop, and replacing a key](design/net/trust.md)
 - [One change of the wire](design/net/wire.md)
@@ -98,6 +108,7 @@ out of date. [The manual](../README.md) describes today's product. Entries about
 ## Designs: store
 
 - [A drive that leaves with withdrawn files is waited for](design/store/a-drive-leaves-with-withdrawn-files.md)
+- [A card is known by its mark and its serial number together](design/store/a-drive-needs-its-mark.md)
 - [A drive's own record outranks the state folder's](design/store/a-drive-says-what-it-holds.md)
 - [A hidden version gives its room to its successor](design/store/a-hidden-version-gives-way.md)
 - [The links still count when their note is lost](design/store/a-lost-link-note.md)
@@ -107,6 +118,7 @@ out of date. [The manual](../README.md) describes today's product. Entries about
 - [An import says when the machine is behind](design/store/an-import-says-when-the-machine-is-behind.md)
 - [Carrying and applying patches](design/store/carrying-patches.md)
 - [Durable progress](design/store/commits.md)
+- [An update still costs for each file](design/store/cost-for-each-file.md)
 - [Disks (as of 0.3.1)](design/store/disks-in-0.3.1.md)
 - [One door for each bundle](design/store/door.md)
 - [Exports, formats 2 and 3 (as of 0.3.1)](design/store/exports-in-0.3.1.md)
@@ -121,6 +133,8 @@ out of date. [The manual](../README.md) describes today's product. Entries about
 - [The lengths of segments show how far a correction has moved them](design/store/landmarks-in-a-shifted-correction.md)
 - [What the links folder owes to withdrawals, other users and a lost state folder](design/store/links-folder-repairs.md)
 - [No reading outlasts a boot](design/store/no-reading-outlasts-a-boot.md)
+- [Each byte is hashed once](design/store/one-hash-for-each-byte.md)
+- [Keeping packed blobs](design/store/packed-blobs.md)
 - [A permanent folder for each version](design/store/permanent-folders.md)
 - [A folder with a database loses its name before the new tree is shown](design/store/quiet-switch.md)
 - [Reading every byte back from the medium](design/store/reading-back.md)
@@ -138,8 +152,10 @@ out of date. [The manual](../README.md) describes today's product. Entries about
 - [The state and output folders, format 3 (as of 0.3.1)](design/store/state-folder-in-0.3.1.md)
 - [Storage (as of 0.3.1)](design/store/storage-in-0.3.1.md)
 - [One hung share must stop only itself](design/store/store-lanes.md)
+- [Syncs wait together, and not for other programs](design/store/syncs-that-wait-together.md)
 - [Publishing only what has changed](design/store/unchanged-parts.md)
 - [Archives that cannot be read to their end](design/store/unreadable-archives.md)
+- [`publish` reads only what was touched, and nobody reads a hole](design/store/untouched-files-and-holes.md)
 - [A reading waits out any write](design/store/waiting-out-writes.md)
 - [Corrections and urgent bundles on a tight disk](design/store/who-gets-the-room-of-a-tight-disk.md)
 - [A withdrawal removes only its own spare before it is durable](design/store/withdrawing-on-a-full-disk.md)
@@ -151,31 +167,40 @@ out of date. [The manual](../README.md) describes today's product. Entries about
 - [Casts (as of 0.3.1)](design/swarm/casts-in-0.3.1.md)
 - [Casts on real hosts](design/swarm/casts-on-real-hosts.md)
 - [One packet for a whole channel](design/swarm/casts.md). **Superseded** by [How a cast starts](design/swarm/starting-a-cast.md), [Running a cast for an uneven crowd](design/swarm/running-a-cast.md), [A broadcast of which any packets will do](design/swarm/interleaved-broadcast.md)
+- [A site uses as many gateways as its links call for](design/swarm/deputies.md)
+- [A cast at 300 Mbit/s](design/swarm/fast-casts.md)
 - [Hops (as of 0.3.1)](design/swarm/hops-in-0.3.1.md)
 - [Each link carries one copy](design/swarm/hops.md)
 - [What an idle camp costs](design/swarm/idle.md)
 - [A broadcast of which any packets will do](design/swarm/interleaved-broadcast.md)
 - [Members that lie: naming them, and containing the harm](design/swarm/pollution.md)
 - [Whether to believe a holder that promises room](design/swarm/promises-beside-full-sources.md)
+- [What receiving costs, and how far each stage is from its floor](design/swarm/receiving-costs.md)
 - [A relay that stores nothing](design/swarm/relay-only.md)
 - [Running a cast for an uneven crowd](design/swarm/running-a-cast.md)
 - [Who gets a scarce uplink](design/swarm/scarce-uplinks.md)
+- [Sending in bursts](design/swarm/sending-in-bursts.md)
 - [Site messages, version 3 (as of 0.3.1)](design/swarm/site-election-in-0.3.1.md)
 - [One copy into a site on a channel, with no cast](design/swarm/site-on-one-channel.md)
 - [One copy across a site's link](design/swarm/sites.md)
+- [Laptops that are far too slow for their links](design/swarm/slow-laptops.md)
+- [The air that beacons leave](design/swarm/spare-air.md)
 - [Where unicast's time goes](design/swarm/start-and-waste.md)
 - [How a cast starts](design/swarm/starting-a-cast.md)
+- [Those who spoilt a segment sit out until it is explained](design/swarm/suspects-sit-out.md)
 - [Swarm messages, version 3 (as of 0.3.1)](design/swarm/swarm-messages-in-0.3.1.md)
 - [Splitting the swarm](design/swarm/swarm-split.md)
 - [The tail, and peers that cannot keep up](design/swarm/tail.md)
 - [Urgent bundles](design/swarm/urgent-bundles.md)
 - [A site is as fast as its best way in](design/swarm/way-in.md)
 - [Keeping up on a fifth of a core](design/swarm/weak-laptops.md)
+- [Going by what a path delivers](design/swarm/what-a-path-delivers.md)
 
 ## Designs: testing
 
 - [Auditing real processes](design/testing/audit.md)
 - [Checking the tests that this release changed](design/testing/changed-tests.md)
+- [Checking the fast path](design/testing/checking-the-fast-path.md)
 - [Checking the twelve rules](design/testing/checking-the-rules.md)
 - [Keeping CI short and steady](design/testing/ci-time.md)
 - [What the fixes since b96d476 cost](design/testing/cost-of-the-fixes.md)

@@ -492,8 +492,11 @@ known issues at the time, and differ from one release to the next. The [main ind
 - [A packet log filled the disk](bug-s8-packet-log-fills-the-disk.md)
 - [A rollback fetched a database that was on the disk](bug-s9-rollback-of-a-database.md)
 - [Room was reckoned wrongly in four ways](bug-s9-room-reckoned-wrongly.md)
+- [Size checks flooded a thin source](bug-size-checks-flood-a-thin-source.md)
+- [A slow disk was taken for a hung one](bug-slow-disk-taken-for-a-hung-one.md)
 - [A test demanded `complete` for a copy that a program had already changed](bug-test-complete-beside-clerks.md)
 - [Two tests failed once each on a crowded machine](bug-test-two-races-under-load.md)
+- [Two losses that another symbol size showed](bug-two-losses-that-another-symbol-size-showed.md)
 - [Two waits in the choice of a target](bug-two-waits-in-the-choice-of-a-target.md)
 - [With `--only` and a lost state folder, withdrawn files stayed under a go (open)](bug-unrecorded-files-of-a-bundle-left-out.md). **Superseded** by [One test for withdrawn files, by place](../design/store/withdrawn-files-by-place.md)
 - [Publishing a name again gave a go over withdrawn files that had no record (open)](bug-unrecorded-files-under-a-republished-name.md). **Superseded** by [One test for withdrawn files, by place](../design/store/withdrawn-files-by-place.md)
