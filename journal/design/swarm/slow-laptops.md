@@ -60,3 +60,5 @@ weak, is gone.
 
 On loopback, a receiver held to SSSE3 without SHA instructions had its one solving thread 97% busy, and its loop did the rest. Solving now takes
 further threads while tasks wait. On four cores, 1.5 GB took 7.8 s instead of 11.0 (one run each, with the source on the same cores).
+
+**A quicker look at the socket.** With looks 250 ms apart, the source sent 1.50 copies before and between the limits. With 150 ms it sends 1.36 to 1.40, on four seeds.

@@ -35,7 +35,7 @@ class Overrun {
   }
 
  private:
-  static constexpr Duration kPeriod = 250ms;
+  static constexpr Duration kPeriod = 150ms;
   static constexpr double kDroppedShare = 0.02, kMargin = 0.97, kDoublesAfterSeconds = 3;
 
   Time since_ = kLongAgo, limited_at_ = kLongAgo;
