@@ -1,6 +1,7 @@
 # Builds for the processor named by the environment's KESTREL_ARCH, against the libraries in KESTREL_SYSROOT.
 set(CMAKE_SYSTEM_NAME Linux)
 set(CMAKE_SYSTEM_PROCESSOR $ENV{KESTREL_ARCH})
+set(CMAKE_C_COMPILER $ENV{KESTREL_ARCH}-linux-gnu-gcc)
 set(CMAKE_CXX_COMPILER $ENV{KESTREL_ARCH}-linux-gnu-g++)
 set(CMAKE_SYSROOT $ENV{KESTREL_SYSROOT})
 set(ENV{PKG_CONFIG_SYSROOT_DIR} ${CMAKE_SYSROOT})

@@ -360,7 +360,7 @@ void Checker::check_packets(Time now, const bundle::VersionId& version, std::uin
 }
 
 void Checker::check_blob(Time now, const bundle::BlobRef& blob, const SharedBytes& bytes, std::string_view where) {
-  const crypto::Hash hash = crypto::sha256(*bytes);
+  const crypto::Hash hash = crypto::hash(blob.by, *bytes);
   if (std::equal(hash.begin(), hash.begin() + bundle::kShortHashBytes, blob.hash.begin())) return;
   history_.violation(now, host_, "promise 1: {} has wrong bytes", where);
 }

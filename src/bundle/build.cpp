@@ -28,7 +28,7 @@ tl::unexpected<Error> changed(const std::string& path) {
 
 Described describe(const Tree& tree, std::uint32_t number, std::uint64_t offset, ByteView plain,
                    const BuildOptions& options) {
-  Described described{{.offset = offset, .plain = BlobRef::of(plain)}};
+  Described described{{.offset = offset, .plain = BlobRef::of(plain, options.hashing)}};
   auto& [segment, chunk_list, slice_hashes] = described;
   segment.blob = segment.plain;
   const std::vector<Slice> slices = tree.slices(offset, plain.size());
@@ -42,7 +42,7 @@ Described describe(const Tree& tree, std::uint32_t number, std::uint64_t offset,
   if (chunk_list.empty()) {
     const Bytes frames = options.compress ? frame_chunks(plain, segment.seams) : Bytes{};
     const bool packed = options.compress && frames.size() < plain.size() - plain.size() / kSavingMin;
-    if (packed) segment.blob = BlobRef::of(frames);
+    if (packed) segment.blob = BlobRef::of(frames, options.hashing);
     if (packed && options.copy_packed) options.copy_packed(number, frames);
     chunk_list = make_chunk_list(segment, plain, packed ? frames : plain);
   }

@@ -28,6 +28,7 @@ struct BuildOptions {
   code::Geometry geometry;
   std::uint32_t previous_target = 0;  // the segment_target of the last version of this name, if there is one
   std::uint32_t segment_groups = 0;   // for measurements: the target size of a segment. 0 leaves it to segment_target()
+  crypto::Hashing hashing = crypto::Hashing::blake3;
   bool compress = true;
   bool skip_outside_links = false;  // rather than refuse them
   Exclusions exclusions;

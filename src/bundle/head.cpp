@@ -230,7 +230,9 @@ Status check(const Head& head) {
 
 }  // namespace
 
-BlobRef BlobRef::of(ByteView blob) { return {crypto::sha256(blob), static_cast<std::uint32_t>(blob.size())}; }
+BlobRef BlobRef::of(ByteView blob, crypto::Hashing by) {
+  return {crypto::hash(by, blob), static_cast<std::uint32_t>(blob.size()), by};
+}
 
 BlobRef BlobRef::short_of(ByteView blob) {
   BlobRef ref = of(blob);
@@ -240,7 +242,7 @@ BlobRef BlobRef::short_of(ByteView blob) {
 
 bool BlobRef::matches(ByteView blob) const {
   const bool is_short = std::all_of(hash.begin() + kShortHashBytes, hash.end(), [](auto byte) { return byte == 0; });
-  return blob.size() == bytes && *this == (is_short ? short_of(blob) : of(blob));
+  return blob.size() == bytes && *this == (is_short ? short_of(blob) : of(blob, by));
 }
 
 Ancestry Ancestry::after(const VersionId& id, std::span<const Mark> repeats, std::span<const Mark> passed) const {

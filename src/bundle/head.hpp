@@ -28,10 +28,11 @@ constexpr std::size_t kAncestorsMax = 32, kHandoversMax = 24, kOutdatedMax = 12;
 
 // Names a segment or an index page: bytes that travel as one coded unit and are checked alone.
 struct BlobRef {
-  crypto::Hash hash{};  // SHA-256 of the bytes. For a list of chunks, its first kShortHashBytes and then zeros
+  crypto::Hash hash{};  // for a list of chunks, the first kShortHashBytes and then zeros
   std::uint32_t bytes = 0;
+  crypto::Hashing by = crypto::Hashing::sha256;  // a page's always is
 
-  static BlobRef of(ByteView blob);
+  static BlobRef of(ByteView blob, crypto::Hashing by = crypto::Hashing::sha256);
   static BlobRef short_of(ByteView blob);
   // The one way to check a blob.
   [[nodiscard]] bool matches(ByteView blob) const;

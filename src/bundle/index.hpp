@@ -126,6 +126,10 @@ struct Index {
   // of one file once its neighbour is wrong or gone. Some or all may be unknown.
   SliceHashes slice_hashes;
 
+  // All its segments have the same.
+  [[nodiscard]] crypto::Hashing hashing() const {
+    return segments.empty() ? crypto::Hashing::blake3 : segments.front().plain.by;
+  }
   // The segment that holds a byte of the stream.
   [[nodiscard]] std::uint32_t segment_at(std::uint64_t offset) const;
   // The first segment that holds bytes of an entry, and one past the last. They are equal if it has no bytes.

@@ -5,7 +5,8 @@
 namespace kestrel::bundle {
 namespace {
 
-constexpr std::uint8_t kExecutableTag = 3;  // the lower tags are the values of Entry::Kind
+constexpr std::uint8_t kExecutableTag = 3;                // the lower tags are the values of Entry::Kind
+constexpr std::array<std::uint8_t, 2> kBlake3Mark{0, 1};  // no listing without it starts with a zero
 constexpr std::size_t kEntryRecordBytesMin = 4;
 constexpr std::size_t kSegmentRecordBytesMin = 3 + sizeof(crypto::Hash) + kShortHashBytes;
 
@@ -66,13 +67,13 @@ void write_segment(Writer& out, const Segment& segment) {
   for (const std::uint16_t check : segment.slice_checks) out.fixed(check);
 }
 
-Segment parse_segment(Reader& in, const Tree& tree, std::uint64_t offset, std::uint64_t bytes_max) {
-  Segment segment{.offset = offset};
+Segment parse_segment(Reader& in, const Tree& tree, std::uint64_t offset, std::uint64_t bytes_max, crypto::Hashing by) {
+  Segment segment{.offset = offset, .plain = {.by = by}};
   segment.plain.bytes = static_cast<std::uint32_t>(in.varint(bytes_max));
   segment.plain.hash = in.array<sizeof(crypto::Hash)>();
   if (segment.plain.bytes == 0) in.fail();
   const std::uint32_t packed_bytes = in.varint32(segment.plain.bytes - 1);
-  segment.blob = packed_bytes == 0 ? segment.plain : BlobRef{in.array<sizeof(crypto::Hash)>(), packed_bytes};
+  segment.blob = packed_bytes == 0 ? segment.plain : BlobRef{in.array<sizeof(crypto::Hash)>(), packed_bytes, by};
   segment.chunk_list.bytes = in.varint32(kPageBytesMax);
   std::ranges::copy(in.raw(kShortHashBytes), segment.chunk_list.hash.begin());
   if (segment.chunk_list.bytes == 0 || segment.end() > tree.total_bytes()) in.fail();
@@ -89,6 +90,7 @@ Segment parse_segment(Reader& in, const Tree& tree, std::uint64_t offset, std::u
 Bytes write_listing(const Index& index) {
   Bytes listing;
   Writer out(listing);
+  if (!index.segments.empty() && index.hashing() == crypto::Hashing::blake3) out.raw(kBlake3Mark);
   out.varint(index.segment_target);
   out.varint(index.packer);
   write_entries(out, index.tree);
@@ -97,7 +99,9 @@ Bytes write_listing(const Index& index) {
 }
 
 Result<Index> parse_listing(const Head& head, ByteView listing) {
-  Reader in(listing);
+  const bool is_marked = as_text(listing).starts_with(as_text(kBlake3Mark));
+  const crypto::Hashing by = is_marked ? crypto::Hashing::blake3 : crypto::Hashing::sha256;
+  Reader in(listing.subspan(is_marked ? kBlake3Mark.size() : 0));
   Index index;
   index.segment_target = in.varint32();
   index.packer = in.varint32();
@@ -109,8 +113,8 @@ Result<Index> parse_listing(const Head& head, ByteView listing) {
   index.segments.reserve(head.segment_count);
   std::uint64_t offset = 0;
   for (std::uint32_t i = 0; i < head.segment_count && in.ok(); ++i) {
-    offset =
-        index.segments.emplace_back(parse_segment(in, index.tree, offset, head.geometry.segment_bytes_max())).end();
+    index.segments.push_back(parse_segment(in, index.tree, offset, head.geometry.segment_bytes_max(), by));
+    offset = index.segments.back().end();
   }
   if (!in.done()) return malformed("list of segments");
   if (offset != head.total_bytes || index.tree.total_bytes() != head.total_bytes) return malformed("total size");

@@ -91,7 +91,7 @@ void Reuse::cut_unknown_copy() {
   const std::size_t longest = segment_bytes_max(index_->segment_target);
   const Bytes batch = read({unknown_.back(), cut_bytes_}, std::min<std::uint64_t>(left, kStepBytes + longest));
   for (const ByteView segment : cut_segments(batch, index_->segment_target, batch.size() == left)) {
-    offer(BlobRef::of(segment), {unknown_.back(), cut_bytes_});
+    offer(BlobRef::of(segment, index_->hashing()), {unknown_.back(), cut_bytes_});
     cut_bytes_ += segment.size();
   }
   if (batch.size() == left || hung_.contains(unknown_.back())) unknown_.pop_back();

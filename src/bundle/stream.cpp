@@ -64,9 +64,9 @@ SharedBytes zeros_of(const Index& index, std::uint32_t segment) {
   const BlobRef& plain = index.segments[segment].plain;
   if (segment == 0 || plain != index.segments[segment - 1].plain || !index.segments[segment].slice_checks.empty())
     return nullptr;
-  if (last.first.bytes != plain.bytes) {
+  if (last.first.bytes != plain.bytes || last.first.by != plain.by) {
     last.second = std::make_shared<const Bytes>(plain.bytes);
-    last.first = BlobRef::of(*last.second);
+    last.first = BlobRef::of(*last.second, plain.by);
   }
   return plain == last.first ? last.second : nullptr;
 }

@@ -15,6 +15,12 @@ TEST(Sha256, MatchesTheStandardsExampleWholeAndInPieces) {
   EXPECT_EQ(hasher.finish(), sha256({}));
 }
 
+TEST(Blake3, MatchesItsAuthorsVectorForManyChunks) {
+  Bytes input(102'400);
+  for (std::size_t i = 0; i < input.size(); ++i) input[i] = i % 251;
+  EXPECT_EQ(to_hex(blake3(input)), "bc3e3d41a1146b069abffad3c0d44860cf664390afce4d9661f7902e7943e085");
+}
+
 TEST(Hmac, MatchesRfc4231) {
   EXPECT_EQ(to_hex(hmac(as_bytes("Jefe"), as_bytes("what do ya want for nothing?"))),
             "5bdcc146bf60754e6a042426089575c75a003f089d2739839dec58b964ec3843");

@@ -22,6 +22,14 @@ TEST_F(Publish, NumbersEachNameFromOne) {
   EXPECT_EQ(second.new_bytes, 0);
 }
 
+TEST_F(Publish, ABundleFromBeforeBlake3KeepsItsHashAndSoItsSegments) {
+  PublishRequest earlier = request();
+  earlier.build.hashing = crypto::Hashing::sha256;
+  const Published first = must(publish(disk, earlier));
+  EXPECT_EQ(must(publish(disk, request())).head.root, first.head.root);
+  EXPECT_NE(must(publish(disk, request("/in", "new"))).head.root, first.head.root);
+}
+
 TEST_F(Publish, RefusesANameThatDiffersFromAnotherOnlyInLetterCase) {
   must(publish(disk, request("/in", "kit")));
   EXPECT_THAT(publish(disk, request("/in", "Kit")), FailsWith("use the name kit"));

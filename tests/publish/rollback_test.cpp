@@ -13,7 +13,9 @@ class Rollback : public Office {
   Rollback() {
     asked.snapshot = true;
     asked.build.geometry.symbol_bytes = 1152;  // as earlier releases published
+    asked.build.hashing = crypto::Hashing::sha256;
     first = must(publish(disk, asked)).head;
+    asked.build.hashing = crypto::Hashing::blake3;
     disk.put("/in/maps/north", bundle::inserted(noise(500'000, 1), 1000, noise(3000, 3)));
     must(disk.remove("/in/latest"));
   }

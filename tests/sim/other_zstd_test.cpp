@@ -32,7 +32,7 @@ void publish_packed_elsewhere(DiskStorage& on, const FileTree& tree, std::uint64
   for (std::uint32_t i = 0; i < built.index.segments.size(); ++i) {
     Bytes blob;
     bundle::append_frame(blob, *must(bundle::read_segment(on.disk.outside(), top, built.index, i)));
-    built.index.segments[i].blob = bundle::BlobRef::of(blob);
+    built.index.segments[i].blob = bundle::BlobRef::of(blob, built.index.hashing());
   }
   ++built.index.packer;
   built.head.name = "maps";

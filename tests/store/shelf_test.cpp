@@ -12,7 +12,7 @@ Release packed_elsewhere() {
   Bytes blob;
   bundle::append_frame(blob, release.files.at(""));
   release.blobs = {std::make_shared<const Bytes>(blob)};
-  release.index.segments.at(0).blob = BlobRef::of(blob);
+  release.index.segments.at(0).blob = BlobRef::of(blob, release.index.hashing());
   ++release.index.packer;
   bundle::Head head = *release.head;
   head.root = must(bundle::make_pages(release.index));

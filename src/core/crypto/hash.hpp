@@ -1,4 +1,4 @@
-// SHA-256.
+// SHA-256, and BLAKE3 for bytes in bulk.
 #pragma once
 
 #include "core/base/bytes.hpp"
@@ -9,6 +9,11 @@ namespace kestrel::crypto {
 using Hash = std::array<std::uint8_t, 32>;
 
 Hash sha256(ByteView bytes);
+Hash blake3(ByteView bytes);
+
+enum class Hashing : std::uint8_t { sha256, blake3 };
+inline Hash hash(Hashing by, ByteView bytes) { return by == Hashing::blake3 ? blake3(bytes) : sha256(bytes); }
+
 // HMAC-SHA-256.
 Hash hmac(ByteView key, ByteView message);
 // Takes the same time wherever they differ.

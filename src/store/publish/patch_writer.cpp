@@ -17,7 +17,7 @@ Status PatchWriter::append(ByteView records) {
 
 Status PatchWriter::end_segment() {
   if (pending_.empty()) return {};
-  const bundle::BlobRef ref = bundle::BlobRef::of(pending_);
+  const bundle::BlobRef ref = bundle::BlobRef::of(pending_, crypto::Hashing::blake3);
   // Nobody reuses chunks of a patch, so its lists are never asked for.
   index_.segments.push_back({.offset = size_, .plain = ref, .blob = ref, .chunk_list = {.bytes = 1}});
   KESTREL_TRY(sink_(size_, pending_));

@@ -232,7 +232,9 @@ Result<Published> publish(disk::FileSystem& disk, const PublishRequest& request,
   Novelty novelty;
   if (old) {
     if (options.previous_target == 0) options.previous_target = old->index.segment_target;
-    memo.load(disk, memo_path(lineage, request.name), old->head, old->index);
+    if (request.restores == 0) options.hashing = old->index.hashing();  // another would share no segment with it
+    if (options.hashing == old->index.hashing())
+      memo.load(disk, memo_path(lineage, request.name), old->head, old->index);
     novelty = Novelty(old->index, memo.take_chunks());
     if (draft && old->head->total_bytes >= request.shared_snapshot_bytes_min)
       draft->build_on(records::snapshot_path(request.state, old->head.id()), old->index, request.salt);

@@ -180,6 +180,7 @@ Result<RolledBack> sign_again(disk::FileSystem& disk, PublishRequest& request, L
   // With these it gets its earlier content hash.
   request.build.geometry = earlier.head->geometry;
   request.build.previous_target = earlier.index.segment_target;
+  request.build.hashing = earlier.index.hashing();
   request.build.compress = earlier.index.packer != 0;
 
   const auto explain = [&](const Error& error) {
