@@ -27,7 +27,7 @@ BeaconFinder listen(const Channel& channel) {
     for (std::uint32_t place = 0; place < kBuffer; ++place) {
       if (place >= lost_from && place < lost_from + channel.lost_run) continue;
       const Time sent = at - channel.sending + channel.sending * place / channel.sent, heard = at + place * kAirtime;
-      finder.add(heard, beacon * channel.sent + place, rate::stamp_of(sent), 0s);
+      finder.add(heard, beacon * channel.sent + place, rate::stamp_of(sent), std::nullopt);
     }
   }
   return finder;
@@ -42,6 +42,36 @@ TEST(BeaconFinder, TakesNoRunOfLossesForABeacon) {
 TEST(BeaconFinder, FindsThemWhileTheCasterOverflowsTheirBufferAtAnyRate) {
   for (const std::uint32_t sent : {150U, 192U, 400U})  // the second is just the channel's rate
     EXPECT_EQ(listen({.sent = sent, .sending = kPeriod}).period(), kPeriod) << sent;
+}
+
+// A peer that is short of processor time reads its socket in turns, and all of a turn's packets bear one time.
+TEST(BeaconFinder, TakesNoBacklogForABeacon) {
+  BeaconFinder finder;
+  for (std::uint32_t counter = 0; counter < 5000; ++counter) {
+    finder.add(kStart + counter / 512 * 150ms, counter, rate::stamp_of(kStart + counter * 200us), std::nullopt);
+    ASSERT_EQ(finder.period(), 0s) << counter;
+  }
+}
+
+TEST(BeaconFinder, TakesNoSingleStallForABeacon) {
+  BeaconFinder finder;
+  for (std::uint32_t counter = 0; counter < 200; ++counter) {
+    const Duration stalls = counter < 50 ? 0ms : counter < 100 ? 10ms : 160ms;
+    const Time sent = kStart + counter * 200us;
+    finder.add(sent + stalls, counter, rate::stamp_of(sent), std::nullopt);
+    ASSERT_EQ(finder.period(), 0s) << counter;
+  }
+}
+
+// A caster that wrongly believes in beacons pauses for each, and builds a short queue in between.
+TEST(BeaconFinder, TakesNoPauseOfTheCasterForABeacon) {
+  BeaconFinder finder;
+  for (std::uint32_t counter = 0; counter < 20 * kBuffer; ++counter) {
+    const Time sent = kStart + counter / kBuffer * 100ms + counter % kBuffer * 300us;
+    const Duration queue = counter % kBuffer * 100us;
+    finder.add(sent + queue, counter, rate::stamp_of(sent), queue);
+  }
+  EXPECT_EQ(finder.period(), 0s);
 }
 
 }  // namespace

@@ -19,6 +19,16 @@ TEST(TrainTimer, LeavesOutPacketsThatWereReadAtOnce) {
   EXPECT_DOUBLE_EQ(timer.survival(), 0.5);
 }
 
+TEST(BunchTimer, TakesNoRunOfLostCallsForABeacon) {
+  for (const int missed : {0, 6}) {
+    BunchTimer timer;
+    timer.add(kStart, 0);
+    timer.add(kStart + 1ms, 0);
+    timer.add(kStart + 307ms, missed);
+    EXPECT_EQ(timer.period(), missed == 0 ? 307ms : 0ms);
+  }
+}
+
 TEST(Verdict, WeighsSlowMulticastAgainstTheSizeOfTheCrowd) {
   const auto for_members = [](std::size_t members) {
     return judge(Scope::lan, {.members = members, .tested = 400ms, .cast = 1e6, .direct = 6e6}, 1e6);

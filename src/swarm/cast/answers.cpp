@@ -31,12 +31,13 @@ void TrainTimer::add(Time at, const TrainPacket& packet) {
   survival_ = 1.0 * timed_ / std::max(timed_, highest_ - lowest_);
 }
 
-void BunchTimer::add(Time at) {
+void BunchTimer::add(Time at, int missed) {
   const Duration gap = at - std::exchange(last_at_, at);
   bunched_ = bunched_ || gap < kBunchGapMax;
   if (gap < kBunchSilenceMin) return;
   const Duration period = at - std::exchange(began_at_, at);
-  if (std::exchange(bunched_, false) && (period_ == 0s || period < period_)) period_ = period;
+  const bool held = gap > (missed + 1) * kCallGapMax;
+  if (std::exchange(bunched_, false) && held && (period_ == 0s || period < period_)) period_ = period;
 }
 
 Answers::Caller* Answers::find(Time now, const Envelope& envelope) {
@@ -51,9 +52,10 @@ void Answers::on_call(Time now, const link::Address& from, const Envelope& envel
                       const Answer& answer) {
   Caller* caller = find(now, envelope);
   if (caller == nullptr) return;
-  if (caller->serial != 0 && call.serial > caller->serial + 1) caller->missed = call.serial - 1;
+  const int missed = caller->serial != 0 ? std::max(call.serial - caller->serial - 1, 0) : 0;
+  if (missed > 0) caller->missed = call.serial - 1;
   caller->serial = call.serial;
-  if (call.asks() && scope_of(envelope.id) == Scope::lan) caller->calls.add(now);
+  if (call.asks() && scope_of(envelope.id) == Scope::lan) caller->calls.add(now, missed);
   caller->address.reset();
   if (!call.asks() || CallCipher::lot_of(peer_.calls.own()) > call.limit) return;
   caller->address = {from.ip, call.port};

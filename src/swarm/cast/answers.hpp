@@ -24,7 +24,8 @@ class TrainTimer {
 // Calls are sent apart, so bunches of them have waited for an access point's beacons.
 class BunchTimer {
  public:
-  void add(Time at);
+  // So many were lost since the one before, which also makes a silence.
+  void add(Time at, int missed);
   // The least time from one bunch to the next, or zero.
   [[nodiscard]] Duration period() const { return period_; }
 

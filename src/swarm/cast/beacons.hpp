@@ -2,6 +2,7 @@
 #pragma once
 
 #include <deque>
+#include <optional>
 
 #include "net/rate/loss.hpp"
 #include "net/rate/path.hpp"
@@ -13,9 +14,9 @@ std::pair<Duration, std::size_t> commonest(const std::deque<Duration>& periods);
 
 class BeaconFinder {
  public:
-  // Takes each multicast packet's arrival, with its counter and the caster's stamp. It is known to have taken `longer`
-  // than unicast does.
-  void add(Time now, std::uint32_t counter, rate::Stamp sent, Duration longer);
+  // Takes each multicast packet's arrival, with its counter and the caster's stamp. It has taken `longer` than
+  // unicast does, if that is known.
+  void add(Time now, std::uint32_t counter, rate::Stamp sent, std::optional<Duration> longer);
   // Zero if multicast does not wait.
   [[nodiscard]] Duration period() const;
   [[nodiscard]] Time beacon_at() const { return beacon_at_; }
@@ -30,6 +31,7 @@ class BeaconFinder {
   Time heard_at_ = kLongAgo, beacon_at_ = kLongAgo;
   rate::Stamp sent_ = 0;
   std::uint32_t last_ = 0;            // the highest counter
+  std::uint32_t in_burst_ = 0;        // packets heard since the latest beacon
   double packets_ = 0, seconds_ = 0;  // outside silences, fading
   std::deque<Duration> periods_;
   Duration period_{}, burst_{};

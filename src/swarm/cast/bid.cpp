@@ -9,7 +9,7 @@ namespace {
 constexpr Duration kPauseFirst = 500ms, kPauseMax = 60s;
 constexpr int kPausePerCost = 50;
 constexpr Duration kSharedLasts = 10min, kWishLasts = 20s;
-constexpr Duration kCallGapMin = 15ms, kCallGapMax = 250ms;
+constexpr Duration kCastingCallGapMin = 15ms, kCastingCallGapMax = 250ms;
 constexpr Duration kSlowPatience = 4s;
 constexpr double kPartialStrength = 0.25;  // a holder that is still fetching can cast no faster than it fetches
 // For a cast that has paid for a while. A train overrates unicast where that crosses an access point twice.
@@ -208,7 +208,7 @@ Time Bid::poll_cast(Time now, Caster& caster) {
   if (!casting_ || now < due_) return due;
   send_call(Call::Stage::casting);
   const Duration afforded = from_seconds(4 * rate::kPacketBytes / ceiling_);
-  due_ = now + std::max(std::clamp(now - began_at_, kCallGapMin, kCallGapMax), afforded);
+  due_ = now + std::max(std::clamp(now - began_at_, kCastingCallGapMin, kCastingCallGapMax), afforded);
   channel_.cast_at = now;
   // A train cannot show what a beacon's buffer lets through, nor what becomes of the channel and the crowd later.
   const double benefit = paid_at_ - began_at_ > 2 * kSlowPatience ? kChangeOverRatio : 1;

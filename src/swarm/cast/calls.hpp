@@ -35,6 +35,8 @@ struct Call {
 
 // Of those who answer a call, only so many are asked to go on.
 constexpr std::size_t kWitnessesMax = 16;
+// Between the calls of a probe on a LAN.
+constexpr Duration kCallGapMax = 50ms;
 // A rival takes a cast over if it is this many times as strong.
 constexpr double kTakeOverRatio = 2;
 

@@ -8,8 +8,7 @@ namespace kestrel::cast {
 namespace {
 
 constexpr std::size_t kCastWanted = 6, kDirectWanted = 3, kDirectTrainsMax = 6, kMissedOnRadio = 3;
-constexpr Duration kCallGapFirst = 10ms, kCallGapMax = 50ms, kTrainGap = 5ms, kDrainTime = 20ms,
-                   kCrowdPatience = 2500ms;
+constexpr Duration kCallGapFirst = 10ms, kTrainGap = 5ms, kDrainTime = 20ms, kCrowdPatience = 2500ms;
 constexpr double kTrainPacketsMin = 8, kTrainPacketsMax = 16;
 constexpr double kTrainSeconds = 0.1, kCapShare = 0.5, kCallShare = 0.05;  // of --up
 constexpr double kRateMax = 250e6 / 8;  // a train that seems faster was held up and let go at once

@@ -33,8 +33,8 @@ void Sensor::add(Time now, Counter counter, const DataHeader& header, double byt
   if (heard_ == 0) first_ = end_ = newest_ = counter, began_at_ = sampled_at_ = heard_at_ = now;
   if (counter < first_ || end_ - std::min(end_, counter) > kOvertakingMax) return;  // a replay
   base_.add(now, transit, kBasePeriod);
-  beacons_.add(now, counter, header.stamp,
-               direct_heard_ > 0 ? rate::ahead(transit, direct_base_.get()) * rate::kStampUnit : 0s);
+  const Duration longer = rate::ahead(transit, direct_base_.get()) * rate::kStampUnit;
+  beacons_.add(now, counter, header.stamp, direct_heard_ > 0 ? std::optional(longer) : std::nullopt);
 
   const bool resumes = now - heard_at_ > kFlowLasts && now - heard_at_ > 2 * beacons_.period();
   if (resumes || (now - sampled_at_ >= kSampleTime && heard_ - heard_when_sampled_ >= kSamplePackets)) take_sample(now);
