@@ -77,6 +77,19 @@ TEST(CastStart, PassesToAHolderThatIsMuchFaster) {
   }
 }
 
+// Unicast would be as fast as the second holder's cast, which must not be a reason to leave the first one's running.
+TEST(CastStart, LeavesAVerySlowHolderOnceAFasterOneJoins) {
+  for (std::uint64_t seed = 1; seed <= 3; ++seed) {
+    Scenario scenario = one_channel(4, 6, 30, 2);
+    scenario.seed = seed;
+    scenario.hosts[0].up_cap_mbit = 0.06;
+    scenario.hosts[1].up_cap_mbit = 3;
+    scenario.events = {{.at_s = 0, .action = Action::kill, .for_s = 400, .hosts = {1}}};
+    scenario.deadline_s = 600;
+    EXPECT_LT(last_s(scenario), 400 + 75) << "seed " << seed;
+  }
+}
+
 TEST(CastChoice, IsUnicastWhereEachMachineHasItsOwnLink) {
   for (std::uint64_t seed = 1; seed <= 3; ++seed) {
     Scenario scenario = one_channel(seed * 5, 10, 0);

@@ -24,6 +24,8 @@ Obstacle judge(Scope scope, const Finding& found, double promise) {
   if (found.members < 2) return found.members == 0 ? Obstacle::unheard : Obstacle::alone;
   if (found.keeps_up || (promise == 0 && found.tested == 0s)) return Obstacle::needless;
   if (promise == 0) return Obstacle::unheard;
+  // Unicast is held back while a rival casts, so that is all there is to beat. A cast that does not pay ends by itself.
+  if (found.rival > 0) return Obstacle::none;
   const double each = found.without_cast() / static_cast<double>(found.members);
   // An operator who gives a group has said that the link is shared.
   if (scope == Scope::lan && found.carried > kSwitchedRatio * std::max(found.direct, found.cast))

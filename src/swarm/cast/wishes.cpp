@@ -34,7 +34,10 @@ Unicast Wishes::unicast(Time now, wire::Slot slot) const {
 
 double Wishes::rival(Time now, wire::Slot slot) const {
   const auto found = series_.find(slot);
-  return found != series_.end() && now - found->second.cast_at < kCallLasts ? found->second.strength : 0;
+  if (found == series_.end() || found->second.cast_at == kLongAgo) return 0;
+  // A slow cast can afford few calls, and several in a row may be lost.
+  const Series& series = found->second;
+  return now - series.cast_at < kCallLasts || series.followed_at >= measured_at_ ? series.strength : 0;
 }
 
 bool Wishes::is_witness(Time now, wire::Slot slot) const {
@@ -70,8 +73,8 @@ void Wishes::on_call(Time now, wire::Slot slot, const link::Address& from, const
   shared_at_ = now;
   series.sent = 0;
   series.due = now;
-  // The whole crowd asks about once a second at first, and ever more seldom.
-  const Duration gap = std::max<Duration>(1s, (now - series.cast_since) / 4) * std::max(call.members, 1U);
+  // The whole crowd asks about once a second at first, and then more seldom.
+  const Duration gap = std::clamp<Duration>((now - series.cast_since) / 4, 1s, kGapMax) * std::max(call.members, 1U);
   if (now - series.cast_since > kMeetingTime * call.members &&
       peer_.random.chance(to_seconds(elapsed) / to_seconds(gap)))
     seek_stronger(now, slot, series);

@@ -19,7 +19,7 @@ class Wishes {
   // The channel is known to be shared just now, so unicast need not be tested for any version.
   void on_shared(Time now) { shared_at_ = now; }
   // It can read a cast of that version.
-  void on_member(Time now, wire::Slot slot) { series_[slot].uncast_since = now; }
+  void on_member(Time now, wire::Slot slot) { series_[slot].uncast_since = series_[slot].followed_at = now; }
   void close(wire::Slot slot) { series_.erase(slot); }
 
   void on_call(Time now, wire::Slot slot, const link::Address& from, const Call& call);
@@ -51,7 +51,7 @@ class Wishes {
     link::Address caster;
     double strength = 0;
     std::uint32_t members = 0;
-    Time cast_since = kLongAgo, cast_at = kLongAgo;
+    Time cast_since = kLongAgo, cast_at = kLongAgo, followed_at = kLongAgo;
     Time uncast_since = kNever;  // it has had no cast of it that it could read
     Time hopeful_at = kNever;    // when it first lacked the version, or last heard any call for it
   };
