@@ -2,6 +2,7 @@
 
 option(KESTREL_DEVELOP "Also build the tests, the simulator and the benchmarks, with warnings as errors" OFF)
 option(KESTREL_FUZZ "Build the targets in tests/fuzz (needs clang and KESTREL_DEVELOP)" OFF)
+option(KESTREL_UNITY "Compile sources in batches, which is quicker from cold (needs KESTREL_DEVELOP)" OFF)
 option(KESTREL_STATIC "Link everything into the program (scripts/package sets this up)" OFF)
 set(KESTREL_SANITIZE "" CACHE STRING "What to pass to -fsanitize, such as address,undefined or thread")
 

@@ -56,18 +56,22 @@ TEST(AHub, DoesNotTakeTheQueuesOfThinChildrenForItsOwn) {
   EXPECT_LT(summarise(fleet)["p50_over_own"], 2.3);
 }
 
-struct AThinContact : testing::TestWithParam<std::uint64_t> {};
-
-TEST_P(AThinContact, IsNotChokedByItsCrowd) {
-  Scenario scenario = flat_fleet(1, 250, 100, 0.04);
-  scenario.seed = GetParam();
+bool finishes_from_a_thin_contact(std::uint32_t peers, std::uint64_t seed) {
+  Scenario scenario = flat_fleet(1, peers, 100, 0.04);
+  scenario.seed = seed;
   scenario.deadline_s = 240;
   scenario.sites[0].labelled = false;
   scenario.hosts[0].link.up_mbit = 0.04;
   scenario.hosts[0].link.loss_percent = 0;
   Simulation fleet(scenario);
-  EXPECT_TRUE(fleet.prime() && fleet.finish());
+  return fleet.prime() && fleet.finish();
 }
+
+TEST(AThinContactsSmallCrowd, Finishes) { EXPECT_TRUE(finishes_from_a_thin_contact(40, 1)); }
+
+struct AThinContact : testing::TestWithParam<std::uint64_t> {};
+
+TEST_P(AThinContact, IsNotChokedByItsCrowd) { EXPECT_TRUE(finishes_from_a_thin_contact(250, GetParam())); }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, AThinContact, testing::Range<std::uint64_t>(1, 5));
 

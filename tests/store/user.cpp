@@ -1,12 +1,12 @@
 #include "tests/store/user.hpp"
 
 #include "core/disk/files.hpp"
-#include "sim/must.hpp"
+#include "tests/bundle/samples.hpp"
 
 namespace kestrel::store {
 namespace {
 
-using sim::must;
+using bundle::must;
 
 constexpr std::string_view kMarkStart = "<the user's mark ";
 constexpr std::array<std::uint8_t, 4> kLogHeader{0x37, 0x7f, 0x06, 0x82};

@@ -33,3 +33,36 @@ for up to 6 s, after a wait or a command. That found one fault of the peer, [in 
 
 With lanes, a run on a busy machine took 842 s, and its last three minutes were one worker going through `test_hung_share.py`, of which three tests were failing at 150 s each. Workers
 are dealt runs of neighbouring tests. They are now ordered by a hash of their names, and have 24 workers in place of 16.
+
+## At 29 minutes
+
+CI had grown to 29 minutes on 32 cores. All figures here are processor time on three cores of a busy machine, each taken once. **The whole of CI was not timed again**,
+and by the sum of these parts it still takes about 20 minutes.
+
+| Part | Core-minutes | How known |
+|---|---|---|
+| The develop build | 98, of which 47 are tests | Ninja's log, in wall time |
+| The sanitize build | About 150 | Five files took 55 s, and there are about 800 |
+| clang-tidy | About 65 | The same five took 24 s |
+| The matrix | About 40 | One seed of every case took 121 s. We had believed 250 |
+| The four `AThinContact` tests under sanitizers | 42 to 73 | CI's log |
+
+| Option | Gain | Chosen |
+|---|---|---|
+| Batches of up to 12 sources in the sanitize and fuzz builds | 12 of the store's sources: 53 s for 103. Four of `serve`: 8.6 s for 14.8. Two test files: none | Yes |
+| A crowd of 40 under sanitizers in place of four of 250, and one of two runs of the same hub | Most of those 42 to 73 core-minutes, and the stage's tail. All still run in `unit` | Yes |
+| Start the crowds first, and the store's tests early | Not measured | Yes |
+| One precompiled header for the sanitize build | 12% on five files | No: batches share the same work |
+| One for clang-tidy | 7% | No |
+| `-O1` for the sanitizers | 4% | No |
+| `-O0` and that header | 60% of the compiler's time | No: the linker would take unoptimised copies of templates for the product too. Not tried at run time |
+| One build for sanitizers and fuzzers | Not measured | No: every test would pay for the tracing of comparisons |
+| mimalloc for the matrix | None, or 7% on huge pages. The C library's own allocator gained 15% on huge pages. The output was the same | No: one noisy run each |
+
+The simulator has no hot spot. Over the whole matrix, `memcmp` takes 4.5%, the allocator about 6%, and no other function over 2%. The time is the peers' own.
+
+CMake's own batches failed in four of ten tried, since sources reuse private names such as `kFormat`. `cmake/unity.cmake` therefore keeps two sources apart if one uses a name that the
+other declares. That makes about 200 compilations of 800. Each batch passed `-fsyntax-only`, and each program was linked with its libraries whole, which found one undeclared dependency.
+The develop build and clang-tidy still take each source by itself, with `-Wshadow`.
+
+What remains is the sanitized tests, and code generation for GoogleTest's macros, which batches do not share.
