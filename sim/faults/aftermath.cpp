@@ -61,15 +61,11 @@ std::string check_recovery(DiskStorage& copy, const RealContent::Truth& truth, c
   for (const auto& opened : probe.all<store::Opened>()) {
     if (opened.target && opened.head->name == truth.head->name && opened.head.supersedes(truth.head)) return "";
   }
-  probe.supply_pages(truth);
-  // A peer reads no segment before its plan, and other bundles may keep a slow disk busy for a while first.
-  if (std::ranges::count(probe.all<store::Planned>(), reported.version, &store::Planned::version) == 0) {
-    probe.settle(2s);
-    probe.supply_pages(truth);
-  }
+  const bool planned = probe.await_plan(truth);  // a peer reads no segment before that
   for (const auto& discarded : probe.all<store::Discarded>()) {
     if (discarded.version == reported.version) return "it discards: " + discarded.reason;
   }
+  if (!planned && reported.saved_bytes > 0) return "it makes no plan";
   for (std::uint32_t segment = 0; segment < truth.blobs.size(); ++segment) {
     probe.submit(store::ReadSegment{reported.version, segment, truth.index.segments[segment].blob});
   }

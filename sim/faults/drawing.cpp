@@ -1,12 +1,15 @@
 #include "sim/faults/drawing.hpp"
 
+#include "sim/faults/seed.hpp"
+
 namespace kestrel::sim {
 
 namespace {
 
-BundleSpec draw_bundle(Dice& dice) {
+BundleSpec draw_bundle(std::uint64_t seed, Dice& dice) {
   BundleSpec bundle{.files = dice.chance(0.3) ? 1 : dice.from(2, 20), .segment_groups = dice.from(2, 6)};
   bundle.geometry = {dice.one_of({256U, 512U, 1152U}), dice.one_of({4U, 8U, 16U}), dice.from(1, 3)};
+  if (seed >= kFirstFullSizeSeed) bundle.geometry.symbol_bytes = code::Geometry{}.symbol_bytes;
   bundle.bytes = std::uint64_t{bundle.geometry.symbol_bytes} * dice.from(100, 500) + dice.below(256);
   bundle.compressible_percent = dice.one_of({0, 0, 60});
   return bundle;
@@ -15,7 +18,7 @@ BundleSpec draw_bundle(Dice& dice) {
 }  // namespace
 
 Scenario draw_fleet(std::uint64_t seed, double seconds, Dice& dice) {
-  Scenario scenario{.seed = seed, .bundle = draw_bundle(dice)};
+  Scenario scenario{.seed = seed, .bundle = draw_bundle(seed, dice)};
   const double mbit = std::max(0.25, scenario.bundle.bytes * 8e-6 * 2 / seconds);
   const double loss_percent = dice.one_of({0, 10, 30, 35});
   const auto add = [&](const char* group, Role role, std::uint32_t site) {

@@ -8,6 +8,9 @@
 
 namespace kestrel::sim {
 
+// From this seed on, bundles have symbols of the size that `publish` gives them. Lower seeds draw smaller ones.
+constexpr int kFirstFullSizeSeed = 100'000;
+
 struct SeedOptions {
   std::vector<std::string> only;  // names from situations(). Empty lets the seed choose
   std::ostream* history = nullptr;

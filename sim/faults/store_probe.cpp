@@ -28,4 +28,15 @@ void StoreProbe::supply_pages(const RealContent::Truth& truth) {
   }
 }
 
+bool StoreProbe::await_plan(const RealContent::Truth& truth) {
+  for (const Time limit = now_ + 1min;;) {
+    supply_pages(truth);
+    if (std::ranges::count(all<store::Planned>(), truth.head.id(), &store::Planned::version) > 0) return true;
+    for (const std::size_t heard = notices_.size(); notices_.size() == heard; storage_.step(now_, notices_)) {
+      if (storage_.next() > limit) return false;
+      now_ = std::max(now_, storage_.next());
+    }
+  }
+}
+
 }  // namespace kestrel::sim

@@ -19,6 +19,8 @@ class StoreProbe {
   void settle(Duration quiet = 300ms);
   // Gives the store each page of this version that it wants, until it wants no more.
   void supply_pages(const RealContent::Truth& truth);
+  // Supplies them until the store has planned this version. False if it falls idle first, or takes a minute.
+  bool await_plan(const RealContent::Truth& truth);
 
   // All that the store has said so far.
   [[nodiscard]] const std::vector<store::Notice>& notices() const { return notices_; }

@@ -228,11 +228,19 @@ def _spoiled_by_the_recorder(history: History, end: Record) -> bool:
 
 
 def _follows_a_repair(history: History, hook: Record, end: Record) -> bool:
-    """The version has another folder now, and the recorder has done a harm for each new one."""
-    runs = [run for run in _hooks(history, "begins") if _same(run, hook, "machine", "name", "version", "content_hash")]
-    folders = {run["folder"] for run in runs if run["at"] <= hook["at"]}
-    harms = [harm for harm in history.before(hook, "damage") if harm.get("top") in (end["path"], hook["path"])]
-    return hook["folder"] != end["folder"] and len(folders) - 1 <= len(harms) + len(history.before(hook, "reset"))
+    """The version has a new folder. For each one since `end`, the recorder has harmed the installed copy anew."""
+    version = ("machine", "name", "version", "content_hash")
+    runs = [run for run in _hooks(history, "begins") if _same(run, hook, *version) and run["at"] <= hook["at"]]
+    earlier = [run for run in runs if run["at"] <= end["at"]]
+    if hook["folder"] in {run["folder"] for run in earlier}:
+        return False
+    # The folder of `end` came after the last run in another. The first came after other versions had been completed.
+    moments = [run["at"] for run in earlier if run["folder"] != end["folder"]]
+    others = [c for c in history.before(end, "complete") if _same(c, end, "name") and not _same(c, end, *version)]
+    since = max([*moments, *(_printed_by(history, c) for c in others if c["version"] < end["version"])], default=0)
+    harms = [h for h in history.before(hook, "damage") if h.get("top") in (end["path"], hook["path"])]
+    folders = {run["folder"] for run in runs if run["at"] > end["at"]} - {end["folder"]}
+    return len(folders) <= len([harm for harm in harms if harm["at"] >= since - PRINT_LAG_S])
 
 
 def hooks_run_once(history: History) -> Findings:

@@ -166,6 +166,7 @@ OTHER_RUNS = [
     *hook("begins", number=1, name="meds"),
 ]
 EDITED = record("damage", place="installed", how="patch", top="/peer/out/maps", entry="a", left=None)
+HOME_ENDS = {**hook_in_home(2), "text": hook_in_home(2)["text"].replace("begins", "ends")}
 LEFT = {"code": 1, "log": 'may be left in "/old/a"', "withdrawn_files": ["/old/a"]}
 REFUSED = record("log", text="--on-complete for maps v2: its run does not count")
 OTHER_ENDS = hook("ends", number=1, name="meds")
@@ -450,6 +451,16 @@ CASES = [
             [{**EDITED, "top": "/peer/out/meds"}, hook_in_home(2)],
             [EDITED, hook_in_home(2), *hook("fails"), hook_in_home(0)],
         ]
+    ),
+    (
+        "hooks_run_once",  # a harm to an earlier version excuses nothing
+        [complete(ONE, 1), complete(TWO), EDITED, *hook("begins", "ends"), hook_in_home(2)],
+        [EDITED, complete(ONE, 1), complete(TWO), *hook("begins", "ends"), hook_in_home(2)],
+    ),
+    (
+        "hooks_run_once",  # nor do two harms that one repair has mended
+        [complete(TWO), *hook("begins", "fails"), EDITED, hook_in_home(2), HOME_ENDS, EDITED, hook_in_home(0)],
+        [complete(TWO), EDITED, EDITED, *hook("begins", "fails"), hook_in_home(2), HOME_ENDS, hook_in_home(0)],
     ),
     (
         "a_go_follows_the_hooks",

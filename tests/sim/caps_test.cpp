@@ -153,6 +153,8 @@ TEST(SmallUp, HoldsFromTheStartAmongManyHolders) {
     ASSERT_TRUE(fleet.prime());
     EXPECT_LE(most_mbit_out(fleet, 24), 1.02 * cap);
     EXPECT_EQ(fleet.host(24).share(), 1) << cap;
+    // It has not taken its cap for a narrow path, on which it would have needed more and smaller symbols.
+    EXPECT_LE(fleet.host(24).tally().packets.innovative, 1.005 * 4e6 / scenario.bundle.geometry.symbol_bytes) << cap;
   }
 }
 

@@ -25,6 +25,7 @@ TEST_P(MixedFaults, KeepThePromises) {
 }
 INSTANTIATE_TEST_SUITE_P(FromSeed, MixedFaults, testing::Range(1, kSeedsInBatch* kBatches, kSeedsInBatch),
                          testing::PrintToStringParamName());
+INSTANTIATE_TEST_SUITE_P(FullSize, MixedFaults, testing::Values(kFirstFullSizeSeed), testing::PrintToStringParamName());
 
 // These fleets are larger, so a batch has fewer.
 constexpr int kChannelSeedsInBatch = 3, kChannelBatches = kBatches / 2;
@@ -47,10 +48,14 @@ TEST_P(FaultsBehindRelays, KeepThePromises) {
     EXPECT_THAT(run_seed(seed, {.behind_relays = true}).violations, IsEmpty()) << "seed " << seed;
 }
 INSTANTIATE_TEST_SUITE_P(FromSeed, FaultsBehindRelays, first_seeds(kBatches), testing::PrintToStringParamName());
+INSTANTIATE_TEST_SUITE_P(FullSize, FaultsBehindRelays, testing::Values(kFirstFullSizeSeed),
+                         testing::PrintToStringParamName());
 
 class FaultsOnAChannel : public testing::TestWithParam<int> {};
 TEST_P(FaultsOnAChannel, KeepThePromises) { expect_promises_kept(GetParam(), {.on_channel = true}, "casts"); }
 INSTANTIATE_TEST_SUITE_P(FromSeed, FaultsOnAChannel, first_seeds(kChannelBatches), testing::PrintToStringParamName());
+INSTANTIATE_TEST_SUITE_P(FullSize, FaultsOnAChannel, testing::Values(kFirstFullSizeSeed),
+                         testing::PrintToStringParamName());
 
 class ForgedCasts : public testing::TestWithParam<int> {};
 TEST_P(ForgedCasts, CostOnlyTimeAndNobodyHonestIsBlamed) {

@@ -12,7 +12,7 @@ EventSpec narrowing(double at_s, std::uint32_t host, double mtu) {
 // loss.
 TEST(NarrowPath, CostsNoMoreBytesAtHeavyLossWheneverItNarrows) {
   for (std::uint64_t seed = 1; seed <= 6; ++seed) {
-    Scenario scenario = flat_fleet(1, 1, 20, 80);
+    Scenario scenario = flat_fleet(1, 1, 20, 40);
     scenario.seed = seed;
     scenario.events = {narrowing(seed % 2 == 0 ? 0 : 8, 1, 1200)};
     const Json result = run_to_end(scenario);

@@ -86,8 +86,8 @@ TEST_F(ByStreams, AThinLinkIsTriedOnceAndThenLeftToUdp) {
   start(1, 0.5, 45);
   ASSERT_TRUE(comes_by(WayIn::tcp_for_slow_udp, 30s));
   ASSERT_TRUE(comes_by(WayIn::udp, 20s));
-  EXPECT_FALSE(comes_by(WayIn::tcp_for_slow_udp, 5min));
-  EXPECT_GT(fleet_->host(1).share(), 0.3);
+  EXPECT_FALSE(comes_by(WayIn::tcp_for_slow_udp, 45 * 25s));  // for each MB
+  EXPECT_EQ(fleet_->host(1).share(), 1);
 }
 
 TEST_F(ByStreams, ASlowSourceIsNoReasonForThem) {

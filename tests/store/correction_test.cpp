@@ -31,7 +31,7 @@ class Corrections : public testing::Test {
   // Gives every segment half of its packets, as a cast does to a laptop that hears badly.
   void save_halves(const Release& release) {
     for (std::uint32_t segment = 0; segment < release.blobs.size(); ++segment) {
-      for (std::size_t bytes = 0; bytes < release.blobs[segment]->size() / 2; bytes += std::size_t{3} * 1152)
+      for (std::size_t bytes = 0; bytes < release.blobs[segment]->size() / 2; bytes += std::size_t{3} * symbol_bytes())
         peer.save_packets(release, segment);
     }
     peer.run(4s);
@@ -207,7 +207,7 @@ TEST_F(Corrections, KeepTheLoggedPacketsOnceEachHoweverManyFollow) {
     EXPECT_NEAR(saved(later.back()), saved(first), 0.05 * first.bytes());
   }
   finish(later.back());
-  EXPECT_GT(peer.recalled_packets * 1152, first.bytes() * 4 / 10);
+  EXPECT_GT(peer.recalled_packets * symbol_bytes(), first.bytes() * 4 / 10);
 }
 
 TEST_F(Corrections, KeepThemWhereOnlyOneLogFits) {
@@ -216,7 +216,7 @@ TEST_F(Corrections, KeepThemWhereOnlyOneLogFits) {
   save_halves(first);
   begin(second, 0);
   finish(second);
-  EXPECT_GT(peer.recalled_packets * 1152, first.bytes() * 4 / 10);
+  EXPECT_GT(peer.recalled_packets * symbol_bytes(), first.bytes() * 4 / 10);
 }
 
 TEST_F(Corrections, LeaveThePacketsThatTheyCannotUseWhereBothLogsFit) {
@@ -232,7 +232,7 @@ TEST_F(Corrections, LeaveThePacketsThatTheyCannotUseWhereBothLogsFit) {
   EXPECT_THAT(peer.discards, IsEmpty());
   peer.send(one, FallBack{one.head});
   finish(one);
-  EXPECT_GT(peer.recalled_packets * 1152, one.bytes() * 4 / 10);
+  EXPECT_GT(peer.recalled_packets * symbol_bytes(), one.bytes() * 4 / 10);
 }
 
 TEST_F(Corrections, LeaveAFileOnFatWhereBothCopiesFit) {
@@ -454,7 +454,7 @@ TEST_F(PacketLogs, GiveUpOnlyWhatTheFilesLackOnceAnotherProgramHasTakenRoom) {
   peer.leave_free(first.bytes() * 95 / 100);
   must(peer.start());
   finish(first);
-  EXPECT_GT(peer.recalled_packets * 1152, first.bytes() / 10);
+  EXPECT_GT(peer.recalled_packets * symbol_bytes(), first.bytes() / 10);
 }
 
 TEST_F(PacketLogs, GiveTheirRoomToTheFilesAsTheyAreDecoded) {
@@ -486,7 +486,7 @@ TEST_F(PacketLogs, ThatFillTheDiskAreDecodedAllTheSame) {
   peer.leave_free(0);
   must(peer.start());
   finish(first);
-  EXPECT_GT(peer.recalled_packets * 1152, first.bytes() * 9 / 10);
+  EXPECT_GT(peer.recalled_packets * symbol_bytes(), first.bytes() * 9 / 10);
 }
 
 TEST_F(PacketLogs, ThatFillTheDiskLoseNothing) {

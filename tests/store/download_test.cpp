@@ -81,7 +81,7 @@ TEST_F(Downloads, ARestartKeepsSegmentsAndPacketsAndPlansBeforeReadingThem) {
   ASSERT_TRUE(peer.complete(file_v1()));
   EXPECT_LT(read_when_planned.value(), before.decoded_bytes);
   EXPECT_EQ(peer.puts, file_v1().blobs.size());
-  EXPECT_GE(peer.recalled_packets * 1152, before.saved_bytes - before.decoded_bytes);
+  EXPECT_GE(peer.recalled_packets * symbol_bytes(), before.saved_bytes - before.decoded_bytes);
 }
 
 TEST_F(Downloads, DiscardedPacketsAreAnnouncedAndStayGone) {
@@ -186,7 +186,7 @@ TEST_F(Downloads, PacketsSavedForAnotherVersionAreNeverRecalled) {
     return "/state/versions/" + to_hex(release.head.id()) + "/packets";
   };
   const Bytes foreign = peer.disk.get(log_of(file_v1())).value();
-  const std::uint64_t own_bytes_max = 4 * 3 * 1152;  // what arrives in a second
+  const std::uint64_t own_bytes_max = 4 * 3 * symbol_bytes();  // what arrives in a second
   ASSERT_GT(foreign.size(), own_bytes_max);
   peer.disk.put(log_of(rival), foreign);
   peer.puts_left = 0;

@@ -30,7 +30,7 @@ Release build(const Files& files, std::uint64_t number, const std::string& name,
   sim::MemoryDisk disk;
   put_files(disk, "/top", files, bare);
   bundle::Built built =
-      must(bundle::build_version(disk, "/top", {.geometry = {.symbol_bytes = 1152}, .segment_groups = 1}));
+      must(bundle::build_version(disk, "/top", {.geometry = {.symbol_bytes = symbol_bytes()}, .segment_groups = 1}));
   built.head.name = name;
   built.head.number = number;
   built.head.is_private = is_private;
@@ -48,10 +48,15 @@ Release build(const Files& files, std::uint64_t number, const std::string& name,
 
 code::Packet nth_packet(const BlobRef& blob, std::uint64_t n) {
   const std::uint64_t seed = Reader(blob.hash).fixed<std::uint64_t>() + (n << 32);
-  return {static_cast<std::uint32_t>(n), noise(40, seed), noise(1152, ~seed)};
+  return {static_cast<std::uint32_t>(n), noise(40, seed), noise(symbol_bytes(), ~seed)};
 }
 
 }  // namespace
+
+std::uint32_t symbol_bytes() {
+  static const bool full_size = std::getenv("KESTREL_FULL_SIZE") != nullptr;
+  return full_size ? code::Geometry{}.symbol_bytes : 1152;
+}
 
 Bytes database(std::uint64_t seed, std::size_t size) {
   Bytes bytes = noise(size, seed);

@@ -19,6 +19,9 @@ using bundle::noise;
 // Regular files by their paths in a bundle. The path "" makes a bundle of one file.
 using Files = std::map<std::string, Bytes>;
 
+// Of every release: 1,152, or the size that `publish` gives if KESTREL_FULL_SIZE is set.
+std::uint32_t symbol_bytes();
+
 // Whole pages under the header of an SQLite database in WAL mode.
 Bytes database(std::uint64_t seed, std::size_t size = 8192);
 // Matches the path of this entry of some tree of "maps" in _versions. A lone file's log is "-wal".

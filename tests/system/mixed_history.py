@@ -74,24 +74,23 @@ class History:
         on = set(filter(self.fleet.is_on, self.model.only))
         return not ({signer, "office"} <= on and on - {"office", "remote"})
 
+    def is_in_touch(self, name):
+        return any(event.get("in_touch") for event in self.fleet[name].status())
+
     def roll_back(self, signer, bundle):
         earlier, to = self.model.way_back(bundle) or (None, None)
         has_proof = earlier in self.unbroken[bundle] and earlier.signer == signer
         codes = (2,) if earlier is None else (0,) if has_proof else (0, 2)
         fields = {"content": earlier and earlier.content, "codes": codes, "to": to, "is_rollback": True}
 
-        def is_in_touch():
-            try:
-                self.sign(signer, bundle, ["rollback", bundle], **fields)
-            except CutOff:
-                return False
-            return True
-
-        if not is_in_touch():
-            if not self.is_apart(signer):
-                assert {signer, "office"} & self.fleet.interrupted, f"{signer} has been in touch since the last calm"
-                wait_until(is_in_touch, f"{signer} to meet the fleet again")
-            elif earlier:
+        if not (is_apart := self.is_apart(signer)):
+            for name in {signer, "office"} & self.fleet.interrupted:
+                wait_until(lambda name=name: self.is_in_touch(name), f"{name} to meet the fleet again")
+        try:
+            self.sign(signer, bundle, ["rollback", bundle], **fields)
+        except CutOff:
+            assert is_apart, f"{signer} is in touch, and yet refuses"
+            if earlier:
                 words = ["rollback", bundle, earlier.number, *(word for name in to for word in ("--to", name))]
                 self.sign(signer, bundle, words, **fields)
         for name in PUBLISHERS * bool(to):  # or a further trial might hide it from one of them
