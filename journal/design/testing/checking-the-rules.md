@@ -55,5 +55,5 @@ They were expected to delete about 1,000 lines. `src/` grew instead, from 96,204
 | Check | Now |
 |---|---|
 | The recovery probe | It waits for the plan itself, within the minute that bounds each of its waits. A store that had reported saved bytes and makes no plan is a new violation |
-| The audit's repeated commands | A second run needs a folder that no earlier run had, and a harm since the last folder or version came. Any harm in the machine's past used to do. Two new cases of the checker fail with the old rule |
+| The audit's repeated commands | A second run needs a folder that no earlier run had, and a harm since the last folder or version came. Any harm in the machine's past used to do. Two new cases of the checker fail with the old rule. Two sieges and a workday pass it. In siege 2, on an overloaded machine, a peer exited with 0 unasked, which is untraced |
 | A refused rollback in mixed histories | No refusal is excused unless the signer is apart. After a restart the history first waits until `status` says that the machine is in touch. Seeds 1 to 8 pass |
