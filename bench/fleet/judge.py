@@ -1,5 +1,6 @@
 """Judges one machine's peers by their events and their files."""
 
+import itertools
 import math
 import os
 import subprocess
@@ -13,7 +14,13 @@ from logs import Json
 from processes import is_running, running_peers, wait_until
 
 COUNTERS = ("packets_received", "packets_innovative", "bytes_received", "data_bytes_sent", "control_bytes_sent")
+COUNTERS += ("packets_cast",)
+COSTS = ("cpu_s", "loop_s", "queued_s")
 CURVE_POINTS = 100
+
+
+def thinned(points: list[Json]) -> list[Json]:
+    return points[:: -(1 + len(points) // CURVE_POINTS)][::-1]
 
 
 def wait_for_all(data: Path, version: int, seconds: float) -> bool:
@@ -31,10 +38,12 @@ def wait_for_all(data: Path, version: int, seconds: float) -> bool:
     return wait_until(are_done, seconds, 0.5 + len(logs.launches(data)) / 300)
 
 
-def follow(data: Path, runs: list[Json], version: int) -> Json:
+def follow(data: Path, runs: list[Json], version: int, kills: dict[int, float]) -> Json:
     """What one peer's events say. After a restart it must claim `complete` again."""
     peer = {key: runs[0][key] for key in ("name", "role", "site", "zero")} | dict.fromkeys(COUNTERS, 0)
     peer |= {"late_s": round(runs[0]["t"] - runs[0]["zero"], 2), "restarts": len(runs) - 1, "discards": 0}
+    peer["launched_at"] = round(runs[0]["t"], 2)
+    peer["outages"] = [(kills.get(old["pid"], new["t"]), new["t"]) for old, new in itertools.pairwise(runs)]
     saved, faults, curve = 0, [], []
     for launch in runs:
         if launch.get("found_bytes", math.inf) < saved:
@@ -50,23 +59,32 @@ def follow(data: Path, runs: list[Json], version: int) -> Json:
             elif kind == "progress":
                 if event["saved_bytes"] < saved:
                     faults.append(f"its saved bytes fell from {saved} to {event['saved_bytes']}")
-                if event["packets_innovative"] > 0:
-                    peer.setdefault("data_at", now)
-                saved, last = event["saved_bytes"], event
-                curve.append((now, saved))
+                saved, last, size = event["saved_bytes"], event, event["total_bytes"]
+                marks = {"heard_at": True, "data_at": event["packets_innovative"] > 0}
+                marks |= {"half_at": 2 * saved >= size > 0, "saved_at": saved >= size > 0}
+                peer = {key: now for key, reached in marks.items() if reached} | peer
+                if "complete_at" not in peer:
+                    point = {key: event.get(key) for key in ("saved_bytes", "phase", "on_cast", "parents")}
+                    counts = {key: peer[key] + event.get(key, 0) for key in ("bytes_received", "data_bytes_sent")}
+                    curve.append({"t": now} | point | counts)
             elif kind == "complete" and "complete_at" not in peer:
                 peer |= {"complete_at": now, "path": event["path"]}
         peer |= {key: peer[key] + last.get(key, 0) for key in COUNTERS}
-    curve = curve[:: -(1 + len(curve) // CURVE_POINTS)][::-1]
-    return peer | {"saved_bytes": saved, "faults": faults[:3], "curve": curve}
+    return peer | {"saved_bytes": saved, "faults": faults[:3], "curve": thinned(curve)}
 
 
 def cost(samples: list[Json], port: int, until: float) -> Json:
     own = [(sample["t"], use) for sample in samples if (use := sample["peers"].get(str(port)))]
     if not own:
-        return {}
+        return {"use": []}
+    series, before = [], dict.fromkeys(COSTS, 0.0)  # what earlier launches cost
+    for (_, old), (t, use) in itertools.pairwise([own[0], *own]):
+        if use["loop_s"] < old["loop_s"]:
+            before = {key: before[key] + old[key] for key in COSTS}
+        series.append({"t": round(t, 1), "disk_s": round(use["disk_s"] - own[0][1]["disk_s"], 2)})
+        series[-1] |= {key: round(before[key] + use[key], 2) for key in COSTS}
     at_end: Json = next((use for t, use in own if t >= until), own[-1][1])
-    return at_end | {"peak_mb": max(use["peak_mb"] for _, use in own)}
+    return at_end | {"peak_mb": max(use["peak_mb"] for _, use in own), "use": thinned(series)}
 
 
 def load(samples: list[Json], begin: float, end: float) -> Json:
@@ -96,10 +114,11 @@ def compare(data: Path, content: Content, copies: list[Json], summed: int) -> No
 
 
 def judge(data: Path, content: Content, version: int, compares: bool, summed: int, zero: float | None) -> Json:
-    samples, killed = logs.read(data / "samples.jsonl"), {it["pid"] for it in logs.read(data / "kills.jsonl")}
+    samples = logs.read(data / "samples.jsonl")
+    killed = {it["pid"]: it["t"] for it in logs.read(data / "kills.jsonl")}
     peers = []
     for port, runs in logs.launches(data).items():
-        peer = follow(data, runs, version)
+        peer = follow(data, runs, version, killed)
         if any(run["pid"] not in killed and not is_running(data, run["pid"]) for run in runs):
             peer["faults"].append("it ended by itself")
         peers.append(peer | cost(samples, port, peer.get("complete_at", math.inf)))

@@ -62,7 +62,7 @@ def hurry() -> None:
 def start_peer(data: Path, launch: Json) -> None:
     plain = ["nice", f"-n{-os.nice(0)}"] if os.nice(0) < 0 else []
     errors = data / "logs" / f"{launch['port']}.stderr"
-    pid = detach(plain + launch["words"], logs.events_path(data, launch), errors, as_user(launch))
+    pid = detach(plain + launch.get("enter", []) + launch["words"], logs.events_path(data, launch), errors, as_user(launch))
     logs.append(data / "launches.jsonl", launch | {"pid": pid, "t": time.time()})
 
 
@@ -82,13 +82,24 @@ def kill(data: Path, pids: Sequence[int]) -> None:
     wait_until(lambda: not any(is_running(data, pid) for pid in pids), 30)
 
 
-def usage(pid: int) -> Json | None:
+def disk_seconds(folder: str) -> float:
+    """For how long its disk has had a request under way."""
+    device = os.stat(folder).st_dev
+    stat = Path(f"/sys/dev/block/{os.major(device)}:{os.minor(device)}/stat")
+    return int(stat.read_text().split()[9]) / 1000 if stat.exists() else 0
+
+
+def usage(pid: int, home: str = "/") -> Json | None:
     try:
+        running_ns, queued_ns = map(int, Path(f"/proc/{pid}/schedstat").read_text().split()[:2])
         stat = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
         text = Path(f"/proc/{pid}/status").read_text() + Path(f"/proc/{pid}/io").read_text()
         values = {key: value.split() for key, _, value in (line.partition(":") for line in text.splitlines())}
         return {
             "cpu_s": (int(stat[11]) + int(stat[12])) / TICKS_PER_S,
+            "loop_s": round(running_ns / 1e9, 2),
+            "queued_s": round(queued_ns / 1e9, 2),
+            "disk_s": disk_seconds(home),
             "peak_mb": round(int(values["VmHWM"][0]) * 1024 / 1e6, 1),
             "written_mb": round(int(values["write_bytes"][0]) / 1e6, 2),
             "read_mb": round(int(values["read_bytes"][0]) / 1e6, 2),
@@ -104,7 +115,7 @@ def sample_for_good(data: Path) -> None:
         lines = map(str.split, Path("/proc/stat").read_text().splitlines())
         rows = [[int(word) / TICKS_PER_S for word in line[1:9]] for line in lines if line[0] in cores]
         core_s, idle_s = sum(sum(row) for row in rows), sum(row[3] + row[4] for row in rows)
-        peers = {port: usage(runs[-1]["pid"]) for port, runs in logs.launches(data).items()}
+        peers = {port: usage(runs[-1]["pid"], runs[-1]["home"]) for port, runs in logs.launches(data).items()}
         disks = next(map(usage, services(data, "thin-disk")), None)
         sample = {"t": time.time(), "core_s": core_s, "busy_s": core_s - idle_s, "peers": peers, "disks": disks}
         logs.append(data / "samples.jsonl", sample)

@@ -80,11 +80,11 @@ class Run:
     def plot(self, path: Path) -> None:
         """Writes an SVG of how far the peers had come, and of the bound."""
         curves, size = [peer["curve"] for peer in self.with_role("peer")], self.hosts[0]["bytes"]
-        end = max(curve[-1][0] for curve in curves if curve) - self.zero
+        end = max(curve[-1]["t"] for curve in curves if curve) - self.zero
 
-        def percent(curve: list[list[float]], seconds: float) -> float:
-            after = bisect.bisect(curve, [self.zero + seconds, math.inf])
-            return float(100 * curve[after - 1][1] / size) if after else 0
+        def percent(curve: list[Json], seconds: float) -> float:
+            after = bisect.bisect(curve, self.zero + seconds, key=lambda point: point["t"])
+            return float(100 * curve[after - 1]["saved_bytes"] / size) if after else 0
 
         lines = {"fastest": 1, "median": 0.5, "slowest 1%": 0.01, "slowest": 0}
         moments = [end * step / 100 + 0.01 for step in range(101)]
