@@ -36,6 +36,10 @@ def build(data: Path, launches: list[Json]) -> None:
             type nat hook prerouting priority dstnat;
             fib daddr type local dnat to udp dport map {{ {", ".join(forwards)} }};
         }}
+        chain across {{
+            type filter hook forward priority filter;
+            ip saddr 172.16.0.0/12 ip daddr 172.16.0.0/12 oifname != "rig*" drop;
+        }}
         chain out {{
             type nat hook postrouting priority srcnat;
             ip saddr 172.16.0.0/12 ip daddr != 172.16.0.0/12 fib daddr type unicast masquerade;
