@@ -59,8 +59,9 @@ bool Caster::on_report(Time now, const link::Address& from, const Envelope& enve
                      behind ? report.lack - audience_.lack() : 0, round_trip_ + pace_.bursts().length() + kRestMin},
                     pace_.beacon() + 1ms);
   if (!report.stretch || audience_.is_from_deaf(report)) return true;
-  // Beyond a LAN, the way back has queues of its own.
-  pace_.on_report(now, envelope.member, report, round_trip_, on_lan() ? round_trip_min_ : round_trip_, report_gap());
+  // The way back has queues of its own beyond a LAN, and wherever reports arrive among what this peer is fetching.
+  const bool is_clear = on_lan() && stock_.held().all();
+  pace_.on_report(now, envelope.member, report, round_trip_, is_clear ? round_trip_min_ : round_trip_, report_gap());
   return true;
 }
 
