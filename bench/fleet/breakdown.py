@@ -6,6 +6,7 @@ import statistics
 from collections import Counter
 from collections.abc import Callable
 from dataclasses import dataclass
+from operator import itemgetter
 
 from logs import Json
 from summary import Run, spread
@@ -17,7 +18,7 @@ MOMENTS = 50
 
 def value_at(series: list[Json], key: str, moment: float) -> float:
     """Of a count that only grows, between its samples."""
-    after = bisect.bisect(series, moment, key=lambda point: point["t"])
+    after = bisect.bisect(series, moment, key=itemgetter("t"))
     if after in (0, len(series)):
         return float(series[-1][key]) if after else 0
     left, right = series[after - 1], series[after]
@@ -35,7 +36,7 @@ def state_at(peer: Json, moment: float) -> str:
         return "waiting for its first data"
     if moment >= peer.get("saved_at", math.inf):
         return "checking and installing"
-    point = peer["curve"][max(0, bisect.bisect(peer["curve"], moment, key=lambda point: point["t"]) - 1)]
+    point = peer["curve"][max(0, bisect.bisect(peer["curve"], moment, key=itemgetter("t")) - 1)]
     return f"{point['phase']}, on a cast" if point["on_cast"] else str(point["phase"])
 
 
@@ -81,10 +82,10 @@ class Breakdown:
             "restarted": sum(peer["restarts"] > 0 for peer in peers),
             "cut_off": sum(peer["site"] in self.run.cut_sites for peer in peers),
             "median_first_data_s": median(lambda peer: self.run.seconds(peer, "data_at")),
-            "median_host_busy_percent": median(lambda peer: busy[peer["name"]]),
+            "median_host_busy_percent": median(lambda peer: busy.get(peer["name"])),
             "median_cpu_s": median(lambda peer: peer.get("cpu_s")),
             "median_useless_percent": median(
-                lambda peer: 100 - 100 * peer["packets_innovative"] / max(1, peer["packets_received"])
+                lambda peer: 100 - 100 * int(peer["packets_innovative"]) / max(1, int(peer["packets_received"]))
             ),
         }
 

@@ -14,7 +14,6 @@ from logs import Json
 from processes import is_running, running_peers, wait_until
 
 COUNTERS = ("packets_received", "packets_innovative", "bytes_received", "data_bytes_sent", "control_bytes_sent")
-COUNTERS += ("packets_cast",)
 COSTS = ("cpu_s", "loop_s", "queued_s")
 CURVE_POINTS = 100
 

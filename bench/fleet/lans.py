@@ -8,7 +8,7 @@ from logs import Json
 
 
 def table_of(data: Path) -> str:
-    return f"ip fleet-rig-{min(logs.read(data / 'lans.jsonl'), key=lambda lan: lan['port'])['port']}"
+    return f"ip fleet-rig-{logs.read(data / 'lans.jsonl')[0]['port']}"
 
 
 def ip(commands: list[str], *options: str) -> None:

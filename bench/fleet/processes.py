@@ -62,7 +62,9 @@ def hurry() -> None:
 def start_peer(data: Path, launch: Json) -> None:
     plain = ["nice", f"-n{-os.nice(0)}"] if os.nice(0) < 0 else []
     errors = data / "logs" / f"{launch['port']}.stderr"
-    pid = detach(plain + launch.get("enter", []) + launch["words"], logs.events_path(data, launch), errors, as_user(launch))
+    pid = detach(
+        plain + launch.get("enter", []) + launch["words"], logs.events_path(data, launch), errors, as_user(launch)
+    )
     logs.append(data / "launches.jsonl", launch | {"pid": pid, "t": time.time()})
 
 

@@ -5,6 +5,7 @@ import math
 import subprocess
 from collections.abc import Iterable
 from dataclasses import dataclass
+from operator import itemgetter
 from pathlib import Path
 
 from logs import Json
@@ -83,7 +84,7 @@ class Run:
         end = max(curve[-1]["t"] for curve in curves if curve) - self.zero
 
         def percent(curve: list[Json], seconds: float) -> float:
-            after = bisect.bisect(curve, self.zero + seconds, key=lambda point: point["t"])
+            after = bisect.bisect(curve, self.zero + seconds, key=itemgetter("t"))
             return float(100 * curve[after - 1]["saved_bytes"] / size) if after else 0
 
         lines = {"fastest": 1, "median": 0.5, "slowest 1%": 0.01, "slowest": 0}
