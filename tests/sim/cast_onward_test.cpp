@@ -42,6 +42,32 @@ TEST(CrowdBehindALink, ReplacesAGatewayThatHearsFarWorseThanTheRest) {
   EXPECT_TRUE(fleet.run_until(fleet.now() + 25s, replaced));
 }
 
+// Four teams on switches, where each laptop's own link is the limit. The source can feed only one.
+TEST(TeamsOnSwitches, KeepTheirCastersAndLeaveOtherTeamsToTheMembers) {
+  constexpr LinkSpec kPort{.up_mbit = 6, .down_mbit = 6, .delay_ms = 3, .loss_percent = 20};
+  Scenario scenario{.bundle = {.bytes = 16'000'000}};
+  scenario.multicast = Multicast::site;
+  scenario.add_hosts(1, {.role = Role::source, .link = {.up_mbit = 7, .down_mbit = 7, .delay_ms = 20}});
+  for (std::uint32_t team = 1; team <= 4; ++team) {
+    scenario.sites.push_back({.name = "team" + std::to_string(team), .link = {.delay_ms = 20}});
+    scenario.add_hosts(10, {.group = scenario.sites.back().name, .site = team, .link = kPort});
+  }
+  Simulation fleet(scenario);
+  ASSERT_TRUE(fleet.prime());
+  fleet.run_for(5s);
+  const std::vector<std::uint32_t> first = casters(fleet);
+  ASSERT_EQ(first.size(), 4);
+  const auto sent_by_members = [&] {
+    double bytes = 0;
+    for (const std::uint32_t host : scenario.hosts_with(Role::peer))
+      bytes += std::ranges::count(first, host) == 0 ? static_cast<double>(fleet.host(host).tally().data_bytes_sent) : 0;
+    return bytes;
+  };
+  const double before = sent_by_members();
+  EXPECT_FALSE(fleet.run_until(fleet.now() + 12s, [&] { return casters(fleet) != first; }));
+  EXPECT_GT(sent_by_members() - before, 12e6);  // the three other teams can take 27 MB
+}
+
 TEST(Gateway, CastsOnwardFromSegmentsThatItHasNotFinished) {
   Scenario scenario = behind_link(8, 6, 3, 8, 20);
   scenario.payloads = true;

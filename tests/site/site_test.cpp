@@ -52,7 +52,7 @@ class Camp final : public Outputs {
  private:
   void on_side_changed(link::ConnectionId connection, bool is_near) override { near[connection] = is_near; }
   void on_redirected(link::ConnectionId connection, bool is) override { redirected[connection] = is; }
-  void on_sent_on(Time, link::ConnectionId, const link::PeerId&) override {}
+  void on_sent_on(Time, link::ConnectionId, const wire::Candidate&) override {}
   void seek(Time /*now*/, const link::PeerId& /*peer*/, const Address& address) override { sought.insert(address); }
 };
 

@@ -14,7 +14,7 @@ TEST(StandbyProof, ByLosingNothingDoesNotCountAgainstAGatewayThatHasOneToo) {
   standby.add_hearing({.sent = 1000, .heard = 1000});
   for (const bool wired : {false, true}) {
     standby.on_gateway(now, 100ms, 100ms, 10, wired);
-    standby.review(now, *outsider.neighbour);
+    standby.review(now, *outsider.neighbour, nullptr, true);
     EXPECT_EQ(standby.is_wired(), !wired);
   }
 }
@@ -24,7 +24,7 @@ TEST(StandbyProof, IsStillSoughtWhileSuchAGatewayMeetsAQueue) {
   const Time now{1h};
   Standby standby;
   standby.on_gateway(now, 200ms, 100ms, 0, true);
-  standby.review(now, *outsider.neighbour);
+  standby.review(now, *outsider.neighbour, nullptr, true);
   EXPECT_TRUE(outsider.neighbour->notes().unconfirmed());
 }
 

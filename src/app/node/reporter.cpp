@@ -103,8 +103,7 @@ Time Reporter::attend(Time now, Recipient& to, const fetch::Parent& parent, Dura
 std::uint32_t Reporter::send(Time now, Recipient& to) {
   const link::ConnectionId connection = to.neighbour->connection();
   // A peer that passes on more than it gets adds to what the fleet can send, so it is not made to wait.
-  const double surplus =
-      1 - (fetcher_.downlink().intake(false).through() + 1) / (uploader_.admission().outlet(false).through(now) + 1);
+  const double surplus = 1 - (fetcher_.downlink().through() + 1) / (uploader_.through() + 1);
   wire::Report report{.need = std::max(fetcher_.lacking(), surplus), .wants_news = to.news_requested};
   uploader_.fill(connection, report);
   // Until data has timed the uplink, the downlink is the best guess at it.

@@ -65,8 +65,8 @@ void Swarm::on_redirected(link::ConnectionId connection, bool redirected) {
   announcer_.set_redirected(connection, redirected);
 }
 
-void Swarm::on_sent_on(Time now, link::ConnectionId connection, const link::PeerId& gateway) {
-  fetcher_.set_redirect(connection, {gateway, now});
+void Swarm::on_sent_on(Time now, link::ConnectionId connection, const wire::Candidate& gateway) {
+  fetcher_.set_redirect(connection, {gateway.id, now, gateway.help == wire::Help::relieving});
 }
 
 void Swarm::seek(Time now, const link::PeerId& peer, const link::Address& address) {
@@ -539,6 +539,7 @@ void Swarm::keep_house(Time now) {
                                             .casting = casts_.casting(),
                                             .hears_caster = casts_.hears_caster(now),
                                             .batch_rate = uploader_.admission().outlet(true).link(),
+                                            .downlink = fetcher_.widest_from_outside(),
                                             .served = {uploader_.admission().outlet(false).arrived_bytes(),
                                                        uploader_.admission().outlet(true).arrived_bytes()}}));
   if (casts_.part_inside(now) != site::InCast::none) targets_.on_cast(now);

@@ -106,7 +106,7 @@ class Swarm final : wire::Transport, site::Outputs, assemble::Outputs, serve::Ou
   [[nodiscard]] std::size_t backlog(link::Way way) const override { return endpoint_.wire().backlog(way); }
   void on_side_changed(link::ConnectionId connection, bool near) override;
   void on_redirected(link::ConnectionId connection, bool redirected) override;
-  void on_sent_on(Time now, link::ConnectionId connection, const link::PeerId& gateway) override;
+  void on_sent_on(Time now, link::ConnectionId connection, const wire::Candidate& gateway) override;
   void seek(Time now, const link::PeerId& peer, const link::Address& address) override;
   void submit(store::Request request) override;
   void on_decoded(Time now, const bundle::BlobRef& blob, const SharedBytes& bytes) override;

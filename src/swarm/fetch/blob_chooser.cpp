@@ -38,6 +38,14 @@ std::uint64_t after_open(const assemble::Assembly& assembly, std::uint32_t word)
   return bits;
 }
 
+std::uint64_t bits_of(const site::Stripe& stripe, std::uint32_t word) {
+  std::uint64_t bits = 0;
+  if (stripe.count == 1) return ~bits;
+  for (std::uint32_t bit = (stripe.index + word) % stripe.count; bit < 64; bit += stripe.count)
+    bits |= std::uint64_t{1} << bit;
+  return bits;
+}
+
 }  // namespace
 
 void BlobChooser::Counts::add(std::uint64_t segments) {
@@ -148,7 +156,11 @@ std::optional<std::uint32_t> BlobChooser::rarest(const Parent& parent, const wir
   std::uint64_t fewest = UINT64_MAX, ties = 0;
   for (const Word& word : window()) {
     std::uint64_t bits = unopened().word(word.index) & offered.word(word.index);
-    if (view_.reach == Reach::one_copy && !parent.near) bits &= ~word.inside;
+    if (view_.reach == Reach::one_copy && !parent.near) {
+      // Claims would cross, so a gateway helps with the others' stripes only once its own is under way.
+      const std::uint64_t own = bits_of(view_.stripe, word.index) & unopened().word(word.index) & ~word.inside;
+      bits &= own != 0 ? own : ~word.inside;
+    }
     if (view_.reach == Reach::copies && !parent.near) bits &= word.held_inside;
     if (bits == 0) continue;
     // The link to a distant parent is best spent on what nobody on this side of it has.

@@ -23,6 +23,7 @@ class BlobChooser {
     wire::Stage stage;  // this peer's
     Time fed_at;        // as in Transfer
     site::Reach reach;
+    site::Stripe stripe;
   };
 
   BlobChooser(Time now, const View& view, Random& random) : now_(now), view_(view), random_(random) {}

@@ -201,6 +201,12 @@ Testimony Fetcher::testimony(const assemble::Reputation::Case& open) const {
   return offer->holds(open.segment) ? Testimony::held : Testimony::pending;
 }
 
+double Fetcher::widest_from_outside() const {
+  double widest = 0;
+  for (const Parent& parent : parents_) widest = std::max(widest, parent.near ? 0 : parent.inflow.link());
+  return widest;
+}
+
 double Fetcher::unopened_bytes() const {
   double bytes = 0;
   for (const assemble::Assembly& assembly : assembler_.assemblies()) {

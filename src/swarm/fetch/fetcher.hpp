@@ -75,6 +75,8 @@ class Fetcher {
   [[nodiscard]] const Upstream& upstream() const { return upstream_; }
   [[nodiscard]] const Downlink& downlink() const { return downlink_; }
   [[nodiscard]] const site::Sides<std::uint64_t>& useful_packets() const { return receiver_.useful_packets(); }
+  // The best rate at which batches have come from any outsider, or zero.
+  [[nodiscard]] double widest_from_outside() const;
   // Of the segments that are wanted and have no piece yet.
   [[nodiscard]] double unopened_bytes() const;
   // The share that is still to come of the version that lacks most, as of the latest round.

@@ -45,6 +45,7 @@ struct Route {
 struct Redirect {
   link::PeerId gateway{};
   Time heard_at = kLongAgo;
+  bool at_once = false;  // the member casts, and its whole site waits while it serves this peer
 };
 
 struct Parent {

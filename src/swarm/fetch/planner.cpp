@@ -52,6 +52,7 @@ bool trails_a_relay(const Parents& parents, bool near, const assemble::Assembly&
 // A member of another site stands in for its gateway only until that serves this peer. Two would crowd their uplink.
 bool is_left_to_gateway(Time now, const Parents& parents, const Parent& member, const Offer& offer) {
   if (member.near || member.redirect.heard_at < now - kRedirectLasts || offer.whole()) return false;
+  if (member.redirect.at_once) return true;
   return std::ranges::any_of(parents, [&](const Parent& other) {
     return &other != &member && other.remote().id == member.redirect.gateway &&
            now - other.remote().heard_at < kGatewaySilence &&
@@ -102,7 +103,10 @@ void Planner::prepare(Round& round, const catalogue::Version& version) {
   transfer.ending = is_ending(assembly, round.parents);
   const bool ignores_claims = round.policy.reach == site::Reach::one_copy && transfer.claims.distrusted(round.now);
   const site::Reach reach = ignores_claims ? site::Reach::anywhere : round.policy.reach;
-  const BlobChooser::View view{assembly, round.parents, requests_.attempts(), version.stage, transfer.fed_at, reach};
+  // Its own stripe may be just what nobody can get.
+  const site::Stripe stripe = round.now - assembly.gained_at < kFedLasts ? round.policy.stripe : site::Stripe{};
+  const BlobChooser::View view{assembly, round.parents, requests_.attempts(), version.stage, transfer.fed_at,
+                               reach,    stripe};
   BlobChooser& chooser = round.choosers.emplace_back(round.now, view, random_);
   transfer.claims.review(round.now, assembly.gained_at,
                          [&] { return round.policy.has_inside && chooser.awaited_inside() > 0; });

@@ -36,7 +36,7 @@ bool Election::is_candidate(const link::PeerId& peer) const {
 
 std::span<const Candidate> Election::gateways() const {
   const auto is_fit = [&](const Candidate& c) {
-    return &c == best_.data() || (help() != Help::none && c.score + kDeputySlack >= best_.front().score);
+    return &c == best_.data() || (has_deputies() && c.score + kDeputySlack >= best_.front().score);
   };
   return {best_.begin(), std::ranges::find_if_not(best_, is_fit)};
 }
@@ -73,7 +73,7 @@ void Election::consider(const Candidate& candidate) {
     known->address = address;
   }
   std::ranges::sort(best_, std::greater{}, [](const Candidate& c) { return std::tie(c.wins, c.score, c.id); });
-  while (best_.size() > (help() == Help::none ? SiteMessage::kCandidatesUsual : SiteMessage::kCandidatesMax)) {
+  while (best_.size() > (has_deputies() ? SiteMessage::kCandidatesMax : SiteMessage::kCandidatesUsual)) {
     std::erase_if(fallen_, [&](const Candidate& c) { return c.id == best_.back().id; });
     if (fallen_.size() == kFallenMax) fallen_.erase(fallen_.begin());
     fallen_.push_back(best_.back());

@@ -35,6 +35,7 @@ class Election {
   // The system says so, which counts as proof for as long as next to nothing is lost.
   void set_cabled(bool cabled) { cabled_ = cabled; }
   [[nodiscard]] bool is_cabled() const { return cabled_ && wired_; }
+  [[nodiscard]] bool hears_well() const { return hears_well_; }
   // For a peer that was fetching by itself when it met its site.
   void assume_office(Time now);
   // This peer has proved a better way in than the gateway, or has failed to.
@@ -60,6 +61,7 @@ class Election {
   [[nodiscard]] bool is_deputy() const;
 
  private:
+  [[nodiscard]] bool has_deputies() const { return help() == wire::Help::fetching || help() == wire::Help::serving; }
   void consider(const wire::Candidate& candidate);
   double hearing_bonus(const wire::Neighbour::Hearing& hearing);
   [[nodiscard]] std::uint8_t score(const Standing& standing, double for_hearing) const;

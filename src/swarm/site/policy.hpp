@@ -23,6 +23,12 @@ enum class InCast {
 struct Casting {
   double loss_gap = 0;  // the packets between the middling member's runs of loss, or zero if it loses few
   bool deaf = false;    // the caster itself hears far worse
+  bool busy = false;    // it has more to send than it can
+};
+
+// A gateway's part of the segments: one in every `count`.
+struct Stripe {
+  unsigned index = 0, count = 1;
 };
 
 struct Policy {
@@ -30,6 +36,7 @@ struct Policy {
   bool has_inside = false;   // some neighbours are in the site
   bool shares_link = false;  // and the site reaches others through one link
   bool gateway = false;
+  Stripe stripe;
 };
 
 }  // namespace kestrel::site

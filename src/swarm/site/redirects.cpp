@@ -27,7 +27,7 @@ void Site::follow_redirect(Time now, Member& from, const Candidate& gateway) {
     from.redirect = {gateway.id, now, now + dial_time};
   }
   from.redirect->heard_at = now;
-  outputs_.on_sent_on(now, from.neighbour->connection(), gateway.id);
+  outputs_.on_sent_on(now, from.neighbour->connection(), gateway);
   if (dialable && (needs_outsiders(now) || from.neighbour->path().rtt_best() < nearest_within_))
     outputs_.seek(now, gateway.id, gateway.address.heard_from(from.neighbour->remote().address));
 }
@@ -112,9 +112,19 @@ void Site::decide_redirect(Time now, Member& member) {
 
 bool Site::is_sheltered(Time now) const {
   const std::vector<Candidate>& best = election_.candidates();
-  const bool serves = election_.is_gateway() || (election_.help() == wire::Help::serving && election_.is_deputy());
-  return wanting_ && !serves && !trials_.trying() && (shares_link() || now < alone_from_) && !best.empty() &&
-         best.front().id != own_id_;
+  if (!wanting_ || best.empty() || election_.help() == wire::Help::serving) return false;
+  if (election_.help() == wire::Help::relieving) return is_leader(own_id_) && inside_ > 0;
+  return !leads() && !trials_.trying() && (shares_link() || now < alone_from_);
+}
+
+// An outsider is sent to the same member for as long as that is a neighbour.
+Candidate Site::server_for(Time now, const Member& outsider) const {
+  if (!is_leader(own_id_)) return election_.candidates().front();
+  const Member& drawn = std::ranges::max(members_, {}, [&](const Member& member) {
+    return std::pair(member.near, Random::mix(member.neighbour->remote().salt ^ outsider.neighbour->remote().salt));
+  });
+  const link::Remote& mate = drawn.neighbour->remote();
+  return {mate.id, mate.address, 0, now, 0, outsider.redirected ? wire::Help::relieving : wire::Help::none};
 }
 
 void Site::redirect(Time now) {
@@ -124,9 +134,7 @@ void Site::redirect(Time now) {
     wire::Neighbour& neighbour = *member.neighbour;
     if (!sheltered || member.near || !neighbour.wants_news() || now < member.redirect_at) continue;
     member.redirect_at = now + std::min(kRedirectGapMax, kRedirectGapFirst * ++member.redirects_sent);
-    const auto all =
-        election_.gateways().first(election_.help() == wire::Help::serving ? election_.gateways().size() : 1);
-    const std::vector<Candidate> gateway = shared_with(neighbour.remote(), {all[neighbour.remote().salt % all.size()]});
+    const std::vector<Candidate> gateway = shared_with(neighbour.remote(), {server_for(now, member)});
     neighbour.send(now, SiteMessage{SiteMessage::Kind::redirect, gateway}.encode(now));
   }
 }

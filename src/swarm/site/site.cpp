@@ -50,8 +50,13 @@ Reach Site::reach(Time now) const {
 }
 
 Policy Site::policy(Time now) const {
-  return {
-      .reach = reach(now), .has_inside = inside_ > 0, .shares_link = shares_link(), .gateway = election_.is_gateway()};
+  const auto all = election_.gateways();
+  const auto own = std::ranges::find(all, own_id_, &Candidate::id);
+  Stripe stripe;
+  if (own != all.end())
+    stripe = {static_cast<unsigned>(std::ranges::count_if(all, [&](const Candidate& c) { return c.id < own_id_; })),
+              static_cast<unsigned>(all.size())};
+  return {reach(now), inside_ > 0, shares_link(), election_.is_gateway(), stripe};
 }
 
 void Site::on_fallen_behind(Time now) {
@@ -207,7 +212,10 @@ bool Site::defers_to_caster(Time now, const Demand& demand) {
   }
   lists_heard_until_ = now + kPatience;
   wire::Neighbour* outsider = wanting_ ? closest_outsider(kLongAgo) : nullptr;
-  if (outsider != nullptr) standby_.review(now, *outsider);
+  const auto mate =
+      std::ranges::find_if(members_, [&](const Member& m) { return m.near && !is_leader(m.neighbour->remote().id); });
+  if (outsider != nullptr)
+    standby_.review(now, *outsider, mate == members_.end() ? nullptr : mate->neighbour.get(), election_.hears_well());
   if (wanting_ && !leads() && standby_.claims_office(now)) election_.win();
   return !standby_.is_wired();
 }
@@ -409,6 +417,9 @@ void Site::try_outside(Time now, const Demand& demand, double elapsed) {
                                 .gateway = election_.is_gateway(),
                                 .through = intake_.far + intake_.near,
                                 .inside = intake_.near,
+                                .most = election_.help() == wire::Help::none || demand.downlink == 0
+                                            ? rate::kUnlimited
+                                            : demand.downlink * (1 - demand.loss),
                                 .patience = patience_};
   if (trials_.review(now, reading) && steps_forward(now, kTrialsPerSecond * elapsed)) trials_.start(now, reading);
 }
@@ -422,7 +433,9 @@ Time Site::poll(Time now, const Demand& demand) {
   standby_.set_cabled(election_.is_cabled());
   defers_ = defers_to_caster(now, demand);
   challenge(now, demand, elapsed);
-  workload_.review({intake_, demand.batch_rate, demand.loss, demand.served, election_.help()}, elapsed);
+  workload_.review({demand.useful, demand.batch_rate, demand.loss, demand.served, election_.help(), demand.cast,
+                    casting_ && casting_->busy && !standby_.is_wired()},
+                   elapsed);
   const double ample = std::max(kProbedRateMax, kAmpleUplink * (intake_.far + intake_.near));
   // Where there is a cast, an uplink need carry only one copy, whatever unicast has measured.
   const bool could_cast = demand.cast == InCast::casts || (demand.cast != InCast::none && uplink_ > intake_.near / 2);
@@ -433,7 +446,7 @@ Time Site::poll(Time now, const Demand& demand) {
   const double useful_uplink = could_cast ? ample : std::min(std::max(uplink_, channel), ample);
   election_.stand(now,
                   {wanting_ && inside_ > 0 && met_outside_ && !defers_, useful_uplink, intake_.far, fed_inside_at_,
-                   hearing_, is_stranded(now), demand.cast == InCast::none ? workload_.help() : wire::Help::none},
+                   hearing_, is_stranded(now), workload_.help()},
                   [&](const link::PeerId& peer) { return find(peer) != nullptr; });
   try_outside(now, demand, elapsed);
   redirect(now);

@@ -25,7 +25,7 @@ class Outputs {
   // An outsider is now sent to the gateway for what this peer is still fetching, or no longer is.
   virtual void on_redirected(link::ConnectionId connection, bool redirected) = 0;
   // A member of another site has sent this peer to its gateway.
-  virtual void on_sent_on(Time now, link::ConnectionId connection, const link::PeerId& gateway) = 0;
+  virtual void on_sent_on(Time now, link::ConnectionId connection, const wire::Candidate& gateway) = 0;
   // This peer should be connected to that one.
   virtual void seek(Time now, const link::PeerId& peer, const link::Address& address) = 0;
 };
@@ -50,6 +50,7 @@ class Site {
     std::optional<Casting> casting;
     bool hears_caster = false;  // another member, which is casting
     double batch_rate = 0;      // of what it sends inside the site
+    double downlink = 0;        // the rate at which batches come from outside, or zero
     Sides<double> served = {};  // the bytes that others have had of it so far
   };
 
@@ -156,6 +157,7 @@ class Site {
   void gossip(Time now);
   void send_list(Time now, wire::Neighbour& to) const;
   void decide_redirect(Time now, Member& member);
+  [[nodiscard]] wire::Candidate server_for(Time now, const Member& outsider) const;
   void redirect(Time now);
   void follow_redirect(Time now, Member& from, const wire::Candidate& gateway);
   void appeal(Time now);

@@ -19,17 +19,25 @@ bool Standby::claims_office(Time now) {
   return true;
 }
 
-void Standby::review(Time now, wire::Neighbour& outsider) {
+void Standby::review(Time now, wire::Neighbour& outsider, wire::Neighbour* mate, bool hears_well) {
   if (loss_gap_ > 0 && streak_.heard > std::max(kStreakMin, kStreakRatio * loss_gap_)) passes_ = kPasses;
-  const bool telling = !is_wired() && now - told_at_ < kWordLasts && rtt_ - rtt_min_ > kQueueMin;
+  const bool telling = hears_well && !is_wired() && now - told_at_ < kWordLasts && rtt_ - rtt_min_ > kQueueMin;
   if (asked_at_ == kNever) {
-    if (telling && now >= due_) outsider.tell(wire::PingNote{}), outsider.report_soon(1), asked_at_ = now;
+    if (!telling || now < due_) return;
+    for (wire::Neighbour* asked : {&outsider, mate}) {
+      if (asked != nullptr) asked->tell(wire::PingNote{}), asked->report_soon(1);
+    }
+    asked_at_ = now;
     return;
   }
   if (outsider.path().timed_at() <= asked_at_ || outsider.notes().unconfirmed()) return;
   asked_at_ = kNever;
   if (!telling) return;
   passes_ = 2 * outsider.path().rtt_latest() < rtt_ + rtt_min_ ? passes_ + 1 : 0;
+  const bool queued_inside =
+      mate == nullptr || 3 * (mate->path().rtt_latest() - mate->path().rtt_min()) > rtt_ - rtt_min_;
+  met_inside_ = passes_ == 0 ? 0 : met_inside_ + (queued_inside ? 1 : 0);
+  if (passes_ >= kPasses && 2 * met_inside_ < passes_) passes_ = met_inside_ = 0;
   if (passes_ == 0) pause_ = std::min(2 * pause_, kPauseMax);
   due_ = now + (passes_ > 0 ? kPassGap : pause_);
 }

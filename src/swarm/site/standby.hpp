@@ -1,7 +1,8 @@
 // Finds out whether a member is wired to the site's link while its gateway is on the air.
 //
 // Such a gateway takes the channel twice, to fetch and to cast. Its round trips to the outside then meet the channel's
-// queue, and so do those of every other member on the air. One whose round trips never do is not on it.
+// queue, and so do those of every other member on the air. One that meets it only on the way to other members is not on
+// the air. If it meets none there either, the queue is at the gateway's own link, and would follow the job.
 #pragma once
 
 #include "swarm/wire/neighbour.hpp"
@@ -16,8 +17,8 @@ class Standby {
     told_at_ = now, rtt_ = rtt, rtt_min_ = rtt_min, loss_gap_ = wired ? 0 : loss_gap;
     passes_needed_ = wired ? kPassesAgainstWired : kPasses;
   }
-  // Call often while this member follows the gateway's cast.
-  void review(Time now, wire::Neighbour& outsider);
+  // Call often while this member follows the gateway's cast. The `mate` is any other member that does.
+  void review(Time now, wire::Neighbour& outsider, wire::Neighbour* mate, bool hears_well);
   // To lose nothing of a cast, where the others do, is proof too.
   void add_hearing(const wire::Neighbour::Hearing& more);
   // Whether it should take the job now. That is so ever more seldom, in case several have the proof.
@@ -36,6 +37,7 @@ class Standby {
   wire::Neighbour::Hearing streak_;
   double loss_gap_ = 0;
   bool cabled_ = false;
+  int met_inside_ = 0;  // of the passes, those in which the way to a mate had the queue
   int passes_ = 0, passes_needed_ = kPasses;
 };
 

@@ -18,7 +18,7 @@ bool Trials::review(Time now, const Reading& reading) {
     judge(now, reading);
     return false;
   }
-  if (!reading.behind) return false;
+  if (!reading.behind || reading.most < kGainMin * reading.through) return false;
   if (!helped_ || now - due_ >= reading.patience) return true;
   // It caught up by a trial and soon fell behind again. Its rate has not settled, so the old one stays the yardstick.
   keeps_on_for_ = std::max(kPatiencesAfterRelapse * reading.patience, 2 * keeps_on_for_);

@@ -5,6 +5,7 @@
 #pragma once
 
 #include "core/base/time.hpp"
+#include "net/rate/tuning.hpp"
 
 namespace kestrel::site {
 
@@ -13,9 +14,10 @@ class Trials {
   struct Reading {
     bool behind;
     bool gateway;
-    double through;     // the rate at which this peer receives
-    double inside;      // the part of that from its site
-    Duration patience;  // how long a rate takes to settle
+    double through;                  // the rate at which this peer receives
+    double inside;                   // the part of that from its site
+    double most = rate::kUnlimited;  // that its own link would let through
+    Duration patience;               // how long a rate takes to settle
   };
 
   [[nodiscard]] bool trying() const { return trying_; }

@@ -5,6 +5,7 @@
 // thin link at any rate.
 #pragma once
 
+#include "swarm/site/policy.hpp"
 #include "swarm/site/sides.hpp"
 #include "swarm/wire/site_message.hpp"
 
@@ -13,11 +14,13 @@ namespace kestrel::site {
 class Workload {
  public:
   struct Reading {
-    Sides<double> intake;  // the rates of useful packets
-    double uplink;         // the rate at which this peer's batches reach members, or zero
-    double loss;           // the share of packets
-    Sides<double> served;  // the bytes that others have had of this peer so far
-    wire::Help given;      // to the present gateway
+    Sides<std::uint64_t> useful;  // the packets that have come so far
+    double uplink;                // the rate at which this peer's batches reach members, or zero
+    double loss;                  // the share of packets
+    Sides<double> served;         // the bytes that others have had of this peer so far
+    wire::Help given;             // to the present gateway
+    InCast cast;
+    bool cast_waits;  // its own cast has more to send, and may share a link with what it serves
   };
 
   void review(const Reading& reading, double elapsed);
@@ -26,8 +29,12 @@ class Workload {
   [[nodiscard]] double uplink() const { return uplink_; }
 
  private:
-  double uplink_ = 0;
-  Sides<double> serving_, served_;
+  [[nodiscard]] wire::Help help_for_unicast(const Reading& reading) const;
+  [[nodiscard]] wire::Help help_for_cast(const Reading& reading) const;
+
+  double uplink_ = 0, cast_waits_ = 0;
+  Sides<double> serving_, served_, intake_;
+  Sides<std::uint64_t> useful_;
   wire::Help help_ = wire::Help::none;
 };
 

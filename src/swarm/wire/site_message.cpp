@@ -46,7 +46,7 @@ std::optional<SiteMessage> SiteMessage::parse(Time sent_at, ByteView message) {
                                  sent_at - in.u8() * kAgeUnit,
                                  in.u8(),
                                  static_cast<Help>(in.u8())});
-    if (parsed.candidates.back().help > Help::serving) return std::nullopt;
+    if (parsed.candidates.back().help > Help::relieving) return std::nullopt;
   }
   return in.done() ? std::optional(std::move(parsed)) : std::nullopt;
 }

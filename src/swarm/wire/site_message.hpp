@@ -5,8 +5,13 @@
 
 namespace kestrel::wire {
 
-// What the next candidates do beside a gateway, as its deputies. Those that serve outsiders fetch too.
-enum class Help : std::uint8_t { none, fetching, serving };
+// What a site does for a gateway that has too much to do.
+enum class Help : std::uint8_t {
+  none,
+  fetching,   // the next candidates fetch from outside too, as its deputies
+  serving,    // and every member serves outsiders
+  relieving,  // every other member serves outsiders, while it fetches and casts
+};
 
 // A member that could be its site's gateway.
 struct Candidate {
