@@ -154,6 +154,14 @@ def installed_is_one_version(history: History) -> Findings:
                 yield record, f"{record['name']} is not one whole version"
 
 
+def downloads_are_signed(history: History) -> Findings:
+    for got in history.of("download"):
+        history.tally["downloads"] += 1
+        tagged = [v for v in history.of("published") if v["content_hash"].startswith(got["tag"])]
+        if not any(version["snapshot"].get(got["entry"], "").endswith(got["digest"]) for version in tagged):
+            yield got, f"{got['name']}/{got['entry']} is not that of the version which its ETag names"
+
+
 def versions_never_go_back(history: History) -> Findings:
     newest: dict[str, dict[str, int]] = defaultdict(dict)
     for record in history.of("progress", "complete", "withdrawn", "reset"):
@@ -261,6 +269,7 @@ CHECKS: list[Callable[[History], Findings]] = [
     saved_packets_count,
     decodings_are_clean,
     installed_is_one_version,
+    downloads_are_signed,
     versions_never_go_back,
     everyone_finishes,
     peers_keep_running,

@@ -1,10 +1,14 @@
 """A storm in which whole sites fail, while operators watch the fleet, act on completions and carry sticks."""
 
+import hashlib
+import http.client
 import signal
 from collections.abc import Callable, Sequence
+from contextlib import closing, suppress
 from functools import partial
 from pathlib import Path
 from random import Random
+from urllib.parse import quote
 
 from . import damage, trees
 from .desk import Desk
@@ -30,10 +34,11 @@ class Siege(Storm):
         self._stick_volume = Volume(folder / "stick", disks) if disks else None
         for tick in range(int(2 * seconds)):
             self._at(self._fleet.now() + tick / 2, self._keep_watching)
+            self._at(self._fleet.now() + tick / 2, partial(self._download, Random(tick)))
 
     def _add_machine(self, name: str) -> Machine:
         machine = super()._add_machine(name)
-        machine.options += ["--name", name, "--on-complete", HOOK]
+        machine.options += ["--name", name, "--on-complete", HOOK, "--serve-files", "127.0.0.1:0", "--serve", "*"]
         return machine
 
     def _faults(self) -> Sequence[Callable[[Machine, Random], None]]:
@@ -43,6 +48,22 @@ class Siege(Storm):
     def _keep_watching(self) -> None:
         if self._desk.idle():
             self._desk.ask()
+
+    def _download(self, random: Random) -> None:
+        """A phone reads a file from a machine. It may be refused or cut off."""
+        fleet, version = self._fleet, random.choice(random.choice(list(self._versions.values())))
+        machine = random.choice(fleet.machines)
+        ports = [r["port"] for r in fleet.records if r["kind"] == "serving_files" and r["machine"] == machine.name]
+        files = [path for path, entry in version["snapshot"].items() if entry.startswith(("file", "program"))]
+        if machine.paused or not ports or not files:
+            return
+        name, entry = version["name"], random.choice(files)
+        connection = http.client.HTTPConnection("127.0.0.1", ports[-1], timeout=1)
+        with suppress(OSError, http.client.HTTPException), closing(connection):
+            connection.request("GET", quote(f"/{name}" if entry == "." else f"/{name}/{entry}"))
+            if (reply := connection.getresponse()).status == 200 and (tag := reply.headers["ETag"]):
+                digest = hashlib.sha256(reply.read()).hexdigest()
+                fleet.note("download", machine, name=name, entry=entry, tag=tag.strip('"'), digest=digest)
 
     def _cut_site(self, machine: Machine, random: Random) -> None:
         if site := machine.site:

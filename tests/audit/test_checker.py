@@ -70,6 +70,10 @@ def look(snapshot):
     return record("look", name="maps", snapshot=snapshot)
 
 
+def download(tag, digest):
+    return record("download", name="maps", entry="a", tag=tag, digest=digest)
+
+
 def broken_checks(*records):
     """Records are a second apart unless they have a time. The peer starts at 2 s."""
     published = [record("published", "office", **version(n), snapshot=s) for n, s in [(1, ONE), (2, TWO)]]
@@ -249,6 +253,7 @@ CASES = [
     ("decodings_are_clean", [], [record("culprit", reason="wrong mixes")]),
     ("installed_is_one_version", [look(ONE), look(TWO)], [look(ONE), look(MIXED)]),
     ("installed_is_one_version", [look({}), complete(TWO)], [complete(TWO), look({})]),
+    ("downloads_are_signed", [download("hash1", "a1")], [download("hash2", "a1")]),
     ("versions_never_go_back", [complete(ONE, 1), progress(1)], [complete(TWO), progress(1, number=1)]),
     ("versions_never_go_back", [progress(1), complete(ONE, 1)], [complete(TWO), complete(ONE, 1)]),
     ("everyone_finishes", settled(peer=TWO), settled(peer=ONE)),

@@ -45,6 +45,12 @@ auto add_to(std::vector<std::string>& set, std::size_t bytes_max, Result<std::st
 
 }  // namespace
 
+Result<std::vector<std::string>> parse_patterns(std::string_view text) {
+  std::vector<std::string> patterns;
+  KESTREL_TRY(add_to(patterns, bundle::kPatternsBytesMax, as_pattern)(text));
+  return patterns;
+}
+
 void describe_only(Options& options, std::vector<std::string>& patterns) {
   Option& option = options.add("only", "PATTERN",
                                "Install only the bundles whose names match, such as 'maps-north*'. May be repeated",

@@ -6,6 +6,7 @@
 
 namespace kestrel::cli {
 
+Result<std::vector<std::string>> parse_patterns(std::string_view text);
 void describe_only(Options& options, std::vector<std::string>& patterns);
 void describe_to(Options& options, bundle::Audience& audience);
 

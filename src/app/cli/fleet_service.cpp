@@ -18,6 +18,7 @@ namespace kestrel::cli {
 namespace {
 
 constexpr std::uint16_t kHttpPort = 7480;
+constexpr std::string_view kPage = "the fleet page";
 constexpr Duration kViewLifetime = 500ms, kSaveEvery = 30s, kAnswerWithin = 5s, kStopWithin = 20ms;
 
 // A peer that listens everywhere listens on loopback too.
@@ -41,7 +42,8 @@ Result<link::Address> address_of(const host::HostPort& place) {
 
 Status check_http(const host::HostPort& place) {
   const link::Address address = KESTREL_TRY(address_of(place));
-  KESTREL_TRY(console::HttpServer::start(address, {}, [](const console::Request&) { return console::Response{}; }));
+  KESTREL_TRY(
+      console::HttpServer::start(kPage, address, {}, [](const console::Request&) { return console::Response{}; }));
   return {};
 }
 
@@ -91,7 +93,7 @@ Status FleetService::serve(const host::HostPort& place) {
   console::SavedRoster(roster_path_).restore_to(daemon_.idle_node().census(), host::now());
   const std::string machine = host::machine_name();
   server_ = KESTREL_TRY(console::HttpServer::start(
-      address, {place.host, machine, machine + ".local"},
+      kPage, address, {place.host, machine, machine + ".local"},
       [this](const console::Request& request) { return console_.respond(host::now(), request); }));
 
   const std::string url = fmt::format("http://{}/", as_dialled(server_->address()).text());

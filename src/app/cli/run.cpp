@@ -2,6 +2,7 @@
 #include "app/cli/cast_options.hpp"
 #include "app/cli/commands.hpp"
 #include "app/cli/completion_hook.hpp"
+#include "app/cli/file_service.hpp"
 #include "app/cli/fleet_file.hpp"
 #include "app/cli/fleet_service.hpp"
 #include "app/cli/hook_hold.hpp"
@@ -115,6 +116,7 @@ class Run final : public Command, private host::Observer {
                   "KESTREL_PATH set");
     options.value("http", "[ADDR:]PORT", http_, parse_http,
                   "Serve the fleet's page and metrics. A port alone is on loopback");
+    files_.describe(options);
     options.json(json_);
     describe_link(options, "link-", config_.impairment);
     options.path("link-channel", "FILE", channel_path_,
@@ -156,6 +158,7 @@ class Run final : public Command, private host::Observer {
       screen_->warn(fmt::format("--out: {} does not answer: check its drive or share. Bundles wait until it does",
                                 bundle::shown(config_.store.out)));
     }
+    KESTREL_TRY(files_.start(config_.store.state, *screen_));
     if (const auto warning = take_proxy_from_environment(config_.streams)) screen_->warn(*warning);
     KESTREL_TRY(drop_missing_seeds(fleet));
     report_.emplace(*screen_, config_.store.state, Diagnosis(config_.contacts, fleet.fingerprint()));
@@ -347,6 +350,7 @@ class Run final : public Command, private host::Observer {
   }
 
   void on_event(Time now, const node::Event& event, const node::NodeStatus& status) override {
+    files_.on_event(event, status);
     report_->on_event(now, event, status);
     if (std::holds_alternative<node::LogEvent>(event)) trust_->review(status);
     const auto* done = std::get_if<node::CompleteEvent>(&event);
@@ -364,6 +368,7 @@ class Run final : public Command, private host::Observer {
   [[nodiscard]] std::vector<node::Cause> causes() const override { return report_->diagnosis().causes(); }
 
   void on_tick(Time now, const host::Health& health) override {
+    files_.on_tick(health.node);
     report_->on_tick(now, health);
     publications_->on_tick(health.node);
     trust_->review(health.node);
@@ -405,6 +410,7 @@ class Run final : public Command, private host::Observer {
   std::optional<CompletionHook> hook_;
   std::optional<TrustService> trust_;
   std::optional<FleetService> page_;
+  FileService files_;
 };
 
 }  // namespace

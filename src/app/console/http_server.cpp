@@ -6,6 +6,7 @@
 #include <event2/http.h>
 #include <event2/keyvalq_struct.h>
 #include <event2/listener.h>
+#include <netinet/tcp.h>
 #include <sys/resource.h>
 
 #include <chrono>
@@ -14,14 +15,16 @@
 
 #include "app/host/mailbox.hpp"
 #include "app/host/socket_address.hpp"
+#include "bundle/letter_case.hpp"
 
 namespace kestrel::console {
 namespace {
 
 constexpr int kTimeoutSeconds = 20, kHeaderBytesMax = 16 << 10;
 // While every place is taken, a visitor keeps its own for this long.
-constexpr std::chrono::seconds kTurn{2};
-constexpr timeval kTick{.tv_sec = 1, .tv_usec = 0};
+constexpr std::chrono::seconds kTurn{2}, kTurnOfPiece{10};
+constexpr timeval kTick{.tv_sec = 1, .tv_usec = 0}, kPieceTimeout{.tv_sec = 120, .tv_usec = 0};
+constexpr int kUnsentBytesMax = 128 << 10;  // in the kernel, for each visitor
 
 // Visitors must not use up the descriptors that the store needs.
 std::size_t count_places() {
@@ -50,8 +53,13 @@ using Owned = std::unique_ptr<T, Freer<Free>>;
 
 std::string_view or_empty(const char* text) { return text != nullptr ? text : ""; }
 
-Request read_request(const evhttp_uri* uri) {
-  Request request{.path = std::string(or_empty(evhttp_uri_get_path(uri)))};
+Request read_request(evhttp_request* raw) {
+  const evhttp_uri* uri = evhttp_request_get_evhttp_uri(raw);
+  std::size_t size = 0;
+  const Owned<char, free> path(evhttp_uridecode(std::string(or_empty(evhttp_uri_get_path(uri))).c_str(), 0, &size));
+  Request request{.path = std::string(path.get(), size)};
+  for (const evkeyval* one = evhttp_request_get_input_headers(raw)->tqh_first; one != nullptr; one = one->next.tqe_next)
+    request.headers.emplace(bundle::fold_case(one->key), one->value);
   evkeyvalq pairs{};
   // The library drops every pair if one is malformed. As a single name, the query gets refused and not passed over.
   const char* query = evhttp_uri_get_query(uri);
@@ -73,13 +81,15 @@ class EventServer final : public HttpServer {
     thread_.join();
   }
 
-  Status listen(const link::Address& address) {
+  Status listen(std::string_view what, const link::Address& address) {
     if (!base_ || !http_ || !mail_ || !tick_) return host::system_failure("start", "the web server");
     auto place = host::SocketAddress::of(address, address.is_v4() ? AF_INET : AF_INET6);
     listener_ = evconnlistener_new_bind(base_.get(), nullptr, nullptr,
                                         LEV_OPT_CLOSE_ON_FREE | LEV_OPT_CLOSE_ON_EXEC | LEV_OPT_REUSEABLE, -1,
                                         &place.any, static_cast<int>(place.size()));
-    if (listener_ == nullptr) return host::system_failure("serve the fleet page on", address.text());
+    if (listener_ == nullptr && errno == EAFNOSUPPORT && !address.is_v4() && host::is_wildcard(address))
+      return listen(what, link::Address::v4(INADDR_ANY, address.port));
+    if (listener_ == nullptr) return host::system_failure(fmt::format("serve {} on", what), address.text());
     evhttp_bind_listener(http_.get(), listener_);
     socklen_t size = sizeof place;
     getsockname(evconnlistener_get_fd(listener_), &place.any, &size);
@@ -107,7 +117,9 @@ class EventServer final : public HttpServer {
  private:
   struct Visitor {
     Owned<bufferevent, bufferevent_decref> stream;
-    std::chrono::steady_clock::time_point since;
+    std::chrono::steady_clock::time_point turn_ends_at;
+    evhttp_request* request = nullptr;  // while its reply goes out in pieces
+    std::function<Bytes()> next_piece;
 
     // The library clears the callbacks when it is done with a connection.
     [[nodiscard]] bool has_left() const {
@@ -129,7 +141,7 @@ class EventServer final : public HttpServer {
     // The library goes on reading while a reply waits to be taken.
     bufferevent_setwatermark(stream, EV_READ, 0, std::size_t{2} * kHeaderBytesMax);
     bufferevent_incref(stream);
-    visitors_.push_back({decltype(Visitor::stream)(stream), std::chrono::steady_clock::now()});
+    visitors_.push_back({decltype(Visitor::stream)(stream), std::chrono::steady_clock::now() + kTurn});
     if (visitors_.size() >= places_) evconnlistener_disable(listener_);
     return stream;
   }
@@ -141,24 +153,56 @@ class EventServer final : public HttpServer {
     }
     const auto now = std::chrono::steady_clock::now();
     for (const Visitor& visitor : visitors_) {
-      if (now - visitor.since >= kTurn) shutdown(bufferevent_getfd(visitor.stream.get()), SHUT_RDWR);
+      if (now >= visitor.turn_ends_at) shutdown(bufferevent_getfd(visitor.stream.get()), SHUT_RDWR);
     }
   }
 
-  void serve(evhttp_request* request) {
-    const std::string_view host = or_empty(evhttp_find_header(evhttp_request_get_input_headers(request), "Host"));
-    const Response response =
-        is_own_host(host, host_names_)
-            ? handler_(read_request(evhttp_request_get_evhttp_uri(request)))
-            : Response{.status = 403, .body = "Use this machine's address, or the name that was given to --http.\n"};
-    evkeyvalq* headers = evhttp_request_get_output_headers(request);
-    evhttp_add_header(headers, "Content-Type", response.type.c_str());
-    evhttp_add_header(headers, "Connection", "close");  // so that a watcher takes no place between its requests
-    for (const auto& [name, value] : kSafetyHeaders) evhttp_add_header(headers, name, value);
-    if (evhttp_request_get_command(request) == EVHTTP_REQ_GET) {
-      evbuffer_add(evhttp_request_get_output_buffer(request), response.body.data(), response.body.size());
-    }
-    evhttp_send_reply(request, response.status, nullptr, nullptr);
+  void serve(evhttp_request* raw) {
+    evhttp_connection* connection = evhttp_request_get_connection(raw);
+    bufferevent* stream = evhttp_connection_get_bufferevent(connection);
+    const auto visitor = std::ranges::find(visitors_, stream, [](const Visitor& one) { return one.stream.get(); });
+    host::SocketAddress from;
+    socklen_t size = sizeof from;
+    if (visitor == visitors_.end() || getpeername(bufferevent_getfd(stream), &from.any, &size) != 0)
+      return evhttp_send_error(raw, HTTP_SERVUNAVAIL, nullptr);
+    Request request = read_request(raw);
+    request.from = from.address();
+    Response response = is_own_host(request.header("host"), host_names_)
+                            ? handler_(request)
+                            : Response{.status = 403, .body = "Use this machine's address, or its own name.\n"};
+    response.headers.insert(kSafetyHeaders.begin(), kSafetyHeaders.end());
+    // It closes, so that a visitor takes no place between its requests.
+    response.headers.insert({{"Content-Type", response.type}, {"Connection", "close"}});
+    for (const auto& [name, value] : response.headers)
+      evhttp_add_header(evhttp_request_get_output_headers(raw), name.c_str(), value.c_str());
+    if (evhttp_request_get_command(raw) == EVHTTP_REQ_HEAD) return evhttp_send_reply(raw, response.status, {}, {});
+    evbuffer_add(evhttp_request_get_output_buffer(raw), response.body.data(), response.body.size());
+    if (!response.next_piece) return evhttp_send_reply(raw, response.status, {}, {});
+
+    visitor->request = raw;
+    visitor->next_piece = std::move(response.next_piece);
+    setsockopt(bufferevent_getfd(stream), IPPROTO_TCP, TCP_NOTSENT_LOWAT, &kUnsentBytesMax, sizeof kUnsentBytesMax);
+    bufferevent_set_timeouts(stream, nullptr, &kPieceTimeout);
+    bufferevent_set_max_single_write(stream, kUnsentBytesMax);
+    evhttp_connection_set_closecb(connection, abandon_reply, &*visitor);
+    evhttp_send_reply_start(raw, response.status, nullptr);
+    send_piece(connection, &*visitor);
+  }
+
+  static void send_piece(evhttp_connection* /*connection*/, void* whom) {
+    Visitor& visitor = *static_cast<Visitor*>(whom);
+    visitor.turn_ends_at = std::chrono::steady_clock::now() + kTurnOfPiece;
+    const Bytes piece = visitor.next_piece();
+    if (piece.empty()) return evhttp_send_reply_end(std::exchange(visitor.request, nullptr));
+    const Owned<evbuffer, evbuffer_free> buffer(evbuffer_new());
+    evbuffer_add(buffer.get(), piece.data(), piece.size());
+    evhttp_send_reply_chunk_with_cb(visitor.request, buffer.get(), send_piece, whom);
+  }
+
+  // The library does not free an unfinished request whose visitor has gone.
+  static void abandon_reply(evhttp_connection* /*connection*/, void* whom) {
+    evhttp_request* request = std::exchange(static_cast<Visitor*>(whom)->request, nullptr);
+    if (request != nullptr && evhttp_request_get_connection(request) == nullptr) evhttp_request_free(request);
   }
 
   std::vector<std::string> host_names_;
@@ -181,6 +225,10 @@ class EventServer final : public HttpServer {
 
 }  // namespace
 
+std::string url_encoded(std::string_view name) {
+  return Owned<char, free>(evhttp_encode_uri(std::string(name).c_str())).get();
+}
+
 bool is_own_host(std::string_view header, std::span<const std::string> names) {
   const auto place = host::parse_host_port(header);
   if (!place) return false;
@@ -190,10 +238,10 @@ bool is_own_host(std::string_view header, std::span<const std::string> names) {
   return host::literal_address(*place) || is("localhost") || std::ranges::any_of(names, is);
 }
 
-Result<std::unique_ptr<HttpServer>> HttpServer::start(const link::Address& address, std::vector<std::string> host_names,
-                                                      Handler handler) {
+Result<std::unique_ptr<HttpServer>> HttpServer::start(std::string_view what, const link::Address& address,
+                                                      std::vector<std::string> host_names, Handler handler) {
   auto server = std::make_unique<EventServer>(std::move(host_names), std::move(handler));
-  KESTREL_TRY(server->listen(address));
+  KESTREL_TRY(server->listen(what, address));
   return server;
 }
 
