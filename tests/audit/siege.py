@@ -38,7 +38,7 @@ class Siege(Storm):
 
     def _add_machine(self, name: str) -> Machine:
         machine = super()._add_machine(name)
-        machine.options += ["--name", name, "--on-complete", HOOK, "--serve-files", "127.0.0.1:0", "--serve", "*"]
+        machine.options += ["--name", name, "--serve-files", "127.0.0.1:0", "--serve", "*", "--on-complete", HOOK]
         return machine
 
     def _faults(self) -> Sequence[Callable[[Machine, Random], None]]:
