@@ -1,5 +1,5 @@
 // Paths that silently drop full-size packets get narrow symbols, and lose next to nothing by it.
-#include "tests/sim/fleets.hpp"
+#include "tests/sim/channel.hpp"
 
 namespace kestrel::sim {
 namespace {
@@ -43,6 +43,15 @@ TEST(NarrowPath, SavedPacketsOfEitherSizeCountAfterThePathHasChanged) {
     expect_settles(trial);
     EXPECT_LE(status().packets.innovative, 250'000 / (before == 1200 ? code::kNarrowSymbolBytes : 1376) + 1) << before;
   }
+}
+
+// The index's pages have full symbols, and must get there too.
+TEST(NarrowPath, ALanOfThemStillHasACast) {
+  Scenario scenario = one_channel(12, 20);
+  scenario.payloads = true;
+  scenario.bundle.files = 200;
+  for (HostSpec& host : scenario.hosts) host.link.mtu = 1280;
+  EXPECT_LT(last_s(scenario), 1.8 * one_copy_s(scenario));
 }
 
 TEST(NarrowPath, ACampBehindOneStillTakesOneCopyAndCastsIt) {

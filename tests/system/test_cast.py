@@ -9,6 +9,7 @@ import json
 
 import pytest
 from harness import kestrel, status_text, wait_until, write_random
+from test_narrow_paths import fragments_made
 
 # The ports that the operator's guide names.
 FIREWALL = "table inet guide { chain in { type filter hook input priority 0; udp dport != 7399-7400 drop; }; }"
@@ -61,6 +62,16 @@ def test_a_holder_casts_on_each_of_its_lans_and_nowhere_else(hangar):
     for laptop in hangar.laptops:
         laptop.wait_for("progress", gains_from_a_cast)
     assert hangar.office.counted() == hangar.hosts[0].counted() == 0
+
+
+@pytest.mark.parametrize("network", NETWORKS)
+def test_a_cast_fits_a_narrow_lan_with_no_fragment(hangar, network):
+    hangar.add_lan("lan", *NETWORKS[network])
+    hangar.office.ip("link set lan mtu 1280")
+    hangar.start()
+    for laptop in hangar.laptops:
+        laptop.wait_for("progress", gains_from_a_cast)
+    assert fragments_made(hangar.office) == 0
 
 
 def test_a_routed_group_serves_distant_sites(hangar):

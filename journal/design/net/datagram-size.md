@@ -79,7 +79,23 @@ bound, with no failed reassembly (real sockets, one run).
 
 ## What is left
 
-- A cast has one size, the head's. A network below 1,500 bytes gets it in fragments, where 1,280 used to be enough.
+- A one-way broadcast has one size, the head's. A network below 1,500 bytes gets it in fragments, where 1,280 used to be enough.
 - Rate control counts in packets of 1,434 bytes, so it misjudges old heads' packets and narrow ones by a fifth.
 - A gateway behind a narrow path passes a segment on to its camp only once it has all of it.
 - Two peers that each have a part of a segment, in different sizes, cannot finish it between them.
+
+## Narrow casts
+
+At first a cast had the head's size, so it went in IP fragments below an MTU of 1,500, and not at all where long packets vanish. Now each cast has one of the two sizes.
+It is narrow if the connection to a member is known to be. Otherwise the probe finds out: once nobody has heard a full train for 400 ms, it sends three full packets and a narrow train.
+
+| Simulated, 12 laptops that lose 30%, 20 MB in 200 files, no ICMP | Over the bound |
+|---|--:|
+| MTU 1,500 | 1.19 |
+| 1,280, with the size taken only from connections (5 seeds) | 7.1 |
+| 1,280, with the probe's own test (10 seeds) | 1.27 |
+
+We expected connections to find the limit within seconds. But each failed probe holds unicast back, so they had next to no data to learn from. The rest of the gap is 0.5 s at the start, and headers.
+
+Pages keep their one size, so a narrow cast sends each of their symbols as two datagrams. Narrow pages would need no slices anywhere, but would void the packets of pages that users have saved.
+A narrow packet counts as a full one in the pace, since members and beacons count packets. So under `--up` such a cast uses four fifths of the cap.

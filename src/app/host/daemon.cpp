@@ -269,6 +269,10 @@ void Daemon::multicast(cast::Scope scope, const link::Address& towards, ByteView
   send(network_.groups()->aim(scope, towards), datagram);
 }
 
+void Daemon::multicast_data(cast::Scope scope, const link::Address& towards, const link::Burst& datagrams) {
+  send_burst({}, network_.groups()->aim(scope, towards), datagrams);
+}
+
 Warn Daemon::warner() {
   return [this](std::string message) { emit(node::LogEvent{node::LogEvent::Level::warning, std::move(message)}); };
 }

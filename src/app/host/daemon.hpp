@@ -82,6 +82,7 @@ class Daemon final : private node::Ports {
   void send_burst(const link::Local& from, const link::Address& to, link::Burst datagrams) override;
   [[nodiscard]] std::size_t backlog(link::Way way) const override { return streams_.backlog(way); }
   void multicast(cast::Scope scope, const link::Address& towards, ByteView datagram) override;
+  void multicast_data(cast::Scope scope, const link::Address& towards, const link::Burst& datagrams) override;
   void use_uplink(link::Way way) override { uplinks_.use(way); }
   void listen(bool on) override { network_.groups()->listen(on); }
   cast::NetworkId network_of(const link::Address& address) override { return network_.groups()->network_of(address); }

@@ -157,19 +157,25 @@ Result<UdpSocket> Groups::open_outlet(const Group& group, const Way& way) {
   return system_failure("send to the multicast group", group.address.text());
 }
 
+UdpSender* Groups::sender_to(const link::Address& to) {
+  const auto group = std::ranges::find(groups_, to, &Group::address);
+  if (group == groups_.end() || !group->way) return nullptr;
+  auto outlet = group->outlets.find(*group->way);
+  if (outlet != group->outlets.end()) return &outlet->second.sender;
+  Result<UdpSocket> opened = open_outlet(*group, *group->way);
+  if (!opened) return fail_to_send(*group, opened.error().message), nullptr;
+  return &group->outlets.try_emplace(*group->way, std::move(*opened)).first->second.sender;
+}
+
 void Groups::send(const link::Address& to, ByteView datagram) {
-  for (Group& group : groups_) {
-    if (group.address != to || !group.way) continue;
-    auto outlet = group.outlets.find(*group.way);
-    if (outlet == group.outlets.end()) {
-      Result<UdpSocket> opened = open_outlet(group, *group.way);
-      if (!opened) return fail_to_send(group, opened.error().message);
-      outlet = group.outlets.try_emplace(*group.way, std::move(*opened)).first;
-    }
-    outlet->second.sender.send(to, datagram, {});
-    // A train is timed by its gaps, and a virtual device would hand it on as one packet.
-    if (link::Kind{datagram.front()} != link::Kind::cast_data) flush(group);
-  }
+  if (UdpSender* sender = sender_to(to)) sender->send(to, datagram, {});
+  if (link::Kind{datagram.front()} == link::Kind::cast_data) return;
+  // A train is timed by its gaps, and a virtual device would hand it on as one packet.
+  for (Group& group : groups_) flush(group);
+}
+
+void Groups::send(const link::Address& to, const link::Burst& datagrams) {
+  if (UdpSender* sender = sender_to(to)) sender->send(to, datagrams, {});
 }
 
 void Groups::flush(Group& group) {

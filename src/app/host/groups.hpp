@@ -31,6 +31,7 @@ class Groups {
   const link::Address& aim(cast::Scope scope, const link::Address& towards);
   // It leaves by the next poll. One that the system refuses is lost, like any other.
   void send(const link::Address& to, ByteView datagram);
+  void send(const link::Address& to, const link::Burst& datagrams);
   // As in UdpReceiver, but the times of different groups are in no order.
   std::size_t receive(std::size_t datagrams_max, const Deliver& deliver);
   // Does what is due, and returns when to call again. Cheap when nothing is due.
@@ -74,6 +75,8 @@ class Groups {
   std::optional<Way> find_lan_way(const Group& group, const link::Address& towards);
   std::optional<Way> find_routed_way(Group& group);
   static Result<UdpSocket> open_outlet(const Group& group, const Way& way);
+  // Null if there is no way to that group.
+  UdpSender* sender_to(const link::Address& to);
   void flush(Group& group);
   void fail_to_send(Group& group, std::string trouble);
   void watch_reverse_path(Group& group);

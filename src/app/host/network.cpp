@@ -63,8 +63,8 @@ void Network::send(Time now, const link::Address& to, ByteView datagram, const l
 }
 
 void Network::send(Time now, const link::Address& to, link::Burst datagrams, const link::Local& from) {
-  if (lines_ || to.is_multicast() || from.spare_port)
-    return datagrams.for_each([&](ByteView datagram) { send(now, to, datagram, from); });
+  if (lines_ || from.spare_port) return datagrams.for_each([&](ByteView datagram) { send(now, to, datagram, from); });
+  if (to.is_multicast()) return groups_ ? groups_->send(to, datagrams) : void();
   burst_at_ = now;
   threads_.in_use() ? threads_.send(now, to, std::move(datagrams), from) : own_.sender.send(to, datagrams, from);
 }

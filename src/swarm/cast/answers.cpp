@@ -67,6 +67,7 @@ void Answers::on_train(Time now, const Envelope& envelope, const TrainPacket& pa
   Caller* caller = find(now, envelope);
   if (caller == nullptr) return;
   (packet.direct ? caller->direct : caller->cast).add(now, packet);
+  caller->wide |= !packet.narrow;
   caller->due = now + kTrainEndsAfter;
 }
 
@@ -80,6 +81,7 @@ Time Answers::poll(Time now) {
       Answer& answer = caller.answer;
       answer.caller = key.first;
       answer.missed = caller.missed;
+      answer.wide = caller.wide;
       answer.cast = caller.cast.rate();
       answer.direct = caller.direct.rate();
       answer.survival = caller.cast.survival();

@@ -50,6 +50,7 @@ class Answers {
     Time heard_at, due = kNever;
     std::optional<link::Address> address;  // while it wants this peer's answers
     std::uint8_t serial = 0, missed = 0;
+    bool wide = false;
     Answer answer;
     TrainTimer cast, direct;
     BunchTimer calls;

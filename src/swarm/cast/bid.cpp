@@ -139,7 +139,9 @@ void Bid::begin_probe(Time now, const fetch::Parent& wisher) {
   round_trip_ = wisher.path().rtt_min();
   ceiling_ = peer_.up_cap(scope_);
   began_at_ = due_ = now;
-  probe_.emplace(now, Probe::Settings{invitation_.id, towards_, round_trip_, now - channel_.cast_at < kSharedLasts},
+  probe_.emplace(now,
+                 Probe::Settings{invitation_.id, towards_, round_trip_, now - channel_.cast_at < kSharedLasts,
+                                 fetch::is_narrow(wisher, peer_.fetcher.parents())},
                  peer_);
 }
 
@@ -176,6 +178,7 @@ Time Bid::poll_probe(Time now, Probe& probe) {
 void Bid::begin_cast(Time now, const Finding& found, double promise) {
   probe_.reset();
   casting_ = true;
+  invitation_.narrow = found.narrow;
   promise_ = promise;
   without_cast_ = found.without_cast();
   expected_ = found.members;

@@ -31,7 +31,7 @@ Broadcast::Broadcast(Time now, const Settings& settings, const link::Suite& suit
   // It starts anywhere, or else a sender that is often restarted would never reach the last segments.
   std::vector<std::uint32_t> segments(head_->segment_count);
   for (std::uint64_t place = settings.salt / 2; std::uint32_t & segment : segments) segment = place++ % segments.size();
-  const Stock stock(assembler, settings.slot, outputs, /*often=*/true);
+  const Stock stock(assembler, settings.slot, settings.invitation, outputs, /*often=*/true);
   if (!segments.empty()) round_.emplace(stock, std::move(segments));
   if (!settings.corrected.empty()) correction_.emplace(stock, settings.corrected);
   for (const std::uint32_t segment : settings.corrected)
@@ -71,12 +71,17 @@ void Broadcast::announce(Time now) {
                                             kAnnounceEvery, kAnnounceGapMax);
 }
 
+double Broadcast::send(Time now, const Plan::Choice& choice, ByteView blob) {
+  const double bytes = emitter_.add_data(now, choice, blob, rate::Half::neither);
+  emitter_.send_added();
+  return bytes;
+}
+
 double Broadcast::send_index(Time now) {
   if (page_ == pages_.size() && reading_ == 0) page_ = 0, index_sent_ = true;
   if (page_ == pages_.size()) return 0;
   const auto& [blob, layout, bytes] = pages_[page_];
-  const double sent =
-      emitter_.send_data(now, {blob, *layout, page_packets_ % layout->groups()}, *bytes, rate::Half::neither);
+  const double sent = send(now, {blob, *layout, page_packets_ % layout->groups()}, *bytes);
   if (++page_packets_ >= packets_of(*layout)) page_packets_ = 0, ++page_;
   if (index_sent_) index_credit_ -= sent;
   return sent;
@@ -87,7 +92,7 @@ double Broadcast::send_data(Time now) {
   BroadcastRound& round = corrects ? *correction_ : *round_;
   const auto choice = round.next(now);
   if (!choice) return 0;
-  const double sent = emitter_.send_data(now, *choice, round.stock().bytes(choice->blob), rate::Half::neither);
+  const double sent = send(now, *choice, round.stock().bytes(choice->blob));
   ++packets_;
   corrects ? --correction_left_ : data_bytes_sent_ += choice->layout.symbol_bytes();
   // A late listener waits for the index, and then for data that the index slows. Near this share the sum is least.

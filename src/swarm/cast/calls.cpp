@@ -50,21 +50,23 @@ std::optional<Call> Call::parse(ByteView message) {
 }
 
 Bytes TrainPacket::encode() const {
-  Bytes message{bit(direct, 0), train, place};
-  message.resize(code::Geometry{}.symbol_bytes - 1);  // which makes the datagram as long as one of data
+  Bytes message{static_cast<std::uint8_t>(bit(direct, 0) | bit(narrow, 1)), train, place};
+  // That makes the datagram as long as one of data.
+  message.resize((narrow ? code::kNarrowSymbolBytes : code::Geometry{}.symbol_bytes) - 1);
   return message;
 }
 
 std::optional<TrainPacket> TrainPacket::parse(ByteView message) {
   Reader in(message);
-  const TrainPacket packet{has(in.u8(), 0), in.u8(), in.u8()};
+  const std::uint8_t flags = in.u8();
+  const TrainPacket packet{has(flags, 0), in.u8(), in.u8(), has(flags, 1)};
   return in.ok() ? std::optional(packet) : std::nullopt;
 }
 
 Bytes Answer::encode() const {
   Bytes message;
   Writer out(message);
-  out.u8(bit(unicast.keeps_up, 0) | bit(fresh, 1) | bit(paused, 2));
+  out.u8(bit(unicast.keeps_up, 0) | bit(fresh, 1) | bit(paused, 2) | bit(wide, 3));
   out.fixed(caller);
   write_rate(out, unicast.goodput);
   out.fixed(static_cast<std::uint16_t>(std::min<Duration>(unicast.tested, 1min) / 1ms));
@@ -83,6 +85,7 @@ std::optional<Answer> Answer::parse(ByteView message) {
                       .unicast = {read_rate(in), in.fixed<std::uint16_t>() * 1ms, has(flags, 0)},
                       .fresh = has(flags, 1),
                       .paused = has(flags, 2),
+                      .wide = has(flags, 3),
                       .missed = in.u8(),
                       .rival = read_rate(in),
                       .cast = read_rate(in),

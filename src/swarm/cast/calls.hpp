@@ -44,6 +44,7 @@ constexpr double kTakeOverRatio = 2;
 struct TrainPacket {
   bool direct = false;  // to one member, and not to the group
   std::uint8_t train = 0, place = 0;
+  bool narrow = false;  // as long as a narrow cast's data
 
   [[nodiscard]] Bytes encode() const;
   static std::optional<TrainPacket> parse(ByteView message);
@@ -65,6 +66,7 @@ struct Answer {
   Unicast unicast;
   bool fresh = false;       // it has next to nothing of the version
   bool paused = false;      // it has heard that trains are to follow
+  bool wide = false;        // it has heard a packet of full size
   std::uint8_t missed = 0;  // the latest call that it has not heard
   double rival = 0;         // the strength of a cast that it hears already
   // The useful bytes a second of the latest trains, or zero, and the share of the group's that arrived.

@@ -29,9 +29,8 @@ constexpr int kBatchesMax = 8;  // in one poll, so that input is read between th
 Caster::Caster(Time now, const Settings& settings, const link::Suite& suite, const assemble::Assembler& assembler,
                Outputs& outputs)
     : settings_(settings),
-      outputs_(outputs),
       emitter_(suite, settings.invitation, settings.towards, assembler.coder(), outputs),
-      stock_(assembler, settings.slot, outputs),
+      stock_(assembler, settings.slot, settings.invitation, outputs),
       audience_(suite, settings.invitation.key, settings.survival),
       pace_(now, settings.link, settings.direct / settings.survival, settings.dozing, settings.cap),
       expected_(settings.members),
@@ -151,10 +150,9 @@ void Caster::relieve_lane(Time now, double price) {
   for (const auto& [want, loss] : wants) plan_.adopt(now, want, loss, 2 * wants.size() < crowd());
 }
 
-double Caster::send_copy(const link::Address& to, ByteView datagram) {
-  outputs_.unicast(to, datagram);
-  ++packets_sent_;
-  return static_cast<double>(datagram.size() + to.header_bytes());
+double Caster::send_copies(Time now, const Plan::Choice& choice, std::span<const link::Address> members) {
+  packets_sent_ += members.size();
+  return emitter_.send_direct(now, choice, stock_.bytes(choice.blob), members);
 }
 
 bool Caster::send_to_few(Time now, const Plan::Choice& choice) {
@@ -162,9 +160,7 @@ bool Caster::send_to_few(Time now, const Plan::Choice& choice) {
   // A multicast would also have helped some who have yet to ask.
   const bool is_cheaper = std::isinf(settings_.cap) && 2 * (few + 1) * pace_.best_rate() < direct_link();
   if (few == 0 || !on_lan() || !is_cheaper) return false;
-  const ByteView datagram = emitter_.seal_direct(now, choice, stock_.bytes(choice.blob));
-  for (const link::Address& to : choice.only_for)
-    pace_.on_sent(send_copy(to, datagram) * pace_.best_rate() / direct_link());
+  pace_.on_sent(send_copies(now, choice, choice.only_for) * pace_.best_rate() / direct_link());
   return true;
 }
 
@@ -192,8 +188,7 @@ Time Caster::send_direct(Time now) {
   while (direct_.ready_at(now, pace_.bursts()) <= now) {
     const auto choice = direct_.next(now);
     if (!choice) return direct_.backlog() > 0s ? now + kWaitForSupply : kNever;
-    const auto& [to, packet] = *choice;
-    direct_.on_sent(send_copy(to, emitter_.seal_direct(now, packet, stock_.bytes(packet.blob))));
+    direct_.on_sent(send_copies(now, choice->packet, {&choice->to, 1}));
     idle_ = false;
   }
   return direct_.ready_at(now, pace_.bursts());
@@ -226,8 +221,7 @@ void Caster::tick_soon(Time now) {
 
 Time Caster::send_ticks(Time now) {
   if (now < tick_due_) return tick_due_;
-  const std::uint32_t bytes = emitter_.send_tick(tick());
-  pace_.on_sent(bytes);
+  pace_.on_sent(emitter_.send_tick(tick()));
   tick_due_ = ended_ && tick_gap_ == kTickGapMax ? kNever : now + tick_gap_;
   tick_gap_ = std::min(2 * tick_gap_, kTickGapMax);
   return tick_due_;

@@ -73,7 +73,7 @@ class Caster {
   bool send_batch(Time now);
   // Returns whether it has sent that by unicast, which is then the cheaper way.
   bool send_to_few(Time now, const Plan::Choice& choice);
-  double send_copy(const link::Address& to, ByteView datagram);
+  double send_copies(Time now, const Plan::Choice& choice, std::span<const link::Address> members);
   [[nodiscard]] double direct_link() const { return settings_.direct / settings_.survival; }
   Time send_direct(Time now);
   Time send_ticks(Time now);
@@ -83,7 +83,6 @@ class Caster {
   [[nodiscard]] Duration packet_times(double count) const;
 
   Settings settings_;
-  Outputs& outputs_;
   Emitter emitter_;
   Stock stock_;
   Plan plan_{stock_};

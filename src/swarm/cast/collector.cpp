@@ -17,9 +17,13 @@ Blob blob_of(const Piece& piece) { return {piece.segment(), piece.blob_id().page
 }  // namespace
 
 void Collector::add(Time now, Counter counter, const DataHeader& header, ByteView body) {
-  const std::uint32_t symbol_bytes = assembly_.head->geometry.symbol_bytes;
-  if (header.recoded ? body.size() <= symbol_bytes : body.size() != symbol_bytes) return;
-  body = body.first(body.size() - symbol_bytes + assembler_.coder().payload_bytes(symbol_bytes));
+  if (header.slice == DataHeader::Slice::first) return sliced_ = to_bytes(body), void(awaited_ = counter + 1);
+  const bool joins = header.slice == DataHeader::Slice::second;
+  if (joins && std::exchange(awaited_, std::nullopt) != counter) return;
+  if (joins) Writer(sliced_).raw(body), body = sliced_;
+  const std::uint32_t bytes = joins ? assembly_.head->geometry.symbol_bytes : symbol_bytes();
+  if (header.recoded ? body.size() <= bytes : body.size() != bytes) return;
+  body = body.first(body.size() - bytes + assembler_.coder().payload_bytes(bytes));
   heard_ += is_direct(counter) ? 0 : 1;
   // One that is out of order may be a duplicate, which counting would take for news.
   Counter& end = ends_.at(is_direct(counter) ? 1 : 0);
@@ -55,7 +59,7 @@ bool Collector::deliver(Time now, Counter counter, const DataHeader& header, boo
   if (!assembly_.wanting()) return !assembly_.fetched || assembly_.holds_all();
   // The caster may have passed on another's forgery in good faith, and still be worth following.
   if (header.recoded && (spool_ || assembler_.wary(now))) return true;
-  const ByteView payload = body.last(assembler_.coder().payload_bytes(assembly_.head->geometry.symbol_bytes));
+  const ByteView payload = header.recoded ? body.last(assembler_.coder().payload_bytes(symbol_bytes())) : body;
   const Name& name = header.name;
   const bool of_segment = name.kind == Name::Kind::segment;
   if (const auto segment = static_cast<std::uint32_t>(name.number); of_segment && spool_ && spool_->takes(segment)) {
@@ -64,8 +68,9 @@ bool Collector::deliver(Time now, Counter counter, const DataHeader& header, boo
     return true;
   }
   const std::shared_ptr<Piece> piece =
-      of_segment ? assembler_.find_or_open(now, {assembly_.slot, static_cast<std::uint32_t>(name.number)})
-                 : find_page(name);
+      of_segment
+          ? assembler_.find_or_open(now, {assembly_.slot, static_cast<std::uint32_t>(name.number), std::nullopt, form_})
+          : find_page(name);
   if (!piece) {
     const bool unsettled = of_segment ? assembly_.segments[name.number] == assemble::SegmentState::absent
                                       : !assembly_.pages_wanted.empty();
@@ -105,6 +110,7 @@ void Collector::settle(Time now, Counter end, bool idle) {
 }
 
 void Collector::on_broadcast(Time now) {
+  if (form_.narrow) return;  // no broadcast is
   if (!spool_) spool_.emplace(assembler_, assembly_.slot);
   spool_->poll(now);
   for (const auto& [id, track] : tracks_) assemble::Assembler::set_overheard(*track.piece);
@@ -121,8 +127,8 @@ bool Collector::is_needed(const Piece& piece) const {
       within > 0s && !piece.is_page() && settled_at_ - piece.gained_at() < kMendersChance + within)
     return false;
   const auto track = tracks_.find(piece.id());
-  return !piece.closed() && !piece.recalling() && piece.blob_id().form == bundle::Form{} && piece.missing() > 0 &&
-         (track == tracks_.end() || !track->second.arriving);
+  return !piece.closed() && !piece.recalling() && (piece.is_page() || piece.blob_id().form == form_) &&
+         piece.missing() > 0 && (track == tracks_.end() || !track->second.arriving);
 }
 
 bool Collector::waits(const Piece& piece) const {
@@ -136,7 +142,7 @@ bool Collector::is_short() const {
 }
 
 std::uint32_t Collector::lack() const {
-  const double symbols = 1.0 * assembly_.segment_bytes_mean() / assembly_.head->geometry.symbol_bytes;
+  const double symbols = 1.0 * assembly_.segment_bytes_mean() / symbol_bytes();
   double packets = symbols * (assembly_.blobs ? assembly_.segments.unopened().count() : assembly_.segments.size());
   for (const auto& [segment, piece] : assembly_.pieces) packets += piece->missing();
   return static_cast<std::uint32_t>(std::min<double>(packets, UINT32_MAX));

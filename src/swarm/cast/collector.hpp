@@ -13,7 +13,11 @@ namespace kestrel::cast {
 class Collector {
  public:
   Collector(const Invitation& invitation, assemble::Assembler& assembler, wire::Slot slot, Shedding& shedding)
-      : assembler_(assembler), assembly_(assembler.at(slot)), shedding_(shedding), coefficients_(invitation.key) {}
+      : assembler_(assembler),
+        assembly_(assembler.at(slot)),
+        shedding_(shedding),
+        form_(invitation.form(assembly_.head->geometry)),
+        coefficients_(invitation.key) {}
   Collector(const Collector&) = delete;
   Collector& operator=(const Collector&) = delete;
   ~Collector() { release(); }
@@ -63,6 +67,9 @@ class Collector {
     bool arriving = false, recoded = false;
   };
 
+  [[nodiscard]] std::uint32_t symbol_bytes() const {
+    return form_.narrow ? code::kNarrowSymbolBytes : assembly_.head->geometry.symbol_bytes;
+  }
   bool sheds(Time now, const Name& name);
   // Returns false if it is too early for it. It is `fresh` as in code::PacketView.
   bool deliver(Time now, Counter counter, const DataHeader& header, bool fresh, ByteView body);
@@ -73,7 +80,10 @@ class Collector {
   assemble::Assembler& assembler_;
   const assemble::Assembly& assembly_;
   Shedding& shedding_;
+  bundle::Form form_;
   Coefficients coefficients_;
+  Bytes sliced_;  // a first half, for the second that has this counter
+  std::optional<Counter> awaited_;
   std::array<Counter, 2> ends_{};  // of the packets by multicast and by unicast
   std::deque<Early> early_;
   std::optional<BroadcastSpool> spool_;

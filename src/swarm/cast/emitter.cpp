@@ -4,98 +4,123 @@
 
 namespace kestrel::cast {
 
-std::uint32_t Emitter::send(ByteView datagram) {
+double Emitter::send(ByteView datagram) {
   outputs_.multicast(scope_of(id_), towards_, datagram);
-  return static_cast<std::uint32_t>(datagram.size()) + towards_.header_bytes();
+  return static_cast<double>(datagram.size() + towards_.header_bytes());
 }
 
-Emitter::Mix& Emitter::place(const DataHeader& header, Counter counter, std::size_t bytes) {
-  header_.clear();
-  Writer out(header_);
-  header.write(out);
-  const std::size_t offset = added_.empty() ? 0 : added_.back().offset + added_.back().bytes;
-  Mix& mix = added_.emplace_back(
-      Mix{header, counter, nullptr, {}, offset, Envelope{}.bytes() + header_.size() + bytes + crypto::kTagBytes});
-  datagrams_.resize(std::max(datagrams_.size(), offset + mix.bytes));
-  std::ranges::copy(header_, end_of(mix, header_.size() + bytes).begin());
-  if (coder_.payload_bytes(1) == 0) std::ranges::fill(end_of(mix, bytes), 0);
-  return mix;
+double Emitter::send_tick(Tick tick) {
+  tick.end = data_;
+  return send(cipher_.seal({link::Kind::cast_tick, id_, ticks_++}, tick.encode()));
 }
 
-Emitter::Mix& Emitter::place(Time now, const Plan::Choice& choice, ByteView blob, rate::Half half, Counter counter) {
-  const DataHeader header{
-      Name::of(choice.blob), static_cast<std::uint8_t>(choice.group), rate::stamp_of(now), half, false, choice.strip};
-  Mix& mix = place(header, counter, choice.layout.symbol_bytes());
-  mix.layout = &choice.layout;
-  if (coder_.payload_bytes(1) > 0) mix.blob = blob;
-  return mix;
+// ---- Choosing ----
+
+Emitter::Mix Emitter::mix_of(Time now, const Plan::Choice& choice, ByteView blob, rate::Half half) const {
+  const auto group = static_cast<std::uint8_t>(choice.group);
+  return {.header = {Name::of(choice.blob), group, rate::stamp_of(now), half, false, choice.strip},
+          .layout = &choice.layout,
+          .blob = coder_.payload_bytes(1) > 0 ? blob : ByteView{},
+          .body_bytes = choice.layout.symbol_bytes()};
 }
 
-ByteSpan Emitter::end_of(const Mix& mix, std::size_t bytes) {
-  return ByteSpan(datagrams_).subspan(mix.offset, mix.bytes - crypto::kTagBytes).last(bytes);
-}
-
-void Emitter::mix_group(std::span<Mix> mixes) {
-  const Mix first = mixes.front();
-  if (first.blob.empty()) return;
-  rows_.clear();
-  payloads_.clear();
-  for (Mix& mix : mixes) {
-    if (mix.blob.data() != first.blob.data() || mix.header.group != first.header.group) continue;
-    mix.blob = {};
-    Writer(rows_).raw(coefficients_.of(mix.counter, *mix.layout, mix.header));
-    payloads_.push_back(end_of(mix, mix.layout->symbol_bytes()).data());
+double Emitter::add(Mix mix, Counter& counter) {
+  const bool sliced = narrow_ && !mix.piece && mix.body_bytes > code::kNarrowSymbolBytes;
+  double bytes = 0;
+  for (int slice = sliced ? 1 : 0; slice <= (sliced ? 2 : 0); ++slice) {
+    Mix& one = added_.emplace_back(mix);
+    one.header.slice = static_cast<DataHeader::Slice>(slice);
+    one.counter = counter++;
+    one.body_bytes = sliced ? (mix.body_bytes + slice - 1) / 2 : mix.body_bytes;
+    bytes += narrow_ ? rate::kPacketBytes : static_cast<double>(one.bytes() + towards_.header_bytes());
   }
-  code::encode(*first.layout, first.blob, first.header.group, rows_, payloads_);
-}
-
-ByteView Emitter::seal(const Mix& mix) {
-  const ByteSpan datagram = ByteSpan(datagrams_).subspan(mix.offset, mix.bytes);
-  cipher_.seal_in_place({link::Kind::cast_data, id_, mix.counter}, datagram);
-  return datagram;
-}
-
-std::uint32_t Emitter::add_data(Time now, const Plan::Choice& choice, ByteView blob, rate::Half half) {
-  return place(now, choice, blob, half, data_++).bytes + towards_.header_bytes();
-}
-
-void Emitter::send_added() {
-  for (std::span<Mix> rest = added_; !rest.empty(); rest = rest.subspan(1)) {
-    mix_group(rest);
-    send(seal(rest.front()));
-  }
-  added_.clear();
-}
-
-std::uint32_t Emitter::send_data(Time now, const Plan::Choice& choice, ByteView blob, rate::Half half) {
-  const std::uint32_t bytes = add_data(now, choice, blob, half);
-  send_added();
   return bytes;
 }
 
-std::uint32_t Emitter::add_recoded(Time now, const Onward::Choice& choice, rate::Half half) {
+double Emitter::add_data(Time now, const Plan::Choice& choice, ByteView blob, rate::Half half) {
+  return add(mix_of(now, choice, blob, half), data_);
+}
+
+double Emitter::add_recoded(Time now, const Onward::Choice& choice, rate::Half half) {
   const auto& [piece, group] = choice;
   const code::Layout& layout = piece->decoder().layout();
-  const std::size_t members = layout.members(group).size(), bytes = members + layout.symbol_bytes();
-  const Mix& mix =
-      place({Name::of({piece->segment()}), static_cast<std::uint8_t>(group), rate::stamp_of(now), half, true}, data_++,
-            bytes);
-  const ByteSpan room = end_of(mix, bytes);
-  piece->decoder().recode(group, random_, room.first(members),
-                          room.subspan(members, coder_.payload_bytes(layout.symbol_bytes())));
-  return mix.bytes + towards_.header_bytes();
+  return add(
+      {.header = {Name::of({piece->segment()}), static_cast<std::uint8_t>(group), rate::stamp_of(now), half, true},
+       .layout = &layout,
+       .piece = piece,
+       .body_bytes = layout.members(group).size() + layout.symbol_bytes()},
+      data_);
 }
 
-ByteView Emitter::seal_direct(Time now, const Plan::Choice& choice, ByteView blob) {
-  Mix mix = place(now, choice, blob, rate::Half::neither, direct_++);
-  added_.pop_back();
-  mix_group({&mix, 1});
-  return seal(mix);
+void Emitter::send_added() {
+  drain(0, [&](const link::Burst& data) { outputs_.multicast_data(scope_of(id_), towards_, data); });
 }
 
-std::uint32_t Emitter::send_tick(Tick tick) {
-  tick.end = data_;
-  return send(cipher_.seal({link::Kind::cast_tick, id_, ticks_++}, tick.encode()));
+double Emitter::send_direct(Time now, const Plan::Choice& choice, ByteView blob,
+                            std::span<const link::Address> members) {
+  const std::size_t first = added_.size();
+  const double bytes = add(mix_of(now, choice, blob, rate::Half::neither), direct_);
+  drain(first, [&](const link::Burst& data) {
+    data.for_each([&](ByteView datagram) {
+      for (const link::Address& to : members) outputs_.unicast(to, datagram);
+    });
+  });
+  return bytes * static_cast<double>(members.size());
+}
+
+// ---- Making ----
+
+void Emitter::drain(std::size_t first, const std::function<void(const link::Burst&)>& take) {
+  for (auto rest = std::span(added_).subspan(first); !rest.empty();) {
+    const auto differs = [&](const Mix& mix) {
+      return mix.bytes() != rest[0].bytes() || mix.body_bytes != rest[0].body_bytes;
+    };
+    const std::span run(rest.begin(), std::ranges::find_if(rest, differs));
+    take({run.size(), run[0].bytes(), false, [&](const link::Slots& datagrams) { write(run, datagrams); }});
+    rest = rest.subspan(run.size());
+  }
+  added_.resize(first);
+}
+
+void Emitter::write(std::span<Mix> mixes, const link::Slots& datagrams) {
+  const link::Slots bodies = datagrams.inner(Envelope{}.bytes() + mixes[0].header.bytes(), crypto::kTagBytes);
+  for (std::size_t i = 0; i < mixes.size(); ++i) {
+    const Mix& mix = mixes[i];
+    if (coder_.payload_bytes(1) == 0) std::ranges::fill(bodies[i], 0);
+    if (const std::size_t members = mix.body_bytes - mix.layout->symbol_bytes(); mix.piece) {
+      mix.piece->decoder().recode(mix.header.group, random_, bodies[i].first(members),
+                                  bodies[i].subspan(members, coder_.payload_bytes(mix.layout->symbol_bytes())));
+    } else if (!mix.blob.empty()) {
+      mix.header.slice == DataHeader::Slice::none ? mix_group(mixes, i, bodies) : mix_slice(mix, bodies[i]);
+    }
+    header_.clear();
+    Writer out(header_);
+    mix.header.write(out);
+    std::ranges::copy(header_, datagrams[i].subspan(Envelope{}.bytes()).begin());
+    cipher_.seal_in_place({link::Kind::cast_data, id_, mix.counter}, datagrams[i]);
+  }
+}
+
+void Emitter::mix_group(std::span<Mix> mixes, std::size_t first, const link::Slots& bodies) {
+  const Mix lead = mixes[first];
+  rows_.clear();
+  payloads_.clear();
+  for (std::size_t i = first; i < mixes.size(); ++i) {
+    Mix& mix = mixes[i];
+    if (mix.blob.data() != lead.blob.data() || mix.header.group != lead.header.group) continue;
+    mix.blob = {};
+    Writer(rows_).raw(coefficients_.of(mix.counter, *mix.layout, mix.header));
+    payloads_.push_back(bodies[i].data());
+  }
+  code::encode(*lead.layout, lead.blob, lead.header.group, rows_, payloads_);
+}
+
+void Emitter::mix_slice(const Mix& mix, ByteSpan body) {
+  const bool is_first = mix.header.slice == DataHeader::Slice::first;
+  Bytes symbol(mix.layout->symbol_bytes());
+  const ByteView row = coefficients_.of(mix.counter + (is_first ? 1 : 0), *mix.layout, mix.header);
+  code::encode(*mix.layout, mix.blob, mix.header.group, row, symbol);
+  std::ranges::copy(is_first ? ByteView(symbol).first(body.size()) : ByteView(symbol).last(body.size()), body.begin());
 }
 
 }  // namespace kestrel::cast

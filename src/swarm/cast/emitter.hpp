@@ -17,6 +17,7 @@ class Emitter {
   Emitter(const link::Suite& suite, const Invitation& invitation, const link::Address& towards,
           const assemble::Coder& coder, Outputs& outputs)
       : id_(invitation.id),
+        narrow_(invitation.narrow),
         towards_(towards),
         cipher_(suite, invitation),
         coefficients_(invitation.key),
@@ -24,17 +25,16 @@ class Emitter {
         coder_(coder),
         outputs_(outputs) {}
 
-  // Each returns the size of the IP packet.
+  // Each returns the bytes that it counts for. Members time a cast in packets, so a narrow one counts as a full one.
   // These two leave with send_added(), which mixes all those of a group in one pass. The blob and layout must last.
-  std::uint32_t add_data(Time now, const Plan::Choice& choice, ByteView blob, rate::Half half);
-  std::uint32_t add_recoded(Time now, const Onward::Choice& choice, rate::Half half);
+  double add_data(Time now, const Plan::Choice& choice, ByteView blob, rate::Half half);
+  double add_recoded(Time now, const Onward::Choice& choice, rate::Half half);
   void send_added();
-  std::uint32_t send_data(Time now, const Plan::Choice& choice, ByteView blob, rate::Half half);
-  // A data packet that is to go by unicast. It is valid until the next call.
-  ByteView seal_direct(Time now, const Plan::Choice& choice, ByteView blob);
-  std::uint32_t send(ByteView datagram);
+  // One packet, by unicast to each.
+  double send_direct(Time now, const Plan::Choice& choice, ByteView blob, std::span<const link::Address> members);
+  double send(ByteView datagram);
   // Its `end` is filled in here.
-  std::uint32_t send_tick(Tick tick);
+  double send_tick(Tick tick);
 
   // That of the next data packet.
   [[nodiscard]] Counter counter() const { return data_; }
@@ -42,25 +42,31 @@ class Emitter {
   [[nodiscard]] bool worn_out() const { return data_ + (direct_ - kFirstDirect) >= link::Session::kSealedMax; }
 
  private:
-  // A data packet in `datagrams_`, with its header written.
+  // A data packet that is yet to be made.
   struct Mix {
     DataHeader header;
-    Counter counter;
     const code::Layout* layout;
-    ByteView blob;  // empty once it is mixed
-    std::size_t offset, bytes;
+    ByteView blob;                                   // empty once it is mixed
+    std::shared_ptr<const assemble::Piece> piece{};  // in its place, if it is recoded
+    Counter counter = 0;
+    std::size_t body_bytes = 0;  // after its header
+
+    [[nodiscard]] std::size_t bytes() const {
+      return Envelope{}.bytes() + header.bytes() + body_bytes + crypto::kTagBytes;
+    }
   };
 
-  // Makes room for a datagram with so many bytes after its header.
-  Mix& place(const DataHeader& header, Counter counter, std::size_t bytes);
-  Mix& place(Time now, const Plan::Choice& choice, ByteView blob, rate::Half half, Counter counter);
-  // The last so many bytes of its message.
-  ByteSpan end_of(const Mix& mix, std::size_t bytes);
-  // Mixes the first, and the others of its group.
-  void mix_group(std::span<Mix> mixes);
-  ByteView seal(const Mix& mix);
+  [[nodiscard]] Mix mix_of(Time now, const Plan::Choice& choice, ByteView blob, rate::Half half) const;
+  double add(Mix mix, Counter& counter);
+  // Hands over those from that place on, as bursts of equal datagrams.
+  void drain(std::size_t first, const std::function<void(const link::Burst&)>& take);
+  void write(std::span<Mix> mixes, const link::Slots& datagrams);
+  // Mixes that one, and the later ones of its group.
+  void mix_group(std::span<Mix> mixes, std::size_t first, const link::Slots& bodies);
+  void mix_slice(const Mix& mix, ByteSpan body);
 
   CastId id_;
+  bool narrow_;
   link::Address towards_;
   Cipher cipher_;
   Coefficients coefficients_;
@@ -69,7 +75,7 @@ class Emitter {
   Outputs& outputs_;
   Counter data_ = 0, ticks_ = 0, direct_ = kFirstDirect;
   std::vector<Mix> added_;
-  Bytes datagrams_, rows_, header_;
+  Bytes rows_, header_;
   std::vector<std::uint8_t*> payloads_;
 };
 

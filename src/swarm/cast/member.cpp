@@ -52,7 +52,7 @@ bool Member::receive(Time now, const link::Address& from, const Envelope& envelo
     hearing_.sent += std::clamp(envelope.counter + 1.0 - sensor_.end(), 0.0, kRunMax);
     ++hearing_.heard;
   }
-  sensor_.add(now, envelope.counter, header, bytes);
+  sensor_.add(now, envelope.counter, header, invitation_.narrow ? rate::kPacketBytes : bytes);
   precedence_.earn(now, 1, tick_.rate);
   packets_ += header.name.kind == Name::Kind::segment ? 1 : 0;
   if (takes_) collector_.add(now, envelope.counter, header, in.rest());

@@ -13,6 +13,7 @@ using wire::write_rate;
 
 constexpr std::uint32_t kGapMillisecondsMax = 3'600'000;
 constexpr std::uint32_t kShareUnits = 1000, kRunUnits = 8;
+constexpr unsigned kSliced = 3;  // in place of a rate::Half
 
 void write_gap(Writer& out, Duration gap) { out.varint(std::min<std::uint64_t>(gap / 1ms, kGapMillisecondsMax)); }
 Duration read_gap(Reader& in) { return in.varint32(kGapMillisecondsMax) * 1ms; }
@@ -127,7 +128,7 @@ Bytes encode(const Notice& notice) {
                    out.raw(invitation.key);
                    out.raw(invitation.version);
                    out.raw(invitation.caster);
-                   out.u8(static_cast<std::uint8_t>(invitation.cipher));
+                   out.u8(static_cast<std::uint8_t>(invitation.cipher) | bit(invitation.narrow, 1));
                  },
              },
              notice);
@@ -142,9 +143,13 @@ std::optional<Notice> parse_notice(ByteView message) {
       return whole(Wish{static_cast<Scope>(in.varint(1)), in.array<32>(), read_rate(in), read_rate(in)});
     case 1:
       return whole(Query{in.fixed<CastId>()});
-    case 2:
-      return whole(Invitation{in.fixed<CastId>(), in.array<32>(), in.array<32>(), in.array<32>(),
-                              static_cast<crypto::Cipher>(in.varint32(1))});
+    case 2: {
+      Invitation invitation{in.fixed<CastId>(), in.array<32>(), in.array<32>(), in.array<32>()};
+      const auto flags = static_cast<std::uint8_t>(in.varint(3));
+      invitation.cipher = static_cast<crypto::Cipher>(flags & 1);
+      invitation.narrow = has(flags, 1);
+      return whole(invitation);
+    }
     case 3:
       return whole(Outlook::read(in));
     default:
@@ -173,8 +178,9 @@ Name Name::of(const Blob& blob) {
 }
 
 void DataHeader::write(Writer& out) const {
-  out.u8(static_cast<std::uint8_t>(static_cast<unsigned>(name.kind) | static_cast<unsigned>(half) << 2 |
-                                   bit(recoded, 4) | (strip ? *strip + 1 : 0) << 5));
+  const unsigned place = slice == Slice::none ? static_cast<unsigned>(half) : kSliced;
+  out.u8(static_cast<std::uint8_t>(static_cast<unsigned>(name.kind) | place << 2 |
+                                   bit(recoded || slice == Slice::second, 4) | (strip ? *strip + 1 : 0) << 5));
   out.fixed(stamp);
   static_assert(bundle::kSegmentsMax < 1 << 24);
   const bool is_page = name.kind == Name::Kind::page;
@@ -184,11 +190,12 @@ void DataHeader::write(Writer& out) const {
 
 DataHeader DataHeader::read(Reader& in) {
   const std::uint8_t flags = in.u8();
-  if ((flags >> 2 & 3) > static_cast<int>(rate::Half::second)) in.fail();
+  const bool sliced = (flags >> 2 & 3) == kSliced;
   DataHeader header{.name = {static_cast<Name::Kind>(flags & 3)},
                     .stamp = in.fixed<rate::Stamp>(),
-                    .half = static_cast<rate::Half>(flags >> 2 & 3),
-                    .recoded = has(flags, 4)};
+                    .half = sliced ? rate::Half::neither : static_cast<rate::Half>(flags >> 2 & 3),
+                    .recoded = !sliced && has(flags, 4)};
+  if (sliced) header.slice = has(flags, 4) ? Slice::second : Slice::first;
   if (flags >> 5 != 0) header.strip = (flags >> 5) - 1;
   if (header.recoded && header.name.kind != Name::Kind::segment) in.fail();
   const auto word = in.fixed<std::uint32_t>();

@@ -64,6 +64,12 @@ struct Invitation {
   bundle::VersionId version{};
   link::PeerId caster{};
   crypto::Cipher cipher = crypto::Cipher::chacha20_poly1305;
+  bool narrow = false;  // its datagrams fit link::kNarrowDatagramBytes
+
+  // That in which it carries segments.
+  [[nodiscard]] bundle::Form form(const code::Geometry& geometry) const {
+    return {.narrow = narrow && geometry.symbol_bytes > code::kNarrowSymbolBytes};
+  }
 };
 using Notice = std::variant<Wish, Query, Invitation, Outlook>;
 
@@ -99,9 +105,13 @@ struct DataHeader {
   rate::Half half = rate::Half::neither;
   bool recoded = false;
   std::optional<code::Strip> strip{};  // of a sparse mix. It is below kStripsMax
+  // A symbol that is too long for a narrow cast goes as two halves in a row. The second's counter is the seed.
+  enum class Slice : std::uint8_t { none, first, second };
+  Slice slice = Slice::none;
 
   static constexpr std::uint32_t kStripsMax = 7;
 
+  [[nodiscard]] std::size_t bytes() const { return name.kind == Name::Kind::page ? 15 : 7; }
   void write(Writer& out) const;
   static DataHeader read(Reader& in);
 };

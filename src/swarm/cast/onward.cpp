@@ -14,7 +14,7 @@ constexpr double kLeadDeviations = 0.5;  // by which the caster stays ahead of t
 // One packet of each group that has one to spare. Segments take turns, so that a run of losses is spread over them.
 void Onward::line_up(const Bitmap& wanted, double loss) {
   for (const auto& [segment, piece] : assembly_.pieces) {
-    if (!wanted.test(segment) || piece->blob_id().form != bundle::Form{} || piece->recalling() || piece->missing() == 0)
+    if (!wanted.test(segment) || piece->blob_id().form != form_ || piece->recalling() || piece->missing() == 0)
       continue;
     const code::Decoder& decoder = piece->decoder();
     Sent& sent = sent_[segment];

@@ -17,8 +17,8 @@ class Onward {
     std::uint32_t group;
   };
 
-  Onward(const assemble::Assembler& assembler, wire::Slot slot)
-      : assembler_(assembler), assembly_(assembler.at(slot)) {}
+  Onward(const assemble::Assembler& assembler, wire::Slot slot, bundle::Form form)
+      : assembler_(assembler), assembly_(assembler.at(slot)), form_(form) {}
 
   // The next packet of a segment that the crowd `wanted` whole, if it has one. `loss` is the middling member's.
   std::optional<Choice> next(Time now, const Bitmap& wanted, double loss);
@@ -35,6 +35,7 @@ class Onward {
 
   const assemble::Assembler& assembler_;
   const assemble::Assembly& assembly_;
+  bundle::Form form_;
   std::map<std::uint32_t, Sent> sent_;
   std::deque<Choice> line_;
 };

@@ -9,6 +9,7 @@ namespace {
 
 constexpr std::size_t kCastWanted = 6, kDirectWanted = 3, kDirectTrainsMax = 6, kMissedOnRadio = 3;
 constexpr Duration kCallGapFirst = 10ms, kTrainGap = 5ms, kDrainTime = 20ms, kCrowdPatience = 2500ms;
+constexpr std::uint8_t kWidePackets = 3;  // too few to be timed
 constexpr double kTrainPacketsMin = 8, kTrainPacketsMax = 16;
 constexpr double kTrainSeconds = 0.1, kCapShare = 0.5, kCallShare = 0.05;  // of --up
 constexpr double kRateMax = 250e6 / 8;  // a train that seems faster was held up and let go at once
@@ -80,6 +81,8 @@ Finding Probe::finding() const {
     found.beacon = middling([](const Answer& one) { return one.dozing.beacon; });
     found.beacon_link = middling([](const Answer& one) { return one.dozing.link; });
   }
+  const auto wide = static_cast<std::size_t>(std::ranges::count(answers, true, &Answer::wide));
+  found.narrow = settings_.narrow || 2 * wide < count_with(&Answer::cast);
   std::vector<double> goodputs;
   for (const Answer& answer : answers) {
     goodputs.push_back(answer.unicast.goodput);
@@ -156,12 +159,21 @@ void Probe::send_next_train(Time now) {
 }
 
 void Probe::send_train(Time now, const std::optional<link::Address>& to) {
-  ++trains_;
-  for (std::uint8_t place = 0; place < train_length_; ++place) {
-    const ByteView datagram =
-        peer_.calls.seal(link::Kind::cast_probe, settings_.id, TrainPacket{to.has_value(), trains_, place}.encode());
-    to ? peer_.outputs.unicast(*to, datagram) : peer_.outputs.multicast(scope(), settings_.towards, datagram);
-  }
+  const auto send = [&](std::uint8_t length, bool narrow) {
+    ++trains_;
+    for (std::uint8_t place = 0; place < length; ++place) {
+      const TrainPacket packet{to.has_value(), trains_, place, narrow};
+      const ByteView datagram = peer_.calls.seal(link::Kind::cast_probe, settings_.id, packet.encode());
+      to ? peer_.outputs.unicast(*to, datagram) : peer_.outputs.multicast(scope(), settings_.towards, datagram);
+    }
+  };
+  // Long packets may be dropped in silence. A few go ahead of the narrow ones, in case it was only a full queue.
+  const auto is_wide = [](const auto& entry) { return entry.second.answer.wide; };
+  const bool doubts = !settings_.narrow && now - kBeaconWait - settings_.round_trip > first_train_at_ &&
+                      std::ranges::none_of(witnesses_, is_wide);
+  if (trains_ == 0) first_train_at_ = now;
+  if (doubts) send(kWidePackets, false);
+  send(train_length_, settings_.narrow || doubts);
   // The channel carries at least what unicast has been getting through it.
   const Finding found = finding();
   const double bytes = train_length_ * rate::kPacketBytes;

@@ -19,6 +19,7 @@ class Probe {
     link::Address towards;  // a peer that has wished for the cast
     Duration round_trip;
     bool shared;  // the channel is known to be, so unicast need not be tested first
+    bool narrow;  // the way there is known to be
   };
 
   Probe(Time now, const Settings& settings, const Peer& peer);
@@ -57,7 +58,7 @@ class Probe {
   const Peer& peer_;
   std::uint8_t train_length_;
   std::map<MemberId, Witness> witnesses_;  // those with the lowest lots
-  Time deadline_, timing_since_ = kNever;
+  Time deadline_, timing_since_ = kNever, first_train_at_ = kNever;
   Time call_due_, train_due_ = kNever, cast_train_due_ = kLongAgo;
   Duration call_gap_;
   std::uint8_t calls_ = 0, trains_ = 0;

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "net/link/address.hpp"
+#include "net/link/burst.hpp"
 
 namespace kestrel::cast {
 
@@ -50,6 +51,10 @@ class Medium {
   virtual ~Medium() = default;
   // To the scope's group, on the network by which `towards` is reached.
   virtual void multicast(Scope /*scope*/, const link::Address& /*towards*/, ByteView /*datagram*/) {}
+  // The same for packets of data. They must be made before it returns.
+  virtual void multicast_data(Scope scope, const link::Address& towards, const link::Burst& datagrams) {
+    datagrams.for_each([&](ByteView datagram) { multicast(scope, towards, datagram); });
+  }
   // Whether this peer must hear the LAN's group from now on, on all its networks.
   virtual void listen(bool /*on*/) {}
   // The same for the addresses that this machine reaches by one interface.

@@ -17,7 +17,7 @@ std::optional<bundle::BlobRef> Stock::ref_of(const Blob& blob) const {
 
 std::shared_ptr<const code::Layout> Stock::layout(const Blob& blob) const {
   const auto ref = ref_of(blob);
-  return ref ? code::Layout::of(assembly_.head->geometry, ref->bytes) : nullptr;
+  return ref ? (blob.page ? bundle::Form{} : form_).layout(assembly_.head->geometry, *ref) : nullptr;
 }
 
 Supply::State Stock::prepare(Time now, const Blob& blob) {

@@ -10,12 +10,14 @@ namespace kestrel::cast {
 
 class Stock final : public Supply {
  public:
-  Stock(const assemble::Assembler& assembler, wire::Slot slot, Outputs& outputs, bool often = false)
+  Stock(const assemble::Assembler& assembler, wire::Slot slot, const Invitation& invitation, Outputs& outputs,
+        bool often = false)
       : assembler_(assembler),
         assembly_(assembler.at(slot)),
         outputs_(outputs),
         often_(often),
-        onward_(assembler, slot) {}
+        form_(invitation.form(assembly_.head->geometry)),
+        onward_(assembler, slot, form_) {}
 
   [[nodiscard]] const Bitmap& held() const override { return assembly_.segments.marks()[wire::Mark::held]; }
   [[nodiscard]] std::shared_ptr<const code::Layout> layout(const Blob& blob) const override;
@@ -44,6 +46,7 @@ class Stock final : public Supply {
   const assemble::Assembly& assembly_;
   Outputs& outputs_;
   bool often_;  // as in store::ReadSegment. Such a user also keeps count of its own blobs
+  bundle::Form form_;
   Onward onward_;
   std::map<Blob, Entry> entries_;
   std::uint64_t bytes_ = 0;  // of those

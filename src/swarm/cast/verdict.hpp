@@ -9,7 +9,7 @@ namespace kestrel::cast {
 // Of the middling member. Rates are useful bytes a second, and zero if unknown.
 struct Finding {
   std::size_t members = 0;  // that hear the group and lack the version
-  bool keeps_up = false, fresh = false;
+  bool keeps_up = false, fresh = false, narrow = false;
   Duration tested{};
   double unicast = 0, carried = 0;  // what it gets now, and what all get together
   double cast = 0, direct = 0;      // of a train to the group and one to a member, with the channel to itself
