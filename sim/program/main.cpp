@@ -67,6 +67,7 @@ int run(Options options) {
   Simulation fleet(scenario, options.log ? 1 : options.threads);
   LogPrinter printer(fleet);
   for (Host& host : fleet.hosts()) {
+    host.dials_streams = true;
     if (options.log) host.taps.push_back(&printer);
   }
   if (!fleet.prime()) throw std::runtime_error("the sources did not all complete, even without loss");

@@ -22,5 +22,19 @@ TEST(Path, SeesNoQueueAfterADelayThatWrapsItsStamps) {
   }
 }
 
+TEST(Path, TakesTheQueueOfOthersForItsOwnOnlyTheWayThatTheyMeetIt) {
+  Time now{1h};
+  const auto time = [&](Path& path, Duration outbound_queue) {
+    path.on_report(now, stamp_of(now - 50ms), stamp_of(now - 100ms - outbound_queue));
+  };
+  Path first(1s), second(1s), young(1s);
+  time(first, 0ms), time(second, 0ms);
+  now += 1s;
+  for (Path* path : {&first, &second, &young}) time(*path, 100ms);
+  young.compare(now, std::array<const Path*, 2>{&first, &second});
+  EXPECT_LT(young.inbound.on_data(now, stamp_of(Time{50ms}), kUnlimited), 0.005);
+  EXPECT_GT(young.outbound.on_data(now, stamp_of(Time{150ms}), kUnlimited), 0.09);
+}
+
 }  // namespace
 }  // namespace kestrel::rate

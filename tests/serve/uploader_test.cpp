@@ -182,6 +182,26 @@ TEST_F(UploadingMuch, ChildrenThatNeedLittleOfManySegmentsShareOneBudgetOfMemory
   for (const auto& each : children) EXPECT_FALSE(each.sent.empty());
 }
 
+TEST_F(UploadingMuch, WhereTheProcessorIsTheLimitThoseWhoLackMostAreSentMost) {
+  assembler.on_held(slot, {version.head.id(), {0}});
+  uploader.open(slot, version.head);
+  std::deque<wire::testing::StubNeighbour> children;
+  for (std::uint8_t number = 0; number < 30; ++number) {
+    auto& child = children.emplace_back(number);
+    child.remote.address = child.remote.address.by(link::kFirstStream);  // which no budget holds back
+    uploader.add(child.neighbour = std::make_shared<wire::Neighbour>(child.id, child.remote, child));
+    wire::Report report{.need = number % 2 == 0 ? 1 : 0.1,
+                        .feedback = rate::Feedback{.grant = 1e7, .loss = {0, 1}},
+                        .requests = {{.id = 0, .segment = 0}}};
+    ASSERT_EQ(uploader.on_report(now, child.id, report), 0);
+  }
+  uploader.poll(now);
+  const store::ReadSegment read = submitted<store::ReadSegment>().at(0);
+  uploader.on_read(now, {read.version, read.blob, std::make_shared<const Bytes>(kBytes)});
+  for (int turn = 0; turn < 6; ++turn) uploader.poll(now += 20ms);
+  EXPECT_GT(children[0].sent.size(), 2 * children[1].sent.size());
+}
+
 TEST_F(Uploading, SendsNothingToAChildThatHasFallenSilent) {
   request({{.id = 0, .segment = 0}});
   now += 3s;
@@ -245,11 +265,12 @@ TEST(Admission, RefusesAChildTooManyAndLaterEndsAnEarlierOnesTurnForIt) {
 class ThinUplink : public testing::Test {
  protected:
   // It has a place, and would take the whole uplink.
-  Child& add_child(double need, bool first_copy = false) {
+  Child& add_child(double need, bool first_copy = false, double link = 0) {
     Child& child = children.emplace_back(
         Child{.neighbour = stub.neighbour, .relayed = true, .need = need, .uplink = 1e6, .admitted_at = now});
     rate::Path path(50ms);
-    admission.outlet(false).on_feedback(now, children.size(), child.outflow, path, {.grant = 1e5});
+    admission.outlet(false).on_feedback(now, children.size(), child.outflow, path,
+                                        {.grant = 1e5, .sample = {.link = link}});
     child.uploads.push_back({.first_copy = first_copy, .need_total = 500});
     load.add(child);
     admission.update(now, {.far = load});
@@ -280,6 +301,21 @@ TEST_F(ThinUplink, LetsInAChildThatIsFarBehindInPlaceOfTheOneFurthestAhead) {
   add_child(0.7);
   EXPECT_FALSE(admission.admit(now, furthest));
   EXPECT_TRUE(admission.admit(now, other));
+}
+
+TEST_F(ThinUplink, LetsInThoseFarBehindHoweverManyItHasUntilTheyFillItsPlaces) {
+  for (int i = 0; i < 30; ++i) add_child(0.2);
+  for (int i = 0; i < 4; ++i) {
+    EXPECT_FALSE(admission.shuts_out({.need = 0.7}));
+    add_child(0.7);
+  }
+  EXPECT_TRUE(admission.shuts_out({.need = 0.7}));
+}
+
+TEST_F(ThinUplink, KeepsItsPlacesForThinChildrenBesideOneWhosePacketsComeInClumps) {
+  for (int i = 0; i < 10; ++i) add_child(1, false, 1e4);
+  add_child(1, false, 1e9);
+  EXPECT_FALSE(admission.busy(false));
 }
 
 TEST_F(ThinUplink, GivesNoFirstCopyToAChildThatCannotPassItOnUnlessThatHasNoOtherParent) {

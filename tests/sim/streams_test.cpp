@@ -82,6 +82,15 @@ TEST_F(ByStreams, PolicedUdpIsLeftUntilTheBundleIsThere) {
   EXPECT_TRUE(comes_by(WayIn::udp, 5s));
 }
 
+TEST_F(ByStreams, TheyAreLeftOnceTheyAreNoFaster) {
+  firewall_.gap = 80ms;
+  start(1, 4, 40);
+  ASSERT_TRUE(comes_by(WayIn::tcp_for_slow_udp, 15s));
+  fleet_->run_for(20s);
+  fleet_->apply({.action = Action::set, .hosts = {0}, .to = {{&LinkSpec::up_mbit, 0.03}}});
+  EXPECT_TRUE(comes_by(WayIn::udp, 40s));
+}
+
 TEST_F(ByStreams, AThinLinkIsTriedOnceAndThenLeftToUdp) {
   start(1, 0.5, 45);
   ASSERT_TRUE(comes_by(WayIn::tcp_for_slow_udp, 30s));
@@ -95,6 +104,17 @@ TEST_F(ByStreams, ASlowSourceIsNoReasonForThem) {
   fleet_->apply({.action = Action::set, .hosts = {0}, .to = {{&LinkSpec::up_mbit, 1}}});
   fleet_->run_for(1min);
   EXPECT_GT(fleet_->host(1).share(), 0.1);
+  EXPECT_EQ(firewall_.segments, 0);
+}
+
+TEST_F(ByStreams, NeighboursWithThinUplinksAreNoReasonForThem) {
+  Scenario scenario = flat_fleet(1, 30, 10, 45, 20);
+  for (const std::uint32_t peer : scenario.hosts_with(Role::peer)) scenario.hosts[peer].link.up_mbit = 0.3;
+  fleet_.emplace(scenario);
+  for (Host& host : fleet_->hosts()) host.dials_streams = true;
+  fleet_->host(0).taps.push_back(&firewall_);
+  ASSERT_TRUE(fleet_->prime());
+  fleet_->run_for(20s);
   EXPECT_EQ(firewall_.segments, 0);
 }
 

@@ -133,7 +133,17 @@ bool Fallback::is_blocked(Time now) {
 bool Fallback::trickles(Time now) {
   const rate::Intake& outside = swarm_.fetcher().downlink().intake(false);
   if (!fetches_outside(now) || outside.through() == 0) return false;
-  if (outside.loss().share > kPolicedLoss && outside.queue() < kNoQueue) policed_at_ = now;
+  // Streams lead only to first contacts, so the thin uplinks and the drops of other parents do not speak for them.
+  rate::Counts of_contacts;
+  for (const link::Address& contact : by_udp_) {
+    for (const link::ConnectionId connection : connections_to(contact)) {
+      const fetch::Parent* parent = swarm_.fetcher().parents().find(connection);
+      if (parent != nullptr && parent->active()) of_contacts.add(parent->inflow.counts());
+    }
+  }
+  if (of_contacts.received == 0) return false;
+  const bool drops = of_contacts.received < (1 - kPolicedLoss) * of_contacts.settled;
+  if (drops && outside.loss().share > kPolicedLoss && outside.queue() < kNoQueue) policed_at_ = now;
   const bool is_thin = std::ranges::all_of(swarm_.fetcher().parents(), [&](const fetch::Parent& it) {
     return it.near || !it.active() || (it.inflow.link() > 0 && it.inflow.link() < kFasterBy * rate_);
   });
@@ -172,7 +182,9 @@ void Fallback::review(Time now) {
     case Mode::trial:
       return judge_trial(now);
     case Mode::faster:
-      if (!swarm_.assembler().wanting() || stream_connections().empty() || now > mode_since_ + kFasterLasts)
+      trickles_since_ = rate_ < kFasterBy * udp_rate_ ? std::min(trickles_since_, now) : kNever;
+      if (!swarm_.assembler().wanting() || stream_connections().empty() || now > mode_since_ + kFasterLasts ||
+          now - kTrialTime > trickles_since_)
         set_mode(now, Mode::udp);
   }
 }

@@ -482,7 +482,7 @@ void Membership::follow_referral(Time now, const Contact& teller, Record holder)
   if (!hunger_ || !is_dialable(holder.address, teller.remote->address)) return;
   if (Contact* known = contacts_.find(holder.id)) return propose(now, *known);
   holder.address = holder.address.heard_from(teller.remote->address);
-  dialler_.dial_known(now, {holder, teller.id}, false, 0);
+  dialler_.dial_known(now, {holder, teller.id}, false, kInsists);  // its finished children may fill it
   review_at_ = now;
 }
 

@@ -145,7 +145,8 @@ void Membership::give_turns(Time now) {
     return n.is_idle(now) && !n.standing.near && n.remote().vigil != link::Vigil::dormant &&
            (short_of_credit || n.contact->theirs.need == Need::none);
   };
-  while (neighbours_.all().size() > (short_of_credit ? kShedDownTo : kLimit)) {
+  const std::size_t most = std::max<std::size_t>(kLimit, kPlacesForEachChild * upload_.children);
+  while (neighbours_.all().size() > (short_of_credit ? kShedDownTo : most)) {
     const Neighbour* idle = neighbours_.pick(random_, is_spare);
     if (idle == nullptr) return;
     part(now, *idle->contact);

@@ -18,6 +18,8 @@ void Inflow::on_data(Time now, const Label& label, double bytes) {
   packet_bytes_ += (bytes - packet_bytes_) / 8;
   spare_ +=
       ((label.spare ? 1 : 0) - spare_) / std::max(8.0, 2 * std::min(next_.burst, kBurstMax) * through() / kPacketBytes);
+  // A new flow's rate reads far too low, and its limit must not start from that.
+  if (!flowing_) through_peak_ = std::max(through_peak_, grant());
   flowing_ = true, in_doubt_ = false;
   sender_queues_ = label.queued;
   sender_deaf_ = label.deaf;
@@ -112,9 +114,11 @@ void Intake::measure(Time now, std::span<const Flow> flows) {
     const bool room = (link.spaced() && !link.jittery && link.through < room_share * link.link) ||
                       (link.jittery && link.queued_before > kQueuedShare && link.through < kNearPeak * carried_peak_);
     if (in->sender_queues_ && room) queue = std::max(0.0, queue - kTargetMax);
+    // Its drops are at its own, much thinner link.
+    const bool apart = sample.link > 0 && sample.link < std::min(link.link / 4, link.through / 2);
     gauge_.add(now, id,
-               {*sample.anchor, fresh, queue, sample.link, in->packet_bytes_, path->rtt_min(), in->meter_.patience(),
-                in->sender_queues_});
+               {*sample.anchor, apart ? Counts{} : fresh, queue, sample.link, in->packet_bytes_, path->rtt_min(),
+                in->meter_.patience(), in->sender_queues_});
   }
   if (const auto reading = gauge_.read(now)) {
     smooth(carried_, reading->through, reading->elapsed, std::max(kTrendSeconds, 2 * reading->round));
@@ -142,7 +146,7 @@ void Intake::share_out(std::span<const Flow> flows) {
   const auto want_of = [&](const Flow& flow) {
     const Inflow& in = *flow.inflow;
     const double expected_within =
-        to_seconds(flow.path->rtt()) + kFeedbackDelay + kFilterPackets * kPacketBytes / level_;
+        to_seconds(flow.path->rtt()) + kFeedbackDelay + kFilterPackets * kPacketBytes / (level_ * flow.weight);
     return in.silence_ > expected_within ? 0 : in.held_back() ? in.through() : kUnlimited;
   };
   std::vector<std::pair<double, double>> wants;  // rate over weight, and weight times the chance that it turns up

@@ -85,7 +85,13 @@ void Path::compare(Time now, std::span<const Path* const> others) {
   const auto queue_of = [](const Path* path) { return path->rtt_latest_ - path->rtt_min_; };
   const Duration unseen = std::min(queue_of(nearest[0]), queue_of(nearest[1])) - queue_of(this);
   const double hidden = std::max(0.0, to_seconds(std::min(unseen, rtt_min_ - nearest[0]->rtt_min_)));
-  for (Direction* way : {&inbound, &outbound}) way->borrowed_ = hidden / 2, way->borrowed_until_ = now + kYouth / 2;
+  // It lies the way that theirs does.
+  const auto seen = [&](Direction Path::*way) {
+    return std::min((nearest[0]->*way).over_any_, (nearest[1]->*way).over_any_) + to_seconds(kStampUnit);
+  };
+  const double inbound_share = seen(&Path::inbound) / (seen(&Path::inbound) + seen(&Path::outbound));
+  inbound.borrowed_ = hidden * inbound_share, outbound.borrowed_ = hidden - inbound.borrowed_;
+  inbound.borrowed_until_ = outbound.borrowed_until_ = now + kYouth / 2;
 }
 
 void Path::lengthen(Direction& direction, double seconds) {

@@ -11,8 +11,16 @@ constexpr double kPageRate = 5 * rate::kPacketBytes;  // for each packet: enough
 constexpr double kUnusedSecondsMax = 0.3, kMakeUpSeconds = 10;
 constexpr double kDebtSecondsMax = 10;  // of a cap. That is paid off within the 20 s over which a cap is judged
 
-// So parents with processor time to spare do most of the sending.
-double weight_of(const Parent& parent) { return parent.weak ? 0.3 : 1; }
+constexpr double kAbleShare = 0.1, kWeightMin = 0.02;  // of the downlink
+
+// It takes round trips to see that a parent leaves its grant unused, and meanwhile the able ones go short. So a thin
+// one's share goes by what it can bring. And parents with processor time to spare do most of the sending.
+double weight_of(const Parent& parent, const rate::Intake& intake) {
+  const rate::Inflow& inflow = parent.inflow;
+  const double promised = inflow.link() > 0 ? std::min(parent.promised_rate, inflow.link()) : parent.promised_rate;
+  const double ability = std::max(promised, inflow.through()) / (kAbleShare * intake.rate());
+  return std::clamp(ability * ability, kWeightMin, 1.0) * (parent.weak ? 0.3 : 1);
+}
 
 }  // namespace
 
@@ -43,7 +51,7 @@ void Downlink::update_beside(Time now, double elapsed, Parents& parents, bool ne
       auto& own = flows[parent.uplink()];
       if (parent.active())
         own.push_back({static_cast<rate::FlowId>(parent.connection()), &parent.inflow, &parent.neighbour->path(),
-                       weight_of(parent)});
+                       weight_of(parent, intake(near, parent.uplink()))});
     } else if (parent.active()) {
       streams.push_back(&parent.inflow);
       streamed += parent.inflow.through();
@@ -70,8 +78,8 @@ void Downlink::update_grants(Time now, Parents& parents) {
     if (!parent.active() || parent.path().streamed() || parent.uplink() != 0) continue;
     if (const assemble::Piece& first = *parent.requests.front().piece; first.is_page())
       page_packets = std::max<double>(page_packets, first.missing() - 1);
-    flows[parent.near].push_back(
-        {static_cast<rate::FlowId>(parent.connection()), &parent.inflow, &parent.neighbour->path(), weight_of(parent)});
+    flows[parent.near].push_back({static_cast<rate::FlowId>(parent.connection()), &parent.inflow,
+                                  &parent.neighbour->path(), weight_of(parent, intake(parent.near))});
     if (!parent.near || caps_.down == rate::kUnlimited || !caps_.exempt_site) continue;
     if (caps_.apply(now, true, parent.path())) {
       strays.push_back(&parent.inflow);

@@ -16,7 +16,7 @@ constexpr std::uint32_t kIndependentMin = 1, kPlacesForEachIndependent = 4;
 constexpr double kLastResortRate = 20e3;
 constexpr Duration kUpdateEvery = 10ms;
 // A child gets in, and another makes way for it, if its claim is so many times as strong.
-constexpr double kOutbid = 3, kOverbooking = 1.25;
+constexpr double kOutbid = 3;
 // With less, a child would take its parent for dead. Beside a first copy, a second one has that part of its weight.
 constexpr double kWeightMin = 0.1, kSecondCopyWeight = 0.2;
 constexpr Duration kScarceLasts = 2s;       // since grants and the budget swing
@@ -29,17 +29,23 @@ double claim_of(const Child& child) {
   return root * root;
 }
 
+// Or the lowest, if there are too few.
+double nth_highest(std::vector<double>& values, std::size_t n) {
+  const auto nth = values.begin() + static_cast<std::ptrdiff_t>(std::min(n, values.size() - 1));
+  std::ranges::nth_element(values, nth, std::greater{});
+  return *nth;
+}
+
 }  // namespace
 
 void Admission::Load::add(const Child& child) {
   if (!child.admitted()) return;
   ++children;
   first_admitted_at = std::min(first_admitted_at, child.admitted_at);
-  links += child.feedback().sample.link;
-  timed += child.feedback().sample.link > 0 ? 1 : 0;
+  if (child.feedback().sample.link > 0) links.push_back(child.feedback().sample.link);
   independent += child.dependent ? 0 : 1;
   granted += child.path().streamed() ? 0 : child.feedback().grant;
-  claim_min = std::min(claim_min, claim_of(child));
+  claims.push_back(claim_of(child));
   claim_max = std::max(claim_max, claim_of(child));
   if (!child.takes_first_copy()) return;
   carriers_backlogs.push_back(child.first_copy_backlog());
@@ -61,11 +67,15 @@ void Admission::update(Time now, const site::Sides<Load>& loads) {
     const auto lasts = [&](double backlog) { return backlog > kCarrierSecondsMin * rate / side.places; };
     side.carriers = static_cast<double>(std::ranges::count_if(load.carriers_backlogs, lasts));
     const bool carried = load.carriers_granted > rate;
-    const bool ramping = side.outlet.starting() && rate == side.outlet.rate();
+    // A budget that has met no queue has yet to grow.
+    const bool ramping = !side.outlet.full() && rate == side.outlet.rate();
     if (carried && is_limiting(near) && !ramping) side.scarce_at = now;
     side.scarce = now - side.scarce_at < kScarceLasts && !load.carriers_backlogs.empty();
-    if (!side.scarce && load.timed > 0)
-      side.places = std::max(side.places, kChildrenForEachLink * rate * load.timed / load.links);
+    // The median, since one child whose packets arrive in clumps seems to have a link of gigabytes.
+    if (std::vector<double>& links = side.load.links; !side.scarce && !links.empty())
+      side.places = std::max(side.places, kChildrenForEachLink * rate / nth_highest(links, links.size() / 2));
+    std::vector<double>& claims = side.load.claims;
+    side.bar = claims.empty() ? rate::kUnlimited : nth_highest(claims, static_cast<std::size_t>(side.places) - 1);
     side.full = side.scarce ? side.carriers >= side.places && (carried || is_limiting(near))
                             : oversold && load.children >= side.places;
     side.full |= strained_ && load.children > 0;
@@ -114,7 +124,7 @@ bool Admission::keeps_place(Time now, const Child& child) const {
     return !child.relayed || side.carriers <= side.places || !others_fill;
   }
   const bool crowded = side.full && is_limiting(child.near) && load.children >= side.places + 1;
-  const bool weakest = claim_of(child) < 1.2 * load.claim_min && kOutbid * claim_of(child) < load.claim_max;
+  const bool weakest = claim_of(child) < side.bar && kOutbid * claim_of(child) < load.claim_max;
   return !crowded || !weakest;
 }
 
@@ -127,8 +137,7 @@ bool Admission::is_poor_carrier(const Child& child) const {
 
 bool Admission::shuts_out(const Child& child) const {
   const Side& side = sides_[child.near];
-  const bool outbids = !strained_ && side.load.children < std::max<double>(kChildrenMax, kOverbooking * side.places) &&
-                       claim_of(child) > kOutbid * side.load.claim_min;
+  const bool outbids = !strained_ && claim_of(child) > kOutbid * side.bar;
   return (side.full && !outbids) || is_poor_carrier(child);
 }
 

@@ -14,9 +14,10 @@ class Admission {
   struct Load {
     std::uint32_t children = 0;     // that have a place
     std::uint32_t independent = 0;  // of those
-    double links = 0, timed = 0;    // the sum of their links' rates, and how many of those are known
+    std::vector<double> links;      // their rates, where known
     double granted = 0;             // by those, in bytes a second
-    double claim_min = rate::kUnlimited, claim_max = 0;
+    std::vector<double> claims;
+    double claim_max = 0;
     // Of the carriers, which are the children that are sent a segment that the fleet lacks.
     std::vector<double> carriers_backlogs;
     double carriers_granted = 0, carriers_uplink_max = 0;
@@ -78,6 +79,7 @@ class Admission {
     Load load;
     bool full = false, scarce = false;
     double places = 1;
+    double bar = 0;       // the weakest of the claims that would fill the places
     double carriers = 0;  // whose work will last a while
     Time scarce_at = kLongAgo;
     Time refused_at = kLongAgo;

@@ -19,9 +19,9 @@ constexpr double kReadAheadSeconds = 0.3, kReadAheadBytesMax = 8e6;
 constexpr std::size_t kFewChildren = 64;  // with more, one place is not worth counting them all again
 // Blobs are held until their losses are made good, so a hub needs more than a laptop's budget: this much of its rate.
 constexpr double kHeldSeconds = 0.5;
-constexpr int kChildBlobsMin = 2;       // one to send, and one that awaits its child's report
-constexpr int kRoundsMax = 4;           // in one poll, so that input is read between them
-constexpr double kThriftRateMin = 6e6;  // in all. Under it, mixing is a small part of the work
+constexpr int kChildBlobsMin = 2;                      // one to send, and one that awaits its child's report
+constexpr int kRoundsMax = 4, kPollPacketsMax = 1024;  // in one poll, so that input is read between them
+constexpr double kThriftRateMin = 6e6;                 // in all. Under it, mixing is a small part of the work
 // A child that has taken less than its part may catch up by so much. The others would take a longer wait for a stall.
 constexpr double kOwedSeconds = 0.03, kOwedPacketsMax = 32;
 
@@ -278,15 +278,17 @@ void Uploader::on_holdings_changed() {
 Time Uploader::poll(Time now) {
   if (!serving_) return kNever;
   if (admission_.update_due(now)) take_stock(now);
-  for (int round = 0; round < kRoundsMax && now >= next_send_; ++round) serve_round(now);
+  packets_left_ = kPollPacketsMax;
+  for (int round = 0; round < kRoundsMax && now >= next_send_ && packets_left_ > 0; ++round) serve_round(now);
   return std::clamp(next_send_, now + 1us, now + 100ms);
 }
 
-// A child that is sent something goes back in the line, and the further the less it weighs.
+// A child that is sent something goes back in the line, and the further the less it weighs. Where the processor is the
+// limit, a round is cut short, so the weights hold there too.
 void Uploader::serve_round(Time now) {
   next_send_ = kNever;
   std::ranges::stable_sort(turns_, {}, &Child::turn);
-  for (Child* child : turns_) next_send_ = std::min(next_send_, serve(now, *child));
+  for (Child* child : turns_) next_send_ = std::min(next_send_, packets_left_ > 0 ? serve(now, *child) : now);
 }
 
 Time Uploader::serve(Time now, Child& child) {
@@ -300,6 +302,7 @@ Time Uploader::serve(Time now, Child& child) {
   const int most = std::min(batch.packets, std::max(2, static_cast<int>(part * batch.packets)));
   const int packets = work_through(child, most);
   child.drained = packets < most;
+  packets_left_ -= packets;
   double& turn = turn_[child.near];
   turn = std::max(turn, child.turn);
   const double owed = kOwedSeconds * admission_.usable_rate(child.near) / rate::kPacketBytes;

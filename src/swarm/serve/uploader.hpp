@@ -100,6 +100,7 @@ class Uploader {
   bool any_awaits_holdings_ = false;  // a child is drained, and has an upload with no blob
   std::uint64_t held_bytes_ = 0;      // of the blobs that uploads have or await. Too high between two take_stocks
   Time next_send_ = kNever;
+  int packets_left_ = 0;  // in this poll
   bool weak_ = false;
 };
 
