@@ -1,6 +1,5 @@
 // The features together, under faults. Replay a seed with kestrel-faults --mixed --seed N.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "sim/faults/model.hpp"
 #include "sim/faults/seed.hpp"
@@ -18,13 +17,9 @@ constexpr int kSeeds = 4;  // sanitizers make each seed several times dearer
 #endif
 
 class MixedSeed : public testing::TestWithParam<int> {};
-TEST_P(MixedSeed, EndsAsTheModelSays) {
-  const auto expect_sound = [] { EXPECT_THAT(run_seed(GetParam(), {.mixed = true}).violations, IsEmpty()); };
-  if (GetParam() != kFirstFullSizeSeed + 1) return expect_sound();
-  // A known issue: a machine that slept through a key's replacement stays on the thief's version.
-  EXPECT_NONFATAL_FAILURE(expect_sound(), "source-2: it never finishes");
-}
+TEST_P(MixedSeed, EndsAsTheModelSays) { EXPECT_THAT(run_seed(GetParam(), {.mixed = true}).violations, IsEmpty()); }
 INSTANTIATE_TEST_SUITE_P(Each, MixedSeed, testing::Range(1, kSeeds + 1), testing::PrintToStringParamName());
+// The second showed a machine that stays on a thief's version. That bug is open, and only timing hides it.
 INSTANTIATE_TEST_SUITE_P(FullSize, MixedSeed, testing::Range(kFirstFullSizeSeed, kFirstFullSizeSeed + kSeeds / 4),
                          testing::PrintToStringParamName());
 INSTANTIATE_TEST_SUITE_P(OnceFailed, MixedSeed, testing::Values(5100, 9088), testing::PrintToStringParamName());
