@@ -2,7 +2,6 @@
 
 #include "bundle/names.hpp"
 #include "core/base/overloaded.hpp"
-#include "store/installing/renewal.hpp"
 #include "store/whereabouts.hpp"
 
 namespace kestrel::store {
@@ -131,7 +130,6 @@ bool BundleJobs::take_found(Time now) {
       path_ = bundle::shown(context_.config.out);
       head_ = std::ranges::min(unlocated_, &bundle::SignedHead::supersedes, &Ledger::head).head;
     }
-    for (const Ledger& saved : unlocated_) std::ignore = renew_switch(context_, saved);  // a full disk can still serve
     const bool patient = now - kUnreadablePatience < unlocated_since_;
     const Status located =
         locate(context_, unlocated_, patient ? records::Unreadable::fail : records::Unreadable::skip);

@@ -1,6 +1,8 @@
 #include "store/whereabouts.hpp"
 
+#include "store/homes/door.hpp"
 #include "store/inspect/dates.hpp"
+#include "store/installing/renewal.hpp"
 #include "store/records/paths.hpp"
 #include "store/records/pointer.hpp"
 
@@ -54,6 +56,11 @@ Status locate(const Context& context, std::vector<Ledger>& ledgers, records::Unr
   const auto in_doubt = [&](const Ledger& it) {
     return it.switching || it.is_pending() || is_about_another_folder(context, it);
   };
+  const auto is_staged_here = [&](const Ledger& it) {
+    return it.place == Place::staged && it.path == paths::installed(context.config.out, it.head);
+  };
+  if (std::ranges::any_of(ledgers, is_staged_here))
+    remove_if_unused(context.disk, disk::join(context.config.out, paths::kVersionsFolder));
   if (std::ranges::none_of(ledgers, in_doubt)) return {};
   const auto check_out = [&]() -> Status {
     KESTREL_TRY(exists(context.disk, paths::workshop(context.config.out)));
@@ -69,9 +76,12 @@ Status locate(const Context& context, std::vector<Ledger>& ledgers, records::Unr
   }
   follow_moves(context, ledgers);
   for (auto ledger = ledgers.begin(); ledger != ledgers.end();) {
-    const Status known = records::learn_switch(context.disk, context.config.state, *ledger);
+    Status renewed = renew_switch(context, *ledger);
+    Ledger learnt = *ledger;
+    const Status known = records::learn_switch(context.disk, context.config.state, learnt);
     if (known) {
-      ++ledger;
+      KESTREL_TRY(std::move(renewed));
+      *ledger++ = std::move(learnt);
       continue;
     }
     KESTREL_TRY(unreadable == records::Unreadable::fail ? Status(known) : check_out());

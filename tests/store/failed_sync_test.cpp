@@ -8,6 +8,7 @@ namespace {
 using testing::IsEmpty;
 
 constexpr std::uint64_t kDraws = 8;  // of the names that a failed sync drops
+constexpr std::uint64_t kInodes = 10'000;
 #ifdef NDEBUG
 constexpr std::uint64_t kStride = 1;
 #else
@@ -17,6 +18,8 @@ constexpr std::uint64_t kStride = 11;  // sanitizers make each run many times de
 struct Scene {
   const char* name;
   bool lone, is_update;
+  bool fills = false;  // the disk is full at the restart
+  bool exchanges = true;
 };
 
 void PrintTo(const Scene& scene, std::ostream* out) { *out << scene.name; }  // NOLINT(readability-identifier-naming)
@@ -47,6 +50,15 @@ class FailedSync : public testing::TestWithParam<Scene> {
     peer.disk.before_each_call({});
     return peer.disk.counts().failed_changes > 0 ? std::optional(last) : std::nullopt;
   }
+
+  static void start_on_a_full_disk(Peer& peer) {
+    sim::MemoryDisk::Options& options = peer.disk.options();
+    options.inodes_max -= must(peer.disk.outside().space("/")).inodes;
+    const Status started = peer.start();
+    if (started) peer.run(2s);
+    options.inodes_max = kInodes;
+    if (!started) must(peer.start());
+  }
 };
 
 TEST_P(FailedSync, AndARestartLoseNothingThatIsReportedAfterwardsInAPowerCut) {
@@ -54,8 +66,10 @@ TEST_P(FailedSync, AndARestartLoseNothingThatIsReportedAfterwardsInAPowerCut) {
   std::uint64_t seed = 0;
   for (;; seed += kStride) {
     Peer peer(seed);
+    peer.disk.options().inodes_max = kInodes;
     peer.disk.options().loses_names = true;
     peer.disk.options().whole_syncs = false;
+    peer.disk.options().exchanges = GetParam().exchanges;
     must(peer.start());
     if (GetParam().is_update) {
       peer.offer(version(GetParam().lone, 1));
@@ -65,7 +79,8 @@ TEST_P(FailedSync, AndARestartLoseNothingThatIsReportedAfterwardsInAPowerCut) {
     const std::optional<std::string> failed = fail_and_kill(peer, goal, seed / kDraws);
     if (!failed) break;
     SCOPED_TRACE(fmt::format("at change {}, of {}, with seed {}", seed / kDraws, *failed, seed));
-    must(peer.start());
+    if (GetParam().fills) start_on_a_full_disk(peer);
+    if (!GetParam().fills) must(peer.start());
     ASSERT_TRUE(peer.complete(goal));
     peer.disk.cut_power(0);
     EXPECT_TRUE(list_tree(peer.disk, top_of(peer.disk, "/out/maps")) == goal.listing);
@@ -100,7 +115,11 @@ TEST(FailedSyncs, CostAStartNoChangeForEachStagedFile) {
 INSTANTIATE_TEST_SUITE_P(Store, FailedSync,
                          testing::Values(Scene{"FirstInstallOfAFolder", false, false},
                                          Scene{"UpdateOfAFolder", false, true},
-                                         Scene{"FirstInstallOfAFile", true, false}, Scene{"UpdateOfAFile", true, true}),
+                                         Scene{"FirstInstallOfAFile", true, false}, Scene{"UpdateOfAFile", true, true},
+                                         Scene{"FirstInstallOnADiskThatFills", true, false, true},
+                                         Scene{"UpdateOnADiskThatFills", true, true, true},
+                                         Scene{"FirstInstallByAPointer", true, false, false, false},
+                                         Scene{"UpdateByAPointer", true, true, false, false}),
                          testing::PrintToStringParamName());
 
 }  // namespace

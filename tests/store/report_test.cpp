@@ -1,5 +1,6 @@
 // What `status` says is true, on a full disk and beside damaged records too.
 #include "store/records/report.hpp"
+#include "store/records/passed.hpp"
 
 #include "store/records/paths.hpp"
 #include "store/records/stuck_list.hpp"
@@ -143,6 +144,29 @@ TEST_F(Reports, APeerDoesNotStartUnderAnIdentityThatItCannotSave) {
     must(first.start());
     EXPECT_EQ(first.store().identity(), identity) << changes;
   }
+}
+
+TEST(WithdrawnReport, KeepsTheBytesOfAPlacedVersionThatATrialForOthersHasWithdrawn) {
+  Peer peer;
+  must(peer.start());
+  peer.disk.before_each_call([&](const std::string& /*path*/) {
+    if (peer.disk.running() && !peer.disk.files("/out/_versions").empty()) peer.disk.kill();
+  });
+  peer.offer(file_v1());
+  ASSERT_FALSE(peer.complete(file_v1()));
+  peer.disk.before_each_call({});
+  peer.stop();
+  bundle::Head trial = *file_v2().head;
+  trial.number = 3;
+  trial.floor = 2;
+  trial.audience = {"camper"};
+  must(records::Passed{publisher(), "laptop", {}, {must(bundle::SignedHead::sign(trial, kKey))}}.save(peer.disk,
+                                                                                                      "/state"));
+
+  const records::VersionStatus shown =
+      must(records::read_report(peer.disk, "/state", publisher())).bundles.at(0).newest;
+  EXPECT_THAT(shown.problem, testing::HasSubstr("withdrawn"));
+  EXPECT_EQ(shown.saved_bytes, file_v1().bytes());
 }
 
 }  // namespace

@@ -25,14 +25,25 @@ def test_a_command_that_edits_a_file_under_another_letter_case_does_not_count(fl
         assert run_once(office, laptop, EDIT) == 1
 
 
-@known_bug("on FUSE's exFAT, a run counts though it edited a signed file under another letter case and put it back")
-def test_nor_one_that_puts_the_bytes_and_the_date_back(fleet, office, tmp_path):
-    laptop, saved = fleet.machine("laptop"), tmp_path / "saved"
+def edit_and_put_back(fleet, office, other):
+    laptop = fleet.machine("laptop")
+    saved = laptop.folder / "saved"
     command = (
-        f'cp -p "$KESTREL_PATH" {saved}; {EDIT}; dd conv=notrunc if={saved} of="$other"; touch -r {saved} "$other"'
+        f'other="{other}"; cp -p "$KESTREL_PATH" {saved}; printf bad | dd conv=notrunc of="$other"; '
+        f'dd conv=notrunc if={saved} of="$other"; touch -r {saved} "$other"'
     )
     with mounted("exfat", laptop.out):
-        expect(run_once(office, laptop, command) == 1, "the run counted")
+        return run_once(office, laptop, command)
+
+
+def test_nor_one_that_puts_the_bytes_and_the_date_back(fleet, office):
+    assert edit_and_put_back(fleet, office, "$(dirname $KESTREL_PATH)/MAPS") == 1
+
+
+@known_bug("on FUSE's exFAT, nothing shows an edit that was put back, if a folder on its way had another letter case")
+def test_also_if_it_spells_a_folder_otherwise(fleet, office):
+    other = "$(echo $KESTREL_PATH | sed s/_versions/_VERSIONS/)"
+    expect(edit_and_put_back(fleet, office, other) == 1, "the run counted")
 
 
 @pytest.mark.parametrize("command", ["rm {}", "ln -sfn /dev/null {}"])

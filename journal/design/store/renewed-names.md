@@ -41,6 +41,7 @@ A restart with 2,000 staged files and one segment saved made 96 changing calls i
 each name that the earlier process made and never recorded costs two renames, once. A rename moves a file's time of change, so the
 proofs of the staged and the installed tree are told of it.
 
-The renewal of `OUT/NAME` needs room for one folder and one link. On a full disk it is left out, so that the peer can still serve.
+The renewal of `OUT/NAME` needs room for one folder and one link. On a full disk it was first left out, which
+[lost the link](../../bugs/bug-renewal-skipped-on-a-full-disk.md).
 
 Supersedes: bug-l4-failed-sync-lost-names.md

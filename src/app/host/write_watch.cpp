@@ -8,6 +8,7 @@
 #include <map>
 
 #include "app/host/fd.hpp"
+#include "app/host/posix_file_system.hpp"
 #include "core/disk/files.hpp"
 
 namespace kestrel::host {
@@ -30,7 +31,10 @@ std::optional<Watches> watch_all(int events, const std::string& top) {
   for (fs::path above = fs::path(top).parent_path(); above.has_relative_path(); above = above.parent_path())
     add(above.native(), 0);
   std::error_code error;
-  if (!fs::is_directory(top, error)) return watches;
+  if (!fs::is_directory(top, error)) {
+    // Only its folder hears of a write under another spelling.
+    return !PosixFileSystem().may_lack_modes(top) || add(disk::parent_of(top)) ? std::optional(watches) : std::nullopt;
+  }
   for (fs::recursive_directory_iterator it(top, fs::directory_options::skip_permission_denied, error);
        !error && it != end(it); it.increment(error)) {
     if (std::error_code gone; !it->is_directory(gone)) continue;

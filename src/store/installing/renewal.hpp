@@ -7,7 +7,8 @@
 
 namespace kestrel::store {
 
-// Repeats the last step of a switch whose end the ledger, as it was saved, does not record. Programs notice nothing.
+// Repeats the last step of a switch whose end the ledger, as it was saved, does not record. Until that
+// has worked, the switch must not count as made.
 Status renew_switch(const Context& context, const Ledger& saved);
 
 }  // namespace kestrel::store

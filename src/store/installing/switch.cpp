@@ -14,9 +14,6 @@ namespace {
 
 using records::Pointer;
 
-// A link, in a note about the arriving home, that is a copy of the one which a switch takes away.
-constexpr std::string_view kWayBackMemoSuffix = ".back";
-
 bool is_unsupported(const Status& status) { return !status && status.error().kind == Error::Kind::bad_input; }
 
 Result<std::optional<disk::Kind>> kind_at(disk::FileSystem& disk, const std::string& path) {
@@ -262,7 +259,7 @@ Status Switch::replace(const Earlier& shown, const Home& home) {
 // Takes the name away, and shows the new tree only once no program that came by the old link has a database open.
 // Whenever the peer dies, the name is missing or leads to the tree that such a program has opened.
 Status Switch::relink_when_quiet(const Home& way_out, const Home& linked, const Home& home) {
-  const std::string way_back = home.memo(kWayBackMemoSuffix);
+  const std::string way_back = home.memo(paths::kWayBackMemoSuffix);
   Leases leases;
   const auto relink = [&]() -> Status {
     KESTREL_TRY(disk::remove_tree(disk_, way_back));
@@ -295,7 +292,7 @@ Status Switch::restore_name(const Home& home) {
   const std::optional<Pointer> last = KESTREL_TRY(Pointer::in_use(disk_, path_));
   if (last && last->home.top != home.top && last->links == links_folder(last->is_in_out) && !last->is_followed(disk_))
     KESTREL_TRY(last->aim(disk_));
-  const std::string way_back = home.memo(kWayBackMemoSuffix);
+  const std::string way_back = home.memo(paths::kWayBackMemoSuffix);
   if (!KESTREL_TRY(exists(disk_, way_back))) return {};
   Status made = disk_.make_link(path_, KESTREL_TRY(disk_.read_link(way_back)));
   if (!made && made.error().kind != Error::Kind::exists) KESTREL_TRY(disk_.rename_to_free(way_back, path_));

@@ -7,7 +7,7 @@
 namespace kestrel::records {
 namespace {
 
-constexpr std::string_view kPointersFolder = ".current", kNotePrefix = "_link.";
+constexpr std::string_view kNotePrefix = "_link.";
 
 // Not in the workshop, which is closed to other users, who may run `verify`.
 std::string note_path(const std::string& path) {

@@ -12,6 +12,8 @@
 
 namespace kestrel::records {
 
+constexpr std::string_view kPointersFolder = ".current";
+
 struct Pointer {
   Home home;
   std::string links;       // LINKS

@@ -133,7 +133,8 @@ bool settle_withdrawn(disk::FileSystem& disk, const std::string& state, Ledger& 
       find_withdrawn_files(disk, state, *ending, ledger.publisher, std::array{&std::as_const(ledger)}, places).none;
   const std::string left = gone ? "" : gone.error().message;
   if (left.empty() && ledger.unshown && disk.stat(paths::workshop(disk::parent_of(ledger.path)))) return true;
-  if (std::exchange(ledger.unshown, true)) ledger.saved_bytes = ledger.decoded_bytes = 0;
+  // A tree that was placed and never shown still has its home, and all its bytes.
+  if (std::exchange(ledger.unshown, true) && ledger.home.empty()) ledger.saved_bytes = ledger.decoded_bytes = 0;
   ledger.complete = false;
   ledger.problem = left.empty() ? "it has been withdrawn, and its files are still to be removed" : left;
   return false;

@@ -1,5 +1,6 @@
 #include "store/verify/steady_copy.hpp"
 
+#include "bundle/letter_case.hpp"
 #include "bundle/names.hpp"
 #include "core/base/random.hpp"
 #include "core/disk/files.hpp"
@@ -91,13 +92,18 @@ Status SteadyCopy::check_watch(disk::FileSystem& disk, const Marks& now, const b
   const auto was_disturbed = [](const std::string& path) {
     return failure(Error::Kind::damaged, "{} was away or open for writing meanwhile", bundle::shown(path));
   };
-  if (std::ranges::any_of(changes->disturbed, std::bind_front(records::paths::within, tree_)))
+  // Where letter case may be ignored, the watch gives a name as the program has spelt it.
+  const bool folds = disk.may_lack_modes(tree_);
+  const auto spelt = [&](const std::string& path) { return folds ? bundle::fold_case(path) : path; };
+  std::set<std::string> disturbed;
+  std::ranges::transform(changes->disturbed, std::inserter(disturbed, disturbed.end()), spelt);
+  if (std::ranges::any_of(disturbed, std::bind_front(records::paths::within, spelt(tree_))))
     return was_disturbed(tree_);
   for (std::uint32_t entry = 0; entry < tree.entries().size(); ++entry) {
     const std::string path = disk::join(tree_, tree.path(entry));
     const bool may_be_mapped =
         hides_writes && tree.entries()[entry].size > 0 && tree.entries()[entry].kind == bundle::Entry::Kind::file;
-    if (changes->disturbed.contains(path) ||
+    if (disturbed.contains(spelt(path)) ||
         (may_be_mapped && (changes->closed.contains(path) || disk::has_writer(disk, path))))
       return was_disturbed(path);
   }
