@@ -7,6 +7,7 @@
 #include "bundle/packing.hpp"
 #include "bundle/pages.hpp"
 #include "bundle/stream.hpp"
+#include "core/base/random.hpp"
 #include "core/disk/files.hpp"
 
 namespace kestrel::bundle {
@@ -26,6 +27,21 @@ tl::unexpected<Error> changed(const std::string& path) {
                  shown(path));
 }
 
+// Packing what cannot shrink costs more than hashing it, and maps and videos are mostly so. A sample that shrinks by
+// far less than kSavingMin asks is taken to speak for a long segment. Its places are uneven, so no pattern hides.
+bool may_be_worth_packing(ByteView plain) {
+  constexpr std::size_t kSamples = 64, kSampleBytes = 8 << 10, kSampledBytes = kSamples * kSampleBytes;
+  if (plain.size() < 2 * kSampledBytes) return true;
+  const std::size_t stride = plain.size() / kSamples;
+  Bytes frames;
+  for (std::size_t i = 0; i < kSamples; ++i) {
+    const std::size_t at = i * stride + Random::mix(i) % stride;
+    append_frame(frames, plain.subspan(std::min(at, plain.size() - kSampleBytes), kSampleBytes));
+    if (frames.size() + kSampledBytes / (8 * kSavingMin) < (i + 1) * kSampleBytes) return true;
+  }
+  return false;
+}
+
 Described describe(const Tree& tree, std::uint32_t number, std::uint64_t offset, ByteView plain,
                    const BuildOptions& options) {
   Described described{{.offset = offset, .plain = BlobRef::of(plain, options.hashing)}};
@@ -40,8 +56,9 @@ Described describe(const Tree& tree, std::uint32_t number, std::uint64_t offset,
   }
   if (options.recall) chunk_list = options.recall(segment);
   if (chunk_list.empty()) {
-    const Bytes frames = options.compress ? frame_chunks(plain, segment.seams) : Bytes{};
-    const bool packed = options.compress && frames.size() < plain.size() - plain.size() / kSavingMin;
+    const bool is_tried = options.compress && may_be_worth_packing(plain);
+    const Bytes frames = is_tried ? frame_chunks(plain, segment.seams) : Bytes{};
+    const bool packed = is_tried && frames.size() < plain.size() - plain.size() / kSavingMin;
     if (packed) segment.blob = BlobRef::of(frames, options.hashing);
     if (packed && options.copy_packed) options.copy_packed(number, frames);
     chunk_list = make_chunk_list(segment, plain, packed ? frames : plain);

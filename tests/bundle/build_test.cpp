@@ -29,6 +29,29 @@ class Build : public testing::Test {
   sim::MemoryDisk disk;
 };
 
+TEST_F(Build, ASampleDecidesWhetherALongSegmentIsPacked) {
+  Bytes mixed;
+  for (int i = 0; i < 40; ++i) {
+    Writer(mixed).raw(noise(56 << 10, i));
+    mixed.resize(mixed.size() + (8 << 10));
+  }
+  disk.put("/mixed", mixed);
+  disk.put("/noise", noise(mixed.size(), 1));
+  for (const std::string path : {"/mixed", "/noise"}) {
+    const Segment first = received(path, {.segment_groups = code::kGroupsMax}).segments.front();
+    EXPECT_GT(first.plain.bytes, 1 << 20);
+    EXPECT_EQ(first.packed(), path == "/mixed");
+  }
+}
+
+TEST_F(Build, FoldersThatAreReadSideBySideGiveTheSameTree) {
+  for (int i = 0; i < 200; ++i) disk.put(fmt::format("/in/{}/{}", i % 70, i), noise(10, i));
+  const auto backwards = [](std::size_t count, const std::function<void(std::size_t)>& task) {
+    while (count > 0) task(--count);
+  };
+  EXPECT_EQ(paths(received("/in", {.parallel = backwards})), paths(received("/in")));
+}
+
 TEST_F(Build, SegmentsHoldTheFilesEndToEndAndEveryHolderCanMakeTheirBlobsAndLists) {
   Bytes stream;
   for (int i = 0; i < 6; ++i) {

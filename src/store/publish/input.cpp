@@ -1,5 +1,6 @@
 #include "store/publish/input.hpp"
 
+#include <atomic>
 #include <mutex>
 
 #include "bundle/names.hpp"
@@ -135,6 +136,23 @@ Result<bool> is_private(disk::FileSystem& disk, const std::string& path, const d
   return std::ranges::any_of(rules, shuts_out, &disk::AccessRule::bits);
 }
 
+// Empty if there is none. What comes after it need not even answer.
+Result<std::string> find_first_private(disk::FileSystem& disk, const Input& input) {
+  std::mutex mutex;
+  std::atomic<std::uint32_t> first = UINT32_MAX;
+  Result<std::string> found;
+  std::ignore = for_each_entry(input.scan.tree, input.options.parallel, [&](std::uint32_t entry) {
+    if (entry > first) return Status{};
+    const Result<bool> is_it = is_private(disk, path_of(input, entry), input.scan.stats[entry]);
+    if (is_it == false) return Status{};
+    const std::scoped_lock lock(mutex);
+    first = std::min(first.load(), entry);
+    if (first == entry) found = is_it ? Result<std::string>(path_of(input, entry)) : tl::unexpected(is_it.error());
+    return Status{};
+  });
+  return found;
+}
+
 // The top of a drive has this folder of root's, which is the file system's own for as long as it is empty.
 bool has_unused_lost_and_found(disk::FileSystem& disk, const std::string& top) {
   const auto found = disk.list(disk::join(top, "lost+found"));
@@ -167,10 +185,8 @@ Result<Input> inspect_input(disk::FileSystem& disk, const std::string& path, bun
   for (std::uint32_t i = 0; i < input.scan.stats.size(); ++i) {
     const bundle::Entry& entry = input.scan.tree.entries()[i];
     if (entry.name == workshop) KESTREL_TRY(check_not_output(disk, input.top, "holds", path_of(input, entry.parent)));
-    if (!input.first_private.empty()) continue;
-    const std::string place = path_of(input, i);
-    if (KESTREL_TRY(is_private(disk, place, input.scan.stats[i]))) input.first_private = place;
   }
+  input.first_private = KESTREL_TRY(find_first_private(disk, input));
   // To leave out what marks an output folder does not leave out the folder.
   for (const bundle::Scan::Excluded& excluded : input.scan.excluded) {
     const std::string place = disk::join(input.top, excluded.path);
