@@ -20,6 +20,8 @@ constexpr std::size_t kFilesCountedMax = 1000;    // in the ledger. All others s
 constexpr std::size_t kFilesNamedMax = 4;
 constexpr std::uint64_t kWaitingBytesMax = 64 << 20;
 constexpr Duration kSurveyGrid = 250ms;  // so that many bundles are looked at in one waking
+// No program uses a staged tree, and the last look finds every change to it. An earlier find only saves time.
+constexpr Duration kStagedPauseForEntry = 4ms;
 constexpr Duration kTendSoon = 100ms;
 constexpr Duration kModifiedCheckPause = 50ms;  // a database in use would otherwise be read without end
 
@@ -249,7 +251,11 @@ Result<Time> Download::survey(Time now) {
   const Time due =
       std::exchange(just_surveyed_, false) ? std::max(scrubber_.survey_at(), now + 1ms) : scrubber_.survey_at();
   if (now < due) return due;
-  if (!KESTREL_TRY(installed() ? watcher_.step() : stager_.files().survey_step())) return now;
+  if (installed() || now >= survey_staged_at_) {
+    if (!KESTREL_TRY(installed() ? watcher_.step() : stager_.files().survey_step())) return now;
+    const Duration pause = kStagedPauseForEntry * std::ssize(location_->index->tree.entries());
+    survey_staged_at_ = pause > watcher_.pause() && !installed() ? now + pause : kLongAgo;
+  }
   if (installed() && watcher_.take_touched())
     note_closings(context_, ledger_.head->name, Earlier::of(context_.disk, location_->top, ledger_, location_->index),
                   watcher_.take_saved_over());

@@ -126,6 +126,7 @@ class Download final : public Holding {
   std::optional<Linker> linker_;
   std::optional<Earlier> previous_;  // until it has had its turn with the linker
   Phase phase_ = Phase::planning;
+  Time survey_staged_at_ = kLongAgo;
   bool just_surveyed_ = false;
 
   std::deque<PutSegment> waiting_;  // for a repair to have somewhere to write them

@@ -23,5 +23,20 @@ std::uint64_t looks_to_install(int depth) {
 
 TEST(DeepTrees, CostCallsInProportionToTheirEntries) { EXPECT_LT(looks_to_install(200), 15 * looks_to_install(20)); }
 
+TEST(StagedTrees, AreSeldomSurveyedIfTheyHaveManyFiles) {
+  constexpr std::uint64_t kFiles = 5000;
+  Files files;
+  for (std::uint64_t at = 0; at < kFiles; ++at) files[fmt::format("{}/{}", at % 10, at)] = noise(100, at);
+  const Release release = Release::make(files);
+  Peer peer;
+  must(peer.start());
+  peer.puts_left = 1;
+  peer.offer(release);
+  peer.run(3s);
+  const std::uint64_t before = peer.disk.counts().looks;
+  peer.run(15s);
+  EXPECT_LT(peer.disk.counts().looks - before, 2 * kFiles);
+}
+
 }  // namespace
 }  // namespace kestrel::store
