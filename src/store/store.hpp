@@ -1,5 +1,5 @@
 // A peer's disk, as an actor: requests go in, notices come out, and its owner gives it time in short steps. It starts
-// no threads and reads no clock.
+// no threads of its own, and reads no clock.
 //
 // The owner runs each lane as: `Time next = store.step(lane, now)`, then sleep until `next` or until
 // Outputs::wake(lane), and again. The daemon gives each lane a thread, so serving never waits behind a sync or a copy.
@@ -11,6 +11,7 @@
 
 #include "bundle/patch/range.hpp"
 #include "bundle/reuse.hpp"
+#include "bundle/work.hpp"
 #include "core/base/time.hpp"
 #include "core/disk/file_system.hpp"
 #include "store/drive.hpp"
@@ -62,6 +63,7 @@ struct Config {
   std::shared_ptr<SwitchLock> switch_lock;      // if there is an --on-complete command
   bool database_wait = true;                    // see wait.hpp. Only programs with SQLite before 3.39 need it
   std::size_t open_files_max = 1600;            // of the process
+  bundle::ParallelFor parallel;                 // for the check of a whole copy
   std::string machine;                          // its name. Without one, it takes any trial
   std::vector<std::string> only;                // the patterns of --only
 };

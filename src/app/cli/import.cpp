@@ -11,6 +11,7 @@
 #include "app/cli/text.hpp"
 #include "app/cli/withdrawn_files.hpp"
 #include "app/host/lock_holder.hpp"
+#include "app/host/parallel.hpp"
 #include "app/host/posix_file_system.hpp"
 #include "app/host/system.hpp"
 #include "store/records/state_folder.hpp"
@@ -57,6 +58,7 @@ class Import final : public Command {
     request_.host_name = host::machine_name();
     request_.fresh_identity = host::random_secret();
     request_.open_files_max = static_cast<std::size_t>(::sysconf(_SC_OPEN_MAX));
+    request_.parallel = host::parallel_for;
     request_.progress = screen.progress_bar("Installing");
     request_.discarded = [&](const bundle::Head& head, std::uint64_t bytes, const std::string& reason) {
       screen.result(discarded_event(head, bytes, reason), "");

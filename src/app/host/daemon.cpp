@@ -8,6 +8,7 @@
 
 #include "app/host/clock.hpp"
 #include "app/host/lineage_file.hpp"
+#include "app/host/parallel.hpp"
 #include "app/host/waiter.hpp"
 #include "fleet/census/census.hpp"
 
@@ -27,6 +28,7 @@ Result<std::unique_ptr<Daemon>> Daemon::open(DaemonConfig config, Observer& obse
   const auto on_notice = [self = daemon.get()](store::Notice notice) { self->on_notice(std::move(notice)); };
   config.store.fresh_identity = random_secret();
   config.store.open_files_max = static_cast<std::size_t>(::sysconf(_SC_OPEN_MAX));
+  config.store.parallel = parallel_for;
   daemon->current_mark_ = mark_as_current(daemon->state_);  // before the store takes the peer's locks
   daemon->store_ = KESTREL_TRY(StoreThreads::start(std::make_shared<PosixFileSystem>(), config.store, on_notice));
 

@@ -14,7 +14,9 @@
 
 #include <bit>
 #include <cassert>
+#include <mutex>
 #include <optional>
+#include <utility>
 
 #include "app/host/fd.hpp"
 #include "core/disk/files.hpp"
@@ -72,10 +74,19 @@ void wait_out_writes(int fd, const struct statx& found) {
 // that were written together do.
 class ReadQueue {
  public:
-  ReadQueue() { ::syscall(SYS_io_setup, disk::kRangesMax, &context_); }
+  // To end a queue takes the kernel tens of milliseconds, so that of a thread which has ended is kept for the next.
+  ReadQueue() {
+    const std::scoped_lock lock(idle_mutex);
+    if (idle_count > 0) context_ = idle.at(--idle_count);
+    if (context_ == 0) ::syscall(SYS_io_setup, disk::kRangesMax, &context_);
+  }
   ReadQueue(const ReadQueue&) = delete;
   ReadQueue& operator=(const ReadQueue&) = delete;
-  ~ReadQueue() { ::syscall(SYS_io_destroy, context_); }
+  ~ReadQueue() {
+    const std::scoped_lock lock(idle_mutex);
+    if (idle_count < idle.size()) idle.at(idle_count++) = std::exchange(context_, 0);
+    if (context_ != 0) ::syscall(SYS_io_destroy, context_);
+  }
 
   // The outcomes of the first reads, as many as the kernel took: none if it has no such queues.
   [[nodiscard]] std::vector<std::int64_t> run(std::vector<iocb>& reads) const {
@@ -97,6 +108,9 @@ class ReadQueue {
   }
 
  private:
+  static inline std::mutex idle_mutex;
+  static inline std::array<aio_context_t, 16> idle{};
+  static inline std::size_t idle_count = 0;
   aio_context_t context_ = 0;
 };
 

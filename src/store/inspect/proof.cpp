@@ -72,7 +72,6 @@ SegmentMarks Proof::segment_marks() const {
 }
 
 void Proof::note_first_look(std::uint32_t entry) {
-  first_marks_ += seen_[entry].mark;
   if (resumed_.empty()) return;
   const auto [first, end] = index_.segments_of(entry);
   for (auto at = resumed_.lower_bound(first); at != resumed_.end() && at->first < end; ++at) {
@@ -199,11 +198,19 @@ void Proof::suspect(std::uint32_t segment) {
   suspects_.set(segment);
 }
 
-std::uint32_t Proof::end_of_suspects(std::uint32_t first) const {
-  const std::uint32_t longest = last_run_passed_ ? end_of_run(index_, first, suspects_.size()) : first + 1;
-  std::uint32_t end = first + 1;
-  while (end < longest && suspects_.test(end) && !passed_.test(end)) ++end;
-  return end;
+std::vector<std::uint32_t> Proof::runs_of_suspects(std::uint32_t first, std::size_t runs) const {
+  if (!last_run_passed_) return {first, first + 1};
+  const auto is_due = [&](std::uint32_t at) {
+    return at < suspects_.size() && suspects_.test(at) && !passed_.test(at);
+  };
+  std::vector<std::uint32_t> bounds{first};
+  do {
+    const std::uint32_t longest = end_of_run(index_, bounds.back(), suspects_.size());
+    std::uint32_t end = bounds.back() + 1;
+    while (end < longest && is_due(end)) ++end;
+    bounds.push_back(end);
+  } while (bounds.size() <= runs && is_due(bounds.back()));
+  return bounds;
 }
 
 void Proof::note_run(std::uint32_t first, const std::vector<SegmentCheck>& checks) {
@@ -232,21 +239,6 @@ void Proofs::note_touch(std::string_view relative, const disk::Stat& before, con
     const std::optional<std::uint32_t> entry = member->tree_.find(relative);
     if (entry && member->proof_.as_last_seen(*entry, before)) member->proof_.touched_by_store(*entry, before, after);
   }
-}
-
-Result<SegmentCheck> check_segment(disk::FileSystem& disk, const std::string& top, const bundle::Index& index,
-                                   std::uint32_t segment, Proof& proof, const OnPass& on_pass,
-                                   bundle::Recogniser& recogniser) {
-  const auto observe = [&](std::uint32_t entry, const disk::Stat& stat) { proof.observe(entry, stat); };
-  SegmentCheck check;
-  if (!proof.has_passed(segment)) {
-    const auto checks = KESTREL_TRY(
-        read_back(disk, top, index, segment, proof.end_of_suspects(segment), observe, on_pass, &recogniser));
-    proof.note_run(segment, checks);
-    check = checks.front();
-  }
-  proof.settle(segment, check);
-  return check;
 }
 
 }  // namespace kestrel::inspect

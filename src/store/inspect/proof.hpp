@@ -54,9 +54,8 @@ class Proof {
   void resume(const SegmentMarks& marks);
   [[nodiscard]] bool is_resumed(std::uint32_t segment) const { return resumed_.contains(segment); }
   [[nodiscard]] SegmentMarks segment_marks() const;
-  // The sum of all files' marks as they were last seen, and as they were first seen.
+  // The sum of all files' marks as they were last seen.
   [[nodiscard]] std::uint64_t marks() const { return marks_; }
-  [[nodiscard]] std::uint64_t first_marks() const { return first_marks_; }
   // The latest time of change that has been seen.
   [[nodiscard]] std::int64_t changed_ns() const { return changed_ns_; }
 
@@ -101,7 +100,8 @@ class Proof {
   void settle(std::uint32_t segment, const SegmentCheck& check);
 
   // One read may cover several suspects. Those after the first stay suspects, and pass at their turn with no other.
-  [[nodiscard]] std::uint32_t end_of_suspects(std::uint32_t first) const;
+  // These are the bounds of up to `runs` such reads, which follow each other from `first` on.
+  [[nodiscard]] std::vector<std::uint32_t> runs_of_suspects(std::uint32_t first, std::size_t runs) const;
   void note_run(std::uint32_t first, const std::vector<SegmentCheck>& checks);
   [[nodiscard]] bool has_passed(std::uint32_t segment) const { return passed_.test(segment); }
 
@@ -131,7 +131,7 @@ class Proof {
 
   const bundle::Index& index_;
   std::vector<Seen> seen_;  // by entry
-  std::uint64_t marks_ = 0, first_marks_ = 0;
+  std::uint64_t marks_ = 0;
   std::int64_t changed_ns_ = 0;
   std::map<std::uint32_t, Resumed> resumed_;  // by segment
   std::optional<std::uint32_t> written_;
@@ -172,10 +172,5 @@ class Proofs {
  private:
   std::vector<Member*> members_;
 };
-
-// Reads back a segment of the copy at `top`, and tells `proof`.
-Result<SegmentCheck> check_segment(disk::FileSystem& disk, const std::string& top, const bundle::Index& index,
-                                   std::uint32_t segment, Proof& proof, const OnPass& on_pass,
-                                   bundle::Recogniser& recogniser);
 
 }  // namespace kestrel::inspect

@@ -1,5 +1,6 @@
 #include "store/serving/scrubber.hpp"
 
+#include <mutex>
 #include <utility>
 
 #include "bundle/stream.hpp"
@@ -15,6 +16,10 @@ constexpr Duration kRetryDelayMin = 5s;
 constexpr Duration kRetryDelayMax = 10min;
 constexpr Duration kSurveyDelayMax = 5s;
 constexpr Duration kLeasePause = 100ms;
+// More than a hard disk can do, which several readers would only make seek.
+constexpr std::int64_t kQuickBytesPerSecond = 200'000'000, kQuickFilesPerSecond = 10'000;
+constexpr Duration kQuickStepMax = 250ms;
+constexpr std::size_t kRunsMax = 16;
 
 }  // namespace
 
@@ -40,9 +45,53 @@ records::Bookmark Scrubber::bookmark(bool completed) const {
   return {proof_.segment_marks(), mounting()};
 }
 
+void Scrubber::hurry(Time now, const Config& config) {
+  const Time began = std::exchange(hurried_at_, now);
+  const std::size_t most = std::clamp<std::size_t>(config.open_files_max / 4 / disk::kRangesMax, 1, kRunsMax);
+  if (const auto within = std::exchange(quick_within_, std::nullopt))
+    runs_ = now - began < *within ? std::min(2 * runs_, most) : divide_up(runs_, 2);
+  parallel_ = config.parallel;
+}
+
+// Each run's findings follow its own looks at the files. So whichever came first in time, a run passes only under the
+// looks that it has had, and a different one makes suspects of all that file's segments.
+Result<inspect::SegmentCheck> Scrubber::read_from(std::uint32_t first, const inspect::OnPass& on_pass) {
+  struct Run {
+    std::vector<std::pair<std::uint32_t, disk::Stat>> looks;
+    Result<std::vector<inspect::SegmentCheck>> checks;
+  };
+  const std::vector<std::uint32_t> bounds = proof_.runs_of_suspects(first, parallel_ ? runs_ : 1);
+  std::vector<Run> runs(bounds.size() - 1);
+  std::mutex mutex;
+  const auto pass = [&](std::uint32_t segment, ByteView plain) {
+    const std::scoped_lock lock(mutex);
+    if (on_pass) on_pass(segment, plain);
+  };
+  std::ignore = bundle::for_each(parallel_, runs.size(), [&](std::size_t at) {
+    const auto look = [&](std::uint32_t entry, const disk::Stat& stat) { runs[at].looks.emplace_back(entry, stat); };
+    runs[at].checks =
+        inspect::read_back(disk_, location_.top, index_, bounds[at], bounds[at + 1], look, pass, &location_.recogniser);
+    return Status{};
+  });
+  const auto bytes =
+      static_cast<std::int64_t>(index_.segments[bounds.back() - 1].end() - index_.segments[first].offset);
+  Duration within = Duration(1s) * bytes / kQuickBytesPerSecond;
+  for (std::size_t at = runs.size(); at-- > 0;) {  // the first is about to be settled, so no look may follow its own
+    for (const auto& [entry, stat] : runs[at].looks) proof_.observe(entry, stat);
+    if (runs[at].checks) proof_.note_run(bounds[at], *runs[at].checks);
+    within += Duration(1s) * (std::ssize(runs[at].looks) - 1) / kQuickFilesPerSecond;
+  }
+  const bool have_passed = std::ranges::all_of(std::span(bounds).first(runs.size()),
+                                               [&](std::uint32_t at) { return proof_.has_passed(at); });
+  quick_within_ = have_passed ? std::min(within, kQuickStepMax) : Duration{};
+  return KESTREL_TRY(std::move(runs.front().checks)).front();
+}
+
 Result<inspect::SegmentCheck> Scrubber::check(std::uint32_t segment, const inspect::OnPass& on_pass) {
   Result<inspect::SegmentCheck> check =
-      inspect::check_segment(disk_, location_.top, index_, segment, proof_, on_pass, location_.recogniser);
+      proof_.has_passed(segment) ? inspect::SegmentCheck{} : read_from(segment, on_pass);
+  parallel_ = nullptr;
+  if (check) proof_.settle(segment, *check);
   if (check || check.error().kind != Error::Kind::busy) return check;
   proof_.review(segment);
   proof_.put_off(kLeasePause);

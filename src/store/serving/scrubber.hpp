@@ -28,6 +28,9 @@ class Scrubber {
   // Reads back a segment. While another program's lease keeps it from a file, it finds nothing, and the segment stays
   // a suspect.
   Result<inspect::SegmentCheck> check(std::uint32_t segment, const inspect::OnPass& on_pass = {});
+  // Before a check that somebody waits for. It may then read the next suspects too, on other threads, for as long as
+  // the disk proves quicker than any that must seek.
+  void hurry(Time now, const Config& config);
   // A read by way of the cache has failed, so either that or the medium is wrong.
   void doubt(std::uint32_t segment);
   // Fails, and names the file, for as long as a mapping keeps one of Proof::cached from being read. After that they all
@@ -49,6 +52,7 @@ class Scrubber {
 
  private:
   [[nodiscard]] std::uint64_t mounting() const;
+  Result<inspect::SegmentCheck> read_from(std::uint32_t first, const inspect::OnPass& on_pass);
 
   disk::FileSystem& disk_;
   const Location& location_;
@@ -59,6 +63,10 @@ class Scrubber {
   Time due_at_ = kNever;
   Time retry_at_ = kNever;
   Duration retry_delay_{};
+  bundle::ParallelFor parallel_;  // for the next check
+  std::size_t runs_ = 1;          // that it then reads at once
+  Time hurried_at_{};
+  std::optional<Duration> quick_within_;  // for what has been read since. 0 if not all of that has passed
 };
 
 }  // namespace kestrel::store

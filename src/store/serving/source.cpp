@@ -136,6 +136,7 @@ Result<Time> Source::step(Time now) {
   if (recorded_complete() && in_doubt_) KESTREL_TRY(commit());
   if (scrubber_.reads_first(now, recorded_complete())) {
     if (const Time steady_at = proof_.steady_at(now); now < steady_at) return steady_at;
+    scrubber_.hurry(now, context_.config);
     Status checked = check(*proof_.next_suspect());
     if (!checked) withdraw_completion();
     KESTREL_TRY(std::move(checked));

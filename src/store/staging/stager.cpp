@@ -485,6 +485,7 @@ Result<Time> Stager::copy_local(Time now) {
   // A segment that lies wholly in linked files is there already, and one read both finds and proves that.
   if (lies_in_links(segment)) {
     if (const Time steady_at = scrubber_.proof().steady_at(now); now < steady_at) return steady_at;
+    scrubber_.hurry(now, context_.config);
     KESTREL_TRY(check(segment));
     if (scrubber_.proof().proven().test(segment)) {
       hold(segment);
@@ -526,6 +527,7 @@ Result<Time> Stager::check_suspect(Time now) {
   if (const auto gap = held_.find(false, *next); ledger_.place == Place::staged && gap < held_.size()) {
     proof.settle(gap, false);  // where the read must stop
   }
+  if (held_.all()) scrubber_.hurry(now, context_.config);  // until then, the fetch has more use for the cores
   const std::vector<inspect::Flaw> flaws = KESTREL_TRY(check(*next));
   if (flaws.empty()) {
     strikes_.erase(*next);

@@ -161,6 +161,7 @@ store::Config config_for(const ImportRequest& request, const std::string& name) 
           .only_name = name,
           .switch_lock = request.switch_lock,
           .open_files_max = request.open_files_max,
+          .parallel = request.parallel,
           .machine = request.machine};
 }
 

@@ -34,6 +34,7 @@ struct ImportRequest {
   FleetKeys fleet;
   crypto::Secret fresh_identity{};    // random bytes, as for store::Config
   std::size_t open_files_max = 1024;  // likewise
+  bundle::ParallelFor parallel;       // likewise
   bundle::OnProgress progress;        // starts again for each bundle
   // Told before the saved progress of a version falls, even if the import then fails.
   std::function<void(const bundle::Head& head, std::uint64_t bytes, const std::string& reason)> discarded;
