@@ -153,6 +153,18 @@ TEST_P(FreshCount, ACountEndsWithEveryPeerThoughTheyKeepRestarting) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, FreshCount, ::testing::Range<std::uint64_t>(1, 21));
 
+TEST(FirstCount, EndsSoonAfterTheLastCardHasCome) {
+  for (std::uint64_t seed = 1; seed <= 3; ++seed) {
+    Fleet crowd({.peers = 300, .loss = 0.3, .rtt_max = 200ms, .seed = seed});
+    crowd.run_for(10s);
+    crowd[0].census.watch(crowd.now());
+    crowd.run_for(15s);
+    const View seen = crowd[0].census.view(crowd.now());
+    EXPECT_TRUE(seen.settled) << seed;
+    EXPECT_EQ(std::ranges::count(seen.rows, false, &Row::silent), 300) << seed;
+  }
+}
+
 TEST(Keeper, SpeaksForAWholeFleetThatWasPreparedInTurns) {
   constexpr std::uint32_t kPeers = 200;
   Fleet fleet({.peers = kPeers, .sites = 1, .dials = 0, .loss = 0});

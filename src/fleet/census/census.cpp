@@ -74,7 +74,8 @@ void Census::on_cloned(Time now, const link::PeerId& id) {
 void Census::on_message(Time now, link::ConnectionId connection, ByteView message) {
   const auto decoded = decode(now, message);
   if (!decoded) return;
-  const bool open_to_callers = std::holds_alternative<Question>(*decoded) || std::holds_alternative<Handover>(*decoded);
+  const bool open_to_callers = std::holds_alternative<Question>(*decoded) ||
+                               std::holds_alternative<Handover>(*decoded) || std::holds_alternative<Seek>(*decoded);
   if (!open_to_callers && !neighbours_.contains(connection)) return;
   std::visit(Overloaded{[&](const Deposit& deposit) {
                           show_listener(*deposit.card);
@@ -330,7 +331,7 @@ void Census::review_calm(Time now) {
     watching.since = now;
     watching.reached_at.reset();
   }
-  trees_.at(watching.watch).set_calm(calm);
+  trees_.at(watching.watch).set_state(watching.settled, calm);
 }
 
 void Census::count_afresh(Time now, Time until) {
@@ -361,8 +362,11 @@ void Census::settle(Time now) {
   // whose neighbours will not take part.
   if (((!sampler_ || has_live_neighbour(now)) && !tree.has_children()) || !tree.caught_up(now)) return;
   if (now - watching_->calm_at < kMusterTime) return;
-  Duration rtt{};
-  for (const link::ConnectionId connection : neighbours_.all()) rtt = std::max(rtt, neighbours_.remote(connection).rtt);
+  // The median, since each lost copy of a handshake adds to its time.
+  std::vector<Duration> rtts{Duration{}};
+  for (const link::ConnectionId connection : neighbours_.all()) rtts.push_back(neighbours_.remote(connection).rtt);
+  std::ranges::sort(rtts);
+  const Duration rtt = rtts[rtts.size() / 2];
   const Time began_at = reached_at.value_or(watching_->since);
   const bool lull = now - std::max(began_at, roster_.grew_at()) > kLull + kLullRoundTrips * rtt;
   if (!lull && now - began_at <= kSettleMax) return;

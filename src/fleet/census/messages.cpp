@@ -78,6 +78,14 @@ Report read_report(Time now, Reader& in) {
   return report;
 }
 
+Ack read_ack(Reader& in) {
+  Ack ack{read_watch(in), in.varint32(), read_route(in), {in.varint32(), in.varint32()}, in.varint32(), in.varint()};
+  const std::uint64_t flags = in.varint(3);
+  ack.calm = (flags & 1) != 0;
+  ack.counted = (flags & 2) != 0;
+  return ack;
+}
+
 ListRequest read_list_request(Reader& in) {
   ListRequest request{in.array<sizeof(crypto::Hash)>()};
   while (in.left() > 0 && request.pages.size() < kListPagesAskedMax) request.pages.push_back(in.varint32());
@@ -166,8 +174,7 @@ std::optional<Message> read_body(Time now, unsigned kind, Reader& in) {
     case 2:
       return read_report(now, in);
     case 3:
-      return Ack{read_watch(in), in.varint32(), read_route(in),   {in.varint32(), in.varint32()},
-                 in.varint32(),  in.varint(),   in.varint(1) == 1};
+      return read_ack(in);
     case 4:
       return Deposit{read_card(in), in.varint(1) == 1};
     case 5:
@@ -233,7 +240,7 @@ Bytes encode(Time now, const Message& message) {
                           out.varint(ack.grant.burst);
                           out.varint(ack.highest);
                           out.varint(ack.missing);
-                          out.u8(ack.calm ? 1 : 0);
+                          out.u8((ack.calm ? 1 : 0) | (ack.counted ? 2 : 0));
                         },
                         [&](const Deposit& deposit) {
                           out.sized(*deposit.card);

@@ -65,6 +65,7 @@ struct Ack {
   std::uint32_t highest = 0;  // the highest sequence seen, or zero for "I have nothing of this epoch"
   std::uint64_t missing = 0;  // bit i: highest - 1 - i has not come
   bool calm = false;          // the child may pause
+  bool counted = false;       // the watcher has a whole count, so the child may move to a shorter way
 };
 // "Keep my card, and speak for me if I fall silent."
 struct Deposit {

@@ -41,6 +41,13 @@ constexpr std::uint32_t kSmallGap = 32;
 constexpr std::size_t kRemindersMax = 16;
 constexpr int kReminderCopies = 4;
 
+// The grant for cards goes mostly to branches that have some still to send, or the last would trickle in.
+constexpr double kClaimOfOutstanding = 32;
+// A watcher grants at least so many times the cards that reach it, so a fast link is not held to a thin one's rate.
+constexpr double kWatcherGain = 2;
+
+double claim_of(const Inbox& inbox) { return inbox.entries() + 1 + kClaimOfOutstanding * inbox.outstanding(); }
+
 }  // namespace
 
 // Epochs start from the time, so that they also rise when a withered tree grows again.
@@ -85,7 +92,7 @@ void Tree::on_closed(Time now, link::ConnectionId connection) {
 }
 
 void Tree::on(Time now, link::ConnectionId from, const Offer& offer) {
-  awaited_.erase(from);
+  has_news_ |= awaited_.erase(from) > 0 && awaited_.empty();
   // Twice the time, so that a peer which has fallen behind comes to believe the others.
   const Duration lag = 2 * beatless_for(now) + (beats_may_lag(now) ? kLagMax : 0s);
   if (route_.beat > 0 && offer.route.beat > route_.beat + kBeatsSlack + lag / kHeartbeat) return;
@@ -102,6 +109,11 @@ void Tree::on(Time now, link::ConnectionId from, const Offer& offer) {
 }
 
 void Tree::on(Time now, link::ConnectionId from, const Seek& /*seek*/) {
+  // A caller that this peer has turned away can have no way through it, but need not wait for it either.
+  if (!neighbours_.contains(from)) {
+    if (rooted()) neighbours_.send(now, from, Offer{watch_, {}, first_.challenge});
+    return;
+  }
   stir(now);  // the seeker needs a fresh beat
   if (rooted()) neighbours_.send(now, from, own_offer());
 }
@@ -118,6 +130,9 @@ void Tree::on(Time now, link::ConnectionId from, const Report& report) {
   }
   Inbox& inbox = children_.try_emplace(from, report.epoch).first->second;
   awaited_.erase(from);
+  has_news_ |= report.urgent || report.entries != inbox.entries();
+  for (const Record& record : report.records)
+    card_bytes_ += record.entry.card ? static_cast<double>(record.entry.card->size()) : 0;
   inbox.on_report(now, report, put(now));
   if (report.urgent || inbox.owes_answer(now)) answer(now, from, inbox);
   if (report.urgent) answer(now, from, inbox);  // twice: if the child gives up, its whole branch is sent again
@@ -163,16 +178,17 @@ Time Tree::poll(Time now) {
   if (now >= tick_at_) {
     tick_at_ = now + kTick;
     tick(now);
-  } else if (send_at_once_ && uplink_) {
-    send_up(now);
   }
-  return tick_at_;
+  const auto is_hurried = [&] { return uplink_ && (has_news_ || uplink_->is_hurried()); };
+  if ((send_at_once_ && uplink_) || (is_hurried() && now >= sent_at_ + kHurriedGap)) send_up(now);
+  return is_hurried() ? std::min(tick_at_, sent_at_ + kHurriedGap) : tick_at_;
 }
 
 void Tree::tick(Time now) {
   ++ticks_;
   follow_calm(now);
   count_entries();
+  card_rate_ = std::exchange(card_bytes_, 0) / to_seconds(kTick);
   for (auto next = children_.begin(); next != children_.end();) {
     auto& [child, inbox] = *next++;
     if (!calm_) inbox.end_pause(now);
@@ -203,11 +219,14 @@ void Tree::tick(Time now) {
 void Tree::follow_calm(Time now) {
   if (calm_) calm_at_ = now;
   if (roster_ != nullptr) return;
+  counted_ = uplink_ && uplink_->is_counted();
   const bool calm = uplink_ && uplink_->is_calm();
   if (std::exchange(calm_, calm) && !calm) beat_at_ = now;
 }
 
 void Tree::send_up(Time now) {
+  sent_at_ = now;
+  has_news_ = false;
   const bool may_pause = !source_ && awaited_.empty() && now - stirred_at_ > kWitherAfter &&
                          std::ranges::all_of(children_, [](const auto& child) { return child.second.pauses(); });
   uplink_->announce(static_cast<std::uint32_t>(std::min<std::uint64_t>(table_.size() + outstanding(now), kSlotsMax)),
@@ -225,13 +244,15 @@ void Tree::choose_parent(Time now) {
 
 bool Tree::improves(Time now, const Route& route) const {
   if (!uplink_) return route.beat > route_.beat;
-  return route.beat >= route_.beat && (route.cost + kSwitchGain <= route_.cost ||
+  return route.beat >= route_.beat && ((counted_ && route.cost + kSwitchGain <= route_.cost) ||
                                        (route.beat - route_.beat > kBeatsBehindMax && !beats_may_lag(now)));
 }
 
 bool Tree::beats_may_lag(Time now) const { return now - calm_at_ < kWitherAfter; }
 
-void Tree::attach(Time now, link::ConnectionId parent) { uplink_.emplace(now, watch_, parent, ++epoch_); }
+void Tree::attach(Time now, link::ConnectionId parent) {
+  uplink_.emplace(now, watch_, parent, ++epoch_, neighbours_.remote(parent).rtt);
+}
 
 void Tree::advance(Time now, Route route) {
   if (route.beat > route_.beat) beat_at_ = now;
@@ -283,8 +304,11 @@ void Tree::call_roll(Time now) {
 }
 
 void Tree::count_entries() {
-  children_entries_ = 0;
-  for (const auto& [connection, inbox] : children_) children_entries_ += inbox.entries() + 1;
+  children_entries_ = children_claims_ = 0;
+  for (const auto& [connection, inbox] : children_) {
+    children_entries_ += inbox.entries() + 1;
+    children_claims_ += claim_of(inbox);
+  }
 }
 
 // Each child gets enough for its heartbeats, and a share of the rest by the number of peers that it speaks for.
@@ -293,10 +317,13 @@ void Tree::answer(Time now, link::ConnectionId child, Inbox& inbox) {
   const double share = std::min(1.0, (inbox.entries() + 1) / std::max<double>(children_entries_, children_.size()));
   const double spare =
       std::max(kIntake.steady - static_cast<double>(children_.size() * kHeartbeatBytes), kIntake.steady / 2.0);
+  const double burst = std::max<double>(kIntake.burst, roster_ != nullptr ? kWatcherGain * card_rate_ : 0);
+  const double claim = claim_of(inbox) / std::max({children_claims_, claim_of(inbox), 1.0 * children_.size()});
   const Grant grant{.steady = kSteadyMin + static_cast<std::uint32_t>(spare * share),
-                    .burst = kHeartbeatBytes + static_cast<std::uint32_t>(kIntake.burst * share)};
+                    .burst = kHeartbeatBytes + static_cast<std::uint32_t>(burst * claim)};
   Ack ack = inbox.acknowledge(now, watch_, route_, grant);
   ack.calm = calm_;
+  ack.counted = counted_;
   neighbours_.send(now, child, ack);
 }
 

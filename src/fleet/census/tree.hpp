@@ -9,6 +9,8 @@
 // more is to come until each of its neighbours has reported to it, offered, or been given up on and spoken for. One
 // that refuses the watch is never given up on.
 //
+// A move sends a whole branch again, so nobody moves merely for a shorter way until the count is whole.
+//
 // Once a count is whole the watcher may declare the tree *calm*. A branch in which nothing changes then pauses between
 // its reports, from the leaves up, so its beats lag. One with a source never does: a go needs its fresh word.
 #pragma once
@@ -32,7 +34,7 @@ class Tree {
   void set_own(Time now, const Entry& entry, bool at_once);
   void set_source(bool source) { source_ = source; }
   // Only for the watcher.
-  void set_calm(bool calm) { calm_ = calm; }
+  void set_state(bool counted, bool calm) { counted_ = counted, calm_ = calm; }
   // Pauses no more for a while, so that it shows whether the watcher is still there.
   void stir(Time now) { stirred_at_ = now; }
   // The gone entry of a peer that has fallen silent.
@@ -108,14 +110,16 @@ class Tree {
   std::optional<Uplink> uplink_;
   std::map<link::ConnectionId, Inbox> children_;
   double children_entries_ = 0;                         // with one more for each child
+  double children_claims_ = 0;                          // to the grant for cards
+  double card_bytes_ = 0, card_rate_ = 0;               // that have come since the last tick, and in the one before
   std::optional<Candidate> candidate_;                  // the best offer since the last tick
   std::map<link::ConnectionId, unsigned> offers_left_;  // to neighbours who may not know of this watcher
   std::map<link::ConnectionId, Time> awaited_;          // neighbours not known to be in the tree, and when first called
   Route route_;
   std::uint32_t epoch_, ticks_ = 0;
   Time began_at_, started_at_, beat_at_, tick_at_;
-  Time stirred_at_ = kLongAgo, calm_at_ = kLongAgo, missed_at_ = kLongAgo;
-  bool send_at_once_ = false, calm_ = false, source_ = false;
+  Time sent_at_ = kLongAgo, stirred_at_ = kLongAgo, calm_at_ = kLongAgo, missed_at_ = kLongAgo;
+  bool send_at_once_ = false, has_news_ = false, counted_ = false, calm_ = false, source_ = false;
   bool joined_ = false;  // some parent has had this peer's card
 };
 

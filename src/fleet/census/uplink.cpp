@@ -13,6 +13,7 @@ constexpr Duration kAnswerSlack = 300ms;
 constexpr Duration kDoubtAfter = 2200ms,
                    kDesperateAfter = 4200ms;  // since the last report that is known to have arrived
 constexpr Duration kPauseAfter = 10s;         // without a change
+constexpr double kBurstBytesMin = 1000;
 constexpr double kEmptyReportBytes = kPacketOverheadBytes + 12;
 
 std::size_t content_bytes(const Entry& entry) { return (entry.card ? entry.card->size() : 0) + entry.pulse.size(); }
@@ -31,11 +32,12 @@ std::size_t fitting(std::span<const Record> records) {
 
 }  // namespace
 
-Uplink::Uplink(Time now, WatchId watch, link::ConnectionId parent, std::uint32_t epoch)
+Uplink::Uplink(Time now, WatchId watch, link::ConnectionId parent, std::uint32_t epoch, Duration rtt)
     : watch_(watch),
       parent_(parent),
       epoch_(epoch),
       grant_(kFirstGrant),
+      rtt_(std::min(rtt, kHeartbeat)),
       heard_at_(now),
       confirmed_at_(now),
       refilled_at_(now - 1s) {}
@@ -43,9 +45,13 @@ Uplink::Uplink(Time now, WatchId watch, link::ConnectionId parent, std::uint32_t
 void Uplink::send(Time now, const Table& table, Neighbours& neighbours, bool at_once) {
   const double seconds = to_seconds(now - std::exchange(refilled_at_, now));
   steady_tokens_ = std::min(steady_tokens_ + seconds * grant_.steady, 1.5 * grant_.steady + kPulseBytesMax);
-  burst_tokens_ = std::min(burst_tokens_ + seconds * grant_.burst, 1.0 * grant_.burst);
+  burst_tokens_ = std::min(burst_tokens_ + seconds * grant_.burst,
+                           std::max(kBurstBytesMin, to_seconds(kHurriedGap) * grant_.burst));
   copies_.resize(table.cells().size());
-  if (!unconfirmed(now, table).empty()) changed_at_ = now;
+  const std::vector<Slot> slots = unconfirmed(now, table);
+  if (!slots.empty()) changed_at_ = now;
+  const auto owes_card = [&](Slot slot) { return table.cells()[slot].card_version > copies_[slot].version; };
+  hurried_ = entries_ != entries_confirmed_ || entries_ != entries_sent_ || std::ranges::any_of(slots, owes_card);
   if (may_pause_ && calm_ && now - changed_at_ > kPauseAfter) {
     pauses_from_ = pauses_from_.value_or(sequence_ + 1);
   } else {
@@ -56,18 +62,22 @@ void Uplink::send(Time now, const Table& table, Neighbours& neighbours, bool at_
 
   // A report between heartbeats pays for its own headers, so it is worth sending only if it carries all that waits.
   const bool due = at_once || now - sent_at_ > kHeartbeat * 3 / 4 || in_doubt(now);
-  Choice choice = choose(now, table, due ? 0 : kEmptyReportBytes);
-  if (!due && choice.burst_bytes == 0 && (choice.records.empty() || choice.cut_short)) return;
+  Choice choice = choose(now, table, slots, due ? 0 : kEmptyReportBytes);
+  // The answer to any later report shows which are lost, so an empty one spares a wait or a needless copy.
+  const Duration patience = entries_ != entries_sent_ ? 0s : rtt_ / 2;
+  const bool prods = hurried_ && burst_tokens_ > 0 && now - sent_at_ >= std::max(patience, (now - heard_at_) / 4);
+  if (!due && !prods && choice.burst_bytes == 0 && (hurried_ || choice.records.empty() || choice.cut_short)) return;
 
   std::ranges::sort(choice.records, {}, &Record::slot);
   std::span<const Record> records = choice.records;
   double bytes = due ? -kEmptyReportBytes : 0;
   do {
     const std::size_t count = fitting(records);
-    bytes += static_cast<double>(transmit(now, table, neighbours, records.first(count)));
+    const bool urgent = in_doubt(now) || (hurried_ && count == records.size());
+    bytes += static_cast<double>(transmit(now, table, neighbours, records.first(count), urgent));
     records = records.subspan(count);
   } while (!records.empty());
-  if (choice.burst_bytes > 0) {
+  if (hurried_ || choice.burst_bytes > 0) {
     steady_tokens_ -= choice.steady_bytes;
     burst_tokens_ -= bytes - choice.steady_bytes;
   } else {
@@ -75,7 +85,7 @@ void Uplink::send(Time now, const Table& table, Neighbours& neighbours, bool at_
   }
   sent_at_ = now;
   // To be taken for dead would mean sending every card again.
-  if (unconfirmed_for(now) > kDesperateAfter) transmit(now, table, neighbours, {});
+  if (unconfirmed_for(now) > kDesperateAfter) transmit(now, table, neighbours, {}, true);
 }
 
 Duration Uplink::unconfirmed_for(Time now) const { return now - std::max(confirmed_at_, paused_until_); }
@@ -96,10 +106,10 @@ std::vector<Slot> Uplink::unconfirmed(Time now, const Table& table) const {
   return slots;
 }
 
-Uplink::Choice Uplink::choose(Time now, const Table& table, double header_bytes) const {
+Uplink::Choice Uplink::choose(Time now, const Table& table, std::span<const Slot> slots, double header_bytes) const {
   Choice choice;
   Slot previous = kSlotsMax;
-  for (const Slot slot : unconfirmed(now, table)) {
+  for (const Slot slot : slots) {
     const Table::Cell& cell = table.cells()[slot];
     const Copy& copy = copies_[slot];
     Entry entry = cell.entry;
@@ -124,8 +134,9 @@ Uplink::Choice Uplink::choose(Time now, const Table& table, double header_bytes)
   return choice;
 }
 
-std::size_t Uplink::transmit(Time now, const Table& table, Neighbours& neighbours, std::span<const Record> records) {
-  Flight flight{.sequence = ++sequence_, .sent_at = now};
+std::size_t Uplink::transmit(Time now, const Table& table, Neighbours& neighbours, std::span<const Record> records,
+                             bool urgent) {
+  Flight flight{.sequence = ++sequence_, .entries = entries_sent_ = entries_, .sent_at = now};
   for (const auto& [slot, entry] : records) {
     flight.versions.emplace_back(slot, table.cells()[slot].version);
     copies_[slot].sequence = sequence_;
@@ -140,7 +151,7 @@ std::size_t Uplink::transmit(Time now, const Table& table, Neighbours& neighbour
                       .sequence = sequence_,
                       .entries = entries_,
                       .established = established_,
-                      .urgent = in_doubt(now),
+                      .urgent = urgent,
                       .records = {records.begin(), records.end()},
                       .pauses = pauses_from_.has_value()};
   return neighbours.send(now, parent_, report);
@@ -150,11 +161,13 @@ void Uplink::on_ack(Time now, const Ack& ack, Table& table) {
   heard_at_ = now;
   established_ = true;
   calm_ = ack.calm;
+  counted_ = ack.counted;
   grant_ = {std::min(ack.grant.steady, kGrantMax.steady), std::min(ack.grant.burst, kGrantMax.burst)};
   const auto latest = std::ranges::find(flights_, ack.highest, &Flight::sequence);
   if (latest != flights_.end()) {
     rtt_ = std::min(now - latest->sent_at, rtt_ + rtt_ / 16 + 1ms);
     confirmed_at_ = std::max(confirmed_at_, latest->sent_at);
+    entries_confirmed_ = latest->entries;
     if (pauses_from_ && ack.highest >= *pauses_from_) paused_until_ = confirmed_at_ + kPause;
   }
   std::erase_if(flights_, [&](const Flight& flight) {
