@@ -5,7 +5,7 @@ namespace {
 
 constexpr Duration kMeasureEvery = 10ms, kWaitingReportEvery = 250ms;
 constexpr double kChanceOfNewFlow = 0.5;  // its parent may refuse
-constexpr double kTrendSeconds = 1;
+constexpr double kTrendSeconds = 1, kFlightPacketsMin = 3;
 // If senders with queues of their own bring the first share of the data, the link is taken to make none until it
 // carries the second share of its batches' rate. Otherwise the other flows can tell, from half of that rate.
 constexpr double kNoWitness = 0.75, kRoomShare = 0.85;
@@ -70,7 +70,9 @@ double Inflow::watch_queue(const Reading& reading, double round_trip) {
   } else if (through() > 0) {
     // A flow may also slow down for want of work, so the limit falls no faster than its peak.
     limit_ = excess > allowed / 2 ? gain * through() : std::max(limit_, gain * through());
-    limit_ = std::max(limit_, through_peak_ / 2);
+    // Nor can it have made a queue with so few packets under way, as when all that it was asked for is a small page.
+    const double fewest = kFlightPacketsMin * kPacketBytes / (round_trip + share_.queue + kFeedbackDelay);
+    limit_ = std::max({limit_, through_peak_ / 2, fewest});
   }
   return 0;
 }
