@@ -277,7 +277,11 @@ class Node::Parts final : trust::Inside, membership::Surroundings, Swarm::Surrou
     }
     swarm_.uploader().set_queue(membership_.has_queue());
     fed_at_ = std::max(fed_at_, swarm_.assembler().gained_at());
-    if (!swarm_.assembler().wanting() || fed_at_ == kLongAgo) fed_at_ = now;
+    // New neighbours cannot help a peer that waits for its own disk, and they cost time that a busy one lacks.
+    const bool awaits_others = std::ranges::any_of(swarm_.assembler().assemblies(), [](const assemble::Assembly& it) {
+      return it.wanting() && !it.awaits_store() && (it.blobs || !it.pages.empty());
+    });
+    if (!awaits_others || fed_at_ == kLongAgo) fed_at_ = now;
     using membership::Need;
     membership_.set_need(!swarm_.assembler().wanting()   ? Need::none
                          : now - fed_at_ > kStarvedAfter ? Need::starved
@@ -285,8 +289,8 @@ class Node::Parts final : trust::Inside, membership::Surroundings, Swarm::Surrou
                          swarm_.fetcher().unopened_bytes());
     // Rate control cannot tell: it takes the queues of thin parents for its own, if all have one.
     const fetch::Downlink& downlink = swarm_.fetcher().downlink();
-    const bool hungry = swarm_.assembler().wanting() &&
-                        downlink.through() < std::min(downlink.link_rate().by_spacing(), downlink.cap()) / 2;
+    const bool hungry =
+        awaits_others && downlink.through() < std::min(downlink.link_rate().by_spacing(), downlink.cap()) / 2;
     membership_.set_hunger(now, hungry ? std::optional(downlink.through()) : std::nullopt);
     membership_.set_upload(now, upload());
     for (const link::Address& contact : census_.witnesses().contacts_to_seek(now)) {

@@ -22,7 +22,7 @@ constexpr double kIdleGrowth = 4, kIdleSecondsMax = 10;  // of that, in each sec
 constexpr double kDebtShare = 1.0 / 4;                   // of the advance
 constexpr double kNeighbourBytes = 2e3;                  // for its handshake and its first reports
 constexpr double kLinkRateGain = 1.0 / 8, kUnlimited = std::numeric_limits<double>::infinity();
-constexpr Duration kCallsLast = 250ms, kServingLasts = 2s, kShortBreak = 2s, kRefillTime = 4s, kLinkMemory = 2min;
+constexpr Duration kServingLasts = 2s, kShortBreak = 2s, kRefillTime = 4s, kLinkMemory = 2min;
 constexpr std::size_t kExcusedMax = 32, kAnswersMax = 17;
 constexpr Duration kExcusedGap = 500ms, kExcuseMemory = 5min;
 constexpr Duration kRampTime = 6s;  // for which rate control may call a link full while it is still speeding up
@@ -39,7 +39,6 @@ void Allowance::set_upload(Time now, const Upload& upload) {
   upload_ = upload;
   if (is_new_copy) {
     first_copy_left_ = kDeliveredForCopy * static_cast<double>(upload.source_bytes);
-    delivered_peak_ = replies_peak_ = 0;
     credit_ = advance();
   }
   raise_peak(upload.delivered);
@@ -49,6 +48,7 @@ void Allowance::set_upload(Time now, const Upload& upload) {
   if (now - std::exchange(full_at_, now) > kShortBreak) full_since_ = now;
   if (now - full_since_ < kRampTime) return;
   link_rate_ = std::lerp(link_rate_.value_or(upload.delivered), upload.delivered, kLinkRateGain);
+  delivered_peak_ = std::min(delivered_peak_, *link_rate_);  // the link may have changed
 }
 
 // A crowd's own handshakes show a fast link seconds before rate control has found it.
@@ -57,7 +57,6 @@ void Allowance::on_reply_delivered(Time now, const link::PeerId& caller) {
   if (const auto excused = excused_.find(caller); excused != excused_.end()) excused->second.answers = 0;
   const double kept = std::exp(-to_seconds(now - std::exchange(replied_at_, now)) / kReplyMemorySeconds);
   replies_rate_ = kept * replies_rate_ + kReplyBytes / kReplyMemorySeconds;
-  replies_peak_ = std::max(replies_peak_, replies_rate_);
   raise_peak(replies_rate_);
 }
 
@@ -81,19 +80,18 @@ std::size_t Allowance::neighbours_affordable() const { return static_cast<std::s
 double Allowance::rate(Time now) const {
   const bool first_copy = first_copy_left_ > 0;
   const double link_share = link_rate_ ? kLaterShare * *link_rate_ : kUnlimited;
-  if (now - served_at_ <= kServingLasts) {
-    if (!first_copy) return link_share;
-    // A few thin children cannot show what the link carries, as a crowd's handshakes do. Callers may have the rest.
-    const double spare = now - called_at_ < kCallsLast ? replies_peak_ - 2 * upload_.delivered : 0;
-    return std::max(kFirstCopyShare * upload_.delivered, spare);
-  }
+  // A few thin children, or a small update, leave most of what the link has been seen to carry.
+  const double spare = upload_.has_room() ? delivered_peak_ - 2 * upload_.delivered : 0;
+  if (now - served_at_ <= kServingLasts)
+    return first_copy ? std::max(kFirstCopyShare * upload_.delivered, spare) : link_share;
   const double refill = advance() / to_seconds(kRefillTime);
   const double limit = std::max(link_share, refill);  // a flooded link seems to have next to no rate
   if (!first_copy) return limit;
   if (short_since_ == kNever) return refill;
   // A crowd that has only just come has had no time to ask.
   const double idle_seconds = to_seconds(now - std::max(served_at_, short_since_) - kServingLasts);
-  return std::min(limit, kRateMin * std::pow(kIdleGrowth, std::min(idle_seconds, kIdleSecondsMax)));
+  return std::min(limit,
+                  std::max(spare / 2, kRateMin * std::pow(kIdleGrowth, std::min(idle_seconds, kIdleSecondsMax))));
 }
 
 void Allowance::settle(Time now) {
@@ -121,7 +119,6 @@ bool Allowance::has_credit(Time now) {
 }
 
 bool Allowance::excuses(Time now, const link::PeerId& caller) {
-  called_at_ = now;
   std::erase_if(excused_, [&](const auto& entry) { return now > entry.second.since + kExcuseMemory; });
   if (is_crowded()) return false;
   Excused& excused = excused_.try_emplace(caller, Excused{now}).first->second;

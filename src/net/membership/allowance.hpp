@@ -58,10 +58,10 @@ class Allowance {
   Upload upload_;
   double credit_ = 1;           // bytes
   double first_copy_left_ = 0;  // bytes to deliver
-  double delivered_peak_ = 0;   // during that
-  double replies_rate_ = 0, replies_peak_ = 0;
-  Time replied_at_ = kLongAgo, called_at_ = kLongAgo;  // the second: while it had no credit
-  std::optional<double> link_rate_;                    // what reached children while the uplink was last full
+  double delivered_peak_ = 0;   // of data, or of replies
+  double replies_rate_ = 0;
+  Time replied_at_ = kLongAgo;
+  std::optional<double> link_rate_;  // what reached children while the uplink was last full
   Time full_at_ = kLongAgo, full_since_ = kLongAgo;
   Time settled_at_ = kLongAgo, served_at_ = kLongAgo;
   struct Excused {

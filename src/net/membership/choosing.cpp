@@ -12,8 +12,6 @@ constexpr std::size_t kUnprovenMax = 6;  // neighbours that were said to be near
 constexpr std::size_t kNearDialsMax = 3;
 constexpr Duration kRttPerNearDial = 60ms;              // more, for namesakes that are too far away to share one
 constexpr unsigned kEagerAsks = 150, kStrayAsks = 600;  // in a row: until it first hears of others, and later
-// Each handshake that ends lets the next begin, so they keep to the pace of the link, whichever way that is thin.
-constexpr std::size_t kDialsAtOnce = 8;
 constexpr std::size_t kExploreDials = 2, kInsistAtOnce = 4;
 
 constexpr Duration kStandingTime = 500ms;  // by when the rest of the peer has said whether it needs a new neighbour

@@ -14,9 +14,10 @@ namespace {
 // Even when full. It is more than the share inside, or the last members of a busy site would find no room there.
 constexpr Tally kAlwaysTaken{.near = 27, .far = kShares.far};
 constexpr std::size_t kFarMax = 36;
-constexpr std::size_t kBridgeDials = 4, kAdvisedDials = 4;
-// Of a link, for each neighbour. Meeting them all then takes about a second of it.
-constexpr double kNeighbourRate = 3000;
+constexpr std::size_t kAffordableForBridgeDial = 20, kAdvisedDials = 4;
+// A link affords the square root of its rate over this: 5 neighbours at 100 kbit/s, 15 at 1 Mbit/s and 32 at 4. To meet
+// one takes about 7 kB.
+constexpr double kNeighbourRate = 500;
 constexpr std::size_t kAffordableMin = 4;
 // A holder is worth dialling if it gives so many times the present rate, and soon makes up for the handshake.
 constexpr double kWorthMoving = 1.5, kHandshakeRate = 2000;
@@ -71,7 +72,9 @@ void Membership::add_saved(Time now, const std::vector<link::Address>& addresses
   std::vector<link::Address> chosen = addresses;
   keep_random(chosen, kSavedMax, random_);
   for (std::size_t i = 0; i < chosen.size(); ++i) {
-    if (i < kLimit) dialler_.dial(now, chosen[i]);
+    // The rest are dialled at the link's pace, and only if they are needed.
+    if (i < kDialsAtOnce) dialler_.dial(now, chosen[i]);
+    if (i >= kDialsAtOnce) dialler_.add_spare({.access = Access::open, .address = chosen[i]}, false);
     dialler_.add_missing(now, chosen[i], false);
   }
   review_at_ = now;
@@ -138,7 +141,8 @@ void Membership::set_hunger(Time now, std::optional<double> rate) {
 void Membership::set_link_rate(double rate) {
   endpoint_.set_link_rate(on_cast_ ? kOnCastLinkRate : rate);
   link_rate_ = rate;
-  const auto affordable = static_cast<std::size_t>(std::clamp<double>(rate / kNeighbourRate, kAffordableMin, kLimit));
+  const auto affordable =
+      static_cast<std::size_t>(std::clamp<double>(std::sqrt(rate / kNeighbourRate), kAffordableMin, kLimit));
   if (std::exchange(affordable_, affordable) < affordable) review_at_ = kLongAgo;
 }
 
@@ -217,7 +221,8 @@ void Membership::on_deferred(Time now, const link::Address& address, Duration wa
   for (const link::Address& other : parse_advice(advice)) {
     const bool wanted = neighbours_.tally(now).total() + dialler_.hopeful(now).total() <
                         (on_cast_ ? kOnCastMin + 1 : kAdvisedDials + kFarMin);
-    if (wanted && is_dialable(other, address)) dialler_.dial_advised(now, other.heard_from(address));
+    if (wanted && affords_dial(now) && is_dialable(other, address))
+      dialler_.dial_advised(now, other.heard_from(address));
   }
 }
 
@@ -466,7 +471,8 @@ void Membership::learn(Time now, const Contact& teller, const Gossip& gossip) {
   if (gossip.near.empty() && gossip.far.empty()) return;
   // Through a bridge it dials a few even with enough neighbours, so that the two parts of a split fleet knit together.
   Neighbour* neighbour = neighbours_.find(teller.id);
-  std::size_t extra_dials = neighbour != nullptr && std::exchange(neighbour->bridge, false) ? kBridgeDials : 0;
+  std::size_t extra_dials =
+      neighbour != nullptr && std::exchange(neighbour->bridge, false) ? 1 + affordable_ / kAffordableForBridgeDial : 0;
   for (const auto* list : {&gossip.near, &gossip.far}) {
     for (Record record : *list) {
       record.address = record.address.heard_from(teller.remote->address);
