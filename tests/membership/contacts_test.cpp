@@ -89,6 +89,13 @@ TEST_F(Allowed, ASourceHasANinthOfItsFirstCopyAndThenHalfOfItsLink) {
   EXPECT_NEAR(spend(100s, source), 5e6, 1e5);
 }
 
+TEST_F(Allowed, ASmallUpdateLeavesAPublisherWhatItsLinkHasCarried) {
+  spend(300s, source);
+  const Upload update{.children = 1, .delivered = 2e3, .source_bytes = 20'000'000, .source_edition = 2};
+  spend(1s, update);
+  EXPECT_GT(spend(20s, update), 20 * source.delivered / 2);
+}
+
 TEST_F(Allowed, AFewCallersAreAnsweredWithoutCreditAndACrowdIsNot) {
   const auto answers_to = [&](std::uint8_t callers) {
     int answers = 0;

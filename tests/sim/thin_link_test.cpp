@@ -32,5 +32,7 @@ TEST(ThinLinks, HaveFewNeighboursAndAreNotFilledByDials) {
   EXPECT_GT(contacts_and_control_bytes(4).first, 20);
 }
 
+TEST(ThinLinks, OfAMegabitDoNotMeetTheWholeFleet) { EXPECT_LT(contacts_and_control_bytes(1).first, 22); }
+
 }  // namespace
 }  // namespace kestrel::sim
