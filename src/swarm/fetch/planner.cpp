@@ -124,7 +124,7 @@ void Planner::review_lists(const Round& round, const assemble::Assembly& assembl
                     (offer->holds(entry.first) && round.now >= parent.busy_until);
            });
   };
-  if (!assembly.wants_pages() || std::ranges::none_of(assembly.pieces, held_up)) {
+  if (std::ranges::none_of(assembly.pieces, held_up)) {
     transfer.offered_since = kNever;
     return;
   }
