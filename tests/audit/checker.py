@@ -162,6 +162,13 @@ def downloads_are_signed(history: History) -> Findings:
             yield got, f"{got['name']}/{got['entry']} is not that of the version which its ETag names"
 
 
+def pushes_are_held(history: History) -> Findings:
+    for push in history.of("push"):
+        history.tally["pushes"] += 1
+        if push["code"] != 0 or not any(push["signed"].items() <= copy.items() for copy in push["copies"]):
+            yield push, f"--push exited with {push['code']} in a sound fleet, or before another machine had a copy"
+
+
 def versions_never_go_back(history: History) -> Findings:
     newest: dict[str, dict[str, int]] = defaultdict(dict)
     for record in history.of("progress", "complete", "withdrawn", "reset"):
@@ -270,6 +277,7 @@ CHECKS: list[Callable[[History], Findings]] = [
     decodings_are_clean,
     installed_is_one_version,
     downloads_are_signed,
+    pushes_are_held,
     versions_never_go_back,
     everyone_finishes,
     peers_keep_running,

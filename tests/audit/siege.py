@@ -149,8 +149,22 @@ class Siege(Storm):
                     (machine.state / "publications" / f"{name}.last").unlink(missing_ok=True)
                     self._fleet.note("accepted", machine, name=name)
 
+    def _push(self) -> bool:
+        """A build server with an empty disk pushes the next version through loss, and is discarded."""
+        fleet, last = self._fleet, self._versions["maps"][-1]
+        server, path = Machine("builder", fleet.folder / "builder", fleet.new_ip(), []), fleet.folder / "maps.built"
+        trees.make_next(self._originals[Path(last["path"])], path, self._random)
+        trees.grow_to_new_size(path, {version["total_bytes"] for version in self._versions["maps"]})
+        contacts = [word for contact in self._publishers for word in ("--peer", contact.ip)]
+        way = ["--push", "--allow-shrink", "--listen", server.ip, "--link-loss", "30", *contacts]
+        self._versions["maps"].append(fleet.publish(server, "maps", path, *way))
+        copies = [trees.snapshot(other.out / "maps") for other in fleet.machines]
+        fleet.note("push", server, code=fleet.records[-2]["code"], signed=trees.snapshot(path), copies=copies)
+        trees.remove(server.folder)
+        return self._settle()
+
     def _wind_down(self) -> None:
         super()._wind_down()
-        if self._fleet.records[-1]["in_time"]:
+        if self._fleet.records[-1]["in_time"] and self._push():
             self._accept_the_fleets_versions()
             self._desk.wait_for_go()

@@ -74,6 +74,10 @@ def download(tag, digest):
     return record("download", name="maps", entry="a", tag=tag, digest=digest)
 
 
+def push(*copies):
+    return record("push", "builder", code=0, signed=TWO, copies=copies)
+
+
 def broken_checks(*records):
     """Records are a second apart unless they have a time. The peer starts at 2 s."""
     published = [record("published", "office", **version(n), snapshot=s) for n, s in [(1, ONE), (2, TWO)]]
@@ -254,6 +258,7 @@ CASES = [
     ("installed_is_one_version", [look(ONE), look(TWO)], [look(ONE), look(MIXED)]),
     ("installed_is_one_version", [look({}), complete(TWO)], [complete(TWO), look({})]),
     ("downloads_are_signed", [download("hash1", "a1")], [download("hash2", "a1")]),
+    ("pushes_are_held", [push(ONE, TWO)], [push(ONE, MIXED)]),
     ("versions_never_go_back", [complete(ONE, 1), progress(1)], [complete(TWO), progress(1, number=1)]),
     ("versions_never_go_back", [progress(1), complete(ONE, 1)], [complete(TWO), complete(ONE, 1)]),
     ("everyone_finishes", settled(peer=TWO), settled(peer=ONE)),

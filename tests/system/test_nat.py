@@ -1,7 +1,7 @@
 """Sites behind a NAT that allows only outbound traffic. Every peer runs in a network namespace of the test's own."""
 
 import pytest
-from harness import snapshot, write_random
+from harness import kestrel, snapshot, write_random
 from held_link import HeldHost
 
 OUTBOUND_ONLY = """
@@ -85,4 +85,14 @@ def test_a_transfer_goes_on_when_the_sites_public_address_changes(fleet, world, 
     router.ip("address delete 198.51.100.20/24 dev eth0", "address add 198.51.100.21/24 dev eth0")
     held.release()
     laptop.wait_for("complete")
+    assert snapshot(laptop.out / "maps") == snapshot(bundle)
+
+
+def test_a_build_server_pushes_from_behind_one_nat_to_behind_another(fleet, world, tmp_path):
+    bundle, lossy = write_random(tmp_path / "maps.bin", 300_000), ["--link-loss", "30"]
+    world.public_host(1).start(fleet.machine(), "--relay-only")
+    laptop = world.laptop(world.router(20), 2).start(fleet.machine(), *lossy, peers=[CONTACT])
+    places = ["--config", "/dev/null", "--fleet", fleet.file, "--state", tmp_path / "state", "--peer", CONTACT]
+    server = world.laptop(world.router(10), 2)
+    kestrel("publish", bundle, "--name", "maps", "--push", *places, *lossy, under=server.enter)
     assert snapshot(laptop.out / "maps") == snapshot(bundle)

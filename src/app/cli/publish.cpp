@@ -6,6 +6,7 @@
 #include "app/cli/commands.hpp"
 #include "app/cli/cost.hpp"
 #include "app/cli/patterns.hpp"
+#include "app/cli/push.hpp"
 #include "app/cli/signing.hpp"
 #include "app/cli/text.hpp"
 #include "app/host/boot.hpp"
@@ -41,9 +42,11 @@ class Publish final : public Command {
     describe_to(options, request_.audience);
     signing_.describe_priority(options, "0");
     signing_.describe(options);
+    push_.describe(options);
   }
 
   Result<Exit> run() override {
+    if (KESTREL_TRY(push_.join()) != Exit::done) return Exit::incomplete;
     KESTREL_TRY(signing_.read_keys());
     publish::Input input = KESTREL_TRY(inspect_and_enter_state());
     KESTREL_TRY(signing_.uphold_revocations());
@@ -52,6 +55,7 @@ class Publish final : public Command {
     Screen screen(signing_.json);
     for (const std::string& pattern : KESTREL_TRY(find_idle_patterns(signing_.disk, input, patterns_)))
       screen.warn(fmt::format("--exclude {} leaves nothing out", bundle::shown(pattern)));
+    if (KESTREL_TRY(push_.catch_up(screen)) != Exit::done) return Exit::incomplete;
     std::vector<std::string> sentences = remarks_on(input);
     JsonFields fields{{"links_left_out", input.scan.left_out.size()}, {"excluded", input.scan.excluded.size()}};
     request_.snapshot = true;
@@ -71,7 +75,9 @@ class Publish final : public Command {
     std::ranges::move(cost_fields(published), std::back_inserter(fields));
     std::ranges::move(remarks_on_patch(published), std::back_inserter(sentences));
     if (!request_.dry_run) sentences.push_back(remark_on_snapshot(published));
-    return signing_.report(screen, "published", published, fields, sentences);
+    const Exit exit = signing_.report(screen, "published", published, fields, sentences);
+    if (exit != Exit::done || request_.dry_run) return exit;
+    return push_.hand_over(screen, published.signed_head.value());
   }
 
  private:
@@ -149,6 +155,7 @@ class Publish final : public Command {
 
   Signing signing_;
   publish::PublishRequest& request_ = signing_.request;
+  Push push_{signing_};
   std::vector<std::string> patterns_;
   bool no_compress_ = false, assume_whole_ = false;
 };

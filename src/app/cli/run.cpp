@@ -124,6 +124,7 @@ class Run final : public Command, private host::Observer {
     for (Option& option : options.all()) option.configurable = true;
 
     options.flag("no-recode", no_recode_, "Serve only decoded segments, to measure what recoding gains").hidden = true;
+    options.flag("visit", visits_, "Stay out of the fleet's view, for publish --push").hidden = true;
     options.value("stop-with", "PID", parent_, parse_count, "Stop when the parent process ends").hidden = true;
   }
 
@@ -167,8 +168,9 @@ class Run final : public Command, private host::Observer {
       config_.store.switch_lock = hold_;
       hold_->take_over(HookRecords(disk_, config_.store.state));
     }
-    config_.node.witness_role = {exit_when_complete_, !config_.contacts.empty() || !config_.streams.urls.empty(),
-                                 count_stored_bundles()};
+    config_.node.witness_role = {exit_when_complete_ || visits_,
+                                 !config_.contacts.empty() || !config_.streams.urls.empty(), count_stored_bundles(),
+                                 visits_};
     if (http_) KESTREL_TRY(check_http(*http_));
     HookRecords(disk_, config_.store.state).upgrade();
     daemon_ = KESTREL_TRY(open_once_there_is_room(signals));
@@ -397,7 +399,7 @@ class Run final : public Command, private host::Observer {
   std::optional<host::HostPort> http_;
   std::uint32_t parent_ = 0;
   bool json_ = false, exit_when_complete_ = false, no_lan_ = false, no_database_wait_ = false, no_recode_ = false;
-  bool relay_only_ = false;
+  bool relay_only_ = false, visits_ = false;
   bool stopping_ = false;  // after a signal, or at the finish line
 
   std::shared_ptr<HookHold> hold_ = std::make_shared<HookHold>();  // a hung thread of the store may outlive this

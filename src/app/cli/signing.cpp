@@ -66,7 +66,7 @@ void say_audience(Screen& screen, const publish::Published& published) {
 
 void Signing::describe(Options& options) {
   options.path("key", "FILE", key_path_, "The publisher's key (default: publisher.key beside fleet.toml)");
-  options.fleet(fleet_path_);
+  options.fleet(fleet_path);
   options.state(request.state);
   options.value("number", "N", request.number, parse_version_number,
                 "The version's number (default: one more than the newest that this machine knows)");
@@ -94,13 +94,16 @@ void Signing::show_progress(Screen& screen) {
   request.patch_progress = bar_for("Making the patch");
 }
 
+std::string Signing::key_path() const {
+  return key_path_.empty() ? disk::join(disk::parent_of(fleet_path), "publisher.key") : key_path_;
+}
+
 Status Signing::read_keys() {
-  const Fleet fleet = KESTREL_TRY(Fleet::read(fleet_path_));
-  if (key_path_.empty()) key_path_ = disk::join(disk::parent_of(fleet_path_), "publisher.key");
+  const Fleet fleet = KESTREL_TRY(Fleet::read(fleet_path));
   request.trust = read_papers(fleet, request.state).records;
-  request.key = KESTREL_TRY(read_publisher_key(key_path_, *request.trust));
-  KESTREL_TRY(records::check_has_heard(*request.trust, fleet.basis, fleet_path_));
-  request.secrets = {key_path_, fleet_path_};
+  request.key = KESTREL_TRY(read_publisher_key(key_path(), *request.trust));
+  KESTREL_TRY(records::check_has_heard(*request.trust, fleet.basis, fleet_path));
+  request.secrets = {key_path(), fleet_path};
   request.fleet_secret = fleet.secret;
   request.salt = host::random_seed();
   request.salt = publish::as_own_salt(disk, request.state, request.salt).value_or(request.salt);
@@ -169,7 +172,7 @@ Exit Signing::report(Screen& screen, const std::string& event, const publish::Pu
     screen.warn(
         "it is on record, but the peer on this machine has not confirmed that it serves it: see kestrel status");
   } else {
-    screen.say(fmt::format("To serve it: kestrel run --fleet {} --state {}", fleet_path_, request.state));
+    screen.say(fmt::format("To serve it: kestrel run --fleet {} --state {}", fleet_path, request.state));
   }
   return Exit::done;
 }

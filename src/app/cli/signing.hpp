@@ -13,6 +13,7 @@ class Signing {
   void describe(Options& options);
   void describe_priority(Options& options, std::string_view by_default);
 
+  [[nodiscard]] std::string key_path() const;
   // In this order. Between them the process still has the rights that it started with.
   Status read_keys();
   Status enter_state();
@@ -30,12 +31,13 @@ class Signing {
   publish::PublishRequest request;
   std::optional<LocalPeer> peer;  // if one is running
   bool json = false;
+  std::string fleet_path;
 
  private:
   // Null unless one runs now, or did when last looked for.
   LocalPeer* find_peer();
 
-  std::string key_path_, fleet_path_;
+  std::string key_path_;
 };
 
 }  // namespace kestrel::cli

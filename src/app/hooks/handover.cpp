@@ -11,15 +11,7 @@ using Stage = Handover::Stage;
 
 Stage stage_of(const census::Holding& copy) {
   if (copy.verified) return copy.obstacle == census::Obstacle::untrusted ? Stage::unwanted : Stage::done;
-  switch (static_cast<census::Phase>(copy.phase)) {
-    case census::Phase::receiving:
-    case census::Phase::indexing:
-    case census::Phase::checking:
-    case census::Phase::disk_slow:
-      return Stage::under_way;
-    default:
-      return copy.on_cast ? Stage::under_way : Stage::awaited;
-  }
+  return Handover::moves(static_cast<census::Phase>(copy.phase)) || copy.on_cast ? Stage::under_way : Stage::awaited;
 }
 
 Stage stage_on(const census::Row& row, const bundle::SignedHead& head, std::span<const bundle::SignedHead> known) {
@@ -34,6 +26,23 @@ Stage stage_on(const census::Row& row, const bundle::SignedHead& head, std::span
 }
 
 }  // namespace
+
+bool Handover::moves(census::Phase phase) {
+  using enum census::Phase;
+  return phase == receiving || phase == indexing || phase == checking || phase == disk_slow;
+}
+
+Stage Handover::best_in(const census::View& view, const link::PeerId& own, Duration lately,
+                        const bundle::SignedHead& head, std::span<const bundle::SignedHead> known) {
+  Stage best = Stage::unwanted;
+  for (const census::Row& row : view.rows) {
+    if (row.id == own || (!row.answered && row.unheard_for > lately)) continue;
+    // One that has gone since keeps its copy, but makes no progress.
+    const Stage there = stage_on(row, head, known);
+    if (there == Stage::done || !row.silent()) best = std::min(best, there);
+  }
+  return best;
+}
 
 void Handover::on_publications(const PublicationWatch::Findings& findings) {
   reviewed_ = findings.heads;
@@ -53,12 +62,7 @@ Handover::State Handover::review(Time now, const node::NodeStatus& peer, census:
     if (published_.contains(head.id())) {
       if (!view) census.watch(now), view = census.view(now);
       stage = view->settled || peer.neighbours == 0 ? Stage::unwanted : Stage::awaited;
-      for (const census::Row& row : view->rows) {
-        if (row.id == peer.id || (!row.answered && row.unheard_for > now - started_at_)) continue;
-        // One that has gone since keeps its copy, but makes no progress.
-        const Stage there = stage_on(row, head, known);
-        if (there == Stage::done || !row.silent()) stage = std::min(stage, there);
-      }
+      stage = std::min(stage, best_in(*view, peer.id, now - started_at_, head, known));
       if (stage == Stage::done) handed_over_.insert(head.id());
     }
     is_under_way |= stage == Stage::under_way;

@@ -24,6 +24,11 @@ class Handover {
     std::string missing;  // one such version, for people
   };
 
+  static bool moves(census::Phase phase);
+  // How far the furthest other machine has come, of those that have run within `lately`.
+  static Stage best_in(const census::View& view, const link::PeerId& own, Duration lately,
+                       const bundle::SignedHead& head, std::span<const bundle::SignedHead> known);
+
   void on_publications(const PublicationWatch::Findings& findings);
   // Call about once a second. It has the fleet report to this peer while anything is missing.
   State review(Time now, const node::NodeStatus& peer, census::Census& census);

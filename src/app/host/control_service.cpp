@@ -72,7 +72,10 @@ Answer steer(const Steer& order, node::Node& node, Time now) {
 // first contacts, so one of those must answer too, unless it has none but itself.
 Result<Answer> check_in_touch(node::Node& node, Time now) {
   census::Census& census = node.census();
-  const bool has_way = !census.touch().connected_contacts().empty() || census.witnesses().bring_all_news({});
+  const census::Witnesses& witnesses = census.witnesses();
+  const bool has_way = witnesses.role().visits
+                           ? witnesses.knows_newest(now)
+                           : !census.touch().connected_contacts().empty() || witnesses.bring_all_news({});
   if (has_way && node.status(now).heard_at != kLongAgo) return Answer{Done{}};
   return failure(Error::Kind::not_found, "the peer is cut off from the fleet");
 }

@@ -163,6 +163,7 @@ void Census::sample(Time now) {
   own_heads_ = status.signed_heads;
   touch_.set_own(status, id_);
   witnesses_.set_own(status);
+  if (witnesses_.role().visits) return;
   status.source = is_source(now, status);
   status.forerunners = forerunners_;
   const decltype(standing_) standing{status.digest.hash, std::ranges::count_if(status.holdings, &Holding::ready)};

@@ -245,6 +245,17 @@ Currency Witnesses::currency(Time now) const {
   return published_all && !role_.has_contacts ? Currency::own_word : Currency::unknown;
 }
 
+bool Witnesses::knows_newest(Time now) const {
+  bool agrees = false;
+  for (const auto& [connection, known] : known_) {
+    const Testimony* word = recent_word(now, connection);
+    if (word != nullptr && word->digest.height > own_.height) return false;
+    agrees |= touch_.is_contact(connection) && is_clear(now, connection) && word->digest == own_ &&
+              (own_.height == 0 || word->met_blank);
+  }
+  return agrees || currency(now) == Currency::confirmed;
+}
+
 bool Witnesses::stands_for_contact(link::ConnectionId connection) const {
   return !role_.has_contacts || touch_.is_contact(connection);
 }

@@ -26,6 +26,7 @@ class Witnesses {
     bool enquires = false;           // others only answer
     bool has_contacts = false;       // even if their addresses are not known yet
     std::size_t stored_bundles = 0;  // a list of fewer is still being read from the disk
+    bool visits = false;             // it gives no card, so that nobody waits for it once it has gone
   };
 
   Witnesses(Neighbours& neighbours, Touch& touch) : neighbours_(neighbours), touch_(touch) {}
@@ -61,6 +62,9 @@ class Witnesses {
   // Whether these first contacts, which answer, would bring it all that another machine publishes.
   [[nodiscard]] bool bring_all_news(std::span<const link::ConnectionId> answering) const;
   [[nodiscard]] Currency currency(Time now) const;
+  // Also true in a fleet that had no bundle when this peer came, where nobody can be a witness.
+  [[nodiscard]] bool knows_newest(Time now) const;
+  [[nodiscard]] const Role& role() const { return role_; }
 
  private:
   using RunTimes = std::map<std::uint32_t, Time>;  // by the first place of each run of heads

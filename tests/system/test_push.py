@@ -1,0 +1,97 @@
+"""`publish --push` is all that a build server needs, and it can be discarded when that gives 0."""
+
+import shutil
+
+import pytest
+from harness import events_in, kestrel, snapshot, write_random, write_tree
+
+LOSSY = ("--link-loss", "30", "--link-rtt", "20")
+
+
+def push(server, path, contact, *options, code=0, name="maps"):
+    places = ["--config", "/dev/null", "--fleet", server.fleet.file, "--state", server.state, "--listen", "127.0.0.1:0"]
+    peer = getattr(contact, "address", contact)
+    return kestrel("publish", path, "--name", name, "--push", *places, "--peer", peer, "--json", *options, code=code)
+
+
+def signed(done):
+    return [event["version"] for event in events_in(done.stdout, "published")]
+
+
+@pytest.fixture
+def maps(tmp_path):
+    return write_tree(tmp_path / "maps")
+
+
+def test_each_build_comes_from_a_new_server_through_loss(fleet, maps):
+    hub = fleet.machine("hub").start(*LOSSY)
+    laptop = fleet.machine("laptop").start(*LOSSY, peers=[hub])
+    for number in [1, 2]:
+        server = fleet.machine()
+        done = push(server, maps, hub, *LOSSY)
+        assert snapshot(maps) in [snapshot(each.out / "maps") for each in [hub, laptop] if (each.out / "maps").exists()]
+        assert signed(done) == [number] == [event["version"] for event in events_in(done.stdout, "pushed")]
+        shutil.rmtree(server.folder)
+        for each in [hub, laptop]:
+            each.wait_for("complete", version=number)
+        with (maps / "maps/north.bin").open("r+b") as file:
+            file.write(bytes([number]) * 10)
+    (published,) = events_in(done.stdout, "published")
+    assert published["changed"] == ["maps/north.bin"] and 0 < published["patch_bytes"] < 2000
+
+    places = ["--config", "/dev/null", "--fleet", fleet.file, "--state", laptop.state]
+    view = kestrel("fleet", *places, "--expect", "2", "--wait", "--timeout", "60", "--json")
+    assert {peer["name"] for peer in events_in(view.stdout)[-1]["peers"]} == {"hub", "laptop"}
+
+
+def test_it_makes_the_checks_of_publish_against_the_fleets_version(fleet, maps, tmp_path):
+    source = fleet.source(maps)
+    (unchanged,) = events_in(push(fleet.machine(), maps, source).stdout, "published")
+    assert (unchanged["version"], unchanged["unchanged"]) == (1, True)
+    other = write_random(tmp_path / "other/a", 700_000, seed=9).parent
+    assert "would drop most of maps" in push(fleet.machine(), other, source, code=2).stderr
+    assert events_in(push(fleet.machine(), other, source, "--dry-run", "--allow-shrink").stdout)[0]["version"] == 2
+    assert [event["version"] for event in source.status()] == [1]
+
+
+def test_a_server_may_keep_its_state_or_run_a_peer(fleet, maps):
+    hub, server = fleet.machine().start(), fleet.machine()
+    server.publish(maps)
+    for number in [1, 2, 3]:
+        if number == 3:
+            server.start(peers=[hub])
+        assert signed(push(server, maps, hub)) == [number]
+        assert snapshot(hub.out / "maps") == snapshot(maps)
+        write_random(maps / "tool", 5000, seed=10 + number)
+
+
+def test_out_of_touch_it_signs_nothing(fleet, maps):
+    source = fleet.source(maps)
+    cut_off = fleet.machine().start(peers=[source])
+    cut_off.wait_for("complete")
+    source.stop()
+    cut_off.stop()
+    cut_off.start(peers=[source])
+    write_random(maps / "new", 10)
+    for contact in [source, cut_off]:
+        server = fleet.machine()
+        done = push(server, maps, contact, "--timeout", "2", code=1)
+        assert "nothing is signed" in done.stderr and not signed(done)
+    assert [event["version"] for event in cut_off.status()] == [1]
+
+
+def test_a_relay_is_no_holder_and_the_next_push_goes_on(fleet, maps):
+    relay, server = fleet.machine().start("--relay-only"), fleet.machine()
+    done = push(server, maps, relay, "--timeout", "3", code=1)
+    assert signed(done) == [1] and "no other machine has said" in done.stderr
+    laptop = fleet.machine().start(peers=[relay])
+    assert signed(push(server, maps, relay)) == [1]
+    assert snapshot(laptop.out / "maps") == snapshot(maps)
+
+
+def test_wrong_input_changes_nothing(fleet, maps):
+    server = fleet.machine()
+    push(server, maps / "missing", "127.0.0.1:9", code=2)
+    push(server, maps, "127.0.0.1:9", name="no/name", code=2)
+    push(server, maps, "127.0.0.1:9", "--key", maps / "missing", code=2)
+    assert not server.state.exists()
