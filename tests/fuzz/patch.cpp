@@ -75,6 +75,6 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   if (size == 0 || !index.tree.add({.kind = bundle::Entry::Kind::file, .size = size})) return 0;
   patch::Side side{index, reader_of(all), {}};
   side.changed.add({0, size});
-  patch::find_changed_members(side, side, {}, {});
+  patch::find_changed_members(side, side, {});
   return 0;
 }

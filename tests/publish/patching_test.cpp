@@ -42,14 +42,19 @@ TEST_F(Patching, ThePatchNamesBothVersionsAndADryRunForetellsItsSize) {
   EXPECT_EQ(head.target, second.signed_head.value().id());
 }
 
-TEST_F(Patching, OnlyASmallChangeWaitsForItsPatch) {
+TEST_F(Patching, AVersionWaitsForItsPatchButNotForMinutes) {
   std::set<std::uint64_t> on_record;
+  Time now{};
+  Duration step = 100ms;
+  next.clock = [&] { return now += step; };
   next.patch_progress = [&](std::uint64_t, std::uint64_t) { on_record.insert(newest()); };
-  must(publish(disk, next));
-  EXPECT_THAT(std::exchange(on_record, {}), ElementsAre(1));
   disk.put("/in/large", noise(34 << 20, 3));
   must(publish(disk, next));
-  EXPECT_THAT(on_record, ElementsAre(3));
+  EXPECT_THAT(std::exchange(on_record, {}), ElementsAre(1));
+  step = 40s;
+  disk.edit("/in/large", 5000, noise(2, 1));
+  must(publish(disk, next));
+  EXPECT_THAT(on_record, ElementsAre(2, 3));
 }
 
 TEST_F(Patching, CopiesOfOldOrNewFilesAreNotPaidForAgain) {

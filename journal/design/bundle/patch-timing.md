@@ -43,3 +43,13 @@ On such a link a large patch comes too late to help. A lower priority for `publi
 Making `publish` [work only on what has changed](../store/unchanged-parts.md) did not close that gap, since it helps both sides. With all three
 processes on two cores of a busy machine, five other real pairs finished 0.1 to 1.4 s later with their patches than without, of 0.8 to 6.7 s.
 Four of them took a seventh of the bytes or less.
+
+## Now every version waits
+
+An operator published two updates of LibreOffice to a camp behind a satellite link. `publish` foretold 1.9 and 1.8 MB, and the link carried 8.1 and 12.7, where loss explains 2.5.
+Their work was over 32 MiB, so the laptops fetched segments while the patches were made. The rule above spared a fast link some seconds, and charged a metered one several times the patch.
+
+A version now waits for its patch for up to a minute, unless over 1 GiB has changed. Nothing need be foreseen for that, and the code that did so is gone. The cost is the first row of the
+options: on a fast link a large update ends later by up to the time that its patch takes, less what the patch spares. That was not measured again, nor was the operator's case.
+
+A laptop could decide for itself if the head said that a patch is coming. It knows its rate only after it has fetched for some seconds, though, and not whether its bytes cost money. That was not built.

@@ -118,10 +118,9 @@ class Maker {
         in_base_(offsets_of(base.index)),
         base_(base_side_of(base, base_stream_, target.index)),
         target_(side_of(target, target_stream_, in_base_)),
-        meter_(options.parallel, options.progress, announce_work()),
+        meter_(options.parallel, options.progress, std::max(bytes_of(base_), bytes_of(target_))),
         each_(meter_.pass(kPassShare)),
-        members_(options.effort.members ? find_changed_members(base_, target_, each_, options.foresee)
-                                        : ChangedMembers{}),
+        members_(options.effort.members ? find_changed_members(base_, target_, each_) : ChangedMembers{}),
         old_(base_.read, base.index.tree.total_bytes(), members_.base),
         new_(target_.read, target.index.tree.total_bytes(), members_.target),
         resemblance_(old_.size(), bytes_of(base_) + old_.size() - base.index.tree.total_bytes()) {}
@@ -150,12 +149,6 @@ class Maker {
 
  private:
   static std::uint64_t bytes_of(const Side& side) { return side.changed.bytes_within({0, UINT64_MAX}); }
-
-  [[nodiscard]] std::uint64_t announce_work() const {
-    const std::uint64_t bytes = std::max(bytes_of(base_), bytes_of(target_));
-    if (options_.foresee) options_.foresee(bytes);
-    return bytes;
-  }
 
   // Samples what the target has dropped, and returns the sorted hashes of its chunks.
   std::vector<std::uint32_t> survey_base() {

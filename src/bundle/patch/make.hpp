@@ -21,8 +21,6 @@ struct MakeOptions {
   std::span<const std::uint64_t> prices_max;
   bundle::ParallelFor parallel;
   bundle::OnProgress progress;
-  // Told ahead, perhaps several times, that it will take as long as patching so many bytes. May be empty.
-  std::function<void(std::uint64_t work_bytes)> foresee;
   // Given the records' bytes in order, on the calling thread.
   std::function<Status(ByteView)> write;
   // Told of each changed member of the target that zlib did not make. May be empty.

@@ -192,13 +192,6 @@ void size_transcripts(const ReadAt& read, std::span<Member> members) {
   }
 }
 
-std::uint64_t work_of(std::span<const Member> members) {
-  constexpr std::uint64_t kAloneFactor = 8;  // a member is opened by one core, and more than once
-  std::uint64_t all = 0, longest = 0;
-  for (const Member& member : members) all += member.plain_bytes, longest = std::max(longest, member.plain_bytes);
-  return std::max(all, kAloneFactor * longest);
-}
-
 void for_groups(const bundle::ParallelFor& parallel, const Side& side, std::span<Member> members,
                 void (*task)(const ReadAt&, std::span<Member>)) {
   std::ignore = bundle::for_each(parallel, divide_up(members.size(), kMembersPerTask), [&](std::size_t group) {
@@ -210,15 +203,12 @@ void for_groups(const bundle::ParallelFor& parallel, const Side& side, std::span
 
 }  // namespace
 
-ChangedMembers find_changed_members(const Side& base, const Side& target, const bundle::ParallelFor& parallel,
-                                    const std::function<void(std::uint64_t)>& foresee) {
+ChangedMembers find_changed_members(const Side& base, const Side& target, const bundle::ParallelFor& parallel) {
   const std::vector<Found> before = find_all(base, parallel);
   if (before.empty()) return {};
-  if (foresee) foresee(work_of(without(before, {})) / 2);  // they may not all have changed
   const std::vector<Found> after = find_all(target, parallel);
   ChangedMembers changed{without(before, after), without(after, before)};
   if (changed.base.empty() || changed.target.empty()) return {};
-  if (foresee) foresee(work_of(changed.target));
   for_groups(parallel, target, changed.target, find_settings);
   choose_forms(base, target, changed);
   for (const auto& [side, members] : {std::pair{&base, &changed.base}, {&target, &changed.target}}) {

@@ -23,8 +23,6 @@ struct ChangedMembers {
 };
 
 // Both lists are in order, and both are empty if either would be.
-// Before the slow part, `foresee` is told the inflated bytes, or more if one long member will leave cores idle.
-ChangedMembers find_changed_members(const Side& base, const Side& target, const bundle::ParallelFor& parallel,
-                                    const std::function<void(std::uint64_t)>& foresee);
+ChangedMembers find_changed_members(const Side& base, const Side& target, const bundle::ParallelFor& parallel);
 
 }  // namespace kestrel::patch

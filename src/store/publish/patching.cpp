@@ -10,17 +10,10 @@
 namespace kestrel::publish {
 namespace {
 
-// Four cores make the patch of this much in about half a second. See journal/design/bundle/patch-timing.md.
-constexpr std::uint64_t kQuickBytesMax = 32 << 20;
-// A larger change waits too, for this long and while the patch keeps ahead of a laptop's own search for old chunks.
-constexpr Duration kWaitMin = 1s, kWaitMax = 8s;
-constexpr double kSearchedBytesPerSecond = 40e6;
+// Four cores make the patch of this much in 10 to 30 s. See journal/design/bundle/patch-timing.md.
+constexpr std::uint64_t kAwaitedBytesMax = 1 << 30;
+constexpr Duration kWaitMax = 1min;
 constexpr std::uint64_t kLeftFreeBytes = 64 << 20;  // for the records of this peer
-
-struct Watch {
-  decltype(patch::MakeOptions::foresee) foresee;
-  bundle::OnProgress progress;
-};
 
 std::string draft_path(const Lineage& lineage, const std::string& bundle_name) {
   return lineage.own_file(bundle_name + std::string(records::kPatchDraftSuffix));
@@ -54,8 +47,8 @@ struct Made {
   bool is_link = false;  // it may serve in a chain, even if it spares nothing by itself
 };
 
-Result<Made> make(disk::FileSystem& disk, const PatchRequest& request, const patch::ReadAt& target, const Watch& watch,
-                  const PatchWriter::Sink& sink) {
+Result<Made> make(disk::FileSystem& disk, const PatchRequest& request, const patch::ReadAt& target,
+                  const bundle::OnProgress& progress, const PatchWriter::Sink& sink) {
   const bundle::BuildOptions& build = request.publication.build;
   const bundle::Tree& tree = request.index.tree;
   PatchWriter writer(build.geometry, sink);
@@ -69,8 +62,7 @@ Result<Made> make(disk::FileSystem& disk, const PatchRequest& request, const pat
                                                            {.compress = build.compress,
                                                             .prices_max = request.prices,
                                                             .parallel = build.parallel,
-                                                            .progress = watch.progress,
-                                                            .foresee = watch.foresee,
+                                                            .progress = progress,
                                                             .write = std::bind_front(&PatchWriter::append, &writer),
                                                             .note_foreign = note_foreign}));
   const Bytes encoded = KESTREL_TRY(table.encode());
@@ -86,8 +78,8 @@ Result<Made> make(disk::FileSystem& disk, const PatchRequest& request, const pat
 
 // Gives the patch's place, or "" if it is of no use.
 Result<std::string> make_and_record(disk::FileSystem& disk, const PatchRequest& request,
-                                    const std::optional<records::Snapshot>& snapshot, const Watch& watch,
-                                    Published& published) {
+                                    const std::optional<records::Snapshot>& snapshot,
+                                    const bundle::OnProgress& progress, Published& published) {
   if (!snapshot) return failure(Error::Kind::no_space, "it is made from a snapshot");
   const PublishRequest& publication = request.publication;
   const std::string draft = draft_path(request.lineage, publication.name);
@@ -98,7 +90,7 @@ Result<std::string> make_and_record(disk::FileSystem& disk, const PatchRequest& 
     if (KESTREL_TRY(disk.free_bytes(draft)) >= kLeftFreeBytes) return file->write(offset, bytes);
     return failure(Error::Kind::no_space, "the state folder's disk is nearly full");
   };
-  Made made = KESTREL_TRY(make(disk, request, read, watch, write));
+  Made made = KESTREL_TRY(make(disk, request, read, progress, write));
   published.patch = made.cost;
   if (!made.cost.pays() && !made.is_link) return "";
 
@@ -125,19 +117,12 @@ Status release_with_patch(disk::FileSystem& disk, const PatchRequest& request,
 
   std::optional<Status> released;
   const Time began_at = publication.clock ? publication.clock() : Time{};
-  std::uint64_t changed_bytes = 0;
-  const auto foresee = [&](std::uint64_t work_bytes) {
-    if (changed_bytes == 0) changed_bytes = work_bytes;
-    const bool searched = publication.clock && 2 * published.new_bytes < changed_bytes;  // most of them are old
-    if (!released && work_bytes > kQuickBytesMax + (searched ? changed_bytes : 0)) released = release();
-  };
   const auto progress = [&](std::uint64_t done_bytes, std::uint64_t total_bytes) {
-    const Duration allowed = kWaitMin + from_seconds(static_cast<double>(done_bytes) / kSearchedBytesPerSecond);
-    if (!released && changed_bytes > kQuickBytesMax && publication.clock() - began_at > std::min(allowed, kWaitMax))
-      released = release();
+    const bool late = publication.clock && publication.clock() - began_at > kWaitMax;
+    if (!released && (late || total_bytes > kAwaitedBytesMax)) released = release();
     if (publication.patch_progress) publication.patch_progress(done_bytes, total_bytes);
   };
-  const Result<std::string> place = make_and_record(disk, request, snapshot, {foresee, progress}, published);
+  const Result<std::string> place = make_and_record(disk, request, snapshot, progress, published);
   if (!place) published.patch = {.problem = place.error().message};
   drop_patch_draft(disk, request.lineage, publication.name);
 
@@ -150,9 +135,8 @@ Status release_with_patch(disk::FileSystem& disk, const PatchRequest& request,
 
 void estimate_patch(disk::FileSystem& disk, const PatchRequest& request, const std::string& top, Published& published) {
   if (!wants_patch(request)) return;
-  const Result<Made> made =
-      make(disk, request, reader_of(disk, top, request.index), {.progress = request.publication.patch_progress},
-           [](std::uint64_t, ByteView) { return Status{}; });
+  const Result<Made> made = make(disk, request, reader_of(disk, top, request.index), request.publication.patch_progress,
+                                 [](std::uint64_t, ByteView) { return Status{}; });
   published.patch = made ? made->cost : PatchCost{.problem = made.error().message};
 }
 

@@ -14,8 +14,8 @@ struct PatchRequest {
   std::span<const std::uint64_t> prices;  // see Novelty
 };
 
-// Calls `release` once, to put the signed version on record, and fails only if that does. A small change has its patch
-// on record first, so that nobody starts on the dearer segments. A large one keeps no fast link waiting for its patch.
+// Calls `release` once, to put the signed version on record, and fails only if that does. The patch is on record first,
+// so that nobody starts on the dearer segments, unless it would keep the fleet waiting for minutes.
 // `snapshot` has the version's signed bytes. Without one there is no patch.
 Status release_with_patch(disk::FileSystem& disk, const PatchRequest& request,
                           const std::optional<records::Snapshot>& snapshot, const std::function<Status()>& release,

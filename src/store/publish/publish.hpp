@@ -43,7 +43,7 @@ struct PublishRequest {
   std::optional<crypto::Secret> fleet_secret;
   bundle::BuildOptions build;  // publish() sets the calls after `progress`, and a `previous_target` that is 0
   bundle::OnProgress restore_progress, patch_progress;
-  std::function<Time()> clock;  // without one, only a small change waits for its patch
+  std::function<Time()> clock;  // limits how long a version waits for its patch
   bool allow_shrink = false;    // signs even a version that drops most of the one before
   bool snapshot = false;        // keeps one if it fits. See records/snapshot.hpp
   std::uint64_t restores = 0;   // for the head. roll_back() sets it
