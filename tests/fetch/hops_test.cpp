@@ -1,4 +1,6 @@
 // Which neighbours count as relays, and when a peer goes past one.
+#include <deque>
+
 #include "tests/fetch/fetching.hpp"
 
 namespace kestrel::fetch {
@@ -53,6 +55,21 @@ TEST_F(Hopping, ANearerNeighbourThatIsOffTheWayIsOnlyASibling) {
   pass(100ms);
   EXPECT_THAT(requests_of(a), Not(IsEmpty()));
   EXPECT_TRUE(fetcher.parents().at(box.id).sibling);
+}
+
+TEST_F(Hopping, TakesManyThatAreHardlyFurtherThanARelayForItsEquals) {
+  is_at(box, 72ms);
+  std::deque<StubNeighbour> others;
+  for (std::uint8_t id = 10; id < 16; ++id) {
+    const StubNeighbour& other = others.emplace_back(id, 40ms);
+    fetcher.add(other.neighbour);
+    fetcher.on_head(other.id, kTheirSlot, version.head, false);
+    is_at(other, 65ms);
+    pass(100ms);
+    EXPECT_EQ(fetcher.parents().at(other.id).offers.all().front().passed_over(), others.size() < 6);
+  }
+  EXPECT_TRUE(fetcher.parents().at(a.id).offers.all().front().passed_over());
+  for (const StubNeighbour& other : others) fetcher.remove(other.id);
 }
 
 TEST_F(Hopping, OneThatPassesNothingOnIsNoRelay) {

@@ -84,6 +84,15 @@ void the_wired_box_becomes_the_gateway(Run& run) {
   judge(run, tree, 1.18, 1.12);
 }
 
+// The links to the rooms are too short to time. Only its laptops' loss shows that the box is the better way in.
+void rooms_fetch_from_the_box_on_their_switch(Run& run) {
+  constexpr LinkSpec kLossy{.up_mbit = 30, .down_mbit = 30, .delay_ms = 1, .loss_percent = 25};
+  Tree tree;
+  const std::uint32_t school = tree.add(0, {.up_mbit = 1, .down_mbit = 3, .delay_ms = 150, .loss_percent = 25}, {kBox});
+  for (int room = 0; room < 3; ++room) tree.add(school, {.up_mbit = 50, .down_mbit = 50, .delay_ms = 0.2}, {kLossy});
+  run.at_most("over_own", run.finish(tree.scenario)["classes"][0]["worst_over_own"], 1.25);
+}
+
 }  // namespace
 
 void add_hop_cases(Cases& cases) {
@@ -98,6 +107,7 @@ void add_hop_cases(Cases& cases) {
   add("thin_relay_down", a_relay_that_is_thinner_than_the_way_is_passed, &LinkSpec::down_mbit);
   add("box_dies", a_box_dies_in_the_middle, false);
   add("gateway_dies", a_box_dies_in_the_middle, true);
+  add("rooms", rooms_fetch_from_the_box_on_their_switch);
   add("wired_box", the_wired_box_becomes_the_gateway);
 }
 

@@ -27,6 +27,8 @@ constexpr double kRoom = 1.5;           // times this peer's rate, that a relay 
 constexpr double kStarvedShare = 0.33;  // of the path from a relay. One that gets less is looked past at once
 constexpr double kDetourLoss = 0.42;    // a third less arrives
 constexpr double kUsualParents = 3;
+constexpr double kEqualRatio = 1.5;  // of round trips
+constexpr int kEqualsMin = 6;
 constexpr Duration kCrowdedLasts = 3s, kBacklogLasts = 20s;
 
 // A measured length, and how far out it may be.
@@ -114,6 +116,7 @@ void Hops::review(Time now, const View& view) {
   measure_distances(holders);
   for (const Holder& holder : holders) weigh(now, elapsed, view, holder, holders);
   place_the_rest(holders);
+  spare_equals(holders);
   scout(now, view, holders);
   for (const Holder& holder : holders) {
     // A queue may have made it seem further away than it is, and nothing else would measure it again.
@@ -205,7 +208,7 @@ bool Hops::is_on_way(const Holder& holder, const Holders& all, Measure measure) 
   return is_measured(*parent) && std::ranges::any_of(all, [&](const Holder& end) {
            const double between = holder.offer->way.loss - end.offer->way.loss;
            return between > kLossStep && end.parent->near == holder.parent->near &&
-                  delay_of(*end.parent) < kLocalDelay && clear_loss_lead(*holder.parent, *end.parent) > 0 &&
+                  delay_of(*holder.parent) < kLocalDelay && clear_loss_lead(*holder.parent, *end.parent) > 0 &&
                   lies_between(loss_of(*holder.parent).value, between, loss_of(*end.parent).value, kLossStep);
          });
 }
@@ -254,6 +257,24 @@ void Hops::place_the_rest(const Holders& holders) {
     if (fork > last_relay.value_or(0) + kDelayStep / 2) offer->role = Role::sibling;
     // Its own relay has all that it has, and is nearer.
     if (last_relay && offer->way.relay_delay > fork + kDelayStep + delay_of(*parent) / 8) offer->role = Role::beside;
+  }
+}
+
+// In a flat fleet, a peer that has timed the source through a queue takes its nearest neighbour for a relay, and the
+// queues of the rest for links. It would be held to that one's pace. Links seldom put so many at nearly one distance.
+void Hops::spare_equals(const Holders& holders) {
+  double nearest = kUnlimited;
+  for (const auto& [parent, offer] : holders) {
+    if (offer->role == Role::relay && !parent->near && offer->way.delay > 0)
+      nearest = std::min(nearest, delay_of(*parent));
+  }
+  const auto is_equal = [&](const Holder& holder) {
+    return holder.offer->passed_over() && holder.offer->way.rate > 0 &&
+           delay_of(*holder.parent) < kEqualRatio * nearest;
+  };
+  if (nearest == kUnlimited || std::ranges::count_if(holders, is_equal) < kEqualsMin) return;
+  for (const Holder& holder : holders) {
+    if (is_equal(holder)) holder.offer->role = Role::other;
   }
 }
 

@@ -53,6 +53,7 @@ class Hops {
   void watch(Time now, double elapsed, const View& view, const Holder& relay, const Holders& past) const;
   [[nodiscard]] bool serves(Time now, const Holder& relay, const Holders& past) const;
   void place_the_rest(const Holders& holders);
+  static void spare_equals(const Holders& holders);
   void scout(Time now, const View& view, const Holders& holders);
   [[nodiscard]] bool is_upstream(const Holder& holder) const;
   [[nodiscard]] Duration patience() const;
