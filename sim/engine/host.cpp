@@ -107,6 +107,8 @@ void Host::start() {
     config.lineage = lineage;
     ++config.lineage.starts;  // for the next run
   });
+  placement_ = config.placement(crypto::public_key(*identity));
+  node_->restore_spending(clock(), saved_spending_);
   node_->add_saved(clock(), saved_addresses_);
   node_->set_own_addresses({network_.address(index_)});
   node_->set_cabled(spec().link.wired);
@@ -121,6 +123,7 @@ void Host::kill(Time now, bool power_cut) {
   if (node_) {
     for (Tap* tap : taps) tap->on_stop(now, *this);
     tally_ = tally();
+    saved_spending_ = node_->save_spending(clock());
     if (auto addresses = node_->worth_saving(); !addresses.empty()) saved_addresses_ = std::move(addresses);
   }
   node_.reset();
@@ -173,7 +176,9 @@ void Host::give_contacts() {
 }
 
 void Host::hand_over(Datagram& datagram) {
-  if (!uplinks_.empty() && dead_uplinks.contains((datagram.to_second ? uplinks_.back() : uplinks_.front()).way)) return;
+  if (!uplinks_.empty() && !dead_only_outwards &&
+      dead_uplinks.contains((datagram.to_second ? uplinks_.back() : uplinks_.front()).way))
+    return;
   link::Address from = datagram.source.address();
   if (datagram.from_second) from.ip[kSecondMarkAt] = kSecondMark;
   const ByteSpan bytes = whole_bytes(datagram);
@@ -248,7 +253,7 @@ void Host::send(const link::Address& to, ByteView datagram, std::uint8_t hop_lim
     const link::Way way = outgoing->by_tcp ? uplinks_.front().way : to.way != 0 ? to.way : used_uplink_;
     bytes_by_uplink[way] += datagram.size();
     if (dead_uplinks.contains(way)) return;
-    outgoing->from_second = way == uplinks_.back().way;
+    outgoing->from_second = way != uplinks_.front().way;
   }
   owed_us_ += slowness_ * scenario_.datagram_cpu_us;
   if (!std::ranges::all_of(taps, [&](Tap* tap) { return tap->on_send(now_, *this, to, outgoing->bytes); })) return;

@@ -57,7 +57,7 @@ class Host final : private node::Ports {
   // From now on its clock is fast by this much.
   void set_clock_ppm(Time now, double ppm);
   void set_contacts(std::vector<link::Address> contacts, bool unresolved = false);
-  // Two, which share its one link.
+  // One, or two that share its one link.
   void set_uplinks(std::vector<node::Uplink> uplinks);
   // From now on, the milestones are about this version.
   void expect(const Release& release);
@@ -65,6 +65,8 @@ class Host final : private node::Ports {
   [[nodiscard]] std::uint32_t index() const { return index_; }
   [[nodiscard]] const HostSpec& spec() const { return scenario_.hosts[index_]; }
   [[nodiscard]] bool running() const { return node_ != nullptr; }
+  // Whether the program around the Node would start it again, for a new setting.
+  [[nodiscard]] bool is_misplaced() const { return running() && status().placement != placement_; }
   [[nodiscard]] Storage& storage() { return *storage_; }
   // Empty while the peer is down.
   [[nodiscard]] node::NodeStatus status() const;
@@ -81,10 +83,12 @@ class Host final : private node::Ports {
   struct Milestones {
     Time heard = kNever, first_percent = kNever, last_percent = kNever, completed = kNever;
   } reached;
-  node::Config config;                                 // for each start. The keys and the seed are filled in then
-  Duration reboot_time = 1s;                           // after a power cut that the disk chose, or a start that failed
-  bool dials_streams = false;                          // to its contacts, as the daemon does. Every host takes them
-  std::set<link::Way> dead_uplinks;                    // nothing passes these
+  node::Config config;               // for each start. The keys and the seed are filled in then
+  Duration reboot_time = 1s;         // after a power cut that the disk chose, or a start that failed
+  bool dials_streams = false;        // to its contacts, as the daemon does. Every host takes them
+  Duration calendar_error{};         // the simulation begins at a midnight
+  std::set<link::Way> dead_uplinks;  // nothing passes these
+  bool dead_only_outwards = false;
   std::map<link::Way, std::uint64_t> bytes_by_uplink;  // sent
   std::vector<Tap*> taps;
   std::vector<Flow> flows;  // that it sends
@@ -94,6 +98,9 @@ class Host final : private node::Ports {
   [[nodiscard]] std::size_t backlog(link::Way way) const override { return streams_.backlog(way); }
   void multicast(cast::Scope scope, const link::Address& towards, ByteView datagram) override;
   [[nodiscard]] std::uint64_t buffer_drops() const override { return tally_.socket_drops; }
+  [[nodiscard]] Calendar calendar() const override {
+    return {(now_.time_since_epoch() + 20'000 * 24h + calendar_error) / 1s};
+  }
   void use_uplink(link::Way way) override { used_uplink_ = way; }
   void listen(bool on) override { listening_ = on; }
   void send(const link::Address& to, ByteView datagram, std::uint8_t hop_limit);
@@ -128,6 +135,8 @@ class Host final : private node::Ports {
   std::vector<store::Notice> notices_;
   std::vector<link::Address> contacts_;
   std::vector<link::Address> saved_addresses_;  // from one start to the next, as the daemon keeps them
+  Bytes saved_spending_;                        // likewise
+  node::Placement placement_;
   std::vector<node::Uplink> uplinks_;
   link::Way used_uplink_ = 0;
   bool contacts_changed_ = false, unresolved_ = false;

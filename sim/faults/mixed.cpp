@@ -1,6 +1,7 @@
 #include "sim/faults/mixed.hpp"
 
 #include "core/disk/files.hpp"
+#include "fleet/verdict/sites.hpp"
 #include "sim/faults/faults.hpp"
 #include "sim/faults/outcome.hpp"
 #include "sim/must.hpp"
@@ -41,6 +42,7 @@ class Mixed {
   Mixed(std::uint64_t seed, std::ostream* history)
       : dice_(Random::mix(~seed)),
         link_dice_(Random::mix(seed ^ 0x7c9)),
+        setting_dice_(Random::mix(seed + 0x5e7)),
         trial_(draw_scenario(seed), history),
         faults_(trial_, dice_.next()) {}
 
@@ -63,6 +65,7 @@ class Mixed {
     plan_faults();
     if (has("no_udp")) plan_udp_cuts();
     if (link_dice_.chance(0.2)) plan_uplinks();
+    if (setting_dice_.chance(0.25)) plan_settings();
     if (stolen_) plan_theft(*stolen_);
     if (!has("full_disk") && arises("deleted_folders", 0.2)) plan_deletions();
     if (pass(storm_ + (dice_.chance(0.15) ? 2min : 0s))) settle();
@@ -271,7 +274,10 @@ class Mixed {
     for (const std::uint32_t index : peers_) {
       if (link_dice_.chance(0.4)) continue;
       Host& host = fleet_.host(index);
-      host.set_uplinks({{1, link_dice_.chance(0.2)}, {2, link_dice_.chance(0.2)}});
+      const std::vector<node::Uplink> uplinks{{1, link_dice_.chance(0.2)}, {2, link_dice_.chance(0.2)}};
+      host.set_uplinks(uplinks);
+      if (std::ranges::any_of(uplinks, &node::Uplink::metered)) metered_.insert(index);
+      host.dead_only_outwards = setting_dice_.chance(0.4);
       // A stream goes by the first.
       const link::Way dies = has("no_udp") || link_dice_.chance(0.3) ? 2 : 1;
       fleet_.at(fleet_.now() + Duration{link_dice_.below(storm_.count())}, [this, &host, dies] {
@@ -279,6 +285,47 @@ class Mixed {
         host.dead_uplinks = {dies};
       });
     }
+  }
+
+  // Those that hold delivery up are cleared in the calm, so each machine must still hear of that.
+  void plan_settings() {
+    using trust::Knob, trust::Scope;
+    result_.struck["settings"] = 1;
+    Dice& dice = setting_dice_;
+    const std::vector<std::pair<Knob, trust::Value>> choices{
+        {Knob::up, {1000}},
+        {Knob::down, {1000}},
+        {Knob::paused, {1}},
+        {Knob::metered, {1}},
+        {Knob::metered, {1}},
+        {Knob::hours, {trust::Hours{600, 660}.number()}},
+        {Knob::allowance, {dice.below(fleet_.scenario().bundle.bytes)}},
+        {Knob::first, {0, {"maps*"}}},
+        {Knob::site, {0, {"elsewhere"}}},
+        {Knob::priority, {3}}};
+    for (std::uint32_t left = dice.from(1, 8); left > 0; --left) {
+      const auto [knob, value] = dice.among(choices);
+      Host& host = fleet_.host(dice.among(peers_));
+      trust::Subject subject{Scope::machine, host.spec().name, knob};
+      if (knob != Knob::site && dice.chance(0.5))
+        subject = {Scope::site, verdict::site_key(host.config.link.site), knob};
+      if (knob != Knob::site && dice.chance(0.3)) subject = {Scope::fleet, "", knob};
+      if (knob == Knob::priority) subject = {Scope::bundle, dice.among(names_), knob};
+      if (knob < Knob::first) to_clear_[subject];
+      host.calendar_error = dice.chance(0.3) ? -1000 * 24h : 0h;
+      fleet_.at(fleet_.now() + Duration{dice.below(storm_.count())},
+                [this, settings = trust::Settings{{subject, value}}] { operators_.set(settings); });
+    }
+    keep_placing();
+  }
+
+  void keep_placing() {
+    for (Host& host : fleet_.hosts()) {
+      if (!host.is_misplaced() || host.status().trust != host.config.papers.records) continue;
+      host.kill(fleet_.now());
+      host.start_at(fleet_.now());
+    }
+    fleet_.at(fleet_.now() + 1s, [this] { keep_placing(); });
   }
 
   void plan_theft(std::uint32_t stolen) {
@@ -311,7 +358,8 @@ class Mixed {
 
   void leave_once_others_hold_all() {
     std::vector<std::uint32_t> others = trial_.honest();
-    std::erase_if(others, [&](std::uint32_t host) { return host == kOffice || host == stolen_; });
+    std::erase_if(others,
+                  [&](std::uint32_t host) { return host == kOffice || host == stolen_ || metered_.contains(host); });
     if (fleet_.host(kOffice).gone() || !outcome_.have_all_between_them(others)) return;
     trial_.history.record(fleet_.now(), fleet_.host(kOffice), "left");
     result_.struck["office_leaves"] = 1;
@@ -322,6 +370,7 @@ class Mixed {
   void settle() {
     const Time calm_at = fleet_.now();
     faults_.end_all();
+    if (!to_clear_.empty()) operators_.set(to_clear_);
     operators_.follow_manual(harmed_);
     // Some NATs cannot reach each other, and the fleet needs a first contact.
     const bool office_leaves =
@@ -329,7 +378,7 @@ class Mixed {
     const auto await_model = [&] {
       while (fleet_.now() < calm_at + kCalmTimeMax && !differences().empty()) {
         make_room();
-        if (office_leaves) leave_once_others_hold_all();
+        if (office_leaves && to_clear_.empty()) leave_once_others_hold_all();
         if (!pass(kLookEvery)) return false;
       }
       return true;
@@ -348,7 +397,7 @@ class Mixed {
   }
 
   SeedOutcome result_;
-  Dice dice_, link_dice_;
+  Dice dice_, link_dice_, setting_dice_;
   double seconds_ = dice_.log_between(3, 15);  // about what the first bundle would take without faults
   Duration storm_ = from_seconds(seconds_ * dice_.log_between(1, 8));
   Trial trial_;
@@ -362,7 +411,9 @@ class Mixed {
   Outcome outcome_{trial_, operators_};
   std::map<std::uint32_t, std::uint64_t> tight_;  // the size of each such host's disk
   std::set<std::uint32_t> keeps_harmed_files_, excused_;
+  std::set<std::uint32_t> metered_;  // their copies are of no use to other sites
   std::set<std::string> harmed_;
+  trust::Settings to_clear_;
 };
 
 }  // namespace

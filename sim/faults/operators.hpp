@@ -34,6 +34,11 @@ class Operators final : Tap {
   bool roll_back(std::uint32_t host, const std::string& name);
   bool withdraw(std::uint32_t host, const std::string& name);
 
+  // As `kestrel set` at the office.
+  void set(trust::Settings settings) {
+    decide({.serial = static_cast<std::uint64_t>(now().time_since_epoch() / 1ms), .settings = std::move(settings)});
+  }
+
   // The thief publishes or withdraws with the office's key.
   void forge(std::uint32_t stolen, const std::string& name);
   // The office replaces its key if that was used, and revokes the laptop.

@@ -145,7 +145,8 @@ Holding* Keeper::holding() {
 Time Keeper::step(Time now) {
   if (!version_) return kNever;
   if (stage_ == Stage::found) {
-    context_.outputs.notify(Opened{head(), version_->ledger().whole(), true, version_->ledger().saved_bytes});
+    const Ledger& found = version_->ledger();
+    context_.outputs.notify(Opened{head(), found.whole(), true, found.saved_bytes, false, found.was_published_here()});
     stage_ = Stage::opened;
     opened_at_ = now;
   }

@@ -15,7 +15,9 @@ void Lender::lend(const SavedVersion& version, const Ledger& target) {
   const Ledger& ledger = version.ledger();
   const VersionId& id = ledger.head.id();
   const auto [loan, added] = loans_.try_emplace(id);
-  if (added) context_.outputs.notify(Opened{.head = ledger.head, .whole = ledger.whole(), .target = false});
+  if (added)
+    context_.outputs.notify(Opened{
+        .head = ledger.head, .whole = ledger.whole(), .target = false, .published_here = ledger.was_published_here()});
   if (loan->second.location || loan->second.unreadable) return;
   // The published files have all that a publisher's unfinished copy lacks.
   const std::string origin = ledger.in_out() ? "" : ledger.origin;

@@ -2,6 +2,7 @@
 // run. What follows from those must not depend on their order.
 #include <cstdlib>
 
+#include "fleet/verdict/terms.hpp"
 #include "tests/trust/office.hpp"
 
 using namespace kestrel;
@@ -14,6 +15,13 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   static const crypto::Signature charter = trust::sign_charter(keys[0], ids[2]);
   std::ignore = start->merged({data, size});
 
+  Reader raw({data, size});
+  if (const trust::Settings settings = trust::read_settings(raw); raw.ok()) {
+    const Bytes bytes = trust::encode_settings(settings);
+    if (Reader again(bytes); trust::read_settings(again) != settings) std::abort();
+    std::ignore = verdict::Terms::of(settings, "a", ids[3], "b").mark();
+  }
+
   std::vector<trust::SharedRecords> made{start};
   for (Reader in({data, size}); in.left() > 0 && made.size() < 8;) {
     const auto any = [&] { return ids.at(in.u8() % ids.size()); };
@@ -23,6 +31,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
     if ((bits & 8) != 0) decision.revoked = {any()};
     if (signer == 2) decision.charter = charter;
     if ((bits & 16) != 0) decision.retired = any();
+    if ((bits & 32) != 0) decision = {.settings = {{{.knob = trust::Knob{in.u8()}}, trust::Value{bits}}}};
     made.push_back(made[in.u8() % made.size()]->after(decision, keys.at(signer)).value_or(start));
   }
   trust::SharedRecords forwards = start, backwards = start;

@@ -43,6 +43,14 @@ TEST_F(TwoUplinks, ADeadOneIsLeftForGood) {
   EXPECT_TRUE(gains_within(10s));
 }
 
+TEST_F(TwoUplinks, OneThatIsDeadOnlyOutwardsIsLeftWhileTheSourceStillCalls) {
+  start(false, true);
+  laptop_.dead_uplinks = {kFirst};
+  laptop_.dead_only_outwards = true;
+  fleet_.run_for(5s);
+  EXPECT_TRUE(gains_within(15s));
+}
+
 TEST_F(TwoUplinks, AMeteredOneCarriesNothingBesideOneThatWorks) {
   start(true, false);
   ASSERT_TRUE(fleet_.finish());

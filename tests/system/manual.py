@@ -14,6 +14,7 @@ COMMANDS = (
     "withdraw",
     "run",
     "status",
+    "set",
     "fleet",
     "verify",
     "export",

@@ -159,7 +159,7 @@ class Desk:
             for size in (1000, 2000):
                 self.machine.publish(write_tree(self.path(f"edition{size}"), size), positional[0])
             put_in_touch(self.fleet, self.machine)
-        if command in ("promote", "rollback", "withdraw") or not positional:
+        if command in ("promote", "rollback", "withdraw", "set") or not positional:
             return positional
         path = self.path(positional[0])
         if command in ("publish", "demo"):

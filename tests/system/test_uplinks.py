@@ -69,6 +69,16 @@ def test_one_that_is_silent_with_its_interface_up_is_left(world):
     wait_until(lambda: "by phone, since dish stopped answering" in status_text(world.laptop), "status to say so")
 
 
+def test_one_that_dies_only_outwards_is_left_though_packets_still_arrive(world):
+    for name in ("dish", "phone"):
+        slow_down(world.router, name, "3mbit")
+    world.start("--link-loss", "10")
+    world.laptop.wait_for("progress", where=lambda event: event["packets_innovative"] > 0)
+    world.router.nft(DROP.format("iifname dish"))
+    wait_until(lambda: "by phone, since dish stopped answering" in status_text(world.laptop), "status to say so")
+    world.assert_delivered()
+
+
 @pytest.mark.parametrize(
     ("metered", "options", "nmcli"),
     [("dish", ["--metered", "dish"], ""), ("phone", [], r"dish\nno (guessed)\n\nphone\nyes (guessed)\n")],

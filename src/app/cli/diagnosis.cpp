@@ -6,6 +6,7 @@
 #include "app/cli/text.hpp"
 #include "app/cli/trust_service.hpp"
 #include "bundle/audience.hpp"
+#include "fleet/verdict/causes.hpp"
 #include "net/trust/records.hpp"
 
 namespace kestrel::cli {
@@ -16,7 +17,8 @@ using Level = node::LogEvent::Level;
 
 constexpr Duration kMemory = 1min;  // dialling backs off, so refusals and strangers come only now and then
 constexpr std::size_t kContactsNamedMax = 5;
-constexpr std::string_view kPaused = "paused: it neither fetches nor serves until `kestrel resume`";
+constexpr std::string_view kPaused =
+    "paused: it neither fetches nor serves until `kestrel resume`, or until that setting is cleared";
 
 std::string way_in_text(node::WayIn way) {
   if (way == node::WayIn::udp) return "no longer reaches the fleet by TCP";
@@ -138,6 +140,13 @@ std::vector<node::LogEvent> Diagnosis::review(Time now, const host::Health& heal
   if (std::exchange(paused_, peer.paused) != peer.paused)
     notes.push_back({Level::info, std::string(paused_ ? kPaused : "resumed")});
 
+  census::Passage passage = peer.passage;
+  passage.by_tcp = peer.way_in != node::WayIn::udp;
+  if (passage.metered || passage.spent > 0 || passage.hours)
+    standing_.push_back({"", "its way in is " + verdict::passage_text(passage)});
+  if (passage.allowance && !passage.metered)
+    standing_.push_back({"", "the allowance does not apply here, since the uplink in use is not marked as metered"});
+
   if (!health.cast_trouble.empty()) observe("multicast", Level::warning, health.cast_trouble);
   if (std::ranges::count(peer.bundles, cast::Obstacle::unheard, &node::BundleStatus::cast_obstacle) > 0)
     tell("unheard", Level::warning, fmt::format("no cast: {}", obstacle_text(cast::Obstacle::unheard)));
@@ -149,6 +158,11 @@ std::vector<node::LogEvent> Diagnosis::review(Time now, const host::Health& heal
 
   for (const node::BundleStatus& bundle : peer.bundles) {
     const std::string& name = bundle.head->name;
+    if (const std::string wait = verdict::wait_text(passage); bundle.phase == Phase::paused && !wait.empty()) {
+      standing_.push_back({name, fmt::format("{} {}", version_text(*bundle.head), wait)});
+      tell("waits " + name, Level::info, standing_.back().message);
+      continue;
+    }
     // From one cause to the next, a bundle is never without a reason.
     const bool was_held_up = std::ranges::count(earlier, name, &node::Cause::bundle) > 0;
     if (peer.neighbours == 0 && (bundle.phase == Phase::no_peers || bundle.phase == Phase::waiting)) {

@@ -99,6 +99,8 @@ Cells condition_cells(const verdict::Peer& peer) {
           readings.loss ? fmt::format("{:.0f}%", *readings.loss * 100) : "",
           trip ? fmt::format("{:.0f} ms", *trip) : "",
           verdict::caps_text(status.limits),
+          verdict::passage_text(status.passage),
+          std::string(verdict::settings_text(peer.row)),
           peer.gateway,
           verdict::release_text(status),
           readings.free_bytes ? size_text(static_cast<std::uint64_t>(*readings.free_bytes)) : "",
@@ -114,6 +116,8 @@ std::string verdict_line(const verdict::Assessment& fleet) {
 
 std::vector<std::string> fleet_table(const verdict::Assessment& fleet, std::size_t rows_max) {
   std::vector lines{verdict_line(fleet)};
+  if (const auto behind = std::ranges::count_if(fleet.peers, [](const auto& it) { return it.row.lacks_settings; }))
+    lines.push_back(fmt::format("The settings are still pending on {}.", counted(behind, "machine")));
   add_table(lines, {"BUNDLE", "VERSION", "SIZE", "VERIFIED", "FETCHING"}, fleet.versions, rows_max,
             [&](const verdict::Version& version) { return version_cells(version, fleet.is_newest(version)); });
   add_table(lines, {"SITE", "PROGRESS", "VERIFIED", "STRAGGLERS", "TIME LEFT", "LAST TO FINISH"}, fleet.sites, rows_max,
@@ -128,8 +132,9 @@ std::vector<std::string> fleet_table(const verdict::Assessment& fleet, std::size
   }
   add_table(lines, {"PEER", "ID", "SITE", "STATE", "DONE", "RATE", "TIME LEFT", "HOLDS"}, fleet.peers, rows_max,
             peer_cells);
-  add_table(lines, {"PEER", "LOSS", "ROUND TRIP", "CAPS", "GATEWAY", "RELEASE", "FREE", "LIKELY CAUSE"}, fleet.peers,
-            rows_max, condition_cells);
+  add_table(lines,
+            {"PEER", "LOSS", "ROUND TRIP", "CAPS", "WAY IN", "SETTINGS", "GATEWAY", "RELEASE", "FREE", "LIKELY CAUSE"},
+            fleet.peers, rows_max, condition_cells);
   return lines;
 }
 

@@ -6,6 +6,7 @@
 #include "app/cli/fleet_file.hpp"
 #include "app/cli/fleet_service.hpp"
 #include "app/cli/hook_hold.hpp"
+#include "app/cli/knobs.hpp"
 #include "app/cli/link_options.hpp"
 #include "app/cli/papers.hpp"
 #include "app/cli/peer_report.hpp"
@@ -22,6 +23,7 @@
 #include "app/host/signal_watch.hpp"
 #include "app/host/waiter.hpp"
 #include "bundle/names.hpp"
+#include "net/trust/gate.hpp"
 #include "store/claim.hpp"
 #include "store/publish/spare_room.hpp"
 #include "store/records/passed.hpp"
@@ -41,20 +43,6 @@ constexpr Duration kReaderHoldsStop = 2s, kReaderHoldsExit = 1min;  // without r
 
 Result<link::Address> parse_listen(std::string_view text) {
   return parse_local_address(text, "::", host::kDefaultPort);
-}
-
-Result<std::string> parse_label(std::string_view text) {
-  std::string label = KESTREL_TRY(parse_text(text));
-  if (label.size() > kLabelBytesMax) return failure(Error::Kind::bad_input, "at most {} bytes fit", kLabelBytesMax);
-  return label;
-}
-
-// "Camp A" and "camp a" are one site. Folding makes some letters longer, and must not cost a label its place.
-Result<std::string> parse_site(std::string_view text) {
-  if (Result<std::string> folded = parse_label(lower_case(text))) return folded;
-  std::string label = KESTREL_TRY(parse_label(text));
-  for (char& letter : label) letter = letter >= 'A' && letter <= 'Z' ? static_cast<char>(letter - 'A' + 'a') : letter;
-  return label;
 }
 
 // Fails unless programs find each installed version by its bundle's name.
@@ -103,7 +91,8 @@ class Run final : public Command, private host::Observer {
     options.value("up", "RATE", node.up_bits_per_second, parse_rate, "A cap on sending, such as 20mbit");
     options.value("down", "RATE", node.down_bits_per_second, parse_rate, "A cap on receiving");
     options.list("metered", "INTERFACE", config_.metered, parse_interface,
-                 "Use this uplink only when no other answers. May be repeated");
+                 "Use this uplink only when the site has no other that answers. May be repeated");
+    describe_knobs(options, node.options);
     options.flag("exempt-site", node.caps_exempt_site, "Traffic inside this site does not count against the caps");
     options.flag("no-lan", no_lan_, "Do not look for peers on the local network by broadcast");
     options.flag("no-database-wait", no_database_wait_,
@@ -142,8 +131,6 @@ class Run final : public Command, private host::Observer {
     config_.node.publisher = config_.store.publisher = fleet.publisher;
     config_.node.link.fleet_secret = fleet.secret;
     config_.store.machine = config_.node.name;
-    config_.store.only = config_.node.only;
-    find_dropped_bundles();
     config_.node.papers = read_papers(fleet, config_.store.state);
     config_.node.papers.replacements = fleet.basis.replacements;
     config_.lan = !no_lan_;
@@ -162,19 +149,31 @@ class Run final : public Command, private host::Observer {
     KESTREL_TRY(files_.start(config_.store.state, *screen_));
     if (const auto warning = take_proxy_from_environment(config_.streams)) screen_->warn(*warning);
     KESTREL_TRY(drop_missing_seeds(fleet));
-    report_.emplace(*screen_, config_.store.state, Diagnosis(config_.contacts, fleet.fingerprint()));
+    if (http_) KESTREL_TRY(check_http(*http_));
     config_.node.has_hook = !hook_command_.empty();
     if (config_.node.has_hook) {
       config_.store.switch_lock = hold_;
       hold_->take_over(HookRecords(disk_, config_.store.state));
     }
+    HookRecords(disk_, config_.store.state).upgrade();
+    for (;;) {
+      if (const std::optional<Exit> exit = KESTREL_TRY(serve(fleet, signals))) return *exit;
+    }
+  }
+
+ private:
+  // Nothing if the peer is to start again, with another site or other patterns.
+  Result<std::optional<Exit>> serve(const Fleet& fleet, host::StopSignals& signals) {
+    placement_ = config_.node.placement(records::read_own_id(disk_, config_.store.state).value_or(link::PeerId{}));
+    config_.store.only = placement_.only;
+    find_dropped_bundles();
     config_.node.witness_role = {exit_when_complete_ || visits_,
                                  !config_.contacts.empty() || !config_.streams.urls.empty(), count_stored_bundles(),
                                  visits_};
-    if (http_) KESTREL_TRY(check_http(*http_));
-    HookRecords(disk_, config_.store.state).upgrade();
+    report_.emplace(*screen_, config_.store.state, Diagnosis(config_.contacts, fleet.fingerprint()));
     daemon_ = KESTREL_TRY(open_once_there_is_room(signals));
     if (!daemon_) return exit_when_complete_ ? Exit::incomplete : Exit::done;
+    if (limits_) daemon_->idle_node().set_limits(host::now(), *limits_);
     start_helpers();
 
     report_->on_listening(daemon_->address(), daemon_->tcp_address(), fleet.fingerprint());
@@ -182,17 +181,25 @@ class Run final : public Command, private host::Observer {
     page_.emplace(*daemon_, config_.store, fleet, *screen_);
     if (http_) KESTREL_TRY(page_->serve(*http_));
     host::notify_service_manager("READY=1");
-    const host::SignalWatch watch(
-        signals, [this, post = daemon_->poster()] { post([this](node::Node&, Time) { on_signal(); }); });
+    host::SignalWatch watch(signals,
+                            [this, post = daemon_->poster()] { post([this](node::Node&, Time) { on_signal(); }); });
     daemon_->run();
     report_->await_output();
     page_.reset();
     trust_.reset();
-    if (!watch.signalled()) host::notify_service_manager("STOPPING=1");
+    if (!watch.signalled() && !restarts_) host::notify_service_manager("STOPPING=1");
+    config_.node.papers.records = daemon_->idle_node().gate().records();  // a full disk may not have taken them
+    limits_ = daemon_->idle_node().limits();
+    config_.listen = daemon_->address();
     report_->on_stopping();
     publications_.reset();
     hook_.reset();
     daemon_.reset();  // last, since it keeps the state folder locked
+    if (restarts_) watch.end();
+    if (std::exchange(restarts_, false) && !watch.signalled()) {
+      std::tie(finish_, handover_, stopping_) = std::tuple(hooks::FinishLine{}, hooks::Handover{}, false);
+      return std::nullopt;
+    }
     const bool succeeded =
         !exit_when_complete_ || (finish_.succeeded() && has_no_withdrawn_files() && shows_every_bundle());
     if (!screen_->drain_while_read([&] { return watch.signalled() ? kReaderHoldsStop : kReaderHoldsExit; })) {
@@ -202,7 +209,6 @@ class Run final : public Command, private host::Observer {
     return succeeded ? Exit::done : Exit::incomplete;
   }
 
- private:
   // The store has closed, so all that it can remove has gone.
   bool has_no_withdrawn_files() {
     const auto found = find_withdrawn_files(config_.store.state, config_.store.publisher, config_.store.out);
@@ -263,9 +269,10 @@ class Run final : public Command, private host::Observer {
 
   // The state folder may have been lost, so the output folder is asked too.
   void find_dropped_bundles() {
-    if (config_.node.only.empty()) return;
     const store::Config& store = config_.store;
-    const bundle::Choice choice({}, {}, config_.node.only);
+    config_.node.dropped.clear();
+    if (store.only.empty()) return;
+    const bundle::Choice choice({}, {}, store.only);
     const auto list = [out = store.out] {
       host::PosixFileSystem own;
       return store::bundles_in(own, out);
@@ -355,11 +362,20 @@ class Run final : public Command, private host::Observer {
     files_.on_event(event, status);
     report_->on_event(now, event, status);
     if (std::holds_alternative<node::LogEvent>(event)) trust_->review(status);
+    review_placement(status);
     const auto* done = std::get_if<node::CompleteEvent>(&event);
     if (done != nullptr && hook_) hook_->on_complete(*done);
     if (const auto* loss = std::get_if<node::DiscardedEvent>(&event); loss != nullptr && hook_)
       hook_->on_damage(loss->head);
     review_finish(status);  // there may be no further tick
+  }
+
+  void review_placement(const node::NodeStatus& status) {
+    if (stopping_ || status.placement == placement_) return;
+    report_->on_event(host::now(),
+                      node::LogEvent{node::LogEvent::Level::info, "starts again, to apply a new site or only"}, status);
+    restarts_ = true;
+    stop();
   }
 
   void review_finish(const node::NodeStatus& status) {
@@ -375,6 +391,7 @@ class Run final : public Command, private host::Observer {
     publications_->on_tick(health.node);
     trust_->review(health.node);
     if (hook_) hook_->on_tick(health.node.bundles);
+    review_placement(health.node);
     review_finish(health.node);
     if (!exit_when_complete_ || stopping_) return;
     stopping_ = finish_.observe(now, health.node, handover_.review(now, health.node, daemon_->idle_node().census()));
@@ -383,11 +400,15 @@ class Run final : public Command, private host::Observer {
     daemon_->stop(store::Pruning::finish);
   }
 
+  void on_signal() {
+    if (!stopping_ || restarts_) host::notify_service_manager("STOPPING=1");
+    stop();
+  }
+
   // The peer stays in the fleet until it can tell how its command has ended. Pruning can take minutes, so it is left
   // for the next start.
-  void on_signal() {
+  void stop() {
     if (std::exchange(stopping_, true)) return;
-    host::notify_service_manager("STOPPING=1");
     if (!hook_) return daemon_->stop(store::Pruning::leave);
     hook_->wind_down([this] { daemon_->post([this](node::Node&, Time) { daemon_->stop(store::Pruning::leave); }); });
   }
@@ -401,6 +422,9 @@ class Run final : public Command, private host::Observer {
   bool json_ = false, exit_when_complete_ = false, no_lan_ = false, no_database_wait_ = false, no_recode_ = false;
   bool relay_only_ = false, visits_ = false;
   bool stopping_ = false;  // after a signal, or at the finish line
+  bool restarts_ = false;
+  node::Placement placement_;
+  std::optional<census::Limits> limits_;  // from before it started again
 
   std::shared_ptr<HookHold> hold_ = std::make_shared<HookHold>();  // a hung thread of the store may outlive this
   std::optional<Screen> screen_;

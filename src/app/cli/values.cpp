@@ -6,6 +6,7 @@
 
 #include "app/host/system.hpp"
 #include "bundle/letter_case.hpp"
+#include "net/link/endpoint.hpp"
 
 namespace kestrel::cli {
 namespace {
@@ -88,6 +89,21 @@ Result<std::string> parse_path(std::string_view text) {
 Result<std::string> parse_text(std::string_view text) {
   if (trimmed(text).empty()) return failure(Error::Kind::bad_input, "the value is empty");
   return std::string(trimmed(text));
+}
+
+Result<std::string> parse_label(std::string_view text) {
+  std::string label = KESTREL_TRY(parse_text(text));
+  if (label.size() > link::kSiteBytesMax)
+    return failure(Error::Kind::bad_input, "at most {} bytes fit", link::kSiteBytesMax);
+  return label;
+}
+
+// Folding makes some letters longer, and must not cost a label its place.
+Result<std::string> parse_site(std::string_view text) {
+  if (Result<std::string> folded = parse_label(lower_case(text))) return folded;
+  std::string label = KESTREL_TRY(parse_label(text));
+  for (char& letter : label) letter = letter >= 'A' && letter <= 'Z' ? static_cast<char>(letter - 'A' + 'a') : letter;
+  return label;
 }
 
 Result<std::uint32_t> parse_count(std::string_view text) { return parse_whole<std::uint32_t>(text); }

@@ -16,6 +16,9 @@ Result<bool> parse_switch(std::string_view text);
 Result<std::string> parse_path(std::string_view text);
 // Trimmed, and not empty.
 Result<std::string> parse_text(std::string_view text);
+Result<std::string> parse_label(std::string_view text);
+// "Camp A" and "camp a" are one site.
+Result<std::string> parse_site(std::string_view text);
 // It need not exist yet, since a modem may be plugged in later.
 Result<std::string> parse_interface(std::string_view text);
 Result<std::uint32_t> parse_count(std::string_view text);

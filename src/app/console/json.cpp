@@ -44,6 +44,11 @@ void put_conditions(Json& json, const Peer& peer) {
   json["up_cap_bits_per_second"] = cap_bits(status.limits.up);
   json["down_cap_bits_per_second"] = cap_bits(status.limits.down);
   json["paused"] = status.limits.paused;
+  json["settings"] = or_null(std::string(verdict::settings_text(peer.row)));
+  json["way_in"] = status.passage.by_tcp ? "tcp" : "udp";
+  json["metered"] = status.passage.metered;
+  json["spent_bytes"] = status.passage.spent;
+  json["allowance_bytes"] = status.passage.allowance ? Json(*status.passage.allowance) : Json();
   json["gateway"] = or_null(peer.gateway);
   json["release"] = or_null(verdict::release_text(status));
   json["free_bytes"] = or_null(readings.free_bytes);

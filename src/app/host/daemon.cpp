@@ -10,6 +10,7 @@
 #include "app/host/lineage_file.hpp"
 #include "app/host/parallel.hpp"
 #include "app/host/waiter.hpp"
+#include "core/disk/files.hpp"
 #include "fleet/census/census.hpp"
 
 namespace kestrel::host {
@@ -18,6 +19,9 @@ namespace {
 constexpr Duration kCableEvery = 30s;
 constexpr Duration kTickEvery = 1s, kSaveContactsEvery = 1min;
 constexpr Duration kAnnounceTimeMax = 2s;  // a loop that is held up must not stop the store for longer
+constexpr std::uint64_t kSpendingBytesMax = 1 << 20;
+
+std::string spending_path(const std::string& state) { return disk::join(state, "spending"); }
 
 }  // namespace
 
@@ -51,6 +55,9 @@ Result<std::unique_ptr<Daemon>> Daemon::open(DaemonConfig config, Observer& obse
   daemon->node_->census().set_lineage_listener([self = daemon.get(), id](const census::Lineage& lineage) {
     self->saver_.post([=] { save_lineage(self->disk_, self->state_, id, lineage); });
   });
+  daemon->node_->restore_spending(
+      daemon->reader_.now(),
+      disk::read_file(daemon->disk_, spending_path(daemon->state_), kSpendingBytesMax).value_or(Bytes{}));
   daemon->node_->add_saved(daemon->reader_.now(), read_addresses(daemon->disk_, daemon->state_, AddressFile::peers));
   // Not in the background, since `kestrel fleet` may look as soon as the peer says that it listens.
   std::ignore = write_addresses(daemon->disk_, daemon->state_, AddressFile::own, {daemon->address()});
@@ -65,7 +72,7 @@ Daemon::Daemon(UdpSocket socket, const DaemonConfig& config, Observer& observer)
       network_(std::move(socket), config.impairment, random_seed(), warner()),
       cadence_(config.impairment, network_.socket().buffer_bytes),
       resolver_(config.contacts, mailbox_, warner()),
-      uplinks_(config.metered, is_wildcard(config.listen)),
+      uplinks_(config.metered, config.listen),
       streams_(config.node.link.fleet_secret, address().port, mailbox_,
                [this](const link::Address& from, ByteSpan datagram) {
                  if (!left_) node_->receive(reader_.now(), from, datagram);
@@ -135,6 +142,9 @@ void Daemon::shut_down() {
   left_ = true;
   node_->poll(now);
   network_.flush(now);
+  saves_spending_ = false;
+  spending_saved_at_ = kLongAgo;
+  save_spending(0);
 
   // The store's last commit may complete a bundle or announce a loss.
   bool closed = false;
@@ -228,6 +238,7 @@ void Daemon::report() {
   };
   resolver_.poll(now, status.neighbours == 0 || std::ranges::any_of(status.bundles, is_stuck));
   if (!stopping_ && status.neighbours > 0 && now >= saved_at_ + kSaveContactsEvery) save_contacts();
+  if (!left_) save_spending(status.passage.spent);
   space_.poll(now, !stopping_ && node_->census().is_watched());
   const Groups& groups = *network_.groups();
   observer_.on_tick(now, {std::move(status), network_.take_refusal(), groups.trouble(), groups.routed_outlet(),
@@ -242,6 +253,24 @@ void Daemon::save_contacts() {
   // These are only hints, and the store reports a full or failing disk.
   saver_.post(
       [this, held = std::move(contacts)] { std::ignore = write_addresses(disk_, state_, AddressFile::peers, held); });
+}
+
+void Daemon::save_spending(std::uint64_t spent) {
+  if (saves_spending_ || (spent == saved_spent_ && reader_.now() < spending_saved_at_ + kSaveContactsEvery)) return;
+  Bytes bytes = node_->save_spending(reader_.now());
+  if (bytes.empty()) return;
+  std::tie(saved_spent_, spending_saved_at_, saves_spending_) = std::tuple(spent, reader_.now(), true);
+  saver_.post([this, held = std::move(bytes)] {
+    std::ignore = disk::replace_file(disk_, spending_path(state_), held);
+    saves_spending_ = false;
+  });
+}
+
+node::Ports::Calendar Daemon::calendar() const {
+  const auto seconds = static_cast<std::time_t>(calendar_seconds());
+  std::tm local{};
+  ::localtime_r(&seconds, &local);
+  return {seconds, local.tm_gmtoff};
 }
 
 void Daemon::post(std::function<void(node::Node&, Time)> task) { poster()(std::move(task)); }

@@ -90,6 +90,8 @@ class Daemon final : private node::Ports {
   void emit(node::Event event) override { events_.push_back(std::move(event)); }
   [[nodiscard]] std::uint64_t buffer_drops() const override { return network_.drops(); }
 
+  [[nodiscard]] Calendar calendar() const override;
+
   void open_lan(const crypto::Secret& fleet_secret);
   void open_control();
   Cadence::Turn take_turn(bool lan_ready);
@@ -98,6 +100,7 @@ class Daemon final : private node::Ports {
   void shut_down();
   void report();
   void save_contacts();
+  void save_spending(std::uint64_t spent);
   Warn warner();
 
   Observer& observer_;
@@ -125,6 +128,9 @@ class Daemon final : private node::Ports {
   Worker solvers_{core_count() - 1};
   Time tick_at_ = kLongAgo, events_at_ = kLongAgo, saved_at_ = kLongAgo;
   std::vector<link::Address> saved_contacts_;
+  Time spending_saved_at_ = kLongAgo;
+  std::uint64_t saved_spent_ = 0;
+  std::atomic<bool> saves_spending_ = false;  // it must not pile up while the disk hangs
   std::size_t sent_ = 0;
   control::CastStatus::Mode cast_mode_ = control::CastStatus::Mode::casts;
   std::optional<store::Pruning> stopping_;

@@ -21,9 +21,12 @@ class SignalWatch {
             if (signals.take() && !signalled_.exchange(true)) on_signal();
           }
         }) {}
-  ~SignalWatch() {
+  ~SignalWatch() { end(); }
+
+  // Later signals are left for another watch.
+  void end() {
     end_.post([] {});
-    thread_.join();
+    if (thread_.joinable()) thread_.join();
   }
 
   [[nodiscard]] bool signalled() const { return signalled_; }

@@ -13,12 +13,12 @@ namespace kestrel::host {
 class Uplinks {
  public:
   // Those that `metered` names are that, whatever NetworkManager says. A peer that listens at one address has one.
-  Uplinks(const std::vector<std::string>& metered, bool listens_on_all)
-      : named_(metered.begin(), metered.end()), listens_on_all_(listens_on_all) {}
+  Uplinks(const std::vector<std::string>& metered, const link::Address& listen)
+      : named_(metered.begin(), metered.end()), listen_(listen) {}
 
   // Cheap when nothing is due. Returns whether all() has changed.
   bool poll(Time now);
-  // The system's choice is first. Empty unless there is a choice.
+  // The system's choice is first. If there is no choice, it is empty, or has the way 0 if that is metered.
   [[nodiscard]] const std::vector<node::Uplink>& all() const { return all_; }
   // For what the system would send by any uplink, unless its address names one.
   void use(link::Way way) { used_ = way; }
@@ -33,8 +33,9 @@ class Uplinks {
   [[nodiscard]] bool is_beyond(const link::Address& to) const;
 
   std::set<std::string> named_;
-  bool listens_on_all_;
-  std::vector<Interface> interfaces_;                      // in the order of all_
+  link::Address listen_;
+  bool has_choice_ = false;
+  std::vector<Interface> interfaces_;                      // in the order of all_, if there is a choice
   std::optional<std::map<std::string, bool>> is_metered_;  // by NetworkManager's word, once it has been asked
   std::map<std::string, bool> asked_about_;                // each as not metered
   std::vector<node::Uplink> all_;

@@ -47,6 +47,13 @@ struct Uplink {
 
 enum class WayIn : std::uint8_t { udp, tcp_for_blocked_udp, tcp_for_slow_udp };
 
+// The part of its settings that a peer keeps from its start. Once that has changed, it idles until it is made anew.
+struct Placement {
+  std::string site;
+  std::vector<std::string> only;
+  bool operator==(const Placement&) const = default;
+};
+
 struct NodeStatus {
   link::PeerId id{};
   std::vector<BundleStatus> bundles;
@@ -61,6 +68,8 @@ struct NodeStatus {
   std::uint64_t buffer_drops = 0;  // datagrams for which this machine's receive buffer had no room
   WayIn way_in = WayIn::udp;
   bool paused = false;
+  census::Passage passage;
+  Placement placement;                     // that it should have
   std::vector<bundle::Repeat> repeats;     // of the newest versions, on any machine
   bool passes_heads = false;               // it knows of versions that it does not install
   std::vector<bundle::SignedHead> passed;  // those that stand

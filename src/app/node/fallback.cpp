@@ -3,7 +3,7 @@
 namespace kestrel::node {
 namespace {
 
-constexpr Duration kAskAfter = 750ms, kBlockedAfter = 2s;
+constexpr Duration kAskAfter = 750ms, kBlockedAfter = 2s, kUnheardAfter = 3s;
 constexpr Duration kProbeGap = 10s, kIdleProbeGap = 5min;
 constexpr link::DialOptions kProbe{.gap_first = 2s, .gap_max = 2s, .note = membership::kFirstContact};
 // A trial needs so low a rate for so long, with so many seconds of it still to come.
@@ -31,7 +31,7 @@ void Fallback::set_mode(Time now, Mode mode) {
   if (mode != Mode::udp) std::ranges::copy_if(by_stream_, std::back_inserter(contacts), is_other);
   membership_.set_contacts(now, contacts);
   if (!leaves_streams) return;
-  unsure_since_ = trickles_since_ = kNever;
+  unsure_since_ = unproven_since_ = trickles_since_ = kNever;
   for (const link::Address& contact : silent_contacts())
     endpoint_.dial(now, contact, {.note = membership::kFirstContact});
   for (const link::ConnectionId connection : stream_connections()) endpoint_.close(now, connection);
@@ -44,7 +44,8 @@ void Fallback::on_reached(Time now, const link::Address& address, const link::Pe
   if (!address.is_stream()) return on_deferred(now, address, {});
   for (const link::ConnectionId connection : endpoint_.connections_with(peer)) {
     const link::Remote& remote = endpoint_.remote(connection);
-    const bool is_worse = mode_ == Mode::blocked ? remote.unanswered_since != kNever : mode_ != Mode::udp;
+    const bool is_worse =
+        mode_ == Mode::blocked ? remote.unanswered_since != kNever || unproven_since_ != kNever : mode_ != Mode::udp;
     if (is_worse && !remote.address.is_stream()) endpoint_.close(now, connection);
   }
 }
@@ -103,6 +104,27 @@ bool Fallback::fetches_outside(Time now) const {
   return swarm_.assembler().wanting() && !swarm_.paused() && swarm_.site().may_fetch_outside(now);
 }
 
+// Packets may go on arriving by a link that is dead outwards. Only data and answers show that this peer is heard.
+bool Fallback::is_unheard(Time now, const std::vector<link::ConnectionId>& outsiders, Duration rtt) {
+  Time proved_at = vouched_until_;
+  bool is_owed = false;
+  for (const link::ConnectionId connection : outsiders) {
+    proved_at = std::max(proved_at, endpoint_.remote(connection).answered_at);
+    if (const fetch::Parent* parent = swarm_.fetcher().parents().find(connection)) {
+      proved_at = std::max(proved_at, parent->useful_at);
+      is_owed |= parent->active();
+    }
+  }
+  if (proved_at > unproven_since_ || outsiders.empty()) unproven_since_ = kNever;
+  if (is_owed) unproven_since_ = std::min(unproven_since_, now);
+  if (unproven_since_ > now - kAskAfter - rtt) return false;
+  // Each packet that arrives ends a connection's own pinging.
+  for (const link::ConnectionId connection : outsiders) {
+    if (endpoint_.remote(connection).unanswered_since == kNever) endpoint_.check(now, connection);
+  }
+  return mode_ == Mode::blocked || unproven_since_ < now - kUnheardAfter - 2 * rtt;
+}
+
 bool Fallback::is_blocked(Time now) {
   const std::vector<link::ConnectionId> all = outsiders();
   Time heard_at = vouched_until_, pinged_at = kLongAgo;
@@ -113,6 +135,7 @@ bool Fallback::is_blocked(Time now) {
     if (remote.unanswered_since != kNever) pinged_at = std::max(pinged_at, remote.unanswered_since);
     rtt = std::max(rtt, std::min<Duration>(remote.rtt, kBlockedAfter));
   }
+  if (is_unheard(now, all, rtt)) return true;
   const auto owes_data = [](const fetch::Parent& parent) { return !parent.near && parent.active(); };
   // A member that its site keeps in touch leaves the way out to others.
   const bool needs_outsider = fetches_outside(now) || !touch_.has_nearer();

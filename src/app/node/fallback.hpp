@@ -40,6 +40,7 @@ class Fallback {
   [[nodiscard]] std::vector<link::Address> silent_contacts() const;
   [[nodiscard]] bool fetches_outside(Time now) const;
   bool trickles(Time now);
+  bool is_unheard(Time now, const std::vector<link::ConnectionId>& outsiders, Duration rtt);
   bool is_blocked(Time now);
   void judge_trial(Time now);
   void set_mode(Time now, Mode mode);
@@ -53,6 +54,7 @@ class Fallback {
   Mode mode_ = Mode::udp;
   Time mode_since_ = kLongAgo, probed_at_ = kLongAgo, reviewed_at_ = kLongAgo;
   Time unsure_since_ = kNever;     // that UDP gets through
+  Time unproven_since_ = kNever;   // that it gets out
   Time vouched_until_ = kLongAgo;  // by a first contact's answer
   Time trickles_since_ = kNever, policed_at_ = kLongAgo, trial_at_ = kLongAgo;
   Duration trial_gap_{};

@@ -7,9 +7,15 @@
 
 namespace kestrel::node {
 
+using Priorities = std::map<std::string, std::uint32_t>;  // that were set, by bundle
+
+inline std::uint32_t priority_of(const bundle::Head& head, const Priorities& set) {
+  return set.contains(head.name) ? set.at(head.name) : head.priority;
+}
+
 // Of a version of which nothing is coming: whether an outsider offers it, the gateway does without it, and it is more
 // urgent or else smaller than all that the site is fetching. Two members cannot both find that of each other.
 bool is_neglected(Time now, const assemble::Assembly& version, const assemble::Assembler& assembler,
-                  const fetch::Parents& parents, const site::Site& site);
+                  const fetch::Parents& parents, const site::Site& site, const Priorities& priorities);
 
 }  // namespace kestrel::node

@@ -9,6 +9,7 @@
 #include "app/node/paths.hpp"
 #include "app/node/progress.hpp"
 #include "app/node/repeat_relay.hpp"
+#include "app/node/steering.hpp"
 #include "fleet/census/census.hpp"
 #include "net/link/hello.hpp"
 #include "net/membership/membership.hpp"
@@ -20,9 +21,9 @@ namespace {
 
 constexpr Duration kReviewEvery = 250ms, kTradingLasts = 3s, kStarvedAfter = 2s;
 
-census::Limits limits_of(const Config& config) {
-  return {census::Limits::cap_of(config.up_bits_per_second), census::Limits::cap_of(config.down_bits_per_second),
-          config.caps_exempt_site};
+Config placed(Config config, const Placement& placement) {
+  std::tie(config.link.site, config.only) = std::tie(placement.site, placement.only);
+  return config;
 }
 
 site::Caps caps_of(const census::Limits& limits) {
@@ -30,11 +31,11 @@ site::Caps caps_of(const census::Limits& limits) {
   return {cap(limits.up), cap(limits.down), limits.exempt_site};
 }
 
-Swarm::Settings settings_of(const Config& config, const link::PeerId& id) {
+Swarm::Settings settings_of(const Config& config, const link::PeerId& id, const census::Limits& limits) {
   return {.publisher = config.publisher,
           .site = config.link.site.substr(0, link::kSiteBytesMax),
           .seed = Random::mix(config.seed + 1),
-          .caps = caps_of(limits_of(config)),
+          .caps = caps_of(limits),
           .coding = {config.recode, config.coder, config.offload},
           .casts = config.casts,
           .link = config.link,
@@ -57,36 +58,37 @@ membership::Post post_of(const site::Site& site, Time now) {
 
 class Node::Parts final : trust::Inside, membership::Surroundings, Swarm::Surroundings {
  public:
-  Parts(const Config& config, Ports& ports)
+  Parts(const Steering& steering, const Config& config, Ports& ports)
       : ports_(ports),
+        steering_(steering),
         gate_(papers_of(config), config.link, ports, *this, Random::mix(config.seed + 4)),
         bulletins_(trust::Papers{.join = config.papers.join, .vouchers = {config.link.identity}}.keys()),
         membership_(endpoint_, *this, config.link.site, Random::mix(config.seed + 2)),
-        swarm_(settings_of(config, endpoint_.id()), endpoint_, timers_, *this),
+        swarm_(settings_of(config, endpoint_.id(), steering.limits), endpoint_, timers_, *this),
         progress_(swarm_, ports),
-        limits_(limits_of(config)),
         holdings_(config.has_hook, config.dropped, config.only),
         relay_([this](Time now, link::ConnectionId to, ByteView message) { endpoint_.send(now, to, message); },
                std::bind_front(&Parts::is_stale, this)),
         census_(
             endpoint_, config.link,
-            [this, name = config.name, site = config.link.site](Time now) {
+            [this](Time now) {
               review_protests();  // or its last card might object to the very version that settles one
               census::PeerStatus status = holdings_.describe(bundles(now), swarm_.catalogue().standing());
               status.only = swarm_.catalogue().choice().patterns();
-              status.name = name;
-              status.site = site;
               status.release = link::own_release();
-              status.limits = limits_;
+              steering_.describe(status);
+              status.passage.by_tcp = fallback_.way_in() != WayIn::udp;
               status.readings = readings();
               status.ticket = gate_.ticket();
               return status;
             },
             Random::mix(config.seed + 3), config.lineage),
-        paths_(endpoint_, ports, swarm_, Random::mix(config.seed + 5)) {
+        paths_(endpoint_, ports, swarm_, Random::mix(config.seed + 5)),
+        spending_(endpoint_, ports, swarm_, Random::mix(config.seed + 16)) {
     census_.witnesses().set_role(config.witness_role);
     census_.set_judge(std::bind_front(&trust::Gate::standing_of, &gate_));
     swarm_.set_records(kLongAgo, gate_.records(), gate_.standing());
+    if (steering.limits.paused) steer(kLongAgo);
   }
 
  private:
@@ -132,6 +134,8 @@ class Node::Parts final : trust::Inside, membership::Surroundings, Swarm::Surrou
         return membership_.on_message(now, connection, message);
       case link::Channel::census:
         return census_.on_message(now, connection, message);
+      case link::Channel::spending:
+        return spending_.on_message(now, connection, message);
       default:  // a later release's
         return;
     }
@@ -165,10 +169,29 @@ class Node::Parts final : trust::Inside, membership::Surroundings, Swarm::Surrou
   void poll_gate(Time now) {
     timers_.set(Timer::trust, gate_.poll(now));
     if (gate_.records() == swarm_.catalogue().records()) return;
+    if (steering_.hear(gate_.records()->settings())) steer(now);  // before the heads that waited for these
     if (swarm_.set_records(now, gate_.records(), gate_.standing())) news_.clear();
     census_.status_changed();
-    ports_.emit(LogEvent{LogEvent::Level::info, "the operator has changed the fleet's members or keys"});
+    ports_.emit(LogEvent{LogEvent::Level::info, "the operator has changed the fleet's members, keys or settings"});
   }
+
+  void steer(Time now) {
+    const bool must_start_anew = steering_.placement() != steering_.started_with();
+    swarm_.steer(now, caps_of(steering_.limits), steering_.limits.paused || must_start_anew);
+    census_.status_changed();
+    timers_.set(Timer::standing, now);
+  }
+
+  void review_passage(Time now) {
+    const census::Passage::Wait waited = steering_.passage().wait;
+    steering_.review(now, spending_, paths_.uses_metered(fallback_.way_in() != WayIn::udp),
+                     swarm_.assembler().wanting());
+    swarm_.set_rules(steering_.rules());
+    if (steering_.passage().wait != waited) census_.status_changed();
+  }
+
+  // Whether it should look for holders.
+  [[nodiscard]] bool seeks() const { return swarm_.assembler().wanting() && swarm_.rules().serves_outside; }
 
   void on_cloned(Time now, const link::Remote& remote) override {
     census_.on_cloned(now, remote.id);
@@ -259,6 +282,8 @@ class Node::Parts final : trust::Inside, membership::Surroundings, Swarm::Surrou
 
   // Tells membership which neighbours matter, and whether it should look for others.
   void review(Time now) {
+    spending_.review(now, steering_.needs_date(), steering_.passage().allowance && swarm_.assembler().wanting());
+    review_passage(now);
     gauges_.review(now);
     if (fallback_.has_streams() || paths_.has_choice()) fallback_.review(now);
     paths_.review(now, fallback_.blocked_since(), fallback_.way_in() != WayIn::udp);
@@ -283,14 +308,14 @@ class Node::Parts final : trust::Inside, membership::Surroundings, Swarm::Surrou
     });
     if (!awaits_others || fed_at_ == kLongAgo) fed_at_ = now;
     using membership::Need;
-    membership_.set_need(!swarm_.assembler().wanting()   ? Need::none
+    membership_.set_need(!seeks()                        ? Need::none
                          : now - fed_at_ > kStarvedAfter ? Need::starved
                                                          : Need::more,
                          swarm_.fetcher().unopened_bytes());
     // Rate control cannot tell: it takes the queues of thin parents for its own, if all have one.
     const fetch::Downlink& downlink = swarm_.fetcher().downlink();
-    const bool hungry =
-        awaits_others && downlink.through() < std::min(downlink.link_rate().by_spacing(), downlink.cap()) / 2;
+    const bool hungry = seeks() && awaits_others &&
+                        downlink.through() < std::min(downlink.link_rate().by_spacing(), downlink.cap()) / 2;
     membership_.set_hunger(now, hungry ? std::optional(downlink.through()) : std::nullopt);
     membership_.set_upload(now, upload());
     for (const link::Address& contact : census_.witnesses().contacts_to_seek(now)) {
@@ -305,7 +330,7 @@ class Node::Parts final : trust::Inside, membership::Surroundings, Swarm::Surrou
     relay_.erase_stale();
     const bool has_repeat = relay_.take_news();
     const census::Touch& touch = census_.touch();
-    membership_.set_activity(now, {.busy = has_repeat || swarm_.assembler().wanting() || census_.is_busy(now),
+    membership_.set_activity(now, {.busy = has_repeat || seeks() || census_.is_busy(now),
                                    .is_first_contact = touch.is_named(),
                                    .hops = touch.is_anchored() ? std::optional(touch.hops()) : std::nullopt});
   }
@@ -345,6 +370,7 @@ class Node::Parts final : trust::Inside, membership::Surroundings, Swarm::Surrou
                               .delivered = swarm_.uploader().delivered(),
                               .arrived_bytes = swarm_.uploader().arrived_bytes()};
     for (const assemble::Assembly& assembly : swarm_.assembler().assemblies()) {
+      if (assembly.standing.inside_only) continue;
       upload.offers |= assembly.segments.marks()[wire::Mark::held].count() > 0 || !assembly.lacking();
       if (assembly.head->patch || !assembly.is_source()) continue;
       const catalogue::Version& version = swarm_.catalogue().versions().at(assembly.slot);
@@ -356,6 +382,7 @@ class Node::Parts final : trust::Inside, membership::Surroundings, Swarm::Surrou
   }
 
   Ports& ports_;
+  Steering steering_;
   Timers timers_;
   trust::Gate gate_;
   trust::BulletinReader bulletins_;
@@ -364,7 +391,6 @@ class Node::Parts final : trust::Inside, membership::Surroundings, Swarm::Surrou
   Swarm swarm_;
   Progress progress_;
   Gauges gauges_{swarm_};
-  census::Limits limits_;
   Holdings holdings_;
   RepeatRelay relay_;
   News news_;
@@ -372,12 +398,16 @@ class Node::Parts final : trust::Inside, membership::Surroundings, Swarm::Surrou
   census::Census census_;
   Fallback fallback_{endpoint_, membership_, swarm_, census_.touch()};
   Paths paths_;
+  Spending spending_;
   link::Counters cast_;  // of the datagrams that belong to no connection
   Time fed_at_ = kLongAgo, received_at_ = kLongAgo;
   bool parting_ = false;
 };
 
-Node::Node(const Config& config, Ports& ports) : parts_(std::make_unique<Parts>(config, ports)) {}
+Node::Node(const Config& config, Ports& ports) {
+  const Steering steering(config);
+  parts_ = std::make_unique<Parts>(steering, placed(config, steering.started_with()), ports);
+}
 Node::~Node() = default;
 
 void Node::set_contacts(Time now, const std::vector<link::Address>& contacts, bool unresolved) {
@@ -410,13 +440,14 @@ void Node::set_hook(const bundle::SignedHead& head, census::Obstacle outcome) {
   parts_->census_.status_changed();
 }
 
-const census::Limits& Node::limits() const { return parts_->limits_; }
+const census::Limits& Node::limits() const { return parts_->steering_.limits; }
 
 void Node::set_limits(Time now, const census::Limits& limits) {
-  if (std::exchange(parts_->limits_, limits) == limits) return;
-  parts_->swarm_.steer(now, caps_of(limits), limits.paused);
-  parts_->census_.status_changed();
+  if (std::exchange(parts_->steering_.limits, limits) != limits) parts_->steer(now);
 }
+
+Bytes Node::save_spending(Time now) const { return parts_->spending_.save(now); }
+void Node::restore_spending(Time now, ByteView saved) { parts_->spending_.restore(now, saved); }
 
 void Node::set_free_bytes(std::optional<double> bytes) { parts_->gauges_.set_free_bytes(bytes); }
 
@@ -460,6 +491,10 @@ Time Node::poll(Time now) {
   parts.endpoint_.poll(now);
   if (parts.parting_) return parts.poll_parting(now);
   if (timers.repeat(Timer::standing, now, kReviewEvery)) parts.review(now);
+  if (const std::uint64_t bytes = parts.swarm_.take_metered_bytes(); bytes > 0) {
+    parts.spending_.add(now, bytes);
+    parts.review_passage(now);
+  }
   parts.swarm_.poll(now);
   parts.membership_.set_link_rate(parts.swarm_.fetcher().downlink().usable_rate());
   parts.take_rivalries();
@@ -520,7 +555,9 @@ NodeStatus Node::status(Time now) const {
           .peers_shunned = swarm.reputation().convictions(),
           .buffer_drops = parts_->ports_.buffer_drops(),
           .way_in = parts_->fallback_.way_in(),
-          .paused = swarm.paused(),
+          .paused = parts_->steering_.limits.paused,
+          .passage = parts_->steering_.passage(),
+          .placement = parts_->steering_.placement(),
           .repeats = parts_->relay_.repeats().of(""),
           .passes_heads = !catalogue.passed().empty(),
           .passed = std::move(passed),

@@ -27,6 +27,11 @@ class Ports : public link::Wire, public cast::Medium {
   // From now on, for datagrams that name no way and leave the LAN.
   virtual void use_uplink(link::Way /*way*/) {}
   [[nodiscard]] virtual std::uint64_t buffer_drops() const { return 0; }
+  // What the machine takes the date to be.
+  struct Calendar {
+    std::int64_t unix_seconds = 0, zone_seconds = 0;  // the second is east of UTC
+  };
+  [[nodiscard]] virtual Calendar calendar() const { return {}; }
 };
 
 struct Config {
@@ -47,6 +52,10 @@ struct Config {
   census::Witnesses::Role witness_role;
   census::Lineage lineage;  // see Census::set_lineage_listener
   trust::Papers papers;
+  std::map<trust::Knob, trust::Value> options;  // --hours, --allowance and --first
+
+  // The site and the patterns, as the settings among its papers leave them.
+  [[nodiscard]] Placement placement(const link::PeerId& id) const;
 };
 
 class Node {
@@ -61,7 +70,7 @@ class Node {
   void add_nearby(const link::Address& address);
   void set_own_addresses(std::vector<link::Address> addresses);  // on its LANs
   void set_cabled(bool cabled);                                  // it reaches its site by Ethernet alone
-  // The system's choice is first. Empty unless there is a choice.
+  // The system's choice is first. Empty if none is known.
   void set_uplinks(std::vector<Uplink> uplinks);
 
   // One that was just made on this machine.
@@ -74,6 +83,9 @@ class Node {
   // They begin as the Config has them. `exempt_site` must stay as it is.
   [[nodiscard]] const census::Limits& limits() const;
   void set_limits(Time now, const census::Limits& limits);
+  // What its site has spent on metered links, to be kept from one start to the next. Empty if there is nothing.
+  [[nodiscard]] Bytes save_spending(Time now) const;
+  void restore_spending(Time now, ByteView saved);
   // For the fleet's view.
   void set_free_bytes(std::optional<double> bytes);
 

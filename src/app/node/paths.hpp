@@ -15,7 +15,11 @@ class Paths {
   void set_contacts(std::vector<link::Address> contacts) { contacts_ = std::move(contacts); }
   // The system's choice is first.
   void set_uplinks(std::vector<Uplink> uplinks);
-  [[nodiscard]] bool has_choice() const { return !uplinks_.empty(); }
+  [[nodiscard]] bool has_choice() const { return uplinks_.size() > 1; }
+  // Streams go by the system's choice.
+  [[nodiscard]] bool uses_metered(bool by_stream) const {
+    return !uplinks_.empty() && is_metered(by_stream ? uplinks_.front().way : used_);
+  }
   // As in membership::Membership.
   void add_nearby(const link::Address& address) { nearby_[ports_.network_of(address)] = address; }
   // A dial was answered or deferred.

@@ -165,7 +165,8 @@ Phase Progress::phase(Time now, const assemble::Assembly& assembly) const {
   if (record.modified && !repairing) return Phase::modified;
   if (assembly.blocked) return phase_for(assembly.blocked->kind);
   if (!assembly.lacking()) return Phase::checking;
-  if (swarm_.paused()) return Phase::paused;
+  const bool is_shut_in = !swarm_.rules().serves_outside && now - swarm_.assembler().gained_at() > kStalledAfter;
+  if (swarm_.paused() || is_shut_in) return Phase::paused;
   const auto silent = [&](const auto& neighbour) { return neighbour->remote().unanswered_since < now - kSilentAfter; };
   const bool on_cast = cast_of(assembly).part == cast::Part::member;
   if (!on_cast && std::ranges::all_of(swarm_.neighbours(), silent)) return Phase::no_peers;

@@ -1,6 +1,5 @@
 #include "app/node/swarm.hpp"
 
-#include "app/node/neglect.hpp"
 #include "core/base/overloaded.hpp"
 #include "net/trust/records.hpp"
 
@@ -50,6 +49,7 @@ void Swarm::send(Time now, link::ConnectionId connection, ByteView message) {
 }
 
 void Swarm::send(Time now, link::ConnectionId connection, link::Burst messages) {
+  count_if_metered(connection, messages.count, messages.bytes);
   endpoint_.send(now, connection, std::move(messages));
 }
 
@@ -181,6 +181,7 @@ void Swarm::on_cast_datagram(Time now, const link::Address& from, ByteSpan datag
 
 void Swarm::on_data(Time now, link::ConnectionId connection, ByteView message) {
   using Outcome = assemble::Assembler::Outcome;
+  count_if_metered(connection, 1, message.size());
   const Outcome outcome = fetcher_.on_data(now, connection, message);
   if (outcome == Outcome::malformed) ++malformed_;
   if (outcome == Outcome::unwanted && casts_.holds_back() && !fetcher_.parents().at(connection).active()) {
@@ -333,6 +334,10 @@ void Swarm::open_version(Time now, const store::Opened& opened) {
   const wire::Slot slot = opened.relayed ? catalogue_.open_apart(head) : catalogue_.open(head, opened.target);
   if (opened.whole) catalogue_.set_whole(slot);
   assembler_.open(slot, head);
+  apply_rules(catalogue_.versions().at(slot));
+  if (opened.published_here && published_here_.insert(head->name).second && rules_.metered) {
+    for (const catalogue::Version& version : catalogue_.versions()) apply_rules(version);
+  }
   if (paused_ || hung_.contains(head->name)) review_halt(catalogue_.versions().at(slot));
   fetcher_.open(slot, head);
   uploader_.open(slot, head);
@@ -387,6 +392,28 @@ void Swarm::steer(Time now, const site::Caps& caps, bool paused) {
   }
   for (const auto& neighbour : neighbours_) neighbour->report_soon();
   stirred_ = replan_ = true;
+}
+
+void Swarm::set_rules(const Rules& rules) {
+  if (rules == rules_) return;
+  rules_ = rules;
+  site_.set_link(rules.metered, !rules.fetches_outside);
+  for (const catalogue::Version& version : catalogue_.versions()) apply_rules(version);
+  stirred_ = replan_ = true;
+}
+
+void Swarm::apply_rules(const catalogue::Version& version) {
+  const bundle::Head& head = *version.head;
+  assembler_.set_standing(
+      version.slot,
+      {.priority = priority_of(head, rules_.priorities),
+       .first = !rules_.first.empty() && bundle::Choice({}, {}, rules_.first).asks_for(head.name),
+       .inside_only = !rules_.serves_outside || (rules_.metered && !published_here_.contains(head.name))});
+}
+
+void Swarm::count_if_metered(link::ConnectionId connection, std::size_t packets, std::size_t bytes) {
+  if (!rules_.metered || site_.is_near(connection)) return;
+  metered_bytes_ += packets * (bytes + link::kOverheadBytes + endpoint_.remote(connection).address.header_bytes());
 }
 
 void Swarm::set_stage(const catalogue::Version& version, wire::Stage stage) {
@@ -517,7 +544,7 @@ site::Sides<bool> Swarm::wants_news(Time now) const {
 void Swarm::review_search(Time now) {
   search_.review(now);
   for (const assemble::Assembly* version : search_.sought()) {
-    if (is_neglected(now, *version, assembler_, fetcher_.parents(), site_)) site_.take_office();
+    if (is_neglected(now, *version, assembler_, fetcher_.parents(), site_, rules_.priorities)) site_.take_office();
   }
 }
 

@@ -4,6 +4,7 @@
 
 #include "app/node/beat.hpp"
 #include "app/node/early_heads.hpp"
+#include "app/node/neglect.hpp"
 #include "app/node/overrun.hpp"
 #include "app/node/patching.hpp"
 #include "app/node/reporter.hpp"
@@ -43,6 +44,16 @@ class Swarm final : wire::Transport, site::Outputs, assemble::Outputs, serve::Ou
     std::uint64_t relay_bytes = 0;  // as in Config
   };
 
+  // What the operator's settings mean for bundles just now.
+  struct Rules {
+    bool fetches_outside = true, serves_outside = true;
+    bool metered = false;            // it then serves outsiders only what was published here
+    std::vector<std::string> first;  // patterns
+    Priorities priorities;
+
+    bool operator==(const Rules&) const = default;
+  };
+
   Swarm(const Settings& settings, link::Endpoint& endpoint, Timers& timers, Surroundings& surroundings);
 
   [[nodiscard]] Bytes greeting() const { return announcer_.greeting(); }
@@ -70,6 +81,9 @@ class Swarm final : wire::Transport, site::Outputs, assemble::Outputs, serve::Ou
   bool notify(Time now, const store::Notice& notice);
   // While it is paused, it fetches nothing and offers nothing.
   void steer(Time now, const site::Caps& caps, bool paused);
+  void set_rules(const Rules& rules);
+  // Of bundles' data, to and from outsiders, since the last call.
+  std::uint64_t take_metered_bytes() { return std::exchange(metered_bytes_, 0); }
   void leave(Time now) { casts_.leave(now); }
   // Does what is due, and sets Timer::upload, cast and upkeep. Cheap when nothing is due.
   void poll(Time now);
@@ -94,6 +108,7 @@ class Swarm final : wire::Transport, site::Outputs, assemble::Outputs, serve::Ou
   [[nodiscard]] const cast::Casts& casts() const { return casts_; }
   [[nodiscard]] const site::Caps& caps() const { return caps_; }
   [[nodiscard]] bool paused() const { return paused_; }
+  [[nodiscard]] const Rules& rules() const { return rules_; }
   [[nodiscard]] bool strained() const { return strain_.strained(); }
   // Authentic messages, and parts of them, that made no sense.
   [[nodiscard]] std::uint64_t malformed() const { return malformed_; }
@@ -143,6 +158,8 @@ class Swarm final : wire::Transport, site::Outputs, assemble::Outputs, serve::Ou
   void on_hung(const store::Hung& hung);
   // Tells the assembler whether that version may take data, and be served.
   void review_halt(const catalogue::Version& version);
+  void apply_rules(const catalogue::Version& version);
+  void count_if_metered(link::ConnectionId connection, std::size_t packets, std::size_t bytes);
   void close_version(Time now, wire::Slot slot);
   void take(Time now, const store::Notice& notice);
   void notify_version(Time now, const catalogue::Version& version, const store::Notice& notice);
@@ -185,6 +202,9 @@ class Swarm final : wire::Transport, site::Outputs, assemble::Outputs, serve::Ou
   trust::SharedRecords told_store_;
   std::map<std::string, store::Hung> hung_;  // by bundle
   bool paused_ = false;
+  Rules rules_;
+  std::set<std::string> published_here_;  // bundles
+  std::uint64_t metered_bytes_ = 0;
 
   // What has happened since the last upkeep.
   bool stirred_ = false;  // any input but a data packet that finished nothing

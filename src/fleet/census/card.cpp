@@ -1,5 +1,6 @@
 #include "fleet/census/card.hpp"
 
+#include <bit>
 #include <cmath>
 #include <ranges>
 #include <set>
@@ -36,7 +37,9 @@ enum class Tag : std::uint8_t {
   ignored = 22,
   forerunners = 23,
   signers = 25,
-  source = 26
+  source = 26,
+  passage = 30,
+  applied = 31
 };
 
 // A pulse's unit: the low 7 bits of progress; its high 4 bits and the phase; the rate and "another unit follows".
@@ -105,6 +108,36 @@ Bytes write_caps(const Limits& limits) {
   return value;
 }
 
+// Each change takes a new signature, so the bytes are rounded.
+Bytes write_passage(const Passage& passage) {
+  constexpr int kBitsKept = 6;
+  const int dropped = std::max<int>(std::bit_width(passage.spent), kBitsKept) - kBitsKept;
+  Bytes value;
+  Writer out(value);
+  out.u8((passage.by_tcp ? 1 : 0) | (passage.metered ? 2 : 0) | static_cast<unsigned>(passage.wait) << 2);
+  out.varint(passage.spent >> dropped << dropped);
+  out.varint(passage.hours.value_or(0));
+  if (passage.allowance) out.varint(*passage.allowance);
+  return value;
+}
+
+Passage read_passage(Reader& in) {
+  const unsigned flags = in.u8();
+  Passage passage{(flags & 1) != 0, (flags & 2) != 0, static_cast<Passage::Wait>(flags >> 2 & 3), in.varint()};
+  if (const std::uint64_t hours = in.varint(); hours != 0) passage.hours = hours;
+  if (in.left() > 0) passage.allowance = in.varint();
+  return passage;
+}
+
+Bytes write_applied(const Applied& applied) {
+  Bytes value;
+  Writer out(value);
+  out.fixed(applied.mark);
+  out.u8(applied.sets_only ? 1 : 0);
+  if (applied.own_site) out.sized(label(*applied.own_site));
+  return value;
+}
+
 Bytes write_names(const std::vector<std::string>& names, std::size_t bytes_max) {
   return bundle::encode_words(bundle::as_set(names, bytes_max).value_or(std::vector<std::string>{kManyDropped}));
 }
@@ -124,7 +157,8 @@ Bytes write_ignored(const std::map<std::string, std::uint64_t>& ignored, std::si
 }
 
 // In the order of their tags.
-Bytes write_tagged(const PeerStatus& status, std::size_t list_bytes_max) {
+Bytes write_tagged(const PeerStatus& status, std::size_t list_bytes_max,
+                   std::size_t signers_bytes_max = kSignersBytesMax) {
   Bytes fields;
   Writer out(fields);
   if (status.release) write_field(out, Tag::release, *status.release);
@@ -145,8 +179,10 @@ Bytes write_tagged(const PeerStatus& status, std::size_t list_bytes_max) {
     Writer(signers).fixed(signer);
     Writer(signers).sized(bits);
   }
-  if (!signers.empty() && signers.size() <= kSignersBytesMax) write_field(out, Tag::signers, signers);
+  if (!signers.empty() && signers.size() <= signers_bytes_max) write_field(out, Tag::signers, signers);
   if (status.source) write_field(out, Tag::source);
+  if (status.passage != Passage{}) write_field(out, Tag::passage, write_passage(status.passage));
+  if (status.applied.mark != 0) write_field(out, Tag::applied, write_applied(status.applied));
   return fields;
 }
 
@@ -169,6 +205,13 @@ void read_tagged(PeerStatus& status, Tag tag, Reader& value) {
       break;
     case Tag::source:
       status.source = true;
+      break;
+    case Tag::passage:
+      status.passage = read_passage(value);
+      break;
+    case Tag::applied:
+      status.applied = {value.fixed<std::uint64_t>(), value.u8() != 0};
+      if (value.left() > 0) status.applied.own_site = read_label(value);
       break;
     case Tag::rereading:
       for (Holding& holding : status.holdings) holding.obstacle = Obstacle::rereading;
@@ -384,6 +427,8 @@ Entry CardSigner::describe(const PeerStatus& status, std::span<const Challenge> 
 
   Bytes fields = write_tagged(status, kDroppedBytesMax);
   if (fields.size() > kFieldsBytesMax) fields = write_tagged(status, 0);
+  if (kFrameBytesMax + statement.size() + kCountsBytesMax + fields.size() > kCardBytesMax)
+    fields = write_tagged(status, 0, 0);
   auto order = ranked(status.holdings);
   const std::span listed =
       std::span(order).first(fitting(order, kCardBytesMax - kFrameBytesMax - fields.size() - statement.size()));

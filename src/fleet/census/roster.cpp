@@ -27,6 +27,7 @@ void keep_worst(PeerStatus& status, const PeerStatus& other) {
   status.dropped.insert(status.dropped.end(), other.dropped.begin(), other.dropped.end());
   status.leftovers.insert(status.leftovers.end(), other.leftovers.begin(), other.leftovers.end());
   status.ignored.insert(other.ignored.begin(), other.ignored.end());
+  status.applied.sets_only |= other.applied.sets_only;
   if (other.only.empty()) status.only.clear();
   if (!status.only.empty()) status.only.insert(status.only.end(), other.only.begin(), other.only.end());
 }

@@ -76,6 +76,25 @@ struct Limits {
   bool operator==(const Limits&) const = default;
 };
 
+// How bundles pass between a peer and those outside its site.
+struct Passage {
+  enum class Wait : std::uint8_t { none, hours, allowance };
+
+  bool by_tcp = false, metered = false;
+  Wait wait = Wait::none;
+  std::uint64_t spent = 0;                        // by its site's metered links, in the last day
+  std::optional<std::uint64_t> allowance, hours;  // the second as a trust::Hours
+
+  bool operator==(const Passage&) const = default;
+};
+
+// The signed settings that a peer goes by.
+struct Applied {
+  std::uint64_t mark = 0;               // as verdict::Terms gives it
+  bool sets_only = false;               // they give it its patterns
+  std::optional<std::string> own_site;  // if they give it another label
+};
+
 constexpr std::size_t kDroppedBytesMax = 128;
 constexpr const char* kManyDropped = "*";  // in place of names that would take more, in any list of bundles on a card
 
@@ -99,6 +118,8 @@ struct PeerStatus {
   bool cloned = false;  // its key has run in two places at once
   std::optional<link::Release> release;
   Limits limits;
+  Passage passage;
+  Applied applied;
   std::vector<std::string> only;        // its patterns
   bool selective = false;               // its list has an audience, or a head that is not among its holdings
   std::optional<trust::Ticket> ticket;  // by which it is admitted, unless it is listed
@@ -163,6 +184,8 @@ struct Row {
   std::uint64_t news_number = 0;     // the same, or when its latest card first got here if that was later
   std::uint32_t starts = 0;          // the most that its cards show
   bool is_newcomer = false;          // it has enrolled since the last revocation
+  // By the watcher's records: some are signed for it; it has yet to apply them; they change its site or its patterns.
+  bool has_settings = false, lacks_settings = false, is_misplaced = false;
 
   [[nodiscard]] bool silent() const { return unheard_for >= kSilentAfter; }
 };

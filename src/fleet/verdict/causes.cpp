@@ -22,7 +22,7 @@ std::string_view advice_for(State state) {
     case State::silent:
       return "it does not answer. Check its power and its link";
     case State::paused:
-      return "it is paused. Run kestrel resume there";
+      return "it is paused. Run kestrel resume there, or clear the setting paused";
     case State::disk_full:
       return "its disk is full. Free some space there";
     case State::disk_error:
@@ -37,6 +37,8 @@ std::string_view advice_for(State state) {
       return "a program is using its files. Close that program; kestrel status there names the file";
     case State::hook_failed:
       return "its --on-complete command failed. Read its log";
+    case State::old_settings:
+      return "it has yet to apply the only or the site that was set for it";
     case State::bad_data:
       return "some data failed its hash, and is fetched again. Its log names the sender";
     case State::no_source:
@@ -89,6 +91,8 @@ std::string own_bottleneck(const Peer& peer) {
 std::string own_cause(const Peer& peer) {
   if (peer.state > State::silent && peer.answers() && peer.row.status.limits.paused)
     return std::string(advice_for(State::paused));
+  if (const std::string wait = wait_text(peer.row.status.passage); peer.state == State::paused && !wait.empty())
+    return "it " + wait;
   if (peer.state == State::old_version && !peer.row.status.leftovers.empty())
     return "withdrawn files may be left on it. kestrel status there says where";
   if (!is_fetching(peer)) return advice_for(peer);
@@ -193,6 +197,32 @@ std::string caps_text(const census::Limits& limits) {
   if (limits.down > 0) parts.push_back("down " + rate_text(static_cast<double>(limits.down)));
   if (!parts.empty() && limits.exempt_site) parts.emplace_back("site exempt");
   return fmt::format("{}", fmt::join(parts, ", "));
+}
+
+std::string hours_text(std::uint64_t number) {
+  const auto [from, until] = trust::Hours::of(number);
+  return fmt::format("{:02}:{:02}-{:02}:{:02}", from / 60, from % 60, until / 60, until % 60);
+}
+
+std::string passage_text(const census::Passage& passage) {
+  std::string text = fmt::format("{}{}", passage.by_tcp ? "TCP" : "UDP", passage.metered ? ", metered" : "");
+  if (passage.metered || passage.spent > 0) {
+    text += fmt::format(", {}{} spent in the last day", size_text(passage.spent),
+                        passage.allowance ? " of " + size_text(*passage.allowance) : "");
+  }
+  return passage.hours ? fmt::format("{}, hours {}", text, hours_text(*passage.hours)) : text;
+}
+
+std::string wait_text(const census::Passage& passage) {
+  if (passage.wait == census::Passage::Wait::hours)
+    return fmt::format("waits for the hours {}", hours_text(passage.hours.value_or(0)));
+  if (passage.wait != census::Passage::Wait::allowance) return "";
+  return fmt::format("waits, since its site has spent the allowance of {} a day",
+                     size_text(passage.allowance.value_or(0)));
+}
+
+std::string_view settings_text(const census::Row& row) {
+  return row.lacks_settings ? "pending" : row.has_settings ? "applied" : "";
 }
 
 std::string release_text(const census::PeerStatus& status) {

@@ -16,5 +16,13 @@ std::string release_text(const census::PeerStatus& status);
 
 // Empty if that relay is answering, and at work.
 std::string relay_trouble(const Peer& relay);
+// "22:00-06:00".
+std::string hours_text(std::uint64_t number);
+// The way in, and what has been spent.
+std::string passage_text(const census::Passage& passage);
+// "waits for the hours 22:00-06:00". Empty if bundles may pass.
+std::string wait_text(const census::Passage& passage);
+// Empty if none are signed for it.
+std::string_view settings_text(const census::Row& row);
 
 }  // namespace kestrel::verdict

@@ -1,5 +1,6 @@
 #include "fleet/verdict/inquiry.hpp"
 
+#include "fleet/verdict/terms.hpp"
 #include "net/trust/records.hpp"
 
 namespace kestrel::verdict {
@@ -7,11 +8,27 @@ namespace {
 
 constexpr Duration kRequestEvery = 500ms;
 
+// A machine that has yet to move is judged at the site that it was given, and counts nowhere.
+void show_settings(census::Row& row, const trust::Settings& settings) {
+  census::PeerStatus& status = row.status;
+  if (settings.empty() && status.applied.mark == 0) return;
+  if (!status.applied.own_site) status.applied.own_site = status.site;
+  const Terms terms = Terms::of(settings, status.name, row.id, *status.applied.own_site);
+  const auto only = terms.values.find(trust::Knob::only);
+  const bool has_its_patterns =
+      only == terms.values.end() ? !status.applied.sets_only : only->second.words == status.only;
+  row.has_settings = terms.mark() != 0;
+  row.is_misplaced |= std::exchange(status.site, terms.site) != terms.site ||
+                      (!has_its_patterns && status.only != bundle::relay_patterns());
+  row.lacks_settings = row.is_misplaced || terms.mark() != status.applied.mark;
+}
+
 }  // namespace
 
 void show_heads(census::View& view, const Heads& heads, const trust::Records& trust) {
   for (const trust::Key& key : trust.retired()) view.retired_signers.insert(census::signer_mark(key));
   for (const crypto::Hash& id : trust.kept()) view.kept.insert(census::short_id(id));
+  for (census::Row& row : view.rows) show_settings(row, trust.settings());
   view.replacements = trust.basis().replacements;
   for (const auto& [id, head] : heads) {
     if (head.validity(trust) != trust::Validity::valid) continue;

@@ -19,7 +19,7 @@ struct Patience {
 // Why a count has given no verdict.
 enum class Hitch : std::uint8_t { none, no_answer, no_turn, no_end };
 
-// Adds what only signed heads can tell.
+// Adds what only signed heads and settings can tell.
 void show_heads(census::View& view, const Heads& heads, const trust::Records& trust);
 
 class Inquiry {

@@ -66,10 +66,10 @@ State state_of(const census::Holding& holding) {
 
 std::string_view name_of(State state) {
   constexpr std::array<std::string_view, kStateCount> kNames{
-      "cloned",    "silent",       "paused",    "disk_full",   "disk_error", "blocked",           "publication_ignored",
-      "untrusted", "modified",     "in_use",    "hook_failed", "bad_data",   "unmatched_pattern", "old_version",
-      "no_bundle", "unlisted",     "no_source", "slow_disk",   "slow_link",  "indexing",          "receiving",
-      "checking",  "hook_running", "removed",   "verified"};
+      "cloned",      "silent",    "paused",       "disk_full",   "disk_error", "blocked",      "publication_ignored",
+      "untrusted",   "modified",  "in_use",       "hook_failed", "bad_data",   "old_settings", "unmatched_pattern",
+      "old_version", "no_bundle", "unlisted",     "no_source",   "slow_disk",  "slow_link",    "indexing",
+      "receiving",   "checking",  "hook_running", "removed",     "verified"};
   return kNames.at(static_cast<std::size_t>(state));
 }
 

@@ -20,6 +20,7 @@ enum class State : std::uint8_t {
   in_use,
   hook_failed,
   bad_data,
+  old_settings,
   unmatched_pattern,
   old_version,
   no_bundle,

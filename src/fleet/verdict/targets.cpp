@@ -176,6 +176,7 @@ Standing Targets::judge(const Peer& peer) const {
   standing.targets = load.all;
   standing.bytes = load.bytes;
   if (may_keep_withdrawn(status)) standing.state = std::min(standing.state, State::old_version);
+  if (peer.row.is_misplaced) standing.state = std::min(standing.state, State::old_settings);
   if (!choice.unmatched(names_).empty()) standing.state = std::min(standing.state, State::unmatched_pattern);
   if (needs_list(status)) {
     if (!status.list) {

@@ -186,6 +186,7 @@ ByteView Connection::on_signal(Time now, const Session::Opened& opened) {
   } else if (kind == Signal::ping) {
     signal(Signal::pong, token);
   } else if (kind == Signal::pong && token == 0) {
+    remote_.answered_at = now;
     exemption_.on_answer(now);
   } else if (kind == Signal::pong && move_ && token == move_->token) {
     remote_.address = move_->to.is_stream() ? move_->to : move_->to.by(remote_.address.uplink());

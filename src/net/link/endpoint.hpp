@@ -51,6 +51,7 @@ enum class Channel : std::uint8_t {
   repeats,
   cast,
   search = 12,
+  spending,
   trust = 15
 };
 constexpr Channel channel_of(std::uint8_t first_byte) { return static_cast<Channel>(first_byte >> 4); }
@@ -105,6 +106,7 @@ struct Remote {
   Time woken_at = kLongAgo;        // when that last changed. Earlier silence means nothing
   Bytes credentials;               // from its hello, for trust::Gate
   std::optional<bool> narrow;      // whether the path from it is too narrow for kDatagramBytesMax, once that is known
+  Time answered_at = kLongAgo;     // a ping of this end's, which shows that the way there works too
 
   // Which of the dialler's uplinks the connection is tied to, as a number that both ends know. Zero for none.
   [[nodiscard]] unsigned path() const { return note >> kPathShift; }

@@ -9,7 +9,7 @@ constexpr std::uint8_t kFormat = 1;
 constexpr std::string_view kEntryLabel = "kestrel trust 1 entry", kCharterLabel = "kestrel trust 1 charter";
 constexpr std::string_view kTicketLabel = "kestrel trust 1 ticket";
 
-enum class Tag : std::uint8_t { join = 1, earlier, listed, revoked, charter, publisher, retired, kept };
+enum class Tag : std::uint8_t { join = 1, earlier, listed, revoked, charter, publisher, retired, kept, settings };
 
 Bytes labelled(std::string_view label, const Key& fleet, ByteView content) {
   Bytes message = to_bytes(as_bytes(label));
@@ -47,6 +47,7 @@ void take_field(Decision& decision, Tag tag, Reader& value) {
   if (tag == Tag::publisher) read_into(decision.publisher, value);
   if (tag == Tag::retired) read_into(decision.retired, value);
   if (tag == Tag::kept) read_into(decision.kept, value);
+  if (tag == Tag::settings) decision.settings = read_settings(value);
 }
 
 }  // namespace
@@ -66,6 +67,7 @@ Entry Entry::sign(const Key& fleet, Decision decision, const crypto::Secret& key
   if (entry.publisher) write_field(out, Tag::publisher, *entry.publisher);
   if (entry.retired) write_field(out, Tag::retired, *entry.retired);
   write_list(out, Tag::kept, entry.kept);
+  if (!entry.settings.empty()) write_field(out, Tag::settings, encode_settings(entry.settings));
   out.raw(crypto::sign(key, labelled(kEntryLabel, fleet, entry.bytes)));
   entry.id = crypto::sha256(entry.bytes);
   return entry;
@@ -84,6 +86,8 @@ std::optional<Entry> Entry::parse(const Key& fleet, ByteView bytes) {
   const bool changes_keys = entry.publisher || entry.retired || !entry.kept.empty();
   // The retired key's policies go, so another must take their place in the same instant.
   if (!in.done() || (changes_keys && !entry.charter) || (entry.retired && !entry.join)) return std::nullopt;
+  if (!entry.settings.empty() && (entry.charter || entry.join || !entry.listed.empty() || !entry.revoked.empty()))
+    return std::nullopt;
   const auto signature = Reader(bytes.last(kSignatureBytes)).array<kSignatureBytes>();
   if (!crypto::verify(entry.signer, labelled(kEntryLabel, fleet, covered), signature)) return std::nullopt;
   if (entry.charter && !is_charter(fleet, entry.signer, *entry.charter)) return std::nullopt;

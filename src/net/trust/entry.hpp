@@ -6,6 +6,7 @@
 #include "core/crypto/hash.hpp"
 #include "core/crypto/signature.hpp"
 #include "net/trust/basis.hpp"
+#include "net/trust/settings.hpp"
 
 namespace kestrel::trust {
 
@@ -26,6 +27,8 @@ struct Decision {
   std::optional<crypto::Signature> charter;
   std::optional<Key> publisher, retired;
   std::vector<crypto::Hash> kept;  // the retired key's heads that stay valid
+
+  Settings settings;  // an entry with these has nothing else
 };
 
 // A decision whose signature has been checked. Whether its signer may decide anything is for the Records to say.

@@ -1,5 +1,7 @@
 #include "net/trust/records.hpp"
 
+#include <ranges>
+
 namespace kestrel::trust {
 namespace {
 
@@ -48,7 +50,8 @@ Result<SharedRecords> Records::merged(ByteView bytes) const {
 }
 
 Result<SharedRecords> Records::after(Decision decision, const crypto::Secret& key) const {
-  decision.serial = entries_.empty() ? 0 : entries_.back()->serial + 1;
+  const bool sets = !decision.settings.empty();
+  decision.serial = std::max(decision.serial, entries_.empty() ? 0 : entries_.back()->serial + 1);
   decision.epoch = epoch_;
   if (decision.retired) {
     if (replacements_ >= kReplacementsMax) return too_large();
@@ -60,11 +63,14 @@ Result<SharedRecords> Records::after(Decision decision, const crypto::Secret& ke
   } else if (decision.join) {
     decision.earlier = basis().policies;
   }
-  return merged([&] {
-    Bytes bytes;
-    Writer(bytes).sized(Entry::sign(fleet_, std::move(decision), key).bytes);
-    return bytes;
-  }());
+  Bytes bytes;
+  Writer(bytes).sized(Entry::sign(fleet_, std::move(decision), key).bytes);
+  SharedRecords next = KESTREL_TRY(merged(bytes));
+  // There must always be room for a revocation.
+  if (sets && next->entries_.size() > std::max(entries_.size(), kEntriesMax / 2)) {
+    return failure(Error::Kind::bad_input, "there is no room for more settings. Give several machines in one command");
+  }
+  return next;
 }
 
 Result<SharedRecords> Records::with(std::vector<SharedEntry> entries) const {
@@ -74,6 +80,7 @@ Result<SharedRecords> Records::with(std::vector<SharedEntry> entries) const {
   std::ranges::move(entries, std::back_inserter(next->entries_));
   next->settle_keys();
   std::ranges::sort(next->entries_, {}, [](const SharedEntry& entry) { return std::tie(entry->serial, entry->id); });
+  next->settle_settings();
   for (const SharedEntry& entry : next->entries_) Writer(next->bytes_).sized(entry->bytes);
   if (next->entries_.size() > kEntriesMax || next->bytes_.size() > kRecordsBytesMax) return too_large();
   next->summary_ = Summary::of(next->bytes_);
@@ -111,6 +118,20 @@ void Records::settle_keys() {
   std::erase_if(entries_, [&](const SharedEntry& entry) {
     return entry->charter ? entry->signer != recovery_ : !publishers_.contains(entry->signer);
   });
+}
+
+// The latest wins. An entry goes once its own signer has overruled all of it, so no replacement could bring it back.
+void Records::settle_settings() {
+  std::set<std::pair<Key, Subject>> ruled;
+  for (SharedEntry& entry : entries_ | std::views::reverse) {
+    bool counts = entry->settings.empty();
+    for (const auto& [subject, value] : entry->settings) {
+      counts |= ruled.emplace(entry->signer, subject).second;
+      settings_.emplace(subject, value);
+    }
+    if (!counts) entry.reset();
+  }
+  std::erase(entries_, nullptr);
 }
 
 // A revocation outlasts the epoch, since whoever replaced another key may not have heard of it.

@@ -35,7 +35,7 @@ class Records {
 
   // With the entries in what some bytes() gave. Those whose signers have no say are left out. Fails if any is damaged.
   [[nodiscard]] Result<SharedRecords> merged(ByteView bytes) const;
-  // With one more decision, whose serial, epoch and earlier policies are filled in.
+  // With one more decision, whose epoch and earlier policies are filled in, and whose serial is raised if need be.
   [[nodiscard]] Result<SharedRecords> after(Decision decision, const crypto::Secret& key) const;
 
   // A replacement drops the old key's entries, and repeats only the revocations that it has heard of. With this,
@@ -57,6 +57,8 @@ class Records {
   [[nodiscard]] const std::set<Key>& retired() const { return retired_; }
   // The heads of those keys that stay valid.
   [[nodiscard]] const std::set<crypto::Hash>& kept() const { return kept_; }
+
+  [[nodiscard]] const Settings& settings() const { return settings_; }
 
   // Until the first policy, the fleet's secret alone admits a machine.
   [[nodiscard]] bool is_open() const { return policies_.empty(); }
@@ -99,6 +101,7 @@ class Records {
 
   [[nodiscard]] Result<SharedRecords> with(std::vector<SharedEntry> entries) const;
   void settle_keys();
+  void settle_settings();
   void settle_machines();
   void add_policy(const Entry& entry);
   [[nodiscard]] std::size_t place_of(const Mark& policy) const;
@@ -115,6 +118,7 @@ class Records {
   std::set<crypto::Hash> kept_;
   std::uint32_t epoch_ = 0;
   std::uint32_t replacements_ = 0;  // entries. Two may retire one key, and either may void a policy
+  Settings settings_;
   std::vector<Policy> policies_;
   std::set<Key> let_in_, revoked_, revoked_by_retired_, upheld_;
 };

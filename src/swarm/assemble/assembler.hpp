@@ -51,6 +51,7 @@ class Assembler {
   // What is held of it stays, to be served.
   void stop_fetching(wire::Slot slot);
   void set_also_inside(wire::Slot slot, bool also) { assemblies_.at(slot).also_inside = also; }
+  void set_standing(wire::Slot slot, const Assembly::Standing& standing) { assemblies_.at(slot).standing = standing; }
   void set_relayed(wire::Slot slot) { assemblies_.at(slot).relayed = true; }
   void set_needed_behind(wire::Slot slot, bool needed) { assemblies_.at(slot).needed_behind = needed; }
   void close(wire::Slot slot);

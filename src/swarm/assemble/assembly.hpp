@@ -21,6 +21,12 @@ struct Assembly {
 
   wire::Slot slot;
   bundle::SignedHead head;
+  // What the operator's settings make of it.
+  struct Standing {
+    std::uint32_t priority;
+    bool first = false;        // this peer fetches it before others of that priority
+    bool inside_only = false;  // no outsider is offered any of it
+  } standing{head->priority};
   std::optional<Error> blocked;  // why the store takes no data
   bool hung = false;             // the store does not even say
   bool slow_disk = false;        // it has fallen behind, so neighbouring segments should come together
@@ -50,6 +56,10 @@ struct Assembly {
   std::uint64_t useful_bytes = 0;    // in those
   std::uint64_t reused_bytes = 0;    // of the segments that the store has found in local files
 
+  // The highest is fetched first.
+  [[nodiscard]] std::uint64_t urgency() const {
+    return std::uint64_t{standing.priority} * 2 + (standing.first ? 1 : 0);
+  }
   [[nodiscard]] bool wants_pages() const { return !pages.empty() || !pages_wanted.empty(); }
   // Whether there is anything to fetch, now or once the index is here.
   [[nodiscard]] bool lacking() const {
@@ -61,6 +71,7 @@ struct Assembly {
   [[nodiscard]] bool awaits_store() const {
     return !wants_pages() && std::ranges::any_of(pieces, [](const auto& entry) { return entry.second->recalling(); });
   }
+  [[nodiscard]] bool is_hidden_from(bool near) const { return segments.hidden() || (standing.inside_only && !near); }
   [[nodiscard]] bool holds_all() const { return blobs && segments.marks()[wire::Mark::held].all(); }
   // Whether a page that a neighbour names could be one of this version.
   [[nodiscard]] bool fits_page(const bundle::BlobRef& page) const {

@@ -57,7 +57,7 @@ const catalogue::Version* Broadcaster::next_version(Time now) {
     jumped_.clear();
   }
   return std::ranges::min(fit, {}, [&](const catalogue::Version* version) {
-    return std::tuple(place(version), ~version->head->priority, version->head->total_bytes);
+    return std::tuple(place(version), ~assembler_.at(version->slot).standing.priority, version->head->total_bytes);
   });
 }
 

@@ -178,7 +178,7 @@ Time Following::hold_unicast(Time now) {
     for (const auto& [id, member] : members_) {
       if (!member.follows() || member.one_way()) continue;
       // Unicast would take the channel from a more urgent cast.
-      if (peer_.assembler.at(member.slot()).head->priority > assembly.head->priority && member.presses(now))
+      if (peer_.assembler.at(member.slot()).standing.priority > assembly.standing.priority && member.presses(now))
         on_cast[scope_of(id) == Scope::lan] = true;
       if (member.slot() != assembly.slot) continue;
       menders = std::max(menders, menders_for(now, member));

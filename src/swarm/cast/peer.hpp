@@ -40,7 +40,7 @@ struct Peer {
   }
   // Beyond the LAN, a site's gateway speaks for it.
   [[nodiscard]] bool speaks(Time now, Scope scope) const {
-    return scope == Scope::lan || !site.shares_link() || site.may_fetch_outside(now);
+    return scope == Scope::lan || (!site.shares_link() && !site.is_closed()) || site.may_fetch_outside(now);
   }
 };
 

@@ -12,6 +12,7 @@ constexpr Duration kSuccession = 30s;  // in which a site finds another gateway,
 bool Sending::is_eligible(Scope scope, wire::Slot slot) const {
   const assemble::Assembly& assembly = peer_.assembler.at(slot);
   if (assembly.segments.hidden() || (scope == Scope::lan && stands_back_until_ != kLongAgo)) return false;
+  if (scope != Scope::lan && assembly.standing.inside_only) return false;
   if (assembly.holds_all()) return scope == Scope::lan || peer_.settings.broadcast_bits_per_second == 0;
   return scope == Scope::lan && assembly.fetched && (peer_.site.leads() || !assembly.lacking());
 }
@@ -80,7 +81,7 @@ void Sending::on_tick(wire::Slot slot, CastId id, Counter end) {
 std::uint64_t Sending::packets_above(std::uint32_t priority) const {
   std::uint64_t packets = 0;
   for (const assemble::Assembly& assembly : peer_.assembler.assemblies()) {
-    if (assembly.head->priority <= priority) continue;
+    if (assembly.standing.priority <= priority) continue;
     const auto found = versions_.find(assembly.slot);
     const Version version = found == versions_.end() ? Version{} : found->second;
     packets += version.sent + std::max(version.heard, assembly.useful_packets);

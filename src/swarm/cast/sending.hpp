@@ -66,7 +66,7 @@ class Sending {
   }
   Bid& bid_for(Scope scope, const fetch::Parent& member, wire::Slot slot);
   [[nodiscard]] bool is_eligible(Scope scope, wire::Slot slot) const;
-  [[nodiscard]] std::uint32_t priority_of(wire::Slot slot) const { return peer_.assembler.at(slot).head->priority; }
+  [[nodiscard]] std::uint32_t priority_of(wire::Slot slot) const { return peer_.assembler.at(slot).standing.priority; }
   // That have arrived here or been cast, of all more urgent versions.
   [[nodiscard]] std::uint64_t packets_above(std::uint32_t priority) const;
   bool is_outranked(Time now, Entry& entry, const Caster& caster) const;

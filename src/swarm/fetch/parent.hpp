@@ -22,7 +22,7 @@ struct OpenRequest {
   std::shared_ptr<assemble::Piece> piece;
   Mode mode;
   Time made_at;
-  std::uint32_t priority;                                // its version's. All of one parent's requests have the same
+  std::uint64_t priority;                                // its version's. All of one parent's requests have the same
   std::array<std::uint8_t, code::kGroupsMax> useless{};  // recoded packets of each group that added nothing
   double seconds_left = 0;                               // were this parent to finish the piece alone
   Time waited_at = kLongAgo;                             // the parent was last busy with an earlier request
@@ -68,13 +68,14 @@ struct Parent {
   bool sibling = false, relay = false;   // for any
   rate::Inflow inflow;
   Time delivered_at = kLongAgo;  // its latest useful packet, or the first request after a rest
+  Time useful_at = kLongAgo;     // only the first of those
 
   [[nodiscard]] link::ConnectionId connection() const { return neighbour->connection(); }
   [[nodiscard]] const link::Remote& remote() const { return neighbour->remote(); }
   [[nodiscard]] const rate::Path& path() const { return neighbour->path(); }
   [[nodiscard]] link::Way uplink() const { return remote().address.uplink(); }
   [[nodiscard]] bool active() const { return !requests.empty(); }
-  [[nodiscard]] bool serves(std::uint32_t priority) const { return active() && requests.front().priority == priority; }
+  [[nodiscard]] bool serves(std::uint64_t priority) const { return active() && requests.front().priority == priority; }
   [[nodiscard]] OpenRequest* request(wire::RequestId id) {
     const auto found = std::ranges::find(requests, id, &OpenRequest::id);
     return found == requests.end() ? nullptr : &*found;

@@ -30,7 +30,7 @@ constexpr Duration kRedirectLasts = 3s, kGatewaySilence = 1s;
 constexpr std::size_t kUrgentParents = 3;
 constexpr Duration kPressureLasts = 1s;
 
-std::uint32_t priority_of(const BlobChooser& chooser) { return chooser.assembly().head->priority; }
+std::uint64_t priority_of(const BlobChooser& chooser) { return chooser.assembly().urgency(); }
 
 // Plain bytes cost more, so they are not fetched while a holder on the same side can send all of the version packed.
 bool has_packer(const Parents& parents, bool near, const bundle::VersionId& version) {
@@ -66,6 +66,9 @@ PlanOutcome Planner::plan(Time now, Parents& parents, Transfers& transfers, cons
   Round round{now, parents, transfers, policy, strained};
   for (Parent& parent : parents) parent.reliability.set_shunned(reputation_.shuns(now, parent.remote().id));
   for (const catalogue::Version* version : wanted_versions()) prepare(round, *version);
+  for (Parent& parent : parents) {
+    if (policy.closed && !parent.near && parent.active()) requests_.end_all(parent);
+  }
   if (round.choosers.empty()) return round.outcome;
   room_ = assembler_.room();
   plan_side(round, true);
@@ -91,7 +94,7 @@ std::vector<const catalogue::Version*> Planner::wanted_versions() {
   }
   if (wanted.size() < 2) return wanted;
   std::ranges::rotate(wanted, wanted.begin() + static_cast<std::ptrdiff_t>(random_.below(wanted.size())));
-  std::ranges::stable_sort(wanted, std::greater{}, [](const auto* version) { return version->head->priority; });
+  std::ranges::stable_sort(wanted, std::greater{}, [&](const auto* it) { return assembler_.at(it->slot).urgency(); });
   return wanted;
 }
 

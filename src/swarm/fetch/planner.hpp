@@ -45,13 +45,13 @@ class Planner {
     bool strained;
     std::vector<BlobChooser> choosers;  // one for each version that is wanted, the most urgent first
     std::span<BlobChooser> tier;        // those that are being planned for, which have this priority
-    std::uint32_t priority = 0;
+    std::uint64_t priority = 0;
     bool helped = false;  // a piece got a further parent
     PlanOutcome outcome;
   };
 
   struct Pressure {
-    std::uint32_t priority = 0;
+    std::uint64_t priority = 0;
     Time until = kLongAgo;
   };
 

@@ -46,7 +46,7 @@ Outcome Receiver::take(Arrival arrival, Transfer* transfer, const Destination& t
   OpenRequest* request = to.request;
   if (outcome == Outcome::gained || outcome == Outcome::finished) {
     if (request != nullptr && request->mode != Mode::probe) transfer->fed_at = now;
-    parent.delivered_at = now;
+    parent.delivered_at = parent.useful_at = now;
     parent.reliability.on_useful_packet(outcome == Outcome::finished);
     ++useful_packets_[parent.near];
     downlink_.on_useful_packet(now, parent.near);

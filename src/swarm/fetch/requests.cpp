@@ -54,8 +54,8 @@ void Requests::make(Time now, Parent& parent, std::shared_ptr<Piece> piece, Mode
   Attempt& attempt = attempts_.edit(piece);
   attempt.seconds_left = 0;
   attempt.probing |= mode == Mode::probe;
-  parent.requests.push_back(
-      {parent.next_id++, version, offer->slot, std::move(piece), mode, now, offer->head->priority});
+  const std::uint64_t urgency = assembler_.at(piece->slot()).urgency();
+  parent.requests.push_back({parent.next_id++, version, offer->slot, std::move(piece), mode, now, urgency});
 }
 
 void Requests::end(Parent& parent, const std::function<bool(const OpenRequest&)>& ends) {

@@ -229,7 +229,7 @@ Time Relay::review(Time now) {
     peer_.assembler.set_needed_behind(slot, is_needed);
     if (is_needed && !version.depot.segments().empty()) needed.push_back(&version);
   }
-  std::ranges::stable_sort(needed, std::greater{}, [](const Version* one) { return one->depot.head()->priority; });
+  std::ranges::stable_sort(needed, std::greater{}, [&](const Version* one) { return assembly_of(*one).urgency(); });
   // The neighbour that is furthest on goes first, so that later ones join its stream and do not start their own.
   for (Version* version : needed) {
     const std::vector<const wire::Marks*> offers = offers_of(*version);

@@ -8,6 +8,16 @@ using wire::Mark;
 // a turn at a crowded peer may last only a few reports, so a longer chain comes last.
 constexpr std::size_t kPatchesFirstMax = 2;
 
+namespace {
+
+// A version that is kept inside the site looks empty from outside, whatever comes.
+bool is_withheld(const assemble::Assembly& assembly, bool near) { return assembly.standing.inside_only && !near; }
+std::uint64_t revision_of(const assemble::Assembly& assembly, bool near) {
+  return is_withheld(assembly, near) ? UINT64_MAX : assembly.segments.revision();
+}
+
+}  // namespace
+
 void Announcer::close(wire::Slot slot) {
   for (Listener& listener : listeners_) {
     if (listener.told.contains(slot)) listener.neighbour->tell(wire::CloseNote{slot});
@@ -22,11 +32,13 @@ Bytes Announcer::greeting() const {
     if (version.head->patch || &catalogue_.latest_of(version) != &version) continue;
     const std::size_t size_before = notes.size();
     wire::write_note(out, wire::HeadNote{version.slot, to_bytes(version.head.bytes())});
-    wire::write_note(out, wire::StageNote{version.slot, stage_of(version)});
+    wire::write_note(out, wire::StageNote{version.slot, stage_of(version, false)});
     if (notes.size() > link::kGreetingBytesMax) notes.resize(size_before);
     // Most peers of a large fleet meet a source only in the handshake.
     const std::size_t size_with_head = notes.size();
-    if (size_with_head == size_before || !way_of_ || way_of_(version.slot).delay > 0) continue;
+    if (size_with_head == size_before || !way_of_ || way_of_(version.slot).delay > 0 ||
+        is_withheld(assembler_.at(version.slot), false))
+      continue;
     wire::write_note(out, wire::WayNote{version.slot, way_of_(version.slot)});
     if (notes.size() > link::kGreetingBytesMax) notes.resize(size_with_head);
   }
@@ -34,14 +46,16 @@ Bytes Announcer::greeting() const {
 }
 
 bool Announcer::owes_marks(const Listener& listener, const Told& told, const assemble::Assembly& assembly) {
-  return told.revision != assembly.segments.revision() && listener.neighbour->wants_news() &&
+  return told.revision != revision_of(assembly, listener.near) && listener.neighbour->wants_news() &&
          !(listener.redirected && assembly.lacking());
 }
 
 wire::Way Announcer::way_for(const Listener& listener, const Told& told, const assemble::Assembly& assembly) const {
   const bool wants_news = listener.neighbour->wants_news();
   if (!way_of_ || (!wants_news && told.way.rate == 0)) return told.way;
-  const wire::Way way = listener.redirected && assembly.lacking() ? wire::Way{} : way_of_(assembly.slot);
+  const wire::Way way = (listener.redirected && assembly.lacking()) || is_withheld(assembly, listener.near)
+                            ? wire::Way{}
+                            : way_of_(assembly.slot);
   // It may have stopped the news only because of where this peer seemed to be.
   const bool moved = way.delay < told.way.delay || way.relay_delay < told.way.relay_delay;
   return wants_news || moved ? way : told.way;
@@ -54,7 +68,7 @@ bool Announcer::has_news(link::ConnectionId connection) const {
          std::ranges::any_of(catalogue_.versions(), [&](const catalogue::Version& version) {
            const Told* told = listener.told.find(version.slot);
            if (told == nullptr && (version.head->patch || is_needless(listener, version))) return false;
-           if (told == nullptr || told->stage != stage_of(version)) return true;
+           if (told == nullptr || told->stage != stage_of(version, listener.near)) return true;
            const assemble::Assembly& assembly = assembler_.at(version.slot);
            return owes_marks(listener, *told, assembly) || told->way != way_for(listener, *told, assembly);
          });
@@ -66,8 +80,8 @@ bool Announcer::is_needless(const Listener& listener, const catalogue::Version& 
          assembler_.at(version.slot).lacking() && has_named_(listener.neighbour->connection(), version.head.id());
 }
 
-wire::Stage Announcer::stage_of(const catalogue::Version& version) const {
-  return assembler_.at(version.slot).segments.hidden() ? wire::Stage::head : version.stage;
+wire::Stage Announcer::stage_of(const catalogue::Version& version, bool near) const {
+  return assembler_.at(version.slot).is_hidden_from(near) ? wire::Stage::head : version.stage;
 }
 
 std::vector<wire::Slot> Announcer::patches_owed(const Listener& listener) const {
@@ -120,21 +134,24 @@ void Announcer::tell_news(link::ConnectionId connection) {
       introduce(listener, version);
     }
     Told& told = listener.told.at(version.slot);
-    const wire::Stage stage = stage_of(version);
+    const wire::Stage stage = stage_of(version, listener.near);
     if (std::exchange(told.stage, stage) != stage) neighbour.tell(wire::StageNote{version.slot, stage});
     const assemble::Assembly& assembly = assembler_.at(version.slot);
     const wire::Way way = way_for(listener, told, assembly);
     if (std::exchange(told.way, way) != way) neighbour.tell(wire::WayNote{version.slot, way});
     if (!owes_marks(listener, told, assembly)) continue;
-    const auto tells = [&](Mark mark) { return tell_marks(neighbour, told, assembly, mark); };
+    const auto tells = [&](Mark mark) { return tell_marks(listener, told, assembly, mark); };
     if (tells(Mark::held) && tells(Mark::started) && tells(Mark::given) && (!listener.near || tells(Mark::claimed)))
-      told.revision = assembly.segments.revision();
+      told.revision = revision_of(assembly, listener.near);
   }
   introduce_patches();
 }
 
-bool Announcer::tell_marks(wire::Neighbour& neighbour, Told& told, const assemble::Assembly& assembly, Mark mark) {
-  const Bitmap &own = assembly.segments.marks()[mark], &said = told.marks[mark];
+bool Announcer::tell_marks(const Listener& listener, Told& told, const assemble::Assembly& assembly, Mark mark) {
+  wire::Neighbour& neighbour = *listener.neighbour;
+  const bool withheld = is_withheld(assembly, listener.near);
+  const Bitmap none(withheld ? assembly.segments.size() : 0);
+  const Bitmap &own = withheld ? none : assembly.segments.marks()[mark], &said = told.marks[mark];
   const bool repeats = mark == Mark::started;
   for (std::uint32_t end = 0;;) {
     std::uint32_t first = own.find_difference(said, end);

@@ -62,12 +62,12 @@ class Announcer {
   [[nodiscard]] wire::Way way_for(const Listener& listener, const Told& told, const assemble::Assembly& assembly) const;
   // Whether the neighbour has no use for that version's head, for now.
   [[nodiscard]] bool is_needless(const Listener& listener, const catalogue::Version& version) const;
-  [[nodiscard]] wire::Stage stage_of(const catalogue::Version& version) const;
+  [[nodiscard]] wire::Stage stage_of(const catalogue::Version& version, bool near) const;
   // The patches that it could use and has not been told of, oldest first.
   [[nodiscard]] std::vector<wire::Slot> patches_owed(const Listener& listener) const;
   static void introduce(Listener& listener, const catalogue::Version& version);
   // Returns whether all of it fitted.
-  static bool tell_marks(wire::Neighbour& neighbour, Told& told, const assemble::Assembly& assembly, wire::Mark mark);
+  static bool tell_marks(const Listener& listener, Told& told, const assemble::Assembly& assembly, wire::Mark mark);
   static void tell(wire::Neighbour& neighbour, Told& told, const wire::MarkNote& note);
 
   const catalogue::Catalogue& catalogue_;

@@ -113,7 +113,7 @@ void Uploader::take_request(Time now, Child& child, wire::Request request) {
   auto upload = has_room ? source_.upload_for(std::move(request)) : std::nullopt;
   if (!upload || !source_.supply(child, *upload, Effort::none)) return refuse(child, id, Reason::lacking);
   const assemble::Assembly& assembly = assembler_.at(upload->request.slot);
-  if (assembly.segments.hidden()) return refuse(child, id, Reason::busy);
+  if (assembly.is_hidden_from(child.near)) return refuse(child, id, Reason::busy);
   // The top page is small, and nobody can do anything without it.
   if (upload->blob != assembly.head->root) {
     if (!child.admitted() && turns_.size() <= kFewChildren) take_stock(now);
@@ -146,9 +146,9 @@ bool Uploader::jumps_the_line(Time now, const Child& child) const {
 
 // A full uplink is kept for the most urgent bundle that any child wants.
 bool Uploader::is_outranked(const Child& child, const Upload& upload) const {
-  const auto priority_of = [&](const Upload& of) { return assembler_.at(of.request.slot).head->priority; };
+  const auto priority_of = [&](const Upload& of) { return assembler_.at(of.request.slot).standing.priority; };
   const bool may_be = std::ranges::any_of(assembler_.assemblies(), [&](const assemble::Assembly& assembly) {
-    return assembly.head->priority > priority_of(upload);
+    return assembly.standing.priority > priority_of(upload);
   });
   return may_be && admission_.saturated(child.near) && std::ranges::any_of(turns_, [&](const Child* other) {
            return other != &child && other->near == child.near && !other->drained && !other->uploads.empty() &&
@@ -200,7 +200,8 @@ void Uploader::take_stock(Time now) {
     Child& child = *each;
     if (child.silence(now) > kAbandonAfter + child.path().lateness() || admission_.overstays(now, child))
       refuse_uploads(child, [](const Upload&) { return true; });
-    refuse_uploads(child, [&](const Upload& upload) { return assembler_.at(upload.request.slot).segments.hidden(); });
+    refuse_uploads(child,
+                   [&](const Upload& upload) { return assembler_.at(upload.request.slot).is_hidden_from(child.near); });
     explain_slow_disk(now, child);
     if (child.uploads.empty()) {
       child.admitted_at = kLongAgo;

@@ -36,7 +36,8 @@ bool Election::is_candidate(const link::PeerId& peer) const {
 
 std::span<const Candidate> Election::gateways() const {
   const auto is_fit = [&](const Candidate& c) {
-    return &c == best_.data() || (has_deputies() && c.score + kDeputySlack >= best_.front().score);
+    return &c == best_.data() || (has_deputies() && c.last_resort == best_.front().last_resort &&
+                                  c.score + kDeputySlack >= best_.front().score);
   };
   return {best_.begin(), std::ranges::find_if_not(best_, is_fit)};
 }
@@ -52,7 +53,7 @@ bool Election::hear(Time now, const link::PeerId& member, std::span<const Candid
   }
   // One whose score has fallen off the list can say so only by leaving itself out.
   if (is_candidate(member) && std::ranges::find(list, member, &Candidate::id) == list.end())
-    consider({.id = member, .alive_at = now});
+    consider({.id = member, .alive_at = now, .last_resort = true});
   const auto place = [&](const auto& in) { return std::ranges::find(in, member, &Candidate::id) - in.begin(); };
   const bool names_ghost = std::ranges::count(list, own_id_, &Candidate::id) > 0 && !is_candidate(own_id_);
   return names_ghost || (place(list) < place(best_) && place(list) < std::ssize(list));
@@ -72,7 +73,9 @@ void Election::consider(const Candidate& candidate) {
     *known = candidate;
     known->address = address;
   }
-  std::ranges::sort(best_, std::greater{}, [](const Candidate& c) { return std::tie(c.wins, c.score, c.id); });
+  std::ranges::sort(best_, std::greater{}, [](const Candidate& c) {
+    return std::make_tuple(!c.last_resort, c.wins, c.score, std::cref(c.id));
+  });
   while (best_.size() > (has_deputies() ? SiteMessage::kCandidatesMax : SiteMessage::kCandidatesUsual)) {
     std::erase_if(fallen_, [&](const Candidate& c) { return c.id == best_.back().id; });
     if (fallen_.size() == kFallenMax) fallen_.erase(fallen_.begin());
@@ -136,7 +139,9 @@ void Election::stand(Time now, const Standing& standing, const IsNeighbour& is_n
     had_rematch_ = true;
   }
   had_rematch_ &= standing.eligible;
-  if (standing.eligible) consider({own_id_, {}, score(standing, for_hearing), now, wins_, standing.help});
+  if (standing.eligible)
+    consider(
+        {own_id_, {}, score(standing, for_hearing), now, wins_, standing.help, standing.metered || standing.stranded});
   if (is_candidate(own_id_)) candidate_at_ = now;
   candidate_since_ = now - candidate_at_ < kTakeOverAfter / 2 ? std::min(candidate_since_, now) : kNever;
 

@@ -25,6 +25,7 @@ class Election {
     wire::Neighbour::Hearing hearing{};
     bool stranded = false;               // it gets nothing, and no outsider answers it. Any other candidate goes first
     wire::Help help = wire::Help::none;  // that it would need as the gateway
+    bool metered = false;
   };
   using IsNeighbour = std::function<bool(const link::PeerId&)>;
 

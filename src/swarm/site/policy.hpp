@@ -37,6 +37,7 @@ struct Policy {
   bool shares_link = false;  // and the site reaches others through one link
   bool gateway = false;
   Stripe stripe;
+  bool closed = false;  // it may not even finish what it has asked outsiders for
 };
 
 }  // namespace kestrel::site

@@ -61,8 +61,9 @@ Inquiry::Outsiders Site::outsiders(Time now) const {
   return found;
 }
 
+// Being fed by another member does not end it, or it would take the job straight back from a metered one.
 bool Site::is_stranded(Time now) const {
-  return has_run_dry(now) && std::ranges::none_of(members_, [&](const Member& member) {
+  return (stranded_ || has_run_dry(now)) && std::ranges::none_of(members_, [&](const Member& member) {
            return !member.near && member.neighbour->remote().unanswered_since >= now - kSilentAfter;
          });
 }

@@ -16,6 +16,8 @@ constexpr Duration kPollEvery = 25ms, kGossipEvery = 250ms, kAnswerGap = 10ms, k
 // A newcomer waits to meet its site before it fetches by itself. With no label there may be none, so it waits less.
 constexpr Duration kMeetingTime = 250ms, kUnlabelledMeetingTimeMax = 150ms;
 constexpr Duration kPatience = 3s;
+// A metered link waits so long for a member with a free one to stand, and so long for that to bring anything.
+constexpr Duration kAwaitFreeLink = 2s, kFreeLinkFails = 20s, kNeedLasts = 1min;
 constexpr double kPatiencesWorthChallenge = 6;  // still to go. With fewer it would cost more than it could gain
 constexpr double kFetchingRate = 2 * rate::kPacketBytes;  // more than the first page of an index brings
 constexpr double kAmpleUplink = 8;  // times the rate of what comes in. More is no reason to change the gateway
@@ -43,6 +45,7 @@ std::vector<Candidate> Site::shared_with(const link::Remote& remote, std::vector
 }
 
 Reach Site::reach(Time now) const {
+  if (is_closed()) return Reach::inside;
   const bool fetches =
       shares_link() ? election_.is_gateway() || election_.is_deputy() || challenges_.running() : now >= alone_from_;
   if (!fetches) return trials_.trying() ? Reach::copies : Reach::inside;
@@ -56,7 +59,7 @@ Policy Site::policy(Time now) const {
   if (own != all.end())
     stripe = {static_cast<unsigned>(std::ranges::count_if(all, [&](const Candidate& c) { return c.id < own_id_; })),
               static_cast<unsigned>(all.size())};
-  return {reach(now), inside_ > 0, shares_link(), election_.is_gateway(), stripe};
+  return {reach(now), inside_ > 0, shares_link(), election_.is_gateway(), stripe, is_closed()};
 }
 
 void Site::on_fallen_behind(Time now) {
@@ -316,6 +319,17 @@ bool Site::has_run_dry(Time now) const {
   return std::max(wanting_since_, fed_inside_at_) < now - kPatiencesForCast * patience_;
 }
 
+void Site::review_metered_link(Time now) {
+  if (!metered_ || !wanting_) needed_until_ = kLongAgo;
+  if (spares_link_ && wanting_ && now - content_at_ > kFreeLinkFails) needed_until_ = now + kNeedLasts;
+  const std::vector<Candidate>& best = election_.candidates();
+  const bool other_is_free = !best.empty() && !best.front().last_resort && best.front().id != own_id_;
+  // A gateway goes on until the other brings data.
+  spares_link_ =
+      metered_ && now >= needed_until_ &&
+      (wanting_since_ > now - kAwaitFreeLink || (other_is_free && (spares_link_ || !election_.is_gateway())));
+}
+
 double Site::relay_cap() const { return std::min(caps_.down, caps_.exempt_site ? rate::kUnlimited : caps_.up); }
 
 void Site::measure_uplink(Time now, const Demand& demand, double elapsed) {
@@ -367,7 +381,7 @@ void Site::challenge(Time now, const Demand& demand, double elapsed) {
   // A cast leaves a probe of the gateway no rate to spare.
   const bool check = worthwhile && when == Challenges::Due::if_suspect && demand.cast == InCast::none;
   const bool due = suspects_gateway(now, check, demand.loss) || (worthwhile && when == Challenges::Due::yes);
-  if (may_fetch_outside(now) || challenges_.running()) return;
+  if (may_fetch_outside(now) || challenges_.running() || is_closed()) return;
   const Duration quiet = now - content_at_;
   const bool in_turn =
       (due && now - behind_at_ > patience_) || std::max(content_at_, runner_up_since_) < now - patience_ / 3;
@@ -412,15 +426,15 @@ void Site::try_outside(Time now, const Demand& demand, double elapsed) {
   const bool held_by_channel = is_held_by_channel(now, demand);
   // One that loses most of what it is sent would waste as much of the site's link.
   const bool deaf = hearing_.heard < hearing_.sent / 2;
-  const Trials::Reading reading{.behind = !deaf && !held_by_channel && now - behind_at_ < kBehindLasts &&
-                                          now - std::min(behind_since_, fed_inside_since_) >= kBehindAfter,
-                                .gateway = election_.is_gateway(),
-                                .through = intake_.far + intake_.near,
-                                .inside = intake_.near,
-                                .most = election_.help() == wire::Help::none || demand.downlink == 0
-                                            ? rate::kUnlimited
-                                            : demand.downlink * (1 - demand.loss),
-                                .patience = patience_};
+  const Trials::Reading reading{
+      .behind = !deaf && !metered_ && !closed_ && !held_by_channel && now - behind_at_ < kBehindLasts &&
+                now - std::min(behind_since_, fed_inside_since_) >= kBehindAfter,
+      .gateway = election_.is_gateway(),
+      .through = intake_.far + intake_.near,
+      .inside = intake_.near,
+      .most = election_.help() == wire::Help::none || demand.downlink == 0 ? rate::kUnlimited
+                                                                           : demand.downlink * (1 - demand.loss),
+      .patience = patience_};
   if (trials_.review(now, reading) && steps_forward(now, kTrialsPerSecond * elapsed)) trials_.start(now, reading);
 }
 
@@ -429,6 +443,7 @@ Time Site::poll(Time now, const Demand& demand) {
   const double elapsed = std::min(1.0, to_seconds(now - std::exchange(polled_at_, now)));
   survey(now);
   take_demand(now, demand, elapsed);
+  review_metered_link(now);
   measure_uplink(now, demand, elapsed);
   standby_.set_cabled(election_.is_cabled());
   defers_ = defers_to_caster(now, demand);
@@ -444,9 +459,10 @@ Time Site::poll(Time now, const Demand& demand) {
   const double whole_uplink = election_.help() == wire::Help::none ? 0 : workload_.uplink();
   const double channel = std::min(std::max(demand.channel, whole_uplink), relay_cap());
   const double useful_uplink = could_cast ? ample : std::min(std::max(uplink_, channel), ample);
+  stranded_ = wanting_ && is_stranded(now);
   election_.stand(now,
-                  {wanting_ && inside_ > 0 && met_outside_ && !defers_, useful_uplink, intake_.far, fed_inside_at_,
-                   hearing_, is_stranded(now), workload_.help()},
+                  {wanting_ && inside_ > 0 && met_outside_ && !defers_ && !is_closed(), useful_uplink, intake_.far,
+                   fed_inside_at_, hearing_, stranded_, workload_.help(), metered_ && now >= needed_until_},
                   [&](const link::PeerId& peer) { return find(peer) != nullptr; });
   try_outside(now, demand, elapsed);
   redirect(now);

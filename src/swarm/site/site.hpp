@@ -60,6 +60,11 @@ class Site {
   void add(Time now, std::shared_ptr<wire::Neighbour> neighbour);
   void remove(link::ConnectionId connection) { members_.remove(connection); }
   void set_caps(const Caps& caps) { caps_ = caps; }
+  // Of this peer's own way out. While that is `closed`, it fetches nothing by it.
+  void set_link(bool metered, bool closed) {
+    spares_link_ = metered && (spares_link_ || !metered_);
+    metered_ = metered, closed_ = closed;
+  }
   void set_cabled(bool cabled) { election_.set_cabled(cabled); }
   // LAN discovery has found a peer.
   void add_nearby(const link::Address& address) { locality_.add_nearby(address); }
@@ -83,6 +88,7 @@ class Site {
 
   [[nodiscard]] Policy policy(Time now) const;
   [[nodiscard]] bool may_fetch_outside(Time now) const { return reach(now) != Reach::inside; }
+  [[nodiscard]] bool is_closed() const { return closed_ || spares_link_; }
   [[nodiscard]] bool shares_link() const {
     return (inside_ > 0 || hears_lists()) && (met_outside_ || !election_.candidates().empty());
   }
@@ -135,6 +141,7 @@ class Site {
   // Whether it leaves outsiders to the gateway.
   [[nodiscard]] bool is_sheltered(Time now) const;
   [[nodiscard]] bool needs_outsiders(Time now) const;
+  void review_metered_link(Time now);
   void measure(const Member& member);
   void place(Member& member);
   void find_edge();
@@ -193,6 +200,9 @@ class Site {
   int uplink_probes_ = 0;
   bool checking_gateway_ = false, lacking_ = false, defers_ = false;
   bool relieves_ = false;  // it stands against a caster that has brought nothing
+  bool metered_ = false, closed_ = false, stranded_ = false;
+  bool spares_link_ = false;      // it is metered, and another member's may do
+  Time needed_until_ = kLongAgo;  // it stands as if it were not, since the others have brought nothing
   std::optional<Casting> casting_;
   Time wanting_since_ = kNever;
   Time fed_inside_since_ = kNever, fed_inside_at_ = kLongAgo;

@@ -6,6 +6,7 @@ namespace kestrel::wire {
 namespace {
 
 constexpr Duration kAgeUnit = 50ms;
+constexpr std::uint8_t kLastResort = 0x80;  // beside the help
 constexpr std::uint8_t kProbe = link::first_byte(link::Channel::site, 3);
 constexpr std::uint8_t kProbeAnswer = link::first_byte(link::Channel::site, 4);
 
@@ -27,7 +28,7 @@ Bytes SiteMessage::encode(Time now) const {
     out.u8(candidate.score);
     out.u8(static_cast<std::uint8_t>(std::min<Duration>(now - candidate.alive_at + kAgeUnit, kAgeMax) / kAgeUnit));
     out.u8(candidate.wins);
-    out.u8(static_cast<std::uint8_t>(candidate.help));
+    out.u8(static_cast<std::uint8_t>(candidate.help) | (candidate.last_resort ? kLastResort : 0));
   }
   return message;
 }
@@ -45,7 +46,8 @@ std::optional<SiteMessage> SiteMessage::parse(Time sent_at, ByteView message) {
                                  in.u8(),
                                  sent_at - in.u8() * kAgeUnit,
                                  in.u8(),
-                                 static_cast<Help>(in.u8())});
+                                 static_cast<Help>(Reader(in).u8() & ~kLastResort),
+                                 (in.u8() & kLastResort) != 0});
     if (parsed.candidates.back().help > Help::relieving) return std::nullopt;
   }
   return in.done() ? std::optional(std::move(parsed)) : std::nullopt;

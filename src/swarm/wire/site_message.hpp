@@ -19,8 +19,9 @@ struct Candidate {
   link::Address address;  // zero if the sender knows none that the receiver could use
   std::uint8_t score;
   Time alive_at;
-  std::uint8_t wins = 0;   // one more than the gateway that it has beaten had. They count before the score
-  Help help = Help::none;  // that it needs, if it is the gateway
+  std::uint8_t wins = 0;     // one more than the gateway that it has beaten had. They count before the score
+  Help help = Help::none;    // that it needs, if it is the gateway
+  bool last_resort = false;  // its link is metered, or leads nowhere. All others go before it
 };
 
 struct SiteMessage {

@@ -15,7 +15,7 @@ const CLICK_FOLLOWS_MS = 300;
 const TONES = {
   verified: 'good', removed: 'good', indexing: 'moving', receiving: 'moving', checking: 'moving', hook_running: 'moving',
   paused: 'warn', slow_link: 'warn', slow_disk: 'warn', old_version: 'warn', no_bundle: 'warn', unlisted: 'warn',
-  unmatched_pattern: 'warn', waiting: 'warn', off: 'plain',
+  old_settings: 'warn', unmatched_pattern: 'warn', waiting: 'warn', off: 'plain',
 };
 
 // The goal and the filters live in the address, so that a bookmark keeps them.

@@ -1,0 +1,85 @@
+#include "app/node/steering.hpp"
+
+#include "net/trust/records.hpp"
+
+namespace kestrel::node {
+namespace {
+
+using trust::Knob;
+
+constexpr Duration kHearSiteFor = 3s;  // before it spends any of an allowance
+
+std::optional<trust::Value> find(const verdict::Terms::Values& values, Knob knob) {
+  const auto found = values.find(knob);
+  return found == values.end() ? std::nullopt : std::optional(found->second);
+}
+
+Placement placement_by(const verdict::Terms& terms, const Config& own) {
+  const bool has_its_job = own.only == bundle::relay_patterns() || own.witness_role.visits;
+  const auto only = has_its_job ? std::nullopt : find(terms.values, Knob::only);
+  return {terms.site, only ? only->words : own.only};
+}
+
+}  // namespace
+
+Placement Config::placement(const link::PeerId& id) const {
+  if (!papers.records) return {link.site, only};
+  return placement_by(verdict::Terms::of(papers.records->settings(), name, id, link.site), *this);
+}
+
+Steering::Steering(const Config& config)
+    : limits{census::Limits::cap_of(config.up_bits_per_second), census::Limits::cap_of(config.down_bits_per_second),
+             config.caps_exempt_site},
+      own_(config),
+      id_(crypto::public_key(config.link.identity)),
+      started_with_(config.placement(id_)) {
+  hear(config.papers.records ? config.papers.records->settings() : trust::Settings{});
+}
+
+bool Steering::hear(const trust::Settings& settings) {
+  const verdict::Terms before = std::exchange(terms_, verdict::Terms::of(settings, own_.name, id_, own_.link.site));
+  // What was ordered on the machine stands until that very setting changes.
+  const auto apply = [&](Knob knob, auto& target, auto own) {
+    const auto value = find(terms_.values, knob);
+    if (value != find(before.values, knob)) target = value ? static_cast<decltype(own)>(value->number) : own;
+  };
+  apply(Knob::up, limits.up, census::Limits::cap_of(own_.up_bits_per_second));
+  apply(Knob::down, limits.down, census::Limits::cap_of(own_.down_bits_per_second));
+  apply(Knob::paused, limits.paused, false);
+  apply(Knob::metered, all_metered_, false);
+
+  verdict::Terms::Values all = terms_.values;
+  all.insert(own_.options.begin(), own_.options.end());
+  const auto number = [&](Knob knob) { return all.contains(knob) ? std::optional(all[knob].number) : std::nullopt; };
+  passage_.hours = number(Knob::hours) == 0U ? std::nullopt : number(Knob::hours);
+  passage_.allowance = number(Knob::allowance) == UINT64_MAX ? std::nullopt : number(Knob::allowance);
+  rules_.first = all[Knob::first].words;
+  rules_.priorities = terms_.priorities;
+  placement_ = placement_by(terms_, own_);
+  if (placement_ == started_with_) applied_ = {terms_.mark(), terms_.values.contains(Knob::only)};
+  return before.mark() != terms_.mark();
+}
+
+void Steering::review(Time now, const Spending& spending, bool metered, bool wanting) {
+  using Wait = census::Passage::Wait;
+  wanting_since_ = wanting ? std::min(wanting_since_, now) : kNever;
+  rules_.metered = passage_.metered = metered || all_metered_;
+  passage_.spent = spending.bytes();
+  const bool counts = rules_.metered && passage_.allowance;
+  passage_.wait = counts && passage_.spent >= *passage_.allowance ? Wait::allowance : Wait::none;
+  if (passage_.hours && !trust::Hours::of(*passage_.hours).contain(spending.minute_of_day(now)))
+    passage_.wait = Wait::hours;
+  rules_.serves_outside = passage_.wait == Wait::none;
+  rules_.fetches_outside = rules_.serves_outside && !(counts && wanting_since_ > now - kHearSiteFor);
+}
+
+void Steering::describe(census::PeerStatus& status) const {
+  status.name = own_.name;
+  status.site = started_with_.site;
+  status.limits = limits;
+  status.applied = applied_;
+  if (own_.link.site != status.site) status.applied.own_site = own_.link.site;
+  status.passage = passage_;
+}
+
+}  // namespace kestrel::node

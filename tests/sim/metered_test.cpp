@@ -1,0 +1,112 @@
+// Metered links, allowances and hours.
+#include "tests/sim/fleets.hpp"
+
+namespace kestrel::sim {
+namespace {
+
+using trust::Knob;
+using Wait = census::Passage::Wait;
+
+// A source, and a camp whose laptops all see the same lossy link.
+class Metered : public testing::Test {
+ protected:
+  static constexpr std::uint32_t kLaptops = 4;
+  static constexpr double kBytes = 12e6;
+  static constexpr std::uint64_t kAllowance = 4'000'000;
+
+  static Scenario camp() {
+    Scenario scenario = flat_fleet(1, 0, 100, kBytes / 1e6, 0);
+    const LinkSpec dish{.up_mbit = 4, .down_mbit = 4, .delay_ms = 25, .loss_percent = 10};
+    scenario.sites.push_back({.name = "camp", .family = "camp", .link = dish});
+    scenario.add_hosts(kLaptops,
+                       {.group = "laptop", .site = 1, .link = {.up_mbit = 50, .down_mbit = 50, .delay_ms = 1}});
+    return scenario;
+  }
+  void for_laptops(const std::function<void(Host&)>& act) {
+    for (std::uint32_t index = 1; index <= kLaptops; ++index) act(fleet_.host(index));
+  }
+  void start(const std::map<Knob, trust::Value>& options, std::uint32_t free_one = 0) {
+    for_laptops([&](Host& host) {
+      host.config.options = options;
+      host.set_uplinks({{0, host.index() != free_one}});
+    });
+    ASSERT_TRUE(fleet_.prime());
+  }
+  void restart_all(Duration off, Duration calendar_error) {
+    for_laptops([&](Host& host) {
+      host.kill(fleet_.now());
+      host.calendar_error = calendar_error;
+      host.start_at(fleet_.now() + off);
+    });
+    fleet_.run_for(off + 2min);
+  }
+  double sent() { return static_cast<double>(fleet_.host(0).tally().data_bytes_sent); }
+
+  Simulation fleet_{camp()};
+  Host& laptop_ = fleet_.host(1);
+};
+
+TEST_F(Metered, TheOneLaptopWithAFreeLinkFetchesForAll) {
+  start({}, 3);
+  ASSERT_TRUE(fleet_.finish());
+  EXPECT_EQ(laptop_.status().passage.spent, 0);
+}
+
+TEST_F(Metered, ItIsUsedOnceTheFreeLinkHasDied) {
+  start({}, 3);
+  fleet_.run_for(8s);
+  fleet_.network().reaches = [](std::uint32_t from, std::uint32_t to) {
+    return std::minmax(from, to) != std::minmax(0U, 3U);
+  };
+  ASSERT_TRUE(fleet_.finish());
+  EXPECT_LT(laptop_.status().passage.spent, kBytes);
+  EXPECT_LT(fleet_.seconds(fleet_.now()), 60);  // the link needs 27 s
+  EXPECT_LT(sent(), 1.5 * kBytes);
+}
+
+TEST_F(Metered, AnAllowanceCoversTheSiteAndOutlastsItsGatewaysAndWrongClocks) {
+  start({{Knob::allowance, {kAllowance}}});
+  fleet_.run_for(2min);
+  const double first_day = sent();
+  EXPECT_NEAR(first_day, kAllowance / 0.9, 0.1 * kAllowance);
+  for_laptops([](Host& host) { EXPECT_EQ(host.status().passage.wait, Wait::allowance); });
+  EXPECT_EQ(laptop_.status().bundles.at(0).phase, census::Phase::paused);
+  for (const Duration error : {0h, 48h, -48h, 0h}) restart_all(1s, error);
+  EXPECT_EQ(sent(), first_day);
+  fleet_.host(0).calendar_error = 24h;
+  restart_all(1s, 24h);
+  EXPECT_NEAR(sent(), 2 * first_day, 0.2 * kAllowance);
+}
+
+TEST_F(Metered, OutsideItsHoursACampWaitsAndCostsLittle) {
+  start({{Knob::hours, {trust::Hours{20, 120}.number()}}});
+  fleet_.run_for(4min);
+  const std::uint64_t before = fleet_.host(0).tally().control_bytes_sent + fleet_.host(0).status().bytes_received;
+  fleet_.run_for(15min);
+  const std::uint64_t after = fleet_.host(0).tally().control_bytes_sent + fleet_.host(0).status().bytes_received;
+  EXPECT_LT(4 * (after - before), 1'000'000);
+  EXPECT_EQ(sent(), 0);
+  EXPECT_EQ(laptop_.status().passage.wait, Wait::hours);
+  fleet_.run_for(2min);
+  EXPECT_EQ(laptop_.status().bundles.at(0).phase, census::Phase::complete);
+}
+
+TEST_F(Metered, TheHoursComeEvenIfTheClockGoesBackAtEachStart) {
+  for_laptops([](Host& host) { host.calendar_error = -1000 * 24h; });
+  start({{Knob::hours, {trust::Hours{7, 120}.number()}}});
+  for (int run = 0; run < 3; ++run) restart_all(1s, -1000 * 24h - fleet_.now().time_since_epoch());
+  EXPECT_EQ(sent(), 0);
+  restart_all(1s, -1000 * 24h - fleet_.now().time_since_epoch());
+  EXPECT_GT(sent(), kBytes);
+}
+
+TEST(MeteredHolder, CarriesNothingForOtherSites) {
+  Simulation fleet(flat_fleet(1, 3, 10, 5, 10));
+  fleet.host(1).set_uplinks({{0, true}});
+  fleet.host(2).set_uplinks({{0, true}});
+  ASSERT_TRUE(fleet.prime() && fleet.finish());
+  EXPECT_EQ(fleet.host(1).tally().data_bytes_sent + fleet.host(2).tally().data_bytes_sent, 0);
+}
+
+}  // namespace
+}  // namespace kestrel::sim
