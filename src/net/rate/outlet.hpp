@@ -49,8 +49,8 @@ class Outlet {
 
   [[nodiscard]] double rate() const;
   [[nodiscard]] double capacity() const { return controller_.capacity(); }
-  // The best rate at which any flow's batches arrive, or zero.
-  [[nodiscard]] double link() const { return gauge_.reading().link; }
+  // The rate at which the middling flow's batches arrive, or zero.
+  [[nodiscard]] double link() const { return gauge_.reading().link_median; }
   // The rate of the whole link, if others take most of it, and else about zero.
   [[nodiscard]] double shared_link() const { return queued_link_; }
   [[nodiscard]] bool starting() const { return controller_.state() == Controller::State::start; }

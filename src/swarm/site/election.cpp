@@ -14,6 +14,7 @@ constexpr Duration kTakeOverAfter = 1500ms, kForgetAfter = SiteMessage::kAgeMax;
 constexpr Duration kElectionTime = 120ms, kDisplaceAfter = 1s;  // the second for a gateway that is feeding the site
 // Scores count quarters of a doubling. A member keeps its place until another is clearly faster.
 constexpr double kScoreSteps = 4, kGatewayBonus = 8, kCandidateBonus = 3;
+constexpr double kDeputyBonus = 5;  // besides. In a large site some member that is idle always overrates its uplink
 // Under the gateway's score. What a far slower member fetched would be slow to leave it.
 constexpr double kDeputySlack = 11;
 constexpr double kDefeatCost = 6;  // so that the next challenge is another member's
@@ -115,7 +116,10 @@ double Election::hearing_bonus(const wire::Neighbour::Hearing& hearing) {
 
 std::uint8_t Election::score(const Standing& standing, double for_hearing) const {
   if (standing.stranded) return gateway_ ? 2 : 1;
-  const double bonus = (gateway_ ? kGatewayBonus : is_candidate(own_id_) ? kCandidateBonus : 0) + for_hearing;
+  const double bonus = (gateway_                ? kGatewayBonus
+                        : is_candidate(own_id_) ? kCandidateBonus
+                                                : 0) +
+                       (has_deputies() && is_candidate(own_id_) ? kDeputyBonus : 0) + for_hearing;
   return static_cast<std::uint8_t>(
       std::max(0.0, kScoreSteps * std::log2(1 + standing.uplink / 1e3) + bonus - kDefeatCost * defeats_));
 }

@@ -33,6 +33,7 @@ class Workload {
   [[nodiscard]] wire::Help help_for_cast(const Reading& reading) const;
 
   double uplink_ = 0, cast_waits_ = 0;
+  double seconds_per_byte_ = 0, timed_ = 0;  // a running mean, and how far that has got from zero
   Sides<double> serving_, served_, intake_;
   Sides<std::uint64_t> useful_;
   wire::Help help_ = wire::Help::none;
