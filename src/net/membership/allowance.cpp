@@ -13,7 +13,8 @@ constexpr double kAdvanceShare = 1.0 / 36, kFirstCopyShare = 1.0 / 12, kLaterSha
 // A small bundle's share would keep a crowd waiting longer than the copy takes, so two seconds of the link are advanced
 // too.
 constexpr double kAdvanceSeconds = 2;
-constexpr double kReplyBytes = 400, kReplyMemorySeconds = 0.1;
+constexpr double kCallerBytes = 1000;  // that it draws at once: a reply, addresses, and the first report
+constexpr double kReplyMemorySeconds = 0.25;
 constexpr double kDeliveredForCopy = 1.25;  // with headers, and packets that add nothing
 constexpr double kAdvanceBytesMin = 6e3, kAdvanceBytesMax = 32e6, kLaterAdvanceBytes = 256e3;
 constexpr double kReceivedShare = 1.0 / 16;              // for the reports that a fast download needs
@@ -56,7 +57,7 @@ void Allowance::on_reply_delivered(Time now, const link::PeerId& caller) {
   // Its next dial is a new one, as after a restart.
   if (const auto excused = excused_.find(caller); excused != excused_.end()) excused->second.answers = 0;
   const double kept = std::exp(-to_seconds(now - std::exchange(replied_at_, now)) / kReplyMemorySeconds);
-  replies_rate_ = kept * replies_rate_ + kReplyBytes / kReplyMemorySeconds;
+  replies_rate_ = kept * replies_rate_ + kCallerBytes / kReplyMemorySeconds;
   raise_peak(replies_rate_);
 }
 
@@ -81,7 +82,7 @@ double Allowance::rate(Time now) const {
   const bool first_copy = first_copy_left_ > 0;
   const double link_share = link_rate_ ? kLaterShare * *link_rate_ : kUnlimited;
   // A few thin children, or a small update, leave most of what the link has been seen to carry.
-  const double spare = upload_.has_room() ? delivered_peak_ - 2 * upload_.delivered : 0;
+  const double spare = delivered_peak_ - 2 * upload_.delivered;
   if (now - served_at_ <= kServingLasts)
     return first_copy ? std::max(kFirstCopyShare * upload_.delivered, spare) : link_share;
   const double refill = advance() / to_seconds(kRefillTime);
