@@ -126,6 +126,7 @@ Time Probe::poll(Time now, Call call) {
   const bool timed = stage() == Call::Stage::timing && found.members >= 2 && !lacks_cast() && !lacks_direct();
   if (timed || now >= deadline_) return kNever;
   if (now >= train_due_) send_next_train(now);
+  if (now >= call_due_) call_due_ = peer_.may_send_at(now, scope());
   if (now >= call_due_) send_call(now, std::move(call), found.members);
   return std::min({call_due_, train_due_, deadline_});
 }
