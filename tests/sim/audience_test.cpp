@@ -1,5 +1,6 @@
 // Fleets in which machines take different versions. All times are virtual.
 #include <fmt/format.h>
+#include <gtest/gtest-spi.h>
 
 #include "sim/must.hpp"
 #include "store/publish/publish.hpp"
@@ -126,6 +127,15 @@ TEST(Audience, NamedMachinesAndThePublisherMeetThroughTheirNats) {
   Mixed mixed(scenario, {});
   mixed.fleet.run_for(3min);
   EXPECT_LT(mixed.seconds_for(mixed.publish("maps", 500'000, {10, 20, 30, 40, 50})), 30);
+}
+
+// A known issue: the two cannot connect, and no machine that is not named carries a trial.
+TEST(Audience, ATrialDoesNotYetCrossTwoNatsThatChangePorts) {
+  Scenario scenario = flat_fleet(2, 4, 20, 1);
+  for (const std::uint32_t host : {0, 4}) scenario.hosts[host].nat.kind = NatKind::port_changing;
+  Mixed mixed(scenario, {});
+  EXPECT_LT(mixed.seconds_for(mixed.publish("maps", 50'000, {3})), 30);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(mixed.seconds_for(mixed.publish("notes", 50'000, {4})), 30), "");
 }
 
 }  // namespace
