@@ -150,6 +150,13 @@ def test_wrong_input_signs_nothing(fleet, words, cause):
     assert "Nothing is set" in sign(office).stdout
 
 
+def test_a_misspelt_name_gets_a_warning(office, laptop):
+    wait_until(lambda: "Laptop" in view(office) and not sign(office, "--machine", "laptop", "up=").stderr)
+    assert "spelling" in sign(office, "--machine", "labtop", "up=1mbit").stderr
+    assert "spelling" in sign(office, "--bundle", "mpas", "priority=1").stderr
+    assert not sign(office, "--bundle", "maps", "priority=1").stderr
+
+
 def test_an_allowance_holds_across_restarts_until_it_is_lifted(fleet, office, tmp_path):
     office.publish(write_random(tmp_path / "maps", 6_000_000), "maps")
     options = ["--site", "camp", "--allowance", "1MB/day", *METERED]

@@ -26,6 +26,20 @@ SharedRecords without_thief() {
   return after(with_branch(), {.join = id("join"), .listed = {id("a"), id("b")}, .revoked = {id("thief")}});
 }
 
+TEST(Records, KeepOnlyTheLatestSettingOfEachKeyInAnyOrder) {
+  const Subject cap{.knob = Knob::down};
+  const SharedRecords early = after(with_branch(), {.settings = {{cap, Value{1}}}});
+  SharedRecords late = early;
+  for (std::uint64_t value = 2; value < 50; ++value) late = after(late, {.settings = {{cap, Value{value}}}});
+  EXPECT_EQ(both(early, late)->bytes().size(), early->bytes().size());
+
+  // This signer has heard none of those, and wins by its date until it is replaced.
+  const SharedRecords rival = after(with_branch(), {.serial = 1000, .settings = {{cap, Value{7}}}}, "branch");
+  EXPECT_EQ(both(late, rival)->settings().at(cap), Value{7});
+  const SharedRecords replaced = recovered(rival, {.join = id("join"), .retired = id("branch")});
+  EXPECT_EQ(both(both(late, rival), replaced)->settings().at(cap), Value{49});
+}
+
 TEST(Records, AdmitAllUntilThereIsAPolicy) {
   EXPECT_EQ(with_branch()->standing(id("any")), admitted);
   EXPECT_EQ(with_branch()->basis(), Basis{});

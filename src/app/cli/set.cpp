@@ -9,11 +9,13 @@
 #include "app/cli/papers.hpp"
 #include "app/cli/places.hpp"
 #include "app/cli/screen.hpp"
+#include "app/cli/trust_service.hpp"
 #include "app/host/clock.hpp"
 #include "app/host/posix_file_system.hpp"
 #include "bundle/names.hpp"
 #include "core/disk/files.hpp"
 #include "fleet/verdict/sites.hpp"
+#include "store/records/passed.hpp"
 #include "store/records/state_folder.hpp"
 #include "store/records/trust_files.hpp"
 
@@ -66,6 +68,7 @@ class Set final : public Command {
       KESTREL_TRY(record_decision(disk_, state_, next, decision));
     }
     for (const auto& [subject, value] : decision.settings) show(screen, dry_run_ ? "dry_run" : "set", subject, value);
+    warn_of_strangers(screen, fleet);
     if (dry_run_) {
       screen.say("This was a dry run: nothing is signed.");
     } else if (!records::peer_is_running(disk_, state_)) {
@@ -93,6 +96,20 @@ class Set final : public Command {
       }
     }
     return settings;
+  }
+
+  // They may be yet to come, so they are not refused.
+  void warn_of_strangers(Screen& screen, const Fleet& fleet) {
+    const trust::Acquaintances met = read_acquaintances(state_, fleet);
+    const std::set<std::string> bundles = records::read_standing_heads(disk_, state_, fleet.publisher).names();
+    for (const trust::Subject& target : targets_) {
+      const auto is_meant = [&](const trust::Acquaintance& it) {
+        return bundle::Choice(verdict::key_of(it.name), it.id, {}).is_called(target.name);
+      };
+      if (target.scope == Scope::machine ? std::ranges::none_of(met.all(), is_meant)
+                                         : target.scope == Scope::bundle && !bundles.contains(target.name))
+        screen.warn(fmt::format("this machine has no record of {}. Check its spelling", bundle::shown(target.name)));
+    }
   }
 
   Exit list(Screen& screen, const trust::Settings& settings) const {
