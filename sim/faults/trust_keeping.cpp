@@ -1,5 +1,6 @@
 #include "sim/faults/trust_keeping.hpp"
 
+#include "core/disk/files.hpp"
 #include "net/trust/gate.hpp"
 #include "sim/engine/disk_storage.hpp"
 #include "sim/must.hpp"
@@ -43,6 +44,7 @@ void keep_saving_trust(Simulation& fleet) {
 
 Status sign_decision(Time now, Host& host, const trust::Decision& decision, const crypto::Secret& key) {
   const trust::SharedRecords next = must(trust_of(host)->after(decision, key));
+  KESTREL_TRY(disk::make_folders(storage_of(host).disk.outside(), storage_of(host).config.state));
   KESTREL_TRY(save(host, *next, records::TrustFile::signed_here));
   host.post(now, [&](node::Node& node, Time own) { node.gate().offer(own, to_bytes(next->bytes())); });
   return {};
