@@ -80,6 +80,23 @@ TEST(Gateway, CastsOnwardFromSegmentsThatItHasNotFinished) {
   EXPECT_LT(onward_s, median_of(scenario, "last_s") - 0.5);
 }
 
+TEST(CrowdBehindALink, KeepsTheAirForItsCastWhileOutsidersFetchFromIt) {
+  const Result<Scenario> fleet = parse_scenario(R"(
+    multicast = "site"
+    bundle = {mb = 20}
+    site = [{name = "hq", delay_ms = 15}, {name = "camp", medium_mbit = 40}, {name = "post", count = 6, delay_ms = 30}]
+    event = [{at_s = 10, do = "kill", target = "origin"}]
+    group = [
+      {name = "origin", role = "source", site = "hq", up_mbit = 30, down_mbit = 30, delay_ms = 2},
+      {name = "early", site = "camp", up_mbit = 60, down_mbit = 60, delay_ms = 2},
+      {name = "laptop", site = "camp", count = 6, up_mbit = 60, down_mbit = 20, delay_ms = 2, loss_percent = 30, start_s = 8},
+      {name = "outsider", site = "post", up_mbit = 1, down_mbit = 60, delay_ms = 2, start_s = 9.5},
+    ])");
+  const Json result = run_to_end(fleet.value());
+  EXPECT_LT(result["classes"][1]["last_s"], 24.5);  // their own links allow 19.4
+  EXPECT_LT(result["last_s"], 42);
+}
+
 TEST(BeamMembers, MendForEachOtherWhereTheyAreNearerThanTheCaster) {
   const Result<Scenario> region = parse_scenario(R"(
     multicast = true

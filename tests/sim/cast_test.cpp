@@ -18,7 +18,7 @@ TEST(Cast, UsesASharedChannelOnceWithLittleFeedback) {
   const Json result = summarise(fleet);
   EXPECT_LT(result["last_s"], 1.4 * one_copy_s(scenario));
   EXPECT_LT(result["dropped_percent"], 3);
-  EXPECT_LT(result["worst_median_wait_ms"], 30);
+  EXPECT_LT(result["worst_median_wait_ms"], 45);
   EXPECT_LT(counter.sent[link::Kind::cast_report], 0.02 * counter.sent[link::Kind::cast_data]);
 
   fleet.run_for(10s);

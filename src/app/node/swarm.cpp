@@ -580,7 +580,6 @@ void Swarm::keep_house(Time now) {
   timers_.set(Timer::relay, std::min(relay_at, needs_.tell(now, site_.may_fetch_outside(now))));
   timers_.set(Timer::plan, plan(now));
   // The site waits for its gateway, so that serves on.
-  uploader_.set_channel_full(casts_.is_channel_full(now));
   uploader_.set_strained(assembler_.wanting() && strain_.gives_way(fetcher_.lacking()) && !site_.represents(now));
   uploader_.set_weak(strain_.weak());
   for (const assemble::Assembly& assembly : assembler_.assemblies()) {

@@ -18,8 +18,7 @@ class Controller {
     compete,  // the queue is kept full by traffic that does not yield
   };
 
-  Controller(End end, double opening, double queue_max = kTargetMax)
-      : end_(end), ramp_(end, opening), target_(end, queue_max) {}
+  Controller(End end, double opening) : end_(end), ramp_(end, opening), target_(end) {}
 
   // `wanted` says that the flows would take more if the budget allowed. Returns the seconds of delay, if any, that have
   // turned out to be the path's own.

@@ -8,7 +8,7 @@ namespace kestrel::rate {
 
 class Target {
  public:
-  Target(End end, double queue_max) : end_(end), queue_max_(queue_max) {}
+  explicit Target(End end) : end_(end) {}
 
   // The part of the target that is a few packets' time.
   [[nodiscard]] static double packets(const Reading& reading) {
@@ -19,7 +19,7 @@ class Target {
   [[nodiscard]] double queue(const Reading& reading) const {
     const double room = narrowed() ? std::max(room_, kTargetMin) : kUnlimited;
     const double wanted = packets(reading) + std::max(std::min(margin(), room), kMarginUnderLink * slack_);
-    return std::min({wanted, std::max(queue_max_, 2 * packets(reading)), kTargetMax});
+    return std::min(wanted, kTargetMax);
   }
   // The seconds of its rate that the link can be sent at once.
   [[nodiscard]] double burst() const { return std::min(room_, kBurstMax); }
@@ -56,7 +56,6 @@ class Target {
   }
 
   End end_;
-  double queue_max_;
   double doubt_ = 0;  // from 0 to 1, that the delay which all flows show is this link's and not their senders'
   double slack_ = 0;  // and that it is no queue at all, since batches show that the link has room
   double margin_ = kMarginMin, room_ = kRoomFirst, room_time_ = kRoomTime;

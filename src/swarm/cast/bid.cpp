@@ -207,7 +207,6 @@ void Bid::begin_cast(Time now, const Finding& found, double promise) {
 Time Bid::poll_cast(Time now, Caster& caster) {
   const Time due = caster.poll(now);
   if (caster.ended()) stop(now);
-  if (!caster.is_busy() && caster.packets_sent() > 0) idle_at_ = now;
   if (!casting_ || now < due_) return due;
   send_call(Call::Stage::casting);
   const Duration afforded = from_seconds(4 * rate::kPacketBytes / ceiling_);

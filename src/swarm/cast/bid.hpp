@@ -50,10 +50,6 @@ class Bid {
   [[nodiscard]] bool is_crowded_out(Time now) const {
     return scope_ == Scope::lan && probe_ && probe_->cost(now) > 2 * Probe::kBeaconWait;
   }
-  // A source never does, since the rest of the fleet may have nobody else to turn to.
-  [[nodiscard]] bool fills_lan(Time now) const {
-    return scope_ == Scope::lan && casting_ && now - idle_at_ > 2s && !assembly_.is_source();
-  }
   // Why it does not cast, while any peer wishes that it did.
   [[nodiscard]] Obstacle obstacle(Time now) const;
 
@@ -94,8 +90,7 @@ class Bid {
   bool casting_ = false;
   double promise_ = 0, without_cast_ = 0;
   std::size_t expected_ = 0;  // members
-  Time idle_at_ = kLongAgo;
-  Time paid_at_ = kLongAgo;  // when it last did better than unicast would
+  Time paid_at_ = kLongAgo;   // when it last did better than unicast would
 };
 
 }  // namespace kestrel::cast

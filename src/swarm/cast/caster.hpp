@@ -40,6 +40,7 @@ class Caster {
   void stop(Time now);
   // While it yields to a more urgent version it sends no data, and its members stay.
   void set_yielding(bool yielding) { yielding_ = yielding; }
+  void succeed(double rate) { pace_.succeed(rate); }
   // It goes on at the pace of that cast, which yields to it.
   void take_over_from(const Caster& other) { pace_ = Pace(began_at_, other.pace_.controller(), settings_.cap); }
 

@@ -258,6 +258,7 @@ Time Casts::poll(Time now) {
     reviewed_at_ = now;
     following_.review(now);
     presence_.review(now);
+    sending_.set_former_rate(following_.former_rate(now));
     following_.set_gathering(now, presence_.is_gathering(now), presence_.is_jammed(now));
     leads_since_ = peer_.site.is_leader(own_id_) ? std::min(leads_since_, now) : kNever;
     if (following_.follows_inside() ? leads_since_ < now - kWordSpreads

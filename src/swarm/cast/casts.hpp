@@ -68,10 +68,6 @@ class Casts {
   // Bundles take turns on a broadcast, so one that has been heard there is likely to come again.
   [[nodiscard]] bool was_broadcast(wire::Slot slot) const { return following_.was_broadcast(slot); }
   [[nodiscard]] bool hears_broadcast() const { return following_.hears_broadcast(); }
-  // Whether a cast inside the site has more to send than the channel carries.
-  [[nodiscard]] bool is_channel_full(Time now) const {
-    return sending_.fills_lan(now) || following_.part_inside(now) == site::InCast::behind;
-  }
   [[nodiscard]] site::InCast part_inside(Time now) const;
   [[nodiscard]] bool hears_caster(Time now) const {
     const auto id = following_.crowded_cast(now);

@@ -144,6 +144,8 @@ Time Following::poll_members(Time now) {
     }
     due = std::min(due, member.poll(now, role(now, member)));
     if (scope_of(id) == Scope::lan && member.dozing().beacon > 0) dozing_ = member.dozing(), dozing_at_ = now;
+    if (scope_of(id) == Scope::lan && member.follows() && member.dozing().beacon == 0)
+      rate::smooth(lan_rate_, member.rate(), to_seconds(now - std::exchange(lan_rate_at_, now)), 2);
     const auto [sent, heard] = member.take_hearing();
     if (scope_of(id) == Scope::lan) hearing_.sent += sent, hearing_.heard += heard;
     ++at;

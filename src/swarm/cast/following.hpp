@@ -48,6 +48,8 @@ class Following {
   bool take_change() { return std::exchange(changed_, false); }
   [[nodiscard]] const site::Sides<std::uint64_t>& useful_packets() const { return useful_packets_; }
   [[nodiscard]] bool fills_channel(Time now) const;
+  // Of the cast that it has just been following on the LAN, or zero.
+  [[nodiscard]] double former_rate(Time now) const { return now < lan_rate_at_ + kFormerLasts ? lan_rate_ : 0; }
   // Whether the LAN has just had a cast, or is about to.
   [[nodiscard]] bool awaits_inside(Time now) const { return sides_.front().wishes.is_shared(now); }
   [[nodiscard]] bool is_followed(wire::Slot slot, Scope scope) const;
@@ -66,6 +68,8 @@ class Following {
   void add_to(Time now, wire::Slot slot, Tally& tally) const;
 
  private:
+  static constexpr Duration kFormerLasts = 15s;
+
   // What there is for each scope.
   struct Side {
     Wishes wishes;
@@ -100,6 +104,8 @@ class Following {
   wire::Neighbour::Hearing hearing_;
   Dozing dozing_;  // on the LAN, as of that time
   Time dozing_at_ = kLongAgo;
+  double lan_rate_ = 0;
+  Time lan_rate_at_ = kLongAgo;
   Time due_ = kNever;
   Time crowd_at_ = kLongAgo;  // a call has said that a crowd shares the LAN
   std::optional<CastId> crowded_cast_;

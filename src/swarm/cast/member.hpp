@@ -43,6 +43,7 @@ class Member {
   [[nodiscard]] bool is_busy(Time now) const { return now - idle_at_ > 2s && now - heard_at_ < 300ms; }
   // Whether the cast has lately taken a good part of the channel.
   [[nodiscard]] bool presses(Time now) const { return precedence_.lasts_until(now + Precedence::kLongest / 10); }
+  [[nodiscard]] double rate() const { return tick_.rate; }
   [[nodiscard]] Duration round_trip() const { return tick_.round_trip; }
   [[nodiscard]] bool one_way() const { return tick_.one_way; }
   // The cast has ended, or its caster has fallen silent.

@@ -20,16 +20,26 @@ constexpr Duration kBeaconLasts = 8s;      // since a full channel hides the gap
 constexpr std::size_t kBeaconsKept = 128;  // since a caster that goes by twice the period makes members find that
 constexpr Duration kHops = 6ms;            // from the access point to a member, and from there to the caster
 constexpr double kFilterSeconds = 0.06;    // by which a member's measure lags
-constexpr double kQueueMax = 0.016;        // since everything else on the channel waits behind it
+// It keeps as long a queue as any other download, or it would yield the air to those.
+constexpr double kUsualQueue = rate::kMarginOverSenders;
+constexpr double kInheritedRatioMax = 8;  // over half of what its train showed, since its own uplink may be the thinner
 
 }  // namespace
 
 Pace::Pace(Time now, double link, double direct, const Dozing& dozing, double cap)
-    : Pace(now, rate::Controller(rate::End::downlink, std::min(link, kOpeningMax), kQueueMax), cap) {
+    : Pace(now, rate::Controller(rate::End::downlink, std::min(link, kOpeningMax)), cap) {
   best_ = link / 2;
   proven_ = std::min(link, kOpeningMax) / 2;
   direct_ = direct;
   if (dozing.link > 0) beacon_ = dozing.beacon, link_ = dozing.link, beacon_at_ = now - kBeaconLasts / 2;
+}
+
+void Pace::succeed(double rate) {
+  rate = std::min(rate, kInheritedRatioMax * best_);
+  if (beacon_ > 0 || rate <= controller_.budget()) return;
+  best_ = proven_ = rate;
+  restarted_ = true;
+  controller_ = rate::Controller(rate::End::downlink, rate);
 }
 
 // Members behind one dish lose the same packets, which must count once.
@@ -77,7 +87,7 @@ void Pace::on_report(Time now, MemberId member, const Report& report, Duration r
   if (beacon_ > 0) return;
   // Members that joined behind a standing queue take it for the path's own delay. But it lengthens the round trip
   // twice.
-  const double hidden = (to_seconds(round_trip - round_trip_min) - reading.queue) / 2 - kQueueMax / 2;
+  const double hidden = (to_seconds(round_trip - round_trip_min) - reading.queue) / 2 - kUsualQueue / 2;
   if (hidden > 0) reading.queue += hidden, reading.round_trip -= 2 * hidden;
   own_delay_ = std::min(own_delay_, reading.queue);
   reading.queue -= own_delay_;
@@ -87,7 +97,7 @@ void Pace::on_report(Time now, MemberId member, const Report& report, Duration r
   rate::smooth(busy_, std::exchange(spilled_, false) ? 0 : 1, reading.elapsed, 0.1);
   recover(reading);
   // A trickle says nothing of the channel's capacity, but the controller would take it for that at the next queue.
-  if (busy_ < 0.5 && reading.sent < rate() / 2 && reading.queue < 2 * kQueueMax) return;
+  if (busy_ < 0.5 && reading.sent < rate() / 2 && reading.queue < 2 * kUsualQueue) return;
   if (restarted_ && starting()) reading.link = std::min(reading.link, best_);
   own_delay_ += controller_.update(reading, busy_ > 0.5 && controller_.budget() < std::min(cap_, usable_)).value_or(0);
 }
@@ -95,7 +105,7 @@ void Pace::on_report(Time now, MemberId member, const Report& report, Duration r
 // When a crowd starts or finishes, its other traffic fills the channel for a moment. The controller then climbs back as
 // slowly as one of many flows should, and all the members would wait for that.
 void Pace::recover(const rate::Reading& reading) {
-  const bool queued = reading.queue > kQueueMax / 4;
+  const bool queued = reading.queue > kUsualQueue / 4;
   if (queued)
     rate::smooth(proven_, reading.through, reading.elapsed, reading.through > proven_ ? reading.round : kProofSeconds);
   best_ = std::max(best_, proven_);
@@ -105,7 +115,7 @@ void Pace::recover(const rate::Reading& reading) {
   if (calm_ < reading.round) return;
   calm_ = 0;
   restarted_ = true;
-  controller_ = rate::Controller(rate::End::downlink, proven_ *= kProofDoubt, kQueueMax);
+  controller_ = rate::Controller(rate::End::downlink, proven_ *= kProofDoubt);
 }
 
 double Pace::rate() const {

@@ -23,6 +23,8 @@ class Pace {
   void on_report(Time now, MemberId member, const Report& report, Duration round_trip, Duration round_trip_min,
                  Duration gap);
 
+  // Another caster has just gone at that rate, which says more than a train among others' traffic.
+  void succeed(double rate);
   // As in Audience.
   void set_usable(double usable) { usable_ = std::max(usable, rate::kRateMin); }
   void set_direct(double direct) { direct_ = direct; }

@@ -108,6 +108,7 @@ bool Sending::waits_its_turn(Place place, const Caster& caster) const {
 }
 
 void Sending::inherit_pace(Place place, Caster& caster) const {
+  if (place.scope == Scope::lan) caster.succeed(former_rate_);
   for (const auto& [key, entry] : bids_) {
     const Caster* other = entry.bid.running();
     if (other != nullptr && key.first == place && priority_of(other->slot()) < priority_of(caster.slot()))
@@ -188,10 +189,6 @@ std::optional<CastId> Sending::crowded_cast() const {
     if (caster != nullptr && caster->members() >= kCrowd) return caster->invitation().id;
   }
   return std::nullopt;
-}
-
-bool Sending::fills_lan(Time now) const {
-  return std::ranges::any_of(bids_, [&](const auto& one) { return one.second.bid.fills_lan(now); });
 }
 
 bool Sending::is_crowded_out(Time now) const {

@@ -22,6 +22,8 @@ class Sending {
   // Another holder's cast of that version has got so far.
   void on_tick(wire::Slot slot, CastId id, Counter end);
   void remove(link::ConnectionId connection);
+  // As in Following.
+  void set_former_rate(double rate) { former_rate_ = rate; }
   void close(Time now, wire::Slot slot);
   // Ends its part in that version's casts, and keeps the counts.
   void quit(Time now, wire::Slot slot);
@@ -33,7 +35,6 @@ class Sending {
   [[nodiscard]] std::size_t active() const;
   [[nodiscard]] bool casts_inside() const;
   [[nodiscard]] std::optional<site::Casting> casting() const;
-  [[nodiscard]] bool fills_lan(Time now) const;
   [[nodiscard]] std::optional<CastId> crowded_cast() const;
   // Whether its trains on the LAN fail to get through.
   [[nodiscard]] bool is_crowded_out(Time now) const;
@@ -81,6 +82,7 @@ class Sending {
   std::map<wire::Slot, Version> versions_;
   Time stands_back_until_ = kLongAgo;
   double rate_given_up_ = 0;
+  double former_rate_ = 0;
 };
 
 }  // namespace kestrel::cast

@@ -13,7 +13,6 @@ constexpr Duration kTenure = 15s;     // after which a child makes way, if other
 constexpr Duration kTenureMax = 25s;  // even in the middle of a segment
 // Those that can fetch elsewhere still need a way in for what only this peer has.
 constexpr std::uint32_t kIndependentMin = 1, kPlacesForEachIndependent = 4;
-constexpr double kLastResortRate = 20e3;
 constexpr Duration kUpdateEvery = 10ms;
 // A child gets in, and another makes way for it, if its claim is so many times as strong.
 constexpr double kOutbid = 3;
@@ -153,7 +152,7 @@ bool Admission::overstays(Time now, const Child& child) const { return has_had(k
 
 double Admission::child_rate(bool near) const {
   const Side& side = sides_[near];
-  const double rate = channel_full_ && !near ? std::min(usable_rate(near), kLastResortRate) : usable_rate(near);
+  const double rate = usable_rate(near);
   // A budget grows only as far as it is used, so it says little of what is left until the link or a cap binds.
   const double sharers =
       side.outlet.full() || rate < side.outlet.rate() ? side.load.children : std::min(side.load.children, 1U);

@@ -37,8 +37,6 @@ class Admission {
   bool admit(Time now, Child& child);
   // A peer that lacks the processor time for its own download keeps only its oldest child on each side.
   void set_strained(bool strained) { strained_ = strained; }
-  // A cast fills this peer's channel, so outsiders are promised little, and go elsewhere if they can.
-  void set_channel_full(bool full) { channel_full_ = full; }
   // Whether it must give up its place now, since others are waiting.
   [[nodiscard]] bool overstays(Time now, const Child& child) const;
 
@@ -96,7 +94,7 @@ class Admission {
   site::Sides<Side> sides_;
   bool queue_ = false;
   Time updated_at_ = kLongAgo;
-  bool strained_ = false, channel_full_ = false;
+  bool strained_ = false;
 };
 
 }  // namespace kestrel::serve

@@ -32,7 +32,6 @@ class Uploader {
   }
   // An unfinished segment gained a packet, or a segment was finished or lost.
   void on_holdings_changed();
-  void set_channel_full(bool full) { admission_.set_channel_full(full); }
   void set_strained(bool strained) { admission_.set_strained(strained); }
   // As in a report.
   void set_weak(bool weak) { weak_ = weak; }
