@@ -1,6 +1,7 @@
 #include "store/claim.hpp"
 
 #include "bundle/names.hpp"
+#include "store/installing/renewal.hpp"
 #include "store/records/former_drives.hpp"
 #include "store/records/ledger.hpp"
 #include "store/records/links_folders.hpp"
@@ -174,9 +175,10 @@ Result<Claim> Claim::take(disk::FileSystem& disk, Config& config) {
   if (drive) config.out = drive->out;
   claim.drive_ = std::make_unique<Drive>(
       disk, config.state, drive.value_or(DriveRecord{given_out, config.out, ""}),
-      [&disk, out = config.out, links = config.links, unseen = hung.has_value()] {
+      [&disk, out = config.out, links = config.links, unseen = hung.has_value(), is_first = true]() mutable {
         auto taken = as_outage(unseen ? take_unseen_out(disk, out) : take_out(disk, out));
         if (taken) std::ignore = records::restore_pointers(disk, out, links);  // before any job can switch one
+        if (taken && std::exchange(is_first, false)) restore_links(disk, out);
         return taken;
       });
   if (const Status attached = missing ? Status{} : claim.drive_->attach(); !attached) {

@@ -1,7 +1,9 @@
 """What the commands say while programs find nothing at a bundle's name."""
 
+import shutil
+
 from databases import Site, content, program
-from harness import expect, kestrel, known_bug
+from harness import expect, kestrel, known_bug, wait_until
 from mounted import mounted
 from operating import publish, run_on
 from test_stored_cards import restored
@@ -22,11 +24,31 @@ def test_status_does_not_say_that_the_older_version_stays_installed(fleet, barri
     assert (bundle["complete"], bundle["older_version"]) == (False, None)
 
 
-@known_bug("a bundle whose switch was cut short gets no name back while --only leaves it out")
 def test_a_start_that_leaves_the_bundle_out_gives_it_its_name_back(fleet, barrier):
     site = killed_between_names(fleet, barrier)
     site.peer.start("--only", "other", "--exit-when-complete", peers=[site.source]).wait_for_exit()
-    expect(site.name.exists(), "the name is still missing")
+    assert site.name.exists()
+
+
+def test_and_so_does_one_with_neither_its_state_folder_nor_a_neighbour(fleet, barrier):
+    site = killed_between_names(fleet, barrier)
+    site.source.stop()
+    shutil.rmtree(site.peer.state)
+    site.peer.start()
+    wait_until(site.name.exists, "the name")
+
+
+@known_bug("with no exchange of names, a bundle whose switch was cut short has no name while --only leaves it out")
+def test_also_on_a_drive_that_cannot_exchange_names(fleet, barrier):
+    peer = fleet.machine()
+    with mounted("bindfs", peer.out):
+        site = Site(fleet, under=barrier.under(), peer=peer)
+        with barrier.after("unlink", site.peer.state / "links/.current/maps") as gap:
+            site.update()
+            gap.wait()
+            site.peer.kill()
+        site.peer.start("--only", "other", "--exit-when-complete", peers=[site.source]).wait_for_exit()
+        expect(site.name.exists(), "the name is still missing")
 
 
 def test_an_import_keeps_the_links_where_the_peer_has_them(fleet, tmp_path):

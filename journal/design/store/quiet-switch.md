@@ -64,3 +64,6 @@ of one file use the system's SQLite.
 The child, the locks and the unit's command are gone, with about 330 lines of `src/` and 270 of tests. About 60 were added to `src/`.
 
 Supersedes: bug-l2-old-sqlite-lost-rows.md
+
+Later, the start came to restore every such name when it takes the output folder, with no record. So it also comes back for a bundle that `--only` leaves out, and with no state
+folder. A drive with pointers has no such note: there a missing pointer may also be a withdrawal that was cut short, and only the ledger can tell.

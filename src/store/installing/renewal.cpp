@@ -20,7 +20,7 @@ Status exchange_link(const Context& context, const std::string& path, const Home
   return renewed;
 }
 
-// This needs no room, but the name is missing for a moment. Switch::restore_name gives it back after a kill.
+// This needs no room, but the name is missing for a moment. restore_links gives it back after a kill.
 Status move_link_and_back(disk::FileSystem& disk, const std::string& path, const Home& linked) {
   const std::string away = linked.memo(paths::kWayBackMemoSuffix);
   KESTREL_TRY(disk.rename(path, away));
@@ -62,6 +62,25 @@ Status renew_place(disk::FileSystem& disk, const Home& home, const std::string& 
 }
 
 }  // namespace
+
+Status restore_link(disk::FileSystem& disk, const std::string& way_back, const std::string& path) {
+  if (!KESTREL_TRY(exists(disk, way_back))) return {};
+  Status made = disk.make_link(path, KESTREL_TRY(disk.read_link(way_back)));
+  if (!made && made.error().kind != Error::Kind::exists) KESTREL_TRY(disk.rename_to_free(way_back, path));
+  KESTREL_TRY(disk.sync_folder(disk::parent_of(path)));
+  KESTREL_TRY(disk::remove_tree(disk, way_back));
+  return disk.sync_folder(disk::parent_of(way_back));  // or a power cut could bring it back after a withdrawal
+}
+
+void restore_links(disk::FileSystem& disk, const std::string& out) {
+  for (const disk::Entry& entry : disk.list(paths::workshop(out)).value_or(std::vector<disk::Entry>{})) {
+    if (!entry.name.ends_with(paths::kWayBackMemoSuffix)) continue;
+    const std::string way_back = disk::join(paths::workshop(out), entry.name),
+                      text = disk.read_link(way_back).value_or("");
+    if (way_back.starts_with(paths::memos(out, disk::name_of(text))) && disk.stat(disk::join(out, text)))
+      std::ignore = restore_link(disk, way_back, disk::join(out, disk::name_of(text)));  // or else its switch tries
+  }
+}
 
 Status renew_switch(const Context& context, const Ledger& saved) {
   const std::string& out = context.config.out;

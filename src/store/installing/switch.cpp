@@ -6,6 +6,7 @@
 #include "store/inspect/companions.hpp"
 #include "store/inspect/proof.hpp"
 #include "store/installing/outer_logs.hpp"
+#include "store/installing/renewal.hpp"
 #include "store/records/links_folders.hpp"
 #include "store/records/paths.hpp"
 
@@ -292,12 +293,7 @@ Status Switch::restore_name(const Home& home) {
   const std::optional<Pointer> last = KESTREL_TRY(Pointer::in_use(disk_, path_));
   if (last && last->home.top != home.top && last->links == links_folder(last->is_in_out) && !last->is_followed(disk_))
     KESTREL_TRY(last->aim(disk_));
-  const std::string way_back = home.memo(paths::kWayBackMemoSuffix);
-  if (!KESTREL_TRY(exists(disk_, way_back))) return {};
-  Status made = disk_.make_link(path_, KESTREL_TRY(disk_.read_link(way_back)));
-  if (!made && made.error().kind != Error::Kind::exists) KESTREL_TRY(disk_.rename_to_free(way_back, path_));
-  KESTREL_TRY(disk_.sync_folder(context_.config.out));
-  return disk::remove_tree(disk_, way_back);
+  return restore_link(disk_, home.memo(paths::kWayBackMemoSuffix), path_);
 }
 
 // The name is missing from here on, and never a mix of both trees.
