@@ -2,6 +2,7 @@
 
 #include "bundle/names.hpp"
 #include "core/disk/files.hpp"
+#include "core/disk/pass.hpp"
 
 namespace kestrel::bundle {
 namespace {
@@ -61,6 +62,7 @@ class Scanner {
     contents.stats.resize(names.size());
     const std::size_t tasks = divide_up(names.size(), kStatsPerTask);
     KESTREL_TRY(for_each(tasks > 1 ? parallel : ParallelFor{}, tasks, [&](std::size_t task) {
+      const disk::Pass pass;
       for (std::size_t i = task * kStatsPerTask; i < std::min(names.size(), (task + 1) * kStatsPerTask); ++i)
         contents.stats[i] = disk_.stat(disk::join(folder, names[i].name));
       return Status{};

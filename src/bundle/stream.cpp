@@ -5,6 +5,7 @@
 
 #include "bundle/names.hpp"
 #include "core/disk/files.hpp"
+#include "core/disk/pass.hpp"
 
 namespace kestrel::bundle {
 namespace {
@@ -41,6 +42,7 @@ Result<std::unique_ptr<disk::File>> open_entry(disk::FileSystem& disk, const std
 
 Status read_stream(disk::FileSystem& disk, const std::string& top, const Tree& tree, std::uint64_t offset,
                    ByteSpan out) {
+  const disk::Pass pass;
   for (const Slice& slice : tree.slices(offset, out.size())) KESTREL_TRY(read_slice(disk, top, tree, slice, out));
   return {};
 }

@@ -5,6 +5,7 @@
 
 #include "app/host/system.hpp"
 #include "core/disk/files.hpp"
+#include "core/disk/pass.hpp"
 
 namespace kestrel::host {
 namespace {
@@ -26,6 +27,37 @@ class Posix : public testing::Test {
   PosixFileSystem disk;
   std::string top = make_unique_folder(testing::TempDir() + "kestrel-").value();
 };
+
+TEST_F(Posix, APassKeepsItsFolderOnlyUntilItEndsOrChangesAName) {
+  const auto find_often = [&](std::string_view name) {
+    for (int look = 0; look < 100; ++look) ASSERT_TRUE(disk.stat(path(name)));
+  };
+  ASSERT_TRUE(disk.make_folder(path("a")));
+  put("a/file", "text");
+  {
+    const disk::Pass pass;
+    find_often("a/file");
+    ASSERT_TRUE(disk.rename(path("a"), path("b")));
+    EXPECT_FALSE(disk.stat(path("a/file")));
+    find_often("b/file");
+    ASSERT_EQ(std::rename(path("b").c_str(), path("c").c_str()), 0);  // as another program would
+    EXPECT_EQ(get("b/file"), "text");
+    EXPECT_FALSE(disk.stat(path("b/.")));
+  }
+  EXPECT_FALSE(disk.stat(path("b/file")));
+}
+
+TEST_F(Posix, APassFollowsNoLinkBeneathAFolder) {
+  ASSERT_TRUE(disk.make_folder(path("a")) && disk.make_link(path("link"), "a") &&
+              disk.make_link(path("a/link"), "file"));
+  put("a/file", "text");
+  const disk::Pass pass;
+  for (int look = 0; look < 100; ++look) {
+    EXPECT_TRUE(disk.open_beneath(top, "a/file", Access::read));
+    EXPECT_FALSE(disk.open_beneath(top, "a/link", Access::read));
+    EXPECT_FALSE(disk.open_beneath(top, "link/file", Access::read));
+  }
+}
 
 TEST_F(Posix, HolesReadAsZerosAndAReadStopsAtTheEnd) {
   const auto file = disk.open(path("a"), Access::create_new).value();

@@ -8,9 +8,9 @@
 
 namespace {
 
-template <class Subject>
-int look(const char* name, Subject subject, struct stat* found) {
-  const int result = reinterpret_cast<int (*)(Subject, struct stat*)>(::dlsym(RTLD_NEXT, name))(subject, found);
+template <class... Arguments>
+int look(const char* name, struct stat* found, Arguments... arguments) {
+  const int result = reinterpret_cast<int (*)(Arguments...)>(::dlsym(RTLD_NEXT, name))(arguments...);
   if (result != 0) return result;
   found->st_mode |= ACCESSPERMS;
   found->st_ino += static_cast<ino_t>(::getpid());
@@ -27,12 +27,16 @@ int refuse(int error) {
 // Each has the name of the function that it replaces only for the linker, so that no header's declaration clashes.
 int shim_lstat(const char* path, struct stat* found) __asm__("lstat");
 int shim_fstat(int fd, struct stat* found) __asm__("fstat");
+int shim_fstatat(int fd, const char* name, struct stat* found, int flags) __asm__("fstatat");
 int shim_fchmod() __asm__("fchmod");
 int shim_linkat() __asm__("linkat");
 int shim_renameat2() __asm__("renameat2");
 
-int shim_lstat(const char* path, struct stat* found) { return look("lstat", path, found); }
-int shim_fstat(int fd, struct stat* found) { return look("fstat", fd, found); }
+int shim_lstat(const char* path, struct stat* found) { return look("lstat", found, path, found); }
+int shim_fstat(int fd, struct stat* found) { return look("fstat", found, fd, found); }
+int shim_fstatat(int fd, const char* name, struct stat* found, int flags) {
+  return look("fstatat", found, fd, name, found, flags);
+}
 int shim_fchmod() { return 0; }
 int shim_linkat() { return refuse(EPERM); }
 int shim_renameat2() { return refuse(EINVAL); }

@@ -30,10 +30,12 @@
 #include "app/host/closings.hpp"
 #include "app/host/medium.hpp"
 #include "app/host/mounts.hpp"
+#include "app/host/near_path.hpp"
 #include "app/host/volume_serial.hpp"
 #include "app/host/writers.hpp"
 #include "core/crypto/hash.hpp"
 #include "core/disk/files.hpp"
+#include "core/disk/pass.hpp"
 
 namespace kestrel::host {
 namespace {
@@ -288,25 +290,29 @@ Fd open_step_by_step(Fd folder, const std::string& relative, Access access) {
 void PosixFileSystem::before_each_sync(std::function<void()> call) { on_sync = std::move(call); }
 
 Result<std::unique_ptr<disk::File>> PosixFileSystem::open(const std::string& path, Access access) {
-  return adopt(open_past_leases([&] { return ::open(path.c_str(), flags_for(access), mode_for(access)); }), path,
-               access);
+  const NearPath it = near(path);
+  const auto open = [&] {
+    return it.folder == AT_FDCWD ? ::open(it.name, flags_for(access), mode_for(access))
+                                 : ::openat(it.folder, it.name, flags_for(access), mode_for(access));
+  };
+  return adopt(open_past_leases(open), path, access);
 }
 
 Result<std::unique_ptr<disk::File>> PosixFileSystem::open_beneath(const std::string& folder,
                                                                   const std::string& relative, Access access) {
   if (relative.empty()) return open(folder, access);
   const std::string path = disk::join(folder, relative);
-  const auto open_from = [&](int start, const std::string& rest, std::uint64_t limits) {
+  const auto open_from = [&](int start, const char* rest, std::uint64_t limits) {
     open_how how{static_cast<unsigned>(flags_for(access)), mode_for(access), RESOLVE_NO_SYMLINKS | limits};
-    return open_past_leases(
-        [&] { return static_cast<int>(::syscall(SYS_openat2, start, rest.c_str(), &how, sizeof how)); });
+    return open_past_leases([&] { return static_cast<int>(::syscall(SYS_openat2, start, rest, &how, sizeof how)); });
   };
   // Mostly the folder's own path has no link either, and then one call will do.
   if (!relative.starts_with('/') && relative.find("..") == std::string::npos) {
-    if (Fd fd = open_from(AT_FDCWD, path, 0); fd || errno == EWOULDBLOCK) return adopt(std::move(fd), path, access);
+    const NearPath it = near(path);
+    if (Fd fd = open_from(it.folder, it.name, 0); fd || errno == EWOULDBLOCK) return adopt(std::move(fd), path, access);
   }
   Fd root = KESTREL_TRY(open_folder(folder, O_PATH));
-  Fd fd = open_from(root.get(), relative, RESOLVE_BENEATH);
+  Fd fd = open_from(root.get(), relative.c_str(), RESOLVE_BENEATH);
   if (!fd && (errno == ENOSYS || errno == EPERM)) fd = open_step_by_step(std::move(root), relative, access);
   return adopt(std::move(fd), path, access);
 }
@@ -320,7 +326,10 @@ std::vector<Result<disk::ReadBack>> PosixFileSystem::read_medium(std::span<const
 
 Result<disk::Stat> PosixFileSystem::stat(const std::string& path) {
   SystemStat found{};
-  KESTREL_TRY(check(::lstat(path.c_str(), &found), "find", path));
+  const NearPath it = near(path);
+  KESTREL_TRY(check(
+      it.folder == AT_FDCWD ? ::lstat(it.name, &found) : ::fstatat(it.folder, it.name, &found, AT_SYMLINK_NOFOLLOW),
+      "find", path));
   return translate(found);
 }
 
@@ -333,13 +342,14 @@ std::int64_t PosixFileSystem::born_ns(const std::string& path) {
 }
 
 std::uint64_t PosixFileSystem::identity(const std::string& path, const disk::Stat& found) {
-  const std::uint32_t type = type_at(path);
+  const NearPath it = near(path);
+  const std::uint32_t type = it.type != 0 ? it.type : type_at(path);
   // At its first change, a file that has several names in a lower layer becomes another.
   if (type == OVERLAYFS_SUPER_MAGIC) return found.names > 1 && found.kind == Kind::file ? 0 : found.inode;
   // A handle has the inode's generation. Those of FUSE and FAT change with the cache, or with the file's place.
   alignas(file_handle) std::array<std::uint8_t, sizeof(file_handle) + MAX_HANDLE_SZ> bytes{};
   auto* handle = new (bytes.data()) file_handle{MAX_HANDLE_SZ};
-  if (int mount = 0; may_be_modeless(type) || ::name_to_handle_at(AT_FDCWD, path.c_str(), handle, &mount, 0) < 0)
+  if (int mount = 0; may_be_modeless(type) || ::name_to_handle_at(it.folder, it.name, handle, &mount, 0) < 0)
     return found.inode + static_cast<std::uint64_t>(born_ns(path));
   return Reader(crypto::sha256(bytes)).fixed<std::uint64_t>() | 1;
 }
@@ -389,8 +399,10 @@ Status PosixFileSystem::make_link(const std::string& path, const std::string& ta
 
 Status PosixFileSystem::make_hard_link(const std::string& path, const std::string& existing) {
   // A FUSE driver may give each name an inode of its own, so that a lease on one misses a writer of the other.
-  if (type_at(existing) == FUSE_SUPER_MAGIC) return system_failure("make the hard link", path, EOPNOTSUPP);
-  if (::linkat(AT_FDCWD, existing.c_str(), AT_FDCWD, path.c_str(), 0) == 0) return {};
+  const NearPath from = near(existing), to = near(path);
+  if ((from.type != 0 ? from.type : type_at(existing)) == FUSE_SUPER_MAGIC)
+    return system_failure("make the hard link", path, EOPNOTSUPP);
+  if (::linkat(from.folder, from.name, to.folder, to.name, 0) == 0) return {};
   const bool lacking = errno == EPERM || errno == EMLINK || errno == ENOSYS;
   return system_failure("make the hard link", path, lacking ? EOPNOTSUPP : errno);
 }
@@ -404,15 +416,20 @@ Status PosixFileSystem::set_group(const std::string& path, std::uint32_t group) 
   return check(::lchown(path.c_str(), static_cast<uid_t>(-1), group), "set the group of", path);
 }
 
-Status PosixFileSystem::remove(const std::string& path) { return check(std::remove(path.c_str()), "remove", path); }
+Status PosixFileSystem::remove(const std::string& path) {
+  disk::Pass::forget();
+  return check(std::remove(path.c_str()), "remove", path);
+}
 
 Status PosixFileSystem::rename(const std::string& from, const std::string& to) {
   const std::string subject = fmt::format("{} to {}", from, to);
+  disk::Pass::forget();
   return check(std::rename(from.c_str(), to.c_str()), "rename", subject);
 }
 
 Status PosixFileSystem::rename_to_free(const std::string& from, const std::string& to) {
   const std::string subject = fmt::format("{} to {}", from, to);
+  disk::Pass::forget();
   const int result = ::renameat2(AT_FDCWD, from.c_str(), AT_FDCWD, to.c_str(), RENAME_NOREPLACE);
   if (result < 0 && (errno == EINVAL || errno == ENOSYS)) return FileSystem::rename_to_free(from, to);
   return check(result, "rename", subject);
@@ -420,6 +437,7 @@ Status PosixFileSystem::rename_to_free(const std::string& from, const std::strin
 
 Status PosixFileSystem::exchange(const std::string& first, const std::string& second) {
   const std::string subject = fmt::format("{} with {}", first, second);
+  disk::Pass::forget();
   return check(::renameat2(AT_FDCWD, first.c_str(), AT_FDCWD, second.c_str(), RENAME_EXCHANGE), "swap", subject);
 }
 

@@ -5,6 +5,7 @@
 #include "core/disk/database_log.hpp"
 #include "core/disk/files.hpp"
 #include "core/disk/in_use.hpp"
+#include "core/disk/pass.hpp"
 
 namespace kestrel::disk {
 namespace {
@@ -64,6 +65,7 @@ Status Databases::search_folders(std::vector<std::string> todo) {
     if (!entries && entries.error().kind == Error::Kind::io) return tl::unexpected(entries.error());
     if (!entries) continue;
     std::set<std::string, std::less<>> files;
+    const Pass pass;
     for (const Entry& entry : *entries) {
       if (entry.kind == Kind::file) files.insert(entry.name);
       if (entry.kind == Kind::folder && !folders_.contains(join(folder, entry.name)))

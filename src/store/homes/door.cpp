@@ -2,6 +2,7 @@
 
 #include "bundle/names.hpp"
 #include "core/disk/in_use.hpp"
+#include "core/disk/pass.hpp"
 #include "store/homes/homes.hpp"
 #include "store/homes/modes.hpp"
 #include "store/homes/old_wishes.hpp"
@@ -147,6 +148,12 @@ class Inspection {
                                              &bundle::Entry::kind) == stamped_files_;
   }
 
+  Result<bool> run() {
+    const disk::Pass pass;
+    return visit("");
+  }
+
+ private:
   // Returns whether it is one of those. Without an index, a folder is if it holds one.
   Result<bool> visit(const std::string& relative) {  // NOLINT(misc-no-recursion): bounded by the length of a path
     const std::string path = disk::join(tree_.top, relative);
@@ -180,7 +187,6 @@ class Inspection {
     return true;
   }
 
- private:
   disk::FileSystem& disk_;
   const Earlier& tree_;
   std::set<std::string> saved_;
@@ -241,7 +247,7 @@ Result<Closings> find_closings(const Context& context, const std::string& bundle
   if (!home && shows_modes_of_mount(disk, disk::parent_of(tree.top))) return Closings{};
   Inspection inspection(disk, tree, home ? read_list(disk, home->memo(kSavedMemoSuffix)) : std::set<std::string>{},
                         saves);
-  KESTREL_TRY(inspection.visit(""));
+  KESTREL_TRY(inspection.run());
   Closings closings{inspection.found, inspection.is_partial, fmt::format("{:x}", inspection.sum)};
   if (home && KESTREL_TRY(is_in_reach(disk, home->memo(kClosedMemoSuffix))) &&
       !closers_remain(disk, *home, closings.sum)) {

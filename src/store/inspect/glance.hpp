@@ -3,6 +3,7 @@
 
 #include "core/base/time.hpp"
 #include "core/disk/files.hpp"
+#include "core/disk/pass.hpp"
 #include "store/inspect/proof.hpp"
 
 namespace kestrel::inspect {
@@ -14,6 +15,7 @@ class Glance {
   // Returns whether it is done.
   bool step() {
     constexpr int kStepEntries = 256;
+    const disk::Pass pass;
     for (int done = 0; done < kStepEntries; ++done, ++count_) {
       if (!walk_.next()) return true;
       sum_ += Proof::digest(walk_.stat());

@@ -4,6 +4,7 @@
 #include "bundle/stream.hpp"
 #include "core/base/recycling.hpp"
 #include "core/disk/files.hpp"
+#include "core/disk/pass.hpp"
 
 namespace kestrel::inspect {
 namespace {
@@ -79,6 +80,7 @@ Result<std::vector<SegmentCheck>> read_back(disk::FileSystem& disk, const std::s
   Bytes run = recycled(index.segments[end - 1].end() - start);
   const std::vector<bundle::Slice> slices = index.tree.slices(start, run.size());
   SegmentCheck of_run;
+  const disk::Pass pass;
   for (std::size_t at = 0; at < slices.size(); at += disk::kRangesMax) {
     const auto batch = std::span(slices).subspan(at, std::min(disk::kRangesMax, slices.size() - at));
     KESTREL_TRY(read_slices(disk, top, index.tree, batch, on_open, moved, run, of_run));

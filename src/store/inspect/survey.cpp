@@ -1,4 +1,5 @@
 #include "store/inspect/survey.hpp"
+#include "core/disk/pass.hpp"
 
 #include <numeric>
 
@@ -40,6 +41,7 @@ Survey::Survey(disk::FileSystem& disk, const bundle::Tree& tree, Visitor& visito
 Duration Survey::pause() const { return std::max(kPauseMin, kPauseForEntry * listed_.size()); }
 
 Result<bool> Survey::step(const std::string& top) {
+  const disk::Pass pass;
   for (const auto end = std::min(listed_.size(), next_ + kStepEntries); next_ < end; ++next_) {
     const Status visited = visit_and_list(top, next_);
     if (visited) continue;

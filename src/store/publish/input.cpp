@@ -6,6 +6,7 @@
 #include "bundle/names.hpp"
 #include "bundle/stream.hpp"
 #include "core/disk/database_log.hpp"
+#include "core/disk/pass.hpp"
 #include "store/records/paths.hpp"
 
 namespace kestrel::publish {
@@ -21,6 +22,7 @@ Status for_each_entry(const bundle::Tree& tree, const bundle::ParallelFor& paral
                       const std::function<Status(std::uint32_t)>& task) {
   const std::size_t count = tree.entries().size();
   return bundle::for_each(parallel, divide_up(count, kEntriesPerTask), [&](std::size_t batch) -> Status {
+    const disk::Pass pass;
     for (std::size_t i = batch * kEntriesPerTask; i < std::min(count, (batch + 1) * kEntriesPerTask); ++i) {
       KESTREL_TRY(task(static_cast<std::uint32_t>(i)));
     }

@@ -2,6 +2,7 @@
 
 #include "bundle/names.hpp"
 #include "core/base/schedule.hpp"
+#include "core/disk/pass.hpp"
 #include "store/records/paths.hpp"
 
 namespace kestrel::store {
@@ -60,6 +61,7 @@ Need& Need::operator+=(const Need& more) {
 Need freed_by_removing(disk::FileSystem& disk, const std::string& top, const FreedBy& freed_by) {
   const std::uint64_t block_bytes = disk.space(disk::parent_of(top)).value_or(disk::Space{}).block_bytes;
   Need freed;
+  const disk::Pass pass;
   for (disk::Walk walk(disk, top); walk.next();) {
     const disk::Stat& found = walk.stat();
     if (const auto bytes = found.kind == disk::Kind::file ? freed_by(walk.path(), found) : found.size)

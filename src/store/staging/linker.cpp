@@ -6,6 +6,7 @@
 #include "core/disk/databases.hpp"
 #include "core/disk/files.hpp"
 #include "core/disk/in_use.hpp"
+#include "core/disk/pass.hpp"
 #include "store/inspect/dates.hpp"
 
 namespace kestrel::store {
@@ -33,6 +34,7 @@ Linker::Linker(const Context& context, const bundle::Index& index, TreeWriter& f
 
 Result<bool> Linker::step() {
   KESTREL_TRY(files_.mark());
+  const disk::Pass pass;
   for (cost_ = 0; entry_ < made_.size(); cost_ += kEntryCostBytes) {
     if (cost_ >= kStepBytes) return false;
     const Result<bool> done = try_entry();
