@@ -250,6 +250,11 @@ class Node::Parts final : trust::Inside, membership::Surroundings, Swarm::Surrou
     ports_.multicast(scope, towards, datagram);
   }
 
+  void multicast_data(cast::Scope scope, const link::Address& towards, const link::Burst& datagrams) override {
+    cast_.data_bytes_sent += datagrams.count * (datagrams.bytes + towards.header_bytes());
+    ports_.multicast_data(scope, towards, datagrams);
+  }
+
   void listen(bool on) override { ports_.listen(on); }
   cast::NetworkId network_of(const link::Address& address) override { return ports_.network_of(address); }
 

@@ -109,6 +109,12 @@ void Swarm::multicast(cast::Scope scope, const link::Address& towards, ByteView 
   surroundings_.multicast(scope, towards, datagram);
 }
 
+void Swarm::multicast_data(cast::Scope scope, const link::Address& towards, const link::Burst& datagrams) {
+  if (caps_.apply(scope == cast::Scope::lan))
+    cast_bytes_ += static_cast<double>(datagrams.count * (datagrams.bytes + towards.header_bytes()));
+  surroundings_.multicast_data(scope, towards, datagrams);
+}
+
 void Swarm::unicast(const link::Address& to, ByteView datagram) {
   charge_cast(to, datagram);
   surroundings_.unicast(to, datagram);

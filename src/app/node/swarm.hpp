@@ -131,6 +131,7 @@ class Swarm final : wire::Transport, site::Outputs, assemble::Outputs, serve::Ou
   void unicast(const link::Address& to, ByteView datagram) override;
   [[nodiscard]] SharedBytes cached(const bundle::BlobRef& blob) override { return uploader_.cached(blob); }
   void charge_cast(const link::Address& to, ByteView datagram);
+  void multicast_data(cast::Scope scope, const link::Address& towards, const link::Burst& datagrams) override;
   void multicast(cast::Scope scope, const link::Address& towards, ByteView datagram) override;
   void on_heard(Time now, const link::Address& peer, ByteView word) override { site_.on_heard(now, peer, word); }
   std::optional<crypto::Secret> on_bulletin(Time now, ByteView bulletin) override {
