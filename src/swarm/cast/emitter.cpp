@@ -24,7 +24,7 @@ Emitter::Mix Emitter::mix_of(Time now, const Plan::Choice& choice, ByteView blob
           .body_bytes = choice.layout.symbol_bytes()};
 }
 
-double Emitter::add(Mix mix, Counter& counter) {
+double Emitter::add(const Mix& mix, Counter& counter) {
   const bool sliced = narrow_ && !mix.piece && mix.body_bytes > code::kNarrowSymbolBytes;
   double bytes = 0;
   for (int slice = sliced ? 1 : 0; slice <= (sliced ? 2 : 0); ++slice) {
@@ -102,17 +102,18 @@ void Emitter::write(std::span<Mix> mixes, const link::Slots& datagrams) {
 }
 
 void Emitter::mix_group(std::span<Mix> mixes, std::size_t first, const link::Slots& bodies) {
-  const Mix lead = mixes[first];
+  const Mix& lead = mixes[first];
+  const ByteView blob = lead.blob;
   rows_.clear();
   payloads_.clear();
   for (std::size_t i = first; i < mixes.size(); ++i) {
     Mix& mix = mixes[i];
-    if (mix.blob.data() != lead.blob.data() || mix.header.group != lead.header.group) continue;
+    if (mix.blob.data() != blob.data() || mix.header.group != lead.header.group) continue;
     mix.blob = {};
     Writer(rows_).raw(coefficients_.of(mix.counter, *mix.layout, mix.header));
     payloads_.push_back(bodies[i].data());
   }
-  code::encode(*lead.layout, lead.blob, lead.header.group, rows_, payloads_);
+  code::encode(*lead.layout, blob, lead.header.group, rows_, payloads_);
 }
 
 void Emitter::mix_slice(const Mix& mix, ByteSpan body) {

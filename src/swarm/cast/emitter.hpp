@@ -57,7 +57,7 @@ class Emitter {
   };
 
   [[nodiscard]] Mix mix_of(Time now, const Plan::Choice& choice, ByteView blob, rate::Half half) const;
-  double add(Mix mix, Counter& counter);
+  double add(const Mix& mix, Counter& counter);
   // Hands over those from that place on, as bursts of equal datagrams.
   void drain(std::size_t first, const std::function<void(const link::Burst&)>& take);
   void write(std::span<Mix> mixes, const link::Slots& datagrams);
