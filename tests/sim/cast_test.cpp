@@ -64,6 +64,18 @@ TEST(Cast, UnderBeaconsGivesTheSpareAirToThoseWhoLackMost) {
   EXPECT_LT(last_s(scenario), 1.09 * by_beacons_alone_s(scenario));
 }
 
+// The lane starts at a fraction of its room, and until it has grown the cast is slower than unicast would be.
+TEST(Cast, UnderBeaconsIsNotGivenUpWhileItsLaneGrows) {
+  Scenario scenario = dozing_crowd(12);
+  scenario.sites[0].link.medium_mbit = 140;
+  scenario.sites[0].link.dtim_ms = 307;
+  for (HostSpec& host : scenario.hosts) host.link.up_mbit = host.link.down_mbit = 300;
+  Simulation fleet(scenario);
+  ASSERT_TRUE(fleet.prime());
+  ASSERT_TRUE(fleet.run_until(fleet.zero() + 10s, [&] { return !casters(fleet).empty(); }));
+  EXPECT_FALSE(fleet.run_until(fleet.now() + 8s, [&] { return casters(fleet) != std::vector{0U}; }));
+}
+
 TEST(Cast, TellsAStrangerOnTheChannelNothing) {
   struct Recorder final : Tap {
     bool on_send(Time /*now*/, Host& /*host*/, const link::Address& /*to*/, Bytes& datagram) override {

@@ -214,7 +214,9 @@ Time Bid::poll_cast(Time now, Caster& caster) {
   channel_.cast_at = now;
   // A train cannot show what a beacon's buffer lets through, nor what becomes of the channel and the crowd later.
   const double benefit = paid_at_ - began_at_ > 2 * kSlowPatience ? kChangeOverRatio : 1;
-  const bool pays = benefit * caster.goodput() * static_cast<double>(caster.members()) >= without_cast_;
+  // A lane is slow to fill its room, but will then give the members all that unicast could.
+  const bool pays =
+      caster.has_lane() || benefit * caster.goodput() * static_cast<double>(caster.members()) >= without_cast_;
   if (pays || !caster.is_busy()) paid_at_ = now;
   if (now - paid_at_ < kSlowPatience + 4 * round_trip_) return due;
   channel_.achieved = {caster.goodput(), now};

@@ -14,10 +14,6 @@ constexpr double kSpreadPackets = 8, kEndingSpreadPackets = 2;
 constexpr double kDirectRoomMin = 0.5;                           // over the rate of the multicast
 constexpr double kShortGap = 0.3;                                // of the time from one beacon to the next
 constexpr double kLaneOpensSeconds = 6, kLaneClosesSeconds = 3;  // of first passes in hand
-// A lane that is so far behind gives up a blob which a multicast would bring to more members than a first pass's end
-// does.
-constexpr Duration kLaneBacklogMax = 2s;
-constexpr double kPriceMin = 5, kPriceRatio = 1.25;
 constexpr double kAirLossMin = 0.03;
 constexpr std::uint64_t kLossKnownAfter = 500;  // packets
 constexpr std::size_t kRoundTripsKept = 15;
@@ -117,10 +113,8 @@ void Caster::review(Time now) {
   direct_.review(now, lane_room(), silence);
   Plan::Conditions conditions{audience_.loss(), pace_.rate() / rate::kPacketBytes, crowd(), answer_time};
   if (direct_.rate() > 0) {
-    const auto [first_pass, price] =
-        direct_.split(plan_.symbols_waiting() + 1, plan_.segment_symbols() + 1, pace_.rate(), crowd());
-    conditions.first_pass = first_pass;
-    if (direct_.backlog() > kLaneBacklogMax) relieve_lane(now, std::max(kPriceMin, kPriceRatio * price));
+    conditions.first_pass =
+        direct_.first_pass(plan_.symbols_waiting() + 1, plan_.segment_symbols() + 1, pace_.rate(), crowd());
     pace_.set_direct(direct_link() * direct_.surplus());
   }
   plan_.review(now, emitter_.counter(), conditions);
@@ -145,27 +139,13 @@ double Caster::lane_room() const {
   return room > (kDirectRoomMin + (pace_.air_left() < kShortGap ? 1 : 0)) * pace_.rate() ? room : 0;
 }
 
-void Caster::relieve_lane(Time now, double price) {
-  const auto wants = direct_.hand_over(price);
+void Caster::relieve_lane(Time now) {
+  const auto wants = direct_.hand_over();
   for (const auto& [want, loss] : wants) plan_.adopt(now, want, loss, 2 * wants.size() < crowd());
 }
 
-double Caster::send_copies(Time now, const Plan::Choice& choice, std::span<const link::Address> members) {
-  packets_sent_ += members.size();
-  return emitter_.send_direct(now, choice, stock_.bytes(choice.blob), members);
-}
-
-bool Caster::send_to_few(Time now, const Plan::Choice& choice) {
-  const auto few = static_cast<double>(choice.only_for.size());
-  // A multicast would also have helped some who have yet to ask.
-  const bool is_cheaper = std::isinf(settings_.cap) && 2 * (few + 1) * pace_.best_rate() < direct_link();
-  if (few == 0 || !on_lan() || !is_cheaper) return false;
-  pace_.on_sent(send_copies(now, choice, choice.only_for) * pace_.best_rate() / direct_link());
-  return true;
-}
-
 bool Caster::send_batch(Time now) {
-  if (plan_.is_hungry() && direct_.backlog() > pace_.beacon()) relieve_lane(now, 0);
+  if (plan_.is_hungry() && direct_.backlog() > pace_.beacon()) relieve_lane(now);
   const int count = pace_.batch();
   for (int place = 0; place < count; ++place) {
     const auto choice = plan_.next(now, emitter_.counter());
@@ -176,7 +156,6 @@ bool Caster::send_batch(Time now) {
       ++packets_sent_;
       continue;
     }
-    if (send_to_few(now, *choice)) continue;
     pace_.on_sent(emitter_.add_data(now, *choice, stock_.bytes(choice->blob), rate::half_of(place, count)));
     packets_sent_ += choice->blob.page ? 0 : 1;
     idle_ = false;
@@ -188,7 +167,9 @@ Time Caster::send_direct(Time now) {
   while (direct_.ready_at(now, pace_.bursts()) <= now) {
     const auto choice = direct_.next(now);
     if (!choice) return direct_.backlog() > 0s ? now + kWaitForSupply : kNever;
-    direct_.on_sent(send_copies(now, choice->packet, {&choice->to, 1}));
+    const auto& [to, packet] = *choice;
+    direct_.on_sent(emitter_.send_direct(now, packet, stock_.bytes(packet.blob), to));
+    ++packets_sent_;
     idle_ = false;
   }
   return direct_.ready_at(now, pace_.bursts());

@@ -53,6 +53,7 @@ class Caster {
     return (rate() - pace_.rate() + pace_.best_rate()) * (1 - audience_.loss().share);
   }
   [[nodiscard]] double loss_gap() const;
+  [[nodiscard]] bool has_lane() const { return direct_.rate() > 0; }
   [[nodiscard]] bool is_deaf() const { return audience_.hears_better(); }
   [[nodiscard]] bool is_busy() const { return !idle_ && !yielding_; }
   [[nodiscard]] std::size_t members() const { return audience_.size(); }
@@ -68,13 +69,10 @@ class Caster {
   void review(Time now);
   // In bytes a second. Zero unless beacons hold the multicast back.
   [[nodiscard]] double lane_room() const;
-  // Takes a blob back into the multicast, if each packet then serves more than `price` members.
-  void relieve_lane(Time now, double price);
+  // Takes a blob back into the multicast.
+  void relieve_lane(Time now);
   // Returns whether it sent a whole batch.
   bool send_batch(Time now);
-  // Returns whether it has sent that by unicast, which is then the cheaper way.
-  bool send_to_few(Time now, const Plan::Choice& choice);
-  double send_copies(Time now, const Plan::Choice& choice, std::span<const link::Address> members);
   [[nodiscard]] double direct_link() const { return settings_.direct / settings_.survival; }
   Time send_direct(Time now);
   Time send_ticks(Time now);

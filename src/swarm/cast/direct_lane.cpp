@@ -115,7 +115,7 @@ std::optional<DirectLane::Choice> DirectLane::next(Time now) {
   return std::nullopt;
 }
 
-std::vector<std::pair<Want, rate::Loss>> DirectLane::hand_over(double price) {
+std::vector<std::pair<Want, rate::Loss>> DirectLane::hand_over() {
   struct Demand {
     double all = 0, most = 0;
   };
@@ -130,7 +130,7 @@ std::vector<std::pair<Want, rate::Loss>> DirectLane::hand_over(double price) {
   const auto best =
       std::ranges::max_element(demands, {}, [](const auto& one) { return one.second.all / one.second.most; });
   std::vector<std::pair<Want, rate::Loss>> wants;
-  if (best == demands.end() || best->second.all <= price * best->second.most) return wants;
+  if (best == demands.end()) return wants;
   for (Entry* entry : line_) {
     Member& member = entry->second;
     for (Errand& errand : member.errands) {
@@ -143,10 +143,9 @@ std::vector<std::pair<Want, rate::Loss>> DirectLane::hand_over(double price) {
   return wants;
 }
 
-DirectLane::Split DirectLane::split(double symbols, double segment_symbols, double multicast_rate,
-                                    std::size_t crowd) const {
+double DirectLane::first_pass(double symbols, double segment_symbols, double multicast_rate, std::size_t crowd) const {
   double low = 0, high = 1 / (1 - Hearing::kLossMax), owed = 0;
-  if (2 * members_.size() <= crowd) return {high, 0};
+  if (2 * members_.size() <= crowd) return high;
   for (const auto& [address, member] : members_) owed += std::max(member.left(), member.behind / member.survival);
   const auto packets_after = [&](double pass) {
     double packets = owed;
@@ -160,7 +159,7 @@ DirectLane::Split DirectLane::split(double symbols, double segment_symbols, doub
     const double pass = (low + high) / 2;
     (packets_after(pass) / rate() > pass * symbols / multicast_rate ? low : high) = pass;
   }
-  return {high, (packets_after(low) - packets_after(high)) / (high - low) / symbols};
+  return high;
 }
 
 Duration DirectLane::backlog() const {

@@ -23,12 +23,6 @@ class DirectLane {
     Duration lag;     // what was sent so long before the report came had reached the member
   };
 
-  // How the work is best split between the two lanes.
-  struct Split {
-    double first_pass;  // the most packets that one needs for each symbol
-    double price;       // how many members the last of them serves
-  };
-
   explicit DirectLane(Supply& supply) : supply_(supply) {}
 
   // `room` is the most that it may send, in bytes a second. Zero closes it. It forgets those silent for `patience`.
@@ -40,12 +34,13 @@ class DirectLane {
   // That packet, if there is any to send. It is valid until the next call.
   std::optional<Choice> next(Time now);
   void on_sent(double bytes) { bucket_.spend(bytes); }
-  // Gives up the blob for which one multicast would save it the most packets, if those are more than `price`.
-  std::vector<std::pair<Want, rate::Loss>> hand_over(double price);
+  // Gives up the blob for which one multicast would save it the most packets.
+  std::vector<std::pair<Want, rate::Loss>> hand_over();
 
   // The packets for each symbol that first passes should have, if the lane is to finish when they do. So many symbols
   // are to come, in segments of that many, and the multicast has that rate.
-  [[nodiscard]] Split split(double symbols, double segment_symbols, double multicast_rate, std::size_t crowd) const;
+  [[nodiscard]] double first_pass(double symbols, double segment_symbols, double multicast_rate,
+                                  std::size_t crowd) const;
   [[nodiscard]] double rate() const { return share_ * room_; }
   // By how much it has found the room to be greater than it was told.
   [[nodiscard]] double surplus() const { return std::max(1.0, share_); }

@@ -53,25 +53,21 @@ double Emitter::add_recoded(Time now, const Onward::Choice& choice, rate::Half h
 }
 
 void Emitter::send_added() {
-  drain(0, [&](const link::Burst& data) { outputs_.multicast_data(scope_of(id_), towards_, data); });
+  drain([&](const link::Burst& data) { outputs_.multicast_data(scope_of(id_), towards_, data); });
 }
 
-double Emitter::send_direct(Time now, const Plan::Choice& choice, ByteView blob,
-                            std::span<const link::Address> members) {
-  const std::size_t first = added_.size();
+double Emitter::send_direct(Time now, const Plan::Choice& choice, ByteView blob, const link::Address& member) {
+  assert(added_.empty());
   const double bytes = add(mix_of(now, choice, blob, rate::Half::neither), direct_);
-  drain(first, [&](const link::Burst& data) {
-    data.for_each([&](ByteView datagram) {
-      for (const link::Address& to : members) outputs_.unicast(to, datagram);
-    });
-  });
-  return bytes * static_cast<double>(members.size());
+  drain(
+      [&](const link::Burst& data) { data.for_each([&](ByteView datagram) { outputs_.unicast(member, datagram); }); });
+  return bytes;
 }
 
 // ---- Making ----
 
-void Emitter::drain(std::size_t first, const std::function<void(const link::Burst&)>& take) {
-  for (auto rest = std::span(added_).subspan(first); !rest.empty();) {
+void Emitter::drain(const std::function<void(const link::Burst&)>& take) {
+  for (std::span rest(added_); !rest.empty();) {
     const auto differs = [&](const Mix& mix) {
       return mix.bytes() != rest[0].bytes() || mix.body_bytes != rest[0].body_bytes;
     };
@@ -79,7 +75,7 @@ void Emitter::drain(std::size_t first, const std::function<void(const link::Burs
     take({run.size(), run[0].bytes(), false, [&](const link::Slots& datagrams) { write(run, datagrams); }});
     rest = rest.subspan(run.size());
   }
-  added_.resize(first);
+  added_.clear();
 }
 
 void Emitter::write(std::span<Mix> mixes, const link::Slots& datagrams) {

@@ -30,8 +30,8 @@ class Emitter {
   double add_data(Time now, const Plan::Choice& choice, ByteView blob, rate::Half half);
   double add_recoded(Time now, const Onward::Choice& choice, rate::Half half);
   void send_added();
-  // One packet, by unicast to each.
-  double send_direct(Time now, const Plan::Choice& choice, ByteView blob, std::span<const link::Address> members);
+  // This leaves at once, by unicast.
+  double send_direct(Time now, const Plan::Choice& choice, ByteView blob, const link::Address& member);
   double send(ByteView datagram);
   // Its `end` is filled in here.
   double send_tick(Tick tick);
@@ -58,8 +58,8 @@ class Emitter {
 
   [[nodiscard]] Mix mix_of(Time now, const Plan::Choice& choice, ByteView blob, rate::Half half) const;
   double add(const Mix& mix, Counter& counter);
-  // Hands over those from that place on, as bursts of equal datagrams.
-  void drain(std::size_t first, const std::function<void(const link::Burst&)>& take);
+  // Hands over all that were added, as bursts of equal datagrams.
+  void drain(const std::function<void(const link::Burst&)>& take);
   void write(std::span<Mix> mixes, const link::Slots& datagrams);
   // Mixes that one, and the later ones of its group.
   void mix_group(std::span<Mix> mixes, std::size_t first, const link::Slots& bodies);

@@ -23,7 +23,7 @@ constexpr double kBurstPackets = 24;  // over the length of a run of losses, whi
 // Sparse mixes save both ends processor time, and waste a few packets. They are chosen as for a member that loses so
 // little, since a strip must not bring the luckiest more than it can use.
 constexpr double kSparseFromPackets = 4000, kLuckiestLoss = 0.1;
-constexpr std::size_t kClaimsMax = 2048, kWholeNeedsMax = 96, kAskersMax = 8, kVotersMax = 15;
+constexpr std::size_t kClaimsMax = 2048, kWholeNeedsMax = 96, kVotersMax = 15;
 constexpr Duration kMemory = 3s, kWorkInHand = 300ms;
 
 // No counts stand for the whole blob.
@@ -44,13 +44,6 @@ std::vector<Want> Plan::on_report(Time now, const link::Address& from, const Rep
   if (report.end < forgotten_) return {};
   count_votes(from, report);
   for (const Need& need : report.needs) take_need(now, report, behind, need);
-  if (const auto repairs = queues_.find(kRepair); repairs != queues_.end()) {
-    for (Claim& claim : repairs->second) {
-      const bool asks = std::ranges::count(report.needs, claim.entry->first, &Need::blob) > 0;
-      if (asks && claim.askers.size() < kAskersMax && std::ranges::count(claim.askers, from) == 0)
-        claim.askers.push_back(from);
-    }
-  }
   take_runs(now, report);
   admit(now);
   return std::exchange(left_, {});
@@ -184,7 +177,6 @@ void Plan::raise(Rank rank, Claim fresh) {
   for (std::size_t group = 0; group < fresh.needs.size(); ++group)
     fresh.needs[group] = std::max(fresh.needs[group], old->needs[group] - survival * old->sent[group]);
   fresh.until = std::max(fresh.until, old->until);
-  fresh.askers = std::move(old->askers);
   fresh.ahead = std::move(old->ahead);
   *old = std::move(fresh);
 }
@@ -318,8 +310,7 @@ std::optional<Plan::Choice> Plan::take_turn(Time now, Counter counter, Rank rank
     job.log.push_back(counter);
     if (rank != kSpare) job.needed_at = now;
     any_met_ = any_met_ || claim.left() <= 0;
-    return Choice{blob, *job.layout, group, std::span(claim.askers).first(claim.askers.size() % kAskersMax),
-                  rank == kFirst ? take_strip(job, group) : std::nullopt};
+    return Choice{blob, *job.layout, group, rank == kFirst ? take_strip(job, group) : std::nullopt};
   }
   return std::nullopt;
 }

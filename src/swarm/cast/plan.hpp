@@ -53,7 +53,6 @@ class Plan {
     const Blob& blob;
     const code::Layout& layout;
     std::uint32_t group;
-    std::span<const link::Address> only_for{};  // of a repair: those who have asked, unless they are many
     std::optional<code::Strip> strip{};
   };
 
@@ -107,8 +106,7 @@ class Plan {
     std::int64_t until = 0;          // so many have been sent
     std::vector<float> needs, sent;  // for each group, since the needs last changed
     Time lapses_at{};
-    std::vector<link::Address> askers{};  // of a repair
-    Bytes ahead{};                        // the groups of its next packets, last first. They count as sent
+    Bytes ahead{};  // the groups of its next packets, last first. They count as sent
 
     [[nodiscard]] std::int64_t left() const { return until - entry->second.sent; }
   };
