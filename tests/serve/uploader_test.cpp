@@ -261,6 +261,16 @@ TEST(Admission, RefusesAChildTooManyAndLaterEndsAnEarlierOnesTurnForIt) {
   EXPECT_TRUE(admission.admit(start + 20s, late));
 }
 
+TEST(Admission, TakesNoMoreOfACrowdWhileItLacksTheProcessorTimeToFillItsGrants) {
+  for (const bool weak : {false, true}) {
+    Admission admission({});
+    admission.set_weak(weak);
+    Time now{1h};
+    for (int i = 0; i < 10; ++i) admission.update(now += 200ms, {.far = {.children = 200, .granted = 1e6}});
+    EXPECT_EQ(admission.busy(false), weak);
+  }
+}
+
 // An uplink of 100 kB/s, with four places.
 class ThinUplink : public testing::Test {
  protected:

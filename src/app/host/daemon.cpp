@@ -18,6 +18,7 @@ namespace {
 
 constexpr Duration kCableEvery = 30s;
 constexpr Duration kTickEvery = 1s, kSaveContactsEvery = 1min;
+constexpr std::uint32_t kCrowd = 64;
 constexpr Duration kAnnounceTimeMax = 2s;  // a loop that is held up must not stop the store for longer
 constexpr std::uint64_t kSpendingBytesMax = 1 << 20;
 
@@ -237,7 +238,12 @@ void Daemon::report() {
     return bundle.phase == census::Phase::no_holder || bundle.phase == census::Phase::no_peers;
   };
   resolver_.poll(now, status.neighbours == 0 || std::ranges::any_of(status.bundles, is_stuck));
-  if (!stopping_ && status.neighbours > 0 && now >= saved_at_ + kSaveContactsEvery) save_contacts();
+  // A hub that restarts would otherwise wait for most of its crowd to notice.
+  const bool has_grown = status.neighbours > kCrowd && status.neighbours > 2 * saved_among_;
+  if (!stopping_ && status.neighbours > 0 && (has_grown || now >= saved_at_ + kSaveContactsEvery)) {
+    saved_among_ = status.neighbours;
+    save_contacts();
+  }
   if (!left_) save_spending(status.passage.spent);
   space_.poll(now, !stopping_ && node_->census().is_watched());
   const Groups& groups = *network_.groups();

@@ -128,6 +128,7 @@ class Daemon final : private node::Ports {
   Worker solvers_{core_count() - 1};
   Time tick_at_ = kLongAgo, events_at_ = kLongAgo, saved_at_ = kLongAgo;
   std::vector<link::Address> saved_contacts_;
+  std::uint32_t saved_among_ = 0;  // so many contacts
   Time spending_saved_at_ = kLongAgo;
   std::uint64_t saved_spent_ = 0;
   std::atomic<bool> saves_spending_ = false;  // it must not pile up while the disk hangs

@@ -12,6 +12,8 @@ constexpr double kThinRate = 100e3, kThinnest = 0.2;
 constexpr Duration kNewsIntervalMin = 25ms, kNewsIntervalMax = 3s;
 constexpr Duration kReminderMin = 1s, kStarvedReminder = 4s;
 constexpr double kCapBurstSeconds = 0.2;
+constexpr std::size_t kFewRecipients = 200;
+constexpr Duration kSweepForEach = 100us;
 
 }  // namespace
 
@@ -61,6 +63,10 @@ Duration Reporter::news_interval(Time now, bool near) {
 
 Time Reporter::poll(Time now, const site::Sides<bool>& wants_news, Time next) {
   const site::Sides<Duration> intervals{.far = news_interval(now, false), .near = news_interval(now, true)};
+  // A hub cannot look at every neighbour for news on each call.
+  const Time sweep_at = swept_at_ + static_cast<int>(recipients_.size()) * kSweepForEach;
+  const bool sweeps = recipients_.size() < kFewRecipients || now >= sweep_at;
+  sweeps ? void(swept_at_ = now) : void(next = std::min(next, sweep_at));
   std::vector<Recipient*> line;
   for (Recipient& to : recipients_) line.push_back(&to);
   if (caps_.up != rate::kUnlimited) {
@@ -80,7 +86,7 @@ Time Reporter::poll(Time now, const site::Sides<bool>& wants_news, Time next) {
     }
     // Most neighbours can be owed nothing before the next call, whatever the news.
     const bool quiet = !parent.active() && !to.neighbour->urgent() &&
-                       to.neighbour->reported_at() + intervals[parent.near] > std::max(next, now);
+                       (!sweeps || to.neighbour->reported_at() + intervals[parent.near] > std::max(next, now));
     if (!quiet) next = std::min(next, attend(now, to, parent, intervals[parent.near]));
   }
   return next;

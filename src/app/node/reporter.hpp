@@ -52,6 +52,7 @@ class Reporter {
   site::Sides<rate::Bucket> news_buckets_;
   Duration menders_within_{};
   rate::Bucket cap_bucket_;  // the reports' part of --up, so that they leave some for data
+  Time swept_at_ = kLongAgo;
 };
 
 }  // namespace kestrel::node

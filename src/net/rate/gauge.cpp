@@ -5,7 +5,6 @@
 namespace kestrel::rate {
 namespace {
 
-constexpr Duration kReadEvery = 10ms;
 constexpr Duration kFlowLife = 6s;  // of silence. Stamps wrap soon after
 constexpr double kThinFlows = 4;
 constexpr double kReportWait = 0.025;
@@ -24,9 +23,9 @@ double Gauge::filter() const { return long_enough(kFilterTime + kFilterRoundTrip
 double Gauge::span() const { return std::max({kSpanTime, kSpanRoundTrips * reading_.round_trip, filter()}); }
 
 void Gauge::add(Time now, FlowId id, const Observation& seen) {
-  std::erase_if(flows_, [&](const Flow& flow) { return now - flow.heard_at > kFlowLife; });
-  auto flow = std::ranges::find(flows_, id, &Flow::id);
-  if (flow == flows_.end()) flow = flows_.insert(flow, {.id = id, .last = seen});
+  auto flow = std::ranges::lower_bound(flows_, id, {}, &Flow::id);
+  if (flow == flows_.end() || flow->id != id) flow = flows_.insert(flow, {.id = id});
+  if (now - flow->heard_at > kFlowLife) *flow = {.id = id, .last = seen};
 
   Point point = flow->points.empty() ? Point{} : flow->points.back();
   const Anchor& before = flow->last.anchor;
@@ -64,18 +63,23 @@ void Gauge::measure(Flow& flow, double elapsed) const {
 }
 
 std::optional<Reading> Gauge::read(Time now) {
-  if (now - read_at_ < kReadEvery || std::ranges::none_of(flows_, &Flow::renewed)) return std::nullopt;
+  if (now - read_at_ < upkeep_gap(flows_.size()) || std::ranges::none_of(flows_, &Flow::renewed)) return std::nullopt;
+  std::erase_if(flows_, [&](const Flow& flow) { return now - flow.heard_at > kFlowLife; });
   Reading next{.elapsed = std::min(to_seconds(now - std::exchange(read_at_, now)), long_enough(kFilterTime)),
                .queue = kUnlimited,
                .queued_before = 0,
                .fresh = std::exchange(fresh_, {})};
-  for (Flow& flow : flows_) measure(flow, next.elapsed);
+  std::vector<const Flow*> heard;
+  for (Flow& flow : flows_) {
+    measure(flow, next.elapsed);
+    if (flow.share.through > 0 || flow.silence <= filter()) heard.push_back(&flow);
+  }
   // Each flow also meets the queue of its other end, so several must be heard, however seldom each is.
-  std::ranges::stable_sort(flows_, {}, &Flow::silence);
+  std::ranges::stable_sort(heard, {}, &Flow::silence);
   int witnesses = 0;
   std::vector<double> links, queues, sure_queues;
-  for (const Flow& flow : flows_) {
-    if (flow.share.through == 0 && flow.silence > filter()) continue;
+  for (const Flow* each : heard) {
+    const Flow& flow = *each;
     const bool needed = ++witnesses <= kWitnesses || next.through < kWitnessShare * reading_.through;
     next.through += flow.share.through;
     next.sent += flow.share.sent;
@@ -115,8 +119,8 @@ double Gauge::through(Time now) const {
 }
 
 Gauge::Share Gauge::share(FlowId id) const {
-  const auto flow = std::ranges::find(flows_, id, &Flow::id);
-  return flow == flows_.end() ? Share{} : flow->share;
+  const auto flow = std::ranges::lower_bound(flows_, id, {}, &Flow::id);
+  return flow == flows_.end() || flow->id != id ? Share{} : flow->share;
 }
 
 }  // namespace kestrel::rate

@@ -29,6 +29,11 @@ struct Reading {
   [[nodiscard]] bool spaced() const { return link < kUnspaced; }
 };
 
+// How often to go through so many flows. A hub's thousands must leave it time for its packets.
+inline Duration upkeep_gap(std::size_t flows) {
+  return std::clamp<Duration>(static_cast<int>(flows) * 40us, 10ms, 40ms);
+}
+
 class Gauge {
  public:
   struct Observation {
@@ -65,7 +70,7 @@ class Gauge {
     FlowId id;
     Observation last;
     std::vector<Point> points;  // that cover the span
-    Time heard_at;
+    Time heard_at = kLongAgo;
     bool renewed = false;  // since the last reading
     double silence = 0;    // while others were heard
     Share share;
@@ -78,7 +83,7 @@ class Gauge {
   // Renews its share.
   void measure(Flow& flow, double elapsed) const;
 
-  std::vector<Flow> flows_;
+  std::vector<Flow> flows_;  // by id
   FlowCounts fresh_;
   Reading reading_;
   Time read_at_ = kLongAgo;

@@ -21,8 +21,8 @@ void Counts::add(const Counts& more, double kept) {
 }
 
 void FlowCounts::add(FlowId id, const Counts& more) {
-  auto flow = std::ranges::find(flows, id, &Flow::id);
-  if (flow == flows.end()) flow = flows.insert(flow, {id, {}});
+  auto flow = std::ranges::lower_bound(flows, id, {}, &Flow::id);
+  if (flow == flows.end() || flow->id != id) flow = flows.insert(flow, {id, {}});
   flow->counts.add(more);
   all.add(more);
 }

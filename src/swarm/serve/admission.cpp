@@ -13,7 +13,9 @@ constexpr Duration kTenure = 15s;     // after which a child makes way, if other
 constexpr Duration kTenureMax = 25s;  // even in the middle of a segment
 // Those that can fetch elsewhere still need a way in for what only this peer has.
 constexpr std::uint32_t kIndependentMin = 1, kPlacesForEachIndependent = 4;
-constexpr Duration kUpdateEvery = 10ms;
+// A peer that has processor time to spare takes twice the children in this time, which is how long it takes to notice.
+constexpr double kDoublingSeconds = 0.5, kHalvingSeconds = 5;
+constexpr double kAffordableMin = 128, kFilledShare = 0.75;
 // A child gets in, and another makes way for it, if its claim is so many times as strong.
 constexpr double kOutbid = 3;
 // With less, a child would take its parent for dead. Beside a first copy, a second one has that part of its weight.
@@ -53,10 +55,16 @@ void Admission::Load::add(const Child& child) {
   carriers_uplink_max = std::max(carriers_uplink_max, child.uplink);
 }
 
-bool Admission::update_due(Time now) const { return now - updated_at_ >= kUpdateEvery; }
+bool Admission::update_due(Time now) const { return now - updated_at_ >= rate::upkeep_gap(children()); }
 
 void Admission::update(Time now, const site::Sides<Load>& loads) {
-  updated_at_ = now;
+  const double elapsed = std::min(to_seconds(now - std::exchange(updated_at_, now)), kDoublingSeconds);
+  // If it cannot fill the grants that it has, more children would only cost it more for each byte, and memory.
+  const bool lags = weak_ && through() < kFilledShare * (loads.far.granted + loads.near.granted);
+  const double all = loads.far.children + loads.near.children;
+  affordable_ =
+      std::max(kAffordableMin,
+               std::min(affordable_ * std::exp2(elapsed / (lags ? -kHalvingSeconds : kDoublingSeconds)), 2 * all));
   for (const bool near : {false, true}) {
     Side& side = sides_[near];
     const Load& load = side.load = loads[near];
@@ -73,11 +81,12 @@ void Admission::update(Time now, const site::Sides<Load>& loads) {
     // The median, since one child whose packets arrive in clumps seems to have a link of gigabytes.
     if (std::vector<double>& links = side.load.links; !side.scarce && !links.empty())
       side.places = std::max(side.places, kChildrenForEachLink * rate / nth_highest(links, links.size() / 2));
+    if (all >= affordable_) side.places = std::max<double>(kChildrenMin, affordable_ * load.children / all);
     std::vector<double>& claims = side.load.claims;
     side.bar = claims.empty() ? rate::kUnlimited : nth_highest(claims, static_cast<std::size_t>(side.places) - 1);
     side.full = side.scarce ? side.carriers >= side.places && (carried || is_limiting(near))
                             : oversold && load.children >= side.places;
-    side.full |= strained_ && load.children > 0;
+    side.full |= (strained_ && load.children > 0) || all >= affordable_;
   }
 }
 
@@ -122,7 +131,8 @@ bool Admission::keeps_place(Time now, const Child& child) const {
     const bool others_fill = load.carriers_granted - child.feedback().grant > 1.5 * usable_rate(child.near);
     return !child.relayed || side.carriers <= side.places || !others_fill;
   }
-  const bool crowded = side.full && is_limiting(child.near) && load.children >= side.places + 1;
+  const bool crowded =
+      side.full && (is_limiting(child.near) || children() > affordable_) && load.children >= side.places + 1;
   const bool weakest = claim_of(child) < side.bar && kOutbid * claim_of(child) < load.claim_max;
   return !crowded || !weakest;
 }

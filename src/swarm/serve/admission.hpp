@@ -37,6 +37,8 @@ class Admission {
   bool admit(Time now, Child& child);
   // A peer that lacks the processor time for its own download keeps only its oldest child on each side.
   void set_strained(bool strained) { strained_ = strained; }
+  // One that has little processor time to spare keeps no more children than it can fill.
+  void set_weak(bool weak) { weak_ = weak; }
   // Whether it must give up its place now, since others are waiting.
   [[nodiscard]] bool overstays(Time now, const Child& child) const;
 
@@ -94,7 +96,8 @@ class Admission {
   site::Sides<Side> sides_;
   bool queue_ = false;
   Time updated_at_ = kLongAgo;
-  bool strained_ = false;
+  double affordable_ = 0;  // children, as far as the processor goes
+  bool strained_ = false, weak_ = false;
 };
 
 }  // namespace kestrel::serve

@@ -34,7 +34,7 @@ class Uploader {
   void on_holdings_changed();
   void set_strained(bool strained) { admission_.set_strained(strained); }
   // As in a report.
-  void set_weak(bool weak) { weak_ = weak; }
+  void set_weak(bool weak) { admission_.set_weak(weak_ = weak); }
   // Says whether there is room for the neighbour as a child, and whether it waits for the disk.
   void fill(link::ConnectionId connection, wire::Report& report) const;
 
