@@ -32,7 +32,7 @@ class Steering : public testing::Test {
       Reading reading{
           kStep, through, sent, queue + error, round_trip, round_trip + queue + error + 0.08, spacing * capacity};
       const double packets = through * kStep / kPacketBytes;
-      reading.fresh.add(0, {packets, 0.7 * packets, 0.21 * packets});
+      reading.fresh.add(0, {packets, survival * packets, survival * (1 - survival) * packets});
       error -= controller.update(reading, sent < offered).value_or(0);
       outcome.use += through / capacity * kStep / seconds;
       outcome.queue_mean += queue * kStep / seconds;
@@ -45,7 +45,7 @@ class Steering : public testing::Test {
   double round_trip = 0.1;
   std::deque<double> grants;  // on their way
   double capacity = 2e6, offered = kUnlimited, backlog = 0;
-  double queue_seconds = kUnlimited;
+  double queue_seconds = kUnlimited, survival = 0.7;
   double spacing = 1;           // how much of the capacity the batches show
   double error = 0, drift = 0;  // in the measured queue, and its change each second
 };
@@ -59,6 +59,17 @@ TEST_F(Steering, FillsALinkWithAShortQueueAndFollowsItsChanges) {
     EXPECT_GT(outcome.use, 0.98) << next;
     EXPECT_LT(outcome.queue_max, 0.1) << next;
   }
+}
+
+TEST_F(Steering, OneOfALargeSiteTakesItsRateBackOnceARivalHasGone) {
+  survival = 1;
+  controller.share_with(100);
+  run(10);
+  for (int second = 0; second < 30; ++second) error = second % 2 == 0 ? 0.3 : 0.4, run(1);
+  ASSERT_EQ(controller.state(), Controller::State::compete);
+  error = 0;
+  run(kRivalGoneAfter + 0.5);
+  EXPECT_GT(run(1).use, 0.4);
 }
 
 class SteeringAt : public Steering, public testing::WithParamInterface<double> {};

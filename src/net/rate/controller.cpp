@@ -213,6 +213,8 @@ std::optional<double> Controller::compete() {
   const bool lags = clock_ - kept_up_at_ > latest_.round;
   const bool floods = overflow_.survival() < 1 - kRivalLossMax && !overflow_.link_is_clean();
   if (!delay && !lags && !floods && clock_ - busy_at_ < kRivalGoneAfter) return std::nullopt;
+  // One of a large site has kept to a sliver of the link, from which growing would take half a minute.
+  if (!floods) capacity_ = std::max(capacity_, std::min(carried_peak_, kShareBesideTcp * link_));
   if (lags) capacity_ = std::max(latest_.through, kRateMin);
   overflow_.restart();
   empty_at_ = clock_;
