@@ -79,6 +79,22 @@ TEST(Card, ProgressNeedsNoNewSignature) {
   EXPECT_EQ(shown.holdings[0].phase, 1);
 }
 
+TEST(Card, TheRateFollowsAStartAndAStopAtOnceButNoBriefDip) {
+  CardSigner peer = signer(1);
+  const auto shown_after = [&](std::initializer_list<double> rates) {
+    PeerStatus shown = status(false, 0.1);
+    for (const double rate : rates) {
+      shown.holdings[0].bytes_per_second = rate;
+      apply_pulse(peer.describe(shown).pulse, shown);
+    }
+    return shown.holdings[0].bytes_per_second;
+  };
+  EXPECT_NEAR(shown_after({1e5, 5e5, 8e5, 1e6}), 1e6, 1.5e5);
+  for (int i = 0; i < 30; ++i) shown_after({1e6});
+  EXPECT_NEAR(shown_after({2e5, 2e5}), 1e6, 2e5);
+  EXPECT_EQ(shown_after({0}), 0);
+}
+
 constexpr Readings kReadings{0.65, 600ms, 5e9, Bottleneck::turn, true, (1U << 19) - 1};
 
 TEST(Card, CarriesTheReleaseAndTheLimitsAndItsPulseTheReadings) {

@@ -122,3 +122,69 @@ def test_the_withdrawal_of_the_only_bundle_is_confirmed(fleet, office, browser):
     script = "draw(arguments[0]); return document.getElementById('shut-out').textContent"
     assert browser.run(script, {**view, "revoked": [{"name": "<b>", "id": "0123456789"}]}) == "Revoked: <b> (012345)"
     assert "gone from 2 of 2 machines" in view["summary"]
+
+
+def load_roster(browser, path, text, encoding="utf-8"):
+    path.write_text(text, encoding)
+    browser.type("#roster", str(path))
+
+
+def says(browser, selector, text):
+    wait_until(lambda: text in browser.texts(selector)[0], f"{selector} to say {text}")
+
+
+def test_a_roster_names_the_missing_laptops_and_outlasts_a_reload(fleet, office, browser, tmp_path):
+    roster, spares = tmp_path / "convoy.csv", "".join(f"spare-{number},camp\n" for number in range(5000))
+    browser.resize(360, 700)
+    open_page(browser, office)
+    load_roster(browser, roster, "name,site\nOffice,\n<b>é,camp\n", "utf-16")
+    lists(browser, "office", "<b>é")
+    assert browser.texts("#verdict, #peers .tag") == ["NO-GO", "missing", "verified"]
+    says(browser, "#summary", "1 of 2 machines on the roster hold a verified copy of maps v1. Missing: <b>é.")
+    boxes = "[...document.querySelectorAll('html, .scroll')]"
+    assert browser.run(f"return {boxes}.every((box) => box.scrollWidth <= box.clientWidth)")
+
+    browser.devtools("Browser.setDownloadBehavior", behavior="allow", downloadPath=str(tmp_path))
+    click(browser, "#download")
+    wait_until((tmp_path / "fleet.csv").exists, "the download")
+    wait_until(lambda: "<b>é,camp,missing" in (tmp_path / "fleet.csv").read_text().replace('"', ""), "its rows")
+
+    join(fleet, office, "<b>é", "--site", "camp")
+    open_page(browser, office)
+    wait_until(lambda: browser.texts("#verdict") == ["GO"])
+    says(browser, "#covers", "by the roster convoy.csv")
+    load_roster(browser, roster, "name,site\noffice,\n" + spares)
+    says(browser, "#shown", "1 to 100 of 5,001")
+    browser.type("#search", "spare-4999")
+    lists(browser, "spare-4999")
+    for text, refusal in [("", "The roster "), (spares * 20, "up to 1 MiB")]:
+        load_roster(browser, roster, text)
+        wait_until(lambda: browser.texts("#verdict") == ["UNKNOWN"])
+        says(browser, "#summary", refusal)
+    click(browser, "#drop-roster")
+    wait_until(lambda: browser.texts("#verdict") == ["UNCONFIRMED"])
+
+
+def test_the_controls_choose_a_bundle_and_live_machines(fleet, office, browser, tmp_path):
+    office.publish(write_random(tmp_path / "aid", 1000, seed=2), "aid")
+    packed = join(fleet, office, "packed", "--on-complete", 'test "$KESTREL_NAME" = maps')
+    for name in ["aid", "maps"]:
+        packed.wait_for("hook", name=name)
+    packed.stop()
+    open_page(browser, office, "?expect=2")
+    wait_until(lambda: browser.texts("#verdict, #bundle option") == ["all", "aid", "maps", "NO-GO"])
+    browser.type("#bundle", "maps")
+    wait_until(lambda: browser.texts("#verdict") == ["GO"])
+    click(browser, "#live")
+    wait_until(lambda: browser.texts("#verdict") == ["NO-GO"])
+    assert browser.texts("#covers div") == ["all sites", "only the bundle maps", "live machines only"]
+
+
+def test_a_refused_download_is_explained(fleet, browser):
+    alone = fleet.machine().start("--http", "0", peers=["127.0.0.1:9"])
+    browser.open(alone.wait_for("http")["url"] + "?expect=many")
+    click(browser, "#download")
+    says(browser, "#refusal", "'expect' takes a whole number")
+    alone.stop()
+    click(browser, "#download")
+    says(browser, "#refusal", "is not answering")

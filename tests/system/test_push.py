@@ -95,3 +95,10 @@ def test_wrong_input_changes_nothing(fleet, maps):
     push(server, maps, "127.0.0.1:9", name="no/name", code=2)
     push(server, maps, "127.0.0.1:9", "--key", maps / "missing", code=2)
     assert not server.state.exists()
+
+
+def test_a_setting_of_only_for_the_whole_fleet_keeps_no_check_from_it(fleet, maps, tmp_path):
+    source = fleet.source(maps)
+    kestrel("set", "only=forms", "--key", fleet.key, *source.places[:6])
+    other = write_random(tmp_path / "other/a", 700_000, seed=9).parent
+    assert "would drop most of maps" in push(fleet.machine(), other, source, "--timeout", "5", code=2).stderr

@@ -114,6 +114,20 @@ TEST(Assessment, ASitesTimeLeftIsThatOfItsLastPeer) {
   EXPECT_EQ(all.sites[1].tally.seconds_left, std::nullopt);
 }
 
+TEST(Assessment, OnlyAPeerThatWaitsForOthersIsExpectedToCatchUp) {
+  const auto left = [](census::Bottleneck cause, const std::string& site) {
+    std::vector rows{peer("slow", {fetching(0.1, 1e3)}, 0s, site), peer("gateway", {fetching(0.9, 2e3)}, 0s, "dish")};
+    rows[0].status.readings = {.bottleneck = cause};
+    rows[1].status.readings = {.bottleneck = census::Bottleneck::link, .gateway = true};
+    for (const char* name : {"a", "b", "c"}) rows.push_back(peer(name, {fetching(0.5, 1e4)}));
+    return assess(settled(rows), {}).fleet.seconds_left.value_or(0);
+  };
+  EXPECT_NEAR(left(census::Bottleneck::senders, "town"), 90, 3);
+  EXPECT_NEAR(left(census::Bottleneck::senders, "dish"), 450, 3);
+  EXPECT_NEAR(left(census::Bottleneck::link, "town"), 900, 3);
+  EXPECT_NEAR(left(census::Bottleneck::cap, "town"), 900, 3);
+}
+
 TEST(Assessment, ALinkIsJudgedByTheRatesAtWhichOthersFinished) {
   for (const int finished : {2, 20}) {
     for (const double others_rate : {0.5, 100.0}) {

@@ -22,3 +22,6 @@ let anyone with an old `fleet.toml` stop a script, so the JSON and the exit code
 
 **A wrong guess.** A test that pauses the page's peer failed once, and 6 of 48 times in a loop. We suspected a hang. The peer had exited with 0:
 the tests ran in the background, and their shell had ended just then. The kernel sends SIGHUP to an orphaned process group that has a stopped member.
+
+**The roster.** The page sends the file with each question, and the peer keeps nothing. So it is read by the parser of `kestrel fleet`, no visitor can change
+what another sees, and the page stays read-only. That costs the file's size every 2 s. A roster stored on the peer would have needed a password.

@@ -15,7 +15,6 @@
 #include "app/console/roster_file.hpp"
 #include "app/host/clock.hpp"
 #include "app/host/posix_file_system.hpp"
-#include "bundle/names.hpp"
 #include "fleet/verdict/inquiry.hpp"
 #include "store/records/report.hpp"
 
@@ -119,12 +118,7 @@ class ShowFleet final : public Command {
     inquiry.set_own_records(own.heads, std::move(own.publications));
     host::StopSignals signals;
     Screen screen(json_ || csv_);
-    for (const std::string& title : roster.titles)
-      screen.warn(fmt::format("{} is taken for the roster's title, and not for a machine", bundle::shown(title)));
-    if (roster.has_idle_ids) {
-      screen.warn(fmt::format("the roster's column of ids is passed over, since none has a key's first {} digits",
-                              verdict::kRosterIdDigitsMin));
-    }
+    for (const std::string& warning : console::warnings_of(roster)) screen.warn(warning);
     const auto joined = KESTREL_TRY(way_.join(fleet, command_papers(fleet, state_), screen));
     console::Onlooker& onlooker = *joined;
     cache_path_ = cached_roster_path(fleet);

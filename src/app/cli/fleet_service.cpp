@@ -94,7 +94,8 @@ Status FleetService::serve(const host::HostPort& place) {
   const std::string machine = host::machine_name();
   server_ = KESTREL_TRY(console::HttpServer::start(
       kPage, address, {place.host, machine, machine + ".local"},
-      [this](const console::Request& request) { return console_.respond(host::now(), request); }));
+      [this](const console::Request& request) { return console_.respond(host::now(), request); },
+      console::kRosterBytesMax));
 
   const std::string url = fmt::format("http://{}/", as_dialled(server_->address()).text());
   screen_.result({{"event", "http"}, {"url", url}}, fmt::format("The fleet's page is at {}", url));

@@ -5,6 +5,7 @@
 #include "app/console/csv.hpp"
 #include "app/console/json.hpp"
 #include "app/console/metrics.hpp"
+#include "app/console/roster_file.hpp"
 
 namespace kestrel::console {
 namespace {
@@ -48,7 +49,7 @@ bool is_state(std::string_view text) {
   for (std::size_t i = 0; i < verdict::kStateCount; ++i) {
     if (text == name_of(static_cast<verdict::State>(i))) return true;
   }
-  return text == kWaitingState || text == kOffState;
+  return text == kWaitingState || text == kOffState || text == kMissingState;
 }
 
 // A misspelt goal must not be passed over, as the verdict would then answer another question.
@@ -108,10 +109,16 @@ Response Console::fleet(Time now, const Request& request) {
   Listing listing;
   if (const Status read = read_query(request, goal, listing); !read)
     return {.status = 400, .body = read.error().message + '\n'};
+  Result<verdict::RosterFile> roster =
+      request.body ? verdict::parse_roster(as_bytes(*request.body)) : verdict::RosterFile{};
+  if (!roster) return {.status = 400, .body = fmt::format("The roster {}.\n", roster.error().message)};
+  goal.roster = std::move(roster->machines);
+  goal.passed_over = std::move(roster->passed_over);
   std::optional<census::View> view = source_.view(goal.live);
   if (!view) return unanswered();
   if (view->settled && history_.is_due(now)) history_.add(now, verdict::assess(*view, {}).fleet);
-  const verdict::Assessment assessment = verdict::assess(std::move(*view), goal);
+  verdict::Assessment assessment = verdict::assess(std::move(*view), goal);
+  for (const std::string& warning : warnings_of(*roster)) assessment.summary += fmt::format(" Note: {}.", warning);
   if (request.path == "/metrics/fleet") return metrics(fleet_metrics(assessment));
   // Rows alone cannot say that there may be more.
   if (request.path == "/fleet.csv" && !assessment.has_all_rows())

@@ -7,6 +7,8 @@
 
 namespace kestrel::console {
 
+constexpr int kRosterBytesMax = 1 << 20;  // as the body of a request for the fleet's view
+
 // How the console sees its peer. Each call may block briefly, and gives nothing if the peer does not answer.
 class Source {
  public:

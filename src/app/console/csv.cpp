@@ -74,19 +74,15 @@ std::string to_csv(const verdict::Assessment& assessment, const Listing& listing
       "name,site,state,percent,silent_s,id,cause,seconds_left,bits_per_second,loss_percent,round_trip_ms,"
       "up_cap_bits_per_second,down_cap_bits_per_second,gateway,release,free_bytes\r\n";
   std::string text(headings);
-  std::set<std::string> awaited;
   const auto add = [&](const std::string& name, const std::string& site, std::string_view state, std::string_view id) {
     text += fmt::format("{},{},{},,,{}{}\r\n", cell(name), cell(site), state, id,
                         std::string(std::ranges::count(headings, ',') - 5, ','));
   };
   for (const census::Row& row : assessment.awaited) {
-    awaited.insert(verdict::key_of(row.status.name));
     if (listing.matches_waiting(row)) add(row.status.name, row.status.site, kWaitingState, to_hex(row.id));
   }
-  for (const verdict::Machine& machine : assessment.missing) {
-    if (!awaited.contains(verdict::key_of(machine.name)))
-      add(machine.name, machine.site.value_or(""), "missing", machine.id.empty() ? "" : cell(machine.id));
-  }
+  for (const verdict::Machine& machine : listing.missing_of(assessment))
+    add(machine.name, machine.site.value_or(""), kMissingState, machine.id.empty() ? "" : cell(machine.id));
   for (const verdict::Peer& peer : assessment.peers) {
     if (listing.matches(peer)) text += line_of(peer);
   }

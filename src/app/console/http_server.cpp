@@ -60,6 +60,11 @@ Request read_request(evhttp_request* raw) {
   Request request{.path = std::string(path.get(), size)};
   for (const evkeyval* one = evhttp_request_get_input_headers(raw)->tqh_first; one != nullptr; one = one->next.tqe_next)
     request.headers.emplace(bundle::fold_case(one->key), one->value);
+  if (evhttp_request_get_command(raw) == EVHTTP_REQ_POST) {
+    evbuffer* input = evhttp_request_get_input_buffer(raw);
+    std::string& body = request.body.emplace(evbuffer_get_length(input), '\0');
+    evbuffer_remove(input, body.data(), body.size());
+  }
   evkeyvalq pairs{};
   // The library drops every pair if one is malformed. As a single name, the query gets refused and not passed over.
   const char* query = evhttp_uri_get_query(uri);
@@ -73,8 +78,8 @@ Request read_request(evhttp_request* raw) {
 
 class EventServer final : public HttpServer {
  public:
-  EventServer(std::vector<std::string> host_names, Handler handler)
-      : host_names_(std::move(host_names)), handler_(std::move(handler)) {}
+  EventServer(std::vector<std::string> host_names, Handler handler, int body_bytes_max)
+      : host_names_(std::move(host_names)), handler_(std::move(handler)), body_bytes_max_(body_bytes_max) {}
   ~EventServer() override {
     if (!thread_.joinable()) return;
     mailbox_.post([this] { stopping_ = true; });
@@ -95,10 +100,11 @@ class EventServer final : public HttpServer {
     getsockname(evconnlistener_get_fd(listener_), &place.any, &size);
     address_ = place.address();
 
-    evhttp_set_allowed_methods(http_.get(), EVHTTP_REQ_GET | EVHTTP_REQ_HEAD);
+    evhttp_set_allowed_methods(http_.get(),
+                               EVHTTP_REQ_GET | EVHTTP_REQ_HEAD | (body_bytes_max_ > 0 ? EVHTTP_REQ_POST : 0));
     evhttp_set_timeout(http_.get(), kTimeoutSeconds);
     evhttp_set_max_headers_size(http_.get(), kHeaderBytesMax);
-    evhttp_set_max_body_size(http_.get(), 0);
+    evhttp_set_max_body_size(http_.get(), body_bytes_max_);
     evhttp_set_gencb(
         http_.get(), [](evhttp_request* request, void* self) { static_cast<EventServer*>(self)->serve(request); },
         this);
@@ -139,7 +145,7 @@ class EventServer final : public HttpServer {
     bufferevent* stream = bufferevent_socket_new(base_.get(), -1, BEV_OPT_CLOSE_ON_FREE);
     if (stream == nullptr) return nullptr;
     // The library goes on reading while a reply waits to be taken.
-    bufferevent_setwatermark(stream, EV_READ, 0, std::size_t{2} * kHeaderBytesMax);
+    bufferevent_setwatermark(stream, EV_READ, 0, std::size_t{2} * kHeaderBytesMax + body_bytes_max_);
     bufferevent_incref(stream);
     visitors_.push_back({decltype(Visitor::stream)(stream), std::chrono::steady_clock::now() + kTurn});
     if (visitors_.size() >= places_) evconnlistener_disable(listener_);
@@ -207,6 +213,7 @@ class EventServer final : public HttpServer {
 
   std::vector<std::string> host_names_;
   Handler handler_;
+  int body_bytes_max_;
   host::Mailbox mailbox_;
   Owned<event_base, event_base_free> base_{event_base_new()};
   std::size_t places_ = count_places();
@@ -239,8 +246,9 @@ bool is_own_host(std::string_view header, std::span<const std::string> names) {
 }
 
 Result<std::unique_ptr<HttpServer>> HttpServer::start(std::string_view what, const link::Address& address,
-                                                      std::vector<std::string> host_names, Handler handler) {
-  auto server = std::make_unique<EventServer>(std::move(host_names), std::move(handler));
+                                                      std::vector<std::string> host_names, Handler handler,
+                                                      int body_bytes_max) {
+  auto server = std::make_unique<EventServer>(std::move(host_names), std::move(handler), body_bytes_max);
   KESTREL_TRY(server->listen(what, address));
   return server;
 }

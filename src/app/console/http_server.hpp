@@ -4,6 +4,7 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <optional>
 
 #include "core/base/result.hpp"
 #include "net/link/address.hpp"
@@ -15,6 +16,7 @@ struct Request {
   std::multimap<std::string, std::string> query;  // likewise
   std::map<std::string, std::string> headers;     // by their names in lower case
   link::Address from;
+  std::optional<std::string> body;  // of a POST
 
   [[nodiscard]] std::string_view header(const std::string& name) const {
     const auto found = headers.find(name);
@@ -40,12 +42,13 @@ std::string url_encoded(std::string_view name);
 
 class HttpServer {
  public:
-  // Called on the server's thread, for GET and HEAD alone.
+  // Called on the server's thread, for GET, HEAD and, if a body may have any bytes, POST.
   using Handler = std::function<Response(const Request&)>;
 
   // `what` says what it serves, for an error.
   static Result<std::unique_ptr<HttpServer>> start(std::string_view what, const link::Address& address,
-                                                   std::vector<std::string> host_names, Handler handler);
+                                                   std::vector<std::string> host_names, Handler handler,
+                                                   int body_bytes_max = 0);
   virtual ~HttpServer() = default;
 
   [[nodiscard]] virtual link::Address address() const = 0;

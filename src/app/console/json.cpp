@@ -114,7 +114,7 @@ Json describe(const std::vector<census::Row>& shut_out) {
 Json count_rows(const Assessment& assessment) {
   std::array<std::size_t, verdict::kStateCount> counts{};
   for (const Peer& peer : assessment.peers) ++counts.at(static_cast<std::size_t>(peer.state));
-  Json json{{kWaitingState, assessment.awaited.size()}};
+  Json json{{kWaitingState, assessment.awaited.size()}, {kMissingState, Listing{}.missing_of(assessment).size()}};
   for (std::size_t i = 0; i < counts.size(); ++i) json[name_of(static_cast<verdict::State>(i))] = counts.at(i);
   json[kOffState] = std::ranges::count_if(assessment.peers, &Peer::counts_while_off);
   return json;
@@ -123,7 +123,7 @@ Json count_rows(const Assessment& assessment) {
 // Of the texts that the page's tables take from users.
 std::set<std::string> find_convertible(const Json& fleet) {
   std::set<std::string> texts;
-  for (const char* table : {"peers", "matching_waiting", "sites", "versions"}) {
+  for (const char* table : {"peers", "matching_waiting", "matching_missing", "sites", "versions"}) {
     for (const Json& row : fleet[table]) {
       for (const char* column : {"name", "site", "gateway"}) {
         const auto cell = row.find(column);
@@ -164,10 +164,15 @@ std::string to_json(Time now, const Assessment& assessment, const Listing& listi
   for (const Site& site : assessment.sites) json["sites"].push_back(describe(site));
 
   Json peers = Json::array();
+  Json missing = Json::array();  // the page lists them first
   std::size_t matching = 0;
+  for (const verdict::Machine& machine : history != nullptr ? listing.missing_of(assessment) : verdict::Roster{}) {
+    if (matching++ >= listing.skip && missing.size() < listing.limit)
+      missing.push_back({{"name", machine.name}, {"id", machine.id}, {"site", machine.site.value_or("")}});
+  }
   for (const Peer& peer : assessment.peers) {
     if (!listing.matches(peer) || matching++ < listing.skip) continue;
-    if (peers.size() < listing.limit) peers.push_back(describe(peer));
+    if (missing.size() + peers.size() < listing.limit) peers.push_back(describe(peer));
   }
   json["matching"] = matching;
   json["peers"] = std::move(peers);
@@ -176,6 +181,7 @@ std::string to_json(Time now, const Assessment& assessment, const Listing& listi
     std::vector<census::Row> listed = assessment.awaited;
     std::erase_if(listed, [&](const census::Row& row) { return !listing.matches_waiting(row); });
     json["matching_waiting"] = describe(listed);
+    json["matching_missing"] = std::move(missing);
     json["rows"] = count_rows(assessment);
     json["convertible"] = find_convertible(json);
     Json& points = json["history"] = Json::array();

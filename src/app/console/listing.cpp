@@ -37,4 +37,15 @@ bool Listing::matches_waiting(const census::Row& row) const {
   return (state.empty() || state == kWaitingState) && is_found(search, row, kWaitingState);
 }
 
+verdict::Roster Listing::missing_of(const verdict::Assessment& fleet) const {
+  std::set<std::string> awaited;
+  for (const census::Row& row : fleet.awaited) awaited.insert(verdict::key_of(row.status.name));
+  verdict::Roster listed;
+  std::ranges::copy_if(fleet.missing, std::back_inserter(listed), [&](const verdict::Machine& machine) {
+    return (state.empty() || state == kMissingState) && !awaited.contains(verdict::key_of(machine.name)) &&
+           is_found(search, {.status = {machine.name, machine.site.value_or("")}}, kMissingState);
+  });
+  return listed;
+}
+
 }  // namespace kestrel::console

@@ -7,6 +7,7 @@ namespace kestrel::console {
 
 constexpr std::string_view kWaitingState = "waiting";  // for `kestrel admit`
 constexpr std::string_view kOffState = "off";          // verified, and not answering
+constexpr std::string_view kMissingState = "missing";  // on the roster, and not heard
 
 struct Listing {
   std::size_t limit = SIZE_MAX, skip = 0;  // of those that match
@@ -16,6 +17,8 @@ struct Listing {
 
   [[nodiscard]] bool matches(const verdict::Peer& peer) const;
   [[nodiscard]] bool matches_waiting(const census::Row& row) const;
+  // Those that match, and have no row as waiting.
+  [[nodiscard]] verdict::Roster missing_of(const verdict::Assessment& fleet) const;
 };
 
 }  // namespace kestrel::console

@@ -4,6 +4,7 @@
 
 #include "app/host/clock.hpp"
 #include "app/host/posix_file_system.hpp"
+#include "bundle/names.hpp"
 #include "core/disk/files.hpp"
 #include "fleet/census/saved.hpp"
 
@@ -14,6 +15,18 @@ constexpr std::chrono::seconds kAgeMax = 24h * 3650;
 constexpr Duration kAwaitTurnFor = 5s;
 
 }  // namespace
+
+std::vector<std::string> warnings_of(const verdict::RosterFile& roster) {
+  std::vector<std::string> warnings;
+  warnings.reserve(roster.titles.size() + 1);
+  for (const std::string& title : roster.titles)
+    warnings.push_back(fmt::format("{} is taken for the roster's title, and not for a machine", bundle::shown(title)));
+  if (roster.has_idle_ids) {
+    warnings.push_back(fmt::format("the roster's column of ids is passed over, since none has a key's first {} digits",
+                                   verdict::kRosterIdDigitsMin));
+  }
+  return warnings;
+}
 
 Status write_roster(const std::string& path, ByteView saved) {
   host::PosixFileSystem disk;

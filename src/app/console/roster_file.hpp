@@ -3,8 +3,12 @@
 
 #include "core/base/result.hpp"
 #include "fleet/census/census.hpp"
+#include "fleet/verdict/roster.hpp"
 
 namespace kestrel::console {
+
+// What was passed over in an operator's roster.
+std::vector<std::string> warnings_of(const verdict::RosterFile& roster);
 
 // `saved` is from Census::save. Makes the folder if need be.
 Status write_roster(const std::string& path, ByteView saved);

@@ -46,7 +46,7 @@ enum class Tag : std::uint8_t {
 constexpr unsigned kProgressMax = 2047, kLow7 = 0x7f, kLow4 = 0x0f, kFollows = 0x80;
 constexpr unsigned kOnCast = 15;  // in place of the phase
 constexpr double kRateStepsPerDoubling = 4;
-constexpr unsigned kSamplesPerRate = 12;
+constexpr unsigned kSamplesPerReadings = 12;
 
 ByteView label(std::string_view text) { return as_bytes(text.substr(0, kLabelBytesMax)); }
 std::string read_label(Reader& in) { return std::string(as_text(in.sized(kLabelBytesMax))); }
@@ -463,21 +463,25 @@ Entry CardSigner::describe(const PeerStatus& status, std::span<const Challenge> 
 
 // A card takes the whole pulse with it. At other times new readings cost a report, so they must be worth one.
 void CardSigner::append_readings(Bytes& pulse, const Readings& latest, bool new_card) {
-  if (new_card || latest.adds_to(readings_) || (samples_ % kSamplesPerRate == 0 && latest.differs_from(readings_)))
+  if (new_card || latest.adds_to(readings_) || (samples_ % kSamplesPerReadings == 0 && latest.differs_from(readings_)))
     readings_ = latest;
   if (!pulse.empty()) pulse.back() |= kFollows;
   Writer out(pulse);
   readings_.write(out);
 }
 
-// A new rate makes a pulse three times as long, so short of a jump it is smoothed, and passed on only now and then.
+// A new rate makes a pulse three times as long, so it is smoothed, and the more so the longer the download has run. A
+// dip is mostly brief, while a rise mostly lasts. See journal/design/fleet/time-left.md.
 std::uint8_t CardSigner::rate_step(std::size_t unit, const Holding& holding) {
+  constexpr double kRiseSamplesMax = 4, kFallSamplesMax = 16, kNewsSteps = 0.9;
   rates_.resize(std::max(rates_.size(), unit + 1));
   Rate& rate = rates_[unit];
-  const double step = std::fmin(std::log2(std::fmax(holding.bytes_per_second, 1)) * kRateStepsPerDoubling, kLow7);
-  const bool jumped = std::abs(step - rate.said) > 1.5 * kRateStepsPerDoubling;
-  rate.smoothed = jumped ? step : rate.smoothed + (step - rate.smoothed) / 4;
-  if (jumped || samples_ % kSamplesPerRate == 0) rate.said = static_cast<std::uint8_t>(std::lround(rate.smoothed));
+  const double change = holding.bytes_per_second - rate.smoothed;
+  rate.age = holding.bytes_per_second >= 1 ? rate.age + 1 : 0;
+  rate.smoothed += change / (change > 0 ? std::clamp(rate.age / 4, 1.0, kRiseSamplesMax)
+                                        : std::clamp(rate.age / 2, 1.0, kFallSamplesMax));
+  const double step = std::fmin(std::log2(std::fmax(rate.smoothed, 1)) * kRateStepsPerDoubling, kLow7);
+  if (std::abs(step - rate.said) > kNewsSteps) rate.said = static_cast<std::uint8_t>(std::lround(step));
   return rate.said;
 }
 

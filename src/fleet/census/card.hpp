@@ -71,7 +71,7 @@ class CardSigner {
 
  private:
   struct Rate {
-    double smoothed = 0;
+    double smoothed = 0, age = 0;  // in samples
     std::uint8_t said = 0;
   };
   std::uint8_t rate_step(std::size_t unit, const Holding& holding);

@@ -81,6 +81,33 @@ void mark_slow_links(std::vector<Peer>& peers) {
   }
 }
 
+bool sets_its_own_pace(const Peer& peer) {
+  using enum census::Bottleneck;
+  const census::Bottleneck cause = peer.readings().bottleneck;
+  return cause == cap || cause == processor || (cause == link && !peer.on_cast()) || peer.state == State::slow_disk;
+}
+
+// A machine that only waits for others gets the fleet's usual pace again soon, unless its site's own link is slower.
+// Of thousands, some are always in such a dip. See journal/design/fleet/time-left.md.
+void forecast(std::vector<Peer>& peers) {
+  constexpr double kProgressLagSeconds = 2;  // until it has been saved, sampled and reported
+  std::vector<double> rates;
+  std::map<std::string, double> site_limits;
+  for (const Peer& peer : peers) {
+    if (!peer.tally.seconds_left) continue;
+    rates.push_back(peer.tally.bytes_per_second);
+    if (peer.readings().gateway && sets_its_own_pace(peer)) site_limits[site_key(peer.row.status.site)] = rates.back();
+  }
+  std::ranges::sort(rates);
+  for (Peer& peer : peers) {
+    if (!peer.tally.seconds_left || !peer.row.status.readings) continue;
+    const double usual = rates[(rates.size() - 1) / 2], own = peer.tally.bytes_per_second;
+    const double limit = site_limits.try_emplace(site_key(peer.row.status.site), usual).first->second;
+    const double pace = sets_its_own_pace(peer) ? own : std::max(own, std::min(usual, limit));
+    peer.tally.seconds_left = std::max(*peer.tally.seconds_left * own / pace - kProgressLagSeconds, 1.0);
+  }
+}
+
 void add(Tally& sum, const Peer& peer) {
   sum.progress += (peer.tally.progress - sum.progress) / static_cast<double>(++sum.peers);
   sum.verified += peer.tally.verified;
@@ -283,6 +310,7 @@ Assessment assess(census::View view, Goal goal) {
   std::erase_if(all.peers, [](const Peer& peer) { return !peer.judged || peer.excuse != Excuse::none; });
 
   mark_slow_links(all.peers);
+  forecast(all.peers);
   std::ranges::sort(all.peers, {}, [](const Peer& peer) {
     return std::tuple(peer.state, lateness(peer.tally),
                       std::tie(peer.row.status.site, peer.row.status.name, peer.row.id));

@@ -10,6 +10,7 @@ const SITES_MAX = 500;
 const WORDS = { no_source: 'no source in reach', no_bundle: 'no bundle yet', indexing: 'fetching the index', off: 'silent since finishing' };
 const GOAL = ['expect', 'site', 'live', 'bundle', 'version', 'forget'];
 const PARAMETERS = [...GOAL, 'search', 'state', 'unfinished'];
+const ROSTER_BYTES_MAX = 2 ** 20;
 const PRESS_MS_MAX = 10000;  // the end of a press may never be told, as when it opens a menu
 const CLICK_FOLLOWS_MS = 300;
 const TONES = {
@@ -29,6 +30,8 @@ let expiresAt = Infinity;  // by the calendar, which also runs while this machin
 let expiry;
 let typing = false;  // in the expected number, whose first digits are a smaller number
 let convertible = new Set();  // the texts in the tables that a spreadsheet would change
+let roster = JSON.parse(sessionStorage.getItem('roster'));  // {name, bytes}, with a character for each byte
+const bundles = new Set();  // all that have been seen, since the answer about one lists no other
 const expectedAt = new Map();  // by site, or null for the whole fleet. One's number means nothing for another
 
 const byId = (id) => document.getElementById(id);
@@ -124,6 +127,8 @@ function coverage() {
   const site = query.get('site');
   const parts = [site === null ? 'all sites' : `only ${site ? `the site ${site}` : 'peers with no label'}`];
   if (query.get('bundle')) parts.push(`only the bundle ${query.get('bundle')}`);
+  if (Number(query.get('live')) > 0) parts.push('live machines only');
+  if (roster) parts.push(`by the roster ${roster.name}`);
   if (['search', 'state', 'unfinished'].some((name) => query.has(name))) parts.push('listed or not');
   return parts;
 }
@@ -264,6 +269,7 @@ function machineRow(machine, state, ...cells) {
 
 const stateCell = (state, ...more) => cell(element('span', `tag ${toneOf(state)}`, wordsFor(state)), ...more);
 const waitingRow = (machine) => machineRow(machine, stateCell('waiting', cause('give it the current fleet.toml, or run kestrel admit')));
+const missingRow = (machine) => machineRow(machine, stateCell('missing', cause('it is on the roster, and has not been heard. Switch it on')));
 
 function peerRow(peer) {
   const state = stateCell(peer.state);
@@ -288,16 +294,27 @@ function peerRow(peer) {
     cell(named(caps.join(', '), '–')), cell(named(peer.gateway, '–')), cell(peer.release ?? '–'), known(peer.free_bytes, size));
 }
 
+function drawBundles(versions = []) {
+  const chosen = query.get('bundle') ?? '';
+  for (const version of versions) bundles.add(version.name);
+  const names = [...new Set(['', chosen, ...bundles])].sort();
+  // An open list would close.
+  if (names.length === byId('bundle').length && names.every((name, i) => byId('bundle')[i].value === name)) return;
+  byId('bundle').replaceChildren(...names.map((name) => new Option(name || 'all', name, false, name === chosen)));
+}
+
 function draw(fleet) {
+  drawBundles(fleet.versions);
   drawBanner(fleet);
   convertible = new Set(fleet.convertible);
   fill('versions', fleet.versions.slice(0, PAGE_ROWS).map(versionRow));
   fill('sites', fleet.sites.slice(0, SITES_MAX).map(siteRow));
   const waiting = fleet.matching_waiting;
-  const rows = [...(skip === 0 ? waiting.map(waitingRow) : []), ...fleet.peers.map(peerRow)];
+  const listed = [...fleet.matching_missing.map(missingRow), ...fleet.peers.map(peerRow)];
+  const rows = [...(skip === 0 ? waiting.map(waitingRow) : []), ...listed];
   fill('peers', rows);
   drawPlot(fleet.history);
-  const [end, all] = [waiting.length + skip + fleet.peers.length, waiting.length + fleet.matching];
+  const [end, all] = [waiting.length + skip + listed.length, waiting.length + fleet.matching];
   const shown = rows.length > 0 ? `${count(end - rows.length + 1)} to ${count(end)} of ${count(all)}` : 'None';
   byId('shown').textContent = shown + (fleet.verdict === 'counting' ? ' so far. The fleet is still answering' : '');
   byId('previous').hidden = skip === 0;
@@ -336,6 +353,39 @@ function question(...more) {
   return made;
 }
 
+// The peer keeps no roster, so each question brings its own.
+function request(address) {
+  const body = roster && Uint8Array.from(roster.bytes, (byte) => byte.charCodeAt(0));
+  return fetch(address, { method: body ? 'POST' : 'GET', body, signal: AbortSignal.timeout(TIMEOUT_MS) });
+}
+
+// Of a link that is refused, a browser says only that the download failed.
+async function download(event) {
+  event.preventDefault();
+  byId('refusal').textContent = '';
+  try {
+    const response = await request(byId('download').href);
+    if (response.ok) {
+      const href = URL.createObjectURL(await response.blob());
+      Object.assign(document.createElement('a'), { href, download: 'fleet.csv' }).click();
+    } else {
+      byId('refusal').textContent = await response.text();
+    }
+  } catch {
+    byId('refusal').textContent = 'Nothing was downloaded, since the peer that serves this page is not answering.';
+  }
+}
+
+async function takeRoster(file) {
+  const bytes = file && new Uint8Array(await file.slice(0, ROSTER_BYTES_MAX + 1).arrayBuffer());
+  roster = file ? { name: file.name, bytes: Array.from(bytes, (byte) => String.fromCharCode(byte)).join('') } : null;
+  byId('roster').value = '';  // so that it can be chosen again after an edit
+  showVerdict('counting', 'COUNTING', 'Asking the fleet.');
+  followAddress();
+  sessionStorage.removeItem('roster');  // in case there is no room for the new one
+  sessionStorage.setItem('roster', JSON.stringify(roster));
+}
+
 async function refresh() {
   clearTimeout(timer);
   const turn = ++asked;
@@ -343,7 +393,9 @@ async function refresh() {
   let trouble = NO_ANSWER;
   const askedAt = Date.now();
   try {
-    const response = await fetch(`fleet.json?${question(['limit', PAGE_ROWS], ['skip', skip])}`, { signal: AbortSignal.timeout(TIMEOUT_MS) });
+    const response = roster?.bytes.length > ROSTER_BYTES_MAX
+      ? new Response('The page takes a roster of up to 1 MiB. Give a longer one to kestrel fleet.', { status: 413 })
+      : await request(`fleet.json?${question(['limit', PAGE_ROWS], ['skip', skip])}`);
     if (response.ok) fleet = await response.json();
     else trouble = await response.text();
   } catch {
@@ -379,7 +431,12 @@ function followAddress() {
     if (byId(name).value.trim() !== (query.get(name) ?? '')) byId(name).value = query.get(name) ?? '';
   }
   typing = false;
-  byId('unfinished').checked = Number(query.get('unfinished')) > 0;
+  for (const name of ['unfinished', 'live']) byId(name).checked = Number(query.get(name)) > 0;
+  drawBundles();
+  byId('bundle').value = query.get('bundle') ?? '';
+  byId('drop-roster').hidden = !roster;
+  byId('drop-roster').replaceChildren(named(roster?.name, ''), ' ×');
+  byId('refusal').textContent = '';
   byId('every-site').hidden = !query.has('site');
   byId('every-site').replaceChildren(named(query.get('site'), 'no label'), ' ×');
   byId('every-state').hidden = !query.has('state');
@@ -404,7 +461,12 @@ addEventListener('popstate', followAddress);
 addEventListener('pointerdown', () => { pressedUntil = Date.now() + PRESS_MS_MAX; });
 for (const kind of ['pointerup', 'pointercancel']) addEventListener(kind, () => { pressedUntil = Date.now() + CLICK_FOLLOWS_MS; });
 byId('search').addEventListener('input', () => ask({ search: byId('search').value.trim() || null }, true));
-byId('unfinished').addEventListener('change', () => ask({ unfinished: byId('unfinished').checked ? '1' : null }));
+for (const name of ['unfinished', 'live']) byId(name).addEventListener('change', () => ask({ [name]: byId(name).checked ? '1' : null }));
+byId('bundle').addEventListener('change', () => ask({ bundle: byId('bundle').value || null }));
+byId('choose-roster').addEventListener('click', () => byId('roster').click());
+byId('roster').addEventListener('change', () => byId('roster').files[0] && takeRoster(byId('roster').files[0]));
+byId('drop-roster').addEventListener('click', () => takeRoster(null));
+byId('download').addEventListener('click', download);
 byId('states').addEventListener('click', (event) => {
   if (event.target.closest('button')) byId('peers-card').scrollIntoView();
 });
