@@ -42,6 +42,9 @@ bool Uplinks::poll(Time now) {
 void Uplinks::look() {
   beyond_.clear();
   const std::set<std::string> routes = interfaces_with_default_routes();
+  // Listing the interfaces costs far more than reading the routes.
+  const bool is_settled = routes.size() < 2 && (!interfaces_.empty() || (named_.empty() && routes.empty()));
+  if (std::exchange(routes_, routes) == routes && is_settled) return;
   const std::vector<Interface> present = list_interfaces().value_or(std::vector<Interface>{});
   interfaces_.clear();
   has_choice_ = false;

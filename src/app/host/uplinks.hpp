@@ -33,6 +33,7 @@ class Uplinks {
   [[nodiscard]] bool is_beyond(const link::Address& to) const;
 
   std::set<std::string> named_;
+  std::optional<std::set<std::string>> routes_;  // the interfaces that had default ones at the last look
   link::Address listen_;
   bool has_choice_ = false;
   std::vector<Interface> interfaces_;                      // in the order of all_, if there is a choice
