@@ -1,4 +1,5 @@
 // When a peer turns to streams, and when it turns back.
+#include "net/link/datagram.hpp"
 #include "tests/sim/fleets.hpp"
 
 namespace kestrel::sim {
@@ -123,6 +124,30 @@ TEST_F(ByStreams, NoneIsDialledWhileUdpServes) {
   ASSERT_TRUE(fleet_->finish());
   fleet_->run_for(1h);
   EXPECT_EQ(firewall_.segments, 0);
+}
+
+// In a crowd the first contact is swamped, and its word may be slower to come through the others than its data.
+TEST(Streams, AreNotTriedWhileDataComesByUdp) {
+  struct NoCensus final : Tap {
+    bool on_send(Time /*now*/, Host& /*host*/, const link::Address& /*to*/, Bytes& datagram) override {
+      constexpr std::size_t kMessageAt = 6;
+      return link::Kind{datagram[0]} != link::Kind::sealed ||
+             link::channel_of(datagram[kMessageAt]) != link::Channel::census;
+    }
+  } no_census;
+  Firewall firewall;
+  Simulation fleet(flat_fleet(1, 2, 2, 8, 0));
+  fleet.network().reaches = [](std::uint32_t from, std::uint32_t to) { return from == 1 || to == 1; };
+  fleet.host(1).taps.push_back(&no_census);
+  fleet.host(2).taps.push_back(&firewall);
+  fleet.host(2).dials_streams = true;
+  ASSERT_TRUE(fleet.prime());
+  fleet.run_for(10ms);
+  fleet.host(2).post(fleet.now(),
+                     [&](node::Node& node, Time now) { node.add_saved(now, {fleet.network().address(1)}); });
+  fleet.run_for(15s);
+  EXPECT_GT(fleet.host(2).share(), 0.2);
+  EXPECT_EQ(firewall.segments, 0);
 }
 
 }  // namespace

@@ -87,10 +87,15 @@ std::vector<link::ConnectionId> Fallback::outsiders() const {
   std::set<link::ConnectionId> found;
   for (const link::Address& contact : by_udp_)
     std::ranges::copy(connections_to(contact), std::inserter(found, found.end()));
+  // In a crowd, data comes sooner than word of a way to the first contacts.
+  const auto sends_data = [&](link::ConnectionId connection) {
+    const fetch::Parent& parent = swarm_.fetcher().parents().at(connection);
+    return parent.active() && parent.inflow.through() > 0;
+  };
   for (const auto& neighbour : swarm_.neighbours()) {
     if (swarm_.site().is_near(neighbour->connection())) {
       found.erase(neighbour->connection());
-    } else if (touch_.is_anchored()) {
+    } else if (touch_.is_anchored() || sends_data(neighbour->connection())) {
       found.insert(neighbour->connection());
     }
   }
