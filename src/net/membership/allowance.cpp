@@ -82,7 +82,8 @@ double Allowance::rate(Time now) const {
   const bool first_copy = first_copy_left_ > 0;
   const double link_share = link_rate_ ? kLaterShare * *link_rate_ : kUnlimited;
   // A few thin children, or a small update, leave most of what the link has been seen to carry.
-  const double spare = delivered_peak_ - 2 * upload_.delivered;
+  const bool is_full = link_rate_ && !upload_.has_room();  // earlier it may only seem so
+  const double spare = is_full ? 0 : delivered_peak_ - 2 * upload_.delivered;
   if (now - served_at_ <= kServingLasts)
     return first_copy ? std::max(kFirstCopyShare * upload_.delivered, spare) : link_share;
   const double refill = advance() / to_seconds(kRefillTime);
