@@ -26,7 +26,7 @@ come to about 36 µs by estimate, and each serves a promise.
 |---|---|
 | Take the old version's proof for linked files | Refused. `complete` would no longer rest on a reading of every byte |
 | Turn the previous tree into the next, so that nothing is linked | Refused. Programs may still have that tree open |
-| Name files from an open folder | Not built. It saves 0.7 µs of 2.2 in a small tree. With a million files, 40% of the time was in the kernel's look-up of names, so this is the next step |
+| Name files from an open folder | [Built later](where-an-update-and-a-publish-spend.md). It saves 0.7 µs of 2.2 in a small tree. With a million files, 40% of the time was in the kernel's look-up of names |
 | Skip shared files in the old tree's passes, by the inodes in two listings | Not built. About a quarter, by the count of calls. The first look at who may read could then miss a file that was saved over |
 
 **Wrong guess.** One index of segments was expected to replace thousands of lines. `rollback`, `import` and the pruning now share one, and `verify` uses the survey, for no fewer lines.
