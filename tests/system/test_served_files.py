@@ -196,3 +196,14 @@ def test_a_port_alone_answers_only_private_addresses_on_its_own_lans(fleet, lab,
 @pytest.mark.parametrize("options", [SERVE[:2], SERVE[2:]])
 def test_each_option_needs_the_other(fleet, options):
     assert "go together" in kestrel(*fleet.machine().command(*options)[1:], code=2).stderr
+
+
+def test_a_version_whose_key_is_replaced_is_no_longer_served(camp, tmp_path):
+    _, source, laptop = camp(LONG)
+    recovery = source.fleet.key.with_name("recovery.key")
+    with ask(source, "/maps/latest") as stalled:
+        as_publisher(laptop, "key", "replace", tmp_path / "new.key", "--recovery", recovery, "--drop", "maps")
+        for machine in [source, laptop]:
+            wait_until(lambda machine=machine: get(machine, "/maps/notes.txt")[0] == 404, "the refusal")
+        with pytest.raises(http.client.IncompleteRead):
+            stalled.read()
