@@ -174,6 +174,24 @@ def test_an_allowance_holds_across_restarts_until_it_is_lifted(fleet, office, tm
     laptop.wait_for("complete")
 
 
+def test_a_site_fetches_by_its_free_link_and_shares_one_allowance(fleet, office, tmp_path):
+    phone = fleet.machine("phone").start("--site", "camp", "--allowance", "1MB/day", *METERED, peers=[office])
+    free = fleet.machine().start("--site", "camp", "--link-loss", "10", peers=[office, phone])
+    holds(phone, "maps")
+    holds(free, "maps")
+    office.publish(write_random(tmp_path / "orders", 3_000_000, 2), "orders")
+    holds(phone, "orders")  # which its allowance could not have paid for
+    assert "waits" not in status_text(phone) and view(office)["phone"]["spent_bytes"] < 500_000
+
+    free.stop()
+    office.publish(write_random(tmp_path / "videos", 6_000_000, 3), "videos")
+    wait_until(lambda: "spent the allowance" in status_text(phone))
+    second = fleet.machine().start("--site", "camp", "--allowance", "1MB/day", *METERED, peers=[office, phone])
+    wait_until(lambda: "videos v1 waits, since its site has spent" in status_text(second))
+    spent = view(office)
+    assert spent[second.folder.name]["spent_bytes"] == spent["phone"]["spent_bytes"] < 1.9e6
+
+
 def test_a_metered_machine_passes_on_only_what_it_has_published(fleet, office, tmp_path):
     phone = fleet.machine().start("--site", "camp", *METERED, peers=[office])
     phone.wait_for("complete")
