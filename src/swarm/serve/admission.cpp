@@ -83,7 +83,8 @@ void Admission::update(Time now, const site::Sides<Load>& loads) {
       side.places = std::max(side.places, kChildrenForEachLink * rate / nth_highest(links, links.size() / 2));
     if (all >= affordable_) side.places = std::max<double>(kChildrenMin, affordable_ * load.children / all);
     std::vector<double>& claims = side.load.claims;
-    side.bar = claims.empty() ? rate::kUnlimited : nth_highest(claims, static_cast<std::size_t>(side.places) - 1);
+    const double best = load.children < kChildrenMax ? std::max<double>(side.places, load.children) : side.places;
+    side.bar = claims.empty() ? rate::kUnlimited : nth_highest(claims, static_cast<std::size_t>(best) - 1);
     side.full = side.scarce ? side.carriers >= side.places && (carried || is_limiting(near))
                             : oversold && load.children >= side.places;
     side.full |= (strained_ && load.children > 0) || all >= affordable_;
@@ -133,7 +134,7 @@ bool Admission::keeps_place(Time now, const Child& child) const {
   }
   const bool crowded =
       side.full && (is_limiting(child.near) || children() > affordable_) && load.children >= side.places + 1;
-  const bool weakest = claim_of(child) < side.bar && kOutbid * claim_of(child) < load.claim_max;
+  const bool weakest = claim_of(child) < 1.2 * side.bar && kOutbid * claim_of(child) < load.claim_max;
   return !crowded || !weakest;
 }
 

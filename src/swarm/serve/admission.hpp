@@ -79,7 +79,7 @@ class Admission {
     Load load;
     bool full = false, scarce = false;
     double places = 1;
-    double bar = 0;       // the weakest of the claims that would fill the places
+    double bar = 0;       // the weakest claim: of a few children, or of those that would fill the places
     double carriers = 0;  // whose work will last a while
     Time scarce_at = kLongAgo;
     Time refused_at = kLongAgo;
