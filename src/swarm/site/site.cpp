@@ -56,7 +56,8 @@ Policy Site::policy(Time now) const {
   const auto all = election_.gateways();
   const auto own = std::ranges::find(all, own_id_, &Candidate::id);
   Stripe stripe;
-  if (own != all.end())
+  // Equal parts suit only equal ways in, which a site has once its link has proved wide.
+  if (own != all.end() && election_.help() == wire::Help::serving)
     stripe = {static_cast<unsigned>(std::ranges::count_if(all, [&](const Candidate& c) { return c.id < own_id_; })),
               static_cast<unsigned>(all.size())};
   return {reach(now), inside_ > 0, shares_link(), election_.is_gateway(), stripe, is_closed()};
