@@ -8,8 +8,8 @@ namespace kestrel::field {
 // Plain arrays, for the reason given in kernel_template.hpp.
 // NOLINTBEGIN(*-avoid-c-arrays)
 struct Tables {
-  alignas(64) std::uint64_t affine[256];  // the 8 x 8 bit matrix, as GF2P8AFFINEQB reads it
-  std::uint8_t nibbles[256][2][16];       // the products with each low nibble, then with each high one
+  alignas(64) std::uint8_t nibbles[256][2][16];  // the products with each low nibble, then with each high one
+  std::uint64_t affine[256];                     // the 8 x 8 bit matrix, as GF2P8AFFINEQB reads it
   std::uint8_t inverse[256];
 };
 // NOLINTEND(*-avoid-c-arrays)
