@@ -45,13 +45,18 @@ class GroupSockets : public testing::Test {
 };
 
 TEST_F(GroupSockets, ACastsDatagramsKeepTheirPlacesAmongTheOthers) {
-  holder.send(now(), laptop.socket().address, Bytes{1});
-  holder.flush(now());
-  await(laptop.socket().fd.get());
-  cast();
-  const std::vector<Time> times = arrivals();
-  EXPECT_EQ(times.size(), 2);
-  EXPECT_TRUE(std::ranges::is_sorted(times));
+  // In the second turn, casts have been the commoner kind.
+  for (int turn = 0; turn < 2; ++turn) {
+    cast();
+    await(laptop.groups()->fd(0));
+    holder.send(now(), laptop.socket().address, Bytes{1});
+    holder.flush(now());
+    await(laptop.socket().fd.get());
+    cast();
+    const std::vector<Time> times = arrivals();
+    EXPECT_EQ(times.size(), 3);
+    EXPECT_TRUE(std::ranges::is_sorted(times));
+  }
 }
 
 // Loopback hands a segmented send on whole, so a read shows how it was sent.

@@ -16,28 +16,33 @@ Network::Network(UdpSocket socket, const Impairment& impairment, std::uint64_t s
   if (lines_ && impairment.postdates) postdates_.emplace();
 }
 
-// The Node's time never goes back, and it times each path by its arrivals. So the datagrams of casts wait for their
-// places among the others.
+// The Node's time never goes back, and it times each path by its arrivals. So the datagrams of casts and the others
+// must come in one order. The kind that was the rarer in the last turn is copied, and waits for its places.
 std::size_t Network::read_sockets(std::size_t datagrams_max, const Deliver& deliver) {
-  const auto hold = [this](Time at, const link::Address& from, ByteSpan datagram, const link::Local& /*to*/) {
-    of_casts_.push_back({at, from, cast_bytes_.size(), datagram.size()});
-    Writer(cast_bytes_).raw(datagram);
+  std::size_t at_groups = 0, at_own = 0;
+  const auto read = [&](bool of_casts, const Deliver& take) {
+    if (of_casts) at_groups = groups_ ? groups_->receive(datagrams_max, take) : 0;
+    if (!of_casts) at_own = own_.receiver.receive(datagrams_max, take);
   };
-  of_casts_.clear();
-  cast_bytes_.clear();
-  const std::size_t at_groups = groups_ ? groups_->receive(datagrams_max, hold) : 0;
+  held_.clear();
+  held_bytes_.clear();
+  read(!casts_prevail_, [this](Time at, const link::Address& from, ByteSpan datagram, const link::Local& to) {
+    held_.push_back({at, from, to, held_bytes_.size(), datagram.size()});
+    Writer(held_bytes_).raw(datagram);
+  });
 
-  auto next = of_casts_.begin();
-  const auto deliver_casts = [&](Time until) {
-    for (; next != of_casts_.end() && next->at <= until; ++next)
-      deliver(next->at, next->from, ByteSpan(cast_bytes_).subspan(next->offset, next->bytes), {});
+  auto next = held_.begin();
+  const auto deliver_held = [&](Time until) {
+    for (; next != held_.end() && next->at <= until; ++next)
+      deliver(next->at, next->from, ByteSpan(held_bytes_).subspan(next->offset, next->bytes), next->to);
   };
   const Deliver in_order = [&](Time at, const link::Address& from, ByteSpan datagram, const link::Local& to) {
-    deliver_casts(at);
+    deliver_held(at);
     deliver(at, from, datagram, to);
   };
-  const std::size_t at_own = own_.receiver.receive(datagrams_max, of_casts_.empty() ? deliver : in_order);
-  deliver_casts(kNever);
+  read(casts_prevail_, held_.empty() ? deliver : in_order);
+  deliver_held(kNever);
+  if (at_groups != at_own) casts_prevail_ = at_groups > at_own;
   const std::size_t at_spare = spare_ ? spare_->receiver.receive(datagrams_max, deliver) : 0;
   spare_heard_ = spare_heard_ || at_spare > 0;
   return at_groups + at_own + at_spare;

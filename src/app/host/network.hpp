@@ -50,7 +50,8 @@ class Network {
   struct Arrival {
     Time at;
     link::Address from;
-    std::size_t offset, bytes;  // in cast_bytes_
+    link::Local to;
+    std::size_t offset, bytes;  // in held_bytes_
   };
   struct Lines {
     DelayLine up, down;
@@ -68,8 +69,9 @@ class Network {
   Time spare_closes_at_ = kNever;
   bool spare_heard_ = false;  // since the last flush
   std::optional<Groups> groups_;
-  std::vector<Arrival> of_casts_;
-  Bytes cast_bytes_;
+  std::vector<Arrival> held_;
+  Bytes held_bytes_;
+  bool casts_prevail_ = false;
   std::optional<Lines> lines_;
   std::optional<Postdates> postdates_;
 };

@@ -63,7 +63,9 @@ UdpReceiver::~UdpReceiver() = default;
 
 std::size_t UdpReceiver::receive(std::size_t datagrams_max, const Deliver& deliver) {
   std::size_t datagrams = 0;
-  for (std::size_t filled = kSlots; filled == kSlots && datagrams < datagrams_max;) {
+  // A cast that was followed any further would carry the time past what has come to the peer's own socket meanwhile.
+  const Time until = socket_.address.is_multicast() ? host::now() : kNever;
+  for (std::size_t filled = kSlots; filled == kSlots && datagrams < datagrams_max && latest_ <= until;) {
     // An error is like an empty socket. ICMP errors do not reach one that is unconnected and has no IP_RECVERR.
     filled = static_cast<std::size_t>(
         std::max(0, ::recvmmsg(socket_.fd.get(), batch_->messages.data(), kSlots, MSG_DONTWAIT, nullptr)));
