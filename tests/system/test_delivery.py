@@ -3,6 +3,7 @@
 import os
 import shutil
 import signal
+import subprocess
 import time
 
 import pytest
@@ -34,6 +35,15 @@ def test_a_tiny_file(fleet, tmp_path, size):
     file = write_random(tmp_path / "file", size)
     peer = fleet.machine().start(peers=[fleet.source(file)])
     peer.wait_for("complete")
+    assert snapshot(peer.out / "maps") == snapshot(file)
+
+
+def test_a_peer_that_serves_nobody_leaves_the_systems_cache_to_its_user(fleet, tmp_path):
+    file = write_random(tmp_path / "file", 64_000_000)
+    peer = fleet.machine().start("--exit-when-complete", peers=[fleet.source(file)])
+    assert peer.wait_for_exit() == 0
+    cached = subprocess.check_output(["fincore", "--bytes", "--noheadings", "--output=RES", peer.out / "maps"])
+    assert int(cached) < 48_000_000
     assert snapshot(peer.out / "maps") == snapshot(file)
 
 

@@ -96,6 +96,8 @@ bool Server::is_out_of_reach(const Doubt& doubt) {
 
 SharedBytes Server::read(Location& location, std::uint32_t segment) {
   const bundle::Segment& wanted = location.index->segments[segment];
+  constexpr std::int64_t kCreditForEachByte = 8, kCreditMax = 256 << 20;
+  if (location.cache_credit < kCreditMax) location.cache_credit += kCreditForEachByte * wanted.plain.bytes;
   for (const std::string* top : {&location.origin, &location.top}) {
     std::shared_lock gate(location.gate);
     if (top->empty()) continue;

@@ -23,6 +23,8 @@ struct Location {
   std::atomic<bool> told_of_packer = false;  // that some segment can be served only as plain bytes
   bundle::Guard guard;                       // while `top` is a seed that would be given up if it hung
   mutable bundle::Recogniser recogniser;     // both lanes teach it and ask it
+  // So many more bytes may stay in the system's cache once they are written and checked. Serving adds to it.
+  std::atomic<std::int64_t> cache_credit = 32 << 20;
   // The serve lane holds this shared while it has a file open. The work lane holds it to change `top` or `guard`, and
   // for the length of a lease, which no other open handle may overlap.
   std::shared_mutex gate;

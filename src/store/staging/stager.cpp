@@ -17,6 +17,7 @@ constexpr int kCommitSpacing = 5;
 constexpr Duration kCommitDelayMax = 3s;
 // Bounds the unwritten cache, and so how long one sync holds up a slow disk.
 constexpr std::uint64_t kUnsyncedBytesMax = 64 << 20;
+constexpr std::uint64_t kUncachedBytesMin = 64 << 10;  // of a file's part. Less is not worth opening it again
 
 // A segment that fails its check is written again in place, since a drive may then replace the sector. After that its
 // file moves to other blocks, and when even that fails the fetch rests, for twice as long each time.
@@ -161,6 +162,16 @@ void Stager::hold(std::uint32_t segment) {
 Result<std::vector<inspect::Flaw>> Stager::check(std::uint32_t segment) {
   inspect::SegmentCheck found =
       KESTREL_TRY(scrubber_.check(segment, std::bind_front(&records::SliceRecorder::note, &slices_)));
+  // What nobody reads would only push the user's own files out of the cache, and fresh pages cost more than used ones.
+  if (location_.cache_credit > 0) {
+    location_.cache_credit -= index_.segments[segment].plain.bytes;
+  } else {
+    for (const bundle::Slice& slice : index_.slices(segment)) {
+      if (slice.size < kUncachedBytesMin) continue;
+      const auto file = bundle::open_entry(context_.disk, location_.top, index_.tree, slice.entry, disk::Access::read);
+      if (file) (*file)->drop_cache(slice.file_offset, slice.size);
+    }
+  }
   for (const inspect::Flaw& flaw : found.flaws) files_.distrust(flaw.entry);
   for (const std::uint32_t entry : found.cached) files_.distrust(entry);
   return std::move(found.flaws);
