@@ -60,8 +60,12 @@ Described describe(const Tree& tree, std::uint32_t number, std::uint64_t offset,
     const Bytes frames = is_tried ? frame_chunks(plain, segment.seams) : Bytes{};
     const bool packed = is_tried && frames.size() < plain.size() - plain.size() / kSavingMin;
     if (packed) segment.blob = BlobRef::of(frames, options.hashing);
-    if (packed && options.copy_packed) options.copy_packed(number, frames);
     chunk_list = make_chunk_list(segment, plain, packed ? frames : plain);
+    if (packed && options.copy_packed) {
+      Bytes both = frames;
+      Writer(both).raw(chunk_list);
+      options.copy_packed(number, both);
+    }
   }
   segment.chunk_list = BlobRef::short_of(chunk_list);
   return described;

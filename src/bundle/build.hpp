@@ -41,7 +41,7 @@ struct BuildOptions {
   std::function<Status(const Tree&, std::uint64_t offset, ByteView bytes)> inspect;
   // Given each segment's bytes, the very ones that are hashed, on any thread. May be empty.
   std::function<void(const Segment&, ByteView plain)> copy;
-  // Given the blob of each segment that it packs, on any thread. May be empty.
+  // Given the blob of each segment that it packs and then its list of chunks, on any thread. May be empty.
   std::function<void(std::uint32_t segment, ByteView blob)> copy_packed;
   // Given a segment with its hash and seams, on any thread. If that has been built before, it sets the blob and returns
   // the list of chunks, and otherwise nothing. May be empty.

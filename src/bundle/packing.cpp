@@ -4,6 +4,7 @@
 
 #include "bundle/cuts.hpp"
 #include "bundle/recogniser.hpp"
+#include "core/base/recycling.hpp"
 
 namespace kestrel::bundle {
 namespace {
@@ -35,7 +36,7 @@ Result<SharedBytes> unpack(const Segment& segment, SharedBytes blob, std::option
   if (!fingerprint) {
     return failure(Error::Kind::bad_input, "a signed segment does not unpack to its signed bytes: publish again");
   }
-  return std::make_shared<const Bytes>(std::move(*plain));
+  return share(std::move(*plain));
 }
 
 void append_frame(Bytes& out, ByteView plain) {
@@ -51,7 +52,7 @@ void append_frame(Bytes& out, ByteView plain) {
 std::optional<Bytes> read_frames(ByteView frames, std::size_t bytes_max) {
   thread_local const std::unique_ptr<ZSTD_DCtx, decltype(&ZSTD_freeDCtx)> context(ZSTD_createDCtx(), ZSTD_freeDCtx);
   if (!context) throw std::bad_alloc();
-  Bytes plain(bytes_max);
+  Bytes plain = recycled(bytes_max);
   const std::size_t length =
       ZSTD_decompressDCtx(context.get(), plain.data(), plain.size(), frames.data(), frames.size());
   if (ZSTD_isError(length) != 0) return std::nullopt;

@@ -1,3 +1,4 @@
+#include "bundle/build.hpp"
 #include "bundle/packing.hpp"
 #include "bundle/pages.hpp"
 #include "core/disk/files.hpp"
@@ -65,6 +66,26 @@ TEST(ReadOften, APackedSegmentIsKeptAndIsMadeAgainIfThatIsDamaged) {
   ASSERT_TRUE(peer.disk.outside().stat(kept));
   peer.disk.flip(kept, 100);
   EXPECT_THAT(peer.ask(request), testing::Pointee(*release.blobs[0]));
+}
+
+TEST(AListOfChunks, ComesFromBehindThePublishersBlobUnlessThatIsDamaged) {
+  const Release release = Release::make({{"", bundle::records(40'000, 1)}});
+  const bundle::Segment& segment = release.index.segments[0];
+  Peer peer;
+  peer.publish(release, "/top");
+  must(peer.start());
+  ASSERT_TRUE(peer.complete(release));
+  const std::string kept = "/state/versions/" + to_hex(release.head.id()) + "/packed/0";
+  sim::MemoryDisk office;
+  release.put(office, "/top");
+  must(bundle::build_version(office, "/top", {.copy_packed = [&](auto, ByteView both) { peer.disk.put(kept, both); }}));
+  const auto list = [&] { return peer.ask(ReadPage{release.head.id(), segment.chunk_list, 0}); };
+  peer.disk.flip(kept, segment.blob.bytes + 5);
+  const SharedBytes made = list();
+  ASSERT_TRUE(made && segment.chunk_list.matches(*made));
+  peer.disk.flip(kept, segment.blob.bytes + 5);
+  peer.disk.flip("/top", 5);
+  EXPECT_THAT(list(), testing::Pointee(*made));
 }
 
 class PackedTwice : public testing::Test {

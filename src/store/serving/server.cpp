@@ -13,6 +13,18 @@
 #include "store/shared/guarded.hpp"
 
 namespace kestrel::store {
+namespace {
+
+// `publish` keeps a packed segment's list of chunks behind its blob.
+SharedBytes shelved_list(disk::FileSystem& disk, const Location& location, std::uint32_t number) {
+  const bundle::Segment& segment = location.index->segments[number];
+  const auto file = disk.open(records::on_shelf(location.shelf.folder, number), disk::Access::read);
+  Bytes list(segment.chunk_list.bytes);
+  const bool is_kept = file && disk::read_exactly(**file, segment.blob.bytes, list) && segment.chunk_list.matches(list);
+  return is_kept ? std::make_shared<const Bytes>(std::move(list)) : nullptr;
+}
+
+}  // namespace
 
 Planned only_served(const VersionId& version, const bundle::Index& index, const Bitmap& held) {
   const Bitmap none(held.size());
@@ -166,6 +178,8 @@ void Server::answer(const ReadPage& request) {
       answer.bytes = page->second;
     } else if (request.of_segment && *request.of_segment < index.segments.size() &&
                index.segments[*request.of_segment].chunk_list == request.blob) {
+      answer.bytes = shelved_list(disk_, *location, *request.of_segment);
+      if (answer.bytes) return outputs_.notify(std::move(answer));
       const SharedBytes plain = read(request.version, *location, *request.of_segment);
       const bool may_be_kept = plain && index.segments[*request.of_segment].packed();
       SharedBytes blob = may_be_kept ? location->shelf.take(disk_, index, *request.of_segment) : nullptr;
