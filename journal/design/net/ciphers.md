@@ -55,4 +55,4 @@ them would mean either hashing twice or trusting the disk.
 
 It stays SHA-256. Debian 12 has BLAKE3 only for Rust and Go. BLAKE2b takes 1.2 ms/MB on all three, so it would save 1.5 without SHA instructions
 and cost 0.4 with them. An index with both hashes would give each processor the better one, for a new format, 32 bytes a segment and a slower
-`publish`. That is the largest gain left for old laptops, and was not built.
+`publish`. That was the largest gain left for old laptops. New bundles [now use BLAKE3](../store/blake3.md), and fingerprints use GMAC where there is AES.

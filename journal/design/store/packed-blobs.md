@@ -24,4 +24,8 @@ That is 1.2 to 1.4 times. It hashes each blob at its first read, and makes the l
 **Withdrawn bytes.** The draft lies beside the snapshot's, under that one's lock, so whatever clears a killed command's snapshot clears it too.
 A version's shelf is closed under a lock before it is emptied. Otherwise a read that was under way could put a blob back after a withdrawal.
 
-**What is left.** An update keeps only the segments that it packed anew, and a promoted trial starts with none. Lists of chunks are not kept.
+**Lists of chunks.** Children ask for a segment's list wherever it repeats earlier bytes, and the source read, cut and hashed the plain segment to make each.
+`publish` now keeps the list behind the blob. With 800 MB of `/usr` to three children, the source's reading thread fell from 1.25 to 0.66 ms for each MB sent, where
+random bytes take 0.41 (one sampled run each). What is left is the blob's hash at its first read. Taking the chunks' lengths from the frames would have saved only 0.2.
+
+**What is left.** An update keeps only the segments that it packed anew, and a promoted trial starts with none.
