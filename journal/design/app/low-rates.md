@@ -48,3 +48,26 @@ and report then costs several times what it does in a long burst. The shares tha
 | 5% each | The kernel's receiving; opening datagrams; sleeping and waking |
 
 No one of them is worth a tenth when halved. Fewer parents and children at low rates would shrink most of them at once, and was not tried.
+
+## Planning less often than beating
+
+**This is not in the program.** It is kept as [a patch](low-rates-lull.patch), because rate control and scheduling changed after it was checked, and it was not checked again.
+Without it, a relay takes 0.84 of 5a6e004d's time at 1 Mbit/s, and 0.78 at 10.
+
+At 1 Mbit/s a beat of 24 ms has two packets, and each beat planned, renewed grants and polled every part: over a third of the time. But a flow is reported on only once in 20
+to 32 packets. With the patch, the upkeep of a long download runs once in 24 packets, or every 100 ms if that is sooner, and the beats between only move packets.
+
+| ms/MB, all at the same time, one run | 5a6e004d | No lull | 32 packets | 64 |
+|---|--:|--:|--:|--:|
+| 4 MB at 1 Mbit/s | 216 | 181 | 145 | |
+| 40 MB at 10 Mbit/s | 40.5 | 31.8 | 30.2 | 28.0 |
+
+The bed's times were within 0.02 of each other. With 64, the matrix's peer beside TCP fell from a share of 0.41 to 0.35, so the rate controller does need its updates. With 24, `slots` and
+`thin_source` have the same medians on 60 seeds as without.
+
+A lull is also at most three round trips. Without that limit, five laptops with a link each chose a cast in 12 of 14 seeds, probably because their requests ran on into the probe.
+With 24 packets and before that limit, another pair of runs gave 161 against the release's 226 at 1 Mbit/s, and 32.5 against 45.2 at 10. That is 0.71 and 0.72, so **half was missed.** The last laptop took 1.37 and
+1.13 times the bound, against 1.27 and 1.15.
+
+**What stands in the way** is the beat itself. A peer wakes 50 times a second to cold caches, and no class takes over 2% of its time. The kernel takes a third, and the store's threads 15%.
+Longer beats cost time, as the first table shows.
