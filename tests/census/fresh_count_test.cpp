@@ -152,6 +152,8 @@ TEST_P(FreshCount, ACountEndsWithEveryPeerThoughTheyKeepRestarting) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, FreshCount, ::testing::Range<std::uint64_t>(1, 21));
+// A count once ended on these while a branch was changing its parent.
+INSTANTIATE_TEST_SUITE_P(OnceFailed, FreshCount, ::testing::Values(43, 107));
 
 TEST(FirstCount, EndsSoonAfterTheLastCardHasCome) {
   for (std::uint64_t seed = 1; seed <= 3; ++seed) {

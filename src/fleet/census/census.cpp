@@ -18,6 +18,8 @@ constexpr Duration kCalmAfter = 10s;           // of a whole count, with no new 
 // The first wave has passed when the list has not grown for this long plus some round trips.
 constexpr Duration kLull = 3s, kSettleMax = 40s;
 constexpr int kLullRoundTrips = 4;
+// A branch that has lost its parent may be missed by all until its next report, so no single instant can be trusted.
+constexpr Duration kWholeFor = 2 * kHeartbeat;
 // For peers that no neighbour knows of to connect, if the saved roster names one, or if there is no neighbour.
 constexpr Duration kAwaitStrangers = 8s;
 // A watcher that has not run for this long knows nothing of the present.
@@ -361,7 +363,9 @@ void Census::settle(Time now) {
   if (!reached_at && tree.has_children()) reached_at = now;
   // A peer that is alone is a witness itself. An onlooker knows nothing until it has reached one, and nor does a peer
   // whose neighbours will not take part.
-  if (((!sampler_ || has_live_neighbour(now)) && !tree.has_children()) || !tree.caught_up(now)) return;
+  if (!tree.caught_up(now)) watching_->behind_at = now;
+  if (((!sampler_ || has_live_neighbour(now)) && !tree.has_children()) || now - watching_->behind_at < kWholeFor)
+    return;
   if (now - watching_->calm_at < kMusterTime) return;
   // The median, since each lost copy of a handshake adds to its time.
   std::vector<Duration> rtts{Duration{}};

@@ -151,6 +151,7 @@ class Census {
     WatchId watch;
     Time since, until, polled_at;
     std::optional<Time> reached_at;
+    Time behind_at = kLongAgo;  // when entries were last outstanding
     bool settled = false, calm = false;
     std::size_t keys = 0;
     Time troubled_at = kLongAgo, calm_at = kLongAgo;

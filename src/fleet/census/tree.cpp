@@ -154,6 +154,7 @@ void Tree::on(Time now, link::ConnectionId from, const Ack& ack) {
 void Tree::on(Time now, link::ConnectionId from, const Refusal& /*refusal*/) {
   drop_child(now, from);
   awaited_[from] = now;
+  if (uplink_ && uplink_->parent() == from) uplink_.reset();  // or its offers would say that it is counted
 }
 
 void Tree::on(Time now, link::ConnectionId from, const Reminder& reminder) {
