@@ -70,5 +70,32 @@ Shares of a listener's profile, with GFNI and SHA instructions.
 | The cipher | 8% | |
 | Fingerprints and reading back | 10% | |
 
-A cast's datagrams still reach the sender one at a time, and not as a burst. By the profile that is about 5% of a caster. Its segments are solved on the loop's thread,
-because a failed hash must be laid at the cast's door at once.
+A cast's segments are solved on the loop's thread, because a failed hash must be laid at the cast's door at once.
+
+## Against the release
+
+A caster now makes its data in the send buffer, as a `link::Burst`. That was not timed by itself. These are three alternate runs of 5a6e004d and 19c8cba5 on an idle
+32-core EPYC, with the three cases side by side. The later build also has BLAKE3 and other work on the shared path.
+
+| | 5a6e004d | 19c8cba5 | Goal |
+|---|--:|--:|--:|
+| `radio` with no loss | 1.08 to 1.09 | 1.09 to 1.10 | 1.14 |
+| `hangar`: the median laptop | 1.36 to 1.77 | 1.11 to 1.15 | |
+| Its last | 1.74 to 2.21 | **1.36 to 1.52** | 1.15 |
+| With 12% of a core | Unfinished at 2.3 | **1.90 to 2.20** | 1.25 |
+| A listener's ms for each MB | 9.4 to 13.0 | **6.5 to 6.9** | Half |
+| The caster's, for each MB sent | 8.5 to 10.1 | 4.1 to 4.3 | Half |
+
+The listener's processor stands in the way. At 6.5 ms it needs 17% of a core to keep up, and with 12% it cannot beat 1.4 times the bound. Why the last laptop was
+so far behind the median was not traced. On a Xeon with GFNI a listener took 4.4 ms, and single runs gave 1.16 with 12% of a core and 1.91 with 8%.
+There its time went on the kernel (30%), fingerprints and reading back (13%), mixing and solving (about 15%), the cipher (8%) and BLAKE3 (5%).
+
+On that Xeon, five laptops with a fifth of a core took 1.13 times the bound beside two with 9% and two with 5%. The last two took 124 s for 600 MB, where their processors need 58 s.
+They read 2.4 times the packets that they use, by reckoning from the caster's count, and write a third of their data twice.
+
+| Idea, with 200 MB and one run each | The slowest, from 41.6 s |
+|---|--:|
+| A limit grows only while it binds, and is never lifted | 40.4 s |
+| It also grows by 2% in each period, and not 6% | 45.6 s |
+
+Neither is kept. Unicast from laptops that have finished would spare the last few each other's packets, and was not tried.

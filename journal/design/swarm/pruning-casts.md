@@ -39,3 +39,5 @@ A cast whose lane is open now counts as paying. By itself that took 24 dozing fl
 - Where 128 packets take longer than a beacon, three of 26 fleets settled on twice the true period, which costs up to 40%. The caster's own pauses then confirm it, and only a trial of half could tell.
 - A gateway that fetches over the air keeps a queue there, and its cast falls to a tenth of the channel until the fetch ends. Members with slow links then idle. Seed 11027 takes 1.53 for that.
 - `shelter` takes 1.49 to 1.53 on three seeds, against a goal of 1.45. That was without the first rule above too. Before these deletions, six seeds took 1.40 to 1.56.
+- On 30 fresh seeds from 11201, the median, 90th percentile and worst were 1.32, 1.52 and 1.61, where e70d9b1f gave 1.28, 1.45 and 1.71. So the goals of 1.2 and 1.5 are missed, and the usual fleet has gained nothing.
+  The two dozing fleets that seemed slower took the same with and without these deletions, over five deals each.
