@@ -26,6 +26,9 @@ TEST_F(Publish, ABundleFromBeforeBlake3KeepsItsHashAndSoItsSegments) {
   PublishRequest earlier = request();
   earlier.build.hashing = crypto::Hashing::sha256;
   const Published first = must(publish(disk, earlier));
+  disk.put("/in/news", {});
+  must(publish(disk, request()));
+  must(disk.remove("/in/news"));
   EXPECT_EQ(must(publish(disk, request())).head.root, first.head.root);
   EXPECT_NE(must(publish(disk, request("/in", "new"))).head.root, first.head.root);
 }
