@@ -50,7 +50,8 @@ TEST(CastMember, WhoseProcessorIsTooSlowLeavesWholeSegmentsForLater) {
   Simulation fleet(scenario);
   fleet.host(3).taps.push_back(&logged);
   ASSERT_TRUE(fleet.prime() && fleet.finish());
-  EXPECT_LT(logged.packets * scenario.bundle.geometry.symbol_bytes, 0.25 * 200e6);
+  // Seeds give 0.15 to 0.33 of it, and 0.68 or more if it leaves no segment.
+  EXPECT_LT(logged.packets * scenario.bundle.geometry.symbol_bytes, 0.36 * 200e6);
   EXPECT_LT(fleet.seconds(fleet.host(1).reached.completed), 1.15 * 200 * 8 / 80 / 0.7);
 }
 

@@ -99,3 +99,6 @@ They read 2.4 times the packets that they use, by reckoning from the caster's co
 | It also grows by 2% in each period, and not 6% | 45.6 s |
 
 Neither is kept. Unicast from laptops that have finished would spare the last few each other's packets, and was not tried.
+
+**A looser test.** `CastMember.WhoseProcessorIsTooSlow…` allowed a quarter of the data to be logged, and passed by the luck of its seed: over 20 seeds the mean was 0.26, both
+at e70d9b1f and now. It allows 0.36, which is half of what is logged without the rule.
