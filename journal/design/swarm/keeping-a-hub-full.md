@@ -54,6 +54,21 @@ Two first versions did harm. Shares in proportion, under a quarter of the budget
 
 In the third row, one easy second let in four times as many for good. A hub also saves its contacts whenever they have doubled, so that it has children to dial after a kill.
 
+## Afterwards
+
+Real runs of `hub` on shared cores. The port needs about four cores here, so most of these were short of processor time.
+
+| Cores, and how busy | e70d9b1f | After the first three changes | 61592d83 |
+|---|---|---|---|
+| Five, 74 to 80% | 1.47 | 1.19 | Not run |
+| Five, 87 to 99% | Three unfinished at 2.0, and 16 went to TCP | Not run | 1.52 and 1.56, with medians of 1.21 and 1.32 |
+| Three, 87 to 98% | Not run | One unfinished at 2.2 | 1.77, with a median of 1.69 |
+
+No station went to TCP with 61592d83. But in both runs on five cores, a few far stations got next to nothing until 40 s. I did not trace that, and other changes to membership had landed by then.
+
+60 fresh seeds of `bench/uneven` (2001 to 2060) gave a median of 1.21 and a 90th percentile of 1.51. Seeds 2029 and 2039 were unfinished after 200 s, at about three times the bound. They and 2043 (2.01) have a crowd on one channel with no cast,
+where 60 to 80% of all bytes are dropped. e70d9b1f drops as much in their first 25 to 40 s. Seed 2019 took 2.87, and 2.38 with e70d9b1f. That commit gave 1.17, 1.48 and at worst 1.79 on 40 other seeds, so the two sets cannot be compared.
+
 ## What failed
 
 | Tried | Result |
