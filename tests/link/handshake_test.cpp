@@ -50,6 +50,24 @@ TEST_F(Handshake, TakesOneRoundTripAndCarriesLabelNoteAndGreeting) {
   EXPECT_FALSE(c.remote().dialled);
 }
 
+// The sleep would count as a round trip, and each later request on that connection would be repeated only after as
+// long.
+TEST_F(Handshake, AReplyThatWaitedThroughASleepMakesNoConnection) {
+  a.dial(b);
+  a.asleep = true;
+  net.run(1h);
+  Datagram reply = sent_by(b).front();
+  ASSERT_TRUE(is(reply, Kind::reply));
+  a.endpoint.receive(net.now, reply.from, reply.bytes, reply.at);
+  a.asleep = false;
+  a.attend();
+  EXPECT_EQ(a.connects, 0);
+  a.dial(b);
+  net.run(1s);
+  ASSERT_TRUE(joined(a, b));
+  EXPECT_EQ(a.remote().rtt, 100ms);
+}
+
 TEST_F(Handshake, NoReplyIsLargerThanTheInitiationWhateverTheLabelAndGreeting) {
   for (std::uint32_t site_bytes = 0; site_bytes <= kSiteBytesMax + 8; ++site_bytes) {
     EndpointConfig config = config_of(10 + site_bytes);

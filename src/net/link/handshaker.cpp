@@ -108,7 +108,8 @@ std::optional<Agreement> Handshaker::read_reply(Time now, ByteView datagram) {
   // The ticket went out encrypted, so a stranger cannot make this end do a key agreement.
   Reader in(datagram.subspan(1));
   const auto dial = std::ranges::find(dials_, in.fixed<std::uint64_t>(), &Dial::ticket);
-  if (dial == dials_.end()) return std::nullopt;
+  // A reply that waited in the socket through a long sleep is too late, though no poll has ended its dial yet.
+  if (dial == dials_.end() || now >= dial->ends_at()) return std::nullopt;
   const auto payload = dial->exchange->read(in.rest());
   if (!payload) return std::nullopt;
   const Dial ended = std::move(*dial);
