@@ -190,7 +190,9 @@ class Mixed {
     for (const Time when : {draw_moment(), fleet_.now() + storm_}) {
       fleet_.at(when, [this] {
         trial_.history.record(fleet_.now(), fleet_.host(kOffice), "harm", {{"path", "/source"}});
-        must(disk::remove_tree(trial_.storage(kOffice).disk.outside(), "/source"));
+        disk::FileSystem& disk = trial_.storage(kOffice).disk.outside();
+        must(disk::remove_tree(disk, "/source"));
+        must(disk.sync_folder("/"));  // or a power cut could bring back a part, and the peer would get the blame
       });
     }
   }

@@ -7,7 +7,8 @@ namespace kestrel::sim::model {
 
 namespace {
 auto rank(const Version& version) {
-  return std::tuple(version.number, version.content != kNoFiles, version.to.empty());
+  const bool has_new_files = version.content != kNoFiles && !version.is_rollback;
+  return std::tuple(version.number, has_new_files, !version.is_rollback, version.to.empty());
 }
 }  // namespace
 

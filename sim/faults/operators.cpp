@@ -193,9 +193,11 @@ bool Operators::promote(std::uint32_t host, const std::string& name) {
   const auto is_its_trial = [&](const model::Version& it) {
     return it.number == (*head)->number && it.content == content && it.signer == trial_.fleet.host(host).spec().name;
   };
-  if (std::ranges::none_of(bundles_[name].model.versions(), is_its_trial))
+  const std::vector<model::Version>& versions = bundles_[name].model.versions();
+  const auto tried = std::ranges::find_if(versions, is_its_trial);
+  if (tried == versions.end())
     trial_.history.violation(now(), trial_.fleet.host(host), "{} promotes no trial of its own", version_name(*head));
-  note(host, *head, {.content = content});
+  note(host, *head, {.content = content, .is_rollback = tried != versions.end() && tried->is_rollback});
   return true;
 }
 

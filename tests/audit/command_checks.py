@@ -228,7 +228,7 @@ def _spoiled_by_the_recorder(history: History, end: Record) -> bool:
 
 
 def _follows_a_repair(history: History, hook: Record, end: Record) -> bool:
-    """The version has a new folder. For each one since `end`, the recorder has harmed the installed copy anew."""
+    """The version has a new folder. For each one since `end`, the recorder has harmed or taken the copy anew."""
     version = ("machine", "name", "version", "content_hash")
     runs = [run for run in _hooks(history, "begins") if _same(run, hook, *version) and run["at"] <= hook["at"]]
     earlier = [run for run in runs if run["at"] <= end["at"]]
@@ -240,7 +240,8 @@ def _follows_a_repair(history: History, hook: Record, end: Record) -> bool:
     since = max([*moments, *(_printed_by(history, c) for c in others if c["version"] < end["version"])], default=0)
     harms = [h for h in history.before(hook, "damage") if h.get("top") in (end["path"], hook["path"])]
     folders = {run["folder"] for run in runs if run["at"] > end["at"]} - {end["folder"]}
-    return len(folders) <= len([harm for harm in harms if harm["at"] >= since - PRINT_LAG_S])
+    resets = [r for r in history.before(hook, "reset") if r["place"] == "out" and r["at"] > end["at"]]
+    return len(folders) <= len(resets) + len([harm for harm in harms if harm["at"] >= since - PRINT_LAG_S])
 
 
 def hooks_run_once(history: History) -> Findings:

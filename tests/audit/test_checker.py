@@ -174,6 +174,7 @@ OTHER_RUNS = [
     *hook("begins", number=1, name="meds"),
 ]
 EDITED = record("damage", place="installed", how="patch", top="/peer/out/maps", entry="a", left=None)
+OUT_WIPED = record("reset", place="out", how="wiped")
 HOME_ENDS = {**hook_in_home(2), "text": hook_in_home(2)["text"].replace("begins", "ends")}
 LEFT = {"code": 1, "log": 'may be left in "/old/a"', "withdrawn_files": ["/old/a"]}
 REFUSED = record("log", text="--on-complete for maps v2: its run does not count")
@@ -460,6 +461,19 @@ CASES = [
             [EDITED, *hook("begins")],
             [{**EDITED, "top": "/peer/out/meds"}, hook_in_home(2)],
             [EDITED, hook_in_home(2), *hook("fails"), hook_in_home(0)],
+        ]
+    ),
+    *(
+        (
+            "hooks_run_once",  # a wipe excuses one new folder, and only after it
+            [complete(TWO), *hook("begins", "ends"), OUT_WIPED, hook_in_home(2)],
+            broken,
+        )
+        for broken in [
+            [OUT_WIPED, complete(TWO), *hook("begins", "ends"), hook_in_home(2)],
+            [complete(TWO), *hook("begins", "ends"), OUT_WIPED, *hook("begins")],
+            [complete(TWO), *hook("begins", "ends"), OUT_WIPED, hook_in_home(2), HOME_ENDS, hook_in_home(2)],
+            [complete(TWO), *hook("begins", "ends"), OUT_WIPED, hook_in_home(2), *hook("fails"), hook_in_home(0)],
         ]
     ),
     (

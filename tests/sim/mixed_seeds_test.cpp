@@ -19,10 +19,9 @@ constexpr int kSeeds = 4;  // sanitizers make each seed several times dearer
 class MixedSeed : public testing::TestWithParam<int> {};
 TEST_P(MixedSeed, EndsAsTheModelSays) { EXPECT_THAT(run_seed(GetParam(), {.mixed = true}).violations, IsEmpty()); }
 INSTANTIATE_TEST_SUITE_P(Each, MixedSeed, testing::Range(1, kSeeds + 1), testing::PrintToStringParamName());
-// The second showed a machine that stays on a thief's version. That bug is open, and only timing hides it.
 INSTANTIATE_TEST_SUITE_P(FullSize, MixedSeed, testing::Range(kFirstFullSizeSeed, kFirstFullSizeSeed + kSeeds / 4),
                          testing::PrintToStringParamName());
-INSTANTIATE_TEST_SUITE_P(OnceFailed, MixedSeed, testing::Values(5100, 9088), testing::PrintToStringParamName());
+INSTANTIATE_TEST_SUITE_P(OnceFailed, MixedSeed, testing::Values(117, 5100, 9088), testing::PrintToStringParamName());
 
 std::vector<model::Content> due(const model::Bundle& bundle, const std::string& machine) {
   std::vector<model::Content> contents;
@@ -38,6 +37,15 @@ TEST(Model, GivesATrialOnlyToItsMachinesAndItsPublisherUntilItIsPromoted) {
   EXPECT_THAT(due(maps, "office"), ElementsAre(2));
   EXPECT_THAT(due(maps, "laptop"), ElementsAre(1));
   maps.add({.number = 2, .content = 2, .signer = "office"});
+  EXPECT_THAT(due(maps, "laptop"), ElementsAre(2));
+}
+
+TEST(Model, PutsNewFilesBeforeAWithdrawalOfTheirNumberAndThatBeforeARollback) {
+  model::Bundle maps;
+  maps.add({.number = 3, .content = 1, .is_rollback = true});
+  maps.add({.number = 3, .content = model::kNoFiles});
+  EXPECT_THAT(due(maps, "laptop"), ElementsAre(model::kNoFiles));
+  maps.add({.number = 3, .content = 2});
   EXPECT_THAT(due(maps, "laptop"), ElementsAre(2));
 }
 

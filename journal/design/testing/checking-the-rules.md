@@ -57,3 +57,11 @@ They were expected to delete about 1,000 lines. `src/` grew instead, from 96,204
 | The recovery probe | It waits for the plan itself, within the minute that bounds each of its waits. A store that had reported saved bytes and makes no plan is a new violation |
 | The audit's repeated commands | A second run needs a folder that no earlier run had, and a harm since the last folder or version came. Any harm in the machine's past used to do. Two new cases of the checker fail with the old rule. Two sieges and a workday pass it. In siege 2, on an overloaded machine, a peer exited with 0 unasked, which is untraced |
 | A refused rollback in mixed histories | No refusal is excused unless the signer is apart. After a restart the history first waits until `status` says that the machine is in touch. Seeds 1 to 8 pass |
+
+## Checks that were wrong
+
+| Check | What it showed | Now |
+|---|---|---|
+| Mixed seed 117, "it changed the published /source/2" | The user's deletion of the published folders was never synced, and a power cut brought back a part | The deletion is durable. The check is unchanged, and the seed runs in CI |
+| Mixed seeds 101, 1025 and 1052, with settings forced on | The model lacked the [order's](../../../docs/internals/formats/head.md#order) rule that a rollback loses to new files or a withdrawal of its number | The model has it. It used to accept a rollback that beat new files |
+| Siege 1, `hooks_run_once` | After the output folder was wiped, the command rightly ran for the copy that was fetched again | A wipe after a success excuses one run in one new folder. Four cases of the checker bound that |
