@@ -65,3 +65,15 @@ They were expected to delete about 1,000 lines. `src/` grew instead, from 96,204
 | Mixed seed 117, "it changed the published /source/2" | The user's deletion of the published folders was never synced, and a power cut brought back a part | The deletion is durable. The check is unchanged, and the seed runs in CI |
 | Mixed seeds 101, 1025 and 1052, with settings forced on | The model lacked the [order's](../../../docs/internals/formats/head.md#order) rule that a rollback loses to new files or a withdrawal of its number | The model has it. It used to accept a rollback that beat new files |
 | Siege 1, `hooks_run_once` | After the output folder was wiped, the command rightly ran for the copy that was fetched again | A wipe after a success excuses one run in one new folder. Four cases of the checker bound that |
+
+Mixed seeds 1 to 200 and sieges 1 to 3 pass with these changes.
+
+The unasked exit in siege 2 is still unexplained. By reading, that peer's options let it give 0 only after SIGINT, SIGTERM or SIGHUP, and neither the
+recorder nor a peer sends one unrecorded. Other work ran on that machine. A fetching peer lived through 300 pauses. The log does not name a signal's sender.
+
+## The scripts again, at 1eebd2fe
+
+Of 100 scripts, 94 pass. Two of those ran at b8f05f7b. The five above are outdated as before. `random_faults` now is too: it
+takes any `discarded` event with "hash" in it for a failed check, and since aafd800d each has the field `content_hash`. Its fleet settled in all three
+runs. In the one whose events I read, each discard was for an edited source or a replaced version. One of the 94, `short_queue_caps_a_fast_link`, first
+took 14.4 s against its limit of 12, beside seven other scripts and a build on four cores. Alone it took 6.8 and 7.0 s.
