@@ -1,4 +1,6 @@
 // Whose word gives --exit-when-complete its 0, and how long it waits for that.
+#include <gtest/gtest-spi.h>
+
 #include "core/disk/files.hpp"
 #include "store/publish/publish.hpp"
 #include "tests/hooks/programs.hpp"
@@ -165,6 +167,28 @@ TEST_P(BesideASecondPublisher, ItsWordIsNotEnoughWithoutAFirstContact) {
   laptop.start({.exits = true, .contacts = {&office}, .remembered = {&camp}});
   EXPECT_EQ(fleet.exit_of(laptop), 1);
   EXPECT_THAT(laptop.log, HasSubstr("no first contact or publisher confirmed"));
+}
+
+// A known issue.
+TEST(ExitCodeInABlankFleet, DoesNotYetCome) {
+  Programs fleet{2, 1};
+  Program &office = fleet.all[0], &laptop = fleet.all[1];
+  office.start();
+  laptop.start({.exits = true, .contacts = {&office}});
+  const bool exited = fleet.exit_of(laptop, 20min).has_value();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(exited), "exited");
+}
+
+// A known issue.
+TEST_F(ExitCode, DoesNotYetComeWhileFilesOfAWithdrawnBundleAreLeft) {
+  fleet.deliver(office, office.publish("notes", fleet.new_tree()));
+  laptop.start({.exits = true, .contacts = {&office}});
+  ASSERT_EQ(fleet.exit_of(laptop), 0);
+  ASSERT_TRUE(disk::replace_file(laptop.storage.disk.outside(), "/out/_versions/notes/copy", Bytes(100, 1)));
+  fleet.deliver(office, office.publish("notes", {}));
+  laptop.start({.exits = true, .contacts = {&office}});
+  const bool exited = fleet.exit_of(laptop, 20min).has_value();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(exited), "exited");
 }
 
 TEST_F(ExitCode, AWithdrawnBundleNeedsTheWordOfTheLastMachineThatWithdrewIt) {

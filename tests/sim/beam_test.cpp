@@ -1,4 +1,6 @@
 // Casts beyond the LAN: camps under one satellite beam, with a way back or with none. All times are virtual.
+#include <gtest/gtest-spi.h>
+
 #include "sim/faults/patching.hpp"
 #include "tests/sim/channel.hpp"
 
@@ -65,6 +67,16 @@ TEST(Broadcast, TakesEachSiteNoLongerThanItsOwnLossRequires) {
     scenario.sites[1].link.loss_percent = loss_percent;
     EXPECT_LT(last_s(scenario), 1.3 * beam_s(scenario) * 70 / (100 - loss_percent)) << loss_percent;
   }
+}
+
+// A known issue. The simulator's clocks start at midnight.
+TEST(Broadcast, DoesNotYetWaitForItsHours) {
+  Simulation fleet(one_way(1, 1, 1));
+  fleet.host(0).config.options = {{trust::Knob::hours, {trust::Hours{600, 720}.number()}}};
+  ASSERT_TRUE(fleet.prime());
+  fleet.run_for(20s);
+  ASSERT_EQ(fleet.host(0).status().passage.wait, census::Passage::Wait::hours);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(fleet.host(1).share(), 0), "share()");
 }
 
 TEST(Broadcast, LosesToAFadeOrARestartOnlyTheTimeThatItLasted) {

@@ -1,4 +1,6 @@
 // Metered links, allowances and hours.
+#include <gtest/gtest-spi.h>
+
 #include "tests/sim/fleets.hpp"
 
 namespace kestrel::sim {
@@ -76,6 +78,15 @@ TEST_F(Metered, AnAllowanceCoversTheSiteAndOutlastsItsGatewaysAndWrongClocks) {
   fleet_.host(0).calendar_error = 24h;
   restart_all(1s, 24h);
   EXPECT_NEAR(sent(), 2 * first_day, 0.2 * kAllowance);
+}
+
+// A known issue: at this loss, the link carries twice the allowance.
+TEST_F(Metered, AnAllowanceDoesNotYetCountLostPackets) {
+  start({{Knob::allowance, {kAllowance}}});
+  fleet_.apply({.action = Action::set, .sites = {1}, .to = {{&LinkSpec::loss_percent, 50}}});
+  fleet_.run_for(2min);
+  ASSERT_EQ(laptop_.status().passage.wait, Wait::allowance);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(sent(), 1.3 * kAllowance), "sent()");
 }
 
 TEST_F(Metered, OutsideItsHoursACampWaitsAndCostsLittle) {

@@ -1,4 +1,6 @@
 // When a peer turns to streams, and when it turns back.
+#include <gtest/gtest-spi.h>
+
 #include "net/link/datagram.hpp"
 #include "tests/sim/fleets.hpp"
 
@@ -124,6 +126,18 @@ TEST_F(ByStreams, NoneIsDialledWhileUdpServes) {
   ASSERT_TRUE(fleet_->finish());
   fleet_->run_for(1h);
   EXPECT_EQ(firewall_.segments, 0);
+}
+
+// A known issue: UDP passes here, but its first answer takes 4 s.
+TEST(Streams, AreStillTriedBehindASlowHandshake) {
+  Scenario scenario = flat_fleet(1, 1, 2, 1, 0);
+  scenario.hosts[1].link.delay_ms = 2000;
+  Firewall firewall;
+  Simulation fleet(scenario);
+  fleet.host(1).taps.push_back(&firewall);
+  fleet.host(1).dials_streams = true;
+  ASSERT_TRUE(fleet.prime() && fleet.finish());
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(firewall.segments, 0), "segments");
 }
 
 // In a crowd the first contact is swamped, and its word may be slower to come through the others than its data.

@@ -1,8 +1,10 @@
 // What a peer spends on meeting others must shrink with its link.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "sim/engine/fleets.hpp"
 #include "sim/engine/simulation.hpp"
+#include "sim/engine/summary.hpp"
 
 namespace kestrel::sim {
 namespace {
@@ -33,6 +35,19 @@ TEST(ThinLinks, HaveFewNeighboursAndAreNotFilledByDials) {
 }
 
 TEST(ThinLinks, OfAMegabitDoNotMeetTheWholeFleet) { EXPECT_LT(contacts_and_control_bytes(1).first, 22); }
+
+// A known issue. Seeds drop about 40%, and about 3% with uplinks of 4 Mbit/s.
+TEST(ThinLinks, ThatServeOthersAreStillFloodedAtFirst) {
+  Scenario scenario = flat_fleet(1, 0, 50, 4, 0);
+  scenario.sites.push_back({.name = "valley", .labelled = false});
+  const LinkSpec thin{.up_mbit = 0.1, .down_mbit = 4, .delay_ms = 25, .loss_percent = 10};
+  scenario.add_hosts(30, {.group = "peer", .site = 1, .link = thin});
+  Simulation fleet(scenario, 1);
+  ASSERT_TRUE(fleet.prime());
+  fleet.run_for(4s);
+  const double dropped_percent = summarise(fleet)["dropped_percent"];
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(dropped_percent, 15), "dropped_percent");
+}
 
 }  // namespace
 }  // namespace kestrel::sim

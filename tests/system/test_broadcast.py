@@ -4,9 +4,10 @@ import os
 import signal
 
 import pytest
-from harness import kestrel, snapshot, status_text, wait_until, write_random
+from harness import expect, kestrel, known_bug, snapshot, status_text, wait_until, write_random
 from held_link import HeldHost
 from operating import run_on
+from test_narrow_paths import fragments_made
 
 GROUP = "239.74.0.1"
 SEGMENT_PACKETS = "udp length 1414"  # the packets of the index are longer
@@ -176,6 +177,16 @@ def test_both_ends_say_which_route_they_lack_and_carry_on_once_they_have_it(beam
     beam.laptop.wait_for_log("rp_filter")
     beam.camp.ip("route add 192.168.7.1 dev eth0")
     beam.wait_for_all()
+
+
+@known_bug("a one-way broadcast has one size for every path")
+def test_a_broadcast_fits_a_narrow_link_with_no_fragment(beam):
+    beam.plug()
+    beam.office.ip("link set eth0 mtu 1280")
+    beam.listen()
+    beam.send()
+    beam.wait_for_all()
+    expect(fragments_made(beam.office) == 0, "it went in fragments")
 
 
 def test_peers_on_loopback_keep_their_multicast_there(beam):

@@ -38,16 +38,32 @@ def test_and_so_does_one_with_neither_its_state_folder_nor_a_neighbour(fleet, ba
     wait_until(site.name.exists, "the name")
 
 
+def killed_on_a_drive_with_no_exchange(fleet, barrier, peer, links, options=()):
+    site = Site(fleet, under=barrier.under(), peer=peer, options=options)
+    with barrier.after("unlink", links / ".current/maps") as gap:
+        site.update()
+        gap.wait()
+        peer.kill()
+    return site
+
+
 @known_bug("with no exchange of names, a bundle whose switch was cut short has no name while --only leaves it out")
 def test_also_on_a_drive_that_cannot_exchange_names(fleet, barrier):
     peer = fleet.machine()
     with mounted("bindfs", peer.out):
-        site = Site(fleet, under=barrier.under(), peer=peer)
-        with barrier.after("unlink", site.peer.state / "links/.current/maps") as gap:
-            site.update()
-            gap.wait()
-            site.peer.kill()
+        site = killed_on_a_drive_with_no_exchange(fleet, barrier, peer, peer.state / "links")
         site.peer.start("--only", "other", "--exit-when-complete", peers=[site.source]).wait_for_exit()
+        expect(site.name.exists(), "the name is still missing")
+
+
+@known_bug("with no exchange of names, it has none either while the peer has neither its state folder nor a neighbour")
+def test_and_there_with_neither_its_state_folder_nor_a_neighbour(fleet, barrier, tmp_path):
+    peer, links = fleet.machine(), tmp_path / "links"
+    with mounted("bindfs", peer.out):
+        site = killed_on_a_drive_with_no_exchange(fleet, barrier, peer, links, ["--links", links])
+        site.source.stop()
+        shutil.rmtree(peer.state)
+        assert peer.start(*site.options).stop() == 0
         expect(site.name.exists(), "the name is still missing")
 
 

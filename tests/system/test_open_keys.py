@@ -1,6 +1,6 @@
 """What is still wrong with keys. These are open bugs."""
 
-from harness import expect, known_bug
+from harness import expect, known_bug, status_text
 from operating import enrol, event_of, id_of, publish, run_on
 
 
@@ -18,3 +18,14 @@ def test_a_replacement_ends_a_thiefs_revocation_that_it_had_not_heard_of(fleet, 
     run_on(box.start(), "key", "replace", tmp_path / "new.key")
     laptop.start(peers=[box]).wait_for("trust", replaced=1)
     expect(event_of(laptop, "key", "list")["revoked"] == [], "it still shuts the office out")
+
+
+@known_bug("status does not say that its machine is revoked, or waits to be admitted")
+def test_status_says_why_a_machine_is_shut_out(fleet):
+    office = fleet.machine("office").start()
+    stolen = enrol(fleet, "stolen").start(peers=[office])
+    run_on(office, "revoke", id_of(stolen))
+    unknown = enrol(fleet, "unknown", stolen.fleet.file).start(peers=[office])
+    stolen.wait_for_log("has been revoked")
+    unknown.wait_for_log("kestrel admit")
+    expect("revoked" in status_text(stolen) and "admit" in status_text(unknown), "only the log gives the reason")

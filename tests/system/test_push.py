@@ -3,7 +3,7 @@
 import shutil
 
 import pytest
-from harness import events_in, kestrel, snapshot, write_random, write_tree
+from harness import events_in, expect, kestrel, known_bug, snapshot, write_random, write_tree
 
 LOSSY = ("--link-loss", "30", "--link-rtt", "20")
 
@@ -102,3 +102,15 @@ def test_a_setting_of_only_for_the_whole_fleet_keeps_no_check_from_it(fleet, map
     kestrel("set", "only=forms", "--key", fleet.key, *source.places[:6])
     other = write_random(tmp_path / "other/a", 700_000, seed=9).parent
     assert "would drop most of maps" in push(fleet.machine(), other, source, "--timeout", "5", code=2).stderr
+
+
+@known_bug("a push takes a fleet whose only first contact was wiped for a blank one")
+def test_a_wiped_first_contact_does_not_make_it_sign_a_used_number(fleet, maps):
+    hub = fleet.source(maps)
+    laptop = fleet.machine().start(peers=[hub])
+    laptop.wait_for("complete")
+    assert laptop.stop() == hub.stop() == 0
+    shutil.rmtree(hub.state)
+    shutil.rmtree(hub.out)
+    (maps / "notes.txt").write_text("corrected")
+    expect(signed(push(fleet.machine(), maps, hub.start())) != [1], "it signed version 1 again")

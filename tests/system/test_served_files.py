@@ -6,7 +6,7 @@ import subprocess
 
 import pytest
 from browser import Browser
-from harness import PATIENCE_S, kestrel, wait_until, write_random, write_tree
+from harness import PATIENCE_S, expect, kestrel, known_bug, wait_until, write_random, write_tree
 
 LONG = 6_000_000  # more than the sockets between a server and its reader hold
 SERVE = ("--serve-files", "127.0.0.1:0", "--serve", "maps*")
@@ -207,3 +207,15 @@ def test_a_version_whose_key_is_replaced_is_no_longer_served(camp, tmp_path):
             wait_until(lambda machine=machine: get(machine, "/maps/notes.txt")[0] == 404, "the refusal")
         with pytest.raises(http.client.IncompleteRead):
             stalled.read()
+
+
+@known_bug("one modified file stops the serving of its whole bundle")
+def test_the_other_files_are_served_while_one_awaits_its_repair(camp):
+    folder, source, laptop = camp(LONG)
+    assert source.stop() == laptop.stop() == 0
+    path = laptop.out / "maps/maps/north.bin"
+    path.chmod(0o644)
+    with path.open("r+b") as file:
+        file.write(b"forged")
+    laptop.start(*SERVE).wait_for_log("differs from what was signed")
+    expect(get(laptop, "/maps/notes.txt") == (200, (folder / "notes.txt").read_bytes()), "a sound file was refused")
