@@ -33,7 +33,8 @@ def copy(tmp_path):
 
 
 def progress(saved):
-    return {"event": "progress", "saved_bytes": saved, "packets_received": 100, "packets_innovative": 99}
+    counts = {"saved_bytes": saved, "total_bytes": 10, "packets_received": 100, "packets_innovative": 99}
+    return {"event": "progress", "phase": "receiving"} | counts
 
 
 def verdict(copy, *runs, peers=1, survived=None, killed=True, completes=-1):
@@ -48,7 +49,7 @@ def verdict(copy, *runs, peers=1, survived=None, killed=True, completes=-1):
         for second, event in enumerate(events, 1):
             logs.append(logs.events_path(data, launch), event | {"version": 1, "uptime_s": second})
     if killed:
-        logs.append(data / "kills.jsonl", {"pid": 0})
+        logs.append(data / "kills.jsonl", {"pid": 0, "t": 101.5})
     checked = rig("check", "--data", data, "--tool", TOOL, "--mb", 3, "--files", 9, "--anyway", "--sha256", 1)
     (data / "result").write_text(checked.stdout)
     done = rig("summarise", data / "result", "--mbit", 48, "--loss", 50, "--peers", peers)
@@ -61,6 +62,17 @@ def test_a_sound_run_is_compared_with_the_bound(copy):
     summary = verdict(copy, [progress(5)], [progress(5)])
     assert (summary["status"], summary["bound_s"], summary["over_bound"]) == ("ok", 1, [4, 4, 4])
     assert (summary["restarts"], summary["undisturbed_over_bound"], summary["useless_percent"]) == (1, [], 1)
+
+
+def test_a_runs_time_is_divided_among_what_the_peers_were_doing(copy):
+    summary = verdict(copy, [progress(1)], [progress(5), progress(10)])
+    assert [summary[phase][-1] for phase in ("data_s", "half_s", "saved_s", "complete_s")] == [1, 3, 4, 5]
+    assert summary["percent_until_90"]["states"] == {
+        "waiting to hear of the version": 20,
+        "receiving": 50,
+        "killed": 10,
+        "checking and installing": 20,
+    }
 
 
 @pytest.mark.parametrize(

@@ -48,6 +48,8 @@ grow only when needed, until a test of that wait failed. Its limit went from 30 
 | 16 ms while it gets 85% of what its batches show, and else 37 ([patch](a-cast-holds-its-own-by-need.patch)) | 23 to 38 s |
 | **37 ms, as any other downlink** | 21 to 23 s |
 
+On the matrix's `casting_gateway` the median went from 1.41 to 1.35, with other changes of the day. But drops went from 1.7 to 8.7% at the 90th percentile.
+
 So the controller no longer has a setting for casts.
 
 **A successor opens at the rate that it last heard,** up to four times what its own train showed. With ten real laptops on two busy cores and the gateway killed, the cast was back at

@@ -10,3 +10,71 @@ One machine with 32 cores carries about 1,000 idle peers, or 20 that take 12 GB 
    that time go, and why are the last ones last? A rehearsal on a few machines sets the rate and the cost.
 3. With 40 camps that feed each other at 200 Mbit/s, some camps' casts starved while their members served other camps. The simulator does not show that at the sizes
    that it can run. Which remedy works? That needs 30 camps on 130 cores, for three minutes each.
+
+## 12 GB to 5,000 laptops
+
+One run, of edb1393f with the five commits that end in dfef3609. It was the first time that the brief's case had been run. **All 5,000 copies were exact, and no reported progress fell.**
+
+There were 250 camps of 20 laptops, each camp on one virtual machine with eight cores, and three sources on machines of their own. The bundle had 10,000 files. Each laptop was a
+real process on its own ext4, on a thin disk, behind an emulated link of 250 Mbit/s that lost 30%. A camp had a LAN that passed multicast, and all that its members sent shared 750 Mbit/s.
+Machines were 60 ms apart. After 240 s the publisher and 500 laptops were killed, and one camp was cut off. That was undone 60 s later.
+Of 253 machines, the three that had been slowest in a rehearsal or a hashing test were left out. Each machine's memory was touched beforehand, as far as 14 s allowed.
+
+**The limit is 549 s:** 12 GB over 250 Mbit/s, less 30%, with nothing for headers. With them it is about 580 s, and 640 s for a laptop that was down for a minute.
+The processors' limit is about 440 s, by the 14.8 ms that the machines really spent on each MB. At 300 Mbit/s, which nine minutes need, six of ten machines could not keep up in the rehearsal.
+
+| Phase, in seconds from the start | Half | 90% | The last |
+|---|--:|--:|--:|
+| Has heard of the version | 1.7 | 14.3 | 29.3 |
+| Has its first data | 4.7 | 15.4 | 32.2 |
+| Has half of the bundle | 330 | 381 | 537 |
+| Has saved all of it | 650 | 703 | 905 |
+| **Is complete** | **650** | **703** | **905** |
+| That, over the limit | 1.19 | 1.28 | **1.65** |
+
+The long tail is 202 s. The last undisturbed laptop took 1.56 times the limit, so the goal of 1.2 is missed. So are nine minutes: the first laptop took 607 s.
+
+| Share of the first 703 s, as a mean | All laptops | The last 10% |
+|---|--:|--:|
+| Receiving from a cast | 86.3% | 95.0% |
+| Receiving by unicast, mostly as a gateway | 4.6% | 1.9% |
+| Complete, and waiting for the others | 7.2% | |
+| Killed | 0.8% | 1.6% |
+| Waiting to hear of the version, or for its index | 1.0% | 1.3% |
+| Its downlink was busy; with bytes that it kept | 85.9%; 77.6% | 81.6%; 73.9% |
+| Sending, in links of 250 Mbit/s | 8.1% | 3.0% |
+| Computing, in cores | 15.5% | 15.1% |
+| Its loop was ready, but waited for a core | 10.5% | 16.5% |
+| Its disk had a request | 5.4% | 8.9% |
+
+The machines were 64% busy at the median, and 81% at most. A listener took 7.9 ms for each MB and 133 MB of memory. **A camp's busiest laptop took 25 ms, and 279 MB where the goal is 160.**
+Of all data packets 5.2% were useless. The faults did not show in the others' rate: 19.05 MB/s before, 18.9 during and 19.0 after.
+
+**Why the last were last.** Of the last 500, 103 had been killed. A killed laptop finished about 42 s after its camp. The rest were whole camps.
+
+- **A slower machine, in 15 of the last 25 camps.** There the first laptop finished over 20 s before its camp. In the last camp that was the gateway, and its cast went from
+  9,700 to 13,900 packets a second as soon as it had nothing left to fetch. One loop does both jobs, and where that often waits for a core, the fetch seems to win.
+- **A gateway that was fed too slowly.** In the one such camp whose logs were kept, it fell from 13,400 to 9,600 packets a second with 25 to 28 parents, and stayed there to the end. That is not traced.
+- 31 camps waited over 10 s for their first data, probably because 5,000 machines dialled three.
+
+**What stands in the way.** Laptops were busy receiving, so the link is the limit for most, and the rest is the tail. The next step is to move work off a gateway that lags:
+let the cast go first on its loop, or let a second member cast. The emulated link runs on that same loop, which makes it worse by an unknown amount.
+
+The run cost about 820 core-hours, a third more than planned. Adding 243 machines took 120 of them. I kept all machines until the last three had compared their copies, which took 115 more.
+
+## 10 MB to 5,000 peers at 1 Mbit/s
+
+Each had its own link with 30% loss and 100 ms, on 36 machines that were about 65% busy. There were three sources of 100 Mbit/s. The limit is 114 s. Each column is one run, and every copy was exact.
+
+| Half, 90%, the last | e70d9b1f | 8766cf1d |
+|---|---|---|
+| Has heard of the version | 2.5, 3.6, 9.8 s | 2.6, 4.7, 12.4 s |
+| Has its first data | 6.2, 7.2, 10.8 s | 7.0, 7.7, 12.4 s |
+| Is complete | 149, 159, 196 s | 144, 152, 181 s |
+| Until 90%: downlink busy; useful; uplink busy; computing | 80%; 72%; 79%; 2.7% | 83%; 75%; 82%; 2.4% |
+| Control traffic | 8.8% | 6.4% |
+| The go | 60 s | 17 s |
+| An update of 20 kB | 26.6, 27.1, 30.1 s | 5.4, 5.8, 8.8 s |
+
+In the first run the last peers had kept one slow parent for up to two minutes. In the second they had three or four, and still got two thirds of their links. Uplinks are as
+scarce as downlinks in this fleet. The second count ran before 1eebd2fe, which makes a count wait until it has stayed whole.
