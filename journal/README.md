@@ -21,6 +21,7 @@ out of date. [The manual](../README.md) describes today's product. Entries about
 
 ## Designs: app
 
+- [A packet's path by stage, and what stands in the way](design/app/a-packets-path-by-stage.md)
 - [The command line](design/app/command-line.md)
 - [Doubt voids a command's run](design/app/doubt-voids-a-run.md)
 - [Exit 0 strands nothing that was published here](design/app/exit-0-strands-nothing.md)
@@ -63,6 +64,7 @@ out of date. [The manual](../README.md) describes today's product. Entries about
 ## Designs: fleet
 
 - [A site's go does not rest on a spelling](design/fleet/a-number-confirms-a-site.md)
+- [Counting 5,000 machines in a quarter of a minute](design/fleet/a-quick-count.md)
 - [The census, format 3 (as of 0.3.1)](design/fleet/census-in-0.3.1.md)
 - [Carrying 5,000 statuses over a thin link](design/fleet/census.md)
 - [A site's label is no proof of being in touch](design/fleet/labels-vouch-for-nothing.md)
@@ -70,14 +72,19 @@ out of date. [The manual](../README.md) describes today's product. Entries about
 - [Only the operator excuses a key](design/fleet/only-the-operator-excuses-a-key.md)
 - [Only this release's word puts a laptop in touch](design/fleet/only-this-release-gives-touch.md)
 - [Ordering a key's cards](design/fleet/order-of-cards.md)
+- [`publish --push` borrows a whole peer, which stays out of the fleet's view](design/fleet/push.md)
 - [A go is about named machines](design/fleet/roster.md)
+- [Serving files by HTTP: every byte is checked as it is sent](design/fleet/serving-files.md)
+- [Signed settings](design/fleet/signed-settings.md)
 - [The page says nothing good of a row that it is not true of](design/fleet/the-page-claims-no-more.md)
+- [The fleet's time left: report rates promptly, and expect laggards to catch up](design/fleet/time-left.md)
 - [Never saying that all is well when it is not](design/fleet/verdict.md)
 - [Telling why a machine is slow](design/fleet/why-slow.md)
 
 ## Designs: net
 
 - [Ciphers, fingerprints and the segment hash](design/net/ciphers.md)
+- [What a crowd spends on meeting, and why a small update trickled](design/net/crowds-and-small-updates.md)
 - [Sizing datagrams by path](design/net/datagram-size.md)
 - [How long a queue a downlink keeps](design/net/downlink-target.md)
 - [Finding a hub, and starting a crowd](design/net/finding-a-hub.md)
@@ -86,6 +93,7 @@ out of date. [The manual](../README.md) describes today's product. Entries about
 - [Link format, version 3 (as of 0.3.1)](design/net/link-in-0.3.1.md)
 - [Membership messages, version 3 (as of 0.3.1)](design/net/membership-in-0.3.1.md)
 - [Forming the neighbour graph](design/net/membership.md)
+- [Metered links, allowances and hours](design/net/metered-links.md)
 - [A parent says when it misses reports](design/net/missed-reports.md)
 - [Rate control (as of 0.3.1)](design/net/rate-control-in-0.3.1.md)
 - [Rate control without configured rates](design/net/rate-control.md). **Superseded** by [A second rate controller](design/net/second-rate-controller.md)
@@ -116,6 +124,7 @@ out of date. [The manual](../README.md) describes today's product. Entries about
 - [The first version after a key's replacement upholds every floor](design/store/a-thiefs-floor-is-upheld.md)
 - [After a key's replacement, only what a trusted head vouches for is shown or kept](design/store/after-a-key-replacement.md)
 - [An import says when the machine is behind](design/store/an-import-says-when-the-machine-is-behind.md)
+- [BLAKE3 for segments](design/store/blake3.md)
 - [Carrying and applying patches](design/store/carrying-patches.md)
 - [Durable progress](design/store/commits.md)
 - [An update still costs for each file](design/store/cost-for-each-file.md)
@@ -153,16 +162,19 @@ out of date. [The manual](../README.md) describes today's product. Entries about
 - [Storage (as of 0.3.1)](design/store/storage-in-0.3.1.md)
 - [One hung share must stop only itself](design/store/store-lanes.md)
 - [Syncs wait together, and not for other programs](design/store/syncs-that-wait-together.md)
+- [Two things that no peer can see](design/store/two-things-that-no-peer-can-see.md)
 - [Publishing only what has changed](design/store/unchanged-parts.md)
 - [Archives that cannot be read to their end](design/store/unreadable-archives.md)
 - [`publish` reads only what was touched, and nobody reads a hole](design/store/untouched-files-and-holes.md)
 - [A reading waits out any write](design/store/waiting-out-writes.md)
+- [Where an update and a `publish` spend their time](design/store/where-an-update-and-a-publish-spend.md)
 - [Corrections and urgent bundles on a tight disk](design/store/who-gets-the-room-of-a-tight-disk.md)
 - [A withdrawal removes only its own spare before it is durable](design/store/withdrawing-on-a-full-disk.md)
 - [One test for withdrawn files, by place](design/store/withdrawn-files-by-place.md)
 
 ## Designs: swarm
 
+- [A cast holds its own on the channel](design/swarm/a-cast-holds-its-own.md)
 - [Casting onward, and mending among members](design/swarm/casting-onward.md)
 - [Casts (as of 0.3.1)](design/swarm/casts-in-0.3.1.md)
 - [Casts on real hosts](design/swarm/casts-on-real-hosts.md)
@@ -173,13 +185,16 @@ out of date. [The manual](../README.md) describes today's product. Entries about
 - [Each link carries one copy](design/swarm/hops.md)
 - [What an idle camp costs](design/swarm/idle.md)
 - [A broadcast of which any packets will do](design/swarm/interleaved-broadcast.md)
+- [Keeping a hub full](design/swarm/keeping-a-hub-full.md)
 - [Members that lie: naming them, and containing the harm](design/swarm/pollution.md)
 - [Whether to believe a holder that promises room](design/swarm/promises-beside-full-sources.md)
+- [What casts no longer need](design/swarm/pruning-casts.md)
 - [What receiving costs, and how far each stage is from its floor](design/swarm/receiving-costs.md)
 - [A relay that stores nothing](design/swarm/relay-only.md)
 - [Running a cast for an uneven crowd](design/swarm/running-a-cast.md)
 - [Who gets a scarce uplink](design/swarm/scarce-uplinks.md)
 - [Sending in bursts](design/swarm/sending-in-bursts.md)
+- [Relays on one switch, siblings and detours](design/swarm/siblings-and-detours.md)
 - [Site messages, version 3 (as of 0.3.1)](design/swarm/site-election-in-0.3.1.md)
 - [One copy into a site on a channel, with no cast](design/swarm/site-on-one-channel.md)
 - [One copy across a site's link](design/swarm/sites.md)
@@ -195,6 +210,7 @@ out of date. [The manual](../README.md) describes today's product. Entries about
 - [A site is as fast as its best way in](design/swarm/way-in.md)
 - [Keeping up on a fifth of a core](design/swarm/weak-laptops.md)
 - [Going by what a path delivers](design/swarm/what-a-path-delivers.md)
+- [Sites where each laptop's own link is the limit](design/swarm/wide-sites.md)
 
 ## Designs: testing
 
@@ -214,3 +230,4 @@ out of date. [The manual](../README.md) describes today's product. Entries about
 - [Links in the simulator, and whether they are true](design/testing/simulated-links.md)
 - [The simulator](design/testing/simulator.md)
 - [Judging uneven fleets](design/testing/uneven-scenarios.md)
+- [Where the time goes at full size](design/testing/where-the-time-goes.md)

@@ -240,6 +240,7 @@ known issues at the time, and differ from one release to the next. The [main ind
 - [A failed sync discarded what a publisher could copy again](bug-new-failed-sync-discards-local-copy.md)
 - [Dates went back after a fall-back](bug-new-fallback-dates.md)
 - [Saved packets were deleted on the news of a version that nobody holds](bug-new-fallback-packets.md)
+- [A cast kept to beacons that were not there](bug-new-false-beacons.md)
 - [Faults that came with following a moved output folder, and with keeping room over a restart](bug-new-faults-of-following-a-move.md)
 - [Four faults that the fixes of the go brought](bug-new-faults-of-the-fresh-go.md)
 - [What testers found in the last fixes](bug-new-faults-of-the-last-fixes.md)
@@ -256,6 +257,7 @@ known issues at the time, and differ from one release to the next. The [main ind
 - [Five gaps in the way back](bug-new-gaps-in-the-way-back.md)
 - [Databases that the gate did not guard](bug-new-gaps-of-the-gate.md)
 - [A gateway waited for a segment that a faded member had claimed](bug-new-gateway-waits-for-faded-claim.md)
+- [A gateway's own queue held its cast at whatever rate it had](bug-new-gateways-queue-holds-its-cast.md)
 - [`status` counted the bytes of a version that was gone](bug-new-ghost-of-a-withdrawn-version.md)
 - [GO beside a clone that is not ready, while its link fades](bug-new-go-beside-a-clone-that-fades.md)
 - [A go beside a cloned standby whose publication was ignored](bug-new-go-beside-a-cloned-standby.md)
@@ -410,6 +412,7 @@ known issues at the time, and differ from one release to the next. The [main ind
 - [An idle signed log kept a stopper from its place](bug-new-signed-log-kept-a-stopper-out.md)
 - [An untouched signed `-wal` goes to `_aside` after a kill (open)](bug-new-signed-log-set-aside-after-kill.md)
 - [A broadcast with no files to send told its listeners of no withdrawal or replaced key](bug-new-silent-broadcast-ends-nothing.md)
+- [Laptops stayed on a very slow cast beside a fast holder](bug-new-slow-caster-keeps-its-crowd.md)
 - [A slow start used up the search of `--exit-when-complete`](bug-new-slow-start-ends-the-search.md)
 - [Staged segments were lost with their ledger](bug-new-staged-bytes-without-a-ledger.md)
 - [A bundle that is closed during an update stays readable](bug-new-staged-tree-readable.md)
@@ -475,6 +478,7 @@ known issues at the time, and differ from one release to the next. The [main ind
 - [Bug P6: paused laptops kept a cast at full rate](bug-p6-paused-laptops-keep-a-cast.md)
 - [An outdated export made a good `import` exit with 1](bug-p7-outdated-export-fails-an-import.md)
 - [P8: smaller faults of the page, and a roster's title](bug-p8-smaller-faults-of-the-page.md)
+- [A power cut took back a link whose renewal had failed](bug-renewal-skipped-on-a-full-disk.md)
 - [A restarted peer counted before it had read its files](bug-restarted-peer-counted-unread.md)
 - [The only publisher passed for one of several after a restore](bug-restored-publisher-passes-for-two.md)
 - [Bug S1: a camp stalled beside a box with a sound link](bug-s1-camp-stalls-behind-a-caster.md)
@@ -493,13 +497,16 @@ known issues at the time, and differ from one release to the next. The [main ind
 - [A rollback fetched a database that was on the disk](bug-s9-rollback-of-a-database.md)
 - [Room was reckoned wrongly in four ways](bug-s9-room-reckoned-wrongly.md)
 - [Size checks flooded a thin source](bug-size-checks-flood-a-thin-source.md)
+- [A sleep passed for a round trip](bug-sleep-passes-for-a-round-trip.md)
 - [A slow disk was taken for a hung one](bug-slow-disk-taken-for-a-hung-one.md)
+- [`status` showed 0 bytes of a withdrawn version that was all there](bug-status-zero-for-a-placed-tree.md)
 - [A test demanded `complete` for a copy that a program had already changed](bug-test-complete-beside-clerks.md)
 - [Two tests failed once each on a crowded machine](bug-test-two-races-under-load.md)
 - [Two losses that another symbol size showed](bug-two-losses-that-another-symbol-size-showed.md)
 - [Two waits in the choice of a target](bug-two-waits-in-the-choice-of-a-target.md)
 - [With `--only` and a lost state folder, withdrawn files stayed under a go (open)](bug-unrecorded-files-of-a-bundle-left-out.md). **Superseded** by [One test for withdrawn files, by place](../design/store/withdrawn-files-by-place.md)
 - [Publishing a name again gave a go over withdrawn files that had no record (open)](bug-unrecorded-files-under-a-republished-name.md). **Superseded** by [One test for withdrawn files, by place](../design/store/withdrawn-files-by-place.md)
+- [An uplink that was dead only outwards was not left](bug-uplink-dead-only-outwards.md)
 - [What `verify` found beside a stopping peer was forgotten](bug-verify-beside-a-stopping-peer.md)
 - [`rollback` signed the content of two changes earlier](bug-w1-rollback-signs-stale-content.md)
 - [`status` passed an old version after a kill](bug-w10-status-passed-an-old-version.md)
