@@ -1,4 +1,6 @@
 // While a holder is in reach, a peer finishes with no restart and no help.
+#include <gtest/gtest-spi.h>
+
 #include "tests/sim/fleets.hpp"
 
 namespace kestrel::sim {
@@ -15,6 +17,18 @@ TEST_P(SlowDisk, OfTheOnlySourceDeliversAtTheSpeedThatItCan) {
   EXPECT_GT(fleet.host(1).status().bundles.at(0).decoded_bytes, 0.6 * 100 * mb_s * 1e6);
 }
 INSTANTIATE_TEST_SUITE_P(PeersAndRate, SlowDisk, testing::Values(std::pair(1, 0.3), std::pair(8, 0.6)));
+
+// A known issue: a child gives up before a segment has been read. Seeds deliver under a fifth of what the disk can.
+TEST(AVerySlowDisk, IsStillTakenForOneThatHangs) {
+  constexpr double kMbS = 0.05;
+  Scenario scenario = flat_fleet(1, 1, 10, 1000);
+  scenario.hosts[0].disk_read_mb_s = kMbS;
+  Simulation fleet(scenario);
+  ASSERT_TRUE(fleet.prime());
+  fleet.run_for(1000s);
+  const std::uint64_t decoded = fleet.host(1).status().bundles.at(0).decoded_bytes;
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(decoded, 0.6 * 1000 * kMbS * 1e6), "decoded");
+}
 
 TEST(Outage, DoesNotEndTheFallBackOnAnOlderVersion) {
   Trial trial(flat_fleet(1, 2, 0.5, 1.5));
