@@ -19,24 +19,18 @@ def bytes_read(machine):
     return int(Path(f"/proc/{machine.process.pid}/io").read_text().split()[1])
 
 
-def test_a_source_notices_a_write_through_a_mapping_that_was_already_dirty(fleet, tmp_path):
+def test_a_source_notices_a_write_through_a_mapping_that_was_already_dirty(fleet, barrier, tmp_path):
     path = write_random(tmp_path / "maps", 200_000_000)
     source = fleet.machine()
     source.publish(path)
     with path.open("r+b") as file, mmap.mmap(file.fileno(), 0) as memory:
         memory[0] ^= 0  # only the first write to a clean page moves the file's times
-        (trace := tmp_path / "trace").touch()
-        pause = ["-P", path, "-e", "trace=pread64", "-e", "inject=pread64:signal=STOP:when=10"]
-        source.launch(["strace", "-D", "-f", "-o", trace, *pause, *source.command()])
-        wait_until(lambda: "stopped by SIGSTOP" in trace.read_text())
-        assert 10_000_000 < bytes_read(source) < len(memory)
-        memory[0] ^= 1
-
-        def has_judged():
-            source.process.send_signal(signal.SIGCONT)  # each of its threads stops at its own tenth read
-            return source.events("complete") or "differs from what was signed" in source.log()
-
-        wait_until(has_judged)
+        with barrier.after("read", path, skip=9) as tenth:  # of all its threads together
+            source.launch(source.command(), env=barrier.env())
+            tenth.wait()
+            assert 10_000_000 < bytes_read(source) < len(memory)
+            memory[0] ^= 1
+        wait_until(lambda: source.events("complete") or "differs from what was signed" in source.log())
     path.unlink()
     assert not source.events("complete")
 

@@ -49,9 +49,16 @@ def finish(peer):
     assert snapshot(peer.out / "maps") == snapshot(signed)
 
 
+def has_no_stoppers(peer):
+    try:
+        return not [it for it in peer.out.glob("_versions/**/*") if it.is_symlink() or "stopper" in it.name]
+    except FileNotFoundError:  # the peer has cleared an old version under this walk, which then proves nothing
+        return False
+
+
 def check_what_is_left(peer, rows=("mine",)):
     wait_until(lambda: not list(peer.out.glob(".kestrel/maps@*")) + list(peer.out.glob("maps-*")))
-    wait_until(lambda: not [it for it in peer.out.glob("_versions/**/*") if it.is_symlink() or "stopper" in it.name])
+    wait_until(lambda: has_no_stoppers(peer))
     peer.stop()
     assert rows_under(peer.out) == set(rows)
 
