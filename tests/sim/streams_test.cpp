@@ -164,5 +164,45 @@ TEST(Streams, AreNotTriedWhileDataComesByUdp) {
   EXPECT_EQ(firewall.segments, 0);
 }
 
+// A path that loses most packets looks like a policer for the seconds in which its rate is still being found.
+TEST(Streams, AreNotTriedForASlowStartOnALossyPath) {
+  Scenario scenario = flat_fleet(1, 1, 20, 24, 0);
+  scenario.hosts[1].link = {.up_mbit = 8, .down_mbit = 8, .delay_ms = 80, .loss_percent = 63};
+  Firewall firewall;
+  Simulation fleet(scenario);
+  fleet.host(1).dials_streams = true;
+  fleet.host(1).taps.push_back(&firewall);
+  ASSERT_TRUE(fleet.prime());
+  fleet.run_for(20s);
+  EXPECT_GT(fleet.host(1).share(), 0.1);
+  EXPECT_EQ(firewall.segments, 0);
+}
+
+TEST(Streams, ThatAnswerLaterThanUdpAreClosed) {
+  struct Gate final : Tap {
+    bool on_send(Time /*now*/, Host& /*host*/, const link::Address& /*to*/, Bytes& datagram) override {
+      return Streams::is_segment(datagram) ? passes_streams : passes_udp;
+    }
+    bool passes_udp = false, passes_streams = false;
+  } first, second;
+  Firewall firewall;
+  Simulation fleet(flat_fleet(2, 1, 2, 8, 0));
+  ASSERT_TRUE(fleet.prime());
+  fleet.host(0).taps.push_back(&first);
+  fleet.host(1).taps.push_back(&second);
+  fleet.host(2).taps.push_back(&firewall);
+  fleet.host(2).dials_streams = true;
+  ASSERT_TRUE(fleet.run_until(fleet.now() + 10s, [&] { return firewall.segments > 0; }));
+  first.passes_udp = true;
+  ASSERT_TRUE(fleet.run_until(fleet.now() + 10s, [&] { return fleet.host(2).share() > 0; }));
+  second.passes_streams = true;
+  fleet.run_for(3s);
+  second.passes_udp = true;
+  fleet.run_for(12s);
+  const int segments = firewall.segments;
+  EXPECT_TRUE(fleet.finish());
+  EXPECT_EQ(firewall.segments, segments);
+}
+
 }  // namespace
 }  // namespace kestrel::sim

@@ -8,7 +8,9 @@ constexpr Duration kProbeGap = 10s, kIdleProbeGap = 5min;
 constexpr link::DialOptions kProbe{.gap_first = 2s, .gap_max = 2s, .note = membership::kFirstContact};
 // A trial needs so low a rate for so long, with so many seconds of it still to come.
 constexpr double kTrickleRate = 250e3, kPolicedSecondsLeft = 60, kThinSecondsLeft = 600;
-constexpr Duration kTrickleTime = 2s, kPolicedLasts = 20s, kTrialTime = 15s, kFasterLasts = 1h;
+constexpr Duration kPolicedLasts = 20s, kTrialTime = 15s, kFasterLasts = 1h;
+// Each way has this long to find its rate before it is judged. A lossy path's first seconds look like a policer's.
+constexpr Duration kSettleTime = kTrialTime / 2;
 constexpr Duration kTrialGapMin = 10min, kTrialGapMax = 24h;
 constexpr double kFasterBy = 2, kPolicedLoss = 0.6, kNoQueue = 0.02, kRateSeconds = 2;
 
@@ -32,6 +34,10 @@ void Fallback::set_mode(Time now, Mode mode) {
   membership_.set_contacts(now, contacts);
   if (!leaves_streams) return;
   unsure_since_ = unproven_since_ = trickles_since_ = kNever;
+  leave_streams(now);
+}
+
+void Fallback::leave_streams(Time now) {
   for (const link::Address& contact : silent_contacts())
     endpoint_.dial(now, contact, {.note = membership::kFirstContact});
   for (const link::ConnectionId connection : stream_connections()) endpoint_.close(now, connection);
@@ -181,7 +187,7 @@ bool Fallback::trickles(Time now) {
 }
 
 void Fallback::judge_trial(Time now) {
-  if (rate_ > kFasterBy * udp_rate_ && now > mode_since_ + kTrialTime / 2 && !stream_connections().empty())
+  if (rate_ > kFasterBy * udp_rate_ && now > mode_since_ + kSettleTime && !stream_connections().empty())
     return set_mode(now, Mode::faster);
   if (now < mode_since_ + kTrialTime) return;
   trial_gap_ = std::clamp(4 * trial_gap_, kTrialGapMin, kTrialGapMax);
@@ -196,9 +202,11 @@ void Fallback::review(Time now) {
                kRateSeconds);
   switch (mode_) {
     case Mode::udp:
+      // A dial can outlive the doubt that began it, and its stream would keep UDP from that first contact.
+      if (!stream_connections().empty()) leave_streams(now);
       if (is_blocked(now)) return set_mode(now, Mode::blocked);
       trickles_since_ = trickles(now) ? std::min(trickles_since_, now) : kNever;
-      if (now - kTrickleTime < trickles_since_ || now < trial_at_ || !has_streams()) return;
+      if (now - kSettleTime < trickles_since_ || now < trial_at_ || !has_streams()) return;
       udp_rate_ = rate_;
       return set_mode(now, Mode::trial);
     case Mode::blocked:

@@ -43,6 +43,7 @@ class Fallback {
   bool is_unheard(Time now, const std::vector<link::ConnectionId>& outsiders, Duration rtt);
   bool is_blocked(Time now);
   void judge_trial(Time now);
+  void leave_streams(Time now);
   void set_mode(Time now, Mode mode);
 
   link::Endpoint& endpoint_;
