@@ -54,6 +54,19 @@ Half as many pieces would save the publisher 4% more, and miss one in eight. Eve
 **The parallel check** doubles its width only while the disk gives over 200 MB/s, or 10,000 files a second, since several readers would make a hard disk seek. It stays out of a download, whose cores are needed.
 `import` has no real clock, so it always widens, as `verify` does. That has not been measured on a hard disk.
 
+**Its width is at most four.** At 16, `test_memory_does_not_grow_with_the_bundle` failed on 32 cores. Each run takes two buffers of 2 MiB, and each step's new threads left aligned holes in the heap. The aligned buffer now has a mapping of its own.
+Also, the limit of one `malloc` arena was set after the first threads had started, so a second arena held 28 to 35 MB. The table gives the growth of peak memory from a bundle of 40 MB to one of 400, in MB, with five pairs running at once on a busy machine.
+
+| Build | Runs | Source | Peer |
+|---|---|---|---|
+| Before the parallel check | 10 | 28 to 39 | 52 to 104 |
+| Width 16 | 10 | 34 to 125 | 89 to 123 |
+| Width 4, own mapping | 10 | 32 to 57 | 63 to 91 |
+| And one arena | 10 | 34 to 54 | 55 to 89 |
+
+With its own mapping alone, width 16 left the source at 85 to 112 MB, and width 8 at 66 to 87. What the narrower check costs in time on more than four cores has not been measured.
+The rest of the peer's growth is the assembler's budget of 96 MiB, for open pieces and for those that await the disk. That leaves the test's 100 MB little margin on a busy machine, and to lower it would change the protocol's timing.
+
 ## What failed, and wrong guesses
 
 | Idea | Outcome |

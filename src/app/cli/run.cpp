@@ -17,6 +17,7 @@
 #include "app/cli/withdrawn_files.hpp"
 #include "app/hooks/finish_line.hpp"
 #include "app/host/clock.hpp"
+#include "app/host/heap.hpp"
 #include "app/host/hung_path.hpp"
 #include "app/host/patience.hpp"
 #include "app/host/share_guard.hpp"
@@ -118,6 +119,7 @@ class Run final : public Command, private host::Observer {
   }
 
   Result<Exit> run() override {
+    host::Heap::set_up();
     const Time started_at = host::now();
     const Fleet fleet = KESTREL_TRY(Fleet::read(fleet_path_));
     KESTREL_TRY(casts_.apply());

@@ -27,7 +27,6 @@ std::string spending_path(const std::string& state) { return disk::join(state, "
 }  // namespace
 
 Result<std::unique_ptr<Daemon>> Daemon::open(DaemonConfig config, Observer& observer) {
-  Heap::set_up();
   auto daemon = std::make_unique<Daemon>(KESTREL_TRY(UdpSocket::open(config.listen)), config, observer);
   daemon->tcp_address_ = KESTREL_TRY(daemon->streams_.open(config.streams, config.contacts));
   const auto on_notice = [self = daemon.get()](store::Notice notice) { self->on_notice(std::move(notice)); };

@@ -14,6 +14,7 @@
 
 #include <bit>
 #include <cassert>
+#include <memory>
 #include <mutex>
 #include <optional>
 #include <utility>
@@ -131,22 +132,30 @@ std::vector<std::int64_t> run(std::vector<iocb>& reads) {
   return outcomes;
 }
 
-// One buffer for each thread: aligned blocks of every size would fragment the heap, by several MB. A large one lies in
-// huge pages if it can, since a request to the disk holds only so many scattered ones.
+struct Unmap {
+  std::size_t size;
+  void operator()(void* mapping) const { ::munmap(mapping, size); }
+};
+
+// One buffer for each thread, outside the heap: there, aligned blocks leave holes that the next thread's do not fit. A
+// large one lies in huge pages if it can, since a request to the disk holds only so many scattered ones.
 std::uint8_t* aligned_buffer(std::size_t size) {
   constexpr std::size_t kHugePageBytes = 2 << 20;
-  thread_local std::unique_ptr<void, void (*)(void*)> buffer(nullptr, std::free);
+  thread_local std::unique_ptr<void, Unmap> mapping;
+  thread_local void* buffer = nullptr;
   thread_local std::size_t room = 0;
   if (room < size) {
     const std::size_t unit = size > kHugePageBytes / 4 ? kHugePageBytes : kBlockBytes;
-    room = std::max(std::bit_ceil(size), unit);
-    buffer.reset(std::aligned_alloc(unit, room));
-    if (!buffer) throw std::bad_alloc();
-    if (unit == kHugePageBytes) {
-      for (const int advice : {MADV_HUGEPAGE, MADV_DONTNEED}) ::madvise(buffer.get(), room, advice);
-    }
+    const std::size_t wanted = std::max(std::bit_ceil(size), unit);
+    std::size_t space = wanted + unit;
+    void* start = ::mmap(nullptr, space, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+    if (start == MAP_FAILED) throw std::bad_alloc();
+    mapping = {start, Unmap{space}};
+    room = wanted;
+    buffer = std::align(unit, room, start, space);
+    if (unit == kHugePageBytes) ::madvise(buffer, room, MADV_HUGEPAGE);
   }
-  return static_cast<std::uint8_t*>(buffer.get());
+  return static_cast<std::uint8_t*>(buffer);
 }
 
 void set_direct(int fd, bool direct) {

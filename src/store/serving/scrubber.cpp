@@ -19,7 +19,7 @@ constexpr Duration kLeasePause = 100ms;
 // More than a hard disk can do, which several readers would only make seek.
 constexpr std::int64_t kQuickBytesPerSecond = 200'000'000, kQuickFilesPerSecond = 10'000;
 constexpr Duration kQuickStepMax = 250ms;
-constexpr std::size_t kRunsMax = 16;
+constexpr std::size_t kRunsMax = 4;  // each takes 4 MiB of memory
 
 }  // namespace
 
