@@ -65,7 +65,8 @@ Also, the limit of one `malloc` arena was set after the first threads had starte
 | And one arena | 10 | 34 to 54 | 55 to 89 |
 
 With its own mapping alone, width 16 left the source at 85 to 112 MB, and width 8 at 66 to 87. What the narrower check costs in time on more than four cores has not been measured.
-The rest of the peer's growth is the assembler's budget of 96 MiB, for open pieces and for those that await the disk. That leaves the test's 100 MB little margin on a busy machine, and to lower it would change the protocol's timing.
+The rest of the peer's growth is the assembler's budget of 96 MiB, for open pieces and for those that await the disk. That still fails the test on a busy machine: 3 of 15 runs grew by 102 to 109 MB. To lower the budget would change the protocol's timing.
+`fewer-packets-ahead.patch` asks for less ahead above a gigabit. The peer grew by 52 to 123 MB with it (median 54, 9 runs) and by 61 to 114 without (median 97, 6 runs). It bounds nothing, so it was not kept.
 
 ## What failed, and wrong guesses
 
