@@ -175,6 +175,7 @@ out of date. [The manual](../README.md) describes today's product. Entries about
 ## Designs: swarm
 
 - [A cast holds its own on the channel](design/swarm/a-cast-holds-its-own.md)
+- [64 MiB for open segments](design/swarm/a-smaller-budget.md)
 - [Casting onward, and mending among members](design/swarm/casting-onward.md)
 - [Casts (as of 0.3.1)](design/swarm/casts-in-0.3.1.md)
 - [Casts on real hosts](design/swarm/casts-on-real-hosts.md)
@@ -217,10 +218,12 @@ out of date. [The manual](../README.md) describes today's product. Entries about
 - [Auditing real processes](design/testing/audit.md)
 - [Checking the tests that this release changed](design/testing/changed-tests.md)
 - [Checking the fast path](design/testing/checking-the-fast-path.md)
+- [Checking settings, served files, pushes and the quick count](design/testing/checking-the-frozen-formats.md)
 - [Checking the twelve rules](design/testing/checking-the-rules.md)
 - [Keeping CI short and steady](design/testing/ci-time.md)
 - [What the fixes since b96d476 cost](design/testing/cost-of-the-fixes.md)
 - [The fault suite](design/testing/fault-suite.md)
+- [Figures of 0.4.0 against release 0.3.1](design/testing/figures-of-0.4.0.md)
 - [Figures up to release 0.3.1](design/testing/figures-up-to-0.3.1.md)
 - [A yardstick that cannot be lucky](design/testing/matrix.md)
 - [Mixed histories on real processes](design/testing/mixed-histories.md)

@@ -471,6 +471,7 @@ known issues at the time, and differ from one release to the next. The [main ind
 - [A withdrawal that could not be undone let a program through to the wrong log](bug-new-withdrawn-file-made-anew.md)
 - [A withdrawn seed at OUT/NAME got a go](bug-new-withdrawn-seed-in-out.md)
 - [Untouched files of a withdrawn version were kept in `_aside`](bug-new-withdrawn-tree-loses-its-successor.md)
+- [Peers left a working UDP path for TCP](bug-new-working-udp-left-for-tcp.md)
 - [A write just before a replaced file is removed is lost](bug-new-write-before-removal.md)
 - [An old withdrawal prevented a go after `key replace`](bug-old-withdrawal-prevents-a-go.md)
 - [`rollback` did not undo a promotion on a second machine, or itself during a trial](bug-p1-rollback-after-a-trial.md)

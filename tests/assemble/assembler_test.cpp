@@ -89,7 +89,7 @@ TEST(Assembler, RecallsAPatchsPacketsThoughANewPlanDoesNotNameThem) {
 TEST(Assembler, OpensNoMoreSegmentsThanFitInMemoryHoweverManyAreSent) {
   Workbench bench(200, 1 << 20);
   for (std::uint32_t segment = 0; segment < 200; ++segment) bench.feed(segment, 1);
-  EXPECT_EQ(bench.assembler.at(bench.slot).pieces.size(), 96);
+  EXPECT_EQ(bench.assembler.at(bench.slot).pieces.size(), 64);
 }
 
 TEST(Assembler, ABundleWhoseDiskTakesNothingGivesUpItsMemoryToOthers) {

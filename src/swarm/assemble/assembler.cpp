@@ -5,7 +5,8 @@
 namespace kestrel::assemble {
 namespace {
 
-constexpr std::uint64_t kBudgetBytes = 96 << 20, kUnwrittenBytesMax = 32 << 20, kSpareBytesMin = 24 << 20;
+constexpr std::uint64_t kBudgetBytes = 64 << 20, kUnfinishedBytesMax = 48 << 20;
+constexpr std::uint64_t kUnwrittenBytesMax = 32 << 20, kSpareBytesMin = 24 << 20;
 constexpr std::size_t kPagesOpenMax = 256, kRecalledAheadMax = 64;
 constexpr std::ptrdiff_t kRipeRecallsMax = 8;
 // A piece that finishes sooner is written once, decoded. One that takes longer may have its packets logged first.
@@ -82,7 +83,7 @@ std::uint64_t Assembler::used_bytes() const {
 Assembler::Room Assembler::room() const {
   // Each open piece will wait for the disk too, so fewer are opened the further that is behind.
   const std::uint64_t used = used_bytes() + unwritten_bytes_ * (kBudgetBytes / kUnwrittenBytesMax - 1);
-  return {.for_whole = used < kBudgetBytes, .for_unfinished = used < kBudgetBytes / 2};
+  return {.for_whole = used < kBudgetBytes, .for_unfinished = used < kUnfinishedBytesMax};
 }
 
 std::uint64_t Assembler::spare_bytes() const {
