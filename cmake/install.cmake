@@ -17,7 +17,23 @@ install(FILES ${packaging}/sysctl.conf DESTINATION lib/sysctl.d RENAME 30-kestre
 install(FILES ${packaging}/modules-load.conf DESTINATION lib/modules-load.d RENAME kestrel.conf)
 install(FILES ${packaging}/kestrel.toml DESTINATION ${CMAKE_INSTALL_DATADIR}/kestrel)
 install(PROGRAMS ${packaging}/set-up-service DESTINATION ${CMAKE_INSTALL_DATADIR}/kestrel)
-install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs/ DESTINATION ${CMAKE_INSTALL_DOCDIR})
+install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs DESTINATION ${CMAKE_INSTALL_DOCDIR})
+install(FILES ${PROJECT_SOURCE_DIR}/README.md ${PROJECT_SOURCE_DIR}/CHANGELOG.md DESTINATION ${CMAKE_INSTALL_DOCDIR})
+
+# Code of the libraries is compiled into the program, so their notices go with it, as Debian has them. Boost's licence
+# asks for none in a binary, and its file has 2 MB.
+file(STRINGS ${PROJECT_SOURCE_DIR}/scripts/packages.txt lines REGEX "^libraries ")
+string(REGEX MATCHALL "[^ ;]+-dev" libraries "${lines} libc6-dev libgpg-error-dev")
+list(FILTER libraries EXCLUDE REGEX boost)
+foreach(library ${libraries})
+  install(FILES ${CMAKE_SYSROOT}/usr/share/doc/${library}/copyright DESTINATION ${CMAKE_INSTALL_DOCDIR}/licences
+          RENAME ${library} OPTIONAL)
+endforeach()
+if(KESTREL_STATIC) # the notices refer to these texts, which only Debian has
+  foreach(licence Apache-2.0 CC0-1.0 GPL-2 GPL-3 LGPL-2.1 LGPL-3)
+    install(FILES /usr/share/common-licenses/${licence} DESTINATION ${CMAKE_INSTALL_DOCDIR}/licences OPTIONAL)
+  endforeach()
+endif()
 
 # The manual is made from the program's own --help, through an emulator if it was cross-compiled.
 install(CODE "execute_process(COMMAND_ERROR_IS_FATAL ANY COMMAND [[${packaging}/make-manual]]

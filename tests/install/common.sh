@@ -39,5 +39,6 @@ check_installation() {
   [[ ${COMPREPLY[*]} == publish ]]
   COMP_WORDS=(kestrel run --lis) COMP_CWORD=2
   _kestrel
-  [[ ${COMPREPLY[*]} == --listen ]]
+  [[ ${COMPREPLY[*]} == '--listen --listen-tcp' ]]
+  [[ -s $1/share/doc/kestrel/CHANGELOG.md && -s $1/share/doc/kestrel/licences/librust-blake3-dev ]]
 }
