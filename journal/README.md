@@ -6,16 +6,18 @@ out of date. [The manual](../README.md) describes today's product. Entries about
 
 ## Read these first
 
+These explain today's design. The lists below mark each entry that a later one has superseded, or changed in part.
+
 1. [The main job, and the design that does it](design/project/main-job.md)
 2. [Which groups should overlap](design/core/layouts.md)
-3. [Knowing the joint rank after every packet](design/core/joint-rank.md)
-4. [What overlap and recoding gain in a running swarm](design/core/recoding.md)
-5. [A second rate controller](design/net/second-rate-controller.md)
-6. [One copy across a site's link](design/swarm/sites.md)
-7. [Running a cast for an uneven crowd](design/swarm/running-a-cast.md)
-8. [Durable progress](design/store/commits.md)
-9. [A permanent folder for each version](design/store/permanent-folders.md)
-10. [The fault suite](design/testing/fault-suite.md)
+3. [What overlap and recoding gain in a running swarm](design/core/recoding.md)
+4. [A second rate controller](design/net/second-rate-controller.md)
+5. [One copy across a site's link](design/swarm/sites.md)
+6. [Running a cast for an uneven crowd](design/swarm/running-a-cast.md)
+7. [Durable progress](design/store/commits.md)
+8. [A permanent folder for each version](design/store/permanent-folders.md)
+9. [The fault suite](design/testing/fault-suite.md)
+10. [Where the time goes at full size](design/testing/where-the-time-goes.md)
 
 <!-- scripts/journal-index writes all that follows. -->
 
