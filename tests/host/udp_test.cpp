@@ -332,5 +332,29 @@ TEST(DelayLine, ALostPacketHasUsedItsAirtime) {
   EXPECT_EQ(line.next_due(), kNever);
 }
 
+TEST(DelayLine, WhatIsReadLateCrossesAsIfItHadBeenHeld) {
+  const Impairment link{.down_bits_per_second = 8e6, .loss = 0.3, .round_trip = 20ms};
+  DelayLine held(link.down(), 1), late(link.down(), 1);
+  std::vector<std::pair<Time, Bytes>> of_held, of_late;
+  Time now;
+  const auto into = [&](auto& list) -> Deliver {
+    return [&](Time time, const link::Address&, ByteSpan bytes, const link::Local&) {
+      EXPECT_LE(time, now);
+      list.emplace_back(time, to_bytes(bytes));
+    };
+  };
+  for (int i = 0; i < 2000; ++i) {
+    Bytes datagram(500 + i % 700, static_cast<std::uint8_t>(i));
+    now = Time{(i / 40 + 1) * 40ms};
+    held.enter(Time{i * 1ms}, {}, datagram);
+    late.pass(now, Time{i * 1ms}, {}, datagram, {}, into(of_late));
+  }
+  EXPECT_GT(of_late.size(), 1300U);
+  now = Time{1h};
+  held.release(now, into(of_held));
+  late.release(now, into(of_late));
+  EXPECT_EQ(of_late, of_held);
+}
+
 }  // namespace
 }  // namespace kestrel::host

@@ -1,5 +1,7 @@
 #include "app/host/impaired_link.hpp"
 
+#include "core/code/lines.hpp"
+
 namespace kestrel::host {
 
 netem::LinkConfig Impairment::up() const {
@@ -25,8 +27,20 @@ std::optional<Time> DelayLine::carry(Time now, std::size_t bytes) {
 }
 
 void DelayLine::enter(Time now, const link::Address& address, ByteView datagram, const link::Local& local) {
-  const auto due = carry(now, datagram.size());
-  if (due) held_.emplace_back(Held{*due, address, local, take_spare()}).bytes.assign(datagram.begin(), datagram.end());
+  if (const auto due = carry(now, datagram.size())) hold(*due, address, datagram, local);
+}
+
+void DelayLine::pass(Time now, Time entered_at, const link::Address& address, ByteSpan datagram,
+                     const link::Local& local, const Deliver& deliver) {
+  const auto due = carry(entered_at, datagram.size());
+  if (!due) return;
+  if (*due <= now) release(now, deliver);
+  *due <= now&& held_.empty() ? deliver(*due, address, datagram, local) : hold(*due, address, datagram, local);
+}
+
+void DelayLine::hold(Time due, const link::Address& address, ByteView datagram, const link::Local& local) {
+  held_.emplace_back(Held{due, address, local, take_spare()}).bytes.assign(datagram.begin(), datagram.end());
+  if (!spare_.empty()) code::prefetch(spare_.back().data(), spare_.back().size());
 }
 
 Bytes DelayLine::exchange(Held datagram) {
@@ -45,6 +59,7 @@ Bytes DelayLine::take_spare() {
 
 void DelayLine::release(Time now, const Deliver& deliver) {
   for (; next_due() <= now; held_.pop_front()) {
+    if (held_.size() > 1) code::prefetch(held_[1].bytes.data(), held_[1].bytes.size());
     Held& first = held_.front();
     deliver(first.due, first.address, first.bytes, first.local);
     spare_.push_back(std::move(first.bytes));

@@ -39,6 +39,9 @@ class DelayLine {
 
   // `now` must not go back.
   void enter(Time now, const link::Address& address, ByteView datagram, const link::Local& local = {});
+  // The same for one that is read late. If it has crossed by `now`, it is handed over at once, after those before it.
+  void pass(Time now, Time entered_at, const link::Address& address, ByteSpan datagram, const link::Local& local,
+            const Deliver& deliver);
   // The same without a copy, for one that enters when it is due. Returns a buffer to use again.
   Bytes exchange(Held datagram);
   // The same for one that the caller holds itself: says when it has crossed, if ever.
@@ -48,12 +51,13 @@ class DelayLine {
   [[nodiscard]] Time next_due() const { return held_.empty() ? kNever : held_.front().due; }
 
  private:
+  void hold(Time due, const link::Address& address, ByteView datagram, const link::Local& local);
   Bytes take_spare();
 
   std::optional<SharedChannel> channel_;
   netem::Link model_;
   std::deque<Held> held_;
-  std::vector<Bytes> spare_;  // the buffer that was used last is still in the cache
+  std::vector<Bytes> spare_;  // the buffer that was used last is the likeliest to be in the cache
 };
 
 }  // namespace kestrel::host

@@ -1,5 +1,6 @@
 #include "app/host/network.hpp"
 
+#include "app/host/clock.hpp"
 #include "app/host/parallel.hpp"
 
 namespace kestrel::host {
@@ -50,8 +51,9 @@ std::size_t Network::read_sockets(std::size_t datagrams_max, const Deliver& deli
 
 std::size_t Network::receive(std::size_t datagrams_max, const Deliver& deliver) {
   if (!lines_) return read_sockets(datagrams_max, deliver);
-  return read_sockets(datagrams_max, [this](Time at, const link::Address& from, ByteSpan bytes, const link::Local& to) {
-    postdates_ ? postdates_->hold(at, from, bytes, to) : lines_->down.enter(at, from, bytes, to);
+  const Time now = host::now();
+  return read_sockets(datagrams_max, [&](Time at, const link::Address& from, ByteSpan bytes, const link::Local& to) {
+    postdates_ ? postdates_->hold(at, from, bytes, to) : lines_->down.pass(now, at, from, bytes, to, deliver);
   });
 }
 
