@@ -11,7 +11,8 @@ constexpr std::uint64_t kAskedAtRandom = 2;
 }  // namespace
 
 Keyring::Cast* Keyring::entry(Time now, CastId id) {
-  if (casts_.size() == kCastsMax && !casts_.contains(id)) return nullptr;
+  if (const auto known = casts_.find(id); known != casts_.end()) return &known->second;
+  if (casts_.size() == kCastsMax) return nullptr;
   return &casts_.try_emplace(id, Cast{.heard_at = now, .since = now}).first->second;
 }
 
