@@ -90,9 +90,9 @@ def load(samples: list[Json], begin: float, end: float) -> Json:
     span = [sample for sample in samples if begin <= sample["t"] <= end]
     if len(span) < 2:
         return {}
-    busy_s, core_s = (span[-1][key] - span[0][key] for key in ("busy_s", "core_s"))
+    spent = {key: round(span[-1][key] - span[0][key], 1) for key in ("busy_s", "stolen_s", "core_s")}
     disks_s = (span[-1]["disks"] or {}).get("cpu_s", 0)
-    return {"busy_percent": round(100 * busy_s / core_s, 1), "busy_s": round(busy_s, 1), "disks_cpu_s": disks_s}
+    return spent | {"busy_percent": round(100 * spent["busy_s"] / spent["core_s"], 1), "disks_cpu_s": disks_s}
 
 
 def compare(data: Path, content: Content, copies: list[Json], summed: int) -> None:

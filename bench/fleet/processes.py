@@ -120,5 +120,5 @@ def sample_for_good(data: Path) -> None:
         peers = {port: usage(runs[-1]["pid"], runs[-1]["home"]) for port, runs in logs.launches(data).items()}
         disks = next(map(usage, services(data, "thin-disk")), None)
         sample = {"t": time.time(), "core_s": core_s, "busy_s": core_s - idle_s, "peers": peers, "disks": disks}
-        logs.append(data / "samples.jsonl", sample)
+        logs.append(data / "samples.jsonl", sample | {"stolen_s": sum(row[7] for row in rows)})
         time.sleep(2 + len(peers) / 200)

@@ -83,6 +83,19 @@ def test_a_changed_missing_or_extra_file_fails(copy, spoil):
     assert verdict(copy)["status"] == "failed"
 
 
+@pytest.mark.parametrize(("size", "at"), [(size, at) for size in (5000, 2 << 20, 3_000_001) for at in (0, -1, size)])
+def test_a_file_must_be_right_to_its_last_byte_and_end_there(tmp_path, size, at):
+    content = Content(TOOL, plan(size / 1e6, 1, False, 1, 0))
+    content.fill(tmp_path)
+    assert content.matches(tmp_path)
+    file = next(tmp_path.rglob("*.bin"))
+    good = file.read_bytes()
+    file.write_bytes(good + b"\0" if at == size else good[:at] + bytes([good[at] ^ 1]) + good[at:][1:])
+    assert not content.matches(tmp_path)
+    file.write_bytes(good[:-1])
+    assert not content.matches(tmp_path)
+
+
 @pytest.mark.parametrize(("discarded", "status"), [(0, "failed"), (1, "failed"), (2, "ok")])
 def test_progress_may_fall_only_by_what_was_discarded(copy, discarded, status):
     discard = [{"event": "discarded", "bytes": discarded}] if discarded else []
@@ -144,3 +157,25 @@ def test_the_main_job_runs_on_thin_disks():
     words = ["unshare", "--net", "sh", "-ec", 'ip link set lo up; exec "$@"', "sh", ROOT / "bench/main-job", KESTREL]
     summary = json.loads(subprocess.check_output(words, env=os.environ | settings).splitlines()[-1])
     assert (summary["status"], summary["exact_copies"]) == ("ok", 2)
+
+
+@needs_root
+def test_a_trunk_carries_a_run_between_two_machines_in_fewer_packets(tmp_path):
+    script = f"""
+        mount -t tmpfs none /run; ip netns add far
+        ip link add wire mtu 60000 type veth peer name wire mtu 60000 netns far
+        ip link set wire up gso_max_segs 1; ip address add 10.9.0.1/24 dev wire
+        ip -n far link set wire up; ip -n far address add 10.9.0.2/24 dev wire
+        rig="{ROOT}/bench/fleet/fleet-rig"; far="nsenter --net=/run/netns/far"
+        near="--data {tmp_path}/near --tool {TOOL}"; away="--data {tmp_path}/far --tool {TOOL}"
+        run="--bin {KESTREL} --keys {tmp_path}/keys --listen 0.0.0.0 --disk-gb 0 --trunk wire"; size="--mb 8 --files 3"
+        trap '$rig stop $near; $far $rig stop $away' EXIT
+        {KESTREL} init {tmp_path}/keys >&2
+        $rig source $near $run $size --publish >&2
+        $far $rig peers $away $run --port 7500 --peer 10.9.0.1:7400
+        $far $rig check $away $size --wait 120 >&2
+        ip -json -stats link show wire"""
+    path = {"PATH": os.environ["PATH"] + ":/usr/sbin"}
+    printed = subprocess.check_output(["unshare", "--net", "--mount", "sh", "-ec", script], env=os.environ | path)
+    sent = json.loads(printed)[0]["stats64"]["tx"]
+    assert sent["bytes"] > max(8e6, 1600 * sent["packets"])
