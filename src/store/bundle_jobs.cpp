@@ -159,7 +159,8 @@ void BundleJobs::note_target() {
   for (const Lane lane : kLanes) {
     // The checks of a complete copy would otherwise slow all other bundles for good.
     const bool hurries = target != nullptr && (lane == Lane::serve || !target->complete);
-    lanes_[lane].set_priority(jobs_[static_cast<std::size_t>(lane)], hurries ? target->head->priority : 0);
+    lanes_[lane].set_priority(jobs_[static_cast<std::size_t>(lane)],
+                              hurries ? context_.room.priority_of(target->head) : 0);
   }
   const std::scoped_lock lock(mutex_);
   path_ = bundle::shown(versions_.path());

@@ -48,6 +48,7 @@ class Store::Parts {
         look_job_(lanes_.work.add({[this](Time now) { return look(now); }})),
         search_job_(lanes_.work.add({[this](Time now) { return search_out(now); }})),
         lookout_job_(lanes_.work.add({[this](Time now) { return look_out(now); }})) {
+    room_.set_records(trust_);
     // A version that is not taken never gets a ledger, and would keep the list full for good.
     const bool is_crowded = config_.only_name.empty() && stuck_.is_full();
     for (const bundle::SignedHead& head : stuck_.heads()) {
@@ -162,6 +163,7 @@ class Store::Parts {
   void take_trust() {
     for (const Trust& news : trusts_.take_all()) {
       trust_ = news.records;
+      room_.set_records(trust_);
       for (auto& [name, bundle] : bundles_) bundle.submit(news);
       for (std::vector<Ledger>& ledgers : sideline_.release_untrusted(*trust_)) hand_over(std::move(ledgers));
       ask_for_search();

@@ -316,7 +316,7 @@ void Succession::keep_room_in_outage(Time now) {
   if (outage_room_) return;
   outage_room_.emplace(context_.room)
       .expect(last.head, last.head->total_bytes - last.decoded_bytes,
-              std::max(last.head->priority, target()->head->priority));
+              std::max(context_.room.priority_of(last.head), context_.room.priority_of(target()->head)));
 }
 
 void Succession::serve_from(const ServeFrom& request) {

@@ -1,6 +1,4 @@
 // Whose word gives --exit-when-complete its 0, and how long it waits for that.
-#include <gtest/gtest-spi.h>
-
 #include "core/disk/files.hpp"
 #include "store/publish/publish.hpp"
 #include "tests/hooks/programs.hpp"
@@ -169,26 +167,25 @@ TEST_P(BesideASecondPublisher, ItsWordIsNotEnoughWithoutAFirstContact) {
   EXPECT_THAT(laptop.log, HasSubstr("no first contact or publisher confirmed"));
 }
 
-// A known issue.
-TEST(ExitCodeInABlankFleet, DoesNotYetCome) {
+TEST(ExitCodeInABlankFleet, IsOneAfterAWaitForTheFirstVersion) {
   Programs fleet{2, 1};
   Program &office = fleet.all[0], &laptop = fleet.all[1];
   office.start();
   laptop.start({.exits = true, .contacts = {&office}});
-  const bool exited = fleet.exit_of(laptop, 20min).has_value();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(exited), "exited");
+  EXPECT_EQ(fleet.exit_of(laptop, 9min), std::nullopt);
+  EXPECT_EQ(fleet.exit_of(laptop, 2min), 1);
+  EXPECT_THAT(laptop.log, HasSubstr("published nothing"));
 }
 
-// A known issue.
-TEST_F(ExitCode, DoesNotYetComeWhileFilesOfAWithdrawnBundleAreLeft) {
+TEST_F(ExitCode, IsOneWhileFilesOfAWithdrawnBundleAreLeft) {
   fleet.deliver(office, office.publish("notes", fleet.new_tree()));
   laptop.start({.exits = true, .contacts = {&office}});
   ASSERT_EQ(fleet.exit_of(laptop), 0);
   ASSERT_TRUE(disk::replace_file(laptop.storage.disk.outside(), "/out/_versions/notes/copy", Bytes(100, 1)));
   fleet.deliver(office, office.publish("notes", {}));
   laptop.start({.exits = true, .contacts = {&office}});
-  const bool exited = fleet.exit_of(laptop, 20min).has_value();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(exited), "exited");
+  EXPECT_EQ(fleet.exit_of(laptop), 1);
+  EXPECT_THAT(laptop.log, HasSubstr("withdrawn bundle are left"));
 }
 
 TEST_F(ExitCode, AWithdrawnBundleNeedsTheWordOfTheLastMachineThatWithdrewIt) {

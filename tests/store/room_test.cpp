@@ -1,6 +1,8 @@
 // Room is reserved across bundles, in blocks and inodes.
 #include <regex>
 
+#include "bundle/priority.hpp"
+#include "net/trust/records.hpp"
 #include "store/records/paths.hpp"
 #include "store/records/report.hpp"
 #include "store/shared/room.hpp"
@@ -74,6 +76,19 @@ TEST_F(Rooms, ABundleThatGainsNothingGivesItsRoomOnlyToAMoreUrgentOne) {
   peer.unheld.clear();
   EXPECT_TRUE(peer.complete(begun));
   EXPECT_THAT(peer.discards, testing::IsEmpty());
+}
+
+TEST_F(Rooms, APriorityThatWasSetTakesTheRoomToo) {
+  const Release begun = urgent_release(), hurried = Release::make({{"", noise(1'000'000, 2)}}, 1, "hurried");
+  leave_free(1'700'000);
+  peer.unheld.insert(begun.head.id());
+  peer.offer(begun);
+  peer.run(2s);
+  peer.offer(hurried);
+  EXPECT_FALSE(peer.complete(hurried));
+  const trust::Decision hurry{.settings = {{bundle::priority_subject(*hurried.head), trust::Value{10}}}};
+  peer.store().submit(Trust{must(trust::Records::none(publisher())->after(hurry, kKey))});
+  EXPECT_TRUE(peer.complete(hurried));
 }
 
 class UrgentRooms : public Rooms {

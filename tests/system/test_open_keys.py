@@ -1,6 +1,6 @@
-"""What is still wrong with keys. These are open bugs."""
+"""Machines that are shut out."""
 
-from harness import expect, known_bug, status_text
+from harness import expect, known_bug, status_text, wait_until
 from operating import enrol, event_of, id_of, publish, run_on
 
 
@@ -20,7 +20,6 @@ def test_a_replacement_ends_a_thiefs_revocation_that_it_had_not_heard_of(fleet, 
     expect(event_of(laptop, "key", "list")["revoked"] == [], "it still shuts the office out")
 
 
-@known_bug("status does not say that its machine is revoked, or waits to be admitted")
 def test_status_says_why_a_machine_is_shut_out(fleet):
     office = fleet.machine("office").start()
     stolen = enrol(fleet, "stolen").start(peers=[office])
@@ -28,4 +27,7 @@ def test_status_says_why_a_machine_is_shut_out(fleet):
     unknown = enrol(fleet, "unknown", stolen.fleet.file).start(peers=[office])
     stolen.wait_for_log("has been revoked")
     unknown.wait_for_log("kestrel admit")
-    expect("revoked" in status_text(stolen) and "admit" in status_text(unknown), "only the log gives the reason")
+    for machine, reason in [(stolen, "has been revoked"), (unknown, "kestrel admit")]:
+        wait_until(lambda machine=machine, reason=reason: reason in status_text(machine), reason)
+        machine.stop()
+        assert reason in run_on(machine, "status").stdout

@@ -3,7 +3,8 @@
 import shutil
 
 import pytest
-from harness import events_in, expect, kestrel, known_bug, snapshot, write_random, write_tree
+from harness import events_in, kestrel, snapshot, wait_until, write_random, write_tree
+from operating import gives_a_go, run_on
 
 LOSSY = ("--link-loss", "30", "--link-rtt", "20")
 
@@ -104,13 +105,26 @@ def test_a_setting_of_only_for_the_whole_fleet_keeps_no_check_from_it(fleet, map
     assert "would drop most of maps" in push(fleet.machine(), other, source, "--timeout", "5", code=2).stderr
 
 
-@known_bug("a push takes a fleet whose only first contact was wiped for a blank one")
-def test_a_wiped_first_contact_does_not_make_it_sign_a_used_number(fleet, maps):
-    hub = fleet.source(maps)
-    laptop = fleet.machine().start(peers=[hub])
+def test_a_priority_for_the_same_files_outlasts_its_server(fleet, maps):
+    hub = fleet.source(maps, *LOSSY)
+    assert signed(push(fleet.machine(), maps, hub, "--priority", 4)) == [1]
+    wait_until(lambda: "priority=4" in run_on(hub, "set").stdout, "the setting")
+
+
+@pytest.mark.parametrize("number", [1, 5])
+def test_a_push_to_a_wiped_first_contact_warns_and_gets_no_go_until_it_is_repeated(fleet, maps, number):
+    hub = fleet.machine("hub")
+    hub.publish(maps, "maps", "--number", number)
+    laptop = fleet.machine().start(peers=[hub.start()])
     laptop.wait_for("complete")
     assert laptop.stop() == hub.stop() == 0
-    shutil.rmtree(hub.state)
-    shutil.rmtree(hub.out)
+    for folder in (hub.state, hub.out):
+        shutil.rmtree(folder)
     (maps / "notes.txt").write_text("corrected")
-    expect(signed(push(fleet.machine(), maps, hub.start())) != [1], "it signed version 1 again")
+    assert "no machine in reach knows maps" in push(fleet.machine(), maps, hub.start()).stderr
+    laptop.start(peers=[hub])
+    wait_until(lambda: snapshot(laptop.out / "maps") == snapshot(hub.out / "maps"), "one of the two to win")
+    if snapshot(hub.out / "maps") != snapshot(maps):
+        assert not gives_a_go(hub, "--expect", 2, "--wait", "--timeout", 3)
+        assert signed(push(fleet.machine(), maps, hub)) == [number + 1]
+    wait_until(lambda: snapshot(laptop.out / "maps") == snapshot(maps), "the correction")

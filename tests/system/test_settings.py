@@ -3,7 +3,7 @@
 import time
 
 import pytest
-from harness import events_in, expect, kestrel, known_bug, snapshot, status_text, wait_until, write_random
+from harness import events_in, kestrel, snapshot, status_text, wait_until, write_random
 from operating import event_of, gives_a_go, run_on
 from watching import by_name, own_cache  # noqa: F401
 
@@ -108,17 +108,18 @@ def test_replacing_a_key_voids_its_settings(fleet, office, laptop):
     sign(office, "paused=yes", code=2)
 
 
-@known_bug("import goes by the old only until the peer next starts")
-def test_an_import_obeys_the_only_that_its_stick_has_brought(fleet, office, tmp_path):
+@pytest.mark.parametrize("whom", [[], ["--site", "island"]])
+def test_an_import_obeys_the_only_that_its_stick_has_brought(fleet, office, tmp_path, whom):
     office.publish(write_random(tmp_path / "orders", 1000, 2), "orders")
     office.wait_for("complete", name="orders")
-    sign(office, "only=orders")
-    (tmp_path / "stick").mkdir()
-    kestrel("export", tmp_path / "stick", *office.places[:6])
+    (stick := tmp_path / "stick").mkdir()
     island = fleet.machine()
-    kestrel("import", tmp_path / "stick", *island.places)
-    assert "only=orders" in sign(island).stdout and (island.out / "orders").exists()
-    expect(not (island.out / "maps").exists(), "it installed a bundle that the setting leaves out")
+    for only, installed in [("orders", {"orders"}), ("", {"maps", "orders"})]:
+        sign(office, *whom, f"only={only}")
+        kestrel("export", stick, *office.places[:6])
+        kestrel("import", stick, "--site", "Island", *island.places)
+        assert {name for name in ("maps", "orders") if (island.out / name).exists()} == installed
+        assert {event["name"] for event in island.status() if event.get("complete")} == installed
 
 
 def test_settings_travel_by_stick(fleet, office, tmp_path):
@@ -141,10 +142,12 @@ def test_a_hurried_bundle_goes_first_and_keeps_its_version(fleet, office, laptop
     assert late.wait_for("complete").items() >= {"name": "videos", "version": 1}.items()
 
 
-@known_bug("publish --priority makes a version of unchanged files")
-def test_publishing_the_same_files_with_a_priority_keeps_the_version(office, tmp_path):
-    assert office.publish(tmp_path / "maps")["version"] == 1
-    expect(office.publish(tmp_path / "maps", "maps", "--priority", 5)["version"] == 1, "it made a version")
+def test_publishing_the_same_files_with_a_priority_keeps_packed_laptops_counting(office, laptop, tmp_path):
+    wait_until(lambda: gives_a_go(office, "--expect", 2))
+    laptop.stop()
+    assert office.publish(tmp_path / "maps", "maps", "--priority", 5)["version"] == 1
+    assert "bundle maps: priority=5" in sign(office).stdout
+    assert gives_a_go(office, "--expect", 2)
 
 
 @pytest.mark.parametrize(

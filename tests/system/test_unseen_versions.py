@@ -41,7 +41,7 @@ def test_a_named_version_comes_back_over_skipped_numbers(fleet, first, moves):
         original, office = office, fleet.machine()
         shutil.copytree(original.state, office.state)
     publish(office, 2, "--number", 20270108)
-    publish(office, 2, "--priority", 1)
+    publish(office, 2, "--number", 20270109)
     assert rolled_back_to(office, f"v{first}") == first
     laptop = fleet.machine().start(peers=[office.start()])
     laptop.wait_for("complete", version=20270110)

@@ -29,7 +29,7 @@ def test_files_that_were_only_packed_in_another_way_are_no_change(fleet, tmp_pat
     for word in ("good", "evil"):
         orders.write_text(word * 10_000)
         office.publish(orders, "maps", "--no-compress")
-    office.publish(orders, "maps", "--priority", 1)
+    office.publish(orders, "maps", "--number", 3)
     assert signed(put_in_touch(fleet, office), "rollback")["content_of"] == 1
 
 

@@ -227,3 +227,13 @@ def test_a_seed_that_an_earlier_release_passed_over_is_not_called_gone(fleet, so
     peer.start("--seed-from", seed, peers=[source]).wait_for_log(str(seed))
     assert not peer.events("withdrawn")
     assert snapshot(seed) == files
+
+
+def test_a_script_is_not_kept_waiting_for_files_that_only_a_user_can_remove(fleet, tmp_path):
+    source, laptop = fleet.source(write_random(tmp_path / "maps/north", 1000).parent), fleet.machine()
+    assert laptop.start("--exit-when-complete", peers=[source]).wait_for_exit() == 0
+    (laptop.out / "maps/north").write_text("a patient")
+    kestrel("withdraw", "maps", "--key", fleet.key, *source.places[:6])
+    source.wait_for("withdrawn")
+    assert laptop.start("--exit-when-complete", peers=[source]).wait_for_exit() == 1
+    assert "north" in laptop.log()

@@ -16,6 +16,9 @@ check, the patch, NAT, TCP and the trust records are the ones that exist, and no
 **Measured,** once, on loopback with two peers: an edit of 2 bytes to a bundle of 106 MB, pushed from an empty state folder, took 3 s. All three
 machines together sent 166 kB, and the patch had 192 bytes. The state folder then took 306 MB: the old version, the snapshot, and the new version.
 
-**What still stands.** The third copy is needless: the peer installs what was published because `OUT/NAME` exists. If the fleet's only first contact
-has been wiped and no laptop has reached it yet, the fleet looks blank, and version 1 is signed and later ignored. The first contact is the
-authority for every other command too. With a peer that was already running, "in touch" is the weaker test of `rollback`.
+**What still stands.** The third copy is needless: the peer installs what was published because `OUT/NAME` exists. With a peer that was already running, "in touch" is the weaker test of `rollback`.
+
+**A wiped first contact is a limit.** Take a new fleet whose first contact has just started, and an old one whose only first contact was wiped while no laptop
+is in reach. A new server has the same key and fleet file in both, and gets the same datagrams. So it signs in both or in neither. To sign in neither, the
+first push would need `--number 1`, and each later one would be refused with it, so no build script could be written once. The command now warns whenever it
+begins a bundle. `test_push.py` shows the rest: where the old version wins, there is no go, and the next push goes on from it.

@@ -34,6 +34,13 @@ A machine that is off counts by its last card. If its `only` has since changed, 
 go. Judging the old card by the new patterns would spare a laptop whose patterns were narrowed. But a card with too many bundles to list vouches for
 them only as a number, and that would have given a false go.
 
-## What remains
+## Four places that passed a setting over
 
-A priority that is set orders links and casts. The disk's queue and its room still go by the priority in the version's head.
+| Place | Rule | Option that lost |
+|---|---|---|
+| The disk's queue and room went by the head's priority | The store has the trust records anyway, so `Room` looks the priority up there | A request of its own from the node, which `import` would have lacked |
+| `publish --priority` made a version of unchanged files | If the bundle would not have that priority otherwise, `publish` signs it as a setting. So the last word holds, also over an earlier `set` | Refusing, and naming `set`: a build server has only the one command |
+| `import` went by the peer's last patterns | It works out `only` as the peer does, after it has read the stick's records, and notes it for `status`. It takes `site` for that | |
+| A broadcast ignored the hours | Its listeners are outsiders, as those of a routed cast are. So it also obeys an allowance and a metered link. Withdrawals and bulletins go on | A pause, which also stops the bulletins, and so would cut listeners off from the next setting |
+
+The library can still make a version for a priority alone. A rollback needs that, and the fault suite uses it as earlier releases did.

@@ -1,6 +1,6 @@
 # Two things that no peer can see
 
-Each is a known issue with a strict expected failure. This says why it stays, and what would have to be given up to end it.
+Each is a limit in the guarantees, and a strict expected failure shows it. This proves that no peer can do better, and says what would have to be given up to end it.
 
 ## An old SQLite that is held up in `open`
 
@@ -33,3 +33,11 @@ time of change, and a program may set all the times that it does keep. So afterw
 
 That holds for a peer with no privileges, as the service is. Root could mark the whole file system with fanotify. That was not built, since it would leave the service as it is. Tracing the command's own
 calls needs no privilege, but breaks `sudo` in it, and misses a write that it asks another program to make.
+
+Three more ways were weighed when these became limits. None was built.
+
+| Way | Why it does not end it |
+|---|---|
+| Give the command a read-only mount, or a Landlock rule | Without privileges each breaks `sudo` in the command, and neither binds a program that the command asks to write |
+| Give the command a copy on another disk | A laptop uses a card because its own disk cannot hold the bundle, and `KESTREL_PATH` must outlast the run |
+| Count no run on such a drive | No laptop with a card and a command would ever get a go, although the files are sound in the very case that it guards against |

@@ -104,8 +104,9 @@ std::vector<node::LogEvent> Diagnosis::review(Time now, const host::Health& heal
   const std::string alone =
       !shut_out.empty() ? shut_out
                         : (deferred ? "a contact is busy, and has said to come back later" : why_alone(now)) + since;
+  if (peer.standing != trust::Standing::admitted) standing_.push_back({"", shut_out});  // no patience would end it
   if (peer.neighbours == 0) {
-    observe("alone", cut_level, alone);
+    if (tell("alone", cut_level, alone) && peer.standing == trust::Standing::admitted) standing_.push_back({"", alone});
     if (present.at("alone").told_at != kLongAgo) connected_ = false;
   } else if (peer.bundles.empty() && !peer.passes_heads) {
     observe("empty", Level::info, "no neighbour offers a bundle signed by this fleet's publisher yet");

@@ -14,7 +14,10 @@
 #include "app/host/parallel.hpp"
 #include "app/host/posix_file_system.hpp"
 #include "app/host/system.hpp"
+#include "fleet/verdict/terms.hpp"
+#include "net/trust/records.hpp"
 #include "store/records/state_folder.hpp"
+#include "store/records/trust_files.hpp"
 
 namespace kestrel::cli {
 namespace {
@@ -35,6 +38,8 @@ class Import final : public Command {
     describe_only(options, request_.only);
     options.value("name", "NAME", request_.machine, parse_text, "This machine's name, as its peer has it")
         .configurable = true;
+    options.value("site", "LABEL", site_, parse_site, "Its site, if kestrel set gives that site an `only`")
+        .configurable = true;
     options.json(json_);
   }
 
@@ -53,6 +58,11 @@ class Import final : public Command {
       if (!records::peer_is_running(disk, request_.state)) HookRecords(disk, request_.state).upgrade();
       current_mark = host::mark_as_current(request_.state);
       return check_writable(disk, request_.out, "--out");
+    };
+    request_.set_only = [&, id = records::read_own_id(disk, request_.state).value_or(crypto::PublicKey{})](
+                            const trust::Records& records, const std::string& machine) {
+      auto only = verdict::Terms::of(records.settings(), machine, id, site_).values.extract(trust::Knob::only);
+      return only ? std::optional(only.mapped().words) : std::nullopt;
     };
     Screen screen(json_);
     request_.host_name = host::machine_name();
@@ -84,7 +94,7 @@ class Import final : public Command {
 
  private:
   sticks::ImportRequest request_;
-  std::string fleet_path_;
+  std::string fleet_path_, site_;
   bool json_ = false;
 };
 

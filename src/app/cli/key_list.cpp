@@ -44,13 +44,10 @@ class KeyList final : public Command {
       if (known.standing(machine) == trust::Standing::revoked) screen.say("Revoked: " + machine_text(machine));
     }
     screen.say(fmt::format("{} {} new machines.", fleet_path_, enrols ? "enrols" : "no longer enrols"));
-    if (const auto identity = machine_identity(state_)) {
-      const trust::Key id = crypto::public_key(*identity);
-      const auto ticket =
-          fleet.join ? std::optional(trust::Ticket::issue(fleet.publisher, id, *fleet.join)) : std::nullopt;
-      const std::string standing(name_of(records->standing(id, ticket)));
-      screen.say(fmt::format("This machine is {}. Its id: {}", standing, to_hex(id)));
-      fields.insert(fields.end(), {{"id", to_hex(id)}, {"standing", standing}});
+    if (const auto own = own_standing(fleet, state_)) {
+      const std::string standing(name_of(own->standing));
+      screen.say(fmt::format("This machine is {}. Its id: {}", standing, to_hex(own->id)));
+      fields.insert(fields.end(), {{"id", to_hex(own->id)}, {"standing", standing}});
     }
     screen.result(fields, "");
     return Exit::done;

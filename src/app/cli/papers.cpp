@@ -21,6 +21,14 @@ sticks::FleetKeys stick_keys(const Fleet& fleet, const std::string& state) {
   return {fleet.publisher, fleet.secret, papers.records, papers.keys(), fleet.basis.replacements};
 }
 
+std::optional<OwnStanding> own_standing(const Fleet& fleet, const std::string& state) {
+  const auto identity = machine_identity(state);
+  if (!identity) return std::nullopt;
+  const trust::Key id = crypto::public_key(*identity);
+  const auto ticket = fleet.join ? std::optional(trust::Ticket::issue(fleet.publisher, id, *fleet.join)) : std::nullopt;
+  return OwnStanding{id, read_papers(fleet, state).records->standing(id, ticket)};
+}
+
 std::optional<crypto::Secret> machine_identity(const std::string& state) {
   host::PosixFileSystem disk;
   return records::read_identity(disk, state).value_or(records::SavedIdentity{}).key;

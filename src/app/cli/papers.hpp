@@ -3,6 +3,7 @@
 
 #include "app/cli/fleet_file.hpp"
 #include "net/trust/papers.hpp"
+#include "net/trust/records.hpp"
 #include "store/sticks/label.hpp"
 
 namespace kestrel::cli {
@@ -12,5 +13,12 @@ trust::Papers read_papers(const Fleet& fleet, const std::string& state);
 trust::Papers command_papers(const Fleet& fleet, const std::string& state);
 sticks::FleetKeys stick_keys(const Fleet& fleet, const std::string& state);
 std::optional<crypto::Secret> machine_identity(const std::string& state);
+
+struct OwnStanding {
+  trust::Key id;
+  trust::Standing standing;
+};
+// By the records on its disk. Nothing if the machine has no identity yet.
+std::optional<OwnStanding> own_standing(const Fleet& fleet, const std::string& state);
 
 }  // namespace kestrel::cli

@@ -108,7 +108,13 @@ Result<Exit> Push::catch_up(Screen& screen) {
     const control::Answer answer =
         KESTREL_TRY(control::ask(request_.state, control::AskStatus{request_.name}, patience_));
     const auto* status = std::get_if<control::PeerStatus>(&answer);
-    if (status == nullptr || status->versions.empty()) return Exit::done;
+    if (status == nullptr || status->versions.empty()) {
+      screen.warn(
+          fmt::format("no machine in reach knows {}, so it begins as a new bundle. If the fleet has it already, its "
+                      "first contact has lost its state: push again once a laptop has reached that",
+                      request_.name));
+      return Exit::done;
+    }
     const control::PeerStatus::Version& newest = status->versions.front();
     const auto ledger = records::read_ledger(signing_.disk, request_.state, to_hex(crypto::sha256(newest.head)));
     if (newest.phase == census::Phase::complete || (ledger && ledger->was_published_here())) return Exit::done;
@@ -120,7 +126,7 @@ Result<Exit> Push::catch_up(Screen& screen) {
   }
 }
 
-Result<Exit> Push::hand_over(Screen& screen, const bundle::SignedHead& head) {
+Result<Exit> Push::hand_over(Screen& screen, const bundle::SignedHead& head, bool with_setting) {
   if (!wanted_) return Exit::done;
   const Fleet fleet = KESTREL_TRY(Fleet::read(signing_.fleet_path));
   Onlooking way;
@@ -136,7 +142,8 @@ Result<Exit> Push::hand_over(Screen& screen, const bundle::SignedHead& head) {
     const Time now = host::now();
     const Stage stage = hooks::Handover::best_in(onlooker->census().view(now), own, now - began_at, head, {&head, 1});
     if (stage == Stage::under_way) moved_at = now;
-    if (stage != Stage::done) continue;
+    const trust::Gate::Agreement told = onlooker->gate().agreement();
+    if (stage != Stage::done || (with_setting && told.agreeing < std::max<std::size_t>(told.peers, 1))) continue;
     screen.result(version_event("pushed", *head, {{"content_hash", content_hash(*head)}}),
                   fmt::format("Another machine holds a verified copy of {}.", version_text(*head)));
     return Exit::done;

@@ -21,8 +21,8 @@ class Push {
   Result<Exit> join();
   // Waits for the newest version, against which the next is checked and patched.
   Result<Exit> catch_up(Screen& screen);
-  // Waits until another machine holds a verified copy.
-  Result<Exit> hand_over(Screen& screen, const bundle::SignedHead& head);
+  // Waits until another machine holds a verified copy, and has the setting if one was signed.
+  Result<Exit> hand_over(Screen& screen, const bundle::SignedHead& head, bool with_setting);
 
  private:
   Status start_peer();

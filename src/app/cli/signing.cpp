@@ -12,6 +12,7 @@
 #include "app/host/system.hpp"
 #include "bundle/audience.hpp"
 #include "bundle/names.hpp"
+#include "bundle/priority.hpp"
 #include "core/disk/files.hpp"
 #include "store/publish/own_salt.hpp"
 #include "store/records/state_folder.hpp"
@@ -145,7 +146,7 @@ Exit Signing::report(Screen& screen, const std::string& event, const publish::Pu
 
   JsonFields fields = version_event(request.dry_run ? "dry_run" : event, published.head, more);
   fields.insert(fields.end(),
-                {{"priority", published.head.priority},
+                {{"priority", bundle::priority_under(request.trust->settings(), published.head)},
                  {"to", published.head.audience},
                  {"unchanged", published.unchanged},
                  {"serving", serving},

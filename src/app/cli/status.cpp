@@ -5,9 +5,11 @@
 #include "app/cli/fleet_file.hpp"
 #include "app/cli/hook_records.hpp"
 #include "app/cli/last_contact.hpp"
+#include "app/cli/papers.hpp"
 #include "app/cli/peer_word.hpp"
 #include "app/cli/screen.hpp"
 #include "app/cli/text.hpp"
+#include "app/cli/trust_service.hpp"
 #include "app/cli/withdrawn_files.hpp"
 #include "app/host/control_socket.hpp"
 #include "app/host/patience.hpp"
@@ -321,12 +323,21 @@ class ShowStatus final : public Command {
     for (const node::Cause& cause : peer.causes) {
       if (cause.bundle.empty()) screen.say("The peer's log says: " + cause.message);
     }
+    if (const std::string why = peer.running ? "" : why_shut_out_of_record(); !why.empty())
+      screen.say("Its records say: " + why);
     screen.say(peer.text());
     if (!peer.running && !none) screen.say("This is as of the last check. kestrel verify reads the files again.");
     return Exit::done;
   }
 
  private:
+  // Empty if it is admitted, or if that cannot be told.
+  [[nodiscard]] std::string why_shut_out_of_record() const {
+    const Result<Fleet> fleet = Fleet::read(fleet_path_);
+    const auto own = fleet ? own_standing(*fleet, state_) : std::nullopt;
+    return own ? why_shut_out({.id = own->id, .standing = own->standing}) : "";
+  }
+
   // Nothing if no peer has run.
   std::optional<crypto::PublicKey> publisher_of_peer(disk::FileSystem& disk) const {
     const crypto::PublicKey key = records::StuckList::read(disk, state_).publisher;

@@ -5,6 +5,14 @@
 #include "bundle/target.hpp"
 
 namespace kestrel::hooks {
+namespace {
+
+// Only its user can remove what is left, so no wait helps.
+bool has_withdrawn_files(const node::BundleStatus& bundle) {
+  return bundle.head->withdrawn && bundle.phase == census::Phase::blocked;
+}
+
+}  // namespace
 
 bool FinishLine::observe(Time now, const node::NodeStatus& peer, const Handover::State& handover) {
   news_at_ = std::min(news_at_, now);
@@ -12,10 +20,17 @@ bool FinishLine::observe(Time now, const node::NodeStatus& peer, const Handover:
     return std::ranges::count(peer.bundles, obstacle, &node::BundleStatus::obstacle) > 0;
   };
   if (any(census::Obstacle::publication_ignored) && !any_ignored_) return false;
+  const bool is_blank = peer.bundles.empty() && !peer.passes_heads;
+  blank_since_ = is_blank && peer.neighbours > 0 ? std::min(blank_since_, now) : kNever;
+  if (blank_since_ <= now - kBlankFor) {
+    doubt_ = "the fleet has published nothing, so nothing is installed";
+    return true;
+  }
   const bool complete =
-      (!peer.bundles.empty() || peer.passes_heads) && !any(census::Obstacle::hook_running) &&
+      !is_blank && !any(census::Obstacle::hook_running) &&
       std::ranges::all_of(peer.bundles, [](const node::BundleStatus& bundle) {
-        return bundle.phase == census::Phase::complete || !bundle.head.is_trusted();  // which is never fetched
+        const bool is_never_fetched = !bundle.head.is_trusted();
+        return bundle.phase == census::Phase::complete || is_never_fetched || has_withdrawn_files(bundle);
       });
   if (!complete || (peer.neighbours > 0 && !std::exchange(heard_, true))) news_at_ = now;
   if (handover.stage == Handover::Stage::under_way) news_at_ = now;
@@ -36,6 +51,8 @@ bool FinishLine::observe(Time now, const node::NodeStatus& peer, const Handover:
                     : "no peer answered, so the fleet may have newer versions than these";
   } else if (any(census::Obstacle::untrusted)) {
     doubt_ = "a version is untrusted, and kestrel status names it";
+  } else if (std::ranges::any_of(peer.bundles, has_withdrawn_files)) {
+    doubt_ = "files of a withdrawn bundle are left, and kestrel status names them";
   } else if (!peer.unmatched.empty()) {
     doubt_ = "a pattern of --only matches no bundle, and kestrel status names it";
   } else if (peer.bundles.empty()) {

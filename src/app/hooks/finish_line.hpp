@@ -14,8 +14,9 @@ namespace kestrel::hooks {
 // stop waiting.
 class FinishLine {
  public:
-  static constexpr Duration kSearchFor = 10s;  // for a witness
-  static constexpr Duration kAwaitFor = 2min;  // for the word or the heads of one that is connected
+  static constexpr Duration kSearchFor = 10s;   // for a witness
+  static constexpr Duration kAwaitFor = 2min;   // for the word or the heads of one that is connected
+  static constexpr Duration kBlankFor = 10min;  // for a first version, since laptops may start before their publisher
 
   // The peer may call a publication ignored only because it has not read of a later one, so that needs the word of a
   // PublicationWatch too.
@@ -32,6 +33,7 @@ class FinishLine {
 
  private:
   Time news_at_ = kNever;  // until the first status, so that a slow start does not use up the search
+  Time blank_since_ = kNever;
   std::vector<bundle::SignedHead> judged_;
   std::map<std::string, bool> lost_;  // by name, at the last word on the judged version
   std::string doubt_;

@@ -193,7 +193,8 @@ bool Lineage::is_current() const {
 }
 
 bool Lineage::has_the_terms_asked() const {
-  return request_.priority.value_or((*newest_)->priority) == (*newest_)->priority && !request_.number &&
+  const bool has_priority = request_.priority.value_or((*newest_)->priority) == (*newest_)->priority;
+  return (has_priority || !request_.priority_needs_version) && !request_.number &&
          bundle::includes((*newest_)->audience, request_.audience) && is_current() && own_floor() <= (*newest_)->floor;
 }
 

@@ -34,8 +34,8 @@ struct PublishRequest {
   // The version's number, if not the one after the newest that the state folder knows. A publisher whose state was
   // lost or is old must pass the fleet's number: this way, or by letting a peer on that state hear of it first.
   std::optional<std::uint64_t> number;
-  // Without one, a new version has 0. With another than the last version's, even the same files make a new version.
-  std::optional<std::uint32_t> priority;
+  std::optional<std::uint32_t> priority;  // without one, a new version has 0
+  bool priority_needs_version = true;     // false if the caller sets it for files that are unchanged
   bundle::Audience audience;
   // Files that must not be published by mistake, such as the key and the fleet file.
   std::vector<std::string> secrets;

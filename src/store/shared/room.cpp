@@ -1,8 +1,10 @@
 #include "store/shared/room.hpp"
 
 #include "bundle/names.hpp"
+#include "bundle/priority.hpp"
 #include "core/base/schedule.hpp"
 #include "core/disk/pass.hpp"
+#include "net/trust/records.hpp"
 #include "store/records/paths.hpp"
 
 namespace kestrel::store {
@@ -78,6 +80,16 @@ void Room::open() {
   fit_ballast();
 }
 
+void Room::set_records(trust::SharedRecords records) {
+  const std::scoped_lock lock(offers_mutex_);
+  records_ = std::move(records);
+}
+
+std::uint32_t Room::priority_of(const bundle::SignedHead& head) const {
+  const std::scoped_lock lock(offers_mutex_);
+  return records_ ? bundle::priority_under(records_->settings(), *head) : head->priority;
+}
+
 Result<disk::Space> Room::space_with_ballast() {
   disk::Space free = KESTREL_TRY(disk_.space(config_.out));
   free.bytes += std::min(ballast_.measure(), UINT64_MAX - free.bytes);
@@ -106,10 +118,11 @@ Need Room::reserved() const {
 Need Room::kept_from(const bundle::SignedHead& head, const Need& need, std::uint64_t free_bytes, bool begun,
                      bool for_records) const {
   Need kept;
+  const std::uint32_t priority = priority_of(head);
   for (const auto* shares : {&reserved_, &expected_}) {
     for (const auto& [reservation, share] : *shares) {
-      const bool binds = !begun || shares == &reserved_ || share.priority > head->priority;
-      const bool counts = binds && share.version != head.id() && !share.yields_to(head);
+      const bool binds = !begun || shares == &reserved_ || share.priority > priority;
+      const bool counts = binds && share.version != head.id() && !share.yields_to(priority);
       if (counts && share.need.disk_bytes <= free_bytes) kept += share.need;
     }
   }
@@ -205,7 +218,7 @@ Status Room::Reservation::take(const bundle::SignedHead& head, const Need& need,
     room_.claims_.erase(this);
     room_.reserved_[this] = {head.id(), need};
     for (const auto& [reservation, share] : std::map(room_.reserved_)) {
-      if (!share.yields_to(head) || room_.reserved().disk_bytes <= free.bytes) continue;
+      if (!share.yields_to(room_.priority_of(head)) || room_.reserved().disk_bytes <= free.bytes) continue;
       room_.refused_.insert(reservation);
       room_.reserved_.erase(reservation);
     }
@@ -246,7 +259,7 @@ void Room::Reservation::take_over(const VersionId& version) {
 void Room::Reservation::expect(const bundle::SignedHead& head, std::uint64_t disk_bytes,
                                std::optional<std::uint32_t> yields_above) {
   const std::scoped_lock lock(room_.mutex_);
-  room_.expected_[this] = {head.id(), {.disk_bytes = disk_bytes}, yields_above, head->priority};
+  room_.expected_[this] = {head.id(), {.disk_bytes = disk_bytes}, yields_above, room_.priority_of(head)};
 }
 
 Status Room::Reservation::use(std::uint64_t disk_bytes) {

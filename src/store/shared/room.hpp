@@ -45,6 +45,10 @@ class Room {
   // Whether the state folder is on the same disk.
   [[nodiscard]] bool holds_records() const;
 
+  // The priorities that they set count here as they do on the links.
+  void set_records(trust::SharedRecords records);
+  [[nodiscard]] std::uint32_t priority_of(const bundle::SignedHead& head) const;
+
   // Its index tells better what a version is expected to need. See Reservation::expect.
   void correct_expected(const VersionId& version, std::uint64_t disk_bytes);
 
@@ -127,9 +131,7 @@ class Room {
     std::optional<std::uint32_t> yields_above;  // a priority
     std::uint32_t priority = 0;                 // of an expected one
 
-    [[nodiscard]] bool yields_to(const bundle::SignedHead& head) const {
-      return yields_above && head->priority > *yields_above;
-    }
+    [[nodiscard]] bool yields_to(std::uint32_t other) const { return yields_above && other > *yields_above; }
   };
 
   struct Claim {
@@ -167,6 +169,7 @@ class Room {
   std::atomic<bool> held_records_ = false;  // at the last refusal
   mutable std::mutex offers_mutex_;         // never held over a call to the disk
   std::vector<Offer> offers_;
+  trust::SharedRecords records_;  // under that mutex too
   disk::Ballast ballast_;
   std::atomic<bool> closed_ = false;
 };

@@ -469,7 +469,7 @@ Result<Time> Stager::commit_step(Time now) {
   }
   if (std::exchange(saved_bytes_seen_, ledger_.saved_bytes) != ledger_.saved_bytes) gained_at_ = now;
   if (now - gained_at_ >= (other_versions_.versions().empty() ? kIdleRoomLasts : kIdleUpdatesRoomLasts))
-    reservation_.yield_above(ledger_.head->priority);
+    reservation_.yield_above(context_.room.priority_of(ledger_.head));
   if (spare_forerunners_.called_for()) KESTREL_TRY(make_room());
   // Reuse comes first, since the swarm's work on the changed segments waits for it.
   const Time next = std::min({commit_at_, end_rest(now), salvage_ ? salvage_->poll(now) : kNever});

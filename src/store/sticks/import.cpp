@@ -444,11 +444,28 @@ std::vector<bundle::SignedHead> heads_of(std::span<const Parcel> parcels) {
   return heads;
 }
 
-ImportRequest with_peers_choice(disk::FileSystem& disk, ImportRequest request) {
+std::optional<std::vector<std::string>> only_set_by(const FleetKeys& fleet, const ImportRequest& request) {
+  const bool binds = fleet.trust && request.set_only && request.only != bundle::relay_patterns();
+  return binds ? request.set_only(*fleet.trust, request.machine) : std::nullopt;
+}
+
+// `informed` has the stick's trust records too.
+ImportRequest with_peers_choice(disk::FileSystem& disk, ImportRequest request, const FleetKeys& informed) {
   const records::Passed passed = records::Passed::read(disk, request.state, request.fleet.publisher);
   if (request.machine.empty()) request.machine = passed.machine.empty() ? request.host_name : passed.machine;
-  if (request.only.empty()) request.only = passed.only;
+  // The peer's record may have the patterns of a setting that has now been cleared.
+  if (request.only.empty() && (passed.only == bundle::relay_patterns() || !only_set_by(request.fleet, request)))
+    request.only = passed.only;
+  request.only = only_set_by(informed, request).value_or(request.only);
   return request;
+}
+
+// `status` and `verify` go by the peer's record, and the machine may never run a peer.
+Status note_set_only(disk::FileSystem& disk, const ImportRequest& request, const FleetKeys& informed) {
+  if (!only_set_by(informed, request) && !only_set_by(request.fleet, request)) return {};
+  records::Passed passed = records::Passed::read(disk, request.state, request.fleet.publisher);
+  passed.publisher = request.fleet.publisher;
+  return std::exchange(passed.only, request.only) == request.only ? Status{} : passed.save(disk, request.state);
 }
 
 // Goes by every head that the machine or the stick has, since the store hears only of those that it is to install.
@@ -630,17 +647,17 @@ Status name_bundles_behind(disk::FileSystem& disk, const ImportRequest& request,
 }  // namespace
 
 Result<Outcome> import_bundles(disk::FileSystem& disk, const ImportRequest& given) {
-  const ImportRequest request = with_peers_choice(disk, given);
   Outcome outcome;
   std::vector<Parcel> parcels;
-  FleetKeys informed = request.fleet;
+  FleetKeys informed = given.fleet;
   if (!informed.trust) informed.trust = trust::Records::none(informed.publisher);
   std::map<std::string, Error> unlabelled;  // by folder
-  for (const std::string& folder : KESTREL_TRY(find_folders(disk, request))) {
-    Result<Label> label = read_label(disk, folder, request.fleet, &informed.trust);
+  for (const std::string& folder : KESTREL_TRY(find_folders(disk, given))) {
+    Result<Label> label = read_label(disk, folder, given.fleet, &informed.trust);
     if (label) parcels.emplace_back(disk, folder, std::move(*label));
     if (!label) unlabelled.emplace(folder, label.error());
   }
+  const ImportRequest request = with_peers_choice(disk, given, informed);
   for (const auto& [folder, error] : unlabelled) {
     const std::string name = disk::name_of(folder);
     const auto later = std::ranges::find_if(parcels, [&](const Parcel& it) {
@@ -662,6 +679,7 @@ Result<Outcome> import_bundles(disk::FileSystem& disk, const ImportRequest& give
   }
   KESTREL_TRY(records::check_state_format(disk, request.state));
   KESTREL_TRY(take_trust_records(disk, request, informed, parcels, outcome));
+  KESTREL_TRY(note_set_only(disk, request, informed));
   KESTREL_TRY(hide_unrecorded(disk, request, *informed.trust));
   KESTREL_TRY(take_away_ended(disk, request, {}));
   const std::vector<bundle::SignedHead> heads = heads_of(parcels), heard = heard_among(disk, request, heads);

@@ -45,6 +45,8 @@ struct ImportRequest {
   // This machine's name and patterns. Where one is empty, that of the peer's record holds, or else the host's name.
   std::string machine, host_name;
   std::vector<std::string> only;
+  // The patterns that those records set for the machine, if any. They win over both. May be empty.
+  std::function<std::optional<std::vector<std::string>>(const trust::Records&, const std::string& machine)> set_only;
   // Called once the exports are open and before anything is written, so that the caller can drop root. May be empty.
   std::function<Status()> opened;
   std::string links;  // as for store::Config

@@ -39,7 +39,11 @@ std::vector<const catalogue::Version*> Broadcaster::fit_versions() const {
 // Those that have had no pass go first, the most urgent and then the smallest. Then the one that has waited longest.
 // Each has a pass in every round, so a bundle's new versions go first only until they have had more than one.
 const catalogue::Version* Broadcaster::next_version(Time now) {
-  const std::vector<const catalogue::Version*> fit = fit_versions();
+  std::vector<const catalogue::Version*> fit = fit_versions();
+  // Listeners count as outsiders. No setting holds back a withdrawal.
+  std::erase_if(fit, [&](const catalogue::Version* version) {
+    return assembler_.at(version->slot).standing.inside_only && !version->head->withdrawn;
+  });
   if (fit.empty()) return nullptr;
   Duration longest = Broadcast::kPassMin;
   for (const catalogue::Version* version : fit)
