@@ -140,6 +140,17 @@ TEST(Streams, AreStillTriedBehindASlowHandshake) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(firewall.segments, 0), "segments");
 }
 
+// A known issue.
+TEST_F(ByStreams, AreStillTriedAfterAFewSecondsOfLostPings) {
+  start(1, 4, 12);
+  fleet_->run_for(5s);
+  cut_udp(true);
+  fleet_->run_for(4s);
+  cut_udp(false);
+  ASSERT_TRUE(comes_by(WayIn::udp, 15s));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(firewall_.segments, 0), "segments");
+}
+
 // In a crowd the first contact is swamped, and its word may be slower to come through the others than its data.
 TEST(Streams, AreNotTriedWhileDataComesByUdp) {
   struct NoCensus final : Tap {

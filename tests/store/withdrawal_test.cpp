@@ -28,6 +28,20 @@ TEST(Withdrawing, NoVersionIsForgottenBeforeAFailingDiskHasRecordedIt) {
   }
 }
 
+TEST(Withdrawing, AFileThatCannotBeReadIsNotCalledChanged) {
+  const Release end = Release::withdrawal(2);
+  Peer peer;
+  peer.offer(file_v1());
+  must(peer.start());
+  ASSERT_TRUE(peer.complete(file_v1()));
+  peer.disk.before_each_call(
+      [&](const std::string& path) { peer.disk.options().read_failure = testing::Value(path, InAHome("")) ? 1 : 0; });
+  peer.offer(end);
+  peer.run(10s);
+  EXPECT_THAT(peer.remarks, testing::Contains(testing::HasSubstr("cannot be read, so it stays")));
+  EXPECT_THAT(peer.remarks, testing::Not(testing::Contains(testing::HasSubstr("added or changed"))));
+}
+
 TEST(Withdrawing, ADownloadThatAPowerCutBringsBackIsNotTakenForAUsersWork) {
   const Release end = Release::withdrawal(2);
   for (std::uint64_t seed = 0; seed < 60 && !HasFailure(); ++seed) {

@@ -1,11 +1,8 @@
 """Output folders on removable drives, where only the drive can tell what it has."""
 
-import os
 import shutil
-import threading
 
-import pytest
-from harness import BugShown, expect, wait_until
+from harness import expect, known_bug, wait_until
 from mounted import mounted, run
 from operating import publish
 from work import withdraw
@@ -39,30 +36,16 @@ def test_a_lone_peer_lists_its_bundles_after_the_loss_of_its_state_folder(fleet)
     assert [(it["name"], it["complete"]) for it in laptop.status()] == [("maps", True)]
 
 
-# The gap lies inside one call to the NTFS driver, so no barrier can hold it open, and a reader may miss it.
-@pytest.mark.xfail(reason="on NTFS, a closed state folder costs a missing name in some updates", raises=BugShown)
-def test_the_name_is_never_missing_though_the_state_folder_is_closed(fleet):
+# The gap lies inside the driver's rename over the pointer. A reader seldom meets it, so this seeks that call.
+@known_bug("on NTFS, a closed state folder costs a missing name in some updates")
+def test_the_name_is_never_missing_though_the_state_folder_is_closed(fleet, barrier):
     office, laptop = fleet.machine().start(), fleet.machine()
     laptop.state.mkdir(mode=0o700)
     publish(office, 1)
-    missed, done = threading.Event(), threading.Event()
-
-    def read():
-        while not done.is_set():
-            if not os.path.exists(laptop.out / "maps"):
-                missed.set()
-
     with mounted("ntfs", laptop.out):
-        laptop.start(peers=[office]).wait_for("complete")
-        (reader := threading.Thread(target=read)).start()
-        try:
-            for version in range(2, 100):
-                publish(office, version)
-                laptop.wait_for("complete", version=version)
-                if missed.is_set():
-                    break
-        finally:
-            done.set()
-            reader.join()
+        laptop.start(peers=[office], env=barrier.env()).wait_for("complete")
+        with barrier.before("rename", laptop.out / "*.current/maps") as replacing:
+            publish(office, 2)
+            wait_until(lambda: replacing.arrivals or laptop.events("complete")[1:], "the switch")
         laptop.stop()
-    expect(not missed.is_set(), "a reader found no file")
+    expect(not replacing.arrivals, "the pointer is replaced on the drive")

@@ -2,6 +2,8 @@
 
 import http.client
 import os
+import select
+import socket
 import subprocess
 
 import pytest
@@ -219,3 +221,19 @@ def test_the_other_files_are_served_while_one_awaits_its_repair(camp):
         file.write(b"forged")
     laptop.start(*SERVE).wait_for_log("differs from what was signed")
     expect(get(laptop, "/maps/notes.txt") == (200, (folder / "notes.txt").read_bytes()), "a sound file was refused")
+
+
+@known_bug("one thread serves all files, so it waits for a share that hangs")
+def test_a_bundle_whose_share_hangs_stops_no_other(fleet, barrier, tmp_path):
+    source = fleet.source(write_random(tmp_path / "far", 1000), *SERVE, name="maps-far", env=barrier.env())
+    source.publish(write_random(tmp_path / "near", 1000, seed=2), "maps-near")
+    wait_until(lambda: get(source, "/maps-near")[0] == 200, "both to be served")
+    with (
+        barrier.before("read", tmp_path / "far") as hung,
+        socket.create_connection(("127.0.0.1", port_of(source))) as far,
+        socket.create_connection(("127.0.0.1", port_of(source))) as near,
+    ):
+        far.sendall(b"GET /maps-far HTTP/1.0\r\nHost: localhost\r\n\r\n")
+        hung.wait()
+        near.sendall(b"GET /maps-near HTTP/1.0\r\nHost: localhost\r\n\r\n")
+        expect(select.select([near], [], [], 2)[0], "there is no answer")

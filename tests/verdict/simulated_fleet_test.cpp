@@ -1,5 +1,6 @@
 // The verdict on real peers, on a modelled network that loses three packets in ten.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "fleet/verdict/assessment.hpp"
 #include "sim/engine/fleets.hpp"
@@ -98,6 +99,19 @@ TEST_P(SimulatedFleet, IsUnconfirmedWhileItIsCutOffFromThePublisher) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, SimulatedFleet, testing::Range<std::uint64_t>(1, 6));
+
+// A known issue. Seeds take about 70 s, and at first give over ten times that.
+TEST(TimeLeft, IsNotYetRightEarlyOnThinLinks) {
+  constexpr double kTrueSecondsMax = 90;
+  sim::Simulation fleet(sim::flat_fleet(1, 40, 1, 3));
+  ASSERT_TRUE(fleet.prime());
+  double longest = 0;
+  for (int second = 0; second < 6; ++second, fleet.run_for(1s)) {
+    fleet.host(kOffice).watch(fleet.now());
+    longest = std::max(longest, assess(fleet.host(kOffice).view(), {}).fleet.seconds_left.value_or(0));
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(longest, 4 * kTrueSecondsMax), "longest");
+}
 
 }  // namespace
 }  // namespace kestrel::verdict

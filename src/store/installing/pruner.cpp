@@ -208,6 +208,8 @@ Status Pruner::check(std::uint32_t segment) {
   for (const bundle::Slice& slice : slices) {
     if (!doubtful(slice) || inspect::proves_right(index, segment, found, slice.entry) || is_in_newest(slice)) continue;
     note_changed(slice.entry);
+    if (std::ranges::count(found.flaws, inspect::Flaw::Kind::wrong, &inspect::Flaw::kind) == 0)
+      unread_.insert(path_of(slice.entry));
   }
   return {};
 }

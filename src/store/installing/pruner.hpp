@@ -33,6 +33,8 @@ class Pruner : private inspect::Survey::Visitor {
   [[nodiscard]] const std::set<std::string>& work() const { return work_; }
   [[nodiscard]] const std::vector<std::string>& in_use() const { return in_use_; }
   [[nodiscard]] const Status& trouble() const { return trouble_; }
+  // Whether that path is among the work only because the disk did not give its bytes.
+  [[nodiscard]] bool is_unread(const std::string& path) const { return unread_.contains(path); }
 
  private:
   enum class Stage : std::uint8_t {
@@ -103,7 +105,7 @@ class Pruner : private inspect::Survey::Visitor {
   std::vector<Finding> findings_;     // by entry
   std::vector<std::uint64_t> marks_;  // of each file as it was surveyed, or 0 if it had a writer
   Bitmap to_check_;                   // segments
-  std::set<std::string> work_;
+  std::set<std::string> work_, unread_;
   std::vector<std::uint32_t> changed_;         // the entries among those that only a reading has shown to be
   std::vector<std::string> scraps_;            // what SQLite's readers leave: an empty log, and its index
   std::optional<bundle::PlainStream> newest_;  // as its tree has it

@@ -196,11 +196,11 @@ void Retention::list_work() {
     if (++told > kToldMax) break;
     if (std::ranges::count(before, path) > 0) continue;
     const std::string name = bundle::shown(path.substr(home_.folder.size() + 1)), place = bundle::shown(path);
-    context_.outputs.notify(
-        Remark{judge_.describe(home_).index
-                   ? fmt::format("{} was added or changed on this machine, and stays at {}", name, place)
-                   : fmt::format("no record tells whether {} was added or changed on this machine, so it stays at {}",
-                                 name, place)});
+    const char* why = !judge_.describe(home_).index
+                          ? "no record tells whether {} was added or changed on this machine, so it stays at {}"
+                      : pruner_->is_unread(path) ? "{} cannot be read, so it stays at {}"
+                                                 : "{} was added or changed on this machine, and stays at {}";
+    context_.outputs.notify(Remark{fmt::format(fmt::runtime(why), name, place)});
   }
   if (told > kToldMax)
     context_.outputs.notify(Remark{fmt::format("more such files stay in {}", bundle::shown(home_.folder))});
