@@ -1,8 +1,9 @@
 """Sites behind a NAT that allows only outbound traffic. Every peer runs in a network namespace of the test's own."""
 
 import pytest
-from harness import kestrel, snapshot, write_random
+from harness import events_in, kestrel, snapshot, status_text, wait_until, write_random
 from held_link import HeldHost
+from operating import run_on
 
 OUTBOUND_ONLY = """
 table ip site {
@@ -96,3 +97,30 @@ def test_a_build_server_pushes_from_behind_one_nat_to_behind_another(fleet, worl
     server = world.laptop(world.router(10), 2)
     kestrel("publish", bundle, "--name", "maps", "--push", *places, *lossy, under=server.enter)
     assert snapshot(laptop.out / "maps") == snapshot(bundle)
+
+
+def test_settings_go_from_behind_one_nat_to_behind_another_and_are_confirmed(fleet, world, tmp_path):
+    lossy, office = ["--link-loss", "30"], fleet.machine("office")
+    world.public_host(1).start(fleet.machine(), "--relay-only")
+    desk = world.laptop(world.router(10), 2)
+    desk.start(office, "--site", "hq", *lossy, peers=[CONTACT])
+    camp, laptops = world.router(20), [fleet.machine("near"), fleet.machine("late")]
+    world.laptop(camp, 2).start(laptops[0], "--site", "camp", *lossy, peers=[CONTACT])
+
+    def have_applied(*names):
+        places = ["--config", "/dev/null", "--fleet", fleet.file, "--state", office.state]
+        done = kestrel("fleet", *places, "--json", under=[*desk.enter, "sh", "-c", '"$@"; :', "-"])
+        rows = events_in(done.stdout)[-1]["peers"]
+        return {row["name"] for row in rows if row["settings"] == "applied"} >= set(names)
+
+    run_on(office, "set", "--site", "camp", "paused=true")
+    wait_until(lambda: have_applied("near"))
+    # This one knows no contact, and was off when the setting came.
+    world.laptop(camp, 3).start(laptops[1], "--site", "camp", *lossy)
+    wait_until(lambda: have_applied("near", "late"))
+    assert all("paused" in status_text(laptop) for laptop in laptops)
+    office.publish(bundle := write_random(tmp_path / "maps.bin", 100_000))
+    run_on(office, "set", "--site", "camp", "paused=")
+    for laptop in laptops:
+        laptop.wait_for("complete")
+        assert snapshot(laptop.out / "maps") == snapshot(bundle)
