@@ -162,6 +162,19 @@ def downloads_are_signed(history: History) -> Findings:
             yield got, f"{got['name']}/{got['entry']} is not that of the version which its ETag names"
 
 
+def downloads_are_public(history: History) -> Findings:
+    """Nothing private, and nothing that the machine had reported as withdrawn when it was asked."""
+    for asked in history.of("download", "refusal"):
+        versions = history.published(asked["name"])
+        since = max((reset["at"] for reset in history.before(asked, "reset")), default=0)
+        ends = [e for e in history.before(asked, "withdrawn") if e["name"] == asked["name"] and e["at"] > since]
+        history.tally["requests for private bundles"] += any(version.get("private") for version in versions)
+        history.tally["requests after a withdrawal"] += bool(ends)
+        tagged = [v for v in versions if "tag" in asked and v["content_hash"].startswith(asked["tag"])]
+        if tagged and all(v.get("private") or any(v["version"] < e["version"] for e in ends) for v in tagged):
+            yield asked, f"{asked['name']}/{asked['entry']} was served, though it is private or withdrawn"
+
+
 def pushes_are_held(history: History) -> Findings:
     for push in history.of("push"):
         history.tally["pushes"] += 1
@@ -277,6 +290,7 @@ CHECKS: list[Callable[[History], Findings]] = [
     decodings_are_clean,
     installed_is_one_version,
     downloads_are_signed,
+    downloads_are_public,
     pushes_are_held,
     versions_never_go_back,
     everyone_finishes,

@@ -13,10 +13,12 @@ from urllib.parse import quote
 from . import damage, trees
 from .desk import Desk
 from .fleet import Machine
+from .history import Record
 from .storm import Storm
 from .volume import Volume
 
 # Its first run fails for odd versions, and must be repeated.
+PRIVATE = ("meds", "doses")  # in odd seeds
 HOOK = """about="$KESTREL_NAME $KESTREL_VERSION $KESTREL_CONTENT_HASH $KESTREL_PATH"
 echo "hook begins $about"; sleep 0.4
 if [ $((KESTREL_VERSION % 2)) = 1 ] && [ "$KESTREL_ATTEMPT" = 1 ]; then echo "hook fails $about"; exit 1; fi
@@ -45,14 +47,22 @@ class Siege(Storm):
         of_fleets = [self._cut_site, self._black_out_site, self._publish_and_crash]
         return [*super()._faults(), *of_fleets, *[self._glance, self._carry_stick] * 3]
 
+    def _publish(self, machine: Machine, name: str, path: Path, *options: str) -> None:
+        if name in PRIVATE and self._seed % 2 == 1:
+            path.chmod(path.stat().st_mode & 0o700)
+        super()._publish(machine, name, path, *options)
+
     def _keep_watching(self) -> None:
         if self._desk.idle():
             self._desk.ask()
 
     def _download(self, random: Random) -> None:
-        """A phone reads a file from a machine. It may be refused or cut off."""
-        fleet, version = self._fleet, random.choice(random.choice(list(self._versions.values())))
-        machine = random.choice(fleet.machines)
+        version = random.choice(random.choice(list(self._versions.values())))
+        self._read_from(random.choice(self._fleet.machines), version, random)
+
+    def _read_from(self, machine: Machine, version: Record, random: Random) -> None:
+        """A phone asks for a file that this version has. It may be refused or cut off."""
+        fleet = self._fleet
         ports = [r["port"] for r in fleet.records if r["kind"] == "serving_files" and r["machine"] == machine.name]
         files = [path for path, entry in version["snapshot"].items() if entry.startswith(("file", "program"))]
         if machine.paused or not ports or not files:
@@ -64,6 +74,8 @@ class Siege(Storm):
             if (reply := connection.getresponse()).status == 200 and (tag := reply.headers["ETag"]):
                 digest = hashlib.sha256(reply.read()).hexdigest()
                 fleet.note("download", machine, name=name, entry=entry, tag=tag.strip('"'), digest=digest)
+            elif reply.status != 200:
+                fleet.note("refusal", machine, name=name, status=reply.status)
 
     def _cut_site(self, machine: Machine, random: Random) -> None:
         if site := machine.site:

@@ -193,6 +193,7 @@ CLEAN_RESTART = [record("signal", signal="SIGTERM"), record("exit", code=0), rec
 REMOVED = record("log", text="version 2 of maps has been withdrawn, so it is removed")
 STAYS = record("log", text="a withdrawn version of maps stays installed for now")
 WITHDRAWN = record("withdrawn", name="maps", version=3)
+SECRET = record("published", "office", **version(3), snapshot=ONE, private=True)
 NO_SEED = [damage(".", "delete", "source") | {"top": "/seed"}, record("start"), record("exit", code=2)]
 
 # The check, a history that keeps its promise, and one that differs only by breaking it.
@@ -259,6 +260,8 @@ CASES = [
     ("installed_is_one_version", [look(ONE), look(TWO)], [look(ONE), look(MIXED)]),
     ("installed_is_one_version", [look({}), complete(TWO)], [complete(TWO), look({})]),
     ("downloads_are_signed", [download("hash1", "a1")], [download("hash2", "a1")]),
+    ("downloads_are_public", [download("hash1", "a1"), WITHDRAWN], [WITHDRAWN, download("hash1", "a1")]),
+    ("downloads_are_public", [SECRET, download("hash1", "a1")], [SECRET, download("hash3", "a1")]),
     ("pushes_are_held", [push(ONE, TWO)], [push(ONE, MIXED)]),
     ("versions_never_go_back", [complete(ONE, 1), progress(1)], [complete(TWO), progress(1, number=1)]),
     ("versions_never_go_back", [progress(1), complete(ONE, 1)], [complete(TWO), complete(ONE, 1)]),

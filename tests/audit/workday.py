@@ -17,6 +17,7 @@ from .siege import Siege
 from .users import Program
 
 NOTICED_S = 6  # a peer looks at its files every 2 s
+WITHDRAWAL_HEARD_S = 15  # no event comes while withdrawn work is left
 RESCUED = "rescued"  # a user's folder in OUT, where marks are still looked for
 MISTAKES = ["half copied", "mapped", "unfolded log", "shrunken", "unmounted", "output folder"]
 
@@ -170,9 +171,23 @@ class Workday(Siege):
             self._pester()
             finished = self._break_a_hook()
         if self._take_stock(trees_max=2) and finished and self._settle():
-            for name in self._versions:
-                self._fleet.withdraw(self._office, name)
+            self._withdraw_all()
             self._take_stock(trees_max=0)
+
+    def _withdraw_all(self) -> None:
+        """A phone asks each machine for a file as soon as it has reported that. A publisher still has its own."""
+        fleet, first = self._fleet, len(self._fleet.records)
+        for name in self._versions:
+            fleet.withdraw(self._office, name)
+        unasked = {(machine.name, name): machine for machine in fleet.machines for name in self._versions}
+
+        def asked_all() -> bool:
+            for event in [r for r in fleet.records[first:] if r["kind"] == "withdrawn"]:
+                if machine := unasked.pop((event["machine"], event["name"]), None):
+                    self._read_from(machine, self._versions[event["name"]][-1], self._random)
+            return not unasked
+
+        fleet.wait_until(asked_all, WITHDRAWAL_HEARD_S)
 
     def _go(self) -> bool:
         self._accept_the_fleets_versions()
