@@ -7,25 +7,29 @@ namespace kestrel::sim {
 namespace {
 
 constexpr std::uint8_t kData = 0xf0, kAcknowledgment = 0xf1;  // no datagram of the link begins so
+constexpr std::uint8_t kFromDialler = 2;
 constexpr std::size_t kHeaderBytes = 5, kWindow = 64, kQueueMax = 256;
 constexpr Duration kGivenUpAfter = 8s;  // as a lane is
 
-Bytes segment_of(std::uint8_t kind, std::uint32_t number, ByteView datagram) {
-  Bytes segment{kind};
+Bytes segment_of(std::uint8_t kind, bool dialled, std::uint32_t number, ByteView datagram) {
+  Bytes segment{static_cast<std::uint8_t>(kind | (dialled ? kFromDialler : 0))};
   Writer(segment).fixed(number);
   Writer(segment).raw(datagram);
   return segment;
 }
 
+std::uint8_t kind_of(ByteView segment) { return segment[0] & ~kFromDialler; }
+
 }  // namespace
 
 bool Streams::is_segment(ByteView bytes) {
-  return bytes.size() >= kHeaderBytes && (bytes[0] == kData || bytes[0] == kAcknowledgment);
+  return bytes.size() >= kHeaderBytes && (kind_of(bytes) == kData || kind_of(bytes) == kAcknowledgment);
 }
 
-link::Address Streams::to(const link::Address& address) {
-  const auto index = std::ranges::find(streams_, address, &Stream::address) - streams_.begin();
-  if (index == std::ssize(streams_)) streams_.push_back({address});
+link::Address Streams::way_to(const link::Address& address, bool dialled) {
+  const auto is_it = [&](const Stream& stream) { return stream.address == address && stream.dialled == dialled; };
+  const auto index = std::ranges::find_if(streams_, is_it) - streams_.begin();
+  if (index == std::ssize(streams_)) streams_.push_back({address, dialled});
   return address.by(static_cast<link::Way>(link::kFirstStream + index));
 }
 
@@ -39,18 +43,19 @@ void Streams::send(Time now, const link::Address& to, ByteView datagram) {
 void Streams::pump(Time now, Stream& stream) {
   for (; !stream.queue.empty() && stream.flights.size() < kWindow; stream.queue.pop_front(), ++next_number_) {
     const Duration gap = stream.rtt * 3 / 2 + 50ms;
-    const Flight flight{segment_of(kData, next_number_, stream.queue.front()), now, now + gap, gap};
+    const Flight flight{segment_of(kData, stream.dialled, next_number_, stream.queue.front()), now, now + gap, gap};
     transmit_(stream.address, stream.flights.emplace(next_number_, flight).first->second.segment);
   }
 }
 
 std::optional<Streams::Arrival> Streams::receive(Time now, const link::Address& from, ByteSpan segment) {
   const auto number = Reader(segment.subspan(1)).fixed<std::uint32_t>();
-  if (segment[0] == kData) {
-    transmit_(from, segment_of(kAcknowledgment, number, {}));
-    return Arrival{to(from), segment.subspan(kHeaderBytes)};
+  const bool dialled = (segment[0] & kFromDialler) == 0;
+  if (kind_of(segment) == kData) {
+    transmit_(from, segment_of(kAcknowledgment, dialled, number, {}));
+    return Arrival{way_to(from, dialled), segment.subspan(kHeaderBytes)};
   }
-  Stream& stream = streams_[to(from).way - link::kFirstStream];
+  Stream& stream = streams_[way_to(from, dialled).way - link::kFirstStream];
   if (const auto flight = stream.flights.extract(number))
     stream.rtt += (std::min(now - flight.mapped().first_at, 2 * stream.rtt) - stream.rtt) / 16;
   pump(now, stream);
@@ -80,7 +85,7 @@ std::size_t Streams::backlog(link::Way way) const {
 }
 
 void Streams::drop_all() {
-  for (Stream& stream : streams_) stream = {stream.address};
+  for (Stream& stream : streams_) stream = {stream.address, stream.dialled};
 }
 
 }  // namespace kestrel::sim

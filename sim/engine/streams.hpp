@@ -24,7 +24,7 @@ class Streams {
 
   static bool is_segment(ByteView bytes);
   // The address under which the peer reaches `address` by a stream.
-  link::Address to(const link::Address& address);
+  link::Address to(const link::Address& address) { return way_to(address, true); }
   void send(Time now, const link::Address& to, ByteView datagram);
   // Nothing for an acknowledgment.
   std::optional<Arrival> receive(Time now, const link::Address& from, ByteSpan segment);
@@ -41,11 +41,13 @@ class Streams {
   };
   struct Stream {
     link::Address address;
+    bool dialled;  // by this host. One that the other has dialled has a way of its own
     std::deque<Bytes> queue;
     std::map<std::uint32_t, Flight> flights;
     Duration rtt = 500ms;
   };
 
+  link::Address way_to(const link::Address& address, bool dialled);
   void pump(Time now, Stream& stream);
 
   Transmit transmit_;
