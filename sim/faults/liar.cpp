@@ -66,6 +66,7 @@ bool CastTap::on_send(Time /*now*/, Host& /*host*/, const link::Address& /*to*/,
   if (envelope && envelope->kind == link::Kind::cast_announcement) ++announced;
   if (!envelope || envelope->kind != link::Kind::cast_data) return true;
   ++sent;
+  if (datagram.size() > code::kNarrowSymbolBytes && datagram.size() <= link::kNarrowDatagramBytes) ++narrow;
   const ByteSpan message = ByteSpan(datagram).first(datagram.size() - crypto::kTagBytes).subspan(envelope->bytes());
   if (record_.liars.empty() || message.size() < kSpoiledTailBytes || !random_.chance(forged_share)) return true;
   if (Reader in(message); only_recoded && !cast::DataHeader::read(in).recoded) return true;

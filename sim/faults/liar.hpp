@@ -45,7 +45,7 @@ class CastTap final : public Tap {
 
   double forged_share = 0;  // once a liar has started
   bool only_recoded = false;
-  std::uint64_t sent = 0, forged = 0, announced = 0;
+  std::uint64_t sent = 0, narrow = 0, forged = 0, announced = 0;
 
  private:
   const Record& record_;

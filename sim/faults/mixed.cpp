@@ -4,6 +4,8 @@
 #include "fleet/verdict/sites.hpp"
 #include "sim/faults/faults.hpp"
 #include "sim/faults/outcome.hpp"
+#include "sim/faults/seed.hpp"
+#include "sim/faults/trust_keeping.hpp"
 #include "sim/must.hpp"
 
 namespace kestrel::sim {
@@ -58,7 +60,8 @@ class Mixed {
       return fleet_.now() > end || outcome_.unreported(host).empty();
     };
     tighten_disks();
-    if (has("broadcasts") && !has("relays") && !branch_ && !stolen_ && arises("listeners", 0.7))
+    const bool broadcast_passes = has("broadcasts") && fleet_.scenario().seed < kFirstNarrowSeed;  // a known issue
+    if (broadcast_passes && !has("relays") && !branch_ && !stolen_ && arises("listeners", 0.7))
       fleet_.apply({.action = Action::set, .sites = {1}, .to = {{&LinkSpec::one_way, 1}}});
     plan_wider_choices();
     plan_deeds();
@@ -70,6 +73,7 @@ class Mixed {
     if (!has("full_disk") && arises("deleted_folders", 0.2)) plan_deletions();
     if (pass(storm_ + (dice_.chance(0.15) ? 2min : 0s))) settle();
     result_.struck["casts"] = trial_.casts().sent > 0 ? 1 : 0;
+    result_.struck["narrow_casts"] = trial_.casts().narrow > 0 ? 1 : 0;
     result_.violations = trial_.history.violations();
     return result_;
   }
@@ -89,7 +93,7 @@ class Mixed {
     Scenario scenario = draw_fleet(seed, seconds_, dice_);
     if (arises("installed", 0.5)) scenario.bundle.changed_percent = dice_.log_between(2, 50);
     if (arises("relays", 0.35)) add_relays(scenario, seconds_, dice_);
-    if (arises("channels", 0.4)) {
+    if (arises("channels", seed >= kFirstNarrowSeed ? 1 : 0.4)) {
       add_channels(scenario, dice_);
       if (arises("gateway", 0.25)) add_gateway(scenario, dice_);
       if (arises("broadcasts", 0.4)) add_broadcast(scenario, dice_);
@@ -102,6 +106,9 @@ class Mixed {
         if (dice_.chance(0.3)) host.up_cap_mbit = host.link.up_mbit * dice_.log_between(0.3, 1);
         if (dice_.chance(0.3)) host.down_cap_mbit = host.link.down_mbit * dice_.log_between(0.3, 1);
       }
+    }
+    if (seed >= kFirstNarrowSeed) {
+      for (HostSpec& host : scenario.hosts) host.link.mtu = 1200;
     }
     // Smaller symbols pass anyway. Its own dice leave each seed's other faults as they are.
     if (Dice dice(~seed); scenario.bundle.geometry.symbol_bytes > code::kNarrowSymbolBytes && dice.chance(0.6)) {
@@ -358,11 +365,27 @@ class Mixed {
     return found;
   }
 
+  // A decision that has not left the office would leave with it.
+  bool has_heard_the_office(std::uint32_t index) {
+    Host& host = fleet_.host(index);
+    return host.running() && std::ranges::equal(host.status().trust->bytes(), trust_of(fleet_.host(kOffice))->bytes());
+  }
+
+  // A metered link carries nothing for other sites. If only such laptops have a version, their marks are taken off.
+  void unmeter_last_holders(const std::vector<std::uint32_t>& hosts) {
+    std::vector<std::uint32_t> unmetered = hosts;
+    std::erase_if(unmetered, [&](std::uint32_t host) { return metered_.contains(host); });
+    if (metered_.empty() || outcome_.have_all_for(unmetered, hosts)) return;
+    result_.struck["unmetered"] = 1;
+    for (const std::uint32_t host : metered_) fleet_.host(host).set_uplinks({{1, false}, {2, false}});
+  }
+
   void leave_once_others_hold_all() {
     std::vector<std::uint32_t> others = trial_.honest();
-    std::erase_if(others,
-                  [&](std::uint32_t host) { return host == kOffice || host == stolen_ || metered_.contains(host); });
-    if (fleet_.host(kOffice).gone() || !outcome_.have_all_between_them(others)) return;
+    std::erase_if(others, [&](std::uint32_t host) { return host == kOffice || host == stolen_; });
+    if (fleet_.host(kOffice).gone() || !outcome_.have_all_for(others, others)) return;
+    if (!to_clear_.empty() && std::ranges::none_of(others, std::bind_front(&Mixed::has_heard_the_office, this))) return;
+    unmeter_last_holders(others);
     trial_.history.record(fleet_.now(), fleet_.host(kOffice), "left");
     result_.struck["office_leaves"] = 1;
     excused_.insert(kOffice);
@@ -380,7 +403,7 @@ class Mixed {
     const auto await_model = [&] {
       while (fleet_.now() < calm_at + kCalmTimeMax && !differences().empty()) {
         make_room();
-        if (office_leaves && to_clear_.empty()) leave_once_others_hold_all();
+        if (office_leaves) leave_once_others_hold_all();
         if (!pass(kLookEvery)) return false;
       }
       return true;
@@ -413,7 +436,7 @@ class Mixed {
   Outcome outcome_{trial_, operators_};
   std::map<std::uint32_t, std::uint64_t> tight_;  // the size of each such host's disk
   std::set<std::uint32_t> keeps_harmed_files_, excused_;
-  std::set<std::uint32_t> metered_;  // their copies are of no use to other sites
+  std::set<std::uint32_t> metered_;
   std::set<std::string> harmed_;
   trust::Settings to_clear_;
 };

@@ -69,11 +69,13 @@ std::string Outcome::misplaced(const Host& host) const {
   return "";
 }
 
-bool Outcome::have_all_between_them(const std::vector<std::uint32_t>& hosts) const {
+bool Outcome::have_all_for(const std::vector<std::uint32_t>& holders, const std::vector<std::uint32_t>& hosts) const {
   return std::ranges::all_of(operators_.bundles(), [&](const auto& bundle) {
     std::set<std::size_t> needed, held;
     for (const std::uint32_t host : hosts) {
       for (const model::Version& version : due(trial_.fleet.host(host), bundle.first)) needed.insert(version.serial);
+    }
+    for (const std::uint32_t host : holders) {
       if (const auto version = reported(trial_.fleet.host(host), bundle.first)) held.insert(version->serial);
     }
     return needed == held;

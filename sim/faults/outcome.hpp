@@ -13,8 +13,9 @@ class Outcome {
   // peer has reported, and is cheap. The second reads its disk.
   [[nodiscard]] std::string unreported(const Host& host) const;
   [[nodiscard]] std::string misplaced(const Host& host) const;
-  // Whether each version that one of these hosts may need is complete on one of them.
-  [[nodiscard]] bool have_all_between_them(const std::vector<std::uint32_t>& hosts) const;
+  // Whether each version that one of the `hosts` may need is complete on one of the `holders`.
+  [[nodiscard]] bool have_all_for(const std::vector<std::uint32_t>& holders,
+                                  const std::vector<std::uint32_t>& hosts) const;
   // The size of a disk on which the manual says that the host can finish, from what it has installed now.
   [[nodiscard]] std::uint64_t room_needed(const Host& host) const;
 

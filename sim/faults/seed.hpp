@@ -10,6 +10,8 @@ namespace kestrel::sim {
 
 // From this seed on, bundles have symbols of the size that `publish` gives them. Lower seeds draw smaller ones.
 constexpr int kFirstFullSizeSeed = 100'000;
+// From this mixed seed on, every site has a channel, and every path is narrow.
+constexpr int kFirstNarrowSeed = 200'000;
 
 struct SeedOptions {
   std::vector<std::string> only;  // names from situations(). Empty lets the seed choose

@@ -21,7 +21,18 @@ TEST_P(MixedSeed, EndsAsTheModelSays) { EXPECT_THAT(run_seed(GetParam(), {.mixed
 INSTANTIATE_TEST_SUITE_P(Each, MixedSeed, testing::Range(1, kSeeds + 1), testing::PrintToStringParamName());
 INSTANTIATE_TEST_SUITE_P(FullSize, MixedSeed, testing::Range(kFirstFullSizeSeed, kFirstFullSizeSeed + kSeeds / 4),
                          testing::PrintToStringParamName());
-INSTANTIATE_TEST_SUITE_P(OnceFailed, MixedSeed, testing::Values(117, 5100, 9088), testing::PrintToStringParamName());
+INSTANTIATE_TEST_SUITE_P(OnceFailed, MixedSeed, testing::Values(60, 117, 5100, 9088),
+                         testing::PrintToStringParamName());
+
+TEST(MixedSeeds, WithNarrowCastsEndAsTheModelSays) {
+  int casts = 0;
+  for (std::uint64_t seed = kFirstNarrowSeed; seed <= kFirstNarrowSeed + kSeeds / 40; ++seed) {
+    const SeedOutcome outcome = run_seed(seed, {.mixed = true});
+    EXPECT_THAT(outcome.violations, IsEmpty()) << seed;
+    casts += outcome.struck.at("narrow_casts");
+  }
+  EXPECT_GT(casts, 0);
+}
 
 std::vector<model::Content> due(const model::Bundle& bundle, const std::string& machine) {
   std::vector<model::Content> contents;
