@@ -55,6 +55,14 @@ TEST(CastMember, WhoseProcessorIsTooSlowLeavesWholeSegmentsForLater) {
   EXPECT_LT(fleet.seconds(fleet.host(1).reached.completed), 1.15 * 200 * 8 / 80 / 0.7);
 }
 
+TEST(CastMembers, LoseLittleByACasterThatWaitsForItsProcessorHalfOfTheTime) {
+  Scenario scenario = one_channel(6, 32);
+  const double usual = last_s(scenario);
+  for (int pause = 20; pause < 1000; ++pause)
+    scenario.events.push_back({.at_s = 0.05 * pause, .action = Action::pause, .for_s = 0.025, .hosts = {0}});
+  EXPECT_LT(last_s(scenario), 1.1 * usual);
+}
+
 TEST(CastMembers, ThatLoseInRunsTakeLittleLongerThanOthers) {
   Scenario scenario = one_channel(6, 64);
   const double usual = last_s(scenario);

@@ -1,4 +1,5 @@
 // Crowds whose sources are elsewhere: their gateways, and members that mend for each other. All times are virtual.
+#include "swarm/cast/cipher.hpp"
 #include "tests/sim/channel.hpp"
 
 namespace kestrel::sim {
@@ -78,6 +79,25 @@ TEST(Gateway, CastsOnwardFromSegmentsThatItHasNotFinished) {
   const double onward_s = median_of(scenario, "last_s");
   scenario.recode = false;
   EXPECT_LT(onward_s, median_of(scenario, "last_s") - 0.5);
+}
+
+// Members would take the lack of second halves for a queue that overflows.
+TEST(Gateway, ThatRunsOutOfWorkStillSendsBothHalvesOfEachBatch) {
+  struct Halves final : Tap {
+    bool on_send(Time /*now*/, Host& /*host*/, const link::Address& /*to*/, Bytes& datagram) override {
+      if (const auto envelope = cast::Envelope::of(datagram); envelope && envelope->kind == link::Kind::cast_data) {
+        Reader in(ByteView(datagram).subspan(envelope->bytes()));
+        ++sent[cast::DataHeader::read(in).half];
+      }
+      return true;
+    }
+    std::map<rate::Half, int> sent;
+  } halves;
+  Simulation fleet(behind_link(6, 6, 8, 40, 20));
+  for (Host& host : fleet.hosts()) host.taps.push_back(&halves);
+  ASSERT_TRUE(fleet.prime() && fleet.finish());
+  EXPECT_GT(halves.sent[rate::Half::first], 500);
+  EXPECT_EQ(halves.sent[rate::Half::first], halves.sent[rate::Half::second]);
 }
 
 TEST(CrowdBehindALink, KeepsTheAirForItsCastWhileOutsidersFetchFromIt) {

@@ -72,7 +72,7 @@ void Broadcast::announce(Time now) {
 }
 
 double Broadcast::send(Time now, const Plan::Choice& choice, ByteView blob) {
-  const double bytes = emitter_.add_data(now, choice, blob, rate::Half::neither);
+  const double bytes = emitter_.add_data(now, choice, blob);
   emitter_.send_added();
   return bytes;
 }

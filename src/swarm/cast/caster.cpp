@@ -146,17 +146,16 @@ void Caster::relieve_lane(Time now) {
 
 bool Caster::send_batch(Time now) {
   if (plan_.is_hungry() && direct_.backlog() > pace_.beacon()) relieve_lane(now);
-  const int count = pace_.batch();
-  for (int place = 0; place < count; ++place) {
+  for (int left = pace_.batch(); left > 0; --left) {
     const auto choice = plan_.next(now, emitter_.counter());
     if (!choice) {
       const auto early = stock_.onward().next(now, plan_.wanted(), audience_.loss().share);
       if (!early) return false;
-      pace_.on_sent(emitter_.add_recoded(now, *early, rate::half_of(place, count)));
+      pace_.on_sent(emitter_.add_recoded(now, *early));
       ++packets_sent_;
       continue;
     }
-    pace_.on_sent(emitter_.add_data(now, *choice, stock_.bytes(choice->blob), rate::half_of(place, count)));
+    pace_.on_sent(emitter_.add_data(now, *choice, stock_.bytes(choice->blob)));
     packets_sent_ += choice->blob.page ? 0 : 1;
     idle_ = false;
   }
@@ -182,10 +181,10 @@ Time Caster::run(Time now) {
   if (yielding_) return reviewed_at_ + kReviewEvery;
   const Time direct_due = send_direct(now);
   for (int batches = 0; !ended_ && batches < kBatchesMax; ++batches) {
-    if (const Time ready_at = pace_.ready_at(now); ready_at > now) return std::min(ready_at, direct_due);
-    const bool whole = send_batch(now);
+    if (const Time ready_at = pace_.ready_at(now, has_work_); ready_at > now) return std::min(ready_at, direct_due);
+    has_work_ = send_batch(now);
     emitter_.send_added();
-    if (whole) continue;
+    if (has_work_) continue;
     if (!plan_.idle() || direct_due != kNever) return std::min(now + kWaitForSupply, direct_due);
     if (!std::exchange(idle_, true)) tick_soon(now);
     return reviewed_at_ + kReviewEvery;

@@ -94,7 +94,8 @@ class Caster {
   std::deque<double> round_trips_;  // the latest few
 
   bool idle_ = false;
-  bool ending_ = false;  // it has all, and has sent nearly all that was asked for
+  bool has_work_ = false;  // its last batch was whole
+  bool ending_ = false;    // it has all, and has sent nearly all that was asked for
   Time reviewed_at_ = kLongAgo, began_at_, worthwhile_at_;
   Time tick_due_;
   Duration tick_gap_{};

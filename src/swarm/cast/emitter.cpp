@@ -16,9 +16,9 @@ double Emitter::send_tick(Tick tick) {
 
 // ---- Choosing ----
 
-Emitter::Mix Emitter::mix_of(Time now, const Plan::Choice& choice, ByteView blob, rate::Half half) const {
+Emitter::Mix Emitter::mix_of(Time now, const Plan::Choice& choice, ByteView blob) const {
   const auto group = static_cast<std::uint8_t>(choice.group);
-  return {.header = {Name::of(choice.blob), group, rate::stamp_of(now), half, false, choice.strip},
+  return {.header = {Name::of(choice.blob), group, rate::stamp_of(now), {}, false, choice.strip},
           .layout = &choice.layout,
           .blob = coder_.payload_bytes(1) > 0 ? blob : ByteView{},
           .body_bytes = choice.layout.symbol_bytes()};
@@ -37,28 +37,29 @@ double Emitter::add(const Mix& mix, Counter& counter) {
   return bytes;
 }
 
-double Emitter::add_data(Time now, const Plan::Choice& choice, ByteView blob, rate::Half half) {
-  return add(mix_of(now, choice, blob, half), data_);
+double Emitter::add_data(Time now, const Plan::Choice& choice, ByteView blob) {
+  return add(mix_of(now, choice, blob), data_);
 }
 
-double Emitter::add_recoded(Time now, const Onward::Choice& choice, rate::Half half) {
+double Emitter::add_recoded(Time now, const Onward::Choice& choice) {
   const auto& [piece, group] = choice;
   const code::Layout& layout = piece->decoder().layout();
-  return add(
-      {.header = {Name::of({piece->segment()}), static_cast<std::uint8_t>(group), rate::stamp_of(now), half, true},
-       .layout = &layout,
-       .piece = piece,
-       .body_bytes = layout.members(group).size() + layout.symbol_bytes()},
-      data_);
+  return add({.header = {Name::of({piece->segment()}), static_cast<std::uint8_t>(group), rate::stamp_of(now), {}, true},
+              .layout = &layout,
+              .piece = piece,
+              .body_bytes = layout.members(group).size() + layout.symbol_bytes()},
+             data_);
 }
 
+// Only now are the halves known. A batch that ran out of work in its first would seem to have lost its second.
 void Emitter::send_added() {
+  for (int place = 0; Mix & mix : added_) mix.header.half = rate::half_of(place++, static_cast<int>(added_.size()));
   drain([&](const link::Burst& data) { outputs_.multicast_data(scope_of(id_), towards_, data); });
 }
 
 double Emitter::send_direct(Time now, const Plan::Choice& choice, ByteView blob, const link::Address& member) {
   assert(added_.empty());
-  const double bytes = add(mix_of(now, choice, blob, rate::Half::neither), direct_);
+  const double bytes = add(mix_of(now, choice, blob), direct_);
   drain(
       [&](const link::Burst& data) { data.for_each([&](ByteView datagram) { outputs_.unicast(member, datagram); }); });
   return bytes;

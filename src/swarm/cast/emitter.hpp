@@ -27,8 +27,8 @@ class Emitter {
 
   // Each returns the bytes that it counts for. Members time a cast in packets, so a narrow one counts as a full one.
   // These two leave with send_added(), which mixes all those of a group in one pass. The blob and layout must last.
-  double add_data(Time now, const Plan::Choice& choice, ByteView blob, rate::Half half);
-  double add_recoded(Time now, const Onward::Choice& choice, rate::Half half);
+  double add_data(Time now, const Plan::Choice& choice, ByteView blob);
+  double add_recoded(Time now, const Onward::Choice& choice);
   void send_added();
   // This leaves at once, by unicast.
   double send_direct(Time now, const Plan::Choice& choice, ByteView blob, const link::Address& member);
@@ -56,7 +56,7 @@ class Emitter {
     }
   };
 
-  [[nodiscard]] Mix mix_of(Time now, const Plan::Choice& choice, ByteView blob, rate::Half half) const;
+  [[nodiscard]] Mix mix_of(Time now, const Plan::Choice& choice, ByteView blob) const;
   double add(const Mix& mix, Counter& counter);
   // Hands over all that were added, as bursts of equal datagrams.
   void drain(const std::function<void(const link::Burst&)>& take);

@@ -8,7 +8,7 @@ namespace {
 
 // A policer lets a train through at the next link's rate, so a faster one is not believed at once.
 constexpr double kOpeningMax = 6000 * rate::kPacketBytes;
-constexpr double kBucketSeconds = 0.008;
+constexpr double kBucketSeconds = 0.008, kLateBursts = 1.5;
 constexpr double kBatchSeconds = 0.004;  // for which everyone else on the channel must wait
 constexpr double kBatchMax = 64;
 // Linux keeps 128 packets for a beacon. Ticks and other programs need a few, and reports need some of the air.
@@ -130,9 +130,11 @@ int Pace::batch() const {
   return 2 * static_cast<int>(std::clamp(packets / 2, 1.0, kBatchMax / 2));
 }
 
-Time Pace::ready_at(Time now) {
+Time Pace::ready_at(Time now, bool has_work) {
   const double peak = beacon_ > 0 ? 1.2 * bursts_.haste() * rate() : rate();
-  const double seconds = kBucketSeconds + to_seconds(bursts_.length());
+  // A caster that has had to wait for a processor only refills the queue that has drained meanwhile.
+  const double late = has_work && beacon_ == 0 ? kLateBursts * controller_.burst() : 0;
+  const double seconds = std::max(kBucketSeconds, late) + to_seconds(bursts_.length());
   spilled_ |= bucket_.fill(now, rate(), std::max(seconds * rate(), rate::kPacketBytes));
   peak_.fill(now, peak, std::max(kBucketSeconds * peak, rate::kPacketBytes));
   return beacon_ > 0 ? std::max({bucket_.ready_at(rate()), peak_.ready_at(peak), bursts_.free_at(now)})

@@ -29,8 +29,8 @@ class Pace {
   void set_usable(double usable) { usable_ = std::max(usable, rate::kRateMin); }
   void set_direct(double direct) { direct_ = direct; }
 
-  // When the next batch may leave.
-  Time ready_at(Time now);
+  // When the next batch may leave. Lost time is made up only if the caster `has_work` since the last.
+  Time ready_at(Time now, bool has_work);
   [[nodiscard]] int batch() const;
   void on_sent(double bytes) { bucket_.spend(bytes), peak_.spend(bytes); }
 
