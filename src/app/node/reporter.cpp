@@ -44,7 +44,8 @@ Duration Reporter::news_interval(Time now, bool near) {
   const rate::Intake& intake = fetcher_.downlink().intake(near);
   const rate::Outlet& outlet = uploader_.admission().outlet(near);
   const double link_rate =
-      std::max(intake.through() > 0 ? intake.capacity() : 0, outlet.through(now) > 0 ? outlet.capacity() : 0);
+      std::min(std::max(intake.through() > 0 ? intake.capacity() : 0, outlet.through(now) > 0 ? outlet.capacity() : 0),
+               intake.crowd_limit());
   const double thinness = near ? 1 : std::min(1.0, fetcher_.downlink().link_rate().by_spacing() / kThinRate);
   const double rate_min = kNewsRateMin * std::max(thinness, kThinnest), burst = kNewsBurstBytes * thinness;
   const double rate = std::max(rate_min, kNewsShare * std::min(link_rate, std::sqrt(link_rate * kNewsKnee)));

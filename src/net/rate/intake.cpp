@@ -9,6 +9,9 @@ constexpr double kTrendSeconds = 1, kFlightPacketsMin = 3;
 // If senders with queues of their own bring the first share of the data, the link is taken to make none until it
 // carries the second share of its batches' rate. Otherwise the other flows can tell, from half of that rate.
 constexpr double kNoWitness = 0.75, kRoomShare = 0.85;
+// Past the first loss, a peer takes only so much of the link: each step divides it by the mates over the harmless few.
+constexpr double kCrowdLoss = 0.38, kCrowdLossStep = 0.09, kCrowdPowerMax = 2.5, kHarmlessMates = 4;
+constexpr double kCrowdMemory = 3, kCrowdPriorPackets = 20;
 
 }  // namespace
 
@@ -94,8 +97,18 @@ Duration Inflow::report_interval() const {
 void Intake::update(Time now, std::span<const Flow> flows, double cap) {
   if (now - measured_at_ >= kMeasureEvery || starting()) measure(now, flows);
   cap_ = cap;
-  rate_ = std::min(controller_.budget(), cap);
+  rate_ = std::min({controller_.budget(), cap, crowd_limit()});
   share_out(flows);
+}
+
+// A crowd that keeps a short queue full hides it from each member, and no one member's cut lessens its loss. So all go
+// by one law, which needs no trial.
+double Intake::crowd_limit() const {
+  const double link = gauge_.reading().link;
+  const double lost = (lately_.settled - lately_.received) / (lately_.settled + kCrowdPriorPackets);
+  if (mates_ <= kHarmlessMates || link == 0 || lost < kCrowdLoss) return kUnlimited;
+  const double power = std::min((lost - kCrowdLoss) / kCrowdLossStep, kCrowdPowerMax);
+  return std::max(kRateMin, link / std::pow(mates_ / kHarmlessMates, power));
 }
 
 void Intake::measure(Time now, std::span<const Flow> flows) {
@@ -125,6 +138,9 @@ void Intake::measure(Time now, std::span<const Flow> flows) {
   if (const auto reading = gauge_.read(now)) {
     smooth(carried_, reading->through, reading->elapsed, std::max(kTrendSeconds, 2 * reading->round));
     carried_peak_ = std::max(carried_, carried_peak_ * std::exp(-reading->elapsed / kPeakMemory));
+    // What was lost at a far higher rate must not outweigh what is sent now.
+    const double most = 2 * kCrowdMemory * reading->through / kPacketBytes + kCrowdPriorPackets;
+    lately_.add(reading->fresh.all, std::min(std::exp(-reading->elapsed / kCrowdMemory), most / (lately_.settled + 1)));
     smooth(queue_trend_, reading->queue, reading->elapsed, kTrendSeconds);
     if (const auto delay = controller_.update(*reading, saturated_ && rate_ >= controller_.budget())) {
       gauge_.forget_queue(*delay);

@@ -79,8 +79,12 @@ class Intake {
   // What comes over streams and by other uplinks, which is no part of the budget.
   void set_beside(double streamed, double elsewhere) { streamed_ = streamed, elsewhere_ = elsewhere; }
   void share_with(std::size_t others) { controller_.share_with(others); }
+  // So many others of its site may be flooding the link along with this peer.
+  void set_crowd(std::size_t mates) { mates_ = static_cast<double>(mates); }
 
   [[nodiscard]] double rate() const { return rate_ + 1.3 * streamed_; }
+  // What heavy loss in such a crowd leaves it.
+  [[nodiscard]] double crowd_limit() const;
   [[nodiscard]] double cap() const { return cap_; }
   // A parent sends at least a packet a second, so the cap has room for only so many.
   [[nodiscard]] double flows_max() const { return std::max(1.0, std::floor(cap_ / (1.5 * kPacketBytes))); }
@@ -111,6 +115,8 @@ class Intake {
   double rate_ = controller_.budget(), level_ = rate_, through_ = 0, hunger_ = 1;
   double cap_ = kUnlimited, queue_trend_ = 0, streamed_ = 0, elsewhere_ = 0;
   double carried_ = 0, carried_peak_ = 0;  // the throughput over a second or so
+  Counts lately_;                          // over a few seconds
+  double mates_ = 0;
   bool saturated_ = false;
 };
 

@@ -19,6 +19,11 @@ class Downlink {
   void set_caps(const site::Caps& caps) { caps_ = caps; }
   // The most that this peer can read, of both sides together.
   void set_readable(double rate) { readable_ = rate; }
+  // As in rate::Intake. A gateway's way in is its own.
+  void set_crowd(std::size_t mates, bool gateway) {
+    intakes_.near.set_crowd(mates);
+    intakes_.far.set_crowd(gateway ? 0 : mates);
+  }
   void on_datagram(Time now, std::size_t bytes, bool of_cast);
   // For each packet, whether or not it is still wanted.
   void on_arrival(Time now, Parent& parent, const wire::DataHeader& header, std::uint32_t packet_bytes);

@@ -20,6 +20,23 @@ double share_lacking(const assemble::Assembly& assembly) {
   return segments / std::max(assembly.segments.size(), 1U);
 }
 
+// The mates that fetch by unicast too, and are not well ahead. One that alone loses much soon has none.
+std::size_t count_crowd(const assemble::Assembler& assembler, const Parents& parents) {
+  constexpr std::uint32_t kPartsOfLead = 10;
+  std::size_t crowd = 0;
+  for (const assemble::Assembly& assembly : assembler.assemblies()) {
+    if (!assembly.wanting() || assembly.on_cast.near) continue;
+    const Bitmap& held = assembly.segments.marks()[wire::Mark::held];
+    const std::uint32_t most = held.count() + held.size() / kPartsOfLead + 1;
+    const auto is_level = [&](const Parent& parent) {
+      const Offer* offer = parent.near ? parent.offers.find(assembly.head.id()) : nullptr;
+      return offer != nullptr && !offer->whole() && offer->marks[wire::Mark::held].count() <= most;
+    };
+    crowd = std::max<std::size_t>(crowd, std::ranges::count_if(parents, is_level));
+  }
+  return crowd;
+}
+
 }  // namespace
 
 void Fetcher::remove(link::ConnectionId connection) {
@@ -135,6 +152,7 @@ PlanOutcome Fetcher::plan(Time now, const site::Policy& policy) {
   if (downlink_.through() == 0) downlink_.update_grants(now, parents_);
   watchdog_.review(now, parents_);
   review_hops(now, policy);
+  downlink_.set_crowd(count_crowd(assembler_, parents_), policy.gateway);
   requests_.estimate(now, parents_, downlink_.loss());  // to see who needs work, and which pieces are late
   const PlanOutcome outcome = planner_.plan(now, parents_, transfers_, policy, strained_);
   downlink_.update_grants(now, parents_);
