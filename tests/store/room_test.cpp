@@ -51,6 +51,28 @@ TEST_F(Rooms, OfTwoBundlesThatDoNotBothFitOneInstallsAndTheOtherFollowsOnceThere
   EXPECT_TRUE(peer.complete(second));
 }
 
+TEST_F(Rooms, AVersionKeepsItsRoomThoughAWriteHasTakenTheGapBeforeItButNotForEver) {
+  const Release first = Release::make({{"", noise(10, 1)}}, 1, "first");
+  const Release second = Release::make({{"", noise(10, 2)}}, 1, "second");
+  Room room(peer.disk.outside(), peer.config);
+  Room::Reservation writer(room), rival(room);
+  const auto write_past_a_gap = [&](std::uint64_t bytes_left) {
+    must(writer.use(100'000));
+    leave_free(bytes_left);
+  };
+  leave_free(1'000'000);
+  must(writer.renew(first.head, {.disk_bytes = 900'000}, true));
+  write_past_a_gap(700'000);
+  EXPECT_FALSE(rival.renew(second.head, {.disk_bytes = 500'000}, true));
+  EXPECT_TRUE(writer.renew(first.head, {.disk_bytes = 600'000}, true));
+
+  write_past_a_gap(400'000);
+  int refusals = 0;
+  while (refusals < 100 && !rival.renew(second.head, {.disk_bytes = 300'000}, true)) ++refusals;
+  EXPECT_LT(refusals, 20);
+  EXPECT_TRUE(writer.is_refused());
+}
+
 Release urgent_release() {
   Release urgent = Release::make({{"", noise(1'000'000, 3)}}, 1, "urgent");
   bundle::Head head = *urgent.head;

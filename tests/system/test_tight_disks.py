@@ -230,6 +230,7 @@ def test_one_of_two_bundles_finishes_on_exfat_when_the_room_for_both_is_taken_ea
         link.release()
         subprocess.run(["sh", "-c", 'cat /dev/zero > "$0"', laptop.out / "film"], capture_output=True, check=False)
         laptop.start(peers=[source])
-        done = laptop.wait_for("complete")  # the room may first pass from one to the other, and then both warn
+        wait_until(lambda: laptop.events("complete") or laptop.log().count("is too full") >= 2)
         laptop.stop()
-        laptop.verify("--name", done["name"])
+        assert laptop.events("complete")
+        laptop.verify("--name", laptop.events("complete")[0]["name"])

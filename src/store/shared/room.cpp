@@ -123,7 +123,7 @@ Need Room::kept_from(const bundle::SignedHead& head, const Need& need, std::uint
     for (const auto& [reservation, share] : *shares) {
       const bool binds = !begun || shares == &reserved_ || share.priority > priority;
       const bool counts = binds && share.version != head.id() && !share.yields_to(priority);
-      if (counts && share.need.disk_bytes <= free_bytes) kept += share.need;
+      if (counts && (share.need.disk_bytes <= free_bytes || share.grace > 0)) kept += share.need;
     }
   }
   if (for_records) kept += {0, bytes_for_records(kept.disk_bytes + need.disk_bytes), kRecordInodes};
@@ -136,8 +136,8 @@ bool Room::is_overbooked() {
 }
 
 void Room::refuse_all_over(std::uint64_t disk_bytes) {
-  for (const auto& [reservation, share] : reserved_) {
-    if (share.need.disk_bytes > disk_bytes) refused_.insert(reservation);
+  for (auto& [reservation, share] : reserved_) {
+    if (share.need.disk_bytes > disk_bytes && --share.grace <= 0) refused_.insert(reservation);
   }
   std::erase_if(reserved_, [&](const auto& entry) { return refused_.contains(entry.first); });
 }
@@ -270,6 +270,7 @@ Status Room::Reservation::use(std::uint64_t disk_bytes) {
   }
   if (const auto own = room_.reserved_.find(this); own != room_.reserved_.end()) {
     own->second.need.disk_bytes -= std::min(own->second.need.disk_bytes, disk_bytes);
+    if (disk_bytes > 0) own->second.grace = kPatientRefusals;
   }
   if (room_.ballast_.bytes() > room_.reserved().disk_bytes) room_.fit_ballast();
   if (!room_.closed_) room_.ballast_.catch_up(kBallastPace * disk_bytes);

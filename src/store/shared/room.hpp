@@ -130,6 +130,9 @@ class Room {
     Need need;
     std::optional<std::uint32_t> yields_above;  // a priority
     std::uint32_t priority = 0;                 // of an expected one
+    // A disk with no holes gives a write the gap before it too, which shows in `need` only at the next renewal. So once
+    // it has written, it outlasts this many judgements by others.
+    int grace = 0;
 
     [[nodiscard]] bool yields_to(std::uint32_t other) const { return yields_above && other > *yields_above; }
   };
