@@ -1,4 +1,6 @@
 // Paths that silently drop full-size packets get narrow symbols, and lose next to nothing by it.
+#include <gtest/gtest-spi.h>
+
 #include "tests/sim/channel.hpp"
 
 namespace kestrel::sim {
@@ -8,23 +10,37 @@ EventSpec narrowing(double at_s, std::uint32_t host, double mtu) {
   return {.at_s = at_s, .action = Action::set, .hosts = {host}, .to = {{&LinkSpec::mtu, mtu}}};
 }
 
+Json run_narrowing(double at_s, std::uint64_t seed) {
+  Scenario scenario = flat_fleet(1, 1, 20, 40);
+  scenario.seed = seed;
+  scenario.events = {narrowing(at_s, 1, 1200)};
+  return run_to_end(scenario);
+}
+
 // Finding out takes some seconds, whatever the size. In slices, each symbol would take 2.04 times its length at this
 // loss.
 TEST(NarrowPath, CostsNoMoreBytesAtHeavyLossWheneverItNarrows) {
   for (const double at_s : {0, 8}) {
     std::vector<double> times;
     for (std::uint64_t seed = 1; seed <= 9; ++seed) {
-      Scenario scenario = flat_fleet(1, 1, 20, 40);
-      scenario.seed = seed;
-      scenario.events = {narrowing(at_s, 1, 1200)};
-      const Json result = run_to_end(scenario);
+      const Json result = run_narrowing(at_s, seed);
       EXPECT_LT(result["source_copies_out"], 1.7) << at_s << " " << seed;
       times.push_back(result["last_over_bound"]);
     }
-    // One seed in four takes over 1.3 if the path narrows under way, so no single one can be judged.
     std::ranges::sort(times);
     EXPECT_LT(times[times.size() / 2], 1.28) << at_s;
   }
+}
+
+TEST(NarrowPath, ThatIsNarrowFromTheStartCostsNoSeedMuchTime) {
+  for (const std::uint64_t seed : {2, 4, 6}) EXPECT_LT(run_narrowing(0, seed)["last_over_bound"], 1.3) << seed;
+}
+
+// A known issue, which one seed in six shows. The segments that are open are finished in slices.
+TEST(NarrowPath, ThatNarrowsUnderWayStillCostsSomeSeedsMuchTime) {
+  double time = 0;
+  for (std::uint64_t seed = 1; seed < 100 && time < 1.3; seed += 2) time = run_narrowing(8, seed)["last_over_bound"];
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(time, 1.3), "time");
 }
 
 TEST(NarrowPath, PeersBehindSuchPathsStillRecode) {
