@@ -36,6 +36,14 @@ std::vector<std::string> read_words(Reader& in) {
   return words;
 }
 
+void lay_out_words(Codec& io, std::vector<std::string>& words, std::size_t bytes_max) {
+  Bytes bytes = encode_words(words);
+  io.sized(bytes, bytes_max);
+  Reader in(bytes);
+  words = read_words(in);
+  io.require(in.ok());
+}
+
 bool includes(const Audience& wide, const Audience& narrow) {
   return wide.empty() || (!narrow.empty() && std::ranges::includes(wide, narrow));
 }

@@ -8,6 +8,7 @@
 
 #include "bundle/glob.hpp"
 #include "bundle/head.hpp"
+#include "core/base/codec.hpp"
 
 namespace kestrel::bundle {
 
@@ -21,6 +22,8 @@ Result<std::vector<std::string>> as_set(std::vector<std::string> words, std::siz
 Bytes encode_words(std::span<const std::string> words);
 // Fails `in` unless the rest of it is a set.
 std::vector<std::string> read_words(Reader& in);
+// The same bytes, as a sized field.
+void lay_out_words(Codec& io, std::vector<std::string>& words, std::size_t bytes_max);
 
 bool includes(const Audience& wide, const Audience& narrow);
 // "camp-1, camp-2".

@@ -4,6 +4,7 @@
 
 #include "bundle/audience.hpp"
 #include "bundle/names.hpp"
+#include "core/base/codec.hpp"
 #include "core/base/tagged.hpp"
 #include "net/trust/records.hpp"
 
@@ -97,6 +98,13 @@ bool write_page_field(Bytes& head, std::size_t bytes_after, Tag tag, const BlobR
   return true;
 }
 
+void lay_out_fixed_fields(Codec io, Head& head) {
+  code::Geometry& geometry = head.geometry;
+  io.sized(head.name, kBundleNameBytesMax).varint(head.number).varint(head.total_bytes).varint(head.segment_count);
+  io.varint(geometry.symbol_bytes).varint(geometry.own).varint(geometry.borrowed);
+  io.varint(geometry.overlap, code::Overlap::grid).raw(head.root.hash).varint(head.root.bytes);
+}
+
 // Reads the bytes before the signature.
 Decoded decode(ByteView bytes) {
   Reader in(bytes);
@@ -105,16 +113,7 @@ Decoded decode(ByteView bytes) {
   if (format == 0 || format > kFormat) return {.later = format > kFormat};
   Decoded decoded;
   Head& head = decoded.head;
-  head.name = as_text(in.sized(kBundleNameBytesMax));
-  head.number = in.varint();
-  head.total_bytes = in.varint();
-  head.segment_count = in.varint32();
-  head.geometry.symbol_bytes = in.varint32();
-  head.geometry.own = in.varint32();
-  head.geometry.borrowed = in.varint32();
-  head.geometry.overlap = static_cast<code::Overlap>(in.varint(static_cast<std::uint8_t>(code::Overlap::grid)));
-  head.root.hash = in.array<sizeof(crypto::Hash)>();
-  head.root.bytes = in.varint32();
+  lay_out_fixed_fields(Codec(in), head);
   if (format > 1) {
     read_fields<Tag>(in, [&](Tag tag, Reader& value) {
       switch (tag) {
@@ -282,16 +281,8 @@ Result<SignedHead> SignedHead::sign(const Head& head, const crypto::Secret& publ
   Writer out(made.bytes_);
   out.raw(kMagic);
   out.u8(kFormat);
-  out.sized(as_bytes(head.name));
-  out.varint(head.number);
-  out.varint(head.total_bytes);
-  out.varint(head.segment_count);
-  out.varint(head.geometry.symbol_bytes);
-  out.varint(head.geometry.own);
-  out.varint(head.geometry.borrowed);
-  out.u8(static_cast<std::uint8_t>(head.geometry.overlap));
-  out.raw(head.root.hash);
-  out.varint(head.root.bytes);
+  made.head_ = head;
+  lay_out_fixed_fields(Codec(out), made.head_);
   write_number_field(out, Tag::floor, head.floor);
   write_number_field(out, Tag::priority, head.priority);
   if (head.withdrawn) write_field(out, Tag::withdrawn);
@@ -306,7 +297,6 @@ Result<SignedHead> SignedHead::sign(const Head& head, const crypto::Secret& publ
   if (head.patch) write_field(out, Tag::base, head.patch->base);
   write_marks(out, Tag::outdated, head.ancestry.outdated);
   if (head.patch) write_patch_sizes(out, *head.patch);
-  made.head_ = head;
   made.signer_ = crypto::public_key(publisher_key);
   Bytes last_fields;
   Writer last(last_fields);

@@ -19,33 +19,26 @@ Ancestry::Mark Repeat::earlier() const {
 
 crypto::Hash Repeat::id() const { return crypto::sha256(encode_repeats({this, 1})); }
 
-void Repeat::append_to(Bytes& bytes) const {
-  Writer out(bytes);
-  out.sized(as_bytes(bundle));
-  out.varint(number);
-  out.raw(version);
-  for (const std::uint64_t field : {series, serial, salt}) out.varint(field);
-}
-
 Bytes encode_repeats(std::span<const Repeat> repeats) {
   Bytes bytes;
-  for (const Repeat& repeat : repeats) repeat.append_to(bytes);
+  for (const Repeat& repeat : repeats) write_part(Writer(bytes), repeat);
   return bytes;
 }
 
 std::vector<Repeat> parse_repeats(ByteView bytes) {
   std::vector<Repeat> repeats;
   for (Reader in(bytes); in.left() > 0;) {
-    Repeat repeat{.bundle = std::string(as_text(in.sized(kBundleNameBytesMax))),
-                  .number = in.varint(),
-                  .version = in.array<sizeof(Ancestry::Mark)>(),
-                  .series = in.varint(),
-                  .serial = in.varint(),
-                  .salt = in.varint()};
+    auto repeat = read_part<Repeat>(in);
     if (!in.ok() || !check_bundle_name(repeat.bundle)) break;
     repeats.push_back(std::move(repeat));
   }
   return repeats;
+}
+
+void lay_out_repeats(Codec& io, std::vector<Repeat>& repeats) {
+  Bytes bytes = encode_repeats(repeats);
+  io.sized(bytes);
+  repeats = parse_repeats(bytes);
 }
 
 void Repeats::add(const Repeat& repeat) {

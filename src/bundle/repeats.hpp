@@ -6,6 +6,7 @@
 #include <map>
 
 #include "bundle/head.hpp"
+#include "core/base/codec.hpp"
 
 namespace kestrel::bundle {
 
@@ -25,13 +26,17 @@ struct Repeat {
   // which is earlier(), has met a winner with the same files.
   [[nodiscard]] Ancestry::Mark mark() const { return serial == 0 ? earlier() : Ancestry::mark_of(id()); }
   [[nodiscard]] crypto::Hash id() const;
-  void append_to(Bytes& bytes) const;
+  void lay_out(Codec& io) {
+    io.sized(bundle, kBundleNameBytesMax).varint(number).raw(version).varint(series).varint(serial).varint(salt);
+  }
   bool operator==(const Repeat&) const = default;
 };
 
 Bytes encode_repeats(std::span<const Repeat> repeats);
 // Up to the first that is malformed.
 std::vector<Repeat> parse_repeats(ByteView bytes);
+// The same bytes, as a sized field.
+void lay_out_repeats(Codec& io, std::vector<Repeat>& repeats);
 
 // The last of each series, for the highest number of each name. To lack one can only prevent a go.
 class Repeats {

@@ -38,19 +38,15 @@ bool placed_after(disk::FileSystem& disk, const records::Ledger& ledger, std::in
 
 }  // namespace
 
+void Attempts::lay_out(Codec& io) {
+  io.raw(subject).varint(count).varint(stops).varint(cut_short).fixed(process).sized(boot);
+  if (io.has_more(true)) io.varint(child.id).varint(child.start);
+}
+
 std::optional<Attempts> Attempts::parse(ByteView record) {
   Reader in(record);
   if (as_text(in.raw(kAttemptsLine.size())) != kAttemptsLine) return std::nullopt;
-  Attempts attempts{.subject = in.array<sizeof(crypto::Hash)>(),
-                    .count = in.varint32(),
-                    .stops = in.varint32(),
-                    .cut_short = in.varint(1) == 1,
-                    .process = in.fixed<std::uint64_t>(),
-                    .boot = std::string(as_text(in.sized()))};
-  if (in.ok() && !in.done()) {
-    attempts.child.id = in.varint32();
-    attempts.child.start = in.varint();
-  }
+  auto attempts = read_part<Attempts>(in);
   return in.done() ? std::optional(std::move(attempts)) : std::nullopt;
 }
 
@@ -172,15 +168,7 @@ Attempts Records::attempts(const std::string& bundle, const crypto::Hash& subjec
 
 Status Records::save_attempts(const std::string& bundle, const Attempts& attempts) {
   Bytes record = to_bytes(as_bytes(kAttemptsLine));
-  Writer out(record);
-  out.raw(attempts.subject);
-  out.varint(attempts.count);
-  out.varint(attempts.stops);
-  out.u8(attempts.cut_short ? 1 : 0);
-  out.fixed(attempts.process);
-  out.sized(as_bytes(attempts.boot));
-  out.varint(attempts.child.id);
-  out.varint(attempts.child.start);
+  write_part(Writer(record), attempts);
   KESTREL_TRY(note_command());
   return disk::replace_file(disk_, attempts_path(bundle), record);
 }

@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "bundle/head.hpp"
+#include "core/base/codec.hpp"
 #include "core/disk/file_system.hpp"
 
 namespace kestrel::hooks {
@@ -25,6 +26,7 @@ struct Attempts {
   std::string boot;           // in which it began
   Process child;
 
+  void lay_out(Codec& io);
   static std::optional<Attempts> parse(ByteView record);
   // Names the last run in the log of syncs.
   [[nodiscard]] std::string run_name() const;

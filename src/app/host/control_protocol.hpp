@@ -4,7 +4,7 @@
 #include <variant>
 
 #include "app/node/events.hpp"
-#include "core/base/bytes.hpp"
+#include "core/base/codec.hpp"
 #include "core/base/result.hpp"
 #include "core/disk/file_system.hpp"
 
@@ -15,6 +15,7 @@ constexpr std::size_t kRequestBytesMax = 4 << 20, kAnswerBytesMax = 64 << 20;
 // Answered by PeerStatus.
 struct AskStatus {
   std::string name;  // only this bundle. Empty for all
+  void lay_out(Codec& io) { io.sized(name); }
   bool operator==(const AskStatus&) const = default;
 };
 // Whether the peer, with its own user and mounts, finds and can read these. Answered by Done.
@@ -23,28 +24,33 @@ struct CheckReadable {
     std::string path;  // relative to `top`, and empty for `top` itself
     disk::Kind kind = disk::Kind::file;
     std::uint64_t size = 0;  // compared for files only
+    void lay_out(Codec& io) { io.sized(path).varint(kind, disk::Kind::other).varint(size); }
     bool operator==(const Item&) const = default;
   };
   std::string top;
   std::vector<Item> items;
+  void lay_out(Codec& io) { io.sized(top).list(items); }
   bool operator==(const CheckReadable&) const = default;
 };
 // The files of a version that the peer knows are now at `top`. Answered by Done, before the store has acted on it.
 struct ServeFrom {
   Bytes head;  // as signed
   std::string top;
+  void lay_out(Codec& io) { io.sized(head).sized(top); }
   bool operator==(const ServeFrom&) const = default;
 };
 // The peer is to pass these on. Answered by KnownRepeats.
 struct ExchangeRepeats {
   std::string name;
   std::vector<bundle::Repeat> own;
+  void lay_out(Codec& io) { bundle::lay_out_repeats(io.sized(name), own); }
   bool operator==(const ExchangeRepeats&) const = default;
 };
 // These segments were wrong when the command read them. Answered by Done, before the store has read them.
 struct ReadAgain {
   bundle::VersionId version{};
   std::vector<std::uint32_t> segments;
+  void lay_out(Codec& io) { io.raw(version).list(segments); }
   bool operator==(const ReadAgain&) const = default;
 };
 // Answered by Causes.
@@ -59,6 +65,7 @@ struct AskCasts {
 struct Steer {
   std::optional<bool> paused;
   std::optional<std::uint64_t> up, down;  // as in census::Limits
+  void lay_out(Codec& io) { io.varint(paused, 2).varint(up).varint(down); }
   bool operator==(const Steer&) const = default;
 };
 // Whether news from the rest of the fleet reaches the peer. Answered by Done only if it does.
@@ -83,14 +90,17 @@ struct PeerStatus {
     Bytes head;  // as signed
     census::Phase phase = census::Phase::indexing;
     std::uint64_t saved_bytes = 0, decoded_bytes = 0;
+    void lay_out(Codec& io) { io.sized(head).fixed(phase).varint(saved_bytes).varint(decoded_bytes); }
     bool operator==(const Version&) const = default;
   };
   std::uint32_t neighbours = 0;
   std::vector<Version> versions;
+  void lay_out(Codec& io) { io.varint(neighbours).list(versions); }
   bool operator==(const PeerStatus&) const = default;
 };
 struct KnownRepeats {
   std::vector<bundle::Repeat> repeats;
+  void lay_out(Codec& io) { bundle::lay_out_repeats(io, repeats); }
   bool operator==(const KnownRepeats&) const = default;
 };
 using Causes = std::vector<node::Cause>;
@@ -101,19 +111,23 @@ struct CastStatus {
     cast::Part part = cast::Part::none;
     std::uint32_t members = 0;
     cast::Obstacle obstacle = cast::Obstacle::none;
+    void lay_out(Codec& io) {
+      io.sized(name).varint(part, cast::Part::caster).varint(members).varint(obstacle, cast::Obstacle::spoilt);
+    }
     bool operator==(const Bundle&) const = default;
   };
   Mode mode = Mode::casts;
   std::string routed_outlet;  // the interface by which it has sent to the --multicast group, if it has
   std::vector<Bundle> bundles;
+  void lay_out(Codec& io) { io.varint(mode, Mode::broadcasts).sized(routed_outlet).list(bundles); }
   bool operator==(const CastStatus&) const = default;
 };
 using Answer = std::variant<Done, PeerStatus, KnownRepeats, Causes, CastStatus, census::Limits>;
 
-Bytes encode_request(const Request& request);
+Bytes encode_request(Request request);
 Result<Request> parse_request(ByteView bytes);
 // An error travels too: it is the peer's refusal, and parses as that error.
-Bytes encode_answer(const Result<Answer>& answer);
+Bytes encode_answer(Result<Answer> answer);
 Result<Answer> parse_answer(ByteView bytes);
 
 }  // namespace kestrel::host::control

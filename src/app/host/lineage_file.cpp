@@ -21,7 +21,7 @@ census::Lineage parse(ByteView bytes, const crypto::PublicKey& key) {
     std::from_chars(text.data(), text.data() + text.size(), lineage.starts);
   } else if (first_line == kFirstLine) {
     const bool same_key = in.array<sizeof key>() == key;
-    const census::Lineage saved = census::Lineage::read(in);
+    const auto saved = read_part<census::Lineage>(in);
     if (in.ok()) lineage = same_key ? saved : census::Lineage{.starts = saved.starts};
   }
   return lineage;
@@ -42,7 +42,7 @@ void save_lineage(disk::FileSystem& disk, const std::string& state, const crypto
   Bytes bytes = to_bytes(as_bytes(kFirstLine));
   Writer out(bytes);
   out.raw(key);
-  lineage.write(out);
+  write_part(out, lineage);
   const std::string path = path_in(state);
   if (disk::replace_file(disk, path, bytes, disk::Access::create_private)) return;
   // A full disk has no room for a new file, but most take new bytes in an old one. That must not be a backup's too.

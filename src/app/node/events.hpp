@@ -105,6 +105,7 @@ struct CulpritEvent {
 struct Cause {
   std::string bundle;  // empty for the whole peer
   std::string message;
+  void lay_out(Codec& io) { io.sized(bundle).sized(message); }
   bool operator==(const Cause&) const = default;
 };
 struct LogEvent {

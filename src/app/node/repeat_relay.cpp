@@ -57,7 +57,8 @@ Time RepeatRelay::poll(Time now) {
     if (next == repeats_.log().end()) continue;
     if (now >= told.again_at) {
       Bytes repeats, message{kRepeats};
-      for (; next != repeats_.log().end() && repeats.size() < kFullBytes; ++next) next->second.append_to(repeats);
+      for (; next != repeats_.log().end() && repeats.size() < kFullBytes; ++next)
+        write_part(Writer(repeats), next->second);
       Writer(message).varint(std::prev(next)->first + 1);
       Writer(message).raw(repeats);
       send_(now, connection, message);

@@ -243,7 +243,7 @@ void read_tagged(PeerStatus& status, Tag tag, Reader& value) {
 
 void read_holdings(Reader& in, Card& card) {
   PeerStatus& status = card.status;
-  status.digest = ListDigest::read(in);
+  status.digest = read_part<ListDigest>(in);
   status.unlisted = in.varint();
   status.unlisted_unready = in.varint(status.unlisted);
   status.holdings.resize(in.varint(kHoldingsMax));
@@ -308,7 +308,7 @@ std::optional<Card> Card::parse(ByteView bytes) {
   const std::uint8_t version = in.u8();
   if (version < 1 || version > kCardVersion) return std::nullopt;
   Card card{.id = in.array<sizeof(link::PeerId)>(),
-            .stamp = version == kCardVersion ? Stamp::read(in) : read_stamp_of_earlier_format(in),
+            .stamp = version == kCardVersion ? read_part<Stamp>(in) : read_stamp_of_earlier_format(in),
             .status = {.name = read_label(in), .site = read_label(in)}};
   card.status.cloned = card.stamp.lineage.cloned;
   (version == 1 ? read_holdings_of_format_1 : read_holdings)(in, card);
@@ -423,7 +423,7 @@ Entry CardSigner::describe(const PeerStatus& status, std::span<const Challenge> 
   Writer out(statement);
   out.sized(label(status.name));
   out.sized(label(status.site));
-  status.digest.write(out);
+  write_part(out, status.digest);
 
   Bytes fields = write_tagged(status, kDroppedBytesMax);
   if (fields.size() > kFieldsBytesMax) fields = write_tagged(status, 0);
@@ -453,7 +453,7 @@ Entry CardSigner::describe(const PeerStatus& status, std::span<const Challenge> 
     Writer frame(card);
     frame.u8(kCardVersion);
     frame.raw(id_);
-    stamp_.write(frame);
+    write_part(frame, stamp_);
     frame.raw(statement_);
     frame.raw(cryptography_.sign(key_, with_context(card)));
     card_ = std::make_shared<const Bytes>(std::move(card));

@@ -4,8 +4,6 @@ namespace kestrel::census {
 namespace {
 
 constexpr std::uint8_t kListVersion = 1;
-constexpr std::size_t kHashBytes = sizeof(crypto::Hash);
-constexpr unsigned kWithdrawn = 1, kHasAudience = 2, kRollback = 4;
 
 // By name, and the newest first.
 bool goes_before(const ListedHead& a, const ListedHead& b) {
@@ -21,12 +19,13 @@ std::uint64_t short_id(const crypto::Hash& id) {
   return start;
 }
 
-void ListDigest::write(Writer& out) const {
-  out.raw(hash);
-  out.varint(height);
+void ListedHead::lay_out(Codec& io) {
+  bool is_trial = !audience.empty();
+  io.sized(bundle, kLabelBytesMax).varint(number).varint(total_bytes).raw(id).raw(content_hash);
+  io.flags(withdrawn, is_trial, is_rollback);
+  if (is_trial) bundle::lay_out_words(io, audience, bundle::kHeadBytesMax);
+  io.require(is_trial != audience.empty() && !(withdrawn && (is_trial || is_rollback)));
 }
-
-ListDigest ListDigest::read(Reader& in) { return {.hash = in.array<kHashBytes>(), .height = in.varint()}; }
 
 HeadList::HeadList(std::vector<ListedHead> heads) : heads_(std::move(heads)) {
   std::ranges::sort(heads_, goes_before);
@@ -34,14 +33,7 @@ HeadList::HeadList(std::vector<ListedHead> heads) : heads_(std::move(heads)) {
   out.u8(kListVersion);
   std::optional<std::string_view> last;
   for (const ListedHead& head : heads_) {
-    out.sized(as_bytes(head.bundle));
-    out.varint(head.number);
-    out.varint(head.total_bytes);
-    out.raw(head.id);
-    out.raw(head.content_hash);
-    out.u8((head.withdrawn ? kWithdrawn : 0) | (head.audience.empty() ? 0 : kHasAudience) |
-           (head.is_rollback ? kRollback : 0));
-    if (!head.audience.empty()) out.sized(bundle::encode_words(head.audience));
+    write_part(out, head);
     if (std::exchange(last, head.bundle) != head.bundle) digest_.height += head.number;
   }
   digest_.hash = crypto::sha256(bytes_);
@@ -52,20 +44,7 @@ std::optional<HeadList> HeadList::parse(ByteView bytes) {
   if (in.u8() != kListVersion) return std::nullopt;
   std::vector<ListedHead> heads;
   while (in.left() > 0) {
-    ListedHead head{.bundle = std::string(as_text(in.sized(kLabelBytesMax))),
-                    .number = in.varint(),
-                    .total_bytes = in.varint(),
-                    .id = in.array<kHashBytes>(),
-                    .content_hash = in.array<kHashBytes>()};
-    const std::uint64_t kind = in.varint(kHasAudience | kRollback);
-    head.withdrawn = (kind & kWithdrawn) != 0;
-    head.is_rollback = (kind & kRollback) != 0;
-    if (head.withdrawn && kind != kWithdrawn) in.fail();
-    if ((kind & kHasAudience) != 0) {
-      Reader words(in.sized(bundle::kHeadBytesMax));
-      head.audience = bundle::read_words(words);
-      if (!words.ok() || head.audience.empty()) in.fail();
-    }
+    auto head = read_part<ListedHead>(in);
     if (!in.ok() || (!heads.empty() && !goes_before(heads.back(), head))) return std::nullopt;
     heads.push_back(std::move(head));
   }

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "bundle/audience.hpp"
+#include "core/base/codec.hpp"
 
 namespace kestrel::census {
 
@@ -22,6 +23,7 @@ struct ListedHead {
   bool is_rollback = false;
 
   [[nodiscard]] bundle::Rank rank() const { return {number, total_bytes, withdrawn, is_rollback, !audience.empty()}; }
+  void lay_out(Codec& io);
   bool operator==(const ListedHead&) const = default;
 };
 
@@ -29,8 +31,7 @@ struct ListDigest {
   crypto::Hash hash{};
   std::uint64_t height = 0;  // the sum of each name's highest number. The higher list has a head that the other lacks
 
-  void write(Writer& out) const;
-  static ListDigest read(Reader& in);
+  void lay_out(Codec& io) { io.raw(hash).varint(height); }
   bool operator==(const ListDigest&) const = default;
 };
 

@@ -12,11 +12,13 @@ enum class WatchId : std::uint32_t {};
 // An entry's place in its sender's table, so that a pulse need not name its peer.
 using Slot = std::uint32_t;
 constexpr Slot kSlotsMax = 1 << 17;
+constexpr std::size_t kListPageBytes = 1024, kListPagesAskedMax = 48, kBackersMax = 4, kRunsMax = 96;
 
 // How good a way to the watcher is.
 struct Route {
   std::uint32_t beat = 0;  // the watcher counts these, one a second, and they pass down the tree
   std::uint32_t cost = 0;
+  void lay_out(Codec& io);
 };
 
 // Bytes a second that a child may send, besides the headers of its heartbeats.
@@ -36,14 +38,17 @@ struct Offer {
   WatchId watch{};
   Route route;
   Challenge challenge;  // before the watch's first beat
+  void lay_out(Codec& io) { io.fixed(watch).part(route).part(challenge); }
 };
 // "I have lost my way to this watcher."
 struct Seek {
   WatchId watch{};
+  void lay_out(Codec& io) { io.fixed(watch); }
 };
 // "I serve all the watchers that I can, and not this one."
 struct Refusal {
   WatchId watch{};
+  void lay_out(Codec& io) { io.fixed(watch); }
 };
 // From child to parent.
 struct Report {
@@ -55,6 +60,7 @@ struct Report {
   bool urgent = false;          // answer at once
   std::vector<Record> records;  // in order of slot
   bool pauses = false;          // if this one is answered, the next may be kPause later
+  void lay_out(Codec& io);      // all but the records
 };
 // From parent to child.
 struct Ack {
@@ -66,14 +72,17 @@ struct Ack {
   std::uint64_t missing = 0;  // bit i: highest - 1 - i has not come
   bool calm = false;          // the child may pause
   bool counted = false;       // the watcher has a whole count, so the child may move to a shorter way
+  void lay_out(Codec& io);
 };
 // "Keep my card, and speak for me if I fall silent."
 struct Deposit {
   SharedBytes card;
   bool leaving = false;  // the peer is stopping
+  void lay_out(Codec& io);
 };
 struct Receipt {
   std::uint64_t serial = 0;
+  void lay_out(Codec& io) { io.varint(serial); }
 };
 // "Speak for this peer too, which has gone."
 struct Handover {
@@ -83,27 +92,32 @@ struct HandoverReceipt {
   std::uint64_t card_hash = 0;
 
   static HandoverReceipt of(ByteView card) { return {Reader(crypto::sha256(card)).fixed<std::uint64_t>()}; }
+  void lay_out(Codec& io) { io.fixed(card_hash); }
   bool operator==(const HandoverReceipt&) const = default;
 };
 // "This card has your key: outdate it." Without a card: "I know another run of your key, so leave your card with me."
 struct Reminder {
   WatchId watch{};  // unless it is 0, the card's peer may be further down in that tree
   SharedBytes card;
+  void lay_out(Codec& io);
 };
 // "Send me these pages of the list of heads that has this hash."
 struct ListRequest {
   crypto::Hash hash{};
   std::vector<std::uint32_t> pages;
+  void lay_out(Codec& io) { io.raw(hash).tail(pages, kListPagesAskedMax); }
 };
 struct ListPage {
   crypto::Hash hash{};
   std::uint32_t number = 0, count = 0;
   Bytes bytes;
+  void lay_out(Codec& io);
 };
 // "Which heads do you know?"
 struct Question {
   bool relay = false;       // "and ask your first contacts the same"
   std::uint64_t stamp = 0;  // the asker's time, which comes back in the answer's dates
+  void lay_out(Codec& io) { io.varint(relay).varint(stamp); }
 };
 struct Testimony {
   // How long ago a source had just this list, if one is known to have had it. See witnesses.hpp.
@@ -117,6 +131,7 @@ struct Testimony {
     std::uint64_t stamp = 0;
     std::optional<std::uint32_t> source_age_ms;
     std::vector<Run> publishers{1};  // in order, from place 0
+    void lay_out(Codec& io);
   };
 
   ListDigest digest;
@@ -126,13 +141,16 @@ struct Testimony {
   bool cut_off = false;                // from its first contacts, so that it may have missed versions
   std::vector<link::Address> backers;  // first contacts of its own that have lately given the same digest
   Dates dates;
+  void lay_out(Codec& io);
 };
 // "Send me your newest signed head of this name."
 struct HeadRequest {
   std::string bundle;
+  void lay_out(Codec& io) { io.sized(bundle, kLabelBytesMax); }
 };
 struct HeadReply {
   Bytes head;
+  void lay_out(Codec& io) { io.rest(head); }
 };
 // How far its sender is from an anchor. See touch.hpp.
 struct Bearing {
@@ -148,12 +166,11 @@ struct Bearing {
   bool unconfirmed = false;                 // answer it
   std::optional<link::Address> as_contact;  // the receiver is a first contact of the sender's, at this address
   Sources sources;                          // only these put the receiver in touch. An anchor may be cut off itself
+  void lay_out(Codec& io);
 };
 
 using Message = std::variant<Offer, Seek, Report, Ack, Deposit, Receipt, HandoverReceipt, ListRequest, ListPage,
                              Question, Testimony, HeadRequest, HeadReply, Bearing, Handover, Refusal, Reminder>;
-
-constexpr std::size_t kListPageBytes = 1024, kListPagesAskedMax = 48, kBackersMax = 4, kRunsMax = 96;
 
 constexpr std::uint32_t kAckWindow = 32;
 constexpr std::size_t kReportHeaderBytesMax = 24;
@@ -162,7 +179,7 @@ constexpr std::size_t kRecordOverheadBytesMax = 10;
 constexpr std::size_t kPacketOverheadBytes = link::kOverheadBytes + 28;
 
 // Times travel as ages, so both need the present.
-Bytes encode(Time now, const Message& message);
+Bytes encode(Time now, Message message);
 std::optional<Message> decode(Time now, ByteView bytes);
 
 }  // namespace kestrel::census

@@ -23,7 +23,7 @@ void Saved::add(const Saved& other) {
 Bytes Saved::encode(Time now) const {
   Bytes bytes = to_bytes(as_bytes(kMagic));
   Writer out(bytes);
-  challenge.write(out);
+  write_part(out, challenge);
   for (const Item& item : items) {
     out.sized(*item.entry.card);
     out.sized(item.entry.pulse);
@@ -40,7 +40,7 @@ Saved Saved::parse(Time now, ByteView bytes, Duration elapsed) {
   const std::string_view magic = as_text(in.raw(kMagic.size()));
   const bool has_numbers = magic == kMagic;
   if (!has_numbers && magic != kMagicOfFormat1) return saved;
-  if (has_numbers) saved.challenge = Challenge::read(in);
+  if (has_numbers) saved.challenge = read_part<Challenge>(in);
   while (in.left() > 0) {
     Item item{{.card = std::make_shared<const Bytes>(to_bytes(in.sized(kCardBytesMax))),
                .pulse = to_bytes(in.sized(kPulseBytesMax)),

@@ -4,13 +4,6 @@
 
 namespace kestrel::census {
 
-void Challenge::write(Writer& out) const {
-  out.fixed(watcher);
-  out.varint(number);
-}
-
-Challenge Challenge::read(Reader& in) { return {in.fixed<std::uint32_t>(), in.varint32()}; }
-
 void Lineage::rise_above(std::uint32_t other_starts) {
   starts = std::min(std::max(starts, other_starts), UINT32_MAX - 1) + 1;
 }
@@ -37,34 +30,9 @@ bool Lineage::follows(const Lineage& other) const {
          std::ranges::none_of(challenges, [&](Challenge own) { return other.names(own); });
 }
 
-void Lineage::write(Writer& out) const {
-  out.varint(starts);
-  out.u8(cloned ? 1 : 0);
-  out.varint(challenges.size());
-  for (const Challenge& challenge : challenges) challenge.write(out);
-}
-
-Lineage Lineage::read(Reader& in) {
-  Lineage lineage{in.varint32(), in.varint(1) == 1};
-  lineage.challenges.resize(in.varint(kChallengesMax));
-  for (Challenge& challenge : lineage.challenges) challenge = Challenge::read(in);
-  return lineage;
-}
-
 bool Stamp::outdates(const Stamp& other) const {
   if (run == other.run) return serial >= other.serial;
   return lineage.starts > other.lineage.starts && lineage.follows(other.lineage);
-}
-
-void Stamp::write(Writer& out) const {
-  out.fixed(run);
-  out.varint(serial);
-  out.fixed(passed);
-  lineage.write(out);
-}
-
-Stamp Stamp::read(Reader& in) {
-  return {in.fixed<std::uint32_t>(), in.varint(), in.fixed<std::uint32_t>(), Lineage::read(in)};
 }
 
 }  // namespace kestrel::census

@@ -7,7 +7,7 @@
 
 #include <vector>
 
-#include "core/base/bytes.hpp"
+#include "core/base/codec.hpp"
 
 namespace kestrel::census {
 
@@ -16,8 +16,7 @@ struct Challenge {
   std::uint32_t watcher = 0;
   std::uint32_t number = 0;  // rises with each beat, from one watch to the next
 
-  void write(Writer& out) const;
-  static Challenge read(Reader& in);
+  void lay_out(Codec& io) { io.fixed(watcher).varint(number); }
   bool operator==(const Challenge&) const = default;
 };
 
@@ -35,8 +34,7 @@ struct Lineage {
   // Whether it may have come from the other. False if it has not had a challenge that the other has.
   [[nodiscard]] bool follows(const Lineage& other) const;
 
-  void write(Writer& out) const;
-  static Lineage read(Reader& in);
+  void lay_out(Codec& io) { io.varint(starts).varint(cloned).list(challenges, kChallengesMax); }
   bool operator==(const Lineage&) const = default;
 };
 
@@ -49,8 +47,7 @@ struct Stamp {
   // Whether its card takes the other's place, or is the same. If neither does, the worse of the two counts.
   [[nodiscard]] bool outdates(const Stamp& other) const;
 
-  void write(Writer& out) const;
-  static Stamp read(Reader& in);
+  void lay_out(Codec& io) { io.fixed(run).varint(serial).fixed(passed).part(lineage); }
 };
 
 constexpr std::size_t kStampBytesMax = 4 + 10 + 4 + 5 + 2 + kChallengesMax * (4 + 5);

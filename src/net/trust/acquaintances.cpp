@@ -25,7 +25,7 @@ void Acquaintances::restore(ByteView saved) {
   Reader in(saved);
   if (as_text(in.raw(kMagic.size())) != kMagic) return;
   while (in.left() > 0) {
-    const Acquaintance machine = Acquaintance::read(in);
+    const auto machine = read_part<Acquaintance>(in);
     if (in.ok()) add(machine);
   }
 }
@@ -33,7 +33,7 @@ void Acquaintances::restore(ByteView saved) {
 Bytes Acquaintances::save() const {
   Bytes bytes = to_bytes(as_bytes(kMagic));
   Writer out(bytes);
-  for (const Acquaintance& machine : all_) machine.write(out);
+  for (const Acquaintance& machine : all_) write_part(out, machine);
   return bytes;
 }
 
@@ -44,7 +44,7 @@ std::vector<AcquaintanceList> Acquaintances::answer(const AcquaintanceRequest& r
   for (std::uint32_t place = request.first; place < std::min(total, request.first + kPerRequest); ++place) {
     Bytes bytes;
     Writer out(bytes);
-    all_[place].write(out);
+    write_part(out, all_[place]);
     if (filled + bytes.size() > kListBytesMax) lists.push_back({place, total}), filled = 0;
     filled += bytes.size();
     lists.back().machines.push_back(all_[place]);

@@ -27,8 +27,7 @@ struct Acquaintance {
   std::string name;  // empty unless its card has been seen
   std::optional<Ticket> ticket;
 
-  void write(Writer& out) const;
-  static Acquaintance read(Reader& in);
+  void lay_out(Codec& io);
   bool operator==(const Acquaintance&) const = default;
 };
 
@@ -38,10 +37,12 @@ struct Word {
   std::uint64_t heard = 0;   // the receiver's latest
   bool wants_reply = false;
   Credentials credentials;
+  void lay_out(Codec& io);
 };
 struct PageRequest {
   Summary records;
   std::vector<std::uint32_t> pages;
+  void lay_out(Codec& io);
 };
 struct Page {
   Summary records;
@@ -50,21 +51,25 @@ struct Page {
 
   static std::uint32_t count(const Summary& records) { return divide_up<std::uint32_t>(records.bytes, kPageBytes); }
   static Page of(const Records& records, std::uint32_t number);
+  void lay_out(Codec& io);
 };
 struct AcquaintanceRequest {
   std::uint32_t first = 0;
+  void lay_out(Codec& io) { io.varint(first, kAcquaintancesMax); }
 };
 struct AcquaintanceList {
   std::uint32_t first = 0, total = 0;
   std::vector<Acquaintance> machines;
+  void lay_out(Codec& io);
 };
 // Only in a broadcast: its key, as seal_for gives it.
 struct Seals {
   Bytes bytes;
+  void lay_out(Codec& io) { io.rest(bytes); }
 };
 using Message = std::variant<Word, PageRequest, Page, AcquaintanceRequest, AcquaintanceList, Seals>;
 
-Bytes encode(const Message& message);
+Bytes encode(Message message);
 std::optional<Message> decode(ByteView bytes);
 
 }  // namespace kestrel::trust

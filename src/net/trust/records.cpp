@@ -18,15 +18,9 @@ Summary Summary::of(ByteView records) {
   return {Reader(crypto::sha256(records)).array<sizeof hash>(), static_cast<std::uint32_t>(records.size())};
 }
 
-void Summary::write(Writer& out) const {
-  out.varint(bytes);
-  if (bytes > 0) out.raw(hash);
-}
-
-Summary Summary::read(Reader& in) {
-  Summary summary{.bytes = in.varint32(kRecordsBytesMax)};
-  if (summary.bytes > 0) summary.hash = in.array<sizeof hash>();
-  return summary;
+void Summary::lay_out(Codec& io) {
+  io.varint(bytes, kRecordsBytesMax);
+  if (bytes > 0) io.raw(hash);
 }
 
 Records::Records(const Key& fleet, const std::optional<Key>& recovery)

@@ -5,6 +5,7 @@
 
 #include <set>
 
+#include "core/base/codec.hpp"
 #include "core/base/result.hpp"
 #include "net/trust/entry.hpp"
 
@@ -19,8 +20,7 @@ struct Summary {
   std::uint32_t bytes = 0;
 
   static Summary of(ByteView records);
-  void write(Writer& out) const;
-  static Summary read(Reader& in);
+  void lay_out(Codec& io);
   auto operator<=>(const Summary&) const = default;
 };
 

@@ -24,6 +24,19 @@ std::string path_in(const std::string& state, const std::string& bundle, std::st
   return disk::join(publications_folder(state), bundle + std::string(ending));
 }
 
+// All between the first line and the checksum.
+void lay_out(Codec io, Publication& it, std::string_view first_line) {
+  io.raw(it.publisher).sized(it.bundle, bundle::kBundleNameBytesMax).varint(it.number).varint(it.total_bytes);
+  io.raw(it.id).raw(it.content_hash).varint(it.repeated);
+  if (first_line == kFirstLineOfFormat1) {
+    it.signed_elsewhere = it.repeated;  // it does not say
+    return;
+  }
+  io.varint(it.kind, Publication::Kind::withdrawal).varint(it.series).varint(it.serial).varint(it.salt);
+  io.varint(it.signed_elsewhere);
+  if (first_line == kFirstLineOfTrial) bundle::lay_out_words(io, it.audience, bundle::kAudienceBytesMax);
+}
+
 Publication::Kind kind_of(const bundle::Head& head) {
   if (head.withdrawn) return Publication::Kind::withdrawal;
   return head.is_private ? Publication::Kind::closed : Publication::Kind::open;
@@ -81,20 +94,11 @@ void mark_lost(disk::FileSystem& disk, const std::string& state, const std::opti
 
 }  // namespace
 
-Bytes encode(const Publication& publication) {
-  Bytes record = to_bytes(as_bytes(publication.audience.empty() ? kFirstLine : kFirstLineOfTrial));
+Bytes encode(Publication publication) {
+  const std::string_view first_line = publication.audience.empty() ? kFirstLine : kFirstLineOfTrial;
+  Bytes record = to_bytes(as_bytes(first_line));
   Writer out(record);
-  out.raw(publication.publisher);
-  out.sized(as_bytes(publication.bundle));
-  out.varint(publication.number);
-  out.varint(publication.total_bytes);
-  out.raw(publication.id);
-  out.raw(publication.content_hash);
-  out.u8(publication.repeated ? 1 : 0);
-  out.u8(static_cast<std::uint8_t>(publication.kind));
-  for (const std::uint64_t field : {publication.series, publication.serial, publication.salt}) out.varint(field);
-  out.u8(publication.signed_elsewhere ? 1 : 0);
-  if (!publication.audience.empty()) out.sized(bundle::encode_words(publication.audience));
+  lay_out(Codec(out), publication, first_line);
   out.raw(crypto::sha256(record));
   return record;
 }
@@ -120,22 +124,9 @@ std::optional<Publication> Publication::parse(ByteView record) {
   const std::string_view first_line = as_text(in.raw(kFirstLine.size()));
   if (first_line != kFirstLine && first_line != kFirstLineOfFormat1 && first_line != kFirstLineOfTrial)
     return std::nullopt;
-  Publication publication{.publisher = in.array<sizeof(crypto::PublicKey)>(),
-                          .bundle = std::string(as_text(in.sized(bundle::kBundleNameBytesMax))),
-                          .number = in.varint(),
-                          .total_bytes = in.varint(),
-                          .id = in.array<sizeof(bundle::VersionId)>(),
-                          .content_hash = in.array<sizeof(crypto::Hash)>(),
-                          .repeated = in.varint(1) == 1};
-  publication.signed_elsewhere = publication.repeated;  // format 1 does not say
+  Publication publication;
+  lay_out(Codec(in), publication, first_line);
   if (first_line != kFirstLineOfFormat1) {
-    publication.kind = static_cast<Kind>(in.varint(static_cast<std::uint8_t>(Kind::withdrawal)));
-    for (std::uint64_t* field : {&publication.series, &publication.serial, &publication.salt}) *field = in.varint();
-    publication.signed_elsewhere = in.varint(1) == 1;
-    if (first_line == kFirstLineOfTrial) {
-      Reader words(in.sized(bundle::kAudienceBytesMax));
-      publication.audience = bundle::read_words(words);
-    }
     const crypto::Hash sum = crypto::sha256(record.first(record.size() - in.left()));
     if (in.array<sizeof sum>() != sum) return std::nullopt;
   }

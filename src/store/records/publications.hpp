@@ -60,7 +60,7 @@ struct Publication {
 };
 
 // For Publication::parse.
-Bytes encode(const Publication& publication);
+Bytes encode(Publication publication);
 
 // All are durable. Only the command that publishes calls the first two, and only the peer the others.
 // For a version that is on record already.
