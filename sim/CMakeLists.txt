@@ -6,10 +6,14 @@ add_library(kestrel_null_cipher STATIC null_cipher.cpp)
 target_include_directories(kestrel_null_cipher PUBLIC ${PROJECT_SOURCE_DIR})
 target_link_libraries(kestrel_null_cipher PUBLIC kestrel_link)
 
+add_library(kestrel_queues STATIC netem/codel.cpp netem/queue.cpp netem/trace.cpp)
+target_include_directories(kestrel_queues PUBLIC ${PROJECT_SOURCE_DIR})
+target_link_libraries(kestrel_queues PUBLIC kestrel_netem)
+
 find_package(LibLZMA REQUIRED)
 file(GLOB engine_sources CONFIGURE_DEPENDS engine/*.cpp)
 add_library(kestrel_sim STATIC ${engine_sources})
-target_link_libraries(kestrel_sim PUBLIC kestrel_memory_disk kestrel_netem kestrel_node kestrel_publish kestrel_sticks kestrel_store
+target_link_libraries(kestrel_sim PUBLIC kestrel_memory_disk kestrel_queues kestrel_node kestrel_publish kestrel_sticks kestrel_store
                                          kestrel_verdict kestrel_hooks kestrel_null_cipher LibLZMA::LibLZMA Threads::Threads)
 add_executable(kestrel-sim program/main.cpp program/timeline.cpp)
 target_link_libraries(kestrel-sim PRIVATE kestrel_sim)

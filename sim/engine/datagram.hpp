@@ -6,7 +6,7 @@
 #include "core/base/bytes.hpp"
 #include "core/base/time.hpp"
 #include "net/link/address.hpp"
-#include "net/netem/link.hpp"
+#include "sim/netem/queue.hpp"
 
 namespace kestrel::sim {
 

@@ -5,7 +5,7 @@
 #include <memory>
 
 #include "core/base/result.hpp"
-#include "net/netem/trace.hpp"
+#include "sim/netem/trace.hpp"
 
 namespace kestrel::sim {
 

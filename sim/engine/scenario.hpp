@@ -7,7 +7,7 @@
 
 #include "core/base/result.hpp"
 #include "core/code/geometry.hpp"
-#include "net/netem/trace.hpp"
+#include "sim/netem/trace.hpp"
 
 namespace kestrel::sim {
 

@@ -1,7 +1,7 @@
 // Made-up traces of two minutes, the same in every run, for scenarios that must not depend on anyone's recordings.
 #pragma once
 
-#include "net/netem/trace.hpp"
+#include "sim/netem/trace.hpp"
 
 namespace kestrel::sim {
 

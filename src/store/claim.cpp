@@ -10,7 +10,6 @@
 #include "store/records/records.hpp"
 #include "store/records/state_folder.hpp"
 #include "store/records/trust_files.hpp"
-#include "store/shared/originals.hpp"
 
 namespace kestrel::store {
 namespace {

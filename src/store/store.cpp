@@ -2,7 +2,6 @@
 
 #include <set>
 
-#include "core/base/overloaded.hpp"
 #include "core/base/spacing.hpp"
 #include "store/bundle_jobs.hpp"
 #include "store/claim.hpp"

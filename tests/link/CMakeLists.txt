@@ -1,1 +1,1 @@
-kestrel_test(link kestrel_link kestrel_netem kestrel_null_cipher)
+kestrel_test(link kestrel_link kestrel_queues kestrel_null_cipher)

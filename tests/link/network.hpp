@@ -6,7 +6,7 @@
 #include <set>
 
 #include "net/link/endpoint.hpp"
-#include "net/netem/link.hpp"
+#include "sim/netem/queue.hpp"
 #include "sim/null_cipher.hpp"
 
 namespace kestrel::link::testing {

@@ -1,1 +1,1 @@
-kestrel_test(membership kestrel_membership kestrel_netem kestrel_null_cipher)
+kestrel_test(membership kestrel_membership kestrel_queues kestrel_null_cipher)

@@ -1,1 +1,1 @@
-kestrel_test(netem kestrel_netem)
+kestrel_test(netem kestrel_queues)

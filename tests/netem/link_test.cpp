@@ -1,4 +1,5 @@
 #include "net/netem/link.hpp"
+#include "sim/netem/queue.hpp"
 
 #include <gtest/gtest.h>
 

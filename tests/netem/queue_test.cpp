@@ -1,5 +1,5 @@
 // Policers, CoDel, slots, a cost for each packet, and rates that follow a trace.
-#include "net/netem/queue.hpp"
+#include "sim/netem/queue.hpp"
 
 #include <gtest/gtest.h>
 

@@ -12,7 +12,6 @@
 #include "core/disk/files.hpp"
 #include "fleet/verdict/inquiry.hpp"
 #include "store/records/state_folder.hpp"
-#include "store/records/trust_files.hpp"
 
 namespace kestrel::cli {
 namespace {

@@ -7,7 +7,6 @@
 #include "app/cli/trust_service.hpp"
 #include "bundle/audience.hpp"
 #include "fleet/verdict/causes.hpp"
-#include "net/trust/records.hpp"
 
 namespace kestrel::cli {
 namespace {

@@ -4,7 +4,6 @@
 
 #include "app/cli/commands.hpp"
 #include "app/cli/fleet_file.hpp"
-#include "app/cli/fleet_service.hpp"
 #include "app/cli/fleet_table.hpp"
 #include "app/cli/onlooking.hpp"
 #include "app/cli/papers.hpp"

@@ -1,8 +1,8 @@
 // The hold on a bundle's name, with this machine's clock and processes.
 #pragma once
 
-#include "app/cli/hook_records.hpp"
 #include "app/hooks/hold.hpp"
+#include "app/hooks/records.hpp"
 #include "app/host/boot.hpp"
 #include "app/host/child.hpp"
 #include "app/host/clock.hpp"

@@ -53,9 +53,9 @@ class Import final : public Command {
     request_.switch_lock = hold;
     request_.opened = [&]() -> Status {
       KESTREL_TRY(enter_state(disk, request_.state, true));
-      hold->take_over(HookRecords(disk, request_.state));
+      hold->take_over(hooks::Records(disk, request_.state));
       // Before the store makes the file by whose date the records are judged.
-      if (!records::peer_is_running(disk, request_.state)) HookRecords(disk, request_.state).upgrade();
+      if (!records::peer_is_running(disk, request_.state)) hooks::Records(disk, request_.state).upgrade(host::birth_ns);
       current_mark = host::mark_as_current(request_.state);
       return check_writable(disk, request_.out, "--out");
     };

@@ -22,6 +22,7 @@
 #include "app/host/patience.hpp"
 #include "app/host/share_guard.hpp"
 #include "app/host/signal_watch.hpp"
+#include "app/host/system.hpp"
 #include "app/host/waiter.hpp"
 #include "bundle/names.hpp"
 #include "net/trust/gate.hpp"
@@ -155,9 +156,9 @@ class Run final : public Command, private host::Observer {
     config_.node.has_hook = !hook_command_.empty();
     if (config_.node.has_hook) {
       config_.store.switch_lock = hold_;
-      hold_->take_over(HookRecords(disk_, config_.store.state));
+      hold_->take_over(hooks::Records(disk_, config_.store.state));
     }
-    HookRecords(disk_, config_.store.state).upgrade();
+    hooks::Records(disk_, config_.store.state).upgrade(host::birth_ns);
     for (;;) {
       if (const std::optional<Exit> exit = KESTREL_TRY(serve(fleet, signals))) return *exit;
     }
@@ -298,7 +299,7 @@ class Run final : public Command, private host::Observer {
         handover_.on_publications(found);
       });
     });
-    if (hook_command_.empty()) return HookRecords(disk_, config_.store.state).forget_command();
+    if (hook_command_.empty()) return hooks::Records(disk_, config_.store.state).forget_command();
     hook_.emplace(hook_command_, config_.store.state, *hold_, *screen_,
                   [this](const auto& head, census::Obstacle outcome) {
                     daemon_->post([head, outcome](node::Node& node, Time) { node.set_hook(head, outcome); });

@@ -3,7 +3,6 @@
 #include "app/cli/cast_report.hpp"
 #include "app/cli/commands.hpp"
 #include "app/cli/fleet_file.hpp"
-#include "app/cli/hook_records.hpp"
 #include "app/cli/last_contact.hpp"
 #include "app/cli/papers.hpp"
 #include "app/cli/peer_word.hpp"
@@ -11,6 +10,7 @@
 #include "app/cli/text.hpp"
 #include "app/cli/trust_service.hpp"
 #include "app/cli/withdrawn_files.hpp"
+#include "app/hooks/records.hpp"
 #include "app/host/control_socket.hpp"
 #include "app/host/patience.hpp"
 #include "app/host/posix_file_system.hpp"
@@ -111,7 +111,7 @@ std::string obstacle_text(disk::FileSystem& disk, const std::string& state, cons
     return ignored;
   if (!withdrawn_files.empty() && withdrawn_files != version.problem) return withdrawn_files;
   if (!version.complete) return "";
-  return HookRecords(disk, state).owed(head) ? "its --on-complete command has not succeeded yet" : "";
+  return hooks::Records(disk, state).owed(head) ? "its --on-complete command has not succeeded yet" : "";
 }
 
 // A lost publication of which no version is left stands by itself.

@@ -1,7 +1,5 @@
 #include "app/node/steering.hpp"
 
-#include "net/trust/records.hpp"
-
 namespace kestrel::node {
 namespace {
 

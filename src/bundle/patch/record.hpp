@@ -24,8 +24,6 @@ class RecordReader {
       : part_(part), records_(records), base_(base) {}
 
   [[nodiscard]] bool done() const { return read_ == part_.record.size; }
-  // How much it has given.
-  [[nodiscard]] std::uint64_t made() const { return made_; }
   // Requires !done(). After a failure it is of no more use.
   Result<Bytes> next();
 

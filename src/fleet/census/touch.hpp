@@ -42,7 +42,6 @@ class Touch {
   [[nodiscard]] bool is_anchored() const { return hops() < Bearing::kCutOff; }
   [[nodiscard]] bool in_touch() const;
   [[nodiscard]] bool may_have_missed_news() const { return has_contacts_ && !is_anchored(); }
-  [[nodiscard]] bool has_nobody_to_ask() const { return last_contact_ || !has_contacts_; }
   // It is a first contact of some peer, and has nobody further to ask.
   [[nodiscard]] bool is_last_contact() const { return last_contact_; }
   [[nodiscard]] const std::vector<link::Address>& contacts() const { return contacts_; }

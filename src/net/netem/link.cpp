@@ -21,26 +21,24 @@ Duration Delay::draw(Random& random) const {
   return fixed + Duration{random.below(static_cast<std::uint64_t>(jitter.count()) + 1)};
 }
 
-Time Stalls::release(Time at) const {
-  if (longest <= Duration{}) return at;
-  const Duration period = 2 * longest;
-  Random of_path(seed);
-  const Duration shifted = at.time_since_epoch() + Delay{.jitter = period}.draw(of_path);
-  Random of_period(of_path.next() ^ static_cast<std::uint64_t>(shifted / period));
-  const Duration length = Delay{.jitter = longest}.draw(of_period);
-  return at + std::max(Duration{}, length - shifted % period);
-}
-
 void Link::set(const LinkConfig& config) {
-  queue_.set({.bits_per_second = config.bits_per_second, .depth = config.queue});
+  byte_time_ = byte_time(config.bits_per_second);
+  depth_ = std::max<ExactTime>(config.queue, kDepthPacketsMin * (kFullPacketBytes * byte_time_));
   loss_.set(config.loss, config.burst);
   delay_ = config.delay;
 }
 
 std::optional<Time> Link::carry(Time now, std::uint32_t bytes) {
-  const std::optional<Time> sent = queue_.pass(now, bytes);
-  if (!sent || loss_.strikes(random_)) return std::nullopt;
-  return *sent + delay_.draw(random_);
+  Time sent = now;
+  if (byte_time_ > ExactTime{}) {
+    const ExactTime turn = std::max<ExactTime>(now.time_since_epoch(), busy_until_);
+    if (turn + std::min<std::uint32_t>(bytes, kFullPacketBytes) * byte_time_ - now.time_since_epoch() > depth_)
+      return std::nullopt;
+    busy_until_ = turn + bytes * byte_time_;
+    sent = Time{std::chrono::ceil<Duration>(busy_until_)};
+  }
+  if (loss_.strikes(random_)) return std::nullopt;
+  return sent + delay_.draw(random_);
 }
 
 }  // namespace kestrel::netem

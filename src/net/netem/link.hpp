@@ -4,12 +4,18 @@
 #include <optional>
 
 #include "core/base/random.hpp"
-#include "net/netem/queue.hpp"
+#include "core/base/time.hpp"
 
 namespace kestrel::netem {
 
 // The IPv4 and UDP headers, which take airtime too.
 constexpr std::uint32_t kHeaderBytes = 28;
+constexpr int kFullPacketBytes = 1500, kDepthPacketsMin = 8;  // a queue holds at least that many full packets
+
+using ExactTime = std::chrono::duration<double, std::micro>;  // a packet's airtime is not a whole microsecond
+inline ExactTime byte_time(double bits_per_second) {
+  return ExactTime{bits_per_second > 0 ? 8e6 / bits_per_second : 0};
+}
 
 // Loses a share of packets, in runs (the Gilbert-Elliott model with a clean state and a dead one).
 class Loss {
@@ -34,15 +40,6 @@ struct Delay {
   Duration draw(Random& random) const;
 };
 
-// A path that stands still now and then and keeps its packets in order, as a busy host or a radio with time slots does.
-struct Stalls {
-  Duration longest{};  // one begins every twice this, and lasts a uniform share of it
-  std::uint64_t seed = 0;
-
-  // When a packet that comes at `at` can go on.
-  [[nodiscard]] Time release(Time at) const;
-};
-
 struct LinkConfig {
   double bits_per_second = 0;  // zero is no limit
   Duration queue = 100ms;
@@ -61,7 +58,8 @@ class Link {
   std::optional<Time> carry(Time now, std::uint32_t bytes);
 
  private:
-  Queue queue_;
+  // The queue keeps no packets, only the time at which it will have sent them all. It drops at its tail.
+  ExactTime byte_time_{}, depth_{}, busy_until_{};
   Loss loss_;
   Delay delay_;
   Random random_;

@@ -1,7 +1,6 @@
 #include "store/homes/door.hpp"
 
 #include "bundle/names.hpp"
-#include "core/disk/in_use.hpp"
 #include "core/disk/pass.hpp"
 #include "store/homes/homes.hpp"
 #include "store/homes/modes.hpp"

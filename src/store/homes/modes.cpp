@@ -1,7 +1,6 @@
 #include "store/homes/modes.hpp"
 
 #include "bundle/names.hpp"
-#include "store/inspect/proof.hpp"
 #include "store/inspect/survey.hpp"
 #include "store/records/paths.hpp"
 

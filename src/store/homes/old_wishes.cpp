@@ -1,6 +1,5 @@
 #include "store/homes/old_wishes.hpp"
 
-#include "store/inspect/proof.hpp"
 #include "store/records/paths.hpp"
 #include "store/records/records.hpp"
 

@@ -97,7 +97,6 @@ void Proof::remember(std::uint32_t entry, const disk::Stat& stat) {
   marks_ -= seen_[entry].mark;
   seen_[entry] = {mark_of(entry, stat), content_digest(stat), stat.names};
   marks_ += seen_[entry].mark;
-  changed_ns_ = std::max(changed_ns_, stat.changed_ns);
   if (stat.size == 0) return;  // any write would show in that
   if (coarsely_dated(stat)) unsteady_for_ = kCoarseTick;
   if (stat.modified_ns != stamp_ns_) unsteady_for_ = std::max(unsteady_for_, kTick);

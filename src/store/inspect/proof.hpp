@@ -56,8 +56,6 @@ class Proof {
   [[nodiscard]] SegmentMarks segment_marks() const;
   // The sum of all files' marks as they were last seen.
   [[nodiscard]] std::uint64_t marks() const { return marks_; }
-  // The latest time of change that has been seen.
-  [[nodiscard]] std::int64_t changed_ns() const { return changed_ns_; }
 
   // Never 0.
   static std::uint64_t digest(const disk::Stat& stat);
@@ -132,7 +130,6 @@ class Proof {
   const bundle::Index& index_;
   std::vector<Seen> seen_;  // by entry
   std::uint64_t marks_ = 0;
-  std::int64_t changed_ns_ = 0;
   std::map<std::uint32_t, Resumed> resumed_;  // by segment
   std::optional<std::uint32_t> written_;
   std::map<std::uint32_t, bool> unsettled_;  // by entry that may have a writer: whether its date was seen to move

@@ -5,7 +5,6 @@
 
 #include "bundle/names.hpp"
 #include "core/disk/files.hpp"
-#include "store/inspect/proof.hpp"
 
 namespace kestrel::inspect {
 namespace {

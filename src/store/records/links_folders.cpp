@@ -6,7 +6,6 @@
 #include "store/records/leftovers.hpp"
 #include "store/records/paths.hpp"
 #include "store/records/pointer.hpp"
-#include "store/records/records.hpp"
 
 namespace kestrel::records {
 namespace {

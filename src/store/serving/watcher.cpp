@@ -4,7 +4,6 @@
 
 #include "bundle/stream.hpp"
 #include "core/disk/files.hpp"
-#include "core/disk/in_use.hpp"
 #include "store/homes/modes.hpp"
 #include "store/inspect/companions.hpp"
 

@@ -1,7 +1,6 @@
 #include "store/shared/originals.hpp"
 
 #include "bundle/names.hpp"
-#include "store/inspect/proof.hpp"
 #include "store/records/paths.hpp"
 #include "store/records/state_folder.hpp"
 

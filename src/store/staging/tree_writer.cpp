@@ -206,7 +206,6 @@ Status TreeWriter::follow_move(const std::function<Status()>& move) {
                      !inspect::coarsely_dated(top);
   proof_.changed_by_store(0, top, alone);
   if (!alone) proof_.put_off(inspect::kTick);
-  changed_ns_ = std::max(changed_ns_, top.changed_ns);
   return moved;
 }
 
@@ -484,7 +483,6 @@ Status TreeWriter::survey_run() {
   shown_top_ = records::shown_top(context_.disk, ledger_.path);
   replaces_ = context_.disk.stat(shown_top_).has_value();
   strict_ = true;
-  changed_ns_ = 0;
   Status surveyed = survey_.run(location_.top);
   strict_ = false;
   return surveyed;
@@ -498,7 +496,6 @@ Status TreeWriter::on_file(std::uint32_t entry, const disk::Stat& stat) {
     if (entry != 0) mark_folder(wanted.parent);
   }
   proof_.observe(entry, stat);
-  changed_ns_ = std::max(changed_ns_, stat.changed_ns);
   if (entry == 0) top_file_ = stat;
   if (strict_ && linked(entry) && disk::has_writer(context_.disk.open(path_of(entry), disk::Access::read))) {
     // Its program must go on with the old tree's file alone. The copy has the same bytes, if it is proven.

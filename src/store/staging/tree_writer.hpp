@@ -62,8 +62,6 @@ class TreeWriter : private inspect::Survey::Visitor {
   Result<bool> survey_step();
   Status survey_run();
 
-  // The latest time of change of any file, in the last survey_run and the move after it.
-  [[nodiscard]] std::int64_t changed_ns() const { return changed_ns_; }
   // Whether a proof can last. If not, every segment is read at the end.
   [[nodiscard]] bool dates_work() const { return dates_work_; }
 
@@ -116,7 +114,7 @@ class TreeWriter : private inspect::Survey::Visitor {
   Modes modes_;
   bool strict_ = false;     // within survey_run
   bool dates_work_ = true;  // false once a file could not be finely dated, after which only reading proves a segment
-  std::int64_t earlier_stamp_ns_ = 0, changed_ns_ = 0;
+  std::int64_t earlier_stamp_ns_ = 0;
   Bitmap linked_;  // by entry
   struct Twin {
     const std::string* top;  // in twin_tops_

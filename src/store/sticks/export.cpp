@@ -6,7 +6,6 @@
 #include "core/disk/files.hpp"
 #include "store/records/bookmark.hpp"
 #include "store/records/home.hpp"
-#include "store/records/passed.hpp"
 #include "store/records/paths.hpp"
 #include "store/records/snapshot.hpp"
 #include "store/sticks/berth.hpp"

@@ -42,7 +42,6 @@ class Parcel {
 
   [[nodiscard]] const std::string& folder() const { return folder_; }
   [[nodiscard]] const bundle::SignedHead& head() const { return label_.head; }
-  [[nodiscard]] const trust::SharedRecords& trust() const { return label_.trust; }
   [[nodiscard]] const std::optional<Label::Update>& update() const { return label_.update; }
   [[nodiscard]] bool has(std::uint32_t segment) const { return label_.has(segment); }
   std::vector<Parcel>& patches() { return patches_; }

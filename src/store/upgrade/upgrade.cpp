@@ -4,7 +4,6 @@
 #include <map>
 
 #include "core/disk/in_use.hpp"
-#include "store/inspect/proof.hpp"
 #include "store/shared/staging_mark.hpp"
 #include "store/upgrade/upgrade_parts.hpp"
 

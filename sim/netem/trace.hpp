@@ -4,11 +4,9 @@
 #include <cstdint>
 #include <vector>
 
-#include "core/base/time.hpp"
+#include "net/netem/link.hpp"
 
 namespace kestrel::netem {
-
-using ExactTime = std::chrono::duration<double, std::micro>;  // a packet's airtime is not a whole microsecond
 
 // Only the shape of the rate is kept, so that any mean can be given to it. *Work* is what the link has carried, counted
 // as the time that its mean rate would take. Times are from the recording's beginning, and it repeats for ever.

@@ -1,19 +1,28 @@
-#include "net/netem/queue.hpp"
+#include "sim/netem/queue.hpp"
 
 #include <algorithm>
 
 namespace kestrel::netem {
 
 namespace {
-constexpr int kFullPacketBytes = 1500, kDepthPacketsMin = 8, kCodelTargetPacketsMin = 2;
+constexpr int kCodelTargetPacketsMin = 2;
 
-ExactTime byte_time(double bits_per_second) { return ExactTime{bits_per_second > 0 ? 8e6 / bits_per_second : 0}; }
 }  // namespace
 
 Time Slots::release(Time at) const {
   if (period <= Duration{}) return at;
   const Duration into_slot = (at.time_since_epoch() + phase) % period;
   return into_slot == Duration{} ? at : at + period - into_slot;
+}
+
+Time Stalls::release(Time at) const {
+  if (longest <= Duration{}) return at;
+  const Duration period = 2 * longest;
+  Random of_path(seed);
+  const Duration shifted = at.time_since_epoch() + Delay{.jitter = period}.draw(of_path);
+  Random of_period(of_path.next() ^ static_cast<std::uint64_t>(shifted / period));
+  const Duration length = Delay{.jitter = longest}.draw(of_period);
+  return at + std::max(Duration{}, length - shifted % period);
 }
 
 void Queue::set(const QueueConfig& config) {

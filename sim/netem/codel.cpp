@@ -1,4 +1,4 @@
-#include "net/netem/codel.hpp"
+#include "sim/netem/codel.hpp"
 
 #include <algorithm>
 #include <cmath>

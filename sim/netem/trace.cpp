@@ -1,4 +1,4 @@
-#include "net/netem/trace.hpp"
+#include "sim/netem/trace.hpp"
 
 #include <algorithm>
 #include <cassert>

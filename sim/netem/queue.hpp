@@ -3,8 +3,8 @@
 
 #include <optional>
 
-#include "net/netem/codel.hpp"
-#include "net/netem/trace.hpp"
+#include "sim/netem/codel.hpp"
+#include "sim/netem/trace.hpp"
 
 namespace kestrel::netem {
 
@@ -13,6 +13,15 @@ struct Slots {
   Duration period{};  // zero lets each go at once
   Duration phase{};
 
+  [[nodiscard]] Time release(Time at) const;
+};
+
+// A path that stands still now and then and keeps its packets in order, as a busy host or a radio with time slots does.
+struct Stalls {
+  Duration longest{};  // one begins every twice this, and lasts a uniform share of it
+  std::uint64_t seed = 0;
+
+  // When a packet that comes at `at` can go on.
   [[nodiscard]] Time release(Time at) const;
 };
 
