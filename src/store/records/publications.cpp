@@ -34,7 +34,11 @@ void lay_out(Codec io, Publication& it, std::string_view first_line) {
   }
   io.varint(it.kind, Publication::Kind::withdrawal).varint(it.series).varint(it.serial).varint(it.salt);
   io.varint(it.signed_elsewhere);
-  if (first_line == kFirstLineOfTrial) bundle::lay_out_words(io, it.audience, bundle::kAudienceBytesMax);
+  if (first_line != kFirstLineOfTrial) return;
+  Bytes words = bundle::encode_words(it.audience);
+  io.sized(words, bundle::kAudienceBytesMax);
+  Reader in(words);
+  it.audience = bundle::read_words(in);
 }
 
 Publication::Kind kind_of(const bundle::Head& head) {
