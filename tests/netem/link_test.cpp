@@ -55,6 +55,18 @@ TEST(Link, ALostPacketHasUsedItsAirtime) {
   EXPECT_NEAR(delivered, 500, 60);
 }
 
+TEST(Link, QueuesAsTheSimulatorDoes) {
+  for (const double rate : {0.0, 12e3, 10e6, 3e9}) {
+    Link link({.bits_per_second = rate, .queue = 5ms}, 1);
+    Queue queue(rate, 5ms);
+    Random random(1);
+    for (Time now{}; now < Time{1s}; now += Duration{random.below(500)}) {
+      const auto bytes = static_cast<std::uint32_t>(1 + random.below(3000));
+      ASSERT_EQ(link.carry(now, bytes), queue.pass(now, bytes)) << rate;
+    }
+  }
+}
+
 TEST(Stalls, HoldAQuarterOfThePacketsAndKeepThemInOrder) {
   const Stalls stalls{.longest = 10ms, .seed = 1};
   int held = 0;

@@ -1,1 +1,1 @@
-kestrel_test(node kestrel_node kestrel_netem kestrel_null_cipher)
+kestrel_test(node kestrel_node kestrel_queues kestrel_null_cipher)
