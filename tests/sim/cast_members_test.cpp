@@ -1,6 +1,7 @@
 // What one odd member, or the loss of the caster, costs the rest of a cast. All times are virtual.
 #include <gtest/gtest-spi.h>
 
+#include "swarm/cast/verdict.hpp"
 #include "tests/sim/channel.hpp"
 
 namespace kestrel::sim {
@@ -130,6 +131,30 @@ double copies_sent(Simulation& fleet, double fresh_bytes) {
   for (const Host& host : fleet.hosts())
     bytes += host.tally().data_bytes_sent - fleet.tally_at_zero(host.index()).data_bytes_sent;
   return bytes / fresh_bytes;
+}
+
+// On a switch, unicast begins as soon as the link is back. It would carry the site through at many times the work.
+TEST(CastTakeOver, OnASwitchFollowsAnOutageInWhichTheCasterDied) {
+  Scenario scenario = flat_fleet(1, 0, 50, 6, 30);
+  scenario.seed = 8;
+  scenario.multicast = Multicast::site;
+  scenario.sites.push_back({.name = "camp", .family = "camp"});
+  scenario.add_hosts(20, {.site = 1, .link = {.up_mbit = 6, .down_mbit = 6, .delay_ms = 1, .loss_percent = 30}});
+  Simulation fleet(scenario);
+  ASSERT_TRUE(fleet.prime());
+  fleet.run_for(3s);
+  ASSERT_EQ(casters(fleet).size(), 1U);
+  fleet.apply({.action = Action::kill, .for_s = 25, .hosts = casters(fleet)});
+  fleet.apply({.action = Action::cut, .for_s = 25, .hosts = {0}});
+  fleet.run_for(30s);
+  EXPECT_EQ(casters(fleet).size(), 1U);
+}
+
+TEST(CastTakeOver, OnASwitchNeedNotProveItselfAsAFirstCastDoes) {
+  cast::Finding found{.members = 20, .tested = 400ms, .unicast = 8e6, .carried = 160e6, .cast = 25e6, .direct = 25e6};
+  EXPECT_EQ(cast::judge(cast::Scope::lan, found, found.cast), cast::Obstacle::needless);
+  found.resumed = true;
+  EXPECT_EQ(cast::judge(cast::Scope::lan, found, found.cast), cast::Obstacle::none);
 }
 
 TEST(CastUpdate, CrossesTheChannelOnce) {

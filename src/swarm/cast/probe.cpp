@@ -72,6 +72,7 @@ Finding Probe::finding() const {
   Finding found{.members = witnesses_.size() * (UINT16_MAX + 1) / (limit() + 1U),
                 .keeps_up = most([](const Answer& one) { return one.unicast.keeps_up; }),
                 .fresh = most(&Answer::fresh),
+                .resumed = settings_.shared,
                 .tested = from_seconds(middling([](const Answer& one) { return to_seconds(one.unicast.tested); })),
                 .cast = train_length_ == 0 ? peer_.up_cap(scope()) : std::min(middling(&Answer::cast), kRateMax),
                 .direct = std::min(middling(&Answer::direct, direct_share), kRateMax),

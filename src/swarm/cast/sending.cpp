@@ -40,8 +40,9 @@ void Sending::volunteer(Time now) {
 }
 
 void Sending::on_rival(Time now, const link::Address& from, wire::Slot slot, MemberId rival, const Call& call) {
-  if (const auto found = bids_.find({place_of(call.outlook.scope, from), slot}); found != bids_.end())
-    found->second.bid.on_rival(now, rival, call);
+  const Place place = place_of(call.outlook.scope, from);
+  if (call.stage == Call::Stage::casting && place.scope == Scope::lan) channels_[place].cast_at = now;
+  if (const auto found = bids_.find({place, slot}); found != bids_.end()) found->second.bid.on_rival(now, rival, call);
 }
 
 void Sending::on_read(const store::BlobRead& read) {
