@@ -95,8 +95,6 @@ class Intake {
   [[nodiscard]] double burst() const { return controller_.burst(); }
   [[nodiscard]] bool starting() const { return controller_.state() == Controller::State::start; }
   [[nodiscard]] bool measured() const { return gauge_.reading().link > 0; }
-  // Whether batches arrive much faster than all that the link carries. A queue may then be at the flows' other ends.
-  [[nodiscard]] bool seems_roomy() const { return gauge_.reading().through <= gauge_.reading().link / 2; }
   [[nodiscard]] Loss loss() const { return streamed_ > through_ ? Loss{0, 1} : loss_.loss(); }
   [[nodiscard]] std::optional<double> measured_loss() const { return loss_.measured(); }
   // Whether the flows would fill the budget. If not, more parents would help.

@@ -10,8 +10,8 @@ constexpr double kFirstParents = 6;  // with fewer, a sender's queue passes for 
 // Levels of Intake::hunger(). Parents are shed only below the first and added only above the last, so that their number
 // does not swing. Distant ones are considered once it has stayed above the second.
 constexpr double kHungerToKeep = 0.3, kHungerToGoFar = 0.5, kHungerToRecruit = 0.6;
-// While complete holders promise so many times the downlink's rate, the others are spared. They have thinner uplinks as
-// a rule, and need them for their own reports.
+// While complete holders promise so many times the downlink's rate, those with thin uplinks are spared, since they need
+// them for their own reports. The able ones are kept: a source promises the same room to every child.
 constexpr double kSupplyMargin = 1.5, kNegligibleShare = 0.05;
 constexpr double kFullShare = 0.8;
 constexpr std::size_t kSiblingsMax = 8;
@@ -47,14 +47,11 @@ ParentChooser::Choice ParentChooser::choose(Time now, const View& view) {
   const std::size_t wanted = parents_wanted(view);
   const double share = view.intake.rate() / static_cast<double>(wanted);
   const bool promised = found.supply > kSupplyMargin * view.intake.rate();
-  // Where packets pass in clumps, both ends take a holder's queue for this peer's, and the holder promises room that it
-  // does not have. So once the rate has settled, its word keeps able parents out only if this link is seen to be full.
-  const bool supplied = promised && (view.intake.starting() || !view.intake.seems_roomy());
   set_siblings_apart(now, view, found);
   const auto is_poor = [&](link::ConnectionId connection) {
     const Parent& parent = view.parents.at(connection);
     const Duration rtt = parent.path().rtt_min();
-    const bool spared = (promised && parent.promised_rate < share / 2) || (supplied && !view.holds_all(parent));
+    const bool spared = promised && parent.promised_rate < share / 2;
     // One that is much closer than the complete holders may be on this side of a link that leads to them.
     if (spared && !is_much_further(found.closest_supplier, rtt)) return true;
     return !near_ && view.in_site && is_much_further(rtt, found.closest);
@@ -73,12 +70,7 @@ ParentChooser::Choice ParentChooser::choose(Time now, const View& view) {
   const bool settled = now - std::max(had_room_at_, recruited_at_) > 300ms + 2 * found.closest;
   if (settled && std::erase_if(choice.kept, is_poor) == 0 && choice.kept.size() > wanted) choice.kept.pop_back();
   if (!promised && view.intake.through() > 0) try_best_holder(now, view, found, is_poor);
-  const bool patient = now - sated_at_ < 1s + 4 * found.closest;
-  if (patient) std::erase_if(choice.idle, is_poor);
-  if (patient && supplied) {
-    choice.recruits = wanted - std::min(wanted, found.parents);
-    return std::move(choice);
-  }
+  if (now - sated_at_ < 1s + 4 * found.closest) std::erase_if(choice.idle, is_poor);
 
   const auto most = static_cast<std::size_t>(std::min<double>(view.intake.flows_max(), UINT16_MAX));
   choice.kept.resize(std::min(choice.kept.size(), most));
