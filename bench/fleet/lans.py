@@ -47,6 +47,9 @@ def build(data: Path, launches: list[Json]) -> None:
     }}"""
     subprocess.run(["nft", "-f", "-"], input=rules, text=True, check=True)
     Path("/proc/sys/net/ipv4/ip_forward").write_text("1")
+    # Or the firewall would look at each copy of a multicast, in its sender's time.
+    for setting in Path("/proc/sys/net/bridge").glob("bridge-nf-call-*"):
+        setting.write_text("0")
 
 
 def remove(data: Path) -> None:
