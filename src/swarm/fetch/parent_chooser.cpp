@@ -51,7 +51,9 @@ ParentChooser::Choice ParentChooser::choose(Time now, const View& view) {
   const auto is_poor = [&](link::ConnectionId connection) {
     const Parent& parent = view.parents.at(connection);
     const Duration rtt = parent.path().rtt_min();
-    const bool spared = promised && parent.promised_rate < share / 2;
+    // One that has served little promises more than its batches have shown.
+    const double link = view.holds_all(parent) || parent.inflow.link() == 0 ? rate::kUnlimited : parent.inflow.link();
+    const bool spared = promised && std::min(parent.promised_rate, link) < share / 2;
     // One that is much closer than the complete holders may be on this side of a link that leads to them.
     if (spared && !is_much_further(found.closest_supplier, rtt)) return true;
     return !near_ && view.in_site && is_much_further(rtt, found.closest);
