@@ -163,7 +163,7 @@ void set_direct(int fd, bool direct) {
 }  // it has no other flag that counts
 
 // Leaves the cache as it is, for serving.
-std::vector<Result<std::size_t>> read_direct(const std::vector<OpenRange>& ranges) {
+std::vector<Result<disk::ReadBack>> read_direct(const std::vector<OpenRange>& ranges) {
   if (ranges.empty()) return {};
   std::size_t size = 0;
   for (const OpenRange& range : ranges) size += Extent(range, kBlockBytes).size;
@@ -182,21 +182,22 @@ std::vector<Result<std::size_t>> read_direct(const std::vector<OpenRange>& range
   }
   const std::vector<std::int64_t> outcomes = run(reads);
 
-  std::vector<Result<std::size_t>> counts;
+  std::vector<Result<disk::ReadBack>> results;
   for (std::size_t i = 0; i < ranges.size(); ++i) {
     const OpenRange& range = ranges[i];
     set_direct(range.fd, false);
     if (outcomes[i] < 0) {
-      counts.emplace_back(system_failure("read", range.path, static_cast<int>(-outcomes[i])));
+      results.emplace_back(system_failure("read", range.path, static_cast<int>(-outcomes[i])));
       continue;
     }
     ByteView bytes(reinterpret_cast<const std::uint8_t*>(reads[i].aio_buf), static_cast<std::size_t>(outcomes[i]));
     bytes = bytes.subspan(std::min<std::size_t>(range.offset % kBlockBytes, bytes.size()));
     bytes = bytes.first(std::min(bytes.size(), range.out.size()));
-    std::ranges::copy(bytes, range.out.begin());
-    counts.emplace_back(bytes.size());
+    const bool lends = range.may_borrow && bytes.size() == range.out.size();
+    if (!lends) std::ranges::copy(bytes, range.out.begin());
+    results.emplace_back(disk::ReadBack{.count = bytes.size(), .lent = lends ? bytes : ByteView{}});
   }
-  return counts;
+  return results;
 }
 
 // ---- Through an emptied cache ----
@@ -256,18 +257,18 @@ Fd clone_of(const OpenRange& range) {
   return ::ioctl(clone.get(), FICLONERANGE, &wanted) == 0 ? std::move(clone) : Fd();
 }
 
+Result<disk::ReadBack> from_medium(Result<std::size_t> count) { return disk::ReadBack{KESTREL_TRY(std::move(count))}; }
+
 // For a range whose pages may still be in the cache.
 Result<disk::ReadBack> read_around_cache(const OpenRange& range, Direct direct, Eviction eviction) {
   if (const Fd clone = direct == Direct::may_read_cache && eviction == Eviction::failed ? clone_of(range) : Fd()) {
-    return disk::ReadBack{KESTREL_TRY(read_evicted({clone.get(), range.path, range.offset, range.out}))};
+    return from_medium(read_evicted({clone.get(), range.path, range.offset, range.out}));
   }
-  Result<std::size_t> count = read_direct({range}).front();
-  if (!count && count.error().kind == Error::Kind::bad_input) count = read_evicted(range);
-  return disk::ReadBack{KESTREL_TRY(std::move(count)),
-                        direct == Direct::may_read_cache && eviction == Eviction::failed};
+  Result<disk::ReadBack> read = read_direct({range}).front();
+  if (!read && read.error().kind == Error::Kind::bad_input) read = from_medium(read_evicted(range));
+  if (read) read->cached = direct == Direct::may_read_cache && eviction == Eviction::failed;
+  return read;
 }
-
-Result<disk::ReadBack> from_medium(Result<std::size_t> count) { return disk::ReadBack{KESTREL_TRY(std::move(count))}; }
 
 }  // namespace
 
@@ -313,8 +314,8 @@ std::vector<Result<disk::ReadBack>> read_medium(std::span<const OpenRange> range
   std::vector<OpenRange> direct_ranges;
   direct_ranges.reserve(direct_at.size());
   for (const std::size_t i : direct_at) direct_ranges.push_back(ranges[i]);
-  std::vector<Result<std::size_t>> counts = read_direct(direct_ranges);
-  for (std::size_t i = 0; i < counts.size(); ++i) reads[direct_at[i]] = from_medium(std::move(counts[i]));
+  for (std::size_t i = 0; Result<disk::ReadBack> & read : read_direct(direct_ranges))
+    reads[direct_at[i++]] = std::move(read);
   return reads;
 }
 

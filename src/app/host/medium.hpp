@@ -13,6 +13,7 @@ struct OpenRange {
   const std::string& path;
   std::uint64_t offset;
   ByteSpan out;
+  bool may_borrow = false;
 };
 
 // Fills `out` by way of the cache, unless the file ends first. Returns the count.

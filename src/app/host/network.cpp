@@ -70,7 +70,13 @@ void Network::send(Time now, const link::Address& to, ByteView datagram, const l
 }
 
 void Network::send(Time now, const link::Address& to, link::Burst datagrams, const link::Local& from) {
-  if (lines_ || from.spare_port) return datagrams.for_each([&](ByteView datagram) { send(now, to, datagram, from); });
+  if (lines_ || from.spare_port) {
+    made_.resize(std::max(made_.size(), datagrams.count * datagrams.bytes));
+    const link::Slots slots(ByteSpan(made_).first(datagrams.count * datagrams.bytes), datagrams.bytes);
+    datagrams.write(slots);
+    for (std::size_t i = 0; i < datagrams.count; ++i) send(now, to, slots[i], from);
+    return;
+  }
   if (to.is_multicast()) return groups_ ? groups_->send(to, datagrams) : void();
   burst_at_ = now;
   threads_.in_use() ? threads_.send(now, to, std::move(datagrams), from) : own_.sender.send(to, datagrams, from);

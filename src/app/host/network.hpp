@@ -71,6 +71,7 @@ class Network {
   std::optional<Groups> groups_;
   std::vector<Arrival> held_;
   Bytes held_bytes_;
+  Bytes made_;  // a burst that cannot be written straight into a sender
   bool casts_prevail_ = false;
   std::optional<Lines> lines_;
   std::optional<Postdates> postdates_;

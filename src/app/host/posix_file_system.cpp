@@ -319,8 +319,8 @@ Result<std::unique_ptr<disk::File>> PosixFileSystem::open_beneath(const std::str
 
 std::vector<Result<disk::ReadBack>> PosixFileSystem::read_medium(std::span<const disk::Range> ranges) {
   std::vector<OpenRange> open_ranges;
-  for (const auto& [file, offset, out] : ranges)
-    open_ranges.push_back(dynamic_cast<PosixFile&>(*file).range(offset, out));
+  for (const auto& [file, offset, out, may_borrow] : ranges)
+    open_ranges.emplace_back(dynamic_cast<PosixFile&>(*file).range(offset, out)).may_borrow = may_borrow;
   return host::read_medium(open_ranges);
 }
 

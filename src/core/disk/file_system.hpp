@@ -178,6 +178,7 @@ struct Range {
   File* file;
   std::uint64_t offset;
   ByteSpan out;
+  bool may_borrow = false;  // see ReadBack::lent. Only for a range that is read alone
 };
 constexpr std::size_t kRangesMax = 32;  // in one call, and so open files for each thread that reads
 
@@ -185,6 +186,7 @@ struct ReadBack {
   std::size_t count = 0;  // less than was asked for only if the file ends first
   // The cache had to answer: another program has the range mapped, and this file system has no way round the cache.
   bool cached = false;
+  ByteView lent;  // if not empty, all the bytes are here and not in `out`, until this thread reads again
 };
 
 // What this process may still add to a file system. UINT64_MAX where it sets no limit, or does not tell.

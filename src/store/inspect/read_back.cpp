@@ -12,9 +12,10 @@ namespace {
 constexpr std::size_t kFilesNamedMax = 8;
 constexpr std::uint64_t kRunBytesMax = 1900 << 10;  // which, in whole blocks, fits a buffer of 2 MiB
 
-Status read_slices(disk::FileSystem& disk, const std::string& top, const bundle::Tree& tree,
-                   std::span<const bundle::Slice> slices, const OnOpen& on_open, const Moved& moved, ByteSpan plain,
-                   SegmentCheck& check) {
+// Returns where the bytes of `plain` now are. If one slice is all of it, that may be a buffer which the disk has lent.
+Result<ByteView> read_slices(disk::FileSystem& disk, const std::string& top, const bundle::Tree& tree,
+                             std::span<const bundle::Slice> slices, const OnOpen& on_open, const Moved& moved,
+                             ByteSpan plain, bool is_alone, SegmentCheck& check) {
   std::vector<std::unique_ptr<disk::File>> files;
   std::vector<disk::Range> ranges;
   std::vector<std::uint32_t> entries;
@@ -32,7 +33,7 @@ Status read_slices(disk::FileSystem& disk, const std::string& top, const bundle:
       (*file)->expose_mapped_writes(slice.file_offset, slice.size);
       on_open(slice.entry, KESTREL_TRY((*file)->stat()));
     }
-    ranges.push_back({file->get(), slice.file_offset, plain.subspan(slice.range_offset, slice.size)});
+    ranges.push_back({file->get(), slice.file_offset, plain.subspan(slice.range_offset, slice.size), is_alone});
     entries.push_back(slice.entry);
     files.push_back(std::move(*file));
   }
@@ -44,8 +45,9 @@ Status read_slices(disk::FileSystem& disk, const std::string& top, const bundle:
     if (read && read->count < ranges[i].out.size()) check.flaws.push_back({entries[i], Flaw::Kind::wrong});
     std::ranges::fill(ranges[i].out.subspan(read ? read->count : 0), 0);  // the buffer may have had the right bytes
     if (read && read->cached) check.cached.push_back(entries[i]);
+    if (read && !read->lent.empty()) return read->lent;
   }
-  return {};
+  return plain;
 }
 
 // A hole has no bytes on the medium, so to find it in its place is the whole check.
@@ -80,10 +82,11 @@ Result<std::vector<SegmentCheck>> read_back(disk::FileSystem& disk, const std::s
   Bytes run = recycled(index.segments[end - 1].end() - start);
   const std::vector<bundle::Slice> slices = index.tree.slices(start, run.size());
   SegmentCheck of_run;
+  ByteView found = run;
   const disk::Pass pass;
   for (std::size_t at = 0; at < slices.size(); at += disk::kRangesMax) {
     const auto batch = std::span(slices).subspan(at, std::min(disk::kRangesMax, slices.size() - at));
-    KESTREL_TRY(read_slices(disk, top, index.tree, batch, on_open, moved, run, of_run));
+    found = KESTREL_TRY(read_slices(disk, top, index.tree, batch, on_open, moved, run, slices.size() == 1, of_run));
   }
   const auto troubled = [&](const bundle::Slice& slice) {
     return std::ranges::count(of_run.flaws, slice.entry, &Flaw::entry) +
@@ -100,7 +103,7 @@ Result<std::vector<SegmentCheck>> read_back(disk::FileSystem& disk, const std::s
     }
     std::vector<Flaw>& flaws = checks.emplace_back(end - first > 1 ? SegmentCheck{} : of_run).flaws;
     const bundle::BlobRef& wanted = index.segments[segment].plain;
-    const ByteView plain = ByteView(run).subspan(index.segments[segment].offset - start, wanted.bytes);
+    const ByteView plain = found.subspan(index.segments[segment].offset - start, wanted.bytes);
     if (!(recogniser != nullptr ? recogniser->matches(segment, wanted, plain) : wanted.matches(plain))) {
       for (const std::uint32_t entry : bundle::damaged_entries(index, segment, plain)) {
         if (std::ranges::count(flaws, entry, &Flaw::entry) == 0) flaws.push_back({entry, Flaw::Kind::wrong});
