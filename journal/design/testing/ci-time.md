@@ -66,3 +66,26 @@ other declares. That makes about 200 compilations of 800. Each batch passed `-fs
 The develop build and clang-tidy still take each source by itself, with `-Wshadow`.
 
 What remains is the sanitized tests, and code generation for GoogleTest's macros, which batches do not share.
+
+## At 17 minutes
+
+A run took 1,012 s. These figures are again processor time on three cores, each taken once or twice. **The whole of CI was not timed here.**
+
+Reading headers and instantiating their templates takes 8.3 of the 12.6 s that g++ needs for one test file, and 7.9 of clang-tidy's 8.9 s.
+
+| Option | Gain | Chosen |
+|---|---|---|
+| clang-tidy takes the batches of `cmake/unity.cmake` | A batch of 12 sources takes 8 to 14 s, and one source 5 to 9. There are 241 runs for 854. All of `scripts/lint` took at most 29 core-minutes, where clang-tidy took about 65 | Yes |
+| AddressSanitizer notes 2 frames of each allocation, and not 30 | 12% of two tests. Leaks are still reported | Yes |
+| The sanitize build leaves out the programs that no test runs | Their sources and 16 links | Yes |
+| The other lanes start during the develop build | Not measured. They fill its tail | Yes |
+| Huge pages, or a larger cache, in the C library's allocator | From 7% less to 8% more, on three tests | No |
+| `-O1` for the tests' own sources | 20% of their compilation | No: the linker would take those copies of templates for the product too |
+| Traps in place of UndefinedBehaviorSanitizer's reports | 12% of one compilation | No: a failure would not say what it is |
+| Batches in the develop build too | Not measured | No: nothing would then show a missing include |
+
+A batch only filters. Its sources are pasted into one file, since the warning about an unused constant and some other checks skip included files.
+If it has any finding, each source is checked by itself, so messages name the right line. Four planted faults each failed their batch. An unused
+`using` could hide behind another source's use of that name, so the script looks for those itself.
+
+The system tests cost little: one in 25 of them took 53 s. The sanitized tests and the three builds are what remains.
