@@ -81,6 +81,21 @@ TEST(Gateway, CastsOnwardFromSegmentsThatItHasNotFinished) {
   EXPECT_LT(onward_s, median_of(scenario, "last_s") - 0.5);
 }
 
+TEST(Gateway, RecodesOnlyNearTheEndsOfALongBundle) {
+  Scenario scenario = behind_link(6, 90, 40, 100, 0);
+  scenario.bundle.segment_groups = 1;
+  Simulation fleet(scenario);
+  ASSERT_TRUE(fleet.prime() && fleet.run_until(fleet.now() + 10s, [&] { return casters(fleet).size() == 1; }));
+  const auto recoded_after = [&, member = casters(fleet)[0] % 6 + 1](Duration time) {
+    fleet.run_for(time);
+    return fleet.host(member).status().bundles[0].packets.recoded;
+  };
+  const auto early = recoded_after(5s);
+  EXPECT_GT(early, 0);
+  EXPECT_EQ(recoded_after(5s), early);
+  EXPECT_GT(recoded_after(15s), early);
+}
+
 // Members would take the lack of second halves for a queue that overflows.
 TEST(Gateway, ThatRunsOutOfWorkStillSendsBothHalvesOfEachBatch) {
   struct Halves final : Tap {

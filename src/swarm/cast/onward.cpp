@@ -8,6 +8,9 @@ namespace kestrel::cast {
 namespace {
 
 constexpr double kLeadDeviations = 0.5;  // by which the caster stays ahead of the middling member
+// It saves the wait for the segments in hand, which counts only at the start and the end. In between, it would cost the
+// caster half as much processor time again, and each member a quarter.
+constexpr std::uint32_t kEndSegments = 256;
 
 }  // namespace
 
@@ -32,6 +35,9 @@ void Onward::line_up(const Bitmap& wanted, double loss) {
 std::optional<Onward::Choice> Onward::next(Time now, const Bitmap& wanted, double loss) {
   // What it passes on is unchecked, and one wrong packet would spoil the segment for the whole crowd.
   if (!assembler_.recodes() || assembler_.wary(now)) return std::nullopt;
+  const assemble::SegmentTable& segments = assembly_.segments;
+  if (std::min(segments.marks()[wire::Mark::held].count(), segments.unopened().count()) > kEndSegments)
+    return std::nullopt;
   const auto is_over = [&](const Choice& one) {
     return one.piece->closed() || one.piece->missing() == 0 || !sent_.contains(*one.piece->segment());
   };
