@@ -276,6 +276,15 @@ TEST(Udp, SmallBuffersNameTheSetting) {
   EXPECT_FALSE(UdpSocket{.buffer_bytes = 4 << 20}.buffer_advice());
 }
 
+TEST(UdpSocket, OfACastHoldsHalfASecondAt300MbitOrAllThatTheSystemAllows) {
+  const Fd other = open_udp(AF_INET);
+  if (!set_option(other, SOL_SOCKET, SO_RCVBUFFORCE, 16 << 20)) set_option(other, SOL_SOCKET, SO_RCVBUF, 16 << 20);
+  int doubled = 0;
+  socklen_t size = sizeof doubled;
+  ASSERT_EQ(::getsockopt(other.get(), SOL_SOCKET, SO_RCVBUF, &doubled, &size), 0);
+  EXPECT_EQ(UdpSocket::open(at("239.255.7.7"), Sharing::shared).value().buffer_bytes, doubled / 2);
+}
+
 // The sleep stands for a process that is stopped. A longer one changes nothing.
 TEST(TurnReader, TimeDoesNotPassDatagramsThatCameWhileTheProcessWasStopped) {
   Side a(at("127.0.0.1")), b(at("127.0.0.1"));

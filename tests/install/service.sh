@@ -26,6 +26,6 @@ systemctl restart kestrel
 kestrel verify
 kestrel status
 [[ $(systemctl show --value -p NRestarts kestrel) == 0 && -z $(find /var/lib/kestrel ! -user kestrel) ]]
-[[ $(</proc/sys/net/core/rmem_max) == 4194304 ]]
+[[ $(</proc/sys/net/core/rmem_max) == 16777216 ]]
 SYSTEMD_COLORS=0 systemd-analyze --no-pager security kestrel | tail -n 1
 echo "the service works"

@@ -10,11 +10,13 @@ namespace kestrel::host {
 namespace {
 
 constexpr int kBufferBytesWanted = 4 << 20;  // about 10 ms at 2 Gbit/s, once the kernel has added its bookkeeping
+// A cast does not wait for a member that is busy for a moment, and what that misses must be sent again after the rest.
+constexpr int kCastBufferBytes = 16 << 20;
 constexpr std::size_t kBufferBytesEnough = 1 << 20;
 
 // An administrator may pass the system's limit. For others, the second call is cut down to it.
-void enlarge_buffer(const Fd& fd, int forced, int limited) {
-  if (!set_option(fd, SOL_SOCKET, forced, kBufferBytesWanted)) set_option(fd, SOL_SOCKET, limited, kBufferBytesWanted);
+void enlarge_buffer(const Fd& fd, int forced, int limited, int bytes = kBufferBytesWanted) {
+  if (!set_option(fd, SOL_SOCKET, forced, bytes)) set_option(fd, SOL_SOCKET, limited, bytes);
 }
 
 std::size_t receive_buffer_bytes(const Fd& fd) {
@@ -25,7 +27,8 @@ std::size_t receive_buffer_bytes(const Fd& fd) {
 }
 
 // The peer works without any of these, so a refusal is no error.
-void tune(UdpSocket& socket, bool wildcard) {
+void tune(UdpSocket& socket, const link::Address& address) {
+  const bool wildcard = is_wildcard(address);
   const Fd& fd = socket.fd;
   if (socket.family == AF_INET6) {
     set_option(fd, IPPROTO_IPV6, IPV6_RECVPKTINFO, wildcard ? 1 : 0);
@@ -35,7 +38,7 @@ void tune(UdpSocket& socket, bool wildcard) {
   set_option(fd, SOL_SOCKET, SO_TIMESTAMPNS, 1);
   set_option(fd, SOL_UDP, UDP_GRO, 1);
   socket.can_segment = set_option(fd, SOL_UDP, UDP_SEGMENT, 0);
-  enlarge_buffer(fd, SO_RCVBUFFORCE, SO_RCVBUF);
+  enlarge_buffer(fd, SO_RCVBUFFORCE, SO_RCVBUF, address.is_multicast() ? kCastBufferBytes : kBufferBytesWanted);
   socket.buffer_bytes = receive_buffer_bytes(fd);
 }
 
@@ -107,7 +110,7 @@ Result<UdpSocket> UdpSocket::open(const link::Address& address, Sharing sharing)
     return open(link::Address::v4(INADDR_ANY, address.port), sharing);
   }
   if (!socket.fd) return bind_failure(address, errno);
-  tune(socket, is_wildcard(address));
+  tune(socket, address);
   if (sharing == Sharing::shared) set_option(socket.fd, SOL_SOCKET, SO_REUSEADDR, 1);
 
   SocketAddress raw = SocketAddress::of(address, socket.family);
@@ -131,7 +134,7 @@ std::optional<std::string> UdpSocket::buffer_advice() const {
   return fmt::format(
       "the system limits UDP buffers to {0} KiB, which can cost speed on fast links. An administrator can lift that "
       "with: sysctl -w net.core.rmem_max={1} net.core.wmem_max={1}",
-      buffer_bytes / 1024, kBufferBytesWanted);
+      buffer_bytes / 1024, kCastBufferBytes);
 }
 
 }  // namespace kestrel::host
