@@ -14,13 +14,13 @@ class Firewall final : public Tap {
  public:
   bool on_send(Time now, Host& /*host*/, const link::Address& /*to*/, Bytes& datagram) override {
     if (Streams::is_segment(datagram)) return ++segments > 0;
-    if (free_at_ > now + 1s) return false;
+    if (free_at_ > now + depth) return false;
     free_at_ = std::max(free_at_, now) + gap;
     return true;
   }
 
   int segments = 0;
-  Duration gap{};  // between datagrams
+  Duration gap{}, depth = 1s;  // between datagrams, and of its bucket
 
  private:
   Time free_at_{};
@@ -85,6 +85,14 @@ TEST_F(ByStreams, PolicedUdpIsLeftUntilTheBundleIsThere) {
   EXPECT_TRUE(comes_by(WayIn::udp, 5s));
 }
 
+// A known issue: this policer leaves 20 packets a second, and its sign does not show.
+TEST_F(ByStreams, AreNotYetTriedBehindEveryPolicer) {
+  firewall_.gap = 50ms;
+  firewall_.depth = 40ms;
+  start(1, 20, 24);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(comes_by(WayIn::tcp_for_slow_udp, 40s)), "comes_by");
+}
+
 TEST_F(ByStreams, TheyAreLeftOnceTheyAreNoFaster) {
   firewall_.gap = 80ms;
   start(1, 4, 40);
@@ -125,6 +133,16 @@ TEST_F(ByStreams, NoneIsDialledWhileUdpServes) {
   start(6, 8, 20);
   ASSERT_TRUE(fleet_->finish());
   fleet_->run_for(1h);
+  EXPECT_EQ(firewall_.segments, 0);
+}
+
+TEST_F(ByStreams, NoneIsDialledByAnIdleLaptopForAFewLostPings) {
+  start(1, 8, 1);
+  ASSERT_TRUE(fleet_->finish());
+  for (int spell = 0; spell < 40; ++spell) {
+    cut_udp(spell % 2 == 0);
+    fleet_->run_for(7s);
+  }
   EXPECT_EQ(firewall_.segments, 0);
 }
 
@@ -185,6 +203,20 @@ TEST(Streams, AreNotTriedForASlowStartOnALossyPath) {
   fleet.host(1).taps.push_back(&firewall);
   ASSERT_TRUE(fleet.prime());
   fleet.run_for(20s);
+  EXPECT_GT(fleet.host(1).share(), 0.1);
+  EXPECT_EQ(firewall.segments, 0);
+}
+
+// It never gets past a trickle, but unlike a policer it loses the start of a batch as often as the end.
+TEST(Streams, AreNotTriedOnAPathThatIsSlowAndLossy) {
+  Scenario scenario = flat_fleet(1, 1, 20, 24, 0);
+  scenario.hosts[1].link = {.up_mbit = 4, .down_mbit = 4, .delay_ms = 40, .loss_percent = 66};
+  Firewall firewall;
+  Simulation fleet(scenario);
+  fleet.host(1).dials_streams = true;
+  fleet.host(1).taps.push_back(&firewall);
+  ASSERT_TRUE(fleet.prime());
+  fleet.run_for(30s);
   EXPECT_GT(fleet.host(1).share(), 0.1);
   EXPECT_EQ(firewall.segments, 0);
 }

@@ -49,3 +49,8 @@ It begins at 38% so as to stay clear of links that lose 35%.
 - The law needs loss to act on, so such a channel still drops about half of what it is offered. In this model a dropped packet takes no air.
 - In 2039 a quarter of all bytes are control traffic. Each of 92 laptops meets 40 others, for a bundle of 2 MB.
 - A large site in which every laptop really loses over 40% is now slower than its links allow. That was not measured.
+
+## On fresh seeds
+
+Ten fleets of `bench/uneven` from 3101 on have at least twelve laptops on one channel. None of them floods as badly. They took 1.30 on average at b0f73029,
+and 1.27 with this rule and other changes of the same day. The one that dropped most went from 1.42 to 1.31, and none got worse by more than 0.03.

@@ -3,7 +3,7 @@
 namespace kestrel::node {
 namespace {
 
-constexpr Duration kAskAfter = 750ms, kBlockedAfter = 2s, kUnheardAfter = 3s;
+constexpr Duration kAskAfter = 750ms, kBlockedAfter = 2s, kUnheardAfter = 3s, kIdlePatience = 10s;
 constexpr Duration kProbeGap = 10s, kIdleProbeGap = 5min;
 constexpr link::DialOptions kProbe{.gap_first = 2s, .gap_max = 2s, .note = membership::kFirstContact};
 // A trial needs so low a rate for so long, with so many seconds of it still to come.
@@ -13,6 +13,7 @@ constexpr Duration kPolicedLasts = 20s, kTrialTime = 15s, kFasterLasts = 1h;
 constexpr Duration kSettleTime = kTrialTime / 2;
 constexpr Duration kTrialGapMin = 10min, kTrialGapMax = 24h;
 constexpr double kFasterBy = 2, kPolicedLoss = 0.6, kNoQueue = 0.02, kRateSeconds = 2;
+constexpr double kPolicedSkew = 0.25, kPolicedShare = 0.05;
 
 }  // namespace
 
@@ -116,7 +117,7 @@ bool Fallback::fetches_outside(Time now) const {
 }
 
 // Packets may go on arriving by a link that is dead outwards. Only data and answers show that this peer is heard.
-bool Fallback::is_unheard(Time now, const std::vector<link::ConnectionId>& outsiders, Duration rtt) {
+bool Fallback::is_unheard(Time now, const std::vector<link::ConnectionId>& outsiders, Duration rtt, Duration slack) {
   Time proved_at = vouched_until_;
   bool is_owed = false;
   for (const link::ConnectionId connection : outsiders) {
@@ -133,7 +134,7 @@ bool Fallback::is_unheard(Time now, const std::vector<link::ConnectionId>& outsi
   for (const link::ConnectionId connection : outsiders) {
     if (endpoint_.remote(connection).unanswered_since == kNever) endpoint_.check(now, connection);
   }
-  return mode_ == Mode::blocked || unproven_since_ < now - kUnheardAfter - 2 * rtt;
+  return mode_ == Mode::blocked || unproven_since_ < now - kUnheardAfter - slack;
 }
 
 bool Fallback::is_blocked(Time now) {
@@ -146,7 +147,9 @@ bool Fallback::is_blocked(Time now) {
     if (remote.unanswered_since != kNever) pinged_at = std::max(pinged_at, remote.unanswered_since);
     rtt = std::max(rtt, std::min<Duration>(remote.rtt, kBlockedAfter));
   }
-  if (is_unheard(now, all, rtt)) return true;
+  // On a lossy path a few pings often go astray, and only one who fetches from outside cannot wait for more.
+  const Duration slack = 2 * rtt + (all.empty() || fetches_outside(now) ? 0s : kIdlePatience);
+  if (is_unheard(now, all, rtt, slack)) return true;
   const auto owes_data = [](const fetch::Parent& parent) { return !parent.near && parent.active(); };
   // A member that its site keeps in touch leaves the way out to others.
   const bool needs_outsider = fetches_outside(now) || !touch_.has_nearer();
@@ -158,7 +161,7 @@ bool Fallback::is_blocked(Time now) {
   if (now > unsure_since_ + kAskAfter + rtt && !std::exchange(asked_, true)) {
     for (const link::ConnectionId connection : all) endpoint_.check(now, connection);
   }
-  return now > unsure_since_ + kBlockedAfter + 2 * rtt && (by_udp_.empty() || !silent_contacts().empty());
+  return now > unsure_since_ + kBlockedAfter + slack && (by_udp_.empty() || !silent_contacts().empty());
 }
 
 // A slow sender or a shared link is no reason: TCP would gain there only by taking others' shares. A policer shows by
@@ -177,13 +180,17 @@ bool Fallback::trickles(Time now) {
   }
   if (of_contacts.received == 0) return false;
   const bool drops = of_contacts.received < (1 - kPolicedLoss) * of_contacts.settled;
+  // A link that is only lossy spares no part of a batch, and still brings a fair share of what their spacing shows.
+  const bool limits = of_contacts.skew > kPolicedSkew * of_contacts.received ||
+                      rate_ < kPolicedShare * swarm_.fetcher().widest_from_outside();
   if (drops && outside.loss().share > kPolicedLoss && outside.queue() < kNoQueue) policed_at_ = now;
   const bool is_thin = std::ranges::all_of(swarm_.fetcher().parents(), [&](const fetch::Parent& it) {
     return it.near || !it.active() || (it.inflow.link() > 0 && it.inflow.link() < kFasterBy * rate_);
   });
   const double seconds_left = swarm_.fetcher().unopened_bytes() / (rate_ + 1);
-  return rate_ < kTrickleRate && (now < policed_at_ + kPolicedLasts ? seconds_left > kPolicedSecondsLeft
-                                                                    : is_thin && seconds_left > kThinSecondsLeft);
+  return rate_ < kTrickleRate &&
+         (limits && now < policed_at_ + kPolicedLasts ? seconds_left > kPolicedSecondsLeft
+                                                      : is_thin && seconds_left > kThinSecondsLeft);
 }
 
 void Fallback::judge_trial(Time now) {

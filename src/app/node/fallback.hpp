@@ -40,7 +40,7 @@ class Fallback {
   [[nodiscard]] std::vector<link::Address> silent_contacts() const;
   [[nodiscard]] bool fetches_outside(Time now) const;
   bool trickles(Time now);
-  bool is_unheard(Time now, const std::vector<link::ConnectionId>& outsiders, Duration rtt);
+  bool is_unheard(Time now, const std::vector<link::ConnectionId>& outsiders, Duration rtt, Duration slack);
   bool is_blocked(Time now);
   void judge_trial(Time now);
   void leave_streams(Time now);
