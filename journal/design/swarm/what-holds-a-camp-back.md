@@ -95,6 +95,8 @@ A listener takes 4.1 ms for each MB on this processor. The 1.5 to 1.7 that we se
 | Idea | Result |
 |---|---|
 | A loop that was stopped while it read reads again, and the emulated link lets packets go by the real clock. Stamps are then fresher, and a late caster does not seem to have met a queue | On the cluster 289 Mbit/s fetched and 296 cast, against 290 and 296. The code is in [a patch](what-holds-a-camp-back-fresh-stamps.patch) |
+| The same, where a gateway is stopped at random for 40% of the time, 20 ms at a time on average | Its camp took 36.4 s, against 34.2 without and about 30.5 undisturbed. One run each |
+| There, a bucket of 72 ms | 33.4 s, which is within the noise |
 | Segments are always solved on another thread | 287 and 294, against 292 and 298 |
 
 A second caster, and sealing on other threads, were not built. With the changes above, no cast on the cluster ran under 282 Mbit/s.
@@ -105,6 +107,7 @@ A second caster, and sealing on other threads, were not built. With the changes 
   So a camp needs about 500 s for 12 GB. In the one camp of the full-size run that had more and whose logs were kept, it began when killed laptops came back, and filled time in which the cast had nothing else.
 - **A restarted laptop catches up at its link's full rate,** but only after its camp, whose cast fills that link until then. In one camp of two, a fifth of those packets were useless, which is not traced.
 - **A gateway's peak memory is 180 to 230 MB,** where the goal is 160. A listener's is 105.
+- **`radio` with no loss** took 1.15 and 1.16 on three crowded cores, and b0f73029 took 1.24 and 1.18. The bed called three of those four runs invalid, since its switch was late. So its 1.22 to 1.32 under load is not traced.
 - **A machine that is stopped for 200 ms at a time** makes its gateway's fetch fall to a third, and that takes 3 s to climb back.
 - **The camps that waited 12 to 28 s to hear of the version are not explained.** Whole machines waited, and none heard between 2.6 and 12.3 s. Simulated, 100 camps all hear in 0.7 s,
   and a camp hears within 0.5 s after its source comes back. The cluster's tunnels may have been slow to open.
