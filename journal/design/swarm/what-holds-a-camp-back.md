@@ -107,7 +107,9 @@ A second caster, and sealing on other threads, were not built. With the changes 
   So a camp needs about 500 s for 12 GB. In the one camp of the full-size run that had more and whose logs were kept, it began when killed laptops came back, and filled time in which the cast had nothing else.
 - **A restarted laptop catches up at its link's full rate,** but only after its camp, whose cast fills that link until then. In one camp of two, a fifth of those packets were useless, which is not traced.
 - **A gateway's peak memory is 180 to 230 MB,** where the goal is 160. A listener's is 105.
-- **`radio` with no loss** took 1.15 and 1.16 on three crowded cores, and b0f73029 took 1.24 and 1.18. The bed called three of those four runs invalid, since its switch was late. So its 1.22 to 1.32 under load is not traced.
+- **`radio` with no loss** took 1.15 and 1.16 on three crowded cores, and b0f73029 took 1.24 and 1.18. The bed called three of those four runs invalid, since its switch was late. So its 1.22 to 1.32 under load is not traced, nor one run of 1.53 on another machine.
+  In a later run of 1.23 the cast kept its rate, and laptops were complete 1 to 2 s after they had saved all. The one disk that they share is our suspect.
+  Queues dropped 0.5 to 1.2% there, against 0.3% before, probably since a caster now makes up for stops that the switch shared.
 - **A machine that is stopped for 200 ms at a time** makes its gateway's fetch fall to a third, and that takes 3 s to climb back.
 - **The camps that waited 12 to 28 s to hear of the version are not explained.** Whole machines waited, and none heard between 2.6 and 12.3 s. Simulated, 100 camps all hear in 0.7 s,
   and a camp hears within 0.5 s after its source comes back. The cluster's tunnels may have been slow to open.
