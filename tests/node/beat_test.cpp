@@ -25,6 +25,13 @@ TEST(Beat, AThinFlowWhosePacketsAreFarApartDoesNotLengthenIt) {
   EXPECT_EQ(Beat::rest_for({.burst = 2s, .round_trip = 2s}, 8000), from_seconds(rate::kBurstMax));
 }
 
+TEST(Beat, OnlyALongSlowDownloadPlansLessOftenThanItBeats) {
+  EXPECT_EQ(Beat::lull_for(kSlow / 10, 600), 100ms);
+  EXPECT_EQ(Beat::lull_for(kSlow / 10, 2), 10ms);
+  EXPECT_EQ(Beat::lull_for(0, 0), 0ms);
+  EXPECT_LT(Beat::lull_for(kFast, 600), 1ms);
+}
+
 TEST(Beat, ThereIsNoRestWhenIdleOrOnAShortQueueOrAtGreatSpeed) {
   EXPECT_EQ(Beat::rest_for({.burst = 20ms, .round_trip = 600ms}, 0), 0ms);
   EXPECT_EQ(Beat::rest_for({.burst = 1ms, .round_trip = 600ms}, kSlow), 0ms);

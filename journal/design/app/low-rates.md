@@ -51,11 +51,8 @@ No one of them is worth a tenth when halved. Fewer parents and children at low r
 
 ## Planning less often than beating
 
-**This is not in the program.** It is kept as [a patch](low-rates-lull.patch), because rate control and scheduling changed after it was checked, and it was not checked again.
-Without it, a relay takes 0.84 of 5a6e004d's time at 1 Mbit/s, and 0.78 at 10.
-
 At 1 Mbit/s a beat of 24 ms has two packets, and each beat planned, renewed grants and polled every part: over a third of the time. But a flow is reported on only once in 20
-to 32 packets. With the patch, the upkeep of a long download runs once in 24 packets, or every 100 ms if that is sooner, and the beats between only move packets.
+to 32 packets. So the upkeep of a long download runs once in 24 packets, or every 100 ms if that is sooner, and the beats between only move packets.
 
 | ms/MB, all at the same time, one run | 5a6e004d | No lull | 32 packets | 64 |
 |---|--:|--:|--:|--:|
@@ -65,9 +62,23 @@ to 32 packets. With the patch, the upkeep of a long download runs once in 24 pac
 The bed's times were within 0.02 of each other. With 64, the matrix's peer beside TCP fell from a share of 0.41 to 0.35, so the rate controller does need its updates. With 24, `slots` and
 `thin_source` have the same medians on 60 seeds as without.
 
-A lull is also at most three round trips. Without that limit, five laptops with a link each chose a cast in 12 of 14 seeds, probably because their requests ran on into the probe.
-With 24 packets and before that limit, another pair of runs gave 161 against the release's 226 at 1 Mbit/s, and 32.5 against 45.2 at 10. That is 0.71 and 0.72, so **half was missed.** The last laptop took 1.37 and
+With 24 packets, another pair of runs gave 161 against the release's 226 at 1 Mbit/s, and 32.5 against 45.2 at 10. That is 0.71 and 0.72, so **half was missed.** The last laptop took 1.37 and
 1.13 times the bound, against 1.27 and 1.15.
+
+Two limits came later, each from a case that got worse:
+
+- **None in a site.** Five laptops with a link each chose a cast in 12 of 14 seeds, probably because their requests ran on into the probe. A limit of three round trips mended that, but
+  a camp behind a narrow path then took 1.83 times its bound, where its test allows 1.5. So a peer that has a near neighbour has no lull.
+- **It grows with the time that the download has run.** `sites/loner`, which must look for better parents at its start, took 10.14 s for 9.63 as a median of 100 seeds. With this limit it took 9.59.
+
+On 600 seeds of `tail/one_of_two_dies`, one build with the lull had worst delays of 1.9 and 5.3 s, against 0.98 without. After other changes to scheduling the two were alike, at 0.94 and 0.83. That was not traced.
+
+With the second limit the gain is smaller, at least for a download of a minute. These are six peers under `fleet-rig` on a busy machine, with both sides at the same time, twice:
+
+| ms/MB | No lull | Lull |
+|---|--:|--:|
+| 5 MB at 1 Mbit/s | 184, 198 | 159, 183 |
+| 50 MB at 10 Mbit/s | 50.5, 52.9 | 47.8, 51.5 |
 
 **What stands in the way** is the beat itself. A peer wakes 50 times a second to cold caches, and no class takes over 2% of its time. The kernel takes a third, and the store's threads 15%.
 Longer beats cost time, as the first table shows.

@@ -14,8 +14,16 @@ constexpr Duration kFlowing = 100ms;  // since its latest useful packet
 constexpr double kPacketsMax = 256;   // each way. More would gain nothing, and outgrow the cache
 // A beat looks at every neighbour, which must leave a hub time for its packets.
 constexpr Duration kRestForEachNeighbour = 6us;
+// A flow is reported on about once in so many packets, so grants need no renewing in between. With 64, a peer lost
+// ground to TCP (journal/design/app/low-rates.md).
+constexpr double kLullPackets = 24, kLullSecondsMax = 0.1, kLullsInTimeLeft = 200;
 
 }  // namespace
+
+Duration Beat::lull_for(double rate, double seconds_left) {
+  const double packets = kLullPackets * rate::kPacketBytes / std::max(rate, 1.0);
+  return from_seconds(std::min({packets, kLullSecondsMax, seconds_left / kLullsInTimeLeft}));
+}
 
 Duration Beat::rest_for(const Flow& flow, double rate, double seconds_left) {
   if (rate < rate::kPacketBytes) return {};
@@ -31,7 +39,7 @@ Duration Beat::rest_for(const Flow& flow, double rate, double seconds_left) {
 void Beat::rest(Time now) {
   const fetch::Downlink& downlink = fetcher_.downlink();
   const double rate = std::max(downlink.through(), uploader_.through());
-  double seconds_left = 0;
+  double seconds_left = 0, seconds_done = 0;
   // On a shared channel, everybody's long bursts would meet in one queue. And a gateway that has just taken over must
   // find its link's rate.
   const bool starting =
@@ -40,8 +48,11 @@ void Beat::rest(Time now) {
       });
   if (!starting && now - assembler_.gained_at() < kFlowing && downlink.through() > 0 &&
       uploader_.admission().outlet(true).shared_link() < rate) {
-    for (const assemble::Assembly& assembly : assembler_.assemblies())
-      seconds_left += assembly.wanting() ? static_cast<double>(assembly.bytes_to_fetch()) / downlink.through() : 0;
+    for (const assemble::Assembly& assembly : assembler_.assemblies()) {
+      if (!assembly.wanting()) continue;
+      seconds_left += static_cast<double>(assembly.bytes_to_fetch()) / downlink.through();
+      seconds_done += static_cast<double>(assembly.useful_bytes) / downlink.through();
+    }
   }
   std::optional<Duration> rest;
   const auto allow_for = [&](const Flow& flow) {
@@ -51,6 +62,9 @@ void Beat::rest(Time now) {
   const bool hurried = std::ranges::any_of(assembler_.assemblies(), [&](const assemble::Assembly& assembly) {
     return assembly.wanting() && (assembly.wants_pages() || fetcher_.transfer(assembly.slot).ending);
   });
+  // Early in a download, its parents and its rate are still being found. In a site, casts and duties must be prompt.
+  const bool is_alone = std::ranges::none_of(fetcher_.parents(), &fetch::Parent::near);
+  lull_ = is_alone && !hurried ? lull_for(rate, std::min(seconds_left, seconds_done)) : Duration{};
   for (const fetch::Parent& parent : fetcher_.parents()) {
     if (parent.active())
       allow_for({from_seconds(downlink.intake(parent.near).burst()), parent.path().rtt_min(), hurried});

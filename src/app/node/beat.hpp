@@ -22,11 +22,14 @@ class Beat {
   // The rest that such a flow allows a peer which moves `rate` bytes a second, and will be fetching for so long. Zero
   // if it is not worth having.
   [[nodiscard]] static Duration rest_for(const Flow& flow, double rate, double seconds_left = 0);
+  [[nodiscard]] static Duration lull_for(double rate, double seconds_left);
 
   // The work of a beat is done, and its rest begins.
   void rest(Time now);
   // The time of the last beat if there is no rest.
   [[nodiscard]] Time next() const { return next_; }
+  // The least time between two upkeeps. Where a beat has only a few packets, most beats just move those.
+  [[nodiscard]] Duration lull() const { return lull_; }
   // The longest that the loop may sleep while it has something to send, or a child's queue would overflow.
   [[nodiscard]] Duration sleep_max() const { return sleep_max_; }
 
@@ -35,7 +38,7 @@ class Beat {
   const fetch::Fetcher& fetcher_;
   const serve::Uploader& uploader_;
   Time next_ = kLongAgo;
-  Duration sleep_max_ = Duration::max();
+  Duration lull_{}, sleep_max_ = Duration::max();
 };
 
 }  // namespace kestrel::node

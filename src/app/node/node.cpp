@@ -501,6 +501,10 @@ Time Node::poll(Time now) {
     parts.review_passage(now);
   }
   parts.swarm_.poll(now);
+  timers.set(Timer::link, parts.endpoint_.due());
+  if (parts.swarm_.is_lulled(now) &&
+      now < timers.earliest({Timer::membership, Timer::census, Timer::repeats, Timer::progress}))
+    return timers.next_wake();
   parts.membership_.set_link_rate(parts.swarm_.fetcher().downlink().usable_rate());
   parts.take_rivalries();
   parts.membership_.set_on_cast(parts.swarm_.casts().fills_channel(now), parts.swarm_.casts().awaits_key(now));

@@ -621,6 +621,7 @@ void Swarm::poll(Time now) {
   hear_relay(now);
   if (now < beat_.next()) return timers_.set(Timer::upload, beat_.next());
   if (stirred_) timers_.set(Timer::upkeep, kept_at_ + kUpkeepSpacing);
+  timers_.set(Timer::upkeep, std::max(timers_[Timer::upkeep], kept_at_ + beat_.lull()));
   if (now >= timers_[Timer::upkeep]) {
     keep_house(now);
     const Time wanted =

@@ -93,6 +93,8 @@ class Swarm final : wire::Transport, site::Outputs, assemble::Outputs, serve::Ou
     overrun_.review(now, strain_.weak(), fetcher_.downlink().through(), drops);
     casts_.review_load(now, strain_.strained(), drops);
   }
+  // Between two upkeeps that are several beats apart.
+  [[nodiscard]] bool is_lulled(Time now) const { return now > kept_at_ && now < kept_at_ + beat_.lull(); }
   [[nodiscard]] Time next_beat() const { return beat_.next(); }
   [[nodiscard]] Duration sleep_max() const { return beat_.sleep_max(); }
 
