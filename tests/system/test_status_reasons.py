@@ -1,6 +1,6 @@
 """`status` and the fleet's view say why a bundle is held up, as the log does."""
 
-from harness import events_in, kestrel, wait_until, write_random, write_tree
+from harness import events_in, kestrel, status_text, wait_until, write_random, write_tree
 from held_link import HeldLink
 
 
@@ -49,3 +49,9 @@ def test_a_seed_in_the_way_is_not_shown_as_a_disk_error(fleet, tmp_path):
         return next((peer["state"] for peer in events_in(view)[-1]["peers"] if peer["name"] == "laptop"), None)
 
     assert wait_until(lambda: (found := state()) in ("blocked", "disk_error") and found) == "blocked"
+
+
+def test_a_relay_that_passes_a_bundle_on_does_not_say_that_there_is_none(fleet, tmp_path):
+    relay = fleet.machine().start("--relay-only", peers=[fleet.source(write_random(tmp_path / "maps", 1000))])
+    wait_until(lambda: "passed on by this relay" in status_text(relay))
+    assert "No bundles yet" not in status_text(relay)

@@ -85,3 +85,9 @@ def test_root_imports_from_a_stick_that_the_services_user_may_not_enter(fleet, t
         kestrel("import", tmp_path / "media/stick", *laptop.places)
         assert snapshot(laptop.out / "maps") == snapshot(tmp_path / "tree")
         assert (laptop.out / "maps").stat().st_uid == NOBODY
+
+
+def test_an_export_says_that_it_has_made_its_folder(fleet, tmp_path):
+    source = fleet.source(write_random(tmp_path / "maps", 1000))
+    said = [kestrel("export", tmp_path / "stik", *source.places[:6]).stdout for _ in range(2)]
+    assert ["did not exist" in text for text in said] == [True, False]

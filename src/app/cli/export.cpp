@@ -31,6 +31,7 @@ class Export final : public Command {
     const Fleet fleet = KESTREL_TRY(Fleet::read(fleet_path_));
     request_.fleet = stick_keys(fleet, request_.state);
     host::PosixFileSystem disk;
+    const bool is_new = !disk.resolve(request_.to);
     KESTREL_TRY(check_writable(disk, request_.to, "the first argument"));
     Screen screen(json_);
     request_.update |= request_.since > 0;
@@ -51,6 +52,8 @@ class Export final : public Command {
       }
     }
     const Exit exit = report_failures(screen, outcome);
+    if (is_new && !outcome.carried.empty())
+      screen.say(fmt::format("{} did not exist before. Check that it is on the stick.", request_.to));
     if (exit == Exit::done)
       screen.say("It is all on the disk, and has been read back. On the other machine: kestrel import DIR");
     return exit;

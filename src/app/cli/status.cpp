@@ -319,7 +319,7 @@ class ShowStatus final : public Command {
       return ignored.empty() ? withdrawn[bundle] : ignored;
     });
     const bool none = report.bundles.empty() && damaged.empty();
-    if (none) screen.say("No bundles yet.");
+    if (none && report.left_out.empty()) screen.say("No bundles yet.");
     for (const node::Cause& cause : peer.causes) {
       if (cause.bundle.empty()) screen.say("The peer's log says: " + cause.message);
     }
