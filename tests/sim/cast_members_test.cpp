@@ -63,7 +63,7 @@ TEST(CastMember, WhoseProcessorIsTooSlowLeavesWholeSegmentsForLater) {
   EXPECT_LT(share_logged_by_slow_member(1), 0.36);
 }
 
-// A known issue, which every second seed shows.
+// Known to be slow, which every second seed shows.
 TEST(CastMember, WhoseProcessorIsTooSlowStillLogsOverAQuarter) {
   double share = 0;
   for (std::uint64_t seed = 1; seed <= 20 && share < 0.25; ++seed) share = share_logged_by_slow_member(seed);

@@ -36,7 +36,7 @@ TEST(NarrowPath, ThatIsNarrowFromTheStartCostsNoSeedMuchTime) {
   for (const std::uint64_t seed : {2, 4, 6}) EXPECT_LT(run_narrowing(0, seed)["last_over_bound"], 1.3) << seed;
 }
 
-// A known issue, which one seed in six shows. The segments that are open are finished in slices.
+// Known to be slow, which one seed in six shows. The segments that are open are finished in slices.
 TEST(NarrowPath, ThatNarrowsUnderWayStillCostsSomeSeedsMuchTime) {
   double time = 0;
   for (std::uint64_t seed = 1; seed < 100 && time < 1.3; seed += 2) time = run_narrowing(8, seed)["last_over_bound"];

@@ -146,7 +146,7 @@ TEST_F(ByStreams, NoneIsDialledByAnIdleLaptopForAFewLostPings) {
   EXPECT_EQ(firewall_.segments, 0);
 }
 
-// A known issue: UDP passes here, but its first answer takes 4 s.
+// Known to be slow: UDP passes here, but its first answer takes 4 s.
 TEST(Streams, AreStillTriedBehindASlowHandshake) {
   Scenario scenario = flat_fleet(1, 1, 2, 1, 0);
   scenario.hosts[1].link.delay_ms = 2000;
@@ -158,7 +158,7 @@ TEST(Streams, AreStillTriedBehindASlowHandshake) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(firewall.segments, 0), "segments");
 }
 
-// A known issue.
+// Known to be slow.
 TEST_F(ByStreams, AreStillTriedAfterAFewSecondsOfLostPings) {
   start(1, 4, 12);
   fleet_->run_for(5s);
@@ -167,6 +167,22 @@ TEST_F(ByStreams, AreStillTriedAfterAFewSecondsOfLostPings) {
   cut_udp(false);
   ASSERT_TRUE(comes_by(WayIn::udp, 15s));
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(firewall_.segments, 0), "segments");
+}
+
+// A known issue. These streams have a fixed window, so they take 2.3 times as long where real TCP takes 1.7.
+TEST(Streams, DoNotYetKeepTheFifthPromiseOnALongRoundTrip) {
+  const auto seconds = [](double loss_percent) {
+    Scenario scenario = flat_fleet(3, 1, 10, 20, 0);
+    scenario.hosts[3].link.loss_percent = loss_percent;
+    for (HostSpec& host : scenario.hosts) host.link.delay_ms = 150;
+    Simulation fleet(scenario);
+    for (Host& host : fleet.hosts()) host.dials_streams = true;
+    fleet.network().access(3).no_udp = true;
+    EXPECT_TRUE(fleet.prime() && fleet.finish());
+    return fleet.seconds(fleet.host(3).reached.completed);
+  };
+  const double ratio = seconds(30) / seconds(0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(ratio, 1.5), "ratio");
 }
 
 // In a crowd the first contact is swamped, and its word may be slower to come through the others than its data.

@@ -123,7 +123,7 @@ TEST_F(ReadingOnce, NorDoCopiesThatAKilledPeerHadNotRecorded) {
   ASSERT_TRUE(peer.complete(atlas(2)));
   const auto expect_once = [&] { EXPECT_LT(read_bytes() - before, 1.2 * atlas().bytes()); };
   if (symbol_bytes() == 1152) return expect_once();
-  EXPECT_NONFATAL_FAILURE(expect_once(), "read_bytes");  // a known issue
+  EXPECT_NONFATAL_FAILURE(expect_once(), "read_bytes");  // known to be slow
   EXPECT_LT(read_bytes() - before, 1.5 * atlas().bytes());
 }
 
