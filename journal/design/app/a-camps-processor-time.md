@@ -36,7 +36,10 @@ Nearly every line above is a wait for memory.
 | *Product.* The keyring made and destroyed an entry for each datagram | About 0.05 | Samples of the heap's functions |
 | *Product.* A segment that lies in one file is checked in the buffer that the disk filled | 0.10 of 4.16 | One camp |
 
-So the product gained 3 or 4%, and the rest was the rig's. **Half of 5a6e004d's time for a listener is still missed.**
+Together, in three camps that mixed the two builds, a listener took 5.54 against 6.52, 4.60 against 5.22, and 4.45 against 4.93. Whole camps run by turns could not show that here:
+the machine took 7.76, 6.15 and 6.48, against 7.13, 5.81 and 7.58 before. The same build varied by more than the gain, so the rows for rented machines below may also owe something to their hosts.
+
+The product gained 3 or 4%, and the rest was the rig's. **Half of 5a6e004d's time for a listener is still missed.**
 
 On rented machines, with 20 to 24 camps at 300 Mbit/s, these are medians from the 40th to the 100th second. Each row is one run, and the machines were not all the same.
 
@@ -59,6 +62,5 @@ On rented machines, with 20 to 24 camps at 300 Mbit/s, these are medians from th
 
 ## What stands in the way
 
-A listener now takes about 3.9 here: 3.0 on its loop and 0.9 on its disk's thread. About 0.4 is still the emulator, for the datagrams that are not yet due when they are read. The rest is
+In a quiet minute a listener now takes about 3.9 here: 3.0 on its loop and 0.9 on its disk's thread. About 0.4 is still the emulator, for the datagrams that are not yet due when they are read. The rest is
 [the eight passes over each byte](a-packets-path-by-stage.md), none of which is worth a tenth. A segment and its packets are 4 MB, so the solver reads each packet twice from outside the core's cache.
-A gateway spends 6% of its time on recoding single packets, each of which reads a whole cold group.
