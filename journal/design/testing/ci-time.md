@@ -77,7 +77,7 @@ Reading headers and instantiating their templates takes 8.3 of the 12.6 s that g
 |---|---|---|
 | clang-tidy takes the batches of `cmake/unity.cmake` | A batch of 12 sources takes 8 to 14 s, and one source 5 to 9. There are 241 runs for 854. All of `scripts/lint` took at most 29 core-minutes, where clang-tidy took about 65 | Yes |
 | AddressSanitizer notes 2 frames of each allocation, and not 30 | 12% of two tests. Leaks are still reported | Yes |
-| The sanitize build leaves out the programs that no test runs | Their sources and 16 links | Yes |
+| The sanitize build leaves out the programs that no test runs | Their sources, and 20 of 51 links | Yes |
 | The other lanes start during the develop build | Not measured. They fill its tail | Yes |
 | Huge pages, or a larger cache, in the C library's allocator | From 7% less to 8% more, on three tests | No |
 | `-O1` for the tests' own sources | 20% of their compilation | No: the linker would take those copies of templates for the product too |
