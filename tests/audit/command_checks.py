@@ -285,6 +285,15 @@ def _names_withdrawn_files(stick: Record) -> bool:
     return stick["code"] == 1 and any(f'"{path}"' in stick["log"] for path in stick.get("withdrawn_files", []))
 
 
+def _stays_behind(stick: Record) -> bool:
+    """The machine had the stick's version installed already, and knew of a later one. That must give 1."""
+    return any(
+        known["version"] > claim["version"] == known.get("older_version") and not known["complete"]
+        for claim in stick["claims"]
+        for known in stick["knew"]
+    )
+
+
 def sticks_carry_versions(history: History) -> Findings:
     for stick in history.of("stick"):
         history.tally["imports that installed" if stick["claims"] else "imports that did not"] += 1
@@ -292,11 +301,13 @@ def sticks_carry_versions(history: History) -> Findings:
             signed = history.signed(claim)
             if signed is None or history.wrong_entries({**claim, **stick}, signed["snapshot"]):
                 yield stick, f"import calls a wrong copy of {claim['name']} {claim['version']} complete"
-        if (stick["code"] == 0) != bool(stick["claims"]) and not _names_withdrawn_files(stick):
+        behind = _stays_behind(stick)
+        is_right = stick["code"] == 1 if behind else (stick["code"] == 0) == bool(stick["claims"])
+        if not is_right and not _names_withdrawn_files(stick):
             yield stick, f"import exited with {stick['code']} after {len(stick['claims'])} completions"
         for version in stick["exported"]:
             others = [known for known in stick["knew"] if not _same(known, version, "version", "content_hash")]
-            if stick["claims"] and any(known["version"] > version["version"] for known in others):
+            if stick["claims"] and not behind and any(known["version"] > version["version"] for known in others):
                 yield stick, f"import took {version['name']} back to version {version['version']}"
             due = stick["sound"] and all(known["version"] < version["version"] for known in others)
             if (

@@ -113,6 +113,10 @@ def stick(snapshot=None, sound=True, knew=1):
     return record("stick", **about, claims=claims, code=int(not claims))
 
 
+def stale_stick(older, code):
+    return stick(TWO) | {"knew": [version(3) | {"complete": False, "older_version": older}], "code": code}
+
+
 def busy_stick(knew=2, held="/out/maps/a", named="/out/maps/a"):
     log = f'"{named}" has been changed, and a program still has it open'
     return stick() | {"knew": [version(knew) | {"path": "/out/maps"}], "open": [held], "log": log}
@@ -422,6 +426,8 @@ CASES = [
     ("sticks_carry_versions", [busy_stick()], [busy_stick(knew=1)]),
     ("sticks_carry_versions", [busy_stick()], [busy_stick(held="/out/maps/b")]),
     ("sticks_carry_versions", [busy_stick()], [busy_stick(held="/out/maps2/a", named="/out/maps2/a")]),
+    ("sticks_carry_versions", [stale_stick(older=2, code=1)], [stale_stick(older=2, code=0)]),
+    ("sticks_carry_versions", [stale_stick(older=2, code=1)], [stale_stick(older=1, code=1)]),
     ("sticks_carry_versions", [stick(knew=3)], [stick(TWO, knew=3)]),
     ("complete_is_right", [ADDED, complete({**TWO, "c": "file mine"})], [ADDED, complete({**TWO, "d": "file mine"})]),
     ("complete_is_right", [SQLITE, complete({**TWO, "a-wal": EMPTY_FILE})], [SQLITE, complete(LOGGED)]),
