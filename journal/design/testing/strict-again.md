@@ -53,6 +53,9 @@ listens, and so met the known issue that a one-way broadcast has one size. Those
 The audit now also asks for private and withdrawn files. In three sieges and three workdays, it asked 40 times for a private bundle and 41 times after a
 withdrawal, and got nothing that it should not. `kestrel set` has a test across two NATs at 30% loss.
 
+A later workday failed `sticks_carry_versions`, and the checker was wrong. Since 20da8397, an import of the installed version gives 1 if the machine knows of a later one.
+The checker now demands that.
+
 ## The thread sanitizer
 
 It reported nothing on the real program at b0f73029, held to three cores. A planted race in a small program was reported with the same settings.
@@ -65,6 +68,10 @@ It reported nothing on the real program at b0f73029, held to three cores. A plan
 
 One workday failed `complete_is_right`. The recorder read a `complete` 4.5 s late, behind a slow `publish`, and found no name. By the peer's own clock that
 was the moment of the next switch, in which a folder with a database has none.
+
+At 92a8c91c, `host_test` and 201 system tests from all over the suite passed with no report. Twelve others never reached the call at which a preloaded library
+was to hold them, and one lacked `kestrel-sim`. Those pass without the sanitizer, so races at those held moments are unchecked.
+At 9d2bc8ce there was again no report from `host_test`, 151 system tests, a storm, a siege and the three demos. `store_test` was not run under it.
 
 ## Margins
 
