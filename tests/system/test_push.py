@@ -4,7 +4,7 @@ import shutil
 
 import pytest
 from harness import events_in, kestrel, snapshot, wait_until, write_random, write_tree
-from operating import gives_a_go, run_on
+from operating import gives_a_go, id_of, run_on
 
 LOSSY = ("--link-loss", "30", "--link-rtt", "20")
 
@@ -128,3 +128,10 @@ def test_a_push_to_a_wiped_first_contact_warns_and_gets_no_go_until_it_is_repeat
         assert not gives_a_go(hub, "--expect", 2, "--wait", "--timeout", 3)
         assert signed(push(fleet.machine(), maps, hub)) == [number + 1]
     wait_until(lambda: snapshot(laptop.out / "maps") == snapshot(maps), "the correction")
+
+
+def test_revoke_says_that_a_machine_with_no_name_may_be_a_build_server(fleet, maps):
+    hub, server = fleet.machine().start(), fleet.machine()
+    push(server, maps, hub)
+    said = run_on(hub, "revoke", "ab" * 32, "--dry-run").stdout
+    assert id_of(server)[:8] in said and "may be a build server" in said

@@ -57,6 +57,19 @@ def test_the_stolen_files_admit_nobody_until_the_operator_does(fleet, office):
     unknown.wait_for("complete")
 
 
+def test_one_that_waits_under_a_revoked_name_is_offered_by_its_id(fleet, office):
+    cleared = laptop(fleet, office, "c3")
+    run_on(office, "revoke", id_of(cleared))
+    cleared.stop()
+    (cleared.state / "identity").unlink()
+    cleared.start(peers=[office]).wait_for_log("kestrel admit")
+    new = id_of(cleared)
+    view = wait_until(lambda: (it := event_of(office, "fleet", "--wait", "--expect", 1))["waiting"] and it)
+    assert f"Waiting for kestrel admit: c3 (with the id {new[:16]})" in view["summary"]
+    assert f"run: kestrel admit {new}" in run_on(office, "admit", "c3", code=2).stderr
+    assert event_of(office, "admit", new[:16])["machines"] == [new]
+
+
 def test_a_laptop_that_only_a_first_contact_has_met_needs_no_visit(fleet):
     relay = enrol(fleet, "relay").start()
     sleeper = enrol(fleet, "sleeper").start(peers=[relay])

@@ -179,6 +179,15 @@ def test_a_misspelt_name_gets_a_warning(office, laptop):
     assert not sign(office, "--bundle", "maps", "priority=1").stderr
 
 
+def test_a_site_is_shown_as_people_spell_it_and_a_misspelt_one_gets_a_warning(office, laptop):
+    wait_until(lambda: "Laptop" in view(office) and not sign(office, "--site", "campnorth", "up=", "--dry-run").stderr)
+    assert "site camp-north: up=" in sign(office, "--site", "camp-north", "up=1mbit").stdout
+    assert "site camp north: up=" in sign(office).stdout
+    assert 'no record of "camp-nroth"' in sign(office, "--site", "camp-nroth", "up=1mbit").stderr
+    sign(office, "--machine", "yet-to-come", "site=camp-south")
+    assert not sign(office, "--site", "Camp South", "up=1mbit").stderr
+
+
 def test_an_allowance_holds_across_restarts_until_it_is_lifted(fleet, office, tmp_path):
     office.publish(write_random(tmp_path / "maps", 6_000_000), "maps")
     options = ["--site", "camp", "--allowance", "1MB/day", *METERED]

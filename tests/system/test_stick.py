@@ -91,3 +91,5 @@ def test_an_export_says_that_it_has_made_its_folder(fleet, tmp_path):
     source = fleet.source(write_random(tmp_path / "maps", 1000))
     said = [kestrel("export", tmp_path / "stik", *source.places[:6]).stdout for _ in range(2)]
     assert ["did not exist" in text for text in said] == [True, False]
+    point = next(folder for folder in [tmp_path, *tmp_path.parents] if folder.is_mount())
+    assert f"which is mounted at {point}. Check" in said[0]

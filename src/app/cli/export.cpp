@@ -6,12 +6,22 @@
 #include "app/cli/screen.hpp"
 #include "app/cli/stick_report.hpp"
 #include "app/cli/text.hpp"
+#include "app/host/mounts.hpp"
 #include "app/host/parallel.hpp"
 #include "app/host/posix_file_system.hpp"
 #include "app/host/system.hpp"
 
 namespace kestrel::cli {
 namespace {
+
+// A mistyped path, or that of a stick that is not mounted, leads to one of the machine's own disks.
+std::string new_folder_text(disk::FileSystem& disk, const std::string& folder) {
+  const std::vector<host::Mount> mounts = host::parse_mounts(host::read_mount_table());
+  const host::Mount* holder = host::holder_of(mounts, disk.resolve(folder).value_or(folder));
+  return fmt::format(
+      "{} did not exist before, so it has been made{}. Check that this is the stick.", folder,
+      holder != nullptr ? fmt::format(" on {}, which is mounted at {}", holder->source, holder->point) : "");
+}
 
 class Export final : public Command {
  public:
@@ -52,8 +62,7 @@ class Export final : public Command {
       }
     }
     const Exit exit = report_failures(screen, outcome);
-    if (is_new && !outcome.carried.empty())
-      screen.say(fmt::format("{} did not exist before. Check that it is on the stick.", request_.to));
+    if (is_new && !outcome.carried.empty()) screen.say(new_folder_text(disk, request_.to));
     if (exit == Exit::done)
       screen.say("It is all on the disk, and has been read back. On the other machine: kestrel import DIR");
     return exit;

@@ -82,6 +82,18 @@ Result<trust::Acquaintance> KnownMachines::find_one(const std::string& word,
     return standing(machine) == done && !answering_.contains(machine.id);
   });
   if (fitting.size() <= 1) return fitting.empty() ? first : fitting.front();
+  const auto with = [&](trust::Standing wanted) {
+    return std::ranges::find(fitting, wanted, std::bind_front(&KnownMachines::standing, this));
+  };
+  const auto waiting = with(trust::Standing::waiting);
+  // See journal/bugs/bug-found-admit-by-name.md.
+  if (done == trust::Standing::admitted && fitting.size() == 2 && waiting != fitting.end() &&
+      with(trust::Standing::revoked) != fitting.end()) {
+    return failure(Error::Kind::bad_input,
+                   "{} also fits a revoked machine, and the one that waits may be that machine with a new identity. If "
+                   "kestrel key list shows this id on a machine that you have, run: kestrel admit {}",
+                   bundle::shown(word), to_hex(waiting->id));
+  }
   std::vector<std::string> choices;
   for (const trust::Acquaintance& machine : fitting)
     choices.push_back(fmt::format("{} is {}", machine_text(machine), name_of(standing(machine))));

@@ -37,7 +37,9 @@ class Set final : public Command {
                  "up, down, paused, metered, hours, allowance, only, first, site or priority. KEY= clears one");
     const auto add = [&](Scope scope, const char* type, const char* help, auto parse, auto key_of) {
       const auto take = [=, this](std::string_view text) -> Status {
-        targets_.push_back({scope, key_of(KESTREL_TRY(parse(text)))});
+        const std::string typed = KESTREL_TRY(parse(text));
+        targets_.push_back({scope, key_of(typed)});
+        if (scope == Scope::site) spellings_.emplace(targets_.back().name, typed);
         return scope == Scope::bundle ? bundle::check_bundle_name(targets_.back().name) : Status{};
       };
       options.add(kScopes.at(static_cast<std::size_t>(scope)), type, help, take).repeats = true;
@@ -56,6 +58,7 @@ class Set final : public Command {
     const Fleet fleet = KESTREL_TRY(Fleet::read(fleet_path_));
     const trust::SharedRecords known = read_papers(fleet, state_).records;
     Screen screen(json_);
+    note_sites(fleet, known->settings());
     if (assignments_.empty()) return list(screen, known->settings());
 
     // The date orders it after settings that this machine has not heard of.
@@ -98,6 +101,24 @@ class Set final : public Command {
     return settings;
   }
 
+  void note_sites(const Fleet& fleet, const trust::Settings& settings) {
+    std::set<std::string> labels = read_site_labels(state_, fleet);
+    for (const auto& [subject, value] : settings) {
+      if (subject.knob == Knob::site && value) labels.insert(value->words.begin(), value->words.end());
+    }
+    for (const std::string& label : labels) {
+      const std::string key = verdict::site_key(label);
+      sites_.insert(key);
+      spellings_.emplace(key, label);
+    }
+  }
+
+  // Only a site's key is signed. It is shown as it was typed, or else as some machine spells it.
+  [[nodiscard]] const std::string& spelling_of(const trust::Subject& subject) const {
+    const auto found = spellings_.find(subject.name);
+    return subject.scope == Scope::site && found != spellings_.end() ? found->second : subject.name;
+  }
+
   // They may be yet to come, so they are not refused.
   void warn_of_strangers(Screen& screen, const Fleet& fleet) {
     const trust::Acquaintances met = read_acquaintances(state_, fleet);
@@ -107,8 +128,10 @@ class Set final : public Command {
         return bundle::Choice(verdict::key_of(it.name), it.id, {}).is_called(target.name);
       };
       if (target.scope == Scope::machine ? std::ranges::none_of(met.all(), is_meant)
-                                         : target.scope == Scope::bundle && !bundles.contains(target.name))
-        screen.warn(fmt::format("this machine has no record of {}. Check its spelling", bundle::shown(target.name)));
+                                         : !(target.scope == Scope::site ? sites_ : bundles).contains(target.name)) {
+        screen.warn(
+            fmt::format("this machine has no record of {}. Check its spelling", bundle::shown(spelling_of(target))));
+      }
     }
   }
 
@@ -124,8 +147,8 @@ class Set final : public Command {
     return Exit::done;
   }
 
-  static void show(Screen& screen, const std::string& event, const trust::Subject& subject,
-                   const std::optional<trust::Value>& value) {
+  void show(Screen& screen, const std::string& event, const trust::Subject& subject,
+            const std::optional<trust::Value>& value) const {
     const auto place = static_cast<std::size_t>(subject.scope);
     const std::string scope = place < kScopes.size() ? kScopes.at(place) : "unknown", key(name_of(subject.knob));
     const std::string text = value ? value_text(subject.knob, *value) : "";
@@ -134,7 +157,7 @@ class Set final : public Command {
                    {"name", subject.name.empty() ? JsonValue{} : JsonValue{subject.name}},
                    {"key", key},
                    {"value", value ? JsonValue{text} : JsonValue{}}},
-                  fmt::format("{}{}{}: {}{}", scope, subject.name.empty() ? "" : " ", subject.name, key,
+                  fmt::format("{}{}{}: {}{}", scope, subject.name.empty() ? "" : " ", spelling_of(subject), key,
                               value ? "=" + text : " is cleared"));
   }
 
@@ -151,6 +174,8 @@ class Set final : public Command {
   host::PosixFileSystem disk_;
   std::vector<Assignment> assignments_;
   std::vector<trust::Subject> targets_;
+  std::set<std::string> sites_;                   // the keys of those that some machine has
+  std::map<std::string, std::string> spellings_;  // by a site's key
   std::string key_path_, fleet_path_, state_;
   bool dry_run_ = false, json_ = false;
 };

@@ -4,6 +4,7 @@
 
 #include "app/cli/fleet_service.hpp"
 #include "app/cli/known_machines.hpp"
+#include "app/cli/onlooking.hpp"
 #include "app/console/roster_file.hpp"
 #include "app/host/clock.hpp"
 #include "core/disk/files.hpp"
@@ -30,11 +31,11 @@ trust::Acquaintance acquaintance_on(const census::Card& card) {
 
 // Takes the place of a census, for a console::SavedRoster.
 struct CardReader {
-  trust::Acquaintances& met;
+  std::function<void(const census::Card&)> take;
 
   void restore(Time now, ByteView saved, Duration elapsed) const {
     for (const census::Saved::Item& item : census::Saved::parse(now, saved, elapsed).items) {
-      if (const auto card = census::Card::parse(*item.entry.card)) met.add(acquaintance_on(*card));
+      if (const auto card = census::Card::parse(*item.entry.card)) take(*card);
     }
   }
 };
@@ -47,10 +48,21 @@ trust::Acquaintances read_acquaintances(const std::string& state, const Fleet& f
   met.restore(disk::read_file(disk, met_path(state, fleet), kMetBytesMax).value_or(Bytes{}));
   if (!met.all().empty()) return met;
   // Earlier releases kept only cards.
-  const CardReader reader{met};
+  const CardReader reader{[&](const census::Card& card) { met.add(acquaintance_on(card)); }};
   for (const std::string& path : {roster_path(state, fleet), kept_cards_path(state, fleet)})
     console::SavedRoster(path).restore_to(reader, {});
   return met;
+}
+
+std::set<std::string> read_site_labels(const std::string& state, const Fleet& fleet) {
+  std::set<std::string> labels;
+  const CardReader reader{[&](const census::Card& card) {
+    labels.insert({card.status.site, card.status.applied.own_site.value_or("")});
+  }};
+  for (const std::string& path : {roster_path(state, fleet), kept_cards_path(state, fleet), cached_roster_path(fleet)})
+    console::SavedRoster(path).restore_to(reader, {});
+  labels.erase("");
+  return labels;
 }
 
 std::string why_shut_out(const node::NodeStatus& peer) {

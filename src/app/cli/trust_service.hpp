@@ -11,6 +11,8 @@
 namespace kestrel::cli {
 
 trust::Acquaintances read_acquaintances(const std::string& state, const Fleet& fleet);
+// Of the machines whose cards a peer or a command has saved here.
+std::set<std::string> read_site_labels(const std::string& state, const Fleet& fleet);
 
 // Empty unless the peer trades with nobody because of its trust records.
 std::string why_shut_out(const node::NodeStatus& peer);

@@ -194,7 +194,9 @@ class Decision {
          missing.last(all_.at_unknown_sites), with_site);
     list("Included, since nothing shows that they are at another site", all_.unplaced, with_site);
     list("Left out, since they are at other sites", all_.elsewhere, with_site);
-    list("Waiting for kestrel admit", all_.waiting, name_on);
+    list("Waiting for kestrel admit", all_.waiting, [&](const census::Row& row) {
+      return with(row.status.name, "with the id " + to_hex(row.id).substr(0, kRosterIdDigitsMin));
+    });
     if (!goal_.roster.empty() || all_.expected <= all_.peers.size()) return;
     list("Revoked", all_.revoked, name_on);
     const std::size_t heard =
