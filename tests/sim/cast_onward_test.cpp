@@ -96,6 +96,25 @@ TEST(Gateway, RecodesOnlyNearTheEndsOfALongBundle) {
   EXPECT_GT(recoded_after(15s), early);
 }
 
+// Its members lack more runs of segments than a report holds, and it fetches those in any order.
+TEST(Gateway, ThatTakesOverInMidBundleCastsAsFastAsItFetches) {
+  Scenario scenario = behind_link(8, 120, 40, 100, 0);
+  scenario.bundle.segment_groups = 1;
+  Simulation fleet(scenario);
+  ASSERT_TRUE(fleet.prime());
+  fleet.run_for(10s);
+  fleet.apply({.action = Action::kill, .hosts = casters(fleet)});
+  fleet.run_for(4s);
+  ASSERT_EQ(casters(fleet).size(), 1U);
+  const std::uint32_t gateway = casters(fleet)[0];
+  const std::uint32_t member = fleet.host(gateway % 8 + 1).running() ? gateway % 8 + 1 : (gateway + 1) % 8 + 1;
+  const auto got = [&](std::uint32_t host) { return 1.0 * fleet.host(host).status().bundles[0].packets.innovative; };
+  const double gateway_had = got(gateway), member_had = got(member);
+  fleet.run_for(3s);
+  EXPECT_GT(got(gateway) - gateway_had, 5000);
+  EXPECT_GT(got(member) - member_had, 0.9 * (got(gateway) - gateway_had));
+}
+
 // Members would take the lack of second halves for a queue that overflows.
 TEST(Gateway, ThatRunsOutOfWorkStillSendsBothHalvesOfEachBatch) {
   struct Halves final : Tap {

@@ -169,7 +169,7 @@ void Collector::add_needs(Report& report, bool all) const {
 void Collector::add_runs(Report& report) const {
   if (!assembly_.wanting() || !assembly_.blobs || assembler_.disk_behind()) return;
   const Bitmap &unopened = assembly_.segments.unopened(), &saved = assembly_.segments.saved();
-  for (std::uint32_t first = unopened.find(true); first < unopened.size() && report.runs.size() < Report::kRunsMax;) {
+  for (std::uint32_t first = unopened.find(true); first < unopened.size();) {
     const std::uint32_t end =
         std::min({unopened.find(false, first), saved.find(true, first), shedding_.next_shed(first)});
     if (end > first) report.runs.push_back({first, end - first});

@@ -21,6 +21,17 @@ constexpr std::size_t kNeedsThatFit = 16;  // in any report
 constexpr double kSavingPackets = 1500;
 constexpr Duration kSavingMax = 800ms;
 
+// A caster that is still fetching may get any segment next, and casts only those that it knows to be wanted. So if the
+// runs do not all fit, the second half of those told are drawn from all the rest.
+void draw_runs(std::vector<Report::Run>& runs, Random& random) {
+  if (runs.size() <= Report::kRunsMax) return;
+  std::size_t kept = Report::kRunsMax / 2;
+  for (std::size_t at = kept; at < runs.size(); ++at) {
+    if (random.below(runs.size() - at) < Report::kRunsMax - kept) runs[kept++] = runs[at];
+  }
+  runs.resize(kept);
+}
+
 }  // namespace
 
 Member::Member(Time now, const Invitation& invitation, const link::Suite& suite, assemble::Assembler& assembler,
@@ -154,6 +165,7 @@ Time Member::poll(Time now, const Role& role) {
     std::ranges::rotate(report.needs,
                         report.needs.begin() + static_cast<std::ptrdiff_t>(random_.below(report.needs.size())));
   if (role.untouched && (all || report.in_turn)) collector_.add_runs(report);
+  if (!tick_.whole) draw_runs(report.runs, random_);
   send(now, std::move(report));
   reported_at_ = now;
   if (all) told_all_at_ = now;

@@ -82,11 +82,13 @@ void Plan::count_votes(const link::Address& from, const Report& report) {
 
 void Plan::take_runs(Time now, const Report& report) {
   const Bitmap& held = supply_.held();
-  for (std::size_t taken = 0; const auto& [first, count] : report.runs) {
+  for (std::size_t taken = 0, listed = 0; const auto& [first, count] : report.runs) {
     const std::uint32_t end = std::min(first + count, held.size());
     // What the caster has yet to fetch, the crowd cannot have had from it.
     for (std::uint32_t from = held.find(false, first); from < end; from = held.find(false, held.find(true, from)))
       wanted_.set_range(from, std::min(held.find(true, from), end), true);
+    // Runs that were drawn at random differ in each report, and would use up the claims.
+    if (++listed > Report::kRunsMax / 2 && !held.all() && claims_ >= kWholeNeedsMax) continue;
     // It passes over those whose first pass is still to come.
     const auto next = [&](std::uint32_t from) {
       return held.find(true, std::min(wanted_.find(false, from), passed_.find(true, from)));
