@@ -5,10 +5,12 @@ namespace {
 
 constexpr double kMistakenLink = 4;
 
-// Handshakes alone can fill so thin an uplink, and a flow that begins in a full queue takes it for the path.
+// Handshakes alone can fill so thin an uplink, and a flow that begins in a full queue takes it for the path. One whose
+// batches pass faster is only little used, and its loss is its children's.
 bool hides_its_queue(End end, const Reading& reading) {
   constexpr double kThinUplink = 50 * kPacketBytes;
-  return end == End::uplink && reading.through < kThinUplink;
+  const double shown = reading.spaced() ? reading.link : 0;
+  return end == End::uplink && std::max(reading.through, shown) < kThinUplink;
 }
 
 }  // namespace
