@@ -9,7 +9,7 @@ from pathlib import Path
 import manual
 import pytest
 from harness import KESTREL, PATIENCE_S, ROOT, kestrel, write_tree
-from operating import put_in_touch, without_recovery_key
+from operating import put_in_touch, run_on, without_recovery_key
 
 # What a placeholder stands for, by the option that it follows or else by its own name.
 SAMPLES = {
@@ -142,6 +142,10 @@ class Desk:
             self.path(shown).write_text("office\n")
         if option == "--recovery":
             return self.fleet.key.with_name("recovery.key")
+        if shown == "fleet.toml":
+            self.path(shown).symlink_to(self.fleet.file)
+        if shown == "branch.key":
+            run_on(self.office, "key", "add", self.path(shown))
         if option == "--seed-from":
             write_tree(self.path(shown), 1000)
         return self.path(shown) if kind in ("FILE", "DIR", "PATH") else SCALED.get(option, shown)
