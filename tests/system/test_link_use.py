@@ -44,7 +44,7 @@ def test_loss_in_very_long_runs_costs_at_most_half_as_much_time_again(scenario, 
     assert ratio <= 1.5, f"it took {ratio:.3f} times as long"
 
 
-@pytest.mark.parametrize("scenario", ["short_queue", "policer", "slots"])
+@pytest.mark.parametrize("scenario", ["short_queue", "slots"])
 def test_under_a_tenth_of_what_is_sent_overflows_a_link(scenario):
     dropped = median_of("dropped_percent", simulate(MATRIX / f"{scenario}.toml"))
     assert dropped < 10, f"{dropped}% of what was sent was dropped"

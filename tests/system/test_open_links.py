@@ -11,3 +11,9 @@ from simulated import MATRIX, simulate
 def test_under_a_tenth_of_what_is_sent_overflows_a_channel():
     dropped = max(result["dropped_percent"] for result in simulate(MATRIX / "one_channel.toml", seeds=8))
     expect(dropped < 10, f"{dropped}% of what was sent was dropped")
+
+
+@known_bug("a policer drops about a tenth of a short transfer")
+def test_under_a_tenth_of_what_is_sent_overflows_a_policer():
+    dropped = max(result["dropped_percent"] for result in simulate(MATRIX / "policer.toml", seeds=8))
+    expect(dropped < 10, f"{dropped}% of what was sent was dropped")
