@@ -176,6 +176,34 @@ TEST(SmallUp, HoldsForALaptopThatHasMovedAwayFromItsIdleSite) {
   EXPECT_GT(most_mbit_out(fleet, 0), 1.02 * kCap);
 }
 
+// While they lack a holder, their short messages to each other would fill the cap.
+TEST(SmallUp, LeavesRoomToMeetASourceThatHasRestarted) {
+  Scenario scenario = flat_fleet(1, 12, 4, 4);
+  for (HostSpec& host : std::span(scenario.hosts).subspan(1)) host.up_cap_mbit = 0.008;
+  for (scenario.seed = 1; scenario.seed <= 2; ++scenario.seed) {
+    Simulation fleet(scenario);
+    ASSERT_TRUE(fleet.prime());
+    fleet.run_for(2s);
+    fleet.apply({.action = Action::kill, .for_s = 60, .hosts = {0}});
+    fleet.run_for(6min);
+    for (std::uint32_t host = 1; host <= 12; ++host) EXPECT_EQ(fleet.host(host).share(), 1) << scenario.seed;
+  }
+}
+
+TEST(SmallUp, LetsLongMessagesOutAmongShortOnesThatWouldFillIt) {
+  link::UpCap cap;
+  cap.set_rate(1000);
+  int long_ones = 0, bytes = 0;
+  for (int tick = 0; tick < 10'000; ++tick) {  // 200 s
+    const int size = tick % 7 == 0 ? 1200 : 50;
+    if (!cap.admit_upkeep(Time{} + tick * 20ms, size)) continue;
+    bytes += size;
+    long_ones += tick > 1000 && size == 1200 ? 1 : 0;
+  }
+  EXPECT_GT(long_ones, 10);
+  EXPECT_LT(bytes, 0.65 * 1000 * 200);
+}
+
 TEST(SmallUp, HoldsForASourceThatACrowdDials) {
   Scenario scenario = flat_fleet(1, 30, 2, 0.05);
   scenario.hosts[0].up_cap_mbit = 0.016;

@@ -12,6 +12,9 @@ constexpr double kCatchUpSeconds = 0.02;  // so that a late wake-up loses nothin
 constexpr double kPacketBytesMax = 1500;
 // Upkeep may come in bursts, as at the start. In the long run it must leave room for reports, or nothing is fetched.
 constexpr double kUpkeepShareMax = 0.6, kUpkeepBurstSeconds = 0.3, kUpkeepBurstBytesMin = 3 * kPacketBytesMax;
+// Short messages fit sooner than long ones, and would take all the room as it comes free, so no handshake would leave.
+// This much of upkeep's share goes to what does not fit, whatever its length, and the rest then waits for it.
+constexpr double kOverdraftShare = 0.25;
 constexpr double kReportShareMax = 0.95;
 // A crowd that waits for data asks for ever more of both, which must not be what keeps the data from it.
 constexpr double kUpkeepShareBesideData = 0.4, kReportShareBesideData = 0.2;
@@ -74,7 +77,10 @@ bool UpCap::admit_upkeep(Time now, double bytes) {
   if (rate_ == 0) return true;
   const double share = is_data_wanted(now) ? kUpkeepShareBesideData : kUpkeepShareMax;
   const double debt = std::max(upkeep_.left(now, share * rate_), 0.0) + bytes;
-  if (debt > std::max(kUpkeepBurstSeconds * rate_, kUpkeepBurstBytesMin)) return false;
+  if (debt > std::max(kUpkeepBurstSeconds * rate_, kUpkeepBurstBytesMin)) {
+    if (overdraft_.left(now, kOverdraftShare * share * rate_) > 0) return false;
+    overdraft_ = {now, bytes};
+  }
   upkeep_ = {now, debt};
   const bool fits = window_.room_at(bytes, rate_) <= now;
   // Data and reports stand back even for what does not fit, so that its repeat will.

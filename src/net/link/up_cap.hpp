@@ -58,7 +58,7 @@ class UpCap {
   void pace(Time now, double bytes);
 
   double rate_ = 0;
-  Debt all_, upkeep_;
+  Debt all_, upkeep_, overdraft_;
   Time data_wanted_at_ = kLongAgo;
   Window window_{20s}, data_window_{10s};
 };
