@@ -24,6 +24,16 @@ INSTANTIATE_TEST_SUITE_P(FullSize, MixedSeed, testing::Range(kFirstFullSizeSeed,
 INSTANTIATE_TEST_SUITE_P(OnceFailed, MixedSeed, testing::Values(59, 60, 117, 5100, 9088),
                          testing::PrintToStringParamName());
 
+// A known issue: streams lead only to first contacts, and no machine that is not named carries a trial.
+TEST(MixedSeeds, DoNotYetPassATrialToALaptopOnTcpOnceItsPublisherHasLeft) {
+  EXPECT_THAT(run_seed(267, {.mixed = true}).violations, ElementsAre(testing::HasSubstr("it never finishes maps 2")));
+}
+
+// A known issue: the switch's note names the new version, while the link still leads to the old one.
+TEST(MixedSeeds, DoNotYetKeepVerifyFromBlamingASoundFileAfterAnUnfinishedSwitchOnFat) {
+  EXPECT_THAT(run_seed(7020, {.mixed = true}).violations, ElementsAre(testing::HasSubstr("verify blames the sound")));
+}
+
 TEST(MixedSeeds, WithNarrowCastsEndAsTheModelSays) {
   int casts = 0;
   for (std::uint64_t seed = kFirstNarrowSeed; seed <= kFirstNarrowSeed + kSeeds / 40; ++seed) {
