@@ -24,10 +24,12 @@ INSTANTIATE_TEST_SUITE_P(FullSize, MixedSeed, testing::Range(kFirstFullSizeSeed,
 INSTANTIATE_TEST_SUITE_P(OnceFailed, MixedSeed, testing::Values(59, 60, 117, 5100, 9088),
                          testing::PrintToStringParamName());
 
+#ifdef NDEBUG  // it runs to the time limit, which is too dear with sanitizers
 // A known issue: streams lead only to first contacts, and no machine that is not named carries a trial.
 TEST(MixedSeeds, DoNotYetPassATrialToALaptopOnTcpOnceItsPublisherHasLeft) {
   EXPECT_THAT(run_seed(267, {.mixed = true}).violations, ElementsAre(testing::HasSubstr("it never finishes maps 2")));
 }
+#endif
 
 // A known issue: the switch's note names the new version, while the link still leads to the old one.
 TEST(MixedSeeds, DoNotYetKeepVerifyFromBlamingASoundFileAfterAnUnfinishedSwitchOnFat) {
