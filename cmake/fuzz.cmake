@@ -7,6 +7,7 @@ foreach(source ${sources})
   cmake_path(GET source STEM name)
   add_executable(fuzz_${name} ${source})
   target_include_directories(fuzz_${name} PRIVATE ${PROJECT_SOURCE_DIR})
-  target_link_libraries(fuzz_${name} PRIVATE kestrel_memory_disk kestrel_null_cipher ${libraries} -fsanitize=fuzzer)
+  target_link_libraries(fuzz_${name} PRIVATE kestrel_memory_disk kestrel_null_cipher kestrel_queues ${libraries}
+                                             -fsanitize=fuzzer)
   add_dependencies(fuzzers fuzz_${name})
 endforeach()
