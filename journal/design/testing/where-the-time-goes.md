@@ -10,6 +10,9 @@ One machine with 32 cores carries about 1,000 idle peers, or 20 that take 12 GB 
    that time go, and why are the last ones last? A rehearsal on a few machines sets the rate and the cost.
 3. With 40 camps that feed each other at 200 Mbit/s, some camps' casts starved while their members served other camps. The simulator does not show that at the sizes
    that it can run. Which remedy works? That needs 30 camps on 130 cores, for three minutes each.
+4. After the first full run: why is one camp's gateway fed too slowly, and on what does a rented machine spend the 7 ms for each MB that its laptops do not? One
+   machine holds only three camps, and its memory and network cost far less. That needs 20 camps on 170 cores, for about eight minutes.
+5. Do the remedies for those bring 12 GB to 5,000 laptops in nine minutes? That needs a rehearsal with 20 camps, and then the full run once more.
 
 ## 12 GB to 5,000 laptops
 
