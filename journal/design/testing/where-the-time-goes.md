@@ -14,7 +14,84 @@ One machine with 32 cores carries about 1,000 idle peers, or 20 that take 12 GB 
    machine holds only three camps, and its memory and network cost far less. That needs 20 camps on 170 cores, for about eight minutes.
 5. Do the remedies for those bring 12 GB to 5,000 laptops in nine minutes? That needs a rehearsal with 20 camps, and then the full run once more.
 
-## 12 GB to 5,000 laptops
+## 12 GB to 5,000 laptops at 300 Mbit/s
+
+One run, of 86acfe21. **Half had the bundle after 559 s, 90% after 592 s, and the last after 896 s.** Nine minutes are missed: 1,075 laptops were complete
+by then, and 4,642 after ten. All 5,000 said `complete`, and no reported progress fell. **4,980 copies were compared byte by byte, and all were exact.** The
+slowest camp was still comparing its 20 when the run reached its allowance of 750 core-hours, so I ended it. That camp's times come from its logs.
+
+The fleet and the faults were those of the first run, below, with these differences. Links had 300 Mbit/s, and all that a camp or a source sent shared 900. No machine was left out.
+Memory was touched for 8 s. Datagrams crossed between machines in the rig's trunk, and its bridges ran no firewall. The rig had become cheaper by about 0.7 ms/MB.
+A camp compared its copies, at the lowest priority, as soon as it was complete. So the two runs are no pair, and not all of the gain is the product's.
+
+**The limit is 457 s:** 12 GB over 300 Mbit/s, less 30%. With headers it is about 483 s, and 543 s for a laptop that was down for a minute. The processors'
+limit is about 290 s at the median machine's cost, if it gets all its eight cores.
+
+| Phase, in seconds from the start | Half | 90% | The last |
+|---|--:|--:|--:|
+| Has heard of the version | 1.7 | 2.6 | 22.5 |
+| Has its first data | 5.1 | 5.9 | 23.5 |
+| Has half of the bundle | 284 | 333 | 487 |
+| Has saved all of it | 559 | 592 | 896 |
+| **Is complete** | **559** | **592** | **896** |
+| That, over the limit | 1.22 | 1.29 | **1.96** |
+| The 4,482 that were neither killed nor cut off | 556 | 584 | 849 |
+| The 500 that were killed | 587 | 616 | 896 |
+
+The long tail is 304 s. The last undisturbed laptop took 1.86 times the limit, so the goal of 1.2 is missed. **Over the limit, this run is no better than the first,** which had 1.19, 1.28 and 1.65.
+What changed is that the same machines now carry a fifth more. The camp that was cut off took 597 s.
+
+| Share of the first 592 s, as a mean | All laptops | The last 10% |
+|---|--:|--:|
+| Receiving from a cast | 87.6% | 90.6% |
+| Receiving by unicast, mostly as a gateway | 4.7% | 4.2% |
+| Complete, and waiting for the others | 5.5% | |
+| Killed | 1.0% | 3.6% |
+| Waiting to hear of the version, or for its index or first data | 1.2% | 1.6% |
+| Its downlink was busy; with bytes that it kept | 85.3%; 76.6% | 77.9%; 71.0% |
+| Sending, in links of 300 Mbit/s | 8.1% | 4.4% |
+| Computing, in cores | 14.0% | 13.8% |
+| Its loop was ready, but waited for a core | 9.8% | 17.6% |
+| Its disk had a request | 5.7% | 11.0% |
+
+The median machine worked 49% of the time, and its host took another 10% away. A listener took 6.1 ms for each MB and 120 MB of memory. A camp's busiest laptop took 18.5 ms.
+**A camp's largest process had 270 MB at the median and 365 MB at most, where the goal is 160. The sources had 636 to 688 MB.** Of all data packets 6.3% were useless.
+
+**Why the last were last: slower machines.** The nine slowest camps were on machines whose hosts took 35 to 54% of their time away. The first run had counted that time as work.
+
+| Time that the host took away | Camps | The median camp | The slowest |
+|---|--:|--:|--:|
+| Under 5% | 46 | 550 s | 578 s |
+| 5 to 10% | 74 | 552 s | 591 s |
+| 10 to 20% | 91 | 558 s | 606 s |
+| 20 to 30% | 22 | 561 s | 627 s |
+| Over 30% | 16 | 634 s | 847 s |
+
+A killed laptop finished 32 s after its camp, since it catches up only when the cast has nothing new. Eight camps waited over 10 s for their first data, which is not traced.
+
+**What stands in the way of nine minutes: gateways are not fed fast enough.** Even on undisturbed machines the median camp took 550 s. The median gateway saved 21.6 to 22.2 MB/s from
+start to end, where its link allows 25, and its camp kept up with it. It had 17 to 20 parents, and 0.1% of what it got was useless. With 40 camps, gateways saved about 24 MB/s. So this
+shows only at full size. I did not trace it, and no budget is left for another run. My guess is that gateways all stand at the same front, and a parent seldom has anything that its child lacks.
+At 24 MB/s the median would be about 510 s.
+
+The run cost 747 core-hours, of which adding 236 machines took 119 and waiting for the last five camps about 190.
+
+### What led up to it
+
+Each row is one run at 300 Mbit/s, on other machines each time. They cost about 150 core-hours together.
+
+| Build | Camps and size | What it showed |
+|---|---|---|
+| b0f73029 | 20, 12 GB, with faults | 536, 634 and 718 s, all exact. Slow machines lost 30 to 60% of their time to their hosts. Gateways fell to 21 MB/s for minutes |
+| The same, with traces | 20, 3 GB, twice | Gateways [dropped able parents](../swarm/what-holds-a-camp-back.md). The trunk cut a machine's work from 64 to 60% |
+| With the wrong build, by mistake | 24, 3 GB | Nothing new |
+| With parents kept | 24, 3 GB | Gateways filled 94 to 99% of their links |
+| 41699d68 | 40, 4.5 GB, with faults | Half at 1.14 of the limit. [A new gateway had nothing to cast](../swarm/a-new-gateway-with-nothing-to-cast.md), for up to 85 s. One camp's results were not fetched |
+| With that mended | 14, 5 GB | I killed the gateway in 11 camps, and cut three off. All were back at the full rate when I looked, 28 s after the kill and 20 s after the cut |
+
+I had expected about 510 s for the median from these. That was wrong, because none of them was large enough to starve a gateway.
+
+## The first run, at 250 Mbit/s
 
 One run, of edb1393f with the five commits that end in dfef3609. It was the first time that the brief's case had been run. **All 5,000 copies were exact, and no reported progress fell.**
 
