@@ -55,7 +55,8 @@ What changed is that the same machines now carry a fifth more. The camp that was
 | Its disk had a request | 5.7% | 11.0% |
 
 The median machine worked 49% of the time, and its host took another 10% away. A listener took 6.1 ms for each MB and 120 MB of memory. A camp's busiest laptop took 18.5 ms.
-**A camp's largest process had 270 MB at the median and 365 MB at most, where the goal is 160. The sources had 636 to 688 MB.** Of all data packets 6.3% were useless.
+**A camp's largest process had 270 MB at the median and 365 MB at most, where the goal is 160. The sources had 636 to 688 MB.**
+In the first run they had 118 to 204 MB, and with 40 camps 230. One's log shows it growing by 6 MB a second for the first minute. I did not trace that. Of all data packets 6.3% were useless.
 
 **Why the last were last: slower machines.** The nine slowest camps were on machines whose hosts took 35 to 54% of their time away. The first run had counted that time as work.
 
@@ -74,7 +75,7 @@ start to end, where its link allows 25, and its camp kept up with it. It had 17 
 shows only at full size. I did not trace it, and no budget is left for another run. My guess is that gateways all stand at the same front, and a parent seldom has anything that its child lacks.
 At 24 MB/s the median would be about 510 s.
 
-The run cost 747 core-hours, of which adding 236 machines took 119 and waiting for the last five camps about 190.
+The run cost 747 core-hours, of which adding 236 machines took 119 and waiting for the last 30 camps to finish and compare about 195.
 
 ### What led up to it
 
@@ -87,7 +88,7 @@ Each row is one run at 300 Mbit/s, on other machines each time. They cost about 
 | With the wrong build, by mistake | 24, 3 GB | Nothing new |
 | With parents kept | 24, 3 GB | Gateways filled 94 to 99% of their links |
 | 41699d68 | 40, 4.5 GB, with faults | Half at 1.14 of the limit. [A new gateway had nothing to cast](../swarm/a-new-gateway-with-nothing-to-cast.md), for up to 85 s. One camp's results were not fetched |
-| With that mended | 14, 5 GB | I killed the gateway in 11 camps, and cut three off. All were back at the full rate when I looked, 28 s after the kill and 20 s after the cut |
+| With that mended | 14, 5 GB | I killed the gateway in 11 camps, and cut three off. All but one on a slow machine were at the full rate when I looked, 28 s after the kill and 20 s after the cut |
 
 I had expected about 510 s for the median from these. That was wrong, because none of them was large enough to starve a gateway.
 
