@@ -27,6 +27,9 @@ INSTANTIATE_TEST_SUITE_P(FromSeed, MixedFaults, testing::Range(1, kSeedsInBatch*
                          testing::PrintToStringParamName());
 INSTANTIATE_TEST_SUITE_P(FullSize, MixedFaults, testing::Values(kFirstFullSizeSeed), testing::PrintToStringParamName());
 
+// It loses a segment that was found in linked files while the download was planned.
+TEST(OnceFailedSeed, KeepsThePromises) { EXPECT_THAT(run_seed(50111).violations, IsEmpty()); }
+
 // These fleets are larger, so a batch has fewer.
 constexpr int kChannelSeedsInBatch = 3, kChannelBatches = kBatches / 2;
 

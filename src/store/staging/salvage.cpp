@@ -78,6 +78,7 @@ PagesWanted Salvage::start(Planned& plan) {
   for (std::uint32_t segment = 0; segment < plan.local.size(); ++segment) {
     if (reuse_.undecided().test(segment)) plan.local.set(segment);
     want_list(segment, wanted);
+    if (plan.held.test(segment)) settle(segment, true);  // it may have been found before its list was wanted
   }
   return wanted;
 }
