@@ -1,5 +1,7 @@
 # Figures of 0.4.0 against release 0.3.1
 
+The manual no longer has these figures. [Later runs](figures-beside-other-tools.md) replace them.
+
 The manual's first table was older than the work on hubs, routes and casts. These runs replace it. They compare release 0.3.1 (5a6e004d) with
 1eebd2fe, alternately, three times each and with no warm-up, on an idle virtual machine with 32 AMD EPYC cores and no GFNI.
 The later changes to the trial of TCP (5a8e4542) and to handshake replies (2b72d55f) are not in them.
