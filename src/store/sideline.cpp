@@ -22,13 +22,16 @@ std::set<std::string> bundles_in(disk::FileSystem& disk, const std::string& out)
   return names;
 }
 
-Sideline::Sideline(disk::FileSystem& disk, const Config& config, const crypto::PublicKey& id, Outputs& outputs)
+Sideline::Sideline(disk::FileSystem& disk, const Config& config, const crypto::PublicKey& id, Outputs& outputs,
+                   records::StuckList& stuck)
     : disk_(disk),
       config_(config),
       outputs_(outputs),
+      stuck_(stuck),
       choice_(config.machine, id, config.only),
       record_(config.only_name.empty() ? records::Passed::read(disk, config.state, config.publisher)
                                        : records::Passed{}),
+      recorded_(record_.machine, id, record_.only),
       unsaved_(record_.only != config.only || (config.only_name.empty() && record_.machine != config.machine)) {
   record_ = {record_.publisher, config.machine, config.only, record_.all()};
   save();
@@ -42,7 +45,16 @@ void Sideline::take(const Pass& pass) {
   unsaved_ = true;
 }
 
-void Sideline::save() { unsaved_ = unsaved_ && !record_.save(disk_, config_.state); }
+void Sideline::save() {
+  if (!unsaved_) return;
+  const Status saved = record_.save(disk_, config_.state);
+  unsaved_ = !saved;
+  if (saved) recorded_ = choice_;
+  const auto is_hidden = [wanted = choice_, recorded = recorded_](const bundle::SignedHead& head) {
+    return !head->withdrawn && wanted.takes(head) && !recorded.takes(head);
+  };
+  stuck_.hold_back(is_hidden, saved);
+}
 
 // One that a whole version has overtaken can never be the target, and is left for the pruning.
 void Sideline::keep_back_trials_for_others(const std::string& name, std::vector<Ledger>& found) {

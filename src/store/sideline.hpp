@@ -12,12 +12,14 @@ std::set<std::string> bundles_in(disk::FileSystem& disk, const std::string& out)
 
 class Sideline {
  public:
-  Sideline(disk::FileSystem& disk, const Config& config, const crypto::PublicKey& id, Outputs& outputs);
+  Sideline(disk::FileSystem& disk, const Config& config, const crypto::PublicKey& id, Outputs& outputs,
+           records::StuckList& stuck);
 
   [[nodiscard]] const std::vector<bundle::SignedHead>& heads() const { return record_.heads; }
   [[nodiscard]] const bundle::Choice& choice() const { return choice_; }
   void take(const Pass& pass);
-  // Does nothing unless the record is out of date. After a failure, the next call tries again.
+  // Does nothing unless the record is out of date. After a failure, the next call tries again. Until then, the versions
+  // that the recorded choice leaves out are stuck.
   void save();
 
   // Takes new ledgers of one bundle, and returns those to work on, which may include some that it has kept back before.
@@ -36,8 +38,10 @@ class Sideline {
   disk::FileSystem& disk_;
   const Config& config_;
   Outputs& outputs_;
+  records::StuckList& stuck_;
   bundle::Choice choice_;
   records::Passed record_;
+  bundle::Choice recorded_;  // the one that `status` and `verify` go by
   bool unsaved_;
   std::map<std::string, std::vector<Ledger>> left_out_;
   std::map<VersionId, Ledger> for_others_;

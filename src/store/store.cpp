@@ -42,18 +42,19 @@ class Store::Parts {
         room_(disk, config_),
         stuck_(disk, config_.state, config_.publisher),
         installed_(disk, config_.state),
-        sideline_(disk, config_, crypto::public_key(claim_.identity()), outputs),
+        sideline_(disk, config_, crypto::public_key(claim_.identity()), outputs, stuck_),
         shared_{disk, config_, whole_sync_, originals_, room_, stuck_, installed_},
         look_job_(lanes_.work.add({[this](Time now) { return look(now); }})),
         search_job_(lanes_.work.add({[this](Time now) { return search_out(now); }})),
         lookout_job_(lanes_.work.add({[this](Time now) { return look_out(now); }})) {
     room_.set_records(trust_);
+    const auto is_taken = [&](const bundle::SignedHead& it) { return sideline_.choice().takes(it) || it->withdrawn; };
+    if (config_.only_name.empty()) stuck_.set_aside(is_taken);
     // A version that is not taken never gets a ledger, and would keep the list full for good.
     const bool is_crowded = config_.only_name.empty() && stuck_.is_full();
     for (const bundle::SignedHead& head : stuck_.heads()) {
-      const bool is_taken = sideline_.choice().takes(head) || head->withdrawn;
-      if (is_taken) heard_.push_back({head, Adopt{head}});
-      if (!is_taken && is_crowded) stuck_.clear(head);
+      if (is_taken(head)) heard_.push_back({head, Adopt{head}});
+      if (!is_taken(head) && is_crowded) stuck_.clear(head);
     }
     lanes_.work.wake(look_job_);
     ask_for_search();

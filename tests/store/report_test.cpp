@@ -52,6 +52,36 @@ TEST_F(Reports, AFullDiskDoesNotHideANewerVersionEvenAcrossAPowerCut) {
   EXPECT_THAT(records::StuckList::read(peer.disk, "/state").entries, IsEmpty());
 }
 
+TEST_F(Reports, AFullDiskDoesNotHideABundleThatWiderPatternsAskFor) {
+  const auto restart = [&](std::vector<std::string> only) {
+    peer.stop();
+    peer.config.only = std::move(only);
+    must(peer.start());
+    peer.run(2s);
+  };
+  peer.config.only = {"triage"};
+  must(peer.start());
+  peer.run(2s);
+  peer.disk.options().capacity_bytes = 0;
+  restart({"triage", "maps"});
+  peer.send(file_v1(), Adopt{file_v1().head});
+  peer.run(2s);
+  ASSERT_EQ(records::Passed::read(peer.disk, "/state", publisher()).only.size(), 1);
+  ASSERT_EQ(report().bundles.size(), 1);
+  EXPECT_FALSE(newest().complete);
+  EXPECT_THAT(report().left_out, IsEmpty());
+
+  restart({"triage"});
+  EXPECT_THAT(report().bundles, IsEmpty());
+  EXPECT_EQ(report().left_out.size(), 1);
+
+  restart({"triage", "maps"});
+  peer.disk.options().capacity_bytes = 1 << 30;
+  peer.between_steps = [&] { EXPECT_EQ(report().bundles.size(), 1); };
+  peer.offer(file_v1());
+  EXPECT_TRUE(peer.complete(file_v1()));
+}
+
 TEST_F(Reports, ARestartDoesNotMakeACopyCompleteWhoseDiskHadFailed) {
   install(file_v1());
   peer.stop();

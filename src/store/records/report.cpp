@@ -104,12 +104,26 @@ std::optional<DamagedRecord> damage_in(disk::FileSystem& disk, const std::string
   return record;
 }
 
+// A full disk may have kept the peer from recording a new name or new patterns. So a version that it is stuck on
+// counts, whatever the recorded ones say.
+std::set<bundle::VersionId> find_pursued(const StuckList::Content& stuck, std::span<const PeerWord> words) {
+  std::set<bundle::VersionId> pursued;
+  for (const StuckList::Entry& entry : stuck.entries) {
+    if (entry.is_pursued() && !entry.head->withdrawn) pursued.insert(entry.head.id());
+  }
+  for (const PeerWord& word : words) {
+    if (!word.fault.empty()) pursued.insert(crypto::sha256(word.head));
+  }
+  return pursued;
+}
+
 // The peer may have been given other patterns or another name. It has yet to begin on some, and has left others.
-void follow_choice(Versions& versions, const Passed& passed, const bundle::Choice& choice) {
+void follow_choice(Versions& versions, const Passed& passed, const bundle::Choice& choice,
+                   const std::set<bundle::VersionId>& pursued) {
   for (const bundle::SignedHead& head : passed.heads) {
     const bundle::Outlook outlook{passed.heads, choice, newest_whole(versions.ledgers, head->name)};
     const auto is_later = [&](const Ledger& it) { return it.head->name == head->name && it.head.supersedes(head); };
-    if (outlook.fate_of(head) == bundle::Fate::for_others) {
+    if (outlook.fate_of(head) == bundle::Fate::for_others && !pursued.contains(head.id())) {
       std::erase_if(versions.ledgers, [&](const Ledger& it) { return it.head.id() == head.id() && !it.whole(); });
     } else if (outlook.takes(head) && std::ranges::none_of(versions.ledgers, is_later)) {
       ledger_for(versions, passed.publisher, head, "");
@@ -160,7 +174,7 @@ void add_missed(Report& report, const bundle::SignedHead& head) {
   }
 }
 
-void apply_choice(Report& report, const bundle::Choice& choice) {
+void apply_choice(Report& report, const bundle::Choice& choice, const std::set<bundle::VersionId>& pursued) {
   report.is_relay = choice.is_relay();
   const bundle::StandingHeads& standing = report.standing;
   std::set<std::string> names = standing.names();
@@ -172,7 +186,7 @@ void apply_choice(Report& report, const bundle::Choice& choice) {
     const bundle::SignedHead& head = it.newest.head;
     const bool counts =
         it.newest.is_always_tended() && (standing.contains(head) || (head->withdrawn && !it.newest.complete));
-    return !choice.asks_for(head->name) && !counts;
+    return !choice.asks_for(head->name) && !counts && !pursued.contains(head.id());
   });
   for (const std::string& name : standing.names()) {
     const auto own = std::ranges::equal_range(report.bundles, name, {}, [](auto& it) { return it.newest.head->name; });
@@ -209,7 +223,8 @@ Result<Report> read_report(disk::FileSystem& disk, const std::string& state,
   for (const PeerWord& word : words) add_word(versions, *trust, word);
   const bundle::Choice choice(passed.machine, read_own_id(disk, state).value_or(crypto::PublicKey{}), passed.only);
   weigh_all(disk, state, versions.ledgers);
-  follow_choice(versions, passed, choice);
+  const std::set<bundle::VersionId> pursued = find_pursued(stuck, words);
+  follow_choice(versions, passed, choice, pursued);
   drop_removed(disk, state, versions.ledgers, passed);
 
   Report report;
@@ -237,7 +252,7 @@ Result<Report> read_report(disk::FileSystem& disk, const std::string& state,
       report.damaged, [](const auto& a, const auto& b) { return !a.name.empty() && a.name == b.name; });
   report.damaged.erase(older.begin(), older.end());
   for (const bundle::SignedHead& head : passed.missed) add_missed(report, head);
-  apply_choice(report, choice);
+  apply_choice(report, choice, pursued);
   return report;
 }
 

@@ -10,6 +10,7 @@ namespace {
 constexpr std::size_t kCopies = 2;
 constexpr std::size_t kCopyBytes = StuckList::kFileBytes / kCopies;
 constexpr std::size_t kBodyBytesMax = kCopyBytes - Records::kHeaderBytes;
+constexpr std::string_view kSetAside = "in an earlier run, ";
 
 Status write_copies(disk::File& file, ByteView copy) {
   for (std::size_t at = 0; at < kCopies; ++at) {
@@ -20,6 +21,8 @@ Status write_copies(disk::File& file, ByteView copy) {
 }
 
 }  // namespace
+
+bool StuckList::Entry::is_pursued() const { return !problem.empty() && !problem.starts_with(kSetAside); }
 
 Bytes StuckList::Content::encode() const {
   for (std::size_t problem_bytes_max = 4096;; problem_bytes_max /= 2) {
@@ -101,6 +104,28 @@ void StuckList::set(const bundle::SignedHead& head, const std::string& problem) 
 void StuckList::clear(const bundle::SignedHead& head) {
   const std::scoped_lock lock(mutex_);
   if (erase_up_to(head) || !saved_) save();
+}
+
+void StuckList::set_aside(const Filter& is_taken) {
+  const std::scoped_lock lock(mutex_);
+  bool changed = false;
+  for (Entry& entry : content_.entries) {
+    if (!entry.is_pursued() || is_taken(entry.head)) continue;
+    entry.problem.insert(0, kSetAside);
+    changed = true;
+  }
+  if (changed) save();
+}
+
+void StuckList::hold_back(Filter versions, Status outcome) {
+  const std::scoped_lock lock(mutex_);
+  held_ = std::move(versions);
+  held_outcome_ = std::move(outcome);
+}
+
+Status StuckList::admit(const bundle::SignedHead& head) const {
+  const std::scoped_lock lock(mutex_);
+  return held_ && held_(head) ? held_outcome_ : Status{};
 }
 
 void StuckList::note_heard(std::span<const bundle::SignedHead> heads) {

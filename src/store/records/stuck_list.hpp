@@ -2,6 +2,7 @@
 // written in place, so that even on a full disk `status` and `verify` learn that a newer version exists.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <mutex>
 #include <optional>
@@ -16,9 +17,13 @@ class StuckList {
  public:
   static constexpr std::size_t kFileBytes = 64 << 10;
 
+  using Filter = std::function<bool(const bundle::SignedHead&)>;
   struct Entry {
     bundle::SignedHead head;
     std::string problem;
+
+    // Whether the last peer to start here wanted this version, and has found it stuck.
+    [[nodiscard]] bool is_pursued() const;
   };
   struct Content {
     crypto::PublicKey publisher{};
@@ -43,6 +48,11 @@ class StuckList {
   // Each takes the place of what was listed for this version, and for earlier ones of its name.
   void set(const bundle::SignedHead& head, const std::string& problem);
   void clear(const bundle::SignedHead& head);
+  // Keeps the problems of the versions that this peer does not take, as those of an earlier run.
+  void set_aside(const Filter& is_taken);
+  // Until the next call, `admit` gives `outcome` for these versions. One that it refuses is to get no ledger.
+  void hold_back(Filter versions, Status outcome);
+  [[nodiscard]] Status admit(const bundle::SignedHead& head) const;
   // Lists versions that have no ledger yet, with no problem.
   void note_heard(std::span<const bundle::SignedHead> heads);
   // Lists a bundle for as long as a call about it hangs, whatever its ledgers take meanwhile. No entry ends that.
@@ -60,7 +70,8 @@ class StuckList {
   mutable std::mutex mutex_;
   Content content_;
   std::map<std::string, Entry> hung_;  // by name
-  Status saved_;
+  Status saved_, held_outcome_;
+  Filter held_;
 };
 
 }  // namespace kestrel::records
