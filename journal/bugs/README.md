@@ -171,6 +171,7 @@ known issues at the time, and differ from one release to the next. The [main ind
 - [Withdrawn bytes stayed in a publisher's state folder](bug-late-withdrawn-bytes-in-the-state-folder.md)
 - [A broadcast still filled an XFS disk](bug-late-xfs-takes-blocks-ahead.md)
 - [Which limits of a go no program can remove](bug-limits-of-a-go.md)
+- [A camp on a switch lost its cast in an outage](bug-new-a-camp-lost-its-cast-in-an-outage.md)
 - [The advice for a journal that the peer may not read did not work](bug-new-advice-for-an-idle-journal.md)
 - [A command whose answer could not be written gave 0](bug-new-answer-lost-exit-0.md)
 - [A file from an archive undid a closing](bug-new-archives-date-undoes-a-closing.md)
@@ -231,6 +232,7 @@ known issues at the time, and differ from one release to the next. The [main ind
 - [A hook that changed an installed file gave 0 and a GO](bug-new-exit-0-after-hook-changed-files.md)
 - [`--exit-when-complete` gave 0 without a bundle that had been published again](bug-new-exit-0-without-a-bundle-that-came-back.md)
 - [A laptop once exited behind two relays while the publisher was paused](bug-new-exit-behind-two-relays.md)
+- [`--exit-when-complete` waited for ever](bug-new-exit-never-comes.md)
 - [`export` erased a copy that was under way, and judged by a lock what was sealed](bug-new-export-erased-a-copy-under-way.md)
 - [`export` forgot damage that it had found](bug-new-export-forgets-its-finding.md)
 - [An export found a copy damaged, and the machine went on counting](bug-new-export-kept-damage-to-itself.md)
@@ -414,10 +416,12 @@ known issues at the time, and differ from one release to the next. The [main ind
 - [A broadcast with no files to send told its listeners of no withdrawal or replaced key](bug-new-silent-broadcast-ends-nothing.md)
 - [Laptops stayed on a very slow cast beside a fast holder](bug-new-slow-caster-keeps-its-crowd.md)
 - [A slow start used up the search of `--exit-when-complete`](bug-new-slow-start-ends-the-search.md)
+- [A very small `--up` shut out every handshake, and split the fleet](bug-new-small-up-shut-out-handshakes.md)
 - [Staged segments were lost with their ledger](bug-new-staged-bytes-without-a-ledger.md)
 - [A bundle that is closed during an update stays readable](bug-new-staged-tree-readable.md)
 - [A stale repeat flooded the fleet, and a restart forgot a fresh one](bug-new-stale-repeat-floods.md)
 - [A state folder began afresh in a bare mount point](bug-new-state-in-bare-mount-point.md)
+- [`status` did not say that its machine was shut out](bug-new-status-hides-a-revocation.md)
 - [`status` said "No bundles yet." when the only publication was lost](bug-new-status-hides-the-only-lost-publication.md)
 - [`status` said that a removed version stays installed](bug-new-status-names-removed-version.md)
 - [Status says 0 for a ledger that it cannot read](bug-new-status-zero-on-failing-disk.md)
@@ -445,6 +449,7 @@ known issues at the time, and differ from one release to the next. The [main ind
 - [Two simulator tests have no margin (open)](bug-new-two-tests-have-no-margin.md)
 - [A switch that was moved back lost rows and edits, and never came](bug-new-undone-switch.md)
 - [A withdrawn version that the machine never had got a go](bug-new-unknown-withdrawn-version-gets-a-go.md)
+- [A file that could not be read was called "added or changed"](bug-new-unread-file-called-changed.md)
 - [An unreadable record ran a command again and again](bug-new-unreadable-success-loops-a-hook.md)
 - [Writes that were never recorded kept a version out](bug-new-unrecorded-writes-take-the-room.md)
 - [A file from an archive closed the bundle to other users](bug-new-untarred-file-closes-the-door.md)
@@ -479,6 +484,7 @@ known issues at the time, and differ from one release to the next. The [main ind
 - [Bug P6: paused laptops kept a cast at full rate](bug-p6-paused-laptops-keep-a-cast.md)
 - [An outdated export made a good `import` exit with 1](bug-p7-outdated-export-fails-an-import.md)
 - [P8: smaller faults of the page, and a roster's title](bug-p8-smaller-faults-of-the-page.md)
+- [An update stalled for good after it lost a segment that planning had found](bug-recall-waits-for-a-dropped-list.md)
 - [A power cut took back a link whose renewal had failed](bug-renewal-skipped-on-a-full-disk.md)
 - [A restarted peer counted before it had read its files](bug-restarted-peer-counted-unread.md)
 - [The only publisher passed for one of several after a restore](bug-restored-publisher-passes-for-two.md)
@@ -536,5 +542,6 @@ known issues at the time, and differ from one release to the next. The [main ind
 - [Readings of any age counted after a clean stop](bug-w7-old-readings-counted.md)
 - [W8: a cut-off camp got a go for old versions](bug-w8-cut-off-camp-gets-a-go.md)
 - [W9: a go ignored withdrawn copies once the name was published again](bug-w9-withdrawn-copy-under-a-name-published-again.md)
+- [`verify` passed a laptop that lacked a bundle, after a wider `--only` on a full disk](bug-wider-only-on-a-full-disk.md)
 - [Withdrawn files stayed on a swapped drive that came back](bug-withdrawn-files-on-a-returned-drive.md)
 - [Withdrawn files stayed as the previous version](bug-withdrawn-files-stay-as-the-previous-version.md)
