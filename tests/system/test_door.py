@@ -24,6 +24,8 @@ def test_a_closing_outlasts_every_kind_of_version_until_the_door_is_opened(site,
     site.start().publish()
     run("chmod", "o-rwx", site.door if closed == "the door" else site.top / closed)
     site.publish(names=["about"])
+    if closed != "the door":
+        site.peer.wait_for_log(CLOSED)  # the log and the events are written apart
     assert site.peer.log().count(f'"{site.door}" {CLOSED}') == (closed != "the door")
     for private in (False, True, True, False):
         site.publish(private)

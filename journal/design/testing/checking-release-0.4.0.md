@@ -46,7 +46,7 @@ Revocations, trials, FAT, chains of relays, broadcasts and crowds with no cast w
 |---|---|---|
 | Mixed 59 | Under `up=8kbit`, short messages filled the cap, and no handshake left for 900 s. The fleet split, and never heard that the cap was lifted | Fixed in 0224e312 |
 | Plain 50111 | A patched download lost a segment, and then stayed at "checking" | Fixed in 7771c50a |
-| Mixed 8114 | After `--only` is widened on a full disk, `status` still calls the bundle left out, and `verify` gives 0. The real program did the same. The fleet's view was right | Open at 0224e312 |
+| Mixed 8114 | After `--only` is widened on a full disk, `status` still calls the bundle left out, and `verify` gives 0. The real program did the same. The fleet's view was right | Fixed in 0df9db91, but for the moment before the peer first tries that version |
 | Mixed 7020 | After a kill in a switch on FAT, `verify` blames a sound file. Its exit code is right | A known issue |
 | Mixed 8108 | A laptop with only TCP never gets a version. A first contact had gone on to a later trial | Open. It looks like the known issue of seed 267, but no machine had left |
 | Mixed 7022, 7086 | A camp that only listens has a laptop whose receiving uplink, or whose UDP, is gone for good | The suite draws a fleet that cannot finish |
