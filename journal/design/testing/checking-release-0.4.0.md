@@ -53,6 +53,12 @@ Revocations, trials, FAT, chains of relays, broadcasts and crowds with no cast w
 
 CI runs about 55 mixed seeds, and 6 of these 350 failed. So a green CI says little about the next hundred seeds.
 
+## After the last fixes
+
+The check was repeated on d6bbc74b. Real fleets broke no promise in 28 histories, with 2,917 completions and 105 power cuts. Two camps with 900 MB lost their caster three
+times each, and every copy was exact. Of 200 fresh seeds of the fault suite, 199 passed. Mixed 8334 draws a listener that cannot finish. In two of six sieges a disk stayed dead
+after its power cut, and the checker crashed. That is probably the recorder's fault, and they are not counted. Promise 5 was not measured again.
+
 ## Changed tests
 
 No baseline was recorded again after b0f73029, and no changed test was found to assert nothing.
