@@ -11,4 +11,4 @@ And a version that only the unrecorded choice takes stays stuck until that choic
 
 **Not chosen.** Removing `passed` needs no room, but loses the withdrawals that it holds. Writing the patterns in place changes a format.
 
-**What remains.** Between its start and its first attempt at that version, the peer has recorded nothing, and the commands go by the old choice. The tests are in `report_test.cpp` and `mixed_seeds_test.cpp`.
+**What remains.** Between its start and its first attempt at that version, the peer has recorded nothing, and the commands go by the old choice. The tests are in `report_test.cpp`, `mixed_seeds_test.cpp` and `test_unrecorded_choice.py`, which has an expected failure for this.

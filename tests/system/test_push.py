@@ -3,7 +3,7 @@
 import shutil
 
 import pytest
-from harness import events_in, kestrel, snapshot, wait_until, write_random, write_tree
+from harness import events_in, expect, kestrel, known_bug, snapshot, wait_until, write_random, write_tree
 from operating import gives_a_go, id_of, run_on
 
 LOSSY = ("--link-loss", "30", "--link-rtt", "20")
@@ -128,6 +128,18 @@ def test_a_push_to_a_wiped_first_contact_warns_and_gets_no_go_until_it_is_repeat
         assert not gives_a_go(hub, "--expect", 2, "--wait", "--timeout", 3)
         assert signed(push(fleet.machine(), maps, hub)) == [number + 1]
     wait_until(lambda: snapshot(laptop.out / "maps") == snapshot(maps), "the correction")
+
+
+@known_bug("a push takes a fleet whose only first contact was wiped for a blank one")
+def test_a_wiped_first_contact_does_not_make_it_sign_a_used_number(fleet, maps):
+    hub = fleet.source(maps)
+    laptop = fleet.machine().start(peers=[hub])
+    laptop.wait_for("complete")
+    assert laptop.stop() == hub.stop() == 0
+    shutil.rmtree(hub.state)
+    shutil.rmtree(hub.out)
+    (maps / "notes.txt").write_text("corrected")
+    expect(signed(push(fleet.machine(), maps, hub.start())) != [1], "it signed version 1 again")
 
 
 def test_revoke_says_that_a_machine_with_no_name_may_be_a_build_server(fleet, maps):

@@ -70,7 +70,7 @@ of which six had settings.
 | Change | Verdict |
 |---|---|
 | The test of a policer's drops became an expected failure after it failed | **Looser.** The product is no worse: 24 seeds average 9.9 to 10.0% before and after |
-| A push to a wiped first contact was an expected failure, and now asserts the warning | **Looser.** The bug became a limit |
+| A push to a wiped first contact was an expected failure, and now asserts the warning | **Looser.** The bug became a limit. Its expected failure has since been restored, unchanged |
 | The new narrow seeds lost their camps that only listen, after one failed | **Looser** than their first form. On a path that drops fragments, such a camp never finishes |
 | The limits of 1.3 for a path that narrows under way, and of 0.25 for a slow listener, are expected failures. Four crowds skip the sanitizers | **Still looser** than at 5a6e004d |
 | An import that leaves its machine behind must give 1 | The old check contradicted the page on events. As strict |

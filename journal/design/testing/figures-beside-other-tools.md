@@ -315,3 +315,74 @@ They were not measured again. Most are in `figures-up-to-0.3.1.md` and `figures-
 - A build of 0.4.0 from before 5ccc282d took 1.16 to 1.21 on `gigabit`, against 4.39 to 4.45 for 0.3.1. With the whole machine, it took 1.13, 1.17 and 1.26 on `weak`, against 1.44 to 1.76, at 7.8 to 9.0 ms/MB against 10.4 to 13.1.
 - Release 0.3.0 sent 1.21 times the best of bsdiff, xdelta3 and zstd for 13 real updates that it was not tuned on.
 - On busy cores, the last stations of `hub` took about 1.55 times the bound.
+
+## Five cases again, after the last fixes to casts and rates
+
+Commit 7771c50a ran alternately with 5a6e004d, on 32 AMD EPYC cores and seeds 811 to 813. The cases ran side by side on one disk.
+Cores: `field` 15 (with loss, then `--set loss=0`, which had fewer busy neighbours), `satellite` 5, `regions` 6, `mesh` 3, `errata` 2.
+The cores waited for their host for 109, 73 and 33 s in 5a6e004d's rounds, and 65, 47 and 7 s in 7771c50a's. Most published rounds had 4 to 12 s, so this machine was noisier.
+
+### Promise 5 on `field`: the median peer with loss, over without (limit 1.5)
+
+| Commit | 811 | 812 | 813 |
+|---|---|---|---|
+| 7771c50a | 1.48 | 1.46 | 1.47 |
+| 5a6e004d | 1.52 (invalid) | 1.42 (invalid) | **1.54** |
+| 8bf87295, published | **1.53** | 1.46 | 1.47 |
+
+Seed 812's 1.46 rests on a slow run without loss (30.53 s). Its 44.57 s with loss is 1.54 to 1.56 times the other two seeds' runs without loss.
+The medians with loss (42.05 to 44.57 s) are no better than the published ones (42.19 to 43.84 s), so this does not show that the miss is fixed.
+
+### Against 5a6e004d, by the last peer
+
+- `satellite`: faster in two pairs of three. 1.25 to 1.29, against 1.29 to 1.33 published.
+- `mesh`: faster in two pairs of three. 1.16 to 1.21, against 1.18 to 1.24 published.
+- `regions`: slower in two pairs of three. 1.30 to 1.40, against 1.37 to 1.41 published.
+- `errata`: faster in one pair, much slower in the other. 1.76 and 2.38, against 2.47 to 3.31 published.
+- The two commits' ranges overlap in every case, so neither is shown to be faster.
+
+### Every run
+
+Times in seconds, processor in ms/MB (median peer), memory in MB (largest peak). Every run with a result had all peers finish, and no failure.
+
+| Case | Commit | Seed | Bound | Last | Over bound | Median | Processor | Memory | Busy, % | Dropped, % | Notes |
+|---|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|---|
+| `field` | 5a6e004d | 811 | 36.57 | 44.35 | 1.21 | 44.08 | 28.2 | 99 | 54 | 0.18 | |
+| `field` | 5a6e004d | 812 | 36.57 | 41.76 | 1.14 | 41.34 | 25.6 | 90 | 54 | 0.24 | invalid: the bed was late (p99 5.4 ms) |
+| `field` | 5a6e004d | 813 | 36.57 | 44.99 | 1.23 | 44.44 | 25.1 | 98 | 48 | 0.24 | |
+| `field` | 7771c50a | 811 | 36.57 | 44.96 | 1.23 | 42.84 | 22.3 | 100 | 45 | 0.65 | |
+| `field` | 7771c50a | 812 | 36.57 | 44.61 | 1.22 | 44.57 | 22.0 | 97 | 43 | 0.67 | |
+| `field` | 7771c50a | 813 | 36.57 | 43.57 | 1.19 | 42.05 | 22.1 | 98 | 44 | 0.47 | |
+| `field`, no loss | 5a6e004d | 811 | 25.60 | 30.50 | 1.19 | 29.01 | 21.5 | 87 | 65 | 0.28 | invalid: the bed was late (p99 9.5 ms) |
+| `field`, no loss | 5a6e004d | 812 | 25.60 | 30.88 | 1.21 | 29.03 | 19.7 | 84 | 55 | 0.17 | |
+| `field`, no loss | 5a6e004d | 813 | 25.60 | 30.47 | 1.19 | 28.85 | 20.0 | 86 | 57 | 0.29 | |
+| `field`, no loss | 7771c50a | 811 | 25.60 | 30.57 | 1.19 | 28.92 | 16.5 | 86 | 47 | 0.58 | |
+| `field`, no loss | 7771c50a | 812 | 25.60 | 30.55 | 1.19 | 30.53 | 15.4 | 91 | 43 | 0.48 | |
+| `field`, no loss | 7771c50a | 813 | 25.60 | 30.27 | 1.18 | 28.62 | 15.6 | 88 | 45 | 0.44 | |
+| `satellite` | 5a6e004d | 811 | 36.57 | 48.75 | 1.33 | 44.73 | 38.9 | 77 | 48 | 1.56 | |
+| `satellite` | 5a6e004d | 812 | 36.57 | 45.93 | 1.26 | 45.13 | 35.2 | 74 | 47 | 1.71 | |
+| `satellite` | 5a6e004d | 813 | 36.57 | 46.15 | 1.26 | 45.79 | 33.8 | 78 | 44 | 1.70 | |
+| `satellite` | 7771c50a | 811 | 36.57 | 47.31 | 1.29 | 44.61 | 32.2 | 81 | 42 | 1.53 | |
+| `satellite` | 7771c50a | 812 | 36.57 | 46.72 | 1.28 | 44.86 | 31.9 | 82 | 41 | 1.40 | |
+| `satellite` | 7771c50a | 813 | 36.57 | 45.64 | 1.25 | 44.49 | 30.3 | 76 | 39 | 1.11 | |
+| `regions` | 5a6e004d | 811 | 39.47 | 51.60 | 1.31 | 48.80 | 65.4 | 61 | 84 | 1.38 | |
+| `regions` | 5a6e004d | 812 | 39.47 | 50.70 | 1.28 | 47.28 | 63.5 | 65 | 83 | 2.57 | |
+| `regions` | 5a6e004d | 813 | 39.47 | 53.06 | 1.34 | 46.08 | 62.7 | 81 | 79 | 0.88 | |
+| `regions` | 7771c50a | 811 | 39.47 | 52.99 | 1.34 | 44.29 | 37.5 | 73 | 56 | 1.11 | |
+| `regions` | 7771c50a | 812 | 39.47 | 55.07 | 1.40 | 48.92 | 39.4 | 72 | 53 | 1.64 | |
+| `regions` | 7771c50a | 813 | 39.47 | 51.38 | 1.30 | 45.37 | 36.3 | 66 | 54 | 2.33 | |
+| `mesh` | 5a6e004d | 811 | 39.38 | 45.32 | 1.15 | 41.19 | 41.4 | 49 | 70 | 0.03 | |
+| `mesh` | 5a6e004d | 812 | 39.38 | 48.34 | 1.23 | 41.84 | 43.6 | 52 | 68 | 0.08 | |
+| `mesh` | 5a6e004d | 813 | 39.38 | 48.88 | 1.24 | 45.44 | 44.4 | 52 | 65 | 0.03 | |
+| `mesh` | 7771c50a | 811 | 39.38 | 47.65 | 1.21 | 43.13 | 22.8 | 58 | 44 | 0.08 | |
+| `mesh` | 7771c50a | 812 | 39.38 | 45.79 | 1.16 | 40.53 | 22.5 | 57 | 43 | 0.05 | |
+| `mesh` | 7771c50a | 813 | 39.38 | 46.42 | 1.18 | 41.02 | 24.1 | 56 | 42 | 0.11 | |
+| `errata` | 5a6e004d | 811 | | | | | | | | | no result |
+| `errata` | 5a6e004d | 812 | 19.53 | 38.22 | 1.96 | 36.41 | 226 | 33 | 29 | 0.98 | |
+| `errata` | 5a6e004d | 813 | 19.53 | 32.93 | 1.69 | 31.55 | 222 | 31 | 40 | 1.19 | |
+| `errata` | 7771c50a | 811 | | | | | | | | | no result |
+| `errata` | 7771c50a | 812 | 19.53 | 34.39 | 1.76 | 34.29 | 118 | 39 | 19 | 0.15 | |
+| `errata` | 7771c50a | 813 | 19.53 | 46.39 | 2.38 | 45.10 | 217 | 36 | 25 | 1.51 | |
+
+`errata` with seed 811 hit the limit that I had set, 135 s, on both commits. The limit included set-up and checking, which seem to take 85 to 100 s on two cores.
+So it was too tight, and it cuts off slow runs: the lost ones may have been the worst.
