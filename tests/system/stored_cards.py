@@ -11,6 +11,7 @@ import tarfile
 from contextlib import contextmanager
 from pathlib import Path
 
+from cards import name_of
 from databases import make_database
 from harness import write_random
 from mounted import run
@@ -43,7 +44,7 @@ def play(fleet, laptop):
     laptop.wait_for("complete", name="maps")
     source.publish((wrong := write_random(maps / "wrong", 100)).parent)
     laptop.wait_for("complete", version=2)
-    run("cp", "-r", "--preserve=timestamps", f"{laptop.out}/maps/.", laptop.out.with_name("backup"))
+    run("cp", "-r", "--preserve=timestamps", f"{name_of(laptop)}/.", laptop.out.with_name("backup"))
     wrong.unlink()
     source.publish(maps)
     laptop.wait_for("complete", version=3)

@@ -13,7 +13,7 @@ import sys
 import tarfile
 from pathlib import Path
 
-from harness import Fleet, kestrel, write_random, write_tree
+from harness import Fleet, kestrel, wait_until, write_random, write_tree
 
 STATES = Path(__file__).with_name("states")
 HOME = Path("/tmp/kestrel-stored-state")  # ledgers hold absolute paths, so the folders must go back to where they were
@@ -152,7 +152,27 @@ def store_history(name):
                 stored.add(HOME / path, path, filter=worth_storing)
 
 
+def store_settings(name):
+    """The site `north` takes only `maps`, at 2 Mbit/s, and its machine `peer` has a cap of its own."""
+    with fleet_at_home() as (fleet, office, peer):
+        office.publish(edition(1))
+        sign(office, "set", "up=9mbit", "allowance=5GB/day")
+        sign(office, "set", "--site", "north", "only=maps", "down=2mbit", "up=8mbit")
+        sign(office, "set", "--machine", "peer", "up=7mbit")
+        peer.start("--site", "north", peers=[office.start()]).wait_for("complete")
+        office.publish(HOME / "files/finished", "forms")
+        wait_until(lambda: any(it["event"] == "skipped" for it in peer.status()))
+        peer.stop()
+        office.stop()
+        kestrel("export", HOME / "stick", *office.places[:6])
+        mark_as_test_data(fleet)
+        with tarfile.open(STATES / f"{name}-settings.tar.gz", "x:gz") as stored:
+            for path in ("keys", "publisher/state", "peer/state", "peer/out", "stick"):
+                stored.add(HOME / path, path, filter=worth_storing)
+
+
 if __name__ == "__main__":
     release = sys.argv[1] if sys.argv[1:] else kestrel("--version").stdout.split()[-1]
     store(release)
     store_history(release)
+    store_settings(release)

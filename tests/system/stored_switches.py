@@ -19,11 +19,14 @@ from stored_state import STATES, fleet_in, mark_as_test_data, worth_storing
 
 HOMES = Path("/tmp/kestrel-stored-switches")
 # What the peer was doing, and on which side of which call it was killed. "fallback" is an update with no exchange.
+# "relink" is one that takes the name away for a moment, as a folder with a database has it since 0.4.0.
 SCENES = {
     "update-before": ("before", "exchange", "*/out/maps"),
     "update-after": ("after", "exchange", "*/out/maps"),
     "repair-before": ("before", "exchange", "*/out/maps"),
     "repair-after": ("after", "exchange", "*/out/maps"),
+    "relink-before": ("before", "rename", "*/out/maps"),
+    "relink-after": ("after", "rename", "*/out/maps"),
     "fallback-after": ("after", "rename", "*/out/maps"),
     "fallback-between": ("before", "fsync", "*/out"),
     "withdrawal-before": ("before", "rename", "*/out/maps"),

@@ -1,14 +1,22 @@
 """What earlier releases wrote is opened whole, and what later ones wrote is refused and left alone."""
 
+import re
+
 import pytest
-from harness import events_in, kestrel, snapshot, write_random
+from harness import events_in, kestrel, snapshot, wait_until, write_random
 from stored_state import HOME, STATES, UNFINISHED_BYTES, edition, fleet_at_home, restore, sign, wait_for_both
 from trees import kept
 
 SYMBOL_BYTES_MIN = 1100
 
 
-@pytest.mark.parametrize("release", ["0.1.0", "0.1.0+087e4df", "0.2.0+38c7834", "0.3.0+b96d476", "0.3.1+5a6e004d"])
+def releases(kind):
+    """Those of which states/ has an archive of this kind."""
+    found = (re.fullmatch(rf"([^-]+){kind}\.tar\.gz", path.name) for path in sorted(STATES.iterdir()))
+    return [match[1] for match in found if match]
+
+
+@pytest.mark.parametrize("release", releases(""))
 def test_a_stored_state_folder_is_opened_whole_and_finished(release, tmp_path):
     with fleet_at_home() as (fleet, publisher, peer):
         restore(STATES / f"{release}.tar.gz")
@@ -48,7 +56,7 @@ def test_a_stored_state_folder_is_opened_whole_and_finished(release, tmp_path):
         assert 0 < published["new_bytes"] < 30_000, "the publisher's memo of chunks was not used"
 
 
-@pytest.mark.parametrize("release", ["0.3.0+b96d476", "0.3.1+5a6e004d"])
+@pytest.mark.parametrize("release", releases("-history"))
 def test_a_stored_revocation_replaced_key_withdrawal_and_trial_all_hold(release):
     with fleet_at_home() as (fleet, office, peer):
         tester, lost, newcomer = (fleet.machine(name) for name in ("tester", "lost", "newcomer"))
@@ -82,6 +90,36 @@ def test_a_stored_revocation_replaced_key_withdrawal_and_trial_all_hold(release)
             assert not (laptop.out / "forms").exists()
         assert [path.read_text() for path in peer.out.glob("_versions/maps/*/maps/mine")] == ["a note"]
         assert not (lost.out / "maps").exists()
+
+
+def caps_of(machine):
+    [limit] = events_in(kestrel("limit", "--config", "/dev/null", "--state", machine.state, "--json").stdout)
+    return limit["up_cap_bits_per_second"], limit["down_cap_bits_per_second"]
+
+
+@pytest.mark.parametrize("release", releases("-settings"))
+def test_stored_settings_hold_reach_a_newcomer_and_give_way_to_later_ones(release):
+    with fleet_at_home() as (fleet, office, peer):
+        restore(STATES / f"{release}-settings.tar.gz")
+        peer.verify()
+        peer.start("--site", "north").wait_for("complete")
+        assert caps_of(peer) == (7e6, 2e6)
+        peer.stop()
+        peer.start("--site", "north", peers=[office.start()])
+        newcomer = fleet.machine().start("--site", "north", peers=[office])
+        newcomer.wait_for("complete", name="maps")
+        wait_until(lambda: caps_of(newcomer) == (8e6, 2e6), "the site's caps")
+        assert caps_of(office)[0] == 9e6
+        by_stick = fleet.machine()
+        kestrel("import", HOME / "stick", *by_stick.places, "--site", "north")
+        for laptop in (peer, by_stick):
+            assert (laptop.out / "maps").exists()
+            assert not (laptop.out / "forms").exists()
+
+        sign(office, "set", "--site", "north", "down=3mbit")
+        wait_until(lambda: caps_of(peer) == (7e6, 3e6), "the later setting")
+        sign(office, "set", "--site", "north", "only=")
+        peer.wait_for("complete", name="forms")
 
 
 @pytest.mark.parametrize("record", ["identity", "versions/*/ledger"])

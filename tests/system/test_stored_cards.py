@@ -27,7 +27,7 @@ def restored(release=LATEST, kind="exfat"):
         unpacked = HOMES / "unpacked" / fleet.folder.name
         (unpacked / "image").rename(fleet.folder / "image")
         with laptop_with_card(fleet, kind) as laptop:
-            shutil.copytree(unpacked, fleet.folder, dirs_exist_ok=True)
+            shutil.copytree(unpacked, fleet.folder, symlinks=True, dirs_exist_ok=True)
             shutil.rmtree(unpacked)
             yield laptop
 
@@ -102,7 +102,7 @@ def test_a_database_stays_where_it_is_while_a_program_has_it_open_and_its_log_th
 @pytest.mark.parametrize("release", RELEASES)
 def test_a_backup_does_not_pass_for_a_later_version_that_only_removed_a_file(release, dates):
     with restored(release) as laptop:
-        shutil.rmtree(laptop.out / "maps")
+        shutil.rmtree(name_of(laptop).resolve())
         run("cp", "-r", dates, laptop.out.with_name("backup"), laptop.out / "maps")
         laptop.verify(code=1)
         laptop.start().wait_for("complete", name="maps", version=3)
