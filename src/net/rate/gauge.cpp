@@ -1,5 +1,7 @@
 #include "net/rate/gauge.hpp"
 
+#include <cassert>
+
 #include "net/rate/tuning.hpp"
 
 namespace kestrel::rate {
@@ -63,8 +65,10 @@ void Gauge::measure(Flow& flow, double elapsed) const {
 }
 
 std::optional<Reading> Gauge::read(Time now) {
-  if (now - read_at_ < upkeep_gap(flows_.size()) || std::ranges::none_of(flows_, &Flow::renewed)) return std::nullopt;
-  std::erase_if(flows_, [&](const Flow& flow) { return now - flow.heard_at > kFlowLife; });
+  const auto is_stale = [&](const Flow& flow) { return now - flow.heard_at > kFlowLife; };
+  const auto has_news = [&](const Flow& flow) { return flow.renewed && !is_stale(flow); };
+  if (now - read_at_ < upkeep_gap(flows_.size()) || std::ranges::none_of(flows_, has_news)) return std::nullopt;
+  std::erase_if(flows_, is_stale);
   Reading next{.elapsed = std::min(to_seconds(now - std::exchange(read_at_, now)), long_enough(kFilterTime)),
                .queue = kUnlimited,
                .queued_before = 0,
@@ -105,6 +109,7 @@ std::optional<Reading> Gauge::read(Time now) {
   next.link = links.empty() ? reading_.link : links.back();
   next.link_median = links.empty() ? reading_.link_median : links[(links.size() - 1) / 2];
   next.round = next.round_trip + next.queue + filter() + kReportWait;
+  assert(std::isfinite(next.round + next.through + next.sent));
   return reading_ = next;
 }
 
