@@ -90,7 +90,7 @@ TEST_F(Handshake, StrangersGetNothing) {
   for (int i = 0; i < 3000; ++i) {
     Bytes noise(i % 2 == 0 ? kInitiationBytes : net.random.below(1400));
     for (std::uint8_t& byte : noise) byte = static_cast<std::uint8_t>(net.random.next());
-    if (!noise.empty()) noise[0] = static_cast<std::uint8_t>(0x41 + i % 5);
+    if (!noise.empty()) noise[0] = static_cast<std::uint8_t>(0x51 + i % 5);
     net.deliver_at(net.now, {stranger.address(), b.address(), noise});
   }
   net.run(1min);

@@ -35,7 +35,7 @@ def begin(initiator: bool, static: int, ephemeral: int) -> HandshakeState:
 
 def datagram(cipher: type[AESOCB3 | ChaCha20Poly1305], name: bytes, split: CipherState, message: bytes) -> bytes:
     """Number 258 of those to index 5."""
-    header = bytes([0x43, 5, 0, 2, 1, 0])
+    header = bytes([0x53, 5, 0, 2, 1, 0])
     nonce = bytes(4) + (258).to_bytes(5, "little") + header[:3]
     return header + bytes(cipher(derive(split._key, name)).encrypt(nonce, message, None))
 

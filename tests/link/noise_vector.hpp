@@ -9,7 +9,7 @@ constexpr const char* kFirst =
 constexpr const char* kSecond =
     "9a7c393f85137b3ee5127b6b3c25179088ef8a109843e29fcfe9b95171c3f21a35d3dc4b0dfe5830cb50c8311b8d74c4223cd15bfa7bc636c9"
     "60827e3c322e2080400537f86314beb23a6067cc26d54d2cd9e303290e462255ced4f84c1f2ad32971a70a9dc3";
-constexpr const char* kForwards = "4305000201009fd9c3c8a4980b3996a99c0e4d88c59cd8b9ba2391";
-constexpr const char* kBackwardsAes = "430500020100099f1c4d4663d53dc6200bbdc8513938c7048df54e1f";
+constexpr const char* kForwards = "5305000201000a3ccee6d42b640f62409acea2cf9bbd05b91d7866";
+constexpr const char* kBackwardsAes = "530500020100a3e5c21064fc60565842aff7b4c4605dfc59eb6a1d9c";
 
 }  // namespace kestrel::link::testing

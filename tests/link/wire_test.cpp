@@ -118,9 +118,9 @@ TEST_F(Wire2, AnotherWiresDialIsNamedOnceAndOnlyAFewInAnHour) {
     net.deliver_at(net.now, {address_of(from), b.address(), Bytes(size, first_byte)});
     net.run(1ms);
   };
-  knock(5, 0x21, 500), knock(5, 0x21, 500), knock(6, 0x51, 700);
-  knock(7, 0x13, 500), knock(7, 0x11, 80), knock(7, 0xc1, 1200), knock(7, 0x41, 600);
-  EXPECT_THAT(b.other_wires, ElementsAre(Pair(address_of(5), 2), Pair(address_of(6), 5)));
+  knock(5, 0x21, 500), knock(5, 0x21, 500), knock(6, 0x61, 700);
+  knock(7, 0x13, 500), knock(7, 0x11, 80), knock(7, 0xc1, 1200), knock(7, 0x51, 600);
+  EXPECT_THAT(b.other_wires, ElementsAre(Pair(address_of(5), 2), Pair(address_of(6), 6)));
   for (std::uint32_t from = 10; from < 1000; ++from) knock(from, 0x11, 500);
   EXPECT_EQ(b.other_wires.size(), 16U);
   net.run(1h);

@@ -86,6 +86,38 @@ TEST_F(Announcing, TellsOnlyOfPatchesThatTheNeighbourCanUseAndOfALongChainLast) 
   EXPECT_EQ(all_notes(2), "mppp");
 }
 
+TEST_F(Announcing, TellsANewNeighbourFirstWhatItLacksThenTheUrgentThenTheNewest) {
+  std::vector<bundle::VersionId> ids;
+  for (std::uint32_t number = 1; number <= 40; ++number) {
+    assemble::testing::Version other(1, kSegmentBytes, fmt::format("bundle-{}", number));
+    if (number == 20) other.set_priority(9);
+    const wire::Slot opened = catalogue.open(other.head, true);
+    assembler.open(opened, other.head);
+    assembler.on_planned(opened, other.plan());
+    assembler.on_held(opened, {other.head.id(), {0}});
+    ids.push_back(other.head.id());
+  }
+  const auto slots_in = [](const std::vector<wire::Note>& notes) {
+    std::vector<wire::Slot> slots;
+    for (const wire::Note& note : notes) {
+      if (const auto* head = std::get_if<wire::HeadNote>(&note)) slots.push_back(head->slot);
+    }
+    return slots;
+  };
+  wire::testing::StubNeighbour newcomer{2};
+  announcer.add(newcomer.neighbour);
+  announcer.on_lacking(newcomer.id, ids[6]);
+  std::vector<wire::Slot> told;
+  while (announcer.has_news(newcomer.id)) {
+    announcer.tell_news(newcomer.id);
+    std::ranges::copy(slots_in(newcomer.take_notes(now)), std::back_inserter(told));
+  }
+  ASSERT_EQ(told.size(), 41);
+  told.resize(5);
+  EXPECT_THAT(told, ElementsAre(7, slot, 20, 40, 39));  // this peer lacks its first version
+  EXPECT_EQ(slots_in(wire::parse_notes(announcer.greeting()).value()).at(1), 20);
+}
+
 TEST_F(Announcing, SendsNoHeadBackToARedirectedOutsiderThatHasNamedIt) {
   wire::testing::StubNeighbour outsider{2};
   announcer.add(outsider.neighbour);

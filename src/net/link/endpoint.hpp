@@ -26,7 +26,7 @@ constexpr std::size_t kSiteBytesMax = 64;  // a longer label is cut to this
 constexpr Duration kDialTime = 5s;         // a dial sends copies for so long, and then only listens
 constexpr Duration kRoundTripMax = 8s;     // with queues
 constexpr Duration kKeepaliveGap = 28s;    // NATs forget a quiet port after 30 s or more
-constexpr unsigned kWireVersion = 4;
+constexpr unsigned kWireVersion = 5;
 
 // Names one connection within one Endpoint. Never reused.
 enum class ConnectionId : std::uint32_t {};

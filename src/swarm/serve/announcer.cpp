@@ -22,14 +22,35 @@ void Announcer::close(wire::Slot slot) {
   for (Listener& listener : listeners_) {
     if (listener.told.contains(slot)) listener.neighbour->tell(wire::CloseNote{slot});
     listener.told.remove(slot);
+    listener.lacks.erase(slot);
   }
+}
+
+void Announcer::on_lacking(link::ConnectionId connection, const bundle::VersionId& version) {
+  if (const catalogue::Version* own = catalogue_.find(version)) listeners_.at(connection).lacks.insert(own->slot);
+}
+
+std::vector<const catalogue::Version*> Announcer::in_order(const Listener& listener) const {
+  std::vector<const catalogue::Version*> versions;
+  for (const catalogue::Version& version : catalogue_.versions()) {
+    if (!version.head->patch) versions.push_back(&version);
+  }
+  const auto is_told = [&](const catalogue::Version* version) { return listener.told.contains(version->slot); };
+  std::ranges::sort(std::ranges::stable_partition(versions, is_told), std::greater{},
+                    [&](const catalogue::Version* version) {
+                      const assemble::Assembly& assembly = assembler_.at(version->slot);
+                      return std::tuple(assembly.lacking() || listener.lacks.contains(version->slot),
+                                        assembly.urgency(), version->slot);
+                    });
+  return versions;
 }
 
 Bytes Announcer::greeting() const {
   Bytes notes;
   Writer out(notes);
-  for (const catalogue::Version& version : catalogue_.versions()) {
-    if (version.head->patch || &catalogue_.latest_of(version) != &version) continue;
+  for (const catalogue::Version* each : in_order({})) {
+    const catalogue::Version& version = *each;
+    if (&catalogue_.latest_of(version) != &version) continue;
     const std::size_t size_before = notes.size();
     wire::write_note(out, wire::HeadNote{version.slot, to_bytes(version.head.bytes())});
     wire::write_note(out, wire::StageNote{version.slot, stage_of(version, false)});
@@ -64,7 +85,8 @@ wire::Way Announcer::way_for(const Listener& listener, const Told& told, const a
 bool Announcer::has_news(link::ConnectionId connection) const {
   const Listener& listener = listeners_.at(connection);
   return catalogue_.passed().lower_bound(listener.passed_told) != catalogue_.passed().end() ||
-         !patches_owed(listener).empty() ||
+         std::ranges::any_of(catalogue_.patches(),
+                             [&](const auto& of) { return !patches_owed(listener, of.second).empty(); }) ||
          std::ranges::any_of(catalogue_.versions(), [&](const catalogue::Version& version) {
            const Told* told = listener.told.find(version.slot);
            if (told == nullptr && (version.head->patch || is_needless(listener, version))) return false;
@@ -84,30 +106,54 @@ wire::Stage Announcer::stage_of(const catalogue::Version& version, bool near) co
   return assembler_.at(version.slot).is_hidden_from(near) ? wire::Stage::head : version.stage;
 }
 
-std::vector<wire::Slot> Announcer::patches_owed(const Listener& listener) const {
+std::vector<wire::Slot> Announcer::patches_owed(const Listener& listener, std::span<const wire::Slot> all) const {
   std::vector<wire::Slot> owed;
   // A member of a cast wants no news. But unless all hear of a patch, the channel carries the segments as well.
   if (!has_named_ || !(listener.near || listener.neighbour->wants_news())) return owed;
   std::vector<bundle::VersionId> reached;
-  for (const auto& [name, slots] : catalogue_.patches()) {
-    for (const wire::Slot slot : slots) {
-      const bundle::PatchHead& patch = *catalogue_.versions().at(slot).head->patch;
-      // The latest does not wait for the neighbour's own news, or that would start on the segments meanwhile.
-      const bool usable = slot == slots.back() || std::ranges::count(reached, patch.base) > 0 ||
-                          has_named_(listener.neighbour->connection(), patch.base);
-      if (!usable) continue;
-      reached.push_back(patch.target);
-      if (!listener.told.contains(slot)) owed.push_back(slot);
-    }
-    reached.clear();
+  for (const wire::Slot slot : all) {
+    const bundle::PatchHead& patch = *catalogue_.versions().at(slot).head->patch;
+    // The latest does not wait for the neighbour's own news, or that would start on the segments meanwhile.
+    const bool usable = slot == all.back() || std::ranges::count(reached, patch.base) > 0 ||
+                        has_named_(listener.neighbour->connection(), patch.base);
+    if (!usable) continue;
+    reached.push_back(patch.target);
+    if (!listener.told.contains(slot)) owed.push_back(slot);
   }
   return owed;
 }
 
-void Announcer::introduce(Listener& listener, const catalogue::Version& version) {
+void Announcer::introduce(Listener& listener, const catalogue::Version& version) const {
   if (listener.told.contains(version.slot)) return;
-  listener.neighbour->tell(wire::HeadNote{version.slot, to_bytes(version.head.bytes())});
+  listener.neighbour->tell(
+      wire::HeadNote{version.slot, to_bytes(version.head.bytes()), assembler_.at(version.slot).lacking()});
   listener.told.add(version.slot, {wire::Marks(version.head->segment_count)});
+}
+
+void Announcer::introduce(Listener& listener, std::span<const wire::Slot> patches) const {
+  for (const wire::Slot slot : patches) {
+    if (listener.neighbour->notes().has_room()) introduce(listener, catalogue_.versions().at(slot));
+  }
+}
+
+void Announcer::describe(Listener& listener, const catalogue::Version& version) const {
+  wire::Neighbour& neighbour = *listener.neighbour;
+  if (!neighbour.notes().has_room()) return;
+  if (!listener.told.contains(version.slot)) {
+    if (version.head->patch || is_needless(listener, version)) return;
+    introduce(listener, catalogue_.latest_of(version));  // first, or the older one might pass for the newest
+    introduce(listener, version);
+  }
+  Told& told = listener.told.at(version.slot);
+  const wire::Stage stage = stage_of(version, listener.near);
+  if (std::exchange(told.stage, stage) != stage) neighbour.tell(wire::StageNote{version.slot, stage});
+  const assemble::Assembly& assembly = assembler_.at(version.slot);
+  const wire::Way way = way_for(listener, told, assembly);
+  if (std::exchange(told.way, way) != way) neighbour.tell(wire::WayNote{version.slot, way});
+  if (!owes_marks(listener, told, assembly)) return;
+  const auto tells = [&](Mark mark) { return tell_marks(listener, told, assembly, mark); };
+  if (tells(Mark::held) && tells(Mark::started) && tells(Mark::given) && (!listener.near || tells(Mark::claimed)))
+    told.revision = revision_of(assembly, listener.near);
 }
 
 void Announcer::tell_news(link::ConnectionId connection) {
@@ -119,32 +165,20 @@ void Announcer::tell_news(link::ConnectionId connection) {
     neighbour.tell(wire::PassNote{to_bytes(next->second.bytes())});
     listener.passed_told = next->first + 1;
   }
-  const std::vector<wire::Slot> patches = patches_owed(listener);
-  const auto introduce_patches = [&] {
-    for (const wire::Slot slot : patches) {
-      if (neighbour.notes().has_room()) introduce(listener, catalogue_.versions().at(slot));
-    }
+  const auto describe_all = [&](std::span<const wire::Slot> patches) {
+    for (const wire::Slot slot : patches) describe(listener, catalogue_.versions().at(slot));
   };
-  if (patches.size() <= kPatchesFirstMax) introduce_patches();
-  for (const catalogue::Version& version : catalogue_.versions()) {
+  for (const catalogue::Version* version : in_order(listener)) {
     if (!neighbour.notes().has_room()) return;
-    if (!listener.told.contains(version.slot)) {
-      if (version.head->patch || is_needless(listener, version)) continue;
-      introduce(listener, catalogue_.latest_of(version));  // first, or the older one might pass for the newest
-      introduce(listener, version);
-    }
-    Told& told = listener.told.at(version.slot);
-    const wire::Stage stage = stage_of(version, listener.near);
-    if (std::exchange(told.stage, stage) != stage) neighbour.tell(wire::StageNote{version.slot, stage});
-    const assemble::Assembly& assembly = assembler_.at(version.slot);
-    const wire::Way way = way_for(listener, told, assembly);
-    if (std::exchange(told.way, way) != way) neighbour.tell(wire::WayNote{version.slot, way});
-    if (!owes_marks(listener, told, assembly)) continue;
-    const auto tells = [&](Mark mark) { return tell_marks(listener, told, assembly, mark); };
-    if (tells(Mark::held) && tells(Mark::started) && tells(Mark::given) && (!listener.near || tells(Mark::claimed)))
-      told.revision = revision_of(assembly, listener.near);
+    const std::span patches = catalogue_.patches_of(version->head->name);
+    if (const auto owed = patches_owed(listener, patches); owed.size() <= kPatchesFirstMax) introduce(listener, owed);
+    describe(listener, *version);
+    describe_all(patches);
   }
-  introduce_patches();
+  for (const auto& [name, patches] : catalogue_.patches()) {
+    introduce(listener, patches_owed(listener, patches));
+    describe_all(patches);
+  }
 }
 
 bool Announcer::tell_marks(const Listener& listener, Told& told, const assemble::Assembly& assembly, Mark mark) {

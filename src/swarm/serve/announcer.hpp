@@ -1,4 +1,5 @@
-// Tells each neighbour what this peer holds: it remembers what was said, and sends the difference as notes.
+// Tells each neighbour what this peer holds: it remembers what was said, and sends the difference as notes. A turn may
+// end after a few reports, so versions that either side lacks go first, and then the most urgent and the newest.
 #pragma once
 
 #include <functional>
@@ -24,6 +25,7 @@ class Announcer {
     listeners_.at(connection).redirected = redirected;
   }
   void close(wire::Slot slot);
+  void on_lacking(link::ConnectionId connection, const bundle::VersionId& version);
   // Whether a neighbour has said that it has a version open. It is told of a bundle's latest patch, and of those that
   // lead on from such a version.
   using HasNamed = std::function<bool(link::ConnectionId, const bundle::VersionId&)>;
@@ -32,7 +34,7 @@ class Announcer {
   using WayOf = std::function<wire::Way(wire::Slot)>;
   void set_way_of(WayOf way_of) { way_of_ = std::move(way_of); }
 
-  // The newest heads, as many as fit in a handshake's reply.
+  // The first heads in that order, as many as fit in a handshake's reply.
   [[nodiscard]] Bytes greeting() const;
   [[nodiscard]] bool has_news(link::ConnectionId connection) const;
   // Tells it the news, as far as its next report has room.
@@ -55,6 +57,7 @@ class Announcer {
     std::shared_ptr<wire::Neighbour> neighbour;
     bool near = false, redirected = false;
     IdMap<wire::Slot, Told> told;
+    std::set<wire::Slot> lacks;     // as it has said
     std::uint64_t passed_told = 0;  // of the catalogue's passed heads, all before this number
   };
 
@@ -63,9 +66,15 @@ class Announcer {
   // Whether the neighbour has no use for that version's head, for now.
   [[nodiscard]] bool is_needless(const Listener& listener, const catalogue::Version& version) const;
   [[nodiscard]] wire::Stage stage_of(const catalogue::Version& version, bool near) const;
-  // The patches that it could use and has not been told of, oldest first.
-  [[nodiscard]] std::vector<wire::Slot> patches_owed(const Listener& listener) const;
-  static void introduce(Listener& listener, const catalogue::Version& version);
+  // Without patches. Those that it has been told of come first, since little is owed about them.
+  [[nodiscard]] std::vector<const catalogue::Version*> in_order(const Listener& listener) const;
+  // Of one bundle's patches, those that it could use and has not been told of, oldest first.
+  [[nodiscard]] std::vector<wire::Slot> patches_owed(const Listener& listener, std::span<const wire::Slot> all) const;
+  void introduce(Listener& listener, const catalogue::Version& version) const;
+  // As many as fit.
+  void introduce(Listener& listener, std::span<const wire::Slot> patches) const;
+  // Its stage, way and marks, as far as they fit.
+  void describe(Listener& listener, const catalogue::Version& version) const;
   // Returns whether all of it fitted.
   static bool tell_marks(const Listener& listener, Told& told, const assemble::Assembly& assembly, wire::Mark mark);
   static void tell(wire::Neighbour& neighbour, Told& told, const wire::MarkNote& note);

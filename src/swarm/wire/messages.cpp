@@ -131,7 +131,7 @@ Note read_note(Reader& in) {
   if (detail == 3 && first >> 4 != 2) in.fail();
   switch (first >> 4) {
     case 0:
-      return HeadNote{subject, to_bytes(in.sized())};
+      return HeadNote{subject, to_bytes(in.sized()), has(first, 0)};
     case 1:
       return StageNote{subject, static_cast<Stage>(detail)};
     case 2:
@@ -195,7 +195,7 @@ void write_note(Writer& out, const Note& note) {
   };
   std::visit(
       Overloaded{
-          [&](const HeadNote& n) { begin(0, n.slot), out.sized(n.head); },
+          [&](const HeadNote& n) { begin(bit(n.lacking, 0), n.slot), out.sized(n.head); },
           [&](const StageNote& n) { begin(n.stage, n.slot); },
           [&](const MarkNote& n) {
             begin(static_cast<unsigned>(n.mark) | bit(n.value, 2) | bit(n.count != 1, 3), n.slot);

@@ -72,6 +72,7 @@ constexpr std::size_t kMarkKinds = 4;
 struct HeadNote {
   Slot slot;
   Bytes head;
+  bool lacking = false;  // the sender is fetching it
 };
 struct StageNote {
   Slot slot;
