@@ -1,7 +1,8 @@
-// Usage: bench-children FLEET_FILE HUB_STATE HUB_PORT FIRST COUNT MBIT
+// Usage: bench-children FLEET_FILE HUB_STATE HUB_PORT FIRST COUNT MBIT [spread]
 // The load for bench/hub: many peers in one thread, which hear only the hub. Each is a real Node with a socket of its
 // own and the real cipher, that keeps ranks but no payloads and has no disk. The index comes from the hub's state
-// folder. Ten times a second it prints how many of its peers have decoded a segment.
+// folder. Ten times a second it prints how many of its peers have decoded a segment. With `spread`, each
+// has already got to a place of its own in the bundle.
 #include <sys/epoll.h>
 
 #include <deque>
@@ -42,6 +43,7 @@ class Hub {
   }
 
   link::Address address;
+  bool spread = false;
 
  private:
   std::string state_;
@@ -87,9 +89,13 @@ class Child final : node::Ports {
   void submit(store::Request request) override {
     if (const auto* heard = std::get_if<store::Remember>(&request)) {
       notices_ = {store::Opened{heard->head}, store::Indexed{heard->head.id()}, hub_.plan_of(heard->head)};
+      Bitmap& held = std::get<store::Planned>(notices_.back()).held;
+      if (hub_.spread) held.set_range(0, host::random_seed() % divide_up(held.size() * 9, 10), true);
     } else if (const auto* put = std::get_if<store::PutSegment>(&request)) {
       served = true;
       notices_.emplace_back(store::Stored{put->version, put->segment});
+    } else if (const auto* save = std::get_if<store::SavePackets>(&request)) {
+      notices_.emplace_back(store::Logged{save->version, save->segment});
     } else if (const auto* recall = std::get_if<store::Recall>(&request)) {
       notices_.emplace_back(store::Recalled{recall->version, recall->segment});
     }
@@ -133,9 +139,10 @@ class Child final : node::Ports {
 int main(int count, char** words) {
   using namespace kestrel;
   const std::vector<std::string> arguments(words + 1, words + count);
-  if (arguments.size() != 6) return fmt::print(stderr, "bench/hub runs this program\n"), 2;
+  if (arguments.size() < 6) return fmt::print(stderr, "bench/hub runs this program\n"), 2;
   const cli::Fleet fleet = must(cli::Fleet::read(arguments[0]));
   Hub hub(arguments[1], std::stoi(arguments[2]));
+  hub.spread = arguments.back() == "spread";
   node::Config config;
   config.link.fleet_secret = fleet.secret;
   config.publisher = fleet.publisher;

@@ -6,6 +6,7 @@
 #include "bundle/build.hpp"
 #include "bundle/cuts.hpp"
 #include "sim/must.hpp"
+#include "store/serving/groups.hpp"
 
 namespace kestrel::sim {
 
@@ -90,10 +91,13 @@ class HollowStorage final : public Storage {
   [[nodiscard]] Duration write_time(std::uint64_t bytes) const {
     return kCallTime + from_seconds(bytes / (host_.disk_mb_s > 0 ? host_.disk_mb_s * 1e6 : kCacheBytesPerSecond));
   }
-  void serve(Time now, const VersionId& version, const BlobRef& blob, bool found) {
+  void after_reading(Time now, std::uint64_t bytes, Notice notice) {
     const double rate = host_.disk_read_mb_s > 0 ? host_.disk_read_mb_s * 1e6 : kCacheBytesPerSecond;
-    serve_done_at_ = std::max(serve_done_at_, now) + kCallTime + from_seconds(blob.bytes / rate);
-    notices_.emplace(serve_done_at_, BlobRead{version, blob, found ? std::make_shared<const Bytes>() : nullptr});
+    serve_done_at_ = std::max(serve_done_at_, now) + kCallTime + from_seconds(bytes / rate);
+    notices_.emplace(serve_done_at_, std::move(notice));
+  }
+  void serve(Time now, const VersionId& version, const BlobRef& blob, bool found) {
+    after_reading(now, blob.bytes, BlobRead{version, blob, found ? std::make_shared<const Bytes>() : nullptr});
   }
 
   void adopt(const HollowVersion& version, bool whole) {
@@ -154,12 +158,11 @@ class HollowStorage final : public Storage {
   }
   void handle(Time now, SavePackets& request) {
     save(now, request);
-    if (!request.spooled) return;
     const auto saved = disk_.packets.find(request.segment);
-    const bool ripe = current(request.version) && saved != disk_.packets.end() &&
+    const bool ripe = request.spooled && current(request.version) && saved != disk_.packets.end() &&
                       saved->second.size() * disk_.version->head->geometry.symbol_bytes >=
                           (*disk_.version->segments)[request.segment].bytes;
-    after_work(now, 0s, Stored{request.version, request.segment, ripe});
+    after_work(now, 0s, Logged{request.version, request.segment, ripe});
   }
   void save(Time now, SavePackets& request) {
     if (!current(request.version) || disk_.held.test(request.segment)) return;
@@ -194,6 +197,11 @@ class HollowStorage final : public Storage {
   }
   void handle(Time now, const ReadSegment& request) {
     serve(now, request.version, request.blob, current(request.version) && disk_.held.test(request.segment));
+  }
+  void handle(Time now, const ReadGroups& request) {
+    const bool found = current(request.version) && disk_.held.test(request.segment);
+    after_reading(now, request.groups.size() * request.layout->members(0).size() * request.layout->symbol_bytes(),
+                  groups_of(request, found ? std::make_shared<const Bytes>() : nullptr));
   }
   void handle(Time now, const ReadPage& request) {
     serve(now, request.version, request.blob, current(request.version) && disk_.pages.contains(request.blob));

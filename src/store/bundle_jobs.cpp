@@ -16,7 +16,8 @@ constexpr Duration kReadPatience = 5s;
 constexpr Duration kLocateAgainAfter = 1s;
 
 bool is_read(const Request& request) {
-  return std::holds_alternative<ReadSegment>(request) || std::holds_alternative<ReadPage>(request);
+  return std::holds_alternative<ReadSegment>(request) || std::holds_alternative<ReadGroups>(request) ||
+         std::holds_alternative<ReadPage>(request);
 }
 
 }  // namespace
@@ -40,7 +41,10 @@ void decline(Outputs& outputs, const Request& request) {
                           outputs.notify(Stored{put.version, put.segment});
                         },
                         [&](const SavePackets& save) {
-                          if (save.spooled) outputs.notify(Stored{save.version, save.segment});
+                          outputs.notify(Logged{save.version, save.segment});
+                        },
+                        [&](const ReadGroups& read) {
+                          outputs.notify(GroupsRead{read.version, read.ticket});
                         },
                         [](const auto&) {}},
              request);
@@ -90,6 +94,7 @@ Time BundleJobs::serve(Time now) {
   if (!request) return kNever;
   if (const auto* page = std::get_if<ReadPage>(&*request)) server_.answer(*page);
   if (const auto* segment = std::get_if<ReadSegment>(&*request)) server_.answer(*segment);
+  if (const auto* groups = std::get_if<ReadGroups>(&*request)) server_.answer(*groups);
   return reads_.empty() ? kNever : now;
 }
 

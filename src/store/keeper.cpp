@@ -107,8 +107,8 @@ void Keeper::take(const PutSegment& request) {
 
 void Keeper::take(const SavePackets& request) {
   if (download_) note(download_->save(request));
-  if (request.spooled)
-    context_.outputs.notify(Stored{request.version, request.segment, download_ && download_->is_ripe(request.segment)});
+  const bool ripe = request.spooled && download_ && download_->is_ripe(request.segment);
+  context_.outputs.notify(Logged{request.version, request.segment, ripe});
 }
 
 void Keeper::take(const SavePagePackets& request) {

@@ -1,6 +1,6 @@
 // All that passes between a peer's state machine and its store. Requests go down and notices come up, each in order
 // and never blocking. The store may have several versions of a bundle open, and one of them is its target. Data for any
-// other is ignored, except that PutSegment is always answered.
+// other is ignored, except that PutSegment, SavePackets and the reads are always answered.
 #pragma once
 
 #include <optional>
@@ -8,6 +8,7 @@
 
 #include "bundle/head.hpp"
 #include "core/base/bitmap.hpp"
+#include "core/code/geometry.hpp"
 #include "core/code/packet.hpp"
 #include "core/crypto/fingerprint.hpp"
 
@@ -78,14 +79,14 @@ struct PutSegment {
   std::optional<crypto::Fingerprint> fingerprint;  // of `bytes`, if bundle::check was what hashed them
 };
 // More packets of an unfinished segment, each of which raised its joint rank. Only one form of a segment has
-// saved packets.
+// saved packets. Answered by Logged.
 struct SavePackets {
   VersionId version;
   std::uint32_t segment;
   std::vector<code::Packet> packets;
   bundle::Form form;
   // They are fresh mixes from a broadcast, and their rank has not been examined. They are dropped if the disk could not
-  // hold all that their segment needs. Answered by Stored.
+  // hold all that their segment needs.
   bool spooled = false;
 };
 // The same for a page of the index. With no packets: the page decoded to wrong bytes, so forget those that were saved.
@@ -118,6 +119,19 @@ struct ReadSegment {
   BlobRef blob;
   bool often = false;  // it will be read again and again, so a packed one is worth keeping on the disk
 };
+// Some groups of a blob that an earlier ReadSegment gave. Answered by GroupsRead.
+struct ReadGroups {
+  struct Group {
+    std::uint32_t number;
+    crypto::Fingerprint fingerprint;  // of what code::gather made of the checked blob
+  };
+  VersionId version;
+  std::uint32_t segment;
+  BlobRef blob;
+  std::shared_ptr<const code::Layout> layout;
+  std::vector<Group> groups;
+  std::uint64_t ticket;
+};
 // Answered by BlobRead. The fields are a neighbour's words, copied from its WantedPage.
 struct ReadPage {
   VersionId version;
@@ -127,7 +141,7 @@ struct ReadPage {
 
 using Request =
     std::variant<Adopt, FallBack, Remember, Pass, Trust, ServeFrom, ReadAgain, HearPatch, ForgoPatches, Pin, PutPage,
-                 PutSegment, SavePackets, SavePagePackets, DiscardPackets, Recall, ReadSegment, ReadPage>;
+                 PutSegment, SavePackets, SavePagePackets, DiscardPackets, Recall, ReadSegment, ReadGroups, ReadPage>;
 
 // ---- Notices ----
 
@@ -202,7 +216,12 @@ struct Lost {
 struct Stored {
   VersionId version;
   std::uint32_t segment;
-  bool ripe = false;  // in answer to spooled packets: the segment now has as many as it has symbols
+};
+// The store is done with that version's earliest SavePackets that had no answer.
+struct Logged {
+  VersionId version;
+  std::uint32_t segment;
+  bool ripe = false;  // they were spooled, and the segment now has as many as it has symbols
 };
 struct Recalled {
   struct Range {
@@ -221,6 +240,11 @@ struct BlobRead {
   BlobRef blob;
   SharedBytes bytes;
   bool only_plain = false;  // the segment is here, but this program's zstd does not pack it as it was signed
+};
+struct GroupsRead {
+  VersionId version;
+  std::uint64_t ticket;
+  std::vector<SharedBytes> groups;  // true ones, in the request's order. None if the blob cannot be served
 };
 // Durable totals. They fall only after a Discarded.
 struct Progress {
@@ -279,8 +303,8 @@ struct Remark {
   std::string message;
 };
 
-using Notice =
-    std::variant<Opened, Passed, Lent, Closed, PagesWanted, Indexed, Planned, Deferred, Held, Lost, Modified, Stored,
-                 Recalled, BlobRead, Progress, Discarded, Completed, Watched, Blocked, Hung, Leftovers, Remark>;
+using Notice = std::variant<Opened, Passed, Lent, Closed, PagesWanted, Indexed, Planned, Deferred, Held, Lost, Modified,
+                            Stored, Logged, Recalled, BlobRead, GroupsRead, Progress, Discarded, Completed, Watched,
+                            Blocked, Hung, Leftovers, Remark>;
 
 }  // namespace kestrel::store

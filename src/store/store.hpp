@@ -21,7 +21,7 @@
 namespace kestrel::store {
 
 enum class Lane : std::uint8_t {
-  serve,  // ReadSegment and ReadPage, whose answers may overtake those of earlier requests of other kinds
+  serve,  // the reads of blobs and groups, whose answers may overtake those of earlier requests of other kinds
   work,   // all other requests, in order for each bundle, and background work
 };
 inline constexpr std::array kLanes{Lane::serve, Lane::work};

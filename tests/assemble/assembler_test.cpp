@@ -92,6 +92,32 @@ TEST(Assembler, OpensNoMoreSegmentsThanFitInMemoryHoweverManyAreSent) {
   EXPECT_EQ(bench.assembler.at(bench.slot).pieces.size(), 64);
 }
 
+// As on a cast that leaves a far laptop short in every segment.
+TEST(Assembler, TakesNoMorePacketsWhileTheirLogIsBehindAndAPauseDoesNotLiftThat) {
+  constexpr std::uint32_t kLongBytes = 44'000;  // one group
+  Workbench bench(5000, kLongBytes);
+  const auto layout = code::Layout::of({}, kLongBytes);
+  code::Packet packet{0, Bytes(layout->members(0).size()), Bytes(layout->symbol_bytes())};
+  const auto hear = [&](std::uint32_t segment) {
+    for (std::uint32_t i = 0; i + 1 < layout->symbols(); ++i) {
+      code::coefficients_from_seed(i, packet.coefficients);
+      if (bench.assembler.accept(bench.now, {bench.slot, segment}, packet.view(), {}) == Outcome::unwanted)
+        return false;
+    }
+    return true;
+  };
+  std::uint32_t heard = 0;
+  while (heard < 4000 && hear(heard)) ++heard;
+  EXPECT_LT(heard * kLongBytes, 100 << 20);
+  EXPECT_TRUE(bench.assembler.disk_behind());
+  bench.assembler.on_hung(bench.slot, {.reason = "paused"});
+  bench.assembler.on_hung(bench.slot, {});
+  EXPECT_FALSE(hear(heard + 1));
+  for (const auto& save : bench.submitted<store::SavePackets>())
+    bench.assembler.on_logged({save.version, save.segment});
+  EXPECT_TRUE(hear(heard + 1));
+}
+
 TEST(Assembler, ABundleWhoseDiskTakesNothingGivesUpItsMemoryToOthers) {
   for (const bool hangs : {false, true}) {
     Workbench bench(200, 1 << 20);

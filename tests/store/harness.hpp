@@ -73,6 +73,7 @@ class Peer : private Outputs {
 
   // What has been heard, through all restarts.
   std::vector<std::string> remarks;
+  std::vector<SharedBytes> groups_read;  // in the latest answer
   std::vector<Discarded> discards;
   std::optional<Error> blocked;
   std::size_t completions = 0, puts = 0, lost = 0, given_up = 0, discards_at_completion = 0;
@@ -144,6 +145,8 @@ class Peer : private Outputs {
   void hear(const Lost& notice);
   void hear(const Modified& notice) { modifications += notice.stands ? 1 : 0; }
   void hear(const Stored& /*notice*/) {}
+  void hear(const Logged& /*notice*/) {}
+  void hear(const GroupsRead& notice) { groups_read = notice.groups; }
   void hear(const Recalled& notice);
   void hear(const BlobRead& notice);
   void hear(const Progress& notice);

@@ -243,6 +243,7 @@ void Swarm::on_note(Time now, const wire::Neighbour& neighbour, const wire::Note
 void Swarm::on_head(Time now, const wire::Neighbour& neighbour, const wire::HeadNote& note, bool greeted) {
   if (const auto verified = catalogue_.verify(note.head)) {
     fetcher_.on_head(neighbour.connection(), note.slot, verified->head, verified->is_new, greeted);
+    if (note.lacking) announcer_.on_lacking(neighbour.connection(), verified->head.id());
     if (verified->head->patch && !relay_) patching_.on_head(now, verified->head);
     hear(now, verified->head);
     return;
@@ -453,7 +454,9 @@ void Swarm::take(Time now, const store::Notice& notice) {
                    for (const bundle::SignedHead& head : passed.heads) hear(now, head);
                  },
                  [&](const store::BlobRead& read) { uploader_.on_read(now, read); },
+                 [&](const store::GroupsRead& read) { uploader_.on_read(now, read); },
                  [&](const store::Stored& stored) { assembler_.on_stored(stored); },
+                 [&](const store::Logged& logged) { assembler_.on_logged(logged); },
                  [](const store::Remark&) {},
                  [](const store::Leftovers&) {},
                  [&](const store::Hung& hung) { on_hung(hung); },

@@ -77,9 +77,11 @@ void SavedPatch::take(const PutSegment& request) {
 }
 
 void SavedPatch::take(const SavePackets& request) {
-  if (!planned_ || request.segment >= held_.size() || held_.test(request.segment)) return;
-  failed_ |= !packets_->append(request.segment, request.packets, request.form);
-  unsaved_ = true;
+  if (planned_ && request.segment < held_.size() && !held_.test(request.segment)) {
+    failed_ |= !packets_->append(request.segment, request.packets, request.form);
+    unsaved_ = true;
+  }
+  context_.outputs.notify(Logged{request.version, request.segment});
 }
 
 void SavedPatch::take(const DiscardPackets& request) {

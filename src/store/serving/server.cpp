@@ -7,9 +7,11 @@
 #include "bundle/packing.hpp"
 #include "bundle/stream.hpp"
 #include "core/base/recycling.hpp"
+#include "core/code/encoder.hpp"
 #include "core/disk/files.hpp"
 #include "store/records/shelf_files.hpp"
 #include "store/records/snapshot.hpp"
+#include "store/serving/groups.hpp"
 #include "store/shared/guarded.hpp"
 
 namespace kestrel::store {
@@ -148,25 +150,54 @@ SharedBytes Server::pack(Location& location, std::uint32_t segment, const Shared
   return blob;
 }
 
-void Server::read_packed(const ReadSegment& request, Location& location, BlobRead& answer) {
-  answer.bytes = location.shelf.take(disk_, *location.index, request.segment);
-  if (answer.bytes) return;
-  const SharedBytes plain = read(request.version, location, request.segment);
-  answer.bytes = pack(location, request.segment, plain, request.often);
-  answer.only_plain = plain && !answer.bytes;
-}
-
-void Server::answer(const ReadSegment& request) {
+BlobRead Server::read(const ReadSegment& request) {
   BlobRead answer{request.version, request.blob};
   const auto location = find(request.version);
-  if (location && request.segment < location->index->segments.size()) {
-    const bundle::Segment& segment = location->index->segments[request.segment];
-    if (request.blob == segment.plain) {
-      answer.bytes = read(request.version, *location, request.segment);
-    } else if (request.blob == segment.blob) {
-      read_packed(request, *location, answer);
+  if (!location || request.segment >= location->index->segments.size()) return answer;
+  const bundle::Segment& segment = location->index->segments[request.segment];
+  if (request.blob == segment.plain) answer.bytes = read(request.version, *location, request.segment);
+  if (request.blob == segment.plain || request.blob != segment.blob) return answer;
+  answer.bytes = location->shelf.take(disk_, *location->index, request.segment);
+  if (answer.bytes) return answer;
+  const SharedBytes plain = read(request.version, *location, request.segment);
+  answer.bytes = pack(*location, request.segment, plain, request.often);
+  answer.only_plain = plain && !answer.bytes;
+  return answer;
+}
+
+void Server::answer(const ReadSegment& request) { outputs_.notify(read(request)); }
+
+std::vector<SharedBytes> Server::read_in_place(const ReadGroups& request) {
+  const auto location = find(request.version);
+  if (!location || request.segment >= location->index->segments.size()) return {};
+  const std::shared_lock gate(location->gate);
+  const std::string top = location->origin.empty() ? location->top : location->origin;
+  const std::string shelved = records::on_shelf(location->shelf.folder, request.segment);
+  const auto read_all = [request, index = location->index, top, shelved](disk::FileSystem& disk) {
+    const bundle::Segment& segment = index->segments[request.segment];
+    const auto read_run = [&](std::size_t offset, ByteSpan out) {
+      if (request.blob == segment.plain)
+        return bundle::read_stream(disk, top, index->tree, segment.offset + offset, out).has_value();
+      const auto file = disk.open(shelved, disk::Access::read);
+      return file && disk::read_exactly(**file, offset, out);
+    };
+    std::vector<SharedBytes> groups;
+    for (const auto& [number, fingerprint] : request.groups) {
+      Bytes group = code::gather(*request.layout, request.blob.bytes, number, read_run);
+      if (crypto::fingerprint(group) != fingerprint) return std::vector<SharedBytes>{};
+      groups.push_back(std::make_shared<const Bytes>(std::move(group)));
     }
-  }
+    return groups;
+  };
+  if (top.empty()) return {};
+  return guarded(location->guard, disk_, top, read_all).value_or(std::vector<SharedBytes>{});
+}
+
+// Only a whole read looks into damage, turns to the snapshot, or packs a blob.
+void Server::answer(const ReadGroups& request) {
+  GroupsRead answer{request.version, request.ticket, read_in_place(request)};
+  if (answer.groups.empty())
+    answer = groups_of(request, read({request.version, request.segment, request.blob, true}).bytes);
   outputs_.notify(std::move(answer));
 }
 

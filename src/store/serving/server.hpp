@@ -1,4 +1,4 @@
-// The serve lane: answers reads, each from bytes that have just passed their hash. Thread-safe.
+// The serve lane: answers reads, each from bytes that have just passed their hash or its fingerprint. Thread-safe.
 #pragma once
 
 #include <atomic>
@@ -52,6 +52,7 @@ class Server {
   std::shared_ptr<Location> find(const VersionId& version);
 
   void answer(const ReadSegment& request);
+  void answer(const ReadGroups& request);
   void answer(const ReadPage& request);
   // A segment's plain bytes, which have passed their hash, or null.
   SharedBytes read(Location& location, std::uint32_t segment);
@@ -68,7 +69,9 @@ class Server {
   SharedBytes read(const VersionId& version, Location& location, std::uint32_t segment);
   // Null if it does not give the signed blob.
   SharedBytes pack(Location& location, std::uint32_t segment, const SharedBytes& plain, bool often);
-  void read_packed(const ReadSegment& request, Location& location, BlobRead& answer);
+  BlobRead read(const ReadSegment& request);
+  // Reads only their symbols. Gives none unless all match their fingerprints.
+  std::vector<SharedBytes> read_in_place(const ReadGroups& request);
 
   disk::FileSystem& disk_;
   Outputs& outputs_;

@@ -27,6 +27,26 @@ void add_known(code::Decoder& decoder, const store::Recalled::Range& range, std:
 
 }  // namespace
 
+void Assembler::Backlog::add(Unwritten unwritten) {
+  bytes += unwritten.hung ? 0 : unwritten.size;
+  all.push_back(std::move(unwritten));
+}
+
+void Assembler::Backlog::remove(const bundle::VersionId& version, std::uint32_t segment) {
+  const auto found =
+      std::ranges::find_if(all, [&](const Unwritten& u) { return u.segment == segment && u.version == version; });
+  if (found == all.end()) return;
+  bytes -= found->hung ? 0 : found->size;
+  all.erase(found);
+}
+
+void Assembler::Backlog::set_hung(const bundle::VersionId& version, bool hung) {
+  for (Unwritten& each : all) {
+    if (each.version == version && std::exchange(each.hung, hung) != hung)
+      hung ? bytes -= each.size : bytes += each.size;
+  }
+}
+
 void Assembler::close(wire::Slot slot) {
   const Assembly& assembly = assemblies_.at(slot);
   for (const auto& page : assembly.pages) page->state_ = Piece::State::closed;
@@ -49,7 +69,7 @@ void Assembler::stop_fetching(wire::Slot slot) {
 }
 
 bool Assembler::is_unwritten(const bundle::VersionId& version, std::uint32_t segment) const {
-  return std::ranges::any_of(unwritten_,
+  return std::ranges::any_of(unwritten_.all,
                              [&](const Unwritten& u) { return u.segment == segment && u.version == version; });
 }
 
@@ -57,10 +77,7 @@ void Assembler::on_hung(wire::Slot slot, const store::Hung& hung) {
   Assembly& assembly = assemblies_.at(slot);
   assembly.hung = hung.reason.has_value();
   if (assembly.segments.hidden() == hung.serves) assembly.segments.hide(!hung.serves);
-  // What waits for this bundle's disk must not hold up the others.
-  for (Unwritten& waiting : unwritten_) {
-    if (waiting.version == assembly.head.id()) unwritten_bytes_ -= std::exchange(waiting.size, 0);
-  }
+  for (Backlog* backlog : {&unwritten_, &unlogged_}) backlog->set_hung(assembly.head.id(), assembly.hung);
 }
 
 Time Assembler::gained_at() const {
@@ -69,10 +86,10 @@ Time Assembler::gained_at() const {
   return latest;
 }
 
-bool Assembler::disk_behind() const { return unwritten_bytes_ >= kUnwrittenBytesMax; }
+bool Assembler::disk_behind() const { return unwritten_.bytes + unlogged_.bytes >= kUnwrittenBytesMax; }
 
 std::uint64_t Assembler::used_bytes() const {
-  std::uint64_t bytes = unwritten_bytes_;
+  std::uint64_t bytes = unwritten_.bytes;
   for (const Assembly& assembly : assemblies_) {
     for (const auto& [segment, piece] : assembly.pieces)
       bytes += std::uint64_t{piece->blob_.bytes} * (piece->evidence_ ? 2 : 1);
@@ -82,7 +99,8 @@ std::uint64_t Assembler::used_bytes() const {
 
 Assembler::Room Assembler::room() const {
   // Each open piece will wait for the disk too, so fewer are opened the further that is behind.
-  const std::uint64_t used = used_bytes() + unwritten_bytes_ * (kBudgetBytes / kUnwrittenBytesMax - 1);
+  const std::uint64_t used = used_bytes() + unwritten_.bytes * (kBudgetBytes / kUnwrittenBytesMax - 1);
+  if (disk_behind()) return {};
   return {.for_whole = used < kBudgetBytes, .for_unfinished = used < kUnfinishedBytesMax};
 }
 
@@ -218,15 +236,13 @@ void Assembler::restore(Time now, Assembly& assembly, Piece& piece, std::span<co
   if (decoder.full()) finish(now, assembly, piece);
 }
 
-void Assembler::on_stored(const store::Stored& stored) {
+void Assembler::on_stored(const store::Stored& stored) { unwritten_.remove(stored.version, stored.segment); }
+
+void Assembler::on_logged(const store::Logged& logged) {
   for (Assembly& assembly : assemblies_) {
-    if (stored.ripe && assembly.head.id() == stored.version) assembly.ripe.insert(stored.segment);
+    if (logged.ripe && assembly.head.id() == logged.version) assembly.ripe.insert(logged.segment);
   }
-  const auto found = std::ranges::find_if(
-      unwritten_, [&](const Unwritten& u) { return u.segment == stored.segment && u.version == stored.version; });
-  if (found == unwritten_.end()) return;
-  unwritten_bytes_ -= found->size;
-  unwritten_.erase(found);
+  unlogged_.remove(logged.version, logged.segment);
 }
 
 std::shared_ptr<Piece> Assembler::open_piece(Time now, Assembly& assembly, const BlobId& id,
@@ -411,15 +427,11 @@ bool Assembler::spool(Time now, wire::Slot slot, std::uint32_t segment, std::vec
       return accept(now, BlobId{slot, segment}, packet.view(), std::nullopt) == Outcome::finished;
     });
   }
-  const auto bytes = static_cast<std::uint32_t>(packets.size() * assembly.head->geometry.symbol_bytes);
-  unwritten_.push_back({assembly.head.id(), segment, bytes, nullptr});
-  unwritten_bytes_ += bytes;
   assembly.segments.set(segment, SegmentState::saved);
   assembly.gained_at = now;
   assembly.useful_packets += packets.size();
-  assembly.useful_bytes += bytes;
-  outputs_.submit(store::SavePackets{
-      .version = assembly.head.id(), .segment = segment, .packets = std::move(packets), .spooled = true});
+  assembly.useful_bytes += packets.size() * assembly.head->geometry.symbol_bytes;
+  log(assembly, {.version = assembly.head.id(), .segment = segment, .packets = std::move(packets), .spooled = true});
   return false;
 }
 
@@ -451,9 +463,8 @@ bool Assembler::conclude(Time now, Assembly& assembly, Piece& piece, const std::
   if (piece.is_page()) {
     outputs_.submit(store::PutPage{assembly.head.id(), piece.blob_, bytes});
   } else {
-    unwritten_.push_back({assembly.head.id(), *piece.segment(), piece.blob_.bytes, bytes});
-    unwritten_bytes_ += piece.blob_.bytes;
-    assembly.slow_disk = assembly.slow_disk || unwritten_bytes_ >= kUnwrittenBytesMax / 4;
+    unwritten_.add({assembly.head.id(), *piece.segment(), piece.blob_.bytes, bytes, assembly.hung});
+    assembly.slow_disk = assembly.slow_disk || unwritten_.bytes >= kUnwrittenBytesMax / 4;
     outputs_.submit(store::PutSegment{assembly.head.id(), *piece.segment(), bytes, decoded->fingerprint});
   }
   close_piece(assembly, piece, SegmentState::held);
@@ -510,9 +521,15 @@ std::vector<code::Packet> Assembler::take_unsaved(Time now, Piece& piece) {
   return packets;
 }
 
+void Assembler::log(const Assembly& assembly, store::SavePackets request) {
+  const auto bytes = static_cast<std::uint32_t>(request.packets.size() * assembly.head->geometry.symbol_bytes);
+  unlogged_.add({request.version, request.segment, bytes, nullptr, assembly.hung});
+  outputs_.submit(std::move(request));
+}
+
 void Assembler::save_piece(Time now, const Assembly& assembly, Piece& piece) {
   if (auto packets = take_unsaved(now, piece); !packets.empty())
-    outputs_.submit(store::SavePackets{assembly.head.id(), *piece.segment(), std::move(packets), piece.blob_id().form});
+    log(assembly, {assembly.head.id(), *piece.segment(), std::move(packets), piece.blob_id().form});
 }
 
 void Assembler::save_page(Time now, const Assembly& assembly, Piece& page) {

@@ -71,6 +71,7 @@ class Assembler {
   void on_recalled(Time now, wire::Slot slot, const store::Recalled& recalled);
   void on_blocked(wire::Slot slot, const store::Blocked& blocked) { assemblies_.at(slot).blocked = blocked.reason; }
   void on_stored(const store::Stored& stored);
+  void on_logged(const store::Logged& logged);
 
   // Takes a packet that came by any route, requested or not, and opens its segment if that is wanted and there is room.
   // Give no origin if the route does not prove who sent it.
@@ -139,10 +140,20 @@ class Assembler {
   [[nodiscard]] const Coder& coder() const { return *settings_.coder; }
 
  private:
+  // A segment or a batch of packets that the store has been given, and has not answered for.
   struct Unwritten {
     bundle::VersionId version;
     std::uint32_t segment, size;
-    SharedBytes bytes;  // keeps it in memory, where it can be served, until the store can read it back
+    SharedBytes bytes;  // keeps a segment in memory, where it can be served, until the store can read it back
+    bool hung = false;  // what waits for one bundle's disk must not hold up the others
+  };
+  struct Backlog {
+    std::deque<Unwritten> all;
+    std::uint64_t bytes = 0;  // of those that are not hung
+
+    void add(Unwritten unwritten);
+    void remove(const bundle::VersionId& version, std::uint32_t segment);
+    void set_hung(const bundle::VersionId& version, bool hung);
   };
 
   // The pieces of a version that has been given up. The store hands on only the packets that it has been given.
@@ -167,6 +178,7 @@ class Assembler {
   void inherit(Time now, Piece& piece);
   // Those that it has gained since the last call, if it has been open for a while.
   static std::vector<code::Packet> take_unsaved(Time now, Piece& piece);
+  void log(const Assembly& assembly, store::SavePackets request);
   void save_piece(Time now, const Assembly& assembly, Piece& piece);
   void save_page(Time now, const Assembly& assembly, Piece& page);
   // Puts idle pieces on the disk until one more fits in memory. Returns whether it does.
@@ -189,8 +201,8 @@ class Assembler {
   Outputs& outputs_;
   IdMap<wire::Slot, Assembly> assemblies_;
   std::map<std::string, Legacy> legacies_;  // by bundle
-  std::vector<Unwritten> unwritten_;
-  std::uint64_t unwritten_bytes_ = 0, pieces_opened_ = 0, failures_ = 0;
+  Backlog unwritten_, unlogged_;            // segments, and packets
+  std::uint64_t pieces_opened_ = 0, failures_ = 0;
   Time failed_at_ = kLongAgo;
   bool narrow_ = false;
 };

@@ -240,7 +240,9 @@ void Casts::notify(Time now, const store::Notice& notice) {
     if (broadcaster_ && broadcaster_->pass() != nullptr) broadcaster_->pass()->on_read(*read);
     return;
   }
-  if (std::holds_alternative<store::Stored>(notice) || std::holds_alternative<store::Progress>(notice)) return;
+  if (std::holds_alternative<store::Stored>(notice) || std::holds_alternative<store::Logged>(notice) ||
+      std::holds_alternative<store::GroupsRead>(notice) || std::holds_alternative<store::Progress>(notice))
+    return;
   if (const auto* opened = std::get_if<store::Opened>(&notice)) {
     if (const catalogue::Version* version = peer_.catalogue.find(opened->head.id()))
       sending_.on_opened(now, version->slot);

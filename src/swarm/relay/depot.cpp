@@ -3,6 +3,7 @@
 #include "bundle/chunk_list.hpp"
 #include "bundle/packing.hpp"
 #include "core/base/overloaded.hpp"
+#include "store/serving/groups.hpp"
 
 namespace kestrel::relay {
 
@@ -68,7 +69,10 @@ void Depot::handle(const store::Request& request) {
                    notices_.emplace_back(store::Stored{put.version, put.segment});
                  },
                  [&](const store::SavePackets& save) {
-                   if (save.spooled) notices_.emplace_back(store::Stored{save.version, save.segment});
+                   notices_.emplace_back(store::Logged{save.version, save.segment});
+                 },
+                 [&](const store::ReadGroups& asked) {
+                   notices_.emplace_back(store::groups_of(asked, read(asked.blob, asked.segment).bytes));
                  },
                  [&](const store::Recall& recall) {
                    notices_.emplace_back(store::Recalled{recall.version, recall.segment});

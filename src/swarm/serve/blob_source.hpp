@@ -8,7 +8,7 @@
 
 namespace kestrel::serve {
 
-// Where reads go. Each is answered by a store::BlobRead.
+// Where reads go. Each is answered.
 class Outputs {
  public:
   virtual ~Outputs() = default;
@@ -30,15 +30,42 @@ class BlobSource {
   // This peer's decoder, if the upload is to be served by recoding. Otherwise null.
   [[nodiscard]] const code::Decoder* unfinished(const Upload& upload) const;
 
+  // Trades the upload's blob for an excerpt of so many groups, unless that would save nothing.
+  void cut(Upload& upload, const rate::Loss& loss, std::size_t groups);
+  // Has the next groups of an excerpt read.
+  void refill(link::ConnectionId child, Upload& upload, const rate::Loss& loss, std::size_t groups);
+  [[nodiscard]] static link::ConnectionId child_of(std::uint64_t ticket) {
+    return static_cast<link::ConnectionId>(ticket >> 32);
+  }
+  void on_read(Time now, const store::BlobRead& read);
+
+  [[nodiscard]] std::uint64_t held_bytes() const { return account_.bytes(); }
   BlobCache& cache() { return cache_; }
 
  private:
+  struct Read {
+    store::ReadSegment request;
+    link::ConnectionId child;
+
+    [[nodiscard]] const bundle::BlobRef& blob() const { return request.blob; }
+  };
+  // Of one version's segments. A crowd's reads wait here, since the store's answers would pile up faster than they are
+  // cut.
+  struct Reads {
+    std::deque<Read> all;
+    std::size_t submitted = 0;  // the first so many
+  };
+
   [[nodiscard]] bool can_recode(const Upload& upload) const;
+  void submit_next(Reads& reads);
 
   const catalogue::Catalogue& catalogue_;
   const assemble::Assembler& assembler_;
   Outputs& outputs_;
   BlobCache cache_;
+  Account account_;
+  std::map<bundle::VersionId, Reads> reads_;
+  std::uint32_t excerpt_reads_ = 0;
 };
 
 }  // namespace kestrel::serve

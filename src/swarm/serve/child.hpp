@@ -3,6 +3,7 @@
 
 #include "core/code/strips.hpp"
 #include "net/rate/outlet.hpp"
+#include "swarm/serve/excerpt.hpp"
 #include "swarm/wire/neighbour.hpp"
 
 namespace kestrel::serve {
@@ -17,12 +18,20 @@ struct Upload {
   std::shared_ptr<const code::Layout> layout;
   SharedBytes bytes;  // null until read, and while the segment is unfinished
   bool reading = false;
-  bool first_copy = false;  // to leave this source
+  Charge charge;                   // for those
+  std::optional<Excerpt> excerpt;  // in their place
+  bool first_copy = false;         // to leave this source
   code::Opening opening;
   wire::GroupCounts in_flight;
   wire::GroupCounts passed;  // of each group of an unfinished segment: the packets here that are no news to the child
   std::uint32_t in_flight_total = 0, need_total = 0;
 
+  [[nodiscard]] bool has_blob() const { return bytes || excerpt; }
+  [[nodiscard]] bool awaits_disk() const { return reading || (excerpt && excerpt->is_reading()); }
+  // What the group will lack once all that is on its way has come or been lost.
+  [[nodiscard]] double left(std::uint32_t group, double loss) const {
+    return request.need[group] - in_flight[group] * (1 - loss);
+  }
   // Takes a newer statement of the request. Returns whether it fits the blob.
   bool restate(wire::Request newer);
   // A packet that the child cannot have is as good as a new mix, and costs no arithmetic. So each goes on once as it

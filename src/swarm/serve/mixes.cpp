@@ -43,6 +43,7 @@ void Mixes::operator()(const link::Slots& messages) const {
   const link::Slots rows(coefficients, members);
   for (std::size_t i = 0; i < rows.size(); ++i) code::coefficients_from_seed(headers[i].seed(salt), rows[i]);
   for (std::size_t i = 0; i < strips.size(); ++i) code::keep_strip(strips[i], rows[i]);
+  if (gathered) return code::encode_gathered(*layout, *blob, coefficients, payloads.starts());
   code::encode(*layout, *blob, headers.first.group, coefficients, payloads.starts());
 }
 

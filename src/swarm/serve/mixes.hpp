@@ -22,8 +22,9 @@ struct Mixes {
   Headers headers;
   std::uint64_t salt;
   std::shared_ptr<const code::Layout> layout;
-  SharedBytes blob;  // null in a simulation that leaves payloads out
-  Bytes strips;      // one for each, or none if they are dense
+  SharedBytes blob;       // null in a simulation that leaves payloads out
+  Bytes strips;           // one for each, or none if they are dense
+  bool gathered = false;  // `blob` has only that group's members
 
   void operator()(const link::Slots& messages) const;
 };

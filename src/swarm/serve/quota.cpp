@@ -9,7 +9,8 @@ constexpr double kCaution = 2, kEagerness = 1.2, kRecodingCaution = 1.5;
 constexpr double kSurplus = 0.4;
 // Of what a group is likely to take. The rest is left for a second pass, which evens the groups out.
 constexpr double kFirstPass = 0.95;
-constexpr int kRowsMax = 48;  // of one group, mixed in one pass over it
+constexpr double kDoneUnder = 0.5;  // packets that a group lacks
+constexpr int kRowsMax = 48;        // of one group, mixed in one pass over it
 
 // Packets to send before the arrivals are likely to cover the need.
 int packets_short(const Upload& upload, const rate::Loss& loss) {
@@ -30,11 +31,44 @@ double lead_left(const Upload& upload, const rate::Loss& loss, const code::Decod
   return lead - std::min(sent, likely);
 }
 
+// Those that are done are sent only the surplus at the very end.
+double least_left(const Upload& upload, const rate::Loss& loss) {
+  double most = -rate::kUnlimited;
+  for (std::uint32_t group = 0; group < upload.in_flight.size(); ++group) {
+    if (upload.request.need[group] > 0) most = std::max(most, upload.left(group, loss.share));
+  }
+  return std::min(most, kDoneUnder);
+}
+
+// One group after another, so that each is let go soon.
+Quota from_excerpt(const Upload& upload, const rate::Loss& loss, int total) {
+  const double least = least_left(upload, loss);
+  for (std::uint32_t group = 0; group < upload.in_flight.size(); ++group) {
+    const double left = upload.left(group, loss.share);
+    if (upload.excerpt->group(group) && upload.request.need[group] > 0 && left >= least)
+      return {group, std::clamp(static_cast<int>(left / (1 - loss.share)), 1, std::min(total, kRowsMax))};
+  }
+  return {};
+}
+
 }  // namespace
+
+std::vector<std::uint32_t> next_groups(const Upload& upload, const rate::Loss& loss, std::size_t most) {
+  const double least = least_left(upload, loss);
+  std::vector<std::uint32_t> groups;
+  for (const bool at_hand : {true, false}) {
+    for (std::uint32_t group = 0; group < upload.in_flight.size() && groups.size() < most; ++group) {
+      const bool due = upload.request.need[group] > 0 && upload.left(group, loss.share) >= least;
+      if (due && (upload.excerpt->group(group) != nullptr) == at_hand) groups.push_back(group);
+    }
+  }
+  return groups;
+}
 
 Quota next_quota(const Upload& upload, const rate::Loss& loss, const code::Decoder* unfinished) {
   const int total = packets_short(upload, loss);
   if (total == 0) return {};
+  if (upload.excerpt) return from_excerpt(upload, loss, total);
   const bool following = unfinished != nullptr && upload.request.mode == Mode::follow;
 
   Quota best;
@@ -42,8 +76,7 @@ Quota next_quota(const Upload& upload, const rate::Loss& loss, const code::Decod
   for (std::uint32_t group = 0; group < upload.in_flight.size(); ++group) {
     const bool wanted = upload.request.need[group] > 0 && (unfinished == nullptr || unfinished->rank(group) > 0);
     if (!following && !wanted) continue;
-    const double left = following ? lead_left(upload, loss, *unfinished, group)
-                                  : upload.request.need[group] - upload.in_flight[group] * (1 - loss.share);
+    const double left = following ? lead_left(upload, loss, *unfinished, group) : upload.left(group, loss.share);
     if (left <= most) continue;
     most = left;
     // A pass costs more in cache misses than in rows. Without a known lead, even the second recoded one may be useless.

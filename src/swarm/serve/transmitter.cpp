@@ -18,18 +18,18 @@ rate::Outlet::Batch Transmitter::next_batch(Time now, Child& child) {
 }
 
 int Transmitter::add(const Child& child, Upload& upload, const code::Decoder* unfinished, int packets_max) {
-  if (!upload.bytes && unfinished == nullptr) return 0;
+  if (!upload.has_blob() && unfinished == nullptr) return 0;
   int added = 0;
   while (added < packets_max) {
     Quota quota = next_quota(upload, child.feedback().loss, unfinished);
     if (quota.packets == 0) break;
     quota.packets = std::min(quota.packets, packets_max - added);
     added += quota.packets;
-    const double need =
-        upload.request.need[quota.group] - upload.in_flight[quota.group] * (1 - child.feedback().loss.share);
+    const double need = upload.left(quota.group, child.feedback().loss.share);
     upload.in_flight[quota.group] += quota.packets;
     upload.in_flight_total += quota.packets;
-    batch_.push_back({upload.request.id, quota, unfinished, need});
+    batch_.push_back(
+        {upload.request.id, quota, unfinished, need, upload.excerpt ? upload.excerpt->group(quota.group) : nullptr});
   }
   batch_packets_ += added;
   return added;
@@ -55,13 +55,14 @@ void Transmitter::send_mixes(Time now, Child& child, const Run& run) {
   const bool sparse = child.thrifty && !upload.request.eager && !upload.request.page;
   strips.resize(
       sparse ? upload.opening.choose(*upload.layout, run.quota.group, run.need, {loss.share, loss.run}, strips) : 0);
+  const SharedBytes& symbols = run.gathered ? run.gathered : upload.bytes;
   const auto send = [&](std::size_t count, Bytes of_strips) {
     if (count == 0) return;
     const std::size_t bytes = Headers::kBytes + (of_strips.empty() ? 0 : 1) + upload.layout->symbol_bytes();
     transmit(now, child,
              {count, bytes, true,
               Mixes{number(now, child, run, count), child.neighbour->remote().salt, upload.layout,
-                    coder_.payload_bytes(1) > 0 ? upload.bytes : nullptr, std::move(of_strips)}});
+                    coder_.payload_bytes(1) > 0 ? symbols : nullptr, std::move(of_strips), run.gathered != nullptr}});
   };
   const std::size_t dense = run.quota.packets - strips.size();
   send(run.quota.packets - dense, std::move(strips));

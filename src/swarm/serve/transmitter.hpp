@@ -30,7 +30,8 @@ class Transmitter {
     wire::RequestId request;
     Quota quota;
     const code::Decoder* unfinished;
-    double need;  // of its group, less what is likely to come before it
+    double need;           // of its group, less what is likely to come before it
+    SharedBytes gathered;  // that group, if it is of an excerpt
   };
 
   void send_mixes(Time now, Child& child, const Run& run);

@@ -19,6 +19,8 @@ constexpr double kReadAheadSeconds = 0.3, kReadAheadBytesMax = 8e6;
 constexpr std::size_t kFewChildren = 64;  // with more, one place is not worth counting them all again
 // Blobs are held until their losses are made good, so a hub needs more than a laptop's budget: this much of its rate.
 constexpr double kHeldSeconds = 0.5;
+constexpr std::uint64_t kCeilingBytesMin = 96 << 20;   // two whole blobs each, for the usual most of 24 children
+constexpr std::size_t kExcerptGroupsMin = 2;           // one to send while the next is read
 constexpr int kChildBlobsMin = 2;                      // one to send, and one that awaits its child's report
 constexpr int kRoundsMax = 4, kPollPacketsMax = 1024;  // in one poll, so that input is read between them
 constexpr double kThriftRateMin = 6e6;                 // in all. Under it, mixing is a small part of the work
@@ -35,8 +37,6 @@ bool still_requests(const wire::Report& report, wire::RequestId id) {
   if (report.more_requests && (report.requests.empty() || id > report.requests.back().id)) return true;
   return std::ranges::binary_search(report.requests, id, {}, &wire::Request::id);
 }
-
-bool has_blob(const Upload& upload) { return upload.bytes != nullptr; }
 
 void refuse(Child& child, wire::RequestId id, Reason reason) {
   child.neighbour->tell(wire::RefuseNote{id, reason});
@@ -184,10 +184,11 @@ void Uploader::refuse_second_copies(bool near) {
 // A child takes silence for a dead parent. It would ask for something else, which the disk must then read too. But a
 // disk that has stopped answering must not keep it from asking for other bundles.
 void Uploader::explain_slow_disk(Time now, Child& child) const {
-  const bool reading = std::ranges::any_of(child.uploads, &Upload::reading);
+  const bool reading = std::ranges::any_of(child.uploads, &Upload::awaits_disk);
   child.reading_since = reading ? std::min(child.reading_since, now) : kNever;
   const auto moves = [&](const Upload& upload) {
-    return upload.reading && now - std::max(child.reading_since, served_.at(upload.request.slot).read_at) < kHungAfter;
+    return upload.awaits_disk() &&
+           now - std::max(child.reading_since, served_.at(upload.request.slot).read_at) < kHungAfter;
   };
   child.awaits_disk =
       std::ranges::any_of(child.uploads, moves) && now - std::max(child.reading_since, child.sent_at) >= kExplainEvery;
@@ -211,7 +212,6 @@ void Uploader::take_stock(Time now) {
     return false;
   });
   serving_ = !turns_.empty();
-  held_bytes_ = count_held_bytes();
   admission_.outlet(true).share_with(std::ranges::count_if(children_, &Child::near));
   admission_.update(now, loads);
   for (const bool near : {false, true}) {
@@ -223,42 +223,39 @@ std::uint64_t Uploader::blob_budget() const {
   return std::max(assembler_.spare_bytes(), static_cast<std::uint64_t>(kHeldSeconds * through()));
 }
 
-std::uint64_t Uploader::count_held_bytes() const {
-  std::vector<std::pair<const Bytes*, std::uint32_t>> shared;
-  std::uint64_t bytes = 0;
-  for_each_served([&](const Child& child) {
-    for (const Upload& upload : child.uploads) {
-      if (upload.bytes) shared.emplace_back(upload.bytes.get(), upload.blob.bytes);
-      if (upload.reading) bytes += upload.blob.bytes;
-    }
-  });
-  std::ranges::sort(shared);
-  shared.erase(std::unique(shared.begin(), shared.end()), shared.end());
-  for (const auto& [blob, size] : shared) bytes += size;
-  return bytes;
+std::uint64_t Uploader::ceiling() const {
+  return std::max(kCeilingBytesMin, static_cast<std::uint64_t>(2 * kHeldSeconds * through()));
+}
+
+std::size_t Uploader::window(const Child& child, const Upload& upload) const {
+  const double bytes = std::min(kReadAheadSeconds * child.feedback().grant, 1.0 * ceiling() / turns_.size());
+  return std::max(kExcerptGroupsMin, static_cast<std::size_t>(bytes / Excerpt::group_bytes(*upload.layout)));
+}
+
+void Uploader::keep_under_ceiling(const Child& child, Upload& upload) {
+  if (upload.bytes && held_bytes() > ceiling()) source_.cut(upload, child.feedback().loss, window(child, upload));
 }
 
 Time Uploader::trim_cache(Time now) {
   const std::uint64_t spare = assembler_.spare_bytes();
-  source_.cache().set_room(spare - std::min(spare, held_bytes_));
+  source_.cache().set_room(spare - std::min(spare, held_bytes()));
   return source_.cache().trim(now);
 }
 
 void Uploader::on_read(Time now, const store::BlobRead& read) {
-  if (read.bytes) source_.cache().put(now, read.blob, read.bytes);
+  source_.on_read(now, read);
   for (Served& served : served_) {
     if (read.bytes && served.version == read.version) served.read_at = now;
   }
   for (Child& child : children_) {
-    const auto own = std::ranges::find(child.reads, read.blob);
-    bool concerned = own != child.reads.end();
-    if (concerned) child.reads.erase(own);
+    bool concerned = std::erase(child.reads, read.blob) > 0;
     std::erase_if(child.uploads, [&](Upload& upload) {
       if (!upload.reading || upload.blob != read.blob || upload.version != read.version) return false;
       concerned = true;
       upload.reading = false;
       upload.bytes = read.bytes;
       if (!read.bytes) refuse(child, upload.request.id, read.only_plain ? Reason::only_plain : Reason::lacking);
+      keep_under_ceiling(child, upload);
       return !read.bytes;
     });
     if (!concerned) continue;
@@ -267,10 +264,27 @@ void Uploader::on_read(Time now, const store::BlobRead& read) {
   }
 }
 
+void Uploader::on_read(Time now, const store::GroupsRead& read) {
+  Child* child = children_.find(BlobSource::child_of(read.ticket));
+  if (child == nullptr) return;
+  const auto awaits = [&](const Upload& upload) { return upload.excerpt && upload.excerpt->awaits(read.ticket); };
+  const auto upload = std::ranges::find_if(child->uploads, awaits);
+  if (upload == child->uploads.end()) return;
+  if (read.groups.empty()) {
+    refuse(*child, upload->request.id, Reason::lacking);
+    child->uploads.erase(upload);
+  } else {
+    upload->excerpt->take(read.groups);
+    served_.at(upload->request.slot).read_at = now;
+  }
+  child->drained = false;
+  next_send_ = now;
+}
+
 void Uploader::on_holdings_changed() {
   if (!std::exchange(any_awaits_holdings_, false)) return;
   for (Child* child : turns_) {
-    if (!child->drained || std::ranges::all_of(child->uploads, has_blob)) continue;
+    if (!child->drained || std::ranges::all_of(child->uploads, &Upload::has_blob)) continue;
     child->drained = false;
     next_send_ = kLongAgo;
   }
@@ -309,7 +323,7 @@ Time Uploader::serve(Time now, Child& child) {
   const double owed = kOwedSeconds * admission_.usable_rate(child.near) / rate::kPacketBytes;
   child.turn = std::max(child.turn, turn - std::min(owed, kOwedPacketsMax)) + packets / weight;
   transmitter_.send(now, child);
-  any_awaits_holdings_ |= child.drained && !std::ranges::all_of(child.uploads, has_blob);
+  any_awaits_holdings_ |= child.drained && !std::ranges::all_of(child.uploads, &Upload::has_blob);
   return child.drained ? kNever : now;
 }
 
@@ -322,23 +336,25 @@ int Uploader::work_through(Child& child, int packets_max) {
   int blobs = 0;
   const std::uint64_t budget = blob_budget();
   std::erase_if(child.uploads, [&](Upload& upload) {
-    const bool fits = held_bytes_ < budget || blobs < kChildBlobsMin || blob_bytes < budget / turns_.size() / 2;
-    const bool had_blob = upload.bytes || upload.reading;
+    const bool fits = held_bytes() < budget || blobs < kChildBlobsMin || blob_bytes < budget / turns_.size() / 2;
     // A slow disk is kept at work while the blob before is sent.
     const bool due_soon = bytes_ahead < read_ahead || (child.awaits_disk && blobs < kChildBlobsMin);
-    if (!source_.supply(child, upload, !fits ? Effort::none : due_soon ? Effort::disk : Effort::cache)) {
+    const Effort early = held_bytes() < ceiling() ? Effort::cache : Effort::none;
+    if (!source_.supply(child, upload, !fits ? Effort::none : due_soon ? Effort::disk : early)) {
       refuse(child, upload.request.id, Reason::lacking);
       return true;
     }
+    keep_under_ceiling(child, upload);
     if (sent < packets_max) {
       const int packets = transmitter_.add(child, upload, source_.unfinished(upload), packets_max - sent);
       served_.at(upload.request.slot).packets += packets;
       sent += packets;
     }
-    if (upload.bytes || upload.reading) {
+    if (upload.excerpt)
+      source_.refill(child.neighbour->connection(), upload, child.feedback().loss, window(child, upload));
+    if (upload.has_blob() || upload.reading) {
       ++blobs;
       blob_bytes += upload.blob.bytes;
-      if (!had_blob) held_bytes_ += upload.blob.bytes;
       bytes_ahead += std::max(0.0, 1.0 * upload.need_total - upload.in_flight_total) * rate::kPacketBytes;
     }
     return false;

@@ -27,6 +27,7 @@ class Uploader {
   // Takes the requests out of `report`. Returns how many of them were malformed.
   int on_report(Time now, link::ConnectionId connection, wire::Report& report);
   void on_read(Time now, const store::BlobRead& read);
+  void on_read(Time now, const store::GroupsRead& read);
   void on_decoded(Time now, const bundle::BlobRef& blob, const SharedBytes& bytes) {
     source_.cache().put(now, blob, bytes);
   }
@@ -51,6 +52,7 @@ class Uploader {
   void for_each_served(const std::invocable<const Child&> auto& visit) const {
     for (const Child* child : turns_) visit(*child);
   }
+  [[nodiscard]] std::uint64_t held_bytes() const { return source_.held_bytes(); }
   [[nodiscard]] const Admission& admission() const { return admission_; }
   [[nodiscard]] double through() const { return serving_ ? admission_.through() : 0; }
   [[nodiscard]] double arrived_bytes() const {
@@ -79,7 +81,11 @@ class Uploader {
   // Drops the children that want nothing more, and tells Admission of the rest.
   void take_stock(Time now);
   [[nodiscard]] std::uint64_t blob_budget() const;
-  [[nodiscard]] std::uint64_t count_held_bytes() const;
+  // Past this, uploads keep only excerpts.
+  [[nodiscard]] std::uint64_t ceiling() const;
+  // How many groups an excerpt may have.
+  [[nodiscard]] std::size_t window(const Child& child, const Upload& upload) const;
+  void keep_under_ceiling(const Child& child, Upload& upload);
   void serve_round(Time now);
   // Sends one batch if it may. Returns when it could next send.
   Time serve(Time now, Child& child);
@@ -97,7 +103,6 @@ class Uploader {
   site::Sides<double> turn_;          // the highest that has been served
   bool serving_ = false;              // from the first upload until take_stock finds none
   bool any_awaits_holdings_ = false;  // a child is drained, and has an upload with no blob
-  std::uint64_t held_bytes_ = 0;      // of the blobs that uploads have or await. Too high between two take_stocks
   Time next_send_ = kNever;
   int packets_left_ = 0;  // in this poll
   bool weak_ = false;
