@@ -19,7 +19,8 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   if (const trust::Settings settings = trust::read_settings(raw); raw.ok()) {
     const Bytes bytes = trust::encode_settings(settings);
     if (Reader again(bytes); trust::read_settings(again) != settings) std::abort();
-    std::ignore = verdict::Terms::of(settings, "a", ids[3], "b").mark();
+    const auto records = start->after({.settings = settings}, keys[0]).value_or(start);
+    std::ignore = verdict::Terms::of(*records, "a", ids[3], "b").mark();
   }
 
   std::vector<trust::SharedRecords> made{start};

@@ -6,7 +6,7 @@ import signal
 import pytest
 from harness import expect, kestrel, known_bug, snapshot, status_text, wait_until, write_random
 from held_link import HeldHost
-from operating import run_on
+from operating import id_of, run_on
 from test_narrow_paths import fragments_made
 
 GROUP = "239.74.0.1"
@@ -65,6 +65,19 @@ def test_a_listener_needs_no_way_back_and_may_have_many_interfaces(beam, office,
     beam.listen(group)
     beam.send(group=group)
     beam.wait_for_all()
+
+
+def test_a_pause_after_a_revocation_holds_back_no_withdrawal(beam):
+    beam.plug()
+    beam.listen()
+    beam.send()
+    beam.wait_for_all()
+    inside = {"under": beam.office.enter}
+    run_on(beam.source, "revoke", "ab" * 32, **inside)
+    run_on(beam.source, "admit", id_of(beam.laptop), **inside)
+    run_on(beam.source, "set", "paused=true")
+    run_on(beam.source, "withdraw", "maps")
+    wait_until(lambda: not (beam.laptop.out / "maps").exists() and "paused" in run_on(beam.laptop, "set").stdout)
 
 
 def test_a_bundle_with_repeated_bytes_arrives(fleet, lab, tmp_path):

@@ -31,13 +31,38 @@ TEST(Records, KeepOnlyTheLatestSettingOfEachKeyInAnyOrder) {
   const SharedRecords early = after(with_branch(), {.settings = {{cap, Value{1}}}});
   SharedRecords late = early;
   for (std::uint64_t value = 2; value < 50; ++value) late = after(late, {.settings = {{cap, Value{value}}}});
-  EXPECT_EQ(both(early, late)->bytes().size(), early->bytes().size());
+  EXPECT_EQ(both(early, late)->book(Part::settings).edition.entries, 1);
 
   // This signer has heard none of those, and wins by its date until it is replaced.
   const SharedRecords rival = after(with_branch(), {.serial = 1000, .settings = {{cap, Value{7}}}}, "branch");
   EXPECT_EQ(both(late, rival)->settings().at(cap), Value{7});
   const SharedRecords replaced = recovered(rival, {.join = id("join"), .retired = id("branch")});
   EXPECT_EQ(both(both(late, rival), replaced)->settings().at(cap), Value{49});
+}
+
+TEST(Records, KeepRoomForARevocationAndAPauseHoweverManySettingsThereAre) {
+  const Keys machines = crowd(5000);
+  SharedRecords records = fresh();
+  for (std::size_t first = 0;; ++first) {
+    Settings settings;
+    for (const Key& it : std::span(machines).subspan(first)) settings[{Scope::machine, to_hex(it)}] = Value{first};
+    const auto next = records->after({.settings = settings}, secret("first"));
+    if (!next) break;
+    records = *next;
+  }
+  EXPECT_TRUE(records->after({.join = id("join"), .listed = crowd(20'000)}, secret("first")));
+  EXPECT_TRUE(records->after({.settings = {{{.knob = Knob::paused}, Value{1}}}}, secret("first")));
+}
+
+TEST(Records, TellWhichSettingsASignerHadSeen) {
+  const Subject cap{.knob = Knob::down};
+  const SharedRecords first = after(with_branch(), {.serial = 100, .settings = {{cap, Value{1}}}});
+  const SharedRecords aside = after(first, {.serial = 150, .settings = {{cap, Value{2}}}}, "branch");
+  const SharedRecords second = after(first, {.serial = 200, .settings = {{cap, Value{3}}}});
+  const SharedRecords all = both(aside, after(second, {.settings = {{cap, Value{4}}}}));
+  EXPECT_TRUE(all->entry_for(cap).has_seen(100));
+  EXPECT_FALSE(all->entry_for(cap).has_seen(150));
+  EXPECT_TRUE(after(all, {.settings = {{cap, Value{5}}}})->entry_for(cap).has_seen(150));
 }
 
 TEST(Records, AdmitAllUntilThereIsAPolicy) {
@@ -143,7 +168,7 @@ TEST(Records, StillCoverAHeadWhenOneKeyTurnsOutToHaveBeenReplacedTwice) {
 }
 
 TEST(Records, AThiefWhoFillsThemCannotPreventTheReplacement) {
-  const SharedRecords full = after(fresh(), {.listed = crowd(kRecordsBytesMax / sizeof(Key) - 4)});
+  const SharedRecords full = after(fresh(), {.listed = crowd(kBookBytesMax / sizeof(Key) - 4)});
   EXPECT_FALSE(full->after({.join = id("join")}, secret("first")));
   EXPECT_LT(
       both(full, recovered(full, {.join = id("join"), .publisher = id("new"), .retired = id("first")}))->bytes().size(),

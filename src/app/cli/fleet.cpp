@@ -6,6 +6,7 @@
 #include "app/cli/fleet_file.hpp"
 #include "app/cli/fleet_table.hpp"
 #include "app/cli/onlooking.hpp"
+#include "app/cli/own_settings.hpp"
 #include "app/cli/papers.hpp"
 #include "app/cli/places.hpp"
 #include "app/cli/screen.hpp"
@@ -16,6 +17,7 @@
 #include "app/host/posix_file_system.hpp"
 #include "fleet/verdict/inquiry.hpp"
 #include "store/records/report.hpp"
+#include "store/records/trust_files.hpp"
 
 namespace kestrel::cli {
 namespace {
@@ -48,10 +50,7 @@ struct Watch {
   void run_for(Duration duration) const {
     if (!onlooker.run_until(host::now() + duration, signals, live)) inquiry.interrupt();
   }
-  [[nodiscard]] verdict::Assessment look() const {
-    inquiry.set_trust(onlooker.gate().records());
-    return inquiry.look(host::now(), onlooker.census());
-  }
+  [[nodiscard]] verdict::Assessment look() const { return inquiry.look(host::now(), onlooker.census()); }
 
   // The disk gets another thread. If this one waited for it, the watch would count as paused, and begin again.
   auto run_during(auto disk_work) const {
@@ -145,10 +144,12 @@ class ShowFleet final : public Command {
     Time saved_at = printed_at;
     for (bool warned = false;;) {
       watch.run_for(kLookEvery);
+      if (watch.onlooker.gate().records() != heard_) read_own_settings(watch, screen);
       verdict::Assessment fleet = watch.look();
       if (watch.inquiry.rests_on_own_records(fleet)) {
         OwnRecords own = KESTREL_TRY(watch.run_during([this] { return read_own_records(state_, publisher_); }));
         watch.inquiry.set_own_records(own.heads, std::move(own.publications));
+        read_own_settings(watch, screen);
         fleet = watch.look();
       }
       const Time now = host::now();
@@ -170,6 +171,20 @@ class ShowFleet final : public Command {
     }
   }
 
+  // What is signed on this machine counts at once, even if no peer passes it on.
+  void read_own_settings(const Watch& watch, Screen& screen) {
+    do {
+      const auto [all, lost] = watch.run_during([this, heard = heard_ = watch.onlooker.gate().records()] {
+        host::PosixFileSystem disk;
+        const trust::SharedRecords known = records::read_trust(disk, state_, heard);
+        return std::pair(known, LostSettings::read(disk, state_, *known));
+      });
+      watch.inquiry.set_trust(lost.to_judge_by(all));
+      if (const std::string text = lost.text(); std::exchange(lost_text_, text) != text && !text.empty())
+        screen.warn(text);
+    } while (heard_ != watch.onlooker.gate().records());
+  }
+
   [[nodiscard]] std::string explain(verdict::Hitch hitch, console::Onlooker& onlooker) const {
     if (hitch == verdict::Hitch::no_turn) {
       return fmt::format("the fleet is in reach but has not answered: it serves {} watchers at a time",
@@ -189,6 +204,8 @@ class ShowFleet final : public Command {
   const std::string& state_ = way_.state;
   std::string roster_file_, cache_path_;
   crypto::PublicKey publisher_{};
+  trust::SharedRecords heard_;
+  std::string lost_text_;
   verdict::Goal goal_;
   verdict::Patience patience_;
   bool all_ = false, unfinished_ = false, json_ = false, csv_ = false;

@@ -3,6 +3,7 @@
 #include <future>
 
 #include "app/cli/forerunners.hpp"
+#include "app/cli/own_settings.hpp"
 #include "app/cli/values.hpp"
 #include "app/console/roster_file.hpp"
 #include "app/host/address_files.hpp"
@@ -68,6 +69,7 @@ std::string roster_path(const std::string& folder, const Fleet& fleet) {
 FleetService::FleetService(host::Daemon& daemon, const store::Config& folders, const Fleet& fleet, Screen& screen)
     : daemon_(daemon),
       screen_(screen),
+      state_(folders.state),
       roster_path_(roster_path(folders.state, fleet)),
       kept_(daemon, folders.state, fleet),
       fleet_(fleet.publisher) {
@@ -127,14 +129,14 @@ std::optional<census::View> FleetService::view(bool live) {
     std::optional<census::View> view;
     std::optional<Bytes> roster;
   };
-  auto news = ask<News>([live, viewed = viewed_, saved = saved_](node::Node& node, Time now) {
+  auto news = ask<News>([live, viewed = viewed_, saved = saved_, trust = trust_](node::Node& node, Time now) {
     census::Census& census = node.census();
     census.watch(now, live);
     News found{{census.refresh(now), now}, census.own_heads(), node.gate().records()};
     const auto outdates = [&](const Look& last, Duration lifetime) {
       return found.look.edition != last.edition || now - last.at >= lifetime;
     };
-    if (live || outdates(viewed, kViewLifetime)) found.view = census.view(now);
+    if (live || found.trust != trust || outdates(viewed, kViewLifetime)) found.view = census.view(now);
     if (found.view && found.view->settled && outdates(saved, kSaveEvery)) found.roster = census.save(now);
     return found;
   });
@@ -153,7 +155,9 @@ std::optional<census::View> FleetService::view(bool live) {
   if (news->view) {
     viewed_ = news->look;
     view_ = std::move(*news->view);
-    verdict::show_heads(view_, heads_, *news->trust);
+    trust_ = news->trust;
+    host::PosixFileSystem disk;
+    verdict::show_heads(view_, heads_, *LostSettings::read(disk, state_, *trust_).to_judge_by(trust_));
   }
   return view_;
 }

@@ -39,7 +39,7 @@ class FleetService final : private console::Source {
 
   host::Daemon& daemon_;
   Screen& screen_;
-  std::string roster_path_;
+  std::string state_, roster_path_;
   KeptCards kept_;
   crypto::PublicKey fleet_;
   decltype(census::PeerStatus::signed_heads) head_bytes_;
@@ -49,7 +49,8 @@ class FleetService final : private console::Source {
     Time at = kLongAgo;
   };
   Look viewed_, saved_;
-  census::View view_;  // shared by the visitors of half a second, unless a card changes
+  trust::SharedRecords trust_;  // of the view
+  census::View view_;           // shared by the visitors of half a second, unless a card changes
   bool save_failed_ = false;
   std::atomic<bool> stopping_ = false;
   console::Console console_{*this};

@@ -61,7 +61,7 @@ class Import final : public Command {
     };
     request_.set_only = [&, id = records::read_own_id(disk, request_.state).value_or(crypto::PublicKey{})](
                             const trust::Records& records, const std::string& machine) {
-      auto only = verdict::Terms::of(records.settings(), machine, id, site_).values.extract(trust::Knob::only);
+      auto only = verdict::Terms::of(records, machine, id, site_).values.extract(trust::Knob::only);
       return only ? std::optional(only.mapped().words) : std::nullopt;
     };
     Screen screen(json_);

@@ -3,6 +3,7 @@
 #include "app/cli/papers.hpp"
 #include "app/cli/text.hpp"
 #include "app/cli/trust_service.hpp"
+#include "app/host/control_socket.hpp"
 
 namespace kestrel::cli {
 namespace {
@@ -45,8 +46,10 @@ class KeyList final : public Command {
     }
     screen.say(fmt::format("{} {} new machines.", fleet_path_, enrols ? "enrols" : "no longer enrols"));
     if (const auto own = own_standing(fleet, state_)) {
-      const std::string standing(name_of(own->standing));
+      const bool waits = own->standing == trust::Standing::admitted && peer_waits(own->id);
+      const std::string standing(name_of(waits ? trust::Standing::waiting : own->standing));
       screen.say(fmt::format("This machine is {}. Its id: {}", standing, to_hex(own->id)));
+      if (waits) screen.say("Its peer goes by the fleet.toml that it read at its start. Restart it.");
       fields.insert(fields.end(), {{"id", to_hex(own->id)}, {"standing", standing}});
     }
     screen.result(fields, "");
@@ -54,6 +57,13 @@ class KeyList final : public Command {
   }
 
  private:
+  [[nodiscard]] bool peer_waits(const trust::Key& id) const {
+    const auto answer = host::control::ask(state_, host::control::AskCauses{}, 2s);
+    const auto* causes = answer ? std::get_if<host::control::Causes>(&*answer) : nullptr;
+    const std::string why = why_shut_out({.id = id, .standing = trust::Standing::waiting});
+    return causes != nullptr && std::ranges::count(*causes, why, &node::Cause::message) > 0;
+  }
+
   std::string fleet_path_, state_;
   bool json_ = false;
 };

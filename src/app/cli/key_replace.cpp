@@ -2,6 +2,7 @@
 
 #include "app/cli/commands.hpp"
 #include "app/cli/deciding.hpp"
+#include "app/cli/knobs.hpp"
 #include "app/cli/text.hpp"
 #include "app/host/clock.hpp"
 #include "store/records/past.hpp"
@@ -21,6 +22,15 @@ struct Legacy {
   std::map<std::string, std::uint64_t> highest;              // number that is dropped, of each bundle
   std::vector<std::string> kept_versions, dropped_versions;  // of those that stand, in words
 };
+
+// Each as it will be without that key.
+trust::Settings settings_changed(const trust::Records& records, const trust::Key& old) {
+  trust::Settings left = records.settings_without(old), changes;
+  for (const auto& [subject, value] : records.settings()) {
+    if (left[subject] != value) changes[subject] = left[subject];
+  }
+  return changes;
+}
 
 class KeyReplace final : public Command {
  public:
@@ -56,6 +66,7 @@ class KeyReplace final : public Command {
                              .retired = old,
                              .kept = legacy.kept};
     std::ranges::copy(ids_of(newcomers), std::back_inserter(decision.listed));
+    const trust::Settings changes = settings_changed(records, old);
     deciding_.renew_join_key(decision);
     KESTREL_TRY(deciding_.decide(decision));
     if (!deciding_.dry_run()) note_numbers(legacy);
@@ -73,6 +84,9 @@ class KeyReplace final : public Command {
       screen.say(fmt::format("Still revoked: {}. If a thief revoked any, see kestrel key list and kestrel admit.",
                              counted(decision.revoked.size(), "machine")));
     }
+    if (!changes.empty())
+      screen.say("The old key's settings and clearings go with it. So these change, unless you set them again:");
+    for (const auto& [subject, value] : changes) screen.say("  " + setting_text(subject, value));
     deciding_.say_newcomers(newcomers);
     if (!strangers.empty())
       screen.say(

@@ -14,6 +14,8 @@ using trust::Value;
 
 constexpr std::array<std::string_view, 10> kNames{"up",        "down", "paused", "metered", "hours",
                                                   "allowance", "only", "first",  "site",    "priority"};
+constexpr std::array<std::string_view, 4> kScopes{"fleet", "site", "machine", "bundle"};
+constexpr std::size_t kSettingsShownMax = 20;
 constexpr std::uint64_t kNoAllowance = UINT64_MAX;
 
 // 6:00, 06.00 or 24:00.
@@ -103,6 +105,25 @@ std::string value_text(Knob knob, const Value& value) {
     default:
       return value.words.empty() ? std::to_string(value.number) : fmt::to_string(fmt::join(value.words, ","));
   }
+}
+
+std::string_view name_of(trust::Scope scope) {
+  return static_cast<std::size_t>(scope) < kScopes.size() ? kScopes.at(static_cast<std::size_t>(scope)) : "unknown";
+}
+
+std::string setting_text(const trust::Subject& subject, const std::optional<Value>& value) {
+  return fmt::format("{}{}{}: {}{}", name_of(subject.scope), subject.name.empty() ? "" : " ", subject.name,
+                     name_of(subject.knob),
+                     value ? fmt::format("={}", value_text(subject.knob, *value)) : " is cleared");
+}
+
+std::string settings_text(const trust::Settings& settings) {
+  std::vector<std::string> texts;
+  for (const auto& [subject, value] : settings) {
+    if (texts.size() < kSettingsShownMax) texts.push_back(setting_text(subject, value));
+  }
+  if (texts.size() < settings.size()) texts.push_back(fmt::format("and {} more", settings.size() - texts.size()));
+  return fmt::to_string(fmt::join(texts, "; "));
 }
 
 void describe_knobs(Options& options, std::map<Knob, Value>& values) {

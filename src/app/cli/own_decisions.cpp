@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "app/cli/known_machines.hpp"
+#include "app/cli/own_settings.hpp"
 #include "app/host/clock.hpp"
 #include "app/host/system.hpp"
 #include "core/disk/files.hpp"
@@ -26,6 +27,17 @@ Status note_unheard_revocation(disk::FileSystem& disk, const std::string& state,
   return disk::replace_file(disk, unheard_path(state, fleet), ByteView{});
 }
 
+Status check_trust_files(disk::FileSystem& disk, const std::string& state, const trust::Records& records) {
+  for (const std::string& path : records::trust_paths(state, records.fleet())) {
+    if (!records::is_trust_file_damaged(disk, path, records)) continue;
+    return failure(Error::Kind::bad_input,
+                   "{} is damaged or cannot be read, so a revoked machine could get this. Let a peer on this state "
+                   "folder hear from the fleet. If the file is still damaged a minute later, delete it",
+                   path);
+  }
+  return {};
+}
+
 Status record_decision(disk::FileSystem& disk, const std::string& state, const trust::SharedRecords& records,
                        const trust::Decision& decision) {
   KESTREL_TRY(disk::make_folders(disk, state));
@@ -35,19 +47,15 @@ Status record_decision(disk::FileSystem& disk, const std::string& state, const t
   KESTREL_TRY(lock->lock());
   KESTREL_TRY(
       records::save_trust(disk, state, *records::read_trust(disk, state, records), records::TrustFile::signed_here));
+  if (!decision.settings.empty())
+    return note_own_settings(disk, state, *records, records->entry_for(decision.settings.begin()->first));
   return records::note_own_decision(disk, state, records->fleet(), decision);
 }
 
 Result<trust::SharedRecords> uphold_revocations(disk::FileSystem& disk, const std::string& state,
                                                 const trust::SharedRecords& records, const crypto::Secret& key,
                                                 bool dry_run) {
-  for (const std::string& path : records::trust_paths(state, records->fleet())) {
-    if (!records::is_trust_file_damaged(disk, path, *records)) continue;
-    return failure(Error::Kind::bad_input,
-                   "{} is damaged or cannot be read, so a revoked machine could get this. Let a peer on this state "
-                   "folder hear from the fleet. If the file is still damaged a minute later, delete it",
-                   path);
-  }
+  KESTREL_TRY(check_trust_files(disk, state, *records));
   if (const std::string note = unheard_path(state, records->fleet()); disk.stat(note)) {
     return failure(Error::Kind::bad_input,
                    "a key was replaced here before this machine had heard of a revocation, so a lost laptop may be a "

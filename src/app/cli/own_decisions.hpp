@@ -10,6 +10,9 @@ namespace kestrel::cli {
 Status record_decision(disk::FileSystem& disk, const std::string& state, const trust::SharedRecords& records,
                        const trust::Decision& decision);
 
+// Before anything is signed that a revoked machine must not get, or that would be saved over such a file.
+Status check_trust_files(disk::FileSystem& disk, const std::string& state, const trust::Records& records);
+
 // A key has been replaced here while a revocation was missing. Only the operator can now tell whom that shut out.
 Status note_unheard_revocation(disk::FileSystem& disk, const std::string& state, const trust::Key& fleet);
 

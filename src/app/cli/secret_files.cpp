@@ -65,6 +65,8 @@ Status rewrite_secret_file(const std::string& path, const std::string& text) {
   KESTREL_TRY(files.create(draft, text));
   if (::lchown(draft.c_str(), old.owner, old.group) < 0) return host::system_failure("keep the owner of", target);
   const auto file = KESTREL_TRY(disk.open(draft, disk::Access::write));
+  const disk::AccessList list = KESTREL_TRY(disk.access_list(target));
+  KESTREL_TRY(disk.set_access_list(draft, list));
   KESTREL_TRY(file->set_mode(old.mode));
   KESTREL_TRY(disk.rename(draft, target));
   return disk.sync_folder(disk::parent_of(target));

@@ -6,8 +6,10 @@
 #include "app/cli/fleet_file.hpp"
 #include "app/cli/knobs.hpp"
 #include "app/cli/own_decisions.hpp"
+#include "app/cli/own_settings.hpp"
 #include "app/cli/papers.hpp"
 #include "app/cli/places.hpp"
+#include "app/cli/relabelling.hpp"
 #include "app/cli/screen.hpp"
 #include "app/cli/trust_service.hpp"
 #include "app/host/clock.hpp"
@@ -15,6 +17,7 @@
 #include "bundle/names.hpp"
 #include "core/disk/files.hpp"
 #include "fleet/verdict/sites.hpp"
+#include "fleet/verdict/terms.hpp"
 #include "store/records/passed.hpp"
 #include "store/records/state_folder.hpp"
 #include "store/records/trust_files.hpp"
@@ -25,7 +28,7 @@ namespace {
 using trust::Knob;
 using trust::Scope;
 
-constexpr std::array kScopes{"fleet", "site", "machine", "bundle"};
+constexpr std::size_t kShownIdDigits = 6;  // in the fleet's table
 constexpr Duration kAwaitPeerFor = 10s;
 
 class Set final : public Command {
@@ -42,7 +45,7 @@ class Set final : public Command {
         if (scope == Scope::site) spellings_.emplace(targets_.back().name, typed);
         return scope == Scope::bundle ? bundle::check_bundle_name(targets_.back().name) : Status{};
       };
-      options.add(kScopes.at(static_cast<std::size_t>(scope)), type, help, take).repeats = true;
+      options.add(std::string(name_of(scope)), type, help, take).repeats = true;
     };
     add(Scope::site, "LABEL", "For the machines with this label. May be repeated", parse_site, verdict::site_key);
     add(Scope::machine, "NAME", "For the machine with this name or id. May be repeated", parse_label, verdict::key_of);
@@ -59,10 +62,16 @@ class Set final : public Command {
     const trust::SharedRecords known = read_papers(fleet, state_).records;
     Screen screen(json_);
     note_sites(fleet, known->settings());
-    if (assignments_.empty()) return list(screen, known->settings());
+    met_ = read_acquaintances(state_, fleet);
+    KESTREL_TRY(lengthen_ids());
+    if (assignments_.empty()) return list(screen, *known);
+    KESTREL_TRY(check_trust_files(disk_, state_, *known));
+    KESTREL_TRY(records::check_has_heard(*known, fleet.basis, fleet_path_));
 
+    const trust::Settings wanted = KESTREL_TRY(gather());
     // The date orders it after settings that this machine has not heard of.
-    const trust::Decision decision{.serial = host::calendar_ms(), .settings = KESTREL_TRY(gather())};
+    const trust::Decision decision{.serial = host::calendar_ms(),
+                                   .settings = KESTREL_TRY(with_relabellings(known->settings(), wanted, sites_))};
     if (key_path_.empty()) key_path_ = disk::join(disk::parent_of(fleet_path_), "publisher.key");
     const crypto::Secret key = KESTREL_TRY(read_publisher_key(key_path_, *known));
     const trust::SharedRecords next = KESTREL_TRY(known->after(decision, key));
@@ -72,6 +81,7 @@ class Set final : public Command {
     }
     for (const auto& [subject, value] : decision.settings) show(screen, dry_run_ ? "dry_run" : "set", subject, value);
     warn_of_strangers(screen, fleet);
+    warn_of_idle_clearings(screen, known->settings(), wanted);
     if (dry_run_) {
       screen.say("This was a dry run: nothing is signed.");
     } else if (!records::peer_is_running(disk_, state_)) {
@@ -101,6 +111,26 @@ class Set final : public Command {
     return settings;
   }
 
+  // A short id would also fit machines that are yet to come, so the whole one is signed.
+  Status lengthen_ids() {
+    std::set<std::string> names, ids;
+    for (const trust::Acquaintance& it : met_.all()) names.insert(verdict::key_of(it.name)), ids.insert(to_hex(it.id));
+    for (trust::Subject& target : targets_) {
+      std::string& word = target.name;
+      if (target.scope != Scope::machine) continue;
+      const auto first = ids.lower_bound(word);
+      const auto fits = [&](auto at) {
+        return at != ids.end() && word.size() >= kShownIdDigits && at->starts_with(word);
+      };
+      if (names.contains(word) || fits(first)) machines_.insert(word);
+      if (names.contains(word) || !fits(first) || word.size() >= verdict::kRosterIdDigitsMin) continue;
+      if (fits(std::next(first)))
+        return failure(Error::Kind::bad_input, "several ids begin with {}. Give more digits", word);
+      machines_.insert(word = *first);
+    }
+    return {};
+  }
+
   void note_sites(const Fleet& fleet, const trust::Settings& settings) {
     std::set<std::string> labels = read_site_labels(state_, fleet);
     for (const auto& [subject, value] : settings) {
@@ -121,44 +151,59 @@ class Set final : public Command {
 
   // They may be yet to come, so they are not refused.
   void warn_of_strangers(Screen& screen, const Fleet& fleet) {
-    const trust::Acquaintances met = read_acquaintances(state_, fleet);
     const std::set<std::string> bundles = records::read_standing_heads(disk_, state_, fleet.publisher).names();
     for (const trust::Subject& target : targets_) {
-      const auto is_meant = [&](const trust::Acquaintance& it) {
-        return bundle::Choice(verdict::key_of(it.name), it.id, {}).is_called(target.name);
-      };
-      if (target.scope == Scope::machine ? std::ranges::none_of(met.all(), is_meant)
-                                         : !(target.scope == Scope::site ? sites_ : bundles).contains(target.name)) {
-        screen.warn(
-            fmt::format("this machine has no record of {}. Check its spelling", bundle::shown(spelling_of(target))));
-      }
+      const auto& known = target.scope == Scope::machine ? machines_ : target.scope == Scope::site ? sites_ : bundles;
+      if (known.contains(target.name)) continue;
+      screen.warn(fmt::format("this machine has no record of {}. Check its spelling{}",
+                              bundle::shown(spelling_of(target)),
+                              target.scope == Scope::machine ? ", or give its whole id" : ""));
     }
   }
 
-  Exit list(Screen& screen, const trust::Settings& settings) const {
+  // Most likely --site or --machine was forgotten.
+  static void warn_of_idle_clearings(Screen& screen, const trust::Settings& known, const trust::Settings& wanted) {
+    trust::Settings standing;
+    for (const auto& [subject, value] : known) {
+      const trust::Subject for_all{.knob = subject.knob};
+      const bool was_set = known.contains(for_all) && known.at(for_all);
+      if (value && !was_set && wanted.contains(for_all) && !wanted.at(for_all)) standing.emplace(subject, value);
+    }
+    if (!standing.empty()) screen.warn("the fleet had no such setting, and these stand: " + settings_text(standing));
+  }
+
+  Exit list(Screen& screen, const trust::Records& records) {
+    std::map<trust::Subject, bool> counts;  // false if later ones have overruled it, by other names or ids
+    for (const trust::Acquaintance& it : met_.all()) {
+      for (const auto& [subject, is_last] : verdict::Terms::of(records, it.name, it.id, "").own)
+        counts[subject] |= is_last;
+    }
     bool any = false;
-    for (const auto& setting : settings) {
-      const trust::Subject whom{setting.first.scope, setting.first.name};
-      if (!setting.second || (!targets_.empty() && std::ranges::count(targets_, whom) == 0)) continue;
-      show(screen, "setting", setting.first, setting.second);
+    for (const auto& [subject, value] : records.settings()) {
+      const trust::Subject whom{subject.scope, subject.name};
+      if (!value || (!targets_.empty() && std::ranges::count(targets_, whom) == 0)) continue;
+      if (!counts.emplace(subject, true).first->second) continue;
+      show(screen, "setting", subject, value);
       any = true;
+      if (subject.scope != Scope::site || subject.knob == Knob::site) continue;
+      if (const auto label = successor_of(records.settings(), subject.name)) {
+        screen.warn(fmt::format("{} reaches nobody, since that site is now called {}. Set it for that label",
+                                setting_text(subject, value), *label));
+      }
     }
     if (!any) screen.say("Nothing is set.");
+    if (const std::string lost = LostSettings::read(disk_, state_, records).text(); !lost.empty()) screen.warn(lost);
     return Exit::done;
   }
 
   void show(Screen& screen, const std::string& event, const trust::Subject& subject,
             const std::optional<trust::Value>& value) const {
-    const auto place = static_cast<std::size_t>(subject.scope);
-    const std::string scope = place < kScopes.size() ? kScopes.at(place) : "unknown", key(name_of(subject.knob));
-    const std::string text = value ? value_text(subject.knob, *value) : "";
     screen.result({{"event", event},
-                   {"scope", scope},
+                   {"scope", std::string(name_of(subject.scope))},
                    {"name", subject.name.empty() ? JsonValue{} : JsonValue{subject.name}},
-                   {"key", key},
-                   {"value", value ? JsonValue{text} : JsonValue{}}},
-                  fmt::format("{}{}{}: {}{}", scope, subject.name.empty() ? "" : " ", spelling_of(subject), key,
-                              value ? "=" + text : " is cleared"));
+                   {"key", std::string(name_of(subject.knob))},
+                   {"value", value ? JsonValue{value_text(subject.knob, *value)} : JsonValue{}}},
+                  setting_text({subject.scope, spelling_of(subject), subject.knob}, value));
   }
 
   // Whether the running peer has saved them as its own.
@@ -174,6 +219,8 @@ class Set final : public Command {
   host::PosixFileSystem disk_;
   std::vector<Assignment> assignments_;
   std::vector<trust::Subject> targets_;
+  trust::Acquaintances met_;
+  std::set<std::string> machines_;                // the targets that are among those
   std::set<std::string> sites_;                   // the keys of those that some machine has
   std::map<std::string, std::string> spellings_;  // by a site's key
   std::string key_path_, fleet_path_, state_;

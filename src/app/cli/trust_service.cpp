@@ -5,6 +5,7 @@
 #include "app/cli/fleet_service.hpp"
 #include "app/cli/known_machines.hpp"
 #include "app/cli/onlooking.hpp"
+#include "app/cli/own_settings.hpp"
 #include "app/console/roster_file.hpp"
 #include "app/host/clock.hpp"
 #include "core/disk/files.hpp"
@@ -72,7 +73,8 @@ std::string why_shut_out(const node::NodeStatus& peer) {
   }
   if (peer.standing == trust::Standing::waiting) {
     return fmt::format(
-        "this machine is waiting to be admitted. Give it the current fleet.toml, or have a publisher run: "
+        "this machine is waiting to be admitted. Give it the current fleet.toml and restart the peer, or have a "
+        "publisher run: "
         "kestrel admit {}",
         to_hex(peer.id));
   }
@@ -125,6 +127,7 @@ void TrustService::review(const node::NodeStatus& peer) {
 
 void TrustService::announce(const node::NodeStatus& peer) {
   if (const std::string upheld = upheld_text(peer); !upheld.empty()) screen_.warn(upheld);
+  if (const std::string lost = LostSettings::read(disk_, state_, *peer.trust).text(); !lost.empty()) screen_.warn(lost);
   screen_.result({{"event", "trust"},
                   {"id", to_hex(peer.id)},
                   {"standing", std::string(name_of(peer.standing))},

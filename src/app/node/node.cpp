@@ -169,7 +169,7 @@ class Node::Parts final : trust::Inside, membership::Surroundings, Swarm::Surrou
   void poll_gate(Time now) {
     timers_.set(Timer::trust, gate_.poll(now));
     if (gate_.records() == swarm_.catalogue().records()) return;
-    if (steering_.hear(gate_.records()->settings())) steer(now);  // before the heads that waited for these
+    if (steering_.hear(*gate_.records())) steer(now);  // before the heads that waited for these
     if (swarm_.set_records(now, gate_.records(), gate_.standing())) news_.clear();
     census_.status_changed();
     ports_.emit(LogEvent{LogEvent::Level::info, "the operator has changed the fleet's members, keys or settings"});

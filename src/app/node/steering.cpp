@@ -22,7 +22,7 @@ Placement placement_by(const verdict::Terms& terms, const Config& own) {
 
 Placement Config::placement(const link::PeerId& id) const {
   if (!papers.records) return {link.site, only};
-  return placement_by(verdict::Terms::of(papers.records->settings(), name, id, link.site), *this);
+  return placement_by(verdict::Terms::of(*papers.records, name, id, link.site), *this);
 }
 
 Steering::Steering(const Config& config)
@@ -31,11 +31,11 @@ Steering::Steering(const Config& config)
       own_(config),
       id_(crypto::public_key(config.link.identity)),
       started_with_(config.placement(id_)) {
-  hear(config.papers.records ? config.papers.records->settings() : trust::Settings{});
+  hear(config.papers.records ? *config.papers.records : trust::Records(config.publisher));
 }
 
-bool Steering::hear(const trust::Settings& settings) {
-  const verdict::Terms before = std::exchange(terms_, verdict::Terms::of(settings, own_.name, id_, own_.link.site));
+bool Steering::hear(const trust::Records& records) {
+  const verdict::Terms before = std::exchange(terms_, verdict::Terms::of(records, own_.name, id_, own_.link.site));
   // What was ordered on the machine stands until that very setting changes.
   const auto apply = [&](Knob knob, auto& target, auto own) {
     const auto value = find(terms_.values, knob);
@@ -44,7 +44,6 @@ bool Steering::hear(const trust::Settings& settings) {
   apply(Knob::up, limits.up, census::Limits::cap_of(own_.up_bits_per_second));
   apply(Knob::down, limits.down, census::Limits::cap_of(own_.down_bits_per_second));
   apply(Knob::paused, limits.paused, false);
-  apply(Knob::metered, all_metered_, false);
 
   verdict::Terms::Values all = terms_.values;
   all.insert(own_.options.begin(), own_.options.end());
@@ -61,7 +60,8 @@ bool Steering::hear(const trust::Settings& settings) {
 void Steering::review(Time now, const Spending& spending, bool metered, bool wanting) {
   using Wait = census::Passage::Wait;
   wanting_since_ = wanting ? std::min(wanting_since_, now) : kNever;
-  rules_.metered = passage_.metered = metered || all_metered_;
+  const auto set = find(terms_.values, Knob::metered);
+  rules_.metered = passage_.metered = set ? set->number != 0 : metered;
   passage_.spent = spending.bytes();
   const bool counts = rules_.metered && passage_.allowance;
   passage_.wait = counts && passage_.spent >= *passage_.allowance ? Wait::allowance : Wait::none;

@@ -13,7 +13,7 @@ class Steering {
   explicit Steering(const Config& config);
 
   // Returns whether they change anything for this machine.
-  bool hear(const trust::Settings& settings);
+  bool hear(const trust::Records& records);
   // Call after each change of the spending, and a few times a second. `metered` is about the uplink in use.
   void review(Time now, const Spending& spending, bool metered, bool wanting);
   // Adds what a watcher needs to see whether it has applied the settings.
@@ -35,7 +35,6 @@ class Steering {
   census::Applied applied_;
   Swarm::Rules rules_;
   census::Passage passage_;
-  bool all_metered_ = false;
   Time wanting_since_ = kNever;
 };
 

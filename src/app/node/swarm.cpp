@@ -394,7 +394,6 @@ void Swarm::steer(Time now, const site::Caps& caps, bool paused) {
   reporter_.set_caps(caps);
   casts_.set_caps(now, caps);
   if (std::exchange(paused_, paused) != paused) {
-    casts_.set_paused(paused);
     for (const catalogue::Version& version : catalogue_.versions()) review_halt(version);
   }
   for (const auto& neighbour : neighbours_) neighbour->report_soon();

@@ -9,11 +9,11 @@ namespace {
 constexpr Duration kRequestEvery = 500ms;
 
 // A machine that has yet to move is judged at the site that it was given, and counts nowhere.
-void show_settings(census::Row& row, const trust::Settings& settings) {
+void show_settings(census::Row& row, const trust::Records& records) {
   census::PeerStatus& status = row.status;
-  if (settings.empty() && status.applied.mark == 0) return;
+  if (records.settings().empty() && status.applied.mark == 0) return;
   if (!status.applied.own_site) status.applied.own_site = status.site;
-  const Terms terms = Terms::of(settings, status.name, row.id, *status.applied.own_site);
+  const Terms terms = Terms::of(records, status.name, row.id, *status.applied.own_site);
   const auto only = terms.values.find(trust::Knob::only);
   const bool has_its_patterns =
       only == terms.values.end() ? !status.applied.sets_only : only->second.words == status.only;
@@ -28,7 +28,7 @@ void show_settings(census::Row& row, const trust::Settings& settings) {
 void show_heads(census::View& view, const Heads& heads, const trust::Records& trust) {
   for (const trust::Key& key : trust.retired()) view.retired_signers.insert(census::signer_mark(key));
   for (const crypto::Hash& id : trust.kept()) view.kept.insert(census::short_id(id));
-  for (census::Row& row : view.rows) show_settings(row, trust.settings());
+  for (census::Row& row : view.rows) show_settings(row, trust);
   view.replacements = trust.basis().replacements;
   for (const auto& [id, head] : heads) {
     if (head.validity(trust) != trust::Validity::valid) continue;

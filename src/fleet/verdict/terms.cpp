@@ -7,29 +7,42 @@ namespace kestrel::verdict {
 using trust::Knob;
 using trust::Scope;
 
-Terms Terms::of(const trust::Settings& settings, std::string_view name, const trust::Key& id,
+Terms Terms::of(const trust::Records& records, std::string_view name, const trust::Key& id,
                 const std::string& own_site) {
-  // Of the names in that scope that begin with `start`.
-  const auto visit = [&](Scope scope, const std::string& start, const auto& take) {
-    for (auto at = settings.lower_bound({scope, start}); at != settings.end(); ++at) {
-      if (at->first.scope != scope || !at->first.name.starts_with(start)) break;
-      if (at->second) take(at->first, *at->second);
-    }
+  const trust::Settings& settings = records.settings();
+  // Those in that scope whose names begin with `start`, or are just that.
+  const auto range = [&](Scope scope, const std::string& start, bool is_whole) {
+    const auto first = settings.lower_bound({scope, start});
+    return std::ranges::subrange(first, std::find_if(first, settings.end(), [&](const auto& it) {
+                                   const std::string& its = it.first.name;
+                                   return it.first.scope != scope ||
+                                          (is_whole ? its != start : !its.starts_with(start));
+                                 }));
   };
   const auto values_for = [&](Scope scope, const std::string& key) {
     Values found;
-    for (auto at = settings.lower_bound({scope, key}); at != settings.end(); ++at) {
-      if (at->first.scope != scope || at->first.name != key) break;
-      if (at->second) found.emplace(at->first.knob, *at->second);
+    for (const auto& [subject, value] : range(scope, key, true)) {
+      if (value) found.emplace(subject.knob, *value);
     }
     return found;
   };
   Terms terms{.site = own_site};
-  const std::string hex = to_hex(id);
-  visit(Scope::machine, hex.substr(0, kRosterIdDigitsMin), [&](const trust::Subject& it, const trust::Value& value) {
-    if (hex.starts_with(it.name)) terms.values[it.knob] = value;
-  });
-  terms.values.merge(values_for(Scope::machine, key_of(name)));
+  const std::string hex = to_hex(id), key = key_of(name);
+  std::map<Knob, std::pair<std::uint64_t, trust::Subject>> last;
+  for (const auto& part :
+       {range(Scope::machine, key, true), range(Scope::machine, hex.substr(0, kRosterIdDigitsMin), false)}) {
+    for (const auto& [subject, value] : part) {
+      const trust::Entry& entry = records.entry_for(subject);
+      // A clearing of release 0.4.0 was only for the very name or id that it gave.
+      if ((subject.name != key && !hex.starts_with(subject.name)) || (!value && !entry.seen)) continue;
+      terms.own[subject] = false;
+      last[subject.knob] = std::max(last[subject.knob], {entry.serial, subject});
+    }
+  }
+  for (const auto& [knob, found] : last) {
+    terms.own[found.second] = true;
+    if (const auto& value = settings.at(found.second)) terms.values[knob] = *value;
+  }
 
   Values of_own_site = values_for(Scope::site, site_key(own_site));
   terms.values.insert(of_own_site.extract(Knob::site));
@@ -37,9 +50,10 @@ Terms Terms::of(const trust::Settings& settings, std::string_view name, const tr
     terms.site = label->second.words.front();
   terms.values.merge(values_for(Scope::site, site_key(terms.site)));
   terms.values.merge(values_for(Scope::fleet, ""));
-  visit(Scope::bundle, "", [&](const trust::Subject& it, const trust::Value& value) {
-    if (it.knob == Knob::priority) terms.priorities[it.name] = static_cast<std::uint32_t>(value.number);
-  });
+  for (const auto& [subject, value] : range(Scope::bundle, "", false)) {
+    if (value && subject.knob == Knob::priority)
+      terms.priorities[subject.name] = static_cast<std::uint32_t>(value->number);
+  }
   return terms;
 }
 

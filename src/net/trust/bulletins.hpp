@@ -1,4 +1,5 @@
-// What a broadcast repeats for listeners that cannot ask: the trust records, and its key, sealed for each member.
+// What a broadcast repeats for listeners that cannot ask: the rules, its key sealed for each member, and the settings
+// sealed with that key.
 #pragma once
 
 #include "net/trust/transfer.hpp"
@@ -33,11 +34,13 @@ class BulletinReader {
   News read(ByteView bulletin, const SharedRecords& own);
 
  private:
-  std::optional<Bytes> add(Page page, const SharedRecords& own);
+  std::optional<Bytes> add(const Page& page, const SharedRecords& own);
 
   std::vector<crypto::Secret> own_keys_;
   std::vector<Transfer> transfers_;  // the one that last grew comes last
-  std::set<Summary> had_;
+  std::set<Edition> had_;
+  Edition rules_;  // under which those were had
+  std::optional<crypto::Secret> key_;
 };
 
 }  // namespace kestrel::trust

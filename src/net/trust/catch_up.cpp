@@ -11,29 +11,32 @@ constexpr Duration kNearRtt = 15ms, kWaitPerPage = 25ms;
 
 }  // namespace
 
-void CatchUp::on_offer(Time now, link::ConnectionId from, const Summary& records) {
+void CatchUp::on_offer(Time now, link::ConnectionId from, const Edition& edition) {
   on_closed(now, from);
-  if (had_.contains(records) || own_->begins_with(records)) return;
-  const std::uint32_t pages = Page::count(records) - std::min(Page::count(records), Page::count(own_->summary()));
+  if (had_.size() >= kHadMax) had_.clear();
+  if (edition.part != part_ || had_.contains(edition)) return;
+  const Book& own = own_->book(part_);
+  if (own.begins_with(edition)) return static_cast<void>(had_.insert(edition));
+  const std::uint32_t pages = Page::count(edition) - std::min(Page::count(edition), Page::count(own.edition));
   const double wait = endpoint_.remote(from).rtt > kNearRtt ? random_.uniform() * to_seconds(kWaitPerPage) * pages : 0;
-  sources_[from] = {records, now + from_seconds(wait)};
+  sources_[from] = {edition, now + from_seconds(wait)};
   due_ = now;
 }
 
 void CatchUp::on_closed(Time now, link::ConnectionId connection) {
   if (sources_.erase(connection) == 0) return;
-  for (auto& [records, fetch] : fetches_) {
+  for (auto& [edition, fetch] : fetches_) {
     if (fetch.source == connection) fetch.source.reset(), due_ = now;
   }
 }
 
-std::optional<Bytes> CatchUp::on(Time now, link::ConnectionId from, Page page) {
-  const Summary records = page.records;
-  const auto found = fetches_.find(records);
+std::optional<Bytes> CatchUp::on(Time now, link::ConnectionId from, const Page& page) {
+  const Edition& edition = page.edition;
+  const auto found = fetches_.find(edition);
   if (found == fetches_.end() || found->second.source != from) return std::nullopt;
   Fetch& fetch = found->second;
   const bool is_last = page.number == fetch.last_asked;
-  switch (fetch.transfer.add(std::move(page))) {
+  switch (fetch.transfer.add(page)) {
     case Transfer::Outcome::nothing_new:
       break;
     case Transfer::Outcome::gained:
@@ -47,27 +50,26 @@ std::optional<Bytes> CatchUp::on(Time now, link::ConnectionId from, Page page) {
       rest_source(now, fetch);
       break;
     case Transfer::Outcome::whole:
-      Bytes bytes = fetch.transfer.bytes();
-      if (had_.size() == kHadMax) had_.clear();
-      had_.insert(records);
-      drop(records);
+      Bytes bytes = to_bytes(fetch.transfer.entries());
+      had_.insert(edition);
+      drop(edition);
       return bytes;
   }
   return std::nullopt;
 }
 
 void CatchUp::on_own_changed() {
-  std::set<Summary> offered;
-  for (const auto& [connection, source] : sources_) offered.insert(source.records);
-  for (const auto& [records, fetch] : fetches_) offered.insert(records);
-  for (const Summary& records : offered) {
-    if (own_->begins_with(records)) drop(records);
+  std::set<Edition> offered;
+  for (const auto& [connection, source] : sources_) offered.insert(source.edition);
+  for (const auto& [edition, fetch] : fetches_) offered.insert(edition);
+  for (const Edition& edition : offered) {
+    if (own_->book(part_).begins_with(edition)) drop(edition);
   }
 }
 
-void CatchUp::drop(const Summary& records) {
-  fetches_.erase(records);
-  std::erase_if(sources_, [&](const auto& source) { return source.second.records == records; });
+void CatchUp::drop(const Edition& edition) {
+  fetches_.erase(edition);
+  std::erase_if(sources_, [&](const auto& source) { return source.second.edition == edition; });
 }
 
 void CatchUp::rest_source(Time now, Fetch& fetch) {
@@ -81,6 +83,15 @@ bool CatchUp::make_room() {
   return fetches_.size() < kFetchesMax;
 }
 
+// One for an edition that nobody offers any more.
+std::shared_ptr<const Transfer> CatchUp::take_abandoned() {
+  const auto found = std::ranges::find_if(fetches_, [&](const auto& fetch) {
+    return std::ranges::none_of(sources_, [&](const auto& source) { return source.second.edition == fetch.first; });
+  });
+  if (found == fetches_.end()) return nullptr;
+  return std::make_shared<const Transfer>(std::move(fetches_.extract(found).mapped().transfer));
+}
+
 // In a random order, so that no caller can keep every place with records that never come.
 void CatchUp::choose_sources(Time now) {
   std::vector<std::pair<std::uint64_t, link::ConnectionId>> usable;
@@ -90,9 +101,12 @@ void CatchUp::choose_sources(Time now) {
   }
   std::ranges::sort(usable);
   for (const auto& [lot, connection] : usable) {
-    const Summary& records = sources_.at(connection).records;
-    if (!fetches_.contains(records) && !make_room()) continue;
-    Fetch& fetch = fetches_.try_emplace(records, Fetch{{records, own_}}).first->second;
+    const Edition& edition = sources_.at(connection).edition;
+    if (!fetches_.contains(edition)) {
+      if (!make_room()) continue;
+      fetches_.emplace(edition, Fetch{{edition, own_, take_abandoned()}});
+    }
+    Fetch& fetch = fetches_.at(edition);
     if (!fetch.source) {
       fetch.ask_at = now;
     } else if (fetch.spoilt || now < fetch.ask_at ||
@@ -118,7 +132,7 @@ Time CatchUp::poll(Time now) {
   if (now < due_) return due_;
   due_ = kNever;
   choose_sources(now);
-  for (auto& [records, fetch] : fetches_) {
+  for (auto& [edition, fetch] : fetches_) {
     if (fetch.source && now >= fetch.ask_at) ask(now, fetch);
     if (fetch.source) due_ = std::min(due_, fetch.ask_at);
   }

@@ -1,4 +1,4 @@
-// Fetches the records of any connected peer whose own may hold something new.
+// Fetches one book from any connected peer whose own may hold something new.
 #pragma once
 
 #include "core/base/random.hpp"
@@ -10,14 +10,14 @@ namespace kestrel::trust {
 class CatchUp {
  public:
   // `own` is the peer's, and may change between calls.
-  CatchUp(link::Endpoint& endpoint, const SharedRecords& own, std::uint64_t seed)
-      : endpoint_(endpoint), own_(own), random_(seed) {}
+  CatchUp(link::Endpoint& endpoint, const SharedRecords& own, Part part, std::uint64_t seed)
+      : endpoint_(endpoint), own_(own), part_(part), random_(seed) {}
 
-  // That peer says it has these records now.
-  void on_offer(Time now, link::ConnectionId from, const Summary& records);
+  // That peer says it has this edition now.
+  void on_offer(Time now, link::ConnectionId from, const Edition& edition);
   void on_closed(Time now, link::ConnectionId connection);
-  // Gives the records that it completes.
-  std::optional<Bytes> on(Time now, link::ConnectionId from, Page page);
+  // Gives the entries of a book that it completes.
+  std::optional<Bytes> on(Time now, link::ConnectionId from, const Page& page);
   void on_own_changed();
   // Returns when to call again.
   Time poll(Time now);
@@ -28,10 +28,10 @@ class CatchUp {
 
  private:
   struct Source {
-    Summary records;
+    Edition edition;
     Time usable_at;
   };
-  // It outlasts its source, and goes on with any other that has the same records.
+  // It outlasts its source, and goes on with any other that has the same edition.
   struct Fetch {
     Transfer transfer;
     std::optional<link::ConnectionId> source;
@@ -44,16 +44,18 @@ class CatchUp {
 
   void choose_sources(Time now);
   bool make_room();
+  std::shared_ptr<const Transfer> take_abandoned();
   void ask(Time now, Fetch& fetch);
   void rest_source(Time now, Fetch& fetch);
-  void drop(const Summary& records);
+  void drop(const Edition& edition);
 
   link::Endpoint& endpoint_;
   const SharedRecords& own_;
+  Part part_;
   Random random_;
   std::map<link::ConnectionId, Source> sources_;
-  std::map<Summary, Fetch> fetches_;
-  std::set<Summary> had_;
+  std::map<Edition, Fetch> fetches_;
+  std::set<Edition> had_;
   Time due_ = kNever;
 };
 

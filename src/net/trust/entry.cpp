@@ -9,7 +9,7 @@ constexpr std::uint8_t kFormat = 1;
 constexpr std::string_view kEntryLabel = "kestrel trust 1 entry", kCharterLabel = "kestrel trust 1 charter";
 constexpr std::string_view kTicketLabel = "kestrel trust 1 ticket";
 
-enum class Tag : std::uint8_t { join = 1, earlier, listed, revoked, charter, publisher, retired, kept, settings };
+enum class Tag : std::uint8_t { join = 1, earlier, listed, revoked, charter, publisher, retired, kept, settings, seen };
 
 Bytes labelled(std::string_view label, const Key& fleet, ByteView content) {
   Bytes message = to_bytes(as_bytes(label));
@@ -48,6 +48,8 @@ void take_field(Decision& decision, Tag tag, Reader& value) {
   if (tag == Tag::retired) read_into(decision.retired, value);
   if (tag == Tag::kept) read_into(decision.kept, value);
   if (tag == Tag::settings) decision.settings = read_settings(value);
+  if (tag != Tag::seen) return;
+  for (auto& seen = decision.seen.emplace(); value.left() > 0;) seen.push_back(value.varint());
 }
 
 }  // namespace
@@ -68,6 +70,11 @@ Entry Entry::sign(const Key& fleet, Decision decision, const crypto::Secret& key
   if (entry.retired) write_field(out, Tag::retired, *entry.retired);
   write_list(out, Tag::kept, entry.kept);
   if (!entry.settings.empty()) write_field(out, Tag::settings, encode_settings(entry.settings));
+  if (entry.seen) {
+    Bytes serials;
+    for (const std::uint64_t serial : *entry.seen) Writer(serials).varint(serial);
+    write_field(out, Tag::seen, serials);
+  }
   out.raw(crypto::sign(key, labelled(kEntryLabel, fleet, entry.bytes)));
   entry.id = crypto::sha256(entry.bytes);
   return entry;

@@ -13,8 +13,10 @@ namespace kestrel::trust {
 using Key = crypto::PublicKey;
 using Keys = std::vector<Key>;
 
+constexpr std::size_t kSeenMax = 32;
+
 struct Decision {
-  std::uint64_t serial = 0;  // above those that its signer knew. It only orders the bytes
+  std::uint64_t serial = 0;  // above those that its signer knew
   std::uint32_t epoch = 0;   // each replacement of a key begins a new one
 
   // With a join key it is a policy, which shuts out all machines but those that it lists, or that all the `earlier`
@@ -28,7 +30,9 @@ struct Decision {
   std::optional<Key> publisher, retired;
   std::vector<crypto::Hash> kept;  // the retired key's heads that stay valid
 
-  Settings settings;  // an entry with these has nothing else
+  Settings settings;  // an entry with these has nothing else, but for the next
+  // The highest serials of the entries for any of the same subjects that its signer had seen. Release 0.4.0 gave none.
+  std::optional<std::vector<std::uint64_t>> seen;
 };
 
 // A decision whose signature has been checked. Whether its signer may decide anything is for the Records to say.
@@ -41,7 +45,12 @@ struct Entry : Decision {
   static Entry sign(const Key& fleet, Decision decision, const crypto::Secret& key);
   static std::optional<Entry> parse(const Key& fleet, ByteView bytes);
   [[nodiscard]] Mark mark() const { return Reader(id).array<sizeof(Mark)>(); }
+  // Whether its signer knew of the entry with that serial, which has one of its subjects.
+  [[nodiscard]] bool has_seen(std::uint64_t other) const {
+    return seen && (std::ranges::count(*seen, other) > 0 || (seen->size() >= kSeenMax && other < seen->back()));
+  }
 };
+using SharedEntry = std::shared_ptr<const Entry>;
 
 // The first publisher's word that this is the fleet's recovery key.
 crypto::Signature sign_charter(const crypto::Secret& first_key, const Key& recovery);

@@ -23,7 +23,8 @@ Gate::Gate(const Papers& papers, const link::EndpointConfig& config, link::Wire&
       vouchers_(papers.keys()),
       endpoint_(config, wire, *this),
       machine_(papers.machine.value_or(endpoint_.id())),
-      catch_up_(endpoint_, records_, seed) {
+      rules_(endpoint_, records_, Part::rules, seed),
+      settings_(endpoint_, records_, Part::settings, Random::mix(seed)) {
   choose_ticket();
   require(kLongAgo, {papers.replacements});
 }
@@ -66,13 +67,17 @@ bool Gate::admits(link::ConnectionId connection) const {
 }
 
 // Its records may void the very heads that it would offer.
-bool Gate::may_enter(link::ConnectionId connection) const {
-  return !catch_up_.awaits(connection) && !has_offers() && admits(connection);
+bool Gate::may_enter(Time now, link::ConnectionId connection) {
+  if (rules_.awaits(connection) || has_offers()) return false;
+  if (!admits(connection)) return settings_.on_closed(now, connection), false;
+  if (!settings_.awaits(connection)) settings_.on_offer(now, connection, credentials_of(connection).settings);
+  return !settings_.awaits(connection);
 }
 
 bool Gate::agrees(link::ConnectionId connection) const {
-  return (admitted_.contains(connection) || lobby_.contains(connection)) &&
-         credentials_of(connection).records == records_->summary();
+  if (!admitted_.contains(connection) && !lobby_.contains(connection)) return false;
+  const Credentials theirs = credentials_of(connection), own = own_credentials();
+  return theirs.rules == own.rules && (theirs.settings == own.settings || !admits(connection));
 }
 
 Gate::Agreement Gate::agreement() const {
@@ -116,9 +121,9 @@ link::Reception Gate::screen(Time now, const link::Remote& caller) {
 }
 
 void Gate::on_connected(Time now, link::ConnectionId connection, ByteView greeting) {
-  catch_up_.on_offer(now, connection, credentials_of(connection).records);
+  rules_.on_offer(now, connection, credentials_of(connection).rules);
   if (now - changed_at_ < kHandshakeTimeMax) telling_[connection] = {tell_at_ = now};  // its hello may be outdated
-  if (may_enter(connection)) return let_in(now, connection, greeting);
+  if (may_enter(now, connection)) return let_in(now, connection, greeting);
   lobby_.insert(connection);
   if (lobby_.size() > kLobbyMax) endpoint_.close(now, *std::prev(lobby_.end(), kLobbyMax + 1));
   cards_at_ = now;
@@ -137,7 +142,8 @@ void Gate::on_closed(Time now, link::ConnectionId connection) {
   callers_.erase(connection);
   telling_.erase(connection);
   turned_away_.erase(connection);
-  catch_up_.on_closed(now, connection);
+  rules_.on_closed(now, connection);
+  settings_.on_closed(now, connection);
   canvass_.on_closed(connection);
 }
 
@@ -145,8 +151,8 @@ void Gate::review(Time now) {
   for (const link::ConnectionId connection : admitted_) {
     if (!admits(connection)) endpoint_.close(now, connection);
   }
-  for (const link::ConnectionId connection : std::vector(lobby_.begin(), lobby_.end())) {
-    if (may_enter(connection)) let_in(now, connection, {});
+  for (const link::ConnectionId connection : connections()) {
+    if (may_enter(now, connection) && lobby_.contains(connection)) let_in(now, connection, {});
   }
 }
 
@@ -187,12 +193,10 @@ void Gate::on_caller(Time now, link::ConnectionId connection, ByteView message) 
 void Gate::on(Time now, link::ConnectionId from, Message message) {
   const auto reply = [&](const Message& answer) { endpoint_.send(now, from, encode(answer)); };
   std::visit(Overloaded{[&](Word& word) { on_word(now, from, word); },
-                        [&](PageRequest& request) {
-                          if (request.records != records_->summary()) return send_word(now, from);
-                          for (const std::uint32_t number : request.pages) reply(Page::of(*records_, number));
-                        },
+                        [&](PageRequest& request) { on_request(now, from, request); },
                         [&](Page& page) {
-                          if (auto whole = catch_up_.on(now, from, std::move(page))) offer(now, std::move(*whole));
+                          CatchUp& book = page.edition.part == Part::rules ? rules_ : settings_;
+                          if (auto whole = book.on(now, from, page)) offer(now, std::move(*whole));
                         },
                         [&](AcquaintanceRequest& request) {
                           if (standing_of(endpoint_.remote(from).id, credentials_of(from).ticket) != Standing::admitted)
@@ -200,18 +204,27 @@ void Gate::on(Time now, link::ConnectionId from, Message message) {
                           if (acquaintances_ == nullptr) return reply(AcquaintanceList{});
                           for (const AcquaintanceList& list : acquaintances_->answer(request)) reply(list);
                         },
-                        [&](AcquaintanceList& list) { canvass_.on(from, list); }, [](Seals&) {}},
+                        [&](AcquaintanceList& list) { canvass_.on(from, list); }, [](Seals&) {}, [](SealedPage&) {}},
              message);
+}
+
+void Gate::on_request(Time now, link::ConnectionId from, const PageRequest& request) {
+  const Book& book = records_->book(request.edition.part);
+  if (request.edition != book.edition || (book.edition.part == Part::settings && !admits(from)))
+    return send_word(now, from);
+  for (const std::uint32_t number : request.pages) endpoint_.send(now, from, encode(Page::of(book, number)));
 }
 
 void Gate::on_word(Time now, link::ConnectionId from, const Word& word) {
   Caller& caller = callers_.try_emplace(from, Caller{credentials_of(from)}).first->second;
   if (word.serial > caller.serial) {
     // One that has been listed drops its ticket, which this peer needs until it has heard of that.
-    caller = {{word.credentials.records, word.credentials.ticket ? word.credentials.ticket : caller.credentials.ticket},
+    caller = {{word.credentials.rules, word.credentials.settings,
+               word.credentials.ticket ? word.credentials.ticket : caller.credentials.ticket},
               word.serial};
-    catch_up_.on_offer(now, from, word.credentials.records);
-    if (lobby_.contains(from) && may_enter(from)) let_in(now, from, {});
+    rules_.on_offer(now, from, word.credentials.rules);
+    settings_.on_closed(now, from);
+    if (may_enter(now, from) && lobby_.contains(from)) let_in(now, from, {});
   }
   if (word.heard == serial_) telling_.erase(from);
   if (word.wants_reply) send_word(now, from);
@@ -248,7 +261,8 @@ void Gate::adopt(Time now, ByteView records) {
   turned_away_.clear();
   std::erase_if(required_, [&](const Basis& basis) { return records_->covers(basis); });
   choose_ticket();
-  catch_up_.on_own_changed();
+  rules_.on_own_changed();
+  settings_.on_own_changed();
   for (const link::ConnectionId connection : connections()) telling_[connection] = {now};
 }
 
@@ -280,7 +294,7 @@ Time Gate::poll(Time now) {
   if (now >= tell_at_) tell(now);
   const bool calls = standing_ != Standing::admitted && !lobby_.empty();
   if (calls && now >= cards_at_) leave_cards(now);
-  return std::min({tell_at_, calls ? cards_at_ : kNever, catch_up_.poll(now), canvass_.poll(now)});
+  return std::min({tell_at_, calls ? cards_at_ : kNever, rules_.poll(now), settings_.poll(now), canvass_.poll(now)});
 }
 
 }  // namespace kestrel::trust

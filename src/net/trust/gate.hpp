@@ -1,7 +1,8 @@
 // Stands between a peer's connections and all its other parts, which hear only of those whose two ends are admitted.
 //
-// The other connections wait in the lobby. There a machine can only trade trust records, and leave its card. It comes
-// inside once this peer has its records and they admit it, and a connection that they no longer admit is closed.
+// The other connections wait in the lobby. There a machine can only trade the rules, and leave its card. It comes
+// inside once this peer has its rules, they admit it, and this peer has its settings too, and a connection that they no
+// longer admit is closed.
 #pragma once
 
 #include "net/trust/acquaintances.hpp"
@@ -57,7 +58,8 @@ class Gate final : link::Listener {
   [[nodiscard]] std::vector<link::ConnectionId> connections() const;
   [[nodiscard]] bool has_anyone_inside() const { return !admitted_.empty(); }
   [[nodiscard]] bool has_offers() const { return !offered_.empty(); }
-  [[nodiscard]] bool has_caught_up() const { return catch_up_.is_done() && offered_.empty(); }
+  // With the rules. No setting holds up a revocation.
+  [[nodiscard]] bool has_caught_up() const { return rules_.is_done() && offered_.empty(); }
 
  private:
   struct Caller {
@@ -88,12 +90,15 @@ class Gate final : link::Listener {
     inside_.on_other_wire(now, address, version);
   }
 
-  [[nodiscard]] Credentials own_credentials() const { return {records_->summary(), ticket_}; }
+  [[nodiscard]] Credentials own_credentials() const {
+    return {records_->book(Part::rules).edition, records_->book(Part::settings).edition, ticket_};
+  }
   [[nodiscard]] Credentials credentials_of(link::ConnectionId connection) const;
   [[nodiscard]] bool admits(const Key& machine, const Credentials& credentials) const;
   [[nodiscard]] bool admits(link::ConnectionId connection) const;
   void meet(const link::Remote& remote, const Credentials& credentials);
-  [[nodiscard]] bool may_enter(link::ConnectionId connection) const;
+  // Fetches its settings first, if need be.
+  bool may_enter(Time now, link::ConnectionId connection);
   void choose_ticket();
   void adopt(Time now, ByteView records);
   void review(Time now);
@@ -101,6 +106,7 @@ class Gate final : link::Listener {
   bool has_room_for_card(link::ConnectionId connection, ByteView message);
   void on_caller(Time now, link::ConnectionId connection, ByteView message);
   void on(Time now, link::ConnectionId from, Message message);
+  void on_request(Time now, link::ConnectionId from, const PageRequest& request);
   void on_word(Time now, link::ConnectionId from, const Word& word);
   void send_word(Time now, link::ConnectionId to);
   void tell(Time now);
@@ -112,7 +118,7 @@ class Gate final : link::Listener {
   std::vector<crypto::Secret> vouchers_;
   link::Endpoint endpoint_;
   Key machine_;
-  CatchUp catch_up_;
+  CatchUp rules_, settings_;
   Canvass canvass_{endpoint_};
   Acquaintances* acquaintances_ = nullptr;
 

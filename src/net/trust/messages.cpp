@@ -5,8 +5,8 @@
 namespace kestrel::trust {
 namespace {
 
-std::size_t page_bytes(const Summary& records, std::uint32_t number) {
-  return std::min(kPageBytes, records.bytes - number * kPageBytes);
+std::size_t page_bytes(const Edition& edition, std::uint32_t number) {
+  return std::min(kPageBytes, edition.text_bytes() - number * kPageBytes);
 }
 
 void lay_out(Codec io, Message& message) {
@@ -18,14 +18,16 @@ void lay_out(Codec io, Message& message) {
 Bytes Credentials::encode() const {
   Bytes bytes;
   Writer out(bytes);
-  if (records.bytes > 0 || ticket) write_part(out, records);
+  if (rules == Edition{} && settings == Edition{} && !ticket) return bytes;
+  write_part(out, rules);
+  write_part(out, settings);
   if (ticket) out.raw(ticket->encode());
   return bytes;
 }
 
 Credentials Credentials::parse(ByteView bytes) {
   Reader in(bytes);
-  const Credentials credentials{read_part<Summary>(in), Ticket::parse(in.rest())};
+  const Credentials credentials{read_part<Edition>(in), read_part<Edition>(in), Ticket::parse(in.rest())};
   return in.ok() ? credentials : Credentials{};
 }
 
@@ -42,13 +44,13 @@ void Word::lay_out(Codec& io) {
 }
 
 void PageRequest::lay_out(Codec& io) {
-  io.part(records).tail(pages, kPagesPerRequest);
-  for (const std::uint32_t page : pages) io.require(page < Page::count(records));
+  io.part(edition).tail(pages, kPagesPerRequest);
+  for (const std::uint32_t page : pages) io.require(page < Page::count(edition));
 }
 
 void Page::lay_out(Codec& io) {
-  io.part(records).varint(number).rest(bytes);
-  io.require(number < count(records) && bytes.size() == page_bytes(records, number));
+  io.part(edition).varint(number).rest(bytes);
+  io.require(number < count(edition) && bytes.size() == page_bytes(edition, number));
 }
 
 void AcquaintanceList::lay_out(Codec& io) {
@@ -56,9 +58,9 @@ void AcquaintanceList::lay_out(Codec& io) {
   io.tail(machines, total - std::min(first, total));
 }
 
-Page Page::of(const Records& records, std::uint32_t number) {
-  return {records.summary(), number,
-          to_bytes(records.bytes().subspan(number * kPageBytes, page_bytes(records.summary(), number)))};
+Page Page::of(const Book& book, std::uint32_t number) {
+  return {book.edition, number,
+          to_bytes(ByteView(book.text).subspan(number * kPageBytes, page_bytes(book.edition, number)))};
 }
 
 Bytes encode(Message message) {

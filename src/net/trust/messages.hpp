@@ -13,7 +13,7 @@ constexpr std::uint32_t kAcquaintancesMax = 1 << 17;
 
 // What a peer shows to be let in. It has no bytes in a fleet that has no records.
 struct Credentials {
-  Summary records;
+  Edition rules, settings;
   std::optional<Ticket> ticket;
 
   [[nodiscard]] Bytes encode() const;
@@ -40,17 +40,19 @@ struct Word {
   void lay_out(Codec& io);
 };
 struct PageRequest {
-  Summary records;
+  Edition edition;
   std::vector<std::uint32_t> pages;
   void lay_out(Codec& io);
 };
 struct Page {
-  Summary records;
+  Edition edition;
   std::uint32_t number = 0;
   Bytes bytes;
 
-  static std::uint32_t count(const Summary& records) { return divide_up<std::uint32_t>(records.bytes, kPageBytes); }
-  static Page of(const Records& records, std::uint32_t number);
+  static std::uint32_t count(const Edition& edition) {
+    return static_cast<std::uint32_t>(divide_up(edition.text_bytes(), kPageBytes));
+  }
+  static Page of(const Book& book, std::uint32_t number);
   void lay_out(Codec& io);
 };
 struct AcquaintanceRequest {
@@ -67,7 +69,13 @@ struct Seals {
   Bytes bytes;
   void lay_out(Codec& io) { io.rest(bytes); }
 };
-using Message = std::variant<Word, PageRequest, Page, AcquaintanceRequest, AcquaintanceList, Seals>;
+// Only in a broadcast: a Page of the settings, which that key opens.
+struct SealedPage {
+  std::uint32_t number = 0;
+  Bytes bytes;
+  void lay_out(Codec& io) { io.varint(number).rest(bytes); }
+};
+using Message = std::variant<Word, PageRequest, Page, AcquaintanceRequest, AcquaintanceList, Seals, SealedPage>;
 
 Bytes encode(Message message);
 std::optional<Message> decode(ByteView bytes);

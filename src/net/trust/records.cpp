@@ -8,20 +8,16 @@ namespace {
 tl::unexpected<Error> too_large() {
   return failure(Error::Kind::bad_input,
                  "the trust records may have at most {} entries in {} bytes. Replacing a key clears that key's entries",
-                 kEntriesMax, kRecordsBytesMax);
+                 kEntriesMax, kBookBytesMax);
 }
+
+tl::unexpected<Error> damaged() {
+  return failure(Error::Kind::damaged, "the trust records are damaged, or another fleet's");
+}
+
+bool has_settings(const SharedEntry& entry) { return !entry->settings.empty(); }
 
 }  // namespace
-
-Summary Summary::of(ByteView records) {
-  if (records.empty()) return {};
-  return {Reader(crypto::sha256(records)).array<sizeof hash>(), static_cast<std::uint32_t>(records.size())};
-}
-
-void Summary::lay_out(Codec& io) {
-  io.varint(bytes, kRecordsBytesMax);
-  if (bytes > 0) io.raw(hash);
-}
 
 Records::Records(const Key& fleet, const std::optional<Key>& recovery)
     : fleet_(fleet), recovery_(recovery), publishers_{fleet} {}
@@ -35,48 +31,71 @@ Result<SharedRecords> Records::merged(ByteView bytes) const {
   for (Reader in(bytes); in.left() > 0;) {
     const ByteView one = in.sized();
     if (!known.insert(crypto::sha256(one)).second) continue;
-    if (more.size() == kEntriesMax) return too_large();
+    if (more.size() == 2 * kEntriesMax) return too_large();
     std::optional<Entry> entry = Entry::parse(fleet_, one);
-    if (!entry) return failure(Error::Kind::damaged, "the trust records are damaged, or another fleet's");
+    if (!entry) return damaged();
     more.push_back(std::make_shared<const Entry>(std::move(*entry)));
   }
+  if (Result<SharedRecords> all = with(more)) return all;
+  std::erase_if(more, has_settings);  // they must not hold up a revocation
   return with(std::move(more));
 }
 
 Result<SharedRecords> Records::after(Decision decision, const crypto::Secret& key) const {
-  const bool sets = !decision.settings.empty();
-  decision.serial = std::max(decision.serial, entries_.empty() ? 0 : entries_.back()->serial + 1);
+  for (const SharedEntry& entry : entries_) {
+    // A thief may have taken the highest.
+    if (entry->signer != decision.retired) decision.serial = std::max(decision.serial, entry->serial + 1);
+  }
   decision.epoch = epoch_;
   if (decision.retired) {
     if (replacements_ >= kReplacementsMax) return too_large();
     ++decision.epoch;
-    decision.serial = 0;  // a thief may have taken the highest
-    for (const SharedEntry& entry : entries_) {
-      if (entry->signer != decision.retired) decision.serial = entry->serial + 1;
-    }
   } else if (decision.join) {
     decision.earlier = basis().policies;
   }
-  Bytes bytes;
-  Writer(bytes).sized(Entry::sign(fleet_, std::move(decision), key).bytes);
-  SharedRecords next = KESTREL_TRY(merged(bytes));
-  // There must always be room for a revocation.
-  if (sets && next->entries_.size() > std::max(entries_.size(), kEntriesMax / 2)) {
-    return failure(Error::Kind::bad_input, "there is no room for more settings. Give several machines in one command");
+  if (!decision.settings.empty()) decision.seen = serials_for(decision.settings);
+  const bool adds_for_machines = std::ranges::any_of(
+      decision.settings, [](const auto& it) { return it.first.scope == Scope::machine && it.second; });
+  std::optional<Entry> entry = Entry::parse(fleet_, Entry::sign(fleet_, std::move(decision), key).bytes);
+  if (!entry) return damaged();
+  SharedRecords next = KESTREL_TRY(with({std::make_shared<const Entry>(std::move(*entry))}));
+  // The other half is for the fleet's and the sites' settings, for clearings, and for what was signed elsewhere.
+  const Edition &before = book(Part::settings).edition, &now = next->book(Part::settings).edition;
+  if (adds_for_machines && (now.entries > std::max<std::size_t>(before.entries, kEntriesMax / 2) ||
+                            now.summary.bytes > std::max<std::size_t>(before.summary.bytes, kBookBytesMax / 2))) {
+    return failure(Error::Kind::bad_input,
+                   "there is no room for more settings of single machines. Set them for sites, and clear the others "
+                   "in one command");
   }
   return next;
 }
 
+std::vector<std::uint64_t> Records::serials_for(const Settings& settings) const {
+  std::set<std::uint64_t, std::greater<>> serials;
+  for (const SharedEntry& entry : entries_) {
+    if (std::ranges::none_of(entry->settings, [&](const auto& it) { return settings.contains(it.first); })) continue;
+    serials.insert(entry->serial);
+    if (entry->seen) serials.insert(entry->seen->begin(), entry->seen->end());
+  }
+  std::vector<std::uint64_t> highest(serials.begin(), serials.end());
+  highest.resize(std::min(highest.size(), kSeenMax));
+  return highest;
+}
+
 Result<SharedRecords> Records::with(std::vector<SharedEntry> entries) const {
   const auto next = std::make_shared<Records>(fleet_, recovery_);
-  next->entries_ = entries_;
+  std::vector<SharedEntry>& all = next->entries_ = entries_;
   next->rival_recovery_ = rival_recovery_;
-  std::ranges::move(entries, std::back_inserter(next->entries_));
+  std::ranges::move(entries, std::back_inserter(all));
   next->settle_keys();
-  std::ranges::sort(next->entries_, {}, [](const SharedEntry& entry) { return std::tie(entry->serial, entry->id); });
+  std::ranges::sort(all, {}, [](const SharedEntry& it) { return std::tuple(has_settings(it), it->serial, it->id); });
   next->settle_settings();
-  for (const SharedEntry& entry : next->entries_) Writer(next->bytes_).sized(entry->bytes);
-  if (next->entries_.size() > kEntriesMax || next->bytes_.size() > kRecordsBytesMax) return too_large();
+  const auto middle = std::ranges::find_if(all, has_settings);
+  next->books_ = {Book::of(Part::rules, {all.begin(), middle}), Book::of(Part::settings, {middle, all.end()})};
+  for (const Book& book : next->books_) {
+    if (book.edition.entries > kEntriesMax || book.edition.summary.bytes > kBookBytesMax) return too_large();
+    Writer(next->bytes_).raw(book.entries());
+  }
   next->summary_ = Summary::of(next->bytes_);
   next->settle_machines();
   std::ranges::remove_copy_if(upheld_, std::inserter(next->upheld_, next->upheld_.end()),
@@ -121,11 +140,30 @@ void Records::settle_settings() {
     bool counts = entry->settings.empty();
     for (const auto& [subject, value] : entry->settings) {
       counts |= ruled.emplace(entry->signer, subject).second;
-      settings_.emplace(subject, value);
+      if (settings_.emplace(subject, value).second) rulings_.emplace(subject, entry);
     }
     if (!counts) entry.reset();
   }
   std::erase(entries_, nullptr);
+}
+
+Settings Records::settings_without(const Key& signer) const {
+  Settings left;
+  for (const SharedEntry& entry : entries_ | std::views::reverse) {
+    if (entry->signer != signer) left.insert(entry->settings.begin(), entry->settings.end());
+  }
+  return left;
+}
+
+SharedRecords Records::insisting_on(const std::vector<Entry>& entries) const {
+  const auto next = std::make_shared<Records>(*this);
+  for (Entry entry : entries) {
+    entry.serial = UINT64_MAX;
+    const auto last = std::make_shared<const Entry>(std::move(entry));
+    for (const auto& [subject, value] : last->settings)
+      next->settings_[subject] = value, next->rulings_[subject] = last;
+  }
+  return next;
 }
 
 // A revocation outlasts the epoch, since whoever replaced another key may not have heard of it.
@@ -148,10 +186,6 @@ void Records::add_policy(const Entry& entry) {
 std::size_t Records::place_of(const Mark& policy) const {
   const auto found = std::ranges::find(policies_, policy, [](const Policy& it) { return it.entry->mark(); });
   return static_cast<std::size_t>(found - policies_.begin());
-}
-
-bool Records::begins_with(const Summary& other) const {
-  return other == summary_ || (other.bytes < bytes_.size() && Summary::of(bytes().first(other.bytes)) == other);
 }
 
 // ---- Machines ----

@@ -5,24 +5,10 @@
 
 #include <set>
 
-#include "core/base/codec.hpp"
 #include "core/base/result.hpp"
-#include "net/trust/entry.hpp"
+#include "net/trust/book.hpp"
 
 namespace kestrel::trust {
-
-constexpr std::size_t kRecordsBytesMax = 8 << 20;  // a machine takes 32 bytes, and as much again for each replacement
-constexpr std::size_t kEntriesMax = 4096;
-
-// Stands for the bytes of some Records. It is all zeros if there are none.
-struct Summary {
-  std::array<std::uint8_t, 16> hash{};
-  std::uint32_t bytes = 0;
-
-  static Summary of(ByteView records);
-  void lay_out(Codec& io);
-  auto operator<=>(const Summary&) const = default;
-};
 
 // It never changes, so threads may share it.
 class Records {
@@ -45,8 +31,7 @@ class Records {
 
   [[nodiscard]] ByteView bytes() const { return bytes_; }
   [[nodiscard]] const Summary& summary() const { return summary_; }
-  // Whether those records are the start of these, and so have nothing to add.
-  [[nodiscard]] bool begins_with(const Summary& other) const;
+  [[nodiscard]] const Book& book(Part part) const { return books_.at(static_cast<std::size_t>(part)); }
 
   [[nodiscard]] const Key& fleet() const { return fleet_; }
   [[nodiscard]] const std::optional<Key>& recovery() const { return recovery_; }
@@ -59,6 +44,12 @@ class Records {
   [[nodiscard]] const std::set<crypto::Hash>& kept() const { return kept_; }
 
   [[nodiscard]] const Settings& settings() const { return settings_; }
+  // Requires a subject among those.
+  [[nodiscard]] const Entry& entry_for(const Subject& subject) const { return *rulings_.at(subject); }
+  // As they will be once that key has been replaced.
+  [[nodiscard]] Settings settings_without(const Key& signer) const;
+  // Only to judge by: as if the settings of these entries had been the last.
+  [[nodiscard]] SharedRecords insisting_on(const std::vector<Entry>& entries) const;
 
   // Until the first policy, the fleet's secret alone admits a machine.
   [[nodiscard]] bool is_open() const { return policies_.empty(); }
@@ -91,7 +82,6 @@ class Records {
   [[nodiscard]] Validity validity(const Key& signer, const crypto::Hash& head, const Basis& basis) const;
 
  private:
-  using SharedEntry = std::shared_ptr<const Entry>;
   // One of this epoch, all of whose earlier ones are here.
   struct Policy {
     const Entry* entry;
@@ -100,6 +90,7 @@ class Records {
   };
 
   [[nodiscard]] Result<SharedRecords> with(std::vector<SharedEntry> entries) const;
+  [[nodiscard]] std::vector<std::uint64_t> serials_for(const Settings& settings) const;
   void settle_keys();
   void settle_settings();
   void settle_machines();
@@ -110,7 +101,8 @@ class Records {
 
   Key fleet_;
   std::optional<Key> recovery_, rival_recovery_;
-  std::vector<SharedEntry> entries_;  // by serial, and then by id
+  std::vector<SharedEntry> entries_;  // the rules and then the settings, each by serial and then by id
+  std::array<Book, 2> books_;
   Bytes bytes_;
   Summary summary_;
 
@@ -119,6 +111,7 @@ class Records {
   std::uint32_t epoch_ = 0;
   std::uint32_t replacements_ = 0;  // entries. Two may retire one key, and either may void a policy
   Settings settings_;
+  std::map<Subject, SharedEntry> rulings_;
   std::vector<Policy> policies_;
   std::set<Key> let_in_, revoked_, revoked_by_retired_, upheld_;
 };

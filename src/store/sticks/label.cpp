@@ -10,7 +10,7 @@ namespace {
 
 constexpr std::array<std::uint8_t, 4> kMagic{'K', 'S', 'E', 'X'};
 constexpr std::uint8_t kUpdateFormat = 3, kFormat = 2, kClearFormat = 1;
-constexpr std::uint8_t kForFleetSecret = 0, kWithRecords = 1;  // the kinds of recipient. Others are skipped
+constexpr std::uint8_t kForFleetSecret = 0, kWithRecords = 1, kSettings = 2;  // kinds of recipient. Others are skipped
 // A stick is read on another machine, whose processor may lack AES.
 constexpr crypto::Cipher kCipher = crypto::Cipher::chacha20_poly1305;
 
@@ -78,18 +78,21 @@ Result<Label> parse_update(ByteView content, const crypto::Secret& key, const Fl
 Result<Label> parse_sealed(ByteView bytes, Reader& in, FleetKeys& fleet, trust::SharedRecords* heard) {
   std::optional<crypto::Secret> key;
   bool is_of_fleet = false;
+  const auto hear = [&](ByteView records) -> Status {
+    fleet.trust = KESTREL_TRY(fleet.trust->merged(records));
+    if (heard != nullptr) *heard = KESTREL_TRY((*heard)->merged(records));
+    return {};
+  };
   for (std::uint64_t left = in.varint(in.left()); left > 0 && in.ok(); --left) {
     const std::uint8_t kind = in.u8();
     const ByteView recipient = in.sized();
+    if (const auto settings = kind == kSettings && key ? unwrap(recipient, *key) : std::nullopt)
+      KESTREL_TRY(hear(*settings));
     const std::optional<Bytes> plain = kind <= kWithRecords && !key ? unwrap(recipient, fleet.secret) : std::nullopt;
     if (!plain) continue;
     is_of_fleet = true;
     Reader content(*plain);
-    if (kind == kWithRecords) {
-      const ByteView records = content.sized();
-      fleet.trust = KESTREL_TRY(fleet.trust->merged(records));
-      if (heard != nullptr) *heard = KESTREL_TRY((*heard)->merged(records));
-    }
+    if (kind == kWithRecords) KESTREL_TRY(hear(content.sized()));
     key = content_key(content.rest(), fleet);
   }
   const ByteView sealed_head = in.sized();
@@ -179,7 +182,7 @@ bool Label::is_in_the_clear(ByteView bytes) {
 Bytes Label::encode(const crypto::Secret& fleet_secret, const trust::Records* records) const {
   const bool has_records = records != nullptr && !records->bytes().empty();
   Bytes plain;
-  if (has_records) Writer(plain).sized(records->bytes());
+  if (has_records) Writer(plain).sized(records->book(trust::Part::rules).entries());
   Writer(plain).raw(has_records && !records->is_open() ? trust::seal_for(trust::recipients_of(*records), key.value())
                                                        : to_bytes(key.value()));
   const Bytes recipient = wrap(crypto::hmac(key.value(), plain), plain, fleet_secret);
@@ -187,9 +190,14 @@ Bytes Label::encode(const crypto::Secret& fleet_secret, const trust::Records* re
   Bytes bytes = to_bytes(kMagic);
   Writer out(bytes);
   out.u8(update ? kUpdateFormat : kFormat);
-  out.varint(1);
+  const ByteView settings = has_records ? records->book(trust::Part::settings).entries() : ByteView{};
+  out.varint(settings.empty() ? 1 : 2);
   out.u8(has_records ? kWithRecords : kForFleetSecret);
   out.sized(recipient);
+  if (!settings.empty()) {
+    out.u8(kSettings);
+    out.sized(wrap(crypto::hmac(*key, settings), to_bytes(settings), *key));
+  }
   out.sized(seal(*key, kHeadNonce, content()));
   out.raw(crypto::sha256(bytes));
   return bytes;

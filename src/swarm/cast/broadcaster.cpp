@@ -104,7 +104,7 @@ Time Broadcaster::poll(Time now) {
     listed_at_ = now;
     news_.set_heads(heads_without_pass());
   }
-  const Time news_due = paused_ ? kNever : news_.poll(now);
+  const Time news_due = news_.poll(now);
   if (const double bytes = news_.take_bytes(); pass_) pass_->spend(bytes);
   return std::min({listed_at_ + 1s, news_due, poll_passes(now)});
 }

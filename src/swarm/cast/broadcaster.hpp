@@ -21,7 +21,6 @@ class Broadcaster {
         outputs_(outputs) {}
 
   void set_rate(double rate) { medium_.rate = rate; }  // from the next pass
-  void set_paused(bool paused) { paused_ = paused; }
   void close(wire::Slot slot);
   // Call when the catalogue's trust records have changed.
   void renew_keys();
@@ -61,7 +60,6 @@ class Broadcaster {
   // By bundle: the segments of the version that listeners were last sent.
   std::map<std::string, std::shared_ptr<const std::vector<bundle::BlobRef>>> sent_;
   Time round_began_at_ = kLongAgo, accounted_at_ = kLongAgo, listed_at_ = kLongAgo;
-  bool paused_ = false;
 };
 
 }  // namespace kestrel::cast

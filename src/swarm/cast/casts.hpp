@@ -30,9 +30,6 @@ class Casts {
   void add(Time now, link::ConnectionId connection);
   void remove(link::ConnectionId connection) { sending_.remove(connection); }
   void set_caps(Time now, const site::Caps& caps);
-  void set_paused(bool paused) {
-    if (broadcaster_) broadcaster_->set_paused(paused);
-  }
   // This peer is about to dial that one, so its crowd is likely to be on the way there.
   void aim(const link::Address& contact) { presence_.aim(contact); }
   // As in Following.

@@ -1,0 +1,79 @@
+#include "app/cli/own_settings.hpp"
+
+#include "app/cli/knobs.hpp"
+#include "core/disk/files.hpp"
+#include "store/records/trust_files.hpp"
+
+namespace kestrel::cli {
+namespace {
+
+constexpr std::string_view kOwnSettingsLine = "kestrel settings 1\n";
+
+std::string own_settings_path(const std::string& state, const trust::Records& records) {
+  return records::trust_path(state, records.fleet(), records::TrustFile::signed_here) + ".settings";
+}
+
+// Each with only those of its settings that are the last of this machine's, and that nobody has knowingly overruled.
+std::vector<trust::Entry> read_unsettled(disk::FileSystem& disk, const std::string& state,
+                                         const trust::Records& records, std::vector<trust::Entry> entries = {}) {
+  const Bytes bytes = records::read_trust_file(disk, own_settings_path(state, records));
+  Reader in(bytes);
+  if (as_text(in.raw(kOwnSettingsLine.size())) != kOwnSettingsLine) return entries;
+  while (in.left() > 0) {
+    trust::Entry& entry = entries.emplace_back();
+    entry.signer = in.array<sizeof(trust::Key)>();
+    entry.serial = in.varint();
+    Reader settings(in.sized());
+    entry.settings = trust::read_settings(settings);
+    if (!in.ok() || !settings.ok() || !records.publishers().contains(entry.signer)) entries.pop_back();
+  }
+  std::ranges::sort(entries, std::greater{}, &trust::Entry::serial);
+  std::set<trust::Subject> later;
+  for (trust::Entry& entry : entries) {
+    std::erase_if(entry.settings, [&](const auto& it) {
+      return !later.insert(it.first).second ||
+             (records.settings().contains(it.first) && records.entry_for(it.first).has_seen(entry.serial));
+    });
+  }
+  return entries;
+}
+
+}  // namespace
+
+Status note_own_settings(disk::FileSystem& disk, const std::string& state, const trust::Records& records,
+                         const trust::Entry& entry) {
+  Bytes bytes = to_bytes(as_bytes(kOwnSettingsLine));
+  Writer out(bytes);
+  for (const trust::Entry& own : read_unsettled(disk, state, records, {entry})) {
+    if (own.settings.empty()) continue;
+    out.raw(own.signer);
+    out.varint(own.serial);
+    out.sized(trust::encode_settings(own.settings));
+  }
+  return disk::replace_file(disk, own_settings_path(state, records), bytes);
+}
+
+LostSettings LostSettings::read(disk::FileSystem& disk, const std::string& state, const trust::Records& records) {
+  LostSettings lost{read_unsettled(disk, state, records)};
+  for (trust::Entry& entry : lost.entries) {
+    std::erase_if(entry.settings, [&](const auto& it) {
+      const auto found = records.settings().find(it.first);
+      return found == records.settings().end() || found->second == it.second ||
+             records.entry_for(it.first).serial < entry.serial;  // those records have yet to get it
+    });
+  }
+  std::erase_if(lost.entries, [](const trust::Entry& it) { return it.settings.empty(); });
+  return lost;
+}
+
+std::string LostSettings::text() const {
+  trust::Settings all;
+  for (const trust::Entry& entry : entries) all.insert(entry.settings.begin(), entry.settings.end());
+  if (all.empty()) return "";
+  return fmt::format(
+      "what was set here has lost to a setting with a later date, whose signer had not heard of it: {}. Check both "
+      "machines' dates, and set here what shall hold",
+      settings_text(all));
+}
+
+}  // namespace kestrel::cli
