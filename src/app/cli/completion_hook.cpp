@@ -44,12 +44,11 @@ Result<Value> examine(const std::shared_ptr<verify::SteadyCopy>& copy,
 
 }  // namespace
 
-CompletionHook::CompletionHook(std::string command, std::string state, hooks::Hold& hold, Screen& screen, Report report)
+CompletionHook::CompletionHook(std::string command, std::string state, hooks::Hold& hold, Screen& screen)
     : command_(std::move(command)),
       state_(std::move(state)),
       hold_(hold),
       screen_(screen),
-      report_(std::move(report)),
       sync_log_(hooks::Records(disk_, state_).syncs_path()) {
   driver_.post([this] { drive(); });
 }
@@ -58,6 +57,13 @@ CompletionHook::~CompletionHook() {
   mailbox_.post([this] {
     runner_->finish();
     closing_ = true;
+  });
+}
+
+void CompletionHook::report_to(Report report) {
+  mailbox_.post([this, report = std::move(report)] {
+    report_ = report;
+    for (const auto& [name, last] : obstacles_) report_(last.first, last.second);
   });
 }
 
@@ -167,6 +173,12 @@ std::unique_ptr<hooks::Sync> CompletionHook::take_over_sync(const std::string& r
 }
 
 bool CompletionHook::still_runs(const hooks::Attempts& attempts) const { return cli::still_runs(attempts); }
+
+void CompletionHook::report(const bundle::SignedHead& head, census::Obstacle standing) {
+  obstacles_.erase(head->name);
+  if (standing != census::Obstacle::none) obstacles_.try_emplace(head->name, head, standing);
+  report_(head, standing);
+}
 
 void CompletionHook::announce(const bundle::SignedHead& head, int code) {
   screen_.result(version_event("hook", *head, {{"exit_code", static_cast<std::uint64_t>(code)}}), "");

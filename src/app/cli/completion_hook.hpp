@@ -21,9 +21,11 @@ class CompletionHook final : private hooks::Ports {
   // Told of each change in a version's standing, on another thread.
   using Report = std::function<void(const bundle::SignedHead& head, census::Obstacle standing)>;
 
-  CompletionHook(std::string command, std::string state, hooks::Hold& hold, Screen& screen, Report report);
+  CompletionHook(std::string command, std::string state, hooks::Hold& hold, Screen& screen);
   // Winds down, and waits for that.
   ~CompletionHook() override;
+  // Call before the others, and again for each new Node. That is told first of the commands that have yet to succeed.
+  void report_to(Report report);
   // Calls `then`, on another thread, once the Runner has stopped.
   void wind_down(std::function<void()> then);
 
@@ -45,19 +47,20 @@ class CompletionHook final : private hooks::Ports {
   std::unique_ptr<hooks::Sync> watch_disks(const std::string& tree, bool resumes) override;
   std::unique_ptr<hooks::Sync> take_over_sync(const std::string& run) override;
   [[nodiscard]] bool still_runs(const hooks::Attempts& attempts) const override;
-  void report(const bundle::SignedHead& head, census::Obstacle standing) override { report_(head, standing); }
+  void report(const bundle::SignedHead& head, census::Obstacle standing) override;
   void announce(const bundle::SignedHead& head, int code) override;
   void warn(const std::string& message) override { screen_.warn(message); }
 
   const std::string command_, state_;
   hooks::Hold& hold_;
   Screen& screen_;
-  Report report_;
   host::Mailbox mailbox_;
   std::atomic<bool> status_waits_ = false;  // in the mailbox
 
   // The driver's own.
   host::PosixFileSystem disk_;
+  Report report_;
+  std::map<std::string, std::pair<bundle::SignedHead, census::Obstacle>> obstacles_;  // by bundle
   host::SyncLog sync_log_;
   std::map<std::string, host::DiskSync> earlier_syncs_;
   std::optional<hooks::Runner> runner_;

@@ -12,6 +12,7 @@
 #include "app/cli/peer_report.hpp"
 #include "app/cli/places.hpp"
 #include "app/cli/publication_watch.hpp"
+#include "app/cli/restart_watch.hpp"
 #include "app/cli/stream_options.hpp"
 #include "app/cli/trust_service.hpp"
 #include "app/cli/withdrawn_files.hpp"
@@ -42,6 +43,7 @@ namespace {
 
 constexpr std::size_t kLabelBytesMax = link::kSiteBytesMax;
 constexpr Duration kReaderHoldsStop = 2s, kReaderHoldsExit = 1min;  // without reading a byte
+constexpr Duration kRestartPatience = 2min;                         // for its own port and state folder
 
 Result<link::Address> parse_listen(std::string_view text) {
   return parse_local_address(text, "::", host::kDefaultPort);
@@ -161,6 +163,10 @@ class Run final : public Command, private host::Observer {
     hooks::Records(disk_, config_.store.state).upgrade(host::birth_ns);
     for (;;) {
       if (const std::optional<Exit> exit = KESTREL_TRY(serve(fleet, signals))) return *exit;
+      restarted_at_ = host::now();
+      config_.store.hung_out.reset();
+      config_.store.sealed_seeds.clear();
+      KESTREL_TRY(drop_missing_seeds(fleet));
     }
   }
 
@@ -182,7 +188,10 @@ class Run final : public Command, private host::Observer {
     report_->on_listening(daemon_->address(), daemon_->tcp_address(), fleet.fingerprint());
     trust_.emplace(*daemon_, config_.store.state, fleet, *screen_);
     page_.emplace(*daemon_, config_.store, fleet, *screen_);
-    if (http_) KESTREL_TRY(page_->serve(*http_));
+    if (const Status served = http_ ? page_->serve(*http_) : Status{}; !served) {
+      if (!restarted_at_) return tl::unexpected(served.error());
+      screen_->warn(served.error().message);
+    }
     host::notify_service_manager("READY=1");
     host::SignalWatch watch(signals,
                             [this, post = daemon_->poster()] { post([this](node::Node&, Time) { on_signal(); }); });
@@ -196,7 +205,7 @@ class Run final : public Command, private host::Observer {
     config_.listen = daemon_->address();
     report_->on_stopping();
     publications_.reset();
-    hook_.reset();
+    if (!restarts_ || watch.signalled()) hook_.reset();
     daemon_.reset();  // last, since it keeps the state folder locked
     if (restarts_) watch.end();
     if (std::exchange(restarts_, false) && !watch.signalled()) {
@@ -300,10 +309,10 @@ class Run final : public Command, private host::Observer {
       });
     });
     if (hook_command_.empty()) return hooks::Records(disk_, config_.store.state).forget_command();
-    hook_.emplace(hook_command_, config_.store.state, *hold_, *screen_,
-                  [this](const auto& head, census::Obstacle outcome) {
-                    daemon_->post([head, outcome](node::Node& node, Time) { node.set_hook(head, outcome); });
-                  });
+    if (!hook_) hook_.emplace(hook_command_, config_.store.state, *hold_, *screen_);
+    hook_->report_to([post = daemon_->poster()](const auto& head, census::Obstacle outcome) {
+      post([head, outcome](node::Node& node, Time) { node.set_hook(head, outcome); });
+    });
   }
 
   // A full disk may have no room for the peer's folders or its identity. Null if a signal came first.
@@ -313,7 +322,11 @@ class Run final : public Command, private host::Observer {
     for (bool said = false; !signals.take(); waiter.wait(host::now() + 1s)) {
       auto opened = host::Daemon::open(config_, *this);
       if (opened && said) host::notify_service_manager("STATUS=");
-      if (opened || opened.error().kind != Error::Kind::no_space) return opened;
+      if (opened) return opened;
+      if (opened.error().kind != Error::Kind::no_space) {
+        if (restarted_at_ > host::now() - kRestartPatience) continue;
+        return opened;
+      }
       if (std::exchange(said, true)) continue;
       screen_->warn(fmt::format("{}. Waiting for room", opened.error().message));
       host::notify_service_manager("READY=1\nSTATUS=Waiting for room on the disk");
@@ -374,11 +387,20 @@ class Run final : public Command, private host::Observer {
   }
 
   void review_placement(const node::NodeStatus& status) {
-    if (stopping_ || status.placement == placement_) return;
+    if (stopping_ || status.placement == placement_) return static_cast<void>(restart_ = {});
+    const auto ask_again = [this, post = daemon_->poster()] {
+      post([this](node::Node& node, Time now) { review_placement(node.status(now)); });
+    };
+    if (!restart_.is_safe(host::now(), config_.store, daemon_->store_is_held_up(), ask_again)) {
+      if (restart_.has_become_late(host::now()))
+        screen_->warn(
+            "a new site or only waits for a drive or share that does not answer. The peer carries on as it was");
+      return;
+    }
     report_->on_event(host::now(),
                       node::LogEvent{node::LogEvent::Level::info, "starts again, to apply a new site or only"}, status);
-    restarts_ = true;
-    stop();
+    restarts_ = stopping_ = true;
+    daemon_->stop(store::Pruning::leave);  // a command that runs is not waited for, and goes on
   }
 
   void review_finish(const node::NodeStatus& status) {
@@ -426,6 +448,8 @@ class Run final : public Command, private host::Observer {
   bool relay_only_ = false, visits_ = false;
   bool stopping_ = false;  // after a signal, or at the finish line
   bool restarts_ = false;
+  RestartWatch restart_;
+  std::optional<Time> restarted_at_;
   node::Placement placement_;
   std::optional<census::Limits> limits_;  // from before it started again
 

@@ -63,6 +63,8 @@ class Set final : public Command {
     Screen screen(json_);
     note_sites(fleet, known->settings());
     met_ = read_acquaintances(state_, fleet);
+    if (const auto own = records::read_own_id(disk_, state_))
+      met_.add({*own, records::Passed::read(disk_, state_, fleet.publisher).machine});
     KESTREL_TRY(lengthen_ids());
     if (assignments_.empty()) return list(screen, *known);
     KESTREL_TRY(check_trust_files(disk_, state_, *known));

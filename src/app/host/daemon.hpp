@@ -66,6 +66,7 @@ class Daemon final : private node::Ports {
   void run();
   // From the loop's thread.
   void stop(store::Pruning pruning) { stopping_ = pruning; }
+  [[nodiscard]] bool store_is_held_up() const { return store_->is_held_up(); }
   // Before run(), after it, or from the Observer.
   node::Node& idle_node() { return *node_; }
   // From any thread: has the task run on the loop's. It is dropped if run() returns first.

@@ -58,6 +58,11 @@ class StoreThreads::Crew final : public store::Outputs, public std::enable_share
     }
   }
 
+  bool is_held_up() {
+    const std::scoped_lock lock(mutex_);
+    return !steps_.empty() && *steps_.begin() < now() - kStopPatience;
+  }
+
   void stop() {
     std::unique_lock lock(mutex_);
     stopping_ = true;
@@ -159,6 +164,8 @@ StoreThreads::~StoreThreads() {
 }
 
 store::Store& StoreThreads::store() { return crew_->store(); }
+
+bool StoreThreads::is_held_up() const { return crew_->is_held_up(); }
 
 void StoreThreads::close(store::Pruning pruning) {
   store().close(pruning);

@@ -20,6 +20,8 @@ class StoreThreads {
   ~StoreThreads();
 
   [[nodiscard]] store::Store& store();
+  // Whether a step has been under way for longer than its end would wait.
+  [[nodiscard]] bool is_held_up() const;
   // Returns once what has been submitted is saved, but for bundles that have hung. The state folder stays locked.
   void close(store::Pruning pruning);
 

@@ -20,6 +20,7 @@ namespace kestrel::node {
 namespace {
 
 constexpr Duration kReviewEvery = 250ms, kTradingLasts = 3s, kStarvedAfter = 2s;
+constexpr Duration kAwaitRestartFor = 5s;
 
 Config placed(Config config, const Placement& placement) {
   std::tie(config.link.site, config.only) = std::tie(placement.site, placement.only);
@@ -176,8 +177,11 @@ class Node::Parts final : trust::Inside, membership::Surroundings, Swarm::Surrou
   }
 
   void steer(Time now) {
-    const bool must_start_anew = steering_.placement() != steering_.started_with();
-    swarm_.steer(now, caps_of(steering_.limits), steering_.limits.paused || must_start_anew);
+    // It rests until it is started again, unless that is held up.
+    const bool is_misplaced = steering_.placement() != steering_.started_with();
+    misplaced_at_ = is_misplaced ? std::min(misplaced_at_, now) : kNever;
+    awaits_restart_ = is_misplaced && now < misplaced_at_ + kAwaitRestartFor;
+    swarm_.steer(now, caps_of(steering_.limits), steering_.limits.paused || awaits_restart_);
     census_.status_changed();
     timers_.set(Timer::standing, now);
   }
@@ -287,6 +291,7 @@ class Node::Parts final : trust::Inside, membership::Surroundings, Swarm::Surrou
 
   // Tells membership which neighbours matter, and whether it should look for others.
   void review(Time now) {
+    if (awaits_restart_ && now >= misplaced_at_ + kAwaitRestartFor) steer(now);
     spending_.review(now, steering_.needs_date(), steering_.passage().allowance && swarm_.assembler().wanting());
     review_passage(now);
     gauges_.review(now);
@@ -406,7 +411,8 @@ class Node::Parts final : trust::Inside, membership::Surroundings, Swarm::Surrou
   Spending spending_;
   link::Counters cast_;  // of the datagrams that belong to no connection
   Time fed_at_ = kLongAgo, received_at_ = kLongAgo;
-  bool parting_ = false;
+  Time misplaced_at_ = kNever;
+  bool parting_ = false, awaits_restart_ = false;
 };
 
 Node::Node(const Config& config, Ports& ports) {
