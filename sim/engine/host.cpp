@@ -112,6 +112,7 @@ void Host::start() {
   node_->add_saved(clock(), saved_addresses_);
   node_->set_own_addresses({network_.address(index_)});
   node_->set_cabled(spec().link.wired);
+  used_uplink_ = 0;
   node_->set_uplinks(uplinks_);
   contacts_changed_ = true;
   poll_at_ = now_;
@@ -233,6 +234,13 @@ void Host::take_turn() {
 
 void Host::send(const link::Address& to, ByteView datagram) {
   to.is_stream() ? streams_.send(now_, to, datagram) : send(to, datagram, 1);
+}
+
+link::Carrier Host::carrier(const link::Local& /*from*/, const link::Address& to) const {
+  if (uplinks_.empty()) return {};
+  const bool names_one = std::ranges::count(uplinks_, to.way, &node::Uplink::way) > 0 && to.way != 0;
+  const link::Way way = to.is_stream() ? uplinks_.front().way : names_one ? to.way : used_uplink_;
+  return {.metered = std::ranges::count(uplinks_, node::Uplink{way, true}) > 0};
 }
 
 void Host::multicast(cast::Scope scope, const link::Address& /*towards*/, ByteView datagram) {

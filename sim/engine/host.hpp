@@ -101,6 +101,7 @@ class Host final : private node::Ports {
   [[nodiscard]] Calendar calendar() const override {
     return {(now_.time_since_epoch() + 20'000 * 24h + calendar_error) / 1s};
   }
+  [[nodiscard]] link::Carrier carrier(const link::Local& from, const link::Address& to) const override;
   void use_uplink(link::Way way) override { used_uplink_ = way; }
   void listen(bool on) override { listening_ = on; }
   void send(const link::Address& to, ByteView datagram, std::uint8_t hop_limit);

@@ -1,6 +1,4 @@
 // Metered links, allowances and hours.
-#include <gtest/gtest-spi.h>
-
 #include "tests/sim/fleets.hpp"
 
 namespace kestrel::sim {
@@ -70,7 +68,7 @@ TEST_F(Metered, AnAllowanceCoversTheSiteAndOutlastsItsGatewaysAndWrongClocks) {
   start({{Knob::allowance, {kAllowance}}});
   fleet_.run_for(2min);
   const double first_day = sent();
-  EXPECT_NEAR(first_day, kAllowance / 0.9, 0.1 * kAllowance);
+  EXPECT_NEAR(first_day, kAllowance, 0.1 * kAllowance);
   for_laptops([](Host& host) { EXPECT_EQ(host.status().passage.wait, Wait::allowance); });
   EXPECT_EQ(laptop_.status().bundles.at(0).phase, census::Phase::paused);
   for (const Duration error : {0h, 48h, -48h, 0h}) restart_all(1s, error);
@@ -80,13 +78,12 @@ TEST_F(Metered, AnAllowanceCoversTheSiteAndOutlastsItsGatewaysAndWrongClocks) {
   EXPECT_NEAR(sent(), 2 * first_day, 0.2 * kAllowance);
 }
 
-// A known issue: at this loss, the link carries twice the allowance.
-TEST_F(Metered, AnAllowanceDoesNotYetCountLostPackets) {
+TEST_F(Metered, AnAllowanceCountsLostPackets) {
   start({{Knob::allowance, {kAllowance}}});
   fleet_.apply({.action = Action::set, .sites = {1}, .to = {{&LinkSpec::loss_percent, 50}}});
   fleet_.run_for(2min);
   ASSERT_EQ(laptop_.status().passage.wait, Wait::allowance);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(sent(), 1.3 * kAllowance), "sent()");
+  EXPECT_LT(sent(), 1.3 * kAllowance);
 }
 
 TEST_F(Metered, OutsideItsHoursACampWaitsAndCostsLittle) {
@@ -109,6 +106,42 @@ TEST_F(Metered, TheHoursComeEvenIfTheClockGoesBackAtEachStart) {
   EXPECT_EQ(sent(), 0);
   restart_all(1s, -1000 * 24h - fleet_.now().time_since_epoch());
   EXPECT_GT(sent(), kBytes);
+}
+
+TEST_F(Metered, TheHoursFollowAClockThatIsCorrectedThoughNobodyBearsItOut) {
+  for_laptops([](Host& host) { host.calendar_error = 3h; });
+  fleet_.host(0).calendar_error = -40min;
+  start({{Knob::hours, {trust::Hours{0, 120}.number()}}});
+  fleet_.run_for(1min);
+  EXPECT_EQ(sent(), 0);
+  for_laptops([](Host& host) { host.calendar_error = 0h; });
+  fleet_.run_for(2min);
+  EXPECT_GT(sent(), kBytes);
+}
+
+TEST_F(Metered, ReadersThatAreNoPeersSpendTheSameAllowance) {
+  start({{Knob::allowance, {10 * kAllowance}}});
+  ASSERT_TRUE(fleet_.finish());
+  const auto passes = [&](Host& host) {
+    bool passed = false;
+    host.post(fleet_.now(), [&](node::Node& node, Time) { passed = node.pass_outside({}, {}, 10 * kAllowance); });
+    fleet_.run_for(5s);
+    return passed;
+  };
+  EXPECT_TRUE(passes(laptop_));
+  EXPECT_FALSE(passes(fleet_.host(2)));
+}
+
+TEST(MeteredLongLink, WhatIsOnItsWayCountsTowardsTheAllowance) {
+  constexpr std::uint64_t kAllowance = 10'000'000;
+  Scenario scenario = flat_fleet(1, 0, 100, 40, 0);
+  scenario.add_hosts(1, {.link = {.up_mbit = 30, .down_mbit = 30, .delay_ms = 300}});
+  Simulation fleet(scenario);
+  fleet.host(1).config.options = {{Knob::allowance, {kAllowance}}};
+  fleet.host(1).set_uplinks({{0, true}});
+  ASSERT_TRUE(fleet.prime());
+  fleet.run_for(1min);
+  EXPECT_NEAR(static_cast<double>(fleet.host(0).tally().data_bytes_sent), kAllowance, 0.05 * kAllowance);
 }
 
 TEST(MeteredHolder, CarriesNothingForOtherSites) {

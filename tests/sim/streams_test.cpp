@@ -51,6 +51,24 @@ class ByStreams : public testing::Test {
   std::optional<Simulation> fleet_;
 };
 
+TEST_F(ByStreams, TheCapOnSendingLeavesRoomForTheAcknowledgments) {
+  constexpr double kCap = 25e3, kAcknowledgmentBytes = 52;
+  start(1, 20, 60);
+  cut_udp(true);
+  Host& laptop = fleet_->host(1);
+  laptop.post(fleet_->now(), [](node::Node& node, Time now) { node.set_limits(now, {.up = std::uint64_t(kCap)}); });
+  ASSERT_TRUE(comes_by(WayIn::tcp_for_blocked_udp, 30s));
+  const auto sent = [&] {
+    const Tally tally = laptop.tally();
+    return static_cast<double>(tally.control_bytes_sent) +
+           kAcknowledgmentBytes * static_cast<double>(tally.packets.received);
+  };
+  const double before = sent();
+  fleet_->run_for(20s);
+  EXPECT_LT(sent() - before, 20 * kCap);
+  EXPECT_GT(sent() - before, 5 * kCap);
+}
+
 TEST_F(ByStreams, ACampWithNoUdpDrawsAboutOneCopyAndHearsOfLaterVersions) {
   start(4, 4, 12);
   cut_udp(true);

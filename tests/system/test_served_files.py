@@ -195,6 +195,20 @@ def test_a_port_alone_answers_only_private_addresses_on_its_own_lans(fleet, lab,
     assert answers("0.0.0.0:8080") == [200, 200, 200]
 
 
+def test_a_tunnel_is_no_lan_even_within_the_range_of_one(fleet, lab, tmp_path):
+    server, visitor = lab.namespace(), lab.namespace()
+    server.add_switch("lan", "10.0.0.1/8")
+    visitor.plug(server, "lan", "10.0.0.2/24")
+    for end, host, far in (server, 1, 2), (visitor, 2, 1):
+        end.ip(f"link add vpn up type vxlan id 1 dstport 4789 remote 10.0.0.{far}", f"address add 10.8.0.{host}/24 dev vpn")
+    machine = fleet.machine()
+    machine.publish(write_random(tmp_path / "maps", 100))
+    server.start(machine, "--serve-files", "8080", "--serve", "maps").wait_for("complete")
+    options = ["--output", os.devnull, "--write-out", "%{http_code}"]
+    codes = [curl(*options, f"http://{at}:8080/maps", under=visitor.enter) for at in ("10.0.0.1", "10.8.0.1")]
+    assert list(map(int, codes)) == [200, 403]
+
+
 @pytest.mark.parametrize("options", [SERVE[:2], SERVE[2:]])
 def test_each_option_needs_the_other(fleet, options):
     assert "go together" in kestrel(*fleet.machine().command(*options)[1:], code=2).stderr

@@ -23,7 +23,7 @@ def slow_down(namespace, interface, rate):
 class World:
     """The system prefers the laptop's dish to its phone. Each provider passes only the address that it gave out."""
 
-    def __init__(self, fleet, lab, folder):
+    def __init__(self, fleet, lab, folder, *office_options):
         self.office, self.router = office_and_router(lab)
         self.router.nft(NAT.format(rule="oifname wan masquerade;"))
         self.field = lab.namespace()
@@ -35,15 +35,33 @@ class World:
         self.bundle = write_random(folder / "maps.bin", 3_000_000)
         self.source, self.laptop, self.folder = fleet.machine(), fleet.machine(), folder
         self.source.publish(self.bundle)
-        self.office.start(self.source, "--no-lan", "--site", "hq")
+        self.office.start(self.source, "--no-lan", "--site", "hq", *office_options)
 
-    def start(self, *options, nmcli=""):
-        (self.folder / "nmcli").write_text(f"#!/bin/sh\nprintf '{nmcli}'\n")
-        (self.folder / "nmcli").chmod(0o755)
-        command = self.laptop.command("--no-lan", "--site", "camp", *options, peers=[CONTACT], listen="[::]:7400")
-        self.laptop.launch(
-            [*self.field.enter, *command], env=os.environ | {"PATH": f"{self.folder}:{os.environ['PATH']}"}
+    def network_manager(self, output, code=0):
+        """Stands in for nmcli, and notes each question. The second line of each device is its interface."""
+        script = self.folder / "nmcli.new"
+        script.write_text(
+            f"#!/bin/sh\ncase $* in *IP-IFACE*) ;; *) unasked=2~4d ;; esac\nprintf '{output}' | sed \"$unasked\"\n"
+            f"echo {code} >> {self.folder}/asked\nexit {code}\n"
         )
+        script.chmod(0o755)
+        script.rename(self.folder / "nmcli")
+
+    def start(self, *options, nmcli="", peers=(CONTACT,), env=None):
+        if nmcli is not None:
+            self.network_manager(nmcli)
+        command = self.laptop.command("--no-lan", "--site", "camp", *options, peers=peers, listen="[::]:7400")
+        path = {"PATH": f"{self.folder}:{os.environ['PATH']}"}
+        self.laptop.launch([*self.field.enter, *command], env=os.environ | path | (env or {}))
+
+    def add_vpn(self):
+        """A tunnel of Ethernet frames to the router, by the dish. It has no route yet."""
+        self.field.ip("route add 198.51.100.2 via 192.168.1.1")
+        for end, host, far in (self.router, 1, "192.168.1.2 local 198.51.100.2"), (self.field, 2, "198.51.100.2"):
+            end.ip(f"link add vpn up type vxlan id 1 dstport 4789 remote {far}", f"address add 10.8.0.{host}/24 dev vpn")
+
+    def count_outside_vpn(self):
+        self.router.count_udp("iifname { dish, phone }", hook="forward")
 
     def assert_delivered(self):
         self.laptop.wait_for("complete")
@@ -81,7 +99,11 @@ def test_one_that_dies_only_outwards_is_left_though_packets_still_arrive(world):
 
 @pytest.mark.parametrize(
     ("metered", "options", "nmcli"),
-    [("dish", ["--metered", "dish"], ""), ("phone", [], r"dish\nno (guessed)\n\nphone\nyes (guessed)\n")],
+    [
+        ("dish", ["--metered", "dish"], ""),
+        ("phone", [], r"dish\ndish\nno (guessed)\n\nphone\nphone\nyes (guessed)\n"),
+        ("phone", [], r"dish\ndish\nno (guessed)\n\ncdc-wdm0\nphone\nyes (guessed)\n"),
+    ],
 )
 def test_a_metered_one_is_spared(world, metered, options, nmcli):
     slow_down(world.router, "phone" if metered == "dish" else "dish", "10mbit")
@@ -97,6 +119,31 @@ def test_nothing_bypasses_a_vpn(world):
     world.start()
     world.assert_delivered()
     assert received(world.field, "dish") + received(world.field, "phone") < 20_000
+
+
+@pytest.mark.parametrize("routes", [["route add default via 10.8.0.1"], ["route add default via 10.8.0.1 table 7", "rule add to 198.51.100.1 table 7"]])
+def test_nothing_bypasses_a_vpn_that_looks_like_ethernet(world, routes):
+    world.add_vpn()
+    world.field.ip(*routes)
+    slow_down(world.router, "vpn", "10mbit")
+    world.count_outside_vpn()
+    world.start()
+    world.assert_delivered()
+    assert world.router.counted() == 0
+
+
+def test_a_stream_takes_the_free_uplink_and_leaves_it_for_a_vpn(fleet, lab, tmp_path):
+    world = World(fleet, lab, tmp_path, "--listen-tcp", "443")
+    world.router.nft(DROP.format("meta l4proto udp"))
+    world.start("--metered", "dish")
+    world.assert_delivered()
+    assert received(world.field, "dish") < 20_000
+    world.add_vpn()
+    world.field.ip("route add default via 10.8.0.1")
+    wait_until(lambda: "%phone" not in world.field.run("ss", "-tn", "state", "established"), "its lanes to close")
+    world.source.publish(write_random(tmp_path / "orders", 500_000, 2), "orders")
+    world.laptop.wait_for("complete", name="orders")
+    assert received(world.field, "vpn") > 500_000
 
 
 def test_a_cable_is_used_once_it_is_plugged_in_beside_a_slow_radio(fleet, lab, tmp_path):

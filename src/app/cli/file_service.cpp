@@ -11,20 +11,13 @@ namespace {
 constexpr std::uint16_t kFilesPort = 8080;
 constexpr Duration kStopWithin = 2s;
 
-// A tunnel is no LAN, and nor is the range that a carrier shares among its customers (RFC 6598).
+// The range that a carrier shares among its customers (RFC 6598) is no LAN.
 bool is_on_own_lan(const link::Address& visitor) {
   constexpr std::size_t kFirstV4Byte = 12;
   if (visitor.is_loopback()) return true;
   if (visitor.scope() == link::Address::Scope::world || (visitor.is_v4() && visitor.ip[kFirstV4Byte] == 100))
     return false;
-  const auto has_it = [&](const host::Interface::Subnet& subnet) {
-    for (std::size_t i = 0; i < visitor.ip.size(); ++i) {
-      if (((visitor.ip[i] ^ subnet.own.ip[i]) & subnet.netmask.ip[i]) != 0) return false;
-    }
-    return visitor.is_v4() == subnet.own.is_v4();
-  };
-  return std::ranges::any_of(host::list_interfaces().value_or(std::vector<host::Interface>{}),
-                             [&](const auto& it) { return it.broadcasts && std::ranges::any_of(it.subnets, has_it); });
+  return host::is_on_own_lan(visitor);
 }
 
 }  // namespace

@@ -12,6 +12,7 @@
 #include "app/host/waiter.hpp"
 #include "core/disk/files.hpp"
 #include "fleet/census/census.hpp"
+#include "net/link/datagram.hpp"
 
 namespace kestrel::host {
 namespace {
@@ -55,9 +56,12 @@ Result<std::unique_ptr<Daemon>> Daemon::open(DaemonConfig config, Observer& obse
   daemon->node_->census().set_lineage_listener([self = daemon.get(), id](const census::Lineage& lineage) {
     self->saver_.post([=] { save_lineage(self->disk_, self->state_, id, lineage); });
   });
-  daemon->node_->restore_spending(
-      daemon->reader_.now(),
+  daemon->uplinks_.set_wary(daemon->node_->status(daemon->reader_.now()).passage.allowance.has_value());
+  daemon->spare_spending_.emplace(fmt::format("spending {}", to_hex(id)), ::geteuid());
+  std::vector<Bytes> spending = daemon->spare_spending_->read();
+  spending.push_back(
       disk::read_file(daemon->disk_, spending_path(daemon->state_), kSpendingBytesMax).value_or(Bytes{}));
+  for (const Bytes& copy : spending) daemon->node_->restore_spending(daemon->reader_.now(), copy);
   daemon->node_->add_saved(daemon->reader_.now(), read_addresses(daemon->disk_, daemon->state_, AddressFile::peers));
   // Not in the background, since `kestrel fleet` may look as soon as the peer says that it listens.
   std::ignore = write_addresses(daemon->disk_, daemon->state_, AddressFile::own, {daemon->address()});
@@ -111,7 +115,7 @@ void Daemon::run() {
   const int socket_fd = network_.socket().fd.get();
   Waiter waiter;
   const auto datagrams = waiter.add(socket_fd), mail = waiter.add(mailbox_->fd());
-  const auto lan = waiter.add(lan_ ? lan_->fd() : -1), spare = waiter.add(-1);
+  const auto lan = waiter.add(lan_ ? lan_->fd() : -1), spare = waiter.add(-1), routes = waiter.add(uplinks_.fd());
   std::array<Waiter::Slot, Groups::kCount> groups{};
   for (Waiter::Slot& slot : groups) slot = waiter.add(-1);
   Cadence::Rest rest{reader_.now()};
@@ -124,7 +128,7 @@ void Daemon::run() {
     const Time slept_at = host::now();
     waiter.wait(rest.until);
     const Time ready_at = std::min(host::now(), std::max(rest.until, slept_at));
-    rest = cadence_.after(take_turn(waiter.ready(lan)));
+    rest = cadence_.after(take_turn(waiter.ready(lan), waiter.ready(routes)));
     node_->add_busy_time(reader_.now(), host::now() - ready_at);
   };
   while (!stopping_) turn();
@@ -178,8 +182,12 @@ void Daemon::on_notice(store::Notice notice) {
   if (future.wait_for(kAnnounceTimeMax) == std::future_status::ready) observer_.await_output();
 }
 
-Cadence::Turn Daemon::take_turn(bool lan_ready) {
+Cadence::Turn Daemon::take_turn(bool lan_ready, bool routes_changed) {
   Cadence::Turn turn{.started_at = host::now()};
+  if (uplinks_.poll(turn.started_at, routes_changed)) {
+    node_->set_uplinks(uplinks_.all());
+    streams_.set_chooser(uplinks_.chooser());
+  }
   // Datagrams go first: their times lie in the past, and the Node's time never goes back.
   turn.received = reader_.read(turn.started_at, std::bind_front(&node::Node::receive, &*node_));
   const Time now = reader_.now();
@@ -188,7 +196,6 @@ Cadence::Turn Daemon::take_turn(bool lan_ready) {
   if (lan_ready) {
     for (const link::Address& nearby : lan_->receive(now)) node_->add_nearby(nearby);
   }
-  if (uplinks_.poll(now)) node_->set_uplinks(uplinks_.all());
   if (now - cable_seen_at_ > kCableEvery) {
     cable_seen_at_ = now;
     node_->set_cabled(is_cabled(list_interfaces().value_or(std::vector<Interface>{})));
@@ -244,6 +251,8 @@ void Daemon::report() {
     save_contacts();
   }
   if (!left_) save_spending(status.passage.spent);
+  uplinks_.set_wary(status.passage.allowance.has_value());
+  ::tzset();  // localtime_r would keep the zone of the start
   space_.poll(now, !stopping_ && node_->census().is_watched());
   const Groups& groups = *network_.groups();
   observer_.on_tick(now, {std::move(status), network_.take_refusal(), groups.trouble(), groups.routed_outlet(),
@@ -266,7 +275,9 @@ void Daemon::save_spending(std::uint64_t spent) {
   if (bytes.empty()) return;
   std::tie(saved_spent_, spending_saved_at_, saves_spending_) = std::tuple(spent, reader_.now(), true);
   saver_.post([this, held = std::move(bytes)] {
-    std::ignore = disk::replace_file(disk_, spending_path(state_), held);
+    const bool saved = disk::replace_file(disk_, spending_path(state_), held).has_value();
+    spare_spending_->remove();
+    if (!saved) spare_spending_->append(held);
     saves_spending_ = false;
   });
 }
@@ -292,7 +303,20 @@ void Daemon::send(const link::Address& to, ByteView datagram) { send_from({}, to
 void Daemon::send_from(const link::Local& from, const link::Address& to, ByteView datagram) {
   ++sent_;
   if (to.is_stream()) return streams_.send(to, datagram);
+  if (link::is_of_handshake(datagram) && uplinks_.holds_back(reader_.now(), from, to)) return;
   if (const auto steered = uplinks_.steer(from, to)) network_.send(reader_.now(), *steered, datagram, from);
+}
+
+link::Carrier Daemon::carrier(const link::Local& from, const link::Address& to) const {
+  if (to.is_multicast()) return uplinks_.carrier_by(network_.groups()->routed_outlet());
+  if (!to.is_stream()) return uplinks_.carrier(from, uplinks_.steer(from, to).value_or(to));
+  const Lane::Ends ends = streams_.ends(to.way).value_or(Lane::Ends{kAnywhere[0]});
+  return uplinks_.carrier({ends.own.ip}, ends.far);
+}
+
+void Daemon::use_uplink(link::Way way) {
+  uplinks_.use(way);
+  streams_.set_chooser(uplinks_.chooser());
 }
 
 void Daemon::send_burst(const link::Local& from, const link::Address& to, link::Burst datagrams) {

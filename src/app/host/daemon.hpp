@@ -11,6 +11,7 @@
 #include "app/host/posix_file_system.hpp"
 #include "app/host/resolver.hpp"
 #include "app/host/space_gauge.hpp"
+#include "app/host/spare_note.hpp"
 #include "app/host/store_threads.hpp"
 #include "app/host/streams.hpp"
 #include "app/host/system.hpp"
@@ -84,7 +85,8 @@ class Daemon final : private node::Ports {
   [[nodiscard]] std::size_t backlog(link::Way way) const override { return streams_.backlog(way); }
   void multicast(cast::Scope scope, const link::Address& towards, ByteView datagram) override;
   void multicast_data(cast::Scope scope, const link::Address& towards, const link::Burst& datagrams) override;
-  void use_uplink(link::Way way) override { uplinks_.use(way); }
+  [[nodiscard]] link::Carrier carrier(const link::Local& from, const link::Address& to) const override;
+  void use_uplink(link::Way way) override;
   void listen(bool on) override { network_.groups()->listen(on); }
   cast::NetworkId network_of(const link::Address& address) override { return network_.groups()->network_of(address); }
   void submit(store::Request request) override { store_->store().submit(std::move(request)); }
@@ -95,7 +97,7 @@ class Daemon final : private node::Ports {
 
   void open_lan(const crypto::Secret& fleet_secret);
   void open_control();
-  Cadence::Turn take_turn(bool lan_ready);
+  Cadence::Turn take_turn(bool lan_ready, bool routes_changed);
   bool offload(std::function<void()> task);
   void on_notice(store::Notice notice);
   void shut_down();
@@ -119,6 +121,7 @@ class Daemon final : private node::Ports {
   SpaceGauge space_;
   std::optional<Lan> lan_;
   Fd current_mark_;
+  std::optional<SpareNote> spare_spending_;  // while the state folder does not take it
   std::unique_ptr<StoreThreads> store_;
   Worker saver_;                              // ends first, while the store has the state folder locked
   std::unique_ptr<control::Server> control_;  // likewise

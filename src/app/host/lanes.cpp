@@ -91,6 +91,7 @@ class Socket final : public Lane, public std::enable_shared_from_this<Socket> {
   }
 
   [[nodiscard]] bool is_free() const override { return open_ && outgoing_.empty(); }
+  [[nodiscard]] const Ends& ends() const override { return ends_; }
   [[nodiscard]] bool is_stranger() const { return way_ == 0 && !closed_; }
   [[nodiscard]] Load load() override {
     tcp_info info{};
@@ -111,7 +112,7 @@ class Socket final : public Lane, public std::enable_shared_from_this<Socket> {
     });
   }
 
-  void close() {
+  void close() override {
     Code ignored;
     open_ = false;
     closed_ = true;
@@ -129,10 +130,15 @@ class Socket final : public Lane, public std::enable_shared_from_this<Socket> {
 
   Task dial(Lanes::Route route, std::weak_ptr<asio::io_context> loop, std::size_t attempt) {
     const std::vector<link::Address> found = co_await find(route.proxy ? route.proxy->place : route.url.place, loop);
-    const tcp::endpoint endpoint = endpoint_of(found.at(attempt % found.size()));
+    ends_.far = found.at(attempt % found.size());
+    const tcp::endpoint endpoint = endpoint_of(ends_.far);
     socket().open(endpoint.protocol());
     tune();
+    const int uplink = ends_.far.way = owner_.uplink_for(way_, ends_.far);
+    if (uplink != 0 && ::setsockopt(socket().native_handle(), SOL_SOCKET, SO_BINDTOIFINDEX, &uplink, sizeof uplink) < 0)
+      throw std::runtime_error("before Linux 5.7, TCP can take only the uplink that the system prefers");
     co_await socket().async_connect(endpoint, use_awaitable);
+    ends_.own = address_of(socket().local_endpoint());
     if (route.proxy) co_await tunnel(route.url.place.text(), route.proxy->login);
     const HostPort& place = route.url.place;
     if (!literal_address(place)) SSL_set_tlsext_host_name(stream_.next_layer().native_handle(), place.host.c_str());
@@ -150,6 +156,7 @@ class Socket final : public Lane, public std::enable_shared_from_this<Socket> {
   }
 
   Task answer(link::Address from) {
+    ends_ = {from, address_of(socket().local_endpoint())};
     tune();
     co_await stream_.next_layer().async_handshake(asio::ssl::stream_base::server, use_awaitable);
     beast::flat_buffer buffer(kHeaderBytesMax);
@@ -228,6 +235,7 @@ class Socket final : public Lane, public std::enable_shared_from_this<Socket> {
     timer_.cancel();
     stream_.set_option(websocket::stream_base::timeout{kOpeningTime, kIdleMax, false});
     open_ = true;
+    owner_.on_open(way_, *this);
     owner_.on_free(way_);
     beast::flat_buffer buffer;
     for (Code failed;; buffer.clear()) {
@@ -241,6 +249,7 @@ class Socket final : public Lane, public std::enable_shared_from_this<Socket> {
   asio::steady_timer timer_;  // for the opening
   Lanes::Owner& owner_;
   link::Way way_;
+  Ends ends_;
   Bytes outgoing_;
   bool open_ = false, closed_ = false;
 };

@@ -19,7 +19,14 @@ class Lane {
     Duration rtt{};
   };
 
+  struct Ends {
+    link::Address far, own;  // the first has the way of the interface that the lane is tied to, if any
+  };
+
   virtual ~Lane() = default;
+  // Their ports are zero until it has begun to connect.
+  [[nodiscard]] virtual const Ends& ends() const = 0;
+  virtual void close() = 0;
   // Whether it is open, and has next to nothing that waits to be sent.
   [[nodiscard]] virtual bool is_free() const = 0;
   [[nodiscard]] virtual Load load() = 0;
@@ -36,6 +43,9 @@ class Lanes {
     // Nothing refuses the caller. Its port in `from` means nothing.
     virtual std::optional<link::Way> on_call(std::shared_ptr<Lane> lane, const link::Address& from,
                                              std::string_view ticket) = 0;
+    // The interface to tie a dial to that address to, or zero.
+    virtual link::Way uplink_for(link::Way way, const link::Address& to) = 0;
+    virtual void on_open(link::Way way, const Lane& lane) = 0;
     virtual void on_free(link::Way way) = 0;
     virtual void on_message(link::Way way, ByteView message) = 0;
     // `failure` is empty if the lane had been open.

@@ -32,6 +32,7 @@ class Network {
   [[nodiscard]] const UdpSocket& socket() const { return own_.socket; }
   // It has none until it is given them. Datagrams to a multicast address go there.
   std::optional<Groups>& groups() { return groups_; }
+  [[nodiscard]] const std::optional<Groups>& groups() const { return groups_; }
   // Negative if there is none. It may change in send and flush.
   [[nodiscard]] int spare_fd() const { return spare_ ? spare_->socket.fd.get() : -1; }
   // As in UdpSocket.

@@ -5,6 +5,7 @@
 #include <charconv>
 
 #include "app/host/clock.hpp"
+#include "app/host/routes.hpp"
 #include "app/host/system.hpp"
 #include "core/crypto/hash.hpp"
 
@@ -22,6 +23,7 @@ constexpr std::size_t kQueueMax = 2048, kQueueWithoutLaneMax = 8;  // datagrams
 constexpr std::size_t kUndeliveredMax = 8192;
 constexpr Duration kWantedFor = 5s, kQueueTime = 40ms, kTimeEvery = 10ms;
 constexpr Duration kDialGapMin = 1s, kDialGapMax = 30s;
+constexpr Duration kUplinkFails = 10s, kUplinkRetry = 5min;
 constexpr std::size_t kClaimLetters = 20;  // the UDP port and a random number, in hex
 
 std::size_t called_lanes_max() { return std::min<std::size_t>(kCalledLanesMax, ::sysconf(_SC_OPEN_MAX) / 4); }
@@ -80,6 +82,21 @@ std::vector<link::Address> Streams::addresses(const Resolver& resolver) const {
 const Lanes::Route* Streams::route_of(link::Way way) const {
   const std::size_t index = way - link::kFirstStream;
   return index < routes_.size() ? &routes_[index] : nullptr;
+}
+
+void Streams::set_chooser(Chooser chooser) {
+  const std::scoped_lock lock(mutex_);
+  chooser_ = std::move(chooser);
+  if (!lanes_) return;
+  lanes_->post([this] {
+    for (auto& [way, pool] : pools_) close_strays(pool);
+  });
+}
+
+std::optional<Lane::Ends> Streams::ends(link::Way way) const {
+  const std::scoped_lock lock(mutex_);
+  const auto found = ends_.find(way);
+  return found == ends_.end() ? std::nullopt : std::optional(found->second);
 }
 
 void Streams::send(const link::Address& to, ByteView datagram) {
@@ -166,7 +183,21 @@ void Streams::widen(Pool& pool) {
     const std::size_t share = std::max(kIdleLanes, kSharedLanes / std::ranges::count_if(pools_, is_open));
     wanted = std::min(kBusyLanesMax, share + pool.received / kDatagramsForLane);
   }
+  if (!pool.opened) pool.failing_since = std::min(pool.failing_since, now());
   while (pool.lanes.size() < wanted) pool.lanes.push_back(lanes_->dial(pool.address.way, *route));
+}
+
+link::Way Streams::uplink_for(link::Way way, const link::Address& to) {
+  const std::scoped_lock lock(mutex_);
+  return chooser_ ? chooser_(to, pools_.at(way).failed_uplinks) : 0;
+}
+
+void Streams::close_strays(Pool& pool) {
+  if (route_of(pool.address.way) == nullptr) return;
+  for (const auto& lane : pool.lanes) {
+    const link::Address& far = lane->ends().far;
+    if (far.port != 0 && far.way != uplink_for(pool.address.way, far)) lane->close();
+  }
 }
 
 std::optional<link::Way> Streams::on_call(std::shared_ptr<Lane> lane, const link::Address& from,
@@ -189,11 +220,20 @@ std::optional<link::Way> Streams::on_call(std::shared_ptr<Lane> lane, const link
   return pool.address.way;
 }
 
+void Streams::on_open(link::Way way, const Lane& lane) {
+  const std::scoped_lock lock(mutex_);
+  Lane::Ends& ends = ends_[way] = lane.ends();
+  // A proxy or web server on this machine passes it on.
+  if (ends.far.is_loopback() && route_of(way) == nullptr) ends = {pools_.at(way).address.by(0)};
+  if (ends.far.is_loopback() && route_of(way) != nullptr && route_of(way)->proxy) ends = {kAnywhere[0]};
+}
+
 void Streams::on_free(link::Way way) {
   Pool& pool = pools_.at(way);
   if (!std::exchange(pool.opened, true) && route_of(way) != nullptr) {
     pool.dial_gap = {};
     pool.dial_at = kLongAgo;
+    pool.failing_since = kNever;
     const std::scoped_lock lock(mutex_);
     trouble_.clear();
   }
@@ -223,6 +263,11 @@ void Streams::on_closed(link::Way way, const Lane& lane, const std::string& fail
   } else if (!failure.empty() && now() >= pool.dial_at) {
     pool.dial_gap = std::clamp(2 * pool.dial_gap, kDialGapMin, pool.opened ? kDialGapMin : kDialGapMax);
     pool.dial_at = now() + pool.dial_gap;
+    if (!pool.opened && pool.failing_since < now() - kUplinkFails) {
+      ++pool.failed_uplinks;
+      pool.failing_since = kNever;
+      pool.moved_at = now();
+    }
     const std::scoped_lock lock(mutex_);
     if (!pool.opened) {
       trouble_ = fmt::format("{}{}: {}", route->url.place.text(),
@@ -235,10 +280,16 @@ void Streams::on_second() {
   for (auto at = pools_.begin(); at != pools_.end();) {
     Pool& pool = at->second;
     const bool dials = route_of(at->first) != nullptr;
+    if (now() > pool.moved_at + kUplinkRetry && std::exchange(pool.failed_uplinks, 0) > 0) close_strays(pool);
+    if (pool.lanes.empty() && now() > pool.sent_at + kDialGapMax) pool.failing_since = kNever;
     widen(pool);
     pool.received = 0;
     pool.rtt_min += 1ms;  // in case the path has become longer
     while (!dials && pool.lanes.empty() && !pool.queue.empty()) dequeue(pool);
+    if (!dials && pool.lanes.empty()) {
+      const std::scoped_lock lock(mutex_);
+      ends_.erase(at->first);
+    }
     at = !dials && pool.lanes.empty() ? pools_.erase(at) : std::next(at);
   }
 }

@@ -34,6 +34,13 @@ class Streams final : private Lanes::Owner {
   // One for each URL, and for each first contact's host. The second kind has that contact's address, once it is known.
   [[nodiscard]] std::vector<link::Address> addresses(const Resolver& resolver) const;
 
+  // Gives the interface to tie a dial to, or zero, after so many others have failed. It runs on the lanes' thread.
+  using Chooser = std::function<link::Way(const link::Address& to, std::size_t failed)>;
+  // Lanes that it would tie otherwise are closed.
+  void set_chooser(Chooser chooser);
+  // Of the lane that opened last, if there is one.
+  [[nodiscard]] std::optional<Lane::Ends> ends(link::Way way) const;
+
   void send(const link::Address& to, ByteView datagram);
   // The bytes that wait for a lane.
   [[nodiscard]] std::size_t backlog(link::Way way) const;
@@ -50,6 +57,8 @@ class Streams final : private Lanes::Owner {
     Time timed_at = kLongAgo;
     std::deque<Bytes> queue;
     Time sent_at = kLongAgo, dial_at = kLongAgo;
+    std::size_t failed_uplinks = 0;
+    Time failing_since = kNever, moved_at = kLongAgo;
     Duration dial_gap{}, rtt_min = 1h;
     unsigned received = 0;  // in this second
     bool opened = false;    // some lane has, since it last had none
@@ -57,6 +66,8 @@ class Streams final : private Lanes::Owner {
 
   std::optional<link::Way> on_call(std::shared_ptr<Lane> lane, const link::Address& from,
                                    std::string_view ticket) override;
+  link::Way uplink_for(link::Way way, const link::Address& to) override;
+  void on_open(link::Way way, const Lane& lane) override;
   void on_free(link::Way way) override;
   void on_message(link::Way way, ByteView message) override;
   void on_closed(link::Way way, const Lane& lane, const std::string& failure) override;
@@ -71,6 +82,7 @@ class Streams final : private Lanes::Owner {
   static Lane* choose_lane(Pool& pool);
   void pump(Pool& pool);
   void widen(Pool& pool);
+  void close_strays(Pool& pool);
 
   crypto::Secret fleet_secret_;
   std::uint16_t udp_port_;
@@ -79,7 +91,9 @@ class Streams final : private Lanes::Owner {
   std::vector<Lanes::Route> routes_;  // from link::kFirstStream on
   std::vector<HostPort> contacts_;    // to which the first of those lead
 
-  mutable std::mutex mutex_;  // for the next two
+  mutable std::mutex mutex_;  // for the next four
+  Chooser chooser_;
+  std::map<link::Way, Lane::Ends> ends_;
   std::map<link::Way, std::size_t> backlogs_;
   std::string trouble_;
   std::atomic<std::size_t> undelivered_ = 0;

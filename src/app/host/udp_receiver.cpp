@@ -16,6 +16,7 @@ struct Details {
   link::Local local;
   std::optional<Duration> stamp;
   int segment_bytes = 0;
+  unsigned interface = 0;
 };
 
 Details details_of(msghdr& message) {
@@ -25,8 +26,10 @@ Details details_of(msghdr& message) {
       details.stamp = duration_of(stamp);
     } else if (in_pktinfo v4{}; read_control(*header, IPPROTO_IP, IP_PKTINFO, v4)) {
       details.local.ip = link::Address::v4(ntohl(v4.ipi_spec_dst.s_addr), 0).ip;
+      details.interface = static_cast<unsigned>(v4.ipi_ifindex);
     } else if (in6_pktinfo v6{}; read_control(*header, IPPROTO_IPV6, IPV6_PKTINFO, v6)) {
       std::memcpy(details.local.ip.data(), &v6.ipi6_addr, sizeof v6.ipi6_addr);
+      details.interface = v6.ipi6_ifindex;
     } else {
       read_control(*header, SOL_UDP, UDP_GRO, details.segment_bytes);
     }
@@ -83,7 +86,10 @@ std::size_t UdpReceiver::receive(std::size_t datagrams_max, const Deliver& deliv
 std::size_t UdpReceiver::unpack(std::size_t slot, Time now, Duration calendar, const Deliver& deliver) {
   mmsghdr& message = batch_->messages[slot];
   Details details = details_of(message.msg_hdr);
-  const link::Address from = batch_->senders[slot].address();
+  link::Address from = batch_->senders[slot].address();
+  // A group may be heard by an interface that no route leads back by.
+  if (socket_.address.is_multicast() && details.interface < link::kSecondPath)
+    from.way = static_cast<link::Way>(details.interface);
   details.local.spare_port = is_spare_;
   // Only the stamp's age is used, and a jump of the date can at worst pin it to one end of this range.
   latest_ = std::clamp(now - (calendar - details.stamp.value_or(calendar)), latest_, now);

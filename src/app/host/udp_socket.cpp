@@ -31,9 +31,9 @@ void tune(UdpSocket& socket, const link::Address& address) {
   const bool wildcard = is_wildcard(address);
   const Fd& fd = socket.fd;
   if (socket.family == AF_INET6) {
-    set_option(fd, IPPROTO_IPV6, IPV6_RECVPKTINFO, wildcard ? 1 : 0);
+    set_option(fd, IPPROTO_IPV6, IPV6_RECVPKTINFO, wildcard || address.is_multicast() ? 1 : 0);
   } else {
-    set_option(fd, IPPROTO_IP, IP_PKTINFO, wildcard ? 1 : 0);
+    set_option(fd, IPPROTO_IP, IP_PKTINFO, wildcard || address.is_multicast() ? 1 : 0);
   }
   set_option(fd, SOL_SOCKET, SO_TIMESTAMPNS, 1);
   set_option(fd, SOL_UDP, UDP_GRO, 1);

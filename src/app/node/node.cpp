@@ -136,6 +136,7 @@ class Node::Parts final : trust::Inside, membership::Surroundings, Swarm::Surrou
       case link::Channel::census:
         return census_.on_message(now, connection, message);
       case link::Channel::spending:
+        if (message[0] == Paths::kTryOtherAddresses) return paths_.try_other_addresses(now, connection);
         return spending_.on_message(now, connection, message);
       default:  // a later release's
         return;
@@ -188,8 +189,10 @@ class Node::Parts final : trust::Inside, membership::Surroundings, Swarm::Surrou
 
   void review_passage(Time now) {
     const census::Passage::Wait waited = steering_.passage().wait;
-    steering_.review(now, spending_, paths_.uses_metered(fallback_.way_in() != WayIn::udp),
-                     swarm_.assembler().wanting());
+    const bool metered =
+        swarm_.tolls().has_only_metered() || (fallback_.way_in() == WayIn::udp && paths_.uses_metered());
+    steering_.review(now, spending_, metered, swarm_.assembler().wanting());
+    swarm_.set_allowance(steering_.allowance_left());
     swarm_.set_rules(steering_.rules());
     if (steering_.passage().wait != waited) census_.status_changed();
   }
@@ -293,6 +296,7 @@ class Node::Parts final : trust::Inside, membership::Surroundings, Swarm::Surrou
   void review(Time now) {
     if (awaits_restart_ && now >= misplaced_at_ + kAwaitRestartFor) steer(now);
     spending_.review(now, steering_.needs_date(), steering_.passage().allowance && swarm_.assembler().wanting());
+    swarm_.review_tolls(now);
     review_passage(now);
     gauges_.review(now);
     if (fallback_.has_streams() || paths_.has_choice()) fallback_.review(now);
@@ -460,6 +464,10 @@ void Node::set_limits(Time now, const census::Limits& limits) {
 Bytes Node::save_spending(Time now) const { return parts_->spending_.save(now); }
 void Node::restore_spending(Time now, ByteView saved) { parts_->spending_.restore(now, saved); }
 
+bool Node::pass_outside(const link::Local& at, const link::Address& reader, std::uint64_t bytes) {
+  return parts_->swarm_.tolls().pass(parts_->ports_.carrier(at, reader), bytes);
+}
+
 void Node::set_free_bytes(std::optional<double> bytes) { parts_->gauges_.set_free_bytes(bytes); }
 
 void Node::add_repeat(const bundle::Repeat& repeat) { parts_->relay_.add(repeat); }
@@ -476,7 +484,7 @@ void Node::set_publications(const records::PublicationRecords& records) {
 
 void Node::receive(Time now, const link::Address& from, ByteSpan datagram, const link::Local& at) {
   parts_->received_at_ = now;
-  parts_->swarm_.on_datagram(now, datagram.size() + from.header_bytes(), link::is_of_cast(datagram));
+  parts_->swarm_.on_datagram(now, datagram.size() + from.header_bytes(), link::is_of_cast(datagram), from.is_stream());
   if (!link::is_of_cast(datagram)) return parts_->endpoint_.receive(now, from, datagram, at);
   parts_->cast_.bytes_received += link::Sender::ip_bytes(from, datagram);
   parts_->swarm_.on_cast_datagram(now, from, datagram);
@@ -502,7 +510,7 @@ Time Node::poll(Time now) {
   parts.endpoint_.poll(now);
   if (parts.parting_) return parts.poll_parting(now);
   if (timers.repeat(Timer::standing, now, kReviewEvery)) parts.review(now);
-  if (const std::uint64_t bytes = parts.swarm_.take_metered_bytes(); bytes > 0) {
+  if (const std::uint64_t bytes = parts.swarm_.tolls().take_bytes(); bytes > 0) {
     parts.spending_.add(now, bytes);
     parts.review_passage(now);
   }

@@ -86,6 +86,8 @@ class Node {
   // What its site has spent on metered links, to be kept from one start to the next. Empty if there is nothing.
   [[nodiscard]] Bytes save_spending(Time now) const;
   void restore_spending(Time now, ByteView saved);
+  // Whether the hours and the allowance let bundles pass to an outsider that is no peer. If so, it charges `bytes`.
+  bool pass_outside(const link::Local& at, const link::Address& reader, std::uint64_t bytes);
   // For the fleet's view.
   void set_free_bytes(std::optional<double> bytes);
 

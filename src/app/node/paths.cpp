@@ -14,12 +14,14 @@ constexpr Duration kProbeGapMin = 1s, kProbeGapMax = 30s, kMeteredProbeGapMin = 
 constexpr int kOutageForGap = 8;
 constexpr std::size_t kParentsByUplink = 3, kLanAddressesMax = 4;
 constexpr Duration kAddGapMin = 250ms, kAddGapMax = 30s, kKeptFor = 10s;
+constexpr Duration kCloseMeteredGapMin = 5s, kCloseMeteredGapMax = 10min;
 
 }  // namespace
 
 bool Paths::is_metered(link::Way way) const { return std::ranges::count(uplinks_, Uplink{way, true}) > 0; }
 
 void Paths::set_uplinks(std::vector<Uplink> uplinks) {
+  if (uplinks == uplinks_) return;
   uplinks_ = std::move(uplinks);
   const auto free = std::ranges::find(uplinks_, false, &Uplink::metered);
   used_ = uplinks_.empty() ? 0 : free != uplinks_.end() ? free->way : uplinks_.front().way;
@@ -140,6 +142,33 @@ void Paths::close_needless(Time now) {
   });
 }
 
+// A caller may have reached a metered address, or the system may send IPv6 by a metered link. When the connection is
+// made anew, the host gives the free uplink a head start.
+void Paths::close_metered(Time now) {
+  std::vector<link::ConnectionId> costly;
+  for (const fetch::Parent& parent : swarm_.fetcher().parents()) {
+    if (!parent.costs() || uses_metered() || swarm_.rules().all_metered) continue;
+    const bool has_tried_others = parent.remote().address.is_stream() && parent.remote().dialled;
+    if (!has_tried_others && (wanted_at_ == now || parent.neighbour->wants_news()))
+      costly.push_back(parent.connection());
+  }
+  if (now > close_metered_at_ + kCloseMeteredGapMax) close_metered_gap_ = {};
+  if (costly.empty() || now < close_metered_at_) return;
+  close_metered_gap_ = std::clamp(2 * close_metered_gap_, kCloseMeteredGapMin, kCloseMeteredGapMax);
+  close_metered_at_ = now + close_metered_gap_;
+  for (const link::ConnectionId connection : costly) {
+    endpoint_.send(now, connection, std::array{kTryOtherAddresses});
+    try_other_addresses(now, connection);
+  }
+}
+
+void Paths::try_other_addresses(Time now, link::ConnectionId connection) {
+  const bool is_contact = std::ranges::count(contacts_, endpoint_.remote(connection).address) > 0;
+  endpoint_.close(now, connection);
+  if (!is_contact) return;
+  for (const link::Address& contact : contacts_) endpoint_.dial(now, contact, kPrompt);
+}
+
 void Paths::review(Time now, Time blocked_since, bool has_stream) {
   blocked_since_ = blocked_since;
   if (swarm_.assembler().wanting() && !swarm_.paused()) {
@@ -149,6 +178,7 @@ void Paths::review(Time now, Time blocked_since, bool has_stream) {
   }
   if (has_choice()) probe(now, has_stream);
   close_needless(now);
+  close_metered(now);
 }
 
 }  // namespace kestrel::node

@@ -9,6 +9,9 @@ namespace kestrel::node {
 
 class Paths {
  public:
+  // A whole message: the connection costs its sender money.
+  static constexpr std::uint8_t kTryOtherAddresses = link::first_byte(link::Channel::spending, 4);
+
   Paths(link::Endpoint& endpoint, Ports& ports, const Swarm& swarm, std::uint64_t seed)
       : endpoint_(endpoint), ports_(ports), swarm_(swarm), random_(seed) {}
 
@@ -16,16 +19,14 @@ class Paths {
   // The system's choice is first.
   void set_uplinks(std::vector<Uplink> uplinks);
   [[nodiscard]] bool has_choice() const { return uplinks_.size() > 1; }
-  // Streams go by the system's choice.
-  [[nodiscard]] bool uses_metered(bool by_stream) const {
-    return !uplinks_.empty() && is_metered(by_stream ? uplinks_.front().way : used_);
-  }
+  [[nodiscard]] bool uses_metered() const { return is_metered(used_); }
   // As in membership::Membership.
   void add_nearby(const link::Address& address) { nearby_[ports_.network_of(address)] = address; }
   // A dial was answered or deferred.
   void on_answer(Time now, const link::Address& address);
   // As in link::Listener.
   void on_reached(const link::Address& address, const link::PeerId& peer);
+  void try_other_addresses(Time now, link::ConnectionId connection);
   // Call a few times a second. Nothing has come by UDP from beyond the site since `blocked_since`, or that is kNever.
   void review(Time now, Time blocked_since, bool has_stream);
 
@@ -37,6 +38,7 @@ class Paths {
   void try_other_lans(Time now);
   void add_paths(Time now);
   void close_needless(Time now);
+  void close_metered(Time now);
 
   link::Endpoint& endpoint_;
   Ports& ports_;
@@ -49,8 +51,8 @@ class Paths {
   std::set<std::pair<link::PeerId, link::Way>> seconds_;           // that it has made
   std::map<link::PeerId, std::set<link::Address>> lan_addresses_;  // at which its neighbours have answered
   Time blocked_since_ = kNever, switched_at_ = kLongAgo, probed_at_ = kLongAgo;
-  Time add_at_ = kLongAgo, wanted_at_ = kLongAgo;
-  Duration add_gap_{};
+  Time add_at_ = kLongAgo, wanted_at_ = kLongAgo, close_metered_at_ = kLongAgo;
+  Duration add_gap_{}, close_metered_gap_{};
 };
 
 }  // namespace kestrel::node

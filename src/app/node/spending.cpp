@@ -47,7 +47,7 @@ Bytes Spending::save(Time now) const {
 void Spending::restore(Time now, ByteView saved) {
   Reader in(saved);
   if (as_text(in.raw(kFirstLine.size())) != kFirstLine) return;
-  date_at_zero_ = static_cast<std::int64_t>(in.varint(kDateMax)) - now.time_since_epoch() / 1s;
+  date_at_zero_ = std::max(date_at_zero_, static_cast<std::int64_t>(in.varint(kDateMax)) - now.time_since_epoch() / 1s);
   merge(now, in, true);
 }
 
@@ -99,6 +99,12 @@ void Spending::on_date(Time now, std::int64_t other) {
   add_up(now);
 }
 
+// A visitor from another site has its own.
+bool Spending::shares_allowance(const fetch::Parent& neighbour) const {
+  const std::string &own = swarm_.site().label(), &its = neighbour.remote().site;
+  return neighbour.near && (own == its || own.empty() || its.empty());
+}
+
 void Spending::on_message(Time now, link::ConnectionId from, ByteView message) {
   Reader in(message.subspan(1));
   const auto kind = static_cast<Kind>(message[0] & 0x0f);
@@ -110,7 +116,8 @@ void Spending::on_message(Time now, link::ConnectionId from, ByteView message) {
     endpoint_.send(now, from, answer);
   } else if (kind == Kind::date && !near) {
     on_date(now, static_cast<std::int64_t>(in.varint(kDateMax)));
-  } else if (near && (kind == Kind::sums || kind == Kind::sums_and_question)) {
+  } else if (neighbour != nullptr && shares_allowance(*neighbour) &&
+             (kind == Kind::sums || kind == Kind::sums_and_question)) {
     if (merge(now, in, false) && kind == Kind::sums_and_question) tell(now, from, false);
   }
 }
@@ -129,14 +136,20 @@ void Spending::tell(Time now, link::ConnectionId to, bool asks) {
 void Spending::review(Time now, bool needs_date, bool asks) {
   keeps_date_ = needs_date;
   if (!needs_date && sums_.empty()) return;
-  const std::int64_t ahead = ports_.calendar().unix_seconds - date(now);
-  if (!borne_out_) date_at_zero_ += std::max<std::int64_t>(ahead, 0);
+  const std::int64_t calendar_at_zero = ports_.calendar().unix_seconds - now.time_since_epoch() / 1s;
+  const std::int64_t ahead = calendar_at_zero - date_at_zero_;
+  // A calendar that is set while the peer runs has been corrected, unlike one that is merely behind at each start.
+  const bool was_set = std::abs(std::exchange(calendar_at_zero_, calendar_at_zero).value_or(calendar_at_zero) -
+                                calendar_at_zero) > kJumpSeconds;
+  borne_out_ &= !was_set;
+  if (!borne_out_ && (was_set || ahead > 0)) date_at_zero_ = calendar_at_zero;
   const bool unsure = !borne_out_ || std::abs(ahead) > kJumpSeconds;
   add_up(now);
 
   std::vector<link::ConnectionId> members, outsiders;
-  for (const fetch::Parent& parent : swarm_.fetcher().parents())
-    (parent.near ? members : outsiders).push_back(parent.connection());
+  for (const fetch::Parent& parent : swarm_.fetcher().parents()) {
+    if (!parent.near || shares_allowance(parent)) (parent.near ? members : outsiders).push_back(parent.connection());
+  }
   unsure_since_ = unsure && !outsiders.empty() ? std::min(unsure_since_, now) : kNever;
   if (is_due(now, unsure_since_, date_asked_at_))
     endpoint_.send(now, outsiders[random_.below(outsiders.size())], start(Kind::date_question));

@@ -18,6 +18,7 @@ class Spending {
 
   // Empty if there is nothing to keep.
   [[nodiscard]] Bytes save(Time now) const;
+  // Several copies add up to the latest.
   void restore(Time now, ByteView saved);
   void add(Time now, std::uint64_t bytes);
   void on_message(Time now, link::ConnectionId from, ByteView message);
@@ -25,7 +26,7 @@ class Spending {
   void review(Time now, bool needs_date, bool asks);
 
   [[nodiscard]] std::uint64_t bytes() const { return bytes_; }
-  // Local time. A calendar that nobody bears out is never let go back, so every hour comes in the end.
+  // Local time. A calendar that nobody bears out is not let go back at a start, so every hour comes in the end.
   [[nodiscard]] std::uint64_t minute_of_day(Time now) const;
 
  private:
@@ -40,6 +41,7 @@ class Spending {
   [[nodiscard]] std::int64_t date(Time now) const { return date_at_zero_ + now.time_since_epoch() / 1s; }
   // Returns whether the writer lacks anything that counts.
   bool merge(Time now, Reader& in, bool with_dates);
+  [[nodiscard]] bool shares_allowance(const fetch::Parent& neighbour) const;
   void on_date(Time now, std::int64_t other);
   void tell(Time now, link::ConnectionId to, bool asks);
   void add_up(Time now);
@@ -52,6 +54,7 @@ class Spending {
   std::uint64_t bytes_ = 0;
   std::uint32_t own_ = 0;  // the sum that it adds to
   std::int64_t date_at_zero_ = INT64_MIN / 2;
+  std::optional<std::int64_t> calendar_at_zero_;  // at the last review
   bool borne_out_ = false, keeps_date_ = false, changed_ = false;
   Time own_until_ = kLongAgo, asked_at_ = kLongAgo, asking_since_ = kNever;
   Time date_asked_at_ = kLongAgo, unsure_since_ = kNever;

@@ -61,14 +61,23 @@ void Steering::review(Time now, const Spending& spending, bool metered, bool wan
   using Wait = census::Passage::Wait;
   wanting_since_ = wanting ? std::min(wanting_since_, now) : kNever;
   const auto set = find(terms_.values, Knob::metered);
-  rules_.metered = passage_.metered = set ? set->number != 0 : metered;
+  rules_.all_metered = set ? std::optional(set->number != 0) : std::nullopt;
+  rules_.metered = passage_.metered = rules_.all_metered.value_or(metered);
   passage_.spent = spending.bytes();
   const bool counts = rules_.metered && passage_.allowance;
-  passage_.wait = counts && passage_.spent >= *passage_.allowance ? Wait::allowance : Wait::none;
+  rules_.spent = allowance_left() == 0;
+  rules_.has_hours = passage_.hours.has_value();
+  passage_.wait = counts && rules_.spent ? Wait::allowance : Wait::none;
   if (passage_.hours && !trust::Hours::of(*passage_.hours).contain(spending.minute_of_day(now)))
     passage_.wait = Wait::hours;
+  rules_.in_hours = passage_.wait != Wait::hours;
   rules_.serves_outside = passage_.wait == Wait::none;
   rules_.fetches_outside = rules_.serves_outside && !(counts && wanting_since_ > now - kHearSiteFor);
+}
+
+double Steering::allowance_left() const {
+  if (!passage_.allowance) return rate::kUnlimited;
+  return static_cast<double>(*passage_.allowance - std::min(passage_.spent, *passage_.allowance));
 }
 
 void Steering::describe(census::PeerStatus& status) const {

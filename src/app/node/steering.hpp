@@ -21,8 +21,10 @@ class Steering {
 
   [[nodiscard]] const Placement& started_with() const { return started_with_; }
   [[nodiscard]] const Placement& placement() const { return placement_; }
-  [[nodiscard]] const Swarm::Rules& rules() const { return rules_; }
+  [[nodiscard]] const Rules& rules() const { return rules_; }
   [[nodiscard]] const census::Passage& passage() const { return passage_; }
+  // In bytes, whether or not a metered link is in use.
+  [[nodiscard]] double allowance_left() const;
   [[nodiscard]] bool needs_date() const { return passage_.hours || passage_.allowance; }
 
   census::Limits limits;  // a command on the machine may change them too
@@ -33,7 +35,7 @@ class Steering {
   verdict::Terms terms_;
   Placement placement_, started_with_;
   census::Applied applied_;
-  Swarm::Rules rules_;
+  Rules rules_;
   census::Passage passage_;
   Time wanting_since_ = kNever;
 };

@@ -31,7 +31,8 @@ Swarm::Swarm(const Settings& settings, link::Endpoint& endpoint, Timers& timers,
       casts_(settings.casts, settings.caps, settings.link, endpoint.id(),
              {catalogue_, fetcher_, site_, endpoint.up_cap()}, assembler_, Random::mix(settings.seed), *this),
       search_(endpoint, catalogue_, assembler_, fetcher_, Random::mix(~settings.seed), *this),
-      needs_(settings.choice.is_relay(), assembler_, fetcher_.parents()) {
+      needs_(settings.choice.is_relay(), assembler_, fetcher_.parents()),
+      tolls_(endpoint, rules_, caps_, site_, fetcher_, settings.casts.group) {
   if (settings.choice.is_relay())
     relay_.emplace(
         relay::Relay::Peer{catalogue_, assembler_, fetcher_.parents(), uploader_, needs_,
@@ -49,7 +50,7 @@ void Swarm::send(Time now, link::ConnectionId connection, ByteView message) {
 }
 
 void Swarm::send(Time now, link::ConnectionId connection, link::Burst messages) {
-  count_if_metered(connection, messages.count, messages.bytes);
+  tolls_.on_sent(connection, messages);
   endpoint_.send(now, connection, std::move(messages));
 }
 
@@ -110,6 +111,7 @@ void Swarm::multicast(cast::Scope scope, const link::Address& towards, ByteView 
 }
 
 void Swarm::multicast_data(cast::Scope scope, const link::Address& towards, const link::Burst& datagrams) {
+  if (scope == cast::Scope::routed && !tolls_.pass_cast(datagrams)) return;
   if (caps_.apply(scope == cast::Scope::lan))
     cast_bytes_ += static_cast<double>(datagrams.count * (datagrams.bytes + towards.header_bytes()));
   surroundings_.multicast_data(scope, towards, datagrams);
@@ -133,6 +135,7 @@ void Swarm::on_connected(Time now, link::ConnectionId connection, ByteView greet
   wire::Transport& transport = *this;
   const auto& neighbour = neighbours_.add(
       connection, std::make_shared<wire::Neighbour>(connection, endpoint_.remote(connection), transport));
+  tolls_.weigh(*neighbour);
   fetcher_.add(neighbour);
   uploader_.add(neighbour);
   announcer_.add(neighbour);
@@ -182,12 +185,13 @@ void Swarm::on_message(Time now, link::ConnectionId connection, ByteView message
 }
 
 void Swarm::on_cast_datagram(Time now, const link::Address& from, ByteSpan datagram) {
-  if (!casts_.receive(now, from, datagram)) ++malformed_;
+  if (tolls_.pass_cast(from, datagram, assembler_.lacking()) && !casts_.receive(now, from.as_sender(), datagram))
+    ++malformed_;
 }
 
 void Swarm::on_data(Time now, link::ConnectionId connection, ByteView message) {
   using Outcome = assemble::Assembler::Outcome;
-  count_if_metered(connection, 1, message.size());
+  tolls_.on_arrival(connection, message.size());
   const Outcome outcome = fetcher_.on_data(now, connection, message);
   if (outcome == Outcome::malformed) ++malformed_;
   if (outcome == Outcome::unwanted && casts_.holds_back() && !fetcher_.parents().at(connection).active()) {
@@ -342,7 +346,7 @@ void Swarm::open_version(Time now, const store::Opened& opened) {
   if (opened.whole) catalogue_.set_whole(slot);
   assembler_.open(slot, head);
   apply_rules(catalogue_.versions().at(slot));
-  if (opened.published_here && published_here_.insert(head->name).second && rules_.metered) {
+  if (opened.published_here && published_here_.insert(head.id()).second && rules_.metered) {
     for (const catalogue::Version& version : catalogue_.versions()) apply_rules(version);
   }
   if (paused_ || hung_.contains(head->name)) review_halt(catalogue_.versions().at(slot));
@@ -405,21 +409,25 @@ void Swarm::set_rules(const Rules& rules) {
   rules_ = rules;
   site_.set_link(rules.metered, !rules.fetches_outside);
   for (const catalogue::Version& version : catalogue_.versions()) apply_rules(version);
+  for (const auto& neighbour : neighbours_) tolls_.weigh(*neighbour), site_.on_report(neighbour->connection());
   stirred_ = replan_ = true;
 }
 
 void Swarm::apply_rules(const catalogue::Version& version) {
   const bundle::Head& head = *version.head;
   assembler_.set_standing(
-      version.slot,
-      {.priority = priority_of(head, rules_.priorities),
-       .first = !rules_.first.empty() && bundle::Choice({}, {}, rules_.first).asks_for(head.name),
-       .inside_only = !rules_.serves_outside || (rules_.metered && !published_here_.contains(head.name))});
+      version.slot, {.priority = priority_of(head, rules_.priorities),
+                     .first = !rules_.first.empty() && bundle::Choice({}, {}, rules_.first).asks_for(head.name),
+                     .inside_only = !rules_.serves_outside ||
+                                    (rules_.metered &&
+                                     !published_here_.contains(head.patch ? head.patch->target : version.head.id()))});
 }
 
-void Swarm::count_if_metered(link::ConnectionId connection, std::size_t packets, std::size_t bytes) {
-  if (!rules_.metered || site_.is_near(connection)) return;
-  metered_bytes_ += packets * (bytes + link::kOverheadBytes + endpoint_.remote(connection).address.header_bytes());
+void Swarm::review_tolls(Time now) {
+  for (const link::ConnectionId connection : tolls_.review(now)) {
+    site_.on_report(connection);
+    stirred_ = replan_ = true;
+  }
 }
 
 void Swarm::set_stage(const catalogue::Version& version, wire::Stage stage) {

@@ -12,6 +12,7 @@
 #include "app/node/strain.hpp"
 #include "app/node/targets.hpp"
 #include "app/node/timers.hpp"
+#include "app/node/tolls.hpp"
 #include "swarm/cast/casts.hpp"
 #include "swarm/relay/relay.hpp"
 #include "swarm/site/site.hpp"
@@ -44,23 +45,14 @@ class Swarm final : wire::Transport, site::Outputs, assemble::Outputs, serve::Ou
     std::uint64_t relay_bytes = 0;  // as in Config
   };
 
-  // What the operator's settings mean for bundles just now.
-  struct Rules {
-    bool fetches_outside = true, serves_outside = true;
-    bool metered = false;            // it then serves outsiders only what was published here
-    std::vector<std::string> first;  // patterns
-    Priorities priorities;
-
-    bool operator==(const Rules&) const = default;
-  };
-
   Swarm(const Settings& settings, link::Endpoint& endpoint, Timers& timers, Surroundings& surroundings);
 
   [[nodiscard]] Bytes greeting() const { return announcer_.greeting(); }
   // A greeting's heads count even if its sender does not stay as a neighbour.
   void on_connected(Time now, link::ConnectionId connection, ByteView greeting, bool stays);
   // Of any kind and from anyone, with its headers.
-  void on_datagram(Time now, std::size_t bytes, bool of_cast) {
+  void on_datagram(Time now, std::size_t bytes, bool of_cast, bool by_stream = false) {
+    if (by_stream) cast_bytes_ += fetch::kAcknowledgmentBytes;
     overrun_.on_datagram(bytes);
     fetcher_.on_datagram(now, bytes, of_cast);
   }
@@ -82,8 +74,11 @@ class Swarm final : wire::Transport, site::Outputs, assemble::Outputs, serve::Ou
   // While it is paused, it fetches nothing and offers nothing.
   void steer(Time now, const site::Caps& caps, bool paused);
   void set_rules(const Rules& rules);
-  // Of bundles' data, to and from outsiders, since the last call.
-  std::uint64_t take_metered_bytes() { return std::exchange(metered_bytes_, 0); }
+  Tolls& tolls() { return tolls_; }
+  // Call a few times a second.
+  void review_tolls(Time now);
+  // As in fetch::Fetcher.
+  void set_allowance(double bytes) { fetcher_.set_allowance(bytes); }
   void leave(Time now) { casts_.leave(now); }
   // Does what is due, and sets Timer::upload, cast and upkeep. Cheap when nothing is due.
   void poll(Time now);
@@ -162,7 +157,6 @@ class Swarm final : wire::Transport, site::Outputs, assemble::Outputs, serve::Ou
   // Tells the assembler whether that version may take data, and be served.
   void review_halt(const catalogue::Version& version);
   void apply_rules(const catalogue::Version& version);
-  void count_if_metered(link::ConnectionId connection, std::size_t packets, std::size_t bytes);
   void close_version(Time now, wire::Slot slot);
   void take(Time now, const store::Notice& notice);
   void notify_version(Time now, const catalogue::Version& version, const store::Notice& notice);
@@ -206,15 +200,15 @@ class Swarm final : wire::Transport, site::Outputs, assemble::Outputs, serve::Ou
   std::map<std::string, store::Hung> hung_;  // by bundle
   bool paused_ = false;
   Rules rules_;
-  std::set<std::string> published_here_;  // bundles
-  std::uint64_t metered_bytes_ = 0;
+  std::set<bundle::VersionId> published_here_;
+  Tolls tolls_;
 
   // What has happened since the last upkeep.
   bool stirred_ = false;  // any input but a data packet that finished nothing
   bool replan_ = false;   // something that the next upkeep should plan for
   Time kept_at_ = kLongAgo, planned_at_ = kLongAgo, targeted_at_ = kLongAgo;
   bool warned_of_later_head_ = false;
-  double cast_bytes_ = 0;  // that have yet to be counted against --up
+  double cast_bytes_ = 0;  // and those of TCP's acknowledgments, that have yet to be counted against --up
   std::uint64_t malformed_ = 0;
 };
 

@@ -29,8 +29,8 @@ struct Address {
   // As it stands on what arrives from there.
   [[nodiscard]] Address as_sender() const { return is_stream() ? *this : by(0); }
   [[nodiscard]] Address by(Way other) const { return {ip, port, other}; }
-  // Of IP and UDP, in each datagram to or from here.
-  [[nodiscard]] std::uint32_t header_bytes() const { return is_v4() ? 28 : 48; }
+  // Of each datagram to or from here: IP, and then UDP, or else TCP, TLS and WebSocket.
+  [[nodiscard]] std::uint32_t header_bytes() const { return (is_v4() ? 20 : 40) + (is_stream() ? 32 + 22 + 8 : 8); }
   // From how far away the address means the same machine.
   enum class Scope : std::uint8_t { machine, link, private_network, world };
   [[nodiscard]] Scope scope() const;

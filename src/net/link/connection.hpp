@@ -52,6 +52,7 @@ class Connection {
   [[nodiscard]] ConnectionId remote_id() const { return remote_id_; }
   [[nodiscard]] std::uint64_t run() const { return run_; }
   [[nodiscard]] const Remote& remote() const { return remote_; }
+  [[nodiscard]] const Local& local() const { return local_; }
   // Of two connections between the same two runs, both ends keep the one of higher rank. Ids only grow, so a
   // connection that began after another was made outranks it.
   [[nodiscard]] std::pair<std::uint64_t, std::uint64_t> rank() const {

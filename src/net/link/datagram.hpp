@@ -28,6 +28,10 @@ constexpr bool is_of_cast(ByteView datagram) {
   return !datagram.empty() && Kind{datagram[0]} >= Kind::cast_data && Kind{datagram[0]} <= Kind::cast_bulletin;
 }
 
+constexpr bool is_of_handshake(ByteView datagram) {
+  return Kind{datagram[0]} == Kind::initiation || Kind{datagram[0]} == Kind::reply;
+}
+
 // The part of a connection's id that datagrams carry.
 constexpr std::uint16_t index_of(ConnectionId id) { return static_cast<std::uint16_t>(id); }
 

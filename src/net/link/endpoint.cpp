@@ -33,6 +33,10 @@ const Remote& Endpoint::remote(ConnectionId connection) const {
   return connections_.at(index_of(connection))->remote();
 }
 
+Carrier Endpoint::carrier(ConnectionId connection) const {
+  return wire().carrier(connections_.at(index_of(connection))->local(), remote(connection).address);
+}
+
 Connection* Endpoint::find(ConnectionId id) const {
   const auto found = connections_.find(index_of(id));
   return found != connections_.end() && found->second->id() == id ? found->second.get() : nullptr;

@@ -59,6 +59,17 @@ constexpr std::uint8_t first_byte(Channel channel, std::uint8_t low_bits = 0) {
   return static_cast<std::uint8_t>(static_cast<unsigned>(channel) << 4 | low_bits);
 }
 
+// What the host knows of the link that carries the traffic with an address.
+struct Carrier {
+  enum class Reach : std::uint8_t {
+    lan,
+    routed,  // to a private address, which may be in this machine's site
+    beyond,  // by a tunnel, or by a router to a public address
+  };
+  bool metered = false;
+  Reach reach = Reach::lan;
+};
+
 // Where datagrams leave.
 class Wire {
  public:
@@ -73,6 +84,8 @@ class Wire {
     datagrams.for_each(
         [&](ByteView datagram) { from == Local{} ? send(to, datagram) : send_from(from, to, datagram); });
   }
+  // A multicast address stands for the group of routed casts.
+  [[nodiscard]] virtual Carrier carrier(const Local& /*from*/, const Address& /*to*/) const { return {}; }
   // The largest datagram that the way there is not known to refuse.
   [[nodiscard]] virtual std::size_t datagram_bytes_max(const Address& /*to*/) const { return kDatagramBytesMax; }
 };
@@ -240,6 +253,7 @@ class Endpoint {
   [[nodiscard]] const PeerId& id() const;
   // Valid from on_connected until on_closed returns.
   [[nodiscard]] const Remote& remote(ConnectionId connection) const;
+  [[nodiscard]] Carrier carrier(ConnectionId connection) const;
   // Those between on_connected and on_closed.
   [[nodiscard]] std::vector<ConnectionId> connections_with(const PeerId& peer) const;
   [[nodiscard]] const Counters& counters() const;

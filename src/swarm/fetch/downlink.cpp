@@ -11,6 +11,8 @@ constexpr double kPageRate = 5 * rate::kPacketBytes;  // for each packet: enough
 constexpr double kUnusedSecondsMax = 0.3, kMakeUpSeconds = 10;
 constexpr double kDebtSecondsMax = 10;  // of a cap. That is paid off within the 20 s over which a cap is judged
 
+constexpr double kAcknowledgmentShare = 0.6;  // of --up, the most that a download over streams may take
+
 constexpr double kAbleShare = 0.1, kWeightMin = 0.02;  // of the downlink
 
 // It takes round trips to see that a parent leaves its grant unused, and meanwhile the able ones go short. So a thin
@@ -59,7 +61,11 @@ void Downlink::update_beside(Time now, double elapsed, Parents& parents, bool ne
   }
   // These get what the others leave of a cap.
   const double left = cap - through();
-  for (rate::Inflow* inflow : streams) inflow->follow_stream(elapsed, (left + streamed) / streams.size());
+  const double acknowledged = caps_.apply(near)
+                                  ? kAcknowledgmentShare * caps_.up * rate::kPacketBytes / kAcknowledgmentBytes
+                                  : rate::kUnlimited;
+  for (rate::Inflow* inflow : streams)
+    inflow->follow_stream(elapsed, std::min(left + streamed, acknowledged) / streams.size());
   std::erase_if(uplinks_[near], [&](const auto& it) { return !flows.contains(it.first); });
   for (const auto& [uplink, own] : flows) {
     rate::Intake& intake = uplinks_[near][uplink];

@@ -12,6 +12,9 @@
 
 namespace kestrel::fetch {
 
+// What TCP sends back for a datagram that comes by a stream, at most.
+constexpr double kAcknowledgmentBytes = 72;
+
 class Downlink {
  public:
   explicit Downlink(const site::Caps& caps) : caps_(caps) {}

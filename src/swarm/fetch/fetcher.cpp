@@ -184,6 +184,7 @@ bool Fetcher::is_eager(const assemble::Piece& piece) const {
 }
 
 void Fetcher::fill(Time now, link::ConnectionId connection, wire::Report& report) {
+  constexpr double kPacketsPastAllowance = 16;  // so that its end is reached
   Parent& parent = parents_.at(connection);
   report.gets_narrow = assembler_.narrow();
   if (!parent.active()) return;
@@ -195,8 +196,18 @@ void Fetcher::fill(Time now, link::ConnectionId connection, wire::Report& report
   report.relayed &=
       std::ranges::none_of(parent.requests, [](const OpenRequest& open) { return open.piece->failures() > 0; });
   report.feedback = parent.inflow.feedback(now);
-  for (const OpenRequest& request : parent.requests)
-    report.requests.push_back(statement_of(parent, request, is_eager(*request.piece)));
+  // A need includes what is on its way, so no buffer along the path can take the allowance past its end.
+  double packets = rate::kUnlimited;
+  if (allowance_ != rate::kUnlimited && parent.costs()) {
+    const auto shares = std::ranges::count_if(parents_, [](const Parent& it) { return it.active() && it.costs(); });
+    packets = allowance_ * parent.arriving_share(downlink_.intake(false, parent.uplink()).loss()) / rate::kPacketBytes /
+                  static_cast<double>(shares) +
+              kPacketsPastAllowance;
+  }
+  for (const OpenRequest& request : parent.requests) {
+    report.requests.push_back(statement_of(parent, request, is_eager(*request.piece), packets));
+    packets = std::max(packets - request.piece->missing() * request.share, 0.0);
+  }
 }
 
 const Offer* Fetcher::offer_of(const assemble::Reputation::Case& open) const {

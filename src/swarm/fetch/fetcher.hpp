@@ -32,6 +32,8 @@ class Fetcher {
   // It lacks the processor time for all that its links could bring.
   void set_strained(bool strained) { strained_ = strained; }
   void set_readable(double rate) { downlink_.set_readable(rate); }
+  // The bytes that metered links may still bring.
+  void set_allowance(double bytes) { allowance_ = bytes; }
   void open(wire::Slot slot, const bundle::SignedHead& head) { transfers_.add(slot, {Bitmap(head->segment_count)}); }
   void close(wire::Slot slot);
   // Ends all requests made of that peer.
@@ -99,7 +101,7 @@ class Fetcher {
   Upstream upstream_;
   std::map<bundle::VersionId, double> source_delays_;  // even of a source that has only turned this peer away
   bool strained_ = false;
-  double lacking_ = 1;
+  double lacking_ = 1, allowance_ = rate::kUnlimited;
 };
 
 }  // namespace kestrel::fetch

@@ -94,9 +94,13 @@ struct Parent {
     const Offer* offer = offers.find(version);
     return offer != nullptr && !offer->only_plain && reliability.dependable() ? offer : nullptr;
   }
+  // Whether its data counts against the allowance.
+  [[nodiscard]] bool costs() const { return !near && neighbour->toll().metered; }
+  // Of the packets that it sends. Nothing is lost on a stream.
+  [[nodiscard]] double arriving_share(const rate::Loss& loss) const { return path().streamed() ? 1 : 1 - loss.share; }
   // Useful packets a second that it is likely to deliver.
   [[nodiscard]] double goodput(const rate::Loss& loss) const {
-    return std::max(1.0, inflow.expected() * (path().streamed() ? 1 : 1 - loss.share) / rate::kPacketBytes);
+    return std::max(1.0, inflow.expected() * arriving_share(loss) / rate::kPacketBytes);
   }
 };
 

@@ -67,7 +67,8 @@ PlanOutcome Planner::plan(Time now, Parents& parents, Transfers& transfers, cons
   for (Parent& parent : parents) parent.reliability.set_shunned(reputation_.shuns(now, parent.remote().id));
   for (const catalogue::Version* version : wanted_versions()) prepare(round, *version);
   for (Parent& parent : parents) {
-    if (policy.closed && !parent.near && parent.active()) requests_.end_all(parent);
+    if (parent.active() && ((policy.closed && !parent.near) || parent.neighbour->is_barred(parent.near)))
+      requests_.end_all(parent);
   }
   if (round.choosers.empty()) return round.outcome;
   room_ = assembler_.room();
@@ -329,6 +330,7 @@ void Planner::foretell(Round& round, BlobChooser& chooser, const Parent& parent,
 }
 
 bool Planner::give(Round& round, Parent& parent, Work work) {
+  if (parent.neighbour->is_barred(parent.near)) return false;
   for (BlobChooser& chooser : round.tier) {
     const Offer* offer = parent.offers.find(chooser.assembly().head.id());
     if (is_left_to_cast(chooser.assembly(), parent) || !(parent.near || chooser.assembly().wanting())) continue;

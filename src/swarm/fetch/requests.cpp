@@ -113,7 +113,7 @@ void Requests::estimate(Time now, Parents& parents, const rate::Loss& loss) {
   for_each_request([](OpenRequest& request, double of_piece) { request.share = of_piece / request.seconds_left; });
 }
 
-wire::Request statement_of(const Parent& parent, const OpenRequest& request, bool eager) {
+wire::Request statement_of(const Parent& parent, const OpenRequest& request, bool eager, double packets_max) {
   const Piece& piece = *request.piece;
   const code::Decoder& decoder = piece.decoder();
   const std::uint32_t groups = decoder.layout().groups();
@@ -124,8 +124,11 @@ wire::Request statement_of(const Parent& parent, const OpenRequest& request, boo
                        .mode = parent.serves_whole(request) ? Mode::whole : request.mode,
                        .eager = eager,
                        .form = piece.blob_id().form};
-  const bool scouts = parent.scout == request.id;
-  if (decoder.rank() == 0 && piece.senders() == 1 && !scouts && stated.mode != Mode::probe) return stated;
+  if (parent.scout == request.id) packets_max = std::min(packets_max, kScoutPackets);
+  const bool is_limited = packets_max < piece.missing();
+  if (decoder.rank() == 0 && piece.senders() == 1 && !is_limited && parent.scout != request.id &&
+      stated.mode != Mode::probe)
+    return stated;
 
   stated.need.resize(groups);
   if (stated.mode == Mode::probe) {
@@ -133,8 +136,8 @@ wire::Request statement_of(const Parent& parent, const OpenRequest& request, boo
     return stated;
   }
   decoder.shortfall(stated.need);
-  if (piece.senders() > 1 || scouts)
-    take_share(stated.need, std::min(request.share, scouts ? kScoutPackets / piece.missing() : 1));
+  if (piece.senders() > 1 || is_limited)
+    take_share(stated.need, std::min(request.share, is_limited ? packets_max / piece.missing() : 1));
   if (stated.mode == Mode::follow) {
     // Through the overlap, part of a group's lead may be known here already. Useless packets use that part up.
     for (std::uint32_t g = 0; g < groups; ++g)

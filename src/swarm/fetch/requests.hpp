@@ -38,6 +38,6 @@ class Requests {
 };
 
 // The request as it goes in a report.
-wire::Request statement_of(const Parent& parent, const OpenRequest& request, bool eager);
+wire::Request statement_of(const Parent& parent, const OpenRequest& request, bool eager, double packets_max);
 
 }  // namespace kestrel::fetch

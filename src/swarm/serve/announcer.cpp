@@ -10,10 +10,12 @@ constexpr std::size_t kPatchesFirstMax = 2;
 
 namespace {
 
-// A version that is kept inside the site looks empty from outside, whatever comes.
-bool is_withheld(const assemble::Assembly& assembly, bool near) { return assembly.standing.inside_only && !near; }
-std::uint64_t revision_of(const assemble::Assembly& assembly, bool near) {
-  return is_withheld(assembly, near) ? UINT64_MAX : assembly.segments.revision();
+// A version that is kept from a neighbour looks empty to it, whatever comes.
+bool is_withheld(const assemble::Assembly& assembly, const auto& listener) {
+  return (assembly.standing.inside_only && !listener.near) || listener.neighbour->is_barred(listener.near);
+}
+std::uint64_t revision_of(const assemble::Assembly& assembly, const auto& listener) {
+  return is_withheld(assembly, listener) ? UINT64_MAX : assembly.segments.revision();
 }
 
 }  // namespace
@@ -58,7 +60,7 @@ Bytes Announcer::greeting() const {
     // Most peers of a large fleet meet a source only in the handshake.
     const std::size_t size_with_head = notes.size();
     if (size_with_head == size_before || !way_of_ || way_of_(version.slot).delay > 0 ||
-        is_withheld(assembler_.at(version.slot), false))
+        assembler_.at(version.slot).standing.inside_only)
       continue;
     wire::write_note(out, wire::WayNote{version.slot, way_of_(version.slot)});
     if (notes.size() > link::kGreetingBytesMax) notes.resize(size_with_head);
@@ -67,14 +69,14 @@ Bytes Announcer::greeting() const {
 }
 
 bool Announcer::owes_marks(const Listener& listener, const Told& told, const assemble::Assembly& assembly) {
-  return told.revision != revision_of(assembly, listener.near) && listener.neighbour->wants_news() &&
+  return told.revision != revision_of(assembly, listener) && listener.neighbour->wants_news() &&
          !(listener.redirected && assembly.lacking());
 }
 
 wire::Way Announcer::way_for(const Listener& listener, const Told& told, const assemble::Assembly& assembly) const {
   const bool wants_news = listener.neighbour->wants_news();
   if (!way_of_ || (!wants_news && told.way.rate == 0)) return told.way;
-  const wire::Way way = (listener.redirected && assembly.lacking()) || is_withheld(assembly, listener.near)
+  const wire::Way way = (listener.redirected && assembly.lacking()) || is_withheld(assembly, listener)
                             ? wire::Way{}
                             : way_of_(assembly.slot);
   // It may have stopped the news only because of where this peer seemed to be.
@@ -90,7 +92,7 @@ bool Announcer::has_news(link::ConnectionId connection) const {
          std::ranges::any_of(catalogue_.versions(), [&](const catalogue::Version& version) {
            const Told* told = listener.told.find(version.slot);
            if (told == nullptr && (version.head->patch || is_needless(listener, version))) return false;
-           if (told == nullptr || told->stage != stage_of(version, listener.near)) return true;
+           if (told == nullptr || told->stage != stage_of(version, listener)) return true;
            const assemble::Assembly& assembly = assembler_.at(version.slot);
            return owes_marks(listener, *told, assembly) || told->way != way_for(listener, *told, assembly);
          });
@@ -100,6 +102,10 @@ bool Announcer::has_news(link::ConnectionId connection) const {
 bool Announcer::is_needless(const Listener& listener, const catalogue::Version& version) const {
   return has_named_ && !listener.near && (listener.redirected || !listener.neighbour->wants_news()) &&
          assembler_.at(version.slot).lacking() && has_named_(listener.neighbour->connection(), version.head.id());
+}
+
+wire::Stage Announcer::stage_of(const catalogue::Version& version, const Listener& listener) const {
+  return listener.neighbour->is_barred(listener.near) ? wire::Stage::head : stage_of(version, listener.near);
 }
 
 wire::Stage Announcer::stage_of(const catalogue::Version& version, bool near) const {
@@ -145,7 +151,7 @@ void Announcer::describe(Listener& listener, const catalogue::Version& version) 
     introduce(listener, version);
   }
   Told& told = listener.told.at(version.slot);
-  const wire::Stage stage = stage_of(version, listener.near);
+  const wire::Stage stage = stage_of(version, listener);
   if (std::exchange(told.stage, stage) != stage) neighbour.tell(wire::StageNote{version.slot, stage});
   const assemble::Assembly& assembly = assembler_.at(version.slot);
   const wire::Way way = way_for(listener, told, assembly);
@@ -153,7 +159,7 @@ void Announcer::describe(Listener& listener, const catalogue::Version& version) 
   if (!owes_marks(listener, told, assembly)) return;
   const auto tells = [&](Mark mark) { return tell_marks(listener, told, assembly, mark); };
   if (tells(Mark::held) && tells(Mark::started) && tells(Mark::given) && (!listener.near || tells(Mark::claimed)))
-    told.revision = revision_of(assembly, listener.near);
+    told.revision = revision_of(assembly, listener);
 }
 
 void Announcer::tell_news(link::ConnectionId connection) {
@@ -183,7 +189,7 @@ void Announcer::tell_news(link::ConnectionId connection) {
 
 bool Announcer::tell_marks(const Listener& listener, Told& told, const assemble::Assembly& assembly, Mark mark) {
   wire::Neighbour& neighbour = *listener.neighbour;
-  const bool withheld = is_withheld(assembly, listener.near);
+  const bool withheld = is_withheld(assembly, listener);
   const Bitmap none(withheld ? assembly.segments.size() : 0);
   const Bitmap &own = withheld ? none : assembly.segments.marks()[mark], &said = told.marks[mark];
   const bool repeats = mark == Mark::started;

@@ -65,6 +65,7 @@ class Announcer {
   [[nodiscard]] wire::Way way_for(const Listener& listener, const Told& told, const assemble::Assembly& assembly) const;
   // Whether the neighbour has no use for that version's head, for now.
   [[nodiscard]] bool is_needless(const Listener& listener, const catalogue::Version& version) const;
+  [[nodiscard]] wire::Stage stage_of(const catalogue::Version& version, const Listener& listener) const;
   [[nodiscard]] wire::Stage stage_of(const catalogue::Version& version, bool near) const;
   // Without patches. Those that it has been told of come first, since little is owed about them.
   [[nodiscard]] std::vector<const catalogue::Version*> in_order(const Listener& listener) const;

@@ -43,6 +43,10 @@ void refuse(Child& child, wire::RequestId id, Reason reason) {
   child.neighbour->report_soon();
 }
 
+bool is_hidden(const assemble::Assembly& assembly, const Child& child) {
+  return assembly.is_hidden_from(child.near) || child.neighbour->is_barred(child.near);
+}
+
 }  // namespace
 
 void Uploader::remove(link::ConnectionId connection) {
@@ -113,7 +117,7 @@ void Uploader::take_request(Time now, Child& child, wire::Request request) {
   auto upload = has_room ? source_.upload_for(std::move(request)) : std::nullopt;
   if (!upload || !source_.supply(child, *upload, Effort::none)) return refuse(child, id, Reason::lacking);
   const assemble::Assembly& assembly = assembler_.at(upload->request.slot);
-  if (assembly.is_hidden_from(child.near)) return refuse(child, id, Reason::busy);
+  if (is_hidden(assembly, child)) return refuse(child, id, Reason::busy);
   // The top page is small, and nobody can do anything without it.
   if (upload->blob != assembly.head->root) {
     if (!child.admitted() && turns_.size() <= kFewChildren) take_stock(now);
@@ -201,8 +205,7 @@ void Uploader::take_stock(Time now) {
     Child& child = *each;
     if (child.silence(now) > kAbandonAfter + child.path().lateness() || admission_.overstays(now, child))
       refuse_uploads(child, [](const Upload&) { return true; });
-    refuse_uploads(child,
-                   [&](const Upload& upload) { return assembler_.at(upload.request.slot).is_hidden_from(child.near); });
+    refuse_uploads(child, [&](const Upload& upload) { return is_hidden(assembler_.at(upload.request.slot), child); });
     explain_slow_disk(now, child);
     if (child.uploads.empty()) {
       child.admitted_at = kLongAgo;

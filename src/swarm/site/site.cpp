@@ -77,6 +77,7 @@ void Site::on_claimed() {
 
 bool Site::seems_near(const Member& member) const {
   const wire::Neighbour& neighbour = *member.neighbour;
+  if (neighbour.toll().apart) return false;
   // One without a label that sends this peer to a gateway has a site of its own.
   const bool disowns = member.redirect && !member.vouched_for && neighbour.remote().site.empty();
   return (locality_.has_edge() && !disowns &&
@@ -88,6 +89,7 @@ bool Site::seems_near(const Member& member) const {
 // A namesake that is only somewhat further away than the rest shows no shared link.
 bool Site::is_outsider(const Member& member) const {
   const std::string& label = member.neighbour->remote().site;
+  if (member.neighbour->toll().apart) return true;
   return !member.near &&
          !(locality_.shares_label(label) && locality_.may_be_near(label, member.neighbour->path().rtt_min()));
 }

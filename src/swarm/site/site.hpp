@@ -72,7 +72,7 @@ class Site {
   void on_heard(Time now, const link::Address& address, ByteView word);
   // In a crowd the candidates tell the whole LAN how they stand, and nobody need pass that on.
   [[nodiscard]] Bytes lan_word(Time now) const;
-  // A report has measured the round trip again.
+  // A report has measured the round trip again, or the neighbour's toll has changed.
   void on_report(link::ConnectionId connection) { place(members_.at(connection)); }
   // How many packets that were sent inside the site have reached this peer.
   void add_hearing(const wire::Neighbour::Hearing& more);
@@ -86,6 +86,7 @@ class Site {
   void take_office() { election_.win(); }
   Time poll(Time now, const Demand& demand);
 
+  [[nodiscard]] const std::string& label() const { return locality_.label(); }
   [[nodiscard]] Policy policy(Time now) const;
   [[nodiscard]] bool may_fetch_outside(Time now) const { return reach(now) != Reach::inside; }
   [[nodiscard]] bool is_closed() const { return closed_ || spares_link_; }

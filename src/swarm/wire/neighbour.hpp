@@ -28,6 +28,14 @@ class Neighbour {
   struct Hearing {
     double sent = 0, heard = 0;
   };
+  // What follows from the link that carries its traffic.
+  struct Toll {
+    bool metered = false;
+    bool spared = false;  // it is metered, and this peer has a free one
+    bool apart = false;   // it is an outsider, however short its round trip
+
+    bool operator==(const Toll&) const = default;
+  };
   enum class Rejection { outdated, malformed };
 
   Neighbour(link::ConnectionId connection, const link::Remote& remote, Transport& transport)
@@ -44,6 +52,11 @@ class Neighbour {
   [[nodiscard]] std::uint32_t packet_bytes(std::size_t message_bytes) const {
     return static_cast<std::uint32_t>(message_bytes + link::kOverheadBytes + remote_.address.header_bytes());
   }
+
+  [[nodiscard]] const Toll& toll() const { return toll_; }
+  void set_toll(const Toll& toll) { toll_ = toll; }
+  // Whether no bundle may pass either way.
+  [[nodiscard]] bool is_barred(bool near) const { return toll_.spared && !near; }
 
   void send(Time now, ByteView message) { transport_.send(now, connection_, message); }
   void send(Time now, link::Burst messages) { transport_.send(now, connection_, std::move(messages)); }
@@ -78,6 +91,7 @@ class Neighbour {
   std::optional<std::uint16_t> serial_heard_;
   Time reported_at_ = kLongAgo, report_heard_at_ = kLongAgo;
   Hearing hearing_;
+  Toll toll_;
   int urgent_reports_ = 0;
   bool wants_news_ = true;
 };
