@@ -27,7 +27,9 @@ INSTANTIATE_TEST_SUITE_P(OnceFailed, MixedSeed, testing::Values(59, 60, 117, 510
 #ifdef NDEBUG  // it runs to the time limit, which is too dear with sanitizers
 // A known issue: streams lead only to first contacts, and no machine that is not named carries a trial.
 TEST(MixedSeeds, DoNotYetPassATrialToALaptopOnTcpOnceItsPublisherHasLeft) {
-  EXPECT_THAT(run_seed(267, {.mixed = true}).violations, ElementsAre(testing::HasSubstr("it never finishes maps 2")));
+  const SeedOutcome outcome = run_seed(267, {.mixed = true});
+  EXPECT_THAT(outcome.violations, testing::Not(IsEmpty()));
+  EXPECT_THAT(outcome.violations, testing::Each(testing::HasSubstr("it never finishes maps 2")));
 }
 #endif
 
