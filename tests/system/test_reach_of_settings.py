@@ -59,7 +59,12 @@ def test_two_sites_can_swap_their_labels(fleet):
     caps = listed(office)
     for old, new in [("a", "spare"), ("b", "a"), ("spare", "b")]:
         sign(office, "--site", old, f"site={new}")
-    swapped = {("a", "site"): "b", ("b", "site"): "a", ("a", "down"): caps["b", "down"], ("b", "down"): caps["a", "down"]}
+    swapped = {
+        ("a", "site"): "b",
+        ("b", "site"): "a",
+        ("a", "down"): caps["b", "down"],
+        ("b", "down"): caps["a", "down"],
+    }
     assert listed(office).items() >= swapped.items()
 
 
