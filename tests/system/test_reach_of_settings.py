@@ -4,7 +4,7 @@ import os
 import subprocess
 
 import pytest
-from harness import events_in, kestrel, status_text, wait_until
+from harness import events_in, expect, kestrel, known_bug, status_text, wait_until
 from operating import enrol, event_of, gives_a_go, id_of, publish, run_on
 from watching import by_name, own_cache  # noqa: F401
 
@@ -111,6 +111,26 @@ def test_a_signer_whose_setting_lost_unseen_is_told_and_gives_no_go(fleet, offic
     assert not sign(branch).stderr and not sign(office).stderr
 
 
+def test_so_is_one_who_had_not_heard_of_a_sites_new_label(fleet, office, laptop):
+    sign(office, "--site", "north", "site=east")
+    branch = fleet.machine("branch")
+    sign(branch, "--site", "north", "paused=true")
+    branch.start(peers=[office]).wait_for_log("site east: paused=true")
+    wait_for_row(branch, site="east", settings="pending")
+    sign(branch, "--site", "east", "paused=true")
+    wait_for_row(branch, settings="applied", paused=True)
+
+
+@known_bug("a setting by name that loses unseen to one by id, or the reverse, is not told to its signer")
+def test_and_one_who_gave_the_name_where_the_other_gave_the_id(fleet, office, laptop):
+    branch = fleet.machine("branch")
+    sign(branch, "--machine", "laptop", "paused=true")
+    sign(office, "--machine", id_of(laptop), "paused=false")
+    branch.start(peers=[office])
+    wait_until(lambda: len(listed(branch)) == 2 or "false" in listed(branch).values())
+    expect("has lost" in sign(branch).stderr, "it is not told")
+
+
 def test_a_waiting_fleet_command_goes_by_what_is_signed_beside_it(fleet, office, laptop):
     desk = fleet.machine("desk")
     options = ["--peer", office.address, "--wait", "--expect", 3, "--timeout", "1min", "--json"]
@@ -118,7 +138,7 @@ def test_a_waiting_fleet_command_goes_by_what_is_signed_beside_it(fleet, office,
     desk.wait_for("fleet")
     sign(desk, "--machine", "laptop", "site=east")
     fleet.machine().start(peers=[office])
-    desk.wait_for("fleet", lambda view: view["verdict"] == "go" or "old_settings" in str(view))
+    desk.wait_for("fleet", lambda view: view["verdict"] == "go" or view["states"]["old_settings"])
     assert desk.events("fleet")[-1]["verdict"] != "go"
 
 

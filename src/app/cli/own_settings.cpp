@@ -1,7 +1,9 @@
 #include "app/cli/own_settings.hpp"
 
 #include "app/cli/knobs.hpp"
+#include "app/cli/relabelling.hpp"
 #include "core/disk/files.hpp"
+#include "fleet/verdict/sites.hpp"
 #include "store/records/trust_files.hpp"
 
 namespace kestrel::cli {
@@ -54,13 +56,21 @@ Status note_own_settings(disk::FileSystem& disk, const std::string& state, const
 }
 
 LostSettings LostSettings::read(disk::FileSystem& disk, const std::string& state, const trust::Records& records) {
+  const trust::Settings& all = records.settings();
   LostSettings lost{read_unsettled(disk, state, records)};
   for (trust::Entry& entry : lost.entries) {
-    std::erase_if(entry.settings, [&](const auto& it) {
-      const auto found = records.settings().find(it.first);
-      return found == records.settings().end() || found->second == it.second ||
-             records.entry_for(it.first).serial < entry.serial;  // those records have yet to get it
-    });
+    for (const auto& [given, value] : std::exchange(entry.settings, {})) {
+      trust::Subject subject = given;
+      const bool is_for_site = given.scope == trust::Scope::site && given.knob != trust::Knob::site;
+      const auto label = is_for_site ? successor_of(all, given.name) : std::nullopt;
+      if (label) subject.name = verdict::site_key(*label);
+      const auto found = all.find(subject);
+      const bool has_later = found != all.end() && records.entry_for(subject).serial >= entry.serial;
+      // A site's new label has left it behind, unless that has been given another value since.
+      const bool has_lost = label ? !has_later : has_later;
+      if (has_lost && (found == all.end() ? value.has_value() : found->second != value))
+        entry.settings[subject] = value;
+    }
   }
   std::erase_if(lost.entries, [](const trust::Entry& it) { return it.settings.empty(); });
   return lost;
@@ -71,7 +81,7 @@ std::string LostSettings::text() const {
   for (const trust::Entry& entry : entries) all.insert(entry.settings.begin(), entry.settings.end());
   if (all.empty()) return "";
   return fmt::format(
-      "what was set here has lost to a setting with a later date, whose signer had not heard of it: {}. Check both "
+      "what was set here has lost to a setting whose signer had not heard of it: {}. Check both "
       "machines' dates, and set here what shall hold",
       settings_text(all));
 }

@@ -76,7 +76,7 @@ struct Relabelling {
 }  // namespace
 
 std::optional<std::string> successor_of(const Settings& settings, const std::string& site) {
-  const std::string label = label_for(settings, site);
+  std::string label = label_for(settings, site);
   if (label.empty() || std::ranges::any_of(settings, [&](const auto& it) { return leads_to(it, site); })) return {};
   return label;
 }
