@@ -107,6 +107,7 @@ class MemoryFile final : public disk::File {
     return device_->options.gives_blocks ? write(end, Bytes(size - std::min(size, end))) : File::allocate(size);
   }
   bool has_all_blocks() override { return device_->options.gives_blocks && content().allocated() >= content().size(); }
+  std::uint64_t taken_bytes() override { return content().allocated(); }
   Status set_mode(std::uint32_t mode) override { return change({Edit::Kind::set_mode, mode, {}}); }
 
   Status set_modified(std::int64_t modified_ns) override {

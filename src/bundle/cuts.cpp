@@ -91,13 +91,15 @@ std::vector<ByteView> cut_all(ByteView bytes, const CutRule& rule) {
   return pieces;
 }
 
-std::vector<ByteView> cut_chunks(ByteView plain, const Seams& seams) {
+std::vector<ByteView> cut_chunks(ByteView plain, const Seams& seams, bool has_gaps) {
   std::vector<ByteView> chunks;
   auto seam = seams.begin();
-  for (std::size_t at = 0; at < plain.size(); at += chunks.back().size()) {
+  for (std::size_t at = 0; at < plain.size();) {
     if (seam != seams.end() && *seam == at) ++seam;
     const ByteView run = plain.first(seam == seams.end() ? plain.size() : *seam).subspan(at);
-    chunks.push_back(run.first(first_cut(run)));
+    const std::size_t zeros = has_gaps ? std::ranges::find_if(run, std::identity{}) - run.begin() : 0;
+    const bool is_gap = zeros >= std::min(run.size(), kChunkRule.min);
+    at += is_gap ? zeros : chunks.emplace_back(run.first(first_cut(run))).size();
   }
   return chunks;
 }

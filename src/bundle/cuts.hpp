@@ -22,8 +22,8 @@ std::vector<ByteView> cut_all(ByteView bytes, const CutRule& rule = kChunkRule);
 
 // Offsets within a segment at which a chunk must end, in order.
 using Seams = std::vector<std::uint32_t>;
-// A segment's chunks.
-std::vector<ByteView> cut_chunks(ByteView plain, const Seams& seams);
+// A segment's chunks. If it `has_gaps`, some have been replaced by zeros, and are left out.
+std::vector<ByteView> cut_chunks(ByteView plain, const Seams& seams, bool has_gaps = false);
 
 constexpr std::size_t segment_bytes_min(std::size_t target) { return target * 3 / 5; }
 constexpr std::size_t segment_bytes_max(std::size_t target) { return target * 7 / 5; }

@@ -27,6 +27,7 @@ struct LocalCopy {
   std::function<void(std::uint64_t offset, ByteSpan out)> read;
   Guard guard;  // if it may lie on a share that hangs
   Kind kind = Kind::same_bundle;
+  std::optional<Bitmap> remnants;  // the other segments, of which it has only a part
 };
 
 // A byte of one of several copies.

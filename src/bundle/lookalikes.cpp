@@ -78,8 +78,12 @@ std::map<std::uint32_t, Lookalike> find_lookalikes(const Index& index, const Bit
     if (is_own(copy)) continue;
     const std::vector<Entry>& theirs = copy.index->tree.entries();
     const std::vector<Check> their_checks = checks_of(*copy.index);
+    std::optional<Bitmap> there = copy.held;
+    for (std::uint32_t at = 0; there && copy.remnants && at < there->size(); ++at) {
+      if (copy.remnants->test(at)) there->set(at);
+    }
     const auto file_at = [&](std::uint32_t entry) -> std::optional<File> {
-      if (copy.held && touches(*copy.index, entry, *copy.held, false)) return std::nullopt;
+      if (there && touches(*copy.index, entry, *there, false)) return std::nullopt;
       return File{{number, theirs[entry].offset}, their_checks[entry]};
     };
     for (std::uint32_t entry = 0; entry < theirs.size(); ++entry) {

@@ -37,7 +37,8 @@ Reuse::Reuse(disk::FileSystem& disk, std::shared_ptr<const Index> index, Bitmap 
       missing_(std::move(missing)),
       local_(static_cast<std::uint32_t>(index_->segments.size())),
       undecided_(local_.size()),
-      reusable_(local_.size()) {
+      reusable_(local_.size()),
+      guessed_(local_.size()) {
   copies_.resize(missing_.count() == 0 ? 0 : std::min(copies_.size(), kCopiesMax));
   if (copies_.empty()) return;
   places_.resize(local_.size());
@@ -55,6 +56,7 @@ Reuse::Reuse(disk::FileSystem& disk, std::shared_ptr<const Index> index, Bitmap 
     for (std::uint32_t s = 0; s < copy.index->segments.size(); ++s) {
       const Segment& segment = copy.index->segments[s];
       if (!copy.held || copy.held->test(s)) offer(segment.plain, {i, segment.offset});
+      if (copy.remnants && copy.remnants->test(s)) dropped_.push_back({{i, segment.offset}, segment.plain.bytes, true});
     }
   }
   if (planned()) finish_plan();
@@ -65,7 +67,7 @@ void Reuse::offer(const BlobRef& plain, Place place) {
   const auto same = std::ranges::equal_range(
       by_hash_, plain, {}, [&](std::uint32_t i) -> const BlobRef& { return index_->segments[i].plain; });
   if (same.empty() && copies_[place.copy].kind == LocalCopy::Kind::same_bundle)
-    unsurveyed_.push_back({place, plain.bytes});
+    dropped_.push_back({place, plain.bytes});
   for (const std::uint32_t segment : same) {
     if (!missing_.test(segment)) continue;
     if (!local_.set(segment)) break;  // these were all offered before
@@ -109,8 +111,6 @@ void Reuse::finish_plan() {
     leave_undecided(by_hash_[i], {by_hash_[first]});
   }
   by_hash_ = {};
-  has_dropped_ = !unsurveyed_.empty();
-  std::ranges::reverse(unsurveyed_);
 
   lookalikes_ = find_lookalikes(*index_, wanted, copies_);
   std::vector<std::uint8_t> depths(wanted.size());
@@ -119,7 +119,7 @@ void Reuse::finish_plan() {
     if (!sources.empty() || has_promising_lookalikes(at)) {
       leave_undecided(at, sources);
     } else {
-      reusable_.set(at, has_dropped_);
+      reusable_.set(at, !dropped_.empty());
     }
   }
 }
@@ -154,7 +154,7 @@ std::set<std::uint32_t> Reuse::sources_to_await(std::uint32_t segment, std::vect
     covered_bytes += part.size;
   }
   // In an update, the rest of it may be far cheaper by a patch, which leaves out whatever is undecided.
-  if (covered_bytes < index_->segments[segment].plain.bytes / (has_dropped_ ? 1 : kDuplicatedPartMin)) return {};
+  if (covered_bytes < index_->segments[segment].plain.bytes / (dropped_.empty() ? kDuplicatedPartMin : 1)) return {};
   depths[segment] = depth;
   return sources;
 }
@@ -190,13 +190,14 @@ std::optional<std::uint32_t> Reuse::decide() {
   const bool repeats = awaited_.contains(segment);
   int uncounted = 0;
   int& misses = slices.size() == 1 && !repeats ? misses_[slices.front().entry] : uncounted;
-  bool whole = places_[segment].has_value(), partly = has_dropped_ || repeats;
+  bool whole = places_[segment].has_value(), partly = !dropped_.empty() || repeats;
   for (const Bytes& guess : whole || misses > kMissesMax ? std::vector<Bytes>{} : read_guesses(segment)) {
     whole = whole || index_->segments[segment].plain.matches(guess);
     partly = partly || bytes_that_agree(*index_, segment, guess) >= kGainBytesMin;
   }
   misses += whole ? -1 : 1;
   local_.set(segment, whole);
+  guessed_.set(segment, whole);
   reusable_.set(segment, !whole && partly);
   return segment;
 }
@@ -225,13 +226,18 @@ void Reuse::survey(const Stretch& stretch) {
   const Bytes bytes = read(stretch.start, stretch.bytes);
   const Seams seams =
       seams_between(copies_[stretch.start.copy].index->tree.slices(stretch.start.offset, stretch.bytes));
-  Place place = stretch.start;
-  for (const ByteView chunk : cut_chunks(bytes, seams)) {
+  for (const ByteView chunk : cut_chunks(bytes, seams, stretch.has_gaps)) {
     if (chunks_.size() == kKnownChunksMax) return;
-    chunks_.push_back({chunk_hash(chunk), place});
+    const auto offset = static_cast<std::uint64_t>(chunk.data() - bytes.data());
+    chunks_.push_back({chunk_hash(chunk), {stretch.start.copy, stretch.start.offset + offset}});
     chunks_sorted_ = false;
-    place.offset += chunk.size();
   }
+}
+
+std::optional<Reuse::Place> Reuse::find_surveyed(const Chunk& chunk) {
+  if (!std::exchange(chunks_sorted_, true)) std::ranges::sort(chunks_, {}, &KnownChunk::hash);
+  const auto known = std::ranges::lower_bound(chunks_, chunk.hash, {}, &KnownChunk::hash);
+  return known == chunks_.end() || known->hash != chunk.hash ? std::nullopt : std::optional(known->place);
 }
 
 void Reuse::step() {
@@ -240,11 +246,11 @@ void Reuse::step() {
     if (planned()) finish_plan();
     return;
   }
-  for (std::size_t done = 0; done < kStepBytes && !unsurveyed_.empty(); unsurveyed_.pop_back()) {
-    survey(unsurveyed_.back());
-    done += unsurveyed_.back().bytes;
+  for (std::size_t done = 0; done < kStepBytes && surveyed_ < dropped_.size(); ++surveyed_) {
+    survey(dropped_[surveyed_]);
+    done += dropped_[surveyed_].bytes;
   }
-  if (chunks_.size() == kKnownChunksMax) unsurveyed_.clear();
+  if (chunks_.size() == kKnownChunksMax) surveyed_ = dropped_.size();
 }
 
 bool Reuse::attempt(std::size_t copy, const std::function<void(disk::FileSystem&)>& task) const {
@@ -291,23 +297,53 @@ std::optional<Reuse::Source> Reuse::source_of(std::uint32_t segment) const {
   return Source{&copy, places_[segment]->offset};
 }
 
+bool Reuse::has_guesses(std::uint32_t segment) const {
+  return awaited_.contains(segment) || has_promising_lookalikes(segment);
+}
+
+std::optional<std::vector<Reuse::Stretch>> Reuse::sources_of(std::uint32_t segment, const SharedBytes& chunk_list) {
+  const Segment& wanted = index_->segments[segment];
+  if (!places_.empty() && places_[segment]) return std::vector{Stretch{*places_[segment], wanted.plain.bytes}};
+  if (undecided_.test(segment) || (reusable_.test(segment) && !(chunk_list && surveyed()))) return std::nullopt;
+  std::vector<Stretch> sources;
+  const auto add = [&](Place place, std::uint64_t bytes) {
+    const bool follows = !sources.empty() && sources.back().start.copy == place.copy &&
+                         sources.back().start.offset + sources.back().bytes == place.offset;
+    (follows ? sources.back() : sources.emplace_back(place, 0)).bytes += static_cast<std::uint32_t>(bytes);
+  };
+  const auto add_lookalikes = [&](std::uint32_t offset, std::uint32_t bytes) {
+    for (const Slice& slice : index_->tree.slices(wanted.offset + offset, bytes)) {
+      if (const auto found = lookalikes_.find(slice.entry); found != lookalikes_.end())
+        add({found->second.start.copy, found->second.start.offset + slice.file_offset}, slice.size);
+    }
+  };
+  if (guessed_.test(segment)) add_lookalikes(0, wanted.plain.bytes);
+  if (!reusable_.test(segment)) return sources;
+  const bool guesses = has_guesses(segment);
+  for (const Chunk& chunk : parse_chunk_list(wanted, *chunk_list).value_or(std::vector<Chunk>{})) {
+    if (const std::optional<Place> place = find_surveyed(chunk)) {
+      add(*place, chunk.plain_bytes);
+    } else if (guesses) {
+      add_lookalikes(chunk.plain_offset, chunk.plain_bytes);
+    }
+  }
+  return sources;
+}
+
 std::vector<Reuse::Range> Reuse::read_parts(std::uint32_t segment, ByteView chunk_list) {
-  if (!chunks_sorted_) std::ranges::sort(chunks_, {}, &KnownChunk::hash);
-  chunks_sorted_ = true;
   const Segment& wanted = index_->segments[segment];
   Bytes ahead;  // chunks mostly lie in a row, so they are read many at a time
   Place ahead_from{};
   const auto read_surveyed = [&](const Chunk& chunk) -> std::optional<Bytes> {
-    const auto known = std::ranges::lower_bound(chunks_, chunk.hash, {}, &KnownChunk::hash);
-    if (known == chunks_.end() || known->hash != chunk.hash) return std::nullopt;
-    const Place at = known->place;
+    const std::optional<Place> known = find_surveyed(chunk);
+    if (!known) return std::nullopt;
+    const Place at = *known;
     const bool follows = at.copy == ahead_from.copy && at.offset >= ahead_from.offset;
     if (!follows || at.offset + chunk.plain_bytes > ahead_from.offset + ahead.size())
       ahead = read(ahead_from = at, std::max<std::size_t>(chunk.plain_bytes, kReadAheadBytes));
     return blob_part(wanted, chunk, ByteView(ahead).subspan(at.offset - ahead_from.offset, chunk.plain_bytes));
   };
-  const bool has_guesses = awaited_.contains(segment) || has_promising_lookalikes(segment);
-  std::vector<Bytes> guesses = has_guesses ? read_guesses(segment) : std::vector<Bytes>{};
+  std::vector<Bytes> guesses = has_guesses(segment) ? read_guesses(segment) : std::vector<Bytes>{};
   if (looks_in_place_ && own_) guesses.push_back(read({*own_, wanted.offset}, wanted.plain.bytes));
   std::vector<Range> ranges;
   for (const Chunk& chunk : parse_chunk_list(wanted, chunk_list).value_or(std::vector<Chunk>{})) {

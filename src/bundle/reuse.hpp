@@ -28,7 +28,7 @@ class Reuse {
   void step();
   // True from the start if every copy has an index.
   [[nodiscard]] bool planned() const { return unknown_.empty(); }
-  [[nodiscard]] bool surveyed() const { return planned() && (unsurveyed_.empty() || reusable_.count() == 0); }
+  [[nodiscard]] bool surveyed() const { return planned() && (surveyed_ == dropped_.size() || reusable_.count() == 0); }
 
   // Segments that the copies should hold whole, and that are not settled.
   [[nodiscard]] const Bitmap& local() const { return local_; }
@@ -65,12 +65,20 @@ class Reuse {
   // joined. `chunk_list` has passed its hash. Before surveyed() it finds less.
   [[nodiscard]] std::vector<Range> read_parts(std::uint32_t segment, ByteView chunk_list);
 
+  struct Stretch {
+    CopyPlace start;
+    std::uint32_t bytes;
+    bool has_gaps = false;
+  };
+  // All that it reads of the copies for a segment, and so no more than that is long. Nothing while that cannot be
+  // told, as when the segment is reusable and `chunk_list` is null.
+  [[nodiscard]] std::optional<std::vector<Stretch>> sources_of(std::uint32_t segment, const SharedBytes& chunk_list);
+  // Until then they may be any of these: the segments of the copies that the new version lacks.
+  [[nodiscard]] const std::vector<Stretch>& dropped() const { return dropped_; }
+  [[nodiscard]] const std::vector<LocalCopy>& copies() const { return copies_; }
+
  private:
   using Place = CopyPlace;
-  struct Stretch {
-    Place start;
-    std::uint32_t bytes;
-  };
   struct KnownChunk {
     ChunkHash hash;
     Place place;
@@ -85,7 +93,9 @@ class Reuse {
   void leave_undecided(std::uint32_t segment, const std::set<std::uint32_t>& awaited);
   // What its lookalikes make of a segment, and what its duplicates add to that. Zeros stand for the rest.
   [[nodiscard]] std::vector<Bytes> read_guesses(std::uint32_t segment) const;
+  [[nodiscard]] bool has_guesses(std::uint32_t segment) const;
   void survey(const Stretch& stretch);
+  [[nodiscard]] std::optional<Place> find_surveyed(const Chunk& chunk);
   [[nodiscard]] Bytes read(Place place, std::size_t bytes) const;
 
   // Returns whether the copy has answered.
@@ -96,6 +106,7 @@ class Reuse {
   std::shared_ptr<const Index> index_;
   std::vector<LocalCopy> copies_;
   Bitmap missing_, local_, undecided_, reusable_;
+  Bitmap guessed_;                            // segments that their lookalikes make whole
   std::optional<std::uint16_t> own_;          // among the copies
   std::vector<std::uint32_t> by_hash_;        // the segments, in order of their plain hashes
   std::vector<std::optional<Place>> places_;  // of each segment that a copy has, or will have, in one piece
@@ -106,11 +117,11 @@ class Reuse {
   std::map<std::uint32_t, std::size_t> awaited_;         // for each of those, how many it still waits for
   std::deque<std::uint32_t> decidable_;
   bool looks_in_place_ = false;
-  bool has_dropped_ = false;  // the bundle's copies have segments that the new version lacks
 
   std::vector<std::uint16_t> unknown_;  // copies that came without an index and are not yet cut, last first
   std::uint64_t cut_bytes_ = 0;         // of the one in hand
-  std::vector<Stretch> unsurveyed_;     // segments of the copies that the new version lacks, last first once planned
+  std::vector<Stretch> dropped_;
+  std::size_t surveyed_ = 0;  // of those
   std::vector<KnownChunk> chunks_;
   bool chunks_sorted_ = true;
 };

@@ -61,6 +61,7 @@ BundleJobs::BundleJobs(std::string name, const Shared& shared, Lanes& lanes, Out
       patches_(context_, name_,
                {.target = std::bind_front(&Succession::target, &versions_),
                 .is_whole = std::bind_front(&Succession::is_whole, &versions_),
+                .unfinished_bytes = std::bind_front(&Succession::unfinished_bytes, &versions_),
                 .put = std::bind_front(&Succession::handle, &versions_)}),
       hang_job_(lanes.work.add({[this](Time) { return record_hang(); }})) {
   for (const Lane lane : kLanes) {

@@ -103,6 +103,7 @@ class Drive final : public disk::FileSystem {
   bool lacks_until_restart(std::uint32_t group) override { return disk_.lacks_until_restart(group); }
   std::uint32_t creation_mask() override { return disk_.creation_mask(); }
   bool allocates_ahead(const std::string& path) override { return disk_.allocates_ahead(path); }
+  bool frees_late(const std::string& path) override { return disk_.frees_late(path); }
   bool may_lack_modes(const std::string& path) override { return in_time(path, &FileSystem::may_lack_modes, path); }
   std::string boot_id() override { return disk_.boot_id(); }
   Result<disk::Space> space(const std::string& folder) override;

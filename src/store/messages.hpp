@@ -256,6 +256,7 @@ struct Discarded {
   VersionId version;
   std::uint64_t bytes;
   std::string reason;
+  std::optional<bundle::SignedHead> left_out;  // the version's head, if it is not open since --only leaves it out
 };
 // A program has changed the installed files, and the store leaves them so: one of them has a writer, or keeps being
 // changed. A Lost has ended any Completed, and a Remark names the files. It stands until the next Completed or Opened,

@@ -5,6 +5,7 @@
 #include "core/base/spacing.hpp"
 #include "store/bundle_jobs.hpp"
 #include "store/claim.hpp"
+#include "store/dropped_bundle.hpp"
 #include "store/lookout.hpp"
 #include "store/quarantine.hpp"
 #include "store/records/heads_by_key.hpp"
@@ -46,6 +47,7 @@ class Store::Parts {
         shared_{disk, config_, whole_sync_, originals_, room_, stuck_, installed_},
         look_job_(lanes_.work.add({[this](Time now) { return look(now); }})),
         search_job_(lanes_.work.add({[this](Time now) { return search_out(now); }})),
+        dropped_job_(lanes_.work.add({[this](Time now) { return offer_dropped(now); }})),
         lookout_job_(lanes_.work.add({[this](Time now) { return look_out(now); }})) {
     room_.set_records(trust_);
     const auto is_taken = [&](const bundle::SignedHead& it) { return sideline_.choice().takes(it) || it->withdrawn; };
@@ -125,8 +127,10 @@ class Store::Parts {
     const bool all_read = read_new_ledgers(patient ? records::Unreadable::fail : records::Unreadable::skip);
     unreadable_since_ = all_read ? kNever : std::min(unreadable_since_, now);
     if (all_read) {
-      for (auto& [name, ledgers] : std::exchange(found_, {}))
-        hand_over(sideline_.sift(name, std::move(ledgers), bundles_.contains(name)));
+      for (auto& [name, ledgers] : std::exchange(found_, {})) {
+        hand_over(sideline_.sift(name, ledgers, bundles_.contains(name)));
+        if (!sideline_.choice().asks_for(name) && !bundles_.contains(name)) note_dropped(name, std::move(ledgers));
+      }
       if (take_findings() || !passed_.empty()) aim_lookout();
       for (const bundle::SignedHead& head : std::exchange(passed_, {})) {
         by_key_.add(head);
@@ -193,6 +197,21 @@ class Store::Parts {
       searched_ = heads && hide_headless_trees(shared_, outputs_) ? std::optional(list) : std::nullopt;
     }
     return lanes_.closing.load() ? kNever : now + kReviewEvery;
+  }
+
+  // With no ledgers, it has a job of its own from now on.
+  void note_dropped(const std::string& name, std::vector<Ledger> ledgers) {
+    dropped_news_.push({name, std::move(ledgers)});
+    lanes_.work.wake(dropped_job_);
+  }
+
+  Time offer_dropped(Time now) {
+    for (auto& [name, ledgers] : dropped_news_.take_all()) {
+      dropped_.erase(name);
+      if (!ledgers.empty()) dropped_.try_emplace(name, shared_, outputs_, std::move(ledgers));
+    }
+    if (dropped_.empty() || lanes_.closing.load()) return kNever;
+    return std::ranges::any_of(dropped_, [&](auto& it) { return it.second.step(now); }) ? now : now + kReviewEvery;
   }
 
   Time look_out(Time now) {
@@ -317,6 +336,7 @@ class Store::Parts {
                                                       std::bind_front(&Parts::add_route, this));
     BundleJobs& bundle = entry->second;
     if (is_new) bundle.submit(Trust{trust_});
+    if (is_new && !sideline_.choice().asks_for(head->name)) note_dropped(head->name, {});
     add_route(head.id(), bundle);
     return bundle;
   }
@@ -343,9 +363,11 @@ class Store::Parts {
   InstalledTrees installed_;
   Sideline sideline_;
   Shared shared_;
-  Schedule::JobId look_job_, search_job_, lookout_job_;
+  Schedule::JobId look_job_, search_job_, dropped_job_, lookout_job_;
   Lookout lookout_;
   Inbox<Lookout::Finding> findings_;
+  Inbox<std::pair<std::string, std::vector<Ledger>>> dropped_news_;
+  std::map<std::string, DroppedBundle> dropped_;  // that job's own
   Inbox<Head> heads_;
   Inbox<bundle::SignedHead> shown_;
   Inbox<Pass> passes_;

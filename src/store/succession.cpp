@@ -16,6 +16,7 @@ constexpr Duration kRecordAgainAfter = 1s;  // a failure
 constexpr Duration kReadDriveEvery = 1s;    // while the target is blocked
 constexpr Duration kWatchAtLeastEvery = 100ms;
 constexpr Duration kOutageKeepsRoom = 10min;
+constexpr int kFruitlessTurnsMax = 8;
 
 }  // namespace
 
@@ -37,6 +38,12 @@ bool Succession::is_target(const VersionId& version) const {
 bool Succession::is_whole(const VersionId& version) const {
   const SavedVersion* found = history_.find(version);
   return found != nullptr && found->ledger().whole();
+}
+
+std::uint64_t Succession::unfinished_bytes() const {
+  std::uint64_t bytes = 0;
+  for (const SavedVersion* version : history_.unfinished(*target())) bytes += version->ledger().decoded_bytes;
+  return bytes;
 }
 
 bool Succession::is_retired(const bundle::SignedHead& head) const {
@@ -252,6 +259,7 @@ void Succession::choose(const Test& obtainable, const std::optional<VersionId>& 
 // to whichever replaces it.
 bool Succession::would_crowd_out(const bundle::SignedHead& later) const {
   const bundle::SignedHead& own = target()->head;
+  if (context_.disk.frees_late(context_.config.out)) std::ignore = context_.whole_sync.sync(context_.config.out);
   const Ledger* installed = history_.installed_before(own);
   const auto fits = [&](std::uint64_t given_back) {
     const Need need{.disk_bytes = later->total_bytes - std::min(later->total_bytes, given_back)};
@@ -261,14 +269,15 @@ bool Succession::would_crowd_out(const bundle::SignedHead& later) const {
   return !fits(installed_bytes) && fits(own->total_bytes);
 }
 
-// An unfinished version hands its bytes and its room to a correction, and an installed one cannot. Each target that
-// gives way must have got further than the last, so that no pace of versions can starve the machine.
+// An unfinished version hands its bytes and its room to a correction, and an installed one cannot. Only a few targets
+// in a row give way with no more saved than an earlier one had, so that no pace of versions can starve the machine.
 void Succession::keep_for_later(const bundle::SignedHead& head) {
   learn(head);
   const Ledger* own = target();
-  const bool gives_way = own != nullptr && !own->whole() && own->saved_bytes > gave_way_at_bytes_ &&
+  if (own != nullptr && own->saved_bytes > gave_way_at_bytes_) fruitless_turns_ = 0;
+  const bool gives_way = own != nullptr && !own->whole() && fruitless_turns_ < kFruitlessTurnsMax &&
                          head.supersedes(own->head) && would_crowd_out(head);
-  if (gives_way) gave_way_at_bytes_ = own->saved_bytes;
+  if (gives_way) gave_way_at_bytes_ = std::max(gave_way_at_bytes_, own->saved_bytes), ++fruitless_turns_;
   choose([&](const Ledger& ledger) { return &ledger == own || (gives_way && ledger.head.id() == head.id()); }, mended_);
 }
 
@@ -293,7 +302,9 @@ void Succession::release_target() {
 
 void Succession::keep_room(const Ledger& next) {
   const Ledger* target = keeper_.ledger();
-  resumed_room_.release();
+  const bool is_correction = target != nullptr && next.head.supersedes(target->head) && !next.whole() &&
+                             !next.head->withdrawn && paused_ != next.head.id();
+  is_correction ? resumed_room_.take_over(target->head.id(), next.head) : resumed_room_.release();
   if (target == nullptr && !next.whole() && next.saved_bytes > 0)
     resumed_room_.expect(next.head, next.head->total_bytes - next.decoded_bytes);
   if (paused_ == next.head.id()) return;
@@ -303,7 +314,7 @@ void Succession::keep_room(const Ledger& next) {
   }
   paused_ = target->head.id();
   if (!paused_room_) paused_room_.emplace(context_.room);
-  paused_room_->take_over(*paused_);
+  paused_room_->take_over(*paused_, target->head);
 }
 
 // An installed version cannot make room. So an older one that stands in must leave enough for the rest of the newest,
@@ -315,8 +326,7 @@ void Succession::keep_room_in_outage(Time now) {
     return outage_room_.reset();
   if (outage_room_) return;
   outage_room_.emplace(context_.room)
-      .expect(last.head, last.head->total_bytes - last.decoded_bytes,
-              std::max(context_.room.priority_of(last.head), context_.room.priority_of(target()->head)));
+      .expect(last.head, last.head->total_bytes - last.decoded_bytes, context_.room.priority_of(target()->head));
 }
 
 void Succession::serve_from(const ServeFrom& request) {
@@ -488,8 +498,8 @@ Time Succession::step(Time now) {
   const std::size_t versions = history_.versions().size();
   Time next = std::min({keeper_.step(now), lender_.step(now, *keeper_.ledger()), record_at_, hide_at});
   if ((was_completed && !keeper_.completed()) || was_blocked != keeper_.is_blocked()) read_drive_at_ = kLongAgo;
-  if (keeper_.completed()) gave_way_at_bytes_ = 0;
-  if (keeper_.is_refused()) resumed_room_.release();
+  if (keeper_.completed()) gave_way_at_bytes_ = 0, fruitless_turns_ = 0;
+  if (keeper_.is_refused() || keeper_.ledger()->whole()) resumed_room_.release();
   if (keeper_.completed() && !was_completed) note_shown_head(context_, *keeper_.ledger());
   // An update that is served in place after all does not renew its reservation.
   if (paused_ && is_target(*paused_) && keeper_.ledger()->served_in_place()) paused_room_.reset();

@@ -28,6 +28,8 @@ class Succession {
   [[nodiscard]] bool is_target(const VersionId& version) const;
   // Of a version other than the target.
   [[nodiscard]] bool is_whole(const VersionId& version) const;
+  // What the unfinished ones before it have decoded. Requires a target.
+  [[nodiscard]] std::uint64_t unfinished_bytes() const;
 
   // Whether requests can be handled. The target's Opened goes first.
   [[nodiscard]] bool ready() const { return keeper_.ready(); }
@@ -69,7 +71,7 @@ class Succession {
   [[nodiscard]] bool would_crowd_out(const bundle::SignedHead& later) const;
   void keep_for_later(const bundle::SignedHead& head);
   void release_target();
-  // Comes before the target changes. A download keeps its room over a restart, and over a pause for a repair.
+  // Comes before the target changes. A download keeps its room over a restart, a correction and a pause for a repair.
   void keep_room(const Ledger& next);
   void keep_room_in_outage(Time now);
   // Brings the records of the other versions into line with the target.
@@ -95,7 +97,8 @@ class Succession {
   std::optional<VersionId> paused_;  // the update that has made way for it, until another version is the target
   std::optional<Room::Reservation> paused_room_, outage_room_;
   std::uint64_t newest_saved_bytes_ = 0;  // so a start counts as a gain
-  std::uint64_t gave_way_at_bytes_ = 0;   // that were saved when a target last did, since one was whole
+  std::uint64_t gave_way_at_bytes_ = 0;   // the most that a target had saved when it did, since one was whole
+  int fruitless_turns_ = 0;
   Time gained_at_ = kLongAgo;
   Room::Reservation resumed_room_{context_.room};
   std::optional<VersionId> questioned_;  // by another reader, which may have recorded that

@@ -137,6 +137,7 @@ TEST(Chains, LeadThroughVersionsThatThePeerNeverHas) {
   const Stream v1(tiles(0)), v2(second), v3(third);
   const Patch one(v1, v2), two(v2, v3);
   EXPECT_TRUE(apply(v1.bytes, {&one, &two}, v3).all());
+  EXPECT_TRUE(apply(v1.bytes, {&one, &two}, v3, false).all());
   EXPECT_FALSE(fits(std::array{Link{&two.table}, Link{&one.table}}, v1.bytes.size(), v3.bytes.size()));
 }
 

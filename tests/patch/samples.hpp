@@ -55,7 +55,8 @@ inline RangeSet all_but(const Bytes& bytes, Range hole = {}) {
 }
 
 // The segments that come out. The records arrive in a random order.
-inline Bitmap apply(const Bytes& base, const std::vector<const Patch*>& chain, const Stream& target) {
+inline Bitmap apply(const Bytes& base, const std::vector<const Patch*>& chain, const Stream& target,
+                    bool has_scratch = true) {
   std::vector<Link> links;
   std::vector<Applier::Patch> patches;
   std::set<std::pair<const Patch*, std::uint64_t>> arrived;
@@ -71,7 +72,7 @@ inline Bitmap apply(const Bytes& base, const std::vector<const Patch*>& chain, c
   sim::MemoryDisk disk;
   const auto scratch = must(disk.open("/scratch", disk::Access::create));
   Applier applier(patches, plan(links, all_but(base), target.index, all_of(target)), reader_of(base), target.index,
-                  scratch.get());
+                  has_scratch ? scratch.get() : nullptr);
   Bitmap made(target.index.segments.size());
   for (Random random(1); !applier.done();) {
     if (const auto step = applier.step()) {

@@ -1,6 +1,4 @@
 // A version that replaces an unfinished one takes over what that has saved, however little room there is.
-#include <gtest/gtest-spi.h>
-
 #include "core/disk/files.hpp"
 #include "store/records/paths.hpp"
 #include "tests/store/harness.hpp"
@@ -58,16 +56,19 @@ TEST_F(Corrections, KeepTheSegmentsWhereOnlyOneCopyFits) {
   EXPECT_EQ(finish(second), segments - segments * 3 / 4);
 }
 
-TEST_F(Corrections, KeepThemThoughTheyHaveMovedWithinTheFile) {
-  const Release longer = Release::make({{"big", bundle::inserted(first.files.at("big"), 10, noise(7, 2))}}, 2);
-  peer.leave_free(first.bytes() * 14 / 10);
-  begin(first, segments * 3 / 4);
-  begin(longer, 0);
-  EXPECT_LE(finish(longer), segments / 4 + 3);
-}
-
 class ScatteredCorrections : public Corrections, public testing::WithParamInterface<bool> {};
 INSTANTIATE_TEST_SUITE_P(WithAndWithoutHoles, ScatteredCorrections, testing::Bool());
+
+TEST_P(ScatteredCorrections, KeepTheSegmentsThoughTheyHaveMovedBothWaysInTheFile) {
+  peer.disk.options().modes = GetParam();
+  Bytes bytes = bundle::inserted(first.files.at("big"), 10, noise(7, 2));
+  bytes.erase(bytes.begin() + 1'500'000, bytes.begin() + 1'500'100);
+  const Release moved = Release::make({{"big", bytes}}, 2);
+  peer.leave_free(first.bytes() * 14 / 10);
+  begin(first, segments * 3 / 4);
+  begin(moved, 0);
+  EXPECT_LE(finish(moved), segments / 4 + 6);
+}
 
 TEST_P(ScatteredCorrections, KeepTheChunksThoughEverySegmentHasChanged) {
   peer.disk.options().modes = GetParam();
@@ -144,7 +145,7 @@ TEST_F(Corrections, ThatComeLateWaitIfTheyCannotFitAnyway) {
   finish(first);
 }
 
-TEST_F(Corrections, ThatKeepComingLateCannotStarveATightDisk) {
+TEST_F(Corrections, ThatFollowAnotherAtOnceAreTakenToo) {
   const Release other = maps(2, 2), third = maps(3, 3);
   peer.leave_free(first.bytes() * 14 / 10);
   begin(first, segments * 3 / 4);
@@ -153,10 +154,51 @@ TEST_F(Corrections, ThatKeepComingLateCannotStarveATightDisk) {
   peer.puts_left = segments / 2;
   peer.run(1min);
   peer.send(third, Remember{third.head});
+  finish(third);
+}
+
+TEST_F(Corrections, ThatKeepComingLateCannotStarveATightDisk) {
+  peer.leave_free(first.bytes() * 14 / 10);
+  begin(first, segments * 3 / 4);
+  std::deque<Release> later;
+  for (std::uint64_t number = 2; number < 14 && peer.completions == 0; ++number) {
+    const Release& release = later.emplace_back(maps(number, number));
+    peer.send(release, Remember{release.head});
+    peer.run(10s);
+    peer.puts_left = segments * 6 / 10;
+    peer.run(1min);
+  }
+  EXPECT_EQ(peer.completions, 1);
+}
+
+TEST_F(Corrections, KeepTheRoomFromABundleThatWaits) {
+  const Release waiting = Release::make({{"", noise(3'000'000, 9)}}, 1, "books");
+  peer.leave_free(first.bytes() * 15 / 10);
+  begin(first, 3);
+  peer.offer(waiting);
+  peer.run(5s);
+  ASSERT_TRUE(peer.blocked);
+  peer.withheld_indexes.insert(second.head.id());
+  begin(second, 0);
+  peer.withheld_indexes.clear();
+  peer.run(1s);
+  finish(second);
+}
+
+TEST_F(Corrections, GiveAnotherBundleTheRoomOfTheSecondCopyAndLoseNothing) {
+  const Release other = Release::make({{"", noise(2'000'000, 9)}}, 1, "books");
+  Files files = first.files;
+  for (std::size_t at = 0; at < files["big"].size(); at += 30'000) files["big"][at] ^= 1;
+  const Release scattered = Release::make(files, 2);
+  peer.leave_free(first.bytes() * 22 / 10);
+  begin(first, segments * 3 / 4);
+  peer.unheld.insert(scattered.head.id());
+  begin(scattered, 0);
+  peer.offer(other);
   finish(other);
-  // A known issue. That is the price: the last one would have fitted in its place.
-  peer.send(third, Adopt{third.head});
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(peer.complete(third)), "third");
+  peer.unheld.clear();
+  finish(scattered);
+  EXPECT_GT(peer.recalled_bytes, first.bytes() * 55 / 100);
 }
 
 TEST_F(Corrections, NeverThinOutAFileThatIsAlsoInstalled) {
@@ -497,6 +539,17 @@ TEST_F(PacketLogs, ThatFillTheDiskLoseNothing) {
   must(peer.start());
   finish(first);
   EXPECT_THAT(peer.discards, IsEmpty());
+}
+
+TEST_F(PacketLogs, LeaveNoCopyInTheWayIfThePeerIsKilledWhileItMakesOne) {
+  peer.leave_free(first.bytes() * 14 / 10);
+  begin(first, 0);
+  save_halves(first);
+  peer.stop();
+  const std::string log = records::paths::version("/state", first.head.id()) + "/packets";
+  peer.disk.put(disk::draft_of(log), noise(first.bytes(), 9));
+  must(peer.start());
+  finish(first);
 }
 
 TEST_F(PacketLogs, NorIfItFillsWhileThePeerRuns) {

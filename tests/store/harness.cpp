@@ -143,6 +143,7 @@ Status Peer::start() {
 void Peer::stop() {
   store_.reset();
   requests_.clear();
+  withheld_.clear();
   transfers_.clear();
   blocked.reset();
   disk.restart();
@@ -185,6 +186,7 @@ void Peer::settle() {
 
 void Peer::run(Duration duration) {
   for (const Time end = now_ + duration; now_ < end && store_ && disk.running(); now_ += kTick) {
+    for (const PagesWanted& wanted : std::exchange(withheld_, {})) hear(wanted);
     for (auto& [id, transfer] : transfers_) fetch(transfer);
     settle();
     disk.advance_clock(kTick);
@@ -339,6 +341,7 @@ void Peer::hear(const Opened& notice) {
 }
 
 void Peer::hear(const PagesWanted& notice) {
+  if (withheld_indexes.contains(notice.version)) return withheld_.push_back(notice);
   const Release* release = transfers_.at(notice.version).release;
   if (std::ranges::count(offered_, release) + std::ranges::count(sent_, release) == 0) return;
   for (const WantedPage& page : notice.pages) {
@@ -355,6 +358,7 @@ void Peer::hear(const Planned& notice) {
     if (!notice.held.test(i) && !notice.local.test(i)) transfer.wanted.push_back(i);
     if (notice.saved.test(i) || notice.reusable.test(i)) transfer.to_recall.insert(i);
   }
+  if (order) std::ranges::sort(transfer.wanted, {}, order);
 }
 
 void Peer::hear(const Held& notice) {

@@ -64,9 +64,11 @@ class Peer : private Outputs {
   sim::MemoryDisk disk;
   disk::FileSystem* through = &disk;  // what the store is given
   Config config{.state = "/state", .out = "/out", .publisher = publisher(), .fresh_identity = {7}};
-  std::size_t puts_left = SIZE_MAX;  // after these, segments get their packets but are not finished
-  std::set<std::string> tolerated;   // paths that a user has added to a bundle
-  std::set<VersionId> unheld;        // versions of which only the index comes
+  std::size_t puts_left = SIZE_MAX;      // after these, segments get their packets but are not finished
+  std::set<std::string> tolerated;       // paths that a user has added to a bundle
+  std::set<VersionId> unheld;            // versions of which only the index comes
+  std::set<VersionId> withheld_indexes;  // these come once they are taken off this list
+  std::function<std::uint64_t(std::uint32_t segment)> order;  // in which segments come, if not by their numbers
   std::function<void()> between_steps;
   std::function<bool()> interrupts;  // ends `run` between two steps
   bool meddled = false;  // a user has written in the midst of this step, perhaps after the store's last look
@@ -91,6 +93,8 @@ class Peer : private Outputs {
   void offer(const Release& release);
   // As `offer`, but the store is given this request in place of an Adopt, and not again after a restart.
   void send(const Release& release, Request request);
+  // The store is given none of them after its next start.
+  void forget_offers() { offered_.clear(); }
   void publish(const Release& release, const std::string& top);
 
   // A few more packets of that segment arrive.
@@ -162,6 +166,7 @@ class Peer : private Outputs {
   std::unique_ptr<Store> store_;
   Time now_{};
   std::deque<Request> requests_;
+  std::vector<PagesWanted> withheld_;
   std::map<VersionId, const Release*> releases_;
   std::vector<const Release*> offered_, sent_;
   std::map<VersionId, Transfer> transfers_;

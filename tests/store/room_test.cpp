@@ -100,6 +100,18 @@ TEST_F(Rooms, ABundleThatGainsNothingGivesItsRoomOnlyToAMoreUrgentOne) {
   EXPECT_THAT(peer.discards, testing::IsEmpty());
 }
 
+TEST_F(Rooms, AnUrgentBundleTakesTheRoomThatAnotherHasYetToFill) {
+  const Release begun = Release::make({{"", noise(2'000'000, 1)}}, 1, "begun"), urgent = urgent_release();
+  leave_free(2'900'000);
+  peer.offer(begun);
+  peer.run(1s);
+  peer.offer(urgent);
+  EXPECT_TRUE(peer.complete(urgent));
+  leave_free(4'000'000);
+  EXPECT_TRUE(peer.complete(begun));
+  EXPECT_THAT(peer.discards, testing::IsEmpty());
+}
+
 TEST_F(Rooms, APriorityThatWasSetTakesTheRoomToo) {
   const Release begun = urgent_release(), hurried = Release::make({{"", noise(1'000'000, 2)}}, 1, "hurried");
   leave_free(1'700'000);
@@ -423,6 +435,54 @@ TEST_F(PreviousVersions, GoForAnotherBundleOnlyOnceThatMakesItFit) {
   peer.run(10s);
   EXPECT_FALSE(peer.blocked);
   EXPECT_EQ(peer.replaced().size(), 0);
+}
+
+TEST_F(PreviousVersions, GoThoughTheirBundleIsNoLongerWanted) {
+  const Release large = Release::make({{"", Bytes(70 << 20, 1)}}, 1, "large");
+  peer.config.only = {"large"};
+  peer.forget_offers();
+  must(peer.start());
+  leave_free(65 << 20);
+  peer.offer(large);
+  peer.run(20s);
+  ASSERT_TRUE(peer.blocked);
+  EXPECT_EQ(peer.replaced().size(), 1);
+  leave_free(space().bytes + asked_for());
+  peer.run(10s);
+  EXPECT_FALSE(peer.blocked);
+  EXPECT_EQ(peer.replaced().size(), 0);
+  EXPECT_EQ(list_tree(peer.disk, "/out/maps"), releases[1].listing);
+}
+
+TEST_F(Rooms, AnUnfinishedBundleThatIsNoLongerWantedGoesForOneThatThenFits) {
+  const Release dropped = Release::make({{"", noise(2'000'000, 1)}}, 1, "south");
+  const Release wanted = Release::make({{"", noise(2'000'000, 2)}}, 1, "north");
+  leave_free(3'000'000);
+  peer.puts_left = dropped.blobs.size() * 3 / 4;
+  peer.offer(dropped);
+  peer.run(20s);
+  peer.config.only = {"north"};
+  peer.forget_offers();
+  peer.puts_left = SIZE_MAX;
+  must(peer.start());
+  peer.run(10s);
+  EXPECT_THAT(peer.discards, testing::IsEmpty());
+  peer.offer(wanted);
+  EXPECT_TRUE(peer.complete(wanted));
+  EXPECT_EQ(peer.discards.size(), 1);
+}
+
+TEST_F(Rooms, AnUnchangedImageNeedsNoneThoughItIsCompressed) {
+  Bytes image = noise(2 << 20, 1);
+  std::ranges::copy(as_bytes(std::string_view("hsqs\2\0\0\0\0\0\0\0", 12)), image.begin());
+  const Release first = Release::make({{"image", image}, {"notes", noise(10, 1)}}, 1);
+  const Release second = Release::make({{"image", image}, {"notes", noise(10, 2)}}, 2);
+  peer.disk.options().reflinks = false;
+  peer.offer(first);
+  ASSERT_TRUE(peer.complete(first));
+  leave_free(1'000'000);
+  peer.offer(second);
+  EXPECT_TRUE(peer.complete(second));
 }
 
 TEST_F(PreviousVersions, CountForNoRoomThatAUsersFilesKeep) {

@@ -1,6 +1,4 @@
 // A correction that changes every segment and moves it too still takes over the saved chunks on a tight disk.
-#include <gtest/gtest-spi.h>
-
 #include "tests/store/harness.hpp"
 
 namespace kestrel::store {
@@ -71,9 +69,7 @@ TEST_F(ShiftedCorrections, KeepThemThoughEverySegmentHasGrownALittle) {
 }
 
 TEST_F(ShiftedCorrections, KeepThemThoughEverySegmentHasGrownByMuch) {
-  // A known issue: no landmark is left.
-  const std::uint64_t kept = kept_by(shifted(with_scattered_insertions(2000)));
-  EXPECT_NONFATAL_FAILURE(EXPECT_GE(kept, 90), "kept");
+  EXPECT_GE(kept_by(shifted(with_scattered_insertions(2000))), 90);
 }
 
 }  // namespace

@@ -1,11 +1,12 @@
 """What is saved stays, and what fits goes ahead, on a disk with little room."""
 
+import random
 import shutil
 import subprocess
 from contextlib import contextmanager
 
 import pytest
-from harness import kestrel, snapshot, wait_until, write_random
+from harness import expect, kestrel, known_bug, snapshot, wait_until, write_random
 from mounted import mounted, run
 from small_disk import SmallDisk
 from test_patched_updates import sprinkle, useful_bytes
@@ -68,28 +69,102 @@ def test_a_correction_keeps_what_is_decoded_where_only_one_copy_fits(fleet, held
         laptop.stop()
 
 
-@pytest.mark.parametrize("kind", ["ext4", "exfat", "ntfs"])
-def test_so_does_one_that_changes_a_byte_of_every_segment(fleet, held, tmp_path, kind):
+def scatter(data):
+    for at in range(0, len(data), 60_000):
+        data[at] ^= 1
+
+
+def shift(data):
+    data[5000:5000] = b"x" * 777
+
+
+def scatter_and_shift(data):
+    scatter(data)
+    shift(data)
+
+
+@pytest.mark.parametrize(
+    ("kind", "correct"),
+    [
+        *[(kind, scatter) for kind in ("ext4", "exfat", "ntfs")],
+        *[(kind, shift) for kind in ("btrfs", "exfat")],
+        pytest.param("exfat", scatter_and_shift, marks=known_bug("a disk with no holes cannot shift chunks")),
+    ],
+)
+def test_so_does_one_that_changes_or_moves_every_segment(fleet, held, tmp_path, kind, correct):
     tiles = write_random(tmp_path / "tree/tiles", 40 * MB)
     office, laptop = fleet.source(tiles.parent), fleet.machine()
     link = held(office, 30 * MB)
     with mounted(kind, laptop.out):
+        if kind == "btrfs":
+            leave_free(laptop.out, 50)
         laptop.start(peers=[link])
         link.wait_for_progress(laptop, lambda event: event["decoded_bytes"] > 20 * MB)
         for machine in (laptop, office):
             machine.stop()
         decoded = laptop.status()[0]["decoded_bytes"]
-        data = bytearray(tiles.read_bytes())
-        for at in range(0, len(data), 60_000):
-            data[at] ^= 1
+        correct(data := bytearray(tiles.read_bytes()))
         tiles.write_bytes(data)
         office.publish(tiles.parent, "maps")
         office.start().wait_for("complete", version=2)
         link.release()
         laptop.start(peers=[link]).wait_for("complete", version=2)
-        assert useful_bytes(laptop) < len(data) - decoded / 2
         laptop.verify()
         laptop.stop()
+    expect(useful_bytes(laptop) < len(data) - decoded * 3 / 4, "saved bytes were fetched again")
+
+
+def test_a_correction_uses_a_half_fetched_patch_with_no_room_for_scratch(fleet, held, tmp_path):
+    files = [write_random(tmp_path / f"tree/{number}", MB + 1, number) for number in range(20)]
+    office, laptop = fleet.source(tmp_path / "tree"), fleet.machine()
+    laptop.state, laptop.out = tmp_path / "disk/state", tmp_path / "disk/out"
+    with volume(tmp_path / "disk", 90):
+        laptop.start(peers=[office]).wait_for("complete")
+        for machine in (laptop, office):
+            machine.stop()
+        for number, file in enumerate(files):
+            file.write_bytes(file.read_bytes() + random.Random(100 + number).randbytes(MB))
+        office.publish(tmp_path / "tree")
+        office.start().wait_for("complete", version=2)
+        laptop.start(peers=[link := held(office, 16 * MB)])
+
+        def patch_bytes():
+            return sum(data.stat().st_blocks * 512 for data in laptop.state.glob("patches/maps/*/data"))
+
+        wait_until(lambda: patch_bytes() > 10 * MB)
+        for machine in (laptop, office):
+            machine.stop()
+        fetched = patch_bytes()
+        link.release()
+        office.publish(write_random(tmp_path / "tree/notes", 100).parent)
+        office.start().wait_for("complete", version=3)
+        laptop.start(peers=[link]).wait_for("complete", version=3)
+        laptop.stop()
+        assert useful_bytes(laptop) < 22 * MB - fetched
+
+
+def test_a_bundle_that_only_has_dropped_gives_up_its_download_and_says_so(fleet, held, tmp_path):
+    office, laptop = fleet.source(write_random(tmp_path / "south", 20 * MB), name="south"), fleet.machine()
+    office.publish(write_random(tmp_path / "north", 20 * MB, seed=2), "north")
+    with volume(laptop.out, 25):
+        laptop.start("--only", "south", peers=[link := held(office, 15 * MB)])
+        link.wait_for_progress(laptop, lambda event: event["decoded_bytes"] > 8 * MB)
+        laptop.stop()
+        laptop.start("--only", "north", peers=[office]).wait_for("complete", name="north")
+        laptop.stop()
+    assert [event["name"] for event in laptop.events("discarded")] == ["south"]
+
+
+@known_bug("nothing tells a part of an archive from an encrypted database")
+def test_an_unchanged_part_of_an_archive_needs_no_room(fleet, tmp_path):
+    tree = write_random(tmp_path / "tree/archive.ab", 8 << 20).parent
+    office, laptop = fleet.source(tree), fleet.machine()
+    with volume(laptop.out, 14):
+        laptop.start(peers=[office]).wait_for("complete")
+        office.publish(write_random(tree / "notes", 100).parent)
+        wait_until(lambda: completions(laptop) == 2 or "too full" in laptop.log())
+        laptop.stop()
+    expect(completions(laptop) == 2, "the update waits for room for a copy")
 
 
 def test_a_bundle_that_cannot_fit_leaves_another_its_patches(fleet, tmp_path):

@@ -1,5 +1,7 @@
 # The lengths of segments show how far a correction has moved them
 
+**Replaced** by [a rule that needs no landmarks](reuse-decides-what-an-old-tree-keeps.md).
+
 **The problem.** On a tight disk, an old segment stays until the new one in its place is durable. After a large insertion that is the wrong one. If scattered changes also leave no segment equal,
 the old one goes before its chunks are taken. That was known by reasoning, and `shifted_correction_test.cpp` then showed it. The discard was announced, but the disk did not force it.
 

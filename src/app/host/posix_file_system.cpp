@@ -137,6 +137,11 @@ class PosixFile final : public disk::File {
     return ::fstat(fd_.get(), &found) == 0 && found.st_blocks * S_BLKSIZE >= found.st_size;
   }
 
+  std::uint64_t taken_bytes() override {
+    SystemStat found{};
+    return ::fstat(fd_.get(), &found) == 0 ? found.st_blocks * S_BLKSIZE : 0;
+  }
+
   Status lock() override {
     const bool reading = (::fcntl(fd_.get(), F_GETFL) & O_ACCMODE) == O_RDONLY;  // NFS would refuse it LOCK_EX
     return check(::flock(fd_.get(), (reading ? LOCK_SH : LOCK_EX) | LOCK_NB), "lock", path_);
@@ -535,6 +540,8 @@ bool PosixFileSystem::may_lack_modes(const std::string& path) { return may_be_mo
 bool PosixFileSystem::allocates_ahead(const std::string& path) {
   return is_among(type_at(path), {XFS_SUPER_MAGIC, OVERLAYFS_SUPER_MAGIC});  // which may lie on XFS
 }
+
+bool PosixFileSystem::frees_late(const std::string& path) { return is_among(type_at(path), {BTRFS_SUPER_MAGIC}); }
 
 std::string PosixFileSystem::boot_id() { return host::boot_id(); }
 

@@ -50,6 +50,7 @@ class PosixFileSystem final : public disk::FileSystem {
   bool lacks_until_restart(std::uint32_t group) override;
   std::uint32_t creation_mask() override;
   bool allocates_ahead(const std::string& path) override;
+  bool frees_late(const std::string& path) override;
   bool may_lack_modes(const std::string& path) override;
   std::string boot_id() override;
   Result<disk::Space> space(const std::string& folder) override;

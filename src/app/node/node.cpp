@@ -496,6 +496,8 @@ void Node::notify(Time now, const store::Notice& notice) {
     for (const bundle::SignedHead& head : passed->heads) parts_->gate_.require(now, head->basis);
   }
   if (const auto* left = std::get_if<store::Leftovers>(&notice)) parts_->holdings_.set_leftovers(left->name, left->any);
+  if (const auto* loss = std::get_if<store::Discarded>(&notice); loss != nullptr && loss->left_out)
+    return parts_->ports_.emit(DiscardedEvent{*loss->left_out, loss->bytes, loss->reason});
   if (const auto* lost = std::get_if<store::Lost>(&notice); lost != nullptr && lost->fetch)
     parts_->holdings_.doubt_hook(lost->version);
   if (!parts_->swarm_.notify(now, notice) || !parts_->progress_.notify(now, notice)) return;

@@ -8,6 +8,7 @@ namespace {
 
 // Beyond this many, only records that continue one are applied.
 constexpr std::size_t kUnfinishedMax = 8;
+constexpr std::uint64_t kRemadeBytesMax = 24 << 20;  // a few dictionaries
 constexpr double kDeflateWork = 15;  // deflating a byte takes about this many times as long as patching one
 
 double work_of(const Part& part) {
@@ -24,7 +25,8 @@ Applier::Applier(std::vector<Patch> chain, const Plan& plan, ReadAt base, const 
     todo_.emplace_back(parts.begin(), parts.end());
     for (const Part* part : parts) work_left_ += work_of(*part);
   }
-  open_base();
+  remaking_.resize(chain_.size());
+  bases_.resize(chain_.size());
 }
 
 std::uint64_t Applier::scratch_bytes(const Plan& plan) {
@@ -35,12 +37,42 @@ std::uint64_t Applier::scratch_bytes(const Plan& plan) {
   return bytes;
 }
 
-void Applier::open_base() {
-  const Table& table = *chain_[step_].table;
-  expansion_.emplace(std::bind_front(&Applier::read_before, this, step_), table.base_bytes, table.members);
+Applier::Job Applier::open(std::size_t step, const Part& part) {
+  const Table& table = *chain_[step].table;
+  if (!bases_[step])
+    bases_[step].emplace(std::bind_front(&Applier::read_before, this, step), table.base_bytes, table.members);
+  Job job{&part, part.target};
+  if (part.kind == Part::Kind::record) job.reader.emplace(part, chain_[step].records, *bases_[step]);
+  return job;
 }
 
-Status Applier::read_before(std::size_t step, std::uint64_t offset, ByteSpan out) const {
+Status Applier::remake(std::size_t step, const Part& part, std::uint64_t offset, ByteSpan out) {
+  const auto has_it = [&](const Block& it) {
+    return it.part == &part && it.offset <= offset && offset < it.offset + it.bytes.size();
+  };
+  while (!out.empty()) {
+    if (const auto block = std::ranges::find_if(remade_, has_it); block != remade_.end()) {
+      remade_.splice(remade_.begin(), remade_, block);
+      const ByteView rest = ByteView(block->bytes).subspan(offset - block->offset);
+      const std::size_t size = std::min(rest.size(), out.size());
+      std::ranges::copy(rest.first(size), out.begin());
+      offset += size, out = out.subspan(size);
+      continue;
+    }
+    std::optional<Job>& job = remaking_[step];
+    if (!job || job->part != &part || job->rest.offset > offset) job.emplace(open(step, part));
+    Result<Bytes> bytes =
+        job->reader->done() ? failure(Error::Kind::bad_input, "a record ends too soon") : job->reader->next();
+    if (!bytes) return job.reset(), tl::unexpected(bytes.error());
+    for (; remade_bytes_ > kRemadeBytesMax; remade_.pop_back()) remade_bytes_ -= remade_.back().bytes.size();
+    remade_bytes_ += bytes->size();
+    const Block& block = remade_.emplace_front(&part, job->rest.offset, std::move(*bytes));
+    job->rest = Range::between(block.offset + block.bytes.size(), job->rest.end());
+  }
+  return {};
+}
+
+Status Applier::read_before(std::size_t step, std::uint64_t offset, ByteSpan out) {
   if (step == 0) return base_(offset, out);
   const Range range{offset, out.size()};
   for (const Part& part : chain_[step - 1].table->parts_of(range)) {
@@ -49,7 +81,9 @@ Status Applier::read_before(std::size_t step, std::uint64_t offset, ByteSpan out
     if (part.kind == Part::Kind::copy) {
       KESTREL_TRY(read_before(step - 1, part.origin_of(some).offset, into));
     } else if (const auto place = places_.find(&part); place != places_.end()) {
-      KESTREL_TRY(disk::read_exactly(*scratch_, place->second + some.offset - part.target.offset, into));
+      KESTREL_TRY(scratch_ == nullptr
+                      ? remake(step - 1, part, some.offset, into)
+                      : disk::read_exactly(*scratch_, place->second + some.offset - part.target.offset, into));
     } else {
       return failure(Error::Kind::not_found, "no patch gives these bytes");
     }
@@ -67,7 +101,16 @@ void Applier::drop(std::uint32_t segment) {
 }
 
 bool Applier::start_job() {
-  while (!is_last() && todo_[step_].empty()) ++step_, open_base();
+  for (; !is_last(); ++step_) {
+    std::erase_if(todo_[step_], [&](const Part* part) {
+      if (scratch_ != nullptr || !chain_[step_].arrived(part->record)) return false;
+      work_left_ -= work_of(*part);
+      return places_.emplace(part, 0).second;
+    });
+    if (!todo_[step_].empty()) break;
+    if (scratch_ != nullptr) bases_[step_].reset();
+  }
+  if (!is_last() && scratch_ == nullptr) return false;
   std::list<const Part*>& todo = todo_[step_];
   for (auto next = todo.begin(); next != todo.end();) {
     const Part& part = **next;
@@ -83,8 +126,7 @@ bool Applier::start_job() {
       ++next;
       continue;
     }
-    job_.emplace(&part, part.target);
-    if (part.kind == Part::Kind::record) job_->reader.emplace(part, chain_[step_].records, *expansion_);
+    job_.emplace(open(step_, part));
     todo.erase(next);
     return true;
   }

@@ -1,7 +1,8 @@
 // Carries out a plan in short steps while the patches arrive, and gives segments that have passed their signed hashes.
 // One that fails is left out, and costs only its fetch.
 //
-// In a chain, what the earlier patches make goes to a scratch file, and nothing is checked before the end.
+// In a chain, what the earlier patches make goes to a scratch file, and nothing is checked before the end. With no
+// such file it is made whenever it is read.
 #pragma once
 
 #include <deque>
@@ -27,7 +28,7 @@ class Applier {
     crypto::Fingerprint fingerprint;
   };
 
-  // The tables, `target` and `scratch` must outlive it. A single patch needs no scratch file.
+  // The tables, `target` and `scratch` must outlive it. The last may be null.
   Applier(std::vector<Patch> chain, const Plan& plan, ReadAt base, const bundle::Index& target, disk::File* scratch);
 
   // The size that the scratch file grows to.
@@ -54,11 +55,19 @@ class Applier {
     std::uint64_t filled = 0;
   };
 
+  struct Block {
+    const Part* part;
+    std::uint64_t offset;  // in that patch's target
+    Bytes bytes;
+  };
+
   [[nodiscard]] bool is_last() const { return step_ + 1 == chain_.size(); }
   [[nodiscard]] std::pair<std::uint32_t, std::uint32_t> segments_of(const Range& range) const;
   // Of the stream that a patch of the chain starts from.
-  Status read_before(std::size_t step, std::uint64_t offset, ByteSpan out) const;
-  void open_base();
+  Status read_before(std::size_t step, std::uint64_t offset, ByteSpan out);
+  // Of what a record of that patch makes.
+  Status remake(std::size_t step, const Part& part, std::uint64_t offset, ByteSpan out);
+  Job open(std::size_t step, const Part& part);
   bool start_job();
   Result<Bytes> advance(Job& job);
   Status keep(const Job& job, std::uint64_t offset, ByteView bytes);
@@ -68,12 +77,15 @@ class Applier {
   ReadAt base_;
   const bundle::Index& target_;
   disk::File* scratch_;
-  std::map<const Part*, std::uint64_t> places_;  // in the scratch file
+  std::map<const Part*, std::uint64_t> places_;  // of the records that have come: in the scratch file, if there is one
+  std::vector<std::optional<Job>> remaking_;     // by patch
+  std::list<Block> remade_;                      // the latest used first
+  std::uint64_t remade_bytes_ = 0;
   std::uint64_t scratch_end_ = 0;
 
   std::vector<std::list<const Part*>> todo_;  // by patch
   std::size_t step_ = 0;
-  std::optional<Expansion> expansion_;
+  std::deque<std::optional<Expansion>> bases_;  // by patch
   std::optional<Job> job_;
   Bitmap wanted_;
   std::map<std::uint32_t, Unfinished> unfinished_;  // segments that other records have parts of

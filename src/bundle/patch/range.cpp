@@ -24,6 +24,17 @@ std::vector<Range> RangeSet::within(const Range& range) const {
   return parts;
 }
 
+std::vector<Range> RangeSet::gaps(const Range& range) const {
+  std::vector<Range> parts;
+  std::uint64_t from = range.offset;
+  for (const Range& part : within(range)) {
+    if (from < part.offset) parts.push_back(Range::between(from, part.offset));
+    from = part.end();
+  }
+  if (from < range.end()) parts.push_back(Range::between(from, range.end()));
+  return parts;
+}
+
 std::uint64_t RangeSet::bytes_within(const Range& range) const {
   std::uint64_t bytes = 0;
   for (const Range& part : within(range)) bytes += part.size;

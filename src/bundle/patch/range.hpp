@@ -33,6 +33,8 @@ class RangeSet {
   [[nodiscard]] bool contains(const Range& range) const;
   // The parts of a range that are in the set, in order, with touching ones joined.
   [[nodiscard]] std::vector<Range> within(const Range& range) const;
+  // Those that are not.
+  [[nodiscard]] std::vector<Range> gaps(const Range& range) const;
   [[nodiscard]] std::vector<Range> all() const { return within({0, UINT64_MAX}); }
   [[nodiscard]] std::uint64_t bytes_within(const Range& range) const;
 

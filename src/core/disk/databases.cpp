@@ -11,12 +11,14 @@ namespace kestrel::disk {
 namespace {
 
 // An encrypted database has no header, and no log until its program first reads it. It has at least two pages, and even
-// its first bytes look random, which those of hardly any other format do.
+// its first bytes look random. The header of an image or an archive has a run of zeros, which random bytes have once in
+// four million files.
 bool looks_encrypted(File& file, std::uint64_t size) {
   constexpr std::size_t kPageBytes = 1024, kValuesMin = 230;  // random bytes have 251 values, give or take 2
   if (size % kPageBytes != 0 || size < 2 * kPageBytes) return false;
   std::array<std::uint8_t, kPageBytes> first{};
-  return read_exactly(file, 0, first) && std::set(first.begin(), first.end()).size() >= kValuesMin;
+  return read_exactly(file, 0, first) && std::ranges::search_n(first, 4, 0).empty() &&
+         std::set(first.begin(), first.end()).size() >= kValuesMin;
 }
 
 // All that shows of one that is still empty, or is encrypted and idle.

@@ -125,6 +125,8 @@ class File {
   }
   // Whether it is known to take its whole size on the disk, as every file does where there are no holes.
   [[nodiscard]] virtual bool has_all_blocks() { return false; }
+  // The room that its blocks take, and no more than its size where the file system does not tell.
+  [[nodiscard]] virtual std::uint64_t taken_bytes() { return stat().value_or(Stat{}).size; }
   // The first offset from this one on that is not known to lie in a hole.
   [[nodiscard]] virtual std::uint64_t skip_hole(std::uint64_t offset) { return offset; }
   virtual Status set_mode(std::uint32_t mode) = 0;
@@ -281,6 +283,9 @@ class FileSystem {
   [[nodiscard]] virtual bool may_lack_modes(const std::string& /*path*/) { return false; }
   // Whether a file that grows is given blocks beyond its end, as on XFS.
   [[nodiscard]] virtual bool allocates_ahead(const std::string& /*path*/) { return false; }
+  // Whether Space is true only after sync_all, and a hole frees nothing until all that was written with it has gone,
+  // as on Btrfs.
+  [[nodiscard]] virtual bool frees_late(const std::string& /*path*/) { return false; }
   // Differs after each start of the machine, which no open file outlasts. Empty if the system does not say.
   [[nodiscard]] virtual std::string boot_id() { return ""; }
   // Of the file system that holds `folder`.

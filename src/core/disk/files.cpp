@@ -100,7 +100,7 @@ Status replace_file(FileSystem& disk, const std::string& path, ByteView bytes, A
 
 Status replace_file(FileSystem& disk, const std::string& path, const std::function<Status(File&)>& fill,
                     Access access) {
-  const std::string temporary = path + ".new";
+  const std::string temporary = draft_of(path);
   KESTREL_TRY(remove_tree(disk, temporary));
   const auto file = KESTREL_TRY(disk.open(temporary, access));
   if (Status filled = fill(*file); !filled) {

@@ -50,7 +50,8 @@ Result<ReadBack> read_back(FileSystem& disk, File& file, std::uint64_t offset, B
 Result<std::size_t> read_patiently(File& file, std::uint64_t offset, ByteSpan out);
 // Fails with `damaged` if the file is longer than `bytes_max`.
 Result<Bytes> read_file(FileSystem& disk, const std::string& path, std::uint64_t bytes_max);
-// Durable and atomic, by way of `path`.new. Only one caller at a time may replace a given path.
+inline std::string draft_of(const std::string& path) { return path + ".new"; }
+// Durable and atomic, by way of its draft, which a kill may leave. Only one caller at a time may replace a given path.
 Status replace_file(FileSystem& disk, const std::string& path, ByteView bytes, Access access = Access::create_new);
 // The same, with content that `fill` writes.
 Status replace_file(FileSystem& disk, const std::string& path, const std::function<Status(File&)>& fill,

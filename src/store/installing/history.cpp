@@ -10,6 +10,8 @@
 #include "store/serving/server.hpp"
 #include "store/shared/account.hpp"
 #include "store/shared/guarded.hpp"
+#include "store/staging/thinning.hpp"
+#include "store/staging/unrecorded.hpp"
 #include "store/upgrade/upgrade.hpp"
 
 namespace kestrel::store {
@@ -284,13 +286,18 @@ std::vector<bundle::LocalCopy> History::copies(const Ledger& newest, const std::
         copies.push_back({staged, index_of(ledger), ledger.held});
     }
     const std::string top = top_of(ledger.head.id(), newest).value_or("");
-    if (ledger.held.count() == 0 || !is_new(top, ledger.place == Place::seed)) continue;
+    const bool is_unfinished = ledger.place == Place::staged && !ledger.in_out();
+    if ((ledger.held.count() == 0 && !is_unfinished) || !is_new(top, ledger.place == Place::seed)) continue;
     // A publisher edits its files in place, and a seed may have been swapped for a newer one, so those are read afresh.
     const bool own = ledger.place == Place::staged || ledger.place == Place::installed;
     auto index = own ? index_of(ledger) : nullptr;
+    const auto remnants =
+        index && is_unfinished ? find_remnants(context_.disk, top, *index, ledger.held) : Bitmap(ledger.held.size());
+    if (ledger.held.count() + remnants.count() == 0) continue;
     copies.push_back(
         {top, index,
          index && !ledger.held.all() && ledger.repair == Repair::none ? std::optional(ledger.held) : std::nullopt});
+    copies.back().remnants = remnants;
   }
   std::vector<std::string> others = seeds;
   others.push_back(records::shown_top(context_.disk, paths::installed(out, newest.head)));
@@ -409,13 +416,19 @@ Status History::drop_unfinished(const Ledger& newest, bool taken) {
   }
   std::vector<SavedVersion*> all = unfinished(newest);
   std::erase_if(all, [&](const SavedVersion* it) { return !places_elsewhere(it->ledger()).empty(); });
+  std::map<const SavedVersion*, std::uint64_t> bytes;  // a ledger does not count what is left of a segment
+  for (const SavedVersion* it : all) {
+    const std::string top = paths::staged(context_.config.out, it->head());
+    if (all.size() > kUnfinishedKeptMax)
+      bytes[it] = std::max(it->ledger().saved_bytes, room_taken_by(context_.disk, top).content_bytes);
+  }
   std::ranges::stable_sort(all, std::greater{}, [&](const SavedVersion* it) {
-    return std::pair(kept_.contains(it->head().id()), it->ledger().saved_bytes > 0);
+    return std::pair(kept_.contains(it->head().id()), bytes[it]);
   });
   std::size_t kept = 0;
   for (const SavedVersion* version : all) {
     if (!withdrawn(version->ledger(), newest)) {
-      if (++kept <= kUnfinishedKeptMax || (!taken && version->ledger().saved_bytes > 0)) continue;
+      if (++kept <= kUnfinishedKeptMax || (!taken && bytes[version] > 0)) continue;
       announce_loss(*version, version->ledger().saved_bytes,
                     fmt::format("a peer keeps at most {} other unfinished versions of a bundle, so its room is needed "
                                 "for another version",

@@ -122,12 +122,13 @@ std::uint64_t PatchRun::bytes_left_to_segments() const {
 }
 
 // The version's own files come first, if they share the disk.
-bool PatchRun::has_room(std::uint64_t bytes) const {
+bool PatchRun::has_room(std::uint64_t bytes, std::uint64_t given_back) const {
   const auto state = context_.disk.stat(context_.config.state), out = context_.disk.stat(context_.config.out);
-  const Bitmap& lacking = start_.lacking;
-  for (auto at = lacking.find(true); at < lacking.size(); at = lacking.find(true, at + 1)) {
-    if (!state || !out || state->device == out->device) bytes += start_.target->segments[at].plain.bytes;
+  std::uint64_t own_bytes = 0;
+  for (std::uint32_t at = 0; at < start_.lacking.size(); ++at) {
+    if (start_.lacking.test(at)) own_bytes += start_.target->segments[at].plain.bytes;
   }
+  if (!state || !out || state->device == out->device) bytes += own_bytes - std::min(own_bytes, given_back);
   return context_.disk.free_bytes(context_.config.state).value_or(0) >= bytes + kSpareBytes;
 }
 
@@ -161,8 +162,8 @@ Status PatchRun::begin_applying() {
   const bool pays = cost_bytes == 0 || may_pay(spent_bytes, plan_.spared_bytes);
   for (const SavedPatch* patch : chain_) spent_bytes += patch->fetched().bytes;
   if (!pays && share(spent_bytes, 1) > share(plan_.spared_bytes, 1 + kWasteMax)) return declined;
-  if (!has_room(cost_bytes + scratch_bytes)) return declined;
-  if (scratch_bytes > 0) {
+  if (!has_room(cost_bytes, start_.unfinished_bytes)) return declined;
+  if (scratch_bytes > 0 && has_room(cost_bytes + scratch_bytes, 0)) {
     const std::string path = paths::patch_scratch(context_.config.state, chain_.front()->head()->name);
     scratch_ = KESTREL_TRY(context_.disk.open(path, disk::Access::create));
   }

@@ -15,9 +15,10 @@ class PatchRun {
   struct Start {
     std::shared_ptr<const bundle::Index> target;
     Bitmap lacking, local;
-    std::uint64_t packet_bytes = 0;  // that are saved for them, or on their way
-    double seconds_left = -1;        // at their pace, if that is known
-    bool base_is_watched = false;    // since it was checked, so a sample of it will do if that passes
+    std::uint64_t packet_bytes = 0;      // that are saved for them, or on their way
+    double seconds_left = -1;            // at their pace, if that is known
+    bool base_is_watched = false;        // since it was checked, so a sample of it will do if that passes
+    std::uint64_t unfinished_bytes = 0;  // of earlier versions, which give it their room
   };
   using Put = std::function<void(patch::Applier::Made)>;
 
@@ -54,7 +55,7 @@ class PatchRun {
   Status begin_applying();
   [[nodiscard]] std::uint64_t bytes_missing() const;
   [[nodiscard]] std::uint64_t bytes_left_to_segments() const;
-  [[nodiscard]] bool has_room(std::uint64_t bytes) const;
+  [[nodiscard]] bool has_room(std::uint64_t bytes, std::uint64_t given_back) const;
   Time apply(Time now);
   void weigh_link();
 

@@ -151,6 +151,7 @@ PatchRun::Start Patches::describe_start(const Location& location) const {
     local.set(at, target_->lacking ? target_->local.test(at) : !ledger.held.test(at));
   PatchRun::Start start{location.index, lacking, local,
                         std::max(ledger.saved_bytes - ledger.decoded_bytes, target_->bytes_under_way)};
+  start.unfinished_bytes = versions_.unfinished_bytes();
   if (target_->fetched >= kFetchedToJudgePace) {
     start.seconds_left = to_seconds(now_ - target_->first_fetched_at) * start.lacking.count() / (target_->fetched - 1);
   }

@@ -16,6 +16,7 @@ class Patches {
   struct Versions {
     std::function<const Ledger*()> target;  // null if there is none
     std::function<bool(const VersionId&)> is_whole;
+    std::function<std::uint64_t()> unfinished_bytes;  // that the others have decoded
     std::function<void(const PutSegment&)> put;
   };
 

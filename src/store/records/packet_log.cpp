@@ -74,6 +74,7 @@ PacketLog::PacketLog(disk::FileSystem& disk, const std::string& folder, const bu
     : disk_(disk), index_(index), path_(log_path(folder)), records_(Records::Kind::packets, version) {}
 
 Status PacketLog::remove(disk::FileSystem& disk, const std::string& folder) {
+  KESTREL_TRY(disk::remove_tree(disk, disk::draft_of(log_path(folder))));
   return disk::remove_tree(disk, log_path(folder));
 }
 
@@ -82,6 +83,7 @@ std::uint64_t PacketLog::size_in(disk::FileSystem& disk, const std::string& fold
 }
 
 Status PacketLog::load(const Bitmap& finished) {
+  std::ignore = disk::remove_tree(disk_, disk::draft_of(path_));  // of a rewrite that was cut short
   auto opened = disk_.open(path_, disk::Access::write);
   if (!opened) return opened.error().kind == Error::Kind::not_found ? Status{} : tl::unexpected(opened.error());
   file_ = std::move(*opened);

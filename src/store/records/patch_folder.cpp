@@ -71,10 +71,12 @@ std::vector<bundle::SignedHead> outdated_patches(std::span<const bundle::SignedH
   std::size_t kept = 0;
   for (std::uint64_t bytes = 0; kept < std::min(patches.size(), kChainMax) && !newest.withdrawn; ++kept) {
     const bundle::Head& patch = *patches[patches.size() - 1 - kept];
+    // A small correction must not end a large patch that laptops have half fetched.
+    const bool is_too_long = bytes > newest.total_bytes / 2 || bytes + patch.total_bytes > newest.total_bytes;
     bytes += patch.total_bytes;
     // A withdrawal may have been forgotten when a key was replaced.
     const bool may_be_withdrawn = patch.number < newest.floor || patch.basis.replacements < newest.basis.replacements;
-    if ((kept > 0 && bytes > newest.total_bytes / 2) || may_be_withdrawn) break;
+    if ((kept > 0 && is_too_long) || may_be_withdrawn) break;
   }
   return {patches.begin(), patches.end() - static_cast<std::ptrdiff_t>(kept)};
 }

@@ -105,7 +105,7 @@ Result<std::uint64_t> Room::unreserved_bytes() {
 void Room::correct_expected(const VersionId& version, std::uint64_t disk_bytes) {
   const std::scoped_lock lock(mutex_);
   for (auto& [reservation, share] : expected_) {
-    if (share.version == version) share.need.disk_bytes = disk_bytes;
+    if (share.head.id() == version) share.need.disk_bytes = disk_bytes;
   }
 }
 
@@ -121,8 +121,8 @@ Need Room::kept_from(const bundle::SignedHead& head, const Need& need, std::uint
   const std::uint32_t priority = priority_of(head);
   for (const auto* shares : {&reserved_, &expected_}) {
     for (const auto& [reservation, share] : *shares) {
-      const bool binds = !begun || shares == &reserved_ || share.priority > priority;
-      const bool counts = binds && share.version != head.id() && !share.yields_to(priority);
+      const bool binds = !begun || shares == &reserved_ || priority_of(share) > priority;
+      const bool counts = binds && share.head.id() != head.id() && priority_of(share) >= priority;
       if (counts && (share.need.disk_bytes <= free_bytes || share.grace > 0)) kept += share.need;
     }
   }
@@ -159,6 +159,11 @@ void Room::fit_ballast() {
     ballast_.resize(wanted);
 }
 
+bool Room::is_short() {
+  const std::unique_lock lock(mutex_, std::try_to_lock);  // see called_for
+  return lock && !claims_.empty();
+}
+
 bool Room::holds_records() const {
   const auto state = disk_.stat(config_.state), out = disk_.stat(config_.out);
   return state && out && state->device == out->device;
@@ -170,11 +175,6 @@ void Room::Reservation::release() {
   room_.refused_.erase(this);
   room_.claims_.erase(this);
   if (room_.reserved_.erase(this) > 0) room_.fit_ballast();
-}
-
-void Room::Reservation::yield_above(std::uint32_t priority) {
-  const std::scoped_lock lock(room_.mutex_);
-  if (const auto own = room_.reserved_.find(this); own != room_.reserved_.end()) own->second.yields_above = priority;
 }
 
 Status Room::Reservation::renew(const bundle::SignedHead& head, const Need& need, bool begun) {
@@ -209,18 +209,21 @@ Status Room::Reservation::take(const bundle::SignedHead& head, const Need& need,
   const std::string& out = room_.config_.out;
   const disk::Space free = KESTREL_TRY(room_.space_with_ballast());
   for (auto* shares : {&room_.reserved_, &room_.expected_})
-    std::erase_if(*shares, [&](const auto& entry) { return entry.second.version == head.id(); });
+    std::erase_if(*shares, [&](const auto& entry) { return entry.second.head.id() == head.id(); });
   room_.refuse_all_over(free.bytes);
   const Need kept = room_.kept_from(head, need, free.bytes, begun, for_records), wanted = beside(need, kept);
   Need lack = unmet(wanted, free);
   if (lack.is_nothing()) {
     room_.refused_.erase(this);
     room_.claims_.erase(this);
-    room_.reserved_[this] = {head.id(), need};
-    for (const auto& [reservation, share] : std::map(room_.reserved_)) {
-      if (!share.yields_to(room_.priority_of(head)) || room_.reserved().disk_bytes <= free.bytes) continue;
-      room_.refused_.insert(reservation);
-      room_.reserved_.erase(reservation);
+    room_.reserved_.insert_or_assign(this, Share{head, need});
+    // The least urgent give theirs up first.
+    while (room_.reserved().disk_bytes > free.bytes) {
+      const auto least =
+          std::ranges::min_element(room_.reserved_, {}, [&](const auto& it) { return room_.priority_of(it.second); });
+      if (room_.priority_of(least->second) >= room_.priority_of(head)) break;
+      room_.refused_.insert(least->first);
+      room_.reserved_.erase(least);
     }
     return {};
   }
@@ -245,21 +248,22 @@ Status Room::Reservation::take(const bundle::SignedHead& head, const Need& need,
                  kept_text(kept.disk_bytes), lack.disk_bytes + kSlack.disk_bytes, restart_text(room_.disk_, out));
 }
 
-void Room::Reservation::take_over(const VersionId& version) {
+void Room::Reservation::take_over(const VersionId& version, const bundle::SignedHead& heir) {
   const std::scoped_lock lock(room_.mutex_);
+  if (const auto own = room_.expected_.find(this); own != room_.expected_.end()) own->second.head = heir;
   const auto found =
-      std::ranges::find(room_.reserved_, version, [](const auto& entry) { return entry.second.version; });
-  if (found == room_.reserved_.end() || found->first == this) return;
+      std::ranges::find(room_.reserved_, version, [](const auto& entry) { return entry.second.head.id(); });
+  if (found == room_.reserved_.end() || (found->first == this && heir.id() == version)) return;
   Share share = room_.reserved_.extract(found).mapped();
-  share.need.disk_bytes += bytes_for_records(share.need.disk_bytes);  // which it has yet to grow into
+  share.head = heir;
+  if (heir.id() == version) share.need.disk_bytes += bytes_for_records(share.need.disk_bytes);  // which it grows into
   room_.refused_.erase(this);
-  room_.reserved_[this] = share;
+  room_.reserved_.insert_or_assign(this, share);
 }
 
-void Room::Reservation::expect(const bundle::SignedHead& head, std::uint64_t disk_bytes,
-                               std::optional<std::uint32_t> yields_above) {
+void Room::Reservation::expect(const bundle::SignedHead& head, std::uint64_t disk_bytes, std::uint32_t least_priority) {
   const std::scoped_lock lock(room_.mutex_);
-  room_.expected_[this] = {head.id(), {.disk_bytes = disk_bytes}, yields_above, room_.priority_of(head)};
+  room_.expected_.insert_or_assign(this, Share{head, {.disk_bytes = disk_bytes}, least_priority});
 }
 
 Status Room::Reservation::use(std::uint64_t disk_bytes) {

@@ -1,7 +1,8 @@
 // The free space of the output folder, shared out among the versions that are being staged.
 //
 // A version is fetched only while it has a reservation for all that it still needs. So of two that do not both fit, one
-// installs, and neither takes the last blocks from the peer's own records.
+// installs, and neither takes the last blocks from the peer's own records. A more urgent version may take what is
+// reserved and not yet written.
 //
 // A reservation binds no other program, which could leave several versions half done, each in the way of the others.
 // So while several are being staged, a ballast really takes the room for the rest of the one that needs least.
@@ -42,6 +43,8 @@ class Room {
 
   // The free bytes that no version has reserved.
   Result<std::uint64_t> unreserved_bytes();
+  // Whether a version waits for room.
+  bool is_short();
   // Whether the state folder is on the same disk.
   [[nodiscard]] bool holds_records() const;
 
@@ -79,15 +82,12 @@ class Room {
     bool is_refused();
     // Whether it has been refused, and lacks no more than that and the spares.
     bool would_fit_with(Need freed);
-    // Keeps the share of a version that is about to pause, until that renews it.
-    void take_over(const VersionId& version);
+    // Keeps the share of a version that is about to pause or be replaced, until its `heir` renews it.
+    void take_over(const VersionId& version, const bundle::SignedHead& heir);
     // Keeps that much from versions that have not begun or are less urgent, until one that an earlier process began has
     // renewed its share.
-    void expect(const bundle::SignedHead& head, std::uint64_t disk_bytes,
-                std::optional<std::uint32_t> yields_above = {});
+    void expect(const bundle::SignedHead& head, std::uint64_t disk_bytes, std::uint32_t least_priority = 0);
     void release();
-    // Until the next renewal, a version with a higher priority may take this share.
-    void yield_above(std::uint32_t priority);
     // That much of it is about to be written. Fails with `no_space` if this version has been refused.
     Status use(std::uint64_t disk_bytes);
     // Writes a little of a ballast that must be written, and returns whether any is left.
@@ -126,15 +126,12 @@ class Room {
 
  private:
   struct Share {
-    VersionId version;
+    bundle::SignedHead head;
     Need need;
-    std::optional<std::uint32_t> yields_above;  // a priority
-    std::uint32_t priority = 0;                 // of an expected one
+    std::uint32_t least_priority = 0;
     // A disk with no holes gives a write the gap before it too, which shows in `need` only at the next renewal. So once
     // it has written, it outlasts this many judgements by others.
     int grace = 0;
-
-    [[nodiscard]] bool yields_to(std::uint32_t other) const { return yields_above && other > *yields_above; }
   };
 
   struct Claim {
@@ -149,6 +146,10 @@ class Room {
     Need freed;
     std::uint64_t alike_bytes;
   };
+
+  [[nodiscard]] std::uint32_t priority_of(const Share& share) const {
+    return std::max(share.least_priority, priority_of(share.head));
+  }
 
   // These need the mutex.
   [[nodiscard]] Need kept_from(const bundle::SignedHead& head, const Need& need, std::uint64_t free_bytes, bool begun,

@@ -1,5 +1,7 @@
 #include "store/staging/salvage.hpp"
 
+#include <ranges>
+
 #include "bundle/names.hpp"
 #include "store/records/paths.hpp"
 
@@ -90,7 +92,7 @@ void Salvage::want_list(std::uint32_t segment, PagesWanted& wanted) {
   wanted.pages.push_back({list, segment});
 }
 
-bool Salvage::step() {
+bool Salvage::step(bool at_once) {
   if (const std::optional<std::uint32_t> segment = reuse_.decide()) {
     decided_bytes_ += index_->segments[*segment].plain.bytes;
     if (!started_ || reuse_.local().test(*segment)) return true;
@@ -101,9 +103,52 @@ bool Salvage::step() {
     return true;
   }
   // A peer that takes a patch never asks for chunks.
-  if (reuse_.surveyed() || (started_ && waiting_.empty())) return false;
+  if (reuse_.surveyed() || (started_ && waiting_.empty() && !at_once)) return false;
   reuse_.step();
   return true;
+}
+
+Uses Salvage::uses(const Bitmap& held) {
+  const std::vector<bundle::LocalCopy>& copies = reuse_.copies();
+  std::vector<Use> by_copy(copies.size());
+  std::vector<patch::RangeSet> claimed(copies.size());  // by any segment
+  bool is_sure = true;
+  for (std::uint32_t at = 0; at < held.size(); ++at) {
+    if (!sources_.contains(at)) {
+      const auto list = lists_.find(index_->segments[at].chunk_list);
+      auto found = reuse_.sources_of(at, list == lists_.end() ? nullptr : list->second);
+      is_sure = is_sure && (found || held.test(at));
+      if (!found) continue;
+      sources_[at] = std::move(*found);
+    }
+    for (const bundle::Reuse::Stretch& source : held.test(at) ? std::span<bundle::Reuse::Stretch>{} : sources_[at])
+      by_copy[source.start.copy].wanted.add({source.start.offset, source.bytes});
+  }
+  if (!is_sure) {
+    for (const bundle::Reuse::Stretch& source : sources_ | std::views::values | std::views::join)
+      claimed[source.start.copy].add({source.start.offset, source.bytes});
+    for (const bundle::Reuse::Stretch& dropped : reuse_.dropped()) {
+      for (const patch::Range& range : claimed[dropped.start.copy].gaps({dropped.start.offset, dropped.bytes}))
+        by_copy[dropped.start.copy].doubtful.add(range);
+    }
+  }
+  Uses uses;
+  for (std::size_t at = 0; at < copies.size(); ++at) {
+    by_copy[at].index = copies[at].index;
+    uses.try_emplace(copies[at].top, std::move(by_copy[at]));
+  }
+  return uses;
+}
+
+bool Salvage::may_take_more(const Bitmap& held) const {
+  for (auto at = held.find(false); at < held.size(); at = held.find(false, at + 1)) {
+    if (local().test(at) || reuse_.undecided().test(at) || reuse_.reusable().test(at)) return true;
+  }
+  return false;
+}
+
+bool Salvage::awaits_lists() const {
+  return std::ranges::any_of(lists_, [](const auto& list) { return list.second == nullptr; });
 }
 
 std::optional<Origin> Salvage::origin_of(std::uint32_t segment) const {

@@ -3,6 +3,7 @@
 
 #include <deque>
 
+#include "bundle/patch/range.hpp"
 #include "bundle/reuse.hpp"
 #include "store/records/page_file.hpp"
 #include "store/serving/server.hpp"
@@ -10,6 +11,14 @@
 #include "store/staging/sharing.hpp"
 
 namespace kestrel::store {
+
+// What a download has yet to take from one tree.
+struct Use {
+  std::shared_ptr<const bundle::Index> index;  // whose stream the ranges are of
+  patch::RangeSet wanted;
+  patch::RangeSet doubtful;  // a list of chunks that has not come may name these
+};
+using Uses = std::map<std::string, Use>;  // by top
 
 class Salvage {
  public:
@@ -23,8 +32,14 @@ class Salvage {
   [[nodiscard]] std::optional<Bitmap> novel(const Bitmap& held) const;
   // Fills in `local` and `reusable`, and returns the lists of chunks to fetch.
   PagesWanted start(Planned& plan);
-  // Reads some of the local files. False if none need be read now.
-  bool step();
+  // Reads some of the local files. False if none need be read now, which it never is `at_once` while any are unread.
+  bool step(bool at_once = false);
+
+  // For all but the `held` segments. The wanted bytes are never more than those lack.
+  [[nodiscard]] Uses uses(const Bitmap& held);
+  // If not, that is empty.
+  [[nodiscard]] bool may_take_more(const Bitmap& held) const;
+  [[nodiscard]] bool awaits_lists() const;
 
   // The segments that are still to be copied.
   [[nodiscard]] const Bitmap& local() const { return reuse_.local(); }
@@ -59,7 +74,8 @@ class Salvage {
   std::shared_ptr<const bundle::Index> index_;
   bundle::Recogniser& recogniser_;
   bundle::Reuse reuse_;
-  std::map<BlobRef, SharedBytes> lists_;  // null while wanted
+  std::map<BlobRef, SharedBytes> lists_;                                  // null while wanted
+  std::map<std::uint32_t, std::vector<bundle::Reuse::Stretch>> sources_;  // by segment, once they are known
   records::ArrivingPages arriving_;
   bundle::Pages saved_lists_;  // by an earlier process
   Time sync_at_ = kNever;

@@ -1,11 +1,14 @@
 #include "store/staging/stager.hpp"
 
 #include "bundle/packing.hpp"
+#include "bundle/patch/make.hpp"
 #include "bundle/stream.hpp"
 #include "core/base/schedule.hpp"
+#include "core/disk/files.hpp"
 #include "store/records/paths.hpp"
 #include "store/shared/staging_mark.hpp"
 #include "store/staging/bad_blocks.hpp"
+#include "store/staging/thinning.hpp"
 #include "store/staging/unrecorded.hpp"
 
 namespace kestrel::store {
@@ -26,13 +29,10 @@ constexpr int kMovesMax = 8;  // between two rests, since each copies a whole fi
 constexpr Duration kFirstRest = 1min;
 constexpr int kRestDoublingsMax = 16;
 
-// A version that gains nothing keeps its room from a more urgent one for this long. An update gives room back once it
-// is installed, so both may fit if it goes first.
-constexpr Duration kIdleRoomLasts = 20s, kIdleUpdatesRoomLasts = 10min;
-
 constexpr std::uint64_t kUsualLogShare = 32;       // of the version
 constexpr std::uint64_t kLogSlackBytes = 1 << 20;  // for the ledger, and for blocks that live and dead records share
-constexpr int kFailedDrainsMax = 8;                // with no segment written between them
+constexpr int kForfeitDoublingsMax = 30;
+constexpr Duration kAskForListsEvery = 250ms, kOfferEvery = 2s;
 
 }  // namespace
 
@@ -136,15 +136,20 @@ Status Stager::write(std::uint32_t segment, ByteView plain, const Origin* origin
   // What a version that cannot finish writes until its next commit may be all the room that a smaller one needs.
   if (reservation_.is_doubtful()) KESTREL_TRY(check_space());
   const std::uint64_t disk_bytes = footprint_.disk_bytes_of(segment);
-  // The forerunners and the log give up the room of a segment only once that is durable.
-  if ((draining_ || draining_log_) && !unsynced_.empty() &&
-      KESTREL_TRY(context_.disk.free_bytes(context_.config.out)) < 2 * disk_bytes + unsynced_bytes_) {
-    KESTREL_TRY(commit());
-    KESTREL_TRY(reserve(true));
-  }
+  if (const std::uint64_t lack = KESTREL_TRY(make_way(segment)); lack > 0)
+    KESTREL_TRY(drain(ledger_.held, {.doubtful_bytes = lack + 2 * disk_bytes}));
   KESTREL_TRY(reservation_.use(disk_bytes));
-  KESTREL_TRY(files_.write(segment, plain, origin));
-  failed_drains_ = 0;
+  Status written = files_.write(segment, plain, origin);
+  // The version fits, but what is kept for it lies in blocks that it only partly fills. Its own bytes are in hand.
+  while (!written && written.error().kind == Error::Kind::no_space && draining_ && reserve(true) && draining_) {
+    Bitmap in_hand = ledger_.held;
+    in_hand.set(segment);
+    const bool is_any_left = KESTREL_TRY(drain(in_hand, next_forfeit()));
+    written = files_.write(segment, plain, nullptr);
+    if (!is_any_left || forfeits_ > kForfeitDoublingsMax) break;
+  }
+  KESTREL_TRY(std::move(written));
+  forfeits_ = 0;
   hold(segment);
   unsynced_.push_back(segment);
   unsynced_bytes_ += std::max<std::uint64_t>(disk_bytes, plain.size());
@@ -246,6 +251,42 @@ bool Stager::has_taken_all() const {
   return planned_ && !copying() && unsynced_copies_.empty() && !(salvage_ && salvage_->is_deciding());
 }
 
+Result<std::uint64_t> Stager::make_way(std::uint32_t segment) {
+  if (!draining_ && !(draining_log_ && !unsynced_.empty())) return 0;
+  const auto lack = [&]() -> Result<std::uint64_t> {
+    const std::uint64_t wanted = 2 * footprint_.disk_bytes_of(segment) + unsynced_bytes_;
+    return wanted - std::min(wanted, KESTREL_TRY(context_.disk.free_bytes(context_.config.out)));
+  };
+  if (KESTREL_TRY(lack()) == 0) return 0;
+  KESTREL_TRY(commit());
+  KESTREL_TRY(reserve(true));
+  return draining_ ? lack() : 0;
+}
+
+Result<bool> Stager::drain(const Bitmap& held, Forerunners::Forfeit forfeit) {
+  return forerunners_.drain(salvage_ ? salvage_->uses(held) : Uses{}, forfeit);
+}
+
+Forerunners::Forfeit Stager::next_forfeit() {
+  const int doublings = std::min(forfeits_++, kForfeitDoublingsMax);
+  return {.any_bytes = std::uint64_t{index_.segment_target} * ((std::uint64_t{1} << doublings) - 1)};
+}
+
+bool Stager::may_use_forerunners() const {
+  return salvage_ && (salvage_->may_take_more(ledger_.held) || held_.count() > ledger_.held.count());
+}
+
+bool Stager::shift(std::uint32_t entry, std::uint32_t segment, std::uint64_t from) {
+  Schedule::note_progress();
+  Bytes plain(bytes_of(segment));
+  unsynced_bytes_ += plain.size();
+  auto file =
+      bundle::open_entry(context_.disk, location_.top, index_.tree, entry, disk::Access::read).value_or(nullptr);
+  if (!file || !disk::read_exactly(*file, from, plain)) return false;
+  file.reset();
+  return index_.segments[segment].plain.matches(plain) && files_.write(segment, plain);
+}
+
 void Stager::take_over_files() {
   for (const auto& [entry, file] : forerunners_.files_to_take_over()) {
     // The peer may yet fall back on that version, so its files stay where there is room.
@@ -253,10 +294,13 @@ void Stager::take_over_files() {
       continue;
     forerunners_.announce(*file.version);
     if (!files_.take_over(entry, file.path)) continue;
+    forerunners_.measure_again();
     lost_writes_ = true;  // the rest of it takes room in the same way
-    for (const std::uint32_t segment : file.segments) {
+    for (const auto& [segment, from, to] : file.parts) {
+      if (from != to && !shift(entry, segment, from)) continue;
       hold(segment);
       unsynced_.push_back(segment);
+      if (unsynced_bytes_ >= kUnsyncedBytesMax) std::ignore = sync_data();
     }
   }
   // The tree that these came from has gone.
@@ -284,9 +328,9 @@ bool Stager::lies_in_links(std::uint32_t segment) const {
 }
 
 Status Stager::release_forerunners() {
-  if (draining_) KESTREL_TRY(forerunners_.drain());
   const bool is_ending = held_.all() && !ledger_.whole();  // so an earlier version's repair is of no more use
-  if (!has_taken_all() || (limited_ && !is_ending)) return {};
+  // Drained trees take no room of their own, however many they are.
+  if (!has_taken_all() || (limited_ && !is_ending) || (draining_ && may_use_forerunners())) return {};
   limited_ = other_versions_.drop_unfinished(ledger_, true).has_value();
   return {};
 }
@@ -319,11 +363,13 @@ bool Stager::count_on_log(Need& need, bool begun) {
 
 // What an earlier process wrote and never recorded, or a failed sync has lost, takes room that nothing accounts for.
 void Stager::drop_unrecorded() {
-  forerunners_.drop_unrecorded();
   if (files_.dirty() || ledger_.in_out()) return;
   if (!std::exchange(lost_writes_, false) && scrubber_.surveyed_once()) return;  // it has fitted since
+  patch::RangeSet kept;
+  for (auto at = held_.find(true); at < held_.size(); at = held_.find(true, at + 1))
+    kept.add(patch::range_of(index_.segments[at]));
   for (std::uint32_t entry = 0; entry < index_.tree.entries().size(); ++entry) {
-    if (!files_.linked(entry)) std::ignore = forerunners_.thin_out(location_.top, index_, entry, held_);
+    if (!files_.linked(entry)) std::ignore = thin_out(context_.disk, location_.top, index_.tree, entry, kept);
   }
   measured_ = false;
 }
@@ -346,13 +392,17 @@ Result<bool> Stager::make_room() {
                                                           !context_.room.holds_records() && packets_.free_dead() &&
                                                           packets_.taken_bytes() < taken)
     return true;
-  // The disk may be one that cannot make holes.
-  const bool cannot_drain = draining_ && !is_refused() && ++failed_drains_ > kFailedDrainsMax;
-  if (!cannot_drain && !spare_forerunners_.called_for()) return false;
-  KESTREL_TRY(forerunners_.clear());
+  const bool is_full = draining_ && !is_refused() &&
+                       context_.disk.free_bytes(context_.config.out).value_or(UINT64_MAX) < index_.segment_target;
+  if (!is_full && !spare_forerunners_.called_for()) return false;
   spare_forerunners_.withdraw();
-  draining_ = false;
-  return true;
+  // They first give only the room that it takes to have their bytes twice.
+  if (may_use_forerunners() && !std::exchange(pressed_, true)) return check_space().has_value();
+  const std::uint64_t before = forerunners_.size().sure.disk_bytes;
+  const bool is_any_left =
+      KESTREL_TRY(may_use_forerunners() ? drain(ledger_.held, next_forfeit()) : forerunners_.drain({}, {}));
+  draining_ = draining_ && is_any_left;
+  return forerunners_.size().sure.disk_bytes < before || (is_any_left && forfeits_ <= kForfeitDoublingsMax);
 }
 
 // ---- Background work ----
@@ -431,22 +481,18 @@ Status Stager::reserve(bool begun) {
     need.disk_bytes -= std::min(need.disk_bytes, taken);
   }
   using enum Room::Spare::Kind;
-  auto [spare, overlap_bytes] = planned_ ? forerunners_.size() : Forerunners::Size{};
-  const bool are_of_use = overlap_bytes > 0, drains = are_of_use && !fits();
-  if (drains) {
-    // The first copies come before any room is given up.
-    const std::uint64_t most = std::min(spare.disk_bytes, need.disk_bytes),
-                        given = most - std::min(most, overlap_bytes);
-    need.disk_bytes -= given;
-    spare.disk_bytes -= given;
-  }
-  spare_forerunners_.offer(are_of_use ? unfinished_in_use : unfinished, spare);
+  auto [spare, hidden_bytes] = planned_ ? forerunners_.size() : Forerunners::Size{};
+  const bool drains = !spare.is_nothing() && may_use_forerunners() && (pressed_ || !fits());
+  const std::uint64_t given = drains ? std::min(spare.disk_bytes, need.disk_bytes) : 0;
+  need.disk_bytes -= given;
+  spare.disk_bytes += hidden_bytes - given;
+  spare_forerunners_.offer(drains ? unfinished_in_use : unfinished, spare);
   draining_log_ = count_on_log(need, begun);
   draining_ = false;
-  if (is_refused()) saved_bytes_seen_.reset();  // it has had no chance to gain anything
   KESTREL_TRY(reservation_.renew(ledger_.head, need, begun));
   draining_ = drains;
-  if (draining_) KESTREL_TRY(forerunners_.drain());
+  pressed_ |= drains;
+  if (draining_) KESTREL_TRY(drain(ledger_.held));
   measured_ = false;
   return {};
 }
@@ -467,13 +513,12 @@ Result<Time> Stager::commit_step(Time now) {
     KESTREL_TRY(reserve(true));
     return now;
   }
-  if (std::exchange(saved_bytes_seen_, ledger_.saved_bytes) != ledger_.saved_bytes) gained_at_ = now;
-  if (now - gained_at_ >= (other_versions_.versions().empty() ? kIdleRoomLasts : kIdleUpdatesRoomLasts))
-    reservation_.yield_above(context_.room.priority_of(ledger_.head));
   if (spare_forerunners_.called_for()) KESTREL_TRY(make_room());
   // Reuse comes first, since the swarm's work on the changed segments waits for it.
-  const Time next = std::min({commit_at_, end_rest(now), salvage_ ? salvage_->poll(now) : kNever});
-  return next <= now || (salvage_ && salvage_->step()) ? now : next;
+  const bool has_spares = ledger_.place == Place::staged && !other_versions_.unfinished(ledger_).empty();
+  const Time next = std::min(
+      {commit_at_, end_rest(now), salvage_ ? salvage_->poll(now) : kNever, has_spares ? now + kOfferEvery : kNever});
+  return next <= now || (salvage_ && salvage_->step(draining_)) ? now : next;
 }
 
 // What lies in a former output folder counts as saved, and a machine that is cut off has no other way to it. So while
@@ -504,6 +549,9 @@ Result<Time> Stager::copy_local(Time now) {
       unsynced_copies_.push_back(segment);
     }
   }
+  // A copy can wait until it is known what the forerunners have for the other segments.
+  if (!held_.test(segment) && KESTREL_TRY(make_way(segment)) > 0 && salvage_->awaits_lists())
+    return copy_at_ = now + kAskForListsEvery;
   SharedBytes plain = held_.test(segment) ? nullptr : salvage_->read_whole(segment);
   if (!plain && !held_.test(segment) && !ledger_.formers.empty() && salvage_->take_hang()) return put_off_copying(now);
   const std::optional<Origin> origin = plain ? salvage_->origin_of(segment) : std::nullopt;

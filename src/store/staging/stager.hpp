@@ -47,7 +47,7 @@ class Stager {
   // Returns whether that was anything.
   Result<bool> make_room();
   // The next commit takes nothing from them.
-  void leave_forerunners() { draining_ = false, limited_ = true; }
+  void leave_forerunners() { limited_ = true; }
   void measure_again() { forerunners_.measure_again(); }
 
   // Each of these does a little if it can, and returns when to come back.
@@ -80,6 +80,13 @@ class Stager {
 
  private:
   Status write(std::uint32_t segment, ByteView plain, const Origin* origin);
+  // Has the forerunners and the log give up what is durable elsewhere, if the disk is nearly too full for that segment.
+  // Returns how many bytes it still is short of.
+  Result<std::uint64_t> make_way(std::uint32_t segment);
+  // Frees what the forerunners have for no segment but the `held` ones, and so many of their other bytes too.
+  Result<bool> drain(const Bitmap& held, Forerunners::Forfeit forfeit = {});
+  // Twice as much at each call, until a segment is written.
+  Forerunners::Forfeit next_forfeit();
   void hold(std::uint32_t segment);
   Result<std::vector<inspect::Flaw>> check(std::uint32_t segment);
   Status commit_discards();
@@ -91,9 +98,12 @@ class Stager {
   // Whether it holds, durably, all that it can take whole from local files.
   [[nodiscard]] bool has_taken_all() const;
   void take_over_files();
+  // Writes a segment that lies at another offset of its file. Returns whether it has.
+  bool shift(std::uint32_t entry, std::uint32_t segment, std::uint64_t from);
   Time put_off_copying(Time now);
   void find_unrecorded();
   [[nodiscard]] bool lies_in_links(std::uint32_t segment) const;
+  [[nodiscard]] bool may_use_forerunners() const;
   Status release_forerunners();
   // Whether the log takes more than the room that every version leaves for the records.
   [[nodiscard]] bool is_log_large() const;
@@ -127,7 +137,8 @@ class Stager {
   bool asked_early_ = false;   // for room, before the plan
   bool draining_ = false;      // the reservation counts on the forerunners' room
   bool draining_log_ = false;  // or on that of the saved packets
-  int failed_drains_ = 0;
+  bool pressed_ = false;       // this or another bundle has lacked the room to leave the forerunners whole
+  int forfeits_ = 0;
   bool limited_ = false;  // the surplus of unfinished versions has been dropped
   Footprint footprint_;
   Room::Reservation reservation_;
@@ -150,8 +161,6 @@ class Stager {
   bool measured_ = false;  // and nothing has been reserved since, so the footprint still holds
   bool planned_ = false;
   bool unsaved_ = true;  // the ledger is behind
-  std::optional<std::uint64_t> saved_bytes_seen_;
-  Time gained_at_;
   Time commit_at_ = kNever;
   std::optional<Time> committed_at_;  // until the next step tells how long that took
   Duration commit_delay_{};

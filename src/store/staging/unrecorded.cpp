@@ -27,4 +27,26 @@ std::vector<std::uint32_t> list_possibly_unrecorded(disk::FileSystem& disk, cons
   return {};
 }
 
+Bitmap find_remnants(disk::FileSystem& disk, const std::string& top, const bundle::Index& index, const Bitmap& held) {
+  constexpr std::uint64_t kPieceBytes = 64 << 10;
+  // Of the disks that may lack modes, most lack holes too. There a file has all of a slice or none.
+  const bool has_holes = !disk.may_lack_modes(top);
+  const auto has_bytes = [&](const bundle::Slice& slice) {
+    Schedule::note_progress();
+    const auto file = bundle::open_entry(disk, top, index.tree, slice.entry, disk::Access::read).value_or(nullptr);
+    if (!file || file->stat().value_or(disk::Stat{}).names > 1) return false;
+    const std::uint64_t end = slice.file_offset + (has_holes ? slice.size : std::min(slice.size, kPieceBytes));
+    for (auto at = file->skip_hole(slice.file_offset); at < end; at = file->skip_hole(at + kPieceBytes)) {
+      Bytes piece(std::min(kPieceBytes, end - at));
+      if (file->read(at, piece).value_or(0) == 0) return false;
+      if (std::ranges::any_of(piece, std::identity{})) return true;
+    }
+    return false;
+  };
+  Bitmap remnants(held.size());
+  for (auto at = held.find(false); at < held.size(); at = held.find(false, at + 1))
+    remnants.set(at, std::ranges::any_of(index.slices(at), has_bytes));
+  return remnants;
+}
+
 }  // namespace kestrel::store
