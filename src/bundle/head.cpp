@@ -36,6 +36,7 @@ enum class Tag : std::uint8_t {
   trials = 20,
   restores = 22,
   open_trials = 24,
+  undoes = 26,
   edits = 30,
   signer = 31,
   basis = 33
@@ -159,6 +160,9 @@ Decoded decode(ByteView bytes) {
           break;
         case Tag::open_trials:
           head.open_trials = value.varint();
+          break;
+        case Tag::undoes:
+          head.undoes = value.varint();
           break;
         case Tag::edits:
           head.edits.emplace().page = read_page_field(value);
@@ -304,8 +308,9 @@ Result<SignedHead> SignedHead::sign(const Head& head, const crypto::Secret& publ
   if (head.basis != trust::Basis{}) write_field(last, Tag::basis, head.basis.encode());
   if (head.duplicates && !write_page_field(made.bytes_, last_fields.size(), Tag::duplicates, *head.duplicates))
     made.head_.duplicates.reset();
-  for (const auto& [tag, number] : {std::pair{Tag::trials, &Head::trials}, std::pair{Tag::restores, &Head::restores},
-                                    std::pair{Tag::open_trials, &Head::open_trials}}) {
+  for (const auto& [tag, number] :
+       {std::pair{Tag::trials, &Head::trials}, std::pair{Tag::restores, &Head::restores},
+        std::pair{Tag::open_trials, &Head::open_trials}, std::pair{Tag::undoes, &Head::undoes}}) {
     const std::size_t before = made.bytes_.size();
     write_number_field(out, tag, head.*number);
     if (has_room(made.bytes_, last_fields.size())) continue;

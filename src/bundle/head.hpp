@@ -111,7 +111,9 @@ struct Head {
   std::uint64_t trials = 0;       // how many numbers trials have taken since the last version for all machines
   std::uint64_t restores = 0;     // of a rollback: the number of the version whose content it has
   std::uint64_t open_trials = 0;  // so many of its nearest ancestors are trials that nothing has ended or rolled back
+  std::uint64_t undoes = 0;       // of a rollback or a withdrawal: the content_mark() of the files that it takes back
 
+  [[nodiscard]] std::uint64_t content_mark() const { return Reader(root.hash).fixed<std::uint64_t>(); }
   [[nodiscard]] Rank rank() const { return {number, total_bytes, withdrawn, restores != 0, !audience.empty()}; }
   // Earlier releases, whose heads have no salt, did not record them.
   [[nodiscard]] bool may_omit_handovers() const { return salt == 0 && number > 1; }

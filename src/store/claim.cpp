@@ -64,7 +64,7 @@ Status resolve_paths(disk::FileSystem& disk, Config& config, const std::optional
   if (!config.links.empty()) {
     config.links = KESTREL_TRY(resolve_new(disk, config.links));
   } else {
-    const bool is_peer = config.only_name.empty();
+    const bool is_peer = config.only_name.empty() && !config.visits;
     config.links = is_peer ? records::default_links(config.state) : records::read_last_links(disk, config.state);
   }
   for (std::string& seed : config.seed_from) seed = KESTREL_TRY(disk.resolve(seed));
@@ -193,7 +193,8 @@ Result<Claim> Claim::take(disk::FileSystem& disk, Config& config) {
   forget_past(disk, config);
   // An import must leave none, or each clone of a disk that it has loaded would be the same peer.
   if (config.only_name.empty()) claim.identity_ = KESTREL_TRY(load_identity(disk, config));
-  if (config.only_name.empty()) std::ignore = records::note_last_links(disk, config.state, config.links);
+  if (config.only_name.empty() && !config.visits)
+    std::ignore = records::note_last_links(disk, config.state, config.links);
   claim.drive_->note_identity();
   // A drive that has the state folder too takes this record with it.
   const bool apart = drive && !drive->mount_point.empty() && !records::paths::within(config.state, drive->mount_point);

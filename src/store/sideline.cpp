@@ -46,7 +46,7 @@ void Sideline::take(const Pass& pass) {
 }
 
 void Sideline::save() {
-  if (!unsaved_) return;
+  if (!unsaved_ || config_.visits) return;
   const Status saved = record_.save(disk_, config_.state);
   unsaved_ = !saved;
   if (saved) recorded_ = choice_;

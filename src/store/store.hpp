@@ -66,6 +66,7 @@ struct Config {
   bundle::ParallelFor parallel;                 // for the check of a whole copy
   std::string machine;                          // its name. Without one, it takes any trial
   std::vector<std::string> only;                // the patterns of --only
+  bool visits = false;                          // for a `publish --push`: those two are not the machine's own
 };
 
 // Pruning reads all of the old version, so a peer that has been told to stop leaves it for its next start, with a

@@ -1,9 +1,11 @@
 // A new version comes with its patch, which never costs it its publication.
 #include <set>
 
+#include "net/trust/records.hpp"
 #include "store/records/patch_folder.hpp"
 #include "store/records/snapshot.hpp"
 #include "store/records/state_folder.hpp"
+#include "store/records/trust_files.hpp"
 #include "tests/publish/office.hpp"
 
 namespace kestrel::publish {
@@ -40,6 +42,19 @@ TEST_F(Patching, ThePatchNamesBothVersionsAndADryRunForetellsItsSize) {
   const bundle::PatchHead head = patches().at(0).head->patch.value();
   EXPECT_EQ(head.base, first.value().id());
   EXPECT_EQ(head.target, second.signed_head.value().id());
+}
+
+TEST_F(Patching, TheVersionAndItsPatchNameARevocationThatCameMeanwhile) {
+  next.trust = trust::Records::none(publisher);
+  const auto later =
+      must(next.trust->after({.join = crypto::public_key({8}), .revoked = {crypto::public_key({9})}}, key));
+  next.patch_progress = [&](std::uint64_t, std::uint64_t) {
+    must(records::save_trust(disk, "/office", *later, records::TrustFile::signed_here));
+  };
+  const bundle::SignedHead second = must(publish(disk, next)).signed_head.value();
+  EXPECT_EQ(second->basis, later->basis());
+  EXPECT_EQ(patches().at(0).head->basis, later->basis());
+  EXPECT_EQ(patches().at(0).head->patch.value().target, second.id());
 }
 
 TEST_F(Patching, AVersionWaitsForItsPatchButNotForMinutes) {

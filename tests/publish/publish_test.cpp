@@ -56,8 +56,9 @@ TEST_F(Publish, APublisherWhoseStateWasLostCanPassTheFleetsNumberButNotGoBack) {
   PublishRequest later = request();
   later.number = 8;
   EXPECT_EQ(must(publish(disk, later)).head.number, 8);
-  EXPECT_THAT(publish(disk, later), FailsWith("the number 9"));
+  EXPECT_TRUE(must(publish(disk, later)).unchanged);
   disk.put("/in/news", {});
+  EXPECT_THAT(publish(disk, later), FailsWith("the number 9"));
   EXPECT_EQ(must(publish(disk, request())).head.number, 9);
 }
 

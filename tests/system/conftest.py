@@ -22,6 +22,7 @@ def mounts_and_ports_of_the_worker():
 def cache_of_the_test(tmp_path_factory, monkeypatch):
     """What one test's commands note in the user's cache folder must not reach another."""
     monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path_factory.mktemp("cache")))
+    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path_factory.mktemp("traces")))
 
 
 @pytest.fixture(scope="session", autouse=True)

@@ -1,18 +1,32 @@
 """`publish --push` is all that a build server needs, and it can be discarded when that gives 0."""
 
+import re
 import shutil
+from pathlib import Path
+from types import SimpleNamespace
 
 import pytest
-from harness import events_in, expect, kestrel, known_bug, snapshot, wait_until, write_random, write_tree
-from operating import gives_a_go, id_of, run_on
+from harness import KESTREL, events_in, expect, kestrel, known_bug, snapshot, wait_until, write_random, write_tree
+from operating import enrol, event_of, run_on, versions_on
 
 LOSSY = ("--link-loss", "30", "--link-rtt", "20")
 
 
-def push(server, path, contact, *options, code=0, name="maps"):
-    places = ["--config", "/dev/null", "--fleet", server.fleet.file, "--state", server.state, "--listen", "127.0.0.1:0"]
-    peer = getattr(contact, "address", contact)
-    return kestrel("publish", path, "--name", name, "--push", *places, "--peer", peer, "--json", *options, code=code)
+def push_words(server, path, contact, *options, name="maps", config="/dev/null"):
+    places = ["--config", config, "--fleet", server.fleet.file, "--state", server.state, "--listen", "127.0.0.1:0"]
+    way = ["--key", server.fleet.key, "--peer", getattr(contact, "address", contact)]
+    return ["publish", path, "--name", name, "--push", *places, *way, "--json", *options]
+
+
+def push(server, path, contact, *options, code=0, **named):
+    return kestrel(*push_words(server, path, contact, *options, **named), code=code)
+
+
+def begin_push(server, path, contact, *options, env=None, **named):
+    """Gives a Machine that stands for the command."""
+    job = type(server)(SimpleNamespace(folder=server.folder), f"job{len(list(server.folder.iterdir()))}")
+    job.launch([KESTREL, *push_words(server, path, contact, *options, **named)], env=env)
+    return job
 
 
 def signed(done):
@@ -94,7 +108,8 @@ def test_wrong_input_changes_nothing(fleet, maps):
     server = fleet.machine()
     push(server, maps / "missing", "127.0.0.1:9", code=2)
     push(server, maps, "127.0.0.1:9", name="no/name", code=2)
-    push(server, maps, "127.0.0.1:9", "--key", maps / "missing", code=2)
+    server.fleet = SimpleNamespace(file=fleet.file, key=maps / "missing")
+    push(server, maps, "127.0.0.1:9", code=2)
     assert not server.state.exists()
 
 
@@ -111,27 +126,15 @@ def test_a_priority_for_the_same_files_outlasts_its_server(fleet, maps):
     wait_until(lambda: "priority=4" in run_on(hub, "set").stdout, "the setting")
 
 
-@pytest.mark.parametrize("number", [1, 5])
-def test_a_push_to_a_wiped_first_contact_warns_and_gets_no_go_until_it_is_repeated(fleet, maps, number):
-    hub = fleet.machine("hub")
-    hub.publish(maps, "maps", "--number", number)
-    laptop = fleet.machine().start(peers=[hub.start()])
-    laptop.wait_for("complete")
-    assert laptop.stop() == hub.stop() == 0
-    for folder in (hub.state, hub.out):
-        shutil.rmtree(folder)
-    (maps / "notes.txt").write_text("corrected")
-    assert "no machine in reach knows maps" in push(fleet.machine(), maps, hub.start()).stderr
-    laptop.start(peers=[hub])
-    wait_until(lambda: snapshot(laptop.out / "maps") == snapshot(hub.out / "maps"), "one of the two to win")
-    if snapshot(hub.out / "maps") != snapshot(maps):
-        assert not gives_a_go(hub, "--expect", 2, "--wait", "--timeout", 3)
-        assert signed(push(fleet.machine(), maps, hub)) == [number + 1]
-    wait_until(lambda: snapshot(laptop.out / "maps") == snapshot(maps), "the correction")
+def test_a_second_push_of_an_edited_folder_gives_no_alarm(fleet, tmp_path):
+    hub, server = fleet.machine().start(), fleet.machine()
+    for seed, machine in enumerate([server, server, fleet.machine()]):
+        done = push(machine, write_random(tmp_path / "maps/north", 1000, seed).parent, hub, "--allow-shrink")
+        assert "warning" not in done.stderr
 
 
-@known_bug("a push takes a fleet whose only first contact was wiped for a blank one")
-def test_a_wiped_first_contact_does_not_make_it_sign_a_used_number(fleet, maps):
+def wiped_hub(fleet, maps):
+    """And a laptop that is off, and has version 1."""
     hub = fleet.source(maps)
     laptop = fleet.machine().start(peers=[hub])
     laptop.wait_for("complete")
@@ -139,11 +142,168 @@ def test_a_wiped_first_contact_does_not_make_it_sign_a_used_number(fleet, maps):
     shutil.rmtree(hub.state)
     shutil.rmtree(hub.out)
     (maps / "notes.txt").write_text("corrected")
-    expect(signed(push(fleet.machine(), maps, hub.start())) != [1], "it signed version 1 again")
+    return hub, laptop
 
 
-def test_revoke_says_that_a_machine_with_no_name_may_be_a_build_server(fleet, maps):
-    hub, server = fleet.machine().start(), fleet.machine()
-    push(server, maps, hub)
-    said = run_on(hub, "revoke", "ab" * 32, "--dry-run").stdout
-    assert id_of(server)[:8] in said and "may be a build server" in said
+def test_it_signs_nothing_until_a_laptop_has_reached_a_wiped_first_contact(fleet, maps):
+    hub, laptop = wiped_hub(fleet, maps)
+    done = push(fleet.machine(), maps, hub.start(), code=1)
+    assert "may have been wiped" in done.stderr and not signed(done)
+    laptop.start(peers=[hub])
+    hub.wait_for("complete")
+    assert signed(push(fleet.machine(), maps, hub)) == [2]
+
+
+def test_a_blank_fleet_that_is_not_new_is_begun_by_a_number(fleet, maps):
+    fleet.file.write_text(re.sub(r"Unix time \d+", "Unix time 1700000000", fleet.file.read_text()))
+    hub = fleet.machine().start()
+    assert "--number 1" in push(fleet.machine(), maps, hub, code=1).stderr
+    assert signed(push(fleet.machine(), maps, hub, "--number", 1)) == [1]
+    assert signed(push(fleet.machine(), maps, hub, name="forms")) == [1]
+
+
+@known_bug("in the hour after init, a push takes a first contact that was installed afresh for that of a new fleet")
+def test_a_first_contact_that_was_replaced_at_once_does_not_make_it_sign_a_used_number(fleet, maps):
+    wiped_hub(fleet, maps)
+    expect(signed(push(fleet.machine(), maps, fleet.machine().start())) != [1], "it signed version 1 again")
+
+
+def test_beside_a_peer_it_signs_nothing_while_the_first_contact_is_cut_off(fleet, maps):
+    office, hub, server = fleet.machine().start(), fleet.machine(), fleet.machine()
+    server.publish(maps)
+    hub.start(peers=[office])
+    server.start(peers=[hub])
+    hub.wait_for("complete")
+    assert server.stop() == hub.stop() == office.stop() == 0
+    server.start(peers=[hub.start(peers=[office])])
+    write_random(maps / "new", 10)
+    assert not signed(push(server, maps, hub, "--timeout", 3, code=1))
+
+
+def test_it_gives_1_for_a_version_that_loses_while_it_is_handed_over(fleet, maps, tmp_path):
+    relay, office = fleet.machine().start("--relay-only"), fleet.machine()
+    office.publish(write_tree(tmp_path / "other", seed=2), "maps", "--number", 3)
+    job = begin_push(fleet.machine(), maps, relay)
+    job.wait_for("published", version=1)
+    office.start(peers=[relay])
+    assert job.wait_for_exit() == 1 and "maps v1 does not stand" in job.log()
+
+
+def test_a_metered_machine_is_no_holder_but_of_its_own_trial(fleet, maps):
+    relay, server, keys = fleet.machine().start("--relay-only"), fleet.machine(), ["--key", fleet.key]
+    phone = fleet.machine("phone").start(peers=[relay])
+    run_on(relay, "set", "--machine", "phone", "metered=true", *keys)
+    assert "can pass it on" in push(server, maps, relay, "--timeout", 3, code=1).stderr
+    phone.wait_for("complete")
+    write_random(maps / "new", 10)
+    assert signed(push(server, maps, relay, "--to", "phone")) == [2]
+
+
+def test_a_push_with_a_number_can_be_repeated(fleet, maps):
+    relay, server = fleet.machine().start("--relay-only"), fleet.machine()
+    assert signed(push(server, maps, relay, "--number", 41, "--timeout", 2, code=1)) == [41]
+    fleet.machine().start(peers=[relay])
+    assert signed(push(server, maps, relay, "--number", 41)) == [41]
+    write_random(maps / "new", 10)
+    assert "number 42" in push(server, maps, relay, "--number", 41, code=2).stderr
+
+
+@pytest.mark.parametrize("undo", [("withdraw", "maps"), ("rollback", "maps", "1")])
+def test_it_never_sends_again_the_files_that_were_taken_back(fleet, maps, tmp_path, undo):
+    hub, server, build = fleet.source(maps), fleet.machine(), write_tree(tmp_path / "build")
+    write_random(build / "bad", 10)
+    push(server, build, hub)
+    run_on(hub, *undo, "--key", fleet.key)
+    for machine in [server, fleet.machine()]:
+        assert "these very files were" in push(machine, build, hub, code=2).stderr
+    write_random(build / "bad", 10, seed=2)
+    assert signed(push(fleet.machine(), build, hub)) == [4]
+
+
+def test_it_publishes_a_bundle_that_a_keys_replacement_has_dropped(fleet, maps, tmp_path):
+    hub, key = fleet.source(maps), tmp_path / "new.key"
+    run_on(hub, "key", "replace", key, "--drop", "maps")
+    write_random(maps / "new", 10)
+    push(enrol(fleet, "server", key=key), maps, hub)
+    assert snapshot(hub.out / "maps") == snapshot(maps)
+
+
+def test_it_makes_a_patch_after_another_servers_trial(fleet, maps, tmp_path):
+    hub, build = fleet.source(maps), write_tree(tmp_path / "build")
+    with (build / "maps/north.bin").open("r+b") as file:
+        file.write(bytes(10))
+    push(fleet.machine(), build, hub, "--to", hub.folder.name)
+    (published,) = events_in(push(fleet.machine(), build, hub).stdout, "published")
+    assert 0 < published["patch_bytes"] < 2000
+
+
+def test_it_takes_only_the_networks_limits_from_the_configuration_and_shows_no_secret(fleet, maps, tmp_path):
+    hub, server, config = fleet.source(maps), fleet.machine(), tmp_path / "kestrel.toml"
+    ran, out = tmp_path / "ran", tmp_path / "out"
+    config.write_text(
+        f'name = "builder"\nproxy = "http://nurse:hidden@127.0.0.1:9"\nonly = ["forms"]\nout = "{out}"\n'
+        f'on-complete = "touch {ran}"\nexit-when-complete = true\n'
+    )
+    write_random(maps / "new", 10)
+    relay = fleet.machine().start("--relay-only")
+    job = begin_push(server, maps, relay, name="other", config=config)
+    job.wait_for("published")
+    children = Path(f"/proc/{job.process.pid}/task/{job.process.pid}/children").read_text().split()
+    assert children and all("hidden" not in Path(f"/proc/{child}/cmdline").read_text() for child in children)
+    fleet.machine().start(peers=[relay])
+    assert job.wait_for_exit() == 0
+    push(server, maps, hub, config=config)
+    assert not ran.exists() and not out.exists()
+    assert "Would revoke builder" in run_on(hub, "revoke", "builder", "--dry-run").stdout
+
+
+def test_it_leaves_the_machines_choice_of_bundles_alone(fleet, maps, tmp_path):
+    hub = fleet.source(maps)
+    hub.publish(write_tree(tmp_path / "forms", seed=2), "forms")
+    office = fleet.machine().start(peers=[hub])
+    for name in ["maps", "forms"]:
+        office.wait_for("complete", name=name)
+    office.stop()
+    push(office, maps, hub, "--dry-run")
+    assert versions_on(office) == {"forms": 1, "maps": 1}
+
+
+def test_pushes_on_one_state_folder_take_turns_and_each_makes_its_checks(fleet, maps, tmp_path, barrier):
+    hub, server = fleet.source(maps), fleet.machine()
+    wrong = write_random(tmp_path / "wrong/video", 700_000, seed=9).parent
+    with barrier.before("flock", server.state / "publisher/forms.lock") as signing:
+        first = begin_push(server, maps, hub, name="forms", env=barrier.env())
+        signing.wait()
+        second = begin_push(server, wrong, hub)
+        second.wait_for_log("Waiting for another push")
+    assert (first.wait_for_exit(), second.wait_for_exit()) == (0, 2)
+    assert "would drop most of maps" in second.log()
+
+
+def test_beside_a_peer_that_leaves_the_bundle_out_it_signs_nothing_unchecked(fleet, maps, tmp_path):
+    hub = fleet.source(maps)
+    server = fleet.machine().start("--only", "forms", peers=[hub])
+    wrong = write_random(tmp_path / "wrong/video", 700_000, seed=9).parent
+    assert "cannot be checked against maps v1" in push(server, wrong, hub, code=1).stderr
+    assert signed(push(server, wrong, hub, "--allow-shrink")) == [2]
+
+
+def test_a_state_folder_that_has_moved_leaves_nothing_at_its_old_place(fleet, maps):
+    hub, earlier, later = fleet.source(maps), fleet.machine(), fleet.machine()
+    push(earlier, maps, hub)
+    write_random(maps / "new", 10)
+    push(earlier, maps, hub)
+    earlier.state.rename(later.state)
+    write_random(maps / "new", 10, seed=2)
+    assert signed(push(later, maps, hub)) == [3] and not earlier.state.exists()
+
+
+def test_a_server_that_waits_is_shown_and_told_and_is_no_member_to_count_afterwards(fleet, maps, tmp_path):
+    hub, server, config = fleet.source(maps), enrol(fleet, "server"), tmp_path / "kestrel.toml"
+    config.write_text('name = "builder"\n')
+    run_on(hub, "revoke", "ab" * 32)
+    done = push(server, maps, hub, "--timeout", 3, code=1, config=config)
+    assert "nothing is signed, since this machine is waiting to be admitted" in done.stderr
+    assert [row["name"] for row in event_of(hub, "fleet", "--expect", 1, "--wait")["waiting"]] == ["builder"]
+    run_on(hub, "admit", "builder")
+    assert len(event_of(hub, "fleet", "--expect", 1, "--wait")["peers"]) == 1

@@ -112,6 +112,12 @@ def test_a_host_in_no_proxy_is_dialled_directly(world):
     world.assert_delivered(world.laptop(HTTPS_PROXY="192.168.1.1:9", NO_PROXY="example.org, 198.51.100.1"))
 
 
+def test_a_push_by_a_url_alone_is_confirmed_by_a_first_contact_that_is_no_publisher(world):
+    world.office.start(world.fleet.machine(), "--no-lan", "--site", "hq", "--listen-tcp", "8443")
+    server, way = world.fleet.machine(), ["--stream", "https://198.51.100.1:8443/files"]
+    kestrel("publish", world.bundle, "--name", "maps", "--push", *server.places[:6], *way, under=world.field.enter)
+
+
 def test_behind_nginx_at_another_port(world):
     world.source("127.0.0.1:7443")
     make = "openssl req -x509 -newkey ed25519 -nodes -subj /CN=hq -keyout own.key -out own.pem"

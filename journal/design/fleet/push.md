@@ -10,15 +10,21 @@ check, the patch, NAT, TCP and the trust records are the ones that exist, and no
 |---|---|---|
 | What is the newest number? | A witness's word, as for `--exit-when-complete`. In a blank fleet nobody can be a witness, so there a first contact that is not cut off and has the same list will do | The test of `rollback`, which asks only for a connection, and can pass before any head has come |
 | What does a patch need? | The last version, with the new files as its seed, so only chunks that differ travel | Fetching only the ranges that the patch reads would spare the disk a copy, but needs a second kind of download. Not built |
-| Who holds a copy? | A card in the fleet's view, by the rule that `--exit-when-complete` has. The command watches as an onlooker, so it also works beside a running peer | A new control message |
-| How does the server leave no trace? | Its peer gives no card | Calling it a relay: by the verdict's rules it would be listed for good, and prevent a go after a withdrawal |
+| Who holds a copy? | A card in the fleet's view, by the rule that `--exit-when-complete` has. The peer counts the fleet, so every way in works | An onlooker, which has only UDP |
+| How does the server leave no trace? | Its peer gives no card, but leaves its name with the first contacts | Calling it a relay: by the verdict's rules it would be listed for good, and prevent a go after a withdrawal |
 
 **Measured,** once, on loopback with two peers: an edit of 2 bytes to a bundle of 106 MB, pushed from an empty state folder, took 3 s. All three
 machines together sent 166 kB, and the patch had 192 bytes. The state folder then took 306 MB: the old version, the snapshot, and the new version.
 
-**What still stands.** The third copy is needless: the peer installs what was published because `OUT/NAME` exists. With a peer that was already running, "in touch" is the weaker test of `rollback`.
+**The first contacts speak three times:** at the start, just before the signing, and after a holder has been found. Each time only a word that a source gave
+after the question counts, whether the peer was running or not. If the fleet's only source was its only publisher, the push itself ends that, so the last
+word need only be a first contact's agreement.
 
-**A wiped first contact is a limit.** Take a new fleet whose first contact has just started, and an old one whose only first contact was wiped while no laptop
-is in reach. A new server has the same key and fleet file in both, and gets the same datagrams. So it signs in both or in neither. To sign in neither, the
-first push would need `--number 1`, and each later one would be refused with it, so no build script could be written once. The command now warns whenever it
-begins a bundle. `test_push.py` shows the rest: where the old version wins, there is no go, and the next push goes on from it.
+**The visitor reads `kestrel.toml` itself,** and passes over what concerns the machine's bundles and services. A list of options to pass on lost: it leaked a password, and dropped every new limit.
+
+**A wiped first contact.** A new fleet, and an old one whose only first contact was installed afresh, send a new server the same datagrams. To sign in neither
+breaks every script that runs `init` and pushes. So a blank fleet needs `--number`, except in the hour after `init`, and then only if the first contact has no trace of
+an earlier state folder at that path. A first contact that is replaced within that hour still misleads a push.
+
+**What still stands.** The third copy is needless: the peer installs what was published because `OUT/NAME` exists. A state folder has one output folder, so on a
+machine whose service is stopped, a push installs that one bundle there. A state folder of its own lost, since the version must be on record where `run` and `rollback` look.

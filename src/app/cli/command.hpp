@@ -54,6 +54,8 @@ class Options {
 
   [[nodiscard]] std::deque<Option>& all() { return options_; }
 
+  std::string configuration;  // the file that --config names, if it is given
+
  private:
   std::deque<Option> options_;
 };

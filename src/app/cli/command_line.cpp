@@ -36,7 +36,7 @@ class Binding {
     command_->describe(options_);
     if (std::ranges::any_of(options_.all(), &Option::configurable)) {
       options_.path(
-          "config", "FILE", configuration_,
+          "config", "FILE", options_.configuration,
           fmt::format("A TOML file of options for kestrel run (default: {})", default_places().configuration));
     }
     for (const Option& option : options_.all()) declare(option);
@@ -81,7 +81,7 @@ class Binding {
         if (!set) return failure(Error::Kind::bad_input, "{}: {}", spelling(option), set.error().message);
       }
     }
-    if (!open.empty()) KESTREL_TRY(apply_configuration(configuration_, configurable, open));
+    if (!open.empty()) KESTREL_TRY(apply_configuration(options_.configuration, configurable, open));
     return command_->run();
   }
 
@@ -110,7 +110,6 @@ class Binding {
   std::unique_ptr<Command> command_;
   CLI::App* parser_;
   Options options_;
-  std::string configuration_;
 };
 
 Exit refuse(std::string_view message, std::string_view advice = {}) {

@@ -203,8 +203,6 @@ void Deciding::say_newcomers(const Machines& machines) {
   const std::size_t shown = dry_run_ ? machines.size() : std::min(machines.size(), kNewcomersShownMax);
   if (shown < machines.size()) screen_->say(fmt::format("  {} earlier ones, and", machines.size() - shown));
   for (const trust::Acquaintance& machine : std::span(machines).last(shown)) screen_->say("  " + machine_text(machine));
-  if (std::ranges::count(std::span(machines).last(shown), "", &trust::Acquaintance::name) > 0)
-    screen_->say("One with no name may be a build server that has used --push. kestrel key list shows its id there.");
 }
 
 Exit Deciding::report(const std::string& event, const JsonFields& more) {

@@ -13,6 +13,7 @@
 namespace kestrel::cli {
 namespace {
 
+constexpr std::string_view kMadeComment = "# Made at Unix time ";  // a setting would shut earlier releases out
 constexpr std::string_view kFirstFormat = "1", kFormat = "2", kKeyFormat = "1";
 
 Result<crypto::Secret> key_setting(const SettingsFile& file, const std::string& name) {
@@ -88,6 +89,8 @@ Result<Fleet> Fleet::from(const SettingsFile& file) {
   KESTREL_TRY(file.visit("policy", false, set_to(fleet.basis, parse_basis)));
   KESTREL_TRY(check_sum(file, "checksum", checksum_of(fleet)));
   KESTREL_TRY(file.visit("peer", true, append_to(fleet.contacts, parse_contact)));
+  if (const std::size_t at = file.text().find(kMadeComment); at != std::string::npos)
+    fleet.made_s = std::strtoull(&file.text()[at + kMadeComment.size()], nullptr, 10);
   return fleet;
 }
 
@@ -98,6 +101,7 @@ std::string Fleet::text() const {
   const std::string trust = summed_trust_settings(*this);
   return fmt::format(
       "# Copy this file to every machine of the fleet. Whoever can read it can join and fetch every bundle.\n"
+      "{}"
       "format = {}\n"
       "publisher = \"{}\"\n"
       "secret = \"{}\"\n"
@@ -105,8 +109,8 @@ std::string Fleet::text() const {
       "{}\n"
       "# First contacts, such as \"relay.example:7400\". Any one that is running is enough. You may edit this list.\n"
       "peers = [{}]\n",
-      trust.empty() ? kFirstFormat : kFormat, to_hex(publisher), to_hex(secret), fingerprint(), trust,
-      fmt::join(quoted, ", "));
+      made_s == 0 ? "" : fmt::format("{}{}.\n", kMadeComment, made_s), trust.empty() ? kFirstFormat : kFormat,
+      to_hex(publisher), to_hex(secret), fingerprint(), trust, fmt::join(quoted, ", "));
 }
 
 std::string Fleet::with_trust_settings(const std::string& file) const {

@@ -15,6 +15,7 @@ struct Fleet {
   std::optional<crypto::PublicKey> recovery;
   std::optional<crypto::Secret> join;  // after a revocation, it admits new machines
   trust::Basis basis;                  // of the policy that has that key
+  std::uint64_t made_s = 0;            // the date of `init`, if the file still has that comment
 
   static Result<Fleet> read(const std::string& path);
   static Result<Fleet> from(const SettingsFile& file);

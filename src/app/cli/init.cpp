@@ -3,6 +3,7 @@
 #include "app/cli/screen.hpp"
 #include "app/cli/secret_files.hpp"
 #include "app/cli/values.hpp"
+#include "app/host/clock.hpp"
 #include "app/host/posix_file_system.hpp"
 #include "app/host/system.hpp"
 #include "core/disk/files.hpp"
@@ -32,7 +33,9 @@ class Init final : public Command {
     }
     const crypto::Secret key = host::random_secret();
     const RecoveryKey recovery = RecoveryKey::make(key);
-    const Fleet fleet{crypto::public_key(key), host::random_secret(), contacts_, crypto::public_key(recovery.key)};
+    const Fleet fleet{
+        crypto::public_key(key), host::random_secret(), contacts_, crypto::public_key(recovery.key), {}, {},
+        host::calendar_seconds()};
 
     KESTREL_TRY(disk::make_folders(disk_, folder_));
     NewSecretFiles files;

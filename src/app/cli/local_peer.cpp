@@ -31,6 +31,20 @@ bool soon(const std::function<bool()>& done) {
 
 }  // namespace
 
+std::optional<control::Footing> ask_footing(const std::string& state, const control::AskFooting& question) {
+  const Result<control::Answer> answer = control::ask(state, question, kAnswerPatience);
+  const auto* footing = answer ? std::get_if<control::Footing>(&*answer) : nullptr;
+  return footing != nullptr ? std::optional(*footing) : std::nullopt;
+}
+
+std::vector<bundle::SignedHead> heads_in(const control::Footing& footing, const crypto::PublicKey& publisher) {
+  std::vector<bundle::SignedHead> heads;
+  for (const control::Footing::Head& it : footing.heads) {
+    if (auto head = bundle::SignedHead::parse_any_signer(it.bytes, publisher)) heads.push_back(std::move(*head));
+  }
+  return heads;
+}
+
 LocalPeer::LocalPeer(std::string state, const crypto::PublicKey& publisher, const std::string& name)
     : state_(std::move(state)), name_(name), publisher_(publisher) {
   status(name);
@@ -44,8 +58,12 @@ std::optional<control::PeerStatus> LocalPeer::status(const std::string& name) {
   return std::get<control::PeerStatus>(std::move(*answer));
 }
 
+std::optional<control::Footing> LocalPeer::footing() const {
+  return answers_ ? ask_footing(state_, {name_}) : std::nullopt;
+}
+
 std::vector<bundle::SignedHead> LocalPeer::heads(const std::string& name) {
-  std::vector<bundle::SignedHead> heads;
+  std::vector<bundle::SignedHead> heads = heads_in(footing().value_or(control::Footing{}), publisher_);
   for (const auto& version : status(name).value_or(control::PeerStatus{}).versions) {
     if (auto head = bundle::SignedHead::parse_any_signer(version.head, publisher_)) heads.push_back(std::move(*head));
   }

@@ -6,6 +6,10 @@
 
 namespace kestrel::cli {
 
+// Nothing unless a peer of this release answers there.
+std::optional<host::control::Footing> ask_footing(const std::string& state, const host::control::AskFooting& question);
+std::vector<bundle::SignedHead> heads_in(const host::control::Footing& footing, const crypto::PublicKey& publisher);
+
 class LocalPeer final : public publish::RunningPeer {
  public:
   // Finds out whether it answers. One that is frozen, or has no control socket, is not asked again.
@@ -15,6 +19,9 @@ class LocalPeer final : public publish::RunningPeer {
   std::vector<bundle::Repeat> exchange(const std::string& name, std::span<const bundle::Repeat> own) override;
   bool is_in_touch() override;
   Status serve_from(const bundle::SignedHead& head, const std::string& top) override;
+
+  // Nothing if it does not answer.
+  [[nodiscard]] std::optional<host::control::Footing> footing() const;
 
   // Fails if it may be of a release that cannot read what this one records, and so would vouch for the old version.
   Status check_is_current();

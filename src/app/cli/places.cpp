@@ -45,14 +45,23 @@ std::vector<std::string> caches_of_peers() {
 
 Places default_places() {
   const std::string cache = xdg_folder("XDG_CACHE_HOME", "/.cache");
+  const std::string own_state = xdg_folder("XDG_STATE_HOME", "/.local/state"), traces = own_state + "-used";
   if (host::is_administrator() || is_service()) {
     const std::string credentials = host::is_administrator() ? "" : host::environment("CREDENTIALS_DIRECTORY");
-    return {"/etc/kestrel/kestrel.toml", disk::join(credentials.empty() ? "/etc/kestrel" : credentials, "fleet.toml"),
-            disk::join(kServiceHome, "state"), disk::join(kServiceHome, "bundles"), cache};
+    return {"/etc/kestrel/kestrel.toml",
+            disk::join(credentials.empty() ? "/etc/kestrel" : credentials, "fleet.toml"),
+            disk::join(kServiceHome, "state"),
+            disk::join(kServiceHome, "bundles"),
+            cache,
+            traces};
   }
   const std::string settings = xdg_folder("XDG_CONFIG_HOME", "/.config");
-  return {settings + "/kestrel.toml", settings + "/fleet.toml", xdg_folder("XDG_STATE_HOME", "/.local/state"),
-          xdg_folder("XDG_DATA_HOME", "/.local/share"), cache};
+  return {settings + "/kestrel.toml",
+          settings + "/fleet.toml",
+          own_state,
+          xdg_folder("XDG_DATA_HOME", "/.local/share"),
+          cache,
+          traces};
 }
 
 Status check_writable(disk::FileSystem& disk, const std::string& folder, std::string_view option) {

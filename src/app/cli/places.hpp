@@ -8,7 +8,7 @@
 namespace kestrel::cli {
 
 struct Places {
-  std::string configuration, fleet, state, out, cache;
+  std::string configuration, fleet, state, out, cache, traces;
 };
 
 // The service's for root and the service, and XDG folders for anyone else.

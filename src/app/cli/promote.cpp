@@ -23,7 +23,7 @@ class Promote final : public Command {
   Result<Exit> run() override {
     KESTREL_TRY(signing_.read_keys());
     KESTREL_TRY(signing_.enter_state());
-    KESTREL_TRY(signing_.uphold_revocations());
+    KESTREL_TRY(signing_.prepare_for_files());
     const publish::Published done = KESTREL_TRY(publish::promote(signing_.disk, signing_.request));
     const bundle::Head& head = done.head;
     Screen screen(signing_.json);

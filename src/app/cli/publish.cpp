@@ -52,7 +52,7 @@ class Publish final : public Command {
     if (KESTREL_TRY(push_.join()) != Exit::done) return Exit::incomplete;
     KESTREL_TRY(signing_.read_keys());
     publish::Input input = KESTREL_TRY(inspect_and_enter_state());
-    KESTREL_TRY(signing_.uphold_revocations());
+    KESTREL_TRY(signing_.prepare_for_files());
     if (signing_.peer) KESTREL_TRY(signing_.peer->check_can_read(input));
 
     Screen screen(signing_.json);
@@ -65,7 +65,9 @@ class Publish final : public Command {
     request_.priority_needs_version = false;
     request_.build.compress = !no_compress_;
     signing_.show_progress(screen);
-    const publish::Published published = KESTREL_TRY(publish::publish(signing_.disk, request_, std::move(input)));
+    Result<publish::Published> outcome = publish::publish(signing_.disk, request_, std::move(input));
+    if (!outcome && push_.has_lost_touch()) return screen.warn(outcome.error().message), Exit::incomplete;
+    const publish::Published published = KESTREL_TRY(std::move(outcome));
 
     const bundle::Head& head = published.head;
     sentences.insert(sentences.begin(), {headline(published), fmt::format("Content hash: {}", content_hash(head))});

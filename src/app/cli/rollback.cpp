@@ -35,7 +35,7 @@ class Rollback final : public Command {
                      "--to needs a VERSION. Without one, the machines that got the last change go back");
     KESTREL_TRY(signing_.read_keys());
     KESTREL_TRY(signing_.enter_state());
-    KESTREL_TRY(signing_.uphold_revocations());
+    KESTREL_TRY(signing_.prepare_for_files());
     Screen screen(signing_.json);
     signing_.show_progress(screen);
     signing_.request.snapshot = true;

@@ -13,6 +13,7 @@
 #include "app/cli/places.hpp"
 #include "app/cli/publication_watch.hpp"
 #include "app/cli/restart_watch.hpp"
+#include "app/cli/state_trace.hpp"
 #include "app/cli/stream_options.hpp"
 #include "app/cli/trust_service.hpp"
 #include "app/cli/withdrawn_files.hpp"
@@ -44,6 +45,8 @@ namespace {
 constexpr std::size_t kLabelBytesMax = link::kSiteBytesMax;
 constexpr Duration kReaderHoldsStop = 2s, kReaderHoldsExit = 1min;  // without reading a byte
 constexpr Duration kRestartPatience = 2min;                         // for its own port and state folder
+constexpr std::array kNotForVisitors{"relay-only", "exit-when-complete", "on-complete", "http", "serve-files",
+                                     "serve",      "listen-tcp",         "broadcast",   "json"};
 
 Result<link::Address> parse_listen(std::string_view text) {
   return parse_local_address(text, "::", host::kDefaultPort);
@@ -114,7 +117,12 @@ class Run final : public Command, private host::Observer {
     describe_link(options, "link-", config_.impairment);
     options.path("link-channel", "FILE", channel_path_,
                  "Emulated link: share the outward rate, as one radio channel, with all who give this file");
-    for (Option& option : options.all()) option.configurable = true;
+    for (Option& option : options.all()) {
+      option.configurable = true;
+      // The command line is applied first, with --visit last. So this passes over only what the file says.
+      if (std::ranges::count(kNotForVisitors, option.name) > 0)
+        option.set = [this, set = option.set](std::string_view text) { return visits_ ? Status{} : set(text); };
+    }
 
     options.flag("no-recode", no_recode_, "Serve only decoded segments, to measure what recoding gains").hidden = true;
     options.flag("visit", visits_, "Stay out of the fleet's view, for publish --push").hidden = true;
@@ -136,8 +144,10 @@ class Run final : public Command, private host::Observer {
     config_.node.publisher = config_.store.publisher = fleet.publisher;
     config_.node.link.fleet_secret = fleet.secret;
     config_.store.machine = config_.node.name;
+    config_.store.visits = visits_;
     config_.node.papers = read_papers(fleet, config_.store.state);
     config_.node.papers.replacements = fleet.basis.replacements;
+    trace_.emplace(config_.store.state, fleet);
     config_.lan = !no_lan_;
     config_.store.database_wait = !no_database_wait_;
     config_.node.recode = !no_recode_;
@@ -178,7 +188,7 @@ class Run final : public Command, private host::Observer {
     find_dropped_bundles();
     config_.node.witness_role = {exit_when_complete_ || visits_,
                                  !config_.contacts.empty() || !config_.streams.urls.empty(), count_stored_bundles(),
-                                 visits_};
+                                 visits_, trace_->was_wiped()};
     report_.emplace(*screen_, config_.store.state, Diagnosis(config_.contacts, fleet.fingerprint()));
     daemon_ = KESTREL_TRY(open_once_there_is_room(signals));
     if (!daemon_) return exit_when_complete_ ? Exit::incomplete : Exit::done;
@@ -302,12 +312,14 @@ class Run final : public Command, private host::Observer {
   void start_helpers() {
     publications_.emplace(config_.store.state, config_.store.publisher, [this](auto findings) {
       for (const std::string& warning : findings.warnings) screen_->warn(warning);
+      if (!findings.heads.empty()) trace_->note_heads();
       daemon_->post([this, found = std::move(findings)](node::Node& node, Time) {
         node.set_publications(found.records);
         finish_.on_publications(found.any_ignored);
         handover_.on_publications(found);
       });
     });
+    if (visits_) return;
     if (hook_command_.empty()) return hooks::Records(disk_, config_.store.state).forget_command();
     if (!hook_) hook_.emplace(hook_command_, config_.store.state, *hold_, *screen_);
     hook_->report_to([post = daemon_->poster()](const auto& head, census::Obstacle outcome) {
@@ -375,6 +387,7 @@ class Run final : public Command, private host::Observer {
   }
 
   void on_event(Time now, const node::Event& event, const node::NodeStatus& status) override {
+    if (visits_ && std::holds_alternative<node::DiscardedEvent>(event)) return;  // edits for the next version
     files_.on_event(event, status);
     report_->on_event(now, event, status);
     if (std::holds_alternative<node::LogEvent>(event)) trust_->review(status);
@@ -455,6 +468,7 @@ class Run final : public Command, private host::Observer {
 
   std::shared_ptr<HookHold> hold_ = std::make_shared<HookHold>();  // a hung thread of the store may outlive this
   std::optional<Screen> screen_;
+  std::optional<StateTrace> trace_;
   std::optional<PeerReport> report_;
   hooks::Handover handover_;
   hooks::FinishLine finish_;

@@ -81,6 +81,7 @@ Result<SettingsFile> SettingsFile::parse(std::string_view text, const std::strin
   }
   SettingsFile file;
   file.path_ = path;
+  file.text_ = text;
   for (const auto& [key, node] : table) {
     Setting setting{.line = key.source().begin.line};
     const std::uint32_t line = setting.line;

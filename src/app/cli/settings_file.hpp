@@ -25,6 +25,7 @@ class SettingsFile {
   static Result<SettingsFile> parse(std::string_view text, const std::string& path);
 
   [[nodiscard]] const std::string& path() const { return path_; }
+  [[nodiscard]] const std::string& text() const { return text_; }
   [[nodiscard]] bool has(const std::string& name) const { return settings_.contains(name); }
   // Refuses a `format` setting other than this digit or a lower one, and any other name that is not `known`.
   Status check(std::string_view format, const std::set<std::string>& known) const;
@@ -36,7 +37,7 @@ class SettingsFile {
     std::vector<Value> values;
     std::uint32_t line = 0;
   };
-  std::string path_;
+  std::string path_, text_;
   std::map<std::string, Setting> settings_;
 };
 

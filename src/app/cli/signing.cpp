@@ -7,6 +7,7 @@
 #include "app/cli/papers.hpp"
 #include "app/cli/places.hpp"
 #include "app/cli/text.hpp"
+#include "app/cli/trust_service.hpp"
 #include "app/host/clock.hpp"
 #include "app/host/parallel.hpp"
 #include "app/host/system.hpp"
@@ -117,10 +118,23 @@ Status Signing::enter_state() {
   KESTREL_TRY(cli::enter_state(disk, request.state));
   request.peer = find_peer();
   request.find_peer = [this] { return find_peer(); };
-  return peer ? peer->check_is_current() : Status{};
+  if (!peer) return {};
+  KESTREL_TRY(peer->check_is_current());
+  return check_is_admitted(peer->footing().value_or(host::control::Footing{}).standing);
 }
 
-Status Signing::uphold_revocations() {
+Status Signing::check_is_admitted(trust::Standing standing) {
+  if (standing == trust::Standing::admitted) return {};
+  const link::PeerId id = records::read_own_id(disk, request.state).value_or(link::PeerId{});
+  return failure(Error::Kind::bad_input, "nothing is signed, since {}", why_shut_out({.id = id, .standing = standing}));
+}
+
+Status Signing::prepare_for_files() {
+  if (peer && peer->footing().value_or(host::control::Footing{}).is_relay) {
+    return failure(Error::Kind::bad_input,
+                   "the peer on this machine has --relay-only, so it would never serve these files. Publish on another "
+                   "machine, or with --push and another --state");
+  }
   request.trust =
       KESTREL_TRY(cli::uphold_revocations(disk, request.state, request.trust, request.key, request.dry_run));
   return {};

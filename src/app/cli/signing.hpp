@@ -18,7 +18,9 @@ class Signing {
   Status read_keys();
   Status enter_state();
   // Next, for a version that has files.
-  Status uphold_revocations();
+  Status prepare_for_files();
+  // A peer that is shut out hears of no version, and passes none on.
+  Status check_is_admitted(trust::Standing standing);
 
   // `screen` must outlast the request's use.
   void show_progress(Screen& screen);

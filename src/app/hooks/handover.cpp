@@ -34,11 +34,19 @@ bool Handover::moves(census::Phase phase) {
 
 Stage Handover::best_in(const census::View& view, const link::PeerId& own, Duration lately,
                         const bundle::SignedHead& head, std::span<const bundle::SignedHead> known) {
+  const auto lacks_it = [&](const census::Row& row) {
+    const Stage there = stage_on(row, head, known);
+    return row.id != own && there != Stage::done && there != Stage::unwanted;
+  };
+  // A withdrawal has no files, and a trial has nowhere further to go once its machines have it.
+  const bool goes_further =
+      !head->withdrawn && (head->audience.empty() || !view.settled || std::ranges::any_of(view.rows, lacks_it));
   Stage best = Stage::unwanted;
   for (const census::Row& row : view.rows) {
     if (row.id == own || (!row.answered && row.unheard_for > lately)) continue;
     // One that has gone since keeps its copy, but makes no progress.
     const Stage there = stage_on(row, head, known);
+    if (there == Stage::done && goes_further && row.status.passage.metered) continue;  // it serves only its own site
     if (there == Stage::done || !row.silent()) best = std::min(best, there);
   }
   return best;

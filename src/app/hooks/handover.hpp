@@ -11,6 +11,7 @@ namespace kestrel::hooks {
 // Each version or withdrawal that was published here, and still stands, must be verified on another machine's disk. A
 // neighbour's marks do not show that, and the holder may be behind a relay that stores nothing. So it goes by the
 // cards that machines sign for the fleet's view, and only by those of machines that have run since this peer started.
+// A copy counts only on a machine that will pass it on.
 class Handover {
  public:
   enum class Stage : std::uint8_t {

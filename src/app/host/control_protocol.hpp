@@ -3,6 +3,7 @@
 
 #include <variant>
 
+#include "app/hooks/handover.hpp"
 #include "app/node/events.hpp"
 #include "core/base/codec.hpp"
 #include "core/base/result.hpp"
@@ -72,8 +73,17 @@ struct Steer {
 struct CheckInTouch {
   bool operator==(const CheckInTouch&) const = default;
 };
+// What a command that signs must know of the peer and the fleet. Answered by Footing.
+struct AskFooting {
+  std::string name;
+  // Has the peer ask its first contacts, and go only by what the fleet has said within so long.
+  std::optional<std::uint32_t> lately_ms;
+  Bytes head;  // as signed: has it count the fleet too, to find a holder of this
+  void lay_out(Codec& io) { io.sized(name).varint(lately_ms, UINT32_MAX).sized(head); }
+  bool operator==(const AskFooting&) const = default;
+};
 using Request = std::variant<AskStatus, CheckReadable, ServeFrom, ExchangeRepeats, ReadAgain, AskCauses, AskCasts,
-                             Steer, CheckInTouch>;
+                             Steer, CheckInTouch, AskFooting>;
 
 // Any user may ask for the status, the causes and the casts. All else is for the peer's own user and root.
 [[nodiscard]] inline bool is_public(const Request& request) {
@@ -122,7 +132,26 @@ struct CastStatus {
   void lay_out(Codec& io) { io.varint(mode, Mode::broadcasts).sized(routed_outlet).list(bundles); }
   bool operator==(const CastStatus&) const = default;
 };
-using Answer = std::variant<Done, PeerStatus, KnownRepeats, Causes, CastStatus, census::Limits>;
+struct Footing {
+  struct Head {
+    Bytes bytes;  // as signed
+    void lay_out(Codec& io) { io.sized(bytes); }
+    bool operator==(const Head&) const = default;
+  };
+  std::uint32_t visitor = 0;  // the process id of the `publish --push` that has started it, if one has
+  trust::Standing standing = trust::Standing::admitted;
+  census::Backing backing = census::Backing::none;
+  hooks::Handover::Stage handover = hooks::Handover::Stage::unwanted;
+  bool is_relay = false;
+  bool has_told_records = false;  // its neighbours have its trust records
+  std::vector<Head> heads;        // the trusted ones of that name, in any letter case, whether it wants them or not
+  void lay_out(Codec& io) {
+    io.varint(visitor).varint(standing, trust::Standing::revoked).varint(backing, census::Backing::published);
+    io.varint(handover, hooks::Handover::Stage::unwanted).flags(is_relay, has_told_records).list(heads);
+  }
+  bool operator==(const Footing&) const = default;
+};
+using Answer = std::variant<Done, PeerStatus, KnownRepeats, Causes, CastStatus, census::Limits, Footing>;
 
 Bytes encode_request(Request request);
 Result<Request> parse_request(ByteView bytes);

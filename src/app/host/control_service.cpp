@@ -1,5 +1,8 @@
 #include "app/host/control_service.hpp"
 
+#include <unistd.h>
+
+#include <cctype>
 #include <future>
 
 #include "app/host/posix_file_system.hpp"
@@ -7,6 +10,7 @@
 #include "core/base/overloaded.hpp"
 #include "core/disk/files.hpp"
 #include "fleet/census/census.hpp"
+#include "net/trust/gate.hpp"
 
 namespace kestrel::host::control {
 namespace {
@@ -72,12 +76,39 @@ Answer steer(const Steer& order, node::Node& node, Time now) {
 // first contacts, so one of those must answer too, unless it has none but itself.
 Result<Answer> check_in_touch(node::Node& node, Time now) {
   census::Census& census = node.census();
-  const census::Witnesses& witnesses = census.witnesses();
-  const bool has_way = witnesses.role().visits
-                           ? witnesses.knows_newest(now)
-                           : !census.touch().connected_contacts().empty() || witnesses.bring_all_news({});
+  const bool has_way = !census.touch().connected_contacts().empty() || census.witnesses().bring_all_news({});
   if (has_way && node.status(now).heard_at != kLongAgo) return Answer{Done{}};
   return failure(Error::Kind::not_found, "the peer is cut off from the fleet");
+}
+
+Result<Answer> footing_for(const AskFooting& ask, node::Node& node, Time now) {
+  const node::NodeStatus status = node.status(now);
+  census::Census& census = node.census();
+  const trust::Gate::Agreement told = node.gate().agreement();
+  Footing footing{.visitor = census.witnesses().role().visits ? static_cast<std::uint32_t>(::getppid()) : 0,
+                  .standing = status.standing,
+                  .is_relay = status.placement.only == bundle::relay_patterns(),
+                  .has_told_records = told.agreeing >= std::max<std::size_t>(told.peers, 1)};
+  std::vector<bundle::SignedHead> heads = status.passed;
+  for (const node::BundleStatus& bundle : status.bundles) {
+    heads.push_back(bundle.head);
+    if (bundle.later) heads.push_back(*bundle.later);
+  }
+  const auto folded = [](unsigned char letter) { return std::tolower(letter); };
+  std::erase_if(heads, [&](const bundle::SignedHead& head) {
+    return !head.is_trusted() || !std::ranges::equal(head->name, ask.name, {}, folded, folded);
+  });
+  for (const bundle::SignedHead& head : heads) footing.heads.push_back({to_bytes(head.bytes())});
+  if (!ask.lately_ms) return footing;
+
+  const Duration lately = std::chrono::milliseconds(*ask.lately_ms);
+  census.witnesses().enquire(now);
+  footing.backing = census.witnesses().backing(now, now - lately);
+  if (ask.head.empty()) return footing;
+  const auto head = KESTREL_TRY(bundle::SignedHead::parse_any_signer(ask.head, node.gate().records()->fleet()));
+  census.watch(now);
+  footing.handover = hooks::Handover::best_in(census.view(now), status.id, lately, head, {&head, 1});
+  return footing;
 }
 
 Result<Answer> check_readable(const CheckReadable& check) {
@@ -107,6 +138,7 @@ Server::Handler make_handler(PostToLoop post, std::function<void(store::Request)
                    [&](const ReadAgain& it) { return on_loop(loop, std::bind_front(read_again, it, to_store)); },
                    [&](const Steer& order) { return on_loop(loop, std::bind_front(steer, order)); },
                    [&](const CheckInTouch&) { return on_loop(loop, check_in_touch); },
+                   [&](const AskFooting& ask) { return on_loop(loop, std::bind_front(footing_for, ask)); },
                    [&](const AskCauses&) { return on_loop(loop, list_causes); },
                    [&](const AskCasts&) { return on_loop(loop, list_casts); },
                    [](const CheckReadable& check) { return check_readable(check); }},

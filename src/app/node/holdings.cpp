@@ -169,6 +169,13 @@ census::PeerStatus Holdings::describe(const std::vector<BundleStatus>& bundles, 
   }
   status.signed_heads = signed_heads_;
   status.list = list_;
+  if (!std::ranges::all_of(known, &bundle::SignedHead::is_trusted)) {
+    std::vector<census::ListedHead> trusted;
+    for (const bundle::SignedHead& head : known) {
+      if (head.is_trusted()) trusted.push_back(listed(head));
+    }
+    status.trusted_list = std::make_shared<const census::HeadList>(std::move(trusted));
+  }
   status.signers = signers_of(*list_, standing);
   status.digest = list_->digest();
   return status;

@@ -91,7 +91,11 @@ void Census::on_message(Time now, link::ConnectionId connection, ByteView messag
                           keepers_.on(now, connection, handover);
                         },
                         [&](const HandoverReceipt& receipt) { keepers_.on(now, connection, receipt); },
-                        [&](const Question& question) { witnesses_.on(now, connection, question); },
+                        [&](const Question& question) {
+                          if (card_seen_ && !question.visitor.empty())
+                            card_seen_({.id = neighbours_.remote(connection).id, .status = {.name = question.visitor}});
+                          witnesses_.on(now, connection, question);
+                        },
                         [&](const Testimony& testimony) { witnesses_.on(now, connection, testimony); },
                         [&](const ListRequest& request) { lists_.on(now, connection, request); },
                         [&](const ListPage& page) { lists_.on(connection, page); },
@@ -115,7 +119,8 @@ void Census::show_listener(ByteView card) const {
 }
 
 Bytes Census::calling_card(Time now) const {
-  return own_.card ? encode(now, Handover{{.card = own_.card, .gone_since = now}}) : Bytes{};
+  const auto& card = own_.card ? own_.card : visitors_card_;
+  return card ? encode(now, Handover{{.card = card, .gone_since = now}}) : Bytes{};
 }
 
 void Census::on_calling_card(Time now, link::ConnectionId connection, ByteView message) {
@@ -165,7 +170,17 @@ void Census::sample(Time now) {
   own_heads_ = status.signed_heads;
   touch_.set_own(status, id_);
   witnesses_.set_own(status);
-  if (witnesses_.role().visits) return;
+  if (witnesses_.role().visits) {
+    visitors_card_ = signer_
+                         .describe({.name = status.name,
+                                    .site = status.site,
+                                    .release = status.release,
+                                    .only = visitor_patterns(),
+                                    .ticket = status.ticket},
+                                   {})
+                         .card;
+    return;
+  }
   status.source = is_source(now, status);
   status.forerunners = forerunners_;
   const decltype(standing_) standing{status.digest.hash, std::ranges::count_if(status.holdings, &Holding::ready)};
@@ -399,7 +414,7 @@ View Census::view(Time now) const {
   view.full = roster_.overflowed() || (watching_ && trees_.at(watching_->watch).has_dropped_cards());
   std::erase_if(view.rows, [&](const Row& row) {
     const trust::Standing standing = judge_ ? judge_(row.id, row.status.ticket) : trust::Standing::admitted;
-    if (standing == trust::Standing::admitted) return false;
+    if (standing == trust::Standing::admitted) return row.status.only == visitor_patterns();
     (standing == trust::Standing::waiting ? view.waiting : view.revoked).push_back(row);
     return true;
   });

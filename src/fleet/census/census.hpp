@@ -137,6 +137,7 @@ class Census {
   };
   std::deque<Felled> felled_;
   Entry own_;
+  SharedBytes visitors_card_;  // in its place
   std::vector<Forerunner> forerunners_;
   decltype(PeerStatus::signed_heads) own_heads_;
   std::vector<Bytes> heads_heard_;

@@ -124,7 +124,7 @@ void Testimony::Dates::lay_out(Codec& io) {
 }
 
 void Testimony::lay_out(Codec& io) {
-  io.part(digest).varint(publisher).varint(met_blank).varint(learning).varint(cut_off);
+  io.part(digest).varint(publisher).varint(met_blank).varint(learning).varint(cut_off).flags(has_untrusted, was_wiped);
   io.part(dates).tail(backers, kBackersMax);
 }
 

@@ -117,7 +117,8 @@ struct ListPage {
 struct Question {
   bool relay = false;       // "and ask your first contacts the same"
   std::uint64_t stamp = 0;  // the asker's time, which comes back in the answer's dates
-  void lay_out(Codec& io) { io.varint(relay).varint(stamp); }
+  std::string visitor;      // its name, if it gives no card
+  void lay_out(Codec& io) { io.varint(relay).varint(stamp).sized(visitor, kLabelBytesMax); }
 };
 struct Testimony {
   // How long ago a source had just this list, if one is known to have had it. See witnesses.hpp.
@@ -139,6 +140,8 @@ struct Testimony {
   bool met_blank = false;              // it knew of no bundle when this connection began
   bool learning = false;               // it may be about to know more, from its disk or from a first contact
   bool cut_off = false;                // from its first contacts, so that it may have missed versions
+  bool has_untrusted = false;          // heads, which the digest leaves out
+  bool was_wiped = false;              // it began this run with no head, though it has had some
   std::vector<link::Address> backers;  // first contacts of its own that have lately given the same digest
   Dates dates;
   void lay_out(Codec& io);

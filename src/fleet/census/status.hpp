@@ -135,6 +135,7 @@ struct PeerStatus {
   // Not on the card.
   std::optional<Readings> readings;           // in the pulse
   SharedList list;                            // the one that has this digest, where it is known
+  SharedList trusted_list;                    // if that has heads which no new peer would take: the same without them
   bool publisher = false;                     // one of those heads was published on this machine
   bool has_colleagues = false;                // another machine has published some version of these bundles
   bool has_lost_head = false;                 // a version that was signed here may be missing from that list
@@ -170,6 +171,19 @@ enum class Currency : std::uint8_t {
   own_word,   // it has nobody to ask, and is a witness itself, as the publisher of all
   confirmed,  // since it started, a witness has known just the heads that it has now
 };
+
+// What the first contacts say of a peer's heads, for a command that signs the next.
+enum class Backing : std::uint8_t {
+  none,
+  agreed,     // one knows no more than this peer, but may be cut off
+  wiped,      // they know no more than this peer, but one of them has lost what it knew
+  unopposed,  // they know no more. The fleet may be new, or they may have been wiped without a trace
+  confirmed,
+  published,  // also by the publishers themselves. If they are the fleet's only source, a colleague's version ends that
+};
+
+// As the patterns on its card: the peer of a `publish --push`, which shows only while it is shut out.
+inline std::vector<std::string> visitor_patterns() { return {"//"}; }
 
 // A peer is called silent when there has been no news of it for this long.
 constexpr Duration kSilentAfter = 20s;

@@ -57,6 +57,7 @@ bool Touch::in_touch() const {
 }
 
 void Touch::on_reached(const link::Address& address, const link::PeerId& peer) {
+  if (address == link::Address{}) changed_ |= nameless_.insert(peer).second;
   if (std::ranges::count(contacts_, address) == 0) return;
   answerers_[address] = peer;
   changed_ = true;
@@ -146,7 +147,7 @@ std::optional<link::Address> Touch::as_contact(link::ConnectionId connection) co
   for (const auto& [address, peer] : answerers_) {
     if (peer == remote.id) return address;
   }
-  return std::nullopt;
+  return nameless_.contains(remote.id) ? std::optional(link::Address{}) : std::nullopt;
 }
 
 std::vector<link::ConnectionId> Touch::nearer() const {

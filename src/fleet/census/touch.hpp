@@ -80,6 +80,7 @@ class Touch {
   std::vector<std::vector<link::Address>> names_;
   std::set<link::Address> own_contacts_;             // those by which another peer has reached this one
   std::map<link::Address, link::PeerId> answerers_;  // of the latest dial to each of them
+  std::set<link::PeerId> nameless_;                  // first contacts behind a URL or a proxy, whose address is unknown
   std::map<link::ConnectionId, Known> known_;
   std::array<std::uint32_t, Bearing::kCutOff> at_hops_{};  // how many neighbours are so far from an anchor
   bool has_contacts_ = false, named_ = false;

@@ -35,14 +35,18 @@ std::vector<Testimony::Dates::Run> runs_of(Time now, std::span<const Time> times
 
 void Witnesses::set_own(const PeerStatus& status) {
   const bool was_complete = complete_;
-  own_ = status.digest;
+  const SharedList& list = status.trusted_list ? status.trusted_list : status.list;
+  name_ = status.name.substr(0, kLabelBytesMax);
+  heads_ = status.list ? status.list->heads().size() : 0;
+  has_untrusted_ = status.trusted_list != nullptr;
+  own_ = has_untrusted_ ? list->digest() : status.digest;
   published_here_.clear();
-  for (const ListedHead& head : status.list ? std::span(status.list->heads()) : std::span<const ListedHead>{})
+  for (const ListedHead& head : list ? std::span(list->heads()) : std::span<const ListedHead>{})
     published_here_.push_back(status.publisher && !status.published_elsewhere.contains(head.bundle));
   publisher_ = status.publisher;
   has_lost_head_ = status.has_lost_head;
   sole_publisher_ = status.publisher && !status.has_colleagues;
-  complete_ = !published_here_.empty() && std::ranges::all_of(status.holdings, &Holding::verified);
+  complete_ = heads_ > 0 && std::ranges::all_of(status.holdings, &Holding::verified);
   if (complete_ && !was_complete) asked_at_ = kLongAgo;
 }
 
@@ -61,8 +65,10 @@ void Witnesses::on(Time now, link::ConnectionId from, const Question& question) 
   Testimony testimony{.digest = own_,
                       .publisher = sole_publisher_,
                       .met_blank = asker != known_.end() && asker->second.met_blank,
-                      .learning = published_here_.size() < role_.stored_bundles || has_lost_head_,
-                      .cut_off = touch_.may_have_missed_news()};
+                      .learning = heads_ < role_.stored_bundles || has_lost_head_,
+                      .cut_off = touch_.may_have_missed_news(),
+                      .has_untrusted = has_untrusted_,
+                      .was_wiped = role_.was_wiped};
   checks_until_ = now + kAsksPerAnswer * kAskEvery;
   const std::vector<link::ConnectionId> ways = touch_.nearer();
   testimony.learning |= started_at_ > now - kStartLasts && (unresolved_ || !absent_contacts().empty());
@@ -98,8 +104,7 @@ void Witnesses::on(Time now, link::ConnectionId from, const Question& question) 
 // A peer that is itself asking is no source, or its neighbours would only hand its own word back.
 Testimony::Dates Witnesses::dates(Time now, std::uint64_t stamp) const {
   if (sole_publisher_) return {stamp, 0, {{0, 0}}};
-  Time source_at =
-      touch_.is_last_contact() && (publisher_ || !role_.enquires) && !misses_contacts(now) ? now : kLongAgo;
+  Time source_at = touch_.is_last_contact() && (publisher_ || !role_.enquires) ? contacts_heard_at(now) : kLongAgo;
   const std::vector<link::ConnectionId> ways = touch_.nearer();
   for (const auto& [connection, known] : known_) {
     if (!known.word || known.word->learning || known.word->digest != own_) continue;
@@ -149,10 +154,14 @@ void Witnesses::on(Time now, link::ConnectionId from, const Testimony& testimony
   known.word_at = now;
   known.all_publishers_at = all_at(known, &Known::publishers_at, now);
   known.source_at = std::max(known.source_at, all_at(known, &Known::chosen_at, role_.enquires ? now : kLongAgo));
-  const Time vouched_at = role_.has_contacts ? known.source_at : known.all_publishers_at;
-  if (!role_.enquires || !is_witness(from, known, testimony) || vouched_at < started_at_) return;
+  if (!role_.enquires || !is_witness(from, known, testimony) || vouched_at(known) < started_at_) return;
   if (attested_.size() == kAttestedMax) attested_.clear();
   attested_.insert(testimony.digest.hash);
+}
+
+void Witnesses::enquire(Time now) {
+  if (now >= enquires_until_) asked_at_ = kLongAgo;
+  enquires_until_ = now + kAsksPerAnswer * kAskEvery;
 }
 
 // While it is fetching, it needs one word from each contact, which may be gone by the end.
@@ -160,11 +169,12 @@ Time Witnesses::poll(Time now) {
   started_at_ = std::min(started_at_, now);
   const bool relays = now < relays_until_ || ((role_.enquires || needs_contacts()) && now < checks_until_);
   const bool checks = now < checks_until_ || (role_.enquires && !role_.has_contacts && attested_.empty());
-  if (!role_.enquires && !checks) return kNever;
+  if (!is_asking(now)) return kNever;
   if (now < asked_at_ + kAskEvery) return asked_at_ + kAskEvery;
   asked_at_ = now;
   for (const auto& [connection, known] : known_) {
-    const bool for_itself = role_.enquires && (complete_ || (attested_.empty() && touch_.is_contact(connection)));
+    const bool for_itself = (role_.enquires && (complete_ || (attested_.empty() && touch_.is_contact(connection)))) ||
+                            (now < enquires_until_ && stands_for_contact(connection));
     // The only publisher is asked as a way, but of several each is needed.
     const bool may_share = !sole_publisher_ && touch_.is_anchor(connection) && !(known.word && known.word->publisher);
     if (for_itself || (may_share && now < relays_until_) || (relays && touch_.is_contact(connection)))
@@ -175,7 +185,8 @@ Time Witnesses::poll(Time now) {
 }
 
 void Witnesses::ask(Time now, link::ConnectionId connection, bool relay) {
-  neighbours_.send(now, connection, Question{relay, static_cast<std::uint64_t>((now - started_at_) / 1ms)});
+  neighbours_.send(now, connection,
+                   Question{relay, static_cast<std::uint64_t>((now - started_at_) / 1ms), role_.visits ? name_ : ""});
 }
 
 // One that answers is enough.
@@ -191,7 +202,8 @@ void Witnesses::check_way(Time now) {
 
 std::vector<link::Address> Witnesses::contacts_to_seek(Time now) {
   const bool deferral_lapses = !is_confirmed() && now < deferred_until_ && now + 2 * kSeekEvery > deferred_until_;
-  const bool for_itself = role_.enquires && complete_ && (currency(now) == Currency::unknown || deferral_lapses);
+  const bool for_itself =
+      now < enquires_until_ || (role_.enquires && complete_ && (currency(now) == Currency::unknown || deferral_lapses));
   if (!for_itself && !(now < checks_until_ && misses_contacts(now))) {
     seek_at_ = kNever;
     return {};
@@ -214,15 +226,18 @@ bool Witnesses::bring_all_news(std::span<const link::ConnectionId> answering) co
   return touch_.are_all_other_contacts(answering) && !unresolved_;
 }
 
-bool Witnesses::misses_contacts(Time now) const {
-  if (!needs_contacts()) return false;
+Time Witnesses::contacts_heard_at(Time now) const {
   std::vector<link::ConnectionId> answering;
+  Time heard_at = now;
   for (const auto& [connection, known] : known_) {
     const Testimony* word = recent_word(now, connection);
-    if (word != nullptr && word->digest.height <= own_.height && touch_.is_contact(connection))
-      answering.push_back(connection);
+    if (word == nullptr || word->digest.height > own_.height || !touch_.is_contact(connection)) continue;
+    answering.push_back(connection);
+    // One of the same height with other heads has a rival, which this peer has yet to hear.
+    const bool has_rival = word->digest.height == own_.height && word->digest != own_;
+    heard_at = std::min(heard_at, has_rival ? started_at_ : known.word_at);
   }
-  return !bring_all_news(answering);
+  return bring_all_news(answering) ? heard_at : kLongAgo;
 }
 
 bool Witnesses::is_clear(Time now, link::ConnectionId way) const {
@@ -245,15 +260,27 @@ Currency Witnesses::currency(Time now) const {
   return published_all && !role_.has_contacts ? Currency::own_word : Currency::unknown;
 }
 
-bool Witnesses::knows_newest(Time now) const {
-  bool agrees = false;
+// A resident has heard all that a first contact has learnt from it, so there it is enough that the two agree.
+Backing Witnesses::backing(Time now, Time since) const {
+  const bool remembers = !role_.visits && heads_ > 0;
+  const auto by_agreement = [&](bool was_wiped) {
+    return remembers ? Backing::confirmed : was_wiped || role_.was_wiped ? Backing::wiped : Backing::unopposed;
+  };
+  const bool is_source = !role_.visits && (touch_.is_first_contact() || (sole_publisher_ && !role_.has_contacts));
+  Backing best = is_source && contacts_heard_at(now) >= since ? by_agreement(false) : Backing::none;
   for (const auto& [connection, known] : known_) {
     const Testimony* word = recent_word(now, connection);
-    if (word != nullptr && word->digest.height > own_.height) return false;
-    agrees |= touch_.is_contact(connection) && is_clear(now, connection) && word->digest == own_ &&
-              (own_.height == 0 || word->met_blank);
+    if (word != nullptr && word->digest.height > own_.height) return Backing::none;
+    if (word == nullptr || word->digest != own_ || word->learning || known.word_at < since) continue;
+    if (touch_.is_contact(connection)) best = std::max(best, Backing::agreed);
+    if (vouched_at(known) < since) continue;
+    if (is_witness(connection, known, *word)) {
+      best = std::max(best, !publisher_ && known.all_publishers_at >= since ? Backing::published : Backing::confirmed);
+    } else if (touch_.is_contact(connection) && is_clear(now, connection)) {
+      best = std::max(best, by_agreement(word->was_wiped));
+    }
   }
-  return agrees || currency(now) == Currency::confirmed;
+  return best;
 }
 
 bool Witnesses::stands_for_contact(link::ConnectionId connection) const {
@@ -261,7 +288,7 @@ bool Witnesses::stands_for_contact(link::ConnectionId connection) const {
 }
 
 bool Witnesses::is_witness(link::ConnectionId connection, const Known& known, const Testimony& word) const {
-  if (word.learning || word.digest.height == 0) return false;
+  if (word.learning || (word.digest.height == 0 && !word.has_untrusted)) return false;
   if (word.publisher || std::ranges::find_first_of(word.backers, touch_.contacts()) != word.backers.end()) return true;
   if (!role_.has_contacts && known.all_publishers_at == kLongAgo) return false;
   const bool may_repeat_this_peer = word.met_blank && !known.met_blank && word.backers.empty();

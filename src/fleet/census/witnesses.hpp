@@ -27,6 +27,7 @@ class Witnesses {
     bool has_contacts = false;       // even if their addresses are not known yet
     std::size_t stored_bundles = 0;  // a list of fewer is still being read from the disk
     bool visits = false;             // it gives no card, so that nobody waits for it once it has gone
+    bool was_wiped = false;          // it has no head, though it has had some
   };
 
   Witnesses(Neighbours& neighbours, Touch& touch) : neighbours_(neighbours), touch_(touch) {}
@@ -57,13 +58,18 @@ class Witnesses {
   // for other dials.
   std::vector<link::Address> contacts_to_seek(Time now);
 
+  // Has it ask its first contacts for the next few seconds, for backing().
+  void enquire(Time now);
+
   // Whether it asks, for itself or for a neighbour.
-  [[nodiscard]] bool is_asking(Time now) const { return role_.enquires || now < checks_until_; }
+  [[nodiscard]] bool is_asking(Time now) const {
+    return role_.enquires || now < std::max(checks_until_, enquires_until_);
+  }
   // Whether these first contacts, which answer, would bring it all that another machine publishes.
   [[nodiscard]] bool bring_all_news(std::span<const link::ConnectionId> answering) const;
   [[nodiscard]] Currency currency(Time now) const;
-  // Also true in a fleet that had no bundle when this peer came, where nobody can be a witness.
-  [[nodiscard]] bool knows_newest(Time now) const;
+  // It goes only by what a source has said since then.
+  [[nodiscard]] Backing backing(Time now, Time since) const;
   [[nodiscard]] const Role& role() const { return role_; }
 
  private:
@@ -87,7 +93,12 @@ class Witnesses {
   [[nodiscard]] std::vector<link::Address> absent_contacts() const;
   // It is an anchor, but only its own first contacts can show that it has missed nothing.
   [[nodiscard]] bool needs_contacts() const { return touch_.is_anchor() && !sole_publisher_; }
-  [[nodiscard]] bool misses_contacts(Time now) const;
+  // Since when all its other first contacts have shown that they know nothing more. kLongAgo unless each has, lately.
+  [[nodiscard]] Time contacts_heard_at(Time now) const;
+  [[nodiscard]] bool misses_contacts(Time now) const { return needs_contacts() && contacts_heard_at(now) == kLongAgo; }
+  [[nodiscard]] Time vouched_at(const Known& known) const {
+    return role_.has_contacts ? known.source_at : known.all_publishers_at;
+  }
   void check_way(Time now);
   // Whether its latest testimony shows that no news is held up behind it.
   [[nodiscard]] bool is_clear(Time now, link::ConnectionId way) const;
@@ -102,12 +113,15 @@ class Witnesses {
   Touch& touch_;
   Role role_;
   std::map<link::ConnectionId, Known> known_;
-  ListDigest own_;
+  std::string name_;
+  std::size_t heads_ = 0;
+  ListDigest own_;                                   // of the heads that it trusts
   std::vector<bool> published_here_;                 // for each head of that list
   bool publisher_ = false, sole_publisher_ = false;  // of some of the heads, and of all their versions
-  bool complete_ = false, unresolved_ = false, has_lost_head_ = false;
+  bool complete_ = false, unresolved_ = false, has_lost_head_ = false, has_untrusted_ = false;
   std::set<crypto::Hash> attested_;  // by witnesses, since the start
   Time started_at_ = kNever, asked_at_ = kLongAgo, seek_at_ = kNever;
+  Time enquires_until_ = kLongAgo;
   Time checks_until_ = kLongAgo;    // it has been asked, and so asks those through which it is in touch
   Time deferred_until_ = kLongAgo;  // a first contact is there, and has said to come back
   Time relays_since_ = kLongAgo, relays_until_ = kLongAgo;  // it asks its contacts on a neighbour's behalf

@@ -194,8 +194,20 @@ bool Lineage::is_current() const {
 
 bool Lineage::has_the_terms_asked() const {
   const bool has_priority = request_.priority.value_or((*newest_)->priority) == (*newest_)->priority;
-  return (has_priority || !request_.priority_needs_version) && !request_.number &&
+  return (has_priority || !request_.priority_needs_version) && !asks_for_another_number() &&
          bundle::includes((*newest_)->audience, request_.audience) && is_current() && own_floor() <= (*newest_)->floor;
+}
+
+bool Lineage::asks_for_another_number() const {
+  return request_.number && (!newest_ || *request_.number != (*newest_)->number);
+}
+
+std::string Lineage::place_of(const bundle::SignedHead& head) const {
+  if (!recorded_) return "";
+  for (const auto& version : {std::optional(recorded_->newest), recorded_->installed}) {
+    if (version && version->head.id() == head.id()) return version->path;
+  }
+  return "";
 }
 
 const records::VersionStatus* Lineage::record() const {
@@ -303,6 +315,8 @@ Result<bundle::Head> Lineage::as_next(bundle::Head head) const {
     head.ancestry.handovers.push_back(bundle::Ancestry::kUnknownHands);
   head.unseen_up_to = newest_ && (*newest_)->number + 1 == head.number ? (*newest_)->unseen_up_to : head.number - 1;
   if (head.withdrawn) head.floor = head.number;
+  if (newest_ && (head.withdrawn || head.restores != 0))
+    head.undoes = (*newest_)->withdrawn ? (*newest_)->undoes : (*newest_)->content_mark();
   const bool ends_trials = head.audience.empty() || (general() != nullptr && (*general())->root == head.root);
   const bool follows_trial = newest_ && (*newest_)->basis.replacements == head.basis.replacements &&
                              !(*newest_)->audience.empty() && !records::has_unseen_between(**newest_, head);

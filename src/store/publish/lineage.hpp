@@ -19,6 +19,8 @@ class Lineage {
   [[nodiscard]] const std::optional<bundle::SignedHead>& newest() const { return newest_; }
   // The state folder's record of the newest version, if it has one.
   [[nodiscard]] const records::VersionStatus* record() const;
+  // Where that version's files are on this machine, or "".
+  [[nodiscard]] std::string place_of(const bundle::SignedHead& head) const;
   // The newest version whose index is on this machine.
   struct Indexed {
     bundle::SignedHead head;
@@ -41,6 +43,8 @@ class Lineage {
   [[nodiscard]] bool is_current() const;
   // Whether the request asks for nothing that the newest version lacks, if its files are the same. Requires a newest().
   [[nodiscard]] bool has_the_terms_asked() const;
+  // The newest version's own number will do for a command that is repeated.
+  [[nodiscard]] bool asks_for_another_number() const;
 
   // For a command that needs a newest().
   [[nodiscard]] tl::unexpected<Error> unknown() const;

@@ -33,11 +33,9 @@ Result<patch::ReadAt> open_base(disk::FileSystem& disk, const PatchRequest& requ
   if (const std::string path = records::find_snapshot(disk, request.publication.state, base.head); !path.empty()) {
     return std::bind_front(&records::Snapshot::read, KESTREL_TRY(records::Snapshot::open(disk, path)));
   }
-  const records::VersionStatus* record = request.lineage.record();
-  if (record != nullptr && record->head.id() == base.head.id() && !record->path.empty() && disk.stat(record->path) &&
-      record->path != disk.resolve(request.publication.path).value_or("")) {
-    return reader_of(disk, record->path, base.index);
-  }
+  const std::string top = request.lineage.place_of(base.head);
+  if (!top.empty() && disk.stat(top) && top != disk.resolve(request.publication.path).value_or(""))
+    return reader_of(disk, top, base.index);
   return failure(Error::Kind::not_found, "this machine no longer has the files of v{}", base.head->number);
 }
 
@@ -76,10 +74,10 @@ Result<Made> make(disk::FileSystem& disk, const PatchRequest& request, const pat
   return Made{std::move(built), cost, std::ranges::count(table.parts, patch::Part::Kind::copy, &patch::Part::kind) > 0};
 }
 
-// Gives the patch's place, or "" if it is of no use.
-Result<std::string> make_and_record(disk::FileSystem& disk, const PatchRequest& request,
-                                    const std::optional<records::Snapshot>& snapshot,
-                                    const bundle::OnProgress& progress, Published& published) {
+// Nothing if it is of no use.
+Result<std::optional<bundle::Built>> make_draft(disk::FileSystem& disk, const PatchRequest& request,
+                                                const std::optional<records::Snapshot>& snapshot,
+                                                const bundle::OnProgress& progress, Published& published) {
   if (!snapshot) return failure(Error::Kind::no_space, "it is made from a snapshot");
   const PublishRequest& publication = request.publication;
   const std::string draft = draft_path(request.lineage, publication.name);
@@ -92,41 +90,55 @@ Result<std::string> make_and_record(disk::FileSystem& disk, const PatchRequest& 
   };
   Made made = KESTREL_TRY(make(disk, request, read, progress, write));
   published.patch = made.cost;
-  if (!made.cost.pays() && !made.is_link) return "";
+  if (!made.cost.pays() && !made.is_link) return std::nullopt;
+  KESTREL_TRY(file->sync());
+  return std::move(made.built);
+}
 
-  bundle::Head& head = made.built.head;
+// Gives the patch's place.
+Result<std::string> record_draft(disk::FileSystem& disk, const PatchRequest& request, const bundle::Built& built,
+                                 const Published& published) {
+  const PublishRequest& publication = request.publication;
+  const std::string draft = draft_path(request.lineage, publication.name);
+  bundle::Head head = built.head;
   head.name = published.head.name;
   head.number = published.head.number;
   head.priority = published.head.priority;
   head.basis = published.head.basis;
   head.patch->target = published.signed_head->id();
   const bundle::SignedHead signed_head = KESTREL_TRY(publication.sign(head));
-  KESTREL_TRY(file->sync());
-  KESTREL_TRY(records::record_patch(disk, publication.state, draft, signed_head, made.built.index.pages));
+  KESTREL_TRY(records::record_patch(disk, publication.state, draft, signed_head, built.index.pages));
   return records::paths::patch(publication.state, signed_head);
 }
 
 }  // namespace
 
 Status release_with_patch(disk::FileSystem& disk, const PatchRequest& request,
-                          const std::optional<records::Snapshot>& snapshot, const std::function<Status()>& release,
+                          const std::optional<records::Snapshot>& snapshot, const Release& release,
                           Published& published) {
   const PublishRequest& publication = request.publication;
   drop_patch_draft(disk, request.lineage, publication.name);
-  if (!wants_patch(request)) return release();
+  const auto sign_and_record = [&]() -> Status {
+    KESTREL_TRY(release.sign());
+    return release.record();
+  };
+  if (!wants_patch(request)) return sign_and_record();
 
   std::optional<Status> released;
   const Time began_at = publication.clock ? publication.clock() : Time{};
   const auto progress = [&](std::uint64_t done_bytes, std::uint64_t total_bytes) {
     const bool late = publication.clock && publication.clock() - began_at > kWaitMax;
-    if (!released && (late || total_bytes > kAwaitedBytesMax)) released = release();
+    if (!released && (late || total_bytes > kAwaitedBytesMax)) released = sign_and_record();
     if (publication.patch_progress) publication.patch_progress(done_bytes, total_bytes);
   };
-  const Result<std::string> place = make_and_record(disk, request, snapshot, progress, published);
+  const auto built = make_draft(disk, request, snapshot, progress, published);
+  const Status signed_now = released ? *released : release.sign();
+  Result<std::string> place = built ? Result<std::string>("") : tl::unexpected(built.error());
+  if (signed_now && built && *built) place = record_draft(disk, request, **built, published);
   if (!place) published.patch = {.problem = place.error().message};
   drop_patch_draft(disk, request.lineage, publication.name);
 
-  if (!released) released = release();
+  if (!released) released = signed_now ? release.record() : signed_now;
   if (!*released && place && !place->empty()) std::ignore = disk::remove_tree(disk, *place);
   KESTREL_TRY(*released);
   records::drop_outdated_patches(disk, publication.state, publication.fleet(), published.head);

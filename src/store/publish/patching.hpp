@@ -14,11 +14,16 @@ struct PatchRequest {
   std::span<const std::uint64_t> prices;  // see Novelty
 };
 
-// Calls `release` once, to put the signed version on record, and fails only if that does. The patch is on record first,
-// so that nobody starts on the dearer segments, unless it would keep the fleet waiting for minutes.
+// The two steps by which a version comes out. The first sets the heads of the Published.
+struct Release {
+  std::function<Status()> sign, record;
+};
+
+// Takes each step once, as late as it can, and fails only if one does. The patch is on record before the version, so
+// that nobody starts on the dearer segments, unless it would keep the fleet waiting for minutes.
 // `snapshot` has the version's signed bytes. Without one there is no patch.
 Status release_with_patch(disk::FileSystem& disk, const PatchRequest& request,
-                          const std::optional<records::Snapshot>& snapshot, const std::function<Status()>& release,
+                          const std::optional<records::Snapshot>& snapshot, const Release& release,
                           Published& published);
 // For a dry run: finds the patch's size from the files at `top`.
 void estimate_patch(disk::FileSystem& disk, const PatchRequest& request, const std::string& top, Published& published);

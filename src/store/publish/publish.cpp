@@ -135,6 +135,20 @@ Status check_not_shrunk(const Published& next, const Novelty& novelty, const bun
       fmt::format("it has {} bytes, and version {} has {}", next.head.total_bytes, newest.number, newest.total_bytes));
 }
 
+// For a bundle of which this machine knows no version, though the fleet may.
+Status check_not_empty(const Published& next, const std::string& top) {
+  if (next.files > 0 || (next.head.number == 1 && next.head.basis.replacements == 0)) return {};
+  return failure(Error::Kind::bad_input,
+                 "{} holds no files, and would replace whatever the fleet has of {}. Check that it is the right "
+                 "folder, and that its drive is mounted. If you mean it, add --allow-shrink",
+                 bundle::shown(top), next.head.name);
+}
+
+bool has_same_terms(const bundle::Head& one, const bundle::Head& other) {
+  const auto terms = [](const bundle::Head& it) { return std::tie(it.number, it.floor, it.basis, it.ancestry.marks); };
+  return terms(one) == terms(other);
+}
+
 // Sees to it that this machine can serve the newest version, whose files are at `top`. False if it cannot.
 Result<bool> hold_again(Lineage& lineage, const PublishRequest& request, const Lineage::Indexed& newest,
                         const std::string& top) {
@@ -163,6 +177,26 @@ Status check_key_still_counts(disk::FileSystem& disk, const PublishRequest& requ
   if (!records::read_trust(disk, request.state, request.trust)->retired().contains(crypto::public_key(request.key)))
     return {};
   return failure(Error::Kind::bad_input, "the key has been replaced meanwhile: run this again with the new one");
+}
+
+// `known` are the heads that stood when the command began. Whoever ran it cannot have meant to undo a later one.
+Status check_undoes_nothing(const Lineage& lineage, const PublishRequest& request, const bundle::Head& next,
+                            std::span<const bundle::SignedHead> known) {
+  for (const bundle::SignedHead& head : lineage.standing()) {
+    if (!head.is_trusted() || (!head->withdrawn && head->restores == 0)) continue;
+    const std::string_view undone = head->withdrawn ? "withdrawn" : "rolled back";
+    if (request.unattended && head->undoes == next.content_mark()) {
+      return failure(Error::Kind::bad_input,
+                     "these very files were {} by {} v{}, so nothing is signed. Correct them first. If you do mean to "
+                     "send them again, publish them without --push",
+                     undone, head->name, head->number);
+    }
+    if (std::ranges::count(known, head.id(), &bundle::SignedHead::id) > 0) continue;
+    return failure(Error::Kind::bad_input,
+                   "{} has been {} meanwhile, as v{}, so nothing is signed. Find out why before you run this again",
+                   head->name, undone, head->number);
+  }
+  return {};
 }
 
 // A peer may be serving a rollback's files, and removes them itself.
@@ -212,7 +246,8 @@ Result<Published> publish(disk::FileSystem& disk, const PublishRequest& request,
 
 Result<Published> publish(disk::FileSystem& disk, const PublishRequest& request, Input input, Lineage& lineage) {
   const std::string top = input.top;
-  KESTREL_TRY(lineage.as_next({}));  // before the long read
+  const std::vector known(lineage.standing().begin(), lineage.standing().end());
+  if (!request.number || lineage.asks_for_another_number()) KESTREL_TRY(lineage.as_next({}));  // before the long read
   if (!request.dry_run) KESTREL_TRY(sync_input(disk, input));
 
   if (!request.dry_run) SnapshotDraft::sweep(disk, lineage.own_file(""));
@@ -255,7 +290,7 @@ Result<Published> publish(disk::FileSystem& disk, const PublishRequest& request,
   published.new_wire_bytes = std::reduce(prices.begin(), prices.end());
   published.snapshot_room = fits ? 0 : room;
   KESTREL_TRY(lineage.refresh());
-  published.head = KESTREL_TRY(lineage.as_next(built.head));
+  if (!request.number) KESTREL_TRY(lineage.as_next({}));
   if (const std::optional<bundle::SignedHead>& newest = lineage.newest()) {
     published.previous_number = (*newest)->number;
     const bool same = old && old->head.id() == newest->id() && published.changes.none() && !old->head->withdrawn &&
@@ -268,25 +303,41 @@ Result<Published> publish(disk::FileSystem& disk, const PublishRequest& request,
         std::ignore = memo.save(disk, memo_path(lineage, request.name), built);
       return as_unchanged(std::move(published), *newest);
     }
-    if (!request.allow_shrink) KESTREL_TRY(check_not_shrunk(published, novelty, **newest, old));
-  } else if (published.files == 0 && !request.allow_shrink &&
-             (published.head.number > 1 || published.head.basis.replacements > 0)) {
-    return failure(Error::Kind::bad_input,
-                   "{} holds no files, and would replace whatever the fleet has of {}. Check that it is the right "
-                   "folder, and that its drive is mounted. If you mean it, add --allow-shrink",
-                   bundle::shown(top), request.name);
   }
-  std::ranges::copy_if(lineage.standing(), std::back_inserter(published.trials),
-                       [](const bundle::SignedHead& head) { return !head->audience.empty(); });
+
+  // The head, by all that is known at this moment.
+  const auto settle = [&]() -> Status {
+    KESTREL_TRY(lineage.refresh());
+    published.head = KESTREL_TRY(lineage.as_next(built.head));
+    KESTREL_TRY(check_undoes_nothing(lineage, request, published.head, known));
+    if (lineage.newest()) published.previous_number = (*lineage.newest())->number;
+    published.trials.clear();
+    std::ranges::copy_if(lineage.standing(), std::back_inserter(published.trials),
+                         [](const bundle::SignedHead& head) { return !head->audience.empty(); });
+    if (request.allow_shrink) return {};
+    return lineage.newest() ? check_not_shrunk(published, novelty, **lineage.newest(), old)
+                            : check_not_empty(published, top);
+  };
+  KESTREL_TRY(settle());
   const PatchRequest patch{request, lineage, old, built.index, prices};
   if (request.dry_run) return estimate_patch(disk, patch, top, published), published;
 
-  published.signed_head = KESTREL_TRY(request.sign(published.head));
-  WayBack way_back(disk, request, *published.signed_head, built.index);
-  if (const Status kept = request.snapshot ? way_back.keep(lineage, top) : Status{}; !kept)
-    published.no_way_back = kept.error().message;
-  const auto release = [&]() -> Status {
-    KESTREL_TRY(check_key_still_counts(disk, request));
+  std::optional<WayBack> way_back;
+  // To keep the way back can take long too, so it goes on until a look finds nothing new.
+  const auto sign = [&]() -> Status {
+    if (request.before_signing) KESTREL_TRY(request.before_signing());
+    for (;;) {
+      KESTREL_TRY(check_key_still_counts(disk, request));
+      KESTREL_TRY(settle());
+      if (published.signed_head && has_same_terms(**published.signed_head, published.head)) break;
+      published.signed_head = KESTREL_TRY(request.sign(published.head));
+      way_back.emplace(disk, request, *published.signed_head, built.index);
+      const Status kept = request.snapshot ? way_back->keep(lineage, top) : Status{};
+      published.no_way_back = kept ? "" : kept.error().message;
+    }
+    return {};
+  };
+  const auto record = [&]() -> Status {
     KESTREL_TRY(lineage.record(*published.signed_head, built.index, top));
     // A running peer removes each with its version, once nobody fetches that.
     if (lineage.peer() == nullptr)
@@ -294,8 +345,8 @@ Result<Published> publish(disk::FileSystem& disk, const PublishRequest& request,
     published.has_snapshot = keep_snapshot(disk, request, *published.signed_head, draft);
     return {};
   };
-  KESTREL_TRY(release_with_patch(disk, patch, draft ? draft->whole() : std::nullopt, release, published));
-  way_back.trim();
+  KESTREL_TRY(release_with_patch(disk, patch, draft ? draft->whole() : std::nullopt, {sign, record}, published));
+  way_back->trim();
   std::ignore = memo.save(disk, memo_path(lineage, request.name), built);
   set_room_aside(disk, lineage.own_file(""), request.name);
   return published;

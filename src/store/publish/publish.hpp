@@ -45,12 +45,14 @@ struct PublishRequest {
   bundle::OnProgress restore_progress, patch_progress;
   std::function<Time()> clock;  // limits how long a version waits for its patch
   bool allow_shrink = false;    // signs even a version that drops most of the one before
+  bool unattended = false;      // refuses the files that a rollback or a withdrawal has taken back
   bool snapshot = false;        // keeps one if it fits. See records/snapshot.hpp
   std::uint64_t restores = 0;   // for the head. roll_back() sets it
   bool dry_run = false;         // finds out all that can be said of the version, but signs and writes nothing
   std::uint64_t shared_snapshot_bytes_min = 32 << 20;  // a smaller one is quickly written whole
   RunningPeer* peer = nullptr;
   std::function<RunningPeer*()> find_peer;  // without `peer`: looks for one that has started since
+  std::function<Status()> before_signing;   // the caller's last word, once the patch is made
   std::uint64_t salt = 0, date_ms = 0;      // for the head, or the repeat
   trust::SharedRecords trust;               // null for none, and then `key` is the fleet's first
 

@@ -231,6 +231,7 @@ void Source::complain(const std::string& problem, bool is_damage) {
   const bundle::SignedHead& head = account_.version().head();
   const std::string version = fmt::format("{} version {}", head->name, head->number);
   const bool covered = is_damage && has_snapshot();
+  if (context_.config.visits && (covered || place_ == Place::seed)) return;  // those are the next version's files
   context_.outputs.notify(Remark{
       is_damage
           ? fmt::format("{}, so this is no whole copy of {}. {}", problem, version,
