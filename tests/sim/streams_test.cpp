@@ -56,7 +56,8 @@ TEST_F(ByStreams, TheCapOnSendingLeavesRoomForTheAcknowledgments) {
   start(1, 20, 60);
   cut_udp(true);
   Host& laptop = fleet_->host(1);
-  laptop.post(fleet_->now(), [](node::Node& node, Time now) { node.set_limits(now, {.up = std::uint64_t(kCap)}); });
+  laptop.post(fleet_->now(),
+              [](node::Node& node, Time now) { node.set_limits(now, {.up = static_cast<std::uint64_t>(kCap)}); });
   ASSERT_TRUE(comes_by(WayIn::tcp_for_blocked_udp, 30s));
   const auto sent = [&] {
     const Tally tally = laptop.tally();

@@ -164,6 +164,17 @@ def test_a_full_state_disk_lifts_no_allowance(fleet, tmp_path):
         office.stop()
 
 
+def test_spending_that_cannot_be_read_counts_as_the_whole_allowance(fleet, tmp_path):
+    office = fleet.source(write_random(tmp_path / "maps", 100_000), "--site", "hq", "--link-rtt", "60")
+    laptop = fleet.machine().start()
+    laptop.stop()
+    (laptop.state / "spending").mkdir()
+    laptop.start("--site", "camp", "--metered", "lo", *ALLOWANCE, peers=[office])
+    assert_waits(laptop)
+    (laptop.state / "spending").rmdir()
+    laptop.stop()
+
+
 def test_the_hours_follow_a_new_time_zone(world, tmp_path):
     def zone(hours):
         """The least that a file of RFC 8536 can hold."""

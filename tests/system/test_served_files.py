@@ -200,7 +200,9 @@ def test_a_tunnel_is_no_lan_even_within_the_range_of_one(fleet, lab, tmp_path):
     server.add_switch("lan", "10.0.0.1/8")
     visitor.plug(server, "lan", "10.0.0.2/24")
     for end, host, far in (server, 1, 2), (visitor, 2, 1):
-        end.ip(f"link add vpn up type vxlan id 1 dstport 4789 remote 10.0.0.{far}", f"address add 10.8.0.{host}/24 dev vpn")
+        end.ip(
+            f"link add vpn up type vxlan id 1 dstport 4789 remote 10.0.0.{far}", f"address add 10.8.0.{host}/24 dev vpn"
+        )
     machine = fleet.machine()
     machine.publish(write_random(tmp_path / "maps", 100))
     server.start(machine, "--serve-files", "8080", "--serve", "maps").wait_for("complete")

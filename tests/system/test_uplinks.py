@@ -4,7 +4,7 @@ import json
 import os
 
 import pytest
-from harness import snapshot, status_text, wait_until, write_random
+from harness import expect, known_bug, snapshot, status_text, wait_until, write_random
 from test_reach import CONTACT, NAT, cable, office_and_router
 
 DROP = "table ip wall {{ chain through {{ type filter hook forward priority 0; {} drop; }}; }}"
@@ -58,7 +58,9 @@ class World:
         """A tunnel of Ethernet frames to the router, by the dish. It has no route yet."""
         self.field.ip("route add 198.51.100.2 via 192.168.1.1")
         for end, host, far in (self.router, 1, "192.168.1.2 local 198.51.100.2"), (self.field, 2, "198.51.100.2"):
-            end.ip(f"link add vpn up type vxlan id 1 dstport 4789 remote {far}", f"address add 10.8.0.{host}/24 dev vpn")
+            end.ip(
+                f"link add vpn up type vxlan id 1 dstport 4789 remote {far}", f"address add 10.8.0.{host}/24 dev vpn"
+            )
 
     def count_outside_vpn(self):
         self.router.count_udp("iifname { dish, phone }", hook="forward")
@@ -121,7 +123,13 @@ def test_nothing_bypasses_a_vpn(world):
     assert received(world.field, "dish") + received(world.field, "phone") < 20_000
 
 
-@pytest.mark.parametrize("routes", [["route add default via 10.8.0.1"], ["route add default via 10.8.0.1 table 7", "rule add to 198.51.100.1 table 7"]])
+@pytest.mark.parametrize(
+    "routes",
+    [
+        ["route add default via 10.8.0.1"],
+        ["route add default via 10.8.0.1 table 7", "rule add to 198.51.100.1 table 7"],
+    ],
+)
 def test_nothing_bypasses_a_vpn_that_looks_like_ethernet(world, routes):
     world.add_vpn()
     world.field.ip(*routes)
@@ -130,6 +138,15 @@ def test_nothing_bypasses_a_vpn_that_looks_like_ethernet(world, routes):
     world.start()
     world.assert_delivered()
     assert world.router.counted() == 0
+
+
+@known_bug("IPsec with neither an interface nor a route of its own is bypassed by a second uplink")
+def test_nothing_bypasses_a_policy_of_ipsec(world):
+    tunnel = "tmpl src 192.168.1.2 dst 192.168.1.1 proto esp mode tunnel"
+    world.field.ip(f"xfrm policy add src 192.168.1.2/32 dst 0.0.0.0/0 dir out {tunnel}")
+    world.start()
+    world.assert_delivered()
+    expect(received(world.field, "phone") < 20_000, "the phone carried the bundle")
 
 
 def test_a_stream_takes_the_free_uplink_and_leaves_it_for_a_vpn(fleet, lab, tmp_path):

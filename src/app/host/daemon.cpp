@@ -56,12 +56,7 @@ Result<std::unique_ptr<Daemon>> Daemon::open(DaemonConfig config, Observer& obse
   daemon->node_->census().set_lineage_listener([self = daemon.get(), id](const census::Lineage& lineage) {
     self->saver_.post([=] { save_lineage(self->disk_, self->state_, id, lineage); });
   });
-  daemon->uplinks_.set_wary(daemon->node_->status(daemon->reader_.now()).passage.allowance.has_value());
-  daemon->spare_spending_.emplace(fmt::format("spending {}", to_hex(id)), ::geteuid());
-  std::vector<Bytes> spending = daemon->spare_spending_->read();
-  spending.push_back(
-      disk::read_file(daemon->disk_, spending_path(daemon->state_), kSpendingBytesMax).value_or(Bytes{}));
-  for (const Bytes& copy : spending) daemon->node_->restore_spending(daemon->reader_.now(), copy);
+  daemon->restore_spending(id);
   daemon->node_->add_saved(daemon->reader_.now(), read_addresses(daemon->disk_, daemon->state_, AddressFile::peers));
   // Not in the background, since `kestrel fleet` may look as soon as the peer says that it listens.
   std::ignore = write_addresses(daemon->disk_, daemon->state_, AddressFile::own, {daemon->address()});
@@ -267,6 +262,18 @@ void Daemon::save_contacts() {
   // These are only hints, and the store reports a full or failing disk.
   saver_.post(
       [this, held = std::move(contacts)] { std::ignore = write_addresses(disk_, state_, AddressFile::peers, held); });
+}
+
+void Daemon::restore_spending(const link::PeerId& id) {
+  const std::optional<std::uint64_t> allowance = node_->status(reader_.now()).passage.allowance;
+  uplinks_.set_wary(allowance.has_value());
+  const std::vector<Bytes> spares = spare_spending_.emplace(fmt::format("spending {}", to_hex(id)), ::geteuid()).read();
+  for (const Bytes& spare : spares) node_->restore_spending(reader_.now(), spare);
+  const Result<Bytes> saved = disk::read_file(disk_, spending_path(state_), kSpendingBytesMax);
+  if (saved) return node_->restore_spending(reader_.now(), *saved);
+  if (saved.error().kind == Error::Kind::not_found || !spares.empty() || !allowance) return;
+  warner()(fmt::format("{}. So the allowance counts as spent for a day, unless it is raised", saved.error().message));
+  node_->add_spending(reader_.now(), *allowance);
 }
 
 void Daemon::save_spending(std::uint64_t spent) {

@@ -103,6 +103,7 @@ class Daemon final : private node::Ports {
   void shut_down();
   void report();
   void save_contacts();
+  void restore_spending(const link::PeerId& id);
   void save_spending(std::uint64_t spent);
   Warn warner();
 

@@ -8,6 +8,7 @@
 #include <sys/ioctl.h>
 
 #include <algorithm>
+#include <bit>
 #include <cstring>
 #include <filesystem>
 #include <fstream>
@@ -25,39 +26,39 @@ std::optional<link::Address> ip_of(const sockaddr* raw) {
   return address.address();
 }
 
-// A modem that takes bare IP packets looks like a tunnel, but for its place on a bus.
-Interface::Kind kind_of(const Fd& socket, const std::string& name) {
-  constexpr std::array<std::string_view, 6> kOfEthernet{"tun", "vxlan", "geneve", "gretap", "ip6gretap", "l2tpeth"};
-  ifreq hardware{}, question{};
-  ethtool_drvinfo driver{.cmd = ETHTOOL_GDRVINFO};
-  for (ifreq* each : {&hardware, &question}) name.copy(std::data(each->ifr_name), IFNAMSIZ - 1);
-  question.ifr_data = static_cast<char*>(static_cast<void*>(&driver));
-  if (::ioctl(socket.get(), SIOCGIFHWADDR, &hardware) < 0) return Interface::Kind::doubtful;
-  ::ioctl(socket.get(), SIOCETHTOOL, &question);
-  const std::string_view driver_name = std::data(driver.driver);
-  switch (hardware.ifr_hwaddr.sa_family) {
-    case ARPHRD_LOOPBACK:
-      return Interface::Kind::plain;
-    case ARPHRD_PPP:
-      return Interface::Kind::doubtful;
-    case ARPHRD_ETHER:
-      return std::ranges::count(kOfEthernet, driver_name) > 0 ? Interface::Kind::doubtful : Interface::Kind::plain;
-    default:
-      return driver_name == "tun" || driver.bus_info[0] == 0 ? Interface::Kind::tunnel : Interface::Kind::plain;
-  }
-}
-
 }  // namespace
 
 bool Interface::has(const link::Address& address) const {
   return std::ranges::any_of(subnets, [&](const Subnet& subnet) { return subnet.own.ip == address.ip; });
 }
 
+// A modem that takes bare IP packets looks like a tunnel, but for its place on a bus.
+Interface::Kind Interface::kind() const {
+  constexpr std::array<std::string_view, 6> kOfEthernet{"tun", "vxlan", "geneve", "gretap", "ip6gretap", "l2tpeth"};
+  const Fd socket(::socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  ifreq hardware{}, question{};
+  ethtool_drvinfo driver{.cmd = ETHTOOL_GDRVINFO};
+  for (ifreq* each : {&hardware, &question}) name.copy(std::data(each->ifr_name), IFNAMSIZ - 1);
+  question.ifr_data = std::bit_cast<char*>(&driver);
+  if (::ioctl(socket.get(), SIOCGIFHWADDR, &hardware) < 0) return Kind::doubtful;
+  ::ioctl(socket.get(), SIOCETHTOOL, &question);
+  const std::string_view driver_name = std::data(driver.driver);
+  switch (hardware.ifr_hwaddr.sa_family) {
+    case ARPHRD_LOOPBACK:
+      return Kind::plain;
+    case ARPHRD_PPP:
+      return Kind::doubtful;
+    case ARPHRD_ETHER:
+      return std::ranges::count(kOfEthernet, driver_name) > 0 ? Kind::doubtful : Kind::plain;
+    default:
+      return driver_name == "tun" || driver.bus_info[0] == 0 ? Kind::tunnel : Kind::plain;
+  }
+}
+
 std::optional<std::vector<Interface>> list_interfaces(bool only_running) {
   ifaddrs* first = nullptr;
   if (::getifaddrs(&first) < 0) return std::nullopt;
   const std::unique_ptr<ifaddrs, void (*)(ifaddrs*)> owner(first, ::freeifaddrs);
-  const Fd socket(::socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0));
   std::vector<Interface> interfaces;
   for (const ifaddrs* entry = first; entry != nullptr; entry = entry->ifa_next) {
     const auto is = [&](unsigned flags) { return (entry->ifa_flags & flags) == flags; };
@@ -68,14 +69,8 @@ std::optional<std::vector<Interface>> list_interfaces(bool only_running) {
     if (found == interfaces.end()) {
       const unsigned index = ::if_nametoindex(name.c_str());
       if (index == 0) continue;  // it has gone meanwhile
-      found = interfaces.insert(found, {index,
-                                        name,
-                                        is(IFF_LOOPBACK),
-                                        is(IFF_BROADCAST),
-                                        is(IFF_MULTICAST),
-                                        {},
-                                        is(IFF_RUNNING),
-                                        kind_of(socket, name)});
+      found = interfaces.insert(
+          found, {index, name, is(IFF_LOOPBACK), is(IFF_BROADCAST), is(IFF_MULTICAST), {}, is(IFF_RUNNING)});
     }
     const auto address = ip_of(entry->ifa_addr), netmask = ip_of(entry->ifa_netmask);
     if (address && netmask) found->subnets.push_back({*address, *netmask});
@@ -93,7 +88,7 @@ bool is_on_own_lan(const link::Address& address) {
     return address.is_v4() == subnet.own.is_v4();
   };
   return std::ranges::any_of(list_interfaces().value_or(std::vector<Interface>{}), [&](const Interface& it) {
-    return it.index == route->interface && it.kind == Interface::Kind::plain && it.broadcasts &&
+    return it.index == route->interface && it.kind() == Interface::Kind::plain && it.broadcasts &&
            std::ranges::any_of(it.subnets, has_it);
   });
 }

@@ -21,8 +21,9 @@ struct Interface {
   bool loopback = false, broadcasts = false, multicasts = false;
   std::vector<Subnet> subnets;
   bool running = true;  // the kernel may say so only a second after it has begun to carry packets
-  Kind kind = Kind::plain;
 
+  // It asks the driver, which may wake the device.
+  [[nodiscard]] Kind kind() const;
   [[nodiscard]] bool has(const link::Address& address) const;
 };
 

@@ -108,12 +108,14 @@ std::vector<WayOut> ways_out() {
 
 Fd watch_routes() {
   Fd kernel(::socket(AF_NETLINK, SOCK_RAW | SOCK_CLOEXEC | SOCK_NONBLOCK, NETLINK_ROUTE));
-  sockaddr_nl own{.nl_family = AF_NETLINK};
+  union {
+    sockaddr_nl netlink;
+    sockaddr any;
+  } own{.netlink = {.nl_family = AF_NETLINK}};
   for (const int group : {RTNLGRP_LINK, RTNLGRP_IPV4_IFADDR, RTNLGRP_IPV4_ROUTE, RTNLGRP_IPV4_RULE, RTNLGRP_IPV6_IFADDR,
                           RTNLGRP_IPV6_ROUTE, RTNLGRP_IPV6_RULE})
-    own.nl_groups |= 1U << (group - 1);
-  return ::bind(kernel.get(), static_cast<sockaddr*>(static_cast<void*>(&own)), sizeof own) == 0 ? std::move(kernel)
-                                                                                                 : Fd();
+    own.netlink.nl_groups |= 1U << (group - 1);
+  return ::bind(kernel.get(), &own.any, sizeof own.netlink) == 0 ? std::move(kernel) : Fd();
 }
 
 void drain(const Fd& watch) {

@@ -67,13 +67,13 @@ void Uplinks::weigh() {
     const NetworkManager::Word word = manager_.word_on(link.name);
     link.awaited = word.awaited && !named_.contains(link.name);
     link.metered = named_.contains(link.name) || word.metered || (word.awaited && (is_wary_ || has_several_));
-    link.may_be_tunnel = link.kind != Interface::Kind::plain && !word.is_dialled;
+    link.may_be_tunnel = link.known_kind != Interface::Kind::plain && !word.is_dialled;
     if (link.is_uplink && !link.may_be_tunnel) plain_.insert(link.index);
   }
   const std::vector<Link> alone = links_;
   for (Link& link : links_) {
     if (!link.may_be_tunnel) continue;
-    bool is_carried = link.kind == Interface::Kind::tunnel || !link.is_uplink, has_best = false, metered = false;
+    bool is_carried = link.known_kind == Interface::Kind::tunnel || !link.is_uplink, has_best = false, metered = false;
     for (const WayOut& way : ways_out_) {
       const auto other = std::ranges::find(alone, way.interface, &Link::name);
       if (other == alone.end() || other->index == link.index || (way.is_default && has_best)) continue;
@@ -147,7 +147,7 @@ link::Carrier Uplinks::carrier(const link::Local& from, const link::Address& to)
   bool metered = link != nullptr ? link->metered : has_metered_ && is_wildcard({own});
   if (has_metered_ && !(found && found->is_local && !to.is_loopback()))
     metered |= std::ranges::any_of(links_, [&](const Link& it) { return it.metered && it.has({own}); });
-  if (link != nullptr && link->kind == Interface::Kind::tunnel) return {metered, Reach::beyond};
+  if (link != nullptr && link->known_kind == Interface::Kind::tunnel) return {metered, Reach::beyond};
   if (!found || (!found->by_router && (link == nullptr || !link->may_be_tunnel))) return {metered, Reach::lan};
   return {metered, to.scope() == link::Address::Scope::world ? Reach::beyond : Reach::routed};
 }

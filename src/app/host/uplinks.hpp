@@ -44,6 +44,7 @@ class Uplinks {
  private:
   using Ip = decltype(link::Address::ip);
   struct Link : Interface {
+    Kind known_kind = kind();
     bool is_uplink = false, may_be_tunnel = false, metered = false, awaited = false;
   };
 

@@ -463,6 +463,7 @@ void Node::set_limits(Time now, const census::Limits& limits) {
 
 Bytes Node::save_spending(Time now) const { return parts_->spending_.save(now); }
 void Node::restore_spending(Time now, ByteView saved) { parts_->spending_.restore(now, saved); }
+void Node::add_spending(Time now, std::uint64_t bytes) { parts_->spending_.add(now, bytes); }
 
 bool Node::pass_outside(const link::Local& at, const link::Address& reader, std::uint64_t bytes) {
   return parts_->swarm_.tolls().pass(parts_->ports_.carrier(at, reader), bytes);

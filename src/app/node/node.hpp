@@ -86,6 +86,7 @@ class Node {
   // What its site has spent on metered links, to be kept from one start to the next. Empty if there is nothing.
   [[nodiscard]] Bytes save_spending(Time now) const;
   void restore_spending(Time now, ByteView saved);
+  void add_spending(Time now, std::uint64_t bytes);
   // Whether the hours and the allowance let bundles pass to an outsider that is no peer. If so, it charges `bytes`.
   bool pass_outside(const link::Local& at, const link::Address& reader, std::uint64_t bytes);
   // For the fleet's view.

@@ -185,6 +185,7 @@ bool Fetcher::is_eager(const assemble::Piece& piece) const {
 
 void Fetcher::fill(Time now, link::ConnectionId connection, wire::Report& report) {
   constexpr double kPacketsPastAllowance = 16;  // so that its end is reached
+  constexpr double kStreamSeconds = 3, kStreamPacketsMin = 200;
   Parent& parent = parents_.at(connection);
   report.gets_narrow = assembler_.narrow();
   if (!parent.active()) return;
@@ -203,6 +204,9 @@ void Fetcher::fill(Time now, link::ConnectionId connection, wire::Report& report
     packets = allowance_ * parent.arriving_share(downlink_.intake(false, parent.uplink()).loss()) / rate::kPacketBytes /
                   static_cast<double>(shares) +
               kPacketsPastAllowance;
+    // What waits in a proxy's buffer for much longer is taken for lost, and sent again.
+    if (parent.path().streamed())
+      packets = std::min(packets, kStreamPacketsMin + kStreamSeconds * parent.inflow.through() / rate::kPacketBytes);
   }
   for (const OpenRequest& request : parent.requests) {
     report.requests.push_back(statement_of(parent, request, is_eager(*request.piece), packets));
