@@ -8,7 +8,6 @@
 #include <sys/ioctl.h>
 
 #include <algorithm>
-#include <bit>
 #include <cstring>
 #include <filesystem>
 #include <fstream>
@@ -39,7 +38,7 @@ Interface::Kind Interface::kind() const {
   ifreq hardware{}, question{};
   ethtool_drvinfo driver{.cmd = ETHTOOL_GDRVINFO};
   for (ifreq* each : {&hardware, &question}) name.copy(std::data(each->ifr_name), IFNAMSIZ - 1);
-  question.ifr_data = std::bit_cast<char*>(&driver);
+  question.ifr_data = reinterpret_cast<char*>(&driver);
   if (::ioctl(socket.get(), SIOCGIFHWADDR, &hardware) < 0) return Kind::doubtful;
   ::ioctl(socket.get(), SIOCETHTOOL, &question);
   const std::string_view driver_name = std::data(driver.driver);
