@@ -145,7 +145,7 @@ void forget_past(disk::FileSystem& disk, const Config& config) {
 Result<crypto::Secret> load_identity(disk::FileSystem& disk, const Config& config) {
   const std::string path = records::paths::identity(config.state);
   const auto [identity, sound] = KESTREL_TRY(records::read_identity(disk, config.state));
-  if (identity && sound) return *identity;
+  if (identity && sound && records::has_latest_format(disk, path)) return *identity;
   Bytes framed;
   records::Records(records::Records::Kind::identity)
       .append(framed, identity.value_or(config.fresh_identity), records::kSturdyCopies);

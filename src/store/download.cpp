@@ -52,7 +52,7 @@ Download::Download(const Context& context, Account& account, History& history, s
       stager_(context, account, history, *location_, scrubber_, std::move(copies)),
       installer_(context, account, history, *location_, std::bind_front(&TreeWriter::linked, &stager_.files())),
       watcher_(context.disk, location_->index->tree, scrubber_.proof(), ledger_.path,
-               [this] { return installer_.is_set_back(); }),
+               [this] { return installer_.shows_another(); }),
       put_back_(context.disk, *location_->index, ledger_.top()) {
   scrubber_.resume(bookmark, installed() ? ledger_.proven_ns : 0);
   if (installed()) {

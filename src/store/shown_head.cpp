@@ -1,5 +1,9 @@
 #include "store/shown_head.hpp"
 
+#include "bundle/fate.hpp"
+#include "store/records/passed.hpp"
+#include "store/records/trust_files.hpp"
+#include "store/records/versions.hpp"
 #include "store/shared/staging_mark.hpp"
 
 namespace kestrel::store {
@@ -57,6 +61,22 @@ Result<std::vector<bundle::SignedHead>> read_shown_heads(disk::FileSystem& disk,
     if (head) heads.push_back(std::move(*head));
   }
   return heads;
+}
+
+bool counts_here(disk::FileSystem& disk, const Config& config, bundle::SignedHead head) {
+  const trust::SharedRecords trust = records::read_trust(disk, config.state, trust::Records::none(config.publisher));
+  const auto versions = records::read_versions_named(disk, config.state, head->name, config.publisher);
+  if (!versions || head.validity(*trust) != trust::Validity::valid) return false;
+  const bundle::SignedHead* held = records::newest_whole(versions->ledgers, head->name);
+  head.weigh(*trust, held != nullptr && held->id() == head.id());
+  std::vector<bundle::SignedHead> known = records::read_unrecorded_heads(disk, config.state, config.publisher);
+  std::ranges::transform(versions->ledgers, std::back_inserter(known), &Ledger::head);
+  const bundle::Choice choice(config.machine, records::read_own_id(disk, config.state).value_or(crypto::PublicKey{}),
+                              {});
+  const bundle::Fate fate = bundle::Outlook{known, choice, held}.fate_of(head);
+  if (fate == bundle::Fate::untrusted || fate == bundle::Fate::withdrawn) return false;
+  if (held != nullptr && !head.supersedes(*held)) return held->id() == head.id();
+  return fate != bundle::Fate::for_others;
 }
 
 }  // namespace kestrel::store

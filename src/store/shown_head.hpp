@@ -14,5 +14,8 @@ Result<std::optional<bundle::SignedHead>> read_shown_head(disk::FileSystem& disk
                                                           const std::string& name);
 // The same of all bundles.
 Result<std::vector<bundle::SignedHead>> read_shown_heads(disk::FileSystem& disk, const Config& config);
+// Whether a head on the drive counts, by the state folder's records: it is trusted and meant for this machine, which
+// knows of no withdrawal and has had no later version.
+bool counts_here(disk::FileSystem& disk, const Config& config, bundle::SignedHead head);
 
 }  // namespace kestrel::store

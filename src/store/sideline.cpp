@@ -22,6 +22,11 @@ std::set<std::string> bundles_in(disk::FileSystem& disk, const std::string& out)
   return names;
 }
 
+std::optional<Bytes> unsaved_choice(disk::FileSystem& disk, const Config& config) {
+  if (!config.only_name.empty() || config.visits) return std::nullopt;
+  return records::Passed{config.publisher, config.machine, config.only}.unsaved_choice(disk, config.state);
+}
+
 Sideline::Sideline(disk::FileSystem& disk, const Config& config, const crypto::PublicKey& id, Outputs& outputs,
                    records::StuckList& stuck)
     : disk_(disk),
@@ -29,10 +34,9 @@ Sideline::Sideline(disk::FileSystem& disk, const Config& config, const crypto::P
       outputs_(outputs),
       stuck_(stuck),
       choice_(config.machine, id, config.only),
-      record_(config.only_name.empty() ? records::Passed::read(disk, config.state, config.publisher)
+      record_(config.only_name.empty() ? records::Passed::read_saved(disk, config.state, config.publisher)
                                        : records::Passed{}),
-      recorded_(record_.machine, id, record_.only),
-      unsaved_(record_.only != config.only || (config.only_name.empty() && record_.machine != config.machine)) {
+      unsaved_(config.only_name.empty() && stuck.has_choice()) {
   record_ = {record_.publisher, config.machine, config.only, record_.all()};
   save();
 }
@@ -47,13 +51,8 @@ void Sideline::take(const Pass& pass) {
 
 void Sideline::save() {
   if (!unsaved_ || config_.visits) return;
-  const Status saved = record_.save(disk_, config_.state);
-  unsaved_ = !saved;
-  if (saved) recorded_ = choice_;
-  const auto is_hidden = [wanted = choice_, recorded = recorded_](const bundle::SignedHead& head) {
-    return !head->withdrawn && wanted.takes(head) && !recorded.takes(head);
-  };
-  stuck_.hold_back(is_hidden, saved);
+  unsaved_ = !record_.save(disk_, config_.state);
+  if (!unsaved_) stuck_.end_choice();
 }
 
 // One that a whole version has overtaken can never be the target, and is left for the pruning.

@@ -10,6 +10,9 @@ namespace kestrel::store {
 // The bundles of which a peer has left files in that output folder, whether or not they are on record.
 std::set<std::string> bundles_in(disk::FileSystem& disk, const std::string& out);
 
+// For the StuckList that the Sideline is given. Nothing for an import or a push, which keep the peer's choice.
+std::optional<Bytes> unsaved_choice(disk::FileSystem& disk, const Config& config);
+
 class Sideline {
  public:
   Sideline(disk::FileSystem& disk, const Config& config, const crypto::PublicKey& id, Outputs& outputs,
@@ -18,8 +21,7 @@ class Sideline {
   [[nodiscard]] const std::vector<bundle::SignedHead>& heads() const { return record_.heads; }
   [[nodiscard]] const bundle::Choice& choice() const { return choice_; }
   void take(const Pass& pass);
-  // Does nothing unless the record is out of date. After a failure, the next call tries again. Until then, the versions
-  // that the recorded choice leaves out are stuck.
+  // Does nothing unless the record is out of date. After a failure, the next call tries again.
   void save();
 
   // Takes new ledgers of one bundle, and returns those to work on, which may include some that it has kept back before.
@@ -41,7 +43,6 @@ class Sideline {
   records::StuckList& stuck_;
   bundle::Choice choice_;
   records::Passed record_;
-  bundle::Choice recorded_;  // the one that `status` and `verify` go by
   bool unsaved_;
   std::map<std::string, std::vector<Ledger>> left_out_;
   std::map<VersionId, Ledger> for_others_;

@@ -6,6 +6,7 @@
 #include "store/bundle_jobs.hpp"
 #include "store/claim.hpp"
 #include "store/dropped_bundle.hpp"
+#include "store/installing/switch.hpp"
 #include "store/lookout.hpp"
 #include "store/quarantine.hpp"
 #include "store/records/heads_by_key.hpp"
@@ -41,7 +42,7 @@ class Store::Parts {
         whole_sync_(disk),
         originals_(disk, config_, outputs, lanes_.work),
         room_(disk, config_),
-        stuck_(disk, config_.state, config_.publisher),
+        stuck_(disk, config_.state, config_.publisher, unsaved_choice(disk, config_)),
         installed_(disk, config_.state),
         sideline_(disk, config_, crypto::public_key(claim_.identity()), outputs, stuck_),
         shared_{disk, config_, whole_sync_, originals_, room_, stuck_, installed_},
@@ -51,7 +52,6 @@ class Store::Parts {
         lookout_job_(lanes_.work.add({[this](Time now) { return look_out(now); }})) {
     room_.set_records(trust_);
     const auto is_taken = [&](const bundle::SignedHead& it) { return sideline_.choice().takes(it) || it->withdrawn; };
-    if (config_.only_name.empty()) stuck_.set_aside(is_taken);
     // A version that is not taken never gets a ledger, and would keep the list full for good.
     const bool is_crowded = config_.only_name.empty() && stuck_.is_full();
     for (const bundle::SignedHead& head : stuck_.heads()) {
@@ -181,8 +181,7 @@ class Store::Parts {
   }
 
   // After the loss of the state folder, or when another machine's drive comes, only the output folder may know of a
-  // version. So it is searched at the start, and for untrusted ones whenever its list of bundles is another. That may
-  // hang.
+  // version. So it is searched at the start, and whenever its list of bundles is another. That may hang.
   Time search_out(Time now) {
     for (const Trust& news : searches_.take_all()) search_by_ = news.records, searched_.reset();
     if (!search_by_) return kNever;
@@ -191,10 +190,12 @@ class Store::Parts {
     if (list != searched_) {
       const auto heads = read_shown_heads(shared_.disk, config_);
       for (const bundle::SignedHead& head : heads.value_or(std::vector<bundle::SignedHead>{})) {
-        head.validity(*search_by_) == trust::Validity::retired ? submit(Remember{head}) : shown_.push(head);
+        const bool is_retired = head.validity(*search_by_) == trust::Validity::retired;
+        is_retired ? submit(Remember{head}) : shown_.push(head);
+        if (!is_retired && concerns(head)) mend_link(head);
       }
-      if (search_by_->retired().empty()) return kNever;
-      searched_ = heads && hide_headless_trees(shared_, outputs_) ? std::optional(list) : std::nullopt;
+      const bool is_done = heads && (search_by_->retired().empty() || hide_headless_trees(shared_, outputs_));
+      searched_ = is_done ? std::optional(list) : std::nullopt;
     }
     return lanes_.closing.load() ? kNever : now + kReviewEvery;
   }
@@ -212,6 +213,16 @@ class Store::Parts {
     }
     if (dropped_.empty() || lanes_.closing.load()) return kNever;
     return std::ranges::any_of(dropped_, [&](auto& it) { return it.second.step(now); }) ? now : now + kReviewEvery;
+  }
+
+  // A bundle's job makes the link only for the version that it works on, and one that is left out has no job.
+  void mend_link(const bundle::SignedHead& head) {
+    Server server(shared_.disk, outputs_);
+    inspect::Proofs proofs;
+    const Context context{shared_, outputs_, server, proofs};
+    std::ignore = Switch(context, head).mend_link(sideline_.choice().asks_for(head->name), [&] {
+      return counts_here(shared_.disk, config_, head);
+    });
   }
 
   Time look_out(Time now) {
@@ -325,7 +336,7 @@ class Store::Parts {
   }
 
   [[nodiscard]] bool concerns(const bundle::SignedHead& head) const {
-    return config_.only_name.empty() || head->name == config_.only_name;
+    return config_.only_name.empty() || head->name == config_.only_name || config_.other_names.contains(head->name);
   }
 
   // From now on, requests about this version go to its bundle.

@@ -9,6 +9,8 @@
 // thread may take over the lane. It steps the other bundles, and names the one that has hung.
 #pragma once
 
+#include <set>
+
 #include "bundle/patch/range.hpp"
 #include "bundle/reuse.hpp"
 #include "bundle/work.hpp"
@@ -52,6 +54,7 @@ struct Config {
   crypto::Secret fresh_identity{};     // random bytes, which become the identity if the state folder has none
   Duration publish_poll = 50ms;        // between looks for a version published here. Longer before the first
   std::string only_name;               // if set, the records and files of all other bundles are left alone
+  std::set<std::string> other_names;   // but for these
   // Where `out` seems to be, if it did not answer just now. It is then claimed only when it is first used.
   std::optional<DriveRecord> hung_out;
   std::vector<std::string> hung_seeds;  // where those seem to be that did not answer just now. They join `seed_from`

@@ -41,8 +41,7 @@ void follow_moves(const Context& context, std::vector<Ledger>& ledgers) {
     ledger.path = paths::installed(out, ledger.head);
     ledger.complete = false;  // a version hands its dates on, so only reading shows which one this is
     if (!ledger.in_out()) continue;
-    if (!records::check_not_set_back(context.disk, context.config.state, ledger.path, ledger.head))
-      ledger.left.insert(from);
+    if (!records::check_shows(context.disk, context.config.state, ledger.path, ledger.head)) ledger.left.insert(from);
     for (Ledger& replaced : ledgers) {
       if ((replaced.in_out() || replaced.unshown) && replaced.path == from && ledger.head.supersedes(replaced.head))
         replaced.path = ledger.path;

@@ -66,7 +66,7 @@ TEST_F(Reports, AFullDiskDoesNotHideABundleThatWiderPatternsAskFor) {
   restart({"triage", "maps"});
   peer.send(file_v1(), Adopt{file_v1().head});
   peer.run(2s);
-  ASSERT_EQ(records::Passed::read(peer.disk, "/state", publisher()).only.size(), 1);
+  ASSERT_EQ(records::Passed::read_saved(peer.disk, "/state", publisher()).only.size(), 1);
   ASSERT_EQ(report().bundles.size(), 1);
   EXPECT_FALSE(newest().complete);
   EXPECT_THAT(report().left_out, IsEmpty());

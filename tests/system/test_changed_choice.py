@@ -97,8 +97,9 @@ def test_a_bundle_that_is_left_out_is_withdrawn_though_the_state_folder_was_lost
     laptop.stop()
     shutil.rmtree(laptop.state)
     sign(office, "withdraw")
-    laptop.start("--only", "orders", peers=[office]).wait_for_log("cannot prove to be its own")
+    laptop.start("--only", "orders", peers=[office]).wait_for("withdrawn")
     assert not (laptop.out / "maps").exists()
+    assert not list(laptop.out.glob("_versions/maps/*/maps"))
 
 
 def test_import_refuses_what_the_machine_heard_withdrawn_while_it_left_the_bundle_out(fleet, tmp_path):

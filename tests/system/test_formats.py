@@ -4,6 +4,7 @@ import re
 
 import pytest
 from harness import events_in, kestrel, snapshot, wait_until, write_random
+from operating import id_of
 from stored_state import HOME, STATES, UNFINISHED_BYTES, edition, fleet_at_home, restore, sign, wait_for_both
 from trees import kept
 
@@ -20,7 +21,7 @@ def releases(kind):
 def test_a_stored_state_folder_is_opened_whole_and_finished(release, tmp_path):
     with fleet_at_home() as (fleet, publisher, peer):
         restore(STATES / f"{release}.tar.gz")
-        identity = (peer.state / "identity").read_bytes()
+        identity = id_of(peer)
         finished, unfinished = peer.status()
         assert (finished["complete"], unfinished["complete"]) == (True, False)
         assert 0 < unfinished["decoded_bytes"] < unfinished["saved_bytes"] - 30_000
@@ -43,7 +44,10 @@ def test_a_stored_state_folder_is_opened_whole_and_finished(release, tmp_path):
         # The record of 0.1.0 does not say whether the command succeeded.
         again = ["finished"] if release == "0.1.0" else []
         assert sorted((tmp_path / "hooks").read_text().split()) == [*again, "unfinished"]
-        assert (peer.state / "identity").read_bytes() == identity
+        assert id_of(peer) == identity
+        for machine in (peer, publisher):  # by this, every earlier release refuses the folder
+            assert b"KSR\x03" not in (machine.state / "identity").read_bytes()
+            assert (machine.state / "identity").read_bytes().startswith(b"KSR\x04")
 
         newcomer = fleet.machine()
         kestrel("import", HOME / "stick", *newcomer.places)
@@ -129,7 +133,7 @@ def test_a_later_releases_state_folder_is_refused_and_left_alone(fleet, tmp_path
     kestrel("export", tmp_path / "stick", *machine.places[:6])
     machine.stop()
     path = next(machine.state.glob(record))
-    path.write_bytes(path.read_bytes().replace(b"KSR\x03", b"KSR\x04"))
+    path.write_bytes(path.read_bytes().replace(b"KSR\x04", b"KSR\x05"))
     before = snapshot(machine.folder)
 
     for command in [
@@ -140,7 +144,7 @@ def test_a_later_releases_state_folder_is_refused_and_left_alone(fleet, tmp_path
         ["publish", file, "--name", "maps", *machine.places[:6]],
         ["status", "--config", "/dev/null", "--state", machine.state],
     ]:
-        assert "has format 4, and this program reads 3: upgrade it" in kestrel(*command, code=2).stderr
+        assert "has format 5, and this program reads 4: upgrade it" in kestrel(*command, code=2).stderr
         assert snapshot(machine.folder) == before
 
 

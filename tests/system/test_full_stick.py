@@ -41,4 +41,4 @@ def test_an_update_does_not_build_on_a_withdrawn_version(fleet, tmp_path):
         run_on(office, "export", stick, under=disk.enter)
         run_on(office, "withdraw", "maps")
         office.publish(edition(maps, 2))
-        assert "larger disk" in run_on(office, "export", stick, under=disk.enter, code=2).stderr
+        assert "larger disk" in run_on(office, "export", stick, under=disk.enter, code=1).stderr

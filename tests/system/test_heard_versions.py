@@ -72,9 +72,19 @@ def test_a_version_that_status_has_shown_outlasts_a_restart_on_a_disk_that_takes
     assert version_shown_without(fleet, "/dev/shm") == 2
 
 
-@known_bug("a version that the system's disk did not take either is forgotten when the machine restarts")
+@known_bug("a version that no disk took is forgotten, if the machine restarts and its disk then works again")
 def test_also_if_that_is_the_systems_disk(fleet):
     expect(version_shown_without(fleet, "/dev/shm /var/tmp") == 2, "the old version passes again")
+
+
+def test_nothing_passes_while_the_disk_still_takes_no_writes(fleet):
+    laptop = fleet.machine()
+    publish(office := fleet.machine(), 1)
+    assert laptop.start("--exit-when-complete", peers=[office.start()]).wait_for_exit() == 0
+    with taking_no_records(laptop):
+        assert not any(status["complete"] for status in laptop.status())
+        assert "takes no writes" in laptop.verify(code=1).stdout
+    laptop.verify()
 
 
 def test_what_root_has_been_shown_holds_for_the_peers_user_too(site):  # noqa: F811

@@ -165,7 +165,7 @@ def test_an_import_leaves_the_files_to_a_command_that_outlives_its_peer(fleet, o
     kestrel("export", tmp_path / "stick", *office.places[:6])
 
     assert (
-        "--on-complete command is still using" in kestrel("import", tmp_path / "stick", *laptop.places, code=2).stderr
+        "--on-complete command is still using" in kestrel("import", tmp_path / "stick", *laptop.places, code=1).stderr
     )
     assert snapshot(laptop.out / "maps") == before
     command = os.pidfd_open(int(running.read_text()))

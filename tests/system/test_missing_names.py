@@ -47,13 +47,12 @@ def killed_on_a_drive_with_no_exchange(fleet, barrier, peer, links, options=()):
     return site
 
 
-@known_bug("with no exchange of names, a bundle whose switch was cut short has no name while --only leaves it out")
 def test_also_on_a_drive_that_cannot_exchange_names(fleet, barrier):
     peer = fleet.machine()
     with mounted("bindfs", peer.out):
         site = killed_on_a_drive_with_no_exchange(fleet, barrier, peer, peer.state / "links")
         site.peer.start("--only", "other", "--exit-when-complete", peers=[site.source]).wait_for_exit()
-        expect(site.name.exists(), "the name is still missing")
+        assert site.name.exists()
 
 
 @known_bug("with no exchange of names, it has none either while the peer has neither its state folder nor a neighbour")

@@ -62,7 +62,7 @@ def test_there_is_no_go_while_this_machines_own_records_cannot_be_read(fleet, tm
     source, publisher = fleet.source(write_random(tmp_path / "v1", 1000)), fleet.machine()
     publisher.publish(write_random(tmp_path / "v2", 2000), "maps", "--number", "2")
     ledger = next(publisher.state.glob("versions/*/ledger"))
-    ledger.write_bytes(ledger.read_bytes().replace(b"KSR\x03", b"KSR\x04"))
+    ledger.write_bytes(ledger.read_bytes().replace(b"KSR\x04", b"KSR\x05"))
     asked = [*publisher.places[:6], "--peer", source.address, "--expect", "1"]
     environment = {**os.environ, "XDG_CACHE_HOME": str(tmp_path)}
     assert "upgrade" in kestrel("fleet", *asked, code=2, env=environment).stderr

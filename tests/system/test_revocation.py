@@ -175,4 +175,4 @@ def test_a_trial_goes_on_without_a_revoked_laptop_and_its_promotion_rests_on_the
     office.stop()
     for records in office.state.glob("trust-*"):
         records.unlink()
-    assert "trust records" in run_on(office, "export", tmp_path / "stick", code=2).stderr
+    assert "has not heard of a revocation" in run_on(office, "export", tmp_path / "stick", code=2).stderr

@@ -6,8 +6,8 @@ import tarfile
 from contextlib import contextmanager
 
 import pytest
-from cards import name_of
-from databases import HELD, commit_and_die, content, program, rows_under
+from cards import like_the_service, name_of
+from databases import HELD, commit_and_die, content, make_database, program, rows_under
 from harness import wait_until, write_random
 from mounted import run
 from stored_cards import DRIVES, HOMES, laptop_with_card
@@ -107,3 +107,47 @@ def test_a_backup_does_not_pass_for_a_later_version_that_only_removed_a_file(rel
         laptop.verify(code=1)
         laptop.start().wait_for("complete", name="maps", version=3)
         assert [path.name for path in name_of(laptop).iterdir()] == ["roads"]
+
+
+def links_to(laptop, name):
+    return wait_until(lambda: (link := laptop.state / "links" / name).exists() and link, f"the link to {name}")
+
+
+def test_a_bundle_that_is_left_out_gets_its_link_too():
+    with restored() as laptop:
+        laptop.start("--only", "notes")
+        assert content(links_to(laptop, "maps")) == content(laptop.fleet.folder / "signed/maps")
+
+
+def test_a_card_that_the_earlier_release_has_updated_since_the_upgrade_keeps_its_version(tmp_path):
+    with restored() as laptop:
+        updated = shutil.copytree(laptop.out, tmp_path / "updated")
+        for folder in (laptop.out, laptop.state):
+            shutil.rmtree(folder)
+        source = laptop.fleet.source(write_random(tmp_path / "first/roads", 100).parent)
+        laptop.start(peers=[source]).wait_for("complete")
+        laptop.stop()
+        shutil.copytree(updated / "maps", laptop.out / "maps")
+        shutil.copy(updated / ".kestrel/_shown.maps@", laptop.out / ".kestrel")
+        laptop.verify(code=1)
+        laptop.start(peers=[source]).wait_for_log("the output folder has version 3")
+        wait_until(lambda: content(links_to(laptop, "maps")) == content(updated / "maps"), "version 3")
+
+
+def test_the_first_update_of_a_database_waits_for_no_restart_of_the_machine():
+    with restored() as laptop:
+        source, notes = laptop.fleet.machine(), make_database(laptop.fleet.folder / "later/notes", 2, "delete")
+        like_the_service(laptop).start(peers=[source.start()]).wait_for("complete", name="notes")
+        source.publish(notes, "notes", "--number", 2)
+        laptop.wait_for("complete", name="notes", version=2)
+
+
+def test_on_ntfs_the_first_update_does_not_move_the_name_away(barrier):
+    with restored(kind="ntfs") as laptop:
+        source, maps = laptop.fleet.machine(), write_random(laptop.fleet.folder / "signed/maps/new", 100).parent
+        laptop.start(peers=[source.start()], env=barrier.env()).wait_for("complete", name="maps")
+        with barrier.after("rename unlink", laptop.out / "maps") as change:
+            source.publish(maps, "maps", "--number", 4)
+            change.wait()
+            assert (laptop.out / "maps/roads").exists()
+        laptop.wait_for("complete", version=4)

@@ -3,7 +3,7 @@
 import subprocess
 
 import pytest
-from harness import KESTREL, expect, known_bug, status_text, wait_until, write_random
+from harness import KESTREL, status_text, wait_until, write_random
 from mounted import mounted
 
 
@@ -35,7 +35,6 @@ def test_verify_fails_once_the_peer_has_tried_what_it_now_wants(machines):
     wait_until(lambda: verified(laptop) == 1, "verify to miss plans")
 
 
-@known_bug("verify goes by the old --only until the peer has tried a version that it now wants")
 def test_and_before_that(machines, barrier):
     _, laptop = machines
     # Every start writes the list's two copies. Only a full disk leads to a third write.
@@ -43,4 +42,4 @@ def test_and_before_that(machines, barrier):
         laptop.launch(laptop.command(), env=barrier.env())
         recording.wait()
         laptop.kill()
-    expect(verified(laptop) == 1, "verify passed a laptop that lacks plans")
+    assert verified(laptop) == 1, "verify passed a laptop that lacks plans"

@@ -11,4 +11,4 @@
 | Show the drive's version as complete | No check of its files is on record |
 | Object only to a higher number | A card with an earlier version, or with a rival of the same number, is as wrong |
 
-A folder that was adopted from an earlier release has no id in its name, and so says nothing. `verify` reads it.
+Since 0.5.0 `status` shares this rule with the peer and the other commands, and it covers adopted folders too: see [one reader](../store/one-reader-for-a-drive.md).

@@ -10,6 +10,7 @@
 #include "app/host/parallel.hpp"
 #include "app/host/posix_file_system.hpp"
 #include "app/host/system.hpp"
+#include "store/records/trust_files.hpp"
 
 namespace kestrel::cli {
 namespace {
@@ -40,6 +41,7 @@ class Export final : public Command {
   Result<Exit> run() override {
     const Fleet fleet = KESTREL_TRY(Fleet::read(fleet_path_));
     request_.fleet = stick_keys(fleet, request_.state);
+    KESTREL_TRY(records::check_has_heard(*request_.fleet.trust, fleet.basis, fleet_path_));
     host::PosixFileSystem disk;
     const bool is_new = !disk.resolve(request_.to);
     KESTREL_TRY(check_writable(disk, request_.to, "the first argument"));
@@ -61,7 +63,9 @@ class Export final : public Command {
                                request_.update ? "on the other machine or on this disk" : "kept on this disk"));
       }
     }
-    const Exit exit = report_failures(screen, outcome);
+    const bool lacks_one = std::ranges::count(outcome.failed, Error::Kind::not_found, &Error::kind) > 0;
+    Exit exit = report_failures(screen, outcome);
+    if (lacks_one) exit = Exit::incomplete;
     if (is_new && !outcome.carried.empty()) screen.say(new_folder_text(disk, request_.to));
     if (exit == Exit::done)
       screen.say("It is all on the disk, and has been read back. On the other machine: kestrel import DIR");

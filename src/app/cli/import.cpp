@@ -40,6 +40,10 @@ class Import final : public Command {
         .configurable = true;
     options.value("site", "LABEL", site_, parse_site, "Its site, if kestrel set gives that site an `only`")
         .configurable = true;
+    options
+        .flag("no-database-wait", request_.no_database_wait,
+              "Do not let an open database hold up an update, as for run")
+        .configurable = true;
     options.json(json_);
   }
 

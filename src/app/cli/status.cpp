@@ -146,23 +146,22 @@ void show_passed(Screen& screen, const records::Report& report,
 
 struct Leftovers {
   std::vector<std::string> kept, aside;
-  std::string name;                   // by which programs find the bundle
-  std::optional<records::Home> home;  // that the drive says it leads to
+  std::string name;  // by which programs find the bundle
+  Status shown;      // whether it leads to the version that the records have there
   bool lacks_name = false;
 };
 
 // Nothing if the output folder lies on a share that has stopped answering.
-std::optional<Leftovers> find_leftovers(const records::BundleStatus& bundle) {
+std::optional<Leftovers> find_leftovers(const std::string& state, const records::BundleStatus& bundle) {
   constexpr Duration kPatience = 5s;
   if (bundle.out.empty()) return Leftovers{};
   const auto look_in = [&](const std::string& out) {
-    return host::within(kPatience, [out, name = bundle.newest.head->name] {
+    return host::within(kPatience, [state, out, bundle] {
       host::PosixFileSystem disk;
-      const std::string path = disk::join(out, name);
-      std::optional<records::Home> home = records::linked_home(disk, path, name).value_or(std::nullopt);
-      if (!home && disk.stat(path)) home = records::read_origin(disk, path).home;
+      const std::string &name = bundle.newest.head->name, path = disk::join(out, name);
       return Leftovers{records::list_kept(disk, out, name), records::list_aside(disk, out, name),
-                       records::name_for_programs(disk, path), home, records::has_name(disk, path) == false};
+                       records::name_for_programs(disk, path), records::check_drive(disk, state, bundle),
+                       records::has_name(disk, path) == false};
     });
   };
   std::optional<Leftovers> found = look_in(bundle.out);
@@ -172,19 +171,10 @@ std::optional<Leftovers> find_leftovers(const records::BundleStatus& bundle) {
 }
 
 // The drive's own record outranks the state folder's, which may have been restored, or be about another drive.
-void defer_to_drive(records::BundleStatus& bundle, const records::Home& shown) {
-  records::VersionStatus& newest = bundle.newest;
-  const auto is_shown = [&](const std::optional<records::VersionStatus>& it) {
-    return it && (shown.is_of(it->head.id()) || it->path == shown.top);
-  };
-  if (shown.adopted || newest.head->withdrawn || !(newest.complete || bundle.installed) ||
-      std::ranges::any_of(std::array{std::optional(newest), bundle.installed, bundle.fetching}, is_shown))
-    return;
+void defer_to_drive(records::BundleStatus& bundle, const Error& difference) {
   bundle.installed.reset();
-  newest.complete = false;
-  if (!newest.problem.empty()) return;
-  newest.problem =
-      fmt::format("the output folder has a version {} that is not on record as installed. Run the peer", shown.number);
+  bundle.newest.complete = false;
+  if (bundle.newest.problem.empty()) bundle.newest.problem = difference.message;
 }
 
 // A version whose name has gone, as in a switch that was cut short, does not stay installed.
@@ -209,7 +199,7 @@ std::string state_text(const records::VersionStatus& version) {
 
 void show(Screen& screen, const records::BundleStatus& bundle, const std::string& obstacle, const Leftovers& leftovers,
           const Peer& peer) {
-  const auto& [kept, aside, name, home, lacks_name] = leftovers;
+  const auto& [kept, aside, name, shown, lacks_name] = leftovers;
   const auto for_programs = [&](const records::VersionStatus& it) {
     return it.path == disk::join(bundle.out, it.head->name) && !leftovers.name.empty() ? leftovers.name : it.path;
   };
@@ -296,13 +286,13 @@ class ShowStatus final : public Command {
     for (records::BundleStatus bundle : report.bundles) {
       // A version that is served in place is complete only once the output folder has no older one.
       if (bundle.newest.complete) bundle.installed.reset();
-      const auto leftovers = hung.contains(bundle.out) ? std::nullopt : find_leftovers(bundle);
+      const auto leftovers = hung.contains(bundle.out) ? std::nullopt : find_leftovers(state_, bundle);
       if (!leftovers) {
         hung.insert(bundle.out);
         bundle.newest.complete = false;
         bundle.newest.problem = fmt::format("{} does not answer: check its drive or share", bundle::shown(bundle.out));
-      } else if (leftovers->home) {
-        defer_to_drive(bundle, *leftovers->home);
+      } else if (!leftovers->shown) {
+        defer_to_drive(bundle, leftovers->shown.error());
       } else if (leftovers->lacks_name) {
         drop_unnamed_version(bundle);
       }

@@ -7,6 +7,7 @@
 #include "store/records/paths.hpp"
 #include "store/records/pointer.hpp"
 #include "store/records/snapshot.hpp"
+#include "store/records/trust_files.hpp"
 #include "store/serving/server.hpp"
 #include "store/shared/account.hpp"
 #include "store/shared/guarded.hpp"
@@ -129,7 +130,17 @@ const Ledger* History::noted_record_of(const Home& home, const Ledger& newest) {
         return &noted_.emplace(ledger->head.id(), Noted{*ledger, state}).first->second.ledger;
     }
   }
-  return nullptr;
+  const auto head =
+      bundle::SignedHead::parse_any_signer(read_description(disk, home.out(), home).head, newest.publisher);
+  if (!head || !home.is_of(head->id()) || (*head)->name != newest.head->name) return nullptr;
+  Ledger described = Ledger::empty(newest.publisher, *head);
+  described.place = Place::installed;
+  described.path = paths::installed(home.out(), *head);
+  described.home = home.name();
+  const auto trust = records::read_trust(disk, context_.config.state, trust::Records::none(newest.publisher));
+  if (head->validity(*trust) == trust::Validity::early) return nullptr;  // anybody may have signed it
+  described.weigh(*trust);
+  return &noted_.emplace(head->id(), Noted{std::move(described), ""}).first->second.ledger;
 }
 
 bool History::is_only_noted(const Ledger& ledger) const {
@@ -198,7 +209,8 @@ std::shared_ptr<const bundle::Index> History::index_of(const Ledger& ledger) con
   std::weak_ptr<const bundle::Index>& known = indexes_[ledger.head.id()];
   if (auto in_use = known.lock()) return in_use;
   const std::string& state = is_only_noted(ledger) ? noted_.at(ledger.head.id()).state : context_.config.state;
-  auto read = records::read_index(context_.disk, state, ledger.head, records::SliceHashes::leave);
+  auto read = state.empty() ? read_described_index(context_.disk, ledger.home_named(ledger.home), ledger.head)
+                            : records::read_index(context_.disk, state, ledger.head, records::SliceHashes::leave);
   auto index = read ? std::make_shared<const bundle::Index>(std::move(*read)) : nullptr;
   known = index;
   return index;

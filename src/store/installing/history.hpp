@@ -40,7 +40,7 @@ class History final : public OtherVersions {
   // The record of the version that a home holds. Here and below it may be another publisher's, if the machine has moved
   // to a new fleet.
   const Ledger* record_of(const Home& home, const Ledger& newest);
-  // Whether such a record has gone, but for its copy in the note of a swapped drive.
+  // Whether such a record has gone, but for its copy in the note of a swapped drive, or its tree's description.
   [[nodiscard]] bool is_only_noted(const Ledger& ledger) const;
   // The record of a real OUT/NAME that was on such a drive while its version was replaced or withdrawn.
   const Ledger* returned_at_name(const Ledger& newest);
@@ -94,7 +94,7 @@ class History final : public OtherVersions {
  private:
   struct Noted {
     Ledger ledger;
-    std::string state;
+    std::string state;  // that has its index. Empty if that lies beside its tree
   };
 
   const Ledger* noted_record_of(const Home& home, const Ledger& newest);

@@ -71,8 +71,8 @@ Status Installer::approach() {
   return close_door_for_unlinked(context_, history_, history_.recorded_at_name(ledger_));
 }
 
-bool Installer::is_set_back() const {
-  const Status own = records::check_not_set_back(context_.disk, context_.config.state, ledger_.path, ledger_.head);
+bool Installer::shows_another() const {
+  const Status own = records::check_shows(context_.disk, context_.config.state, ledger_.path, ledger_.head);
   return !own && own.error().kind == Error::Kind::damaged;
 }
 
@@ -143,7 +143,7 @@ Status follow_name(const Context& context, Account& account) {
   const Ledger& ledger = account.ledger();
   if (!ledger.in_out() || ledger.is_pending()) return {};
   const std::optional<Home> linked = KESTREL_TRY(records::linked_home(context.disk, ledger.path, ledger.head->name));
-  Status own = records::check_not_set_back(context.disk, context.config.state, ledger.path, ledger.head);
+  Status own = records::check_shows(context.disk, context.config.state, ledger.path, ledger.head);
   if (!own && own.error().kind != Error::Kind::damaged) return own;
   if (ledger.home.empty() && own) {  // OUT/NAME itself was the tree, and may have been adopted
     if (linked) account.set_home(linked->name());

@@ -28,8 +28,8 @@ class Installer {
   Status show();
   // Whether the tree is placed, and has yet to be shown.
   [[nodiscard]] bool is_pending() const { return account_.ledger().is_pending(); }
-  // Whether OUT/NAME has an earlier version's tree.
-  [[nodiscard]] bool is_set_back() const;
+  // Whether OUT/NAME has another version's tree.
+  [[nodiscard]] bool shows_another() const;
   // A sync has failed, so a power cut may bring back any earlier state of the names.
   [[nodiscard]] bool is_unsynced() const { return unsynced_; }
   // Comes before a repair takes the staged name.
@@ -57,8 +57,8 @@ class Installer {
 // A switch closes the door to match the tree that it replaces. If OUT/NAME has been renamed or saved over, that is not
 // the tree of the `last` version that had the name, for which this does the same.
 Status close_door_for_unlinked(const Context& context, const History& history, const Ledger* last);
-// If the version's tree is gone, or OUT/NAME leads to a later one, the ledger takes the home that OUT/NAME leads to for
-// its copy. So a state folder that has been set back never brings an older tree back. A tree that may be of an earlier
+// If the version's tree is gone, or OUT/NAME leads to a later copy, the ledger takes the home that OUT/NAME leads to
+// for its copy. So a state folder that has been set back never brings an older tree back. A tree that may be of another
 // version is never taken: the version is then built again.
 Status follow_name(const Context& context, Account& account);
 

@@ -97,17 +97,39 @@ Status Switch::adopt(const Earlier& shown) {
   return can_adopt_ ? adopted : Status{};
 }
 
+// Programs find it by the links folder even while it cannot move.
+Status Switch::point_at_real_tree() {
+  if (KESTREL_TRY(ability()) != Ability::none) return {};
+  const Pointer meanwhile{{.folder = context_.config.out, .top = path_}, context_.config.links, false};
+  KESTREL_TRY(meanwhile.aim(disk_));
+  KESTREL_TRY(records::note_links_folder(disk_, context_.config.state, meanwhile.links));
+  std::ignore = meanwhile.make_fixed_link(disk_);  // point_at() says if something else has the name
+  return {};
+}
+
+bool Switch::leads_to_real_tree() const {
+  const std::string pointer = disk::join(disk::join(context_.config.links, records::kPointersFolder), head_->name);
+  return disk_.read_link(pointer) == context_.config.out;
+}
+
+Status Switch::mend_link(bool is_kept_up, const std::function<bool()>& may_be_shown) {
+  const std::optional<Pointer> noted = KESTREL_TRY(Pointer::in_use(disk_, path_));
+  const std::optional<disk::Kind> kind = KESTREL_TRY(kind_at(disk_, path_));
+  if (kind && kind != disk::Kind::link)
+    return noted || leads_to_real_tree() || !may_be_shown() ? Status{} : point_at_real_tree();
+  if (!noted || is_kept_up) return {};
+  const bool is_own = noted->links == links_folder(noted->is_in_out);
+  if ((is_own && noted->is_followed(disk_)) || !may_be_shown()) return {};
+  // The first way needs no room on the drive.
+  return is_own && noted->has_fixed_link(disk_) ? noted->aim(disk_) : point_at({.top = noted->home.top}, noted->home);
+}
+
 // A lone database with a log is about to be repaired, and leaves then.
 Status Switch::give_home(const Earlier& shown) {
   if (KESTREL_TRY(kind_at(disk_, path_)).value_or(disk::Kind::link) == disk::Kind::link) return {};
   if (KESTREL_TRY(ability()) == Ability::exchanges) return adopt(shown);
   if (shown.top != path_) return {};
-  if (KESTREL_TRY(ability()) == Ability::none) {  // programs find it by the links folder even while it cannot move
-    const Pointer meanwhile{{.folder = context_.config.out, .top = path_}, context_.config.links, false};
-    KESTREL_TRY(meanwhile.aim(disk_));
-    KESTREL_TRY(records::note_links_folder(disk_, context_.config.state, meanwhile.links));
-    std::ignore = meanwhile.make_fixed_link(disk_);  // point_at() says if something else has the name
-  }
+  KESTREL_TRY(point_at_real_tree());
   if (KESTREL_TRY(inspect::own_log(disk_, path_))) return {};
   return holding_hook(false, [&]() -> Status {
     KESTREL_TRY(wait(""));
@@ -165,7 +187,8 @@ Status Switch::drop_stale_pointer() {
   const std::optional<Pointer> noted = KESTREL_TRY(Pointer::read(disk_, path_));
   const std::string links = noted ? links_folder(noted->is_in_out) : "";
   if (noted && noted->links != links) KESTREL_TRY(noted->unset(disk_));
-  return links == context_.config.links ? Status{} : records::drop_pointer(disk_, context_.config.links, head_->name);
+  if (links == context_.config.links || leads_to_real_tree()) return {};
+  return records::drop_pointer(disk_, context_.config.links, head_->name);
 }
 
 // OUT/NAME must not lead through a folder that shuts its readers out, unless the operator has chosen that one.
@@ -209,8 +232,13 @@ Status Switch::point_at(const Earlier& shown, const Home& home) {
   const Pointer pointer = KESTREL_TRY(pointer_to(home));
   KESTREL_TRY(pointer.set(disk_));
   if (!pointer.is_in_out) KESTREL_TRY(records::note_links_folder(disk_, context_.config.state, pointer.links));
-  if (KESTREL_TRY(exists(disk_, path_)) && !(pointer.is_in_out && pointer.has_fixed_link(disk_)))
-    KESTREL_TRY(move_away(shown));
+  if (KESTREL_TRY(exists(disk_, path_)) && !(pointer.is_in_out && pointer.has_fixed_link(disk_))) {
+    // No program saves a file over a folder's name, so a link to one can be renamed over, and is never missing.
+    const bool is_folders_link = pointer.is_in_out && KESTREL_TRY(records::linked_home(disk_, path_, head_->name)) &&
+                                 KESTREL_TRY(kind_at(disk_, shown.top)) == disk::Kind::folder;
+    const std::string draft = paths::staged(context_.config.out, head_) + std::string(paths::kProbeSuffix);
+    KESTREL_TRY(is_folders_link ? pointer.replace_link(disk_, draft) : move_away(shown));
+  }
   KESTREL_TRY(disk::remove_tree(disk_, records::origin_memo(path_)));
   Status made = pointer.make_fixed_link(disk_);
   if (made || made.error().kind != Error::Kind::exists) return made;

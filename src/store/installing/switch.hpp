@@ -1,4 +1,4 @@
-// Every change of the name by which programs find a bundle. That name is never renamed over: OUT/NAME is exchanged
+// Every change of the name by which programs find a bundle. A file's name is never renamed over: OUT/NAME is exchanged
 // where its drive can do that, and elsewhere a pointer changes (see pointer.hpp). Whatever has the name OUT/NAME leaves
 // by way of a new home, so that a file which a program has just saved there is kept like any other.
 #pragma once
@@ -21,6 +21,9 @@ class Switch {
   Status adopt(const Earlier& shown);
   // Does so for an installed tree. On a drive that cannot, it moves the tree to a home, and points programs there.
   Status give_home(const Earlier& shown);
+  // Lets programs reach what the drive shows, if they cannot and it `may_be_shown`. No file moves. The pointer of a
+  // bundle that `is_kept_up` is left to its switches.
+  Status mend_link(bool is_kept_up, const std::function<bool()>& may_be_shown);
   // If a switch to `home` has left the name free, gives it back to the tree that had it. `home` has not been shown
   // then.
   Status restore_name(const Home& home);
@@ -56,6 +59,8 @@ class Switch {
   [[nodiscard]] std::string links_folder(bool has_links) const;
   Result<records::Pointer> pointer_to(const Home& home);
   Status point_at(const Earlier& shown, const Home& home);
+  Status point_at_real_tree();
+  [[nodiscard]] bool leads_to_real_tree() const;
   Status move_into(const Home& way_out, bool is_link);
   Status move_away(const Earlier& shown);
   [[nodiscard]] Status made_anew() const;

@@ -156,7 +156,8 @@ Result<Leases> Wait::pass(const std::string& arriving, const std::string& way_ou
                                          ? std::nullopt
                                          : KESTREL_TRY(records::linked_home(context_.disk, path, name_));
   const std::string top = linked ? linked->top : path;
-  const bool draining = linked && is_draining(*linked), known_by_name = !linked || draining;
+  // With no links, the name that programs knew an adopted tree by leads to no later one.
+  const bool draining = linked && found && is_draining(*linked), known_by_name = !linked || draining;
   closed_.erase(top);
 
   std::vector<disk::Database> shown;

@@ -160,7 +160,9 @@ PatchRun::Start Patches::describe_start(const Location& location) const {
 
 void Patches::consider() {
   const Ledger* ledger = versions_.target();
-  if (run_ || !target_ || ledger == nullptr || !is_target(ledger->head.id()) || ledger->whole()) return;
+  if (run_ || !target_ || ledger == nullptr || !is_target(ledger->head.id())) return;
+  // An update's stick has no other way to repair a drive that has gone back to its base.
+  if (ledger->whole() && (ledger->place != Place::staged || context_.config.other_bases.empty())) return;
   if (target_->lacking && (target_->lacking->count() == 0 || !context_.server.find(ledger->head.id()))) return;
   const std::vector<bundle::SignedHead> chain = records::find_chain(
       heard_, ledger->head.id(), [&](const VersionId& version) { return find_base(version).has_value(); });

@@ -14,15 +14,6 @@ namespace {
 
 constexpr std::size_t kSerialDigits = 6, kIdDigits = 10, kRandomDigits = 8;
 
-bool is_untrusted(disk::FileSystem& disk, const std::string& state, const Home& home) {
-  return std::ranges::any_of(disk.list(paths::versions(state)).value_or(std::vector<disk::Entry>{}),
-                             [&](const auto& it) {
-                               if (!it.name.starts_with(home.id_digits)) return false;
-                               const Result<Ledger> ledger = read_saved_ledger(disk, state, it.name);
-                               return ledger && !ledger->head.is_trusted();
-                             });
-}
-
 }  // namespace
 
 std::optional<Home> Home::named(const std::string& out, const std::string& bundle_name, const std::string& name) {
@@ -99,20 +90,22 @@ Origin read_origin(disk::FileSystem& disk, const std::string& path) {
           end == noted.end() ? Bytes{} : Bytes(end + 1, noted.end())};
 }
 
-Status check_not_set_back(disk::FileSystem& disk, const std::string& state, const std::string& path,
-                          const bundle::SignedHead& head) {
+Status check_shows(disk::FileSystem& disk, const std::string& state, const std::string& path,
+                   const bundle::SignedHead& head) {
   std::optional<Home> home = KESTREL_TRY(linked_home(disk, path, head->name));
   const bool is_real = !home && disk.stat(path);
   if (is_real) home = read_origin(disk, path).home;
-  bool is_earlier = home && !home->is_of(head.id()) && !home->is_of({}) &&
-                    (home->number <= head->number || (head.is_trusted() && is_untrusted(disk, state, *home)));
-  if (is_real && !is_earlier && (!home || home->number <= head->number)) {
+  bool is_other = home && !home->is_of(head.id()) && !home->is_of({});
+  const bool is_later = is_other && home->number >= head->number;
+  if (is_real && !is_other) {
     const Result<Ledger> ledger = read_ledger(disk, state, to_hex(head.id()));
-    is_earlier = ledger && may_be_earlier_copy(disk, state, path, *ledger);
+    is_other = ledger && may_be_earlier_copy(disk, state, path, *ledger);
   }
-  if (!is_earlier) return {};
-  return failure(Error::Kind::damaged, "{} {} the files of an earlier version",
-                 bundle::shown(name_for_programs(disk, path)), is_real ? "may hold" : "leads to");
+  if (!is_other) return {};
+  return failure(
+      Error::Kind::damaged, "{} {} the files of {}", bundle::shown(name_for_programs(disk, path)),
+      is_real ? "may hold" : "leads to",
+      is_later ? fmt::format("a version {} that is not on record as installed", home->number) : "an earlier version");
 }
 
 bool may_be_earlier_copy(disk::FileSystem& disk, const std::string& state, const std::string& path,

@@ -51,10 +51,11 @@ struct Origin {
   Bytes head;  // as signed
 };
 Origin read_origin(disk::FileSystem& disk, const std::string& path);
-// Fails with `damaged` if `path`, which is OUT/NAME, may have the tree of a version that `head` has replaced. That tree
-// must never pass for this version's, even with all of its files: the rest would seem to be a user's additions.
-Status check_not_set_back(disk::FileSystem& disk, const std::string& state, const std::string& path,
-                          const bundle::SignedHead& head);
+// Fails with `damaged` if `path`, which is OUT/NAME, may have the tree of another version, earlier or later. That tree
+// must never pass for this version's, even with all of its files: the rest would seem to be a user's additions. The
+// peer and every command ask here.
+Status check_shows(disk::FileSystem& disk, const std::string& state, const std::string& path,
+                   const bundle::SignedHead& head);
 // A real tree has no name that would tell its version. So one with an unsigned file may be a copy of an earlier
 // version, unless it is where the ledger's version was installed, and has a file that was written for that.
 bool may_be_earlier_copy(disk::FileSystem& disk, const std::string& state, const std::string& path,

@@ -3,6 +3,7 @@
 #include "core/base/tagged.hpp"
 #include "store/records/bookmark.hpp"
 #include "store/records/earlier_switch.hpp"
+#include "store/records/past.hpp"
 #include "store/records/paths.hpp"
 #include "store/records/pointer.hpp"
 
@@ -158,6 +159,17 @@ Status learn_showing(disk::FileSystem& disk, Ledger& ledger) {
   return {};
 }
 
+// The files of a rollback lie in the state folder, and go wherever that is moved or restored to.
+void follow_state_folder(disk::FileSystem& disk, const std::string& state, Ledger& ledger) {
+  const Past past(disk, state, ledger.head->name);
+  const std::string own = past.files_path(ledger.head->number);
+  const std::string ending = own.substr(paths::publisher(state).size());
+  if (!ledger.origin.ends_with(paths::publisher("/") + ending)) return;
+  const std::string moved = disk.resolve(own).value_or(ledger.origin);
+  if (ledger.path == ledger.origin) ledger.path = moved;
+  ledger.origin = moved;
+}
+
 }  // namespace
 
 Home Ledger::home_named(const std::string& name) const {
@@ -241,6 +253,7 @@ Result<Ledger> read_saved_ledger(disk::FileSystem& disk, const std::string& stat
   const Bytes body = KESTREL_TRY(Records(Records::Kind::ledger, *id).read_last(disk, path, unreadable));
   Ledger ledger = KESTREL_TRY(Ledger::parse(body));
   if (ledger.head.id() != *id) return failure(Error::Kind::damaged, "{} belongs to another version", path);
+  follow_state_folder(disk, state, ledger);
   if (ledger.complete && is_found_flawed(disk, state, *id)) {
     ledger.complete = false;
     ledger.problem = "verify has found its files to differ. The peer reads them again when it runs";

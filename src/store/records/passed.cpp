@@ -20,12 +20,32 @@ void drop_untrusted(disk::FileSystem& disk, const std::string& state, const cryp
   std::erase_if(heads, std::not_fn(&bundle::SignedHead::is_trusted));
 }
 
+Passed read_file(disk::FileSystem& disk, const std::string& state) {
+  const Result<Bytes> body = Records(Records::Kind::passed).read_last(disk, path_in(state), Unreadable::skip);
+  return body ? Passed::parse(*body) : Passed{};
+}
+
 }  // namespace
+
+Bytes Passed::unsaved_choice(disk::FileSystem& disk, const std::string& state) const {
+  const Passed saved = read_file(disk, state);
+  return saved.machine == machine && saved.only == only ? Bytes{} : Passed{publisher, machine, only}.encode();
+}
 
 Passed Passed::read(disk::FileSystem& disk, const std::string& state,
                     const std::optional<crypto::PublicKey>& publisher) {
-  const Result<Bytes> body = Records(Records::Kind::passed).read_last(disk, path_in(state), Unreadable::skip);
-  Passed passed = body ? parse(*body) : Passed{};
+  const Bytes choice = StuckList::read(disk, state).choice;  // first, since it ends only once the record has it
+  Passed passed = read_saved(disk, state, publisher);
+  if (const Passed later = parse(choice); !choice.empty()) {
+    passed.machine = later.machine;
+    passed.only = later.only;
+  }
+  return passed;
+}
+
+Passed Passed::read_saved(disk::FileSystem& disk, const std::string& state,
+                          const std::optional<crypto::PublicKey>& publisher) {
+  Passed passed = read_file(disk, state);
   const bool is_foreign = publisher && std::exchange(passed.publisher, *publisher) != *publisher;
   for (const auto list : kLists) {
     if (is_foreign) (passed.*list).clear();

@@ -21,6 +21,11 @@ struct Passed {
   // Empty if it is missing or damaged. With `publisher`, it has no heads that another has signed. All are trusted.
   static Passed read(disk::FileSystem& disk, const std::string& state,
                      const std::optional<crypto::PublicKey>& publisher);
+  // The same, but with no regard to a later name or patterns that only the StuckList could take.
+  static Passed read_saved(disk::FileSystem& disk, const std::string& state,
+                           const std::optional<crypto::PublicKey>& publisher);
+  // For StuckList, which takes this name and these patterns even on a full disk. Empty if the record has them.
+  [[nodiscard]] Bytes unsaved_choice(disk::FileSystem& disk, const std::string& state) const;
   // Empty if it is malformed.
   static Passed parse(ByteView body);
   [[nodiscard]] Bytes encode() const;

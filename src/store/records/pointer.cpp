@@ -81,9 +81,11 @@ Result<std::optional<Pointer>> Pointer::in_use(disk::FileSystem& disk, const std
   if (!pointer || !KESTREL_TRY(exists(disk, path))) return pointer;
   const Result<std::string> text = disk.read_link(path);
   if (!text && text.error().kind == Error::Kind::io) return tl::unexpected(text.error());
-  // The note about an earlier release's tree is written before that moves to its home.
+  // An earlier release knows nothing of the note, and leaves one of its own with the tree that it puts there. The note
+  // about that tree is written before it moves to its home.
   const bool is_used = text ? is_fixed_link(*text, disk::name_of(path))
-                            : !pointer->is_in_out && KESTREL_TRY(exists(disk, pointer->home.top));
+                            : !pointer->is_in_out && KESTREL_TRY(exists(disk, pointer->home.top)) &&
+                                  !KESTREL_TRY(exists(disk, origin_memo(path)));
   return is_used ? pointer : std::nullopt;
 }
 
@@ -133,13 +135,24 @@ Status Pointer::make_fixed_link(disk::FileSystem& disk) const {
   return synced;
 }
 
+Status Pointer::replace_link(disk::FileSystem& disk, const std::string& draft) const {
+  KESTREL_TRY(disk::remove_tree(disk, draft));
+  KESTREL_TRY(disk.make_link(draft, fixed_text(*this)));
+  KESTREL_TRY(disk.sync_folder(disk::parent_of(draft)));
+  return disk.rename(draft, name());
+}
+
 Status Pointer::unset(disk::FileSystem& disk) const {
   const std::string pointer = pointer_path(*this);
   if (!KESTREL_TRY(exists(disk, disk::parent_of(pointer)))) return {};
-  if (KESTREL_TRY(exists(disk, pointer)) &&
-      is_same_folder(disk, disk::parent_of(KESTREL_TRY(disk.read_link(pointer))), disk::parent_of(home.folder)))
-    KESTREL_TRY(disk.remove(pointer));
-  return disk.sync_folder(disk::parent_of(pointer));
+  const std::string door = disk::parent_of(home.folder);
+  const bool is_own = KESTREL_TRY(exists(disk, pointer)) &&
+                      is_same_folder(disk, disk::parent_of(KESTREL_TRY(disk.read_link(pointer))), door);
+  if (is_own) KESTREL_TRY(disk.remove(pointer));
+  Status synced = disk.sync_folder(disk::parent_of(pointer));
+  // Only removing one again can make that durable now. This one leads nowhere.
+  if (is_own && !synced) std::ignore = disk.make_link(pointer, disk::join(door, "none"));
+  return synced;
 }
 
 Status Pointer::forget(disk::FileSystem& disk) const {

@@ -41,6 +41,8 @@ struct Pointer {
   Status aim(disk::FileSystem& disk) const;
   // Replaces nothing, and fails with `exists` if something else has the name.
   Status make_fixed_link(disk::FileSystem& disk) const;
+  // Renames the fixed link over another link, from `draft`. It is durable once make_fixed_link has been called.
+  Status replace_link(disk::FileSystem& disk, const std::string& draft) const;
   // Removes the pointer, unless it has been given to another output folder. This needs no room.
   Status unset(disk::FileSystem& disk) const;
   // Does so, and then removes the note.

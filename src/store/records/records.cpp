@@ -12,8 +12,11 @@ namespace kestrel::records {
 namespace {
 
 using Magic = std::array<std::uint8_t, 4>;  // the last byte is the format's version
-constexpr std::array kMagicsRead{Magic{'K', 'S', 'R', 1}, Magic{'K', 'S', 'R', 2}, Magic{'K', 'S', 'R', 3}};
+constexpr std::array kMagicsRead{Magic{'K', 'S', 'R', 1}, Magic{'K', 'S', 'R', 2}, Magic{'K', 'S', 'R', 3},
+                                 Magic{'K', 'S', 'R', 4}};
 constexpr Magic kMagic = kMagicsRead.back();
+// Earlier releases refuse a state folder by its identity and ledgers, and can still read a drive's notes.
+constexpr Magic kPortableMagic = kMagicsRead[2];
 constexpr std::size_t kWindowBytes = 256 << 10;
 constexpr std::size_t kSectorBytes = 4096;
 constexpr std::uint64_t kCheckedBytesMax = 64 << 20;
@@ -69,18 +72,22 @@ class Window {
   Bytes bytes_;
 };
 
+Magic first_magic(disk::FileSystem& disk, const std::string& path) {
+  Magic magic{};
+  const auto file = disk.open(path, disk::Access::read);
+  return file && (*file)->read(0, magic) ? magic : Magic{};
+}
+
 }  // namespace
 
 bool is_past_first_format(disk::FileSystem& disk, const std::string& path) {
-  std::array<std::uint8_t, kMagic.size()> magic{};
-  const auto file = disk.open(path, disk::Access::read);
-  return file && (*file)->read(0, magic) && std::ranges::count(kMagicsRead, magic) > 0 && magic != kMagicsRead.front();
+  return std::ranges::count(std::span(kMagicsRead).subspan(1), first_magic(disk, path)) > 0;
 }
 
+bool has_latest_format(disk::FileSystem& disk, const std::string& path) { return first_magic(disk, path) == kMagic; }
+
 Status check_format(disk::FileSystem& disk, const std::string& path) {
-  auto first = kMagic;
-  const auto file = disk.open(path, disk::Access::read);
-  if (!file || !(*file)->read(0, first)) return {};
+  Magic first = first_magic(disk, path);
   const unsigned format = std::exchange(first.back(), kMagic.back());
   if (first != kMagic || format <= kMagic.back()) return {};
   // A flipped bit looks the same, but leaves the file's other copies of the record as they were.
@@ -93,13 +100,14 @@ Status check_format(disk::FileSystem& disk, const std::string& path) {
 }
 
 Records::Records(Kind kind, const bundle::VersionId& version)
-    : seed_(checksum(version, static_cast<std::uint64_t>(kind))) {}
+    : seed_(checksum(version, static_cast<std::uint64_t>(kind))),
+      is_portable_(kind != Kind::identity && kind != Kind::ledger) {}
 
 void Records::append(Bytes& out, ByteView body, std::size_t copies) const {
   const std::uint64_t sum = checksum(body, seed_);
   Writer writer(out);
   for (std::size_t copy = 0; copy < copies; ++copy) {
-    writer.raw(kMagic);
+    writer.raw(is_portable_ ? kPortableMagic : kMagic);
     writer.fixed(static_cast<std::uint32_t>(body.size()));
     writer.fixed(sum);
     writer.raw(body);

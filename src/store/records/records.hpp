@@ -21,6 +21,8 @@ Status check_format(disk::FileSystem& disk, const std::string& path);
 
 // Whether release 0.1.0 cannot have written this file.
 bool is_past_first_format(disk::FileSystem& disk, const std::string& path);
+// Whether no earlier release can read it.
+bool has_latest_format(disk::FileSystem& disk, const std::string& path);
 
 // Frames the records of one kind and one version. Those of any other fail their checksums.
 class Records {
@@ -63,6 +65,7 @@ class Records {
   Result<bool> scan(disk::File& file, const Read& read, Unreadable unreadable, const Visit& visit) const;
 
   std::uint64_t seed_;
+  bool is_portable_;
 };
 
 }  // namespace kestrel::records

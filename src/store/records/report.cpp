@@ -104,13 +104,10 @@ std::optional<DamagedRecord> damage_in(disk::FileSystem& disk, const std::string
   return record;
 }
 
-// A full disk may have kept the peer from recording a new name or new patterns. So a version that it is stuck on
+// The disk may have kept a running peer from recording a new name or new patterns. So a version that it is stuck on
 // counts, whatever the recorded ones say.
-std::set<bundle::VersionId> find_pursued(const StuckList::Content& stuck, std::span<const PeerWord> words) {
+std::set<bundle::VersionId> find_pursued(std::span<const PeerWord> words) {
   std::set<bundle::VersionId> pursued;
-  for (const StuckList::Entry& entry : stuck.entries) {
-    if (entry.is_pursued() && !entry.head->withdrawn) pursued.insert(entry.head.id());
-  }
   for (const PeerWord& word : words) {
     if (!word.fault.empty()) pursued.insert(crypto::sha256(word.head));
   }
@@ -198,6 +195,20 @@ void apply_choice(Report& report, const bundle::Choice& choice, const std::set<b
   }
 }
 
+// A peer may have heard of a later version since the disk stopped taking writes, and only that peer knew of it.
+void doubt_if_unwritable(disk::FileSystem& disk, const std::string& state, Report& report) {
+  const std::string path = paths::stuck(state);  // which only its owner and root can open
+  const auto file = disk.open(path, disk::Access::write);
+  if (file || file.error().kind == Error::Kind::no_space || !disk.open(path, disk::Access::read)) return;
+  const std::string problem = fmt::format(
+      "the state folder takes no writes, so a newer version may not be on record ({}). Mend its disk, and run the peer",
+      file.error().message);
+  for (BundleStatus& bundle : report.bundles) {
+    if (std::exchange(bundle.newest.complete, false)) bundle.newest.problem = problem;
+  }
+  report.damaged.insert(report.damaged.begin(), {.problem = problem});
+}
+
 }  // namespace
 
 bool totals_are_durable(disk::FileSystem& disk, const std::string& state, const Ledger& ledger) {
@@ -223,7 +234,7 @@ Result<Report> read_report(disk::FileSystem& disk, const std::string& state,
   for (const PeerWord& word : words) add_word(versions, *trust, word);
   const bundle::Choice choice(passed.machine, read_own_id(disk, state).value_or(crypto::PublicKey{}), passed.only);
   weigh_all(disk, state, versions.ledgers);
-  const std::set<bundle::VersionId> pursued = find_pursued(stuck, words);
+  const std::set<bundle::VersionId> pursued = find_pursued(words);
   follow_choice(versions, passed, choice, pursued);
   drop_removed(disk, state, versions.ledgers, passed);
 
@@ -253,7 +264,20 @@ Result<Report> read_report(disk::FileSystem& disk, const std::string& state,
   report.damaged.erase(older.begin(), older.end());
   for (const bundle::SignedHead& head : passed.missed) add_missed(report, head);
   apply_choice(report, choice, pursued);
+  if (!running) doubt_if_unwritable(disk, state, report);
   return report;
+}
+
+Status check_drive(disk::FileSystem& disk, const std::string& state, const BundleStatus& bundle) {
+  const VersionStatus& own = bundle.installed && !bundle.newest.complete ? *bundle.installed : bundle.newest;
+  if (bundle.out.empty() || bundle.newest.head->withdrawn || own.place == Place::staged || !own.head.is_trusted())
+    return {};
+  const std::string path = paths::installed(bundle.out, own.head);
+  if (own.place != Place::installed && own.path == shown_top(disk, path)) return {};  // it is served from there
+  const Status shown = check_shows(disk, state, path, own.head);
+  if (shown || shown.error().kind != Error::Kind::damaged) return {};
+  return failure(Error::Kind::damaged, "{}{}", shown.error().message,
+                 peer_is_running(disk, state) ? "" : ". Run the peer");
 }
 
 }  // namespace kestrel::records

@@ -43,5 +43,8 @@ bool totals_are_durable(disk::FileSystem& disk, const std::string& state, const 
 Result<Report> read_report(disk::FileSystem& disk, const std::string& state,
                            const std::optional<crypto::PublicKey>& publisher = std::nullopt,
                            std::span<const PeerWord> words = {});
+// Fails if the output folder shows another version than the records say. That folder may hang, so read_report does not
+// ask.
+Status check_drive(disk::FileSystem& disk, const std::string& state, const BundleStatus& bundle);
 
 }  // namespace kestrel::records

@@ -10,7 +10,6 @@ namespace {
 constexpr std::size_t kCopies = 2;
 constexpr std::size_t kCopyBytes = StuckList::kFileBytes / kCopies;
 constexpr std::size_t kBodyBytesMax = kCopyBytes - Records::kHeaderBytes;
-constexpr std::string_view kSetAside = "in an earlier run, ";
 
 Status write_copies(disk::File& file, ByteView copy) {
   for (std::size_t at = 0; at < kCopies; ++at) {
@@ -22,13 +21,15 @@ Status write_copies(disk::File& file, ByteView copy) {
 
 }  // namespace
 
-bool StuckList::Entry::is_pursued() const { return !problem.empty() && !problem.starts_with(kSetAside); }
-
 Bytes StuckList::Content::encode() const {
   for (std::size_t problem_bytes_max = 4096;; problem_bytes_max /= 2) {
     Bytes body;
     Writer out(body);
     out.raw(publisher);
+    if (!choice.empty()) {
+      out.sized(ByteView{});
+      out.sized(choice);
+    }
     std::size_t fitting = body.size();
     for (const auto& [head, problem] : entries) {
       out.sized(head.bytes());
@@ -43,7 +44,7 @@ Bytes StuckList::Content::encode() const {
 
 bool StuckList::Content::is_full() const {
   constexpr std::size_t kLengthsBytes = 3;  // of a head, and of an empty problem
-  std::size_t bytes = publisher.size() + bundle::kHeadBytesMax + kLengthsBytes;
+  std::size_t bytes = publisher.size() + choice.size() + bundle::kHeadBytesMax + 2 * kLengthsBytes;
   for (const Entry& entry : entries) bytes += entry.head.bytes().size() + kLengthsBytes;
   return bytes > kBodyBytesMax;
 }
@@ -52,7 +53,12 @@ StuckList::Content StuckList::Content::parse(ByteView body) {
   Reader in(body);
   Content content{in.array<sizeof(crypto::PublicKey)>()};
   while (in.ok() && !in.done()) {
-    auto head = bundle::SignedHead::parse_any_signer(in.sized(), content.publisher);
+    const ByteView signed_head = in.sized();
+    if (signed_head.empty()) {
+      content.choice = to_bytes(in.sized());
+      continue;
+    }
+    auto head = bundle::SignedHead::parse_any_signer(signed_head, content.publisher);
     if (!head) return {};
     content.entries.push_back({std::move(*head), std::string(as_text(in.sized()))});
   }
@@ -69,9 +75,11 @@ StuckList::Content StuckList::read(disk::FileSystem& disk, const std::string& st
   return {};
 }
 
-StuckList::StuckList(disk::FileSystem& disk, const std::string& state, const crypto::PublicKey& publisher)
+StuckList::StuckList(disk::FileSystem& disk, const std::string& state, const crypto::PublicKey& publisher,
+                     std::optional<Bytes> choice)
     : disk_(disk), path_(paths::stuck(state)), content_(read(disk, state)) {
   if (content_.publisher != publisher) content_ = {publisher};
+  if (choice) content_.choice = std::move(*choice);
   save();  // even if it is there, since a copy of the state folder may have made a hole of its blocks
   std::ignore = disk.sync_folder(state);
 }
@@ -106,26 +114,14 @@ void StuckList::clear(const bundle::SignedHead& head) {
   if (erase_up_to(head) || !saved_) save();
 }
 
-void StuckList::set_aside(const Filter& is_taken) {
+bool StuckList::has_choice() const {
   const std::scoped_lock lock(mutex_);
-  bool changed = false;
-  for (Entry& entry : content_.entries) {
-    if (!entry.is_pursued() || is_taken(entry.head)) continue;
-    entry.problem.insert(0, kSetAside);
-    changed = true;
-  }
-  if (changed) save();
+  return !content_.choice.empty();
 }
 
-void StuckList::hold_back(Filter versions, Status outcome) {
+void StuckList::end_choice() {
   const std::scoped_lock lock(mutex_);
-  held_ = std::move(versions);
-  held_outcome_ = std::move(outcome);
-}
-
-Status StuckList::admit(const bundle::SignedHead& head) const {
-  const std::scoped_lock lock(mutex_);
-  return held_ && held_(head) ? held_outcome_ : Status{};
+  if (!std::exchange(content_.choice, {}).empty()) save();
 }
 
 void StuckList::note_heard(std::span<const bundle::SignedHead> heads) {

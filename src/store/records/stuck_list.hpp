@@ -1,8 +1,8 @@
-// What the ledgers could not take: the versions that are stuck, and why. Its file has its blocks beforehand and is
-// written in place, so that even on a full disk `status` and `verify` learn that a newer version exists.
+// What the other records could not take: the versions that are stuck and why, and the peer's choice of bundles. Its
+// file has its blocks beforehand and is written in place, so that even on a full disk `status` and `verify` learn that
+// a newer version exists.
 #pragma once
 
-#include <functional>
 #include <map>
 #include <mutex>
 #include <optional>
@@ -17,17 +17,14 @@ class StuckList {
  public:
   static constexpr std::size_t kFileBytes = 64 << 10;
 
-  using Filter = std::function<bool(const bundle::SignedHead&)>;
   struct Entry {
     bundle::SignedHead head;
     std::string problem;
-
-    // Whether the last peer to start here wanted this version, and has found it stuck.
-    [[nodiscard]] bool is_pursued() const;
   };
   struct Content {
     crypto::PublicKey publisher{};
     std::vector<Entry> entries;
+    Bytes choice;  // a Passed with no heads, for as long as that record has another name or other patterns
 
     // Cuts the problems short, and then leaves out entries, until it fits the file.
     [[nodiscard]] Bytes encode() const;
@@ -40,19 +37,18 @@ class StuckList {
   // From the medium. Empty if the file is missing or damaged.
   static Content read(disk::FileSystem& disk, const std::string& state);
 
-  // For the peer that has claimed the state folder.
-  StuckList(disk::FileSystem& disk, const std::string& state, const crypto::PublicKey& publisher);
+  // For the peer that has claimed the state folder. With no `choice`, the one on record stays.
+  StuckList(disk::FileSystem& disk, const std::string& state, const crypto::PublicKey& publisher,
+            std::optional<Bytes> choice = std::nullopt);
 
   [[nodiscard]] std::vector<bundle::SignedHead> heads() const;
   [[nodiscard]] bool is_full() const;
   // Each takes the place of what was listed for this version, and for earlier ones of its name.
   void set(const bundle::SignedHead& head, const std::string& problem);
   void clear(const bundle::SignedHead& head);
-  // Keeps the problems of the versions that this peer does not take, as those of an earlier run.
-  void set_aside(const Filter& is_taken);
-  // Until the next call, `admit` gives `outcome` for these versions. One that it refuses is to get no ledger.
-  void hold_back(Filter versions, Status outcome);
-  [[nodiscard]] Status admit(const bundle::SignedHead& head) const;
+  [[nodiscard]] bool has_choice() const;
+  // Its own record has taken it.
+  void end_choice();
   // Lists versions that have no ledger yet, with no problem.
   void note_heard(std::span<const bundle::SignedHead> heads);
   // Lists a bundle for as long as a call about it hangs, whatever its ledgers take meanwhile. No entry ends that.
@@ -70,8 +66,7 @@ class StuckList {
   mutable std::mutex mutex_;
   Content content_;
   std::map<std::string, Entry> hung_;  // by name
-  Status saved_, held_outcome_;
-  Filter held_;
+  Status saved_;
 };
 
 }  // namespace kestrel::records

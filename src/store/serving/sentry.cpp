@@ -63,7 +63,7 @@ Status Sentry::follow_name() {
   location_.top = records::shown_top(context_.disk, path_);
   if (location_.top == path_ && context_.disk.stat(own_top_)) location_.top = own_top_;  // only the link is amiss
   watcher_.look_at(location_.top, true);
-  return records::check_not_set_back(context_.disk, context_.config.state, path_, head_);
+  return records::check_shows(context_.disk, context_.config.state, path_, head_);
 }
 
 // The copy is about to be called complete, and reading it has taken time.

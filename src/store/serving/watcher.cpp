@@ -10,13 +10,13 @@
 namespace kestrel::store {
 
 Watcher::Watcher(disk::FileSystem& disk, const bundle::Tree& tree, inspect::Proof& proof, std::string name,
-                 std::function<bool()> is_set_back)
+                 std::function<bool()> shows_another)
     : disk_(disk),
       tree_(tree),
       proof_(proof),
       name_(std::move(name)),
       top_(name_),
-      is_set_back_(std::move(is_set_back)),
+      shows_another_(std::move(shows_another)),
       survey_(disk, tree, *this) {}
 
 Result<bool> Watcher::step() {
@@ -72,8 +72,8 @@ void Watcher::forget() {
 }
 
 Status Watcher::look_for_earlier_tree() {
-  if (!is_shown_ || top_ != name_ || !is_set_back_ || touches_ == own_touches_) return {};
-  if (is_set_back_()) return fault(0);
+  if (!is_shown_ || top_ != name_ || !shows_another_ || touches_ == own_touches_) return {};
+  if (shows_another_()) return fault(0);
   own_touches_ = touches_;
   return {};
 }

@@ -15,9 +15,9 @@ namespace kestrel::store {
 class Watcher : private inspect::Survey::Visitor {
  public:
   // Tells `proof` what it sees. `name` is OUT/NAME, or else the top itself. Where no link vouches for the tree,
-  // `is_set_back` is asked whenever that has been touched.
+  // `shows_another` is asked whenever that has been touched.
   Watcher(disk::FileSystem& disk, const bundle::Tree& tree, inspect::Proof& proof, std::string name,
-          std::function<bool()> is_set_back = {});
+          std::function<bool()> shows_another = {});
 
   // Carries on, and returns whether that ended a pass.
   Result<bool> step();
@@ -69,7 +69,7 @@ class Watcher : private inspect::Survey::Visitor {
   const bundle::Tree& tree_;
   inspect::Proof& proof_;
   std::string name_, top_;
-  std::function<bool()> is_set_back_;
+  std::function<bool()> shows_another_;
   std::optional<records::Pointer> pointer_;  // as the pass began
   bool is_shown_ = false, lacks_name_ = false;
   inspect::Survey survey_;

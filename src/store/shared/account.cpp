@@ -129,8 +129,7 @@ Status Account::save() {
     saved_bytes_ = std::min(saved_bytes_, ledger_.saved_bytes);
     decoded_bytes_ = std::min(decoded_bytes_, ledger_.decoded_bytes);
   }
-  Status saved = context_.stuck.admit(version_.head());
-  if (saved) saved = version_.save();
+  Status saved = version_.save();
   if (saved) context_.stuck.clear(version_.head());
   // A ledger that has been complete all along knows nothing of what `verify` has found meanwhile.
   if (saved && (!std::exchange(was_complete_, ledger_.complete) || !ledger_.complete))

@@ -2,6 +2,7 @@
 
 #include <charconv>
 
+#include "bundle/pages.hpp"
 #include "store/records/paths.hpp"
 
 namespace kestrel::store {
@@ -118,6 +119,10 @@ Description read_description(disk::FileSystem& disk, const std::string& out, con
     if (description.head.empty() && is_mark_of(tree, home)) description = read_description(disk, tree.mark);
   }
   return description;
+}
+
+Result<bundle::Index> read_described_index(disk::FileSystem& disk, const Home& home, const bundle::SignedHead& head) {
+  return bundle::load_index(*head, read_description(disk, home.out(), home).pages);
 }
 
 std::vector<MarkedTree> list_never_installed(const Context& context, const std::string& bundle_name) {

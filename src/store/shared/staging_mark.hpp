@@ -29,6 +29,7 @@ struct Description {
 Description read_description(disk::FileSystem& disk, const std::string& path);
 // The same of the tree in a home.
 Description read_description(disk::FileSystem& disk, const std::string& out, const Home& home);
+Result<bundle::Index> read_described_index(disk::FileSystem& disk, const Home& home, const bundle::SignedHead& head);
 
 struct MarkedTree {
   std::string top;

@@ -137,6 +137,7 @@ Result<records::VersionStatus> choose_version(disk::FileSystem& disk, const std:
     version.path = records::shown_top(disk, version.path);
     return version;
   };
+  if (newest.origin.empty()) KESTREL_TRY(records::check_drive(disk, state, status));
   if (newest.place != records::VersionStatus::Place::staged || newest.head->withdrawn) return in_its_tree(newest);
   // From there it is being copied to the output folder.
   if (!newest.origin.empty() &&

@@ -2,6 +2,7 @@
 
 #include "bundle/fate.hpp"
 #include "bundle/names.hpp"
+#include "bundle/priority.hpp"
 #include "bundle/segment_index.hpp"
 #include "bundle/stream.hpp"
 #include "bundle/target.hpp"
@@ -14,6 +15,7 @@
 #include "store/records/report.hpp"
 #include "store/records/trust_files.hpp"
 #include "store/records/versions.hpp"
+#include "store/shared/staging_mark.hpp"
 #include "store/shown_head.hpp"
 #include "store/sticks/update.hpp"
 #include "store/store.hpp"
@@ -160,6 +162,7 @@ store::Config config_for(const ImportRequest& request, const std::string& name) 
           .fresh_identity = request.fresh_identity,
           .only_name = name,
           .switch_lock = request.switch_lock,
+          .database_wait = !request.no_database_wait,
           .open_files_max = request.open_files_max,
           .parallel = request.parallel,
           .machine = request.machine};
@@ -169,18 +172,19 @@ store::Config config_for(const ImportRequest& request, const std::string& name) 
 class Importer {
  public:
   Importer(disk::FileSystem& disk, const ImportRequest& request, Parcel& parcel, const bundle::Index& contents,
-           Known known, std::optional<Footing> footing)
+           Known known, std::optional<Footing>& footing)
       : disk_(disk),
         request_(request),
         parcel_(parcel),
         contents_(contents),
         known_(std::move(known)),
-        footing_(std::move(footing)),
+        footing_(footing),
         inbox_(request),
         puts_(contents_.segments.size()) {}
 
-  Result<Carried> run() {
+  Result<Carried> run(std::set<std::string> others) {
     store::Config config = config_for(request_, parcel_.head()->name);
+    config.other_names = std::move(others);
     config.seed_from = seeds_in_use(disk_, parcel_, known_);
     std::ranges::copy(seeds_in_the_way(disk_, request_, parcel_.head()), std::back_inserter(config.seed_from));
     if (footing_) config.other_bases[footing_->id] = footing_->base;
@@ -319,7 +323,7 @@ class Importer {
   Parcel& parcel_;
   const bundle::Index& contents_;
   Known known_;
-  std::optional<Footing> footing_;
+  std::optional<Footing>& footing_;
   Inbox inbox_;
   std::unique_ptr<store::Store> store_;
   Time now_{}, blocked_at_{};
@@ -348,23 +352,61 @@ bool can_take(disk::FileSystem& disk, const ImportRequest& request, const Parcel
 }
 
 // A trial and its promotion have one content. They are the only two versions of an ancestry that share a number.
-std::optional<Footing> find_twin_of_base(disk::FileSystem& disk, const ImportRequest& request, const Parcel& parcel) {
+std::optional<bundle::VersionId> base_with_content_of(const bundle::SignedHead& own, const Parcel& parcel) {
   const Label::Update& update = parcel.update().value();
+  if (update.starts_from(own.id()) || own->root == parcel.head()->root) return own.id();
   std::map<std::uint64_t, bundle::VersionId> bases{{update.since, update.base}};
   for (const bundle::SignedHead& patch : update.patches) bases.emplace(patch->number, patch->patch->target);
   const auto is_ancestor = [&](const bundle::VersionId& id) {
     return std::ranges::count(parcel.head()->ancestry.marks, bundle::Ancestry::mark_of(id)) > 0;
   };
-  const auto versions = records::read_versions_named(disk, request.state, parcel.head()->name, request.fleet.publisher);
-  for (const records::Ledger& ledger : versions.value_or(records::Versions{}).ledgers) {
-    const auto base = bases.find(ledger.head->number);
-    if (base == bases.end() || base->second == ledger.head.id() || !ledger.in_out()) continue;
-    if (!is_ancestor(base->second) || !is_ancestor(ledger.head.id())) continue;
-    if (Result<bundle::Index> index = records::read_index(disk, request.state, ledger.head))
-      return Footing(base->second, std::move(*index),
-                     std::bind_front(bundle::read_segment, std::ref(disk), ledger.top()));
+  const auto base = bases.find(own->number);
+  if (base == bases.end() || !is_ancestor(base->second) || !is_ancestor(own.id())) return std::nullopt;
+  return base->second;
+}
+
+// The store builds only on the version that it has last had whole, under the identity that the update names, and on no
+// seed. This finds any other base: in what the drive shows, or in the files that the records name.
+std::optional<Footing> find_footing(disk::FileSystem& disk, const ImportRequest& request, const Parcel& parcel) {
+  const std::string &name = parcel.head()->name, path = disk::join(request.out, name);
+  const auto ledgers = records::read_versions_named(disk, request.state, name, request.fleet.publisher)
+                           .value_or(records::Versions{})
+                           .ledgers;
+  const bundle::SignedHead* held = records::newest_whole(ledgers, name);
+  const auto build_on = [&](const bundle::SignedHead& own, const std::string& top, bool is_seed) {
+    const std::optional<bundle::VersionId> base = base_with_content_of(own, parcel);
+    if (!base || (base == own.id() && held != nullptr && held->id() == own.id() && !is_seed))
+      return std::optional<Footing>();
+    Result<bundle::Index> index = records::read_index(disk, request.state, own);
+    if (const auto home = records::linked_home(disk, path, name).value_or(std::nullopt); !index && home)
+      index = store::read_described_index(disk, *home, own);
+    if (!index) return std::optional<Footing>();
+    return std::make_optional<Footing>(*base, std::move(*index),
+                                       std::bind_front(bundle::read_segment, std::ref(disk), top));
+  };
+  std::optional<Footing> found;
+  if (const auto shown = store::read_shown_head(disk, config_for(request, name), name).value_or(std::nullopt))
+    found = build_on(*shown, records::shown_top(disk, path), false);
+  for (const records::Ledger& ledger : ledgers) {
+    const bool is_seed = ledger.place == records::Place::seed;
+    if (!found && (is_seed || ledger.in_out()) && ledger.head->name == name && disk.stat(ledger.top()))
+      found = build_on(ledger.head, ledger.top(), is_seed);
   }
-  return std::nullopt;
+  return found;
+}
+
+// The other bundles that are complete in the output folder. Their earlier versions may have room to give.
+std::set<std::string> find_finished(disk::FileSystem& disk, const ImportRequest& request, const std::string& but) {
+  std::set<std::string> names;
+  const std::string out = disk.resolve(request.out).value_or(request.out);
+  const auto bundles = records::read_bundles(disk, request.state, request.fleet.publisher);
+  for (const records::BundleStatus& here : bundles.value_or(std::vector<records::BundleStatus>{})) {
+    const records::VersionStatus& own = here.newest;
+    if (own.complete && own.place == records::Place::installed && here.out == out && own.head->name != but &&
+        seeds_in_the_way(disk, request, own.head).empty())
+      names.insert(own.head->name);
+  }
+  return names;
 }
 
 // An update builds on the machine's version, on a whole export among `parcels`, or on another update there.
@@ -383,7 +425,7 @@ Result<Carried> install(disk::FileSystem& disk, const ImportRequest& request, st
     if (Result<bundle::Index> index = whole->read_index())
       footing.emplace(whole->head().id(), std::move(*index), std::bind_front(&Parcel::read_segment, &*whole));
   }
-  if (parcel.update() && !footing) footing = find_twin_of_base(disk, request, parcel);
+  if (parcel.update() && !footing) footing = find_footing(disk, request, parcel);
   if (parcel.update() && !footing && !can_take(disk, request, parcel)) {
     const auto before = find_start(false);
     if (before == parcels.end()) {
@@ -393,9 +435,15 @@ Result<Carried> install(disk::FileSystem& disk, const ImportRequest& request, st
     }
     KESTREL_TRY(install(disk, request, parcels, *before));
   }
-  return Importer(disk, request, parcel, contents, KESTREL_TRY(find_known(disk, request, head->name)),
-                  std::move(footing))
-      .run();
+  const auto run = [&](std::set<std::string> others) -> Result<Carried> {
+    return Importer(disk, request, parcel, contents, KESTREL_TRY(find_known(disk, request, head->name)), footing)
+        .run(std::move(others));
+  };
+  Result<Carried> carried = run({});
+  if (carried || carried.error().kind != Error::Kind::no_space) return carried;
+  // Only now, since a store reads every byte of the bundles that it works on.
+  std::set<std::string> others = find_finished(disk, request, head->name);
+  return others.empty() ? carried : run(std::move(others));
 }
 
 // `parcels` are of one bundle, newest first. A damaged one leaves its head on record, which must not outdate the next.
@@ -465,7 +513,10 @@ Status note_set_only(disk::FileSystem& disk, const ImportRequest& request, const
   if (!only_set_by(informed, request) && !only_set_by(request.fleet, request)) return {};
   records::Passed passed = records::Passed::read(disk, request.state, request.fleet.publisher);
   passed.publisher = request.fleet.publisher;
-  return std::exchange(passed.only, request.only) == request.only ? Status{} : passed.save(disk, request.state);
+  if (std::exchange(passed.only, request.only) == request.only) return {};
+  KESTREL_TRY(passed.save(disk, request.state));
+  records::StuckList(disk, request.state, passed.publisher).end_choice();
+  return {};
 }
 
 // Goes by every head that the machine or the stick has, since the store hears only of those that it is to install.
@@ -644,6 +695,18 @@ Status name_bundles_behind(disk::FileSystem& disk, const ImportRequest& request,
   return {};
 }
 
+// The room goes to the bundles in this order, and each one's newest export is its first. A withdrawal gives room back.
+void sort_by_urgency(std::vector<Parcel>& parcels, const trust::Settings& settings) {
+  std::ranges::stable_sort(parcels, [](const Parcel& a, const Parcel& b) {
+    if (a.head().id() == b.head().id()) return !a.update() && b.update();
+    return a.head()->name != b.head()->name ? a.head()->name < b.head()->name : a.head().supersedes(b.head());
+  });
+  std::map<std::string, std::pair<bool, std::uint32_t>> urgency;
+  for (const Parcel& it : parcels)
+    urgency.try_emplace(it.head()->name, it.head()->withdrawn, bundle::priority_under(settings, *it.head()));
+  std::ranges::stable_sort(parcels, std::greater{}, [&](const Parcel& it) { return urgency.at(it.head()->name); });
+}
+
 }  // namespace
 
 Result<Outcome> import_bundles(disk::FileSystem& disk, const ImportRequest& given) {
@@ -686,10 +749,7 @@ Result<Outcome> import_bundles(disk::FileSystem& disk, const ImportRequest& give
 
   drop_unwanted(disk, request, parcels, outcome);
   KESTREL_TRY(records::note_protests(disk, request.state, request.fleet.publisher, heard));
-  std::ranges::stable_sort(parcels, [](const Parcel& a, const Parcel& b) {
-    if (a.head().id() == b.head().id()) return !a.update() && b.update();
-    return a.head()->name != b.head()->name ? a.head()->name < b.head()->name : a.head().supersedes(b.head());
-  });
+  sort_by_urgency(parcels, informed.trust->settings());
   for (auto next = parcels.begin(); next != parcels.end();) {
     const auto end =
         std::ranges::find_if(next, parcels.end(), [&](auto& it) { return it.head()->name != next->head()->name; });

@@ -50,6 +50,7 @@ struct ImportRequest {
   // Called once the exports are open and before anything is written, so that the caller can drop root. May be empty.
   std::function<Status()> opened;
   std::string links;  // as for store::Config
+  bool no_database_wait = false;
 };
 
 struct Carried {

@@ -5,6 +5,7 @@
 #include "bundle/target.hpp"
 #include "core/disk/files.hpp"
 #include "store/records/bookmark.hpp"
+#include "store/records/links_folders.hpp"
 #include "store/records/paths.hpp"
 #include "store/records/pointer.hpp"
 #include "store/records/report.hpp"
@@ -41,7 +42,7 @@ struct Subject {
     path = moved ? in_out : version->path;
     top = records::shown_top(disk, path);
     // On a drive with no links only a note stands for the name. Its loss is a problem, but no fault of the files.
-    const std::string link = disk::join(disk::join(request.state, "links"), version->head->name);
+    const std::string link = disk::join(records::read_last_links(disk, request.state), version->head->name);
     if (records::has_name(disk, path) == false && disk.stat(link)) {
       const auto ledger = records::read_saved_ledger(disk, request.state, to_hex(version->head.id()));
       const std::string reached = disk.resolve(link).value_or(link);
@@ -99,7 +100,7 @@ Verdict judge(disk::FileSystem& disk, const VerifyRequest& request, const Subjec
   if (!newest.head.is_trusted()) add_problem(verdict, fmt::format("it {}", bundle::kUntrustedText));
   if (subject.path.empty()) return verdict;
   const bool in_place = subject.version->place >= Place::published && subject.top == subject.version->path;
-  if (const Status own = records::check_not_set_back(disk, request.state, subject.path, head); !own && !in_place)
+  if (const Status own = records::check_shows(disk, request.state, subject.path, head); !own && !in_place)
     add_problem(verdict, own.error().message);
   if (subject.top != subject.path && records::is_in_reach(disk, subject.path) != true)
     add_problem(verdict, fmt::format("{} does not lead to its files until the peer runs", bundle::shown(verdict.path)));
@@ -188,7 +189,7 @@ void add_withdrawn_files(disk::FileSystem& disk, const VerifyRequest& request, c
 
 Result<std::vector<Verdict>> verify(disk::FileSystem& disk, const VerifyRequest& request) {
   const records::Report report =
-      KESTREL_TRY(select(disk, request.state, request.publisher, request.name, request.words));
+      KESTREL_TRY(select(disk, request.state, request.publisher, request.name, request.words, request.out));
   std::vector<Verdict> verdicts;
   verdicts.reserve(report.bundles.size() + report.damaged.size());
   for (const records::BundleStatus& status : report.bundles)

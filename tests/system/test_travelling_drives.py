@@ -1,0 +1,136 @@
+"""The peer and every command go by what a drive shows, wherever it has been and whatever the state folder says."""
+
+import shutil
+
+import pytest
+from cards import name_of
+from harness import snapshot, wait_until, write_random
+from mounted import mounted, run
+from operating import publish, run_on
+from trees import files_under
+from watching import own_cache  # noqa: F401
+
+
+def add_file(office, name, *options):
+    """Publishes a version that only adds a file."""
+    folder = write_random(office.folder / "maps" / name, 1000, name).parent
+    office.publish(folder, "maps", *options)
+    return snapshot(folder)
+
+
+def fetch(laptop, office, **fields):
+    laptop.start(peers=[office]).wait_for("complete", **fields)
+    laptop.stop()
+
+
+@pytest.fixture
+def office(fleet):
+    return fleet.machine("office").start()
+
+
+@pytest.fixture
+def laptop(fleet):
+    return fleet.machine("laptop")
+
+
+@pytest.fixture
+def restore(office, laptop):
+    """The laptop has version 1. This function puts back the state folder that it has now."""
+    add_file(office, "north")
+    fetch(laptop, office)
+    backup = shutil.copytree(laptop.state, laptop.folder / "backup")
+
+    def put_back():
+        shutil.rmtree(laptop.state)
+        backup.rename(laptop.state)
+
+    return put_back
+
+
+def test_a_drive_from_a_trials_machine_does_not_bring_the_trial(fleet, office, laptop):
+    for_all = add_file(office, "north")
+    fetch(laptop, office)
+    add_file(office, "untested", "--to", "tester")
+    tester = fleet.machine("tester")
+    laptop.out.rename(tester.out)
+    fetch(tester, office, version=2)
+    tester.out.rename(laptop.out)
+    laptop.verify(code=1)
+    laptop.start(peers=[office]).wait_for("complete", version=1)
+    assert snapshot(laptop.out / "maps") == for_all
+    laptop.verify()
+
+
+@pytest.mark.parametrize("adopted", [False, True], ids=["installed", "adopted from an earlier release"])
+def test_no_command_passes_the_recorded_version_over_a_later_one(office, laptop, restore, tmp_path, adopted):
+    add_file(office, "south")
+    fetch(laptop, office, version=2)
+    if adopted:
+        home = (laptop.out / "maps").resolve().parent
+        home = home.rename(home.with_name("0" + home.name[1:]))
+        (laptop.out / "maps").unlink()
+        (laptop.out / "maps").symlink_to(home.relative_to(laptop.out) / "maps")
+    restore()
+    assert [status["complete"] for status in laptop.status()] == [False]
+    laptop.verify(code=1)
+    run_on(laptop, "export", tmp_path / "stick", code=1)
+    assert not list(tmp_path.glob("stick/*"))
+
+
+def test_nor_passes_over_a_bundle_that_only_the_drive_knows(office, laptop, restore, tmp_path):
+    publish(office, 1, name="orders")
+    fetch(laptop, office, name="orders")
+    restore()
+    assert "orders v1 FAILED" in laptop.verify(code=1).stdout
+    assert "orders is not exported" in run_on(laptop, "export", tmp_path / "stick", code=1).stderr
+    laptop.verify("--name", "maps")
+
+
+def test_a_withdrawal_deletes_a_previous_version_that_only_the_drive_knows(office, laptop, restore):
+    for version in (2, 3):
+        publish(office, version)
+        fetch(laptop, office, version=version)
+    restore()
+    run_on(office, "withdraw", "maps")
+    laptop.start(peers=[office]).wait_for("withdrawn")
+    assert not list(files_under(laptop.out / "_versions"))
+
+
+@pytest.mark.parametrize("kind", ["ntfs", "exfat"])
+def test_a_bundle_that_is_left_out_stays_in_reach_when_its_drive_is_mounted_elsewhere(office, laptop, kind):
+    maps = add_file(office, "north")
+    with mounted(kind, first := laptop.out):
+        fetch(laptop, office)
+        laptop.out = laptop.folder / "elsewhere"
+        laptop.out.mkdir()
+        run("mount", "--bind", first, laptop.out)
+    try:
+        laptop.start("--only", "orders")
+        wait_until(lambda: name_of(laptop).exists(), "the link")
+        assert (name_of(laptop) / "north").read_bytes() == maps["north"][2]
+    finally:
+        laptop.kill()
+        run("umount", laptop.out)
+
+
+def test_a_rollback_is_served_from_a_state_folder_that_has_moved(fleet, laptop):
+    office = fleet.machine()
+    good = snapshot(publish(office, 1))
+    publish(office, 2)
+    run_on(office, "rollback", "maps", "1")
+    office.state = office.state.rename(office.folder / "restored")
+    for kept in office.state.glob("versions/*/snapshot"):
+        kept.unlink()
+    laptop.start(peers=[office.start()]).wait_for("complete", version=3)
+    assert snapshot(laptop.out / "maps") == good
+
+
+def test_a_restored_state_folder_exports_nothing_that_a_revoked_machine_could_read(office, laptop, tmp_path):
+    publish(office, 1)
+    laptop.start(peers=[office]).wait_for("complete")
+    run_on(office, "fleet", "--expect", 2, "--wait")
+    backup = shutil.copytree(office.state, tmp_path / "backup", ignore=shutil.ignore_patterns("control"))
+    run_on(office, "revoke", "laptop")
+    office.stop()
+    office.state = backup
+    assert "revocation" in run_on(office, "export", tmp_path / "stick", code=2).stderr
