@@ -514,7 +514,7 @@ Time Keeper::prune(Time now) {
   if (holding() == nullptr || (download_ && download_->install_unsynced())) return kNever;
   if (now < prune_at_) return prune_at_;
   // Pruning moves the times of shared files, by which the --on-complete command knows that they need no second reading.
-  if (const auto& lock = context_.config.switch_lock; lock && download_ && completed() && !lock->is_free(head()->name))
+  if (const auto& lock = context_.config.switch_lock; lock && download_ && completed() && lock->is_read(head()->name))
     return prune_at_ = now + kCommandsTurn;
   const bool complete = removal_ ? removal_->is_recorded() : holding()->completed();
   const Status committed = complete ? holding()->commit() : Status{};

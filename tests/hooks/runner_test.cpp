@@ -102,7 +102,6 @@ TEST_F(RunnerTest, VersionsTakeTurnsInOrderAndOneThatIsReplacedMeanwhileIsSkippe
 TEST_F(RunnerTest, NothingRunsOnANameThatHasBeenSwitchedThoughThePeerHasNotSaidSoYet) {
   complete(kForms);
   complete(kMaps);
-  machine.run_for(500ms);
   ASSERT_TRUE(switch_to(kNextMaps));
   machine.run_for(1min);
   EXPECT_THAT(machine.runs, SizeIs(1));
@@ -293,6 +292,36 @@ TEST_F(RunnerTest, ACommandThatOutlivesItsPeerKeepsItsFilesAndIsWaitedFor) {
   machine.run_for(1h);
   EXPECT_THAT(machine.runs, SizeIs(2));
   EXPECT_THAT(machine.events, ElementsAre("maps 1: 0"));
+}
+
+TEST_F(RunnerTest, AVersionWhoseCommandWaitsForAnotherBundlesIsNotReplacedMeanwhile) {
+  machine.run_time = 1min;
+  complete(kForms);
+  machine.run_for(1s);
+  complete(kMaps);
+  machine.run_for(1s);
+  EXPECT_FALSE(switch_to(kNextMaps));
+  machine.run_for(3min);
+  EXPECT_THAT(machine.events, ElementsAre("forms 1: 0", "maps 1: 0"));
+  EXPECT_TRUE(switch_to(kNextMaps));
+}
+
+TEST_F(RunnerTest, ACommandThatHangsHoldsUpAnotherBundleOnlyForAWhile) {
+  machine.run_time = 1h;
+  complete(kForms);
+  machine.run_for(1s);
+  complete(kMaps);
+  machine.run_for(Hold::kLongest + 1s);
+  EXPECT_TRUE(switch_to(kNextMaps));
+}
+
+TEST_F(RunnerTest, NothingIsPrunedUnderALongCommandUntilItsVersionIsReplaced) {
+  machine.run_time = 1h;
+  complete(kMaps);
+  machine.run_for(2 * Hold::kLongest);
+  EXPECT_TRUE(machine.hold->is_read("maps"));
+  EXPECT_TRUE(switch_to(kNextMaps));
+  EXPECT_FALSE(machine.hold->is_read("maps"));
 }
 
 TEST_F(RunnerTest, RestartsDoNotLengthenItsHold) {

@@ -1,6 +1,7 @@
 """A hook runs alone, on one whole, verified version, and only that counts as its success."""
 
 import os
+import re
 import select
 import signal
 import subprocess
@@ -370,3 +371,14 @@ def test_the_installed_version_is_complete_and_gets_its_command_while_a_newer_on
     laptop.start("--on-complete", f'cp "$KESTREL_PATH/dosage" {tmp_path}/loaded').wait_for("hook", exit_code=0)
     assert [(event["version"], event["path"]) for event in laptop.events("complete")] == [(1, str(laptop.out / "maps"))]
     assert (tmp_path / "loaded").read_bytes() == (tmp_path / "v1/dosage").read_bytes()
+
+
+def test_the_manuals_example_replaces_its_copy_at_each_version(fleet, office, tmp_path):
+    page = (Path(__file__).parents[2] / "docs/guide/installed-files.md").read_text()
+    command = re.search(r"^on-complete = '(.*)'$", page, re.MULTILINE)[1]
+    (copies := tmp_path / "copies").mkdir()
+    laptop = fleet.machine().start("--on-complete", command.replace("/var/lib/kestrel", str(copies)), peers=[office])
+    laptop.wait_for("hook", version=1, exit_code=0)
+    office.publish((second := write_random(tmp_path / "v2/dosage", 100_000, seed=2)).parent)
+    laptop.wait_for("hook", version=2, exit_code=0)
+    assert [copy.read_bytes() for copy in copies.rglob("dosage")] == [second.read_bytes()]

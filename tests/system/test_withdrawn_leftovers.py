@@ -134,3 +134,16 @@ def test_what_is_left_in_a_former_output_folder_stays_and_prevents_a_go(installe
     wait_for_go(laptop)
     assert not list(former.rglob("form*"))
     assert not os.path.lexists(former / "maps")
+
+
+def test_nobody_is_told_to_delete_files_that_the_peer_is_still_removing(installed, barrier):
+    source, laptop = installed
+    laptop.stop()
+    laptop.start(peers=[source], env=barrier.env()).wait_for("complete")
+    with barrier.before("unlink", laptop.out / "_versions/maps/*form*") as removing:
+        withdraw(source)
+        removing.wait()
+        [status] = laptop.status()
+    assert not status["complete"]
+    assert status["obstacle"] == "the peer is removing its files"
+    laptop.wait_for("withdrawn")

@@ -296,6 +296,10 @@ class ShowStatus final : public Command {
       } else if (leftovers->lacks_name) {
         drop_unnamed_version(bundle);
       }
+      // A peer that has to leave any files records that once it has removed the rest.
+      const records::VersionStatus& newest = bundle.newest;
+      if (peer.running && newest.head->withdrawn && !newest.complete && newest.problem.empty())
+        withdrawn[newest.head->name] = "the peer is removing its files";
       show(screen, bundle,
            obstacle_text(disk, state_, bundle.newest, report, publications, withdrawn[bundle.newest.head->name]),
            leftovers.value_or(Leftovers{}), peer);

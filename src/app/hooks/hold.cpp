@@ -19,8 +19,14 @@ void Hold::take_over(const std::string& name, Time began) {
 
 void Hold::release() {
   const std::scoped_lock lock(mutex_);
-  until_ = kLongAgo;
+  name_.clear();
+  until_ = clock_() + kLongest;
   own_links_.clear();
+}
+
+void Hold::set_waiting(std::set<std::string> names) {
+  const std::scoped_lock lock(mutex_);
+  waiting_ = std::move(names);
 }
 
 verify::OwnLinks Hold::own_links() const {
@@ -39,6 +45,7 @@ void Hold::unlock(const bundle::SignedHead& head, bool installed) {
   const std::scoped_lock lock(mutex_);
   switching_.erase(head->name);
   if (installed) installed_.insert_or_assign(head->name, head);
+  if (installed && head->name == name_) name_.clear();
 }
 
 bool Hold::is_free(const std::string& name) const {
@@ -46,9 +53,14 @@ bool Hold::is_free(const std::string& name) const {
   return !holds(name);
 }
 
+bool Hold::is_read(const std::string& name) const {
+  const std::scoped_lock lock(mutex_);
+  return name == name_ || holds(name);
+}
+
 void Hold::note_link(const std::string& name, const disk::Stat& before, const disk::Stat& after) {
   const std::scoped_lock lock(mutex_);
-  if (holds(name) && after.changed_ns > before.changed_ns)
+  if (name == name_ && after.changed_ns > before.changed_ns)
     own_links_[{before.inode, before.changed_ns}] = after.changed_ns;
 }
 

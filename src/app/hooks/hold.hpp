@@ -25,21 +25,27 @@ class Hold : public store::SwitchLock {
   // For a command that has outlived its peer. Before the store opens.
   void take_over(const std::string& name, Time began);
   void release();
+  // Their commands have yet to have a turn, so they are held for as long as the one in the way may be.
+  void set_waiting(std::set<std::string> names);
   // Those that the store has made since the hold was taken, as it does for the next version.
   [[nodiscard]] verify::OwnLinks own_links() const;
 
   bool try_lock(const std::string& name) override;
   void unlock(const bundle::SignedHead& head, bool installed) override;
   [[nodiscard]] bool is_free(const std::string& name) const override;
+  [[nodiscard]] bool is_read(const std::string& name) const override;
   void note_link(const std::string& name, const disk::Stat& before, const disk::Stat& after) override;
 
  private:
-  [[nodiscard]] bool holds(const std::string& name) const { return name == name_ && clock_() < until_; }
+  [[nodiscard]] bool holds(const std::string& name) const {
+    return (name == name_ || waiting_.contains(name)) && clock_() < until_;
+  }
 
   std::function<Time()> clock_;
   mutable std::mutex mutex_;
-  std::string name_;
+  std::string name_;  // empty once its command has ended, or it leads to another version
   Time until_ = kLongAgo;
+  std::set<std::string> waiting_;
   verify::OwnLinks own_links_;
   std::set<std::string> switching_;
   std::map<std::string, bundle::SignedHead> installed_;  // last, by this process

@@ -92,6 +92,11 @@ void Runner::on_status(const std::vector<node::BundleStatus>& bundles) {
 Time Runner::poll(Time now) {
   successes_.remove_if([&](Success& success) { return now >= success.look_at && settle(now, success); });
   const Time turn_at = strays_.empty() ? give_turns(now) : await_strays(now);
+  std::set<std::string> waiting;
+  for (const std::shared_ptr<Job>& job : jobs_) {
+    if (!job->had_turn && !job->succeeded) waiting.insert(job->head->name);
+  }
+  hold_.set_waiting(std::move(waiting));
   Time next = turn_at;
   for (const Success& success : successes_) next = std::min(next, success.look_at);
 

@@ -53,7 +53,7 @@ class Ports {
 // A run counts if it began on a tree whose every byte was right, exited with 0 without any of those files having been
 // changed or in doubt, and has its own writes on the disk. Any other is repeated, after a pause or at the next start. A
 // command that takes the machine down looks just like one that a power cut ends, so after a few such runs in a row it
-// is left failed. A version that is replaced, withdrawn or found untrusted while it waits is skipped.
+// is left failed. A version that is withdrawn, found untrusted or replaced after a long wait is skipped.
 class Runner {
  public:
   static constexpr Duration kFirstPause = 2s, kPauseMax = 15min;

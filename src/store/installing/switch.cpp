@@ -297,6 +297,12 @@ Status Switch::relink_when_quiet(const Home& way_out, const Home& linked, const 
     leases = KESTREL_TRY(wait(home.top, way_out.top));
     if (!KESTREL_TRY(exists(disk_, path_))) return {};
     KESTREL_TRY(leases.check_unopposed());
+    // Taking the name away does not stop a program that goes by the tree's own path. So after a vain try, most others
+    // wait for a lull first.
+    constexpr int kBlindTryEvery = 64, kSecondBlindTry = 7, kLullLooks = 10;
+    const int tries = relinks_++;
+    for (int look = 0; look < kLullLooks && tries % kBlindTryEvery != 0 && tries != kSecondBlindTry; ++look)
+      KESTREL_TRY(leases.outlast_openers());
     KESTREL_TRY(disk_.rename(path_, way_out.top));
     // A power cut could keep the new link, and lose the move of a file that has just been saved.
     if (KESTREL_TRY(kind_at(disk_, way_out.top)) != disk::Kind::link) KESTREL_TRY(disk_.sync_folder(way_out.folder));
@@ -305,6 +311,7 @@ Status Switch::relink_when_quiet(const Home& way_out, const Home& linked, const 
     return made || made.error().kind == Error::Kind::exists ? Status{} : made;  // show() says who has the name
   };
   Status relinked = relink();
+  if (relinked) relinks_ = 0;
   KESTREL_TRY(restore_name(home));  // before the leases let a program through
   return relinked;
 }

@@ -72,6 +72,7 @@ class Switch {
   Wait wait_;
   std::optional<Ability> ability_;
   bool can_adopt_ = true;
+  int relinks_ = 0;  // tried in vain
 };
 
 }  // namespace kestrel::store
