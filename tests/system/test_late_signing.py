@@ -12,7 +12,7 @@ def maps(tmp_path):
 
 @pytest.fixture
 def overtaken(fleet, maps, barrier, tmp_path):
-    """Runs a command on the office while a deputy makes its patch, and gives the deputy's command once that has ended."""
+    """Runs a command on the office while a deputy makes its patch, and gives the deputy's ended command."""
 
     def run(*words):
         office = fleet.source(maps)

@@ -7,7 +7,8 @@ from types import SimpleNamespace
 
 import pytest
 from harness import KESTREL, events_in, expect, kestrel, known_bug, snapshot, wait_until, write_random, write_tree
-from operating import enrol, event_of, run_on, versions_on
+from operating import enrol, event_of, run_on
+from users import site  # noqa: F401
 
 LOSSY = ("--link-loss", "30", "--link-rtt", "20")
 
@@ -265,7 +266,21 @@ def test_it_leaves_the_machines_choice_of_bundles_alone(fleet, maps, tmp_path):
         office.wait_for("complete", name=name)
     office.stop()
     push(office, maps, hub, "--dry-run")
-    assert versions_on(office) == {"forms": 1, "maps": 1}
+    (office.out / "forms/notes.txt").unlink()
+    office.verify(code=1)
+
+
+@known_bug("where the machine's own peer is stopped, a push installs its bundle in that peer's output folder")
+def test_it_leaves_the_output_folder_of_a_stopped_peer_alone(fleet, maps):
+    hub = fleet.source(maps)
+    office = fleet.machine().start(peers=[hub])
+    office.wait_for("complete")
+    office.stop()
+    before = snapshot(office.out / "maps")
+    write_random(maps / "new", 10)
+    hub.publish(maps)
+    push(office, maps, hub, "--dry-run")
+    expect(snapshot(office.out / "maps") == before, "a dry run has installed version 2")
 
 
 def test_pushes_on_one_state_folder_take_turns_and_each_makes_its_checks(fleet, maps, tmp_path, barrier):
@@ -288,14 +303,14 @@ def test_beside_a_peer_that_leaves_the_bundle_out_it_signs_nothing_unchecked(fle
     assert signed(push(server, wrong, hub, "--allow-shrink")) == [2]
 
 
-def test_a_state_folder_that_has_moved_leaves_nothing_at_its_old_place(fleet, maps):
+def test_a_state_folder_that_has_moved_leaves_nothing_at_its_old_place(fleet, maps, tmp_path):
     hub, earlier, later = fleet.source(maps), fleet.machine(), fleet.machine()
-    push(earlier, maps, hub)
-    write_random(maps / "new", 10)
-    push(earlier, maps, hub)
+    build = write_tree(tmp_path / "build")
+    write_random(build / "tool", 5000, seed=8)
+    push(earlier, build, hub)
     earlier.state.rename(later.state)
-    write_random(maps / "new", 10, seed=2)
-    assert signed(push(later, maps, hub)) == [3] and not earlier.state.exists()
+    write_random(build / "tool", 5000, seed=9)
+    assert signed(push(later, build, hub)) == [3] and not earlier.state.exists()
 
 
 def test_a_server_that_waits_is_shown_and_told_and_is_no_member_to_count_afterwards(fleet, maps, tmp_path):
@@ -307,3 +322,8 @@ def test_a_server_that_waits_is_shown_and_told_and_is_no_member_to_count_afterwa
     assert [row["name"] for row in event_of(hub, "fleet", "--expect", 1, "--wait")["waiting"]] == ["builder"]
     run_on(hub, "admit", "builder")
     assert len(event_of(hub, "fleet", "--expect", 1, "--wait")["peers"]) == 1
+
+
+def test_root_pushes_from_the_services_state_folder_with_a_fleet_file_of_its_own(site):  # noqa: F811
+    site.fleet.file.chmod(0o600)
+    assert signed(push(site.peer, write_tree(site.files), site.source)) == [1]
