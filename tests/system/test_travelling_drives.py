@@ -1,6 +1,7 @@
 """The peer and every command go by what a drive shows, wherever it has been and whatever the state folder says."""
 
 import shutil
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from cards import name_of
@@ -134,3 +135,17 @@ def test_a_restored_state_folder_exports_nothing_that_a_revoked_machine_could_re
     office.stop()
     office.state = backup
     assert "revocation" in run_on(office, "export", tmp_path / "stick", code=2).stderr
+
+
+def test_an_update_in_the_middle_of_an_export_is_not_taken_for_another_drive(office, laptop, barrier, tmp_path):
+    for name in ("atlas", "maps"):
+        publish(office, 1, name=name)
+    laptop.start(peers=[office]).wait_for("complete", name="maps")
+    laptop.wait_for("complete", name="atlas")
+    with ThreadPoolExecutor() as pool:
+        with barrier.before("mkdir", tmp_path / "stick/atlas*") as first:
+            exporting = pool.submit(run_on, laptop, "export", tmp_path / "stick", env=barrier.env())
+            first.wait()
+            publish(office, 2)
+            laptop.wait_for("complete", name="maps", version=2)
+        assert "Exported maps v2" in exporting.result().stdout

@@ -217,15 +217,16 @@ Result<std::unique_ptr<Berth>> write_newest(disk::FileSystem& disk, const Export
                                             records::BundleStatus& status) {
   const std::string name = status.newest.head->name;
   for (int tries = 0; tries < kTriesMax; ++tries) {
-    const records::VersionStatus version = KESTREL_TRY(choose_version(disk, request.state, status));
-    auto written = write_version(disk, request, version);
+    const Result<records::VersionStatus> version = choose_version(disk, request.state, status);
+    auto written = version ? write_version(disk, request, *version) : tl::unexpected(version.error());
     if (written) return written;
     const auto now = verify::select(disk, request.state, request.fleet.publisher, name, request.words);
     if (!now || now->bundles.empty()) return written;
     const auto next = choose_version(disk, request.state, now->bundles.front());
-    if (!next || (next->head.id() == version.head.id() && next->path == version.path)) return written;
+    if (!next || (version && next->head.id() == version->head.id() && next->path == version->path)) return written;
     status = now->bundles.front();
-    if (const auto berth = Berth::take(disk, request, version.head)) KESTREL_TRY((*berth)->clear_unless_labelled());
+    if (!version) continue;
+    if (const auto berth = Berth::take(disk, request, version->head)) KESTREL_TRY((*berth)->clear_unless_labelled());
   }
   return failure(Error::Kind::busy, "{} was updated each time while it was being exported: export it again", name);
 }
