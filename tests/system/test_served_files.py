@@ -2,13 +2,12 @@
 
 import http.client
 import os
-import select
 import socket
 import subprocess
 
 import pytest
 from browser import Browser
-from harness import PATIENCE_S, expect, kestrel, known_bug, wait_until, write_random, write_tree
+from harness import PATIENCE_S, kestrel, wait_until, write_random, write_tree
 
 LONG = 6_000_000  # more than the sockets between a server and its reader hold
 SERVE = ("--serve-files", "127.0.0.1:0", "--serve", "maps*")
@@ -227,7 +226,6 @@ def test_a_version_whose_key_is_replaced_is_no_longer_served(camp, tmp_path):
             stalled.read()
 
 
-@known_bug("one modified file stops the serving of its whole bundle")
 def test_the_other_files_are_served_while_one_awaits_its_repair(camp):
     folder, source, laptop = camp(LONG)
     assert source.stop() == laptop.stop() == 0
@@ -236,10 +234,10 @@ def test_the_other_files_are_served_while_one_awaits_its_repair(camp):
     with path.open("r+b") as file:
         file.write(b"forged")
     laptop.start(*SERVE).wait_for_log("differs from what was signed")
-    expect(get(laptop, "/maps/notes.txt") == (200, (folder / "notes.txt").read_bytes()), "a sound file was refused")
+    assert get(laptop, "/maps/notes.txt") == (200, (folder / "notes.txt").read_bytes())
+    assert get(laptop, "/maps/maps/north.bin")[0] == 503
 
 
-@known_bug("one thread serves all files, so it waits for a share that hangs")
 def test_a_bundle_whose_share_hangs_stops_no_other(fleet, barrier, tmp_path):
     source = fleet.source(write_random(tmp_path / "far", 1000), *SERVE, name="maps-far", env=barrier.env())
     source.publish(write_random(tmp_path / "near", 1000, seed=2), "maps-near")
@@ -252,4 +250,6 @@ def test_a_bundle_whose_share_hangs_stops_no_other(fleet, barrier, tmp_path):
         far.sendall(b"GET /maps-far HTTP/1.0\r\nHost: localhost\r\n\r\n")
         hung.wait()
         near.sendall(b"GET /maps-near HTTP/1.0\r\nHost: localhost\r\n\r\n")
-        expect(select.select([near], [], [], 2)[0], "there is no answer")
+        near.settimeout(PATIENCE_S)
+        assert b" 200 " in near.recv(100)
+        assert source.stop() == 0

@@ -43,8 +43,8 @@ Result<link::Address> address_of(const host::HostPort& place) {
 
 Status check_http(const host::HostPort& place) {
   const link::Address address = KESTREL_TRY(address_of(place));
-  KESTREL_TRY(
-      console::HttpServer::start(kPage, address, {}, [](const console::Request&) { return console::Response{}; }));
+  KESTREL_TRY(console::HttpServer::start(
+      kPage, address, {}, [](const console::Request&, const console::Reply& reply) { reply({.status = 503}); }));
   return {};
 }
 
@@ -96,7 +96,9 @@ Status FleetService::serve(const host::HostPort& place) {
   const std::string machine = host::machine_name();
   server_ = KESTREL_TRY(console::HttpServer::start(
       kPage, address, {place.host, machine, machine + ".local"},
-      [this](const console::Request& request) { return console_.respond(host::now(), request); },
+      [this](const console::Request& request, const console::Reply& reply) {
+        reply(console_.respond(host::now(), request));
+      },
       console::kRosterBytesMax));
 
   const std::string url = fmt::format("http://{}/", as_dialled(server_->address()).text());

@@ -161,7 +161,7 @@ class Run final : public Command, private host::Observer {
       screen_->warn(fmt::format("--out: {} does not answer: check its drive or share. Bundles wait until it does",
                                 bundle::shown(config_.store.out)));
     }
-    KESTREL_TRY(files_.start(config_.store.state, *screen_));
+    KESTREL_TRY(files_.start(config_.store, *screen_));
     if (const auto warning = take_proxy_from_environment(config_.streams)) screen_->warn(*warning);
     KESTREL_TRY(drop_missing_seeds(fleet));
     if (http_) KESTREL_TRY(check_http(*http_));
@@ -194,6 +194,7 @@ class Run final : public Command, private host::Observer {
     if (!daemon_) return exit_when_complete_ ? Exit::incomplete : Exit::done;
     if (limits_) daemon_->idle_node().set_limits(host::now(), *limits_);
     start_helpers();
+    files_.on_start(daemon_->poster());
 
     report_->on_listening(daemon_->address(), daemon_->tcp_address(), fleet.fingerprint());
     trust_.emplace(*daemon_, config_.store.state, fleet, *screen_);

@@ -1,47 +1,34 @@
 // What a peer serves with --serve-files: bundles at /NAME/PATH. See journal/design/fleet/serving-files.md.
 #pragma once
 
-#include <mutex>
-
-#include "app/console/http_server.hpp"
-#include "app/console/served_copy.hpp"
-#include "app/host/posix_file_system.hpp"
-#include "app/node/events.hpp"
-#include "bundle/audience.hpp"
+#include "app/console/downloads.hpp"
+#include "app/console/offers.hpp"
 
 namespace kestrel::console {
 
 constexpr const char* kMediaTypesPath = "/etc/mime.types";
 
-class FileSite {
+// Each bundle is read on its own lane, so that a drive which hangs stops no other. Make it with std::make_shared.
+class FileSite : public std::enable_shared_from_this<FileSite> {
  public:
-  FileSite(std::string state, std::vector<std::string> patterns);
+  explicit FileSite(std::shared_ptr<Offers> offers);
   [[nodiscard]] bool knows_media_types() const { return !types_.empty(); }
 
-  // From the peer's thread. They touch no disk, and wait for no reader.
-  void on_complete(const bundle::SignedHead& head, const node::NodeStatus& status);
-  void review(const node::NodeStatus& status);
-
-  // From the server's thread. The reply must not outlive this.
-  Response respond(const Request& request);
+  // From any thread. It touches no disk.
+  void respond(const Request& request, const Reply& reply);
 
  private:
-  struct Offer {
-    std::shared_ptr<ServedCopy> copy;  // the last that was complete
-    bool is_sound = true;
-  };
-
-  void judge(ServedCopy& copy, const node::NodeStatus& status);
   Response list_bundles();
-  [[nodiscard]] std::string type_of(std::string_view path) const;
+  Response respond_from(const std::string& bundle, const Request& request);
+  Response send_file(const std::shared_ptr<ServedCopy>& copy, std::uint32_t entry, const Request& request);
+  // `read` is called on the copy's lane.
+  std::function<void(Give)> in_pieces(const ServedCopy& copy, std::function<std::optional<Bytes>()> read);
+  [[nodiscard]] std::string type_of(std::string_view path, ByteView sample) const;
 
-  host::PosixFileSystem disk_;
-  std::string state_;
-  bundle::Choice choice_;
+  std::shared_ptr<Offers> offers_;
+  std::shared_ptr<WorkLane> front_page_ = std::make_shared<WorkLane>();
   std::map<std::string, std::string> types_;  // by extension
-  std::mutex mutex_;
-  std::map<std::string, Offer> offers_;
-  std::vector<std::weak_ptr<ServedCopy>> copies_;  // also those that only replies still read
+  Downloads downloads_;
 };
 
 }  // namespace kestrel::console

@@ -6,9 +6,10 @@
 #include <event2/http.h>
 #include <event2/keyvalq_struct.h>
 #include <event2/listener.h>
-#include <netinet/tcp.h>
+#include <linux/tcp.h>
 #include <sys/resource.h>
 
+#include <atomic>
 #include <chrono>
 #include <list>
 #include <thread>
@@ -21,8 +22,11 @@ namespace kestrel::console {
 namespace {
 
 constexpr int kTimeoutSeconds = 20, kHeaderBytesMax = 16 << 10;
-// While every place is taken, a visitor keeps its own for this long.
+// While others wait for a place, a visitor that holds things up keeps its own for this long.
 constexpr std::chrono::seconds kTurn{2}, kTurnOfPiece{10};
+// For a whole request to arrive, for each answer of the handler, and for a reply that is not in pieces to be taken.
+constexpr std::chrono::seconds kRequestWithin{60}, kAnswerWithin{30}, kTakenWithin{600};
+constexpr std::size_t kQueuedBytesMax = 32 << 20, kSmallReplyBytes = 256 << 10;  // the first is for all visitors
 constexpr timeval kTick{.tv_sec = 1, .tv_usec = 0}, kPieceTimeout{.tv_sec = 120, .tv_usec = 0};
 constexpr int kUnsentBytesMax = 128 << 10;  // in the kernel, for each visitor
 
@@ -51,6 +55,15 @@ struct Freer {
 template <class T, auto Free>
 using Owned = std::unique_ptr<T, Freer<Free>>;
 
+using Clock = std::chrono::steady_clock;
+
+tcp_info state_of_socket(int socket) {
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size);
+  return info;
+}
+
 std::string_view or_empty(const char* text) { return text != nullptr ? text : ""; }
 
 Request read_request(evhttp_request* raw) {
@@ -60,6 +73,7 @@ Request read_request(evhttp_request* raw) {
   Request request{.path = std::string(path.get(), size)};
   for (const evkeyval* one = evhttp_request_get_input_headers(raw)->tqh_first; one != nullptr; one = one->next.tqe_next)
     request.headers.emplace(bundle::fold_case(one->key), one->value);
+  request.is_head = evhttp_request_get_command(raw) == EVHTTP_REQ_HEAD;
   if (evhttp_request_get_command(raw) == EVHTTP_REQ_POST) {
     evbuffer* input = evhttp_request_get_input_buffer(raw);
     std::string& body = request.body.emplace(evbuffer_get_length(input), '\0');
@@ -82,7 +96,8 @@ class EventServer final : public HttpServer {
       : host_names_(std::move(host_names)), handler_(std::move(handler)), body_bytes_max_(body_bytes_max) {}
   ~EventServer() override {
     if (!thread_.joinable()) return;
-    mailbox_.post([this] { stopping_ = true; });
+    stopping_ = true;
+    mailbox_->post([] {});
     thread_.join();
   }
 
@@ -90,7 +105,7 @@ class EventServer final : public HttpServer {
     if (!base_ || !http_ || !mail_ || !tick_) return host::system_failure("start", "the web server");
     auto place = host::SocketAddress::of(address, address.is_v4() ? AF_INET : AF_INET6);
     listener_ = evconnlistener_new_bind(base_.get(), nullptr, nullptr,
-                                        LEV_OPT_CLOSE_ON_FREE | LEV_OPT_CLOSE_ON_EXEC | LEV_OPT_REUSEABLE, -1,
+                                        LEV_OPT_CLOSE_ON_FREE | LEV_OPT_CLOSE_ON_EXEC | LEV_OPT_REUSEABLE, SOMAXCONN,
                                         &place.any, static_cast<int>(place.size()));
     if (listener_ == nullptr && errno == EAFNOSUPPORT && !address.is_v4() && host::is_wildcard(address))
       return listen(what, link::Address::v4(INADDR_ANY, address.port));
@@ -122,20 +137,31 @@ class EventServer final : public HttpServer {
 
  private:
   struct Visitor {
+    std::uint64_t number;
     Owned<bufferevent, bufferevent_decref> stream;
-    std::chrono::steady_clock::time_point turn_ends_at;
-    evhttp_request* request = nullptr;  // while its reply goes out in pieces
-    std::function<Bytes()> next_piece;
+    std::size_t input_left;
+    Clock::time_point turn_ends_at, due_at;
+    bool has_asked = false, awaits_handler = false;
+    evhttp_request* request = nullptr;  // until all of its reply has been handed over
+    std::function<void(Give)> next_piece;
 
+    [[nodiscard]] int socket() const { return bufferevent_getfd(stream.get()); }
+    void cut() const { shutdown(socket(), SHUT_RDWR); }
     // The library clears the callbacks when it is done with a connection.
     [[nodiscard]] bool has_left() const {
       bufferevent_event_cb on_event = nullptr;
       bufferevent_getcb(stream.get(), nullptr, nullptr, &on_event, nullptr);
       return on_event == nullptr;
     }
+    // One that is only on a slow link leaves room in its window.
+    [[nodiscard]] bool holds_things_up() const {
+      const tcp_info info = state_of_socket(socket());
+      return !has_asked || (!awaits_handler && info.tcpi_snd_wnd < info.tcpi_snd_mss);
+    }
   };
 
   void run() {
+    this_threads_server = this;
     while (!stopping_ && event_base_loop(base_.get(), EVLOOP_ONCE) == 0) {
       if (visitors_.remove_if(std::mem_fn(&Visitor::has_left)) > 0) evconnlistener_enable(listener_);
     }
@@ -144,65 +170,128 @@ class EventServer final : public HttpServer {
   bufferevent* admit() {
     bufferevent* stream = bufferevent_socket_new(base_.get(), -1, BEV_OPT_CLOSE_ON_FREE);
     if (stream == nullptr) return nullptr;
-    // The library goes on reading while a reply waits to be taken.
-    bufferevent_setwatermark(stream, EV_READ, 0, std::size_t{2} * kHeaderBytesMax + body_bytes_max_);
     bufferevent_incref(stream);
-    visitors_.push_back({decltype(Visitor::stream)(stream), std::chrono::steady_clock::now() + kTurn});
+    visitors_.push_back({++admitted_, decltype(Visitor::stream)(stream),
+                         std::size_t{2} * kHeaderBytesMax + body_bytes_max_, Clock::now() + kTurn,
+                         Clock::now() + kRequestWithin});
+    evbuffer_add_cb(bufferevent_get_input(stream), count_input, &visitors_.back());
     if (visitors_.size() >= places_) evconnlistener_disable(listener_);
     return stream;
   }
 
-  void make_room() {
-    if (visitors_.size() < places_) {
-      evconnlistener_enable(listener_);
-      return;
+  // The library's own limits leave out a chunk's first line, and what follows a request. At a watermark it would spin.
+  static void count_input(evbuffer* /*input*/, const evbuffer_cb_info* change, void* whom) {
+    Visitor& visitor = *static_cast<Visitor*>(whom);
+    if (change->n_added > visitor.input_left) visitor.cut();
+    visitor.input_left -= std::min(change->n_added, visitor.input_left);
+  }
+
+  // Ends what is overdue, and frees a place for each newcomer that waits.
+  void review() {
+    if (visitors_.size() < places_) evconnlistener_enable(listener_);
+    // Of a listening socket, that is the length of its queue.
+    std::size_t waiting =
+        visitors_.size() < places_ ? 0 : state_of_socket(evconnlistener_get_fd(listener_)).tcpi_unacked;
+    const auto now = Clock::now();
+    for (Visitor& visitor : visitors_) {
+      if (visitor.has_left()) continue;
+      if (now >= visitor.due_at && visitor.awaits_handler) {
+        if (visitor.next_piece) {
+          send_piece(visitor, std::nullopt);
+        } else {
+          send_response(visitor, unavailable("This machine is busy, or its drive does not answer."));
+        }
+      } else if (now >= visitor.due_at || (waiting > 0 && now >= visitor.turn_ends_at && visitor.holds_things_up())) {
+        visitor.cut();
+        waiting -= std::min<std::size_t>(waiting, 1);
+      }
     }
-    const auto now = std::chrono::steady_clock::now();
-    for (const Visitor& visitor : visitors_) {
-      if (now >= visitor.turn_ends_at) shutdown(bufferevent_getfd(visitor.stream.get()), SHUT_RDWR);
-    }
+  }
+
+  [[nodiscard]] bool has_queued_too_much() const {
+    std::size_t bytes = 0;
+    for (const Visitor& visitor : visitors_) bytes += evbuffer_get_length(bufferevent_get_output(visitor.stream.get()));
+    return bytes > kQueuedBytesMax;
+  }
+
+  // The way by which the handler answers, from any thread. What comes after the visitor or the server has gone is
+  // dropped.
+  template <class Answer>
+  std::function<void(Answer)> await(Visitor& visitor, void (EventServer::*send)(Visitor&, Answer)) {
+    visitor.awaits_handler = true;
+    visitor.due_at = Clock::now() + kAnswerWithin;
+    return [this, send, mailbox = mailbox_, number = visitor.number](Answer answer) {
+      auto deliver = [this, send, number, held = std::move(answer)]() mutable {
+        const auto found = std::ranges::find(visitors_, number, &Visitor::number);
+        if (found == visitors_.end() || !found->awaits_handler || found->request == nullptr) return;
+        (this->*send)(*found, std::move(held));
+      };
+      this_threads_server == this ? deliver() : mailbox->post(std::move(deliver));
+    };
   }
 
   void serve(evhttp_request* raw) {
     evhttp_connection* connection = evhttp_request_get_connection(raw);
     bufferevent* stream = evhttp_connection_get_bufferevent(connection);
     const auto visitor = std::ranges::find(visitors_, stream, [](const Visitor& one) { return one.stream.get(); });
-    host::SocketAddress from;
+    host::SocketAddress from, at;
     socklen_t size = sizeof from;
-    if (visitor == visitors_.end() || getpeername(bufferevent_getfd(stream), &from.any, &size) != 0)
+    if (stopping_ || visitor == visitors_.end() || getpeername(visitor->socket(), &from.any, &size) != 0 ||
+        getsockname(visitor->socket(), &at.any, &size) != 0)
       return evhttp_send_error(raw, HTTP_SERVUNAVAIL, nullptr);
     Request request = read_request(raw);
     request.from = from.address();
-    Response response = is_own_host(request.header("host"), host_names_)
-                            ? handler_(request)
-                            : Response{.status = 403, .body = "Use this machine's address, or its own name.\n"};
+    request.at = at.address();
+    visitor->has_asked = true;
+    visitor->request = raw;
+    evhttp_connection_set_closecb(connection, abandon_reply, &*visitor);
+    if (!is_own_host(request.header("host"), host_names_))
+      return send_response(*visitor, {.status = 403, .body = "Use this machine's address, or its own name.\n"});
+    // The library does not read it, and the answer without it would be to another question.
+    if (!request.body && (request.headers.contains("transfer-encoding") ||
+                          request.header("content-length").find_first_not_of('0') != std::string_view::npos))
+      return send_response(*visitor, {.status = 400, .body = "Only a POST may have a body, such as a roster.\n"});
+    if (request.body && has_queued_too_much()) return send_response(*visitor, unavailable(kTooMuch));
+    handler_(request, await(*visitor, &EventServer::send_response));
+  }
+
+  void send_response(Visitor& visitor, Response response) {
+    evhttp_request* raw = visitor.request;
+    visitor.awaits_handler = false;
+    visitor.turn_ends_at = Clock::now() + kTurn;
+    visitor.due_at = Clock::now() + kTakenWithin;
+    if (response.body.size() > kSmallReplyBytes && has_queued_too_much()) response = unavailable(kTooMuch);
     response.headers.insert(kSafetyHeaders.begin(), kSafetyHeaders.end());
     // It closes, so that a visitor takes no place between its requests.
     response.headers.insert({{"Content-Type", response.type}, {"Connection", "close"}});
     for (const auto& [name, value] : response.headers)
       evhttp_add_header(evhttp_request_get_output_headers(raw), name.c_str(), value.c_str());
-    if (evhttp_request_get_command(raw) == EVHTTP_REQ_HEAD) return evhttp_send_reply(raw, response.status, {}, {});
-    evbuffer_add(evhttp_request_get_output_buffer(raw), response.body.data(), response.body.size());
-    if (!response.next_piece) return evhttp_send_reply(raw, response.status, {}, {});
+    setsockopt(visitor.socket(), IPPROTO_TCP, TCP_NOTSENT_LOWAT, &kUnsentBytesMax, sizeof kUnsentBytesMax);
+    bufferevent_set_max_single_write(visitor.stream.get(), kUnsentBytesMax);
+    const bool is_head = evhttp_request_get_command(raw) == EVHTTP_REQ_HEAD;
+    if (!is_head) evbuffer_add(evhttp_request_get_output_buffer(raw), response.body.data(), response.body.size());
+    if (is_head || !response.next_piece)
+      return evhttp_send_reply(std::exchange(visitor.request, nullptr), response.status, {}, {});
 
-    visitor->request = raw;
-    visitor->next_piece = std::move(response.next_piece);
-    setsockopt(bufferevent_getfd(stream), IPPROTO_TCP, TCP_NOTSENT_LOWAT, &kUnsentBytesMax, sizeof kUnsentBytesMax);
-    bufferevent_set_timeouts(stream, nullptr, &kPieceTimeout);
-    bufferevent_set_max_single_write(stream, kUnsentBytesMax);
-    evhttp_connection_set_closecb(connection, abandon_reply, &*visitor);
+    visitor.next_piece = std::move(response.next_piece);
+    bufferevent_set_timeouts(visitor.stream.get(), nullptr, &kPieceTimeout);
     evhttp_send_reply_start(raw, response.status, nullptr);
-    send_piece(connection, &*visitor);
+    visitor.next_piece(await(visitor, &EventServer::send_piece));
   }
 
-  static void send_piece(evhttp_connection* /*connection*/, void* whom) {
-    Visitor& visitor = *static_cast<Visitor*>(whom);
-    visitor.turn_ends_at = std::chrono::steady_clock::now() + kTurnOfPiece;
-    const Bytes piece = visitor.next_piece();
-    if (piece.empty()) return evhttp_send_reply_end(std::exchange(visitor.request, nullptr));
+  void send_piece(Visitor& visitor, std::optional<Bytes> piece) {
+    visitor.awaits_handler = false;
+    visitor.turn_ends_at = Clock::now() + kTurnOfPiece;
+    visitor.due_at = Clock::now() + kTakenWithin;
+    if (!piece) visitor.cut();
+    if (!piece || piece->empty()) return evhttp_send_reply_end(std::exchange(visitor.request, nullptr));
     const Owned<evbuffer, evbuffer_free> buffer(evbuffer_new());
-    evbuffer_add(buffer.get(), piece.data(), piece.size());
-    evhttp_send_reply_chunk_with_cb(visitor.request, buffer.get(), send_piece, whom);
+    evbuffer_add(buffer.get(), piece->data(), piece->size());
+    const auto on_taken = [](evhttp_connection*, void* whom) {
+      Visitor& it = *static_cast<Visitor*>(whom);
+      if (!it.awaits_handler) it.next_piece(this_threads_server->await(it, &EventServer::send_piece));
+    };
+    evhttp_send_reply_chunk_with_cb(visitor.request, buffer.get(), on_taken, &visitor);
   }
 
   // The library does not free an unfinished request whose visitor has gone.
@@ -211,26 +300,34 @@ class EventServer final : public HttpServer {
     if (request != nullptr && evhttp_request_get_connection(request) == nullptr) evhttp_request_free(request);
   }
 
+  static constexpr const char* kTooMuch = "Others have not taken their answers yet.";
+  static inline thread_local EventServer* this_threads_server = nullptr;
+
   std::vector<std::string> host_names_;
   Handler handler_;
   int body_bytes_max_;
-  host::Mailbox mailbox_;
+  std::shared_ptr<host::Mailbox> mailbox_ = std::make_shared<host::Mailbox>();
   Owned<event_base, event_base_free> base_{event_base_new()};
   std::size_t places_ = count_places();
   std::list<Visitor> visitors_;
   Owned<evhttp, evhttp_free> http_{evhttp_new(base_.get())};
   Owned<event, event_free> mail_{event_new(
-      base_.get(), mailbox_.fd(), EV_READ | EV_PERSIST,
-      [](int, short, void* mailbox) { static_cast<host::Mailbox*>(mailbox)->run(); }, &mailbox_)};
+      base_.get(), mailbox_->fd(), EV_READ | EV_PERSIST,
+      [](int, short, void* mailbox) { static_cast<host::Mailbox*>(mailbox)->run(); }, mailbox_.get())};
   Owned<event, event_free> tick_{event_new(
-      base_.get(), -1, EV_PERSIST, [](int, short, void* self) { static_cast<EventServer*>(self)->make_room(); }, this)};
+      base_.get(), -1, EV_PERSIST, [](int, short, void* self) { static_cast<EventServer*>(self)->review(); }, this)};
   evconnlistener* listener_ = nullptr;  // http_ owns it
   link::Address address_;
-  bool stopping_ = false;
+  std::uint64_t admitted_ = 0;
+  std::atomic<bool> stopping_ = false;
   std::thread thread_;
 };
 
 }  // namespace
+
+Response unavailable(std::string reason) {
+  return {.status = 503, .body = std::move(reason) + " Try again later.\n", .headers = {{"Retry-After", "10"}}};
+}
 
 std::string url_encoded(std::string_view name) {
   return Owned<char, free>(evhttp_encode_uri(std::string(name).c_str())).get();

@@ -81,8 +81,9 @@ void put_bundles(Exposition& out, const std::vector<node::BundleStatus>& bundles
   out.each(
       "bundle_state", "1, with what this peer is doing or waiting for as a label.", bundles,
       [](const Bundle& b) {
-        const State state =
-            std::min(verdict::state_of(b.phase, b.obstacle), is_removed(b) ? State::removed : State::verified);
+        const State state = !b.head.is_trusted() ? State::untrusted
+                                                 : std::min(verdict::state_of(b.phase, b.obstacle),
+                                                            is_removed(b) ? State::removed : State::verified);
         return label("bundle", b.head->name) + ',' + label("state", name_of(state));
       },
       [](const Bundle&) { return 1; });

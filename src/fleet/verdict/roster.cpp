@@ -179,6 +179,8 @@ Result<Table> find_table(std::string_view text) {
   return as_list(std::move(readings));
 }
 
+constexpr std::size_t kRosterCellBytesMax = 256;  // a name has 64 at most, but its accents may be encoded another way
+
 // In UTF-8, and with no control character such as a line's end.
 bool is_label(std::string_view text) {
   while (!text.empty()) {
@@ -218,6 +220,9 @@ Result<Machine> read_machine(const Table& table, SheetRow row) {
         bundle::shown(row.cells[*table.id]), row.line, kRosterIdDigitsMin);
   }
   for (const std::string& label : {machine.name, machine.site.value_or("")}) {
+    if (label.size() > kRosterCellBytesMax)
+      return refusal("has a name or site of over {} bytes in line {}, which no machine can have", kRosterCellBytesMax,
+                     row.line);
     if (is_label(label)) continue;
     return refusal("has {} in line {}, which is not one line of UTF-8. Save it as CSV, in UTF-8", bundle::shown(label),
                    row.line);

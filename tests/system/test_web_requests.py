@@ -1,0 +1,64 @@
+"""No request to a peer's two web servers can hang or bloat it, and a crowd is served in turn."""
+
+import http.client
+import socket
+from contextlib import ExitStack, suppress
+from urllib.parse import urlsplit
+
+import pytest
+from harness import PATIENCE_S, wait_until, write_random
+from test_served_files import LONG, SERVE, ask, get, port_of
+
+
+@pytest.fixture
+def office(fleet, tmp_path):
+    return fleet.source(write_random(tmp_path / "maps", LONG), "--name", "office", "--http", "0", *SERVE)
+
+
+def page_port(machine):
+    return urlsplit(machine.wait_for("http")["url"]).port
+
+
+def send(machine, method, path, body=None):
+    connection = http.client.HTTPConnection("127.0.0.1", page_port(machine), timeout=PATIENCE_S)
+    connection.request(method, path, body)
+    return connection.getresponse()
+
+
+@pytest.mark.parametrize("port", [port_of, page_port])
+def test_a_chunk_with_no_end_is_cut_off(office, port):
+    with socket.create_connection(("127.0.0.1", port(office)), PATIENCE_S) as client, suppress(ConnectionError):
+        client.sendall(b"GET / HTTP/1.1\r\nHost: localhost\r\nTransfer-Encoding: chunked\r\n\r\n" + b"a" * 1_200_000)
+        assert client.recv(100) == b""
+    assert all(get(office, "/maps", Range="bytes=0-0")[0] == 206 for _ in range(200))
+    assert office.stop() == 0
+
+
+def test_a_roster_that_comes_with_a_get_is_not_passed_over(office):
+    with send(office, "GET", "/fleet.json?expect=1", b"office\nlost\n") as reply:
+        assert reply.status == 400 and b"POST" in reply.read()
+
+
+def test_a_roster_with_an_impossible_name_is_refused(office):
+    with send(office, "POST", "/fleet.json", b"\\" * 1_000_000) as reply:
+        assert reply.status == 400 and len(reply.read()) < 200
+
+
+def test_answers_that_nobody_takes_do_not_pile_up(office):
+    roster = b"".join(b"\\" * 240 + b"%d\n" % number for number in range(4000))
+    with ExitStack() as replies:
+        statuses = (replies.enter_context(send(office, "POST", "/fleet.json", roster)).status for _ in range(60))
+        assert next(statuses) == 200 and 503 in statuses
+        assert replies.enter_context(send(office, "GET", "/metrics")).status == 200
+    wait_until(lambda: send(office, "POST", "/fleet.json", b"office").status == 200, "room for a roster")
+
+
+def test_a_newcomer_displaces_one_stalled_reader_and_no_more(office):
+    with ExitStack() as replies:
+        stalled = [replies.enter_context(ask(office, "/maps")) for _ in range(128)]
+        assert get(office, "/maps", Range="bytes=0-0")[0] == 206
+        whole = 0
+        for reply in stalled:
+            with suppress(http.client.IncompleteRead, ConnectionError):
+                whole += len(reply.read()) == LONG
+        assert whole >= 127
