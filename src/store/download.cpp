@@ -67,7 +67,7 @@ Download::Download(const Context& context, Account& account, History& history, s
 }
 
 Status Download::put(const PutSegment& request) {
-  if (!installed()) return stager_.put(request);
+  if (!installed()) return scrubber_.held_up(), stager_.put(request);
   if (request.segment < held().size() && !held().test(request.segment)) {
     if (phase_ == Phase::modified || waiting_bytes_ > kWaitingBytesMax) {
       context_.outputs.notify(Lost{request.version, {request.segment}, false});
@@ -100,6 +100,7 @@ std::optional<inspect::Proof> Download::hand_over_proof() {
 }
 
 Result<Time> Download::step(Time now) {
+  scrubber_.set_time(now);
   switch (phase_) {
     case Phase::linking:
       if (!KESTREL_TRY(linker_->step())) return now;
@@ -124,7 +125,7 @@ Result<Time> Download::step(Time now) {
         return now;
       }
       if (!stager_.whole()) return take_turns(now);
-      KESTREL_TRY(finish_staged());
+      if (!scrubber_.review_old_reads()) KESTREL_TRY(finish_staged());
       return now;
     case Phase::verifying:
     case Phase::modified:
@@ -196,6 +197,7 @@ Status Download::prepare() {
 }
 
 Status Download::recover() {
+  scrubber_.held_up();
   if (phase_ == Phase::linking) KESTREL_TRY(linker_->step());
   if (phase_ == Phase::linking || phase_ == Phase::planning) return {};
   if (phase_ == Phase::relinking) {

@@ -49,6 +49,23 @@ TEST_F(Medium, ASmallFileThatIsWrongBeneathTheCacheIsFetchedAgain) {
   expect_right_after_power_cut(small_files());
 }
 
+TEST_F(Medium, WhatDecaysWhileADownloadWaitsIsFoundBeforeItIsInstalled) {
+  const Release& release = file_v1();
+  peer.puts_left = release.index.segments.size() - 1;
+  peer.offer(release);
+  must(peer.start());
+  ASSERT_FALSE(peer.complete(release, 10min));
+  const std::uint32_t segment = peer.holds(release, 0) ? 0 : 1;
+  for (const std::string& path : peer.disk.files("/out/.kestrel")) {
+    if (path.ends_with(to_hex(ByteView(release.head.id()).first(8))))
+      peer.disk.flip_medium(path, release.index.segments[segment].offset);
+  }
+  peer.puts_left = SIZE_MAX;
+  ASSERT_TRUE(peer.complete(release));
+  EXPECT_EQ(peer.lost, 1);
+  expect_right_after_power_cut(release);
+}
+
 TEST_F(Medium, BytesThatAreCopiedFromLocalFilesAreReadBackToo) {
   install(file_v1());
   peer.run(1s);

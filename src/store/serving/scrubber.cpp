@@ -10,7 +10,7 @@ namespace {
 
 constexpr Duration kFirstRoundAfter = 10s;  // the fleet's last peers still need the disk
 constexpr Duration kRest = 24h;
-// About a tenth of what a slow disk can do.
+constexpr double kScrubShare = 0.1;  // of what a slow disk can do
 constexpr std::int64_t kBytesPerSecond = 4'000'000, kFilesPerSecond = 40;
 constexpr Duration kRetryDelayMin = 5s;
 constexpr Duration kRetryDelayMax = 10min;
@@ -91,7 +91,7 @@ Result<inspect::SegmentCheck> Scrubber::check(std::uint32_t segment, const inspe
   Result<inspect::SegmentCheck> check =
       proof_.has_passed(segment) ? inspect::SegmentCheck{} : read_from(segment, on_pass);
   parallel_ = nullptr;
-  if (check) proof_.settle(segment, *check);
+  if (check) proof_.settle(segment, *check), read_at_[segment] = now_;
   if (check || check.error().kind != Error::Kind::busy) return check;
   proof_.review(segment);
   proof_.put_off(kLeasePause);
@@ -135,6 +135,25 @@ Time Scrubber::retry_failed(Time now, const Bitmap& held) {
   retry_at_ = kNever;
   for (auto at = held.find(false); at < held.size(); at = held.find(false, at + 1)) proof_.suspect(at);
   return now;
+}
+
+bool Scrubber::review_old_reads() {
+  if (std::exchange(reviewed_, true)) return false;
+  const double round = std::max(static_cast<double>(index_.tree.total_bytes()) / kBytesPerSecond,
+                                static_cast<double>(index_.tree.entries().size()) / kFilesPerSecond);
+  std::vector<Time> times = read_at_;
+  times.push_back(now_);
+  std::ranges::sort(times, std::greater{});
+  const auto waited = [&](Time later, Time earlier) {
+    return later - earlier > kFirstRoundAfter + from_seconds(kScrubShare * round);
+  };
+  const auto resumed = std::ranges::adjacent_find(times, waited);
+  const Time since =
+      std::max(now_ - kFirstRoundAfter - from_seconds(round), resumed == times.end() ? kLongAgo : *resumed);
+  for (std::uint32_t segment = 0; segment < read_at_.size(); ++segment) {
+    if (read_at_[segment] < since) proof_.review(segment);
+  }
+  return proof_.has_suspects();
 }
 
 Time Scrubber::scrub(Time now) {

@@ -2,7 +2,8 @@
 // It changes no file.
 //
 // It also has a complete copy read again from the medium, slowly, soon after it completes and then once a day. That
-// finds what no file's times show: decay, and forged dates.
+// finds what no file's times show: decay, and forged dates. No copy is installed on the word of a read that is
+// older than one such round takes, or that came before a wait in which all could have been read again.
 #pragma once
 
 #include "store/records/bookmark.hpp"
@@ -49,6 +50,12 @@ class Scrubber {
   Time retry_failed(Time now, const Bitmap& held);
   // Call while the copy is complete. When a segment is due, this makes it a suspect. Returns when to come back.
   Time scrub(Time now);
+  // Before each step of the work, so that its reads are dated.
+  void set_time(Time now) { now_ = now; }
+  // Call when a staged copy is whole. Makes suspects of the segments that were read too long ago, and returns whether
+  // there were any. A slow disk must still finish, so it does that only once until the copy is next `held_up`.
+  bool review_old_reads();
+  void held_up() { reviewed_ = false; }
 
  private:
   [[nodiscard]] std::uint64_t mounting() const;
@@ -58,6 +65,9 @@ class Scrubber {
   const Location& location_;
   const bundle::Index& index_;
   inspect::Proof proof_;
+  Time now_{};
+  std::vector<Time> read_at_ = std::vector<Time>(index_.segments.size());
+  bool reviewed_ = false;
   Time survey_at_ = kLongAgo;
   std::uint32_t next_ = 0;  // segment
   Time due_at_ = kNever;
