@@ -90,7 +90,13 @@ void Databases::examine(const std::string& path, const std::function<bool(const 
   } else if (!stat || exists(path + "-journal")) {
     found_[path] = false;
   } else {
-    if (is_blank(stat->size)) empty_.insert(path);
+    if (is_blank(stat->size)) {
+      const std::size_t name_at = path.rfind('/') + 1;
+      std::vector<std::string>& names = empty_[path.substr(0, name_at)];
+      const std::string name = path.substr(name_at);
+      if (const auto at = std::ranges::lower_bound(names, name); at == names.end() || *at != name)
+        names.insert(at, name);
+    }
     const auto file = is_blank(stat->size) ? nullptr : disk_.open(path, Access::read).value_or(nullptr);
     // One that cannot be read may be a database too.
     if (file ? is_database(*file, path) : !is_blank(stat->size) || has_database_name(path)) {
@@ -105,10 +111,17 @@ std::vector<Database> Databases::list(bool with_empty_files) const {
   std::vector<Database> all;
   all.reserve(found_.size());
   for (const auto& [path, write_ahead] : found_) all.push_back({path, write_ahead});
-  for (const std::string& path : empty_) {
-    if (with_empty_files && !found_.contains(path)) all.push_back({path});
-  }
+  if (!with_empty_files) return all;
+  for_each_blank_file([&](const std::string& path) {
+    if (!found_.contains(path)) all.push_back({path});
+  });
   return all;
+}
+
+void Databases::for_each_blank_file(const std::function<void(const std::string& path)>& visit) const {
+  for (const auto& [folder, names] : empty_) {
+    for (const std::string& name : names) visit(folder + name);
+  }
 }
 
 }  // namespace kestrel::disk

@@ -29,7 +29,7 @@ class Databases {
   // Looks at every file at or beneath the top. Later calls look only where names have changed since.
   Status refresh();
   [[nodiscard]] std::vector<Database> list(bool with_empty_files) const;
-  [[nodiscard]] const std::set<std::string>& blank_files() const { return empty_; }
+  void for_each_blank_file(const std::function<void(const std::string& path)>& visit) const;
 
  private:
   Status search_folders(std::vector<std::string> todo);
@@ -38,7 +38,8 @@ class Databases {
   FileSystem& disk_;
   std::string top_;
   std::map<std::string, Stat> folders_;
-  std::set<std::string> empty_;        // as SQLite makes for a program that comes before its database
+  // As SQLite makes for a program that comes before its database. Their names, in order, by the rest of their path.
+  std::map<std::string, std::vector<std::string>> empty_;
   std::map<std::string, bool> found_;  // by path: whether it has a write-ahead log
 };
 

@@ -104,11 +104,11 @@ Result<bool> Wait::turns_to_write_ahead(std::span<const disk::Database> shown, c
 // A blank file may be a database to be, or a lock or a log that stays open for good. It counts if the next version has
 // a file there too, whose log its program would take for its own.
 void Wait::add_blank_files(std::vector<disk::Database>& shown, const std::string& top, const std::string& arriving) {
-  for (const std::string& path : searches_.at(top).blank_files()) {
-    if (arriving.empty() || !context_.disk.stat(arriving + path.substr(top.size()))) continue;
+  searches_.at(top).for_each_blank_file([&](const std::string& path) {
+    if (arriving.empty() || !context_.disk.stat(arriving + path.substr(top.size()))) return;
     if (disk::has_writer(context_.disk, path) && std::ranges::count(shown, path, &disk::Database::path) == 0)
       shown.push_back({path});
-  }
+  });
 }
 
 Status Wait::check_all_give_leases(std::span<const disk::Database> databases) {

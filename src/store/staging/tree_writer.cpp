@@ -107,6 +107,7 @@ bool TreeWriter::may_be_inherited(std::uint32_t entry, const disk::Stat& stat) c
 }
 
 void TreeWriter::keep_date(std::uint32_t entry, const std::string& top, std::int64_t modified_ns) {
+  twins_.resize(index_.tree.entries().size());
   twins_[entry] = {&*twin_tops_.insert(top).first, modified_ns};
   account_.inherit_stamp(modified_ns);
 }
@@ -175,7 +176,7 @@ bool TreeWriter::outdate(std::uint32_t entry, const disk::Stat& stat) {
   const auto old = context_.disk.stat(disk::join(shown_top_, index_.tree.path(entry)));
   if (!old || old->kind != disk::Kind::file || old->modified_ns < stat.modified_ns) return false;
   // An unchanged file has been given the old one's date on purpose.
-  const bool inherited = stat.modified_ns != ledger_.stamp_ns || twins_.contains(entry) || old->inode == stat.inode;
+  const bool inherited = stat.modified_ns != ledger_.stamp_ns || twin_of(entry) != nullptr || old->inode == stat.inode;
   if ((old->modified_ns == stat.modified_ns && inherited) || !redated_.insert(entry).second) return false;
   account_.inherit_stamp(later_dates_[entry] = inspect::stamp_after(old->modified_ns));
   return true;
@@ -183,8 +184,8 @@ bool TreeWriter::outdate(std::uint32_t entry, const disk::Stat& stat) {
 
 std::int64_t TreeWriter::date_of(std::uint32_t entry) const {
   if (const auto later = later_dates_.find(entry); later != later_dates_.end()) return later->second;
-  const auto twin = twins_.find(entry);
-  return twin != twins_.end() ? twin->second.modified_ns : ledger_.stamp_ns;
+  const Twin* twin = twin_of(entry);
+  return twin != nullptr ? twin->modified_ns : ledger_.stamp_ns;
 }
 
 // A file's time of change moves with its name, and so would hide a write whose date is put back. Such a write shows
@@ -242,8 +243,8 @@ bool TreeWriter::has_bytes(const std::string& top, const bundle::Slice& slice, B
 
 Status TreeWriter::write_slice(const bundle::Slice& slice, ByteView bytes, const Origin* origin) {
   if (linked(slice.entry) && has_bytes(location_.top, slice, bytes)) return {};
-  const auto twin = twins_.find(slice.entry);
-  if (twin != twins_.end() && !has_bytes(*twin->second.top, slice, bytes)) twins_.erase(twin);
+  const Twin* twin = twin_of(slice.entry);
+  if (twin != nullptr && !has_bytes(*twin->top, slice, bytes)) twins_[slice.entry] = {};
   disk::File& file = *KESTREL_TRY(open(slice.entry));
   KESTREL_TRY(modify(slice.entry, file, [&] { return share_or_write(context_.disk, file, slice, bytes, origin); }));
   // A disk that is asked for reads and writes by turns spends its time seeking, and the sync can join a file's parts. A

@@ -117,11 +117,14 @@ class TreeWriter : private inspect::Survey::Visitor {
   std::int64_t earlier_stamp_ns_ = 0;
   Bitmap linked_;  // by entry
   struct Twin {
-    const std::string* top;  // in twin_tops_
-    std::int64_t modified_ns;
+    const std::string* top = nullptr;  // in twin_tops_. Null if the entry has none
+    std::int64_t modified_ns = 0;
   };
   std::set<std::string> twin_tops_;
-  std::map<std::uint32_t, Twin> twins_;
+  [[nodiscard]] const Twin* twin_of(std::uint32_t entry) const {
+    return !twins_.empty() && twins_[entry].top != nullptr ? &twins_[entry] : nullptr;
+  }
+  std::vector<Twin> twins_;                            // by entry, or empty
   std::map<std::uint32_t, std::int64_t> later_dates_;  // by entry
   std::set<std::uint32_t> redated_;  // each only once, or a file that keeps being written would hold up the switch
   std::string shown_top_;            // at the last survey_run
