@@ -1,10 +1,11 @@
 """The page says nothing good of a row that it is not true of, and its numbers are those of its lists."""
 
 import pytest
-from harness import kestrel, wait_until
+from browser import ENTER
+from harness import kestrel, wait_until, write_random
 from operating import enrol, publish, run_on
 from test_page_lists import shows
-from test_page_use import browser, click, lists, office, open_page  # noqa: F401
+from test_page_use import browser, click, lists, load_roster, office, open_page, redraw  # noqa: F401
 from watching import join, page_says
 
 # ruff: noqa: F811
@@ -115,3 +116,57 @@ def test_a_copied_name_does_not_become_a_date(fleet, office, browser, table, fir
         dispatchEvent(new ClipboardEvent('copy', {clipboardData}));
         return clipboardData.getData('text/plain')"""
     assert sorted(line.split("\t")[0] for line in browser.run(script, table).splitlines()) == firsts
+
+
+def test_an_address_that_goes_by_a_roster_gives_no_verdict_without_it(office, browser, tmp_path):
+    open_page(browser, office)
+    load_roster(browser, tmp_path / "convoy.txt", "office\nlost\n")
+    browser.type("#expect", "1" + ENTER)
+    wait_until(lambda: "expect=1" in browser.run("return location.href"))
+    shows(browser, "#verdict", "NO-GO")
+    address = browser.run("return location.href")
+    browser.call("/window", {"handle": browser.call("/window/new", {"type": "tab"})["handle"]})
+    browser.open(address)
+    wait_until(lambda: browser.texts("#verdict")[0] not in ("COUNTING", "UNKNOWN"))
+    assert browser.texts("#verdict") == ["ROSTER NEEDED"] and "convoy.txt" in banner(browser)
+    click(browser, "#unfinished")
+    redraw(browser)
+    assert browser.texts("#verdict") == ["ROSTER NEEDED"]
+    load_roster(browser, tmp_path / "convoy.txt", "office\nlost\n")
+    shows(browser, "#verdict", "NO-GO")
+    click(browser, "#drop-roster")
+    shows(browser, "#verdict", "GO")
+    assert browser.errors() == []
+
+
+def test_a_go_by_a_roster_is_not_said_to_cover_all_sites(fleet, office, browser, tmp_path):
+    join(fleet, office, "n1", "--site", "north").wait_for("complete")
+    join(fleet, office, "s1", "--site", "south", "--on-complete", "false").wait_for("hook")
+    open_page(browser, office)
+    load_roster(browser, tmp_path / "north.txt", "n1\n")
+    shows(browser, "#verdict", "GO")
+    assert browser.texts("#covers div") == ["only the machines named by the roster north.txt"]
+
+
+def test_a_sites_row_counts_the_rosters_machines_that_were_never_heard(fleet, office, browser, tmp_path):
+    for name in ("n1", "n2"):
+        join(fleet, office, name, "--site", "north")
+    page_says(office, lambda view: view["verified"] == 3)
+    open_page(browser, office)
+    load_roster(browser, tmp_path / "all.csv", "name,site\nn1,north\nn2,north\nn3,North\nw1,west\n")
+    lists(browser, "n1", "n2", "n3", "w1")
+    rows = dict(zip(browser.texts("#sites button"), browser.texts("#sites td:nth-child(3)"), strict=True))
+    assert rows == {"north": "2 of 3", "west": "0 of 1"}
+    assert sorted(browser.texts("#sites .meter")) == ["0.0%", "66.6%"]
+
+
+def test_a_laptop_that_does_not_answer_is_its_sites_reason(fleet, office, browser, tmp_path):
+    office.publish(write_random(tmp_path / "v2", 20_000_000, seed=2))
+    dead = join(fleet, office, "dead", "--site", "north", "--down", "600kbit")
+    join(fleet, office, "slow", "--site", "north", "--down", "200kbit")
+    page_says(office, lambda view: [bool(peer["cause"]) for peer in view["peers"] if peer["site"]] == [True, True])
+    open_page(browser, office)
+    dead.kill()
+    script = """const row = [...document.querySelectorAll('#peers tr')].find((it) => it.cells[0].textContent === 'dead');
+        return /not answering|silent/.test(row?.textContent) && document.querySelector('#sites .cause').textContent"""
+    assert wait_until(lambda: browser.run(script)).startswith("dead: it does not answer")

@@ -1,13 +1,14 @@
 """No request to a peer's two web servers can hang or bloat it, and a crowd is served in turn."""
 
 import http.client
+import re
 import socket
 from contextlib import ExitStack, suppress
 from urllib.parse import urlsplit
 
 import pytest
 from harness import PATIENCE_S, wait_until, write_random
-from test_served_files import LONG, SERVE, ask, get, port_of
+from test_served_files import LONG, SERVE, as_publisher, ask, get, port_of
 
 
 @pytest.fixture
@@ -62,3 +63,20 @@ def test_a_newcomer_displaces_one_stalled_reader_and_no_more(office):
             with suppress(http.client.IncompleteRead, ConnectionError):
                 whole += len(reply.read()) == LONG
         assert whole >= 127
+
+
+def test_metrics_call_a_dropped_version_untrusted(fleet, office, tmp_path):
+    laptop = fleet.machine().start("--http", "0", peers=[office])
+    laptop.wait_for("complete")
+    recovery = fleet.key.with_name("recovery.key")
+    as_publisher(laptop, "key", "replace", tmp_path / "new.key", "--recovery", recovery, "--drop", "maps")
+
+    def state():
+        with send(laptop, "GET", "/metrics") as reply:
+            found = re.search(r'kestrel_bundle_state\{bundle="maps",state="(\w+)"', reply.read().decode())
+        return found and found[1] != "verified" and found[1]
+
+    assert wait_until(state) == "untrusted"
+    laptop.stop()
+    laptop.start("--http", "0")
+    assert wait_until(state) == "untrusted"

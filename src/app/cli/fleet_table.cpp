@@ -58,9 +58,11 @@ Cells version_cells(const verdict::Version& version, bool newest) {
 
 Cells site_cells(const verdict::Site& site) {
   const verdict::Tally& tally = site.tally;
+  const std::size_t whole = tally.peers + site.missing;
+  const double progress = tally.progress * (static_cast<double>(tally.peers) / static_cast<double>(whole));
   return {site.name,
-          fmt::format("{} {}", bar(tally.progress, 20), percent_text(tally.progress)),
-          fmt::format("{} of {}", tally.verified, tally.peers),
+          fmt::format("{} {}", bar(progress, 20), percent_text(progress)),
+          fmt::format("{} of {}", tally.verified, whole),
           std::to_string(tally.stragglers),
           left_text(tally),
           site.cause};

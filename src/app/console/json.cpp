@@ -98,7 +98,7 @@ Json describe(const Version& version, bool newest) {
 }
 
 Json describe(const Site& site) {
-  Json json{{"name", site.name}, {"cause", or_null(site.cause)}, {"done", site.done}};
+  Json json{{"name", site.name}, {"cause", or_null(site.cause)}, {"done", site.done}, {"missing", site.missing}};
   put_totals(json, site.tally);
   return json;
 }

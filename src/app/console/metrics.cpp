@@ -144,7 +144,9 @@ std::string fleet_metrics(const verdict::Assessment& assessment) {
   put("site_stragglers", "Peers that are silent, stuck or slow.", &Tally::stragglers);
   put("site_progress_ratio", "Mean progress.", &Tally::progress);
   put("site_left_seconds", "Time left for the last peer that is moving. NaN if none is, and some have not finished.",
-      [](const Tally& tally) { return tally.seconds_left.value_or(tally.verified == tally.peers ? 0 : NAN); });
+      [](const Tally& tally) {
+        return tally.seconds_left.value_or(tally.verified == tally.peers && tally.stalled == 0 ? 0 : NAN);
+      });
   return out.take();
 }
 

@@ -127,7 +127,9 @@ void add_up(Assessment& all) {
     std::set<std::string> spellings;
     Tally tally;
     const Peer* last = nullptr;  // to finish, of those that have a cause
+    std::vector<std::string> missing;
   };
+  const auto urgency = [](const Peer& peer) { return std::pair(peer.answers(), lateness(peer.tally)); };
   std::map<std::string, Members> sites;
   for (const Peer& peer : all.peers) {
     if (!peer.stands_for_name) continue;
@@ -135,8 +137,7 @@ void add_up(Assessment& all) {
     Members& site = sites[site_key(peer.row.status.site)];
     site.spellings.insert(bundle::fold_case(peer.row.status.site));
     add(site.tally, peer);
-    if (!peer.cause.empty() && (site.last == nullptr || lateness(peer.tally) < lateness(site.last->tally)))
-      site.last = &peer;
+    if (!peer.cause.empty() && (site.last == nullptr || urgency(peer) < urgency(*site.last))) site.last = &peer;
     all.lacking += !peer.ready() && !peer.finished() && !peer.row.silent() ? 1 : 0;
     ++all.states.at(static_cast<std::size_t>(peer.state));
     if (!peer.counts_while_off()) continue;
@@ -144,11 +145,21 @@ void add_up(Assessment& all) {
     all.off.shortest = std::min(all.off.shortest, peer.row.unheard_for);
     all.off.longest = std::max(all.off.longest, peer.row.unheard_for);
   }
-  for (const auto& [key, site] : sites) {
-    all.sites.push_back({*site.spellings.begin(), site.tally,
-                         site.last == nullptr ? "" : site.last->row.status.name + ": " + site.last->cause});
+  for (const Machine& machine : all.missing) {
+    if (!machine.site) continue;
+    Members& site = sites[site_key(*machine.site)];
+    if (site.spellings.empty()) site.spellings.insert(bundle::fold_case(*machine.site));
+    site.missing.push_back(machine.name);
+    ++site.tally.stalled;
   }
-  std::ranges::stable_sort(all.sites, {}, [](const Site& site) { return lateness(site.tally); });
+  for (const auto& [key, site] : sites) {
+    const std::string cause = site.last != nullptr   ? site.last->row.status.name + ": " + site.last->cause
+                              : site.missing.empty() ? ""
+                                                     : site.missing.front() + ": it is missing";
+    all.sites.push_back({*site.spellings.begin(), site.tally, cause, false, site.missing.size()});
+  }
+  std::ranges::stable_sort(all.sites, {},
+                           [](const Site& site) { return std::pair(site.missing == 0, lateness(site.tally)); });
 }
 
 // A machine that has not been heard may be at any site, and any other reason for a no-go concerns them all.

@@ -73,8 +73,9 @@ struct Peer {
 struct Site {
   std::string name;  // one of its spellings
   Tally tally;
-  std::string cause;  // that of the machine that will finish last, after its name
-  bool done = false;  // nothing that prevents a go can lie here
+  std::string cause;        // that of the machine that will finish last, after its name
+  bool done = false;        // nothing that prevents a go can lie here
+  std::size_t missing = 0;  // of those that the roster places here. They are in the tally only as stalled
 };
 
 // The machines that count by their last card.

@@ -96,6 +96,7 @@ std::string own_cause(const Peer& peer) {
   if (peer.state == State::old_version && !peer.row.status.leftovers.empty())
     return "withdrawn files may be left on it. kestrel status there says where";
   if (!is_fetching(peer)) return advice_for(peer);
+  if (!peer.answers()) return std::string(advice_for(State::silent));
   return peer.on_cast() ? "it goes at the pace of a cast" : own_bottleneck(peer);
 }
 

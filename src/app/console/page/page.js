@@ -31,6 +31,7 @@ let expiry;
 let typing = false;  // in the expected number, whose first digits are a smaller number
 let convertible = new Set();  // the texts in the tables that a spreadsheet would change
 let roster = JSON.parse(sessionStorage.getItem('roster'));  // {name, bytes}, with a character for each byte
+let rosterNeeded = null;  // the name of one that the address goes by, and that this tab has not loaded
 const bundles = new Set();  // all that have been seen, since the answer about one lists no other
 const expectedAt = new Map();  // by site, or null for the whole fleet. One's number means nothing for another
 
@@ -125,10 +126,11 @@ function scope() {
 // What a verdict is about. Its list may show less.
 function coverage() {
   const site = query.get('site');
-  const parts = [site === null ? 'all sites' : `only ${site ? `the site ${site}` : 'peers with no label'}`];
+  const parts = roster ? [`only the machines named by the roster ${roster.name}`] : [];
+  if (site !== null) parts.push(`only ${site ? `the site ${site}` : 'peers with no label'}`);
+  if (parts.length === 0) parts.push('all sites');
   if (query.get('bundle')) parts.push(`only the bundle ${query.get('bundle')}`);
   if (Number(query.get('live')) > 0) parts.push('live machines only');
-  if (roster) parts.push(`by the roster ${roster.name}`);
   if (['search', 'state', 'unfinished'].some((name) => query.has(name))) parts.push('listed or not');
   return parts;
 }
@@ -140,7 +142,9 @@ function drawVerdict(fleet) {
   const withdrawn = fleet.withdrawn && fleet.verdict === 'no_go';
   const good = withdrawn || fleet.verdict === 'go';
   const unready = Object.entries(fleet.rows).filter(([state, rows]) => rows > 0 && !['good', 'plain'].includes(toneOf(state)));
-  if (typing && ['go', 'unconfirmed'].includes(fleet.verdict)) {
+  if (rosterNeeded !== null) {
+    showVerdict('unconfirmed', 'ROSTER NEEDED', `This address goes by the roster ${rosterNeeded}. Load it here, or drop it.`);
+  } else if (typing && ['go', 'unconfirmed'].includes(fleet.verdict)) {
     withholdGo();
   } else if (good && unready.length > 0) {
     const which = unready.map(([state, rows]) => `${count(rows)} ${wordsFor(state)}`).join(', ');
@@ -194,7 +198,7 @@ function drawBanner(fleet) {
   fill('shut-out', shutOut.map(([words, machines]) => element('p', '', `${words}: `,
     ...machines.flatMap((machine, i) => [i > 0 ? ', ' : '', named(machine.name, 'unnamed'), ` (${machine.id.slice(0, 6)})`]))));
   byId('progress').textContent = percent(fleet.progress * (fleet.known / (whole || 1)));
-  const done = fleet.known > 0 && fleet.rows.waiting === 0 && fleet.sites.every((site) => site.done);
+  const done = rosterNeeded === null && fleet.known > 0 && fleet.rows.waiting === 0 && fleet.sites.every((site) => site.done);
   byId('left').textContent = timeLeft({ ...fleet, done, stalled: fleet.stalled + whole - fleet.known });
   byId('rate').textContent = rate(fleet.bytes_per_second);
 }
@@ -241,8 +245,8 @@ function versionRow(version) {
 }
 
 function siteRow(site) {
-  const whole = Math.max(site.known, Number(query.has('site') ? query.get('expect') : expectedAt.get(site.name)) || 0);
-  const done = site.done && site.known === whole;
+  const whole = Math.max(site.known + site.missing, Number(query.has('site') ? query.get('expect') : expectedAt.get(site.name)) || 0);
+  const done = rosterNeeded === null && site.done && site.known === whole;
   const doubt = !done && site.verified === site.known ? 'all that are counted here are ready, but that may not be enough' : '';
   return row(
     site.name, cell(button('', named(site.name, 'no label'), site.name, { site: site.name }), cause(site.cause ?? doubt)),
@@ -362,7 +366,8 @@ function request(address) {
 // Of a link that is refused, a browser says only that the download failed.
 async function download(event) {
   event.preventDefault();
-  byId('refusal').textContent = '';
+  byId('refusal').textContent = rosterNeeded === null ? '' : `Load the roster ${rosterNeeded} first, or drop it.`;
+  if (rosterNeeded !== null) return;
   try {
     const response = await request(byId('download').href);
     if (response.ok) {
@@ -376,11 +381,19 @@ async function download(event) {
   }
 }
 
+// The address cannot hold a roster, so it names it. Opened elsewhere, it must not get a verdict by head count.
+function nameRoster(name) {
+  const given = new URLSearchParams(location.search);
+  name === undefined ? given.delete('roster') : given.set('roster', name);
+  history.replaceState(history.state, '', `?${given}`);
+}
+
 async function takeRoster(file) {
   const bytes = file && new Uint8Array(await file.slice(0, ROSTER_BYTES_MAX + 1).arrayBuffer());
   roster = file ? { name: file.name, bytes: Array.from(bytes, (byte) => String.fromCharCode(byte)).join('') } : null;
   byId('roster').value = '';  // so that it can be chosen again after an edit
   showVerdict('counting', 'COUNTING', 'Asking the fleet.');
+  nameRoster(roster?.name);
   followAddress();
   sessionStorage.removeItem('roster');  // in case there is no room for the new one
   sessionStorage.setItem('roster', JSON.stringify(roster));
@@ -422,6 +435,10 @@ function followAddress() {
   if (['GO', 'WITHDRAWN'].includes(byId('verdict').textContent) && GOAL.some((name) => given.get(name) !== query.get(name))) {
     showVerdict('counting', 'COUNTING', 'Asking the fleet.');  // it was the answer to another question
   }
+  if (roster && !given.has('roster')) nameRoster(roster.name);
+  rosterNeeded = given.get('roster') === roster?.name ? null : given.get('roster');
+  if (rosterNeeded !== null) showVerdict('counting', 'COUNTING', 'Asking the fleet.');
+  given.delete('roster');
   // Of a repeated one, the first counts.
   query = new URLSearchParams(PARAMETERS.filter((name) => given.has(name)).map((name) => [name, given.get(name)]));
   expectedAt.set(query.get('site'), query.get('expect'));
@@ -434,8 +451,8 @@ function followAddress() {
   for (const name of ['unfinished', 'live']) byId(name).checked = Number(query.get(name)) > 0;
   drawBundles();
   byId('bundle').value = query.get('bundle') ?? '';
-  byId('drop-roster').hidden = !roster;
-  byId('drop-roster').replaceChildren(named(roster?.name, ''), ' ×');
+  byId('drop-roster').hidden = !roster && rosterNeeded === null;
+  byId('drop-roster').replaceChildren(named(rosterNeeded ?? roster?.name, ''), ' ×');
   byId('refusal').textContent = '';
   byId('every-site').hidden = !query.has('site');
   byId('every-site').replaceChildren(named(query.get('site'), 'no label'), ' ×');
@@ -451,7 +468,7 @@ function followAddress() {
 function ask(changes, typed = false) {
   if (Object.entries(changes).every(([name, value]) => query.get(name) === value)) return followAddress();
   const expect = 'site' in changes ? { expect: expectedAt.get(changes.site) ?? null } : {};
-  const next = Object.entries({ ...Object.fromEntries(query), ...changes, ...expect }).filter(([, each]) => each !== null);
+  const next = Object.entries({ ...Object.fromEntries(query), ...changes, ...expect, roster: rosterNeeded }).filter(([, each]) => each !== null);
   history[typed && history.state?.typed ? 'replaceState' : 'pushState']({ typed }, '', `?${new URLSearchParams(next)}`);
   followAddress();
 }
