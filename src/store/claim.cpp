@@ -146,10 +146,7 @@ Result<crypto::Secret> load_identity(disk::FileSystem& disk, const Config& confi
   const std::string path = records::paths::identity(config.state);
   const auto [identity, sound] = KESTREL_TRY(records::read_identity(disk, config.state));
   if (identity && sound && records::has_latest_format(disk, path)) return *identity;
-  Bytes framed;
-  records::Records(records::Records::Kind::identity)
-      .append(framed, identity.value_or(config.fresh_identity), records::kSturdyCopies);
-  const Status saved = disk::replace_file(disk, path, framed, disk::Access::create_private);
+  const Status saved = records::save_identity(disk, config.state, identity.value_or(config.fresh_identity));
   // A peer that joined under an identity which it then lost would be two machines to the fleet.
   if (!saved && !identity) return tl::unexpected(saved.error());
   return identity.value_or(config.fresh_identity);

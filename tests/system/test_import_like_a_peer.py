@@ -108,3 +108,9 @@ def test_another_bundles_previous_version_makes_room(office, laptop, megabytes):
     megabytes(74)
     take(laptop, export(office, "stick", "--name", "orders"))
     laptop.verify()
+
+
+def test_a_relay_installs_nothing_even_before_its_peer_has_run(office, laptop):
+    (settings := laptop.folder / "kestrel.toml").write_text("relay-only = true\n")
+    kestrel("import", export_edit(office, 1), "--config", settings, *laptop.places[2:], code=2)
+    assert not (laptop.out / "maps").exists()

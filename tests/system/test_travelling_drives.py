@@ -5,9 +5,9 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from cards import name_of
-from harness import snapshot, wait_until, write_random
+from harness import events_in, snapshot, wait_until, write_random
 from mounted import mounted, run
-from operating import publish, run_on
+from operating import id_of, publish, run_on
 from trees import files_under
 from watching import own_cache  # noqa: F401
 
@@ -149,3 +149,23 @@ def test_an_update_in_the_middle_of_an_export_is_not_taken_for_another_drive(off
             publish(office, 2)
             laptop.wait_for("complete", name="maps", version=2)
         assert "Exported maps v2" in exporting.result().stdout
+
+
+def test_verify_blames_no_sound_file_after_a_switch_that_was_cut_short(office, laptop, barrier):
+    publish(office, 1)
+    with mounted("exfat", laptop.out):
+        laptop.start(peers=[office], env=barrier.env()).wait_for("complete")
+        with barrier.before("rename", laptop.state / "links/.current/maps") as pointing:
+            publish(office, 2)
+            pointing.wait()
+            laptop.kill()
+        assert not events_in(laptop.verify("--json", code=1).stdout, "mismatch")
+
+
+def test_a_machine_keeps_its_identity_though_the_first_sector_of_it_is_lost(laptop):
+    laptop.start().stop()
+    before = id_of(laptop)
+    with (laptop.state / "identity").open("r+b") as file:
+        file.write(bytes(4096))
+    laptop.start().stop()
+    assert id_of(laptop) == before

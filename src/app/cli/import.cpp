@@ -44,12 +44,14 @@ class Import final : public Command {
         .flag("no-database-wait", request_.no_database_wait,
               "Do not let an open database hold up an update, as for run")
         .configurable = true;
+    options.flag("relay-only", relay_only_, "This machine is a relay, which installs nothing").configurable = true;
     options.json(json_);
   }
 
   Result<Exit> run() override {
     const Fleet fleet = KESTREL_TRY(Fleet::read(fleet_path_));
     request_.fleet = stick_keys(fleet, request_.state);
+    if (relay_only_) request_.only = bundle::relay_patterns();
     host::PosixFileSystem disk;
     // A desktop mounts a stick where only its user and root may go.
     host::Fd current_mark;  // it holds the locks of a peer, and has no control socket
@@ -99,7 +101,7 @@ class Import final : public Command {
  private:
   sticks::ImportRequest request_;
   std::string fleet_path_, site_;
-  bool json_ = false;
+  bool json_ = false, relay_only_ = false;
 };
 
 }  // namespace

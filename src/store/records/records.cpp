@@ -18,7 +18,6 @@ constexpr Magic kMagic = kMagicsRead.back();
 // Earlier releases refuse a state folder by its identity and ledgers, and can still read a drive's notes.
 constexpr Magic kPortableMagic = kMagicsRead[2];
 constexpr std::size_t kWindowBytes = 256 << 10;
-constexpr std::size_t kSectorBytes = 4096;
 constexpr std::uint64_t kCheckedBytesMax = 64 << 20;
 
 std::uint64_t checksum(ByteView bytes, std::uint64_t seed) {

@@ -11,6 +11,7 @@ namespace kestrel::records {
 
 // One of this many copies of a record outlives damage in any eight places.
 constexpr std::size_t kSturdyCopies = 9;
+constexpr std::size_t kSectorBytes = 4096;
 
 // What to do about bytes that the disk cannot read. The fault may pass, so a file whose loss would be felt should fail
 // with `io` for a while before it settles for the rest.

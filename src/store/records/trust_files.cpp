@@ -64,16 +64,27 @@ Result<SavedIdentity> read_identity(disk::FileSystem& disk, const std::string& s
   const auto file = disk.open(paths::identity(state), disk::Access::read);
   if (!file && file.error().kind == Error::Kind::not_found) return saved;
   if (!file) return tl::unexpected(file.error());
-  const auto scanned =
-      Records(Records::Kind::identity).scan(**file, Unreadable::fail, [&](std::uint64_t, ByteView body) {
-        if (body.size() == sizeof(crypto::Secret)) saved.key = Reader(body).array<sizeof(crypto::Secret)>();
-      });
+  const auto scan = [&](Unreadable unreadable) {
+    return Records(Records::Kind::identity).scan(**file, unreadable, [&](std::uint64_t, ByteView body) {
+      if (body.size() >= sizeof(crypto::Secret)) saved.key = Reader(body).array<sizeof(crypto::Secret)>();
+    });
+  };
+  const Result<bool> scanned = scan(Unreadable::fail);
+  if (!scanned && scan(Unreadable::skip) && saved.key) return saved;
   if (!scanned) {
     return failure(scanned.error().kind, "{}. If this lasts, remove that file: the peer then takes a new identity",
                    scanned.error().message);
   }
   saved.sound = *scanned;
   return saved;
+}
+
+// Disks lose whole sectors, so each copy has one to itself.
+Status save_identity(disk::FileSystem& disk, const std::string& state, const crypto::Secret& key) {
+  Bytes body(key.begin(), key.end()), framed;
+  body.resize(kSectorBytes - Records::kHeaderBytes);
+  Records(Records::Kind::identity).append(framed, body, kSturdyCopies);
+  return disk::replace_file(disk, paths::identity(state), framed, disk::Access::create_private);
 }
 
 std::string trust_path(const std::string& state, const crypto::PublicKey& fleet, TrustFile file) {

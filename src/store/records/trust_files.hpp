@@ -11,6 +11,7 @@ struct SavedIdentity {
   bool sound = false;  // the file has no damage
 };
 Result<SavedIdentity> read_identity(disk::FileSystem& disk, const std::string& state);
+Status save_identity(disk::FileSystem& disk, const std::string& state, const crypto::Secret& key);
 
 // Each has one writer at a time: whoever has the state folder locked, and the commands that sign decisions.
 enum class TrustFile : std::uint8_t { heard, signed_here };

@@ -100,8 +100,11 @@ Verdict judge(disk::FileSystem& disk, const VerifyRequest& request, const Subjec
   if (!newest.head.is_trusted()) add_problem(verdict, fmt::format("it {}", bundle::kUntrustedText));
   if (subject.path.empty()) return verdict;
   const bool in_place = subject.version->place >= Place::published && subject.top == subject.version->path;
-  if (const Status own = records::check_shows(disk, request.state, subject.path, head); !own && !in_place)
+  if (const Status own = records::check_shows(disk, request.state, subject.path, head); !own && !in_place) {
     add_problem(verdict, own.error().message);
+    // Those files may well be sound, as their own version's.
+    if (subject.top != subject.path && subject.version->place == Place::installed) return verdict;
+  }
   if (subject.top != subject.path && records::is_in_reach(disk, subject.path) != true)
     add_problem(verdict, fmt::format("{} does not lead to its files until the peer runs", bundle::shown(verdict.path)));
 
