@@ -58,7 +58,7 @@ std::uint64_t fetch_in_turn(const std::deque<Release>& releases, std::uint64_t f
     peer.puts_left = 0;
     peer.send(release, Adopt{release.head});
     for (std::uint64_t kills = random.below(3); kills > 0; --kills) {
-      peer.interrupts = [steps = random.below(100)]() mutable { return steps == 0 || --steps == 0; };
+      peer.interrupts = [steps = 0UL, patience = random.below(100)]() mutable { return ++steps >= patience; };
       peer.run(1s);
       peer.interrupts = {};
       if (random.chance(0.5)) peer.disk.cut_power(0.5);

@@ -88,6 +88,7 @@ def scatter_and_shift(data):
     [
         *[(kind, scatter) for kind in ("ext4", "exfat", "ntfs")],
         *[(kind, shift) for kind in ("btrfs", "exfat")],
+        *[(kind, scatter_and_shift) for kind in ("ext4", "btrfs")],
         pytest.param("exfat", scatter_and_shift, marks=known_bug("a disk with no holes cannot shift chunks")),
     ],
 )
@@ -97,7 +98,7 @@ def test_so_does_one_that_changes_or_moves_every_segment(fleet, held, tmp_path, 
     link = held(office, 30 * MB)
     with mounted(kind, laptop.out):
         if kind == "btrfs":
-            leave_free(laptop.out, 50)
+            leave_free(laptop.out, 44)
         laptop.start(peers=[link])
         link.wait_for_progress(laptop, lambda event: event["decoded_bytes"] > 20 * MB)
         for machine in (laptop, office):
