@@ -11,3 +11,6 @@
 **Test.** `RandomCorrections` and `ShiftedCorrections` in `tests/store`.
 
 **Cost.** A start looks at the missing segments' places in each unfinished tree. A tight disk reads the old tree at once, even if a patch then brings the version.
+
+**What failed.** In one of 199 seeds, a power cut brought back a removed log and small files after their room had been used, and the disk stayed full. Each removal is now synced.
+Two of those seeds, 86 and 168, still fetch more than a roomy disk does, beyond the 4% of the bundle that the test allows. In seed 86 the peer gave up no byte that the reuse had named. The cause was not found. CI runs the first 24.

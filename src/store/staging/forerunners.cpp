@@ -1,6 +1,7 @@
 #include "store/staging/forerunners.hpp"
 
 #include "bundle/patch/make.hpp"
+#include "core/base/schedule.hpp"
 #include "store/records/packet_log.hpp"
 #include "store/serving/server.hpp"
 #include "store/shared/account.hpp"
@@ -153,12 +154,16 @@ Status Forerunners::drain(SavedVersion& version, const bundle::Index* index, con
     // On a full disk the ledger can be saved only afterwards. Until then a restart finds those segments lost.
     saved = OtherVersions::save(version);
   }
+  // Each removal is synced, or a power cut could give this version back the room that another has used.
+  const bool has_log = records::PacketLog::size_in(context_.disk, version.folder()) > 0;
   KESTREL_TRY(records::PacketLog::remove(context_.disk, version.folder()));
+  if (has_log) std::ignore = context_.disk.sync_folder(version.folder());
   if (index != nullptr) {
     thin_out(version, index->tree, kept);
-  } else {
+  } else if (context_.disk.stat(top_of(version))) {
     taken_.erase(version.head().id());
     KESTREL_TRY(disk::remove_tree(context_.disk, top_of(version)));
+    std::ignore = context_.disk.sync_folder(disk::parent_of(top_of(version)));
     gone_[version.head().id()].add({0, UINT64_MAX});
   }
   return saved ? saved : OtherVersions::save(version);
@@ -175,6 +180,7 @@ void Forerunners::thin_out(const SavedVersion& version, const bundle::Tree& tree
   }
   const std::shared_ptr<Location> served = context_.server.find(version.head().id());
   Need& taken = taken_[version.head().id()];
+  std::set<std::uint32_t> folders;
   for (const auto& [entry, ranges] : losses) {
     // A read for a neighbour would pass for a program that has the file open.
     const auto gate = served ? std::unique_lock(served->gate) : std::unique_lock<decltype(served->gate)>();
@@ -182,6 +188,11 @@ void Forerunners::thin_out(const SavedVersion& version, const bundle::Tree& tree
     taken.disk_bytes -= std::min(taken.disk_bytes, freed.value_or(0));
     if (!freed && freed.error().kind == Error::Kind::busy) continue;
     for (const patch::Range& range : ranges) gone.add(range);
+    if (entry != 0 && freed.value_or(0) > 0) folders.insert(tree.entries()[entry].parent);
+  }
+  for (const std::uint32_t folder : folders) {
+    Schedule::note_progress();
+    std::ignore = context_.disk.sync_folder(disk::join(top_of(version), tree.path(folder)));
   }
 }
 
