@@ -240,7 +240,7 @@ link::Carrier Host::carrier(const link::Local& /*from*/, const link::Address& to
   if (uplinks_.empty()) return {};
   const bool names_one = std::ranges::count(uplinks_, to.way, &node::Uplink::way) > 0 && to.way != 0;
   const link::Way way = to.is_stream() ? uplinks_.front().way : names_one ? to.way : used_uplink_;
-  return {.metered = std::ranges::count(uplinks_, node::Uplink{way, true}) > 0};
+  return {.metered = std::ranges::count(uplinks_, node::Uplink{way, true}) > 0, .route = route};
 }
 
 void Host::multicast(cast::Scope scope, const link::Address& /*towards*/, ByteView datagram) {

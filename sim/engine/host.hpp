@@ -89,6 +89,7 @@ class Host final : private node::Ports {
   Duration calendar_error{};         // the simulation begins at a midnight
   std::set<link::Way> dead_uplinks;  // nothing passes these
   bool dead_only_outwards = false;
+  std::size_t route = 0;                               // as in link::Carrier
   std::map<link::Way, std::uint64_t> bytes_by_uplink;  // sent
   std::vector<Tap*> taps;
   std::vector<Flow> flows;  // that it sends

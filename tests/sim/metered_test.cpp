@@ -144,6 +144,24 @@ TEST(MeteredLongLink, WhatIsOnItsWayCountsTowardsTheAllowance) {
   EXPECT_NEAR(static_cast<double>(fleet.host(0).tally().data_bytes_sent), kAllowance, 0.05 * kAllowance);
 }
 
+TEST(MeteredLaptop, ItsOfficeIsNoMemberOnceItHasMoved) {
+  Scenario scenario = flat_fleet(1, 1, 100, 5, 0);
+  for (HostSpec& host : scenario.hosts) host.link.delay_ms = 0.5;
+  Simulation fleet(scenario);
+  Host& laptop = fleet.host(1);
+  laptop.config.options = {{Knob::allowance, {1'000'000}}};
+  laptop.set_uplinks({{0, true}});
+  laptop.route = 1;
+  ASSERT_TRUE(fleet.prime() && fleet.finish());
+  EXPECT_EQ(laptop.status().passage.spent, 0);
+  fleet.apply({.action = Action::set, .hosts = {1}, .to = {{&LinkSpec::delay_ms, 100}}});
+  laptop.route = 2;
+  fleet.run_for(1s);
+  fleet.publish();
+  fleet.run_for(1min);
+  EXPECT_EQ(laptop.status().passage.wait, Wait::allowance);
+}
+
 TEST(MeteredHolder, CarriesNothingForOtherSites) {
   Simulation fleet(flat_fleet(1, 3, 10, 5, 10));
   fleet.host(1).set_uplinks({{0, true}});

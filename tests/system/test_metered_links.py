@@ -5,7 +5,7 @@ import time
 from pathlib import Path
 
 import pytest
-from harness import status_text, wait_until, write_random
+from harness import kestrel, status_text, wait_until, write_random
 from mounted import mounted
 from test_broadcast import Beam
 from test_reach import CONTACT, cable
@@ -46,6 +46,11 @@ def test_a_first_contact_with_no_label_is_no_member_however_close(world):
     world.start("--metered", "dish", *ALLOWANCE)
     assert_waits(world.laptop)
     assert received(world.field, "dish") < 1_500_000
+
+
+@pytest.mark.parametrize("typed", ["true", "eth1,wwan0", "192.0.2.1"])
+def test_what_is_no_interfaces_name_is_refused(fleet, typed):
+    assert "interface's name" in kestrel(*fleet.machine().command("--metered", typed)[1:], code=2).stderr
 
 
 def test_a_new_network_on_the_same_interface_is_asked_about(world, tmp_path):

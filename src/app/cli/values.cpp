@@ -192,7 +192,9 @@ Result<link::Address> parse_local_address(std::string_view text, std::string_vie
 
 Result<std::string> parse_interface(std::string_view text) {
   std::string name = KESTREL_TRY(parse_text(text));
-  if (!host::literal_address({name})) return name;
+  if (name == "true" || name == "false" || name.find_first_of(", /") != std::string::npos)
+    return failure(Error::Kind::bad_input, "give one interface's name, such as eth1, as `ip link` shows it");
+  if (name.find_first_of(".:") == std::string::npos || !host::literal_address({name})) return name;
   return failure(Error::Kind::bad_input, "give the interface's name, such as eth1, and not its address");
 }
 

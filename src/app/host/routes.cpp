@@ -72,7 +72,10 @@ std::optional<Route> route_to(const link::Address& to, const link::Address& from
   const std::optional<std::uint32_t> interface = answer ? answer->attribute(RTA_OIF) : std::nullopt;
   if (!interface) return std::nullopt;
   return Route{*interface, answer->attribute(RTA_GATEWAY) || answer->attribute(RTA_VIA),
-               answer->header.route.rtm_type == RTN_LOCAL};
+               answer->header.route.rtm_type == RTN_LOCAL,
+               std::hash<std::string>{}(fmt::format("{} {} {} {}", as_text(ByteView(to.ip)), *interface,
+                                                    answer->attribute(RTA_GATEWAY).value_or(0),
+                                                    answer->attribute(RTA_PREFSRC).value_or(0)))};
 }
 
 std::optional<unsigned> interface_towards(const link::Address& to) {

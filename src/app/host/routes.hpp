@@ -15,6 +15,7 @@ struct Route {
   unsigned interface = 0;  // its index
   bool by_router = false;
   bool is_local = false;  // it leads to this machine
+  std::size_t mark = 0;   // differs between networks
 };
 
 // Nothing if there is none. `from` is one of this machine's addresses, or a wildcard.

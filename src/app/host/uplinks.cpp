@@ -147,9 +147,10 @@ link::Carrier Uplinks::carrier(const link::Local& from, const link::Address& to)
   bool metered = link != nullptr ? link->metered : has_metered_ && is_wildcard({own});
   if (has_metered_ && !(found && found->is_local && !to.is_loopback()))
     metered |= std::ranges::any_of(links_, [&](const Link& it) { return it.metered && it.has({own}); });
-  if (link != nullptr && link->known_kind == Interface::Kind::tunnel) return {metered, Reach::beyond};
-  if (!found || (!found->by_router && (link == nullptr || !link->may_be_tunnel))) return {metered, Reach::lan};
-  return {metered, to.scope() == link::Address::Scope::world ? Reach::beyond : Reach::routed};
+  const bool is_tunnel = link != nullptr && link->known_kind == Interface::Kind::tunnel;
+  const bool is_routed = (found && found->by_router) || (link != nullptr && link->may_be_tunnel);
+  const bool is_beyond = is_tunnel || (is_routed && to.scope() == link::Address::Scope::world);
+  return {metered, is_beyond ? Reach::beyond : is_routed ? Reach::routed : Reach::lan, found ? found->mark : 0};
 }
 
 link::Carrier Uplinks::carrier_by(const std::string& interface) const {

@@ -20,7 +20,12 @@ link::Carrier Tolls::weigh(wire::Neighbour& neighbour) const {
       metered || rules_.has_hours || (caps_.exempt_site && std::min(caps_.up, caps_.down) != rate::kUnlimited);
   const bool is_apart = carrier.reach == CarrierReach::beyond ||
                         (carrier.reach == CarrierReach::routed && neighbour.remote().site != site_.label());
-  neighbour.set_toll({.metered = metered, .spared = metered && !rules_.metered, .apart = is_limited && is_apart});
+  const std::size_t first_route = neighbour.toll().first_route;
+  neighbour.set_toll({.metered = metered,
+                      .spared = metered && !rules_.metered,
+                      .apart = is_limited && is_apart,
+                      .routed = carrier.reach != CarrierReach::lan,
+                      .first_route = first_route != 0 ? first_route : carrier.route});
   return carrier;
 }
 
@@ -33,6 +38,9 @@ std::vector<link::ConnectionId> Tolls::review(Time now) {
     const wire::Neighbour::Toll before = parent.neighbour->toll();
     const link::Carrier carrier = weigh(*parent.neighbour);
     if (parent.neighbour->toll() != before) changed.push_back(parent.connection());
+    // Its shortest round trip would keep it a member for good, so it must be met anew.
+    if (parent.near && carrier.route != 0 && carrier.route != parent.neighbour->toll().first_route)
+      parent.neighbour->close(now);
     any_costs |= parent.costs();
     free_works |= !carrier.metered && carrier.reach != CarrierReach::lan && !parent.near &&
                   parent.remote().heard_at > now - kWorksFor && parent.remote().unanswered_since > now - kUnansweredMax;

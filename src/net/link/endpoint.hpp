@@ -68,6 +68,7 @@ struct Carrier {
   };
   bool metered = false;
   Reach reach = Reach::lan;
+  std::size_t route = 0;  // changes when either end moves to another network. Zero while there is no route
 };
 
 // Where datagrams leave.

@@ -78,11 +78,13 @@ void Site::on_claimed() {
 bool Site::seems_near(const Member& member) const {
   const wire::Neighbour& neighbour = *member.neighbour;
   if (neighbour.toll().apart) return false;
+  const bool routed = neighbour.toll().routed;
   // One without a label that sends this peer to a gateway has a site of its own.
   const bool disowns = member.redirect && !member.vouched_for && neighbour.remote().site.empty();
   return (locality_.has_edge() && !disowns &&
-          locality_.is_near(neighbour.remote().site, neighbour.path().rtt_min(), member.vouched_for)) ||
-         locality_.shares_channel(neighbour.remote().site, neighbour.remote().address, neighbour.path().rtt_min()) ||
+          locality_.is_near(neighbour.remote().site, neighbour.path().rtt_min(), member.vouched_for && !routed)) ||
+         (!routed &&
+          locality_.shares_channel(neighbour.remote().site, neighbour.remote().address, neighbour.path().rtt_min())) ||
          locality_.is_on_lan(neighbour.remote().address, neighbour.path().rtt_min());
 }
 

@@ -31,8 +31,10 @@ class Neighbour {
   // What follows from the link that carries its traffic.
   struct Toll {
     bool metered = false;
-    bool spared = false;  // it is metered, and this peer has a free one
-    bool apart = false;   // it is an outsider, however short its round trip
+    bool spared = false;          // it is metered, and this peer has a free one
+    bool apart = false;           // it is an outsider, however short its round trip
+    bool routed = false;          // it is not on the LAN, whatever was heard there or said of it
+    std::size_t first_route = 0;  // as in link::Carrier
 
     bool operator==(const Toll&) const = default;
   };
