@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "bundle/audience.hpp"
+#include "bundle/kept_token.hpp"
 #include "bundle/names.hpp"
 #include "core/base/codec.hpp"
 #include "core/base/tagged.hpp"
@@ -332,7 +333,11 @@ bool SignedHead::has_first_format() const { return bytes_.at(kMagic.size()) == 1
 bool SignedHead::has_later_format(ByteView bytes) { return decode(before_signature(bytes)).later; }
 
 trust::Validity SignedHead::validity(const trust::Records& records) const {
-  return records.validity(signer_, id_, head_.basis);
+  const trust::Validity validity = records.validity(signer_, id_, head_.basis);
+  if (validity != trust::Validity::retired) return validity;
+  std::uint64_t start = 0;
+  for (const std::uint8_t byte : ByteView(id_).first(sizeof start)) start = start << 8 | byte;
+  return records.validity(signer_, kept_token(start, head_.name, head_.number), head_.basis);
 }
 
 bool SignedHead::weigh(const trust::Records& records, bool whole) {

@@ -3,6 +3,7 @@
 #include "bundle/audience.hpp"
 #include "bundle/names.hpp"
 #include "bundle/target.hpp"
+#include "net/trust/records.hpp"
 #include "store/found_trees.hpp"
 #include "store/records/packet_log.hpp"
 #include "store/records/paths.hpp"
@@ -176,11 +177,16 @@ void Succession::read_drive(Time now) {
 Status Succession::check_not_behind() {
   const bundle::SignedHead& own = target()->head;
   const std::string path = paths::installed(context_.config.out, own);
-  // The name of a home mostly settles it.
   const std::optional<Home> home = KESTREL_TRY(records::linked_home(context_.disk, path, own->name));
-  if (home && (home->is_of(own.id()) || (!home->adopted && home->number < own->number))) return {};
-  const auto shown = KESTREL_TRY(read_shown_head(context_.disk, context_.config, own->name));
-  if (!shown || !shown->supersedes(own)) return {};
+  if (home && home->is_of(own.id())) return {};
+  const auto read = read_shown_head(context_.disk, context_.config, own->name);
+  if (!read && home && !home->adopted && home->number < own->number) return {};
+  const auto shown = KESTREL_TRY(read);
+  if (!shown) return {};
+  // A replacement that this machine has not heard of may have voided the target, whatever its number.
+  const bool tells_of_replacement =
+      trust_ && (*shown)->basis.replacements > std::max(trust_->basis().replacements, own->basis.replacements);
+  if (!tells_of_replacement && !shown->supersedes(own)) return {};
   // It cannot be adopted yet, but it may be sound, and this machine the one that is behind.
   if (trust_ && shown->validity(*trust_) == trust::Validity::early) {
     return failure(Error::Kind::busy,

@@ -135,7 +135,8 @@ def test_a_damaged_trust_file_is_written_again_and_no_version_is_signed_meanwhil
     wait_until(lambda: record.read_bytes() == sound)
 
     branch.stop()
-    record.write_bytes(b"" if emptied else sound[:-1] + bytes([sound[-1] ^ 1]))
+    for copy in (record, record.with_suffix(".copy")):
+        copy.write_bytes(b"" if emptied else sound[:-1] + bytes([sound[-1] ^ 1]))
     office.stop()
     branch.start(peers=[lost.start()]).wait_for_log("connected to the fleet")
     branch.stop()

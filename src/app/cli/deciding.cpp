@@ -74,6 +74,7 @@ Status Deciding::hear_fleet() {
   screen_ = std::make_unique<Screen>(json_);
   onlooker_ = KESTREL_TRY(way_.join(fleet_, papers, *screen_));
 
+  began_at_ = host::now();
   const trust::Gate& gate = onlooker_->gate();
   const auto is_connected = [&] { return !gate.connections().empty(); };
   KESTREL_TRY(watch_until(std::min(timeout_, verdict::kSearchFor), is_connected));
@@ -114,6 +115,19 @@ Result<KnownMachines> Deciding::count_machines() {
     if (row.unheard_for == 0s) answering.insert(row.id);
   }
   return KnownMachines(std::move(heard_of), gate.records(), std::move(answering));
+}
+
+// The peer on this machine answers even while its link is down.
+bool Deciding::is_cut_off() {
+  trust::Gate& gate = onlooker_->gate();
+  const auto is_other = [own = records::read_own_id(disk_, state())](const trust::Key& id) { return id != own; };
+  const auto is_with_other = [&](link::ConnectionId connection) {
+    const link::Remote& remote = gate.endpoint().remote(connection);
+    return !remote.is_onlooker() && is_other(remote.id);
+  };
+  const auto answers = [&](const census::Row& row) { return row.answered && is_other(row.id); };
+  return !onlooker_->silent_contacts().empty() && std::ranges::none_of(gate.connections(), is_with_other) &&
+         std::ranges::none_of(census().view(host::now()).rows, answers);
 }
 
 // ---- Signing ----
@@ -168,8 +182,12 @@ Status Deciding::decide(trust::Decision decision) {
     if (!gate.has_offers()) heard_by_ = std::max(heard_by_, gate.agreement().agreeing);
     return heard_by_ >= peers;
   };
-  if (watch_until(timeout_, [&] { return have_heard(1); }))
+  const auto has_left = [&] {
+    return !is_cut_off() || host::now() - began_at_ > std::min(timeout_, verdict::kSearchFor);
+  };
+  if (watch_until(timeout_, [&] { return have_heard(1) && has_left(); }))
     std::ignore = watch_until(kAwaitAllFor, [&] { return have_heard(gate.agreement().peers); });
+  if (is_cut_off()) heard_by_ = 0;
 
   if (const Status written = changes_file ? rewrite_fleet_file() : Status{}; !written) {
     troubles_.push_back(fmt::format("{}. {}", written.error().message, renewed_ ? kRevokeAgain : "The rest is done"));
@@ -226,8 +244,8 @@ Exit Deciding::report(const std::string& event, const JsonFields& more) {
                     way_.fleet_path));
   }
   if (heard_by_ == 0) {
-    troubles_.push_back(
-        fmt::format("no peer has confirmed it. If it is on record, a peer on {} will pass it on", state()));
+    troubles_.push_back(fmt::format(
+        "no peer on another machine has confirmed it. If it is on record, a peer on {} will pass it on", state()));
   } else {
     screen_->say(fmt::format("It has reached {}, and is passed on from there.", counted(heard_by_, "peer")));
   }

@@ -19,6 +19,8 @@ class Deciding {
   Status hear_fleet();
   // Takes a census, and adds the machines that this one and its first contacts have ever met.
   Result<KnownMachines> count_machines();
+  // Whether a first contact is silent, and no other machine answers.
+  bool is_cut_off();
   // Watches until `done` holds, or for so long. Fails if a signal comes first.
   Status watch_until(Duration patience, const std::function<bool()>& done);
 
@@ -67,6 +69,7 @@ class Deciding {
   std::unique_ptr<Screen> screen_;
   std::unique_ptr<console::Onlooker> onlooker_;
   bool renewed_ = false, decided_ = false, has_missed_one_ = false;
+  Time began_at_ = kLongAgo;  // to look for the fleet
   std::size_t heard_by_ = 0;
   std::vector<std::string> silent_contacts_;  // in the count
   std::vector<std::string> troubles_;         // since the decision was signed

@@ -5,6 +5,7 @@
 #include "app/cli/knobs.hpp"
 #include "app/cli/text.hpp"
 #include "app/host/clock.hpp"
+#include "bundle/kept_token.hpp"
 #include "store/records/past.hpp"
 #include "store/records/patch_folder.hpp"
 #include "store/records/publications.hpp"
@@ -54,6 +55,12 @@ class KeyReplace final : public Command {
     const trust::Key id = crypto::public_key(key);
     KESTREL_TRY(deciding_.create_key_file(path_, publisher_key_text(key, deciding_.fleet())));
     const KnownMachines known = KESTREL_TRY(deciding_.count_machines());
+    if (deciding_.is_cut_off()) {
+      return failure(Error::Kind::not_found,
+                     "nothing is signed: no other machine answers, and every version that this one has not heard of "
+                     "would be hidden for good. Mend the link, or give --peer with any member. If a first contact has "
+                     "gone for good, take it out of fleet.toml");
+    }
     const Legacy legacy = KESTREL_TRY(sort_versions(old));
 
     // The old key's decisions go with it, so this one repeats them.
@@ -172,6 +179,22 @@ class KeyReplace final : public Command {
     return heads;
   }
 
+  // The earlier versions that machines still have, back to the last that was signed on another machine than this head.
+  void keep_those_in_use(const bundle::SignedHead& head, Legacy& legacy) {
+    const bundle::Ancestry& past = head->ancestry;
+    const auto own = std::ranges::subrange(past.marks.begin(), std::ranges::find_first_of(past.marks, past.handovers));
+    for (const census::Row& row : deciding_.census().view(host::now()).rows) {
+      for (const census::Holding& it : row.status.holdings) {
+        if (it.bundle != head->name || it.number >= head->number) continue;
+        const crypto::Hash token = bundle::kept_token(it.version_id, it.bundle, it.number);
+        if (std::ranges::count(own, bundle::Ancestry::mark_of(token)) == 0) continue;
+        legacy.kept.push_back(token);
+        const std::string text = fmt::format("{} v{}", it.bundle, it.number);
+        if (std::ranges::count(legacy.kept_versions, text) == 0) legacy.kept_versions.push_back(text);
+      }
+    }
+  }
+
   // Only the operator can tell a thief's version from a colleague's. Those that were published here are the operator's.
   Result<Legacy> sort_versions(const trust::Key& old) {
     host::PosixFileSystem disk;
@@ -201,6 +224,7 @@ class KeyReplace final : public Command {
     Legacy legacy;
     std::set<std::string> names;
     std::vector<std::string> undecided;
+    std::vector<bundle::SignedHead> vouched_for;
     for (const bundle::SignedHead& head : heads) {
       const bool dropped = std::ranges::count(drop_, head->name) > 0;
       const bool stands = standing.contains(head);
@@ -209,9 +233,11 @@ class KeyReplace final : public Command {
       names.insert(head->name);
       if (stands)
         (kept ? legacy.kept_versions : dropped ? legacy.dropped_versions : undecided).push_back(version_text(*head));
+      if (kept && !own.contains(head.id())) vouched_for.push_back(head);
       if (kept) own.insert(head.id());
       if (stands && !kept) legacy.highest.emplace(head->name, head->number);
     }
+    for (const bundle::SignedHead& head : vouched_for) keep_those_in_use(head, legacy);
     for (const std::string& one : all_names) {
       if (disowned.contains(one)) continue;
       std::vector<bundle::VersionId> ids = records::Past(disk, deciding_.state(), one).signed_with(old);

@@ -103,6 +103,8 @@ TrustService::TrustService(host::Daemon& daemon, const std::string& state, const
       met_(read_acquaintances(state, fleet)),
       saved_edition_(host::PosixFileSystem().stat(met_path_) ? met_.edition() : 0) {
   trust::Gate& gate = daemon_.idle_node().gate();
+  if (records::is_trust_file_damaged(disk_, heard_path_, *gate.records()))
+    screen_.warn(fmt::format("{} is damaged. The peer goes by its copy, and by what the fleet tells it", heard_path_));
   if (const auto saved = records::take_over_trust(disk_, state, gate.records());
       saved->summary() != gate.records()->summary())
     gate.offer(host::now(), to_bytes(saved->bytes()));  // the first reading has failed
@@ -161,6 +163,7 @@ void TrustService::save(const trust::SharedRecords& records) {
   if (const disk::Stat found = disk_.stat(heard_path_).value_or(disk::Stat{});
       found != heard_stat_ || host::now() >= read_at_) {
     saved_ = trust::Summary::of(records::read_trust_file(disk_, heard_path_));
+    if (saved_ != trust::Summary::of(records::read_trust_file(disk_, records::spare_copy_of(heard_path_)))) saved_ = {};
     heard_stat_ = found;
     read_at_ = host::now() + kReadEvery;
   }

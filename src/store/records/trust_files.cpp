@@ -105,6 +105,8 @@ trust::SharedRecords read_trust(disk::FileSystem& disk, const std::string& state
   for (const std::string& path : trust_paths(state, known->fleet())) {
     if (trust::SharedRecords more = with_file(disk, path, *known)) known = std::move(more);
   }
+  const Bytes spare = read_trust_file(disk, spare_copy_of(trust_path(state, known->fleet(), TrustFile::heard)));
+  if (!spare.empty() && trust::Summary::of(spare) != known->summary()) known = known->merged(spare).value_or(known);
   if (known->retired().empty()) return known;
   const trust::Keys voided = read_all_voided(disk, state, *known);
   return voided.empty() ? known : known->upholding(voided, read_own_id(disk, state).value_or(trust::Key{}));
@@ -126,7 +128,8 @@ Status save_trust(disk::FileSystem& disk, const std::string& state, const trust:
   std::set<trust::Key> voided = read_voided(disk, state, path, records);
   std::ranges::copy(records.upheld(), std::inserter(voided, voided.end()));
   KESTREL_TRY(save_machines(disk, path + kVoidedSuffix, voided));
-  return disk::replace_file(disk, path, records.bytes());
+  KESTREL_TRY(disk::replace_file(disk, path, records.bytes()));
+  return file == TrustFile::heard ? disk::replace_file(disk, spare_copy_of(path), records.bytes()) : Status{};
 }
 
 VoidedRevocations find_voided_revocations(disk::FileSystem& disk, const std::string& state,

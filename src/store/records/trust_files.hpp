@@ -20,7 +20,9 @@ std::string trust_path(const std::string& state, const crypto::PublicKey& fleet,
 // Where a file goes that is damaged or cannot be read, so that it is not written over. It counts if it can be read
 // later.
 inline std::string damaged_copy_of(const std::string& path) { return path + ".damaged"; }
-// All that may hold records.
+// TrustFile::heard is written twice, so that no damage to one file undoes a revocation or a replacement.
+inline std::string spare_copy_of(const std::string& path) { return path + ".copy"; }
+// All that may hold records, but for that.
 std::array<std::string, 3> trust_paths(const std::string& state, const crypto::PublicKey& fleet);
 
 // Nothing if it is missing or cannot be read. That is safe, since each head names the records that it needs.
