@@ -167,6 +167,6 @@ def test_a_laptop_that_does_not_answer_is_its_sites_reason(fleet, office, browse
     page_says(office, lambda view: [bool(peer["cause"]) for peer in view["peers"] if peer["site"]] == [True, True])
     open_page(browser, office)
     dead.kill()
-    script = """const row = [...document.querySelectorAll('#peers tr')].find((it) => it.cells[0].textContent === 'dead');
+    script = """const row = [...byId('peers').rows].find((it) => it.cells[0].textContent === 'dead');
         return /not answering|silent/.test(row?.textContent) && document.querySelector('#sites .cause').textContent"""
     assert wait_until(lambda: browser.run(script)).startswith("dead: it does not answer")

@@ -4,7 +4,7 @@
 whatever lies there: files that a user added or changed, a thief's version, and a publisher's withdrawn files.
 
 **The rule.** Names come from the signed index alone, and the disk is never asked what a path means. Bytes must pass a hash on their way out.
-A version is offered while the peer calls it complete, or sound beside an update.
+The version on offer is the newest that the machine has had whole, and that is meant for it. Its phase plays no part, since each byte is checked.
 
 | Option | Why not, or what it costs |
 |---|---|
@@ -26,5 +26,4 @@ for reading also runs during a reply. A reply in pieces now keeps its place for 
 bundles. Host names other than the machine's own are refused for the same reason. The ETag is the version's content hash, because the index
 has no hash for each file, so an update makes a browser start even an unchanged file again.
 
-**What still stands.** A share that hangs stops the file server for all bundles, though not the peer or its exit. One modified file makes its
-whole bundle answer 503 until the repair. Links that a user made are not served, and nor are files that a user added.
+**What still stands.** Links that a user made are not served, and nor are files that a user added.

@@ -1,8 +1,10 @@
 #include "app/console/offers.hpp"
 
 #include "app/host/clock.hpp"
+#include "app/host/patience.hpp"
 #include "bundle/target.hpp"
 #include "store/records/versions.hpp"
+#include "store/shared/originals.hpp"
 
 namespace kestrel::console {
 namespace {
@@ -22,7 +24,11 @@ Offers::Offers(std::string state, const crypto::PublicKey& fleet, std::string ma
     : state_(std::move(state)), machine_(std::move(machine)), served_({}, {}, std::move(patterns)) {
   host::PosixFileSystem disk;
   own_ = {machine_, records::read_own_id(disk, state_).value_or(crypto::PublicKey{}), {}};
-  const records::Versions versions = records::read_versions(disk, state_, fleet).value_or(records::Versions{});
+  const auto read = [folder = state_, fleet] {  // after a crash in an install, that looks at the output folder
+    host::PosixFileSystem own;
+    return records::read_versions(own, folder, fleet).value_or(records::Versions{});
+  };
+  const records::Versions versions = host::within(store::kDiskPatience, read).value_or(records::Versions{});
   for (const records::Ledger& ledger : versions.ledgers) {
     const bundle::SignedHead& head = ledger.head;
     const auto bars_it = [&](const records::Ledger& it) { return it.head->name == head->name && bars(it.head, head); };
