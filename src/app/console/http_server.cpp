@@ -26,7 +26,9 @@ constexpr int kTimeoutSeconds = 20, kHeaderBytesMax = 16 << 10;
 constexpr std::chrono::seconds kTurn{2}, kTurnOfPiece{10};
 // For a whole request to arrive, for each answer of the handler, and for a reply that is not in pieces to be taken.
 constexpr std::chrono::seconds kRequestWithin{60}, kAnswerWithin{30}, kTakenWithin{600};
-constexpr std::size_t kQueuedBytesMax = 32 << 20, kSmallReplyBytes = 256 << 10;  // the first is for all visitors
+constexpr std::size_t kQueuedBytesMax = 32 << 20,
+                      kSmallReplyBytes = 256 << 10;  // the first is for all visitors, each way
+constexpr std::size_t kBareRequestBytesMax = std::size_t{2} * kHeaderBytesMax;
 constexpr timeval kTick{.tv_sec = 1, .tv_usec = 0}, kPieceTimeout{.tv_sec = 120, .tv_usec = 0};
 constexpr int kUnsentBytesMax = 128 << 10;  // in the kernel, for each visitor
 
@@ -139,13 +141,17 @@ class EventServer final : public HttpServer {
   struct Visitor {
     std::uint64_t number;
     Owned<bufferevent, bufferevent_decref> stream;
-    std::size_t input_left;
     Clock::time_point turn_ends_at, due_at;
+    std::size_t sent_bytes = 0;
     bool has_asked = false, awaits_handler = false;
     evhttp_request* request = nullptr;  // until all of its reply has been handed over
     std::function<void(Give)> next_piece;
 
     [[nodiscard]] int socket() const { return bufferevent_getfd(stream.get()); }
+    [[nodiscard]] std::size_t unread_bytes() const { return has_asked ? 0 : sent_bytes; }
+    [[nodiscard]] std::size_t untaken_bytes() const {
+      return evbuffer_get_length(bufferevent_get_output(stream.get()));
+    }
     void cut() const { shutdown(socket(), SHUT_RDWR); }
     // The library clears the callbacks when it is done with a connection.
     [[nodiscard]] bool has_left() const {
@@ -171,9 +177,8 @@ class EventServer final : public HttpServer {
     bufferevent* stream = bufferevent_socket_new(base_.get(), -1, BEV_OPT_CLOSE_ON_FREE);
     if (stream == nullptr) return nullptr;
     bufferevent_incref(stream);
-    visitors_.push_back({++admitted_, decltype(Visitor::stream)(stream),
-                         std::size_t{2} * kHeaderBytesMax + body_bytes_max_, Clock::now() + kTurn,
-                         Clock::now() + kRequestWithin});
+    visitors_.push_back(
+        {++admitted_, decltype(Visitor::stream)(stream), Clock::now() + kTurn, Clock::now() + kRequestWithin});
     evbuffer_add_cb(bufferevent_get_input(stream), count_input, &visitors_.back());
     if (visitors_.size() >= places_) evconnlistener_disable(listener_);
     return stream;
@@ -182,8 +187,12 @@ class EventServer final : public HttpServer {
   // The library's own limits leave out a chunk's first line, and what follows a request. At a watermark it would spin.
   static void count_input(evbuffer* /*input*/, const evbuffer_cb_info* change, void* whom) {
     Visitor& visitor = *static_cast<Visitor*>(whom);
-    if (change->n_added > visitor.input_left) visitor.cut();
-    visitor.input_left -= std::min(change->n_added, visitor.input_left);
+    visitor.sent_bytes += change->n_added;
+    if (change->n_added == 0 || visitor.sent_bytes <= kBareRequestBytesMax) return;
+    const EventServer& server = *this_threads_server;
+    if (visitor.sent_bytes > kBareRequestBytesMax + server.body_bytes_max_ ||
+        server.holds_too_much(&Visitor::unread_bytes))
+      visitor.cut();
   }
 
   // Ends what is overdue, and frees a place for each newcomer that waits.
@@ -208,9 +217,9 @@ class EventServer final : public HttpServer {
     }
   }
 
-  [[nodiscard]] bool has_queued_too_much() const {
+  [[nodiscard]] bool holds_too_much(std::size_t (Visitor::*bytes_of)() const) const {
     std::size_t bytes = 0;
-    for (const Visitor& visitor : visitors_) bytes += evbuffer_get_length(bufferevent_get_output(visitor.stream.get()));
+    for (const Visitor& visitor : visitors_) bytes += (visitor.*bytes_of)();
     return bytes > kQueuedBytesMax;
   }
 
@@ -251,7 +260,7 @@ class EventServer final : public HttpServer {
     if (!request.body && (request.headers.contains("transfer-encoding") ||
                           request.header("content-length").find_first_not_of('0') != std::string_view::npos))
       return send_response(*visitor, {.status = 400, .body = "Only a POST may have a body, such as a roster.\n"});
-    if (request.body && has_queued_too_much()) return send_response(*visitor, unavailable(kTooMuch));
+    if (request.body && holds_too_much(&Visitor::untaken_bytes)) return send_response(*visitor, unavailable(kTooMuch));
     handler_(request, await(*visitor, &EventServer::send_response));
   }
 
@@ -260,7 +269,8 @@ class EventServer final : public HttpServer {
     visitor.awaits_handler = false;
     visitor.turn_ends_at = Clock::now() + kTurn;
     visitor.due_at = Clock::now() + kTakenWithin;
-    if (response.body.size() > kSmallReplyBytes && has_queued_too_much()) response = unavailable(kTooMuch);
+    if (response.body.size() > kSmallReplyBytes && holds_too_much(&Visitor::untaken_bytes))
+      response = unavailable(kTooMuch);
     response.headers.insert(kSafetyHeaders.begin(), kSafetyHeaders.end());
     // It closes, so that a visitor takes no place between its requests.
     response.headers.insert({{"Content-Type", response.type}, {"Connection", "close"}});
