@@ -94,8 +94,18 @@ void Faults::calm() {
   if (!publisher_harmed_) return;
   for (const std::string& name : trial_.names()) {
     const bundle::VersionId before = trial_.content.newest(name).head.id();
-    publish_changed(sources_.front(), name, trial_.content.newest(name).head->number + 1);
-    if (trial_.content.newest(name).head.id() == before) {
+    const auto next_number = [&] {
+      std::uint64_t highest = 0;
+      for (const auto& [id, truth] : trial_.content.truths())
+        highest = std::max(highest, truth.head->name == name ? truth.head->number : 0);
+      return highest + 1;
+    };
+    const auto head = publish_changed(sources_.front(), name, next_number());
+    // As the manual says, for a publisher that has lost the record of a withdrawal.
+    if (head && (*head)->last_withdrawal < trial_.content.newest(name).head->last_withdrawal &&
+        trial_.publish(sources_.front(), name, {}, next_number()))
+      publish_changed(sources_.front(), name, {});
+    if (const auto& newest = trial_.content.newest(name).head; newest.id() == before || newest->withdrawn) {
       trial_.history.violation(now(), fleet_.host(sources_.front()), "it cannot publish {} any more", name);
     }
   }

@@ -8,7 +8,7 @@ namespace kestrel::sim::model {
 namespace {
 auto rank(const Version& version) {
   const bool has_new_files = version.content != kNoFiles && !version.is_rollback;
-  return std::tuple(version.number, has_new_files, !version.is_rollback, version.to.empty());
+  return std::tuple(version.last_withdrawal, version.number, has_new_files, !version.is_rollback, version.to.empty());
 }
 }  // namespace
 

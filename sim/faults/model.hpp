@@ -27,6 +27,7 @@ struct Version {
   std::string signer;        // the machine
   std::set<std::string> to;  // empty for all
   bool is_rollback = false;
+  std::uint64_t last_withdrawal = 0;  // the number of the latest that its signer knew of
 };
 
 // The versions that honest operators have signed for one name.

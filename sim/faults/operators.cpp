@@ -139,6 +139,7 @@ std::optional<bundle::SignedHead> Operators::run(std::uint32_t host, std::string
 
 void Operators::note(std::uint32_t host, const bundle::SignedHead& head, model::Version version) {
   version.number = head->number;
+  version.last_withdrawal = version.content == model::kNoFiles ? head->number : head->last_withdrawal;
   version.signer = trial_.fleet.host(host).spec().name;
   bundles_[head->name].model.add(std::move(version));
   bundles_[head->name].heads.push_back(head);
@@ -290,6 +291,14 @@ void Operators::publish_again(const std::string& name) {
   if (!publish(kOffice, name, tree, {.number = bundles_[name].model.highest_number() + 1}) &&
       !publish(kOffice, name, tree, {}))
     trial_.history.violation(now(), trial_.fleet.host(kOffice), "it cannot publish {} any more", name);
+  // Or it may have lost the record of a withdrawal.
+  const model::Bundle& model = bundles_[name].model;
+  const auto was_missed = [&](const model::Version& it) {
+    return it.last_withdrawal > model.versions().back().last_withdrawal;
+  };
+  if (std::ranges::any_of(model.versions(), was_missed) &&
+      !(publish(kOffice, name, {}, {.number = model.highest_number() + 1}) && publish(kOffice, name, tree, {})))
+    trial_.history.violation(now(), trial_.fleet.host(kOffice), "it cannot pass the withdrawal of {}", name);
 }
 
 }  // namespace kestrel::sim

@@ -38,6 +38,7 @@ enum class Tag : std::uint8_t {
   restores = 22,
   open_trials = 24,
   undoes = 26,
+  last_withdrawal = 28,
   edits = 30,
   signer = 31,
   basis = 33
@@ -77,6 +78,15 @@ void write_patch_sizes(Writer& out, const PatchHead& patch) {
   Writer(sizes).varint(patch.table_bytes);
   Writer(sizes).varint(patch.spared_bytes);
   write_field(out, Tag::sizes, sizes);
+}
+
+Bytes last_withdrawal_field(const Head& head) {
+  Bytes value, field;
+  Writer(value).varint(head.last_withdrawal);
+  if (head.withdrawn) Writer(value).varint(head.earlier_floor);
+  Writer out(field);
+  if (head.last_withdrawal != 0) write_field(out, Tag::last_withdrawal, value);
+  return field;
 }
 
 BlobRef read_page_field(Reader& value) {
@@ -164,6 +174,10 @@ Decoded decode(ByteView bytes) {
           break;
         case Tag::undoes:
           head.undoes = value.varint();
+          break;
+        case Tag::last_withdrawal:
+          head.last_withdrawal = value.varint(head.number);
+          if (head.withdrawn) head.earlier_floor = value.varint(head.number);
           break;
         case Tag::edits:
           head.edits.emplace().page = read_page_field(value);
@@ -307,17 +321,20 @@ Result<SignedHead> SignedHead::sign(const Head& head, const crypto::Secret& publ
   Writer last(last_fields);
   if (fleet && fleet != made.signer_) write_field(last, Tag::signer, made.signer_);
   if (head.basis != trust::Basis{}) write_field(last, Tag::basis, head.basis.encode());
-  if (head.duplicates && !write_page_field(made.bytes_, last_fields.size(), Tag::duplicates, *head.duplicates))
+  const Bytes withdrawal = last_withdrawal_field(head);
+  const std::size_t reserved = withdrawal.size() + last_fields.size();
+  if (head.duplicates && !write_page_field(made.bytes_, reserved, Tag::duplicates, *head.duplicates))
     made.head_.duplicates.reset();
   for (const auto& [tag, number] :
        {std::pair{Tag::trials, &Head::trials}, std::pair{Tag::restores, &Head::restores},
         std::pair{Tag::open_trials, &Head::open_trials}, std::pair{Tag::undoes, &Head::undoes}}) {
     const std::size_t before = made.bytes_.size();
     write_number_field(out, tag, head.*number);
-    if (has_room(made.bytes_, last_fields.size())) continue;
+    if (has_room(made.bytes_, reserved)) continue;
     made.bytes_.resize(before);
     made.head_.*number = 0;
   }
+  out.raw(withdrawal);
   if (head.edits && !write_page_field(made.bytes_, last_fields.size(), Tag::edits, head.edits->page, head.edits->base))
     made.head_.edits.reset();
   out.raw(last_fields);

@@ -112,9 +112,15 @@ struct Head {
   std::uint64_t restores = 0;     // of a rollback: the number of the version whose content it has
   std::uint64_t open_trials = 0;  // so many of its nearest ancestors are trials that nothing has ended or rolled back
   std::uint64_t undoes = 0;       // of a rollback or a withdrawal: the content_mark() of the files that it takes back
+  // The number of the latest withdrawal that its signer knew of, be it this one. Those of releases before 0.5.0 do not
+  // count, since a fleet may have settled on a version that passed them.
+  std::uint64_t last_withdrawal = 0;
+  std::uint64_t earlier_floor = 0;  // of a withdrawal: the floor before it
 
   [[nodiscard]] std::uint64_t content_mark() const { return Reader(root.hash).fixed<std::uint64_t>(); }
-  [[nodiscard]] Rank rank() const { return {number, total_bytes, withdrawn, restores != 0, !audience.empty()}; }
+  [[nodiscard]] Rank rank() const {
+    return {number, total_bytes, withdrawn, restores != 0, !audience.empty(), last_withdrawal};
+  }
   // Earlier releases, whose heads have no salt, did not record them.
   [[nodiscard]] bool may_omit_handovers() const { return salt == 0 && number > 1; }
   [[nodiscard]] bool may_have_changed_hands() const { return may_omit_handovers() || !ancestry.handovers.empty(); }

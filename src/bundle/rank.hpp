@@ -10,13 +10,14 @@ namespace kestrel::bundle {
 struct Rank {
   std::uint64_t number = 0, total_bytes = 0;
   bool is_withdrawal = false, is_rollback = false, is_trial = false;
+  std::uint64_t last_withdrawal = 0;  // see Head
 
-  // The higher wins, and among equals the higher id. Two versions have one number only if their publishers did not know
-  // of each other. New files then go before a withdrawal, and that before a rollback, which has the very files that
-  // were withdrawn. Last comes an empty version, which is what an unmounted drive gives.
+  // The higher wins, and among equals the higher id. No number makes up for a withdrawal that the signer had missed.
+  // Two versions have one number only if their publishers did not know of each other. New files then go first, and last
+  // an empty version, which is what an unmounted drive gives. Only an earlier release's withdrawal can tie with those.
   [[nodiscard]] auto key() const {
     const int kind = is_withdrawal ? 2 : total_bytes == 0 ? 0 : is_rollback ? 1 : 3;
-    return std::tuple(number, kind, !is_trial);
+    return std::tuple(last_withdrawal, number, kind, !is_trial);
   }
 };
 

@@ -16,7 +16,8 @@ bool cannot_descend_from(const Head& later, const Head& head) {
   const auto was_passed = [&](const Mark& it) {
     return (came_before(it) || contains(other.outdated, it)) && !contains(other.handovers, it);
   };
-  return names_all || std::ranges::any_of(own.marks, came_before) || std::ranges::any_of(own.handovers, was_passed) ||
+  return names_all || later.number < head.number || std::ranges::any_of(own.marks, came_before) ||
+         std::ranges::any_of(own.handovers, was_passed) ||
          (!other.handovers.empty() && !later.may_have_changed_hands()) || (head.withdrawn && later.floor < head.floor);
 }
 

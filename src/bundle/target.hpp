@@ -20,10 +20,18 @@ struct Candidate {
 constexpr std::string_view kUntrustedText =
     "is untrusted, since the key that signed it has been replaced. A publisher must publish it again";
 
+// Whether its signer had not heard of a withdrawal that `later` upholds. One that `key replace` has dropped lies above
+// the floor, and counts only for the order.
+inline bool has_missed_withdrawal(const Head& head, const Head& later) {
+  return std::max(head.floor, head.last_withdrawal) < std::min(later.floor, later.last_withdrawal);
+}
+
 // Whether a version may still be installed by a machine that knows of a later one. An untrusted version's number tells
 // nothing, so only its own floor can show that it came after a withdrawal.
 inline bool may_precede(const SignedHead& head, const SignedHead& later) {
-  return !later.is_trusted() || (!later->withdrawn && (head.is_trusted() ? head->number : head->floor) >= later->floor);
+  if (!later.is_trusted()) return true;
+  return !later->withdrawn && (head.is_trusted() ? head->number : head->floor) >= later->floor &&
+         !has_missed_withdrawal(*head, *later);
 }
 
 // Whether knowing of `later` forbids a version.

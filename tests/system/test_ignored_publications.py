@@ -75,7 +75,7 @@ def test_promoting_again_does_not_accept_the_rival(apart):
     expect_no_go(office, branch)
 
 
-def test_a_laptop_objects_for_a_withdrawal_whose_signer_is_off(fleet):
+def test_a_laptop_upholds_a_withdrawal_whose_signer_is_off(fleet):
     office, branch, laptop = map(fleet.machine, ("office", "branch", "laptop"))
     publish(office, 1)
     laptop.start(peers=[office.start()]).wait_for("complete")
@@ -85,13 +85,12 @@ def test_a_laptop_objects_for_a_withdrawal_whose_signer_is_off(fleet):
     laptop.wait_for("withdrawn")
     branch.stop()
     revived = publish(office, 2)
-    office.start(peers=[laptop])
-    wait_until(lambda: "ignored" in obstacle(laptop), "the objection")
-    laptop.stop()
-    laptop.start(peers=[office]).wait_for("complete")
-    expect_no_go(office, laptop)
-    assert office.publish(revived)["unchanged"]
-    wait_until(lambda: not obstacle(laptop), "the end of the objection")
+    office.start(peers=[laptop]).wait_for("withdrawn")
+    wait_until(lambda: "ignored" in obstacle(office), "the objection")
+    assert not (laptop.out / "maps").exists()
+    office.publish(revived)
+    laptop.wait_for("complete", version=3)
+    wait_until(lambda: not obstacle(office) and not obstacle(laptop), "the end of the objection")
 
 
 def test_a_laptop_objects_for_a_fix_whose_signer_is_off(fleet, apart):

@@ -45,8 +45,8 @@ def test_and_a_version_that_a_publisher_with_no_records_has_passed_over(fleet):
     assert not withdrawn.exists()
 
 
-@pytest.mark.parametrize("case", ["untouched", "edited", "the branch's files again", "accepted"])
-def test_a_withdrawal_that_lost_to_a_colleague_is_upheld_by_the_next_publication(fleet, case):
+@pytest.mark.parametrize("case", ["untouched", "edited", "the branch's files again", "its record deleted"])
+def test_a_withdrawal_that_a_colleague_missed_is_upheld_by_the_next_publication(fleet, case):
     office, laptop, branch = fleet.machine("office").start(), enrol(fleet, "laptop"), enrol(fleet, "branch")
     publish(office, 1)
     for machine in (laptop, branch):
@@ -57,17 +57,16 @@ def test_a_withdrawal_that_lost_to_a_colleague_is_upheld_by_the_next_publication
     run_on(office, "withdraw", "maps", "--key", fleet.key)
     for seed in (2, 3):
         publish(branch, seed)
-    branch.start(peers=[office])
-    office.wait_for("complete", version=3)
-    if case == "accepted":
+    branch.start(peers=[office]).wait_for("withdrawn")
+    if case == "its record deleted":
         (office.state / "publications/maps.last").unlink()
     publish(office, 3 if case == "the branch's files again" else 4)
     assert laptop.start("--exit-when-complete", peers=[office]).wait_for_exit() == (1 if case == "edited" else 0)
-    assert first.exists() == (case in {"edited", "accepted"})
+    assert first.exists() == (case == "edited")
 
 
 @pytest.mark.parametrize("by_the_office", [False, True])
-def test_a_new_key_upholds_a_thiefs_withdrawal_since_it_may_hide_the_offices(fleet, tmp_path, by_the_office):
+def test_a_new_key_upholds_the_offices_withdrawal_and_not_a_thiefs(fleet, tmp_path, by_the_office):
     office, laptop, thief = (enrol(fleet, name) for name in ("office", "laptop", "thief"))
     publish(office, 1)
     assert laptop.start("--exit-when-complete", peers=[office.start()]).wait_for_exit() == 0
@@ -84,5 +83,5 @@ def test_a_new_key_upholds_a_thiefs_withdrawal_since_it_may_hide_the_offices(fle
     recovery = fleet.key.with_name("recovery.key")
     run_on(office, "key", "replace", office.fleet.key, "--recovery", recovery, "--drop", "maps")
     publish(office, 3)
-    assert laptop.start("--exit-when-complete", peers=[office]).wait_for_exit() == 1
+    assert laptop.start("--exit-when-complete", peers=[office]).wait_for_exit() == (1 if by_the_office else 0)
     assert first.read_text() == "a patient"

@@ -113,10 +113,11 @@ def test_no_rollback_passes_over_what_the_publisher_overruled_unawares(fleet, lo
     publish(office, 3, "--number", number)
     office.start(peers=[deputy])
     wait_until((office.state / "publications/maps.heard").exists)
-    assert "no record of what maps had" in run_on(office, "rollback", "maps", code=2).stderr
+    reason = "no record" if lost else "a withdrawal leaves no copy"
+    assert f"{reason} of what maps had" in run_on(office, "rollback", "maps", code=2).stderr
 
 
-def test_a_promotion_is_not_undone_to_what_the_fleet_had_before_a_withdrawal(fleet):
+def test_a_trial_that_missed_a_withdrawal_is_neither_promoted_nor_rolled_back(fleet):
     office = fleet.machine("office")
     publish(office, 1)
     deputy = fleet.machine("deputy").start(peers=[office.start()])
@@ -126,10 +127,8 @@ def test_a_promotion_is_not_undone_to_what_the_fleet_had_before_a_withdrawal(fle
     deputy.wait_for("withdrawn")
     for edition in (2, 3):
         publish(office, edition, "--to", "tester")
-    office.start(peers=[deputy])
-    withdrawal = bytes.fromhex(deputy.status()[0]["content_hash"])
-    wait_until(lambda: (passed := office.state / "passed").exists() and withdrawal in passed.read_bytes())
-    signed(office, "promote")
+    office.start(peers=[deputy]).wait_for("withdrawn")
+    assert "has been withdrawn" in run_on(office, "promote", "maps", code=2).stderr
     run_on(office, "rollback", "maps", code=2)
 
 

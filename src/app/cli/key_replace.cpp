@@ -20,7 +20,7 @@ constexpr Duration kAwaitHeadsFor = 10s, kRequestEvery = 500ms;
 // The old key's versions, by what becomes of them.
 struct Legacy {
   std::vector<crypto::Hash> kept;
-  std::map<std::string, std::uint64_t> highest;              // number that is dropped, of each bundle
+  std::multimap<std::string, records::Dropped> dropped;      // by bundle
   std::vector<std::string> kept_versions, dropped_versions;  // of those that stand, in words
 };
 
@@ -124,10 +124,10 @@ class KeyReplace final : public Command {
   // No peer takes an untrusted head, so this machine's would not learn that the numbers up to it are used.
   void note_numbers(const Legacy& legacy) {
     host::PosixFileSystem disk;
-    for (const auto& [bundle, number] : legacy.highest) {
-      if (const Status noted = records::Past(disk, deciding_.state(), bundle).note_taken(number); !noted)
+    for (const auto& [bundle, dropped] : legacy.dropped) {
+      if (const Status noted = records::Past(disk, deciding_.state(), bundle).note_dropped(dropped); !noted)
         deciding_.screen().warn(
-            fmt::format("{}. Publish {} with a --number above {}", noted.error().message, bundle, number));
+            fmt::format("{}. Publish {} with a --number above {}", noted.error().message, bundle, dropped.number));
     }
   }
 
@@ -231,11 +231,13 @@ class KeyReplace final : public Command {
       const bool kept = own.contains(head.id()) ? !disowned.contains(head->name)
                                                 : stands && !dropped && std::ranges::count(keep_, head->name) > 0;
       names.insert(head->name);
-      if (stands)
-        (kept ? legacy.kept_versions : dropped ? legacy.dropped_versions : undecided).push_back(version_text(*head));
+      if (stands && (kept || dropped))
+        (kept ? legacy.kept_versions : legacy.dropped_versions).push_back(version_text(*head));
+      if (stands && !kept && !dropped)
+        undecided.push_back(version_text(*head) + (head->withdrawn ? " (a withdrawal)" : ""));
       if (kept && !own.contains(head.id())) vouched_for.push_back(head);
       if (kept) own.insert(head.id());
-      if (stands && !kept) legacy.highest.emplace(head->name, head->number);
+      if (stands && !kept) legacy.dropped.emplace(head->name, records::Dropped::of(*head));
     }
     for (const bundle::SignedHead& head : vouched_for) keep_those_in_use(head, legacy);
     for (const std::string& one : all_names) {

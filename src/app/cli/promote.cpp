@@ -28,12 +28,14 @@ class Promote final : public Command {
     const bundle::Head& head = done.head;
     Screen screen(signing_.json);
     if (!done.patch.problem.empty()) screen.warn("it goes without its patch: " + done.patch.problem);
-    return signing_.report(
-        screen, "published", done, {{"content_hash", content_hash(head)}, {"total_bytes", head.total_bytes}},
-        {done.unchanged ? fmt::format("Nothing has changed: {} is for every machine already.", version_text(head))
-                        : fmt::format("{} {} to every machine.",
-                                      signing_.request.dry_run ? "Would promote" : "Promoted", version_text(head)),
-         fmt::format("Content hash: {}", content_hash(head))});
+    std::vector<std::string> sentences{
+        done.unchanged ? fmt::format("Nothing has changed: {} is for every machine already.", version_text(head))
+                       : fmt::format("{} {} to every machine.", signing_.request.dry_run ? "Would promote" : "Promoted",
+                                     version_text(head)),
+        fmt::format("Content hash: {}", content_hash(head))};
+    KESTREL_TRY(signing_.uphold_priority(head, sentences));
+    return signing_.report(screen, "published", done,
+                           {{"content_hash", content_hash(head)}, {"total_bytes", head.total_bytes}}, sentences);
   }
 
  private:

@@ -5,7 +5,6 @@
 #include "app/cli/audience_options.hpp"
 #include "app/cli/commands.hpp"
 #include "app/cli/cost.hpp"
-#include "app/cli/own_decisions.hpp"
 #include "app/cli/patterns.hpp"
 #include "app/cli/push.hpp"
 #include "app/cli/signing.hpp"
@@ -16,9 +15,7 @@
 #include "app/host/system.hpp"
 #include "app/host/writers.hpp"
 #include "bundle/names.hpp"
-#include "bundle/priority.hpp"
 #include "store/records/paths.hpp"
-#include "store/records/trust_files.hpp"
 
 namespace kestrel::cli {
 namespace {
@@ -81,29 +78,13 @@ class Publish final : public Command {
     std::ranges::move(cost_fields(published), std::back_inserter(fields));
     std::ranges::move(remarks_on_patch(published), std::back_inserter(sentences));
     if (!request_.dry_run) sentences.push_back(remark_on_snapshot(published));
-    const bool set_priority = KESTREL_TRY(uphold_priority(head));
-    if (set_priority) {
-      sentences.push_back(fmt::format(
-          "Its priority {0} set to {1}, for later versions too. To clear it: kestrel set --bundle {2} priority=",
-          request_.dry_run ? "would be" : "is", request_.priority.value_or(0), head.name));
-    }
+    const bool set_priority = KESTREL_TRY(signing_.uphold_priority(head, sentences));
     const Exit exit = signing_.report(screen, "published", published, fields, sentences);
     if (exit != Exit::done || request_.dry_run) return exit;
     return push_.hand_over(screen, published.signed_head.value(), set_priority);
   }
 
  private:
-  // Signs --priority as a setting, if the version would not get it otherwise. Returns whether it had to.
-  Result<bool> uphold_priority(const bundle::Head& head) {
-    const trust::SharedRecords known = records::read_trust(signing_.disk, request_.state, request_.trust);
-    if (!request_.priority || bundle::priority_under(known->settings(), head) == *request_.priority) return false;
-    const trust::Decision decision{.serial = request_.date_ms,
-                                   .settings = {{bundle::priority_subject(head), trust::Value{*request_.priority}}}};
-    request_.trust = KESTREL_TRY(known->after(decision, request_.key));
-    if (!request_.dry_run) KESTREL_TRY(record_decision(signing_.disk, request_.state, request_.trust, decision));
-    return true;
-  }
-
   Result<publish::Input> inspect() {
     const std::string top = KESTREL_TRY(signing_.disk.resolve(request_.path));
     request_.build.exclusions = exclusions_for(signing_.disk, top, patterns_);

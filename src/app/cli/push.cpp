@@ -153,6 +153,7 @@ Result<Exit> Push::join() {
   };
   Screen screen(signing_.json);
   KESTREL_TRY(await_peer(screen));
+  request_.is_visitor = peer_.has_value();
   const std::string doubt = KESTREL_TRY(await_backing());
   return doubt.empty() ? Exit::done : give_up(screen, doubt);
 }

@@ -39,7 +39,7 @@ class Rollback final : public Command {
     Screen screen(signing_.json);
     signing_.show_progress(screen);
     signing_.request.snapshot = true;
-    Exit exit = Exit::done;
+    Result<Exit> exit = Exit::done;
     KESTREL_TRY(publish::roll_back(signing_.disk, signing_.request, version_, [&](const publish::RolledBack& done) {
       exit = report(screen, done);
       return exit == Exit::done && host::output_status();
@@ -48,16 +48,19 @@ class Rollback final : public Command {
   }
 
  private:
-  Exit report(Screen& screen, const publish::RolledBack& done) {
+  Result<Exit> report(Screen& screen, const publish::RolledBack& done) {
     const bundle::Head& head = done.published.head;
+    std::vector<std::string> sentences{
+        done.published.unchanged
+            ? fmt::format("Nothing more is needed: {} has the content of v{}.", version_text(head), done.content_of)
+            : fmt::format("{} {}, with the content of v{}.", signing_.request.dry_run ? "Would publish" : "Published",
+                          version_text(head), done.content_of),
+        fmt::format("Content hash: {}", content_hash(head))};
+    KESTREL_TRY(signing_.uphold_priority(head, sentences));
     return signing_.report(
         screen, "published", done.published,
         {{"content_hash", content_hash(head)}, {"total_bytes", head.total_bytes}, {"content_of", done.content_of}},
-        {done.published.unchanged
-             ? fmt::format("Nothing more is needed: {} has the content of v{}.", version_text(head), done.content_of)
-             : fmt::format("{} {}, with the content of v{}.", signing_.request.dry_run ? "Would publish" : "Published",
-                           version_text(head), done.content_of),
-         fmt::format("Content hash: {}", content_hash(head))});
+        sentences);
   }
 
   Signing signing_;

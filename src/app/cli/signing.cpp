@@ -140,6 +140,19 @@ Status Signing::prepare_for_files() {
   return {};
 }
 
+Result<bool> Signing::uphold_priority(const bundle::Head& head, std::vector<std::string>& sentences) {
+  const trust::SharedRecords known = records::read_trust(disk, request.state, request.trust);
+  if (!request.priority || bundle::priority_under(known->settings(), head) == *request.priority) return false;
+  const trust::Decision decision{.serial = request.date_ms,
+                                 .settings = {{bundle::priority_subject(head), trust::Value{*request.priority}}}};
+  request.trust = KESTREL_TRY(known->after(decision, request.key));
+  if (!request.dry_run) KESTREL_TRY(record_decision(disk, request.state, request.trust, decision));
+  sentences.push_back(fmt::format(
+      "Its priority {0} set to {1}, for later versions too. To clear it: kestrel set --bundle {2} priority=",
+      request.dry_run ? "would be" : "is", *request.priority, head.name));
+  return true;
+}
+
 LocalPeer* Signing::find_peer() {
   if (!peer && records::peer_is_running(disk, request.state)) {
     peer.emplace(request.state, request.fleet(), request.name);

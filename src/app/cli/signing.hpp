@@ -22,6 +22,9 @@ class Signing {
   // A peer that is shut out hears of no version, and passes none on.
   Status check_is_admitted(trust::Standing standing);
 
+  // Signs --priority as a setting, if the version would not get it otherwise. Returns whether it had to, and says so.
+  Result<bool> uphold_priority(const bundle::Head& head, std::vector<std::string>& sentences);
+
   // `screen` must outlast the request's use.
   void show_progress(Screen& screen);
   // Prints the event with `more` fields, or for people the sentences and the changes. Then says what the peer makes of

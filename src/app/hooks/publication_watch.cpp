@@ -10,8 +10,9 @@ namespace {
 
 bool may_have_no_room_for(const bundle::Head& head, const records::Publication& own) {
   if (own.damaged || own.inferred || head.number <= own.number || !own.is_covered_by(head)) return false;
-  if (own.repeated) return own.repeat() && head.ancestry.outdated.size() == bundle::kOutdatedMax;
-  return head.ancestry.marks.size() == bundle::kAncestorsMax;
+  const auto& [marks, handovers, outdated] = head.ancestry;
+  if (!own.repeated) return marks.size() == bundle::kAncestorsMax;
+  return own.repeat() && (outdated.size() == bundle::kOutdatedMax || handovers.size() == bundle::kHandoversMax);
 }
 
 }  // namespace

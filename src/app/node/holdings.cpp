@@ -4,8 +4,8 @@ namespace kestrel::node {
 namespace {
 
 census::ListedHead listed(const bundle::SignedHead& head) {
-  return {head->name,      head->number,    head->total_bytes, head.id(),
-          head->root.hash, head->withdrawn, head->audience,    head->restores != 0};
+  return {head->name,     head->number,        head->total_bytes,    head.id(), head->root.hash, head->withdrawn,
+          head->audience, head->restores != 0, head->last_withdrawal};
 }
 
 census::Holding holding_of(const census::ListedHead& head, const BundleStatus& status) {
@@ -142,7 +142,7 @@ census::PeerStatus Holdings::describe(const std::vector<BundleStatus>& bundles, 
   }
   for (const auto& [name, own] : publications_) {
     const auto reaches_it = [&, &it = own](const census::ListedHead& head) {
-      return head.bundle == it.bundle && head.number >= it.number &&
+      return head.bundle == it.bundle && it.is_reached_by(head) &&
              (it.lost || bundle::includes(head.audience, it.audience));
     };
     status.has_lost_head |= own.damaged || (!own.replaced && std::ranges::none_of(heads, reaches_it));

@@ -219,10 +219,24 @@ cast::Tally Progress::cast_of(const assemble::Assembly& version) const {
   return cast;
 }
 
+// A promotion has the number and the bytes of its trial, which count until it has taken them over.
+store::Progress Progress::saved_of(const bundle::SignedHead& head) const {
+  store::Progress most{};
+  for (const wire::Slot slot : swarm_.catalogue().bundles().at(head->name).open) {
+    const bundle::Head& other = *swarm_.catalogue().versions().at(slot).head;
+    const auto record = records_.find(slot);
+    if (other.number != head->number || other.root != head->root || record == records_.end()) continue;
+    const store::Progress its = record->second.durable.value_or(store::Progress{});
+    most.saved_bytes = std::max(most.saved_bytes, its.saved_bytes);
+    most.decoded_bytes = std::max(most.decoded_bytes, its.decoded_bytes);
+  }
+  return most;
+}
+
 BundleStatus Progress::status(Time now, const assemble::Assembly& assembly) const {
   const Record& record = records_.at(assembly.slot);
   const cast::Tally cast = cast_of(assembly);
-  const store::Progress durable = record.durable.value_or(store::Progress{});
+  const store::Progress durable = saved_of(assembly.head);
   const Phase its_phase = phase(now, assembly);
   return {.head = swarm_.catalogue().versions().at(assembly.slot).head,
           .phase = its_phase,

@@ -17,7 +17,8 @@ Card card_of(const Entry& entry) { return Card::parse(*entry.card).value_or(Card
 bool may_lack_the_newest(const PeerStatus& status, const PeerStatus& own) {
   const auto is_passed = [&](const Holding& theirs) {
     return std::ranges::any_of(own.holdings, [&](const Holding& it) {
-      return it.bundle == theirs.bundle && it.number > theirs.number && !it.limited;
+      return it.bundle == theirs.bundle &&
+             std::tie(it.last_withdrawal, it.number) > std::tie(theirs.last_withdrawal, theirs.number) && !it.limited;
     });
   };
   return status.cloned || (status.holdings.empty() && !status.selective) || status.unlisted_unready > 0 ||

@@ -62,11 +62,16 @@ void write_holding(Writer& out, const Holding& holding) {
   out.varint(holding.number);
   out.fixed(holding.version_id);
   out.varint(holding.total_bytes);
+  const bool has_more = holding.saving > 0 || holding.last_withdrawal > 0;
   out.u8(static_cast<std::uint8_t>((holding.verified ? kVerified : 0) | (holding.withdrawn ? kWithdrawn : 0) |
                                    static_cast<unsigned>(holding.obstacle) << kObstacleShift |
                                    (holding.is_rollback ? kRollback : 0) | (holding.limited ? kLimited : 0) |
-                                   (holding.saving > 0 ? kHasSaving : 0)));
-  if (holding.saving > 0) out.u8(holding.saving);
+                                   (has_more ? kHasSaving : 0)));
+  if (holding.last_withdrawal > 0) {
+    out.u8(0);  // which is no saving
+    out.varint(holding.last_withdrawal);
+  }
+  if (has_more) out.u8(holding.saving);
 }
 
 Holding read_holding(Reader& in) {
@@ -81,6 +86,10 @@ Holding read_holding(Reader& in) {
   holding.is_rollback = (standing & kRollback) != 0;
   holding.obstacle = static_cast<Obstacle>(standing % kRollback >> kObstacleShift);
   if ((standing & kHasSaving) != 0) holding.saving = in.u8();
+  if ((standing & kHasSaving) != 0 && holding.saving == 0) {
+    holding.last_withdrawal = in.varint();
+    holding.saving = in.u8();
+  }
   holding.progress = holding.verified ? 1 : 0;
   return holding;
 }

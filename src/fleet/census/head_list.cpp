@@ -4,6 +4,7 @@ namespace kestrel::census {
 namespace {
 
 constexpr std::uint8_t kListVersion = 1;
+constexpr std::uint64_t kHeightOfWithdrawal = 1 << 20;  // more than the versions that a signer who missed it can add
 
 // By name, and the newest first.
 bool goes_before(const ListedHead& a, const ListedHead& b) {
@@ -20,9 +21,11 @@ std::uint64_t short_id(const crypto::Hash& id) {
 }
 
 void ListedHead::lay_out(Codec& io) {
-  bool is_trial = !audience.empty();
+  bool is_trial = !audience.empty(), was_withdrawn = last_withdrawal != 0;
   io.sized(bundle, kLabelBytesMax).varint(number).varint(total_bytes).raw(id).raw(content_hash);
-  io.flags(withdrawn, is_trial, is_rollback);
+  io.flags(withdrawn, is_trial, is_rollback, was_withdrawn);
+  if (was_withdrawn) io.varint(last_withdrawal);
+  io.require(was_withdrawn == (last_withdrawal != 0));
   if (is_trial) bundle::lay_out_words(io, audience, bundle::kHeadBytesMax);
   io.require(is_trial != audience.empty() && !(withdrawn && (is_trial || is_rollback)));
 }
@@ -34,7 +37,8 @@ HeadList::HeadList(std::vector<ListedHead> heads) : heads_(std::move(heads)) {
   std::optional<std::string_view> last;
   for (const ListedHead& head : heads_) {
     write_part(out, head);
-    if (std::exchange(last, head.bundle) != head.bundle) digest_.height += head.number;
+    if (std::exchange(last, head.bundle) != head.bundle)
+      digest_.height += head.last_withdrawal * kHeightOfWithdrawal + head.number;
   }
   digest_.hash = crypto::sha256(bytes_);
 }

@@ -21,15 +21,18 @@ struct ListedHead {
   bool withdrawn = false;
   bundle::Audience audience;
   bool is_rollback = false;
+  std::uint64_t last_withdrawal = 0;
 
-  [[nodiscard]] bundle::Rank rank() const { return {number, total_bytes, withdrawn, is_rollback, !audience.empty()}; }
+  [[nodiscard]] bundle::Rank rank() const {
+    return {number, total_bytes, withdrawn, is_rollback, !audience.empty(), last_withdrawal};
+  }
   void lay_out(Codec& io);
   bool operator==(const ListedHead&) const = default;
 };
 
 struct ListDigest {
   crypto::Hash hash{};
-  std::uint64_t height = 0;  // the sum of each name's highest number. The higher list has a head that the other lacks
+  std::uint64_t height = 0;  // a sum over each name's newest head. The higher list has a head that the other lacks
 
   void lay_out(Codec& io) { io.raw(hash).varint(height); }
   bool operator==(const ListDigest&) const = default;

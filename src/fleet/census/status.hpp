@@ -45,8 +45,9 @@ struct Holding {
   bool on_cast = false;  // it is receiving as a member of one. The phase then says nothing
   // Signed, since it seldom changes. See cost_of().
   std::uint8_t saving = 0;
-  bool limited = false;      // it is for some machines only. Signed
-  bool is_rollback = false;  // signed
+  bool limited = false;               // it is for some machines only. Signed
+  bool is_rollback = false;           // signed
+  std::uint64_t last_withdrawal = 0;  // signed
 
   static Holding ready_copy(const ListedHead& head) {
     return {.bundle = head.bundle,
@@ -57,7 +58,8 @@ struct Holding {
             .withdrawn = head.withdrawn,
             .progress = 1,
             .limited = !head.audience.empty(),
-            .is_rollback = head.is_rollback};
+            .is_rollback = head.is_rollback,
+            .last_withdrawal = head.last_withdrawal};
   }
   [[nodiscard]] bool ready() const { return verified && obstacle == Obstacle::none; }
   bool operator==(const Holding&) const = default;

@@ -14,7 +14,7 @@ bool ignores_a_publication(const Targets& targets, const Goal& goal) {
   return std::ranges::any_of(goal.publications, [&](const records::Publication& publication) {
     for (const Version* version : targets.standing(publication.bundle)) {
       if (publication.damaged) return true;
-      if (publication.replaced || version->number < publication.number ||
+      if (publication.replaced || !publication.is_reached_by(*version) ||
           version->id == census::short_id(publication.id))
         break;
       const auto head = goal.heads.find(version->id);

@@ -21,8 +21,11 @@ struct Version {
   bool stands = false;                     // it is the latest, or may still be some machine's target
   crypto::Hash content{};                  // zeros if it is known only from a card
   bool is_rollback = false;
+  std::uint64_t last_withdrawal = 0;
 
-  [[nodiscard]] bundle::Rank rank() const { return {number, total_bytes, withdrawn, is_rollback, limited}; }
+  [[nodiscard]] bundle::Rank rank() const {
+    return {number, total_bytes, withdrawn, is_rollback, limited, last_withdrawal};
+  }
   static Version of(const bundle::SignedHead& head) {
     return {.bundle = head->name,
             .number = head->number,
@@ -32,7 +35,8 @@ struct Version {
             .limited = !head->audience.empty(),
             .audience = head->audience,
             .content = head->root.hash,
-            .is_rollback = head->restores != 0};
+            .is_rollback = head->restores != 0,
+            .last_withdrawal = head->last_withdrawal};
   }
 };
 

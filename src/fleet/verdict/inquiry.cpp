@@ -50,9 +50,10 @@ void Inquiry::set_own_records(const std::vector<bundle::SignedHead>& heads,
   }
   for (const records::Publication& own : goal_.publications) {  // its ledger may be damaged or lost
     const auto known = std::ranges::find(goal_.known, own.bundle, &Version::bundle);
-    if (own.damaged || (known != goal_.known.end() && known->number >= own.number)) continue;
+    if (own.damaged || (known != goal_.known.end() && own.is_reached_by(*known))) continue;
     goal_.known.push_back({own.bundle, own.number, census::short_id(own.id), own.total_bytes,
                            own.kind == records::Publication::Kind::withdrawal});
+    goal_.known.back().last_withdrawal = own.last_withdrawal;
   }
 }
 
@@ -81,7 +82,7 @@ Assessment Inquiry::look(Time now, census::Census& census) {
 bool Inquiry::has_overtaken_own(const Version& version) const {
   return version.stands && std::ranges::any_of(goal_.publications, [&](const records::Publication& own) {
            return own.bundle == version.bundle && census::short_id(own.id) != version.id &&
-                  (version.latest || version.number >= own.number);
+                  (version.latest || own.is_reached_by(version));
          });
 }
 

@@ -115,7 +115,8 @@ std::map<const Version*, std::uint64_t> Targets::idle_copies(const census::PeerS
     if (!status.list) return status.digest.height < height_ || !version.latest ? 0 : version.number;
     for (const census::ListedHead& head :
          std::ranges::equal_range(status.list->heads(), version.bundle, {}, &census::ListedHead::bundle)) {
-      if (version.limited || head.audience.empty()) return head.number;
+      if (version.limited || head.audience.empty())
+        return head.last_withdrawal < version.last_withdrawal ? 0 : head.number;
     }
     return 0;
   };
@@ -129,7 +130,8 @@ std::map<const Version*, std::uint64_t> Targets::idle_copies(const census::PeerS
   const bundle::Choice choice({}, {}, status.only);
   for (const census::Holding& holding : status.holdings) {  // it was published there
     if (holding.withdrawn || choice.asks_for(holding.bundle)) continue;
-    for (const Version* version : standing(holding.bundle)) copies[version] = holding.number;
+    for (const Version* version : standing(holding.bundle))
+      copies[version] = holding.last_withdrawal < version->last_withdrawal ? 0 : holding.number;
   }
   return copies;
 }

@@ -23,7 +23,8 @@ class Count {
          .limited = holding.limited,
          .audience = head.audience,
          .content = head.content_hash,
-         .is_rollback = holding.is_rollback});
+         .is_rollback = holding.is_rollback,
+         .last_withdrawal = holding.last_withdrawal});
   }
 
   // By bundle, and the newest first.
@@ -46,6 +47,7 @@ class Count {
     if (!more.audience.empty()) place->second.audience = more.audience;
     if (more.content != crypto::Hash{}) place->second.content = more.content;
     place->second.is_rollback |= more.is_rollback;  // a card that an earlier release saved does not say
+    place->second.last_withdrawal = std::max(place->second.last_withdrawal, more.last_withdrawal);
     place->second.verified += more.verified;
     place->second.fetching += more.fetching;
   }

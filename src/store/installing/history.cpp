@@ -510,7 +510,11 @@ Status History::strip_withdrawn(const Ledger& newest) {
   // A `rollback` that was cut short may have left files under the number that the withdrawal then took.
   const auto is_rival = [&](const Ledger* it) { return it->head->number == floor && !it->head->withdrawn; };
   const std::uint64_t first_kept = std::ranges::any_of(all_ledgers(newest), is_rival) ? floor : floor + 1;
-  if (floor > 0) KESTREL_TRY(past.drop_if([&](std::uint64_t number) { return number < first_kept; }));
+  std::set<std::uint64_t> unaware;  // signed without word of the withdrawal, whatever their numbers
+  for (const auto& it : floor > 0 ? past.all(newest.publisher) : std::vector<records::Replaced>()) {
+    if (bundle::withdraws(newest.head, it.head)) unaware.insert(it.head->number);
+  }
+  if (floor > 0) KESTREL_TRY(past.drop_if([&](std::uint64_t it) { return it < first_kept || unaware.contains(it); }));
   for (const std::string& name : {newest.head->name, newest.head->name + std::string(records::kDraftBaseMark)}) {
     if (floor > 0)
       records::drop_idle_draft(context_.disk, records::draft_path(paths::publisher(context_.config.state), name));

@@ -143,13 +143,18 @@ Status Lineage::refresh() {
     for (const bundle::Repeat& repeat : running->exchange(request_.name, {})) repeats_.add(repeat);
   }
   const bool has_replaced = request_.trust && !request_.trust->retired().empty();  // or the note is a former fleet's
-  highest_ = std::max(
-      {highest_, highest_lost(), has_replaced ? records::Past(disk_, request_.state, request_.name).taken() : 0});
+  const auto dropped =
+      has_replaced ? records::Past(disk_, request_.state, request_.name).dropped() : records::Dropped{};
+  highest_ = std::max({highest_, highest_lost(), dropped.number});
+  highest_floor_ = std::max(highest_floor_, dropped.floor);
+  last_withdrawal_ = std::max(last_withdrawal_, dropped.last_withdrawal);
   if (has_replaced) recall_displaced(heads);
   for (const bundle::SignedHead& head : heads) {
     standing_.add(head);
     if (head->name != request_.name) continue;
-    highest_floor_ = std::max(highest_floor_, head->floor);
+    highest_floor_ =
+        std::max(highest_floor_, request_.still_trusts(head) ? head->floor : records::Dropped::of(*head).floor);
+    last_withdrawal_ = std::max(last_withdrawal_, head->last_withdrawal);
     // A peer of an earlier release leaves a thief's version only for a higher number.
     highest_ = std::max(highest_, head->number);
   }
@@ -235,9 +240,10 @@ tl::unexpected<Error> Lineage::unknown() const {
 }
 
 // An untrusted head may be the only one that tells of an honest withdrawal, so the first version after a key's
-// replacement upholds every floor that is known. A thief gains by that only what the fleet has carried out already.
+// replacement upholds every floor that is known, but for that of a withdrawal which the operator has dropped.
 std::uint64_t Lineage::floor() const {
-  if (!is_current()) return std::max(highest_floor_, own_floor());
+  if (!newest_ && highest_ == 0) return 0;
+  if (!newest_ || !is_current()) return std::max(highest_floor_, own_floor());
   // A trial may have been signed without word of a withdrawal.
   const bundle::SignedHead& oldest = standing().back();
   return std::max({(*newest_)->floor, request_.still_trusts(oldest) ? oldest->floor : 0, own_floor()});
@@ -305,16 +311,18 @@ Result<bundle::Head> Lineage::as_next(bundle::Head head) const {
   head.basis = KESTREL_TRY(basis());
   head.salt = request_.salt;
   head.priority = request_.priority.value_or(0);
-  if (newest_) {
-    head.floor = floor();
-    head.ancestry = next_ancestry();
-  }
+  head.floor = floor();
+  head.last_withdrawal = newest_ && is_current() ? last_withdrawal_ : std::max(last_withdrawal_, head.floor);
+  if (newest_) head.ancestry = next_ancestry();
   head.trials = numbers_since_general(head.number);
   const bool hands_unknown = newest_ ? (*newest_)->may_omit_handovers() : head.number > 1;
   if (hands_unknown && head.ancestry.handovers.size() < bundle::kHandoversMax)
     head.ancestry.handovers.push_back(bundle::Ancestry::kUnknownHands);
   head.unseen_up_to = newest_ && (*newest_)->number + 1 == head.number ? (*newest_)->unseen_up_to : head.number - 1;
-  if (head.withdrawn) head.floor = head.number;
+  if (head.withdrawn) {
+    head.earlier_floor = head.floor;
+    head.floor = head.last_withdrawal = head.number;
+  }
   if (newest_ && (head.withdrawn || head.restores != 0))
     head.undoes = (*newest_)->withdrawn ? (*newest_)->undoes : (*newest_)->content_mark();
   const bool ends_trials = head.audience.empty() || (general() != nullptr && (*general())->root == head.root);
@@ -359,6 +367,18 @@ Result<bool> Lineage::move(const Indexed& newest, const std::string& top) {
 
 Status Lineage::reaffirm() {
   if (request_.dry_run) return {};
+  std::vector<bundle::Repeat> news = bundle::answers_to(repeats_.of(request_.name));
+  // A version has few places for repeats. A visitor that has signed nothing will not be there to miss its own.
+  if (!request_.is_visitor || records::read_publication(disk_, request_.state, request_.name))
+    news.push_back(KESTREL_TRY(note_repeat()));
+  if (RunningPeer* running = peer()) {
+    running->exchange(request_.name, news);
+    return {};
+  }
+  return records::note_heard(disk_, request_.state, request_.name, bundle::answers_to(repeats_.of(request_.name)));
+}
+
+Result<bundle::Repeat> Lineage::note_repeat() {
   auto publication = records::Publication::of(request_.fleet(), *newest_);
   publication.repeated = true;
   publication.signed_elsewhere = last_signed_here() != newest_->id();
@@ -377,11 +397,7 @@ Status Lineage::reaffirm() {
     if (marks.size() == bundle::kOutdatedMax)
       std::ignore = records::note_old_ancestors(disk_, request_.state, **newest_, std::span(marks).first(1));
   }
-  std::vector<bundle::Repeat> news = bundle::answers_to(repeats_.of(request_.name));
-  if (peer() == nullptr) KESTREL_TRY(records::note_heard(disk_, request_.state, request_.name, news));
-  news.push_back(publication.repeat().value());
-  if (RunningPeer* running = peer()) running->exchange(request_.name, news);
-  return {};
+  return publication.repeat().value();
 }
 
 Status Lineage::record(const bundle::SignedHead& head, const bundle::Index& index, const std::string& top) {

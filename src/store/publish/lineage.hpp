@@ -72,6 +72,7 @@ class Lineage {
 
   Lineage(disk::FileSystem& disk, const PublishRequest& request) : disk_(disk), request_(request) {}
   Status lock();
+  Result<bundle::Repeat> note_repeat();
   // Adds the honest heads that a thief's have pushed out of the records.
   void recall_displaced(std::vector<bundle::SignedHead>& heads);
   [[nodiscard]] Result<trust::Basis> basis() const;
@@ -93,9 +94,10 @@ class Lineage {
   std::optional<bundle::SignedHead> newest_;
   bundle::StandingHeads standing_;
   bundle::Repeats repeats_;
-  std::uint64_t highest_ = 0;        // number that is known to be taken
-  std::uint64_t highest_floor_ = 0;  // that any head here has, trusted or not
-  std::optional<std::string> twin_;  // a live bundle whose name differs only in letter case
+  std::uint64_t highest_ = 0;          // number that is known to be taken
+  std::uint64_t highest_floor_ = 0;    // that any head here vouches for, trusted or not
+  std::uint64_t last_withdrawal_ = 0;  // that any head here tells of, trusted or not
+  std::optional<std::string> twin_;    // a live bundle whose name differs only in letter case
 };
 
 }  // namespace kestrel::publish

@@ -105,6 +105,7 @@ Result<std::string> record_draft(disk::FileSystem& disk, const PatchRequest& req
   head.number = published.head.number;
   head.priority = published.head.priority;
   head.basis = published.head.basis;
+  head.last_withdrawal = published.head.last_withdrawal;
   head.patch->target = published.signed_head->id();
   const bundle::SignedHead signed_head = KESTREL_TRY(publication.sign(head));
   KESTREL_TRY(records::record_patch(disk, publication.state, draft, signed_head, built.index.pages));

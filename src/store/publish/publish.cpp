@@ -48,11 +48,20 @@ std::uint64_t room_for_snapshot(disk::FileSystem& disk, const PublishRequest& re
   return SnapshotDraft::room_needed(bytes, replaces_one ? (*newest)->total_bytes : 0);
 }
 
+std::set<crypto::PublicKey> known_keys(const PublishRequest& request) {
+  std::set keys{request.fleet()};
+  if (!request.trust) return keys;
+  keys.insert(request.trust->publishers().begin(), request.trust->publishers().end());
+  keys.insert(request.trust->recovery().value_or(request.fleet()));
+  return keys;
+}
+
 // A later release may find a secret in more kinds of file.
 crypto::Hash method_of(const PublishRequest& request) {
   Bytes facts = to_bytes(link::own_release());
   Writer(facts).varint(request.build.compress ? bundle::packer() : 0);
   Writer(facts).raw(request.fleet_secret.value_or(crypto::Secret{}));
+  for (const crypto::PublicKey& key : known_keys(request)) Writer(facts).raw(key);
   return crypto::hmac(request.key, facts);
 }
 
@@ -61,7 +70,7 @@ Result<bundle::Built> read_input(disk::FileSystem& disk, const PublishRequest& r
                                  bundle::BuildOptions options, const Memo& memo, std::optional<SnapshotDraft>& draft) {
   SecretFinder finder;
   finder.add(request.key);
-  finder.add_key_file_of(request.fleet());
+  for (const crypto::PublicKey& key : known_keys(request)) finder.add_key_file_of(key);
   if (request.fleet_secret) {
     finder.add(*request.fleet_secret);
     finder.add(key_file_mark(*request.fleet_secret));
@@ -111,28 +120,49 @@ Result<Published> describe(disk::FileSystem& disk, const PublishRequest& request
   return published;
 }
 
-// An unmounted drive or a wrong folder would empty every laptop. Content that has only moved is not dropped.
-Status check_not_shrunk(const Published& next, const Novelty& novelty, const bundle::Head& newest,
-                        const std::optional<Lineage::Indexed>& old) {
-  const auto refuse = [&](const std::string& what) {
-    return failure(Error::Kind::bad_input,
-                   "this would drop most of {}: {}. Check that it is the right folder, and that its drive is mounted. "
-                   "If you mean it, add --allow-shrink. To end the bundle, use kestrel withdraw",
-                   newest.name, what);
-  };
-  const Changes& changes = next.changes;
-  const std::uint64_t old_bytes = old ? old->head->total_bytes : 0;
-  const std::uint64_t kept_bytes = std::max(changes.kept_bytes, novelty.kept_bytes());
+tl::unexpected<Error> refuse_to_shrink(const bundle::Head& next, const std::string& what) {
+  return failure(Error::Kind::bad_input,
+                 "this would drop most of {}: {}. Check that it is the right folder, and that its drive is mounted. "
+                 "If you mean it, add --allow-shrink. To end the bundle, use kestrel withdraw",
+                 next.name, what);
+}
+
+// An unmounted drive or a wrong folder would empty every laptop. `moved_bytes` of `old` are still there somewhere.
+Status check_keeps_most(const bundle::Head& next, const bundle::Head& old, const Changes& changes,
+                        std::uint64_t moved_bytes) {
+  const std::uint64_t kept_bytes = std::max(changes.kept_bytes, moved_bytes);
   const bool few_files = 2 * changes.removed.size() > changes.old_items + 2 * changes.added.size();
-  if (few_files || 2 * kept_bytes < old_bytes) {
-    return refuse(fmt::format("it removes {} of the {} files of version {}{}, and keeps {} of its {} bytes",
-                              changes.removed.size(), changes.old_items, old->head->number,
-                              changes.removed.empty() ? "" : ", such as " + bundle::shown(changes.removed.front()),
-                              std::min(kept_bytes, old_bytes), old_bytes));
+  if (!few_files && 2 * kept_bytes >= old.total_bytes) return {};
+  return refuse_to_shrink(
+      next, fmt::format("it removes {} of the {} files of version {}{}, and keeps {} of its {} bytes",
+                        changes.removed.size(), changes.old_items, old.number,
+                        changes.removed.empty() ? "" : ", such as " + bundle::shown(changes.removed.front()),
+                        std::min(kept_bytes, old.total_bytes), old.total_bytes));
+}
+
+// Against each version that some machine would give up for it. Only the chunks of `old` have been compared.
+Status check_not_shrunk(disk::FileSystem& disk, const PatchRequest& request, const std::string& top,
+                        const Published& next, const Novelty& novelty) {
+  const std::optional<Lineage::Indexed>& old = request.base;
+  if (old) KESTREL_TRY(check_keeps_most(next.head, *old->head, next.changes, novelty.kept_bytes()));
+  for (const bundle::SignedHead& head : request.lineage.standing()) {
+    const bool is_replaced = &head == request.lineage.standing().data() || head->audience.empty() ||
+                             bundle::includes(next.head.audience, head->audience);
+    if (is_replaced && (!old || old->head.id() != head.id())) {
+      if (2 * next.head.total_bytes < head->total_bytes) {
+        return refuse_to_shrink(next.head, fmt::format("it has {} bytes, and version {} has {}", next.head.total_bytes,
+                                                       head->number, head->total_bytes));
+      }
+      if (const auto index = records::read_index(disk, request.publication.state, head)) {
+        const auto read = std::bind_front(bundle::read_stream, std::ref(disk), top, std::cref(request.index.tree));
+        const Changes changes =
+            KESTREL_TRY(find_changes(read, request.index, *index, request.publication.build.parallel));
+        KESTREL_TRY(check_keeps_most(next.head, *head, changes, next.head.total_bytes));
+      }
+    }
+    if (bundle::includes(head->audience, next.head.audience)) break;
   }
-  if (next.compared_number == newest.number || 2 * next.head.total_bytes >= newest.total_bytes) return {};
-  return refuse(
-      fmt::format("it has {} bytes, and version {} has {}", next.head.total_bytes, newest.number, newest.total_bytes));
+  return {};
 }
 
 // For a bundle of which this machine knows no version, though the fleet may.
@@ -305,6 +335,7 @@ Result<Published> publish(disk::FileSystem& disk, const PublishRequest& request,
     }
   }
 
+  const PatchRequest patch{request, lineage, old, built.index, prices};
   // The head, by all that is known at this moment.
   const auto settle = [&]() -> Status {
     KESTREL_TRY(lineage.refresh());
@@ -315,11 +346,9 @@ Result<Published> publish(disk::FileSystem& disk, const PublishRequest& request,
     std::ranges::copy_if(lineage.standing(), std::back_inserter(published.trials),
                          [](const bundle::SignedHead& head) { return !head->audience.empty(); });
     if (request.allow_shrink) return {};
-    return lineage.newest() ? check_not_shrunk(published, novelty, **lineage.newest(), old)
-                            : check_not_empty(published, top);
+    return lineage.newest() ? check_not_shrunk(disk, patch, top, published, novelty) : check_not_empty(published, top);
   };
   KESTREL_TRY(settle());
-  const PatchRequest patch{request, lineage, old, built.index, prices};
   if (request.dry_run) return estimate_patch(disk, patch, top, published), published;
 
   std::optional<WayBack> way_back;
@@ -361,7 +390,8 @@ Result<Published> withdraw(disk::FileSystem& disk, const PublishRequest& request
   const std::string top = KESTREL_TRY(disk.resolve(request.dry_run ? "/" : lineage.own_file("")));  // it is never read
   Published published = KESTREL_TRY(describe(disk, request, top, empty.index, lineage.newest_indexed()));
   if (newest) published.previous_number = (*newest)->number;
-  const bool unchanged = newest && (*newest)->withdrawn && lineage.is_current() && !request.number;
+  const bool unchanged =
+      newest && (*newest)->withdrawn && (*newest)->last_withdrawal != 0 && lineage.is_current() && !request.number;
   if (!unchanged) published.head = KESTREL_TRY(lineage.as_next(empty.head));
   if (request.dry_run) return unchanged ? as_unchanged(std::move(published), *newest) : published;
 

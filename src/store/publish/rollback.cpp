@@ -4,6 +4,8 @@
 
 #include <set>
 
+#include "bundle/rivalry.hpp"
+#include "bundle/target.hpp"
 #include "core/disk/files.hpp"
 #include "store/publish/lineage.hpp"
 #include "store/publish/segment_sources.hpp"
@@ -79,8 +81,12 @@ Result<Published> foretell(const PublishRequest& request, const Lineage& lineage
 // A machine's stored versions of one bundle, of which those may come back that are neither withdrawn nor a thief's.
 class Choices {
  public:
-  Choices(disk::FileSystem& disk, const PublishRequest& request, std::uint64_t floor)
-      : disk_(disk), request_(request), floor_(floor), stored_(find_stored(disk, request)) {}
+  Choices(disk::FileSystem& disk, const PublishRequest& request, const Lineage& lineage, bundle::Head next)
+      : disk_(disk),
+        request_(request),
+        standing_(lineage.standing()),
+        next_(std::move(next)),
+        stored_(find_stored(disk, request)) {}
 
   [[nodiscard]] const std::vector<Earlier>& stored() const { return stored_; }
 
@@ -89,6 +95,10 @@ class Choices {
       return refuse(
           fmt::format("{} v{} was signed with a key that has been replaced, and was not kept, so it may be a thief's",
                       head->name, head->number));
+    }
+    if (has_lost_its_number(head)) {
+      return refuse(fmt::format("the {} v{} that this machine has is not the fleet's, whose publisher never knew of it",
+                                head->name, head->number));
     }
     return may_come_back(head) ? Status{} : refuse(fmt::format("{} v{} has been withdrawn", head->name, head->number));
   }
@@ -131,7 +141,9 @@ class Choices {
     std::map<std::uint64_t, std::string> texts;
     for (const Earlier& it : stored_) {
       const bundle::SignedHead& head = it.version.head;
-      if (!may_come_back(head) || (texts.contains(head->number) && !head->audience.empty())) continue;
+      if (!may_come_back(head) || has_lost_its_number(head) ||
+          (texts.contains(head->number) && !head->audience.empty()))
+        continue;
       texts[head->number] =
           fmt::format("v{} (content hash {}{})", head->number, to_hex(head->root.hash).substr(0, kHashDigitsShown),
                       head->audience.empty() ? "" : ", a trial for " + bundle::text_of(head->audience));
@@ -145,13 +157,23 @@ class Choices {
                    reason, list, request_.name);
   }
 
+  // The fleet's history has another version of that number.
+  [[nodiscard]] bool has_lost_its_number(const bundle::SignedHead& head) const {
+    return std::ranges::all_of(standing_, [&](const bundle::SignedHead& it) {
+      return it->unseen_up_to < head->number && head->number <= it->number && it->root != head->root &&
+             bundle::was_signed_without(it, head);
+    });
+  }
+
   [[nodiscard]] bool may_come_back(const bundle::SignedHead& head) const {
-    return request_.still_trusts(head) && !head->withdrawn && head->number >= floor_;
+    return request_.still_trusts(head) && !head->withdrawn && head->number >= next_.floor &&
+           !bundle::has_missed_withdrawal(*head, next_);
   }
 
   disk::FileSystem& disk_;
   const PublishRequest& request_;
-  std::uint64_t floor_;
+  std::span<const bundle::SignedHead> standing_;
+  bundle::Head next_;  // that the rollback will have
   std::vector<Earlier> stored_;
 };
 
@@ -219,7 +241,7 @@ Result<RolledBack> roll_back(disk::FileSystem& disk, PublishRequest request, std
   const std::optional<std::uint64_t> unfinished = version ? std::nullopt : lineage.unfinished_rollback();
   RolledBack done{{.head = *newest, .signed_head = newest, .unchanged = true}, unfinished.value_or(0)};
   if (!unfinished) {
-    const Choices choices(disk, request, KESTREL_TRY(lineage.as_next({})).floor);
+    const Choices choices(disk, request, lineage, KESTREL_TRY(lineage.as_next({})));
     const Earlier earlier = KESTREL_TRY(version ? choices.numbered(*version) : choices.previous(lineage, is_in_touch));
     const bundle::SignedHead& head = earlier.version.head;
     KESTREL_TRY(choices.check(head));

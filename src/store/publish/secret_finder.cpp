@@ -99,14 +99,19 @@ bool SecretFinder::is_key(ByteView before, std::string_view letters) const {
   constexpr std::size_t kSettingBytesMax = 128;
   crypto::Secret key{};
   if (letters.size() != 2 * key.size()) return false;
-  if (!letters_of(before.last(std::min(before.size(), kSettingBytesMax))).ends_with("privatekey")) return false;
+  const std::string setting = letters_of(before.last(std::min(before.size(), kSettingBytesMax)));
+  if (!setting.ends_with("privatekey") && !setting.ends_with("recoverykey")) return false;
   for (std::size_t at = 0; at < key.size(); ++at) std::from_chars(&letters[2 * at], &letters[2 * at] + 2, key[at], 16);
-  return crypto::public_key(key) == key_;
+  return keys_.contains(crypto::public_key(key));
 }
 
 // A key that is known only by its public half has no forms to look for, but its setting's name has.
 bool SecretFinder::encodes_key(ByteView run, std::string_view letters) const {
-  static const std::vector<std::string> kSetting = base64_forms("private-key");
+  static const std::vector<std::string> kSetting = [] {
+    std::vector<std::string> forms = base64_forms("private-key");
+    std::ranges::copy(base64_forms("recovery-key"), std::back_inserter(forms));
+    return forms;
+  }();
   if (std::ranges::none_of(kSetting, [&](const auto& form) { return letters.find(form) != std::string_view::npos; }))
     return false;
   const std::string text = letters_of(run, Case::kept) + "AAA";

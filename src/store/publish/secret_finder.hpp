@@ -1,6 +1,7 @@
 // Recognises a secret's hex digits in the forms that editors, shells and mail programs give them.
 #pragma once
 
+#include <set>
 #include <unordered_map>
 
 #include "core/crypto/signature.hpp"
@@ -16,8 +17,8 @@ class SecretFinder {
   static constexpr std::size_t kCopyBytesMax = 1024;  // ranges must overlap by this much
 
   void add(ByteView secret);
-  // For the first publisher's key, whose file has no mark if an earlier release made it.
-  void add_key_file_of(const crypto::PublicKey& key) { key_ = key; }
+  // For a publisher's or the recovery key, whose file may have lost the comment with its mark.
+  void add_key_file_of(const crypto::PublicKey& key) { keys_.insert(key); }
   [[nodiscard]] bool is_in(ByteView bytes) const;
 
  private:
@@ -31,7 +32,7 @@ class SecretFinder {
   std::vector<std::string> forms_;                        // each with no line breaks, NULs or capitals
   std::unordered_multimap<std::uint64_t, Place> pieces_;  // every eight letters in a row of those
   std::size_t shortest_ = SIZE_MAX;                       // of the parts that count
-  crypto::PublicKey key_{};
+  std::set<crypto::PublicKey> keys_;
 };
 
 }  // namespace kestrel::publish

@@ -15,7 +15,8 @@ constexpr std::string_view kUnfinishedName = "unfinished", kUnfinishedLine = "ke
 constexpr std::uint64_t kRecordBytesMax = 2ULL << 30, kTopBytesMax = 4096;
 constexpr std::string_view kSignedLine = "kestrel signed 1\n";
 constexpr std::string_view kTakenLine = "kestrel taken 1\n";
-constexpr const char *kSignedEnding = "-ids", *kTakenEnding = "-number";
+constexpr const char *kSignedEnding = "-ids", *kTakenEnding = "-number", *kTakenFloorEnding = "-floor",
+                     *kTakenWithdrawalEnding = "-withdrawal";
 constexpr std::size_t kSignedMax = 128, kSignedBytes = sizeof(crypto::PublicKey) + sizeof(bundle::VersionId);
 constexpr auto mark_of = bundle::Ancestry::mark_of;
 
@@ -163,12 +164,19 @@ std::optional<std::uint64_t> Past::unfinished(std::uint64_t number) const {
   return read_number(disk_, disk::join(folder_of(number), kUnfinishedName), kUnfinishedLine);
 }
 
-Status Past::note_taken(std::uint64_t number) {
+Status Past::note_dropped(const Dropped& more) {
   KESTREL_TRY(disk::make_private_folder(disk_, paths::publisher(state_)));
-  return write_number(disk_, folder_ + kTakenEnding, kTakenLine, std::max(number, taken()));
+  const Dropped known = dropped();
+  KESTREL_TRY(write_number(disk_, folder_ + kTakenEnding, kTakenLine, std::max(more.number, known.number)));
+  KESTREL_TRY(write_number(disk_, folder_ + kTakenFloorEnding, kTakenLine, std::max(more.floor, known.floor)));
+  return write_number(disk_, folder_ + kTakenWithdrawalEnding, kTakenLine,
+                      std::max(more.last_withdrawal, known.last_withdrawal));
 }
 
-std::uint64_t Past::taken() const { return read_number(disk_, folder_ + kTakenEnding, kTakenLine).value_or(0); }
+Dropped Past::dropped() const {
+  const auto read = [&](const char* ending) { return read_number(disk_, folder_ + ending, kTakenLine).value_or(0); };
+  return {read(kTakenEnding), read(kTakenFloorEnding), read(kTakenWithdrawalEnding)};
+}
 
 // Once the note is gone, a failure would make the operator repeat the command.
 Status Past::finish(std::uint64_t number) {

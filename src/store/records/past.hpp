@@ -37,6 +37,16 @@ struct Replaced {
   [[nodiscard]] Bytes encode() const;
 };
 
+// What the next version must know of those that `key replace` has dropped.
+struct Dropped {
+  std::uint64_t number = 0, floor = 0, last_withdrawal = 0;
+
+  // A withdrawal that is dropped withdraws nothing, but an earlier one that it tells of may be honest.
+  static Dropped of(const bundle::Head& head) {
+    return {head.number, head.withdrawn ? head.earlier_floor : head.floor, head.last_withdrawal};
+  }
+};
+
 class Past {
  public:
   Past(disk::FileSystem& disk, const std::string& state, const std::string& bundle_name);
@@ -63,9 +73,9 @@ class Past {
   Status note_signed(const bundle::SignedHead& head);
   [[nodiscard]] std::vector<bundle::VersionId> signed_with(const crypto::PublicKey& key) const;
   [[nodiscard]] std::string signed_path() const;
-  // The highest number that `key replace` has dropped here, or 0.
-  Status note_taken(std::uint64_t number);
-  [[nodiscard]] std::uint64_t taken() const;
+  // It keeps the highest of each.
+  Status note_dropped(const Dropped& more);
+  [[nodiscard]] Dropped dropped() const;
   // Removes the folders of some numbers, durably.
   Status drop_if(const std::function<bool(std::uint64_t number)>& goes);
 

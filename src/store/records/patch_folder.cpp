@@ -75,7 +75,8 @@ std::vector<bundle::SignedHead> outdated_patches(std::span<const bundle::SignedH
     const bool is_too_long = bytes > newest.total_bytes / 2 || bytes + patch.total_bytes > newest.total_bytes;
     bytes += patch.total_bytes;
     // A withdrawal may have been forgotten when a key was replaced.
-    const bool may_be_withdrawn = patch.number < newest.floor || patch.basis.replacements < newest.basis.replacements;
+    const bool may_be_withdrawn = patch.number < newest.floor || patch.last_withdrawal < newest.last_withdrawal ||
+                                  patch.basis.replacements < newest.basis.replacements;
     if ((kept > 0 && is_too_long) || may_be_withdrawn) break;
   }
   return {patches.begin(), patches.end() - static_cast<std::ptrdiff_t>(kept)};

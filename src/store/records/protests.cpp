@@ -33,7 +33,7 @@ bool Protest::prevents_go(std::span<const bundle::SignedHead> standing, std::spa
 // A peer that is starting may not have read its newest head yet.
 bool Protest::is_settled(std::span<const bundle::SignedHead> standing, std::span<const bundle::Repeat> repeats) const {
   return !prevents_go(standing, repeats) && std::ranges::any_of(standing, [&](const bundle::SignedHead& head) {
-    const bool is_later = head->number >= loser.number || head->basis.replacements > replacements;
+    const bool is_later = loser.is_reached_by(*head) || head->basis.replacements > replacements;
     return is_later && head.id() != loser.id && loser.is_covered_by(*head);
   });
 }

@@ -11,7 +11,8 @@ namespace kestrel::records {
 namespace {
 
 constexpr std::string_view kFirstLine = "kestrel publication 2\n", kFirstLineOfFormat1 = "kestrel publication 1\n";
-constexpr std::string_view kFirstLineOfTrial = "kestrel publication 3\n";
+constexpr std::string_view kFirstLineOfTrial = "kestrel publication 3\n",
+                           kFirstLineAfterWithdrawal = "kestrel publication 4\n";
 constexpr std::string_view kLastEnding = ".last", kPriorEnding = ".prior";
 constexpr std::string_view kNextEnding = ".next";          // in force once its version has a ledger
 constexpr std::string_view kReplacedEnding = ".replaced";  // counts only while it says the same as the record
@@ -34,11 +35,12 @@ void lay_out(Codec io, Publication& it, std::string_view first_line) {
   }
   io.varint(it.kind, Publication::Kind::withdrawal).varint(it.series).varint(it.serial).varint(it.salt);
   io.varint(it.signed_elsewhere);
-  if (first_line != kFirstLineOfTrial) return;
+  if (first_line == kFirstLine) return;
   Bytes words = bundle::encode_words(it.audience);
   io.sized(words, bundle::kAudienceBytesMax);
   Reader in(words);
   it.audience = bundle::read_words(in);
+  if (first_line == kFirstLineAfterWithdrawal) io.varint(it.last_withdrawal);
 }
 
 Publication::Kind kind_of(const bundle::Head& head) {
@@ -90,7 +92,7 @@ void mark_lost(disk::FileSystem& disk, const std::string& state, const std::opti
   if (publications.empty()) return;
   const Result<Versions> versions = read_versions(disk, state, publisher, IfDenied::leave_out);  // as the peer does
   for (Publication& own : publications) {
-    const auto reaches = [&](const Ledger& it) { return it.head->name == own.bundle && it.head->number >= own.number; };
+    const auto reaches = [&](const Ledger& it) { return it.head->name == own.bundle && own.is_reached_by(*it.head); };
     // A damaged record has no number, so any version reaches it.
     own.lost = versions && !own.replaced && std::ranges::none_of(versions->ledgers, reaches);
   }
@@ -99,7 +101,9 @@ void mark_lost(disk::FileSystem& disk, const std::string& state, const std::opti
 }  // namespace
 
 Bytes encode(Publication publication) {
-  const std::string_view first_line = publication.audience.empty() ? kFirstLine : kFirstLineOfTrial;
+  const std::string_view first_line = publication.last_withdrawal != 0 ? kFirstLineAfterWithdrawal
+                                      : publication.audience.empty()   ? kFirstLine
+                                                                       : kFirstLineOfTrial;
   Bytes record = to_bytes(as_bytes(first_line));
   Writer out(record);
   lay_out(Codec(out), publication, first_line);
@@ -111,6 +115,7 @@ Publication Publication::of(const crypto::PublicKey& publisher, const bundle::Si
   Publication publication{publisher, head->name,      head->number,  head->total_bytes,
                           head.id(), head->root.hash, kind_of(*head)};
   publication.audience = head->audience;
+  publication.last_withdrawal = head->last_withdrawal;
   return publication;
 }
 
@@ -126,7 +131,8 @@ std::optional<Publication> Publication::infer(const crypto::PublicKey& publisher
 std::optional<Publication> Publication::parse(ByteView record) {
   Reader in(record);
   const std::string_view first_line = as_text(in.raw(kFirstLine.size()));
-  if (first_line != kFirstLine && first_line != kFirstLineOfFormat1 && first_line != kFirstLineOfTrial)
+  if (first_line != kFirstLine && first_line != kFirstLineOfFormat1 && first_line != kFirstLineOfTrial &&
+      first_line != kFirstLineAfterWithdrawal)
     return std::nullopt;
   Publication publication;
   lay_out(Codec(in), publication, first_line);
@@ -152,10 +158,10 @@ bool Publication::is_replaced_by(const bundle::Head& head) const {
 bool Publication::is_covered_by(const bundle::Head& head) const { return bundle::includes(head.audience, audience); }
 
 bool Publication::ignored_for(const bundle::SignedHead& newest) const {
-  if (lost && newest->number < number) return true;
+  if (lost && !is_reached_by(*newest)) return true;
   const bool same = newest->root.hash == content_hash && (kind == Kind::unknown || kind == kind_of(*newest));
   const bool came_later = replaced || (followed && !is_covered_by(*newest)) || is_replaced_by(*newest);
-  return damaged || (!inferred && newest->number >= number && !same && !came_later);
+  return damaged || (!inferred && is_reached_by(*newest) && !same && !came_later);
 }
 
 const bundle::SignedHead* Publication::ignored_among(std::span<const bundle::SignedHead> standing) const {
@@ -171,7 +177,7 @@ std::string Publication::path(const std::string& state) const {
 }
 
 std::optional<bundle::Repeat> Publication::joining(const bundle::SignedHead& newest) const {
-  if (newest.id() == id || newest->number < number || replaced || is_replaced_by(*newest) || ignored_for(newest))
+  if (newest.id() == id || !is_reached_by(*newest) || replaced || is_replaced_by(*newest) || ignored_for(newest))
     return std::nullopt;
   const std::optional<bundle::Repeat> own = repeat();
   if (repeated && !own) return std::nullopt;

@@ -28,20 +28,25 @@ struct Publication {
   bool repeated = false;  // the version was there already, so a head that names it may still be the earlier
   std::uint64_t series = 0, serial = 0, salt = 0;  // of that repeat. The serial is 0 if an earlier release made it
   bool signed_elsewhere = false;                   // the version that was repeated
-  bundle::Audience audience;                       // only format 3 has one
+  bundle::Audience audience;                       // from format 3
+  std::uint64_t last_withdrawal = 0;               // from format 4
   // Not in the record.
   std::string prior_path;  // of its file, unless it is the last of its name
   bool replaced = false;   // this peer has seen a later head that knew of it, and covers its audience
   bool followed = false;   // or one that knew of it, and is for fewer machines
   bool damaged = false;    // nothing is known of it but the name
   bool inferred = false;   // from a ledger, for lack of a record. It never counts as ignored
-  bool lost = false;       // no ledger has its number or a later one. Only read_publications() says so
+  bool lost = false;       // no ledger reaches it. Only read_publications() says so
 
   static Publication of(const crypto::PublicKey& publisher, const bundle::SignedHead& head);
   static std::optional<Publication> infer(const crypto::PublicKey& publisher, const VersionStatus& version);
   static std::optional<Publication> parse(ByteView record);
 
   [[nodiscard]] std::optional<bundle::Repeat> repeat() const;
+  // Whether a head or a version of its name is this one, a rival or a later one.
+  [[nodiscard]] bool is_reached_by(const auto& it) const {
+    return it.number >= number || it.last_withdrawal > last_withdrawal;
+  }
   // Whether that head is known to have been signed after this was published, by a publisher who knew of it.
   [[nodiscard]] bool is_replaced_by(const bundle::Head& head) const;
   // Whether that head is for all the machines that this was for.

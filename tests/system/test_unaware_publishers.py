@@ -1,0 +1,115 @@
+"""A withdrawal holds against every version whose signer had not heard of it."""
+
+import shutil
+
+import pytest
+from harness import snapshot, wait_until
+from operating import enrol, event_of, gives_a_go, publish, run_on, versions_on
+
+
+def files_with(machine, path):
+    return [it for it in machine.out.rglob("*") if it.is_file() and it.read_bytes() == path.read_bytes()]
+
+
+def sign_apart(fleet, versions):
+    """The office withdraws version 1, while the deputy publishes. Gives them, a laptop and the deputy's last file."""
+    office, deputy, laptop = map(fleet.machine, ("office", "deputy", "laptop"))
+    publish(office, 1)
+    office.start()
+    for machine in (deputy, laptop):
+        assert machine.start("--exit-when-complete", peers=[office]).wait_for_exit() == 0
+    run_on(office, "withdraw", "maps")
+    return office, deputy, laptop, [publish(deputy, seed) for seed in range(2, 2 + versions)][-1]
+
+
+@pytest.mark.parametrize("versions", [1, 3])
+def test_a_laptop_that_has_heard_it_neither_shows_nor_hooks_a_later_number(fleet, tmp_path, versions):
+    office, deputy, laptop, unaware = sign_apart(fleet, versions)
+    laptop.start("--on-complete", f"echo $KESTREL_VERSION >>{tmp_path}/runs", peers=[office]).wait_for("withdrawn")
+    deputy.start(peers=[office, laptop]).wait_for("withdrawn")
+    wait_until(lambda: f"ignored v{1 + versions}" in run_on(deputy, "status").stdout)
+    assert unaware.exists()
+    assert not files_with(laptop, unaware)
+    assert not gives_a_go(office, "--expect", 3)
+
+    deputy.publish(unaware)
+    laptop.wait_for("complete", version=2 + versions)
+    assert gives_a_go(office, "--expect", 3, "--wait")
+    assert set((tmp_path / "runs").read_text().split()) - {"1"} == {str(2 + versions)}
+
+
+@pytest.mark.parametrize("versions", [1, 4])
+@pytest.mark.parametrize("is_published_again", [False, True])
+@pytest.mark.parametrize("by_stick", [False, True])
+def test_one_that_hears_it_later_removes_such_a_version(fleet, tmp_path, versions, is_published_again, by_stick):
+    office, deputy, laptop, unaware = sign_apart(fleet, versions)
+    office.stop()
+    assert laptop.start("--exit-when-complete", peers=[deputy.start()]).wait_for_exit() == 0
+    deputy.stop()
+    assert files_with(laptop, unaware)
+    clean = publish(office, 9) if is_published_again else None
+    if by_stick:
+        run_on(office, "export", tmp_path / "stick")
+        run_on(laptop, "import", tmp_path / "stick", "--out", laptop.out)
+    else:
+        laptop.start(peers=[office.start()]).wait_for("complete" if clean else "withdrawn", version=3 if clean else 2)
+    wait_until(lambda: not files_with(laptop, unaware))
+    assert versions_on(laptop) == {"maps": 3 if clean else 2}
+    if clean:
+        assert snapshot(laptop.out / "maps") == snapshot(clean)
+    if not by_stick:
+        wait_until(lambda: "ignored" in run_on(laptop, "status").stdout)
+        publish(office, 10)
+        (roster := tmp_path / "roster").write_text("office\nlaptop\n")
+        assert gives_a_go(office, "--roster", roster, "--wait")
+        laptop.stop()
+        laptop.verify()
+
+
+def test_its_signer_cannot_roll_back_to_such_a_version(fleet):
+    office, deputy, _, _ = sign_apart(fleet, 4)
+    publish(office, 9)
+    deputy.start(peers=[office]).wait_for("complete", version=3)
+    run_on(deputy, "rollback", "maps", 4, code=2)
+
+
+def test_a_thiefs_withdrawal_costs_a_laptop_that_was_off_nothing(fleet, tmp_path):
+    office, laptop, thief = (enrol(fleet, name) for name in ("office", "laptop", "thief"))
+    maps = publish(office, 1)
+    office.start()
+    for machine in (laptop, thief):
+        assert machine.start("--exit-when-complete", peers=[office]).wait_for_exit() == 0
+    run_on(thief, "withdraw", "maps", "--key", fleet.key)
+    thief.start(peers=[office])
+    office.wait_for("withdrawn")
+    thief.stop()
+    office.fleet.key = tmp_path / "new.key"
+    replace = ["key", "replace", office.fleet.key, "--recovery", fleet.key.with_name("recovery.key")]
+    assert "(a withdrawal)" in run_on(office, *replace, code=2).stderr
+    run_on(office, *replace, "--drop", "maps")
+    office.publish(maps)
+    laptop.start(peers=[office]).wait_for("complete", version=3)
+    assert "withdrawn" not in laptop.log()
+
+
+@pytest.mark.parametrize("thief_withdraws", [False, True])
+def test_a_new_machine_upholds_the_withdrawal_that_a_dropped_version_tells_of(fleet, tmp_path, thief_withdraws):
+    office, hub, laptop, new = (enrol(fleet, name) for name in ("office", "hub", "laptop", "new"))
+    secret = publish(office, 1)
+    hub.start(peers=[office.start()]).wait_for("complete")
+    assert laptop.start("--exit-when-complete", peers=[hub]).wait_for_exit() == 0
+    run_on(office, "withdraw", "maps", "--key", fleet.key)
+    publish(office, 3)
+    run_on(office, "withdraw", "maps", "--key", fleet.key) if thief_withdraws else publish(office, 4)
+    hub.wait_for("withdrawn" if thief_withdraws else "complete", version=4)
+    office.stop()
+    new.fleet.key = tmp_path / "new.key"
+    recovery = ["--recovery", fleet.key.with_name("recovery.key")]
+    event_of(new, "key", "replace", new.fleet.key, *recovery, "--drop", "maps", "--peer", hub.address)
+    publish(new, 5)
+    publish(new, 6, name="orders")
+    new.start(peers=[hub])
+    hub.wait_for("complete", version=5)
+    shutil.copy(new.fleet.file, laptop.fleet.file)
+    laptop.start("--only", "orders", peers=[hub])
+    wait_until(lambda: not files_with(laptop, secret))
