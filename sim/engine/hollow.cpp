@@ -181,6 +181,7 @@ class HollowStorage final : public Storage {
   void handle(Time /*now*/, const Trust& /*request*/) {}
   void handle(Time /*now*/, const ServeFrom& /*request*/) {}
   void handle(Time /*now*/, const ReadAgain& /*request*/) {}
+  void handle(Time now, const LookAgain& request) { after_work(now, kCallTime, Looked{request.version}); }
   void handle(Time /*now*/, const Pin& /*request*/) {}
   void handle(Time /*now*/, const HearPatch& /*request*/) {}
   void handle(Time /*now*/, const ForgoPatches& /*request*/) {}

@@ -46,7 +46,7 @@ void decline(Outputs& outputs, const Request& request) {
                         [&](const ReadGroups& read) {
                           outputs.notify(GroupsRead{read.version, read.ticket});
                         },
-                        [](const auto&) {}},
+                        [&](const LookAgain& look) { outputs.notify(Looked{look.version}); }, [](const auto&) {}},
              request);
 }
 

@@ -36,6 +36,8 @@ class Download final : public Holding {
   void doubt(std::uint32_t segment) override { stager_.doubt(segment); }
   [[nodiscard]] bool completed() const override { return phase_ == Phase::complete; }
   bool proves_sound() override { return watcher_.proves_sound(); }
+  void look_again() override { watcher_.rewind(), scrubber_.hasten_survey(); }
+  [[nodiscard]] bool is_looking() const override { return completed() && scrubber_.is_survey_hastened(); }
   void withdraw_completion() override;
   records::Bookmark bookmark() override;
   // For whoever watches its installed tree from now on, if nothing speaks against that. This must be the last call.

@@ -46,6 +46,7 @@ void Keeper::begin(std::unique_ptr<SavedVersion> version) {
 }
 
 Keeper::Released Keeper::release() {
+  answer_looks();
   if (index_fetch_) index_fetch_->flush();
   if (download_) download_->leave_forerunners();  // one of which may be the next target
   // Even segments that cannot be made durable may serve the next version, which checks what it copies.
@@ -124,6 +125,15 @@ void Keeper::take(const Recall& request) {
   context_.outputs.notify(Recalled{request.version, request.segment});
 }
 
+void Keeper::take(const LookAgain& /*request*/) {
+  ++looks_owed_;
+  if (completed()) holding()->look_again();
+}
+
+void Keeper::answer_looks() {
+  for (; looks_owed_ > 0; --looks_owed_) context_.outputs.notify(Looked{head().id()});
+}
+
 void Keeper::doubt(std::uint32_t segment) {
   if (holding() != nullptr) holding()->doubt(segment);
   // No doubt is settled while it is blocked, and a peer that offers what it cannot give is named as a culprit.
@@ -153,7 +163,9 @@ Time Keeper::step(Time now) {
   // The head that forbids a version must be on record before that version's files go.
   const bool recorded = saved_ || problem_ || version_->ledger().place == Place::published;
   const Time evict_at = head()->withdrawn || !recorded ? kNever : evict(now);
-  return evict_at <= now ? now : std::min(evict_at, pursue(now));
+  const Time next = evict_at <= now ? now : std::min(evict_at, pursue(now));
+  if (holding() == nullptr || !holding()->is_looking()) answer_looks();
+  return next;
 }
 
 Time Keeper::evict(Time now) {

@@ -62,6 +62,8 @@ class Keeper {
   void take(const SavePagePackets& request);
   void take(const DiscardPackets& request);
   void take(const Recall& request);
+  void take(const LookAgain& request);
+  void answer_looks();
 
   Time pursue(Time now);
   Result<Time> advance(Time now);
@@ -124,6 +126,7 @@ class Keeper {
   std::optional<Source> source_;
   std::optional<Removal> removal_;
   std::shared_ptr<Location> location_;
+  unsigned looks_owed_ = 0;
   bool out_checked_ = false;
   bool copy_owed_ = false;  // OUT/NAME has been seen
   Time look_at_places_at_ = kLongAgo, evict_at_ = kLongAgo;

@@ -50,6 +50,10 @@ struct ReadAgain {
   VersionId version;
   std::vector<std::uint32_t> segments;
 };
+// Look at the names and times of this complete copy now, from its first file on. Answered by Looked.
+struct LookAgain {
+  VersionId version;
+};
 // A neighbour has this patch. If the store wants it, that is Opened as one more version, though not as a target, and
 // fetched as far as it is Planned. The patch's target gets a Deferred, at the latest just before its own Planned.
 struct HearPatch {
@@ -139,9 +143,9 @@ struct ReadPage {
   std::optional<std::uint32_t> of_segment;
 };
 
-using Request =
-    std::variant<Adopt, FallBack, Remember, Pass, Trust, ServeFrom, ReadAgain, HearPatch, ForgoPatches, Pin, PutPage,
-                 PutSegment, SavePackets, SavePagePackets, DiscardPackets, Recall, ReadSegment, ReadGroups, ReadPage>;
+using Request = std::variant<Adopt, FallBack, Remember, Pass, Trust, ServeFrom, ReadAgain, LookAgain, HearPatch,
+                             ForgoPatches, Pin, PutPage, PutSegment, SavePackets, SavePagePackets, DiscardPackets,
+                             Recall, ReadSegment, ReadGroups, ReadPage>;
 
 // ---- Notices ----
 
@@ -282,6 +286,10 @@ struct Watched {
   bool blemished = false;  // every byte has passed, but it needs a repair, as of a mode or a database's log
   std::string path;        // as in Completed, if it is sound
 };
+// The earliest LookAgain that had no answer is done. If the copy has changed, a Lost has come first.
+struct Looked {
+  VersionId version;
+};
 // The store cannot take data now, for this reason. The same notice without a reason says that it can again.
 struct Blocked {
   VersionId version;
@@ -306,6 +314,6 @@ struct Remark {
 
 using Notice = std::variant<Opened, Passed, Lent, Closed, PagesWanted, Indexed, Planned, Deferred, Held, Lost, Modified,
                             Stored, Logged, Recalled, BlobRead, GroupsRead, Progress, Discarded, Completed, Watched,
-                            Blocked, Hung, Leftovers, Remark>;
+                            Looked, Blocked, Hung, Leftovers, Remark>;
 
 }  // namespace kestrel::store

@@ -59,6 +59,23 @@ TEST_P(Camp, IsCutOffTogetherWhenItsOnlyWayOutGoes) {
   EXPECT_EQ(fleet[4].connections.size(), 2);
 }
 
+TEST_P(Camp, KnowsThatWithinTwoMinutesOnLongAndLossyLinks) {
+  Fleet far({.peers = 15, .sites = 1, .loss = 0.35, .rtt_min = 600ms, .seed = GetParam()});
+  far.lists = fleet.lists;
+  far.publisher = 0;
+  const auto count_after = [&](Duration duration) {
+    std::uint32_t count = 0;
+    for (const Time end = far.now() + duration; far.now() < end; far.run_for(1s)) {
+      count = 0;
+      for (std::uint32_t index = 1; index < 15; ++index) count += far[index].census.touch().in_touch() ? 1 : 0;
+    }
+    return count;
+  };
+  EXPECT_EQ(count_after(1min), 14);
+  far.kill(0);
+  EXPECT_EQ(count_after(2min), 0);
+}
+
 TEST_P(Camp, AlsoBehindItsOwnPublisher) {
   line_up_behind_a_colleague();
   EXPECT_EQ(in_touch_after(1min), kPeers - 1);

@@ -160,6 +160,7 @@ class Peer : private Outputs {
   void hear(const Blocked& notice);
   void hear(const Passed& /*notice*/) {}
   void hear(const Leftovers& /*notice*/) {}
+  void hear(const Looked& /*notice*/) {}
   void hear(const Hung& /*notice*/) {}
   void hear(const Remark& notice) { remarks.push_back(notice.message); }
 

@@ -24,7 +24,7 @@ def test_there_is_no_go_over_a_laptop_that_waits(fleet, office, browser):
     browser.type("#search", "late")
     lists(browser, "late")
     wait_until(lambda: browser.texts("#verdict") != ["COUNTING"])
-    assert browser.texts("#verdict") == ["UNCONFIRMED"]
+    assert browser.texts("#verdict") == ["NO-GO"]
     assert browser.texts("#sites .good") == []
     assert "1 waiting" in browser.texts("#states button")
 

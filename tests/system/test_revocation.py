@@ -48,7 +48,7 @@ def test_the_stolen_files_admit_nobody_until_the_operator_does(fleet, office):
     unknown = enrol(fleet, "unknown", stolen.fleet.file).start(peers=[office])
     laptop(fleet, office, "new")
     unknown.wait_for_log(f"kestrel admit {id_of(unknown)}")
-    view = wait_until(lambda: (it := event_of(office, "fleet", "--wait", "--expect", 2))["waiting"] and it)
+    view = wait_until(lambda: (it := event_of(office, "fleet", "--expect", 3, code=1))["waiting"] and it)
     assert (names(view["peers"]), names(view["waiting"])) == (["new", "office"], ["unknown"])
     assert versions_on(unknown) == {}
 
@@ -64,7 +64,7 @@ def test_one_that_waits_under_a_revoked_name_is_offered_by_its_id(fleet, office)
     (cleared.state / "identity").unlink()
     cleared.start(peers=[office]).wait_for_log("kestrel admit")
     new = id_of(cleared)
-    view = wait_until(lambda: (it := event_of(office, "fleet", "--wait", "--expect", 1))["waiting"] and it)
+    view = wait_until(lambda: (it := event_of(office, "fleet", "--expect", 2, code=1))["waiting"] and it)
     assert f"Waiting for kestrel admit: c3 (with the id {new[:16]})" in view["summary"]
     assert f"run: kestrel admit {new}" in run_on(office, "admit", "c3", code=2).stderr
     assert event_of(office, "admit", new[:16])["machines"] == [new]

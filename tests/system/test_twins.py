@@ -54,7 +54,7 @@ def test_clones_that_ran_together_prevent_a_go_until_both_have_new_identities_an
     for each in (laptop, spare):
         each.stop()
     assert states(fleet, office)["laptop"] == "cloned"
-    finish(laptop, office)
+    assert laptop.start("--name", "laptop", "--exit-when-complete", peers=[office]).wait_for_exit() == 1
     assert not laptop_counts(office, "--expect", "2", code=1)
 
     old = id_of(laptop)

@@ -148,9 +148,10 @@ TEST(Go, NoneFromAListThatHadNoRoomForSomePeers) {
 TEST(Go, AMemberThatIsOffDoesNotCountWhileItsNewIdentityCouldHaveBeenTurnedAway) {
   census::View view = settled({peer("on", {verified()}), peer("off", {verified()}, 1min)});
   for (int i = 0; i < 255; ++i) view.waiting.push_back(peer(std::to_string(i), {}, 1h));
-  EXPECT_EQ(assess(view, {.expected = 2}).verdict, Verdict::go);
+  const Goal both{.roster = {{"on"}, {"off"}}};
+  EXPECT_EQ(assess(view, both).verdict, Verdict::go);
   view.waiting.push_back(peer("last", {}, 1h));
-  EXPECT_THAT(assess(view, {.expected = 2}).reasons, ElementsAre(Reason::list_full));
+  EXPECT_THAT(assess(view, both).reasons, ElementsAre(Reason::list_full));
   EXPECT_EQ(assess(view, {.roster = {{"on"}}}).verdict, Verdict::go);
 }
 

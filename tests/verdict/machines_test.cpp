@@ -64,6 +64,35 @@ TEST(Machines, OneThatIsOffDoesNotCountWhileAnotherWithItsNameIsShutOut) {
   }
 }
 
+TEST(Machines, ANamesakeAtAnotherSiteCountsOnlyByItsId) {
+  const std::vector rows{peer("l1", {verified()}, 0s, "south"), peer("l2", {verified()}, 0s, "north")};
+  Goal goal{.expected = 2, .roster = {{"l1", "north"}, {"l2", "north"}}, .site = "north"};
+  EXPECT_EQ(verdict(rows, goal), Verdict::unconfirmed);
+  goal.roster[0].id = id_of(rows[0]);
+  EXPECT_EQ(verdict(rows, goal), Verdict::go);
+}
+
+TEST(Machines, ANumberThatIsTooLowConfirmsNoSite) {
+  EXPECT_EQ(verdict(convoy_and_depot(), {.expected = 1, .site = "convoy"}), Verdict::unconfirmed);
+}
+
+TEST(Machines, OneThatWaitsPreventsAGoByHeadCountUnlessItIsARelay) {
+  census::View view = settled({peer("c1", {verified()})});
+  view.waiting = {peer("spare", {})};
+  EXPECT_EQ(assess(view, {.expected = 1}).verdict, Verdict::no_go);
+  EXPECT_EQ(assess(view, {.roster = {{"c1"}}}).verdict, Verdict::go);
+  view.waiting[0].status.only = bundle::relay_patterns();
+  EXPECT_EQ(assess(view, {.expected = 1}).verdict, Verdict::go);
+}
+
+TEST(Machines, OneWhosePatternsMatchOnlyAWithdrawnNameIsNotReady) {
+  census::Holding withdrawal = verified(2, "old");
+  withdrawal.withdrawn = true;
+  std::vector rows{peer("c1", {withdrawal}), peer("hub", {verified(), withdrawal})};
+  rows[0].status.only = {"old"};
+  EXPECT_EQ(assess(settled(rows), {.roster = {{"c1"}}}).peers.at(0).state, State::no_bundle);
+}
+
 TEST(Machines, ASiteIsJudgedByItself) {
   EXPECT_EQ(verdict(convoy_and_depot(), {.expected = 2, .site = "Convoy"}), Verdict::go);
   EXPECT_EQ(verdict(convoy_and_depot(), {.expected = 3, .site = "convoy"}), Verdict::no_go);
@@ -94,7 +123,8 @@ TEST(Machines, ARowIsElsewhereOnlyIfSomeMachineShowsThatItsPlaceIsAnother) {
   EXPECT_EQ(with({{"c1", "Trucks"}, {"x", "Trucks"}}, {slow("trucks")}).verdict, Verdict::no_go);
   EXPECT_EQ(with({{"c1"}, {"x", "depot"}}, {slow("")}).verdict, Verdict::no_go);
   EXPECT_EQ(with({{"c1"}, {"x"}}, {slow("Con-voy")}).verdict, Verdict::no_go);
-  EXPECT_EQ(with({{"c1"}, {"d1", "convoy"}, {"d2", "depot"}, {"d9", "depot"}}).verdict, Verdict::go) << "d1 has moved";
+  const census::Row moved = peer("x", {verified()}, 0s, "depot");
+  EXPECT_EQ(with({{"x", "convoy", id_of(moved)}, {"d2", "depot"}, {"d9", "depot"}}, {moved}).verdict, Verdict::go);
 }
 
 TEST(Machines, OneThatIsNotReadyIsLeftOutOfASiteOnlyIfTheNumberBearsThatOut) {

@@ -36,7 +36,7 @@ KeptCards::~KeptCards() {
 }
 
 KeptCards::Snapshot KeptCards::take(census::Census& census, Time now) {
-  return {census.keepers().save(now), census.lists().save(census.keepers().absent(now))};
+  return {census.keepers().save(now), census.lists().archive().save(census.keepers().named_lists(now))};
 }
 
 Status KeptCards::write(const Snapshot& snapshot) {

@@ -13,6 +13,9 @@ class PeerReport final : public host::Observer {
       : screen_(screen), state_(state), unheard_(state, screen), diagnosis_(std::move(diagnosis)) {}
 
   // Call these two while the state folder is locked.
+  [[nodiscard]] host::control::Contact contact() const override {
+    return {last_contact_.in_touch, last_contact_.unix_s};
+  }
   void on_stopping() { contact_.reset(); }
   void on_listening(const link::Address& address, const std::optional<link::Address>& tcp,
                     const std::string& fingerprint);

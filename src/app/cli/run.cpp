@@ -423,6 +423,7 @@ class Run final : public Command, private host::Observer {
 
   void await_output() override { report_->await_output(); }
   [[nodiscard]] std::vector<node::Cause> causes() const override { return report_->diagnosis().causes(); }
+  [[nodiscard]] host::control::Contact contact() const override { return report_->contact(); }
 
   void on_tick(Time now, const host::Health& health) override {
     files_.on_tick(health.node);

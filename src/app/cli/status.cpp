@@ -39,8 +39,9 @@ struct Peer {
   LastContact contact;
   host::control::Causes causes;
   CastReport casts;
+  bool answers = false;
 
-  [[nodiscard]] bool in_touch() const { return running && contact.in_touch; }
+  [[nodiscard]] bool in_touch() const { return answers && contact.in_touch; }
   [[nodiscard]] JsonFields after(JsonFields fields, const std::string& bundle) const {
     std::ranges::move(casts.fields(bundle), std::back_inserter(fields));
     const bool dated = !in_touch() && contact.unix_s > 0;
@@ -52,19 +53,33 @@ struct Peer {
   [[nodiscard]] std::string text() const {
     const std::string_view state = running ? "The peer is running" : "The peer is not running";
     if (in_touch()) return fmt::format("{}.", state);
+    if (running && !answers) return fmt::format("{}, but does not answer, so there may be newer versions.", state);
     if (contact.unix_s == 0) return fmt::format("{}. It has no record of being in touch with the fleet.", state);
     return fmt::format("{}. It has been {} the fleet {}, so there may be newer versions.", state,
                        running ? "cut off from" : "out of touch with", contact.since_text());
   }
 };
 
-// Empty if the peer does not answer.
+// Nothing if the peer does not answer.
 template <class Answer>
-Answer ask(const std::string& state, const host::control::Request& request) {
+std::optional<Answer> ask(const std::string& state, const host::control::Request& request) {
   constexpr Duration kPatience = 2s;
   const auto answer = host::control::ask(state, request, kPatience);
   const auto* expected = answer ? std::get_if<Answer>(&*answer) : nullptr;
-  return expected != nullptr ? *expected : Answer{};
+  return expected != nullptr ? std::optional(*expected) : std::nullopt;
+}
+
+Peer describe_peer(disk::FileSystem& disk, const std::string& state) {
+  namespace control = host::control;
+  const auto status = ask<control::PeerStatus>(state, control::AskStatus{"/"});  // which names no bundle
+  const auto causes = status ? ask<control::Causes>(state, control::AskCauses{}) : std::nullopt;
+  const auto casts = status ? ask<control::CastStatus>(state, control::AskCasts{}) : std::nullopt;
+  // The record may be stale, as on a disk that takes no writes.
+  LastContact contact = LastContact::read(disk, state);
+  if (const auto said = status ? status->contact : std::nullopt)
+    contact = {said->in_touch, said->unix_s > 0 ? said->unix_s : contact.unix_s};
+  return {records::peer_is_running(disk, state), contact, causes.value_or(control::Causes{}),
+          CastReport(casts.value_or(control::CastStatus{})), status.has_value()};
 }
 
 // The records go first, since they name the path and the error. Empty if nothing holds it up.
@@ -287,9 +302,7 @@ class ShowStatus final : public Command {
     const std::vector<records::Publication> publications =
         records::read_publications(disk, state_, publisher ? publisher : publisher_of_peer(disk));
     const records::Report report = KESTREL_TRY(records::read_report(disk, state_, publisher, ask_peer(state_)));
-    const Peer peer{records::peer_is_running(disk, state_), LastContact::read(disk, state_),
-                    ask<host::control::Causes>(state_, host::control::AskCauses{}),
-                    CastReport(ask<host::control::CastStatus>(state_, host::control::AskCasts{}))};
+    const Peer peer = describe_peer(disk, state_);
     Screen screen(json_);
     std::set<std::string> hung;
     WithdrawnFiles withdrawn = find_withdrawn_files(state_, report, "");

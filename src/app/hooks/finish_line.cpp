@@ -7,6 +7,9 @@
 namespace kestrel::hooks {
 namespace {
 
+constexpr std::string_view kCloned =
+    "another machine has run with this one's identity, so it gets no go. Delete `identity` from its state folder";
+
 // Only its user can remove what is left, so no wait helps.
 bool has_withdrawn_files(const node::BundleStatus& bundle) {
   return bundle.head->withdrawn && bundle.phase == census::Phase::blocked;
@@ -49,6 +52,8 @@ bool FinishLine::observe(Time now, const node::NodeStatus& peer, const Handover:
   } else if (!confirmed && peer.currency != census::Currency::own_word) {
     doubt_ = heard_ ? "no first contact or publisher confirmed these versions, so the fleet may have newer ones"
                     : "no peer answered, so the fleet may have newer versions than these";
+  } else if (peer.cloned) {
+    doubt_ = kCloned;
   } else if (any(census::Obstacle::untrusted)) {
     doubt_ = "a version is untrusted, and kestrel status names it";
   } else if (std::ranges::any_of(peer.bundles, has_withdrawn_files)) {
@@ -78,9 +83,9 @@ bool FinishLine::review(const node::NodeStatus& peer) {
     return bundle::withdraws(now->head, head) ||
            (now->phase == census::Phase::complete && now->obstacle != census::Obstacle::none);
   };
-  if (std::ranges::any_of(judged_, is_undone)) succeeded_ = false;
+  if (std::ranges::any_of(judged_, is_undone) || peer.cloned) succeeded_ = false;
   if (!had_succeeded || succeeded()) return false;
-  doubt_ = "a bundle was changed, withdrawn or replaced while this peer was leaving";
+  doubt_ = peer.cloned ? kCloned : "a bundle was changed, withdrawn or replaced while this peer was leaving";
   return true;
 }
 

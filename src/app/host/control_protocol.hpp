@@ -94,6 +94,13 @@ using Request = std::variant<AskStatus, CheckReadable, ServeFrom, ExchangeRepeat
 struct Done {
   bool operator==(const Done&) const = default;
 };
+// With the fleet.
+struct Contact {
+  bool in_touch = false;
+  std::uint64_t unix_s = 0;  // when it last was. Zero if it never was
+  void lay_out(Codec& io) { io.varint(in_touch).varint(unix_s); }
+  bool operator==(const Contact&) const = default;
+};
 // From the peer's memory, so it is current even when its disk is too full to record it.
 struct PeerStatus {
   struct Version {
@@ -105,7 +112,11 @@ struct PeerStatus {
   };
   std::uint32_t neighbours = 0;
   std::vector<Version> versions;
-  void lay_out(Codec& io) { io.varint(neighbours).list(versions); }
+  std::optional<Contact> contact;  // earlier releases do not say
+  void lay_out(Codec& io) {
+    io.varint(neighbours).list(versions);
+    if (io.has_more(contact.has_value())) io.part(contact ? *contact : contact.emplace());
+  }
   bool operator==(const PeerStatus&) const = default;
 };
 struct KnownRepeats {

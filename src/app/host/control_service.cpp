@@ -25,9 +25,9 @@ Result<Answer> on_loop(const PostToLoop& post, const std::function<Result<Answer
   return failure(Error::Kind::busy, "the peer does not answer");
 }
 
-Answer status_of(const std::string& name, node::Node& node, Time now) {
+Answer status_of(const std::string& name, const std::function<Contact()>& contact, node::Node& node, Time now) {
   const node::NodeStatus status = node.status(now);
-  PeerStatus answer{status.neighbours};
+  PeerStatus answer{.neighbours = status.neighbours, .contact = contact()};
   for (const node::BundleStatus& bundle : status.bundles) {
     if (!name.empty() && bundle.head->name != name) continue;
     answer.versions.push_back({to_bytes(bundle.head.bytes()), bundle.phase, bundle.saved_bytes, bundle.decoded_bytes});
@@ -130,9 +130,10 @@ Result<Answer> check_readable(const CheckReadable& check) {
 Server::Handler make_handler(PostToLoop post, std::function<void(store::Request)> submit, Sources sources) {
   const auto list_causes = [list = std::move(sources.causes)](node::Node&, Time) { return Answer{list()}; };
   const auto list_casts = std::bind_front(casts_of, std::move(sources.casts));
-  return [loop = std::move(post), to_store = std::move(submit), list_causes, list_casts](const Request& request) {
+  return [loop = std::move(post), to_store = std::move(submit), list_causes, list_casts,
+          contact = std::move(sources.contact)](const Request& request) {
     return std::visit(
-        Overloaded{[&](const AskStatus& ask) { return on_loop(loop, std::bind_front(status_of, ask.name)); },
+        Overloaded{[&](const AskStatus& ask) { return on_loop(loop, std::bind_front(status_of, ask.name, contact)); },
                    [&](const ServeFrom& move) { return on_loop(loop, std::bind_front(serve_from, move, to_store)); },
                    [&](const ExchangeRepeats& it) { return on_loop(loop, std::bind_front(exchange_repeats, it)); },
                    [&](const ReadAgain& it) { return on_loop(loop, std::bind_front(read_again, it, to_store)); },

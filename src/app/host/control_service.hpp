@@ -13,6 +13,7 @@ using PostToLoop = std::function<void(std::function<void(node::Node&, Time)>)>;
 struct Sources {
   std::function<Causes()> causes = [] { return Causes{}; };
   std::function<CastStatus()> casts = [] { return CastStatus{}; };  // but for the bundles
+  std::function<Contact()> contact = [] { return Contact{}; };
 };
 
 // `submit` passes a request to the store. It and the sources are called only on the loop's thread.

@@ -19,6 +19,7 @@ namespace {
 
 constexpr Duration kCableEvery = 30s;
 constexpr Duration kTickEvery = 1s, kSaveContactsEvery = 1min;
+constexpr Duration kLastLookMax = 30s;  // for a peer that was told to stop
 constexpr std::uint32_t kCrowd = 64;
 constexpr Duration kAnnounceTimeMax = 2s;  // a loop that is held up must not stop the store for longer
 constexpr std::uint64_t kSpendingBytesMax = 1 << 20;
@@ -93,9 +94,12 @@ void Daemon::open_lan(const crypto::Secret& fleet_secret) {
 
 void Daemon::open_control() {
   if (!current_mark_) current_mark_ = mark_as_current(state_);  // the store may have made the folder
-  const control::Sources sources{.causes = std::bind_front(&Observer::causes, &observer_), .casts = [this] {
-                                   return control::CastStatus{cast_mode_, network_.groups()->routed_outlet()};
-                                 }};
+  const control::Sources sources{.causes = std::bind_front(&Observer::causes, &observer_),
+                                 .casts =
+                                     [this] {
+                                       return control::CastStatus{cast_mode_, network_.groups()->routed_outlet()};
+                                     },
+                                 .contact = std::bind_front(&Observer::contact, &observer_)};
   auto server =
       control::Server::open(state_, control::make_handler(poster(), std::bind_front(&Daemon::submit, this), sources));
   if (server) {
@@ -127,6 +131,9 @@ void Daemon::run() {
     node_->add_busy_time(reader_.now(), host::now() - ready_at);
   };
   while (!stopping_) turn();
+  node_->look_again();
+  const Time look_until = stopping_ == store::Pruning::finish ? kNever : host::now() + kLastLookMax;
+  while (node_->is_looking() && host::now() < look_until) turn();
   control_.reset();
   save_contacts();  // while it still has them
   node_->part(reader_.advance(host::now()));

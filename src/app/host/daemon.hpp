@@ -51,6 +51,7 @@ class Observer {
   virtual void on_tick(Time now, const Health& health) = 0;
   // What holds the peer up now, for other commands that ask.
   [[nodiscard]] virtual std::vector<node::Cause> causes() const { return {}; }
+  [[nodiscard]] virtual control::Contact contact() const { return {}; }
   // The exception: called on another thread, to wait a moment until the losses so far have left this process.
   virtual void await_output() = 0;
 };

@@ -74,6 +74,7 @@ struct NodeStatus {
   bool passes_heads = false;               // it knows of versions that it does not install
   std::vector<bundle::SignedHead> passed;  // those that stand
   bool awaits_look = false;                // for the files of one of those, which was withdrawn
+  bool cloned = false;                     // its key has run in two places at once
   std::vector<records::Protest> protests;
   std::vector<std::string> unmatched;  // patterns of --only
   trust::SharedRecords trust;

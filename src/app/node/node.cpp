@@ -81,12 +81,14 @@ class Node::Parts final : trust::Inside, membership::Surroundings, Swarm::Surrou
               status.passage.by_tcp = fallback_.way_in() != WayIn::udp;
               status.readings = readings();
               status.ticket = gate_.ticket();
+              status.replacements = gate_.records()->basis().replacements;
               return status;
             },
             Random::mix(config.seed + 3), config.lineage),
         paths_(endpoint_, ports, swarm_, Random::mix(config.seed + 5)),
         spending_(endpoint_, ports, swarm_, Random::mix(config.seed + 16)) {
     census_.witnesses().set_role(config.witness_role);
+    census_.looks().set_passes({[this] { progress_.look_again(); }, [this] { return progress_.is_looking(); }});
     census_.set_judge(std::bind_front(&trust::Gate::standing_of, &gate_));
     swarm_.set_records(kLongAgo, gate_.records(), gate_.standing());
     if (steering.limits.paused) steer(kLongAgo);
@@ -496,6 +498,11 @@ void Node::notify(Time now, const store::Notice& notice) {
   if (const auto* passed = std::get_if<store::Passed>(&notice)) {
     for (const bundle::SignedHead& head : passed->heads) parts_->gate_.require(now, head->basis);
   }
+  if (const auto* looked = std::get_if<store::Looked>(&notice)) {
+    if (!parts_->progress_.on_looked(looked->version)) return;
+    parts_->census_.status_changed();
+    return parts_->timers_.set(Timer::census, now);
+  }
   if (const auto* left = std::get_if<store::Leftovers>(&notice)) parts_->holdings_.set_leftovers(left->name, left->any);
   if (const auto* loss = std::get_if<store::Discarded>(&notice); loss != nullptr && loss->left_out)
     return parts_->ports_.emit(DiscardedEvent{*loss->left_out, loss->bytes, loss->reason});
@@ -534,6 +541,12 @@ Time Node::poll(Time now) {
   timers.set(Timer::link, parts.endpoint_.due());
   return timers.next_wake();
 }
+
+void Node::look_again() {
+  if (!parts_->census_.witnesses().role().visits) parts_->progress_.look_again();
+}
+
+bool Node::is_looking() const { return parts_->progress_.is_looking(); }
 
 void Node::part(Time now) {
   parts_->parting_ = true;
@@ -588,6 +601,7 @@ NodeStatus Node::status(Time now) const {
           .passes_heads = !catalogue.passed().empty(),
           .passed = std::move(passed),
           .awaits_look = awaits_look,
+          .cloned = parts_->census_.is_cloned(),
           .protests = parts_->holdings_.protests(),
           .unmatched = catalogue.choice().unmatched(catalogue.standing().names()),
           .trust = parts_->gate_.records(),

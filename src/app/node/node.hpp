@@ -104,7 +104,11 @@ class Node {
   // The most by which a poll may be late without harm to a short queue.
   [[nodiscard]] Duration sleep_max() const;
 
-  // The first step of stopping: it only hands its last status over. Go on receiving and polling until that is done.
+  // Its last status stands for as long as it is off, so call this first when stopping, and carry on while it is
+  // looking.
+  void look_again();
+  [[nodiscard]] bool is_looking() const;
+  // The next step of stopping: it only hands its last status over. Go on receiving and polling until that is done.
   void part(Time now);
   [[nodiscard]] bool has_parted(Time now) const;
   // Tells the neighbours that this peer is stopping.

@@ -77,6 +77,24 @@ bool Progress::notify(Time now, const store::Notice& notice) {
                     notice);
 }
 
+void Progress::look_again() {
+  for (const auto& [slot, record] : records_) {
+    const bundle::SignedHead& head = swarm_.assembler().at(slot).head;
+    if (!record.complete || head->withdrawn || hung_.contains(head->name)) continue;
+    looks_.insert(head.id());
+    ports_.submit(store::LookAgain{head.id()});
+  }
+}
+
+bool Progress::is_looking() const {
+  return std::ranges::any_of(looks_, [&](const store::VersionId& id) {
+    const catalogue::Version* version = swarm_.catalogue().find(id);
+    return version != nullptr && records_.at(version->slot).complete && !hung_.contains(version->head->name);
+  });
+}
+
+bool Progress::on_looked(const store::VersionId& version) { return looks_.extract(version) && !is_looking(); }
+
 void Progress::forget_closed() {
   std::erase_if(records_, [&](const auto& r) { return !swarm_.catalogue().versions().contains(r.first); });
 }

@@ -17,6 +17,13 @@ class Progress {
   bool notify(Time now, const store::Notice& notice);
   Time poll(Time now);
 
+  // Has the store look over the files of each copy that is complete. And whether it has yet to do so for one that still
+  // is.
+  void look_again();
+  [[nodiscard]] bool is_looking() const;
+  // Returns whether that has ended the look.
+  bool on_looked(const store::VersionId& version);
+
   // One for each name, and always of its newest head, so that an older version never passes for up to date.
   [[nodiscard]] std::vector<BundleStatus> statuses(Time now) const;
 
@@ -54,6 +61,7 @@ class Progress {
   std::map<wire::Slot, Record> records_;
   std::set<std::string> hung_;                       // bundles
   std::map<std::string, bundle::SignedHead> sound_;  // by bundle
+  std::multiset<store::VersionId> looks_;            // that the store has not answered
   Time ticked_at_ = kLongAgo;
 };
 

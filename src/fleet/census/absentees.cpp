@@ -3,7 +3,6 @@
 namespace kestrel::census {
 namespace {
 
-constexpr std::size_t kAbsentMax = 8192;  // one peer may be the only keeper of a fleet that is prepared in turns
 constexpr Duration kAbsentFor = 24h;
 constexpr Duration kAgesDifferBy = 2min;  // between the keepers of a peer. By more, it had come back and gone again
 
@@ -32,7 +31,21 @@ bool is_bad_news(const PeerStatus& status) { return may_lack_the_newest(status, 
 
 template <class Outdated>
 bool Absentees::drop(const link::PeerId& id, Outdated outdated) {
-  return std::erase_if(all_, [&](const Absentee& it) { return it.id == id && outdated(card_of(it.entry)); }) > 0;
+  return std::erase_if(all_, [&](const Absentee& it) {
+           const bool goes = it.id == id && outdated(card_of(it.entry));
+           if (goes) bytes_ -= it.entry.card->size();
+           return goes;
+         }) > 0;
+}
+
+// The oldest goes first, and bad news last.
+void Absentees::make_room(std::size_t bytes) {
+  while (bytes_ + bytes > kAbsentBytesMax) {
+    auto oldest = std::ranges::find(all_, false, &Absentee::denies);
+    if (oldest == all_.end()) oldest = all_.begin();
+    bytes_ -= oldest->entry.card->size();
+    all_.erase(oldest);
+  }
 }
 
 bool Absentees::add(const Entry& entry) {
@@ -44,8 +57,9 @@ bool Absentees::add(const Entry& entry) {
   };
   if (!card || std::ranges::any_of(all_, is_no_older)) return false;
   drop(card->id, [&](const Card& other) { return card->stamp.outdates(other.stamp); });
-  if (all_.size() == kAbsentMax) all_.pop_front();
-  all_.push_back({card->id, entry});
+  make_room(entry.card->size());
+  bytes_ += entry.card->size();
+  all_.push_back({card->id, entry, is_bad_news(card->status) || !card->status.forerunners.empty()});
   return owes_any_ = true;
 }
 

@@ -10,6 +10,10 @@
 
 namespace kestrel::census {
 
+// Of cards: 50,000 ordinary ones. One peer may be the only keeper of a fleet that is prepared in turns. A count must
+// have room for them all.
+constexpr std::size_t kAbsentBytesMax = 12 << 20;
+
 // Whether an earlier card of that peer could claim a copy that this one denies.
 [[nodiscard]] bool is_bad_news(const PeerStatus& status);
 
@@ -23,6 +27,8 @@ class Absentees {
   bool outdate(const Card& card);
   [[nodiscard]] std::vector<SharedBytes> cards_of(const link::PeerId& id) const;
   [[nodiscard]] bool has_bad_news_of(const link::PeerId& id) const;
+  // A table that is nearly full may have been full, perhaps in an earlier run.
+  [[nodiscard]] bool may_have_dropped_cards() const { return bytes_ > kAbsentBytesMax / 8 * 7; }
   // The new neighbour may be a first contact that it owes cards.
   void on_connected();
 
@@ -40,15 +46,16 @@ class Absentees {
   // A last try, to the heirs.
   void leave(Time now);
 
-  // A watcher keeps a card for good, so the one that outdates it must last too. An anchor therefore forgets none, and
-  // any other peer only those that it has handed on, after a day. It keeps bad news while that may be about the newest
-  // version for all in `own`.
+  // A watcher keeps a card for good, so the one that outdates it must last too. An anchor therefore forgets none while
+  // it has room, and any other peer only those that it has handed on, after a day. It keeps bad news while that may be
+  // about the newest version for all in `own`.
   [[nodiscard]] std::vector<Entry> entries(Time now, const PeerStatus& own) const;
 
  private:
   struct Absentee {
     link::PeerId id{};
     Entry entry;
+    bool denies = false;               // what an earlier card may claim, of this key or of another
     std::vector<link::PeerId> takers;  // those that have given a receipt
   };
 
@@ -59,10 +66,12 @@ class Absentees {
   // Drops that peer's cards which satisfy `outdated`.
   template <class Outdated>
   bool drop(const link::PeerId& id, Outdated outdated);
+  void make_room(std::size_t bytes);
 
   Neighbours& neighbours_;
   const Touch& touch_;
   std::deque<Absentee> all_;
+  std::size_t bytes_ = 0;    // of their cards
   bool owes_any_ = false;    // some may not have been handed on
   unsigned unanswered_ = 0;  // rounds of handing on
   Time handed_at_ = kLongAgo;

@@ -15,7 +15,8 @@ constexpr std::uint8_t kCardVersion = 3;
 constexpr std::string_view kSignatureContext = "kestrel census card";
 constexpr std::size_t kSignatureBytes = sizeof(crypto::Signature);
 constexpr std::size_t kFrameBytesMax = 1 + sizeof(link::PeerId) + kStampBytesMax + kSignatureBytes;
-constexpr std::size_t kCountsBytesMax = 10 + 10 + 1;
+constexpr std::size_t kCountsBytesMax = 10 + 10 + 1 + 2;  // with the field `hides_own`
+constexpr std::size_t kLooksForMax = 16;
 constexpr std::size_t kFieldsBytesMax = 512;  // past which lists of bundles shrink to kManyDropped
 constexpr std::size_t kSignersBytesMax = 128;
 
@@ -39,7 +40,11 @@ enum class Tag : std::uint8_t {
   signers = 25,
   source = 26,
   passage = 30,
-  applied = 31
+  applied = 31,
+  looks_for = 32,
+  has_dropped_cards = 33,
+  replacements = 34,
+  hides_own = 35
 };
 
 // A pulse's unit: the low 7 bits of progress; its high 4 bits and the phase; the rate and "another unit follows".
@@ -192,6 +197,11 @@ Bytes write_tagged(const PeerStatus& status, std::size_t list_bytes_max,
   if (status.source) write_field(out, Tag::source);
   if (status.passage != Passage{}) write_field(out, Tag::passage, write_passage(status.passage));
   if (status.applied.mark != 0) write_field(out, Tag::applied, write_applied(status.applied));
+  Bytes watchers;
+  for (const std::uint32_t watcher : status.looks_for | std::views::take(kLooksForMax)) Writer(watchers).fixed(watcher);
+  if (!watchers.empty()) write_field(out, Tag::looks_for, watchers);
+  if (status.has_dropped_cards) write_field(out, Tag::has_dropped_cards);
+  if (!status.dropped.empty()) write_number_field(out, Tag::replacements, status.replacements);
   return fields;
 }
 
@@ -244,6 +254,18 @@ void read_tagged(PeerStatus& status, Tag tag, Reader& value) {
     case Tag::signers:
       while (value.left() > 0) status.signers.insert({value.fixed<std::uint32_t>(), to_bytes(value.sized())});
       break;
+    case Tag::looks_for:
+      while (value.left() > 0) status.looks_for.insert(value.fixed<std::uint32_t>());
+      break;
+    case Tag::has_dropped_cards:
+      status.has_dropped_cards = true;
+      break;
+    case Tag::replacements:
+      status.replacements = value.varint32();
+      break;
+    case Tag::hides_own:
+      status.hides_own = true;
+      break;
     case Tag::selective:
       status.selective = true;
       break;
@@ -275,17 +297,21 @@ void read_holdings_of_format_1(Reader& in, Card& card) {
 }
 
 // What a watcher most needs to see is the last to be left out.
-enum class Rank : std::uint8_t { obstructed, unverified, ready, withdrawn, earlier_version };
+enum class Rank : std::uint8_t { obstructed, unverified, own, ready, withdrawn, earlier_version };
 struct Ranked {
   Rank rank;
   const Holding* holding;
 };
 
-std::vector<Ranked> ranked(const std::vector<Holding>& holdings) {
+bool was_published_here(const PeerStatus& status, const Holding& holding) {
+  return status.publisher && !status.published_elsewhere.contains(holding.bundle);
+}
+
+std::vector<Ranked> ranked(const PeerStatus& status) {
   std::vector<Ranked> order;
   std::set<std::string_view> names;
-  for (const Holding& holding : holdings) {
-    Rank rank = holding.withdrawn ? Rank::withdrawn : Rank::ready;
+  for (const Holding& holding : status.holdings) {
+    Rank rank = holding.withdrawn ? Rank::withdrawn : was_published_here(status, holding) ? Rank::own : Rank::ready;
     if (!holding.ready()) rank = holding.verified ? Rank::obstructed : Rank::unverified;
     order.push_back({names.insert(holding.bundle).second ? rank : Rank::earlier_version, &holding});
   }
@@ -438,12 +464,12 @@ Entry CardSigner::describe(const PeerStatus& status, std::span<const Challenge> 
   if (fields.size() > kFieldsBytesMax) fields = write_tagged(status, 0);
   if (kFrameBytesMax + statement.size() + kCountsBytesMax + fields.size() > kCardBytesMax)
     fields = write_tagged(status, 0, 0);
-  auto order = ranked(status.holdings);
+  auto order = ranked(status);
   const std::span listed =
       std::span(order).first(fitting(order, kCardBytesMax - kFrameBytesMax - fields.size() - statement.size()));
   const std::span unlisted = std::span(order).subspan(listed.size());
   out.varint(std::ranges::count_if(unlisted, [](const Ranked& each) { return each.rank < Rank::earlier_version; }));
-  out.varint(std::ranges::count_if(unlisted, [](const Ranked& each) { return each.rank < Rank::ready; }));
+  out.varint(std::ranges::count_if(unlisted, [](const Ranked& each) { return each.rank < Rank::own; }));
   out.varint(listed.size());
   std::ranges::sort(listed, {}, &Ranked::holding);  // as they were given
   for (const auto& [rank, holding] : listed) {
@@ -451,6 +477,10 @@ Entry CardSigner::describe(const PeerStatus& status, std::span<const Challenge> 
     if (!holding->verified) append_pulse_unit(pulse, *holding, rate_step(pulse.size() / kPulseUnitBytes, *holding));
   }
   out.raw(fields);
+  const auto is_own = [&](const Ranked& it) {
+    return it.rank < Rank::earlier_version && was_published_here(status, *it.holding);
+  };
+  if (std::ranges::any_of(unlisted, is_own)) write_field(out, Tag::hides_own);
   if (status.readings && pulse.size() + Readings::kBytes <= kPulseBytesMax)
     append_readings(pulse, *status.readings, statement != statement_);
 

@@ -82,6 +82,7 @@ void Census::on_message(Time now, link::ConnectionId connection, ByteView messag
   std::visit(Overloaded{[&](const Deposit& deposit) {
                           show_listener(*deposit.card);
                           keepers_.on(now, connection, deposit);
+                          if (!deposit.leaving) want_list(now, connection, *deposit.card, &PeerStatus::hides_own);
                         },
                         [&](const Receipt& receipt) { keepers_.on(now, connection, receipt); },
                         [&](const Handover& handover) {
@@ -89,6 +90,7 @@ void Census::on_message(Time now, link::ConnectionId connection, ByteView messag
                           if (!roster_.authentic(*handover.entry.card)) return;
                           show_listener(*handover.entry.card);
                           keepers_.on(now, connection, handover);
+                          want_list(now, connection, *handover.entry.card, &PeerStatus::list_outlasts_it);
                         },
                         [&](const HandoverReceipt& receipt) { keepers_.on(now, connection, receipt); },
                         [&](const Question& question) {
@@ -98,7 +100,9 @@ void Census::on_message(Time now, link::ConnectionId connection, ByteView messag
                         },
                         [&](const Testimony& testimony) { witnesses_.on(now, connection, testimony); },
                         [&](const ListRequest& request) { lists_.on(now, connection, request); },
-                        [&](const ListPage& page) { lists_.on(connection, page); },
+                        [&](const ListPage& page) {
+                          if (lists_.on(connection, page)) keepers_.on_new_list();
+                        },
                         [&](const HeadRequest& request) { on(now, connection, request); },
                         [&](const HeadReply& reply) {
                           if (watching_ && heads_heard_.size() < kHeadsHeardMax) heads_heard_.push_back(reply.head);
@@ -112,6 +116,29 @@ void Census::on_message(Time now, link::ConnectionId connection, ByteView messag
                           if (tree != trees_.end()) tree->second.on(now, connection, other);
                         }},
              *decoded);
+}
+
+// Mostly this peer is about to have that list itself.
+void Census::want_list(Time now, link::ConnectionId from, ByteView card,
+                       const std::function<bool(const PeerStatus&)>& is_wanted) {
+  const auto parsed = sampler_ ? Card::parse(card) : std::nullopt;
+  if (parsed && is_wanted(parsed->status)) lists_.want(now + kSampleEvery, parsed->status.digest.hash, from);
+}
+
+// The lists of peers that have gone end where their cards do.
+std::optional<link::ConnectionId> Census::way_to_list(const crypto::Hash& hash) {
+  for (const auto& [watch, tree] : trees_) {
+    if (const auto child = tree.way_to_list(hash)) return child;
+  }
+  const std::vector<link::ConnectionId> nearer = touch_.nearer();
+  return nearer.empty() ? std::nullopt : std::optional(nearer[neighbours_.random().below(nearer.size())]);
+}
+
+void Census::prune_lists(Time now) {
+  std::set<crypto::Hash> named = keepers_.named_lists(now);
+  for (const NeededList& each : roster_.lists_needed(now)) named.insert(each.hash);
+  named.insert(standing_.first);
+  lists_.archive().prune(named);
 }
 
 void Census::show_listener(ByteView card) const {
@@ -147,8 +174,10 @@ Time Census::poll(Time now) {
   }
   if (watching_ && !watching_->settled) settle(now);
   if (watching_) review_calm(now);
+  if (lists_.archive().is_overgrown()) prune_lists(now);
 
-  Time next = std::min({keepers_.poll(now), witnesses_.poll(now), sampler_ ? touch_.poll(now) : kNever});
+  Time next =
+      std::min({keepers_.poll(now), lists_.poll(now), witnesses_.poll(now), sampler_ ? touch_.poll(now) : kNever});
   if (sampler_ && status_changed_) next = std::min(next, sampled_at_ + spacing_);
   for (auto rest = trees_.begin(); rest != trees_.end();) {
     auto& [watch, tree] = *rest++;
@@ -163,12 +192,16 @@ Time Census::poll(Time now) {
 
 void Census::sample(Time now) {
   sampled_at_ = now;
+  const bool is_pressed = std::ranges::any_of(trees_, [](const auto& pair) { return !pair.second.is_calm(); });
   PeerStatus status = sampler_(now);
+  status.looks_for = looks_.review(now, is_pressed);
+  status.has_dropped_cards = keepers_.may_have_dropped_cards();
   status_changed_ = false;
   spacing_ = std::min(spacing_of_looks(status.holdings.size()), kSampleEvery);
   lists_.set_own(status.list);
   own_heads_ = status.signed_heads;
   touch_.set_own(status, id_);
+  touch_.review_silence(now);
   witnesses_.set_own(status);
   if (witnesses_.role().visits) {
     visitors_card_ = signer_
@@ -316,6 +349,7 @@ void Census::on(Time now, link::ConnectionId from, const Refusal& refusal) {
 void Census::plant(Time now, const Offer& first, Roster* roster) {
   Tree& tree = trees_.try_emplace(first.watch, now, first, neighbours_, keepers_, roster).first->second;
   signer_.renew();
+  if (sampler_ && !witnesses_.role().visits) looks_.ask(first.challenge.watcher);
   if (sampler_) sample(now);
   for (const Entry& entry : keepers_.absent(now)) tree.vouch(now, entry);
 }

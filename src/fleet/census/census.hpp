@@ -10,6 +10,7 @@
 
 #include "fleet/census/keepers.hpp"
 #include "fleet/census/lists.hpp"
+#include "fleet/census/looks.hpp"
 #include "fleet/census/roster.hpp"
 #include "fleet/census/touch.hpp"
 #include "fleet/census/tree.hpp"
@@ -73,7 +74,9 @@ class Census {
   [[nodiscard]] bool is_busy(Time now) const;
 
   [[nodiscard]] const Touch& touch() const { return touch_; }
+  [[nodiscard]] bool is_cloned() const { return signer_.lineage().cloned; }
   Lists& lists() { return lists_; }
+  Looks& looks() { return looks_; }
   Keepers& keepers() { return keepers_; }
   Witnesses& witnesses() { return witnesses_; }
   // When a neighbour last sent anything. kLongAgo if this peer is cut off from the fleet, with or without neighbours.
@@ -101,6 +104,10 @@ class Census {
   void sample(Time now);
   [[nodiscard]] bool is_source(Time now, const PeerStatus& status) const;
   void show_listener(ByteView card) const;
+  void want_list(Time now, link::ConnectionId from, ByteView card,
+                 const std::function<bool(const PeerStatus&)>& is_wanted);
+  std::optional<link::ConnectionId> way_to_list(const crypto::Hash& hash);
+  void prune_lists(Time now);
   bool make_room(Time now, WatchId watch);
   WatchId draw_watch();
   void on(Time now, link::ConnectionId from, const Offer& offer);
@@ -141,7 +148,8 @@ class Census {
   std::vector<Forerunner> forerunners_;
   decltype(PeerStatus::signed_heads) own_heads_;
   std::vector<Bytes> heads_heard_;
-  Lists lists_{neighbours_};
+  Lists lists_{neighbours_, std::bind_front(&Census::way_to_list, this)};
+  Looks looks_;
   Time list_asked_at_ = kLongAgo;
   bool status_changed_ = false;
   Duration spacing_{};  // of samples

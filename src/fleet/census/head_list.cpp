@@ -3,8 +3,8 @@
 namespace kestrel::census {
 namespace {
 
-constexpr std::uint8_t kListVersion = 1;
 constexpr std::uint64_t kHeightOfWithdrawal = 1 << 20;  // more than the versions that a signer who missed it can add
+constexpr std::uint8_t kListVersion = 1, kDifference = 2;
 
 // By name, and the newest first.
 bool goes_before(const ListedHead& a, const ListedHead& b) {
@@ -53,6 +53,38 @@ std::optional<HeadList> HeadList::parse(ByteView bytes) {
     heads.push_back(std::move(head));
   }
   return HeadList(std::move(heads));
+}
+
+Bytes HeadList::difference_from(const HeadList& base) const {
+  Bytes kept(divide_up(base.heads_.size(), 8));
+  std::vector<ListedHead> added;
+  for (const ListedHead& head : heads_) {
+    const auto found = std::ranges::lower_bound(base.heads_, head, goes_before);
+    const auto place = static_cast<std::size_t>(found - base.heads_.begin());
+    if (found != base.heads_.end() && *found == head) {
+      kept[place / 8] |= 1 << place % 8;
+    } else {
+      added.push_back(head);
+    }
+  }
+  Bytes bytes{kDifference};
+  Writer(bytes).raw(kept);
+  Writer(bytes).raw(HeadList(std::move(added)).bytes());
+  return bytes;
+}
+
+SharedList read_list(ByteView bytes, const HeadList* base) {
+  const bool is_difference = base != nullptr && !bytes.empty() && bytes[0] == kDifference;
+  Reader in(bytes.subspan(is_difference ? 1 : 0));
+  const ByteView kept = in.raw(is_difference ? divide_up(base->heads().size(), 8) : 0);
+  std::optional<HeadList> list = HeadList::parse(in.rest());
+  if (!list || !in.ok()) return nullptr;
+  if (!is_difference) return std::make_shared<const HeadList>(std::move(*list));
+  std::vector<ListedHead> heads = list->heads();
+  for (std::size_t place = 0; place < base->heads().size(); ++place) {
+    if ((kept[place / 8] >> place % 8 & 1) != 0) heads.push_back(base->heads()[place]);
+  }
+  return std::make_shared<const HeadList>(std::move(heads));
 }
 
 }  // namespace kestrel::census

@@ -43,6 +43,8 @@ class HeadList {
   // In any order.
   explicit HeadList(std::vector<ListedHead> heads);
   static std::optional<HeadList> parse(ByteView bytes);
+  // What read_list needs to make this list of that one.
+  [[nodiscard]] Bytes difference_from(const HeadList& base) const;
 
   [[nodiscard]] const std::vector<ListedHead>& heads() const { return heads_; }  // by name, the newest first
   [[nodiscard]] ByteView bytes() const { return bytes_; }
@@ -55,5 +57,8 @@ class HeadList {
 };
 
 using SharedList = std::shared_ptr<const HeadList>;
+
+// Of a whole list, or of a difference from `base`. Null if it is neither.
+SharedList read_list(ByteView bytes, const HeadList* base = nullptr);
 
 }  // namespace kestrel::census

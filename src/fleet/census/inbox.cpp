@@ -34,10 +34,9 @@ void Inbox::close(const Put& put) {
   }
 }
 
-bool Inbox::lists(const link::PeerId& id, const Table& table) const {
-  return std::ranges::any_of(places_, [&](const Place& place) {
-    return place.slot && is_card_of(id, *table.cells()[*place.slot].entry.card);
-  });
+bool Inbox::lists(const std::function<bool(const Table::Cell&)>& is_meant, const Table& table) const {
+  return std::ranges::any_of(places_,
+                             [&](const Place& place) { return place.slot && is_meant(table.cells()[*place.slot]); });
 }
 
 bool Inbox::owes_answer(Time now) const {

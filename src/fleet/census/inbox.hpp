@@ -27,7 +27,7 @@ class Inbox {
   Ack acknowledge(Time now, WatchId watch, Route route, Grant grant);
 
   // Whether that peer is in the child's branch.
-  [[nodiscard]] bool lists(const link::PeerId& id, const Table& table) const;
+  [[nodiscard]] bool lists(const std::function<bool(const Table::Cell&)>& is_meant, const Table& table) const;
   [[nodiscard]] std::uint32_t epoch() const { return epoch_; }
   [[nodiscard]] std::uint32_t entries() const { return entries_; }
   // How many of those have yet to come.

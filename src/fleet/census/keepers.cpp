@@ -239,6 +239,17 @@ std::vector<Entry> Keepers::absent(Time now) const {
   return absentees_.entries(now, own_.card ? Card::parse(*own_.card).value_or(Card{}).status : PeerStatus{});
 }
 
+std::set<crypto::Hash> Keepers::named_lists(Time now) const {
+  std::set<crypto::Hash> named;
+  const auto add = [&](const SharedBytes& card) {
+    const PeerStatus status = Card::parse(*card).value_or(Card{}).status;
+    if (status.needs_list()) named.insert(status.digest.hash);
+  };
+  for (const Entry& entry : absent(now)) add(entry.card);
+  for (const auto& [connection, kept] : kept_) add(kept.card);
+  return named;
+}
+
 Bytes Keepers::save(Time now) const {
   Saved saved;
   for (const Entry& entry : absent(now)) saved.items.push_back({entry});

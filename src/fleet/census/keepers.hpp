@@ -47,6 +47,10 @@ class Keepers {
   [[nodiscard]] std::optional<Entry> last_word(link::ConnectionId connection) const;
   // The gone entries of the peers that this one speaks for.
   [[nodiscard]] std::vector<Entry> absent(Time now) const;
+  // The lists of heads that its cards name in place of some bundles. They are saved along with those.
+  [[nodiscard]] std::set<crypto::Hash> named_lists(Time now) const;
+  void on_new_list() const { changed_(); }
+  [[nodiscard]] bool may_have_dropped_cards() const { return absentees_.may_have_dropped_cards(); }
 
   // What must outlast a restart: those entries, and the cards of the neighbours that are here.
   [[nodiscard]] Bytes save(Time now) const;

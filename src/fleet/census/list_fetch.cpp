@@ -4,10 +4,10 @@
 
 namespace kestrel::census {
 
-void answer(Time now, Neighbours& neighbours, link::ConnectionId from, const ListRequest& request,
-            const HeadList& list) {
-  if (request.hash != list.digest().hash) return;
-  const ByteView bytes = list.bytes();
+void answer(Time now, Neighbours& neighbours, link::ConnectionId from, const ListRequest& request, const HeadList& list,
+            const HeadList* base) {
+  const Bytes difference = base != nullptr ? list.difference_from(*base) : Bytes{};
+  const ByteView bytes = base != nullptr ? difference : list.bytes();
   const auto count = static_cast<std::uint32_t>(divide_up(bytes.size(), kListPageBytes));
   for (const std::uint32_t page : request.pages) {
     if (page >= count) continue;
@@ -17,14 +17,16 @@ void answer(Time now, Neighbours& neighbours, link::ConnectionId from, const Lis
   }
 }
 
-void ListFetch::request(Time now, Neighbours& neighbours) {
-  ListRequest request{hash_};
+void ListFetch::request(Time now, Neighbours& neighbours, std::span<const link::ConnectionId> whom,
+                        std::optional<link::ConnectionId> way) {
+  ListRequest request{hash_, base_ ? base_->digest().hash : crypto::Hash{}};
   const auto holder = std::exchange(holder_, std::nullopt);
   const std::size_t most = holder ? kListPagesAskedMax : 1;
   for (std::uint32_t page = 0; page < std::max(count_, 1U) && request.pages.size() < most; ++page) {
     if (!pages_.contains(page)) request.pages.push_back(page);
   }
-  for (const link::ConnectionId connection : neighbours.all()) {
+  for (const link::ConnectionId connection : whom) {
+    request.relay = connection == way;
     if (connection == holder.value_or(connection)) neighbours.send(now, connection, request);
   }
 }
@@ -39,8 +41,8 @@ SharedList ListFetch::on(link::ConnectionId from, const ListPage& page) {
   Bytes bytes;
   for (const auto& [number, part] : std::exchange(pages_, {})) Writer(bytes).raw(part);
   holder_.reset();
-  auto list = HeadList::parse(bytes);
-  return list && list->digest().hash == hash_ ? std::make_shared<const HeadList>(std::move(*list)) : nullptr;
+  SharedList list = read_list(bytes, base_.get());
+  return list && list->digest().hash == hash_ ? list : nullptr;
 }
 
 }  // namespace kestrel::census

@@ -1,52 +1,77 @@
-// The lists of heads that a peer has: its own, its earlier ones, and those that it has fetched as a watcher.
+// The lists of heads that a peer has, and how it gets those that cards name.
+//
+// A list goes with its card: whoever is handed the card of a peer that has gone fetches its list, and keeps both. A
+// peer that is asked to find a list fetches it from further on.
 #pragma once
 
-#include <deque>
+#include <functional>
 
+#include "fleet/census/list_archive.hpp"
 #include "fleet/census/list_fetch.hpp"
 
 namespace kestrel::census {
 
-// The lists that a watcher's cards name, in place of bundles for which they have no room.
-struct ListsNeeded {
-  static constexpr std::size_t kSilentMax = 8;
-
-  std::optional<crypto::Hash> heard;  // the highest among the peers that are heard now. Some neighbour has it, or will
-  std::vector<crypto::Hash> silent;   // the highest few among the rest. Perhaps nobody has those any more
+// A list that one of a watcher's cards names.
+struct NeededList {
+  enum class Need : std::uint8_t {
+    heard,   // its peer is heard now, so it can be had
+    sought,  // perhaps nobody has it any more
+    idle,    // it is read only if it is at hand
+  };
+  Need need;
+  crypto::Hash hash;
 };
 
 class Lists {
  public:
-  explicit Lists(Neighbours& neighbours) : neighbours_(neighbours) {}
+  // The neighbour through which a list is likeliest to be found.
+  using WayTo = std::function<std::optional<link::ConnectionId>(const crypto::Hash&)>;
 
-  // The one before is kept for a while, since a peer that has gone silent may have named it.
+  Lists(Neighbours& neighbours, WayTo way_to) : neighbours_(neighbours), way_to_(std::move(way_to)) {}
+
   void set_own(SharedList list);
+  // Its own, or one of those that were last needed.
   [[nodiscard]] SharedList find(const crypto::Hash& hash) const;
+  ListArchive& archive() { return archive_; }
+  void restore(Time /*now*/, ByteView saved, Duration /*elapsed*/) { archive_.restore(saved); }
 
-  // Those that these cards name in place of some bundles, to outlast a restart. Empty if there is none.
-  [[nodiscard]] Bytes save(std::span<const Entry> entries) const;
-  void restore(Time now, ByteView saved, Duration elapsed);
-
-  // Asks the neighbours for those that are missing. Call about once a second.
-  void fetch(Time now, const ListsNeeded& needed);
+  // For a watcher, the most urgent first. Asks the neighbours for some that are missing. Call about once a second.
+  void fetch(Time now, std::span<const NeededList> needed);
   // Whether a count should wait for one.
-  [[nodiscard]] bool awaited() const;
+  [[nodiscard]] bool awaited() const { return awaited_ && !neighbours_.all().empty(); }
   // For a new count, which asks again for those that were given up on.
-  void forget_fetches() { fetches_.clear(); }
+  void forget_fetches() { fetches_.clear(), awaited_ = false; }
+
+  // Gets it from that neighbour, unless it has it by that time.
+  void want(Time at, const crypto::Hash& hash, link::ConnectionId from);
+  Time poll(Time now);
 
   void on(Time now, link::ConnectionId from, const ListRequest& request);
-  void on(link::ConnectionId from, const ListPage& page);
+  // Returns whether that has completed a list.
+  bool on(link::ConnectionId from, const ListPage& page);
 
  private:
   struct Fetch {
     ListFetch pages;
-    bool required = false;
     unsigned unanswered = 0;  // requests in a row
   };
+  struct Want {
+    Fetch fetch;
+    link::ConnectionId from;
+    Time due_at;
+  };
+
+  // Returns those that it lacks, as far as it has room for them.
+  std::vector<NeededList> open(std::span<const NeededList> needed);
 
   Neighbours& neighbours_;
-  std::deque<SharedList> own_, fetched_;  // the latest few
+  WayTo way_to_;
+  SharedList own_;
+  ListArchive archive_;
+  std::map<crypto::Hash, SharedList> open_;
   std::map<crypto::Hash, Fetch> fetches_;
+  std::map<crypto::Hash, Want> wants_;
+  bool awaited_ = false;
 };
 
 }  // namespace kestrel::census

@@ -104,8 +104,10 @@ struct Reminder {
 // "Send me these pages of the list of heads that has this hash."
 struct ListRequest {
   crypto::Hash hash{};
+  crypto::Hash base{};  // "or of its difference from this one"
+  bool relay = false;   // "and if you lack it, find it"
   std::vector<std::uint32_t> pages;
-  void lay_out(Codec& io) { io.raw(hash).tail(pages, kListPagesAskedMax); }
+  void lay_out(Codec& io) { io.raw(hash).raw(base).varint(relay).tail(pages, kListPagesAskedMax); }
 };
 struct ListPage {
   crypto::Hash hash{};

@@ -9,7 +9,7 @@ namespace {
 
 constexpr Duration kPresentFor = 2s;         // after a roll call
 constexpr std::uint32_t kBeatsAheadMax = 5;  // of the last roll call, before the watcher counts as paused
-constexpr std::size_t kRunsKeptMax = 16;
+constexpr std::size_t kRunsKeptMax = 16, kHighestListsSought = 8;
 // The page of a peer and `kestrel fleet` beside it read the same file, and must not come to share a name.
 constexpr std::uint32_t kOnlookerBit = 1;
 
@@ -23,6 +23,7 @@ void keep_worst(PeerStatus& status, const PeerStatus& other) {
   }
   if (other.digest != status.digest || !other.all_ready()) status.unlisted_unready = status.unlisted;
   status.cloned |= other.cloned;
+  status.hides_own |= other.hides_own && other.digest == status.digest;
   // It may be either run that counts, so it needs what either asks for.
   status.dropped.insert(status.dropped.end(), other.dropped.begin(), other.dropped.end());
   status.leftovers.insert(status.leftovers.end(), other.leftovers.begin(), other.leftovers.end());
@@ -109,8 +110,9 @@ Roster::Known* Roster::note(Time now, const Entry& entry, const Card& card, Orig
     const std::uint32_t number = card.stamp.lineage.starts == 0 ? 0
                                  : origin == Origin::saved      ? UINT32_MAX
                                                                 : challenge_.number;
-    *run = {card.stamp,    entry.card,          entry.pulse, status.all_ready(),
-            status.digest, status.needs_list(), number,      run->present_at};
+    *run = {card.stamp,    entry.card,          entry.pulse,      status.all_ready(),
+            status.digest, status.needs_list(), status.hides_own, status.list_outlasts_it(),
+            number,        run->present_at};
   }
   // A branch still lists a peer for some seconds after it has gone.
   if (is_news || origin == Origin::news || origin == Origin::saved)
@@ -172,6 +174,7 @@ std::vector<Row> Roster::rows(Time now) const {
     apply_pulse(runs.front()->pulse, status);
     for (const Run* other : std::span(runs).subspan(1)) keep_worst(status, status_on(other->card));
     std::uint32_t news_number = std::max(known.answer_number, known.present_number);
+    const bool is_looking = status.looks_for.contains(challenge_.watcher) && unheard_for(now, known) == 0s;
     std::uint32_t starts = 0;
     for (const Run* run : runs) {
       news_number = std::max(news_number, run->news_number);
@@ -184,7 +187,9 @@ std::vector<Row> Roster::rows(Time now) const {
                     .answered = known.answer_number >= watch_began_with_,
                     .answer_number = known.answer_number,
                     .news_number = news_number,
-                    .starts = starts});
+                    .starts = starts,
+                    .is_looking = is_looking,
+                    .only_saved = known.only_saved});
     std::set listed{labels_of(rows.back().status)};
     for (const Run* run : std::span(runs).subspan(1)) {  // each clone is judged under its own name, and at its own site
       const PeerStatus twin = status_on(run->card);
@@ -196,23 +201,34 @@ std::vector<Row> Roster::rows(Time now) const {
   return rows;
 }
 
-ListsNeeded Roster::lists_needed(Time now) const {
-  std::set<std::pair<std::uint64_t, crypto::Hash>, std::greater<>> heard, silent;
+std::vector<NeededList> Roster::lists_needed(Time now) const {
+  using Need = NeededList::Need;
+  std::map<crypto::Hash, const Run*> by_hash;
+  const auto urgency = [&](const Run* run) {
+    const bool is_heard = now - run->present_at < kPresentFor;
+    return std::tuple(run->needs_list && is_heard, run->hides_own, run->list_outlasts_it, run->needs_list);
+  };
   for (const auto& [id, known] : known_) {
     for (const Run& run : known.runs) {
-      if (run.needs_list && run.digest.height > 0)
-        (now - run.present_at < kPresentFor ? heard : silent).emplace(run.digest.height, run.digest.hash);
+      if (run.digest.height == 0) continue;
+      const Run*& first = by_hash.try_emplace(run.digest.hash, &run).first->second;
+      if (urgency(&run) > urgency(first)) first = &run;
     }
   }
-  ListsNeeded needed;
-  if (!heard.empty()) needed.heard = heard.begin()->second;
-  // A promotion adds no height.
-  for (const auto& [height, hash] : heard) {
-    if (height == heard.begin()->first && hash != needed.heard) silent.emplace(height, hash);
+  std::vector<const Run*> runs;
+  for (const auto& [hash, run] : by_hash) runs.push_back(run);
+  std::ranges::stable_sort(runs, std::greater{}, [](const Run* run) { return run->digest.height; });
+
+  // By need, then those that withhold a go from all, and then the highest.
+  std::multimap<std::pair<Need, bool>, crypto::Hash> ranked;
+  for (std::size_t silent = 0; const Run* run : runs) {
+    const bool is_heard = std::get<0>(urgency(run));
+    const bool is_high = !is_heard && run->needs_list && ++silent <= kHighestListsSought;
+    const Need need = is_heard ? Need::heard : is_high || run->list_outlasts_it ? Need::sought : Need::idle;
+    ranked.emplace(std::pair(need, !is_heard && !is_high && !run->hides_own), run->digest.hash);
   }
-  for (const auto& [height, hash] : silent) {
-    if (needed.silent.size() < ListsNeeded::kSilentMax) needed.silent.push_back(hash);
-  }
+  std::vector<NeededList> needed;
+  for (const auto& [rank, hash] : ranked) needed.push_back({rank.first, hash});
   return needed;
 }
 

@@ -30,7 +30,7 @@ class Roster {
   [[nodiscard]] bool authentic(const Bytes& card) const;
   [[nodiscard]] std::vector<Row> rows(Time now) const;
   [[nodiscard]] std::size_t keys() const { return known_.size(); }
-  [[nodiscard]] ListsNeeded lists_needed(Time now) const;
+  [[nodiscard]] std::vector<NeededList> lists_needed(Time now) const;
   // When a peer last came onto the list, or came back.
   [[nodiscard]] Time grew_at() const { return grew_at_; }
   // Whether the last roll call returned any card.
@@ -53,9 +53,9 @@ class Roster {
     Bytes pulse;
     bool ready = false;
     ListDigest digest;
-    bool needs_list = false;        // the card leaves out some bundles
-    std::uint32_t news_number = 0;  // the challenge's when it got here
-    Time present_at = kLongAgo;     // when some branch of the tree last had it
+    bool needs_list = false, hides_own = false, list_outlasts_it = false;  // as PeerStatus has them
+    std::uint32_t news_number = 0;                                         // the challenge's when it got here
+    Time present_at = kLongAgo;                                            // when some branch of the tree last had it
   };
   struct Known {
     std::vector<Run> runs;  // never empty

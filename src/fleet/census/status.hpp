@@ -134,6 +134,10 @@ struct PeerStatus {
   // For each key, as signer_mark gives it, a bit for each head of its list, which is set if that key signed it. One
   // that signed all has no bits.
   std::map<std::uint32_t, Bytes> signers;
+  std::set<std::uint32_t> looks_for;  // the watchers for which its pass over its files has yet to end. See looks.hpp
+  bool hides_own = false;             // one of the unlisted versions was published here. CardSigner works it out
+  bool has_dropped_cards = false;     // of peers that have gone, or may have
+  std::uint32_t replacements = 0;     // of keys, that it has heard of. Only with `dropped`
   // Not on the card.
   std::optional<Readings> readings;           // in the pulse
   SharedList list;                            // the one that has this digest, where it is known
@@ -154,6 +158,9 @@ struct PeerStatus {
   }
   // Whether its list says more than its card.
   [[nodiscard]] bool needs_list() const { return unlisted > 0 || selective; }
+  // Whether that is worth having even when the peer is off: it may name an unknown version, or show the peer to be
+  // ready.
+  [[nodiscard]] bool list_outlasts_it() const { return hides_own || (unlisted > 0 && unlisted_unready == 0); }
   [[nodiscard]] bool all_ready() const {
     return unlisted_unready == 0 && leftovers.empty() && std::ranges::all_of(holdings, &Holding::ready);
   }
@@ -200,6 +207,8 @@ struct Row {
   std::uint64_t news_number = 0;     // the same, or when its latest card first got here if that was later
   std::uint32_t starts = 0;          // the most that its cards show
   bool is_newcomer = false;          // it has enrolled since the last revocation
+  bool is_looking = false;           // over its files, for this watcher
+  bool only_saved = false;           // nobody has spoken for it since the watcher read its saved roster
   // By the watcher's records: some are signed for it; it has yet to apply them; they change its site or its patterns.
   bool has_settings = false, lacks_settings = false, is_misplaced = false;
 

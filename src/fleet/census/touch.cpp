@@ -5,6 +5,14 @@ namespace {
 
 constexpr Duration kPollEvery = 100ms;  // at the most, since a first contact has thousands of neighbours
 constexpr Duration kGapMin = 300ms, kGapMax = 10s;
+constexpr Duration kUnansweredMax = 45s, kUnheardMax = 3 * link::kKeepaliveGap + 10s;
+// Peers that are cut off together raise each other's distances step by step, and each step waits for the slowest.
+constexpr int kCopiesOfARise = 3;
+
+bool has_risen(const Bearing::Sources& before, const Bearing::Sources& after) {
+  return std::ranges::any_of(
+      before, [&](const auto& it) { return !after.contains(it.first) || after.at(it.first) > it.second; });
+}
 
 }  // namespace
 
@@ -42,6 +50,7 @@ Bearing::Sources Touch::find_sources() const {
     if (hops < Bearing::kCutOff && (!found.contains(source) || hops < found[source])) found[source] = hops;
   };
   for (const auto& [connection, known] : known_) {
+    if (known.silent) continue;
     for (const auto& [source, hops] : known.sources) add(source, hops + 1);
   }
   if (own_source_) add(*own_source_, 0);
@@ -54,6 +63,15 @@ bool Touch::in_touch() const {
   std::size_t covered = 0;
   for (const auto& [source, hops] : sources_) covered += static_cast<std::uint32_t>(source);
   return sources_.contains(Bearing::kOfAll) || covered >= std::max<std::size_t>(bundles_, 1);
+}
+
+void Touch::review_silence(Time now) {
+  for (auto& [connection, known] : known_) {
+    if (known.dormant) continue;
+    const link::Remote& remote = neighbours_.remote(connection);
+    const bool silent = remote.unanswered_since <= now - kUnansweredMax || remote.heard_at <= now - kUnheardMax;
+    changed_ |= std::exchange(known.silent, silent) != silent;
+  }
 }
 
 void Touch::on_reached(const link::Address& address, const link::PeerId& peer) {
@@ -117,10 +135,10 @@ Time Touch::poll(Time now) {
     const auto as_contact = this->as_contact(connection);
     if (std::exchange(known.woken, false) || known.own.hops != own_hops || known.own.as_contact != as_contact ||
         known.own.sources != sources_) {
-      known.own.sources = sources_;
+      const bool rises = has_risen(std::exchange(known.own.sources, sources_), sources_);
       known.own.hops = own_hops;
       known.own.as_contact = as_contact;
-      tell(now, connection, known);
+      tell(now, connection, known, rises ? kCopiesOfARise : 1);
     } else if (now >= known.repeat_at) {
       known.gap = std::min(2 * known.gap, kGapMax + remote.rtt);
       known.repeat_at = now + known.gap;
@@ -132,13 +150,13 @@ Time Touch::poll(Time now) {
 }
 
 // Under a new serial, until the neighbour confirms it.
-void Touch::tell(Time now, link::ConnectionId connection, Known& known) {
+void Touch::tell(Time now, link::ConnectionId connection, Known& known, int copies) {
   ++known.own.serial;
   known.own.unconfirmed = true;
   known.gap = neighbours_.remote(connection).rtt + kGapMin;
   known.repeat_at = now + known.gap;
   repeat_at_ = std::min(repeat_at_, known.repeat_at);
-  neighbours_.send(now, connection, known.own);
+  for (int i = 0; i < copies; ++i) neighbours_.send(now, connection, known.own);
 }
 
 std::optional<link::Address> Touch::as_contact(link::ConnectionId connection) const {

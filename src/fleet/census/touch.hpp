@@ -27,6 +27,8 @@ class Touch {
   void set_names(std::vector<std::vector<link::Address>> names) { names_ = std::move(names); }
   void set_own(const PeerStatus& status, const link::PeerId& id);
 
+  // A neighbour that has long been silent is no way to a source, though its connection lasts. Call about once a second.
+  void review_silence(Time now);
   void on_reached(const link::Address& address, const link::PeerId& peer);
   void on_connected(link::ConnectionId connection);
   // It counts for nothing until on_connected is called again. Call this before on_closed too.
@@ -66,14 +68,14 @@ class Touch {
     Bearing::Sources sources;
     Time repeat_at = kNever;
     Duration gap{};
-    bool dormant = false, woken = false;
+    bool dormant = false, woken = false, silent = false;
     bool names_this_peer = false;  // as one of its first contacts
   };
 
   [[nodiscard]] bool has_only_equals_to_ask() const;
   [[nodiscard]] Bearing::Sources find_sources() const;
   void set_hops(Known& known, std::uint32_t hops);
-  void tell(Time now, link::ConnectionId connection, Known& known);
+  void tell(Time now, link::ConnectionId connection, Known& known, int copies = 1);
 
   Neighbours& neighbours_;
   std::vector<link::Address> contacts_;

@@ -164,9 +164,20 @@ void Tree::on(Time now, link::ConnectionId from, const Reminder& reminder) {
 void Tree::remind(Time now, const SharedBytes& card, int copies) {
   const link::PeerId id = Card::parse(*card).value_or(Card{}).id;
   for (const auto& [child, inbox] : children_) {
-    if (!inbox.lists(id, table_)) continue;
+    if (!inbox.lists([&](const Table::Cell& cell) { return is_card_of(id, *cell.entry.card); }, table_)) continue;
     for (int i = 0; i < copies; ++i) neighbours_.send(now, child, Reminder{watch_, card});
   }
+}
+
+std::optional<link::ConnectionId> Tree::way_to_list(const crypto::Hash& hash) const {
+  const auto names_it = [&](const Table::Cell& cell) {  // a search costs less than reading each card
+    const Bytes& card = *cell.entry.card;
+    return as_text(card).find(as_text(hash)) != std::string_view::npos;
+  };
+  for (const auto& [child, inbox] : children_) {
+    if (inbox.lists(names_it, table_)) return child;
+  }
+  return std::nullopt;
 }
 
 void Tree::remind_some(Time now, std::span<const SharedBytes> cards) {

@@ -57,6 +57,9 @@ class Tree {
   [[nodiscard]] bool uses(link::ConnectionId connection) const;
   // Whether it has lately called a neighbour in vain, which may have been some peer's only way into the fleet.
   [[nodiscard]] bool misses_anyone(Time now) const;
+  // A child in whose branch some peer has that list of heads.
+  [[nodiscard]] std::optional<link::ConnectionId> way_to_list(const crypto::Hash& hash) const;
+  [[nodiscard]] bool is_calm() const { return calm_; }
   [[nodiscard]] bool has_children() const { return !children_.empty(); }
   // Whether this peer, or one below it, has had no room for a card.
   [[nodiscard]] bool has_dropped_cards() const;

@@ -32,7 +32,7 @@ State shown_state(const Peer& peer, const Goal& goal, bool all_withdrawn) {
 
 Excuse excuse_of(const Peer& peer, const Standing& standing, const Targets& targets, const Goal& goal) {
   const census::PeerStatus& status = peer.row.status;
-  if (status.cloned || targets.may_keep_withdrawn(status)) return Excuse::none;
+  if (status.cloned || targets.may_keep_withdrawn(status) || targets.may_keep_untrusted(status)) return Excuse::none;
   if (status.only == bundle::relay_patterns())
     return goal.live && !goal.roster.empty() && !peer.answers() ? Excuse::none : Excuse::relay;
   const bool owes_nothing = standing.targets == 0 && !standing.holds_more && standing.state == State::verified;
@@ -282,6 +282,8 @@ Assessment assess(census::View view, Goal goal) {
   Assessment all{.reached = view.reached, .refused = view.refused, .overdue = view.overdue, .full = view.full};
   all.waiting = std::move(view.waiting);
   all.revoked = std::move(view.revoked);
+  const bool cards_dropped =
+      std::ranges::any_of(view.rows, [](const census::Row& row) { return row.status.has_dropped_cards; });
   all.peers.reserve(view.rows.size());
   for (census::Row& row : view.rows) all.peers.push_back({.row = std::move(row)});
   goal.dropped = discount_dropped(all.peers, view);
@@ -309,6 +311,7 @@ Assessment assess(census::View view, Goal goal) {
   all.versions = without_ended(list_versions(all.peers, with_forgotten));
   all.in_touch = has_fresh_word(view, heard_of, goal);
   Doubts doubts = find_doubts(all.peers, targets, goal);
+  doubts.cards_dropped = cards_dropped;
   doubts.callers_unheard = all.waiting.size() - std::ranges::count_if(all.waiting, is_forgotten) >= trust::kCallersMax;
   doubts.unproven = unproven;
   for (const Version& version : unproven) all.heads_needed.insert(version.bundle);
@@ -334,7 +337,7 @@ Assessment assess(census::View view, Goal goal) {
   // lost cards never settles.
   if (view.settled || view.full) {
     decide(all, doubts, goal);
-    mark_done_sites(all);
+    if (all.verdict != Verdict::counting) mark_done_sites(all);
     all.withdrawn = all_withdrawn && all.reasons.size() == 1 && !all.peers.empty() && all.missing.empty() &&
                     all.awaited.empty() && all.fleet.peers >= goal.expected &&
                     std::ranges::all_of(all.peers, &Peer::finished);

@@ -21,7 +21,7 @@ enum class Reason : std::uint8_t {
   version_too_old,        // none has been heard of that is as high as the goal's
   list_full,              // the watcher has had no room for some peers
   publication_ignored,    // a version was published, and the fleet kept another
-  unknown_version,        // a silent peer knew of more than any list of heads shows
+  unknown_version,        // a peer may know of more than the lists of heads that were read
   unknown_machine,        // a trial is for a name that no member which would take it has
 };
 constexpr std::size_t kReasonCount = static_cast<std::size_t>(Reason::unknown_machine) + 1;
@@ -105,10 +105,11 @@ struct Assessment {
   Roster unlabelled;                 // left out of a site's head count, since they report no site
   std::size_t placed = 0;            // machines in the count whose label or row has the goal's site
   Roster unplaced;                   // judged or missing, though nothing shows whether they are at the goal's site
-  bool site_is_known = false;        // some machine or row has it
-  std::vector<Version> versions;     // by bundle, the latest first. None of a withdrawn name that no peer holds
-  std::vector<Site> sites;           // whichever will finish last comes first
-  std::vector<Peer> peers;           // by state, and then likewise
+  Roster stand_ins;               // judged for a row with no id, though they report another site, which each has here
+  bool site_is_known = false;     // some machine or row has it
+  std::vector<Version> versions;  // by bundle, the latest first. None of a withdrawn name that no peer holds
+  std::vector<Site> sites;        // whichever will finish last comes first
+  std::vector<Peer> peers;        // by state, and then likewise
   std::vector<census::Row> waiting, revoked;  // those of the goal's site
   std::vector<census::Row> awaited;  // of those that wait, one for each name in the goal that no peer has, and these:
   std::vector<census::Row> waiting_namesakes;  // they have the name of a peer that is judged

@@ -71,6 +71,13 @@ class Decision {
              "So many machines wait that some may not be listed, and a member that is off may be one of them, wiped. "
              "Admit them, or switch the members on.");
     }
+    const auto unvouched = names_of([](const Peer& peer) { return peer.counts_while_off() && peer.row.only_saved; });
+    if (doubts.cards_dropped && !unvouched.empty()) {
+      object(Reason::list_full,
+             fmt::format("So many ids have come and gone that the last word of these may be lost: {}. "
+                         "Switch them on.",
+                         first_few(unvouched)));
+    }
     if (doubts.publication_ignored) {
       object(Reason::publication_ignored,
              "The fleet ignored a publication or a withdrawal, or nothing shows that its own version came later: make "
@@ -80,8 +87,11 @@ class Decision {
       say(fmt::format("Machines that are off said so: {}. Switch them on, or publish a version with a new --number.",
                       first_few(doubts.absent_objectors)));
     }
-    if (doubts.unknown_version) {
-      object(Reason::unknown_version, "A peer knows of a version that has not reached this watcher.");
+    if (!doubts.unread.empty()) {
+      object(Reason::unknown_version,
+             fmt::format("These may know of a version that has not reached this watcher, since "
+                         "their lists of versions have not: {}. Switch on any that is off.",
+                         first_few(doubts.unread)));
     }
     if (!doubts.unproven.empty() && all_.states.at(static_cast<std::size_t>(State::untrusted)) == 0) {
       const auto text_of = [](const Version& it) { return fmt::format("{} v{}", it.bundle, it.number); };
@@ -99,6 +109,10 @@ class Decision {
     }
     if (!all_.reached) say("No other peer is answering now.");
     all_.verdict = all_.reasons.empty() ? confirm() : Verdict::no_go;
+    const auto looking = names_of([](const Peer& peer) { return peer.row.is_looking; });
+    if (all_.verdict == Verdict::no_go || looking.empty()) return;
+    all_.verdict = Verdict::counting;
+    all_.summary = fmt::format("Still looking over their files: {}.", first_few(looking));
   }
 
  private:
@@ -229,6 +243,12 @@ class Decision {
                              ? " To leave out a retired machine, use kestrel fleet with --roster or --forget."
                              : ""));
     }
+    // It has heard of no version since it was shut out. One that is on a roster is missing already.
+    const auto holds_copies = [](const census::Row& row) {
+      return row.status.only != bundle::relay_patterns() && row.status.only != census::visitor_patterns();
+    };
+    if (goal_.roster.empty() && goal_.expected > 0 && std::ranges::any_of(all_.awaited, holds_copies))
+      object(Reason::peer_not_ready, "A machine that waits is not ready: admit it, or leave it out with a roster.");
     const auto off = names_of([&](const Peer& peer) { return goal_.live && peer.ready() && !peer.answers(); });
     if (!off.empty()) say(fmt::format("Complete when last heard, but not answering: {}.", first_few(off)));
 
@@ -289,12 +309,19 @@ class Decision {
   }
 
   // Any label may be one more spelling of the site, and no comparison of texts can rule that out. A number has no
-  // spelling. So a machine that is not ready is left out only if the site has its expected number without it.
+  // spelling. So a machine that is not ready is left out only if the site has just its expected number without it.
   bool confirm_site() {
+    if (!all_.stand_ins.empty()) {
+      say(
+          fmt::format("These report another site, so they may only have the names of this one's: {}. If they are the "
+                      "right machines, ask with their label, or put their ids in the roster.",
+                      first_few(all_.stand_ins, with_site)));
+      return false;
+    }
     if (all_.unready_elsewhere.empty()) return true;
     say(fmt::format("Not ready, and taken to be at other sites: {}.", first_few(all_.unready_elsewhere, with_site)));
-    if (goal_.expected > 0 && all_.placed >= goal_.expected) return true;
-    if (goal_.roster.empty()) return false;
+    if (goal_.expected > 0 && all_.placed == goal_.expected) return true;
+    if (goal_.roster.empty() && (goal_.expected == 0 || all_.placed < goal_.expected)) return false;
     say(fmt::format(
         "One of those labels may be another spelling of this site's. The machines that have this one number "
         "{}: if that is all, confirm it with --expect.",
@@ -334,7 +361,7 @@ Doubts find_doubts(const std::vector<Peer>& peers, const Targets& targets, const
       doubts.publication_ignored = true;
       if (!peer.answers()) doubts.absent_objectors.push_back(peer.row.status.name);
     }
-    doubts.unknown_version |= targets.outdone_by(peer);
+    if (targets.outdone_by(peer)) doubts.unread.push_back(peer.row.status.name);
   }
   return doubts;
 }

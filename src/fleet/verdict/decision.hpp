@@ -7,8 +7,10 @@ namespace kestrel::verdict {
 
 // Signs that the count has missed something. A peer outside the goal may give them too.
 struct Doubts {
+  bool cards_dropped = false;  // some keeper may have had no room for a machine's last word
   bool all_withdrawn = false;  // so there is nothing to hold
-  bool publication_ignored = false, unknown_version = false;
+  bool publication_ignored = false;
+  std::vector<std::string> unread;     // the machines whose lists of heads may have an unknown version
   bool callers_unheard = false;        // so many machines wait that a peer may have had no room for the card of another
   std::vector<std::string> strangers;  // in an audience
   std::vector<Version> unproven;       // in use, and perhaps a thief's

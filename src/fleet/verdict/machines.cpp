@@ -187,6 +187,11 @@ void choose_machines(Assessment& all, const Goal& goal, std::span<const census::
       nowhere.push_back(machine);
     } else if (!keys.empty()) {
       choose(keys);
+      const auto is_foreign = [&](const Peer* peer) {
+        return !peer->row.status.site.empty() && site_key(peer->row.status.site) != site_key(*goal.site);
+      };
+      if (sites && machine.id.empty() && std::ranges::all_of(keys, is_foreign))
+        all.stand_ins.push_back({machine.name, keys.front()->row.status.site});
       const auto counts = [](const Peer* peer) { return peer->excuse == Excuse::none; };
       all.placed += place == Place::here && std::ranges::any_of(keys, counts) ? 1 : 0;
     } else {

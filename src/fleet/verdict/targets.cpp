@@ -81,11 +81,12 @@ Targets::Load Targets::load_of(const bundle::Choice& choice) const {
   return load;
 }
 
-// A promotion adds no height, so a list that is as high counts too, if it can still be fetched.
+// A list of any height may have a head that all others lack. But that of a machine which is off may be lost, and must
+// not withhold the go for good. Whatever it has heard is on its publisher's card or list too.
 bool Targets::outdone_by(const Peer& peer) const {
   const census::PeerStatus& status = peer.row.status;
-  if (status.selective && !status.list && peer.answers() && status.digest.height == height_) return true;
-  return status.digest.height > height_ && (status.selective || needs_list(status));
+  if (status.list || !(status.selective || needs_list(status))) return false;
+  return peer.answers() || status.hides_own || status.digest.height > height_;
 }
 
 bool Targets::overrode_publication_of(const Peer& peer) const {
@@ -136,9 +137,20 @@ std::map<const Version*, std::uint64_t> Targets::idle_copies(const census::PeerS
   return copies;
 }
 
+bool Targets::is_in_goal(const std::string& name) const {
+  return name == census::kManyDropped || by_name_.contains(name);
+}
+
+// A card does not say who signed a copy that it does not keep up. A machine that has heard of the replacement has
+// hidden a thief's.
+bool Targets::may_keep_untrusted(const census::PeerStatus& status) const {
+  return status.replacements < replacements_ &&
+         std::ranges::any_of(status.dropped, std::bind_front(&Targets::is_in_goal, this));
+}
+
 // A machine that has heard of a withdrawal says itself what is left. For one that has not, only the floor can tell.
 bool Targets::may_keep_withdrawn(const census::PeerStatus& status) const {
-  const auto in_goal = [&](const std::string& name) { return name == census::kManyDropped || by_name_.contains(name); };
+  const auto in_goal = std::bind_front(&Targets::is_in_goal, this);
   const auto is_withdrawn = [&](const std::string& name) {  // earlier releases name neither signers nor leftovers
     return status.signers.empty() && by_name_.contains(name) && by_name_.at(name).back()->withdrawn;
   };
@@ -178,6 +190,7 @@ Standing Targets::judge(const Peer& peer) const {
   standing.targets = load.all;
   standing.bytes = load.bytes;
   if (may_keep_withdrawn(status)) standing.state = std::min(standing.state, State::old_version);
+  if (may_keep_untrusted(status)) standing.state = std::min(standing.state, State::untrusted);
   if (peer.row.is_misplaced) standing.state = std::min(standing.state, State::old_settings);
   if (!choice.unmatched(names_).empty()) standing.state = std::min(standing.state, State::unmatched_pattern);
   if (needs_list(status)) {
@@ -192,7 +205,8 @@ Standing Targets::judge(const Peer& peer) const {
   // A card from before a bundle cannot say that it never came.
   if (!peer.answers() && standing.withdrawals < load.all - load.live)
     standing.state = std::min(standing.state, State::old_version);
-  if (standing.bundles < load.live || !has_live_) standing.state = std::min(standing.state, State::no_bundle);
+  const bool has_none_left = !has_live_ || (load.all > 0 && load.live == 0 && !standing.holds_more);
+  if (standing.bundles < load.live || has_none_left) standing.state = std::min(standing.state, State::no_bundle);
   return standing;
 }
 

@@ -34,9 +34,10 @@ class Targets {
   [[nodiscard]] std::span<const Version* const> standing(std::string_view bundle) const;
 
   [[nodiscard]] Standing judge(const Peer& peer) const;
-  // Whether this peer knows of a version that may be in the goal, and that no card or list names.
+  // Whether this peer may know of a version in the goal that no card or list names.
   [[nodiscard]] bool outdone_by(const Peer& peer) const;
   [[nodiscard]] bool may_keep_withdrawn(const census::PeerStatus& status) const;
+  [[nodiscard]] bool may_keep_untrusted(const census::PeerStatus& status) const;
   // The bundles whose heads could show that some machine is ready after all.
   [[nodiscard]] std::set<std::string> heads_needed(const std::vector<Peer>& peers) const;
   // Whether it says that the fleet ignored a publication of a bundle in the goal. Once it is off, that holds until
@@ -53,6 +54,7 @@ class Targets {
   // The versions whose floors may forbid a copy that it does not keep up, each with the highest number that it surely
   // knew.
   [[nodiscard]] std::map<const Version*, std::uint64_t> idle_copies(const census::PeerStatus& status) const;
+  [[nodiscard]] bool is_in_goal(const std::string& name) const;
   [[nodiscard]] bool is_current(const census::Holding& holding, const Version& target) const;
   [[nodiscard]] bool needs_list(const census::PeerStatus& status) const;
   [[nodiscard]] Standing judge(const std::vector<census::Holding>& holdings, const bundle::Choice& choice) const;

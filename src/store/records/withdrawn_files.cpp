@@ -9,6 +9,7 @@
 #include "store/records/leftovers.hpp"
 #include "store/records/links_folders.hpp"
 #include "store/records/paths.hpp"
+#include "store/records/used_seeds.hpp"
 #include "store/records/versions.hpp"
 
 namespace kestrel::records {
@@ -56,6 +57,15 @@ struct LaterTrees {
 Result<std::vector<disk::Entry>> list_if_there(disk::FileSystem& disk, const std::string& folder) {
   auto entries = disk.list(folder);
   return entries || !disk::means_absent(entries.error()) ? entries : std::vector<disk::Entry>{};
+}
+
+Result<bool> has_files(disk::FileSystem& disk, const std::string& path) {
+  const auto found = disk.stat(path);
+  if (!found && !disk::means_absent(found.error())) return tl::unexpected(found.error());
+  if (!found || found->kind != disk::Kind::folder) return found.has_value();
+  std::vector<std::string> files;
+  KESTREL_TRY(add_files(disk, path, files));
+  return !files.empty();
 }
 
 // Adds the first few files of one place that are no later version's.
@@ -137,6 +147,16 @@ WithdrawnFiles find_withdrawn_files(disk::FileSystem& disk, const std::string& s
   for (const std::string& path : saved.value_or(std::vector<std::string>{})) {
     // A former links folder may have become an output folder, or lie where a later version was published from.
     if (std::ranges::count(places, path) == 0 && !trees.has(path)) files.push_back(path);
+  }
+  std::map<std::string, std::uint64_t> seeds = read_used_seeds(disk, state, head->name);
+  for (const Ledger* ledger : trees.withdrawn) {  // earlier releases noted none
+    if (ledger->place == Place::seed && ledger->publisher == fleet) seeds.emplace(ledger->path, ledger->head->number);
+  }
+  for (const auto& [seed, number] : seeds) {
+    if (number >= result.below || std::ranges::count(places, seed) > 0 || trees.has(seed)) continue;
+    const Result<bool> left = has_files(disk, seed);
+    if (!left) result.none = tl::unexpected(left.error());
+    if (left == true) files.push_back(seed);
   }
   for (const std::string& place : places) {
     std::vector<std::string> own;

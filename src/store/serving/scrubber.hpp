@@ -45,6 +45,9 @@ class Scrubber {
   // `is_shown` cannot wait long for one.
   [[nodiscard]] bool reads_first(Time now, bool is_shown) const;
   void end_survey(Time next_at) { survey_at_ = next_at; }
+  // The next survey goes before all else.
+  void hasten_survey() { survey_at_ = kAtOnce; }
+  [[nodiscard]] bool is_survey_hastened() const { return survey_at_ == kAtOnce; }
 
   // Makes the segments that are not `held` suspects now and then, since the fault may pass. Returns when to come back.
   Time retry_failed(Time now, const Bitmap& held);
@@ -58,6 +61,8 @@ class Scrubber {
   void held_up() { reviewed_ = false; }
 
  private:
+  static constexpr Time kAtOnce = kLongAgo + 1s;
+
   [[nodiscard]] std::uint64_t mounting() const;
   Result<inspect::SegmentCheck> read_from(std::uint32_t first, const inspect::OnPass& on_pass);
 

@@ -6,6 +6,7 @@
 #include "store/records/paths.hpp"
 #include "store/records/pointer.hpp"
 #include "store/records/snapshot.hpp"
+#include "store/records/used_seeds.hpp"
 #include "store/shared/guarded.hpp"
 
 namespace kestrel::store {
@@ -123,6 +124,14 @@ void Source::doubt(std::uint32_t segment) {
 bool Source::proves_sound() {
   return look([](Lookout& lookout) { return lookout.watcher.proves_sound(); }).value_or(false);
 }
+
+void Source::look_again() {
+  if (hung_) return;
+  lookout_->watcher.rewind();
+  scrubber_.hasten_survey();
+}
+
+bool Source::is_looking() const { return completed_ && (hung_ || scrubber_.is_survey_hastened() || proof_.written()); }
 
 bool Source::lapsed(Time now) const { return now - kPatience >= away_since_; }
 
@@ -284,9 +293,13 @@ Status Source::finish() {
   account_.note_proven(watcher_.changed_ns());
   unsaved_ = true;
   KESTREL_TRY(commit());
+  const bundle::SignedHead& head = account_.version().head();
+  if (place_ == Place::seed)  // on a full disk, its ledger must do
+    std::ignore =
+        records::note_used_seed(context_.disk, context_.config.state, head->name, location_->top, head->number);
   if (!sound() || !obstacle_.empty()) return {};  // again, since the sync took time
   // No copy could take the place of a seed at OUT/NAME, so that is waited for.
-  const std::string name = paths::installed(context_.config.out, account_.version().head());
+  const std::string name = paths::installed(context_.config.out, head);
   if (location_->top == name) set_guard({});
   const bool is_shown = paths::within(location_->top, paths::door(context_.config.out, disk::name_of(name))) &&
                         records::shown_top(context_.disk, name) == location_->top &&

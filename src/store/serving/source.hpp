@@ -25,6 +25,8 @@ class Source final : public Holding {
   void doubt(std::uint32_t segment) override;
   [[nodiscard]] bool completed() const override { return completed_; }
   bool proves_sound() override;
+  void look_again() override;
+  [[nodiscard]] bool is_looking() const override;
   void withdraw_completion() override;
   records::Bookmark bookmark() override;
 

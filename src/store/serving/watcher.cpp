@@ -42,9 +42,13 @@ Result<bool> Watcher::step() {
   return true;
 }
 
-Status Watcher::run() {
+void Watcher::rewind() {
   survey_.rewind();
   found_.clear();
+}
+
+Status Watcher::run() {
+  rewind();
   while (!KESTREL_TRY(step())) continue;
   return {};
 }

@@ -21,6 +21,8 @@ class Watcher : private inspect::Survey::Visitor {
 
   // Carries on, and returns whether that ended a pass.
   Result<bool> step();
+  // The next step begins a pass.
+  void rewind();
   // One whole pass, from the start.
   Status run();
   // Whether no segment is in doubt, and one more pass finds nothing amiss.

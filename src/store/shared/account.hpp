@@ -93,6 +93,9 @@ class Holding {
   [[nodiscard]] virtual bool completed() const = 0;
   // Of one that is completed: as Watcher::proves_sound.
   virtual bool proves_sound() { return true; }
+  // Of one that is completed: has the next steps make a whole pass over its files. And whether that is still to end.
+  virtual void look_again() {}
+  [[nodiscard]] virtual bool is_looking() const { return false; }
   virtual void withdraw_completion() = 0;
   // What the next start may carry on from.
   virtual records::Bookmark bookmark() { return {}; }

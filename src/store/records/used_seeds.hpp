@@ -1,0 +1,16 @@
+// The seeds that have been a whole copy of a bundle. They outlast its ledgers, so a withdrawal must know where to look.
+#pragma once
+
+#include <map>
+
+#include "core/disk/file_system.hpp"
+
+namespace kestrel::records {
+
+// By path, the number of the last version that each has been.
+std::map<std::string, std::uint64_t> read_used_seeds(disk::FileSystem& disk, const std::string& state,
+                                                     const std::string& name);
+Status note_used_seed(disk::FileSystem& disk, const std::string& state, const std::string& name,
+                      const std::string& path, std::uint64_t number);
+
+}  // namespace kestrel::records
