@@ -53,6 +53,11 @@ stage() {
 clean_up
 trap clean_up EXIT
 stage || fail "cannot write the new files, so nothing has changed. If the disk is full, make room and run this again"
+if [ -e "$settings/fleet.toml$new" ]; then
+  # With a state folder that does not exist, this only reads the fleet file.
+  "$prefix/bin/kestrel$new" key list --config /dev/null --fleet "$fleet" --state "$unpacked/state" >/dev/null ||
+    fail "$fleet cannot be used, so nothing has changed. Copy it from the publisher again"
+fi
 if [ "$prefix" = /usr/local ] && [ ! -e /usr/local/bin/kestrel ] && [ ! -e /usr/bin/kestrel ]; then
   touch "$prefix/share/kestrel/first-installation"
 fi
