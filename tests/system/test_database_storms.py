@@ -8,7 +8,7 @@ import sys
 from contextlib import nullcontext
 
 import pytest
-from databases import AS_OLD_SQLITE, Site, version_of
+from databases import AS_OLD_SQLITE, NO_WAIT, Site, version_of
 from harness import wait_until
 from mounted import BLIND, mounted
 
@@ -76,7 +76,8 @@ def test_programs_that_open_commit_and_close_lose_no_row_across_many_switches(fl
     peer, leaseless = fleet.machine(), setting == "no leases"
     with mounted(setting, peer.out) if setting in ("overlay", "bindfs") else nullcontext():
         journal = "delete" if setting == "rollback" else "wal"
-        site = Site(fleet, setting == "lone", journal, [*barrier.under(), *(BLIND if leaseless else ())], peer)
+        under, options = (BLIND, NO_WAIT) if leaseless else ((), ())  # or another user's database holds every switch
+        site = Site(fleet, setting == "lone", journal, [*barrier.under(), *under], peer, options)
         command = [sys.executable, "-c", AS_OLD_SQLITE + CLERK if "old" in setting else CLERK, site.database]
         with (tmp_path / "committed").open("a") as committed:
             orders = [tmp_path / "stop", tmp_path / "rest", "0.06"]

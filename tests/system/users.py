@@ -57,10 +57,10 @@ class Site:
     def door(self):
         return self.peer.out / "_versions/maps"
 
-    def start(self, groups=(), umask=0o022, under=(), peers=None):
+    def start(self, groups=(), umask=0o022, under=(), peers=None, rights=()):
         user = ["setpriv", f"--reuid={PEER}", f"--regid={PEER}", "--groups=" + ",".join(map(str, [PEER, *groups]))]
         command = self.peer.command(peers=[self.source] if peers is None else peers)
-        self.peer.launch([*under, *user, self.program, *command[1:]], umask=umask)
+        self.peer.launch([*under, *user, *rights, self.program, *command[1:]], umask=umask)
         self.peer.wait_for("listening")
         return self
 

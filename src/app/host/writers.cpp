@@ -81,7 +81,7 @@ void forget_cached_size(int fd) {
   std::ignore = ::pread(fd, &first, 1, 0);
 }
 
-enum class Lease : std::uint8_t { granted, refused, unavailable };
+enum class Lease : std::uint8_t { granted, refused, not_owner, unavailable };
 
 Lease take_lease(int fd, Sight sight, int type = F_RDLCK) {
   if (sight == Sight::drive && OpenFiles::recent()->is_open_as_spelt_otherwise(fd, type == F_RDLCK)) {
@@ -90,6 +90,7 @@ Lease take_lease(int fd, Sight sight, int type = F_RDLCK) {
   }
   // Another program's open is announced by a signal. SIGURG is ignored by default, where SIGIO would be fatal.
   if (::fcntl(fd, F_SETSIG, SIGURG) == 0 && ::fcntl(fd, F_SETLEASE, type) == 0) return Lease::granted;
+  if (errno == EACCES && sight <= Sight::handles) return Lease::not_owner;
   return errno == EAGAIN && sight != Sight::none ? Lease::refused : Lease::unavailable;
 }
 
@@ -111,9 +112,11 @@ class Leases final : public disk::Barrier {
       const Sight sight = sight_of(fds_[file]);
       const Lease lease = take_lease(fds_[file], sight, type_);
       if (lease == Lease::granted) found_[file] = Writers::none;
+      if (lease == Lease::not_owner) found_[file] = Writers::unseen;
       if (type_ == F_RDLCK && sight == Sight::drive) fuse_paths_[file] = path_of(fds_[file]);
-      // On a share, a lock may show a program of another machine.
-      if (lease != Lease::refused && (sight <= Sight::drive || !meets_lock(fds_[file], F_RDLCK))) continue;
+      // A lock may show a program that no lease does, such as one of another machine.
+      const bool shows_all = lease == Lease::granted && sight <= Sight::drive;
+      if (shows_all || (lease != Lease::refused && !meets_lock(fds_[file], F_RDLCK))) continue;
       release();
       found_[file] = Writers::some;
       return;

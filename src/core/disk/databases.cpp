@@ -21,18 +21,17 @@ bool looks_encrypted(File& file, std::uint64_t size) {
          std::set(first.begin(), first.end()).size() >= kValuesMin;
 }
 
-// All that shows of one that is still empty, or is encrypted and idle.
+// SQLite takes a file of one byte for an empty one.
+bool is_blank(std::uint64_t size) { return size <= 1; }
+
+}  // namespace
+
 bool has_database_name(std::string_view path) {
   constexpr std::array kEndings{".db", ".db3", ".s3db", ".sqlite", ".sqlite3", ".sqlitedb", ".gpkg", ".mbtiles"};
   std::string ending(path.substr(std::min(path.rfind('.'), path.size())));
   std::ranges::transform(ending, ending.begin(), [](unsigned char letter) { return std::tolower(letter); });
   return std::ranges::count(kEndings, ending) > 0;
 }
-
-// SQLite takes a file of one byte for an empty one.
-bool is_blank(std::uint64_t size) { return size <= 1; }
-
-}  // namespace
 
 bool is_database(File& file, std::string_view name) {
   return has_database_name(name) || journal_of(file) != Journal::none;

@@ -10,6 +10,8 @@
 
 namespace kestrel::disk {
 
+// All that shows of one that is still empty, is encrypted and idle, or cannot be read.
+bool has_database_name(std::string_view path);
 // Whether a file has a database's name or SQLite's header.
 bool is_database(File& file, std::string_view name);
 // Whether it is one, is blank, or looks encrypted. Such a file must never have two names: each would get a log of its

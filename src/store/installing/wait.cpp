@@ -111,6 +111,24 @@ void Wait::add_blank_files(std::vector<disk::Database>& shown, const std::string
   });
 }
 
+// An idle program holds no lock, and the process table does not show those of other users.
+Status Wait::check_all_are_own(std::span<const disk::Database> databases) {
+  for (const disk::Database& database : databases) {
+    if (!disk::hides_writers(context_.disk, database.path)) continue;
+    const auto file = context_.disk.open(database.path, disk::Access::read);
+    const bool is_anothers =
+        file ? (*file)->bar(std::array{file->get()}, disk::Bars::writers)->found(0) == disk::Writers::unseen
+             : file.error().kind == Error::Kind::denied &&
+                   (database.write_ahead || disk::has_database_name(database.path));
+    if (!is_anothers || context_.disk.may_lack_modes(database.path)) continue;
+    return failure(Error::Kind::busy,
+                   "the peer cannot tell whether a program has the database {} open, since it does not own that or "
+                   "cannot read it. Give it to the peer's user, or close it and move it out of the bundle",
+                   bundle::shown(database.path));
+  }
+  return {};
+}
+
 Status Wait::check_all_give_leases(std::span<const disk::Database> databases) {
   for (const disk::Database& database : databases) {
     if (disk::is_empty_file(context_.disk, database.path) || !disk::hides_writers(context_.disk, database.path))
@@ -162,6 +180,9 @@ Result<Leases> Wait::pass(const std::string& arriving, const std::string& way_ou
 
   std::vector<disk::Database> shown;
   if (known_by_name || context_.config.database_wait) shown = KESTREL_TRY(databases_in(top, known_by_name));
+  // With no next version there is no other folder for a log to go to, and withdrawn files must not stay.
+  if (!known_by_name && !arriving.empty() && context_.disk.stat(top).value_or(disk::Stat{}).kind == disk::Kind::folder)
+    KESTREL_TRY(check_all_are_own(shown));
   if (!known_by_name && context_.config.database_wait) add_blank_files(shown, top, arriving);
   if (draining) KESTREL_TRY(check_all_give_leases(shown));
   std::vector<disk::Database> all = KESTREL_TRY(in_replaced_trees({top, arriving, way_out}));

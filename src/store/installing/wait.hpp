@@ -2,7 +2,8 @@
 // not have a database open across a switch. Nor must any program that opened one while OUT/NAME was a real folder.
 //
 // A writer of any of the bundle's databases holds a switch. Readers count too if something has written to one of those,
-// or if the update turns one to a write-ahead log. A file that gives no lease holds nothing up.
+// or if the update turns one to a write-ahead log. Only a file's owner gets a lease, so another user's database
+// holds an update for as long as it is there. On a drive or share that gives no leases, only a lock does.
 #pragma once
 
 #include "core/disk/databases.hpp"
@@ -58,6 +59,7 @@ class Wait {
                                     const std::string& arriving);
   Result<Leases> lease(std::span<const disk::Database> databases, disk::Bars bars);
   void add_blank_files(std::vector<disk::Database>& shown, const std::string& top, const std::string& arriving);
+  Status check_all_are_own(std::span<const disk::Database> databases);
   Status check_all_give_leases(std::span<const disk::Database> databases);
   [[nodiscard]] std::size_t leases_max() const;
   [[nodiscard]] bool is_draining(const Home& home) const;
