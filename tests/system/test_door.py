@@ -267,3 +267,41 @@ def test_what_was_closed_on_a_full_disk_stays_closed_after_a_withdrawal(site, cl
         site.peer.stop()
         as_alice = ["setpriv", f"--reuid={ALICE}", f"--regid={ALICE}", "--clear-groups"]
         run(*disk.enter, *as_alice, "sh", "-c", '[ -L "$0" ] && ! cat "$0/about"', site.top)
+
+
+@pytest.mark.parametrize("change", ["withdrawal", "new out", "new out, and the peer has left the group"])
+def test_the_chosen_group_of_a_private_bundle_lasts(site, change):
+    site.start(groups=[MEDICS]).publish(private=True)
+    run("chgrp", "-R", str(MEDICS), site.door)
+    if change == "withdrawal":
+        site.withdraw()
+        wait_until(lambda: site.peer.events("withdrawn") and not os.listdir(site.door), "the withdrawal")
+    else:
+        site.peer.stop()
+        site.peer.out = site.peer.out.with_name("new")
+        site.start(groups=[] if "left" in change else [MEDICS]).peer.wait_for("complete")
+    site.publish(private=True)
+    assert not site.can_read("about", groups=[PEER])
+    assert site.can_read("about", groups=[MEDICS]) == ("left" not in change)
+
+
+@pytest.mark.parametrize("closed", ["patients/list", ".."])
+def test_a_closing_outlasts_the_loss_of_both_the_link_and_the_state_folder(site, closed):
+    site.start().publish()
+    site.peer.stop()
+    run("chmod", "o-rwx", site.top / closed)
+    site.top.unlink()
+    run("find", site.peer.state, "-mindepth", "1", "-delete")
+    site.start().publish()
+    assert not site.can_read("patients/list")
+
+
+@pytest.mark.parametrize("closed", ["..", "../.."])
+def test_a_folder_that_is_closed_to_the_peer_too_stays_closed_in_a_new_output_folder(site, closed):
+    site.start().publish()
+    site.peer.stop()
+    run("chown", "root:root", site.top / closed)
+    run("chmod", "700", site.top / closed)
+    site.peer.out = site.peer.out.with_name("new")
+    site.start().publish()
+    assert not readers(site.top)

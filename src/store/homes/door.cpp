@@ -253,13 +253,16 @@ Result<Closings> find_closings(const Context& context, const std::string& bundle
     closings.rests_on_note = true;
     closings.found[{KESTREL_TRY(readers_of(disk, home->memo(kClosedMemoSuffix))), true}].push_back(tree.top);
   }
-  if (closings.found.empty()) return closings;
+  // A folder above it may be closed to the peer too.
+  if (const auto top = disk.stat(tree.top); closings.found.empty() && (top || top.error().kind != Error::Kind::denied))
+    return closings;
 
   const auto [heritage, is_private] = KESTREL_TRY(given_to(context, tree, home));
   std::optional<std::uint32_t> private_group;
   if (is_private) {
-    private_group = home && !home->adopted ? KESTREL_TRY(disk.stat(home->folder)).group
-                                           : KESTREL_TRY(group_of_private(context, bundle_name));
+    private_group = home && !home->adopted && KESTREL_TRY(is_in_reach(disk, home->folder))
+                        ? KESTREL_TRY(disk.stat(home->folder)).group
+                        : KESTREL_TRY(group_of_private(context, bundle_name));
   }
   closings.given = disk::Permit::given(heritage, private_group);
   // The first releases gave a private version the output folder's group, which must not become the door's.
@@ -312,13 +315,36 @@ void tell(const Context& context, const std::string& bundle_name, const std::str
       reason, bundle::shown(paths::door(context.config.out, bundle_name)), bundle_name)});
 }
 
+// Whether it is empty, and nobody has chosen its mode, its access list or its group.
+bool is_unused(disk::FileSystem& disk, const std::string& folder) {
+  const disk::Stat found = disk.stat(folder).value_or(disk::Stat{});
+  return found.kind == disk::Kind::folder && (found.mode & kOpen) == kOpen &&
+         (found.group == disk.user().group || disk.may_lack_modes(folder)) &&
+         disk.access_list(folder).value_or(disk::AccessList{}).empty() &&
+         disk.list(folder).value_or(std::vector<disk::Entry>{}).empty();
+}
+
+// The group that was chosen in a former output folder holds here too, unless another has been chosen here.
+Status bring_group_along(const Context& context, const std::string& bundle_name, const Earlier& tree) {
+  disk::FileSystem& disk = context.disk;
+  const std::string door = paths::door(context.config.out, bundle_name);
+  const auto former = disk.stat(paths::door(out_of(tree.top), bundle_name));
+  const std::uint32_t own = disk.user().group;
+  if (!home_of(tree.top) || out_of(tree.top) == context.config.out || !former || former->group == own ||
+      disk.may_lack_modes(out_of(tree.top)))
+    return {};
+  KESTREL_TRY(make_door(context, bundle_name));
+  if (Status set = is_unused(disk, door) ? disk.set_group(door, former->group) : Status{}; is_fault(set)) return set;
+  if (tree.is_private && KESTREL_TRY(disk.stat(door)).group == own &&
+      KESTREL_TRY(close_to(disk, door, {disk::Readers::of({kPrivate, former->group}, true)})))
+    tell(context, bundle_name, bundle::shown(tree.top) + " has been given to another group");
+  return sync_mode(disk, door);
+}
+
 }  // namespace
 
 void remove_if_unused(disk::FileSystem& disk, const std::string& folder) {
-  const disk::Stat found = disk.stat(folder).value_or(disk::Stat{});
-  const bool is_open = (found.mode & kOpen) == kOpen && disk.access_list(folder).value_or(disk::AccessList{}).empty();
-  if (found.kind == disk::Kind::folder && is_open && disk.list(folder).value_or(std::vector<disk::Entry>{}).empty())
-    std::ignore = disk.remove(folder);
+  if (is_unused(disk, folder)) std::ignore = disk.remove(folder);
 }
 
 Status make_door(const Context& context, const std::string& bundle_name) {
@@ -361,6 +387,7 @@ Status make_behind_door(const Context& context, const std::string& folder, bool 
 Status close_door_to_match(const Context& context, const std::string& bundle_name, const Earlier& tree) {
   disk::FileSystem& disk = context.disk;
   const std::string door = paths::door(context.config.out, bundle_name);
+  KESTREL_TRY(bring_group_along(context, bundle_name, tree));
   const Closings closings = KESTREL_TRY(find_closings(context, bundle_name, tree, {}));
   if (!closings.first()) return {};
   KESTREL_TRY(make_door(context, bundle_name));

@@ -74,7 +74,7 @@ Result<Time> Eviction::clear_step(Time now, const Ledger& target) {
     return kNever;
   }
   if (!empty_) {
-    KESTREL_TRY(close_door_for_unlinked(context_, history_, history_.recorded_at_name(target)));
+    KESTREL_TRY(close_door_for_unlinked(context_, history_, target));
     empty_ = std::make_shared<const bundle::Index>(KESTREL_TRY(bundle::build_empty()).index);
   }
   if (prune_step(now, target)) return now;

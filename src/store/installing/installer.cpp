@@ -68,7 +68,7 @@ Status Installer::approach() {
   Status free = switch_.approach(*KESTREL_TRY(shown()), location_.top);
   if (ledger_.home.empty()) KESTREL_TRY(follow_name(context_, account_));  // it may have been adopted
   KESTREL_TRY(std::move(free));
-  return close_door_for_unlinked(context_, history_, history_.recorded_at_name(ledger_));
+  return close_door_for_unlinked(context_, history_, ledger_);
 }
 
 bool Installer::shows_another() const {
@@ -134,9 +134,19 @@ Status Installer::settle() {
   return {};
 }
 
-Status close_door_for_unlinked(const Context& context, const History& history, const Ledger* last) {
-  if (last == nullptr || last->home.empty() || records::shown_top(context.disk, last->path) != last->path) return {};
-  return close_door_to_match(context, last->head->name, history.describe(last->top(), last));
+Status close_door_for_unlinked(const Context& context, History& history, const Ledger& newest) {
+  const std::string &name = newest.head->name, path = paths::installed(context.config.out, newest.head);
+  const Ledger* last = history.recorded_at_name(newest);
+  if (records::shown_top(context.disk, path) != path || (last != nullptr && last->home.empty())) return {};
+  if (last != nullptr) return close_door_to_match(context, name, history.describe(last->top(), last));
+  std::vector<Home> homes = KESTREL_TRY(records::list_homes(context.disk, context.config.out, name));
+  std::erase_if(homes, [&](const Home& it) { return it.adopted || it.name() == newest.arriving; });
+  if (homes.empty()) return {};
+  const Ledger* record = history.record_of(homes.back(), newest);
+  // One that the records know has never had the name, or closed the door when it lost that.
+  if (record != nullptr && !history.is_only_noted(*record) && (record->unshown || record->home == homes.back().name()))
+    return {};
+  return close_door_to_match(context, name, history.describe(homes.back().top, record));
 }
 
 Status follow_name(const Context& context, Account& account) {

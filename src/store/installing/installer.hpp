@@ -55,8 +55,9 @@ class Installer {
 };
 
 // A switch closes the door to match the tree that it replaces. If OUT/NAME has been renamed or saved over, that is not
-// the tree of the `last` version that had the name, for which this does the same.
-Status close_door_for_unlinked(const Context& context, const History& history, const Ledger* last);
+// the last tree that had the name, for which this does the same. If no record tells which that was, the newest home
+// does.
+Status close_door_for_unlinked(const Context& context, History& history, const Ledger& newest);
 // If the version's tree is gone, or OUT/NAME leads to a later copy, the ledger takes the home that OUT/NAME leads to
 // for its copy. So a state folder that has been set back never brings an older tree back. A tree that may be of another
 // version is never taken: the version is then built again.
