@@ -5,6 +5,7 @@
 #include "store/homes/door.hpp"
 #include "store/homes/modes.hpp"
 #include "store/installing/installer.hpp"
+#include "store/records/own_trial.hpp"
 #include "store/records/paths.hpp"
 #include "store/records/pointer.hpp"
 #include "store/records/snapshot.hpp"
@@ -453,11 +454,18 @@ void Keeper::return_to_place() {
 }
 
 Status Keeper::leave_place_if_out_exists() {
+  if (records::is_published_for_others(context_.disk, context_.config.state, version_->ledger())) {
+    out_checked_ = true;
+    std::ignore = save_first();
+    return {};
+  }
   const std::string target = paths::installed(context_.config.out, head());
-  // The --on-complete command is given only what was signed, so a published folder that holds more waits for a copy.
-  const bool holds_more = context_.config.switch_lock && !completed() && version_->ledger().place == Place::published &&
-                          !copy_owed_ && find_difference(location_->top, Place::seed) != "" &&
-                          find_difference(location_->top, Place::published) == "";
+  // The --on-complete command is given only what was signed, so a folder that holds more waits for a copy.
+  const auto& lock = context_.config.switch_lock;
+  const bool is_published = version_->ledger().place == Place::published;
+  const bool is_wanted = lock && ((is_published && !completed()) || lock->is_read(head()->name));
+  const bool holds_more = is_wanted && !copy_owed_ && find_difference(location_->top, Place::seed) != "" &&
+                          (!is_published || find_difference(location_->top, Place::published) == "");
   copy_owed_ = copy_owed_ || (holds_more && check_way(false)) || history_.hidden(version_->ledger());
   const Result<bool> needed = copy_owed_ || location_->top == records::shown_top(context_.disk, target)
                                   ? copy_owed_
@@ -468,7 +476,7 @@ Status Keeper::leave_place_if_out_exists() {
   if (copy_owed_ && way) {
     source_->withdraw_completion();
     // Published files are served throughout. A seed's may not have been checked yet.
-    version_->ledger().place == Place::published ? source_.reset() : start_over();
+    is_published ? source_.reset() : start_over();
     account_->set_complete(false);
     KESTREL_TRY(download());
     if (saved_) account_->record_problem("");
@@ -496,7 +504,8 @@ Result<Time> Keeper::step_holding(Time now) {
   }
   if (source_ && source_->hung()) std::erase(seeds_, lapsed_seed_ = location_->top);
   if (source_ && source_->disappointed()) start_over();
-  if (source_ && source_->lapsed(now) && check_way(false)) {
+  if (source_ && source_->lapsed(now) && check_way(false) &&
+      !records::is_published_for_others(context_.disk, context_.config.state, version_->ledger())) {
     if (version_->ledger().place == Place::seed) lapsed_seed_ = location_->top;
     start_over();
   }

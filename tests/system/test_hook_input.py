@@ -51,3 +51,19 @@ def test_the_command_waits_while_a_folder_that_holds_more_is_published_from_the_
         publisher.publish(tree.rename(tmp_path / "tree"), "maps", "--exclude", "secret")
     publisher.wait_for("hook", exit_code=0)
     assert list(snapshot(handout)) == ["roads"]
+
+
+@pytest.mark.parametrize("kind", ["publisher", "seed"])
+@pytest.mark.parametrize("failure", ["exit 1", "exit 0"])
+def test_a_file_that_is_added_after_the_first_look_spoils_the_run_and_is_in_no_other(fleet, tmp_path, kind, failure):
+    roads, machine = write_random(tmp_path / "tree/roads", 5000), fleet.machine()
+    hook = f"""cd {tmp_path}; if mkdir began; then echo draft >"$KESTREL_PATH/draft"; {failure}; fi
+        cp -r "$KESTREL_PATH" handout"""
+    if kind == "seed":
+        seed = shutil.copytree(roads.parent, tmp_path / "seed")
+        machine.start("--on-complete", hook, "--seed-from", seed, peers=[fleet.source(roads.parent)])
+    else:
+        machine.publish(roads.parent)
+        machine.start("--on-complete", hook)
+    machine.wait_for("hook", exit_code=0)
+    assert snapshot(tmp_path / "handout") == {"roads": snapshot(roads)}

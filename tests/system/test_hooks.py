@@ -382,3 +382,15 @@ def test_the_manuals_example_replaces_its_copy_at_each_version(fleet, office, tm
     office.publish((second := write_random(tmp_path / "v2/dosage", 100_000, seed=2)).parent)
     laptop.wait_for("hook", version=2, exit_code=0)
     assert [copy.read_bytes() for copy in copies.rglob("dosage")] == [second.read_bytes()]
+
+
+@pytest.mark.parametrize("upgraded", [False, True])
+def test_only_the_present_commands_success_counts(fleet, tmp_path, upgraded):
+    office, laptop = fleet.source(write_random(tmp_path / "maps", 1000)), fleet.machine()
+    for word in ("wrong", "wrong", None, "right", "right"):
+        hook = ["--on-complete", f"echo {word} >>{tmp_path}/runs"] if word else []
+        assert laptop.start(*hook, "--exit-when-complete", peers=[office]).wait_for_exit() == 0
+        if upgraded:  # earlier releases did not record the command
+            (laptop.state / "hooks/command").unlink(missing_ok=True)
+            upgraded = False
+    assert lines(tmp_path / "runs") == ["wrong", "right"]

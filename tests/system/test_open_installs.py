@@ -73,3 +73,31 @@ def test_such_a_folder_is_cleared_when_its_swapped_drive_is_back(fleet, tmp_path
             wait_for_the_outcome(laptop.start(peers=[source]))
         assert bool(laptop.events("withdrawn")) != has_records(first)
         expect(not has_records(first), "the files are still there")
+
+
+@known_bug("a chmod that follows a save between two looks is taken for the save's own mode")
+def test_a_file_that_is_saved_over_and_closed_at_once_is_repaired_closed(site):
+    site.start().publish()
+    between_two_looks(site, f"echo mine >draft; chown {PEER} draft; mv draft about; chmod 600 about")
+    wait_for_repair(site)
+    expect(not site.can_read("about"), "everybody reads the repaired file")
+
+
+@known_bug("while the peer is off, nothing tells a closed save from a closing")
+def test_a_closed_save_while_the_peer_is_off_closes_nothing_else(site):
+    site.start().publish()
+    site.peer.stop()
+    run("sh", "-ec", f"cd {site.top}; umask 077; echo mine >draft; chown {PEER} draft; mv draft about")
+    site.start()
+    wait_for_repair(site)
+    expect(site.can_read("patients/list"), "the whole bundle is closed")
+
+
+@known_bug("a published folder is searched for unsigned files only before and after a run")
+def test_a_file_that_comes_and_goes_during_a_publishers_command_spoils_the_run(fleet, tmp_path):
+    office = fleet.machine()
+    office.publish(write_random(tmp_path / "tree/roads", 1000).parent)
+    hook = f"""cd {tmp_path}; rm -rf handout; ! mkdir began || echo draft >tree/draft
+        cp -r "$KESTREL_PATH" handout; rm -f tree/draft"""
+    office.start("--on-complete", hook).wait_for("hook", exit_code=0)
+    expect(os.listdir(tmp_path / "handout") == ["roads"], "a run counts that has copied the draft")

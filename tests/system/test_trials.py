@@ -145,3 +145,40 @@ def test_an_update_on_a_stick_starts_from_what_the_fleet_had_before_the_trials(t
     for laptop in (trial.canary, trial.other):
         kestrel("import", tmp_path / "stick", *laptop.places)
         assert snapshot(laptop.out / "maps") == third
+
+
+@pytest.mark.parametrize("named", [False, True])
+def test_a_publisher_installs_its_trial_and_runs_its_command_only_if_it_is_named(fleet, tmp_path, named):
+    office, canary, tested = fleet.machine("office"), fleet.machine("canary"), edit(tmp_path / "maps", 1)
+    write_random(tmp_path / "maps/notes.tmp", 10)  # so that the office installs a copy
+    office.publish(tmp_path / "maps", "maps", "--exclude", "*.tmp")
+    office.start("--on-complete", f"echo $KESTREL_VERSION >>{tmp_path}/runs").wait_for("hook", exit_code=0)
+    untried = edit(tmp_path / "next", 2)
+    office.publish(tmp_path / "next", "maps", "--to", "canary", *(["--to", "office"] if named else []))
+    canary.start(peers=[office]).wait_for("complete", version=2)
+    office.wait_for("complete", version=2)
+    ask_json(fleet, office, "--expect", 2, "--wait")
+    assert snapshot(office.out / "maps") == (untried if named else tested)
+    assert (tmp_path / "runs").read_text().split() == ["1", "2"][: 1 + named]
+    assert "has not succeeded" not in status_text(office)
+
+    sign(office, "promote")
+    wait_until(lambda: len(office.events("hook")) == 2 + named, "the command")
+    assert snapshot(office.out / "maps") == untried
+
+
+def test_a_publisher_keeps_its_copy_through_a_trial_that_another_rolls_back(fleet, tmp_path):
+    sound = edit(tmp_path / "maps", 1)
+    office = fleet.source(tmp_path / "maps")
+    branch, canary = (fleet.machine(name).start(peers=[office]) for name in ("branch", "canary"))
+    for machine in (branch, canary):
+        machine.wait_for("complete")
+    edit(tmp_path / "next", 2)
+    branch.publish(tmp_path / "next", "maps", "--to", "canary")
+    canary.wait_for("complete", version=2)
+    wait_until(lambda: "v2" in status_text(office), "the office to hear of it")
+    assert snapshot(branch.out / "maps") == sound
+    canary.wait_for("complete", version=sign(office, "rollback")["version"])
+    ask_json(fleet, branch, "--expect", 3, "--wait")
+    assert snapshot(branch.out / "maps") == snapshot(canary.out / "maps") == sound
+    branch.verify()

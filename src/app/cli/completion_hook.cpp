@@ -10,6 +10,7 @@
 #include "app/host/waiter.hpp"
 #include "app/host/write_watch.hpp"
 #include "bundle/names.hpp"
+#include "store/records/versions.hpp"
 
 namespace kestrel::cli {
 namespace {
@@ -118,6 +119,8 @@ void CompletionHook::prove(const bundle::SignedHead& head, const std::string& pa
                            std::optional<std::uint64_t> marks) {
   copy_ = std::make_shared<verify::SteadyCopy>(
       state_, head, path, sleep_for, std::bind_front(tell_peer_of_flaws, state_, head.id()), host::watch_writes);
+  const auto ledger = records::read_ledger(disk_, state_, to_hex(head.id()));
+  if (ledger && !ledger->in_out()) copy_->refuse_extras();
   send_errand([this, marks] { return examine(copy_, &verify::SteadyCopy::prove, marks); }, &hooks::Runner::on_proven);
 }
 

@@ -24,9 +24,10 @@ void Hold::release() {
   own_links_.clear();
 }
 
-void Hold::set_waiting(std::set<std::string> names) {
+void Hold::set_waiting(std::set<std::string> names, std::set<std::string> refused) {
   const std::scoped_lock lock(mutex_);
   waiting_ = std::move(names);
+  refused_ = std::move(refused);
 }
 
 verify::OwnLinks Hold::own_links() const {
@@ -55,7 +56,7 @@ bool Hold::is_free(const std::string& name) const {
 
 bool Hold::is_read(const std::string& name) const {
   const std::scoped_lock lock(mutex_);
-  return name == name_ || holds(name);
+  return name == name_ || holds(name) || refused_.contains(name);
 }
 
 void Hold::note_link(const std::string& name, const disk::Stat& before, const disk::Stat& after) {

@@ -25,8 +25,9 @@ class Hold : public store::SwitchLock {
   // For a command that has outlived its peer. Before the store opens.
   void take_over(const std::string& name, Time began);
   void release();
-  // Their commands have yet to have a turn, so they are held for as long as the one in the way may be.
-  void set_waiting(std::set<std::string> names);
+  // Their commands have yet to have a turn, so they are held for as long as the one in the way may be. Those that
+  // have `refused` their copy hold nothing, but go on counting as read, so that the store makes a better one.
+  void set_waiting(std::set<std::string> names, std::set<std::string> refused);
   // Those that the store has made since the hold was taken, as it does for the next version.
   [[nodiscard]] verify::OwnLinks own_links() const;
 
@@ -45,7 +46,7 @@ class Hold : public store::SwitchLock {
   mutable std::mutex mutex_;
   std::string name_;  // empty once its command has ended, or it leads to another version
   Time until_ = kLongAgo;
-  std::set<std::string> waiting_;
+  std::set<std::string> waiting_, refused_;
   verify::OwnLinks own_links_;
   std::set<std::string> switching_;
   std::map<std::string, bundle::SignedHead> installed_;  // last, by this process

@@ -2,6 +2,7 @@
 
 #include "bundle/fate.hpp"
 #include "store/records/ledger.hpp"
+#include "store/records/own_trial.hpp"
 #include "store/records/passed.hpp"
 #include "store/records/paths.hpp"
 #include "store/records/records.hpp"
@@ -11,6 +12,7 @@ namespace kestrel::hooks {
 namespace {
 
 constexpr std::string_view kAttemptsLine = "kestrel hook attempts 1\n";
+constexpr std::string_view kCommandLine = "kestrel hook command 1\n";
 constexpr std::string_view kSuccessLine = "kestrel hook 2\n", kOldSuccessLine = "kestrel hook 1\n";
 constexpr std::uint64_t kRecordBytesMax = 8192;
 constexpr std::size_t kIdDigits = 2 * sizeof(bundle::VersionId);
@@ -61,6 +63,7 @@ std::string Records::attempts_path(const std::string& bundle) const { return dis
 
 std::string Records::syncs_path() const { return disk::join(folder_, "syncs"); }
 std::string Records::command_path() const { return disk::join(folder_, "wanted"); }
+std::string Records::digest_path() const { return disk::join(folder_, "command"); }
 
 std::vector<std::string> Records::bundles_with(std::string_view ending) const {
   std::vector<std::string> names;
@@ -74,7 +77,14 @@ Bytes Records::read(const std::string& path) const {
   return disk::read_file(disk_, path, kRecordBytesMax).value_or(Bytes{});
 }
 
+bool Records::successes_are_anothers() const {
+  if (digest_record_.empty()) return false;
+  const Result<Bytes> saved = disk::read_file(disk_, digest_path(), kRecordBytesMax);
+  return saved ? as_text(*saved) != digest_record_ : !disk::means_absent(saved.error());
+}
+
 bool Records::succeeded(const bundle::SignedHead& head) const {
+  if (successes_are_anothers()) return false;
   const Bytes record = read(success_path(head->name)), in_any_home = success_record(head, "");
   if (!as_text(record).starts_with(as_text(in_any_home))) return false;
   const auto ledger = records::read_ledger(disk_, state_, to_hex(head.id()));
@@ -100,7 +110,13 @@ void Records::name_home_of_success(const bundle::SignedHead& head) {
   if (const std::string home = home_of(head); !home.empty()) std::ignore = save_success(head, home);
 }
 
+bool Records::is_for_others(const bundle::SignedHead& head) const {
+  const auto ledger = records::read_ledger(disk_, state_, to_hex(head.id()));
+  return ledger && records::is_published_for_others(disk_, state_, *ledger);
+}
+
 bool Records::owed(const bundle::SignedHead& head) const {
+  if (is_for_others(head)) return disk_.stat(attempts_path(head->name)).has_value();
   return !head->withdrawn && (disk_.stat(command_path()) || disk_.stat(attempts_path(head->name))) && !succeeded(head);
 }
 
@@ -155,10 +171,25 @@ void Records::forget_command() {
   std::ignore = disk_.remove(command_path());
 }
 
-Status Records::note_command() {
-  if (disk_.stat(command_path())) return {};
-  KESTREL_TRY(disk::make_private_folder(disk_, folder_));  // its files' names are those of the bundles
-  return disk::replace_file(disk_, command_path(), ByteView{});
+Status Records::note_command(const std::string& command) {
+  digest_record_ = fmt::format("{}{}\n", kCommandLine, to_hex(crypto::sha256(as_bytes(command))));
+  return save_command();
+}
+
+Status Records::save_command() {
+  if (!disk_.stat(command_path())) {
+    KESTREL_TRY(disk::make_private_folder(disk_, folder_));  // its files' names are those of the bundles
+    KESTREL_TRY(disk::replace_file(disk_, command_path(), ByteView{}));
+  }
+  if (successes_are_anothers()) {
+    for (const disk::Entry& entry : KESTREL_TRY(disk_.list(folder_))) {
+      if (entry.name.ends_with(".done")) KESTREL_TRY(disk_.remove(disk::join(folder_, entry.name)));
+    }
+    KESTREL_TRY(disk_.sync_folder(folder_));
+  } else if (disk_.stat(digest_path())) {
+    return {};
+  }
+  return disk::replace_file(disk_, digest_path(), as_bytes(digest_record_));
 }
 
 Attempts Records::attempts(const std::string& bundle, const crypto::Hash& subject) const {
@@ -169,7 +200,7 @@ Attempts Records::attempts(const std::string& bundle, const crypto::Hash& subjec
 Status Records::save_attempts(const std::string& bundle, const Attempts& attempts) {
   Bytes record = to_bytes(as_bytes(kAttemptsLine));
   write_part(Writer(record), attempts);
-  KESTREL_TRY(note_command());
+  KESTREL_TRY(save_command());
   return disk::replace_file(disk_, attempts_path(bundle), record);
 }
 

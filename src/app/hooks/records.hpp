@@ -41,6 +41,8 @@ class Records {
   [[nodiscard]] bool succeeded(const bundle::SignedHead& head) const;
   // Whether the peer has a command, or had one when it last ran, that has yet to succeed for this version.
   [[nodiscard]] bool owed(const bundle::SignedHead& head) const;
+  // Whether it is a trial that this machine has published for others. Only an earlier version can then be owed.
+  [[nodiscard]] bool is_for_others(const bundle::SignedHead& head) const;
   // Whether the state folder knows this version to be withdrawn or untrusted.
   [[nodiscard]] bool is_barred(const bundle::SignedHead& head) const;
   // From the last record of its attempts until this peer started, by the calendar.
@@ -64,11 +66,15 @@ class Records {
   void forget_command();
 
   // These are durable.
-  Status note_command();
+  // The successes of another command count no more. Those of an earlier release are taken to be this one's.
+  Status note_command(const std::string& command);
   Status save_attempts(const std::string& bundle, const Attempts& attempts);
   Status save_success(const bundle::SignedHead& head, const std::string& home);
 
  private:
+  Status save_command();
+  [[nodiscard]] bool successes_are_anothers() const;
+  [[nodiscard]] std::string digest_path() const;
   [[nodiscard]] std::string success_path(const std::string& bundle) const;
   [[nodiscard]] std::string command_path() const;
   // That have a record with this ending.
@@ -77,6 +83,7 @@ class Records {
 
   disk::FileSystem& disk_;
   std::string state_, folder_;
+  std::string digest_record_;  // of the command, if that is known
 };
 
 }  // namespace kestrel::hooks

@@ -23,7 +23,8 @@ bool ended_by_a_stop(int code) {
 // A command outlives a peer that is killed. Its exit code is lost, so that run cannot count.
 Runner::Runner(std::string command, std::uint64_t process, Records records, Hold& hold, Ports& ports)
     : command_(std::move(command)), process_(process), records_(std::move(records)), hold_(hold), ports_(ports) {
-  if (const Status noted = records_.note_command(); !noted) ports_.warn("--on-complete: " + noted.error().message);
+  if (const Status noted = records_.note_command(command_); !noted)
+    ports_.warn("--on-complete: " + noted.error().message);
   for (const auto& [name, attempts] : records_.all_attempts()) {
     if (!ports_.still_runs(attempts)) continue;
     ports_.warn(fmt::format("--on-complete for {} still runs from before this start, as process {}. Waiting for it",
@@ -43,6 +44,12 @@ void Runner::on_complete(Time now, const node::CompleteEvent& event) {
   resume(turn_);
   std::ranges::for_each(successes_, resume);
   const std::shared_ptr<Job> last = job_of(event.head->name);
+  trials_.erase(event.head->name);
+  if (records_.is_for_others(event.head)) {
+    trials_.emplace(event.head->name, event.head);
+    if (last) return report(*last, last->succeeded ? Obstacle::none : Obstacle::hook_running);
+    return ports_.report(event.head, records_.owed(event.head) ? Obstacle::hook_failed : Obstacle::none);
+  }
   if (last && last->head.id() == event.head.id()) {  // it has been repaired or moved
     last->path = event.path;
     last->in_repair = false;
@@ -92,11 +99,12 @@ void Runner::on_status(const std::vector<node::BundleStatus>& bundles) {
 Time Runner::poll(Time now) {
   successes_.remove_if([&](Success& success) { return now >= success.look_at && settle(now, success); });
   const Time turn_at = strays_.empty() ? give_turns(now) : await_strays(now);
-  std::set<std::string> waiting;
+  std::set<std::string> waiting, refused;
   for (const std::shared_ptr<Job>& job : jobs_) {
     if (!job->had_turn && !job->succeeded) waiting.insert(job->head->name);
+    if (job->flawed) refused.insert(job->head->name);
   }
-  hold_.set_waiting(std::move(waiting));
+  hold_.set_waiting(std::move(waiting), std::move(refused));
   Time next = turn_at;
   for (const Success& success : successes_) next = std::min(next, success.look_at);
 
@@ -290,7 +298,8 @@ std::shared_ptr<Runner::Job> Runner::job_of(const std::string& name) const {
 
 // The peer keeps one standing for each name.
 void Runner::report(const Job& job, Obstacle standing) {
-  if (job_of(job.head->name).get() == &job) ports_.report(job.head, standing);
+  const auto trial = trials_.find(job.head->name);
+  if (job_of(job.head->name).get() == &job) ports_.report(trial == trials_.end() ? job.head : trial->second, standing);
 }
 
 void Runner::warn(const Job& job, std::string_view text) {

@@ -11,8 +11,10 @@
 namespace kestrel::verify {
 namespace {
 
-Status as_status(const std::vector<Difference>& differences) {
+Status as_status(const std::vector<Difference>& differences, bool refuses_extras) {
   for (const auto& [kind, path, detail] : differences) {
+    if (kind == Difference::Kind::extra && refuses_extras)
+      return failure(Error::Kind::damaged, "{} is not part of what was signed", bundle::shown(path));
     if (kind == Difference::Kind::extra || kind == Difference::Kind::doubtful) continue;
     return failure(Error::Kind::damaged, "{}: {}", bundle::shown(path), detail.empty() ? "it is missing" : detail);
   }
@@ -53,7 +55,8 @@ Result<std::string> SteadyCopy::prove(disk::FileSystem& disk, std::optional<std:
   if (watch_) read_changes_ = watch_(tree_);
   proven_ = marks(disk, index.tree);
   KESTREL_TRY(as_status(proven_.touched == just_read ? compare_names(disk, tree_, index)
-                                                     : compare(disk, tree_, index, {}, {}, pause_, on_flaws_)));
+                                                     : compare(disk, tree_, index, {}, {}, pause_, on_flaws_),
+                        refuses_extras_));
   KESTREL_TRY(check_dates(marks(disk, index.tree)));
   return tree_;
 }
@@ -124,7 +127,8 @@ Status SteadyCopy::check_unchanged(disk::FileSystem& disk, const Meanwhile& mean
   KESTREL_TRY(check_dates(now));
   // A driver for FAT or NTFS may take each spelling of a name for a file of its own, with its own times and watches.
   KESTREL_TRY(as_status(disk.may_lack_modes(tree_) ? compare(disk, tree_, index, {}, {}, pause_, on_flaws_)
-                                                   : compare_names(disk, tree_, index)));
+                                                   : compare_names(disk, tree_, index),
+                        refuses_extras_));
   KESTREL_TRY(check_times_of_change(now, index.tree, meanwhile.own_links));
   Status untouched = check_watch(disk, now, index.tree);
   read_changes_ = {};

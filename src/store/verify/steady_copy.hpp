@@ -40,7 +40,9 @@ class SteadyCopy {
   // Thread-safe.
   [[nodiscard]] const std::string& path() const { return path_; }
 
-  // Returns the tree to which the path leads now, after reading every byte of it. An extra file is no fault.
+  // Makes an extra file a fault, as in a folder that is served where it lies. The store then installs a copy.
+  void refuse_extras() { refuses_extras_ = true; }
+  // Returns the tree to which the path leads now, after reading every byte of it. By default an extra file is no fault.
   // Files that still have the marks with which the store has just read them are not read again.
   Result<std::string> prove(disk::FileSystem& disk, std::optional<std::uint64_t> just_read = std::nullopt);
   [[nodiscard]] const std::string& tree() const { return tree_; }
@@ -73,6 +75,7 @@ class SteadyCopy {
   OnFlaws on_flaws_;
   WatchWrites watch_;
   ReadChanges read_changes_;
+  bool refuses_extras_ = false;
   Marks proven_;  // just before the reading
 };
 
