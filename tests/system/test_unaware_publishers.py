@@ -3,8 +3,9 @@
 import shutil
 
 import pytest
-from harness import snapshot, wait_until
+from harness import expect, known_bug, snapshot, wait_until
 from operating import enrol, event_of, gives_a_go, publish, run_on, versions_on
+from stored_state import STATES, fleet_at_home, restore, sign
 
 
 def files_with(machine, path):
@@ -73,23 +74,62 @@ def test_its_signer_cannot_roll_back_to_such_a_version(fleet):
     run_on(deputy, "rollback", "maps", 4, code=2)
 
 
-def test_a_thiefs_withdrawal_costs_a_laptop_that_was_off_nothing(fleet, tmp_path):
+@known_bug("of two withdrawals that were signed apart, only the one with the higher number counts")
+def test_a_version_that_followed_another_withdrawal_does_not_pass_it(fleet):
+    office, deputy, laptop, unaware = sign_apart(fleet, 1)
+    run_on(deputy, "withdraw", "maps")
+    deputy.publish(unaware)
+    for machine in (office, deputy):
+        run_on(machine, "export", machine.folder / "stick")
+        run_on(laptop, "import", machine.folder / "stick", "--out", laptop.out)
+    expect(not files_with(laptop, unaware), "the files are back")
+
+
+ONLY_ONCE = pytest.param(
+    False, marks=known_bug("a withdrawal of an earlier release can be passed until it is repeated")
+)
+
+
+@pytest.mark.parametrize("is_repeated", [True, ONLY_ONCE])
+def test_so_it_is_with_a_withdrawal_from_before_the_upgrade(is_repeated):
+    with fleet_at_home() as (fleet, office, peer):
+        deputy = fleet.machine("deputy")
+        restore(STATES / "0.4.0+ea5b9df9-history.tar.gz")
+        deputy.state.mkdir(exist_ok=True)
+        for records in office.state.glob("trust-*"):
+            shutil.copy(records, deputy.state)
+        if is_repeated:
+            sign(office, "withdraw", "forms")
+        unaware = publish(deputy, 1, "--number", 9, name="forms")
+        for machine in (office, deputy):
+            run_on(machine, "export", machine.folder / "stick")
+            run_on(peer, "import", machine.folder / "stick", "--out", peer.out, under=["sh", "-c", '"$@"; :', "-"])
+        expect(not files_with(peer, unaware), "the files are back")
+
+
+FOLLOWED = pytest.param(True, marks=known_bug("a thief's withdrawal is upheld if the thief has published after it"))
+
+
+@pytest.mark.parametrize("thief_publishes", [False, FOLLOWED])
+def test_a_thiefs_withdrawal_costs_a_laptop_that_was_off_nothing(fleet, tmp_path, thief_publishes):
     office, laptop, thief = (enrol(fleet, name) for name in ("office", "laptop", "thief"))
     maps = publish(office, 1)
     office.start()
     for machine in (laptop, thief):
         assert machine.start("--exit-when-complete", peers=[office]).wait_for_exit() == 0
     run_on(thief, "withdraw", "maps", "--key", fleet.key)
+    if thief_publishes:
+        publish(thief, 3)
     thief.start(peers=[office])
-    office.wait_for("withdrawn")
+    office.wait_for("complete" if thief_publishes else "withdrawn", version=2 + thief_publishes)
     thief.stop()
     office.fleet.key = tmp_path / "new.key"
     replace = ["key", "replace", office.fleet.key, "--recovery", fleet.key.with_name("recovery.key")]
-    assert "(a withdrawal)" in run_on(office, *replace, code=2).stderr
+    assert ("(a withdrawal)" in run_on(office, *replace, code=2).stderr) != thief_publishes
     run_on(office, *replace, "--drop", "maps")
     office.publish(maps)
-    laptop.start(peers=[office]).wait_for("complete", version=3)
-    assert "withdrawn" not in laptop.log()
+    laptop.start(peers=[office]).wait_for("complete", version=3 + thief_publishes)
+    expect("withdrawn" not in laptop.log(), "the laptop has deleted its copy")
 
 
 @pytest.mark.parametrize("thief_withdraws", [False, True])

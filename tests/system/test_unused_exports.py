@@ -21,8 +21,8 @@ def objects(machine):
 
 
 @pytest.mark.parametrize("one_stick", [False, True])
-@pytest.mark.parametrize("lost", ["withdrawal", "fix"])
-def test_a_publication_that_comes_too_late_prevents_a_go(fleet, tmp_path, lost, one_stick):
+@pytest.mark.parametrize("late_one", ["withdrawal", "fix"])
+def test_a_publication_that_comes_too_late_prevents_a_go(fleet, tmp_path, late_one, one_stick):
     office, branch, laptop = (fleet.machine(name) for name in ("office", "branch", "laptop"))
     first, newest, late = (tmp_path / name for name in ("first", "newest", "late"))
     publish(office, 1)
@@ -31,7 +31,7 @@ def test_a_publication_that_comes_too_late_prevents_a_go(fleet, tmp_path, lost, 
     for seed in (2, 3):
         publish(office, seed)
     run_on(office, "export", newest)
-    if lost == "fix":
+    if late_one == "fix":
         publish(branch, 12)
     else:
         run_on(branch, "withdraw", "maps")
@@ -43,10 +43,11 @@ def test_a_publication_that_comes_too_late_prevents_a_go(fleet, tmp_path, lost, 
         take(laptop, newest)
         take(laptop, first, code=2)
         assert not objects(laptop)
-        take(laptop, late, code=2)
+        take(laptop, late, code=2 if late_one == "fix" else 0)
     assert objects(laptop)
+    assert (laptop.out / "maps").exists() == (late_one == "fix")
     laptop.start().wait_for_log("the fleet ignored")
-    laptop.wait_for("complete")
+    laptop.wait_for("complete" if late_one == "fix" else "withdrawn")
     verdict = event_of(laptop, "fleet", "--peer", laptop.address, "--live", "--expect", 1, code=1)
     assert "publication_ignored" in verdict["reasons"]
 
