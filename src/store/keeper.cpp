@@ -9,6 +9,7 @@
 #include "store/records/paths.hpp"
 #include "store/records/pointer.hpp"
 #include "store/records/snapshot.hpp"
+#include "store/records/used_seeds.hpp"
 #include "store/shared/guarded.hpp"
 
 namespace kestrel::store {
@@ -296,6 +297,7 @@ Status Keeper::hold() {
       const std::optional<std::string> difference = find_difference(seed, Place::seed);
       if (!difference) continue;
       if (difference->empty()) in_place = in_place.value_or(seed);
+      if (!difference->empty() && !context_.config.visits) note_if_akin(seed);
       if (!difference->empty() && seed == ledger.path) context_.outputs.notify(Remark{*difference});
     }
   }
@@ -309,6 +311,17 @@ Status Keeper::hold() {
   index_fetch_.reset();
   stage_ = Stage::holding;
   return {};
+}
+
+// One that is on record keeps its number, since it may have files that have been withdrawn since.
+void Keeper::note_if_akin(const std::string& seed) {
+  const std::string& state = context_.config.state;
+  if (records::read_used_seeds(context_.disk, state, head()->name).contains(seed)) return;
+  const auto is_akin = [seed, index = index_](disk::FileSystem& disk) {
+    return records::has_most_of(disk, seed, index->tree);
+  };
+  if (guarded(context_.config.seed_guard, context_.disk, seed, is_akin).value_or(false))
+    std::ignore = records::note_used_seed(context_.disk, state, head()->name, seed, head()->number);
 }
 
 Result<records::Bookmark> Keeper::take_bookmark() {

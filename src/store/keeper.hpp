@@ -72,6 +72,8 @@ class Keeper {
   // Returns whether it is known yet which seeds answer.
   bool find_seeds();
   Status hold();
+  // For a later withdrawal, if that seed is another version of this bundle.
+  void note_if_akin(const std::string& seed);
   Result<records::Bookmark> take_bookmark();
   Status begin_removal();
   // Programs read OUT/NAME, so where that exists a version is not only served in place, but copied there.

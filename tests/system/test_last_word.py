@@ -73,3 +73,14 @@ def test_a_seed_outside_the_output_folder_is_named_after_a_withdrawal(fleet, tmp
     kestrel("verify", *laptop.places, code=1)
     seed.rename(tmp_path / "moved")
     laptop.wait_for("withdrawn")
+
+
+def test_a_seed_of_an_earlier_version_is_named_after_a_withdrawal(fleet, tmp_path):
+    seed, other = write_tree(tmp_path / "seed"), write_random(tmp_path / "other/more", 1000, 9).parent
+    write_random(write_tree(tmp_path / "v1") / "more", 1000, 9)
+    source, laptop = fleet.source(tmp_path / "v1"), fleet.machine()
+    laptop.start("--seed-from", seed, "--seed-from", other, peers=[source]).wait_for("complete")
+    run_on(source, "withdraw", "maps")
+    wait_until(lambda: laptop.events("withdrawn") or laptop.status()[0]["problem"])
+    assert str(seed) in (laptop.status()[0]["problem"] or "")
+    assert str(other) not in laptop.status()[0]["problem"]

@@ -216,6 +216,7 @@ std::vector<NeededList> Roster::lists_needed(Time now) const {
     }
   }
   std::vector<const Run*> runs;
+  runs.reserve(by_hash.size());
   for (const auto& [hash, run] : by_hash) runs.push_back(run);
   std::ranges::stable_sort(runs, std::greater{}, [](const Run* run) { return run->digest.height; });
 
@@ -228,6 +229,7 @@ std::vector<NeededList> Roster::lists_needed(Time now) const {
     ranked.emplace(std::pair(need, !is_heard && !is_high && !run->hides_own), run->digest.hash);
   }
   std::vector<NeededList> needed;
+  needed.reserve(ranked.size());
   for (const auto& [rank, hash] : ranked) needed.push_back({rank.first, hash});
   return needed;
 }

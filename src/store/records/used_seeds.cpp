@@ -38,4 +38,18 @@ Status note_used_seed(disk::FileSystem& disk, const std::string& state, const st
   return disk::replace_file(disk, file, framed);
 }
 
+bool has_most_of(disk::FileSystem& disk, const std::string& top, const bundle::Tree& tree) {
+  constexpr std::uint32_t kSample = 256;
+  const auto count = static_cast<std::uint32_t>(tree.entries().size());
+  std::uint64_t bytes = 0, found_bytes = 0;
+  for (std::uint32_t at = 0; at < count; at += 1 + count / kSample) {
+    const bundle::Entry& entry = tree.entries()[at];
+    if (entry.kind != bundle::Entry::Kind::file) continue;
+    const auto found = disk.stat(disk::join(top, tree.path(at)));
+    bytes += entry.size;
+    if (at > 0 && found && found->kind == disk::Kind::file && found->size == entry.size) found_bytes += entry.size;
+  }
+  return 2 * found_bytes > bytes;
+}
+
 }  // namespace kestrel::records

@@ -1,8 +1,10 @@
-// The seeds that have been a whole copy of a bundle. They outlast its ledgers, so a withdrawal must know where to look.
+// The seeds that have been a copy of a bundle, or of most of it. They outlast its ledgers, so a withdrawal must know
+// where to look.
 #pragma once
 
 #include <map>
 
+#include "bundle/index.hpp"
 #include "core/disk/file_system.hpp"
 
 namespace kestrel::records {
@@ -12,5 +14,7 @@ std::map<std::string, std::uint64_t> read_used_seeds(disk::FileSystem& disk, con
                                                      const std::string& name);
 Status note_used_seed(disk::FileSystem& disk, const std::string& state, const std::string& name,
                       const std::string& path, std::uint64_t number);
+// By the names and sizes of a sample of its files.
+bool has_most_of(disk::FileSystem& disk, const std::string& top, const bundle::Tree& tree);
 
 }  // namespace kestrel::records

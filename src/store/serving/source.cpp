@@ -294,7 +294,7 @@ Status Source::finish() {
   unsaved_ = true;
   KESTREL_TRY(commit());
   const bundle::SignedHead& head = account_.version().head();
-  if (place_ == Place::seed)  // on a full disk, its ledger must do
+  if (place_ == Place::seed && !context_.config.visits)  // on a full disk, its ledger must do
     std::ignore =
         records::note_used_seed(context_.disk, context_.config.state, head->name, location_->top, head->number);
   if (!sound() || !obstacle_.empty()) return {};  // again, since the sync took time
