@@ -1,11 +1,15 @@
-# A publisher installed a trial that did not name it, and ran its command on it
+# A publisher installs a trial that does not name it, and runs its command on it
 
-**Found by** a model testing the clients.
+**Found by** a model testing the clients. **Half fixed.**
 
 **Cause.** A publisher installs a copy if `OUT/NAME` exists. Neither that nor the command asked whom the version was for.
 
-**Fix.** Both ask `records::is_published_for_others`. Such a trial is only served, and has the standing of the earlier version's command.
+**Fix.** The command is not run on a trial for others that is only served. That trial has the standing of the earlier version's command.
 
-**Cost.** A publisher that should try the version too must now be named by `--to`. Its earlier copy is not watched or repaired during the trial.
+**Still open.** A publisher with a copy of its own installs the trial, and runs its command on it.
 
-**Test.** `tests/system/test_trials.py`, the two tests named `test_a_publisher_…`.
+**What failed.** Leaving such a trial in place cured the script, and failed four mixed seeds: the publisher went back to an earlier version (such as 7020), or never
+finished. It was undone. The store takes a published version for one that the machine has had whole, and the simulator's checker requires that `OUT/NAME` shows it.
+A fix must keep the installed version as the target, and serve the trial beside it.
+
+**Test.** `tests/system/test_trials.py`, the last two. One is an expected failure.

@@ -5,7 +5,6 @@
 #include "store/homes/door.hpp"
 #include "store/homes/modes.hpp"
 #include "store/installing/installer.hpp"
-#include "store/records/own_trial.hpp"
 #include "store/records/paths.hpp"
 #include "store/records/pointer.hpp"
 #include "store/records/snapshot.hpp"
@@ -467,11 +466,6 @@ void Keeper::return_to_place() {
 }
 
 Status Keeper::leave_place_if_out_exists() {
-  if (records::is_published_for_others(context_.disk, context_.config.state, version_->ledger())) {
-    out_checked_ = true;
-    std::ignore = save_first();
-    return {};
-  }
   const std::string target = paths::installed(context_.config.out, head());
   // The --on-complete command is given only what was signed, so a folder that holds more waits for a copy.
   const auto& lock = context_.config.switch_lock;
@@ -517,8 +511,7 @@ Result<Time> Keeper::step_holding(Time now) {
   }
   if (source_ && source_->hung()) std::erase(seeds_, lapsed_seed_ = location_->top);
   if (source_ && source_->disappointed()) start_over();
-  if (source_ && source_->lapsed(now) && check_way(false) &&
-      !records::is_published_for_others(context_.disk, context_.config.state, version_->ledger())) {
+  if (source_ && source_->lapsed(now) && check_way(false)) {
     if (version_->ledger().place == Place::seed) lapsed_seed_ = location_->top;
     start_over();
   }

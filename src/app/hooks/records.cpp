@@ -2,10 +2,10 @@
 
 #include "bundle/fate.hpp"
 #include "store/records/ledger.hpp"
-#include "store/records/own_trial.hpp"
 #include "store/records/passed.hpp"
 #include "store/records/paths.hpp"
 #include "store/records/records.hpp"
+#include "store/records/state_folder.hpp"
 #include "store/records/versions.hpp"
 
 namespace kestrel::hooks {
@@ -112,7 +112,10 @@ void Records::name_home_of_success(const bundle::SignedHead& head) {
 
 bool Records::is_for_others(const bundle::SignedHead& head) const {
   const auto ledger = records::read_ledger(disk_, state_, to_hex(head.id()));
-  return ledger && records::is_published_for_others(disk_, state_, *ledger);
+  if (!ledger || ledger->place != records::Place::published || head->audience.empty()) return false;
+  const std::string name = records::Passed::read(disk_, state_, ledger->publisher).machine;  // with none, it takes any
+  const bundle::Choice choice(name, records::read_own_id(disk_, state_).value_or(crypto::PublicKey{}), {});
+  return !name.empty() && !choice.is_among(head->audience);
 }
 
 bool Records::owed(const bundle::SignedHead& head) const {

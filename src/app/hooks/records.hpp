@@ -41,7 +41,8 @@ class Records {
   [[nodiscard]] bool succeeded(const bundle::SignedHead& head) const;
   // Whether the peer has a command, or had one when it last ran, that has yet to succeed for this version.
   [[nodiscard]] bool owed(const bundle::SignedHead& head) const;
-  // Whether it is a trial that this machine has published for others. Only an earlier version can then be owed.
+  // Whether it is a trial for others, which this machine has published and only serves. Only an earlier version can
+  // then be owed.
   [[nodiscard]] bool is_for_others(const bundle::SignedHead& head) const;
   // Whether the state folder knows this version to be withdrawn or untrusted.
   [[nodiscard]] bool is_barred(const bundle::SignedHead& head) const;
