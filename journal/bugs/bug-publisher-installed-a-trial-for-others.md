@@ -8,8 +8,8 @@
 
 **Still open.** A publisher with a copy of its own installs the trial, and runs its command on it.
 
-**What failed.** Leaving such a trial in place cured the script, and failed four mixed seeds: the publisher went back to an earlier version (such as 7020), or never
-finished. It was undone. The store takes a published version for one that the machine has had whole, and the simulator's checker requires that `OUT/NAME` shows it.
+**What failed.** Leaving such a trial in place cured the script, and failed the mixed seeds 32 and 7020: the publisher went back to an earlier version.
+It was undone. The store takes a published version for one that the machine has had whole, and the simulator's checker requires that `OUT/NAME` shows it.
 A fix must keep the installed version as the target, and serve the trial beside it.
 
 **Test.** `tests/system/test_trials.py`, the last two. One is an expected failure.

@@ -4,15 +4,19 @@
 namespace kestrel::store {
 namespace {
 
-Release atlas(std::size_t count) {
+Release atlas(std::size_t count, bool is_bare) {
   Files files;
   for (std::size_t i = 0; i < count; ++i) files[fmt::format("map{}", i)] = noise(8'000'001 / count, 100 + i);
-  return Release::make(files);
+  return is_bare ? Release::make_bare(files) : Release::make(files);
 }
 
 class BrokenRuns : public testing::TestWithParam<std::size_t> {
  protected:
-  BrokenRuns() {
+  explicit BrokenRuns(bool is_fat = false) : release(atlas(GetParam(), is_fat)) {
+    if (is_fat) {
+      peer.disk.options().lack_links();
+      peer.disk.options().modes = false;
+    }
     peer.offer(release);
     must(peer.start());
     EXPECT_TRUE(peer.complete(release));
@@ -28,7 +32,7 @@ class BrokenRuns : public testing::TestWithParam<std::size_t> {
     peer.shut_down();
   }
 
-  const Release release = atlas(GetParam()), withdrawal = Release::withdrawal(2);
+  const Release release, withdrawal = Release::withdrawal(2);
   Peer peer;
 };
 
@@ -161,6 +165,44 @@ TEST_P(BrokenRuns, FilesThatStayDoNotUseUpEveryRunOfAWithdrawal) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Files, BrokenRuns, testing::Values(1, 9));
+
+class BrokenRunsOnFat : public BrokenRuns {
+ protected:
+  BrokenRunsOnFat() : BrokenRuns(true) { peer.offer(withdrawal); }
+  void short_runs(int count) {
+    for (int run = 0; run < count; ++run) {
+      must(peer.disk.outside().sync_all("/out"));
+      peer.disk.cut_power(0);
+      short_run();
+    }
+  }
+
+  const std::string path = records::shown_top(peer.disk.outside(), "/out/maps") + "/map0";
+};
+
+TEST_P(BrokenRunsOnFat, AWithdrawalEndsThoughNoRunCanReadAWholeFile) {
+  short_runs(9);
+  EXPECT_THAT(peer.disk.files("/out/_versions"), testing::IsEmpty());
+}
+
+TEST_P(BrokenRunsOnFat, ItKeepsAnEditThatMovedNoTime) {
+  short_runs(1);
+  peer.disk.flip(path, 5);
+  short_runs(9);
+  EXPECT_THAT(peer.disk.files("/out/_versions"), testing::ElementsAre(path));
+}
+
+TEST_P(BrokenRunsOnFat, AndOneThatIsMadeToAFileOutOfReach) {
+  short_runs(2);
+  const std::vector<std::string> before = peer.disk.files("/out/_versions");
+  const auto hidden = std::ranges::find_if(before, [](const std::string& it) { return it.ends_with("-map0"); });
+  ASSERT_NE(hidden, before.end());
+  peer.disk.edit(*hidden, 5, as_bytes("edited"));
+  short_runs(9);
+  EXPECT_THAT(peer.disk.files("/out/_versions"), testing::ElementsAre(path));
+}
+
+INSTANTIATE_TEST_SUITE_P(Files, BrokenRunsOnFat, testing::Values(1, 2));
 
 }  // namespace
 }  // namespace kestrel::store

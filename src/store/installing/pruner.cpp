@@ -23,6 +23,16 @@ bool is_scrap(disk::FileSystem& disk, const std::string& path) {
   return path.ends_with("-shm") && found.kind == disk::Kind::file && disk::has_index_header(disk, path).value_or(false);
 }
 
+std::uint64_t save_every_bytes(const bundle::Tree& tree) {
+  return std::min(kSaveEveryBytesMax, tree.total_bytes() / kSavesMin);
+}
+
+// What outlasts a mount of FAT, which makes its inodes up.
+std::uint64_t coarse_mark(disk::FileSystem& disk, const std::string& path) {
+  const disk::Stat stat = disk.stat(path).value_or(disk::Stat{});
+  return Random::mix(Random::mix(stat.size) + static_cast<std::uint64_t>(stat.modified_ns));
+}
+
 }  // namespace
 
 Pruner::Pruner(const Context& context, Earlier tree, Others others, Goal goal, std::string boot_memo)
@@ -66,6 +76,7 @@ Result<bool> Pruner::step() {
         break;
       }
       if (next_ = to_check_.find(true, next_); next_ < to_check_.size()) {
+        hide_before_reading(next_);
         KESTREL_TRY(check(next_));
         note_checked(next_++);
         break;
@@ -251,22 +262,25 @@ void Pruner::keep_companions_of_work() {
 // cut can keep a write and lose its times, so from the second run on such files are put out of every program's reach.
 void Pruner::note_checked(std::uint32_t segment) {
   unsaved_bytes_ += index_.segments[segment].plain.bytes;
-  if (goal_ != Goal::withdraw || !tree_.head ||
-      unsaved_bytes_ < std::min(kSaveEveryBytesMax, index_.tree.total_bytes() / kSavesMin))
-    return;
+  if (goal_ != Goal::withdraw || !tree_.head || unsaved_bytes_ < save_every_bytes(index_.tree)) return;
   unsaved_bytes_ = 0;
   const std::uint32_t in_hand = index_.slices(segment).back().entry, first = index_.segments_of(in_hand).first;
   // Without a hash of its own part of that segment, it could no longer be proven once the files before it have gone.
   if (index_.slices(first).size() == 1 || with_slice_hashes().slice_hashes.contains(first)) passed_ = in_hand;
-  if (!times_show_writes_) return;
   records::Bookmark bookmark{.read = {{0, segment}},
                              .mounting = records::mounting_of(disk_, disk::parent_of(tree_.top))};
   for (std::uint32_t entry = 0; entry <= in_hand; ++entry) {
     if (findings_[entry] != Finding::doubtful) continue;
-    if (!earlier_.read.empty() && (entry < early_ || entry >= passed_)) hide(entry);
-    bookmark.read[entry + 1] = Random::mix(marks_[entry]);
+    if (times_show_writes_ && !earlier_.read.empty() && (entry < early_ || entry >= passed_)) hide(entry);
+    if (times_show_writes_) {
+      bookmark.read[entry + 1] = Random::mix(marks_[entry]);
+    } else if (const auto found = hidden_as_.find(entry); found != hidden_as_.end() && hidden_.contains(entry)) {
+      bookmark.read[entry + 1] = found->second;
+    }
   }
-  for (const std::uint32_t entry : changed_) bookmark.read[entry + 1] = ~marks_[entry];
+  for (const std::uint32_t entry : changed_) {
+    if (times_show_writes_) bookmark.read[entry + 1] = ~marks_[entry];
+  }
   records::leave_bookmark(disk_, state_, tree_.head->id(), bookmark);
 }
 
@@ -291,13 +305,32 @@ void Pruner::hide(std::uint32_t entry) {
   note(disk_.sync_folder(disk::parent_of(tree_.top)));
 }
 
+// Where times need not show a write, as on FAT, only what has been read out of every program's reach can be noted.
+void Pruner::hide_before_reading(std::uint32_t segment) {
+  if (times_show_writes_ || earlier_.read.empty()) return;
+  const std::uint32_t entry = index_.slices(segment).back().entry;
+  if (findings_[entry] != Finding::doubtful || hidden_.contains(entry) || index_.segments_of(entry).first != segment ||
+      index_.tree.entries()[entry].size <= save_every_bytes(index_.tree) || disk::hides_writers(disk_, path_of(entry)))
+    return;
+  // The note of an earlier hiding must not speak for this one.
+  if (!records::take_bookmark(disk_, state_, tree_.head->id())) return;
+  hide(entry);
+  if (hidden_.contains(entry)) hidden_as_[entry] = coarse_mark(disk_, hidden_[entry]);
+}
+
 bool Pruner::stays_hidden(std::uint32_t entry) {
   const std::string path = disposal_.going(index_.tree.path(entry));
   const auto noted = earlier_.read.find(entry + 1);
-  if (noted == earlier_.read.end() || noted->second != Random::mix(mark_at(entry, path)) || disk_.stat(path_of(entry)))
+  if (noted == earlier_.read.end() || disk_.stat(path_of(entry))) return false;
+  if (noted->second == Random::mix(mark_at(entry, path))) {
+    times_show_writes_ = true;
+  } else if (noted->second == coarse_mark(disk_, path)) {
+    hidden_as_[entry] = noted->second;
+  } else {
     return false;
+  }
   hidden_[entry] = path;
-  return times_show_writes_ = true;
+  return true;
 }
 
 void Pruner::bring_back(std::uint32_t entry) {
@@ -312,7 +345,7 @@ void Pruner::bring_back(std::uint32_t entry) {
 // The marks are disguised, so that no bookmark of the tree's time in service fits.
 void Pruner::resume() {
   const inspect::SegmentMarks& noted = earlier_.read;
-  if (!times_show_writes_ || !noted.contains(0)) return;
+  if ((!times_show_writes_ && hidden_as_.empty()) || !noted.contains(0)) return;
   const bool has_stayed_on = earlier_.mounting == records::mounting_of(disk_, disk::parent_of(tree_.top));
   for (const auto& [entry, path] : hidden_) {
     findings_[entry] = Finding::doubtful;
@@ -325,7 +358,7 @@ void Pruner::resume() {
     };
     if (findings_[entry] == Finding::doubtful && is_noted_as(~marks_[entry])) note_changed(entry);
     if (findings_[entry] != Finding::doubtful) continue;
-    const bool has_passed = (has_stayed_on || hidden_.contains(entry)) && is_noted_as(Random::mix(marks_[entry]));
+    const bool has_passed = hidden_.contains(entry) || (has_stayed_on && is_noted_as(Random::mix(marks_[entry])));
     const auto [first, end] = index_.segments_of(entry);
     for (std::uint32_t segment = first; segment < end; ++segment) {
       if (!has_passed || segment > noted.at(0)) to_check_.set(segment);

@@ -75,6 +75,7 @@ class Pruner : private inspect::Survey::Visitor {
   void resume();
   std::uint64_t mark_after_move(std::uint32_t entry, const std::string& path);
   void hide(std::uint32_t entry);
+  void hide_before_reading(std::uint32_t segment);
   bool stays_hidden(std::uint32_t entry);
   void bring_back(std::uint32_t entry);
   [[nodiscard]] std::uint64_t mark_at(std::uint32_t entry, const std::string& path) const;
@@ -114,6 +115,7 @@ class Pruner : private inspect::Survey::Visitor {
   std::uint64_t unsaved_bytes_ = 0;       // checked since passed_ was set
   records::Bookmark earlier_;             // of the runs before this one that ended in the pass
   inspect::Moved hidden_;
+  std::map<std::uint32_t, std::uint64_t> hidden_as_;  // the marks of those that were hidden before their reading
   bool knows_file_system_ = false, times_show_writes_ = false;
   std::optional<bool> outlasted_programs_;
   std::vector<std::string> in_use_;
