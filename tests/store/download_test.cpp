@@ -72,7 +72,8 @@ TEST_F(Downloads, ARestartKeepsSegmentsAndPacketsAndPlansBeforeReadingThem) {
   EXPECT_GT(before.saved_bytes, before.decoded_bytes);
   EXPECT_EQ(must(records::read_bundles(peer.disk.outside(), "/state"))[0].newest.saved_bytes, before.saved_bytes);
 
-  const std::uint64_t read = peer.disk.counts().bytes_read;
+  // Each start reads the identity, which is large beside this bundle.
+  const std::uint64_t read = peer.disk.counts().bytes_read + must(peer.disk.outside().stat("/state/identity")).size;
   std::optional<std::uint64_t> read_when_planned;
   peer.between_steps = [&] {
     if (!read_when_planned && peer.holds(file_v1(), 0)) read_when_planned = peer.disk.counts().bytes_read - read;
