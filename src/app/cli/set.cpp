@@ -73,7 +73,7 @@ class Set final : public Command {
     const trust::Settings wanted = KESTREL_TRY(gather());
     // The date orders it after settings that this machine has not heard of.
     const trust::Decision decision{.serial = host::calendar_ms(),
-                                   .settings = KESTREL_TRY(with_relabellings(known->settings(), wanted, sites_))};
+                                   .settings = KESTREL_TRY(with_relabellings(in_force(*known), wanted, sites_))};
     if (key_path_.empty()) key_path_ = disk::join(disk::parent_of(fleet_path_), "publisher.key");
     const crypto::Secret key = KESTREL_TRY(read_publisher_key(key_path_, *known));
     const trust::SharedRecords next = KESTREL_TRY(known->after(decision, key));
@@ -174,17 +174,23 @@ class Set final : public Command {
     if (!standing.empty()) screen.warn("the fleet had no such setting, and these stand: " + settings_text(standing));
   }
 
-  Exit list(Screen& screen, const trust::Records& records) {
-    std::map<trust::Subject, bool> counts;  // false if later ones have overruled it, by other names or ids
+  // Without those that later ones have overruled, by other names or ids.
+  [[nodiscard]] trust::Settings in_force(const trust::Records& records) const {
+    std::map<trust::Subject, bool> counts;
     for (const trust::Acquaintance& it : met_.all()) {
       for (const auto& [subject, is_last] : verdict::Terms::of(records, it.name, it.id, "").own)
         counts[subject] |= is_last;
     }
+    trust::Settings settings = records.settings();
+    std::erase_if(settings, [&](const auto& it) { return !counts.emplace(it.first, true).first->second; });
+    return settings;
+  }
+
+  Exit list(Screen& screen, const trust::Records& records) {
     bool any = false;
-    for (const auto& [subject, value] : records.settings()) {
+    for (const auto& [subject, value] : in_force(records)) {
       const trust::Subject whom{subject.scope, subject.name};
       if (!value || (!targets_.empty() && std::ranges::count(targets_, whom) == 0)) continue;
-      if (!counts.emplace(subject, true).first->second) continue;
       show(screen, "setting", subject, value);
       any = true;
       if (subject.scope != Scope::site || subject.knob == Knob::site) continue;
