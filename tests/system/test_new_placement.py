@@ -40,6 +40,21 @@ def test_a_running_command_holds_up_nothing_and_its_one_run_counts(fleet, office
     assert runs.read_text() == "\n"
 
 
+def test_the_command_is_not_repeated_for_a_bundle_that_has_been_dropped(fleet, office):
+    def runs(name):
+        return sum(it["name"] == name for it in laptop.events("hook"))
+
+    laptop = fleet.machine("laptop").start("--on-complete", "false", peers=[office])
+    laptop.wait_for("hook")
+    run_on(office, "set", "only=orders")
+    wait_until(lambda: has_started_again(laptop))
+    publish(office, 2, name="orders")
+    laptop.wait_for("hook", name="orders")
+    before = runs("maps")
+    wait_until(lambda: runs("orders") == 3)  # as long as its first two pauses
+    assert runs("maps") == before
+
+
 def test_a_seed_that_has_been_unplugged_is_left_out(fleet, office, tmp_path):
     seed = write_random(tmp_path / "seed", 1000)
     laptop = fleet.machine("laptop").start("--seed-from", seed, peers=[office])

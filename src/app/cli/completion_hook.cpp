@@ -61,8 +61,9 @@ CompletionHook::~CompletionHook() {
   });
 }
 
-void CompletionHook::report_to(Report report) {
-  mailbox_.post([this, report = std::move(report)] {
+void CompletionHook::attach(const bundle::Choice& choice, Report report) {
+  mailbox_.post([this, choice, report = std::move(report)] {
+    runner_->on_choice(choice);
     report_ = report;
     for (const auto& [name, last] : obstacles_) report_(last.first, last.second);
   });

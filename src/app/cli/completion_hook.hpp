@@ -25,7 +25,7 @@ class CompletionHook final : private hooks::Ports {
   // Winds down, and waits for that.
   ~CompletionHook() override;
   // Call before the others, and again for each new Node. That is told first of the commands that have yet to succeed.
-  void report_to(Report report);
+  void attach(const bundle::Choice& choice, Report report);
   // Calls `then`, on another thread, once the Runner has stopped.
   void wind_down(std::function<void()> then);
 

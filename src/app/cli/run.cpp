@@ -323,7 +323,8 @@ class Run final : public Command, private host::Observer {
     if (visits_) return;
     if (hook_command_.empty()) return hooks::Records(disk_, config_.store.state).forget_command();
     if (!hook_) hook_.emplace(hook_command_, config_.store.state, *hold_, *screen_);
-    hook_->report_to([post = daemon_->poster()](const auto& head, census::Obstacle outcome) {
+    const bundle::Choice choice({}, {}, placement_.only);
+    hook_->attach(choice, [post = daemon_->poster()](const auto& head, census::Obstacle outcome) {
       post([head, outcome](node::Node& node, Time) { node.set_hook(head, outcome); });
     });
   }

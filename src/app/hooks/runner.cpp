@@ -94,6 +94,10 @@ void Runner::on_status(const std::vector<node::BundleStatus>& bundles) {
   }
 }
 
+void Runner::on_choice(const bundle::Choice& choice) {
+  std::erase_if(jobs_, [&](const std::shared_ptr<Job>& job) { return !choice.asks_for(job->head->name); });
+}
+
 // ---- Whose turn it is ----
 
 Time Runner::poll(Time now) {

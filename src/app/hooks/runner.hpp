@@ -7,6 +7,7 @@
 #include "app/hooks/hold.hpp"
 #include "app/hooks/records.hpp"
 #include "app/node/events.hpp"
+#include "bundle/audience.hpp"
 
 namespace kestrel::hooks {
 
@@ -68,6 +69,8 @@ class Runner {
   // The peer has found wrong or missing bytes in that version.
   void on_damage(const bundle::SignedHead& head);
   void on_status(const std::vector<node::BundleStatus>& bundles);
+  // The peer has started again, and tells of no other bundles from now on.
+  void on_choice(const bundle::Choice& choice);
   void on_proven(Time now, const Result<std::string>& tree);
   // With 128 plus a signal's number if one ended it.
   void on_exit(Time now, int code);
