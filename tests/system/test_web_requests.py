@@ -35,6 +35,14 @@ def test_a_chunk_with_no_end_is_cut_off(office, port):
     assert office.stop() == 0
 
 
+def test_a_reader_that_closes_its_sending_half_gets_the_whole_file(office):
+    with socket.create_connection(("127.0.0.1", port_of(office)), PATIENCE_S) as client:
+        client.sendall(b"GET /maps HTTP/1.0\r\nHost: localhost\r\n\r\n")
+        client.shutdown(socket.SHUT_WR)
+        with client.makefile("rb") as reply:
+            assert len(reply.read().partition(b"\r\n\r\n")[2]) == LONG
+
+
 def test_a_roster_that_comes_with_a_get_is_not_passed_over(office):
     with send(office, "GET", "/fleet.json?expect=1", b"office\nlost\n") as reply:
         assert reply.status == 400 and b"POST" in reply.read()

@@ -153,6 +153,8 @@ class EventServer final : public HttpServer {
       return evbuffer_get_length(bufferevent_get_output(stream.get()));
     }
     void cut() const { shutdown(socket(), SHUT_RDWR); }
+    // The library reads after each write, and takes a half-closed connection for one that has gone.
+    void stop_reading() const { bufferevent_disable(stream.get(), EV_READ); }
     // The library clears the callbacks when it is done with a connection.
     [[nodiscard]] bool has_left() const {
       bufferevent_event_cb on_event = nullptr;
@@ -286,6 +288,7 @@ class EventServer final : public HttpServer {
     visitor.next_piece = std::move(response.next_piece);
     bufferevent_set_timeouts(visitor.stream.get(), nullptr, &kPieceTimeout);
     evhttp_send_reply_start(raw, response.status, nullptr);
+    visitor.stop_reading();
     visitor.next_piece(await(visitor, &EventServer::send_piece));
   }
 
@@ -302,6 +305,7 @@ class EventServer final : public HttpServer {
       if (!it.awaits_handler) it.next_piece(this_threads_server->await(it, &EventServer::send_piece));
     };
     evhttp_send_reply_chunk_with_cb(visitor.request, buffer.get(), on_taken, &visitor);
+    visitor.stop_reading();
   }
 
   // The library does not free an unfinished request whose visitor has gone.
