@@ -5,7 +5,7 @@ import subprocess
 
 import pytest
 from browser import Browser
-from harness import PATIENCE_S, kestrel, wait_until, write_random
+from harness import PATIENCE_S, expect, kestrel, known_bug, wait_until, write_random
 from test_served_files import LONG, SERVE, ask, camp, curl, get, port_of  # noqa: F401
 
 # ruff: noqa: F811
@@ -49,6 +49,35 @@ def test_nor_is_a_broken_one_after_that_reader_has_begun_another(camp):
     new = update(folder, source, laptop, size=4 * LONG)
     assert get(laptop, "/maps/latest") == (200, new)
     assert get(laptop, "/maps/latest", Range="bytes=100-")[0] == 412
+
+
+def test_nor_after_a_look_at_the_first_byte(camp):
+    folder, source, laptop = camp()
+    get(laptop, "/maps/latest")
+    update(folder, source, laptop)
+    assert get(laptop, "/maps/latest", Range="bytes=0-0")[0] == 206
+    assert get(laptop, "/maps/latest", Range="bytes=100-")[0] == 412
+
+
+@known_bug("a reader that has fetched the new file elsewhere can resume its finished old copy with the new bytes")
+def test_nor_after_a_download_to_another_file(camp, tmp_path):
+    folder, source, laptop = camp()
+    resume(laptop, tmp_path / "old")
+    new = update(folder, source, laptop, size=700_000)
+    resume(laptop, tmp_path / "other")
+    expect(resume(laptop, tmp_path / "old") != 0 or (tmp_path / "old").read_bytes() == new, "it is a mix")
+
+
+def test_a_viewer_gets_a_files_end_after_an_update_and_a_download_in_pieces_does_not(camp):
+    def read(reader, *spans):
+        return [get(laptop, "/maps/latest", Range=f"bytes={it}", User_Agent=reader)[0] for it in spans]
+
+    folder, source, laptop = camp()
+    start, end = "0-999", "599000-599999"
+    assert read("zip", end, start) + read("map", start) + read("pieces", start) == [206] * 4
+    update(folder, source, laptop)
+    assert read("zip", end, start, end) + read("map", start, end) == [206] * 5
+    assert read("pieces", "1000-599999") == [412]
 
 
 def test_a_file_that_an_update_has_left_alone_can_be_resumed(camp):

@@ -13,7 +13,10 @@ the same content. If nothing is remembered, an open range is served only from a 
 | Refuse every bare resume after any update | No download of a second version could be resumed, and no video could seek |
 | **Remember by address, program and path, and refuse with 412** | A restart or a new address costs the part that was downloaded |
 
+A look at a file's first bytes begins no download that an open range could resume. A reader of pieces that has had the file's end is a viewer, and may ask for it again.
+
 Content is told by the hashes of the file's own bytes, so an update of another file does not stop a resume.
 
 **What it cannot tell.** A tool that fetches closed ranges from the middle, names no version and ignores the tag looks like a viewer. It is refused only at the range that ends the file.
 Two readers with one address and one program count as one. While one of them has a broken download of other content, a resume is refused.
+A reader that keeps a finished old copy, asks for the whole new file, and then resumes the old copy still gets a mix. Its requests are just those of one that resumes the new download.

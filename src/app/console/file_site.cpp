@@ -145,7 +145,7 @@ Response FileSite::send_file(const std::shared_ptr<ServedCopy>& copy, std::uint3
   const std::uint64_t content = span.begin == 0 || span.end == size ? copy->mark_of(entry) : 0;
   // A viewer reads here and there, and watches the tag. Whoever asks for all the rest means to append it.
   if (span.begin > 0 && span.end == size && span.has_first && !has_version && (must_be.empty() || must_be == "*") &&
-      !downloads_.may_resume(reader, content).value_or(span.has_last || copy->head->number == 1)) {
+      !downloads_.may_resume(reader, content, span.has_last).value_or(span.has_last || copy->head->number == 1)) {
     return {.status = 412,
             .body = "The part that you have may be of another version. Delete it, and download the file again.\n"};
   }
@@ -163,7 +163,7 @@ Response FileSite::send_file(const std::shared_ptr<ServedCopy>& copy, std::uint3
   }
   response.headers["Content-Length"] = std::to_string(span.end - span.begin);
   if (size == 0 || request.is_head) return response;
-  if (span.begin == 0) downloads_.on_first_byte(reader, content);
+  if (span.begin == 0) downloads_.on_first_byte(reader, content, span.end == size);
   response.next_piece = in_pieces(*copy,
                                   [self = shared_from_this(), copy, entry, size, reader, content, left = span,
                                    piece = std::move(*first)]() mutable -> std::optional<Bytes> {
