@@ -397,6 +397,7 @@ class Mixed {
     faults_.end_all();
     if (!to_clear_.empty()) operators_.set(to_clear_);
     operators_.follow_manual(harmed_);
+    trial_.keep_deleting_withdrawn_seeds();
     // Some NATs cannot reach each other, and the fleet needs a first contact.
     const bool office_leaves =
         !has("nats") && !has("listeners") && fleet_.scenario().hosts_with(Role::source).size() > 1 && dice_.chance(0.6);

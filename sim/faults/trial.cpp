@@ -2,6 +2,7 @@
 
 #include "core/code/decoder.hpp"
 #include "core/code/encoder.hpp"
+#include "core/disk/files.hpp"
 #include "sim/faults/store_probe.hpp"
 #include "sim/must.hpp"
 #include "sim/null_cipher.hpp"
@@ -118,7 +119,27 @@ std::set<std::string> Trial::names() const {
   return names;
 }
 
+void Trial::keep_deleting_withdrawn_seeds() {
+  const auto is_held_up = [](const node::BundleStatus& it) {
+    return it.head->name == RealContent::kName && it.head->withdrawn && it.phase == census::Phase::blocked;
+  };
+  for (const std::uint32_t index : honest_) {
+    Host& host = fleet.host(index);
+    MemoryDisk& disk = storage(index).disk;
+    if (!disk.outside().stat(RealContent::kSeedPath) || !host.running() ||
+        std::ranges::none_of(host.status().bundles, is_held_up))
+      continue;
+    check_untouched(index);
+    history.record(fleet.now(), host, "seed_deleted");
+    storage(index).config.seed_from.clear();  // `kestrel run` drops a missing seed at its next start
+    std::ignore = disk::remove_tree(disk.outside(), RealContent::kSeedPath);
+    std::ignore = disk.outside().sync_all("/");
+  }
+  fleet.at(fleet.now() + 10s, [this] { keep_deleting_withdrawn_seeds(); });
+}
+
 bool Trial::settle(Duration limit) {
+  keep_deleting_withdrawn_seeds();
   std::vector<std::pair<std::uint32_t, const bundle::SignedHead*>> owed;
   for (const std::string& name : names()) {
     for (const std::uint32_t host : honest_) {

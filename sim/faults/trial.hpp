@@ -29,6 +29,8 @@ class Trial {
   void excuse_from_finishing(std::uint32_t host) { excused_.insert(host); }
   // Runs until every honest host holds the newest version of each name, and checks all that is left to check.
   bool settle(Duration limit);
+  // As the manual asks, but only once a peer says that its withdrawal is held up, and its seed has proved unchanged.
+  void keep_deleting_withdrawn_seeds();
   // That no segment has failed its hash, and no peer has written where it may not.
   void check_end();
 
