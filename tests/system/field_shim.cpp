@@ -3,7 +3,12 @@
 // by ten years, forwards and back, every second. SHIM_DIE_IN_SYNC and SHIM_SLOW_SYNC name a file. While it exists, a
 // sync of a file system kills the process before it has kept anything, or waits.
 // SHIM_BAD_MEMORY flips a bit in one of every 2,000 data packets, before it is sealed. SHIM_DATE_AHEAD adds ten years.
+// SHIM_OVPN names an interface, which then describes itself as OpenVPN's kernel driver does.
 #include <dlfcn.h>
+#include <linux/ethtool.h>
+#include <linux/sockios.h>
+#include <net/if.h>
+#include <net/if_arp.h>
 #include <sys/socket.h>
 #include <unistd.h>
 
@@ -43,6 +48,18 @@ extern "C" int clock_gettime(clockid_t clock, timespec* time) noexcept {
   if (clock == CLOCK_REALTIME && std::getenv("SHIM_WILD_DATE") != nullptr)
     time->tv_sec += (time->tv_sec % 3 - 1) * kTenYears;
   if (clock == CLOCK_REALTIME && std::getenv("SHIM_DATE_AHEAD") != nullptr) time->tv_sec += kTenYears;
+  return result;
+}
+
+extern "C" int ioctl(int fd, unsigned long request, ifreq* about) {
+  static auto* const next = real<decltype(ioctl)>("ioctl");
+  const int result = next(fd, request, about);
+  const char* const name = std::getenv("SHIM_OVPN");
+  if (name == nullptr || (request != SIOCGIFHWADDR && request != SIOCETHTOOL)) return result;
+  if (std::strcmp(std::data(about->ifr_name), name) != 0) return result;
+  const ethtool_drvinfo driver{.driver = "ovpn", .bus_info = "ovpn"};
+  if (request == SIOCGIFHWADDR) about->ifr_hwaddr.sa_family = ARPHRD_NONE;
+  if (request == SIOCETHTOOL) std::memcpy(about->ifr_data, &driver, sizeof driver);
   return result;
 }
 

@@ -8,7 +8,7 @@ import pytest
 from harness import kestrel, status_text, wait_until, write_random
 from mounted import mounted
 from test_broadcast import Beam
-from test_reach import CONTACT, cable
+from test_reach import CONTACT, FORWARD, cable
 from test_uplinks import DROP, World, received
 
 ALLOWANCE = ["--allowance", "1MB/day"]
@@ -38,6 +38,32 @@ def test_a_vpn_is_as_metered_as_the_link_beneath(world):
     world.start("--metered", "dish", *ALLOWANCE)
     assert_waits(world.laptop)
     assert received(world.field, "dish") < 1_500_000
+
+
+def test_a_route_to_a_spare_phones_dns_server_does_not_meter_a_vpn(fleet, lab, tmp_path):
+    world = World(fleet, lab, tmp_path)
+    world.add_vpn()
+    world.field.ip("route add default via 10.8.0.1", "route add 192.0.2.53 via 192.168.2.1 proto dhcp")
+    world.start("--metered", "phone", *ALLOWANCE)
+    world.assert_delivered()
+    assert received(world.field, "phone") < 20_000
+
+
+def test_a_village_behind_the_camp_is_no_free_way_in(fleet, lab, tmp_path):
+    world = World(fleet, lab, tmp_path, "--listen-tcp", "443")
+    world.router.nft(DROP.format("meta l4proto udp"))
+    world.field.ip("link del phone")
+    radio, beyond = lab.namespace(), lab.namespace()
+    radio.run(*FORWARD)
+    for number, end in enumerate([world.field, beyond], 1):
+        cable(radio, end, f"radio{number}", f"10.1.{number}.1", f"10.1.{number}.2")
+        end.ip(f"route add 10.1.0.0/16 via 10.1.{number}.1")
+    world.start("--metered", "dish")
+    world.assert_delivered()
+    village = beyond.start(fleet.machine(), "--no-lan", "--site", "village", peers=["10.1.1.2:7400"])
+    wait_until(lambda: "maps v1" in status_text(village), "the village to meet the camp")
+    world.source.publish(write_random(tmp_path / "orders", 500_000, 2), "orders")
+    world.laptop.wait_for("complete", name="orders")
 
 
 def test_a_first_contact_with_no_label_is_no_member_however_close(world):

@@ -2,9 +2,10 @@
 
 import json
 import os
+from pathlib import Path
 
 import pytest
-from harness import expect, known_bug, snapshot, status_text, wait_until, write_random
+from harness import KESTREL, expect, known_bug, snapshot, status_text, wait_until, write_random
 from test_reach import CONTACT, NAT, cable, office_and_router
 
 DROP = "table ip wall {{ chain through {{ type filter hook forward priority 0; {} drop; }}; }}"
@@ -136,6 +137,17 @@ def test_nothing_bypasses_a_vpn_that_looks_like_ethernet(world, routes):
     slow_down(world.router, "vpn", "10mbit")
     world.count_outside_vpn()
     world.start()
+    world.assert_delivered()
+    assert world.router.counted() == 0
+
+
+def test_nothing_bypasses_openvpn_in_the_kernel(world):
+    world.add_vpn()
+    world.field.ip("route add default via 10.8.0.1")
+    slow_down(world.router, "vpn", "10mbit")
+    world.count_outside_vpn()
+    shim = str(Path(KESTREL).with_name("libfield_shim.so"))
+    world.start(env={"LD_PRELOAD": shim, "SHIM_OVPN": "vpn", "ASAN_OPTIONS": "verify_asan_link_order=0"})
     world.assert_delivered()
     assert world.router.counted() == 0
 

@@ -8,7 +8,8 @@ The host does not count by itself, since it cannot tell sealed data from reports
 each change of routes, so nothing waits for a look. Tap and PPP devices may be either VPNs or real links. They are never left, unless NetworkManager
 names a modem or an Ethernet port behind them. They inherit a meter if another link has a route to one host, which a VPN needs for its server.
 
-**A metered link beside a free one.** No bundle passes by it while an outsider is heard by the free one. Its handshakes wait 1.5 s, and a connection
+**A metered link beside a free one.** No bundle passes by it while an outsider is heard by the free one. One with a private address
+does not count while every way towards the first contacts is metered. Its handshakes wait 1.5 s, and a connection
 that would carry a bundle is made afresh, at gaps that grow from 5 s to 10 minutes. To refuse such connections would have cut off a caller that
 has no other way, from withdrawals too.
 

@@ -31,7 +31,8 @@ bool Interface::has(const link::Address& address) const {
   return std::ranges::any_of(subnets, [&](const Subnet& subnet) { return subnet.own.ip == address.ip; });
 }
 
-// A modem that takes bare IP packets looks like a tunnel, but for its place on a bus.
+// A modem that takes bare IP packets looks like a tunnel, but for its numbered place on a bus. Some tunnels give their
+// own name for that.
 Interface::Kind Interface::kind() const {
   constexpr std::array<std::string_view, 6> kOfEthernet{"tun", "vxlan", "geneve", "gretap", "ip6gretap", "l2tpeth"};
   const Fd socket(::socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0));
@@ -41,7 +42,7 @@ Interface::Kind Interface::kind() const {
   question.ifr_data = reinterpret_cast<char*>(&driver);
   if (::ioctl(socket.get(), SIOCGIFHWADDR, &hardware) < 0) return Kind::doubtful;
   ::ioctl(socket.get(), SIOCETHTOOL, &question);
-  const std::string_view driver_name = std::data(driver.driver);
+  const std::string_view driver_name = std::data(driver.driver), bus = std::data(driver.bus_info);
   switch (hardware.ifr_hwaddr.sa_family) {
     case ARPHRD_LOOPBACK:
       return Kind::plain;
@@ -50,7 +51,7 @@ Interface::Kind Interface::kind() const {
     case ARPHRD_ETHER:
       return std::ranges::count(kOfEthernet, driver_name) > 0 ? Kind::doubtful : Kind::plain;
     default:
-      return driver_name == "tun" || driver.bus_info[0] == 0 ? Kind::tunnel : Kind::plain;
+      return bus.find_first_of("0123456789") == std::string_view::npos ? Kind::tunnel : Kind::plain;
   }
 }
 

@@ -1,6 +1,7 @@
 #include "app/host/routes.hpp"
 
 #include <linux/rtnetlink.h>
+#include <netinet/in.h>
 #include <sys/socket.h>
 
 #include <cstring>
@@ -64,6 +65,13 @@ std::optional<RouteAnswer> ask_route(const link::Address& to, const link::Addres
   return answer;
 }
 
+// As to a DNS server. The address is written as /proc/net/route has it.
+bool is_from_dhcp(const std::string& hex) {
+  const auto to = link::Address::v4(ntohl(static_cast<std::uint32_t>(std::strtoul(hex.c_str(), nullptr, 16))), 0);
+  const std::optional<RouteAnswer> answer = ask_route(to, {}, RTM_F_FIB_MATCH);
+  return answer && answer->header.route.rtm_protocol == RTPROT_DHCP && answer->header.route.rtm_dst_len == 32;
+}
+
 }  // namespace
 
 std::optional<Route> route_to(const link::Address& to, const link::Address& from) {
@@ -100,7 +108,7 @@ std::vector<WayOut> ways_out() {
       std::istringstream in(line);
       const std::vector<std::string> words(std::istream_iterator<std::string>(in), {});
       if (words.size() < 10 || (is_zero(words[router]) && (name != 0 || words[mask] == of_host))) continue;
-      if (is_zero(words[mask]) || words[mask] == of_host)
+      if (is_zero(words[mask]) || (words[mask] == of_host && (name != 0 || !is_from_dhcp(words[1]))))
         ways.push_back({words[name], words[router], is_zero(words[mask])});
     }
   };

@@ -29,7 +29,8 @@ struct WayOut {
   std::string interface, router;
   bool is_default = false;  // otherwise it leads to one host, as to a VPN's server
 };
-// The default routes, and those by a router to one host. IPv4's come first, and the preferred of each family.
+// The default routes, and those by a router to one host unless DHCP made them. IPv4's come first, and the preferred of
+// each family.
 std::vector<WayOut> ways_out();
 
 // It is readable from when an interface, address, route or rule has changed, until it is drained.

@@ -298,7 +298,8 @@ class Node::Parts final : trust::Inside, membership::Surroundings, Swarm::Surrou
   void review(Time now) {
     if (awaits_restart_ && now >= misplaced_at_ + kAwaitRestartFor) steer(now);
     spending_.review(now, steering_.needs_date(), steering_.passage().allowance && swarm_.assembler().wanting());
-    swarm_.review_tolls(now);
+    const census::Touch& touch = census_.touch();
+    swarm_.review_tolls(now, touch.has_nearer() ? touch.nearer() : touch.connected_contacts());
     review_passage(now);
     gauges_.review(now);
     if (fallback_.has_streams() || paths_.has_choice()) fallback_.review(now);
@@ -345,7 +346,6 @@ class Node::Parts final : trust::Inside, membership::Surroundings, Swarm::Surrou
     review_protests();
     relay_.erase_stale();
     const bool has_repeat = relay_.take_news();
-    const census::Touch& touch = census_.touch();
     membership_.set_activity(now, {.busy = has_repeat || seeks() || census_.is_busy(now),
                                    .is_first_contact = touch.is_named(),
                                    .hops = touch.is_anchored() ? std::optional(touch.hops()) : std::nullopt});

@@ -423,8 +423,8 @@ void Swarm::apply_rules(const catalogue::Version& version) {
                                      !published_here_.contains(head.patch ? head.patch->target : version.head.id()))});
 }
 
-void Swarm::review_tolls(Time now) {
-  for (const link::ConnectionId connection : tolls_.review(now)) {
+void Swarm::review_tolls(Time now, std::span<const link::ConnectionId> ways_in) {
+  for (const link::ConnectionId connection : tolls_.review(now, ways_in)) {
     site_.on_report(connection);
     stirred_ = replan_ = true;
   }

@@ -76,7 +76,7 @@ class Swarm final : wire::Transport, site::Outputs, assemble::Outputs, serve::Ou
   void set_rules(const Rules& rules);
   Tolls& tolls() { return tolls_; }
   // Call a few times a second.
-  void review_tolls(Time now);
+  void review_tolls(Time now, std::span<const link::ConnectionId> ways_in);
   // As in fetch::Fetcher.
   void set_allowance(double bytes) { fetcher_.set_allowance(bytes); }
   void leave(Time now) { casts_.leave(now); }

@@ -29,10 +29,15 @@ link::Carrier Tolls::weigh(wire::Neighbour& neighbour) const {
   return carrier;
 }
 
-std::vector<link::ConnectionId> Tolls::review(Time now) {
+std::vector<link::ConnectionId> Tolls::review(Time now, std::span<const link::ConnectionId> ways_in) {
   outlet_.reset();
   inlet_.reset();
   std::vector<link::ConnectionId> changed;
+  // While every way in costs, an outsider on a private network may be one that depends on this peer.
+  const bool has_free_way_in = ways_in.empty() || std::ranges::any_of(ways_in, [&](link::ConnectionId way) {
+                                 const fetch::Parent* parent = fetcher_.parents().find(way);
+                                 return parent == nullptr || !parent->costs();
+                               });
   bool any_costs = false, free_works = false;
   for (const fetch::Parent& parent : fetcher_.parents()) {
     const wire::Neighbour::Toll before = parent.neighbour->toll();
@@ -42,8 +47,10 @@ std::vector<link::ConnectionId> Tolls::review(Time now) {
     if (parent.near && carrier.route != 0 && carrier.route != parent.neighbour->toll().first_route)
       parent.neighbour->close(now);
     any_costs |= parent.costs();
-    free_works |= !carrier.metered && carrier.reach != CarrierReach::lan && !parent.near &&
-                  parent.remote().heard_at > now - kWorksFor && parent.remote().unanswered_since > now - kUnansweredMax;
+    const bool leads_out =
+        carrier.reach == CarrierReach::beyond || (carrier.reach == CarrierReach::routed && has_free_way_in);
+    free_works |= !carrier.metered && leads_out && !parent.near && parent.remote().heard_at > now - kWorksFor &&
+                  parent.remote().unanswered_since > now - kUnansweredMax;
   }
   has_only_metered_ = any_costs && !free_works;
   return changed;

@@ -29,8 +29,8 @@ class Tolls {
 
   // Sets its toll.
   link::Carrier weigh(wire::Neighbour& neighbour) const;
-  // Weighs all, and returns those whose toll has changed.
-  std::vector<link::ConnectionId> review(Time now);
+  // Weighs all, and returns those whose toll has changed. `ways_in` lead towards the first contacts.
+  std::vector<link::ConnectionId> review(Time now, std::span<const link::ConnectionId> ways_in);
   // Whether, as of the last review, a metered link carries some outsider, and no free one is seen to work.
   [[nodiscard]] bool has_only_metered() const { return has_only_metered_; }
 
