@@ -44,7 +44,7 @@ def test_exit_when_complete_gives_1_if_no_contact_could_say_what_is_newest(fleet
     assert "no peer answered" in peer.log()
 
 
-def test_on_complete_skips_a_version_that_was_replaced_while_it_waited(fleet, source, tmp_path):
+def test_on_complete_runs_for_a_version_that_waited_behind_another_bundles_command(fleet, source, tmp_path):
     calls, gate = tmp_path / "calls", tmp_path / "gate"
     os.mkfifo(gate)
     held = os.open(gate, os.O_RDWR)
@@ -52,14 +52,16 @@ def test_on_complete_skips_a_version_that_was_replaced_while_it_waited(fleet, so
     try:
         peer = fleet.machine().start("--on-complete", hook, peers=[source])
         wait_until(calls.exists)
-        for version in (1, 2):
-            source.publish(write_random(tmp_path / f"forms{version}", 100_000, seed=version), "forms")
-            peer.wait_for("complete", name="forms", version=version)
+        source.publish(write_random(tmp_path / "forms1", 100_000, seed=1), "forms")
+        peer.wait_for("complete", name="forms", version=1)
+        source.publish(write_random(tmp_path / "forms2", 100_000, seed=2), "forms")
+        peer.wait_for("progress", name="forms", version=2, decoded_bytes=100_000)
         os.write(held, b"\n" * 3)
+        peer.wait_for("hook", name="forms", version=2)
         assert peer.stop() == 0
     finally:
         os.close(held)
-    assert calls.read_text().split() == ["maps:1", "forms:2"]
+    assert calls.read_text().split() == ["maps:1", "forms:1", "forms:2"]
 
 
 def test_on_complete_runs_once_for_each_version_across_restarts(fleet, source, tmp_path):

@@ -29,7 +29,10 @@ At most 16 children's whole reads are with the store at once, since 1,500 answer
 | 250 real laptops of 2 Mbit/s: peak MB | 644, 648, 680 | 189, 195, 199 |
 | The median laptop's MB after 35 s | 4.7, 4.9, 4.9 | 4.9, 4.6, **2.0** |
 
-So it costs a crowded hub about a fifth more processor time. A hub of 6 Gbit/s gains nothing, because a second of its sending is 750 MB. The matrix's 277 figures pass.
+Seven more pairs of the last case, with later changes, gave 603 to 688 MB against 185 to 208. The median laptop had 4.4 to 5.1 MB against 4.5 to 5.0, and once **3.0**.
+So two runs of ten were slow with the change, and none without. The cause was not found.
+
+It costs a crowded hub about a fifth more processor time. A hub of 6 Gbit/s gains nothing, because a second of its sending is 750 MB. The matrix's 277 figures pass.
 
 **Wrong guesses.** The first queue of reads was bounded in bytes, and one child that kept changing its requests could then hold up all others. An existing test caught that.
 The first test of a crowd followed its last child, which came when the others had been cut, and so kept its whole blob. It passed without reading one group.

@@ -487,7 +487,7 @@ void Node::set_publications(const records::PublicationRecords& records) {
 
 void Node::receive(Time now, const link::Address& from, ByteSpan datagram, const link::Local& at) {
   parts_->received_at_ = now;
-  parts_->swarm_.on_datagram(now, datagram.size() + from.header_bytes(), link::is_of_cast(datagram), from.is_stream());
+  parts_->swarm_.on_datagram(now, datagram.size() + from.header_bytes(), link::is_of_cast(datagram));
   if (!link::is_of_cast(datagram)) return parts_->endpoint_.receive(now, from, datagram, at);
   parts_->cast_.bytes_received += link::Sender::ip_bytes(from, datagram);
   parts_->swarm_.on_cast_datagram(now, from, datagram);

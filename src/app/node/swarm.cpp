@@ -192,6 +192,9 @@ void Swarm::on_cast_datagram(Time now, const link::Address& from, ByteSpan datag
 void Swarm::on_data(Time now, link::ConnectionId connection, ByteView message) {
   using Outcome = assemble::Assembler::Outcome;
   tolls_.on_arrival(connection, message.size());
+  // Only those of data that was asked for, or a crowd's questions would use up a small cap.
+  if (caps_.up != rate::kUnlimited && endpoint_.remote(connection).address.is_stream())
+    cast_bytes_ += fetch::kAcknowledgmentBytes;
   const Outcome outcome = fetcher_.on_data(now, connection, message);
   if (outcome == Outcome::malformed) ++malformed_;
   if (outcome == Outcome::unwanted && casts_.holds_back() && !fetcher_.parents().at(connection).active()) {

@@ -51,8 +51,7 @@ class Swarm final : wire::Transport, site::Outputs, assemble::Outputs, serve::Ou
   // A greeting's heads count even if its sender does not stay as a neighbour.
   void on_connected(Time now, link::ConnectionId connection, ByteView greeting, bool stays);
   // Of any kind and from anyone, with its headers.
-  void on_datagram(Time now, std::size_t bytes, bool of_cast, bool by_stream = false) {
-    if (by_stream) cast_bytes_ += fetch::kAcknowledgmentBytes;
+  void on_datagram(Time now, std::size_t bytes, bool of_cast) {
     overrun_.on_datagram(bytes);
     fetcher_.on_datagram(now, bytes, of_cast);
   }
