@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "core/disk/files.hpp"
 #include "tests/store/harness.hpp"
 
@@ -161,6 +163,17 @@ TEST_F(UnsyncedData, IsBoundedWhenTheNetworkOutrunsTheCommits) {
   }
   ASSERT_TRUE(peer.complete(release));
   expect_bounded();
+}
+
+// A known issue: a sync that outlasts the store's patience has a sound disk reported as stuck.
+TEST_F(UnsyncedData, DoesNotYetFitWhatASlowDiskCanSyncInTime) {
+  constexpr std::uint64_t kBytesPerSecond = 3'000'000;
+  must(peer.start());
+  peer.run(1s);
+  for (std::uint32_t i = 0; i < release.blobs.size() * 2 / 3; ++i)
+    peer.store().submit(PutSegment{release.head.id(), i, release.blobs[i]});
+  peer.run(1s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(most, kBytesPerSecond * (kDiskPatience / 1s)), "most");
 }
 
 TEST_F(UnsyncedData, IsBoundedWhenSegmentsAreCopiedFromLocalFiles) {

@@ -1,4 +1,6 @@
 // Whatever a correction does to the files, a tight disk makes it fetch no more than a roomy one does.
+#include <gtest/gtest-spi.h>
+
 #include "core/base/random.hpp"
 #include "tests/store/harness.hpp"
 
@@ -79,11 +81,8 @@ std::uint64_t fetch_in_turn(const std::deque<Release>& releases, std::uint64_t f
   return peer.put_bytes - peer.recalled_bytes - fetched_before;
 }
 
-class RandomCorrections : public testing::TestWithParam<int> {};
-INSTANTIATE_TEST_SUITE_P(Seeds, RandomCorrections, testing::Range(1, 25));
-
-TEST_P(RandomCorrections, CostATightDiskNoMoreThanARoomyOne) {
-  Random random(GetParam());
+void expect_no_cost_of_a_tight_disk(std::uint64_t seed) {
+  Random random(seed);
   Files files = make_files(random);
   std::deque<Release> releases{Release::make(files, 1)};
   std::uint64_t most_bytes = releases.back().bytes();
@@ -92,9 +91,22 @@ TEST_P(RandomCorrections, CostATightDiskNoMoreThanARoomyOne) {
     files["notes"] = noise(100, random.next());
     most_bytes = std::max(most_bytes, releases.emplace_back(Release::make(files, releases.size() + 1)).bytes());
   }
-  const std::uint64_t roomy = fetch_in_turn(releases, 10 * most_bytes, GetParam());
-  const std::uint64_t tight = fetch_in_turn(releases, most_bytes * 11 / 10 + 1'200'000, GetParam());
+  const std::uint64_t roomy = fetch_in_turn(releases, 10 * most_bytes, seed);
+  const std::uint64_t tight = fetch_in_turn(releases, most_bytes * 11 / 10 + 1'200'000, seed);
   EXPECT_LT(tight, roomy + releases.back().bytes() / 25);
+}
+
+class RandomCorrections : public testing::TestWithParam<int> {};
+INSTANTIATE_TEST_SUITE_P(Seeds, RandomCorrections, testing::Range(1, 25));
+
+TEST_P(RandomCorrections, CostATightDiskNoMoreThanARoomyOne) { expect_no_cost_of_a_tight_disk(GetParam()); }
+
+// A known issue, whose cause has not been found. Seed 168 shows it too, but narrowly.
+class RareCorrections : public testing::TestWithParam<int> {};
+INSTANTIATE_TEST_SUITE_P(Seeds, RareCorrections, testing::Values(86));
+
+TEST_P(RareCorrections, DoNotYetCostATightDiskNoMoreThanARoomyOne) {
+  EXPECT_NONFATAL_FAILURE(expect_no_cost_of_a_tight_disk(GetParam()), "roomy");
 }
 
 }  // namespace

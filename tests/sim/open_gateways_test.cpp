@@ -1,0 +1,58 @@
+// Known issues: a camp goes at the pace of a slow member or sender, though a faster way stands idle.
+#include "tests/sim/open_issues.hpp"
+
+#ifdef NDEBUG  // too dear with sanitizers
+namespace kestrel::sim {
+namespace {
+
+// The camp's link could bring the bundle in 13 s.
+TEST(Camps, DoNotYetLeaveACappedLaptopsCastWhenTheirLinkReturns) {
+  expect_not_yet_at_least(0.99, [](std::uint64_t seed) {
+    Scenario scenario = camp_behind_a_link(seed, {});
+    scenario.sites[1].lan = true;
+    scenario.hosts[1].up_cap_mbit = 0.128;
+    for (HostSpec& late : std::span(scenario.hosts).subspan(2)) late.start_s = 40;
+    scenario.events.push_back({.at_s = 39, .action = Action::cut, .for_s = 180, .hosts = {0}});
+    Simulation fleet(scenario);
+    EXPECT_TRUE(fleet.prime());
+    fleet.run_for(39s + 180s + 60s);
+    return least_share(fleet, 2);
+  });
+}
+
+// Host 1 is a courier, whose cast needs 7 s from when the others start.
+TEST(Camps, DoNotYetKeepTheirOwnCastBesideASlowBroadcast) {
+  expect_not_yet_at_least(0.99, [](std::uint64_t seed) {
+    Scenario scenario = camp_behind_a_link(seed, {.laptops = 7, .air_mbit = 60, .mb = 40});
+    scenario.payloads = true;
+    scenario.multicast = Multicast::routed;
+    scenario.sites[1].lan = true;
+    for (HostSpec& late : std::span(scenario.hosts).subspan(2)) late.start_s = 10;
+    scenario.hosts[0].broadcast_mbit = 0.2;
+    scenario.hosts[1].role = Role::source;
+    for (HostSpec& host : std::span(scenario.hosts).subspan(1)) host.link.loss_percent = 10;
+    Simulation fleet(scenario);
+    EXPECT_TRUE(fleet.prime());
+    fleet.apply({.action = Action::set, .sites = {1}, .to = {{&LinkSpec::one_way, 1}}});
+    fleet.run_for(10s + 12s);
+    return least_share(fleet, 2);
+  });
+}
+
+// The camp's link could bring the bundle in 43 s.
+TEST(Camps, DoNotYetReplaceAWiredGatewayWhoseDiskIsSlow) {
+  expect_not_yet_at_least(0.99, [](std::uint64_t seed) {
+    Scenario scenario = camp_behind_a_link(seed, {.laptops = 3, .link_mbit = 150, .air_mbit = 300, .mb = 800});
+    scenario.hosts[1].link.wired = true;
+    scenario.hosts[1].disk_mb_s = 3;
+    for (HostSpec& host : std::span(scenario.hosts).last(2)) host.link.loss_percent = 30;
+    Simulation fleet(scenario);
+    EXPECT_TRUE(fleet.prime());
+    fleet.run_for(80s);
+    return least_share(fleet, 2);
+  });
+}
+
+}  // namespace
+}  // namespace kestrel::sim
+#endif

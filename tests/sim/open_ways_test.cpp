@@ -1,0 +1,146 @@
+// Known issues: a way to a holder is there, and the bundle does not come by it.
+#include "tests/sim/open_issues.hpp"
+
+#ifdef NDEBUG  // too dear with sanitizers
+namespace kestrel::sim {
+namespace {
+
+// Host 1 is the fleet's second first contact.
+TEST(Ways, DoNotYetIncludeTcpForTwoSitesThatReachOnlyEachOtherByUdp) {
+  expect_not_yet_at_least(0.99, [](std::uint64_t seed) {
+    Scenario scenario = flat_fleet(1, 2, 10, 2, 0);
+    scenario.seed = seed;
+    for (const std::uint32_t host : {1, 2}) {
+      scenario.sites.push_back({.name = fmt::format("site{}", host)});
+      scenario.hosts[host].site = host;
+    }
+    Simulation fleet(scenario);
+    for (Host& host : fleet.hosts()) host.dials_streams = true;
+    fleet.network().access(0).no_udp = true;
+    EXPECT_TRUE(fleet.prime());
+    for (const std::uint32_t host : {1, 2})
+      fleet.host(host).set_contacts({fleet.network().address(0), fleet.network().address(1)});
+    fleet.run_for(5min);
+    return least_share(fleet, 1);
+  });
+}
+
+TEST(Ways, DoNotYetServeACrowdThatHasOnlyTcpAtOnce) {
+  constexpr std::uint32_t kLaptops = 300;
+  expect_not_yet_at_least(0.9, [](std::uint64_t seed) {
+    Scenario scenario = flat_fleet(1, kLaptops, 1000, 0.1, 0);
+    scenario.seed = seed;
+    for (const std::uint32_t host : scenario.hosts_with(Role::peer)) {
+      scenario.sites.push_back({.name = fmt::format("hotel{}", host)});
+      scenario.hosts[host].site = host;
+      scenario.hosts[host].start_s = 0.05 * host;
+    }
+    Simulation fleet(scenario);
+    fleet.network().reaches = [](std::uint32_t from, std::uint32_t to) { return from == 0 || to == 0; };
+    for (Host& host : fleet.hosts()) host.dials_streams = true;
+    fleet.network().access(0).no_udp = true;
+    EXPECT_TRUE(fleet.prime());
+    fleet.run_for(30s);
+    const auto is_served = [](const Host& host) { return host.reached.completed != kNever; };
+    return static_cast<double>(std::ranges::count_if(fleet.hosts(), is_served)) / kLaptops;
+  });
+}
+
+// A hundredth of the bundle takes a second.
+TEST(Ways, DoNotYetLeadFromAPublisherWithinSecondsOfItsUplinksDeath) {
+  expect_not_yet_at_least(0.01, [](std::uint64_t seed) {
+    Scenario scenario = flat_fleet(1, 1, 4, 40, 0);
+    scenario.seed = seed;
+    scenario.hosts[0].nat.kind = NatKind::port_changing;
+    Simulation fleet(scenario);
+    fleet.host(0).set_uplinks({{1, false}, {2, false}});
+    EXPECT_TRUE(fleet.prime());
+    fleet.host(0).set_contacts({fleet.network().address(1)});
+    fleet.host(1).set_contacts({});
+    EXPECT_TRUE(fleet.run_until(fleet.now() + 1min, [&] { return fleet.host(1).share() > 0.1; }));
+    fleet.host(0).dead_uplinks = {1};
+    fleet.run_for(1s);
+    const double before = fleet.host(1).share();
+    fleet.run_for(7s);
+    return fleet.host(1).share() - before;
+  });
+}
+
+// The courier is host 1. It keeps a link of its own to the source, from which the camp is cut off.
+TEST(Ways, DoNotYetLeadFromAFinishedCourierToACampThatIsAtRest) {
+  expect_not_yet_at_least(0.99, [](std::uint64_t seed) {
+    constexpr std::uint32_t kCourier = 1;
+    Scenario scenario = flat_fleet(1, 1, 10, 1, 0);
+    scenario.seed = seed;
+    scenario.sites[0].labelled = false;
+    scenario.sites.push_back({.name = "camp"});
+    scenario.add_hosts(3, {.group = "laptop", .site = 1, .link = {.up_mbit = 50, .down_mbit = 50, .delay_ms = 1}});
+    scenario.hosts[kCourier].start_s = 60;
+    Simulation fleet(scenario);
+    EXPECT_TRUE(fleet.prime());
+    fleet.run_for(30s);
+    EXPECT_GT(least_share(fleet, kCourier + 1), 0.99);
+    fleet.network().reaches = [](std::uint32_t from, std::uint32_t to) { return (from > kCourier) == (to > kCourier); };
+    fleet.publish();
+    fleet.run_for(3min);
+    EXPECT_GT(fleet.host(kCourier).share(), 0.99);
+    fleet.network().reaches = [](std::uint32_t from, std::uint32_t to) {
+      return std::min(from, to) > 0 || from + to == kCourier;
+    };
+    const auto hear_beacon = [&](std::uint32_t host, std::uint32_t sender) {
+      fleet.host(host).post(fleet.now(),
+                            [&](node::Node& node, Time) { node.add_nearby(fleet.network().address(sender)); });
+    };
+    for (int beacon = 0; beacon < 24; ++beacon) {
+      for (const std::uint32_t laptop : {2, 3, 4}) hear_beacon(laptop, kCourier), hear_beacon(kCourier, laptop);
+      fleet.run_for(5s);
+    }
+    return least_share(fleet, kCourier + 1);
+  });
+}
+
+// Three relays stand in a line between the source and three laptops. A version crosses them in about 7 s.
+// The figure is 0 if they jam.
+TEST(Ways, DoNotYetStayOpenThroughRelaysWhenACorrectionFollowsAtOnce) {
+  expect_not_yet_at_least(1, [](std::uint64_t seed) {
+    constexpr std::uint32_t kRelays = 3;
+    Scenario scenario = flat_fleet(1, 0, 8, 4, 0);
+    scenario.seed = seed;
+    scenario.bundle.files = 2;
+    scenario.bundle.segment_groups = 1;
+    scenario.bundle.compressible_percent = 50;
+    scenario.hosts[0].link.delay_ms = 0.5;
+    const LinkSpec link = scenario.hosts[0].link;
+    scenario.add_hosts(kRelays, {.group = "box", .role = Role::relay, .link = link});
+    scenario.add_hosts(3, {.group = "laptop", .link = link});
+    Trial trial(scenario);
+    Simulation& fleet = trial.fleet;
+    fleet.network().reaches = [](std::uint32_t from, std::uint32_t to) {
+      const auto [near, far] = std::minmax(from, to);
+      return near >= kRelays || far == near + 1;
+    };
+    trial.begin();
+    for (std::uint32_t host = 1; host < fleet.hosts().size(); ++host)
+      fleet.host(host).set_contacts({fleet.network().address(std::min(host - 1, kRelays))});
+    Random random(seed);
+    const auto arrives = [&] {
+      const bundle::VersionId newest = trial.content.newest(RealContent::kName).head.id();
+      return fleet.run_until(fleet.now() + 40s, [&] { return trial.checker(kRelays + 1).holds(newest); });
+    };
+    EXPECT_TRUE(arrives());
+    for (int pair = 0; pair < 2; ++pair) {
+      for (int version = 0; version < 2; ++version) {
+        FileTree tree = trial.content.newest(RealContent::kName).tree;
+        change_tree(tree, scenario.bundle.bytes / 5, random);
+        EXPECT_TRUE(trial.publish(0, RealContent::kName, std::move(tree)));
+        fleet.run_for(100ms + random.below(500) * 1ms);
+      }
+      if (!arrives()) return 0.0;
+    }
+    return 1.0;
+  });
+}
+
+}  // namespace
+}  // namespace kestrel::sim
+#endif
