@@ -10,4 +10,4 @@
 
 **Test.** `RunnerTest.NothingIsPrunedUnderALongCommandUntilItsVersionIsReplaced`.
 
-**Cost.** An old version stays while a command hangs, unless the next one needs its room.
+**Cost.** An old version stays while a command hangs, unless its room is needed.

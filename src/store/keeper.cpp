@@ -541,7 +541,9 @@ Time Keeper::prune(Time now) {
   if (holding() == nullptr || (download_ && download_->install_unsynced())) return kNever;
   if (now < prune_at_) return prune_at_;
   // Pruning moves the times of shared files, by which the --on-complete command knows that they need no second reading.
-  if (const auto& lock = context_.config.switch_lock; lock && download_ && completed() && lock->is_read(head()->name))
+  // But one that hangs must not keep the room from other bundles, any more than it keeps out its own next version.
+  if (const auto& lock = context_.config.switch_lock; lock && download_ && completed() && lock->is_read(head()->name) &&
+                                                      !(lock->is_free(head()->name) && context_.room.is_short()))
     return prune_at_ = now + kCommandsTurn;
   const bool complete = removal_ ? removal_->is_recorded() : holding()->completed();
   const Status committed = complete ? holding()->commit() : Status{};

@@ -306,6 +306,16 @@ TEST_F(RunnerTest, AVersionWhoseCommandWaitsForAnotherBundlesIsNotReplacedMeanwh
   EXPECT_TRUE(switch_to(kNextMaps));
 }
 
+TEST_F(RunnerTest, ButItIsRepairedMeanwhile) {
+  machine.run_time = 1min;
+  complete(kForms);
+  machine.run_for(1s);
+  complete(kMaps);
+  machine.runner->on_status({{.head = kMaps, .phase = census::Phase::receiving}});
+  machine.run_for(1s);
+  EXPECT_TRUE(switch_to(kMaps));
+}
+
 TEST_F(RunnerTest, ACommandThatHangsHoldsUpAnotherBundleOnlyForAWhile) {
   machine.run_time = 1h;
   complete(kForms);

@@ -51,6 +51,32 @@ TEST_F(Rooms, OfTwoBundlesThatDoNotBothFitOneInstallsAndTheOtherFollowsOnceThere
   EXPECT_TRUE(peer.complete(second));
 }
 
+// As after a command has run for longer than it may hold its bundle.
+class HungCommand : public SwitchLock {
+ public:
+  bool try_lock(const std::string& /*name*/) override { return true; }
+  void unlock(const bundle::SignedHead& /*head*/, bool /*installed*/) override {}
+  [[nodiscard]] bool is_free(const std::string& /*name*/) const override { return true; }
+  [[nodiscard]] bool is_read(const std::string& /*name*/) const override { return true; }
+  void note_link(const std::string& /*name*/, const disk::Stat& /*before*/, const disk::Stat& /*after*/) override {}
+};
+
+TEST(RoomUnderACommand, OneThatHangsDoesNotKeepAPreviousVersionsRoomFromAnotherBundle) {
+  const Release first = Release::make({{"", noise(2'000'000, 1)}}, 1),
+                second = Release::make({{"", noise(2'000'000, 2)}}, 2);
+  const Release other = Release::make({{"", noise(2'000'000, 3)}}, 1, "other");
+  Peer peer;
+  peer.config.switch_lock = std::make_shared<HungCommand>();
+  must(peer.start());
+  for (const Release* release : {&first, &second}) {
+    peer.offer(*release);
+    ASSERT_TRUE(peer.complete(*release));
+  }
+  peer.leave_free(1'000'000);
+  peer.offer(other);
+  EXPECT_TRUE(peer.complete(other));
+}
+
 TEST_F(Rooms, AVersionKeepsItsRoomThoughAWriteHasTakenTheGapBeforeItButNotForEver) {
   const Release first = Release::make({{"", noise(10, 1)}}, 1, "first");
   const Release second = Release::make({{"", noise(10, 2)}}, 1, "second");

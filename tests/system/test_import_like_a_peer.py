@@ -48,6 +48,16 @@ def test_an_update_builds_on_a_version_that_only_the_drive_knows(office, laptop)
     assert has_newest(laptop, office)
 
 
+def test_an_update_builds_on_another_machines_drive_with_the_same_version(fleet, office, laptop):
+    stick, other = export_edit(office, 1), fleet.machine("other")
+    for machine in (laptop, other):
+        take(machine, stick)
+    shutil.rmtree(laptop.out)
+    other.out.rename(laptop.out)
+    take(laptop, export_edit(office, 2, "--update"))
+    assert has_newest(laptop, office)
+
+
 def test_an_update_builds_on_a_drive_that_has_gone_back_to_its_base(office, laptop, tmp_path):
     take(laptop, export_edit(office, 1))
     run("cp", "-a", laptop.out, tmp_path / "backup")

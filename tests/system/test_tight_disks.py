@@ -156,6 +156,26 @@ def test_a_bundle_that_only_has_dropped_gives_up_its_download_and_says_so(fleet,
     assert [event["name"] for event in laptop.events("discarded")] == ["south"]
 
 
+@known_bug("a dropped bundle keeps the version that a restored state folder has on record, though a later one is shown")
+def test_and_its_previous_version_after_a_restore(fleet, tmp_path):
+    office, laptop = fleet.source(write_random(tmp_path / "south", 8 * MB), name="south"), fleet.machine()
+    with volume(laptop.out, 100):
+        laptop.start(peers=[office]).wait_for("complete")
+        laptop.stop()
+        backup = shutil.copytree(laptop.state, tmp_path / "backup")
+        office.publish(write_random(tmp_path / "south", 8 * MB, seed=2), "south")
+        laptop.start(peers=[office]).wait_for("complete", version=2)
+        laptop.stop()
+        shutil.rmtree(laptop.state)
+        backup.rename(laptop.state)
+        leave_free(laptop.out, 4)
+        office.publish(write_random(tmp_path / "north", 8 * MB, seed=3), "north")
+        laptop.start("--only", "north", peers=[office])
+        wait_until(lambda: (laptop.out / "north").exists() or "is stuck" in laptop.log())
+        laptop.stop()
+        expect((laptop.out / "north").exists(), "it waits for room")
+
+
 @known_bug("nothing tells a part of an archive from an encrypted database")
 def test_an_unchanged_part_of_an_archive_needs_no_room(fleet, tmp_path):
     tree = write_random(tmp_path / "tree/archive.ab", 8 << 20).parent

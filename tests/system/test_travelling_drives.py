@@ -5,7 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from cards import name_of
-from harness import events_in, snapshot, wait_until, write_random
+from harness import events_in, kestrel, snapshot, wait_until, write_random
 from mounted import mounted, run
 from operating import id_of, publish, run_on
 from trees import files_under
@@ -112,6 +112,38 @@ def test_a_bundle_that_is_left_out_stays_in_reach_when_its_drive_is_mounted_else
     finally:
         laptop.kill()
         run("umount", laptop.out)
+
+
+def test_status_does_not_pass_a_link_that_leads_to_another_card(fleet, office, laptop):
+    add_file(office, "north")
+    with mounted("exfat", laptop.out):
+        fetch(laptop, office)
+        laptop.state.rename(own := laptop.folder / "own")
+        for entry in laptop.out.iterdir():
+            run("rm", "-rf", entry)
+        fetch(laptop, office)
+        assert [status["complete"] for status in laptop.status()] == [True]
+        shutil.rmtree(laptop.state)
+        own.rename(laptop.state)
+        assert not name_of(laptop).exists()
+        assert [status["complete"] for status in laptop.status()] == [False]
+
+
+def test_another_machines_card_gets_its_link_while_a_later_version_is_awaited(fleet, office, laptop, tmp_path):
+    other = fleet.machine("other")
+    other.out = laptop.out
+    maps = add_file(office, "north")
+    with mounted("exfat", laptop.out):
+        fetch(other, office)
+        for name in ("south", "west"):
+            add_file(office, name)
+        run_on(office, "export", tmp_path / "stick", "--update")
+        office.stop()
+        kestrel("import", tmp_path / "stick", *laptop.places, code=2)
+        laptop.start()
+        wait_until(lambda: name_of(laptop).exists(), "the link")
+        assert (name_of(laptop) / "north").read_bytes() == maps["north"][2]
+        laptop.stop()
 
 
 def test_a_rollback_is_served_from_a_state_folder_that_has_moved(fleet, laptop):

@@ -166,6 +166,18 @@ struct Leftovers {
   bool lacks_name = false;
 };
 
+// A swapped card may have the recorded version in another folder than the one that this machine's link leads to.
+Status check_name(disk::FileSystem& disk, const std::string& state, const records::BundleStatus& bundle) {
+  KESTREL_TRY(records::check_drive(disk, state, bundle));
+  const records::VersionStatus& newest = bundle.newest;
+  const std::string path = disk::join(bundle.out, newest.head->name);
+  if (!newest.complete || newest.place != records::Place::installed || newest.head->withdrawn ||
+      records::shown_top(disk, path) == path || records::is_in_reach(disk, path) != false)
+    return {};
+  return failure(Error::Kind::damaged, "{} does not lead to its files until the peer has mended it",
+                 bundle::shown(records::name_for_programs(disk, path)));
+}
+
 // Nothing if the output folder lies on a share that has stopped answering.
 std::optional<Leftovers> find_leftovers(const std::string& state, const records::BundleStatus& bundle) {
   constexpr Duration kPatience = 5s;
@@ -175,7 +187,7 @@ std::optional<Leftovers> find_leftovers(const std::string& state, const records:
       host::PosixFileSystem disk;
       const std::string &name = bundle.newest.head->name, path = disk::join(out, name);
       return Leftovers{records::list_kept(disk, out, name), records::list_aside(disk, out, name),
-                       records::name_for_programs(disk, path), records::check_drive(disk, state, bundle),
+                       records::name_for_programs(disk, path), check_name(disk, state, bundle),
                        records::has_name(disk, path) == false};
     });
   };

@@ -105,7 +105,7 @@ Time Runner::poll(Time now) {
   const Time turn_at = strays_.empty() ? give_turns(now) : await_strays(now);
   std::set<std::string> waiting, refused;
   for (const std::shared_ptr<Job>& job : jobs_) {
-    if (!job->had_turn && !job->succeeded) waiting.insert(job->head->name);
+    if (!job->had_turn && !job->succeeded && !job->in_repair) waiting.insert(job->head->name);
     if (job->flawed) refused.insert(job->head->name);
   }
   hold_.set_waiting(std::move(waiting), std::move(refused));

@@ -117,9 +117,9 @@ Status Switch::mend_link(bool is_kept_up, const std::function<bool()>& may_be_sh
   const std::optional<disk::Kind> kind = KESTREL_TRY(kind_at(disk_, path_));
   if (kind && kind != disk::Kind::link)
     return noted || leads_to_real_tree() || !may_be_shown() ? Status{} : point_at_real_tree();
-  if (!noted || is_kept_up) return {};
+  if (!noted) return {};
   const bool is_own = noted->links == links_folder(noted->is_in_out);
-  if ((is_own && noted->is_followed(disk_)) || !may_be_shown()) return {};
+  if ((is_own && (is_kept_up || noted->is_followed(disk_))) || !may_be_shown()) return {};
   // The first way needs no room on the drive.
   return is_own && noted->has_fixed_link(disk_) ? noted->aim(disk_) : point_at({.top = noted->home.top}, noted->home);
 }

@@ -22,7 +22,7 @@ class Switch {
   // Does so for an installed tree. On a drive that cannot, it moves the tree to a home, and points programs there.
   Status give_home(const Earlier& shown);
   // Lets programs reach what the drive shows, if they cannot and it `may_be_shown`. No file moves. The pointer of a
-  // bundle that `is_kept_up` is left to its switches.
+  // bundle that `is_kept_up` is left to its switches, unless it lies in another links folder.
   Status mend_link(bool is_kept_up, const std::function<bool()>& may_be_shown);
   // If a switch to `home` has left the name free, gives it back to the tree that had it. `home` has not been shown
   // then.

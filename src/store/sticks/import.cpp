@@ -373,9 +373,12 @@ std::optional<Footing> find_footing(disk::FileSystem& disk, const ImportRequest&
                            .value_or(records::Versions{})
                            .ledgers;
   const bundle::SignedHead* held = records::newest_whole(ledgers, name);
+  const bool has_held_tree = std::ranges::any_of(ledgers, [&](const records::Ledger& it) {
+    return held != nullptr && it.head.id() == held->id() && disk.stat(it.top());  // or the drive has been swapped
+  });
   const auto build_on = [&](const bundle::SignedHead& own, const std::string& top, bool is_seed) {
     const std::optional<bundle::VersionId> base = base_with_content_of(own, parcel);
-    if (!base || (base == own.id() && held != nullptr && held->id() == own.id() && !is_seed))
+    if (!base || (base == own.id() && has_held_tree && held->id() == own.id() && !is_seed))
       return std::optional<Footing>();
     Result<bundle::Index> index = records::read_index(disk, request.state, own);
     if (const auto home = records::linked_home(disk, path, name).value_or(std::nullopt); !index && home)
