@@ -83,7 +83,10 @@ void write_patch_sizes(Writer& out, const PatchHead& patch) {
 Bytes last_withdrawal_field(const Head& head) {
   Bytes value, field;
   Writer(value).varint(head.last_withdrawal);
-  if (head.withdrawn) Writer(value).varint(head.earlier_floor);
+  if (head.withdrawn) {
+    for (const std::uint64_t number : {head.earlier_floor, head.also_undoes, std::uint64_t{head.earlier_target}})
+      Writer(value).varint(number);
+  }
   Writer out(field);
   if (head.last_withdrawal != 0) write_field(out, Tag::last_withdrawal, value);
   return field;
@@ -177,7 +180,10 @@ Decoded decode(ByteView bytes) {
           break;
         case Tag::last_withdrawal:
           head.last_withdrawal = value.varint(head.number);
-          if (head.withdrawn) head.earlier_floor = value.varint(head.number);
+          if (!head.withdrawn) break;
+          head.earlier_floor = value.varint(head.number);
+          head.also_undoes = value.varint();
+          head.earlier_target = value.varint32(UINT32_MAX);
           break;
         case Tag::edits:
           head.edits.emplace().page = read_page_field(value);

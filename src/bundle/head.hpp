@@ -115,7 +115,10 @@ struct Head {
   // The number of the latest withdrawal that its signer knew of, be it this one. Those of releases before 0.5.0 do not
   // count, since a fleet may have settled on a version that passed them.
   std::uint64_t last_withdrawal = 0;
-  std::uint64_t earlier_floor = 0;  // of a withdrawal: the floor before it
+  // Of a withdrawal: the floor before it, the content_mark() of other files that had been out just before (beside a
+  // trial, or until a rollback), and the size of their segments, without which the same files get another hash.
+  std::uint64_t earlier_floor = 0, also_undoes = 0;
+  std::uint32_t earlier_target = 0;
 
   [[nodiscard]] std::uint64_t content_mark() const { return Reader(root.hash).fixed<std::uint64_t>(); }
   [[nodiscard]] Rank rank() const {

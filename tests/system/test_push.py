@@ -7,7 +7,7 @@ from types import SimpleNamespace
 
 import pytest
 from harness import KESTREL, events_in, expect, kestrel, known_bug, snapshot, wait_until, write_random, write_tree
-from operating import enrol, event_of, run_on
+from operating import enrol, event_of, run_on, versions_on
 from users import site  # noqa: F401
 
 LOSSY = ("--link-loss", "30", "--link-rtt", "20")
@@ -27,6 +27,12 @@ def begin_push(server, path, contact, *options, env=None, **named):
     """Gives a Machine that stands for the command."""
     job = type(server)(SimpleNamespace(folder=server.folder), f"job{len(list(server.folder.iterdir()))}")
     job.launch([KESTREL, *push_words(server, path, contact, *options, **named)], env=env)
+    return job
+
+
+def try_push(*words):
+    job = begin_push(*words)
+    job.wait_for_exit()
     return job
 
 
@@ -148,11 +154,46 @@ def wiped_hub(fleet, maps):
 
 def test_it_signs_nothing_until_a_laptop_has_reached_a_wiped_first_contact(fleet, maps):
     hub, laptop = wiped_hub(fleet, maps)
-    done = push(fleet.machine(), maps, hub.start(), code=1)
-    assert "may have been wiped" in done.stderr and not signed(done)
+    hub.start()
+    for options in [(), ("--number", 41)]:
+        done = push(fleet.machine(), maps, hub, *options, code=1)
+        assert "may have been wiped" in done.stderr and not signed(done)
     laptop.start(peers=[hub])
     hub.wait_for("complete")
     assert signed(push(fleet.machine(), maps, hub)) == [2]
+
+
+def taught_hub(fleet, maps, afresh):
+    """A wiped first contact that has heard a build server's version 1, while a laptop that is off has version 2."""
+    hub, server = fleet.machine().start(), fleet.machine()
+    laptop = fleet.machine().start(peers=[hub])
+    push(server, maps, hub)
+    (maps / "notes.txt").write_text("corrected")
+    push(fleet.machine(), maps, hub)
+    laptop.wait_for("complete", version=2)
+    assert laptop.stop() == hub.stop() == 0
+    shutil.rmtree(hub.state)
+    shutil.rmtree(hub.out)
+    fleet.file.write_text(re.sub(r"Unix time \d+", "Unix time 1700000000", fleet.file.read_text()))
+    hub = (fleet.machine() if afresh else hub).start()
+    (maps / "notes.txt").write_text("corrected again")
+    assert not signed(push(server, maps, hub, code=1))
+    return hub, server, laptop
+
+
+def test_what_a_refused_push_has_told_a_wiped_first_contact_confirms_no_later_one(fleet, maps):
+    hub, server, laptop = taught_hub(fleet, maps, afresh=False)
+    for machine in [server, fleet.machine()]:
+        assert "may have been wiped" in push(machine, maps, hub, code=1).stderr
+    laptop.start(peers=[hub])
+    hub.wait_for("complete", version=2)
+    assert wait_until(lambda: try_push(server, maps, hub).events("published"), "the push")[0]["version"] == 3
+
+
+@known_bug("a first contact that was installed afresh confirms to a push what an earlier, refused push has told it")
+def test_nor_does_what_it_has_told_one_that_was_installed_afresh(fleet, maps):
+    hub, server, _ = taught_hub(fleet, maps, afresh=True)
+    expect(not try_push(server, maps, hub).events("published"), "it signed version 2 again")
 
 
 def test_a_blank_fleet_that_is_not_new_is_begun_by_a_number(fleet, maps):
@@ -202,9 +243,14 @@ def test_a_metered_machine_is_no_holder_but_of_its_own_trial(fleet, maps):
 
 def test_a_push_with_a_number_can_be_repeated(fleet, maps):
     relay, server = fleet.machine().start("--relay-only"), fleet.machine()
+    holder = fleet.machine().start(peers=[relay])
+    push(server, maps, relay)
+    holder.stop()
+    write_random(maps / "more", 50_000)
     assert signed(push(server, maps, relay, "--number", 41, "--timeout", 2, code=1)) == [41]
-    fleet.machine().start(peers=[relay])
+    holder.start(peers=[relay])
     assert signed(push(server, maps, relay, "--number", 41)) == [41]
+    assert snapshot(holder.out / "maps") == snapshot(maps)
     write_random(maps / "new", 10)
     assert "number 42" in push(server, maps, relay, "--number", 41, code=2).stderr
 
@@ -219,6 +265,52 @@ def test_it_never_sends_again_the_files_that_were_taken_back(fleet, maps, tmp_pa
         assert "these very files were" in push(machine, build, hub, code=2).stderr
     write_random(build / "bad", 10, seed=2)
     assert signed(push(fleet.machine(), build, hub)) == [4]
+
+
+@pytest.mark.parametrize("before", ["a rollback", "a trial", "growth"])
+def test_nor_withdrawn_files_that_the_last_hash_does_not_name(fleet, maps, tmp_path, before):
+    build = write_tree(tmp_path / "build")
+    write_random(build / "bad", 10)
+    if before == "growth":
+        for folder, megabytes in [(maps, 60), (build, 100)]:
+            (folder / "blank").write_bytes(bytes(megabytes * 10**6))
+    hub = fleet.source(maps)
+    push(fleet.machine(), build, hub)
+    if before == "a rollback":
+        run_on(hub, "rollback", "maps", "1", "--key", fleet.key)
+    if before == "a trial":
+        hub.publish(maps, "maps", "--to", "tester")
+    run_on(hub, "withdraw", "maps", "--key", fleet.key)
+    assert "these very files were withdrawn" in push(fleet.machine(), build, hub, code=2).stderr
+
+
+def test_after_a_version_that_nobody_holds_it_checks_against_the_one_that_machines_keep(fleet, maps, tmp_path):
+    hub, build = fleet.source(maps), write_tree(tmp_path / "build")
+    job = fleet.machine().start(peers=[hub])
+    job.wait_for("complete")
+    kestrel("pause", "--config", "/dev/null", "--state", job.state)
+    write_random(build / "new", 10)
+    job.publish(build)
+    wait_until(lambda: versions_on(hub) == {"maps": 2}, "the hub to hear")
+    job.stop()
+    server, wrong = fleet.machine(), write_random(tmp_path / "wrong/video", 700_000, seed=9).parent
+    write_random(build / "new", 10, seed=2)
+    wait_until(lambda: "would drop most" in try_push(server, wrong, hub, "--timeout", 3).log(), "the check")
+    assert signed(push(server, build, hub, "--timeout", 5)) == [3]
+
+
+def test_a_version_that_has_overruled_another_is_handed_over_before_it_gives_1(fleet, maps, tmp_path):
+    hub, server, office, laptop = fleet.machine().start(), fleet.machine(), fleet.machine(), fleet.machine()
+    office.publish(write_tree(tmp_path / "other", seed=2), "maps")
+    laptop.start(peers=[office.start()]).wait_for("complete")
+    assert laptop.stop() == office.stop() == 0
+    push(server, maps, hub)
+    write_random(maps / "new", 500_000, seed=9)
+    job = begin_push(server, maps, hub, "--up", "1mbit")
+    job.wait_for("published", version=2)
+    laptop.start(peers=[hub])
+    assert job.wait_for_exit() == 1 and "has overruled" in job.log()
+    hub.wait_for("complete", version=2)
 
 
 def test_it_publishes_a_bundle_that_a_keys_replacement_has_dropped(fleet, maps, tmp_path):

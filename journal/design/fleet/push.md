@@ -23,7 +23,7 @@ word need only be a first contact's agreement.
 **The visitor reads `kestrel.toml` itself,** and passes over what concerns the machine's bundles and services. A list of options to pass on lost: it leaked a password, and dropped every new limit.
 
 **A wiped first contact.** A new fleet, and an old one whose only first contact was installed afresh, send a new server the same datagrams. To sign in neither
-breaks every script that runs `init` and pushes. So a blank fleet needs `--number`, except in the hour after `init`, and then only if the first contact has no trace of
+breaks every script that runs `init` and pushes. So a blank fleet needs `--number 1`, except in the hour after `init`, and then only if the first contact has no trace of
 an earlier state folder at that path. A first contact that is replaced within that hour still misleads a push.
 
 **What still stands.** The third copy is needless: the peer installs what was published because `OUT/NAME` exists. A state folder has one output folder, so on a

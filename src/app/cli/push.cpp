@@ -59,13 +59,17 @@ void Push::describe(Options& options) {
   }
 }
 
+std::vector<records::BundleStatus> Push::read_bundles() const {
+  return records::read_bundles(signing_.disk, request_.state, fleet_.publisher)
+      .value_or(std::vector<records::BundleStatus>{});
+}
+
 // With the new files as its seed, it fetches only those parts of the newest version that have changed. A state folder
 // has one output folder, so that of a machine's own peer stays.
 Status Push::start_peer() {
   const std::string own_out = disk::join(request_.state, kOwnOut);
   std::string out = own_out;
-  for (const auto& known : records::read_bundles(signing_.disk, request_.state, fleet_.publisher)
-                               .value_or(std::vector<records::BundleStatus>{})) {
+  for (const auto& known : read_bundles()) {
     const bool has_moved_along =
         known.out == disk::join(disk::parent_of(known.out), kOwnOut) && signing_.disk.stat(own_out);
     if (!known.out.empty() && !has_moved_along) out = known.out;
@@ -128,11 +132,9 @@ Result<std::string> Push::await_backing() {
     enough_at_end_ = footing.backing == Backing::published ? Backing::agreed : Backing::wiped;
     if (footing.backing >= Backing::confirmed || (footing.backing == Backing::unopposed && is_new)) return "";
     if (footing.backing < Backing::wiped) continue;
-    return request_.number
-               ? ""
-               : "nothing is signed, since the first contacts know no version of their own, and may have been wiped. "
-                 "If "
-                 "they have, push again once a laptop has reached them. If this fleet is new, begin it with --number 1";
+    if (request_.number == 1U) return "";  // a build's own number says nothing about the fleet
+    return "nothing is signed, since the first contacts know no version of their own, and may have been wiped. If they "
+           "have, push again once a laptop has reached them. If this fleet is new, begin it with --number 1";
   }
   if (const Status admitted = signing_.check_is_admitted(footing.standing); !admitted) return admitted.error().message;
   return "nothing is signed, since no first contact has confirmed the fleet's newest versions. Check that one runs and "
@@ -160,11 +162,13 @@ Result<Exit> Push::join() {
 
 Result<Exit> Push::catch_up(Screen& screen) {
   if (!wanted_) return Exit::done;
+  bool is_fetched = false;  // by this peer, which then takes the newest version that can be had
   for (Time moved_at = host::now(); host::now() - moved_at < patience_; std::this_thread::sleep_for(kLookEvery)) {
     const control::Answer answer =
         KESTREL_TRY(control::ask(request_.state, control::AskStatus{request_.name}, patience_));
     const auto* status = std::get_if<control::PeerStatus>(&answer);
-    if (status == nullptr || status->versions.empty()) break;
+    is_fetched = status != nullptr && !status->versions.empty();
+    if (!is_fetched) break;
     const control::PeerStatus::Version& newest = status->versions.front();
     const auto head = KESTREL_TRY(bundle::SignedHead::parse_any_signer(newest.head, fleet_.publisher));
     const auto ledger = records::read_ledger(signing_.disk, request_.state, to_hex(head.id()));
@@ -173,15 +177,21 @@ Result<Exit> Push::catch_up(Screen& screen) {
       break;
     if (hooks::Handover::moves(newest.phase)) moved_at = host::now();
   }
-  // Its only holder may be gone for good, and then only a new version helps. That needs no more than its list of files.
+  // Its only holder may be gone for good, and then only a new version helps. That needs no more than its list of files,
+  // or that of the version which machines keep meanwhile.
   bundle::StandingHeads standing;
   for (const bundle::SignedHead& head : heads_in(KESTREL_TRY(ask(host::now())), fleet_.publisher)) standing.add(head);
   const bundle::SignedHead* general = standing.for_all(request_.name);
   const auto is_listed = [&](const bundle::SignedHead& head) {
     return records::read_index(signing_.disk, request_.state, head, records::SliceHashes::leave).has_value();
   };
+  const auto is_kept_meanwhile = [&](const records::BundleStatus& it) {
+    return is_fetched && it.installed && it.installed->head->name == request_.name &&
+           request_.still_trusts(it.installed->head) && is_listed(it.installed->head);
+  };
   if (request_.allow_shrink || general == nullptr || (*general)->withdrawn ||
-      std::ranges::any_of(standing.of(request_.name), is_listed))
+      std::ranges::any_of(standing.of(request_.name), is_listed) ||
+      std::ranges::any_of(read_bundles(), is_kept_meanwhile))
     return Exit::done;
   return give_up(screen,
                  fmt::format("nothing is signed, since these files cannot be checked against {}. No machine has "
@@ -190,7 +200,8 @@ Result<Exit> Push::catch_up(Screen& screen) {
                              version_text(**general)));
 }
 
-std::string Push::fate_of(const bundle::SignedHead& head, const Footing& footing) const {
+// One that has won is still handed over, since the fleet will wait for it.
+std::string Push::fate_of(const bundle::SignedHead& head, const Footing& footing, bool is_held) const {
   bundle::StandingHeads standing;
   standing.add(head);
   for (const bundle::SignedHead& other : heads_in(footing, fleet_.publisher)) standing.add(other);
@@ -201,6 +212,7 @@ std::string Push::fate_of(const bundle::SignedHead& head, const Footing& footing
         "{} does not stand, since the fleet has {}{}. Run this command again only if its files are to replace that",
         version_text(*head), winner.withdrawn ? "withdrawn it, as " : "another, ", version_text(winner));
   }
+  if (!is_held) return "";
   const auto answer = control::ask(request_.state, control::ExchangeRepeats{head->name}, kAnswerPatience);
   const auto* known = answer ? std::get_if<control::KnownRepeats>(&*answer) : nullptr;
   const auto objects = [&](const bundle::Repeat& it) {
@@ -228,7 +240,8 @@ Result<Exit> Push::hand_over(Screen& screen, const bundle::SignedHead& head, boo
     const bool has_setting = with_setting && peer_has_own_records();
     const Result<Footing> footing = held_at ? ask(*held_at) : ask(began_at, head.bytes());
     if (!footing) break;
-    if (const std::string fate = fate_of(head, *footing); !fate.empty()) return give_up(screen, fate);
+    if (const std::string fate = fate_of(head, *footing, held_at.has_value()); !fate.empty())
+      return give_up(screen, fate);
     if (held_at && footing->backing >= enough_at_end_ &&
         (!with_setting || (has_setting && footing->has_told_records))) {
       screen.result(version_event("pushed", *head, {{"content_hash", content_hash(*head)}}),

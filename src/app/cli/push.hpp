@@ -5,6 +5,7 @@
 #include "app/cli/fleet_file.hpp"
 #include "app/cli/signing.hpp"
 #include "app/host/child.hpp"
+#include "store/records/state_folder.hpp"
 
 namespace kestrel::cli {
 
@@ -39,7 +40,8 @@ class Push {
   // Whether the peer has taken up all that was signed here.
   [[nodiscard]] bool peer_has_own_records() const;
   // Empty while that version stands.
-  [[nodiscard]] std::string fate_of(const bundle::SignedHead& head, const Footing& footing) const;
+  [[nodiscard]] std::string fate_of(const bundle::SignedHead& head, const Footing& footing, bool is_held) const;
+  [[nodiscard]] std::vector<records::BundleStatus> read_bundles() const;
 
   Signing& signing_;
   publish::PublishRequest& request_;

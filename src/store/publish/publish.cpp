@@ -215,7 +215,7 @@ Status check_undoes_nothing(const Lineage& lineage, const PublishRequest& reques
   for (const bundle::SignedHead& head : lineage.standing()) {
     if (!head.is_trusted() || (!head->withdrawn && head->restores == 0)) continue;
     const std::string_view undone = head->withdrawn ? "withdrawn" : "rolled back";
-    if (request.unattended && head->undoes == next.content_mark()) {
+    if (request.unattended && (head->undoes == next.content_mark() || head->also_undoes == next.content_mark())) {
       return failure(Error::Kind::bad_input,
                      "these very files were {} by {} v{}, so nothing is signed. Correct them first. If you do mean to "
                      "send them again, publish them without --push",
@@ -388,7 +388,9 @@ Result<Published> withdraw(disk::FileSystem& disk, const PublishRequest& request
   bundle::Built empty = KESTREL_TRY(bundle::build_empty());
   empty.head.withdrawn = true;
   const std::string top = KESTREL_TRY(disk.resolve(request.dry_run ? "/" : lineage.own_file("")));  // it is never read
-  Published published = KESTREL_TRY(describe(disk, request, top, empty.index, lineage.newest_indexed()));
+  const std::optional<Lineage::Indexed> old = lineage.newest_indexed();
+  if (old) empty.head.earlier_target = old->index.segment_target;
+  Published published = KESTREL_TRY(describe(disk, request, top, empty.index, old));
   if (newest) published.previous_number = (*newest)->number;
   const bool unchanged =
       newest && (*newest)->withdrawn && (*newest)->last_withdrawal != 0 && lineage.is_current() && !request.number;
