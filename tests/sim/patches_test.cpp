@@ -76,7 +76,7 @@ bool completes_soon_after_a_courier_comes(std::uint64_t down_cap) {
 
 TEST(TricklingPatch, HidesNoMemberThatHasTheVersionItself) { EXPECT_TRUE(completes_soon_after_a_courier_comes(0)); }
 
-// An open bug. See docs/reference/known-issues.md.
+// An open bug. See the README's known issues.
 TEST(TricklingPatch, IsKnownToHideItUnderACapThatCoversTheSite) {
   const bool completed = completes_soon_after_a_courier_comes(5'000'000);
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(completed), "completed");

@@ -1,4 +1,4 @@
-"""Known issues of installed files. See docs/reference/known-issues.md."""
+"""Known issues of installed files. See the README's known issues."""
 
 import os
 import shutil

@@ -1,4 +1,4 @@
-"""Open bugs in the use of links. See docs/reference/known-issues.md.
+"""Open bugs in the use of links. See the README's known issues.
 
 Real processes show these only on a quiet machine, so the tests run the same peer in the simulator, whose results depend
 on nothing but the build and the seed."""
