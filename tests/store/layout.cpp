@@ -2,12 +2,12 @@
 
 #include "core/crypto/hash.hpp"
 #include "core/disk/files.hpp"
-#include "sim/must.hpp"
+#include "tests/bundle/samples.hpp"
 
 namespace kestrel::store {
 namespace {
 
-using sim::must;
+using bundle::must;
 
 void list_into(Listing& listing, sim::MemoryDisk& disk, const std::string& top, const std::string& relative) {
   const std::string path = disk::join(top, relative);

@@ -234,6 +234,7 @@ def test_the_other_files_are_served_while_one_awaits_its_repair(camp):
     with path.open("r+b") as file:
         file.write(b"forged")
     laptop.start(*SERVE).wait_for_log("differs from what was signed")
+    wait_until(lambda: get(laptop, "/maps/notes.txt")[0] != 503, "the server to hear of the bundle")  # nobody repairs
     assert get(laptop, "/maps/notes.txt") == (200, (folder / "notes.txt").read_bytes())
     assert get(laptop, "/maps/maps/north.bin")[0] == 503
 
