@@ -43,6 +43,7 @@ These explain today's design. The lists below mark each entry that a later one h
 ## Designs: bundle
 
 - [A rollback loses to a withdrawal of the same number](design/bundle/a-rollback-loses-to-a-withdrawal.md)
+- [A withdrawal comes before any number](design/bundle/a-withdrawal-comes-before-any-number.md)
 - [Who gets which version](design/bundle/audiences.md)
 - [Versions (as of 0.3.1)](design/bundle/choosing-versions-in-0.3.1.md). **Superseded** by the manual
 - [Chunk size, and where chunks end](design/bundle/chunks.md)
@@ -71,18 +72,22 @@ These explain today's design. The lists below mark each entry that a later one h
 - [The census, format 3 (as of 0.3.1)](design/fleet/census-in-0.3.1.md). **Superseded** by the manual
 - [Carrying 5,000 statuses over a thin link](design/fleet/census.md). Changed in part by [Counting 5,000 machines in a quarter of a minute](design/fleet/a-quick-count.md)
 - [A site's label is no proof of being in touch](design/fleet/labels-vouch-for-nothing.md)
+- [A list of heads goes with its card](design/fleet/lists-go-with-cards.md)
 - [No key stands in for another](design/fleet/no-key-stands-in.md). **Superseded** by [Only the operator excuses a key](design/fleet/only-the-operator-excuses-a-key.md)
 - [Only the operator excuses a key](design/fleet/only-the-operator-excuses-a-key.md)
 - [Only this release's word puts a laptop in touch](design/fleet/only-this-release-gives-touch.md)
 - [Ordering a key's cards](design/fleet/order-of-cards.md)
 - [`publish --push` borrows a whole peer, which stays out of the fleet's view](design/fleet/push.md)
+- [A resumed download: the server remembers what it began with](design/fleet/resumed-downloads.md)
 - [A go is about named machines](design/fleet/roster.md)
 - [Serving files by HTTP: every byte is checked as it is sent](design/fleet/serving-files.md)
 - [Signed settings](design/fleet/signed-settings.md)
+- [The last setting holds](design/fleet/the-last-setting-holds.md)
 - [The page says nothing good of a row that it is not true of](design/fleet/the-page-claims-no-more.md)
 - [The fleet's time left: report rates promptly, and expect laggards to catch up](design/fleet/time-left.md)
 - [Two machines that name only each other stay cut off](design/fleet/two-first-contacts-that-name-each-other.md)
 - [Never saying that all is well when it is not](design/fleet/verdict.md)
+- [What no go can know](design/fleet/what-no-go-can-know.md)
 - [Telling why a machine is slow](design/fleet/why-slow.md)
 
 ## Designs: net
@@ -107,6 +112,7 @@ These explain today's design. The lists below mark each entry that a later one h
 - [A second rate controller](design/net/second-rate-controller.md). Changed in part by [How long a queue a downlink keeps](design/net/downlink-target.md)
 - [Several uplinks](design/net/several-uplinks.md)
 - [Streams over TCP](design/net/streams-over-tcp.md)
+- [The link decides what is counted, and the route what may be moved](design/net/the-link-decides-the-toll.md)
 - [Trust records, format 1 (as of 0.3.1)](design/net/trust-in-0.3.1.md). **Superseded** by the manual
 - [Shutting out a lost laptop, and replacing a key](design/net/trust.md)
 - [What TCP still costs, and what is left of `valley`'s regression](design/net/what-tcp-still-costs.md)
@@ -152,12 +158,14 @@ These explain today's design. The lists below mark each entry that a later one h
 - [What the links folder owes to withdrawals, other users and a lost state folder](design/store/links-folder-repairs.md)
 - [No reading outlasts a boot](design/store/no-reading-outlasts-a-boot.md)
 - [Each byte is hashed once](design/store/one-hash-for-each-byte.md)
+- [One reader says what a drive shows](design/store/one-reader-for-a-drive.md)
 - [Keeping packed blobs](design/store/packed-blobs.md)
 - [A permanent folder for each version](design/store/permanent-folders.md). Changed in part by [A tree never leaves its home, and the name that programs use is never renamed over](design/store/fixed-links.md), [A folder with a database loses its name before the new tree is shown](design/store/quiet-switch.md)
 - [A folder with a database loses its name before the new tree is shown](design/store/quiet-switch.md)
 - [Reading every byte back from the medium](design/store/reading-back.md)
 - [An update reads the bundle once](design/store/reading-once.md)
 - [A start assumes that the last sync failed](design/store/renewed-names.md)
+- [The reuse decides what an unfinished version keeps](design/store/reuse-decides-what-an-old-tree-keeps.md)
 - [A rollback is the publication of a stored version](design/store/rollback-names-its-version.md)
 - [A rollback can pass only a version that no connected machine has heard of](design/store/rollback-past-an-unheard-version.md)
 - [A correction copies saved packets wherever both logs fit](design/store/room-for-both-logs.md)
@@ -191,6 +199,7 @@ These explain today's design. The lists below mark each entry that a later one h
 - [Casts on real hosts](design/swarm/casts-on-real-hosts.md)
 - [One packet for a whole channel](design/swarm/casts.md). **Superseded** by [How a cast starts](design/swarm/starting-a-cast.md), [Running a cast for an uneven crowd](design/swarm/running-a-cast.md), [A broadcast of which any packets will do](design/swarm/interleaved-broadcast.md)
 - [A site uses as many gateways as its links call for](design/swarm/deputies.md). Changed in part by [Sites where each laptop's own link is the limit](design/swarm/wide-sites.md)
+- [A holder keeps only the groups that it is sending](design/swarm/excerpts-for-a-crowd.md)
 - [A cast at 300 Mbit/s](design/swarm/fast-casts.md)
 - [Hops (as of 0.3.1)](design/swarm/hops-in-0.3.1.md). **Superseded** by the manual
 - [Each link carries one copy](design/swarm/hops.md)

@@ -78,9 +78,49 @@ known issues at the time, and differ from one release to the next. The [main ind
 - [The peer aborted when it could not start a thread](bug-62-no-thread.md)
 - [A second peer could start on an output folder that had been removed](bug-63-second-peer-on-emptied-out.md)
 - [Bug 63, in part: other users cannot open a database that is in WAL mode](bug-63-wal-database-unreadable.md)
+- [A run counts though a brief mount covered its files](bug-a-brief-mount-can-cover-a-commands-files.md)
+- [A card brought a trial to a laptop outside it](bug-a-card-brought-a-trial.md)
+- [A failed `import` or `export` gave the code of a useless stick](bug-a-failed-import-gave-2.md)
+- [A failed sync let a power cut bring back a withdrawn bundle's link](bug-a-failed-sync-brought-a-pointer-back.md)
+- [A full disk kept the old `--only` on record](bug-a-full-disk-kept-the-old-only.md)
+- [A restored publisher wrote a stick that a revoked laptop could read](bug-a-restored-publisher-exported-for-the-revoked.md)
+- [A rollback was lost when the state folder moved](bug-a-rollback-was-lost-in-a-move.md)
+- [After a tiny bundle, the next one crawled for good](bug-a-tiny-bundle-left-a-rate-that-was-no-number.md)
+- [After a restore, a withdrawal left untouched files](bug-a-withdrawal-left-untouched-files.md)
+- [A crowd's questions over TCP silenced a source with a small `--up`](bug-acknowledgments-silenced-a-capped-source.md)
+- [An allowance was overshot by what was lost or on its way](bug-allowance-is-overshot.md)
+- [An edit to a file that two versions share shows in the installed one until its repair](bug-an-edit-shows-in-both-versions.md)
+- [0.3.1 did not refuse a state folder of 0.4.0](bug-an-old-release-took-a-new-state-folder.md)
+- [A card that 0.3.1 had updated was set back](bug-an-old-release-updated-a-card.md)
+- [An unwritable disk passed an old version](bug-an-unwritable-disk-passed-an-old-version.md)
+- [An update stick found no base that the machine had](bug-an-update-stick-found-no-base.md)
+- [The first update on exFAT waited for a reboot](bug-an-update-waited-for-a-reboot.md)
+- [Browsers got garbled accents, a whole map for a range, or 403 by IPv6](bug-browsers-misread-served-files.md)
+- [A push with a build number took a wiped first contact for a new fleet](bug-build-number-began-a-fleet.md)
+- [A build server could not be revoked by name, and never showed as waiting](bug-build-server-had-no-name.md)
+- [Bundles on a card had no link](bug-bundles-with-no-link.md)
+- [Casts were neither counted nor held](bug-casts-are-not-counted.md)
+- [The chosen group of a private bundle was lost](bug-chosen-group-was-lost.md)
+- [One malformed request hung a web server, and then the peer](bug-chunk-with-no-end-hung-the-web-server.md)
+- [A first contact 20 ms away lifted the allowance and the hours](bug-close-contact-lifts-the-allowance.md)
+- [`chmod 700 OUT` shut no reader out](bug-closed-output-folder-was-served.md)
+- [A closed file or folder was opened again when its tree could not be found](bug-closings-were-lost-with-link-and-state.md)
+- [A publisher's command was given a file that had been added since the start](bug-command-was-given-a-later-unsigned-file.md)
+- [A kill left a copy of the packet log, and the disk full](bug-copy-of-the-log-fills-the-disk.md)
+- [A corrected `on-complete` command counted without a run](bug-corrected-command-counted-without-a-run.md)
+- [A correction on a tight disk freed bytes that it needed](bug-correction-frees-what-it-needs.md)
+- [A correction on Btrfs lost half of the progress](bug-correction-on-btrfs.md)
+- [A correction wasted a half-fetched patch](bug-correction-wastes-a-patch.md)
+- [Of 150 readers on a slow link, some 30 were cut off](bug-crowd-of-readers-was-cut-off.md)
 - [A withdrawal forgot a former folder whose copy was damaged](bug-damaged-former-copy-forgotten.md)
+- [A dead laptop was not its site's reason](bug-dead-laptop-was-not-its-sites-reason.md)
+- [A bit that decayed while a download waited was reported complete](bug-decay-in-a-waiting-download.md)
+- [A spare phone's route to its DNS server made a VPN metered](bug-dns-route-meters-a-vpn.md)
 - [A withdrawal forgot a drive that was swapped at the upgrade](bug-drive-swapped-at-the-upgrade.md)
 - [A withdrawal forgot a drive that only `import` had used](bug-drive-that-only-import-used.md)
+- [A bundle that `only` had dropped kept its room](bug-dropped-bundle-keeps-its-room.md)
+- [A dropped bundle keeps its previous version after a restore](bug-dropped-bundle-keeps-room-after-a-restore.md)
+- [The manual's command kept the first version under a go](bug-example-keeps-a-stale-copy.md)
 - [`--exit-when-complete` gave 0 though its events were not written](bug-exit-0-without-events.md)
 - [Exporting again stripped a revocation from a stick](bug-export-strips-a-revocation.md)
 - [`admit NAME` let a stolen laptop back in](bug-found-admit-by-name.md)
@@ -116,12 +156,24 @@ known issues at the time, and differ from one release to the next. The [main ind
 - [A laptop that had v2 refused the update from v2](bug-found-update-from-a-promotion.md)
 - [The JSON said `withdrawn` before the fleet had answered](bug-found-withdrawn-before-the-count.md)
 - [Withdrawn bytes stayed with the bad blocks](bug-found-withdrawn-bytes-in-bad-blocks.md)
+- [A full state disk lifted the allowance at each start](bug-full-disk-lifts-the-allowance.md)
+- [An office that was off for 25 pushes objected](bug-full-handovers-made-an-office-object.md)
 - [A laptop went back behind the version that it had installed](bug-going-back-a-version.md)
+- [A reader that closed its sending half got no body](bug-half-closed-reader-got-no-body.md)
+- [A head was fixed before its patch was made](bug-head-fixed-before-the-patch.md)
+- [A holder's memory grew with its crowd, past 2 GB](bug-holders-memory-grew-with-its-crowd.md)
 - [A command's success outlasted damage to its copy](bug-hook-and-a-damaged-copy.md)
 - [A command and repairs set each other off](bug-hook-and-repairs-feed-each-other.md)
+- [The hours kept an old time zone, and ignored a corrected clock](bug-hours-ignore-the-clock.md)
+- [A command that hung kept the room from another bundle](bug-hung-command-kept-the-room.md)
 - [A hung former share stalled the new output folder](bug-hung-former-share.md). **Superseded** by [A former output folder is read as a seed is](../design/store/former-folders-in-time.md)
+- [One hung share stopped all served files](bug-hung-share-stopped-served-files.md)
+- [An unchanged image was copied like a database (partly open)](bug-image-taken-for-a-database.md)
 - [`import` forgot the heads whose files it did not use (fixed)](bug-import-forgets-heads-that-it-cannot-use.md)
 - [`import` did not go by the peer's name](bug-import-forgets-the-name.md)
+- [`import` ignored priorities, spare room and `no-database-wait`](bug-import-ignored-the-peers-rules.md)
+- [`import` installed on a relay](bug-import-installed-on-a-relay.md)
+- [The installer joined with a damaged fleet file](bug-installer-joined-with-a-damaged-fleet-file.md)
 - [`key replace`, or `revoke` after a restore, undid a revocation](bug-k1-revocation-undone.md)
 - [An update opened a closed file once the link was renamed](bug-k10-renamed-link-opened-a-file.md)
 - [A thief's version was installed and run after `key replace`](bug-k11-thiefs-version-after-key-replace.md)
@@ -136,6 +188,12 @@ known issues at the time, and differ from one release to the next. The [main ind
 - [`key replace --keep` during a trial left the version for the rest untrusted](bug-k7-keep-during-a-trial.md)
 - [After `key replace`, `rollback` called the publisher's own version a thief's](bug-k8-replace-disowns-the-way-back.md)
 - [After a revocation, the installer's stick refused every member](bug-k9-stick-refuses-members.md)
+- [`key replace` on a new machine forgot an honest withdrawal](bug-key-replace-forgot-a-floor.md)
+- [A recovery key without its comments was published](bug-key-without-comments-was-published.md)
+- [A cut-off publisher's `revoke` and `key replace` gave 0](bug-keys-cut-off-publisher.md)
+- [One damaged byte brought a thief's version back](bug-keys-damaged-trust-file.md)
+- [`--keep` hid the version that laptops still used](bug-keys-keep-hid-earlier-version.md)
+- [A restored laptop traded the new key's version for a thief's](bug-keys-restored-laptop.md)
 - [Bug L1, on the sender's side: corrections kept a listener at 99%](bug-l1-broadcast-of-a-correction.md)
 - [A correction cost a laptop its saved packets](bug-l1-correction-costs-saved-packets.md)
 - [The upgrade left a database without its log](bug-l10-upgrade-parted-a-log.md)
@@ -171,6 +229,18 @@ known issues at the time, and differ from one release to the next. The [main ind
 - [Withdrawn bytes stayed in a publisher's state folder](bug-late-withdrawn-bytes-in-the-state-folder.md)
 - [A broadcast still filled an XFS disk](bug-late-xfs-takes-blocks-ahead.md)
 - [Which limits of a go no program can remove](bug-limits-of-a-go.md)
+- [A version that nobody held stopped every later push](bug-lost-version-stopped-every-push.md)
+- [IPv6, TCP and callers took a metered link beside a free one](bug-metered-link-beside-a-free-one.md)
+- [A metered link carried a colleague's version](bug-metered-link-carries-a-colleagues-version.md)
+- [`metered = true` in the file lifted the allowance silently](bug-metered-takes-any-text.md)
+- [`/metrics` called an untrusted version `indexing`](bug-metrics-called-untrusted-indexing.md)
+- [One changed file among 3,950,000 took 1.7 GB](bug-millions-of-blank-files-took-1.7-gb.md)
+- [A publisher that missed a withdrawal brought the files back](bug-missed-withdrawal-brought-files-back.md)
+- [A card had no link while a later version was awaited](bug-moved-card-had-no-link.md)
+- [A laptop that had left its site ignored its hours and its allowance](bug-moved-laptop-stays-a-member.md)
+- [A push from a moved state folder wrote at its old place](bug-moved-state-pushed-into-its-old-place.md)
+- [A waiting update took the name away every second](bug-name-vanishes-each-second.md)
+- [A modem, a hotspot, a fresh link or a failed question counted as free](bug-network-managers-word-is-lost.md)
 - [A camp on a switch lost its cast in an outage](bug-new-a-camp-lost-its-cast-in-an-outage.md)
 - [The advice for a journal that the peer may not read did not work](bug-new-advice-for-an-idle-journal.md)
 - [A command whose answer could not be written gave 0](bug-new-answer-lost-exit-0.md)
@@ -478,16 +548,47 @@ known issues at the time, and differ from one release to the next. The [main ind
 - [Untouched files of a withdrawn version were kept in `_aside`](bug-new-withdrawn-tree-loses-its-successor.md)
 - [Peers left a working UDP path for TCP](bug-new-working-udp-left-for-tcp.md)
 - [A write just before a replaced file is removed is lost](bug-new-write-before-removal.md)
+- [Nightly pushes made the office object](bug-nightly-pushes-filled-the-repeats.md)
+- [No push worked after `key replace --drop`](bug-no-push-after-a-dropped-bundle.md)
 - [An old withdrawal prevented a go after `key replace`](bug-old-withdrawal-prevents-a-go.md)
+- [One edited file stopped the serving of its bundle, and a start gave 404](bug-one-edit-stopped-served-files.md)
+- [One bad sector took all copies of the identity](bug-one-sector-held-the-whole-identity.md)
+- [OpenVPN's kernel device was bypassed](bug-openvpn-in-the-kernel-is-bypassed.md)
+- [A push that overlapped another skipped the check for a shrunken bundle](bug-overlapping-push-skipped-its-check.md)
 - [`rollback` did not undo a promotion on a second machine, or itself during a trial](bug-p1-rollback-after-a-trial.md)
 - [Publications that no head names any more passed for ignored](bug-p2-false-alarms-after-a-restore.md)
 - [Bug P6: paused laptops kept a cast at full rate](bug-p6-paused-laptops-keep-a-cast.md)
 - [An outdated export made a good `import` exit with 1](bug-p7-outdated-export-fails-an-import.md)
 - [P8: smaller faults of the page, and a roster's title](bug-p8-smaller-faults-of-the-page.md)
+- [A cast filled the memory of a far laptop with a slow disk](bug-packets-for-the-log-were-not-counted.md)
+- [The page's verdict did not say what it covered](bug-page-did-not-say-what-it-covers.md)
+- [A viewer was refused, and a probe let a resume mix versions](bug-pieces-were-taken-for-downloads.md)
+- [A promotion set a trial machine's progress back to nothing](bug-promotion-lowered-progress.md)
+- [The peer's own pruning voided a long command](bug-pruning-voids-a-long-command.md)
+- [A publisher installs a trial that does not name it, and runs its command on it](bug-publisher-installed-a-trial-for-others.md)
+- [A publisher served its trial to every reader](bug-publisher-served-a-trial.md)
+- [A push after another server's trial made no patch](bug-push-after-a-trial-had-no-patch.md)
+- [A push beside a peer trusted any first contact](bug-push-beside-a-peer-trusted-any-contact.md)
+- [A push failed by a `stream` URL, behind a proxy, and under sudo](bug-push-by-a-url-or-under-sudo.md)
+- [A push dropped `kestrel.toml`, and showed the proxy's password](bug-push-dropped-the-configuration.md)
+- [A push gave 0 after it had lost](bug-push-gave-0-after-it-had-lost.md)
+- [A push saved its own `--only` as the machine's](bug-push-saved-its-own-only.md)
+- [A push left its only copy on a metered laptop](bug-push-stranded-on-a-metered-laptop.md)
+- [A push took a wiped first contact for a new fleet](bug-push-to-a-wiped-first-contact.md)
+- [A repeated push undid a withdrawal, and a nightly one a rollback](bug-push-undid-a-rollback.md)
+- [A push of the very files undid a withdrawal](bug-push-undid-a-withdrawal-by-another-hash.md)
+- [A push warned that the next version's files differ](bug-push-warned-of-the-edit.md)
+- [A push with `--number` could not be repeated](bug-push-with-a-number-could-not-be-repeated.md)
 - [An update stalled for good after it lost a segment that planning had found](bug-recall-waits-for-a-dropped-list.md)
+- [A refused push taught a wiped first contact, which then confirmed the retry](bug-refused-push-taught-a-wiped-contact.md)
 - [A power cut took back a link whose renewal had failed](bug-renewal-skipped-on-a-full-disk.md)
+- [A repair waited for another bundle's command](bug-repair-waited-for-another-command.md)
 - [A restarted peer counted before it had read its files](bug-restarted-peer-counted-unread.md)
 - [The only publisher passed for one of several after a restore](bug-restored-publisher-passes-for-two.md)
+- [A resumed download was half of each version](bug-resumed-download-mixed-versions.md)
+- [`rollback --priority` did nothing for a bundle that was once hurried](bug-rollback-ignored-its-priority.md)
+- [`rollback NAME N` sent files that the fleet never had](bug-rollback-to-a-lost-version.md)
+- [Rosters took the peer past 800 MB, and one sent with GET was passed over](bug-rosters-bloated-the-peer.md)
 - [Bug S1: a camp stalled beside a box with a sound link](bug-s1-camp-stalls-behind-a-caster.md)
 - [Bug S1, second cause: a relay's cast of an update crawled](bug-s1-needs-that-never-fit.md)
 - [Three scheduled runs gave up a failing command for good](bug-s10-scheduled-runs-give-up-a-hook.md)
@@ -503,18 +604,55 @@ known issues at the time, and differ from one release to the next. The [main ind
 - [A packet log filled the disk](bug-s8-packet-log-fills-the-disk.md)
 - [A rollback fetched a database that was on the disk](bug-s9-rollback-of-a-database.md)
 - [Room was reckoned wrongly in four ways](bug-s9-room-reckoned-wrongly.md)
+- [A second correction did not fit](bug-second-correction-does-not-fit.md)
+- [Served files ignored the pause, the hours, the allowance and the cap](bug-served-files-ignored-pause-and-caps.md)
+- [`key list` said admitted while the peer waited](bug-settings-admitted-while-waiting.md)
+- [One changed setting sent all the records again](bug-settings-all-records-again.md)
+- [A cleared setting came back when a key was replaced](bug-settings-cleared-one-returns.md)
+- [`set` wrote over a damaged record](bug-settings-damaged-record.md)
+- [A failed command was repeated for a bundle that `only` had dropped](bug-settings-dropped-bundles-command.md)
+- [`revoke` opened the fleet file to its group](bug-settings-fleet-file-opened.md)
+- [`metered=false` lifted nothing](bug-settings-metered-false.md)
+- [A short id reached nobody, and an id beat a later setting by name](bug-settings-name-and-id.md)
+- [Settings left no room for a revocation](bug-settings-no-room-to-revoke.md)
+- [A paused broadcaster held back withdrawals](bug-settings-paused-broadcaster.md)
+- [Revoked and unknown machines read later settings](bug-settings-read-by-outsiders.md)
+- [A relabelled site lost its settings, and could not be relabelled again](bug-settings-relabelled-site.md)
+- [A relabelling moved a machine that had left the site](bug-settings-relabelling-revived-a-label.md)
+- [A waiting `fleet` overlooked a setting that was signed beside it](bug-settings-signed-beside-a-wait.md)
+- [A slow clock lost a setting in silence](bug-settings-slow-clock.md)
+- [A new `site` or `only` halted or ended a peer](bug-settings-starting-again.md)
+- [`publish` gave 0 on a relay, and on a machine that waited to be admitted](bug-signing-where-nothing-is-passed-on.md)
 - [Size checks flooded a thin source](bug-size-checks-flood-a-thin-source.md)
 - [A sleep passed for a round trip](bug-sleep-passes-for-a-round-trip.md)
 - [A slow disk was taken for a hung one](bug-slow-disk-taken-for-a-hung-one.md)
+- [`status` told the user to delete files that the peer was removing](bug-status-blames-files-being-removed.md)
+- [Status passed a link that led to another card](bug-status-passed-a-link-to-another-card.md)
 - [`status` showed 0 bytes of a withdrawn version that was all there](bug-status-zero-for-a-placed-tree.md)
 - [A test demanded `complete` for a copy that a program had already changed](bug-test-complete-beside-clerks.md)
 - [Two tests failed once each on a crowded machine](bug-test-two-races-under-load.md)
+- [On NTFS the name was missing in the first update after the upgrade](bug-the-name-was-missing-on-ntfs.md)
+- [In a fleet with many bundles, the urgent one was told last](bug-the-newest-version-was-told-last.md)
+- [The new key carried out a thief's withdrawal](bug-thiefs-withdrawal-outlived-its-key.md)
+- [A small trial let a wrong folder replace a whole bundle](bug-trial-lifted-the-shrink-guard.md)
 - [Two losses that another symbol size showed](bug-two-losses-that-another-symbol-size-showed.md)
 - [Two waits in the choice of a target](bug-two-waits-in-the-choice-of-a-target.md)
 - [With `--only` and a lost state folder, withdrawn files stayed under a go (open)](bug-unrecorded-files-of-a-bundle-left-out.md). **Superseded** by [One test for withdrawn files, by place](../design/store/withdrawn-files-by-place.md)
 - [Publishing a name again gave a go over withdrawn files that had no record (open)](bug-unrecorded-files-under-a-republished-name.md). **Superseded** by [One test for withdrawn files, by place](../design/store/withdrawn-files-by-place.md)
+- [The cap on sending did not hold over TCP](bug-up-cap-over-tcp.md)
+- [An update passed an open database of another user](bug-update-passed-another-users-database.md)
+- [An update stick failed on a swapped drive that had its base](bug-update-stick-failed-on-a-swapped-drive.md)
 - [An uplink that was dead only outwards was not left](bug-uplink-dead-only-outwards.md)
+- [An urgent bundle got no room, or lost it at a correction](bug-urgent-bundle-without-room.md)
 - [What `verify` found beside a stopping peer was forgotten](bug-verify-beside-a-stopping-peer.md)
+- [`verify` blamed a sound file of another version](bug-verify-blamed-a-sound-file.md)
+- [`verify` and `export` passed an old version beside a newer one](bug-verify-passed-an-old-version.md)
+- [A version was replaced before its command had run](bug-version-replaced-before-its-command.md)
+- [A village behind a camp barred the camp's only uplink](bug-village-bars-a-camps-dish.md)
+- [A courier's spending stopped a camp](bug-visitor-spends-the-allowance.md)
+- [The file server took a VPN for the LAN](bug-vpn-counts-as-the-lan.md)
+- [A VPN was bypassed](bug-vpn-is-bypassed.md)
+- [A VPN lifted the allowance](bug-vpn-lifts-the-allowance.md)
 - [`rollback` signed the content of two changes earlier](bug-w1-rollback-signs-stale-content.md)
 - [`status` passed an old version after a kill](bug-w10-status-passed-an-old-version.md)
 - [W11: a wiped and renamed laptop counted twice](bug-w11-renamed-laptop-counts-twice.md)
@@ -543,5 +681,18 @@ known issues at the time, and differ from one release to the next. The [main ind
 - [W8: a cut-off camp got a go for old versions](bug-w8-cut-off-camp-gets-a-go.md)
 - [W9: a go ignored withdrawn copies once the name was published again](bug-w9-withdrawn-copy-under-a-name-published-again.md)
 - [`verify` passed a laptop that lacked a bundle, after a wider `--only` on a full disk](bug-wider-only-on-a-full-disk.md)
+- [On FAT, withdrawn files stayed until one run could read the largest](bug-withdrawal-on-fat-needed-a-long-run.md)
 - [Withdrawn files stayed on a swapped drive that came back](bug-withdrawn-files-on-a-returned-drive.md)
 - [Withdrawn files stayed as the previous version](bug-withdrawn-files-stay-as-the-previous-version.md)
+- [A peer that knew it was a clone exited with 0](clone-exits-with-0.md)
+- [Only eight laptops that were off kept their go](eight-off-laptops.md)
+- [A full card hid a new version from the go](full-card-hid-a-version.md)
+- [A go, and exit 0, stood over a file that had just been changed](go-over-an-unseen-edit.md)
+- [A laptop with no bundle left got a go](go-with-no-bundle-left.md)
+- [A head count gave GO beside a laptop that waited](head-count-beside-a-waiting-laptop.md)
+- [Another site's laptop stood in for its namesake](namesake-at-another-site.md)
+- [`only` hid a thief's version from the go](only-hid-a-thiefs-version.md)
+- [Open bugs of rates, gateways and ways in had no tests](open-bugs-of-rates-and-ways-had-no-tests.md)
+- [Past ids pushed out a laptop's last word](past-ids-pushed-out-bad-news.md)
+- [`status` went on saying "in touch"](slow-to-say-cut-off.md)
+- [A withdrawn seed outside the output folder got a go](withdrawn-seed-elsewhere.md)
