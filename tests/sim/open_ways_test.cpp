@@ -100,7 +100,7 @@ TEST(Ways, DoNotYetLeadFromAFinishedCourierToACampThatIsAtRest) {
 }
 
 // Three relays stand in a line between the source and three laptops. A version crosses them in about 7 s.
-// The figure is 0 if they jam.
+// The figure is 0 if they jam, as they do with about two seeds in five.
 TEST(Ways, DoNotYetStayOpenThroughRelaysWhenACorrectionFollowsAtOnce) {
   expect_not_yet_at_least(1, [](std::uint64_t seed) {
     constexpr std::uint32_t kRelays = 3;
@@ -128,16 +128,13 @@ TEST(Ways, DoNotYetStayOpenThroughRelaysWhenACorrectionFollowsAtOnce) {
       return fleet.run_until(fleet.now() + 40s, [&] { return trial.checker(kRelays + 1).holds(newest); });
     };
     EXPECT_TRUE(arrives());
-    for (int pair = 0; pair < 2; ++pair) {
-      for (int version = 0; version < 2; ++version) {
-        FileTree tree = trial.content.newest(RealContent::kName).tree;
-        change_tree(tree, scenario.bundle.bytes / 5, random);
-        EXPECT_TRUE(trial.publish(0, RealContent::kName, std::move(tree)));
-        fleet.run_for(100ms + random.below(500) * 1ms);
-      }
-      if (!arrives()) return 0.0;
+    for (int version = 0; version < 2; ++version) {
+      FileTree tree = trial.content.newest(RealContent::kName).tree;
+      change_tree(tree, scenario.bundle.bytes / 5, random);
+      EXPECT_TRUE(trial.publish(0, RealContent::kName, std::move(tree)));
+      fleet.run_for(1s);
     }
-    return 1.0;
+    return arrives() ? 1.0 : 0.0;
   });
 }
 
