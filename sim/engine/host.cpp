@@ -56,6 +56,7 @@ Host::Host(const Scenario& scenario, std::uint32_t index, Network& network, std:
   config.recode = scenario.recode;
   config.casts = {
       .lan = scenario.casts, .broadcast_bits_per_second = spec().broadcast_mbit * 1e6, .port = Addresses::kPort};
+  config.only = spec().only;
   if (spec().role == Role::relay) config.only = bundle::relay_patterns();
   config.relay_bytes = std::llround(spec().relay_mb * 1e6);
   if (scenario.casts && scenario.multicast == Multicast::routed)

@@ -89,6 +89,7 @@ struct HostSpec {
   double clock_ppm = 0;       // by how much its clock is fast
   NatSpec nat;                // of its own, in a site that has none
   Recording recording;
+  std::vector<std::string> only;  // its --only
 };
 
 enum class Action : std::uint8_t {

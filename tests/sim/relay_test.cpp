@@ -64,6 +64,24 @@ TEST(Relays, FetchOneCopyForLaptopsThatCannotReachEachOther) {
   EXPECT_LT(line.copies_into(1), 1.25);
 }
 
+TEST(Relays, ShareTheirMemoryAmongEquallyUrgentBundles) {
+  constexpr std::uint32_t kBundles = 5;
+  const auto name_of = [](std::uint32_t number) { return fmt::format("maps{}", number); };
+  Line line(1, kBundles, [&](Scenario& scenario) {
+    scenario.hosts[0].link.up_mbit *= kBundles;
+    scenario.hosts[1].link.down_mbit *= kBundles;
+    scenario.hosts[1].relay_mb = 1.5;
+    for (std::uint32_t number = 0; number < kBundles; ++number) scenario.hosts[2 + number].only = {name_of(number)};
+  });
+  Random random(1);
+  for (std::uint32_t number = 0; number < kBundles; ++number)
+    ASSERT_TRUE(line.trial.publish(0, name_of(number), make_tree(line.fleet.scenario().bundle, random)));
+  const auto copies = std::views::iota(line.laptop, line.laptop + kBundles) |
+                      std::views::transform([&](std::uint32_t host) { return line.copies_into(host); });
+  ASSERT_TRUE(line.fleet.run_until(line.fleet.now() + 5min, [&] { return std::ranges::max(copies) > 0.9; }));
+  EXPECT_GT(std::ranges::min(copies), 0.3);
+}
+
 TEST(Relays, FetchAgainOnlyWhatALateLaptopHasMissed) {
   Line line(1, 2, [](Scenario& scenario) { scenario.hosts.back().start_s = 14; });
   expect_settles(line.trial);

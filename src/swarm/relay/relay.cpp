@@ -229,6 +229,8 @@ Time Relay::review(Time now) {
     peer_.assembler.set_needed_behind(slot, is_needed);
     if (is_needed && !version.depot.segments().empty()) needed.push_back(&version);
   }
+  // Among equals, room that comes free goes to the version that has least.
+  std::ranges::stable_sort(needed, {}, &Version::bytes);
   std::ranges::stable_sort(needed, std::greater{}, [&](const Version* one) { return assembly_of(*one).urgency(); });
   // The neighbour that is furthest on goes first, so that later ones join its stream and do not start their own.
   for (Version* version : needed) {
