@@ -6,6 +6,6 @@
 
 **Fix.** It does, also while the peer leaves.
 
-**Test.** `tests/system/test_last_word.py`.
+**Test.** `tests/system/test_own_word.py`.
 
 **Cost.** None. `status` still has no line for it.

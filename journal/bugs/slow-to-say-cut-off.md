@@ -6,6 +6,6 @@
 
 **Fix.** A neighbour that has left pings unanswered for 45 s is no way to a source, and a rise in distance is sent three times. `status` asks the peer, and a peer that does not answer is not in touch.
 
-**Test.** `tests/census/touch_test.cpp`, `tests/system/test_last_word.py`.
+**Test.** `tests/census/touch_test.cpp`, `tests/system/test_own_word.py`.
 
 **Cost.** Two more small messages for each rise. `out_of_touch_since` can still be late by up to those two minutes.

@@ -6,6 +6,6 @@
 
 **Fix.** The peer notes each seed that has been a whole copy, or has most of the bytes by names and sizes, since its ledger goes with later versions. The one test for withdrawn files looks there too.
 
-**Test.** `tests/system/test_last_word.py`.
+**Test.** `tests/system/test_own_word.py`.
 
 **Cost.** Any file at that path counts, even an unrelated one. A seed that differs by more than half is not known for a copy of the bundle.

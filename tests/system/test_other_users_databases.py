@@ -5,7 +5,7 @@ import re
 
 import pytest
 from databases import Program, Site, make_database
-from harness import WITHOUT_OVERRIDE, wait_until
+from harness import WITHOUT_OVERRIDE, expect, known_bug, wait_until
 from installation import PACKAGING
 from mounted import BLIND
 from users import site  # noqa: F401
@@ -30,6 +30,26 @@ def test_an_update_waits_until_the_database_is_the_peers_and_is_closed(fleet, mo
         site.wait_until_held(own)
         writer("mine")
     assert site.settled_rows() == {"mine"}
+
+
+@pytest.mark.parametrize("mode", [0o755, pytest.param(0o711, marks=known_bug("an unlisted folder is passed over"))])
+def test_an_update_waits_for_an_open_database_in_another_users_folder(fleet, mode):
+    make_database(fleet.folder / "tree/ward/notes")
+    site = Site(fleet, under=[*BLIND, *WITHOUT_OVERRIDE])
+    site.peer.stop()
+    path = site.name / "ward/notes"
+    for owned in (path, path.parent):
+        os.chown(owned, OTHER, -1)
+    path.parent.chmod(mode)
+    with Program(path, old=True).opened():
+        site.update()
+        peer = site.start()
+
+        def has_switched():
+            return any(event["version"] == 2 for event in peer.events("complete"))
+
+        wait_until(lambda: has_switched() or "cannot tell whether a program" in peer.log(), "a switch or a wait")
+        expect(not has_switched(), "the update passed an open database")
 
 
 def test_it_holds_no_withdrawal(fleet):

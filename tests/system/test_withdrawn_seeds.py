@@ -1,0 +1,47 @@
+"""A seed that has a withdrawn bundle's files prevents a go, and no other does."""
+
+import shutil
+
+import pytest
+from harness import expect, known_bug, wait_until, write_random, write_tree
+from operating import run_on
+
+
+def problem_after_withdrawal(laptop):
+    def find():
+        return next((it.get("problem") for it in laptop.status() if it.get("name") == "maps"), None) or ""
+
+    wait_until(lambda: laptop.events("withdrawn") or "Delete them" in find(), "the withdrawal to end, or be held up")
+    return find()
+
+
+@pytest.mark.parametrize("size", [1000, pytest.param(700_000, marks=known_bug("a seed is known only by most of it"))])
+def test_a_seed_that_lacks_one_file_is_named(fleet, tmp_path, size):
+    seed = write_tree(tmp_path / "seed")
+    write_random(write_tree(tmp_path / "v1") / "more", size, 9)
+    source, laptop = fleet.source(tmp_path / "v1"), fleet.machine()
+    laptop.start("--seed-from", seed, peers=[source]).wait_for("complete")
+    run_on(source, "withdraw", "maps")
+    expect(str(seed) in problem_after_withdrawal(laptop), "withdrawn files stay in a seed that nothing names")
+
+
+@known_bug("a seed is known only by a version that its machine has heard of")
+def test_a_seed_is_named_if_its_machine_first_starts_after_the_withdrawal(fleet, tmp_path):
+    source, laptop = fleet.source(write_tree(tmp_path / "v1")), fleet.machine()
+    seed = write_tree(tmp_path / "seed")
+    run_on(source, "withdraw", "maps")
+    laptop.start("--seed-from", seed, peers=[source])
+    expect(str(seed) in problem_after_withdrawal(laptop), "withdrawn files stay in a seed that nothing names")
+
+
+@known_bug("names and sizes alone make a seed pass for another bundle's")
+def test_the_seed_of_another_bundle_with_a_file_of_the_same_name_and_size_is_not_named(fleet, tmp_path):
+    write_random(tmp_path / "v1/disk.img", 100_000, 1)
+    write_random(tmp_path / "v1/maps.txt", 10)
+    seed = write_random(tmp_path / "seed/disk.img", 100_000, 2).parent
+    source, laptop = fleet.source(tmp_path / "v1"), fleet.machine()
+    source.publish(shutil.copytree(seed, tmp_path / "other"), "atlas")
+    laptop.start("--seed-from", seed, peers=[source]).wait_for("complete", name="maps")
+    assert laptop.wait_for("complete", name="atlas")["path"] == str(seed)
+    run_on(source, "withdraw", "maps")
+    expect(not problem_after_withdrawal(laptop), "the machine's only copy of atlas is to be deleted")
