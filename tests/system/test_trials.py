@@ -4,6 +4,7 @@ from types import SimpleNamespace
 
 import pytest
 from harness import events_in, expect, kestrel, known_bug, snapshot, status_text, wait_until, write_random
+from operating import gives_a_go
 from watching import ask_json, by_name, own_cache  # noqa: F401
 
 
@@ -176,3 +177,11 @@ def test_nor_does_it_install_that_over_a_copy_of_its_own(fleet, tmp_path):
     office = office_on_trial(fleet, tmp_path)
     is_tested = (office.out / "maps/data").read_bytes() == (tmp_path / "maps/data").read_bytes()
     expect(is_tested, "its programs and its command are given the trial")
+
+
+@known_bug("a publisher holds no version to run a command on while its trial for others stands")
+def test_a_command_that_a_publisher_is_given_during_its_trial_counts_only_once_it_has_run(fleet, tmp_path):
+    office = office_on_trial(fleet, tmp_path)
+    office.stop()
+    office.start("--on-complete", "exit 1", listen=office.address).wait_for("complete", version=2)
+    expect(not gives_a_go(office, "--expect", 2, "--wait", "--timeout", 15), "there is a go with no run")
