@@ -34,7 +34,6 @@ def test_a_seed_is_named_if_its_machine_first_starts_after_the_withdrawal(fleet,
     expect(str(seed) in problem_after_withdrawal(laptop), "withdrawn files stay in a seed that nothing names")
 
 
-@known_bug("names and sizes alone make a seed pass for another bundle's")
 def test_the_seed_of_another_bundle_with_a_file_of_the_same_name_and_size_is_not_named(fleet, tmp_path):
     write_random(tmp_path / "v1/disk.img", 100_000, 1)
     write_random(tmp_path / "v1/maps.txt", 10)
@@ -44,4 +43,18 @@ def test_the_seed_of_another_bundle_with_a_file_of_the_same_name_and_size_is_not
     laptop.start("--seed-from", seed, peers=[source]).wait_for("complete", name="maps")
     assert laptop.wait_for("complete", name="atlas")["path"] == str(seed)
     run_on(source, "withdraw", "maps")
-    expect(not problem_after_withdrawal(laptop), "the machine's only copy of atlas is to be deleted")
+    assert not problem_after_withdrawal(laptop)
+
+
+def test_the_seed_of_two_bundles_is_named_once_both_are_withdrawn(fleet, tmp_path):
+    source, laptop = fleet.source(write_tree(tmp_path / "v1")), fleet.machine()
+    source.publish(write_tree(tmp_path / "renamed"), "atlas")
+    seed = write_tree(tmp_path / "seed")
+    laptop.start("--seed-from", seed, peers=[source])
+    for name in ("maps", "atlas"):
+        assert laptop.wait_for("complete", name=name)["path"] == str(seed)
+    run_on(source, "withdraw", "maps")
+    laptop.wait_for("withdrawn", name="maps")
+    run_on(source, "withdraw", "atlas")
+    wait_until(lambda: any(str(seed) in (it.get("problem") or "") for it in laptop.status()), "the seed to be named")
+    laptop.verify(code=1)

@@ -8,6 +8,7 @@
 #include "store/records/former_drives.hpp"
 #include "store/records/leftovers.hpp"
 #include "store/records/links_folders.hpp"
+#include "store/records/passed.hpp"
 #include "store/records/paths.hpp"
 #include "store/records/used_seeds.hpp"
 #include "store/records/versions.hpp"
@@ -66,6 +67,19 @@ Result<bool> has_files(disk::FileSystem& disk, const std::string& path) {
   std::vector<std::string> files;
   KESTREL_TRY(add_files(disk, path, files));
   return !files.empty();
+}
+
+// A seed is served in place only if it has that version's files and no others.
+bool is_copy_of_another(disk::FileSystem& disk, const std::string& state, const crypto::PublicKey& fleet,
+                        const std::string& name, const std::string& seed) {
+  const Result<Versions> versions = read_versions(disk, state, fleet, IfDenied::leave_out);
+  return versions && std::ranges::any_of(versions->ledgers, [&](const Ledger& it) {
+           const auto ends_it = [&](const bundle::SignedHead& head) {
+             return head->name == it.head->name && bundle::withdraws(head, it.head);
+           };
+           return it.head->name != name && it.place == Place::seed && it.path == seed && it.complete &&
+                  it.head.is_trusted() && std::ranges::none_of(read_known_heads(disk, state, fleet), ends_it);
+         });
 }
 
 // Adds the first few files of one place that are no later version's.
@@ -156,7 +170,7 @@ WithdrawnFiles find_withdrawn_files(disk::FileSystem& disk, const std::string& s
     if (number >= result.below || std::ranges::count(places, seed) > 0 || trees.has(seed)) continue;
     const Result<bool> left = has_files(disk, seed);
     if (!left) result.none = tl::unexpected(left.error());
-    if (left == true) files.push_back(seed);
+    if (left == true && !is_copy_of_another(disk, state, fleet, head->name, seed)) files.push_back(seed);
   }
   for (const std::string& place : places) {
     std::vector<std::string> own;
