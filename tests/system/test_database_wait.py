@@ -169,8 +169,7 @@ def test_a_program_that_keeps_opening_a_database_holds_an_update_only_while_the_
 @pytest.mark.parametrize("hidden", ["no lease", "folder that cannot be listed"])
 def test_a_database_whose_writers_do_not_show_loses_no_row_if_nothing_waits_for_it(fleet, hidden):
     make_database(fleet.folder / "tree/ward/notes")
-    under, options = ([*BLIND, *WITHOUT_OVERRIDE], []) if "folder" in hidden else (BLIND, NO_WAIT)
-    site = Site(fleet, under=under, options=options)
+    site = Site(fleet, under=[*BLIND, *(WITHOUT_OVERRIDE if "folder" in hidden else [])], options=NO_WAIT)
     site.peer.stop()
     path = site.name / "ward/notes"
     for owned in (path, path.parent) if "folder" in hidden else (path,):

@@ -32,12 +32,22 @@ def test_an_update_waits_until_the_database_is_the_peers_and_is_closed(fleet, mo
     assert site.settled_rows() == {"mine"}
 
 
-@pytest.mark.parametrize("mode", [0o755, pytest.param(0o711, marks=known_bug("an unlisted folder is passed over"))])
-def test_an_update_waits_for_an_open_database_in_another_users_folder(fleet, mode):
+@pytest.mark.parametrize(
+    ("mode", "name"),
+    [
+        (0o755, "own"),
+        (0o711, "notes"),
+        (0o700, "notes"),
+        pytest.param(0o711, "own", marks=known_bug("in a folder that cannot be listed, only signed names are tried")),
+    ],
+)
+def test_an_update_waits_for_an_open_database_in_another_users_folder(fleet, mode, name):
     make_database(fleet.folder / "tree/ward/notes")
     site = Site(fleet, under=[*BLIND, *WITHOUT_OVERRIDE])
     site.peer.stop()
-    path = site.name / "ward/notes"
+    path = site.name / "ward" / name
+    if not path.exists():
+        make_database(path)
     for owned in (path, path.parent):
         os.chown(owned, OTHER, -1)
     path.parent.chmod(mode)

@@ -64,6 +64,8 @@ Status Databases::search_folders(std::vector<std::string> todo) {
     folders_[folder] = disk_.stat(folder).value_or(Stat{});
     const auto entries = disk_.list(folder);
     if (!entries && entries.error().kind == Error::Kind::io) return tl::unexpected(entries.error());
+    unlisted_.erase(folder);
+    if (!entries && entries.error().kind == Error::Kind::denied) unlisted_.insert(folder);
     if (!entries) continue;
     std::set<std::string, std::less<>> files;
     const Pass pass;

@@ -32,6 +32,8 @@ class Databases {
   Status refresh();
   [[nodiscard]] std::vector<Database> list(bool with_empty_files) const;
   void for_each_blank_file(const std::function<void(const std::string& path)>& visit) const;
+  // The folders whose names this user may not read.
+  [[nodiscard]] const std::set<std::string>& unlisted() const { return unlisted_; }
 
  private:
   Status search_folders(std::vector<std::string> todo);
@@ -40,6 +42,7 @@ class Databases {
   FileSystem& disk_;
   std::string top_;
   std::map<std::string, Stat> folders_;
+  std::set<std::string> unlisted_;
   // As SQLite makes for a program that comes before its database. Their names, in order, by the rest of their path.
   std::map<std::string, std::vector<std::string>> empty_;
   std::map<std::string, bool> found_;  // by path: whether it has a write-ahead log

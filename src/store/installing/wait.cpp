@@ -111,6 +111,22 @@ void Wait::add_blank_files(std::vector<disk::Database>& shown, const std::string
   });
 }
 
+// Where a folder cannot be listed, the next version shows which databases to look for.
+Status Wait::add_unlisted(std::vector<disk::Database>& shown, const std::string& top, const std::string& arriving) {
+  for (const std::string& folder : searches_.at(top).unlisted()) {
+    disk::Databases next(context_.disk, arriving + folder.substr(top.size()));
+    KESTREL_TRY(next.refresh());
+    for (disk::Database& database : next.list(false)) {
+      database.path = top + database.path.substr(arriving.size());
+      const auto found = context_.disk.stat(database.path);
+      const bool may_be_there = found ? found->kind == disk::Kind::file : !disk::means_absent(found.error());
+      if (may_be_there && std::ranges::count(shown, database.path, &disk::Database::path) == 0)
+        shown.push_back(std::move(database));
+    }
+  }
+  return {};
+}
+
 // An idle program holds no lock, and the process table does not show those of other users.
 Status Wait::check_all_are_own(std::span<const disk::Database> databases) {
   for (const disk::Database& database : databases) {
@@ -180,6 +196,8 @@ Result<Leases> Wait::pass(const std::string& arriving, const std::string& way_ou
 
   std::vector<disk::Database> shown;
   if (known_by_name || context_.config.database_wait) shown = KESTREL_TRY(databases_in(top, known_by_name));
+  if (context_.config.database_wait && !known_by_name && !arriving.empty())
+    KESTREL_TRY(add_unlisted(shown, top, arriving));
   // With no next version there is no other folder for a log to go to, and withdrawn files must not stay.
   if (!known_by_name && !arriving.empty() && context_.disk.stat(top).value_or(disk::Stat{}).kind == disk::Kind::folder)
     KESTREL_TRY(check_all_are_own(shown));

@@ -59,6 +59,7 @@ class Wait {
                                     const std::string& arriving);
   Result<Leases> lease(std::span<const disk::Database> databases, disk::Bars bars);
   void add_blank_files(std::vector<disk::Database>& shown, const std::string& top, const std::string& arriving);
+  Status add_unlisted(std::vector<disk::Database>& shown, const std::string& top, const std::string& arriving);
   Status check_all_are_own(std::span<const disk::Database> databases);
   Status check_all_give_leases(std::span<const disk::Database> databases);
   [[nodiscard]] std::size_t leases_max() const;
