@@ -321,6 +321,26 @@ def test_it_publishes_a_bundle_that_a_keys_replacement_has_dropped(fleet, maps, 
     assert snapshot(hub.out / "maps") == snapshot(maps)
 
 
+@known_bug("after key replace --drop, a push begins again at 1, below the earlier versions that stay valid")
+def test_after_a_drop_it_signs_a_number_above_the_versions_that_stay_valid(fleet, maps, tmp_path):
+    hub, key = fleet.source(maps), tmp_path / "new.key"
+    push(fleet.machine(), write_tree(tmp_path / "stolen", seed=2), hub)
+    hub.wait_for("complete", version=2)
+    run_on(hub, "key", "replace", key, "--drop", "maps")
+    write_random(maps / "new", 10)
+    job = try_push(enrol(fleet, "server", key=key), maps, hub)
+    expect(all(event["version"] > 1 for event in job.events("published")), "it signed version 1 again")
+
+
+def test_it_works_once_a_trial_has_ended_that_the_first_contact_had_at_its_start(fleet, maps, tmp_path):
+    hub = fleet.machine()
+    hub.publish(maps)
+    hub.publish(write_tree(tmp_path / "trial", seed=2), "maps", "--to", "laptop")
+    hub.start().wait_for("complete", version=2)
+    run_on(hub, "promote", "maps")
+    assert signed(push(fleet.machine(), maps, hub, "--timeout", 15, name="forms")) == [1]
+
+
 def test_it_makes_a_patch_after_another_servers_trial(fleet, maps, tmp_path):
     hub, build = fleet.source(maps), write_tree(tmp_path / "build")
     with (build / "maps/north.bin").open("r+b") as file:

@@ -37,7 +37,9 @@ void Witnesses::set_own(const PeerStatus& status) {
   const bool was_complete = complete_;
   const SharedList& list = status.trusted_list ? status.trusted_list : status.list;
   name_ = status.name.substr(0, kLabelBytesMax);
+  const bool has_read_all = heads_ >= role_.stored_bundles;
   heads_ = status.list ? status.list->heads().size() : 0;
+  if (has_read_all) role_.stored_bundles = std::min(role_.stored_bundles, heads_);  // a trial has ended
   has_untrusted_ = status.trusted_list != nullptr;
   own_ = has_untrusted_ ? list->digest() : status.digest;
   published_here_.clear();
