@@ -101,6 +101,7 @@ INSTANTIATE_TEST_SUITE_P(Seeds, RandomCorrections, testing::Range(1, 25));
 
 TEST_P(RandomCorrections, CostATightDiskNoMoreThanARoomyOne) { expect_no_cost_of_a_tight_disk(GetParam()); }
 
+#ifdef NDEBUG  // the seed does not show it in the sanitizers' build
 // A known issue, whose cause has not been found. Seed 168 shows it too, but narrowly.
 class RareCorrections : public testing::TestWithParam<int> {};
 INSTANTIATE_TEST_SUITE_P(Seeds, RareCorrections, testing::Values(86));
@@ -108,6 +109,7 @@ INSTANTIATE_TEST_SUITE_P(Seeds, RareCorrections, testing::Values(86));
 TEST_P(RareCorrections, DoNotYetCostATightDiskNoMoreThanARoomyOne) {
   EXPECT_NONFATAL_FAILURE(expect_no_cost_of_a_tight_disk(GetParam()), "roomy");
 }
+#endif
 
 }  // namespace
 }  // namespace kestrel::store

@@ -133,7 +133,9 @@ bundle::Candidate Targets::judge_target(Time now, const catalogue::Version& targ
   const bool planning = target.stage != wire::Stage::head && (!assembly.blobs || assembly.awaits_store());
   const Activity activity = activity_of(assembly, catalogue_, assembler_);
   const bool cut_off = fetcher_.parents().empty() && on_air_.empty();
-  const bool excused = !activity.wanting || planning || assembler_.disk_behind() || cut_off;
+  // A relay brings only what it is asked for, and Patching turns to the version itself once its patch has starved.
+  const bool unasked = assembly.deferral.deferred && may_be_passed_on(target.head, pursuit, supplies);
+  const bool excused = !activity.wanting || planning || assembler_.disk_behind() || cut_off || unasked;
   pursuit.quiet_since = excused ? now : std::max(pursuit.quiet_since, activity.gained_at);
   pursuit.cut_off_since = cut_off && assembly.lacking() ? std::min(pursuit.cut_off_since, now) : kNever;
   pursuit.blocked_since = assembly.blocked ? std::min(pursuit.blocked_since, now) : kNever;
