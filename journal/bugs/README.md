@@ -83,6 +83,7 @@ known issues at the time, and differ from one release to the next. The [main ind
 - [A failed `import` or `export` gave the code of a useless stick](bug-a-failed-import-gave-2.md)
 - [A failed sync let a power cut bring back a withdrawn bundle's link](bug-a-failed-sync-brought-a-pointer-back.md)
 - [A full disk kept the old `--only` on record](bug-a-full-disk-kept-the-old-only.md)
+- [Two quick versions jammed a chain of relays](bug-a-lost-patch-starved-a-relayed-version.md)
 - [A restored publisher wrote a stick that a revoked laptop could read](bug-a-restored-publisher-exported-for-the-revoked.md)
 - [A rollback was lost when the state folder moved](bug-a-rollback-was-lost-in-a-move.md)
 - [After a tiny bundle, the next one crawled for good](bug-a-tiny-bundle-left-a-rate-that-was-no-number.md)
@@ -120,6 +121,7 @@ known issues at the time, and differ from one release to the next. The [main ind
 - [A withdrawal forgot a drive that only `import` had used](bug-drive-that-only-import-used.md)
 - [A bundle that `only` had dropped kept its room](bug-dropped-bundle-keeps-its-room.md)
 - [A dropped bundle keeps its previous version after a restore](bug-dropped-bundle-keeps-room-after-a-restore.md)
+- [No push worked once a trial had ended that the first contacts had at their start](bug-ended-trial-stopped-every-push.md)
 - [The manual's command kept the first version under a go](bug-example-keeps-a-stale-copy.md)
 - [`--exit-when-complete` gave 0 though its events were not written](bug-exit-0-without-events.md)
 - [Exporting again stripped a revocation from a stick](bug-export-strips-a-revocation.md)
@@ -566,7 +568,9 @@ known issues at the time, and differ from one release to the next. The [main ind
 - [A promotion set a trial machine's progress back to nothing](bug-promotion-lowered-progress.md)
 - [The peer's own pruning voided a long command](bug-pruning-voids-a-long-command.md)
 - [A publisher installs a trial that does not name it, and runs its command on it](bug-publisher-installed-a-trial-for-others.md)
+- [A publisher's new command counts without a run during its own trial](bug-publisher-on-trial-gets-a-go-with-no-run.md)
 - [A publisher served its trial to every reader](bug-publisher-served-a-trial.md)
+- [After `key replace --drop`, a push begins again at version 1 (open)](bug-push-after-a-drop-begins-at-one.md)
 - [A push after another server's trial made no patch](bug-push-after-a-trial-had-no-patch.md)
 - [A push beside a peer trusted any first contact](bug-push-beside-a-peer-trusted-any-contact.md)
 - [A push failed by a `stream` URL, behind a proxy, and under sudo](bug-push-by-a-url-or-under-sudo.md)
@@ -581,6 +585,7 @@ known issues at the time, and differ from one release to the next. The [main ind
 - [A push with `--number` could not be repeated](bug-push-with-a-number-could-not-be-repeated.md)
 - [An update stalled for good after it lost a segment that planning had found](bug-recall-waits-for-a-dropped-list.md)
 - [A refused push taught a wiped first contact, which then confirmed the retry](bug-refused-push-taught-a-wiped-contact.md)
+- [A relay starved some of several equally urgent bundles](bug-relay-starves-bundles.md)
 - [A power cut took back a link whose renewal had failed](bug-renewal-skipped-on-a-full-disk.md)
 - [A repair waited for another bundle's command](bug-repair-waited-for-another-command.md)
 - [A restarted peer counted before it had read its files](bug-restarted-peer-counted-unread.md)
@@ -631,6 +636,7 @@ known issues at the time, and differ from one release to the next. The [main ind
 - [`status` showed 0 bytes of a withdrawn version that was all there](bug-status-zero-for-a-placed-tree.md)
 - [A test demanded `complete` for a copy that a program had already changed](bug-test-complete-beside-clerks.md)
 - [Two tests failed once each on a crowded machine](bug-test-two-races-under-load.md)
+- [23 tests of ignored publications were overwritten](bug-tests-of-ignored-publications-were-overwritten.md)
 - [On NTFS the name was missing in the first update after the upgrade](bug-the-name-was-missing-on-ntfs.md)
 - [In a fleet with many bundles, the urgent one was told last](bug-the-newest-version-was-told-last.md)
 - [The new key carried out a thief's withdrawal](bug-thiefs-withdrawal-outlived-its-key.md)
@@ -640,6 +646,7 @@ known issues at the time, and differ from one release to the next. The [main ind
 - [With `--only` and a lost state folder, withdrawn files stayed under a go (open)](bug-unrecorded-files-of-a-bundle-left-out.md). **Superseded** by [One test for withdrawn files, by place](../design/store/withdrawn-files-by-place.md)
 - [Publishing a name again gave a go over withdrawn files that had no record (open)](bug-unrecorded-files-under-a-republished-name.md). **Superseded** by [One test for withdrawn files, by place](../design/store/withdrawn-files-by-place.md)
 - [The cap on sending did not hold over TCP](bug-up-cap-over-tcp.md)
+- [An update passed an open database in a folder that the peer cannot list](bug-update-passed-a-database-in-an-unlisted-folder.md)
 - [An update passed an open database of another user](bug-update-passed-another-users-database.md)
 - [An update stick failed on a swapped drive that had its base](bug-update-stick-failed-on-a-swapped-drive.md)
 - [An uplink that was dead only outwards was not left](bug-uplink-dead-only-outwards.md)
@@ -681,9 +688,11 @@ known issues at the time, and differ from one release to the next. The [main ind
 - [W8: a cut-off camp got a go for old versions](bug-w8-cut-off-camp-gets-a-go.md)
 - [W9: a go ignored withdrawn copies once the name was published again](bug-w9-withdrawn-copy-under-a-name-published-again.md)
 - [`verify` passed a laptop that lacked a bundle, after a wider `--only` on a full disk](bug-wider-only-on-a-full-disk.md)
+- [A withdrawal asked for another bundle's seed to be deleted](bug-withdrawal-named-another-bundles-seed.md)
 - [On FAT, withdrawn files stayed until one run could read the largest](bug-withdrawal-on-fat-needed-a-long-run.md)
 - [Withdrawn files stayed on a swapped drive that came back](bug-withdrawn-files-on-a-returned-drive.md)
 - [Withdrawn files stayed as the previous version](bug-withdrawn-files-stay-as-the-previous-version.md)
+- [Some withdrawn seeds still get a go](bug-withdrawn-seeds-that-nothing-names.md)
 - [A peer that knew it was a clone exited with 0](clone-exits-with-0.md)
 - [Only eight laptops that were off kept their go](eight-off-laptops.md)
 - [A full card hid a new version from the go](full-card-hid-a-version.md)

@@ -1,4 +1,4 @@
-"""Open bugs in the ways into the fleet. See docs/reference/known-issues.md."""
+"""Open bugs in the ways into the fleet. See the README's known issues."""
 
 import resource
 import subprocess
