@@ -576,6 +576,8 @@ known issues at the time, and differ from one release to the next. The [main ind
 - [A push failed by a `stream` URL, behind a proxy, and under sudo](bug-push-by-a-url-or-under-sudo.md)
 - [A push dropped `kestrel.toml`, and showed the proxy's password](bug-push-dropped-the-configuration.md)
 - [A push gave 0 after it had lost](bug-push-gave-0-after-it-had-lost.md)
+- [A push of the build before the last undoes a withdrawal (open)](bug-push-of-the-build-before-undoes-a-withdrawal.md)
+- [After `--number 1` on a wiped first contact, the next push is refused (open)](bug-push-refused-after-a-new-beginning.md)
 - [A push saved its own `--only` as the machine's](bug-push-saved-its-own-only.md)
 - [A push left its only copy on a metered laptop](bug-push-stranded-on-a-metered-laptop.md)
 - [A push took a wiped first contact for a new fleet](bug-push-to-a-wiped-first-contact.md)
@@ -649,6 +651,7 @@ known issues at the time, and differ from one release to the next. The [main ind
 - [An update passed an open database in a folder that the peer cannot list](bug-update-passed-a-database-in-an-unlisted-folder.md)
 - [An update passed an open database of another user](bug-update-passed-another-users-database.md)
 - [An update stick failed on a swapped drive that had its base](bug-update-stick-failed-on-a-swapped-drive.md)
+- [An update waits for a database that only it brings (open)](bug-update-waits-for-a-database-that-it-brings.md)
 - [An uplink that was dead only outwards was not left](bug-uplink-dead-only-outwards.md)
 - [An urgent bundle got no room, or lost it at a correction](bug-urgent-bundle-without-room.md)
 - [What `verify` found beside a stopping peer was forgotten](bug-verify-beside-a-stopping-peer.md)

@@ -5,7 +5,7 @@ import re
 
 import pytest
 from databases import Program, Site, make_database
-from harness import WITHOUT_OVERRIDE, expect, known_bug, wait_until
+from harness import WITHOUT_OVERRIDE, expect, known_bug, wait_until, write_random
 from installation import PACKAGING
 from mounted import BLIND
 from users import site  # noqa: F401
@@ -78,3 +78,24 @@ def test_the_service_waits_only_while_it_is_open(site):
         site.peer.wait_for_log("a program has the database")
         writer("mine")
     site.peer.wait_for("complete", version=2)
+
+
+@known_bug("in a folder that the peer cannot enter, a database that only the next version has is waited for")
+def test_an_update_does_not_wait_for_a_database_that_it_brings_itself(fleet, tmp_path):
+    ward = write_random(tmp_path / "tree/ward/list", 100).parent
+    source, laptop = fleet.source(ward.parent), fleet.machine()
+    command = [*BLIND, *WITHOUT_OVERRIDE, *laptop.command(peers=[source])]
+    laptop.launch(command)
+    laptop.wait_for("complete")
+    laptop.stop()
+    os.chown(laptop.out / "maps/ward", OTHER, -1)
+    (laptop.out / "maps/ward").chmod(0o700)
+    make_database(ward / "notes.db")
+    source.publish(ward.parent, "maps", "--allow-shrink")
+    laptop.launch(command)
+
+    def has_switched():
+        return any(event["version"] == 2 for event in laptop.events("complete"))
+
+    wait_until(lambda: has_switched() or "notes.db" in laptop.log(), "the update to end, or be held")
+    expect(has_switched(), "it waits for a database that does not exist")

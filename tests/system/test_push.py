@@ -196,6 +196,16 @@ def test_nor_does_what_it_has_told_one_that_was_installed_afresh(fleet, maps):
     expect(not try_push(server, maps, hub).events("published"), "it signed version 2 again")
 
 
+@known_bug("a wiped first contact that was begun again by --number 1 confirms no push until another machine comes")
+def test_the_next_push_works_once_a_number_has_begun_a_wiped_first_contact_again(fleet, maps):
+    hub, _ = wiped_hub(fleet, maps)
+    assert signed(push(fleet.machine(), maps, hub.start(), "--number", 1)) == [1]
+    write_random(maps / "new", 10)
+    job = try_push(fleet.machine(), maps, hub)
+    expect("may have been wiped" not in job.log(), "it asks for --number 1 again")
+    assert job.events("pushed")
+
+
 def test_a_blank_fleet_that_is_not_new_is_begun_by_a_number(fleet, maps):
     fleet.file.write_text(re.sub(r"Unix time \d+", "Unix time 1700000000", fleet.file.read_text()))
     hub = fleet.machine().start()
@@ -282,6 +292,16 @@ def test_nor_withdrawn_files_that_the_last_hash_does_not_name(fleet, maps, tmp_p
         hub.publish(maps, "maps", "--to", "tester")
     run_on(hub, "withdraw", "maps", "--key", fleet.key)
     assert "these very files were withdrawn" in push(fleet.machine(), build, hub, code=2).stderr
+
+
+@known_bug("a withdrawal does not name the files of the version before the last")
+def test_nor_those_of_the_build_before_the_last(fleet, maps, tmp_path):
+    hub, build = fleet.source(maps), write_tree(tmp_path / "build")
+    write_random(build / "new", 10)
+    push(fleet.machine(), build, hub)
+    run_on(hub, "withdraw", "maps")
+    assert "these very files were withdrawn" in push(fleet.machine(), build, hub, code=2).stderr
+    expect(not try_push(fleet.machine(), maps, hub).events("published"), "the withdrawn files are sent again")
 
 
 def test_after_a_version_that_nobody_holds_it_checks_against_the_one_that_machines_keep(fleet, maps, tmp_path):
