@@ -239,6 +239,7 @@ These explain today's design. The lists below mark each entry that a later one h
 - [Checking the tests that this release changed](design/testing/changed-tests.md)
 - [Checking release 0.4.0](design/testing/checking-release-0.4.0.md)
 - [Checking the fast path](design/testing/checking-the-fast-path.md)
+- [How the fixes of 0.5.0 were checked](design/testing/checking-the-fixes-of-0.5.0.md)
 - [Checking settings, served files, pushes and the quick count](design/testing/checking-the-frozen-formats.md)
 - [Checking the twelve rules](design/testing/checking-the-rules.md)
 - [Keeping CI short and steady](design/testing/ci-time.md)

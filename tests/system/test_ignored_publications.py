@@ -87,6 +87,7 @@ def test_a_laptop_upholds_a_withdrawal_whose_signer_is_off(fleet):
     revived = publish(office, 2)
     office.start(peers=[laptop]).wait_for("withdrawn")
     wait_until(lambda: "ignored" in obstacle(office), "the objection")
+    expect_no_go(office, office)
     assert not (laptop.out / "maps").exists()
     office.publish(revived)
     laptop.wait_for("complete", version=3)
