@@ -171,9 +171,9 @@ def test_a_replacement_names_the_settings_that_come_back(fleet, office, tmp_path
     first = event_of(office, "key", "list")["publishers"][0]
     run_on(office, "key", "add", tmp_path / "branch.key")
     wait_until(lambda: len(event_of(office, "key", "list")["publishers"]) == 2)
-    sign(office, "only=maps", "--key", tmp_path / "branch.key")
-    sign(office, "only=")
-    assert "fleet: only=maps" in run_on(office, "key", "replace", tmp_path / "new.key", "--old", first).stdout
+    sign(office, "first=maps", "--key", tmp_path / "branch.key")  # not `only`, for which the peer starts again
+    sign(office, "first=")
+    assert "fleet: first=maps" in run_on(office, "key", "replace", tmp_path / "new.key", "--old", first).stdout
 
 
 def test_only_members_read_settings(fleet, office, laptop, tmp_path):

@@ -163,9 +163,16 @@ def test_a_bundle_that_has_turned_private_is_not_served_while_that_version_is_aw
 
 def test_a_pause_stops_all_readers(camp):
     _, _, laptop = camp(LONG)
+
+    def is_refused():
+        try:
+            return get(laptop, "/maps/notes.txt")[0] == 503
+        except (ConnectionError, http.client.IncompleteRead):  # the pause has cut this reader off too
+            return False
+
     with ask(laptop, "/maps/latest") as stalled:
         kestrel("pause", "--config", "/dev/null", "--state", laptop.state)
-        wait_until(lambda: get(laptop, "/maps/notes.txt")[0] == 503, "the refusal")
+        wait_until(is_refused, "the refusal")
         with pytest.raises(http.client.IncompleteRead):
             stalled.read()
     kestrel("resume", "--config", "/dev/null", "--state", laptop.state)
