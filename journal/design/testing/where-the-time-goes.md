@@ -13,6 +13,9 @@ One machine with 32 cores carries about 1,000 idle peers, or 20 that take 12 GB 
 4. After the first full run: why is one camp's gateway fed too slowly, and on what does a rented machine spend the 7 ms for each MB that its laptops do not? One
    machine holds only three camps, and its memory and network cost far less. That needs 20 camps on 170 cores, for about eight minutes.
 5. Do the remedies for those bring 12 GB to 5,000 laptops in nine minutes? That needs a rehearsal with 20 camps, and then the full run once more.
+6. Do gateways fill only 88% of their links because rate control takes clumps of packets for a queue? The simulator says that it could be, but nobody has measured a real
+   network's clumps, and one machine has neither them nor the cores for gateways with 16 parents. That needs about 90 camps of three on 180 cores, for ten minutes.
+7. How long does the whole job take with the remedies? That needs a rehearsal with a few camps, and then one full run.
 
 ## 12 GB to 5,000 laptops at 300 Mbit/s
 
