@@ -4,7 +4,7 @@ import shutil
 import socket
 
 import pytest
-from harness import expect, known_bug, wait_until, write_random
+from harness import wait_until, write_random
 from operating import enrol, event_of, gives_a_go, publish, run_on
 from watching import own_cache  # noqa: F401
 
@@ -46,11 +46,10 @@ def test_one_damaged_file_does_not_undo_it(hidden):
     wait_until(lambda: record.exists() and record.read_bytes() == sound)
 
 
-@known_bug("a state folder that is restored from before a replacement shows the thief's version again while cut off")
 def test_nor_does_a_restored_state_folder(hidden, tmp_path):
     shutil.rmtree(hidden.state)
     shutil.copytree(tmp_path / "backup", hidden.state)
-    expect(stays_hidden(hidden), "it is shown again")
+    assert stays_hidden(hidden)
 
 
 def test_a_laptop_that_has_lost_its_state_keeps_the_new_keys_version(fleet):
@@ -74,8 +73,10 @@ def test_a_publisher_that_is_cut_off_says_so_and_replaces_no_key(fleet):
     with socket.socket(type=socket.SOCK_DGRAM) as mute:
         mute.bind(("127.0.0.1", 0))
         options = ["--peer", f"127.0.0.1:{mute.getsockname()[1]}", "--timeout", "3s"]
-        assert "no other machine answers" in replace(fleet, office, *options, code=2).stderr
+        assert "Mend the link" in replace(fleet, office, *options, code=2).stderr
         assert event_of(office, "revoke", "ab" * 32, *options, code=1)["heard_by"] == 0
+        fleet.machine("laptop").start(peers=[office]).wait_for_log("connected to the fleet")
+        assert "Mend the link" in replace(fleet, office, *options, code=2).stderr
     assert not (fleet.folder / "new.key").exists()
 
 

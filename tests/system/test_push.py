@@ -8,6 +8,7 @@ from types import SimpleNamespace
 import pytest
 from harness import KESTREL, events_in, expect, kestrel, known_bug, snapshot, wait_until, write_random, write_tree
 from operating import enrol, event_of, run_on, versions_on
+from stored_state import STATES, fleet_at_home, restore
 from users import site  # noqa: F401
 
 LOSSY = ("--link-loss", "30", "--link-rtt", "20")
@@ -155,7 +156,7 @@ def wiped_hub(fleet, maps):
 def test_it_signs_nothing_until_a_laptop_has_reached_a_wiped_first_contact(fleet, maps):
     hub, laptop = wiped_hub(fleet, maps)
     hub.start()
-    for options in [(), ("--number", 41)]:
+    for options in [(), ("--number", 41), ("--number", 1)]:
         done = push(fleet.machine(), maps, hub, *options, code=1)
         assert "may have been wiped" in done.stderr and not signed(done)
     laptop.start(peers=[hub])
@@ -163,8 +164,8 @@ def test_it_signs_nothing_until_a_laptop_has_reached_a_wiped_first_contact(fleet
     assert signed(push(fleet.machine(), maps, hub)) == [2]
 
 
-def taught_hub(fleet, maps, afresh):
-    """A wiped first contact that has heard a build server's version 1, while a laptop that is off has version 2."""
+def refused_at_a_wiped_hub(fleet, maps, afresh):
+    """A wiped first contact, a build server that has version 1, and a laptop that is off and has version 2."""
     hub, server = fleet.machine().start(), fleet.machine()
     laptop = fleet.machine().start(peers=[hub])
     push(server, maps, hub)
@@ -181,29 +182,27 @@ def taught_hub(fleet, maps, afresh):
     return hub, server, laptop
 
 
-def test_what_a_refused_push_has_told_a_wiped_first_contact_confirms_no_later_one(fleet, maps):
-    hub, server, laptop = taught_hub(fleet, maps, afresh=False)
-    for machine in [server, fleet.machine()]:
+@pytest.mark.parametrize("afresh", [False, True])
+def test_a_refused_push_tells_a_wiped_first_contact_nothing(fleet, maps, afresh):
+    hub, server, laptop = refused_at_a_wiped_hub(fleet, maps, afresh)
+    fleet.machine().start(peers=[hub]).wait_for_log("connected to the fleet")
+    for machine in [server, server, fleet.machine()]:
         assert "may have been wiped" in push(machine, maps, hub, code=1).stderr
+    assert not hub.events("progress") and not hub.events("complete")
     laptop.start(peers=[hub])
     hub.wait_for("complete", version=2)
     assert wait_until(lambda: try_push(server, maps, hub).events("published"), "the push")[0]["version"] == 3
 
 
-@known_bug("a first contact that was installed afresh confirms to a push what an earlier, refused push has told it")
-def test_nor_does_what_it_has_told_one_that_was_installed_afresh(fleet, maps):
-    hub, server, _ = taught_hub(fleet, maps, afresh=True)
-    expect(not try_push(server, maps, hub).events("published"), "it signed version 2 again")
-
-
-@known_bug("a wiped first contact that was begun again by --number 1 confirms no push until another machine comes")
-def test_the_next_push_works_once_a_number_has_begun_a_wiped_first_contact_again(fleet, maps):
+def test_a_fleet_that_has_lost_every_version_is_begun_again_by_a_peer(fleet, maps):
     hub, _ = wiped_hub(fleet, maps)
-    assert signed(push(fleet.machine(), maps, hub.start(), "--number", 1)) == [1]
+    assert "without --push" in push(fleet.machine(), maps, hub.start(), "--number", 1, code=1).stderr
+    office = fleet.machine()
+    office.publish(maps)
+    office.start(peers=[hub])
+    hub.wait_for("complete")
     write_random(maps / "new", 10)
-    job = try_push(fleet.machine(), maps, hub)
-    expect("may have been wiped" not in job.log(), "it asks for --number 1 again")
-    assert job.events("pushed")
+    assert signed(push(fleet.machine(), maps, hub)) == [2]
 
 
 def test_a_blank_fleet_that_is_not_new_is_begun_by_a_number(fleet, maps):
@@ -266,42 +265,31 @@ def test_a_push_with_a_number_can_be_repeated(fleet, maps):
 
 
 @pytest.mark.parametrize("undo", [("withdraw", "maps"), ("rollback", "maps", "1")])
-def test_it_never_sends_again_the_files_that_were_taken_back(fleet, maps, tmp_path, undo):
+def test_it_follows_a_withdrawal_or_a_rollback_only_when_told_its_number(fleet, maps, tmp_path, undo):
     hub, server, build = fleet.source(maps), fleet.machine(), write_tree(tmp_path / "build")
-    write_random(build / "bad", 10)
-    push(server, build, hub)
+    builds = [build, shutil.copytree(build, tmp_path / "later")]
+    for seed, each in enumerate(builds):
+        write_random(each / "bad", 10, seed)
+        push(server, each, hub)
     run_on(hub, *undo, "--key", fleet.key)
-    for machine in [server, fleet.machine()]:
-        assert "these very files were" in push(machine, build, hub, code=2).stderr
+    for machine, each, options in [
+        (server, builds[1], ()),
+        (fleet.machine(), builds[0], ()),
+        (fleet.machine(), builds[1], ("--no-compress", "--number", 41)),
+        (fleet.machine(), builds[1], ("--after", 3)),
+    ]:
+        assert "add --after 4" in push(machine, each, hub, *options, code=2).stderr
     write_random(build / "bad", 10, seed=2)
-    assert signed(push(fleet.machine(), build, hub)) == [4]
+    assert signed(push(fleet.machine(), build, hub, "--after", 4)) == [5]
+    write_random(build / "bad", 10, seed=3)
+    assert signed(push(fleet.machine(), build, hub)) == [6]
 
 
-@pytest.mark.parametrize("before", ["a rollback", "a trial", "growth"])
-def test_nor_withdrawn_files_that_the_last_hash_does_not_name(fleet, maps, tmp_path, before):
-    build = write_tree(tmp_path / "build")
-    write_random(build / "bad", 10)
-    if before == "growth":
-        for folder, megabytes in [(maps, 60), (build, 100)]:
-            (folder / "blank").write_bytes(bytes(megabytes * 10**6))
+def test_also_behind_a_trial(fleet, maps, tmp_path):
     hub = fleet.source(maps)
-    push(fleet.machine(), build, hub)
-    if before == "a rollback":
-        run_on(hub, "rollback", "maps", "1", "--key", fleet.key)
-    if before == "a trial":
-        hub.publish(maps, "maps", "--to", "tester")
-    run_on(hub, "withdraw", "maps", "--key", fleet.key)
-    assert "these very files were withdrawn" in push(fleet.machine(), build, hub, code=2).stderr
-
-
-@known_bug("a withdrawal does not name the files of the version before the last")
-def test_nor_those_of_the_build_before_the_last(fleet, maps, tmp_path):
-    hub, build = fleet.source(maps), write_tree(tmp_path / "build")
-    write_random(build / "new", 10)
-    push(fleet.machine(), build, hub)
     run_on(hub, "withdraw", "maps")
-    assert "these very files were withdrawn" in push(fleet.machine(), build, hub, code=2).stderr
-    expect(not try_push(fleet.machine(), maps, hub).events("published"), "the withdrawn files are sent again")
+    hub.publish(write_tree(tmp_path / "trial", seed=2), "maps", "--to", "tester")
+    assert "add --after 2" in push(fleet.machine(), maps, hub, "--allow-shrink", code=2).stderr
 
 
 def test_after_a_version_that_nobody_holds_it_checks_against_the_one_that_machines_keep(fleet, maps, tmp_path):
@@ -341,15 +329,30 @@ def test_it_publishes_a_bundle_that_a_keys_replacement_has_dropped(fleet, maps, 
     assert snapshot(hub.out / "maps") == snapshot(maps)
 
 
-@known_bug("after key replace --drop, a push begins again at 1, below the earlier versions that stay valid")
-def test_after_a_drop_it_signs_a_number_above_the_versions_that_stay_valid(fleet, maps, tmp_path):
+@pytest.mark.parametrize("was_withdrawn", [False, True])
+def test_after_a_drop_its_version_wins_over_those_that_stay_valid(fleet, maps, tmp_path, was_withdrawn):
     hub, key = fleet.source(maps), tmp_path / "new.key"
+    if was_withdrawn:
+        run_on(hub, "withdraw", "maps")
+        hub.publish(maps)
+    honest = 3 if was_withdrawn else 1
+    laptop = fleet.machine().start(peers=[hub])
+    laptop.wait_for("complete", version=honest)
+    laptop.stop()
     push(fleet.machine(), write_tree(tmp_path / "stolen", seed=2), hub)
-    hub.wait_for("complete", version=2)
     run_on(hub, "key", "replace", key, "--drop", "maps")
     write_random(maps / "new", 10)
-    job = try_push(enrol(fleet, "server", key=key), maps, hub)
-    expect(all(event["version"] > 1 for event in job.events("published")), "it signed version 1 again")
+    assert signed(push(enrol(fleet, "server", key=key), maps, hub)) == [honest + 2]
+    laptop.start(peers=[hub]).wait_for("complete", version=honest + 2)
+    assert signed(push(enrol(fleet, "other", key=key), maps, hub, name="forms")) == [1]
+
+
+def test_after_an_earlier_releases_replacement_a_bundle_with_no_known_version_needs_a_number(maps):
+    with fleet_at_home() as (fleet, office, _):
+        restore(STATES / "0.4.0+ea5b9df9-history.tar.gz")
+        office.start()
+        assert "Give a --number" in push(fleet.machine(), maps, office, name="new", code=2).stderr
+        assert signed(push(fleet.machine(), maps, office, "--number", 1, name="new")) == [1]
 
 
 def test_it_works_once_a_trial_has_ended_that_the_first_contact_had_at_its_start(fleet, maps, tmp_path):
@@ -402,9 +405,8 @@ def test_it_leaves_the_machines_choice_of_bundles_alone(fleet, maps, tmp_path):
     office.verify(code=1)
 
 
-@known_bug("where the machine's own peer is stopped, a push installs its bundle in that peer's output folder")
-def test_it_leaves_the_output_folder_of_a_stopped_peer_alone(fleet, maps):
-    hub = fleet.source(maps)
+def test_it_leaves_the_output_folder_of_a_stopped_peer_alone(fleet, maps, tmp_path):
+    hub, build = fleet.source(maps), write_tree(tmp_path / "build")
     office = fleet.machine().start(peers=[hub])
     office.wait_for("complete")
     office.stop()
@@ -412,7 +414,36 @@ def test_it_leaves_the_output_folder_of_a_stopped_peer_alone(fleet, maps):
     write_random(maps / "new", 10)
     hub.publish(maps)
     push(office, maps, hub, "--dry-run")
-    expect(snapshot(office.out / "maps") == before, "a dry run has installed version 2")
+    assert signed(done := push(office, maps, hub)) == [2] and "not confirmed" not in done.stderr
+    assert snapshot(office.out / "maps") == before
+
+    write_random(maps / "new", 10, seed=2)
+    hub.publish(maps)
+    with (build / "maps/north.bin").open("r+b") as file:
+        file.write(bytes(10))
+    (published,) = events_in((done := push(office, build, hub)).stdout, "published")
+    assert published["version"] == 4 and 0 < published["patch_bytes"] < 2000 and "not confirmed" not in done.stderr
+    assert signed(push(office, build, hub)) == [4]
+    assert snapshot(office.out / "maps") == before
+    office.start(peers=[hub]).wait_for("complete", version=4)
+    assert snapshot(office.out / "maps") == snapshot(build)
+    run_on(office, "rollback", "maps", "--key", fleet.key)
+    hub.wait_for("complete", version=5)
+    assert snapshot(hub.out / "maps") == snapshot(maps)
+
+
+def test_also_after_a_withdrawal_that_it_has_missed(fleet, maps, tmp_path):
+    hub, build = fleet.source(maps), write_tree(tmp_path / "build", seed=2)
+    office = fleet.machine().start(peers=[hub])
+    office.wait_for("complete")
+    office.stop()
+    run_on(hub, "withdraw", "maps")
+    assert signed(push(office, build, hub, "--after", 2)) == [3]
+    assert snapshot(office.out / "maps") == snapshot(maps)
+    office.start(peers=[hub]).wait_for("complete", version=3)
+    assert snapshot(office.out / "maps") == snapshot(build)
+    withdrawn = (maps / "maps/north.bin").read_bytes()
+    wait_until(lambda: all(it.read_bytes() != withdrawn for it in office.out.rglob("north.bin")))
 
 
 def test_pushes_on_one_state_folder_take_turns_and_each_makes_its_checks(fleet, maps, tmp_path, barrier):

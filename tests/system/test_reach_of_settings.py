@@ -52,20 +52,22 @@ def test_a_machine_that_was_moved_goes_with_its_new_site(office, laptop):
     wait_for_row(office, site="west", settings="applied", down_cap_bits_per_second=2e6)
 
 
-def move_twice_and_relabel(signer, laptop):
+def move_twice_and_relabel(signer, laptop, code=0):
     sign(signer, "--machine", "laptop", "site=east")
     sign(signer, "--machine", id_of(laptop), "site=south")
-    return sign(signer, "--site", "east", "site=west", "down=2mbit").stdout
+    return sign(signer, "--site", "east", "site=west", "down=2mbit", code=code)
 
 
 def test_one_that_has_been_moved_on_stays_where_it_is(office, laptop):
-    assert "machine laptop" not in move_twice_and_relabel(office, laptop)
+    assert "machine laptop" not in move_twice_and_relabel(office, laptop).stdout
     wait_for_row(office, site="south", settings="applied")
 
 
-@known_bug("a signer that has never met a machine cannot tell that its name and its id are one, when it relabels")
-def test_also_if_the_signer_has_never_met_it(fleet, laptop):
-    expect("machine laptop" not in move_twice_and_relabel(fleet.machine("desk"), laptop), "it is moved back")
+def test_a_signer_that_has_never_met_it_asks_where_it_is(fleet, laptop):
+    desk = fleet.machine("desk")
+    assert "cannot tell whether laptop" in move_twice_and_relabel(desk, laptop, code=2).stderr
+    sign(desk, "--machine", "laptop", "site=south")
+    assert "machine laptop" not in sign(desk, "--site", "east", "site=west").stdout
 
 
 def test_two_sites_can_swap_their_labels(fleet):

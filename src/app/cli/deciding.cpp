@@ -130,6 +130,12 @@ bool Deciding::is_cut_off() {
          std::ranges::none_of(census().view(host::now()).rows, answers);
 }
 
+// Any other machine that answers may be cut off together with this one.
+bool Deciding::lacks_contacts() {
+  const auto is_other = [own = records::read_own_id(disk_, state())](const auto& it) { return it.second != own; };
+  return !onlooker_->silent_contacts().empty() && std::ranges::none_of(onlooker_->answering_contacts(), is_other);
+}
+
 // ---- Signing ----
 
 void Deciding::renew_join_key(trust::Decision& decision) {

@@ -20,7 +20,7 @@ constexpr Duration kAwaitHeadsFor = 10s, kRequestEvery = 500ms;
 // The old key's versions, by what becomes of them.
 struct Legacy {
   std::vector<crypto::Hash> kept;
-  std::multimap<std::string, records::Dropped> dropped;      // by bundle
+  std::map<trust::Mark, trust::Used> used;
   std::vector<std::string> kept_versions, dropped_versions;  // of those that stand, in words
 };
 
@@ -55,11 +55,12 @@ class KeyReplace final : public Command {
     const trust::Key id = crypto::public_key(key);
     KESTREL_TRY(deciding_.create_key_file(path_, publisher_key_text(key, deciding_.fleet())));
     const KnownMachines known = KESTREL_TRY(deciding_.count_machines());
-    if (deciding_.is_cut_off()) {
-      return failure(Error::Kind::not_found,
-                     "nothing is signed: no other machine answers, and every version that this one has not heard of "
-                     "would be hidden for good. Mend the link, or give --peer with any member. If a first contact has "
-                     "gone for good, take it out of fleet.toml");
+    if (deciding_.lacks_contacts()) {
+      return failure(
+          Error::Kind::not_found,
+          "nothing is signed: no first contact on another machine answers, and every version that this one "
+          "has not heard of would be hidden for good. Mend the link, or give --peer with a member that has the "
+          "newest versions. If a first contact has gone for good, take it out of fleet.toml");
     }
     const Legacy legacy = KESTREL_TRY(sort_versions(old));
 
@@ -71,12 +72,12 @@ class KeyReplace final : public Command {
                              .revoked = records.revoked(),
                              .publisher = id,
                              .retired = old,
-                             .kept = legacy.kept};
+                             .kept = legacy.kept,
+                             .used = legacy.used};
     std::ranges::copy(ids_of(newcomers), std::back_inserter(decision.listed));
     const trust::Settings changes = settings_changed(records, old);
     deciding_.renew_join_key(decision);
     KESTREL_TRY(deciding_.decide(decision));
-    if (!deciding_.dry_run()) note_numbers(legacy);
 
     Screen& screen = deciding_.screen();
     screen.say(fmt::format("{} the key {} with {}. Publish with --key {}",
@@ -119,16 +120,6 @@ class KeyReplace final : public Command {
     }
     if (fitting.size() == 1) return fitting.front();
     return failure(Error::Kind::bad_input, "--old must name one of the publishers' keys: {}", fmt::join(all, ", "));
-  }
-
-  // No peer takes an untrusted head, so this machine's would not learn that the numbers up to it are used.
-  void note_numbers(const Legacy& legacy) {
-    host::PosixFileSystem disk;
-    for (const auto& [bundle, dropped] : legacy.dropped) {
-      if (const Status noted = records::Past(disk, deciding_.state(), bundle).note_dropped(dropped); !noted)
-        deciding_.screen().warn(
-            fmt::format("{}. Publish {} with a --number above {}", noted.error().message, bundle, dropped.number));
-    }
   }
 
   [[nodiscard]] Machines let_in_elsewhere(const KnownMachines& known, const trust::Key& old) const {
@@ -221,6 +212,8 @@ class KeyReplace final : public Command {
     }
     heads.erase(std::ranges::unique(heads, {}, &bundle::SignedHead::id).begin(), heads.end());
 
+    // A thief who claims more replacements could take a number that no later version may pass.
+    const std::uint32_t replacements = deciding_.records().basis().replacements;
     Legacy legacy;
     std::set<std::string> names;
     std::vector<std::string> undecided;
@@ -237,7 +230,8 @@ class KeyReplace final : public Command {
         undecided.push_back(version_text(*head) + (head->withdrawn ? " (a withdrawal)" : ""));
       if (kept && !own.contains(head.id())) vouched_for.push_back(head);
       if (kept) own.insert(head.id());
-      if (stands && !kept) legacy.dropped.emplace(head->name, records::Dropped::of(*head));
+      if (stands && head->basis.replacements <= replacements)
+        legacy.used[trust::mark_of_bundle(head->name)].add(records::used_by(*head, kept));
     }
     for (const bundle::SignedHead& head : vouched_for) keep_those_in_use(head, legacy);
     for (const std::string& one : all_names) {

@@ -152,8 +152,10 @@ LocalPeer::Confirmation LocalPeer::confirm(const bundle::SignedHead& head) {
     for (const control::PeerStatus::Version& version : peer->versions) {
       const auto known = bundle::SignedHead::parse_any_signer(version.head, publisher_);
       if (known && known->supersedes(head)) found.winner = *known;
-      // It offers what it has on record while it checks the files once more, since every read is checked too.
-      const bool offered = version.phase == census::Phase::checking && version.decoded_bytes == head->total_bytes;
+      // It offers what it has on record while it checks the files once more or waits to install them, since every read
+      // is checked too.
+      const bool offered = (version.phase == census::Phase::checking || version.phase == census::Phase::in_use) &&
+                           version.decoded_bytes == head->total_bytes;
       found.serving |= known && known->id() == head.id() && (offered || version.phase == census::Phase::complete);
     }
     return found.serving || found.winner;

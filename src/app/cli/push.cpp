@@ -42,6 +42,8 @@ void Push::describe(Options& options) {
                "Catch up with the fleet first, and then serve the version until another machine holds a verified copy");
   options.value("timeout", "TIME", patience_, parse_seconds,
                 "With --push: give up after this long without progress (default: 1min)");
+  options.value("after", "N", request_.after, parse_version_number,
+                "With --push: vouch that the files may follow the withdrawal or rollback that has this number");
   options_ = &options;
   Options of_run;
   (run_ = run_command())->describe(of_run);
@@ -65,7 +67,7 @@ std::vector<records::BundleStatus> Push::read_bundles() const {
 }
 
 // With the new files as its seed, it fetches only those parts of the newest version that have changed. A state folder
-// has one output folder, so that of a machine's own peer stays.
+// has one output folder, so that of a machine's own peer stays, and the visitor installs nothing there.
 Status Push::start_peer() {
   const std::string own_out = disk::join(request_.state, kOwnOut);
   std::string out = own_out;
@@ -118,23 +120,31 @@ Result<Push::Footing> Push::ask(Time since, ByteView head) const {
   if (peer_ ? peer_->has_ended() : !records::peer_is_running(signing_.disk, request_.state))
     return failure(Error::Kind::io, "the peer for --push has stopped. Its log says why");
   const auto lately_ms = static_cast<std::uint32_t>(std::min<Duration>(host::now() - since, 24h) / 1ms);
-  return ask_footing(request_.state, {request_.name, lately_ms, to_bytes(head)}).value_or(Footing{});
+  return ask_footing(request_.state, {request_.name, lately_ms, to_bytes(head), is_backed_}).value_or(Footing{});
 }
 
-// First contacts that know nothing are those of a new fleet, or have been wiped. Only the operator can tell which,
-// unless the fleet has hardly had time for a past.
+// First contacts that know nothing are those of a new fleet, or have been wiped. If that has left no trace, only the
+// operator can tell which, unless the fleet has hardly had time for a past.
 Result<std::string> Push::await_backing() {
   const std::uint64_t today = host::calendar_seconds();
-  const bool is_new = today >= fleet_.made_s && today - fleet_.made_s < kNewFleetSeconds;
+  // A build's own number says nothing about the fleet.
+  const bool is_new = request_.number == 1U || (today >= fleet_.made_s && today - fleet_.made_s < kNewFleetSeconds);
   Footing footing;
   for (const Time began_at = host::now(); host::now() - began_at < patience_; std::this_thread::sleep_for(kLookEvery)) {
     footing = KESTREL_TRY(ask(began_at));
     enough_at_end_ = footing.backing == Backing::published ? Backing::agreed : Backing::wiped;
-    if (footing.backing >= Backing::confirmed || (footing.backing == Backing::unopposed && is_new)) return "";
+    is_backed_ = footing.backing >= (is_new ? Backing::unopposed : Backing::confirmed);
+    if (is_backed_) {
+      KESTREL_TRY(ask(began_at));  // which tells the peer
+      return "";
+    }
     if (footing.backing < Backing::wiped) continue;
-    if (request_.number == 1U) return "";  // a build's own number says nothing about the fleet
-    return "nothing is signed, since the first contacts know no version of their own, and may have been wiped. If they "
-           "have, push again once a laptop has reached them. If this fleet is new, begin it with --number 1";
+    return fmt::format(
+        "nothing is signed, since the first contacts know no version of their own, and may have been wiped. Push again "
+        "once a laptop has reached them. {}",
+        footing.backing == Backing::wiped
+            ? "This fleet has had versions. If no machine has any left, publish one without --push, and serve it"
+            : "If this fleet is new, begin it with --number 1");
   }
   if (const Status admitted = signing_.check_is_admitted(footing.standing); !admitted) return admitted.error().message;
   return "nothing is signed, since no first contact has confirmed the fleet's newest versions. Check that one runs and "
@@ -172,7 +182,8 @@ Result<Exit> Push::catch_up(Screen& screen) {
     const control::PeerStatus::Version& newest = status->versions.front();
     const auto head = KESTREL_TRY(bundle::SignedHead::parse_any_signer(newest.head, fleet_.publisher));
     const auto ledger = records::read_ledger(signing_.disk, request_.state, to_hex(head.id()));
-    if (newest.phase == census::Phase::complete || (ledger && ledger->was_published_here()) ||
+    const bool awaits_switch = newest.phase == census::Phase::in_use && newest.decoded_bytes == head->total_bytes;
+    if (newest.phase == census::Phase::complete || awaits_switch || (ledger && ledger->was_published_here()) ||
         !request_.still_trusts(head))
       break;
     if (hooks::Handover::moves(newest.phase)) moved_at = host::now();

@@ -45,7 +45,7 @@ class Push {
 
   Signing& signing_;
   publish::PublishRequest& request_;
-  bool wanted_ = false, has_lost_touch_ = false;
+  bool wanted_ = false, has_lost_touch_ = false, is_backed_ = false;
   Duration patience_ = 1min;
   census::Backing enough_at_end_ = census::Backing::wiped;
   Fleet fleet_;

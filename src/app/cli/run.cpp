@@ -145,9 +145,9 @@ class Run final : public Command, private host::Observer {
     config_.node.link.fleet_secret = fleet.secret;
     config_.store.machine = config_.node.name;
     config_.store.visits = visits_;
+    KESTREL_TRY(trace_.emplace(config_.store.state, fleet).restore_replacements());
     config_.node.papers = read_papers(fleet, config_.store.state);
     config_.node.papers.replacements = fleet.basis.replacements;
-    trace_.emplace(config_.store.state, fleet);
     config_.lan = !no_lan_;
     config_.store.database_wait = !no_database_wait_;
     config_.node.recode = !no_recode_;
@@ -197,7 +197,7 @@ class Run final : public Command, private host::Observer {
     files_.on_start(daemon_->poster());
 
     report_->on_listening(daemon_->address(), daemon_->tcp_address(), fleet.fingerprint());
-    trust_.emplace(*daemon_, config_.store.state, fleet, *screen_);
+    trust_.emplace(*daemon_, config_.store.state, fleet, *trace_, *screen_);
     page_.emplace(*daemon_, config_.store, fleet, *screen_);
     if (const Status served = http_ ? page_->serve(*http_) : Status{}; !served) {
       if (!restarted_at_) return tl::unexpected(served.error());

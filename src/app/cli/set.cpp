@@ -74,6 +74,7 @@ class Set final : public Command {
     // The date orders it after settings that this machine has not heard of.
     const trust::Decision decision{.serial = host::calendar_ms(),
                                    .settings = KESTREL_TRY(with_relabellings(in_force(*known), wanted, sites_))};
+    KESTREL_TRY(check_moves_nobody_back(*known, wanted, decision.settings));
     if (key_path_.empty()) key_path_ = disk::join(disk::parent_of(fleet_path_), "publisher.key");
     const crypto::Secret key = KESTREL_TRY(read_publisher_key(key_path_, *known));
     const trust::SharedRecords next = KESTREL_TRY(known->after(decision, key));
@@ -174,16 +175,50 @@ class Set final : public Command {
     if (!standing.empty()) screen.warn("the fleet had no such setting, and these stand: " + settings_text(standing));
   }
 
-  // Without those that later ones have overruled, by other names or ids.
-  [[nodiscard]] trust::Settings in_force(const trust::Records& records) const {
+  // The settings of the machines that this one has met, and whether no later one has overruled each, by name or id.
+  [[nodiscard]] std::map<trust::Subject, bool> of_known_machines(const trust::Records& records) const {
     std::map<trust::Subject, bool> counts;
     for (const trust::Acquaintance& it : met_.all()) {
       for (const auto& [subject, is_last] : verdict::Terms::of(records, it.name, it.id, "").own)
         counts[subject] |= is_last;
     }
+    return counts;
+  }
+
+  [[nodiscard]] trust::Settings in_force(const trust::Records& records) const {
+    std::map<trust::Subject, bool> counts = of_known_machines(records);
     trust::Settings settings = records.settings();
     std::erase_if(settings, [&](const auto& it) { return !counts.emplace(it.first, true).first->second; });
     return settings;
+  }
+
+  // A relabelling signs again the site of each machine that was moved there, which overrules any later move of it.
+  [[nodiscard]] Status check_moves_nobody_back(const trust::Records& records, const trust::Settings& wanted,
+                                               const trust::Settings& change) const {
+    const std::map<trust::Subject, bool> known = of_known_machines(records);
+    const auto is_unsure = [&](const trust::Subject& it) {
+      return it.scope == Scope::machine && it.knob == Knob::site && !known.contains(it);
+    };
+    const auto is_id = [](const trust::Subject& it) {
+      return it.name.size() >= verdict::kRosterIdDigitsMin &&
+             it.name.find_first_not_of("0123456789abcdef") == std::string::npos;
+    };
+    for (const auto& [moved, label] : change) {
+      if (!is_unsure(moved) || wanted.contains(moved)) continue;
+      for (const auto& [later, value] : records.settings()) {
+        if (!is_unsure(later) || change.contains(later) || value == label || !(is_id(moved) || is_id(later)) ||
+            records.entry_for(later).serial <= records.entry_for(moved).serial)
+          continue;
+        if (is_id(moved) && is_id(later) && !moved.name.starts_with(later.name) && !later.name.starts_with(moved.name))
+          continue;
+        return failure(
+            Error::Kind::bad_input,
+            "nothing is signed, since this machine cannot tell whether {0} has since been moved on as {1}. Run "
+            "this on a first contact, or first set the site of {0} again",
+            moved.name, later.name);
+      }
+    }
+    return {};
   }
 
   Exit list(Screen& screen, const trust::Records& records) {

@@ -1,4 +1,5 @@
-// A state folder that has been wiped looks like a new one. So those that have had a head are noted apart from them.
+// A state folder that has been wiped looks like a new one, and a restored one has forgotten the keys that were replaced
+// since. So both are noted apart from it.
 #pragma once
 
 #include "app/cli/fleet_file.hpp"
@@ -13,10 +14,15 @@ class StateTrace {
   // When this was made, the folder had no head, though it has had one.
   [[nodiscard]] bool was_wiped() const { return was_wiped_; }
   void note_heads();
+  // Gives the state folder the replacements that it has had, and lacks. No peer may be running there.
+  Status restore_replacements();
+  // It may run beside note_heads().
+  void note_replacements(const trust::SharedRecords& records);
 
  private:
   host::PosixFileSystem disk_;
-  std::string path_;
+  std::string state_, path_, rules_path_;
+  trust::SharedRecords noted_;
   bool is_noted_, was_wiped_;
 };
 

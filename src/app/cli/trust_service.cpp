@@ -93,8 +93,10 @@ std::string upheld_text(const node::NodeStatus& peer) {
       fmt::join(hex_ids(upheld), " "));
 }
 
-TrustService::TrustService(host::Daemon& daemon, const std::string& state, const Fleet& fleet, Screen& screen)
+TrustService::TrustService(host::Daemon& daemon, const std::string& state, const Fleet& fleet, StateTrace& trace,
+                           Screen& screen)
     : daemon_(daemon),
+      trace_(trace),
       screen_(screen),
       state_(state),
       heard_path_(records::trust_path(state, fleet.publisher, TrustFile::heard)),
@@ -149,6 +151,7 @@ void TrustService::queue_work() {
   worker_.post(
       [this, records = node.gate().records(), met = saves_met ? met_.save() : Bytes{}, edition = met_.edition()] {
         save(records);
+        trace_.note_replacements(records);
         take_up(signed_path_, signed_stat_);
         take_up(records::damaged_copy_of(heard_path_), damaged_stat_);
         if (!met.empty() && disk::replace_file(disk_, met_path_, met, disk::Access::create_private))

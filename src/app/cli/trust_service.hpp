@@ -5,6 +5,7 @@
 
 #include "app/cli/fleet_file.hpp"
 #include "app/cli/screen.hpp"
+#include "app/cli/state_trace.hpp"
 #include "app/host/daemon.hpp"
 #include "net/trust/acquaintances.hpp"
 
@@ -22,7 +23,7 @@ std::string upheld_text(const node::NodeStatus& peer);
 // Make it before Daemon::run, and destroy it after that and before the Daemon.
 class TrustService {
  public:
-  TrustService(host::Daemon& daemon, const std::string& state, const Fleet& fleet, Screen& screen);
+  TrustService(host::Daemon& daemon, const std::string& state, const Fleet& fleet, StateTrace& trace, Screen& screen);
   ~TrustService();
 
   // On the loop's thread: at each tick, and when the records may have changed.
@@ -36,6 +37,7 @@ class TrustService {
   void take_up(const std::string& path, disk::Stat& last);
 
   host::Daemon& daemon_;
+  StateTrace& trace_;
   Screen& screen_;
   std::string state_, heard_path_, signed_path_, met_path_;
   trust::Acquaintances met_;

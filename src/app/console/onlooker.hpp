@@ -24,6 +24,7 @@ class Onlooker final : private link::Wire, private trust::Inside, private member
   // Asks the first contacts that have answered so far for the machines that they have met.
   void canvass();
   [[nodiscard]] std::vector<host::HostPort> silent_contacts() const;
+  [[nodiscard]] const std::map<link::Address, link::PeerId>& answering_contacts() const { return first_contacts_; }
 
  private:
   Time take_turn();

@@ -78,8 +78,9 @@ struct AskFooting {
   std::string name;
   // Has the peer ask its first contacts, and go only by what the fleet has said within so long.
   std::optional<std::uint32_t> lately_ms;
-  Bytes head;  // as signed: has it count the fleet too, to find a holder of this
-  void lay_out(Codec& io) { io.sized(name).varint(lately_ms, UINT32_MAX).sized(head); }
+  Bytes head;              // as signed: has it count the fleet too, to find a holder of this
+  bool is_backed = false;  // see Node::tell_stored_heads
+  void lay_out(Codec& io) { io.sized(name).varint(lately_ms, UINT32_MAX).sized(head).varint(is_backed); }
   bool operator==(const AskFooting&) const = default;
 };
 using Request = std::variant<AskStatus, CheckReadable, ServeFrom, ExchangeRepeats, ReadAgain, AskCauses, AskCasts,

@@ -82,6 +82,7 @@ Result<Answer> check_in_touch(node::Node& node, Time now) {
 }
 
 Result<Answer> footing_for(const AskFooting& ask, node::Node& node, Time now) {
+  if (ask.is_backed) node.tell_stored_heads(now);
   const node::NodeStatus status = node.status(now);
   census::Census& census = node.census();
   const trust::Gate::Agreement told = node.gate().agreement();

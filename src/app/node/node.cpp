@@ -88,6 +88,7 @@ class Node::Parts final : trust::Inside, membership::Surroundings, Swarm::Surrou
         paths_(endpoint_, ports, swarm_, Random::mix(config.seed + 5)),
         spending_(endpoint_, ports, swarm_, Random::mix(config.seed + 16)) {
     census_.witnesses().set_role(config.witness_role);
+    if (config.witness_role.visits) withheld_.emplace();
     census_.looks().set_passes({[this] { progress_.look_again(); }, [this] { return progress_.is_looking(); }});
     census_.set_judge(std::bind_front(&trust::Gate::standing_of, &gate_));
     swarm_.set_records(kLongAgo, gate_.records(), gate_.standing());
@@ -418,6 +419,7 @@ class Node::Parts final : trust::Inside, membership::Surroundings, Swarm::Surrou
   link::Counters cast_;  // of the datagrams that belong to no connection
   Time fed_at_ = kLongAgo, received_at_ = kLongAgo;
   Time misplaced_at_ = kNever;
+  std::optional<std::vector<store::Notice>> withheld_;  // see tell_stored_heads
   bool parting_ = false, awaits_restart_ = false;
 };
 
@@ -493,7 +495,14 @@ void Node::receive(Time now, const link::Address& from, ByteSpan datagram, const
   parts_->swarm_.on_cast_datagram(now, from, datagram);
 }
 
+void Node::tell_stored_heads(Time now) {
+  if (const auto notices = std::exchange(parts_->withheld_, std::nullopt)) {
+    for (const store::Notice& notice : *notices) notify(now, notice);
+  }
+}
+
 void Node::notify(Time now, const store::Notice& notice) {
+  if (parts_->withheld_) return parts_->withheld_->push_back(notice);
   if (const auto* opened = std::get_if<store::Opened>(&notice)) parts_->gate_.require(now, opened->head->basis);
   if (const auto* passed = std::get_if<store::Passed>(&notice)) {
     for (const bundle::SignedHead& head : passed->heads) parts_->gate_.require(now, head->basis);
@@ -516,6 +525,7 @@ void Node::notify(Time now, const store::Notice& notice) {
 Time Node::poll(Time now) {
   Parts& parts = *parts_;
   Timers& timers = parts.timers_;
+  if (parts.withheld_ && !parts.swarm_.catalogue().standing().empty()) tell_stored_heads(now);
   parts.poll_gate(now);
   parts.endpoint_.poll(now);
   if (parts.parting_) return parts.poll_parting(now);

@@ -95,6 +95,9 @@ class Node {
   // May decrypt in place.
   void receive(Time now, const link::Address& from, ByteSpan datagram, const link::Local& at = {});
   void notify(Time now, const store::Notice& notice);
+  // A visitor does not listen to its store before this, or before it has heard a head. Otherwise it would teach a wiped
+  // first contact, which would then confirm that to the next push.
+  void tell_stored_heads(Time now);
   // Call after each batch of inputs, and at the time that it last returned. Cheap when nothing is due.
   Time poll(Time now);
   // After each turn: for how long it was at work, or ready to be and kept waiting.

@@ -81,7 +81,6 @@ void Census::on_message(Time now, link::ConnectionId connection, ByteView messag
   if (!open_to_callers && !neighbours_.contains(connection)) return;
   std::visit(Overloaded{[&](const Deposit& deposit) {
                           show_listener(*deposit.card);
-                          note_member(connection, *deposit.card);
                           keepers_.on(now, connection, deposit);
                           if (!deposit.leaving) want_list(now, connection, *deposit.card, &PeerStatus::hides_own);
                         },
@@ -90,7 +89,6 @@ void Census::on_message(Time now, link::ConnectionId connection, ByteView messag
                           pass(now, *handover.entry.card);
                           if (!roster_.authentic(*handover.entry.card)) return;
                           show_listener(*handover.entry.card);
-                          note_member(connection, *handover.entry.card);
                           keepers_.on(now, connection, handover);
                           want_list(now, connection, *handover.entry.card, &PeerStatus::list_outlasts_it);
                         },
@@ -145,13 +143,6 @@ void Census::prune_lists(Time now) {
 
 void Census::show_listener(ByteView card) const {
   if (const auto parsed = card_seen_ ? Card::parse(card) : std::nullopt) card_seen_(*parsed);
-}
-
-// A visitor may bring others' cards.
-void Census::note_member(link::ConnectionId from, ByteView card) {
-  const auto parsed = witnesses_.role().was_wiped ? Card::parse(card) : std::nullopt;
-  if (parsed && parsed->id == neighbours_.remote(from).id && parsed->status.only != visitor_patterns())
-    witnesses_.on_member();
 }
 
 Bytes Census::calling_card(Time now) const {

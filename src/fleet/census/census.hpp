@@ -104,7 +104,6 @@ class Census {
   void sample(Time now);
   [[nodiscard]] bool is_source(Time now, const PeerStatus& status) const;
   void show_listener(ByteView card) const;
-  void note_member(link::ConnectionId from, ByteView card);
   void want_list(Time now, link::ConnectionId from, ByteView card,
                  const std::function<bool(const PeerStatus&)>& is_wanted);
   std::optional<link::ConnectionId> way_to_list(const crypto::Hash& hash);

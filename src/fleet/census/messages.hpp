@@ -143,7 +143,7 @@ struct Testimony {
   bool learning = false;               // it may be about to know more, from its disk or from a first contact
   bool cut_off = false;                // from its first contacts, so that it may have missed versions
   bool has_untrusted = false;          // heads, which the digest leaves out
-  bool was_wiped = false;              // its heads were lost, and only visitors can have brought any since
+  bool was_wiped = false;              // it has no head, though it has had some
   std::vector<link::Address> backers;  // first contacts of its own that have lately given the same digest
   Dates dates;
   void lay_out(Codec& io);

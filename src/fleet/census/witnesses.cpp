@@ -70,7 +70,7 @@ void Witnesses::on(Time now, link::ConnectionId from, const Question& question) 
                       .learning = heads_ < role_.stored_bundles || has_lost_head_,
                       .cut_off = touch_.may_have_missed_news(),
                       .has_untrusted = has_untrusted_,
-                      .was_wiped = role_.was_wiped && (heads_ == 0 || !(has_met_member_ || publisher_))};
+                      .was_wiped = role_.was_wiped && heads_ == 0};
   checks_until_ = now + kAsksPerAnswer * kAskEvery;
   const std::vector<link::ConnectionId> ways = touch_.nearer();
   testimony.learning |= started_at_ > now - kStartLasts && (unresolved_ || !absent_contacts().empty());
@@ -293,8 +293,7 @@ bool Witnesses::is_witness(link::ConnectionId connection, const Known& known, co
   if (word.learning || (word.digest.height == 0 && !word.has_untrusted)) return false;
   if (word.publisher || std::ranges::find_first_of(word.backers, touch_.contacts()) != word.backers.end()) return true;
   if (!role_.has_contacts && known.all_publishers_at == kLongAgo) return false;
-  const bool may_repeat_this_peer =
-      ((word.met_blank && !known.met_blank) || (role_.visits && word.was_wiped)) && word.backers.empty();
+  const bool may_repeat_this_peer = word.met_blank && !known.met_blank && word.backers.empty();
   return stands_for_contact(connection) && !word.cut_off && !may_repeat_this_peer;
 }
 

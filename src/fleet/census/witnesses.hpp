@@ -50,8 +50,6 @@ class Witnesses {
   void on_reached(const link::Address& address, const link::PeerId& peer) { touch_.on_reached(address, peer); }
   void on_connected(link::ConnectionId connection);
   void on_deferred(Time now, const link::Address& address, Duration wait);
-  // A machine that is no visitor has shown its card, so what this peer knows has not only come from pushes.
-  void on_member() { has_met_member_ = true; }
   void on_closed(link::ConnectionId connection) { known_.erase(connection); }
   void on(Time now, link::ConnectionId from, const Question& question);
   void on(Time now, link::ConnectionId from, const Testimony& testimony);
@@ -120,7 +118,7 @@ class Witnesses {
   ListDigest own_;                                   // of the heads that it trusts
   std::vector<bool> published_here_;                 // for each head of that list
   bool publisher_ = false, sole_publisher_ = false;  // of some of the heads, and of all their versions
-  bool complete_ = false, unresolved_ = false, has_lost_head_ = false, has_untrusted_ = false, has_met_member_ = false;
+  bool complete_ = false, unresolved_ = false, has_lost_head_ = false, has_untrusted_ = false;
   std::set<crypto::Hash> attested_;  // by witnesses, since the start
   Time started_at_ = kNever, asked_at_ = kLongAgo, seek_at_ = kNever;
   Time enquires_until_ = kLongAgo;

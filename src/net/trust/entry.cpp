@@ -9,7 +9,19 @@ constexpr std::uint8_t kFormat = 1;
 constexpr std::string_view kEntryLabel = "kestrel trust 1 entry", kCharterLabel = "kestrel trust 1 charter";
 constexpr std::string_view kTicketLabel = "kestrel trust 1 ticket";
 
-enum class Tag : std::uint8_t { join = 1, earlier, listed, revoked, charter, publisher, retired, kept, settings, seen };
+enum class Tag : std::uint8_t {
+  join = 1,
+  earlier,
+  listed,
+  revoked,
+  charter,
+  publisher,
+  retired,
+  kept,
+  settings,
+  seen,
+  used
+};
 
 Bytes labelled(std::string_view label, const Key& fleet, ByteView content) {
   Bytes message = to_bytes(as_bytes(label));
@@ -38,6 +50,25 @@ void read_into(std::optional<Item>& item, Reader& in) {
   item = in.array<sizeof(Item)>();
 }
 
+std::map<Mark, Used> read_used(Reader& in) {
+  std::map<Mark, Used> all;
+  while (in.left() > 0) {
+    const Mark bundle = in.array<sizeof(Mark)>();
+    all[bundle] = {in.varint(), in.varint(), in.varint()};
+  }
+  return all;
+}
+
+Bytes encode_used(const std::map<Mark, Used>& all) {
+  Bytes bytes;
+  Writer out(bytes);
+  for (const auto& [bundle, used] : all) {
+    out.raw(bundle);
+    for (const std::uint64_t number : {used.number, used.floor, used.last_withdrawal}) out.varint(number);
+  }
+  return bytes;
+}
+
 void take_field(Decision& decision, Tag tag, Reader& value) {
   if (tag == Tag::join) read_into(decision.join, value);
   if (tag == Tag::earlier) read_into(decision.earlier, value);
@@ -48,11 +79,18 @@ void take_field(Decision& decision, Tag tag, Reader& value) {
   if (tag == Tag::retired) read_into(decision.retired, value);
   if (tag == Tag::kept) read_into(decision.kept, value);
   if (tag == Tag::settings) decision.settings = read_settings(value);
+  if (tag == Tag::used) decision.used = read_used(value);
   if (tag != Tag::seen) return;
   for (auto& seen = decision.seen.emplace(); value.left() > 0;) seen.push_back(value.varint());
 }
 
 }  // namespace
+
+void Used::add(const Used& more) {
+  *this = {std::max(number, more.number), std::max(floor, more.floor), std::max(last_withdrawal, more.last_withdrawal)};
+}
+
+Mark mark_of_bundle(std::string_view name) { return Reader(crypto::sha256(as_bytes(name))).array<sizeof(Mark)>(); }
 
 Entry Entry::sign(const Key& fleet, Decision decision, const crypto::Secret& key) {
   Entry entry{std::move(decision), crypto::public_key(key)};
@@ -75,6 +113,7 @@ Entry Entry::sign(const Key& fleet, Decision decision, const crypto::Secret& key
     for (const std::uint64_t serial : *entry.seen) Writer(serials).varint(serial);
     write_field(out, Tag::seen, serials);
   }
+  if (entry.used) write_field(out, Tag::used, encode_used(*entry.used));
   out.raw(crypto::sign(key, labelled(kEntryLabel, fleet, entry.bytes)));
   entry.id = crypto::sha256(entry.bytes);
   return entry;

@@ -15,6 +15,16 @@ using Keys = std::vector<Key>;
 
 constexpr std::size_t kSeenMax = 32;
 
+// What a bundle's next version must pass, though its signer may know none of the earlier ones.
+struct Used {
+  std::uint64_t number = 0, floor = 0, last_withdrawal = 0;
+
+  // Keeps the highest of each.
+  void add(const Used& more);
+};
+// Stands for a bundle in the rules, which machines that are no members can read.
+Mark mark_of_bundle(std::string_view name);
+
 struct Decision {
   std::uint64_t serial = 0;  // above those that its signer knew
   std::uint32_t epoch = 0;   // each replacement of a key begins a new one
@@ -28,7 +38,8 @@ struct Decision {
   // Only the recovery key signs these, and always with its charter.
   std::optional<crypto::Signature> charter;
   std::optional<Key> publisher, retired;
-  std::vector<crypto::Hash> kept;  // the retired key's heads that stay valid
+  std::vector<crypto::Hash> kept;            // the retired key's heads that stay valid
+  std::optional<std::map<Mark, Used>> used;  // by that key, of each bundle. Release 0.4.0 gave none
 
   Settings settings;  // an entry with these has nothing else, but for the next
   // The highest serials of the entries for any of the same subjects that its signer had seen. Release 0.4.0 gave none.

@@ -272,6 +272,19 @@ Keys Records::upheld() const {
 
 // ---- Heads ----
 
+Used Records::used(std::string_view bundle) const {
+  const Mark mark = mark_of_bundle(bundle);
+  Used all;
+  for (const SharedEntry& entry : entries_) {
+    if (entry->retired && entry->used && entry->used->contains(mark)) all.add(entry->used->at(mark));
+  }
+  return all;
+}
+
+bool Records::tells_all_used() const {
+  return std::ranges::none_of(entries_, [](const SharedEntry& entry) { return entry->retired && !entry->used; });
+}
+
 Basis Records::basis() const {
   Basis basis{replacements_};
   for (const Policy& policy : policies_) {

@@ -42,6 +42,9 @@ class Records {
   [[nodiscard]] const std::set<Key>& retired() const { return retired_; }
   // The heads of those keys that stay valid.
   [[nodiscard]] const std::set<crypto::Hash>& kept() const { return kept_; }
+  // By those keys, as far as their replacements say. Those of earlier releases say nothing.
+  [[nodiscard]] Used used(std::string_view bundle) const;
+  [[nodiscard]] bool tells_all_used() const;
 
   [[nodiscard]] const Settings& settings() const { return settings_; }
   // Requires a subject among those.

@@ -36,7 +36,14 @@ Status Switch::held_by_hook() const {
   return failure(Error::Kind::busy, "the --on-complete command is still using {}", bundle::shown(path_));
 }
 
+// A visitor's own output folder lies in the state folder. Any other is that of a peer which is stopped.
+Status Switch::check_is_own() const {
+  if (!context_.config.visits || disk::parent_of(context_.config.out) == context_.config.state) return {};
+  return failure(Error::Kind::busy, "{} changes only once this machine's own peer runs", bundle::shown(path_));
+}
+
 Status Switch::holding_hook(bool installs, const std::function<Status()>& change) {
+  KESTREL_TRY(check_is_own());
   const auto& lock = context_.config.switch_lock;
   if (lock && !lock->try_lock(head_->name)) return held_by_hook();
   Status changed = change();
@@ -148,6 +155,7 @@ Status Switch::give_home(const Earlier& shown) {
 }
 
 Status Switch::approach(const Earlier& shown, const std::string& arriving) {
+  KESTREL_TRY(check_is_own());
   const auto& lock = context_.config.switch_lock;
   if (lock && !lock->is_free(head_->name)) return held_by_hook();
   KESTREL_TRY(adopt(shown));

@@ -45,6 +45,7 @@ class Switch {
 
   Status holding_hook(bool installs, const std::function<Status()>& change);
   [[nodiscard]] Status held_by_hook() const;
+  [[nodiscard]] Status check_is_own() const;
   Result<Ability> ability();
   Result<Leases> wait(const std::string& arriving, const std::string& way_out = "");
   Result<Home> make_way_out(const Earlier& shown);

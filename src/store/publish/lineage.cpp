@@ -119,7 +119,7 @@ std::uint64_t Lineage::highest_lost() const {
 void Lineage::recall_displaced(std::vector<bundle::SignedHead>& heads) {
   for (const auto& head : records::read_heads_by_key(disk_, request_.state, request_.name, request_.fleet())) {
     if (!request_.still_trusts(head) || head->basis.replacements >= request_.trust->basis().replacements) continue;
-    highest_floor_ = std::max(highest_floor_, head->floor);
+    used_.add({.floor = head->floor});
     if (std::ranges::none_of(heads, [&](const bundle::SignedHead& it) { return it.casts_doubt_on(head); }))
       heads.push_back(head);
   }
@@ -143,20 +143,14 @@ Status Lineage::refresh() {
     for (const bundle::Repeat& repeat : running->exchange(request_.name, {})) repeats_.add(repeat);
   }
   const bool has_replaced = request_.trust && !request_.trust->retired().empty();  // or the note is a former fleet's
-  const auto dropped =
-      has_replaced ? records::Past(disk_, request_.state, request_.name).dropped() : records::Dropped{};
-  highest_ = std::max({highest_, highest_lost(), dropped.number});
-  highest_floor_ = std::max(highest_floor_, dropped.floor);
-  last_withdrawal_ = std::max(last_withdrawal_, dropped.last_withdrawal);
+  if (has_replaced) used_.add(request_.trust->used(request_.name));
+  if (has_replaced) used_.add(records::Past(disk_, request_.state, request_.name).dropped());
+  used_.add({.number = highest_lost()});
   if (has_replaced) recall_displaced(heads);
   for (const bundle::SignedHead& head : heads) {
     standing_.add(head);
-    if (head->name != request_.name) continue;
-    highest_floor_ =
-        std::max(highest_floor_, request_.still_trusts(head) ? head->floor : records::Dropped::of(*head).floor);
-    last_withdrawal_ = std::max(last_withdrawal_, head->last_withdrawal);
     // A peer of an earlier release leaves a thief's version only for a higher number.
-    highest_ = std::max(highest_, head->number);
+    if (head->name == request_.name) used_.add(records::used_by(*head, request_.still_trusts(head)));
   }
   if (!standing().empty()) newest_ = standing().front();
   twin_.reset();
@@ -210,23 +204,22 @@ bool Lineage::asks_for_another_number() const {
 std::string Lineage::place_of(const bundle::SignedHead& head) const {
   if (!recorded_) return "";
   for (const auto& version : {std::optional(recorded_->newest), recorded_->installed}) {
-    if (version && version->head.id() == head.id()) return version->path;
+    if (!version || version->head.id() != head.id()) continue;
+    const bool awaits_switch =
+        version->path.empty() && !recorded_->out.empty() && version->decoded_bytes == head->total_bytes;
+    return awaits_switch ? records::paths::staged(recorded_->out, head) : version->path;
   }
   return "";
 }
 
 const records::VersionStatus* Lineage::record() const {
-  return recorded_ && recorded_->newest.head.id() == newest_->id() && recorded_->newest.head->number == highest_
+  return recorded_ && recorded_->newest.head.id() == newest_->id() && recorded_->newest.head->number == used_.number
              ? &recorded_->newest
              : nullptr;
 }
 
 std::optional<Lineage::Indexed> Lineage::newest_indexed() const {
-  if (newest_ && (*newest_)->withdrawn) {
-    Indexed empty{*newest_, bundle::build_empty().value().index};
-    if ((*newest_)->earlier_target != 0) empty.index.segment_target = (*newest_)->earlier_target;
-    return empty;
-  }
+  if (newest_ && (*newest_)->withdrawn) return {{*newest_, bundle::build_empty().value().index}};
   if (!recorded_) return std::nullopt;
   for (const auto& version : {std::optional(recorded_->newest), recorded_->installed}) {
     if (!version) continue;
@@ -246,8 +239,8 @@ tl::unexpected<Error> Lineage::unknown() const {
 // An untrusted head may be the only one that tells of an honest withdrawal, so the first version after a key's
 // replacement upholds every floor that is known, but for that of a withdrawal which the operator has dropped.
 std::uint64_t Lineage::floor() const {
-  if (!newest_ && highest_ == 0) return 0;
-  if (!newest_ || !is_current()) return std::max(highest_floor_, own_floor());
+  if (!newest_ && used_.number == 0) return 0;
+  if (!newest_ || !is_current()) return std::max(used_.floor, own_floor());
   // A trial may have been signed without word of a withdrawal.
   const bundle::SignedHead& oldest = standing().back();
   return std::max({(*newest_)->floor, request_.still_trusts(oldest) ? oldest->floor : 0, own_floor()});
@@ -285,19 +278,25 @@ std::uint64_t Lineage::numbers_since_general(std::uint64_t number) const {
   if (last == nullptr || number <= (*last)->number || records::has_unseen_between(**last, **newest_)) return 0;
   if (number > (*newest_)->number + 1) {
     // A bundle's first skip is the operator's word that there are versions which this machine has not seen.
-    if ((*newest_)->unseen_up_to == 0 || highest_ > (*newest_)->number) return 0;
+    if ((*newest_)->unseen_up_to == 0 || used_.number > (*newest_)->number) return 0;
     if (origin() == Origin::copy || (origin() == Origin::unknown && !is_in_touch())) return 0;
   }
   return number - (*last)->number - 1;
 }
 
 Result<bundle::Head> Lineage::as_next(bundle::Head head) const {
-  const std::uint64_t next = highest_ + 1;
+  const std::uint64_t next = used_.number + 1;
   head.name = request_.name;
   head.number = request_.number.value_or(next);
   if (head.number < next) {
     return failure(Error::Kind::bad_input, "the next version of {} must have the number {} or a higher one",
                    request_.name, next);
+  }
+  if (request_.unattended && next == 1 && !request_.number && request_.trust && !request_.trust->tells_all_used()) {
+    return failure(Error::Kind::bad_input,
+                   "nothing is signed, since an earlier release has replaced a key, and no machine tells which numbers "
+                   "that key took of {}. Give a --number above them, or --number 1 if the bundle is new",
+                   request_.name);
   }
   if (twin_ && (!newest_ || !head.withdrawn)) {  // a slip here would give every machine a second bundle
     return failure(Error::Kind::bad_input,
@@ -316,7 +315,7 @@ Result<bundle::Head> Lineage::as_next(bundle::Head head) const {
   head.salt = request_.salt;
   head.priority = request_.priority.value_or(0);
   head.floor = floor();
-  head.last_withdrawal = newest_ && is_current() ? last_withdrawal_ : std::max(last_withdrawal_, head.floor);
+  head.last_withdrawal = newest_ && is_current() ? used_.last_withdrawal : std::max(used_.last_withdrawal, head.floor);
   if (newest_) head.ancestry = next_ancestry();
   head.trials = numbers_since_general(head.number);
   const bool hands_unknown = newest_ ? (*newest_)->may_omit_handovers() : head.number > 1;
@@ -326,13 +325,6 @@ Result<bundle::Head> Lineage::as_next(bundle::Head head) const {
   if (head.withdrawn) {
     head.earlier_floor = head.floor;
     head.floor = head.last_withdrawal = head.number;
-  }
-  if (newest_ && (head.withdrawn || head.restores != 0))
-    head.undoes = (*newest_)->withdrawn ? (*newest_)->undoes : (*newest_)->content_mark();
-  if (newest_ && head.withdrawn) {
-    const bundle::Head& last = **newest_;
-    const std::uint64_t for_all = general() != nullptr ? (*general())->content_mark() : 0;
-    head.also_undoes = last.withdrawn ? last.also_undoes : last.restores != 0 ? last.undoes : for_all;
   }
   const bool ends_trials = head.audience.empty() || (general() != nullptr && (*general())->root == head.root);
   const bool follows_trial = newest_ && (*newest_)->basis.replacements == head.basis.replacements &&

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "bundle/audience.hpp"
+#include "net/trust/entry.hpp"
 #include "store/publish/publish.hpp"
 #include "store/records/state_folder.hpp"
 
@@ -94,10 +95,8 @@ class Lineage {
   std::optional<bundle::SignedHead> newest_;
   bundle::StandingHeads standing_;
   bundle::Repeats repeats_;
-  std::uint64_t highest_ = 0;          // number that is known to be taken
-  std::uint64_t highest_floor_ = 0;    // that any head here vouches for, trusted or not
-  std::uint64_t last_withdrawal_ = 0;  // that any head here tells of, trusted or not
-  std::optional<std::string> twin_;    // a live bundle whose name differs only in letter case
+  trust::Used used_;                 // by all that is known here, trusted or not
+  std::optional<std::string> twin_;  // a live bundle whose name differs only in letter case
 };
 
 }  // namespace kestrel::publish

@@ -1,6 +1,8 @@
 #include "store/publish/segment_sources.hpp"
 
 #include "bundle/stream.hpp"
+#include "core/disk/files.hpp"
+#include "store/records/paths.hpp"
 #include "store/records/snapshot.hpp"
 
 namespace kestrel::publish {
@@ -10,6 +12,8 @@ void SegmentSources::add_recorded(const bundle::SignedHead& head, const bundle::
   if (const auto ledger = records::read_ledger(disk_, state_, to_hex(head.id()))) {
     add_files(ledger->top(), index);
     add_files(ledger->origin, index);
+    if (ledger->place == records::Place::staged && !ledger->path.empty())
+      add_files(records::paths::staged(disk::parent_of(ledger->path), head), index);
   }
 }
 

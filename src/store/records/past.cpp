@@ -164,16 +164,7 @@ std::optional<std::uint64_t> Past::unfinished(std::uint64_t number) const {
   return read_number(disk_, disk::join(folder_of(number), kUnfinishedName), kUnfinishedLine);
 }
 
-Status Past::note_dropped(const Dropped& more) {
-  KESTREL_TRY(disk::make_private_folder(disk_, paths::publisher(state_)));
-  const Dropped known = dropped();
-  KESTREL_TRY(write_number(disk_, folder_ + kTakenEnding, kTakenLine, std::max(more.number, known.number)));
-  KESTREL_TRY(write_number(disk_, folder_ + kTakenFloorEnding, kTakenLine, std::max(more.floor, known.floor)));
-  return write_number(disk_, folder_ + kTakenWithdrawalEnding, kTakenLine,
-                      std::max(more.last_withdrawal, known.last_withdrawal));
-}
-
-Dropped Past::dropped() const {
+trust::Used Past::dropped() const {
   const auto read = [&](const char* ending) { return read_number(disk_, folder_ + ending, kTakenLine).value_or(0); };
   return {read(kTakenEnding), read(kTakenFloorEnding), read(kTakenWithdrawalEnding)};
 }

@@ -6,6 +6,7 @@
 
 #include "bundle/index.hpp"
 #include "core/disk/file_system.hpp"
+#include "net/trust/entry.hpp"
 
 namespace kestrel::records {
 
@@ -37,15 +38,10 @@ struct Replaced {
   [[nodiscard]] Bytes encode() const;
 };
 
-// What the next version must know of those that `key replace` has dropped.
-struct Dropped {
-  std::uint64_t number = 0, floor = 0, last_withdrawal = 0;
-
-  // A withdrawal that is dropped withdraws nothing, but an earlier one that it tells of may be honest.
-  static Dropped of(const bundle::Head& head) {
-    return {head.number, head.withdrawn ? head.earlier_floor : head.floor, head.last_withdrawal};
-  }
-};
+// A withdrawal that is not trusted withdraws nothing, but an earlier one that it tells of may be honest.
+inline trust::Used used_by(const bundle::Head& head, bool is_trusted) {
+  return {head.number, head.withdrawn && !is_trusted ? head.earlier_floor : head.floor, head.last_withdrawal};
+}
 
 class Past {
  public:
@@ -73,9 +69,8 @@ class Past {
   Status note_signed(const bundle::SignedHead& head);
   [[nodiscard]] std::vector<bundle::VersionId> signed_with(const crypto::PublicKey& key) const;
   [[nodiscard]] std::string signed_path() const;
-  // It keeps the highest of each.
-  Status note_dropped(const Dropped& more);
-  [[nodiscard]] Dropped dropped() const;
+  // What an earlier release's `key replace` has noted here, in place of signing it.
+  [[nodiscard]] trust::Used dropped() const;
   // Removes the folders of some numbers, durably.
   Status drop_if(const std::function<bool(std::uint64_t number)>& goes);
 
