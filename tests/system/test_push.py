@@ -219,6 +219,13 @@ def test_a_first_contact_that_was_replaced_at_once_does_not_make_it_sign_a_used_
     expect(signed(push(fleet.machine(), maps, fleet.machine().start())) != [1], "it signed version 1 again")
 
 
+@known_bug("a peer that was off teaches a wiped first contact its old version, and a push beside it believes the two")
+def test_nor_does_a_wiped_one_that_has_heard_only_the_peer_beside_it(fleet, maps):
+    hub, server, _ = refused_at_a_wiped_hub(fleet, maps, afresh=False)
+    server.start(peers=[hub])
+    expect(not try_push(server, maps, hub).events("published"), "it signed version 2 again")
+
+
 def test_beside_a_peer_it_signs_nothing_while_the_first_contact_is_cut_off(fleet, maps):
     office, hub, server = fleet.machine().start(), fleet.machine(), fleet.machine()
     server.publish(maps)
