@@ -128,7 +128,9 @@ void Daemon::run() {
     waiter.wait(rest.until);
     const Time ready_at = std::min(host::now(), std::max(rest.until, slept_at));
     rest = cadence_.after(take_turn(waiter.ready(lan), waiter.ready(routes)));
-    node_->add_busy_time(reader_.now(), host::now() - ready_at);
+    const Duration busy = host::now() - ready_at;
+    node_->add_busy_time(reader_.now(), busy);
+    network_.load().add_turn(busy);
   };
   while (!stopping_) turn();
   node_->look_again();
@@ -224,7 +226,7 @@ Cadence::Turn Daemon::take_turn(bool lan_ready, bool routes_changed) {
 }
 
 bool Daemon::offload(std::function<void()> task) {
-  if (!load_.busy(reader_.now())) return false;
+  if (!network_.load().busy(reader_.now())) return false;
   solvers_.post([held = std::move(task), mailbox = mailbox_] {
     held();
     mailbox->post([] {});

@@ -6,7 +6,6 @@
 #include "app/host/control_service.hpp"
 #include "app/host/heap.hpp"
 #include "app/host/lan.hpp"
-#include "app/host/load.hpp"
 #include "app/host/parallel.hpp"
 #include "app/host/posix_file_system.hpp"
 #include "app/host/resolver.hpp"
@@ -129,7 +128,6 @@ class Daemon final : private node::Ports {
   std::unique_ptr<control::Server> control_;  // likewise
   std::optional<node::Node> node_;
   TurnReader reader_;
-  Load load_;
   Heap heap_;
   Worker solvers_{core_count() - 1};
   Time tick_at_ = kLongAgo, events_at_ = kLongAgo, saved_at_ = kLongAgo;

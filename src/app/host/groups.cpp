@@ -157,31 +157,27 @@ Result<UdpSocket> Groups::open_outlet(const Group& group, const Way& way) {
   return system_failure("send to the multicast group", group.address.text());
 }
 
-UdpSender* Groups::sender_to(const link::Address& to) {
+std::shared_ptr<UdpSender> Groups::sender_to(const link::Address& to) {
   const auto group = std::ranges::find(groups_, to, &Group::address);
   if (group == groups_.end() || !group->way) return nullptr;
   auto outlet = group->outlets.find(*group->way);
-  if (outlet != group->outlets.end()) return &outlet->second.sender;
-  Result<UdpSocket> opened = open_outlet(*group, *group->way);
-  if (!opened) return fail_to_send(*group, opened.error().message), nullptr;
-  return &group->outlets.try_emplace(*group->way, std::move(*opened)).first->second.sender;
+  if (outlet == group->outlets.end()) {
+    Result<UdpSocket> opened = open_outlet(*group, *group->way);
+    if (!opened) return fail_to_send(*group, opened.error().message), nullptr;
+    outlet = group->outlets.emplace(*group->way, std::make_shared<Outlet>(std::move(*opened))).first;
+  }
+  return {outlet->second, &outlet->second->sender};
 }
 
-void Groups::send(const link::Address& to, ByteView datagram) {
-  if (UdpSender* sender = sender_to(to)) sender->send(to, datagram, {});
-  if (link::Kind{datagram.front()} == link::Kind::cast_data) return;
-  // A train is timed by its gaps, and a virtual device would hand it on as one packet.
-  for (Group& group : groups_) flush(group);
+void Groups::flush(Time now) {
+  for (Group& group : groups_) {
+    for (auto& [way, outlet] : group.outlets) outlet->sender.flush(now);
+  }
 }
 
-void Groups::send(const link::Address& to, const link::Burst& datagrams) {
-  if (UdpSender* sender = sender_to(to)) sender->send(to, datagrams, {});
-}
-
-void Groups::flush(Group& group) {
+void Groups::take_refusals(Group& group) {
   for (auto& [way, outlet] : group.outlets) {
-    outlet.sender.flush(looked_at_);
-    if (const auto why = outlet.sender.take_refusal())
+    if (const auto why = outlet->sender.take_refusal())
       return fail_to_send(group, fmt::format("cannot send to the multicast group {}: {}", group.address.text(), *why));
   }
 }
@@ -195,7 +191,7 @@ void Groups::fail_to_send(Group& group, std::string trouble) {
 // ---- Both ----
 
 Time Groups::poll(Time now) {
-  for (Group& group : groups_) flush(group);
+  for (Group& group : groups_) take_refusals(group);
   if (now >= looked_at_ + (failed_ ? kLookAfterFailure : kLookEvery)) {
     looked_at_ = now;
     interfaces_.reset();

@@ -29,9 +29,10 @@ class Groups {
   cast::NetworkId network_of(const link::Address& address);
   // Returns the group to send to. The LAN's is from now on sent to on the network by which `towards` is reached.
   const link::Address& aim(cast::Scope scope, const link::Address& towards);
-  // It leaves by the next poll. One that the system refuses is lost, like any other.
-  void send(const link::Address& to, ByteView datagram);
-  void send(const link::Address& to, const link::Burst& datagrams);
+  // What sends to that group, or null if there is no way to it. Its refusals are seen by the next poll.
+  std::shared_ptr<UdpSender> sender_to(const link::Address& to);
+  // Flushes all of those.
+  void flush(Time now);
   // As in UdpReceiver, but the times of different groups are in no order.
   std::size_t receive(std::size_t datagrams_max, const Deliver& deliver);
   // Does what is due, and returns when to call again. Cheap when nothing is due.
@@ -61,7 +62,7 @@ class Groups {
     bool routed = false, wanted = false;
     std::optional<GroupInlet> inlet;
     std::optional<Way> way;
-    std::map<Way, Outlet> outlets;
+    std::map<Way, std::shared_ptr<Outlet>> outlets;
     std::string inlet_trouble, outlet_trouble;
 
     [[nodiscard]] int family() const { return address.is_v4() ? AF_INET : AF_INET6; }
@@ -75,9 +76,7 @@ class Groups {
   std::optional<Way> find_lan_way(const Group& group, const link::Address& towards);
   std::optional<Way> find_routed_way(Group& group);
   static Result<UdpSocket> open_outlet(const Group& group, const Way& way);
-  // Null if there is no way to that group.
-  UdpSender* sender_to(const link::Address& to);
-  void flush(Group& group);
+  void take_refusals(Group& group);
   void fail_to_send(Group& group, std::string trouble);
   void watch_reverse_path(Group& group);
 

@@ -1,8 +1,19 @@
 #include "app/host/impaired_link.hpp"
 
+#include <cassert>
+
 #include "core/code/lines.hpp"
 
 namespace kestrel::host {
+namespace {
+
+constexpr Duration kBrief = 1ms;
+
+std::size_t bytes_as_one(const link::Burst& burst) {
+  return burst.count * (burst.bytes + netem::kHeaderBytes) - netem::kHeaderBytes;
+}
+
+}  // namespace
 
 netem::LinkConfig Impairment::up() const {
   return {.bits_per_second = up_bits_per_second, .queue = queue, .delay = {.fixed = round_trip / 2}};
@@ -28,6 +39,14 @@ std::optional<Time> DelayLine::carry(Time now, std::size_t bytes) {
 
 void DelayLine::enter(Time now, const link::Address& address, ByteView datagram, const link::Local& local) {
   if (const auto due = carry(now, datagram.size())) hold(*due, address, datagram, local);
+}
+
+bool DelayLine::is_brief(const link::Burst& burst) const { return bytes_as_one(burst) * byte_time_ <= kBrief; }
+
+void DelayLine::enter(Time now, const link::Address& address, link::Burst burst, const link::Local& local) {
+  assert(burst.portable);
+  if (const auto due = carry(now, bytes_as_one(burst)))
+    held_.push_back({*due, address, local, {}, std::make_unique<link::Burst>(std::move(burst))});
 }
 
 void DelayLine::pass(Time now, Time entered_at, const link::Address& address, ByteSpan datagram,
@@ -57,10 +76,14 @@ Bytes DelayLine::take_spare() {
   return buffer;
 }
 
-void DelayLine::release(Time now, const Deliver& deliver) {
+void DelayLine::release(Time now, const Deliver& deliver, const DeliverBurst& deliver_burst) {
   for (; next_due() <= now; held_.pop_front()) {
     if (held_.size() > 1) code::prefetch(held_[1].bytes.data(), held_[1].bytes.size());
     Held& first = held_.front();
+    if (first.burst) {
+      deliver_burst(first.address, std::move(*first.burst), first.local);
+      continue;
+    }
     deliver(first.due, first.address, first.bytes, first.local);
     spare_.push_back(std::move(first.bytes));
   }

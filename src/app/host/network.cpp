@@ -2,6 +2,7 @@
 
 #include "app/host/clock.hpp"
 #include "app/host/parallel.hpp"
+#include "net/link/datagram.hpp"
 
 namespace kestrel::host {
 namespace {
@@ -70,20 +71,34 @@ void Network::send(Time now, const link::Address& to, ByteView datagram, const l
 }
 
 void Network::send(Time now, const link::Address& to, link::Burst datagrams, const link::Local& from) {
-  if (lines_ || from.spare_port) {
-    made_.resize(std::max(made_.size(), datagrams.count * datagrams.bytes));
-    const link::Slots slots(ByteSpan(made_).first(datagrams.count * datagrams.bytes), datagrams.bytes);
-    datagrams.write(slots);
-    for (std::size_t i = 0; i < datagrams.count; ++i) send(now, to, slots[i], from);
-    return;
-  }
-  if (to.is_multicast()) return groups_ ? groups_->send(to, datagrams) : void();
+  if (!from.spare_port && !lines_) return transmit(now, to, std::move(datagrams), from);
+  if (!from.spare_port && !postdates_ && lines_->up.is_brief(datagrams))
+    return lines_->up.enter(now, to, made_portable(std::move(datagrams)), from);
+  made_.resize(std::max(made_.size(), datagrams.count * datagrams.bytes));
+  const link::Slots slots(ByteSpan(made_).first(datagrams.count * datagrams.bytes), datagrams.bytes);
+  datagrams.write(slots);
+  for (std::size_t i = 0; i < datagrams.count; ++i) send(now, to, slots[i], from);
+}
+
+void Network::transmit(Time now, const link::Address& to, link::Burst datagrams, const link::Local& from) {
+  std::shared_ptr<UdpSender> outlet = to.is_multicast() && groups_ ? groups_->sender_to(to) : nullptr;
+  if (to.is_multicast() && !outlet) return;
   burst_at_ = now;
-  threads_.in_use() ? threads_.send(now, to, std::move(datagrams), from) : own_.sender.send(to, datagrams, from);
+  if (threads_.in_use()) return threads_.send(now, to, std::move(datagrams), from, std::move(outlet));
+  (outlet ? *outlet : own_.sender).send(to, datagrams, from);
+}
+
+// It keeps its place among the bursts, since a tick says how much data has gone before it.
+void Network::multicast(Time now, const link::Address& to, ByteView datagram) {
+  const auto copy = [&](const link::Slots& slots) { std::ranges::copy(datagram, slots[0].begin()); };
+  transmit(now, to, link::Burst{1, datagram.size(), false, copy}, {});
+  if (link::Kind{datagram.front()} == link::Kind::cast_data || !groups_) return;
+  // A train is timed by its gaps, and a virtual device would hand it on as one packet.
+  threads_.in_use() ? threads_.hand_over() : groups_->flush(now);
 }
 
 void Network::transmit(Time now, const link::Address& to, ByteView datagram, const link::Local& from) {
-  if (to.is_multicast()) return groups_ ? groups_->send(to, datagram) : void();
+  if (to.is_multicast()) return multicast(now, to, datagram);
   if (!from.spare_port) return own_.sender.send(to, datagram, from);
   if (!spare_) {
     Result<UdpSocket> opened = UdpSocket::open({own_.socket.address.ip, 0});
@@ -96,12 +111,16 @@ void Network::transmit(Time now, const link::Address& to, ByteView datagram, con
 
 Time Network::flush(Time now, Time next_beat) {
   if (lines_) {
-    lines_->up.release(now, [&](Time, const link::Address& to, ByteSpan bytes, const link::Local& from) {
-      transmit(now, to, bytes, from);
-    });
+    lines_->up.release(
+        now,
+        [&](Time, const link::Address& to, ByteSpan bytes, const link::Local& from) { transmit(now, to, bytes, from); },
+        [&](const link::Address& to, link::Burst burst, const link::Local& from) {
+          transmit(now, to, std::move(burst), from);
+        });
   }
   own_.sender.flush(now);
-  load_.add(threads_.flush(now < burst_at_ + kLull && load_.busy(now)));
+  if (groups_ && !threads_.in_use()) groups_->flush(now);
+  load_.add_help(threads_.flush(now < burst_at_ + kLull && load_.busy(now)));
   const Time groups_due = groups_ ? groups_->poll(now) : kNever;
   if (spare_) {
     spare_->sender.flush(now);

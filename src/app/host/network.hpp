@@ -30,6 +30,8 @@ class Network {
   Time flush(Time now, Time next_beat = kLongAgo);
 
   [[nodiscard]] const UdpSocket& socket() const { return own_.socket; }
+  // Of the thread that calls it.
+  Load& load() { return load_; }
   // It has none until it is given them. Datagrams to a multicast address go there.
   std::optional<Groups>& groups() { return groups_; }
   [[nodiscard]] const std::optional<Groups>& groups() const { return groups_; }
@@ -60,6 +62,8 @@ class Network {
 
   std::size_t read_sockets(std::size_t datagrams_max, const Deliver& deliver);
   void transmit(Time now, const link::Address& to, ByteView datagram, const link::Local& from);
+  void transmit(Time now, const link::Address& to, link::Burst datagrams, const link::Local& from);
+  void multicast(Time now, const link::Address& to, ByteView datagram);
 
   Warn warn_;
   Port own_;

@@ -11,8 +11,10 @@ namespace {
 
 constexpr std::size_t kWorthWaking = 64;  // datagrams
 
-// Makes a burst now, into a buffer of its own.
-link::Burst made_portable(const link::Burst& burst) {
+}  // namespace
+
+link::Burst made_portable(link::Burst burst) {
+  if (burst.portable) return burst;
   Bytes made(burst.count * burst.bytes);
   burst.write({made, burst.bytes});
   return {burst.count, burst.bytes, true, [all = std::move(made)](const link::Slots& slots) {
@@ -20,8 +22,6 @@ link::Burst made_portable(const link::Burst& burst) {
               std::copy_n(&all[i * slots[i].size()], slots[i].size(), slots[i].begin());
           }};
 }
-
-}  // namespace
 
 SendThreads::~SendThreads() {
   {
@@ -32,12 +32,14 @@ SendThreads::~SendThreads() {
   for (std::thread& thread : threads_) thread.join();
 }
 
-void SendThreads::send(Time now, const link::Address& to, link::Burst datagrams, const link::Local& from) {
-  if (gathered_.empty() || gathered_.back().to != to || gathered_.back().from != from)
-    gathered_.push_back({now, to, from});
+void SendThreads::send(Time now, const link::Address& to, link::Burst datagrams, const link::Local& from,
+                       std::shared_ptr<UdpSender> outlet) {
+  if (gathered_.empty() || gathered_.back().to != to || gathered_.back().from != from ||
+      gathered_.back().outlet != outlet)
+    gathered_.push_back({now, to, from, std::move(outlet)});
   gathered_.back().datagrams += datagrams.count;
   gathered_datagrams_ += datagrams.count;
-  gathered_.back().bursts.push_back(datagrams.portable ? std::move(datagrams) : made_portable(datagrams));
+  gathered_.back().bursts.push_back(made_portable(std::move(datagrams)));
   if (gathered_datagrams_ >= kWorthWaking) hand_over();
 }
 
@@ -89,7 +91,7 @@ bool SendThreads::needs_another() {
 
 void SendThreads::run() {
   ::pthread_setname_np(::pthread_self(), "kestrel-send");
-  UdpSender sender(socket_, [](const std::string&) {});  // the loop's own meets the same routes, and speaks of them
+  UdpSender own(socket_, [](const std::string&) {});  // the loop's own meets the same routes, and speaks of them
   std::unique_lock lock(mutex_);
   while (!closing_) {
     const auto next = next_job();
@@ -105,6 +107,7 @@ void SendThreads::run() {
     if (calls_help) has_work_.notify_one();
 
     const Time began_at = now();
+    UdpSender& sender = job.outlet ? *job.outlet : own;
     for (const link::Burst& burst : job.bursts) sender.send(job.to, burst, job.from);
     sender.flush(job.given_at);
     const Duration took = now() - began_at;

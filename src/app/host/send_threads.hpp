@@ -11,6 +11,9 @@
 
 namespace kestrel::host {
 
+// Makes a burst now, into a buffer of its own, unless it is portable already.
+link::Burst made_portable(link::Burst burst);
+
 // All calls come from one thread.
 class SendThreads {
  public:
@@ -23,8 +26,12 @@ class SendThreads {
 
   // Whether bursts are to be given to it. Only flush changes that.
   [[nodiscard]] bool in_use() const { return in_use_; }
-  // Waits while the backlog is full.
-  void send(Time now, const link::Address& to, link::Burst datagrams, const link::Local& from);
+  // Waits while the backlog is full. An `outlet` stands in for the socket. It must serve only that address, and nobody
+  // else may use it while this is in use.
+  void send(Time now, const link::Address& to, link::Burst datagrams, const link::Local& from,
+            std::shared_ptr<UdpSender> outlet = nullptr);
+  // What it has been given passes through the kernel apart from what follows.
+  void hand_over();
   // Starts on all that it was given. It goes out of use, if not `wanted`, only once that has left.
   // Returns the time for which the threads have worked since the last call.
   Duration flush(bool wanted);
@@ -34,11 +41,11 @@ class SendThreads {
     Time given_at;
     link::Address to;
     link::Local from;
+    std::shared_ptr<UdpSender> outlet;
     std::vector<link::Burst> bursts;
     std::size_t datagrams = 0;
   };
 
-  void hand_over();
   bool add_thread();
   // The first whose address no thread is sending to.
   std::deque<Job>::iterator next_job();

@@ -18,6 +18,8 @@ class SharedChannel {
   // When the packet's last bit is out, or nothing if the queue is full.
   std::optional<Time> pass(Time now, std::uint32_t bytes);
 
+  [[nodiscard]] double bits_per_second() const { return bits_per_second_; }
+
  private:
   using Nanoseconds = std::atomic<std::int64_t>;
 

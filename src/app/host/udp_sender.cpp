@@ -144,7 +144,7 @@ void UdpSender::recover(Run run, int code) {
 
 std::optional<std::string> UdpSender::take_refusal() {
   if (refusal_ == 0) return std::nullopt;
-  return std::generic_category().message(std::exchange(refusal_, 0));
+  return std::generic_category().message(refusal_.exchange(0));
 }
 
 }  // namespace kestrel::host

@@ -1,6 +1,7 @@
 // Sends datagrams in batches. A run of equal ones to one address passes through the kernel as one (UDP GSO).
 #pragma once
 
+#include <atomic>
 #include <set>
 
 #include "app/host/control_message.hpp"
@@ -19,7 +20,7 @@ class UdpSender {
   void send(const link::Address& to, const link::Burst& datagrams, const link::Local& from);
   void flush(Time now);
 
-  // The system's reason for the latest refusal since the last call, if there was one.
+  // The system's reason for the latest refusal since the last call, if there was one. Any thread may ask.
   std::optional<std::string> take_refusal();
 
  private:
@@ -53,7 +54,7 @@ class UdpSender {
   Warn warn_;
   // A refusal belongs to a route: its driver or its tunnel.
   std::set<link::Address> unsegmented_;
-  int refusal_ = 0;
+  std::atomic<int> refusal_ = 0;
   Bytes bytes_;
   std::size_t used_ = 0;  // of those
   std::vector<Run> runs_;

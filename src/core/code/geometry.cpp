@@ -8,7 +8,7 @@
 namespace kestrel::code {
 namespace {
 
-constexpr std::size_t kCachedLayoutsMax = 128;  // beyond those in use. A long segment's takes 30 kB
+constexpr std::size_t kCachedLayoutsMax = 128;  // beyond those in use. A long segment's takes 20 kB
 
 // How far ahead lies the group that lends the j-th borrowed symbol. Odd steps reach furthest, but in a short
 // segment they would wrap onto each other or onto the borrower, so there every other group takes its turn.
@@ -117,14 +117,21 @@ void Layout::number_links() {
   for (std::uint32_t g = 0; g < groups(); ++g) {
     for (const std::uint32_t symbol : members(g).subspan(owned(g))) {
       if (link_of[symbol] == kNoLink) {
-        link_of[symbol] = static_cast<std::uint16_t>(linked_.size());
-        linked_.push_back({owner(symbol), g});
+        link_of[symbol] = static_cast<std::uint16_t>(links());
         link_owners_.push_back(static_cast<std::uint16_t>(owner(symbol)));
-      } else {
-        linked_[link_of[symbol]].push_back(g);
+        linked_from_.push_back(1);
       }
+      ++linked_from_[link_of[symbol]];
     }
   }
+  // Each link's groups are put in from its end.
+  std::partial_sum(linked_from_.begin(), linked_from_.end(), linked_from_.begin());
+  linked_.resize(links() == 0 ? 0 : linked_from_.back());
+  for (std::uint32_t g = groups(); g-- > 0;) {
+    for (const std::uint32_t symbol : members(g).subspan(owned(g))) linked_[--linked_from_[link_of[symbol]]] = g;
+  }
+  for (std::uint32_t link = 0; link < links(); ++link) linked_[--linked_from_[link]] = link_owners_[link];
+  linked_from_.push_back(static_cast<std::uint32_t>(linked_.size()));
   for (Group& group : groups_) {
     group.links.reserve(group.members.size());
     for (const std::uint32_t symbol : group.members) group.links.push_back(link_of[symbol]);

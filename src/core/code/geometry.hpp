@@ -37,7 +37,7 @@ Status check(const Geometry& geometry);
 
 // The groups of one segment of any length from 1 byte up. The last symbol is padded with zeros. Symbols are owned
 // in consecutive runs, as evenly as possible, by as few groups as `own` allows.
-class Layout {
+class Layout : public std::enable_shared_from_this<Layout> {
  public:
   // Layouts are immutable and cheap to ask for again. Thread-safe. A study may go past check() and kGroupsMax, up to
   // 65,534 groups, members of a group and borrowings in all.
@@ -53,11 +53,13 @@ class Layout {
 
   // A symbol that is in several groups is a link. Links are numbered from 0.
   static constexpr std::uint16_t kNoLink = UINT16_MAX;
-  [[nodiscard]] std::uint32_t links() const { return static_cast<std::uint32_t>(linked_.size()); }
+  [[nodiscard]] std::uint32_t links() const { return static_cast<std::uint32_t>(link_owners_.size()); }
   // For each member of `group`, its number as a link, or kNoLink.
   [[nodiscard]] std::span<const std::uint16_t> links(std::uint32_t group) const { return groups_[group].links; }
   // The groups that `link` is in, its owner first.
-  [[nodiscard]] std::span<const std::uint32_t> linked(std::uint32_t link) const { return linked_[link]; }
+  [[nodiscard]] std::span<const std::uint32_t> linked(std::uint32_t link) const {
+    return {linked_.data() + linked_from_[link], linked_.data() + linked_from_[link + 1]};
+  }
   [[nodiscard]] std::uint32_t link_owner(std::uint32_t link) const { return link_owners_[link]; }
 
  private:
@@ -75,8 +77,8 @@ class Layout {
   std::uint32_t symbol_bytes_;
   std::uint32_t symbols_;
   std::vector<Group> groups_;
-  std::vector<std::vector<std::uint32_t>> linked_;
-  std::vector<std::uint16_t> link_owners_;  // in one array, since a packet may look at them all
+  std::vector<std::uint32_t> linked_, linked_from_;  // the groups of all links, and where each link's begin
+  std::vector<std::uint16_t> link_owners_;           // in one array, since a packet may look at them all
 };
 
 }  // namespace kestrel::code

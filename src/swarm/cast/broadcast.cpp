@@ -71,7 +71,7 @@ void Broadcast::announce(Time now) {
                                             kAnnounceEvery, kAnnounceGapMax);
 }
 
-double Broadcast::send(Time now, const Plan::Choice& choice, ByteView blob) {
+double Broadcast::send(Time now, const Plan::Choice& choice, const SharedBytes& blob) {
   const double bytes = emitter_.add_data(now, choice, blob);
   emitter_.send_added();
   return bytes;
@@ -81,7 +81,7 @@ double Broadcast::send_index(Time now) {
   if (page_ == pages_.size() && reading_ == 0) page_ = 0, index_sent_ = true;
   if (page_ == pages_.size()) return 0;
   const auto& [blob, layout, bytes] = pages_[page_];
-  const double sent = send(now, {blob, *layout, page_packets_ % layout->groups()}, *bytes);
+  const double sent = send(now, {blob, *layout, page_packets_ % layout->groups()}, bytes);
   if (++page_packets_ >= packets_of(*layout)) page_packets_ = 0, ++page_;
   if (index_sent_) index_credit_ -= sent;
   return sent;

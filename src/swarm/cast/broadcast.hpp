@@ -64,7 +64,7 @@ class Broadcast {
   // Each returns the size of the IP packet, or zero if it has none to send yet.
   double send_index(Time now);
   double send_data(Time now);
-  double send(Time now, const Plan::Choice& choice, ByteView blob);
+  double send(Time now, const Plan::Choice& choice, const SharedBytes& blob);
   [[nodiscard]] bool is_over(Time now) const;
 
   Settings settings_;

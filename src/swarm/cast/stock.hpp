@@ -25,7 +25,7 @@ class Stock final : public Supply {
   std::vector<float> take_sent(std::uint32_t segment) override { return onward_.take_sent(segment); }
   Onward& onward() { return onward_; }
   // Requires that it is ready.
-  [[nodiscard]] ByteView bytes(const Blob& blob) const { return *entries_.at(blob).bytes; }
+  [[nodiscard]] const SharedBytes& bytes(const Blob& blob) const { return entries_.at(blob).bytes; }
 
   void on_read(const store::BlobRead& read);
   // Lets go of what has not been used lately.
