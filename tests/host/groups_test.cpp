@@ -45,7 +45,6 @@ class GroupSockets : public testing::Test {
 };
 
 TEST_F(GroupSockets, ACastsDatagramsKeepTheirPlacesAmongTheOthers) {
-  // In the second turn, casts have been the commoner kind.
   for (int turn = 0; turn < 2; ++turn) {
     cast();
     await(laptop.groups()->fd(0));
@@ -88,7 +87,7 @@ TEST_F(GroupSockets, ASilentGroupIsJoinedAnewEverMoreRarelyAndSoonAfterItHasBeen
   EXPECT_EQ(inlet.poll(time) - time, GroupInlet::kSilenceMax);
   cast();
   await(inlet.socket().fd.get());
-  inlet.receive(1, [](auto&&...) {});
+  inlet.receiver().receive(1, [](auto&&...) {});
   EXPECT_EQ(inlet.poll(time) - time, GroupInlet::kPauseMax);
 }
 

@@ -119,6 +119,7 @@ void Daemon::run() {
   for (Waiter::Slot& slot : groups) slot = waiter.add(-1);
   Cadence::Rest rest{reader_.now()};
   const auto turn = [&] {
+    rest.listen &= network_.unread_from() == kNever;
     waiter.set(datagrams, rest.listen ? socket_fd : -1);
     waiter.set(spare, rest.listen ? network_.spare_fd() : -1);
     for (std::size_t i = 0; i < groups.size(); ++i)

@@ -20,15 +20,10 @@ Status GroupInlet::join_on(std::span<const Interface> interfaces) {
   return memberships_.empty() ? refused : Status{};
 }
 
-std::size_t GroupInlet::receive(std::size_t datagrams_max, const Deliver& deliver) {
-  const std::size_t count = receiver_.receive(datagrams_max, deliver);
-  heard_ |= count > 0;
-  return count;
-}
-
 Time GroupInlet::poll(Time now) {
-  if (heard_) patience_ = kPauseMax;
-  if (std::exchange(heard_, false) || rejoin_at_ == kNever) rejoin_at_ = now + patience_;
+  const bool heard = receiver_.take_heard();
+  if (heard) patience_ = kPauseMax;
+  if (heard || rejoin_at_ == kNever) rejoin_at_ = now + patience_;
   if (now < rejoin_at_) return rejoin_at_;
   // The kernel reports only a change. One that fails is made again by the next join_on.
   std::erase_if(memberships_, [&](const auto& entry) {

@@ -21,8 +21,7 @@ class GroupInlet {
 
   // Joins on those that are new, and leaves all others. Fails if the system has refused every one.
   Status join_on(std::span<const Interface> interfaces);
-  // As in UdpReceiver.
-  std::size_t receive(std::size_t datagrams_max, const Deliver& deliver);
+  UdpReceiver& receiver() { return receiver_; }
   // Returns when to call again.
   Time poll(Time now);
 
@@ -36,7 +35,6 @@ class GroupInlet {
   // By interface. Each has a socket that is never read, since Linux allows a socket only 20 memberships. The bound one
   // hears its group wherever the machine has joined that (IP_MULTICAST_ALL in ip(7)).
   std::map<unsigned, Fd> memberships_;
-  bool heard_ = false;  // since the last poll
   Duration patience_ = kFirstSilenceMax;
   Time rejoin_at_ = kNever;
 };

@@ -4,7 +4,6 @@
 
 #include "app/host/routes.hpp"
 #include "core/crypto/hash.hpp"
-#include "net/link/datagram.hpp"
 
 namespace kestrel::host {
 namespace {
@@ -81,13 +80,10 @@ void Groups::watch_reverse_path(Group& group) {
       group.address.text());
 }
 
-std::size_t Groups::receive(std::size_t datagrams_max, const Deliver& deliver) {
-  const Deliver casts_only = [&](Time at, const link::Address& from, ByteSpan datagram, const link::Local& /*local*/) {
-    if (link::is_of_cast(datagram)) deliver(at, from, datagram, {});
-  };
-  std::size_t count = 0;
-  for (Group& group : groups_) count += group.inlet ? group.inlet->receive(datagrams_max, casts_only) : 0;
-  return count;
+void Groups::add_receivers(std::vector<UdpReceiver*>& to) {
+  for (Group& group : groups_) {
+    if (group.inlet) to.push_back(&group.inlet->receiver());
+  }
 }
 
 // ---- Sending ----

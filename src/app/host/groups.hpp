@@ -33,8 +33,8 @@ class Groups {
   std::shared_ptr<UdpSender> sender_to(const link::Address& to);
   // Flushes all of those.
   void flush(Time now);
-  // As in UdpReceiver, but the times of different groups are in no order.
-  std::size_t receive(std::size_t datagrams_max, const Deliver& deliver);
+  // Appends those of the groups that are listened to.
+  void add_receivers(std::vector<UdpReceiver*>& to);
   // Does what is due, and returns when to call again. Cheap when nothing is due.
   Time poll(Time now);
 

@@ -58,6 +58,7 @@ class DelayLine {
   // Hands over all that has crossed by `now`, each with the time at which it did.
   void release(Time now, const Deliver& deliver, const DeliverBurst& deliver_burst = {});
   [[nodiscard]] Time next_due() const { return held_.empty() ? kNever : held_.front().due; }
+  [[nodiscard]] bool holds_past(Time time) const { return !held_.empty() && held_.back().due > time; }
 
  private:
   void hold(Time due, const link::Address& address, ByteView datagram, const link::Local& local);

@@ -8,6 +8,9 @@ namespace kestrel::host {
 namespace {
 
 constexpr Duration kLull = 1s;  // with no burst, after which the threads rest however busy the loop is
+// Of what may wait in the socket and not in an impaired link. The rest of the buffer is for bursts.
+constexpr Duration kUnreadMax = 40ms;
+constexpr double kUnreadShare = 0.25;
 
 }  // namespace
 
@@ -16,45 +19,27 @@ Network::Network(UdpSocket socket, const Impairment& impairment, std::uint64_t s
   if (impairment.changes_anything())
     lines_ = Lines{{impairment.up(), seed, impairment.channel}, {impairment.down(), ~seed}};
   if (lines_ && impairment.postdates) postdates_.emplace();
+  if (!postdates_ && impairment.down_bits_per_second > 0) {
+    const double bytes = kUnreadShare * static_cast<double>(own_.socket.buffer_bytes);
+    unread_for_ = std::min(kUnreadMax, from_seconds(8 * bytes / impairment.down_bits_per_second));
+  }
 }
 
-// The Node's time never goes back, and it times each path by its arrivals. So the datagrams of casts and the others
-// must come in one order. The kind that was the rarer in the last turn is copied, and waits for its places.
-std::size_t Network::read_sockets(std::size_t datagrams_max, const Deliver& deliver) {
-  std::size_t at_groups = 0, at_own = 0;
-  const auto read = [&](bool of_casts, const Deliver& take) {
-    if (of_casts) at_groups = groups_ ? groups_->receive(datagrams_max, take) : 0;
-    if (!of_casts) at_own = own_.receiver.receive(datagrams_max, take);
-  };
-  held_.clear();
-  held_bytes_.clear();
-  read(!casts_prevail_, [this](Time at, const link::Address& from, ByteSpan datagram, const link::Local& to) {
-    held_.push_back({at, from, to, held_bytes_.size(), datagram.size()});
-    Writer(held_bytes_).raw(datagram);
-  });
-
-  auto next = held_.begin();
-  const auto deliver_held = [&](Time until) {
-    for (; next != held_.end() && next->at <= until; ++next)
-      deliver(next->at, next->from, ByteSpan(held_bytes_).subspan(next->offset, next->bytes), next->to);
-  };
-  const Deliver in_order = [&](Time at, const link::Address& from, ByteSpan datagram, const link::Local& to) {
-    deliver_held(at);
-    deliver(at, from, datagram, to);
-  };
-  read(casts_prevail_, held_.empty() ? deliver : in_order);
-  deliver_held(kNever);
-  if (at_groups != at_own) casts_prevail_ = at_groups > at_own;
-  const std::size_t at_spare = spare_ ? spare_->receiver.receive(datagrams_max, deliver) : 0;
-  spare_heard_ = spare_heard_ || at_spare > 0;
-  return at_groups + at_own + at_spare;
-}
-
+// The Node's time never goes back, and it times each path by its arrivals. So all sockets are read in one order.
 std::size_t Network::receive(std::size_t datagrams_max, const Deliver& deliver) {
-  if (!lines_) return read_sockets(datagrams_max, deliver);
+  receivers_.assign({&own_.receiver});
+  if (groups_) groups_->add_receivers(receivers_);
+  if (spare_) receivers_.push_back(&spare_->receiver);
+  if (!lines_) return UdpReceiver::receive(receivers_, datagrams_max, deliver);
   const Time now = host::now();
-  return read_sockets(datagrams_max, [&](Time at, const link::Address& from, ByteSpan bytes, const link::Local& to) {
+  const auto pass = [&](Time at, const link::Address& from, ByteSpan bytes, const link::Local& to) {
     postdates_ ? postdates_->hold(at, from, bytes, to) : lines_->down.pass(now, at, from, bytes, to, deliver);
+  };
+  // What cannot have crossed the link yet stays unread, or it would be copied and then opened from a cold buffer.
+  unread_from_ = kNever;
+  return UdpReceiver::receive(receivers_, datagrams_max, pass, [&](Time at) {
+    if (now - at < unread_for_ && lines_->down.holds_past(now)) unread_from_ = now;
+    return unread_from_ == kNever;
   });
 }
 
@@ -124,7 +109,7 @@ Time Network::flush(Time now, Time next_beat) {
   const Time groups_due = groups_ ? groups_->poll(now) : kNever;
   if (spare_) {
     spare_->sender.flush(now);
-    if (std::exchange(spare_heard_, false)) spare_closes_at_ = now + kSpareSilenceMax;
+    if (spare_->receiver.take_heard()) spare_closes_at_ = now + kSpareSilenceMax;
     if (now >= spare_closes_at_) spare_.reset();
   }
   if (!lines_) return groups_due;

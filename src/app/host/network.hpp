@@ -21,6 +21,9 @@ class Network {
 
   // Delivers what has arrived, but stops soon after `datagrams_max`. Returns the count read from the sockets.
   std::size_t receive(std::size_t datagrams_max, const Deliver& deliver);
+  // Unless it is kNever, that call left datagrams which the impaired link may finish carrying after this time. Flush
+  // says when to come back for them, so there is no need to watch the sockets.
+  [[nodiscard]] Time unread_from() const { return unread_from_; }
   // Delivers what the impaired link has finished carrying inwards.
   void release(Time now, const Deliver& deliver);
   // `now` must not go back.
@@ -50,17 +53,10 @@ class Network {
     UdpReceiver receiver;
     UdpSender sender;
   };
-  struct Arrival {
-    Time at;
-    link::Address from;
-    link::Local to;
-    std::size_t offset, bytes;  // in held_bytes_
-  };
   struct Lines {
     DelayLine up, down;
   };
 
-  std::size_t read_sockets(std::size_t datagrams_max, const Deliver& deliver);
   void transmit(Time now, const link::Address& to, ByteView datagram, const link::Local& from);
   void transmit(Time now, const link::Address& to, link::Burst datagrams, const link::Local& from);
   void multicast(Time now, const link::Address& to, ByteView datagram);
@@ -72,14 +68,13 @@ class Network {
   Time burst_at_ = kLongAgo;
   std::optional<Port> spare_;
   Time spare_closes_at_ = kNever;
-  bool spare_heard_ = false;  // since the last flush
   std::optional<Groups> groups_;
-  std::vector<Arrival> held_;
-  Bytes held_bytes_;
+  std::vector<UdpReceiver*> receivers_;
   Bytes made_;  // a burst that cannot be written straight into a sender
-  bool casts_prevail_ = false;
   std::optional<Lines> lines_;
   std::optional<Postdates> postdates_;
+  Duration unread_for_{};
+  Time unread_from_ = kNever;
 };
 
 }  // namespace kestrel::host

@@ -13,7 +13,7 @@ std::size_t TurnReader::read(Time started_at, const Deliver& deliver) {
   // Even if the wait found the socket empty: the process may have been stopped since.
   const std::size_t received = network_.receive(kDatagramsMax, in_order);
   behind_ = received >= kDatagramsMax;
-  const Time read_until = behind_ ? now_ : std::min(host::now(), started_at + kUnreadMax);
+  const Time read_until = behind_ ? now_ : std::min({host::now(), started_at + kUnreadMax, network_.unread_from()});
   network_.release(read_until, in_order);
   advance(read_until);
   return received;

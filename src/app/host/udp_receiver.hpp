@@ -2,6 +2,7 @@
 #pragma once
 
 #include <memory>
+#include <utility>
 
 #include "app/host/udp_socket.hpp"
 
@@ -12,17 +13,30 @@ class UdpReceiver {
   UdpReceiver(const UdpSocket& socket, bool is_spare);
   ~UdpReceiver();
 
-  // Delivers what is waiting, but stops soon after `datagrams_max`. Returns the count. Times never go back.
-  std::size_t receive(std::size_t datagrams_max, const Deliver& deliver);
+  // Delivers what waits at all of them, in order of time. Each stops soon after `datagrams_max`. All stop where `wants`
+  // declines, and the rest waits for the next call, though the sockets may no longer show it. Returns the count.
+  static std::size_t receive(std::span<UdpReceiver* const> all, std::size_t datagrams_max, const Deliver& deliver,
+                             const std::function<bool(Time arrived_at)>& wants = {});
+  // Times never go back.
+  std::size_t receive(std::size_t datagrams_max, const Deliver& deliver) {
+    return receive(std::array{this}, datagrams_max, deliver);
+  }
+  // Whether anything has come since the last call.
+  bool take_heard() { return std::exchange(heard_, false); }
 
  private:
   struct Batch;
-  // `calendar` is the date at `now`, as the kernel's stamps count it.
-  std::size_t unpack(std::size_t slot, Time now, Duration calendar, const Deliver& deliver);
+  // When its next message arrived, or kNever.
+  Time peek(std::size_t datagrams_max, Time began_at);
+  void read_batch();
+  std::size_t deliver_next(const Deliver& deliver);
 
   const UdpSocket& socket_;
   bool is_spare_;
   std::unique_ptr<Batch> batch_;
+  std::size_t slots_, filled_ = 0, next_ = 0;  // of the batch
+  std::size_t delivered_ = 0;                  // in this call
+  bool dry_ = false, heard_ = false;
   Time latest_ = kLongAgo;
 };
 
