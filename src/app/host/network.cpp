@@ -9,8 +9,8 @@ namespace {
 
 constexpr Duration kLull = 1s;  // with no burst, after which the threads rest however busy the loop is
 // Of what may wait in the socket and not in an impaired link. The rest of the buffer is for bursts.
-constexpr Duration kUnreadMax = 40ms;
-constexpr double kUnreadShare = 0.25;
+constexpr Duration kUnreadMax = 60ms;
+constexpr double kUnreadShare = 0.5;
 
 }  // namespace
 

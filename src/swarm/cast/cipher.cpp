@@ -6,7 +6,13 @@ namespace kestrel::cast {
 namespace {
 
 std::uint64_t nonce_of(const Envelope& envelope) {
-  return std::uint64_t{static_cast<std::uint8_t>(envelope.kind)} << 32 | envelope.counter;
+  return std::uint64_t{envelope.id} << 40 | std::uint64_t{static_cast<std::uint8_t>(envelope.kind)} << 32 |
+         envelope.counter;
+}
+
+// What the nonce has no room for. Associated data would make each data packet cost a fifth more.
+ByteView member_in(ByteView datagram, const Envelope& envelope) {
+  return datagram.first(envelope.bytes()).subspan(Envelope{}.bytes());
 }
 
 }  // namespace
@@ -46,12 +52,13 @@ void Cipher::seal_in_place(const Envelope& envelope, ByteSpan datagram) {
   envelope.write(out);
   std::ranges::copy(clear_, datagram.begin());
   const ByteSpan sealed = datagram.subspan(clear_.size());
-  seal_->seal(nonce_of(envelope), clear_, sealed.first(sealed.size() - crypto::kTagBytes), sealed);
+  seal_->seal(nonce_of(envelope), member_in(datagram, envelope), sealed.first(sealed.size() - crypto::kTagBytes),
+              sealed);
 }
 
 ByteView Cipher::open(const Envelope& envelope, ByteSpan datagram) {
   const ByteSpan sealed = datagram.subspan(envelope.bytes());
-  if (!seal_->open(nonce_of(envelope), datagram.first(envelope.bytes()), sealed)) return {};
+  if (!seal_->open(nonce_of(envelope), member_in(datagram, envelope), sealed)) return {};
   return sealed.first(sealed.size() - crypto::kTagBytes);
 }
 

@@ -67,21 +67,22 @@ bool Collector::deliver(Time now, Counter counter, const DataHeader& header, boo
       spool_->add(counter, segment, {header.group, coefficients_.of(counter, *layout, header), payload});
     return true;
   }
-  const std::shared_ptr<Piece> piece =
+  std::shared_ptr<Piece> found =
       of_segment
           ? assembler_.find_or_open(now, {assembly_.slot, static_cast<std::uint32_t>(name.number), std::nullopt, form_})
           : find_page(name);
-  if (!piece) {
+  if (!found) {
     const bool unsettled = of_segment ? assembly_.segments[name.number] == assemble::SegmentState::absent
                                       : !assembly_.pages_wanted.empty();
     return assembly_.blobs && !unsettled;
   }
+  Piece* const piece = found.get();
   if (piece->recalling()) return false;
   const code::Layout& layout = piece->decoder().layout();
   if (header.group >= layout.groups()) return true;
 
   Track& track = tracks_[piece->id()];
-  track.piece = piece;
+  track.piece = std::move(found);  // letting go of it after the packet is stored would wait for that memory
   track.latest = heard_;
   if (!std::exchange(track.arriving, true)) assembler_.add_sender(*piece, false);
   const std::uint64_t failures = assembler_.failures();

@@ -36,6 +36,23 @@ std::vector<float> needs_of(const code::Layout& layout, const wire::GroupCounts&
   return needs;
 }
 
+using Edges = std::vector<std::pair<std::uint32_t, int>>;
+
+Edges sum_of(const Edges& sorted, Edges more) {
+  std::ranges::sort(more);
+  Edges all(sorted.size() + more.size()), sum;
+  std::ranges::merge(sorted, more, all.begin());
+  sum.reserve(all.size());
+  for (const auto& edge : all) {
+    if (sum.empty() || sum.back().first != edge.first) {
+      sum.push_back(edge);
+    } else if ((sum.back().second += edge.second) == 0) {
+      sum.pop_back();
+    }
+  }
+  return sum;
+}
+
 }  // namespace
 
 // ---- Needs ----
@@ -63,17 +80,18 @@ void Plan::presume(Time now, std::uint32_t segments) {
 void Plan::count_votes(const link::Address& from, const Report& report) {
   const auto own = std::ranges::find(voters_, from, [](const auto& voter) { return voter.first; });
   if (!report.in_turn && (own == voters_.end() ? voters_.size() == kVotersMax : report.runs.empty())) return;
-  if (own != voters_.end()) voters_.erase(own);
-  voters_.emplace_back(from, report.runs);
+  Edges changed;
+  const auto count = [&](const std::vector<Report::Run>& runs, int votes) {
+    for (const auto& [first, length] : runs) changed.insert(changed.end(), {{first, votes}, {first + length, -votes}});
+  };
+  if (own != voters_.end()) count(own->second, -1), voters_.erase(own);
+  count(voters_.emplace_back(from, report.runs).second, 1);
   const std::size_t voters = std::clamp<std::size_t>(conditions_.members, 1, kVotersMax);
-  while (voters_.size() > voters) voters_.pop_front();
+  for (; voters_.size() > voters; voters_.pop_front()) count(voters_.front().second, -1);
+  vote_edges_ = sum_of(vote_edges_, std::move(changed));
 
-  std::map<std::uint32_t, int> changes;
-  for (const auto& [address, runs] : voters_) {
-    for (const auto& [first, count] : runs) ++changes[first], --changes[first + count];
-  }
   std::uint32_t since = 0;
-  for (std::size_t votes = 0; const auto& [segment, change] : changes) {
+  for (std::size_t votes = 0; const auto& [segment, change] : vote_edges_) {
     if (segment > wanted_.size()) return;
     if (2 * votes >= voters) wanted_.set_range(since, segment, true);
     since = segment, votes += change;

@@ -149,7 +149,8 @@ class Plan {
   Bitmap wanted_, passed_;  // segments that the crowd needs whole, and those whose first pass has been claimed
   // The latest members to report in their turn, and the segments of which they had nothing.
   std::deque<std::pair<link::Address, std::vector<Report::Run>>> voters_;
-  double symbols_mean_ = 0;  // of the segments that have had a job
+  std::vector<std::pair<std::uint32_t, int>> vote_edges_;  // the segments at which their count changes, and by how much
+  double symbols_mean_ = 0;                                // of the segments that have had a job
   double jobs_made_ = 0;
   std::map<Blob, Job> jobs_;
   std::map<Rank, Queue> queues_;
