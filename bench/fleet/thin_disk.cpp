@@ -16,7 +16,9 @@
 
 namespace {
 
-constexpr std::uint64_t kBlockBytes = 4096, kRequestBytesMax = 1 << 20, kPlaceBits = 51;
+constexpr std::uint64_t kBlockBytes = 4096, kPlaceBits = 51;
+// Few threads with short requests keep their buffers in the cache.
+constexpr unsigned kRequestBytesMax = 256 << 10, kThreadsMax = 3;
 constexpr fuse_ino_t kFirstDisk = 2;
 constexpr double kForGood = 1e6;  // seconds for which the kernel may keep attributes
 
@@ -171,5 +173,7 @@ bool serve_thin_disks(const std::string& mount_point, const std::string& spill, 
   fuse_args arguments = FUSE_ARGS_INIT(1, words.data());
   fuse_session* session = fuse_session_new(&arguments, &operations, sizeof operations, &disks);
   if (session == nullptr || fuse_session_mount(session, mount_point.c_str()) != 0) return false;
-  return fuse_session_loop_mt(session, fuse_loop_cfg_create()) == 0;
+  fuse_loop_config* loop = fuse_loop_cfg_create();
+  fuse_loop_cfg_set_max_threads(loop, kThreadsMax);
+  return fuse_session_loop_mt(session, loop) == 0;
 }
