@@ -2,8 +2,11 @@
 #include <gmock/gmock.h>
 #include <sys/socket.h>
 
+#include <future>
+
 #include "app/host/clock.hpp"
 #include "app/host/network.hpp"
+#include "app/host/parallel.hpp"
 #include "app/host/system.hpp"
 #include "app/host/waiter.hpp"
 #include "net/link/datagram.hpp"
@@ -56,6 +59,33 @@ TEST_F(GroupSockets, ACastsDatagramsKeepTheirPlacesAmongTheOthers) {
     EXPECT_EQ(times.size(), 3);
     EXPECT_TRUE(std::ranges::is_sorted(times));
   }
+}
+
+TEST_F(GroupSockets, ABusyLoopHasItsCastMadeElsewhereAndNoTickOvertakesIt) {
+  if (core_count() == 1) GTEST_SKIP() << "there is no other core";
+  const link::Address group = holder.groups()->aim(cast::Scope::lan, kLoopback);
+  std::promise<std::thread::id> maker;
+  std::promise<void> release;
+  const auto write = [&, released = release.get_future().share()](const link::Slots& slots) {
+    maker.set_value(std::this_thread::get_id());
+    released.wait_for(10s);
+    std::ranges::fill(slots[0], static_cast<std::uint8_t>(link::Kind::cast_data));
+  };
+  const Time later = now() + 1s;
+  holder.load().busy(now());
+  holder.load().add_help(1s);
+  holder.send(later, kLoopback, link::Burst{1, 1, true, [](const link::Slots& slots) { slots[0][0] = 0; }});
+  holder.flush(later);
+
+  holder.send(later, group, link::Burst{1, 100, true, write});
+  holder.send(later, group, Bytes{static_cast<std::uint8_t>(link::Kind::cast_tick)});
+  holder.flush(later);
+  EXPECT_NE(maker.get_future().get(), std::this_thread::get_id());
+  release.set_value();
+  std::vector<std::size_t> sizes;
+  for (const Time give_up = now() + 60s; sizes.size() < 2 && now() < give_up;)
+    laptop.receive(100, [&](Time, auto&, ByteSpan bytes, auto&) { sizes.push_back(bytes.size()); });
+  EXPECT_THAT(sizes, testing::ElementsAre(100, 1));
 }
 
 // Loopback hands a segmented send on whole, so a read shows how it was sent.

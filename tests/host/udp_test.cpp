@@ -2,6 +2,7 @@
 #include <sys/socket.h>
 
 #include <future>
+#include <numeric>
 #include <thread>
 
 #include "app/host/clock.hpp"
@@ -339,6 +340,42 @@ TEST(DelayLine, ALostPacketHasUsedItsAirtime) {
   EXPECT_NEAR(static_cast<double>(times.size()), 1400, 60);
   EXPECT_NEAR(to_seconds(times.back() - Time{}), 2.01, 0.01);
   EXPECT_EQ(line.next_due(), kNever);
+}
+
+TEST(DelayLine, ABurstIsMadeOnlyOnceItHasCrossedAndKeepsItsPlace) {
+  DelayLine line(Impairment{.up_bits_per_second = 80e6, .round_trip = 20ms}.up(), 1);
+  const std::size_t bytes = 1000 - netem::kHeaderBytes;  // 100 us each
+  EXPECT_FALSE(line.is_brief(numbered_burst(0, 11, bytes)));
+  ASSERT_TRUE(line.is_brief(numbered_burst(0, 9, bytes)));
+  line.enter(Time{}, {}, Bytes(bytes));
+  line.enter(Time{}, {}, numbered_burst(0, 9, bytes), {});
+  line.enter(Time{}, {}, Bytes(bytes));
+  std::vector<std::size_t> counts;
+  const auto release = [&](Duration after) {
+    line.release(
+        Time{after}, [&](auto&&...) { counts.push_back(1); },
+        [&](const link::Address&, const link::Burst& burst, const link::Local&) { counts.push_back(burst.count); });
+    return counts;
+  };
+  EXPECT_THAT(release(10'950us), testing::ElementsAre(1));
+  EXPECT_THAT(release(11'150us), testing::ElementsAre(1, 9, 1));
+}
+
+TEST(DelayLine, WhatCannotHaveCrossedYetWaitsInTheSocketAndComesInOrder) {
+  Side a(at("127.0.0.1"));
+  Network slow(UdpSocket::open(at("127.0.0.1")).value(), {.down_bits_per_second = 8e6, .round_trip = 20ms}, 1, {});
+  std::vector<std::size_t> sizes(60);
+  std::iota(sizes.begin(), sizes.end(), 100);
+  a.send(slow.socket().address, numbered(sizes));
+  TurnReader reader(slow, now());
+  std::vector<Bytes> heard;
+  for (const Time give_up = now() + 60s; heard.size() < sizes.size() && now() < give_up;) {
+    reader.read(now(), [&](Time, auto&, ByteSpan bytes, auto&) { heard.push_back(to_bytes(bytes)); });
+    if (slow.unread_from() == kNever) continue;
+    EXPECT_LE(reader.now(), slow.unread_from());
+    EXPECT_LT(slow.flush(reader.now()), kNever) << "nothing else would wake the loop";
+  }
+  EXPECT_EQ(heard, numbered(sizes));
 }
 
 TEST(DelayLine, WhatIsReadLateCrossesAsIfItHadBeenHeld) {
