@@ -4,7 +4,7 @@ import os
 import subprocess
 
 import pytest
-from harness import events_in, expect, kestrel, known_bug, status_text, wait_until
+from harness import events_in, kestrel, status_text, wait_until
 from operating import enrol, event_of, gives_a_go, id_of, publish, run_on
 from watching import by_name, own_cache  # noqa: F401
 
@@ -139,14 +139,20 @@ def test_so_is_one_who_had_not_heard_of_a_sites_new_label(fleet, office, laptop)
     wait_for_row(branch, settings="applied", paused=True)
 
 
-@known_bug("a setting by name that loses unseen to one by id, or the reverse, is not told to its signer")
-def test_and_one_who_gave_the_name_where_the_other_gave_the_id(fleet, office, laptop):
+@pytest.mark.parametrize("by_id", [False, True])
+def test_and_one_who_gave_the_name_where_the_other_gave_the_id(fleet, office, laptop, by_id):
     branch = fleet.machine("branch")
-    sign(branch, "--machine", "laptop", "paused=true")
-    sign(office, "--machine", id_of(laptop), "paused=false")
+    here, there = (id_of(laptop), "laptop") if by_id else ("laptop", id_of(laptop))
+    sign(branch, "--machine", here, "only=maps,orders")
+    sign(office, "--machine", there, "only=maps")
     branch.start(peers=[office])
-    wait_until(lambda: len(listed(branch)) == 2 or "false" in listed(branch).values())
-    expect("has lost" in sign(branch).stderr, "it is not told")
+    wait_until(lambda: gives_a_go(office, "--expect", 3))
+    assert "has lost" in run_on(branch, "fleet", "--expect", 3, code=1).stderr
+
+    sign(branch, "--machine", here, "only=map*")
+    wait_until(lambda: listed(office).keys() == {(here, "only")})
+    sign(office, "--machine", there, "only=ma*")
+    wait_until(lambda: "ma*" in listed(branch).values() and gives_a_go(branch, "--expect", 3))
 
 
 def test_a_waiting_fleet_command_goes_by_what_is_signed_beside_it(fleet, office, laptop):

@@ -174,10 +174,11 @@ class ShowFleet final : public Command {
   // What is signed on this machine counts at once, even if no peer passes it on.
   void read_own_settings(const Watch& watch, Screen& screen) {
     do {
-      const auto [all, lost] = watch.run_during([this, heard = heard_ = watch.onlooker.gate().records()] {
+      const auto [all, lost] = watch.run_during([this, heard = heard_ = watch.onlooker.gate().records(),
+                                                 machines = machines_in(watch.onlooker.census().view(host::now()))] {
         host::PosixFileSystem disk;
         const trust::SharedRecords known = records::read_trust(disk, state_, heard);
-        return std::pair(known, LostSettings::read(disk, state_, *known));
+        return std::pair(known, LostSettings::read(disk, state_, *known, machines));
       });
       watch.inquiry.set_trust(lost.to_judge_by(all));
       if (const std::string text = lost.text(); std::exchange(lost_text_, text) != text && !text.empty())

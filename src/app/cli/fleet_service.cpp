@@ -159,7 +159,8 @@ std::optional<census::View> FleetService::view(bool live) {
     view_ = std::move(*news->view);
     trust_ = news->trust;
     host::PosixFileSystem disk;
-    verdict::show_heads(view_, heads_, *LostSettings::read(disk, state_, *trust_).to_judge_by(trust_));
+    verdict::show_heads(view_, heads_,
+                        *LostSettings::read(disk, state_, *trust_, machines_in(view_)).to_judge_by(trust_));
   }
   return view_;
 }

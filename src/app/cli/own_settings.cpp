@@ -4,6 +4,7 @@
 #include "app/cli/relabelling.hpp"
 #include "core/disk/files.hpp"
 #include "fleet/verdict/sites.hpp"
+#include "fleet/verdict/terms.hpp"
 #include "store/records/trust_files.hpp"
 
 namespace kestrel::cli {
@@ -55,17 +56,47 @@ Status note_own_settings(disk::FileSystem& disk, const std::string& state, const
   return disk::replace_file(disk, own_settings_path(state, records), bytes);
 }
 
-LostSettings LostSettings::read(disk::FileSystem& disk, const std::string& state, const trust::Records& records) {
+std::map<trust::Subject, trust::Subject> last_settings(const trust::Records& records,
+                                                       std::span<const trust::Acquaintance> machines) {
+  std::map<trust::Subject, trust::Subject> last;
+  for (const trust::Acquaintance& machine : machines) {
+    const std::map<trust::Subject, bool> own = verdict::Terms::of(records, machine.name, machine.id, "").own;
+    for (const auto& [subject, is_last] : own) {
+      const auto wins = [knob = subject.knob](const auto& it) { return it.second && it.first.knob == knob; };
+      // A name that several machines have counts while it is the last for any.
+      if (is_last || !last.contains(subject)) last[subject] = std::ranges::find_if(own, wins)->first;
+    }
+  }
+  return last;
+}
+
+std::vector<trust::Acquaintance> machines_in(const census::View& view) {
+  std::vector<trust::Acquaintance> machines;
+  machines.reserve(view.rows.size());
+  for (const census::Row& row : view.rows) machines.push_back({row.id, row.status.name});
+  return machines;
+}
+
+LostSettings LostSettings::read(disk::FileSystem& disk, const std::string& state, const trust::Records& records,
+                                std::span<const trust::Acquaintance> machines) {
   const trust::Settings& all = records.settings();
   LostSettings lost{read_unsettled(disk, state, records)};
+  if (lost.entries.empty()) return lost;
+  const std::map<trust::Subject, trust::Subject> last = last_settings(records, machines);
   for (trust::Entry& entry : lost.entries) {
     for (const auto& [given, value] : std::exchange(entry.settings, {})) {
       trust::Subject subject = given;
       const bool is_for_site = given.scope == trust::Scope::site && given.knob != trust::Knob::site;
       const auto label = is_for_site ? successor_of(all, given.name) : std::nullopt;
       if (label) subject.name = verdict::site_key(*label);
-      const auto found = all.find(subject);
-      const bool has_later = found != all.end() && records.entry_for(subject).serial >= entry.serial;
+      const auto found = all.find(last.contains(subject) ? last.at(subject) : subject);
+      const trust::Entry* ruling = found != all.end() ? &records.entry_for(found->first) : nullptr;
+      const bool has_later = ruling != nullptr && ruling->serial >= entry.serial;
+      // By another of the machine's names, it may have been overruled knowingly, or from here.
+      if (has_later && found->first != subject &&
+          (ruling->has_seen(entry.serial) ||
+           std::ranges::count(lost.entries, ruling->serial, &trust::Entry::serial) > 0))
+        continue;
       // A site's new label has left it behind, unless that has been given another value since.
       const bool has_lost = label ? !has_later : has_later;
       if (has_lost && (found == all.end() ? value.has_value() : found->second != value))

@@ -72,9 +72,10 @@ class Set final : public Command {
 
     const trust::Settings wanted = KESTREL_TRY(gather());
     // The date orders it after settings that this machine has not heard of.
-    const trust::Decision decision{.serial = host::calendar_ms(),
-                                   .settings = KESTREL_TRY(with_relabellings(in_force(*known), wanted, sites_))};
+    trust::Decision decision{.serial = host::calendar_ms(),
+                             .settings = KESTREL_TRY(with_relabellings(in_force(*known), wanted, sites_))};
     KESTREL_TRY(check_moves_nobody_back(*known, wanted, decision.settings));
+    decision.seen = overruled_by_other_names(*known, decision.settings);
     if (key_path_.empty()) key_path_ = disk::join(disk::parent_of(fleet_path_), "publisher.key");
     const crypto::Secret key = KESTREL_TRY(read_publisher_key(key_path_, *known));
     const trust::SharedRecords next = KESTREL_TRY(known->after(decision, key));
@@ -175,27 +176,29 @@ class Set final : public Command {
     if (!standing.empty()) screen.warn("the fleet had no such setting, and these stand: " + settings_text(standing));
   }
 
-  // The settings of the machines that this one has met, and whether no later one has overruled each, by name or id.
-  [[nodiscard]] std::map<trust::Subject, bool> of_known_machines(const trust::Records& records) const {
-    std::map<trust::Subject, bool> counts;
-    for (const trust::Acquaintance& it : met_.all()) {
-      for (const auto& [subject, is_last] : verdict::Terms::of(records, it.name, it.id, "").own)
-        counts[subject] |= is_last;
-    }
-    return counts;
+  // Without those that later ones have overruled, by other names or ids.
+  [[nodiscard]] trust::Settings in_force(const trust::Records& records) const {
+    const auto last = last_settings(records, met_.all());
+    trust::Settings settings = records.settings();
+    std::erase_if(settings, [&](const auto& it) { return last.contains(it.first) && last.at(it.first) != it.first; });
+    return settings;
   }
 
-  [[nodiscard]] trust::Settings in_force(const trust::Records& records) const {
-    std::map<trust::Subject, bool> counts = of_known_machines(records);
-    trust::Settings settings = records.settings();
-    std::erase_if(settings, [&](const auto& it) { return !counts.emplace(it.first, true).first->second; });
-    return settings;
+  // The serials of their entries, so that their signers are not told of a loss.
+  [[nodiscard]] std::vector<std::uint64_t> overruled_by_other_names(const trust::Records& records,
+                                                                    const trust::Settings& change) const {
+    std::vector<std::uint64_t> serials;
+    const trust::SharedRecords next = records.insisting_on({{{.settings = change, .seen = serials}}});
+    for (const auto& [subject, last] : last_settings(*next, met_.all())) {
+      if (!change.contains(subject) && change.contains(last)) serials.push_back(records.entry_for(subject).serial);
+    }
+    return serials;
   }
 
   // A relabelling signs again the site of each machine that was moved there, which overrules any later move of it.
   [[nodiscard]] Status check_moves_nobody_back(const trust::Records& records, const trust::Settings& wanted,
                                                const trust::Settings& change) const {
-    const std::map<trust::Subject, bool> known = of_known_machines(records);
+    const auto known = last_settings(records, met_.all());
     const auto is_unsure = [&](const trust::Subject& it) {
       return it.scope == Scope::machine && it.knob == Knob::site && !known.contains(it);
     };
@@ -235,7 +238,8 @@ class Set final : public Command {
       }
     }
     if (!any) screen.say("Nothing is set.");
-    if (const std::string lost = LostSettings::read(disk_, state_, records).text(); !lost.empty()) screen.warn(lost);
+    if (const std::string lost = LostSettings::read(disk_, state_, records, met_.all()).text(); !lost.empty())
+      screen.warn(lost);
     return Exit::done;
   }
 

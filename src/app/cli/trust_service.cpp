@@ -126,12 +126,14 @@ void TrustService::review(const node::NodeStatus& peer) {
   last_ = {
       .id = peer.id, .trust = peer.trust, .standing = peer.standing, .lacks_trust_records = peer.lacks_trust_records};
   if (changed || queued_ == 0) queue_work();  // it must not pile up while the disk hangs
-  if (changed && !peer.trust->bytes().empty()) worker_.post([this, told = last_] { announce(told); });
+  if (changed && !peer.trust->bytes().empty())
+    worker_.post([this, told = last_, met = met_.all()] { announce(told, met); });
 }
 
-void TrustService::announce(const node::NodeStatus& peer) {
+void TrustService::announce(const node::NodeStatus& peer, std::span<const trust::Acquaintance> met) {
   if (const std::string upheld = upheld_text(peer); !upheld.empty()) screen_.warn(upheld);
-  if (const std::string lost = LostSettings::read(disk_, state_, *peer.trust).text(); !lost.empty()) screen_.warn(lost);
+  if (const std::string lost = LostSettings::read(disk_, state_, *peer.trust, met).text(); !lost.empty())
+    screen_.warn(lost);
   screen_.result({{"event", "trust"},
                   {"id", to_hex(peer.id)},
                   {"standing", std::string(name_of(peer.standing))},

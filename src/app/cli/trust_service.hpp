@@ -30,7 +30,7 @@ class TrustService {
   void review(const node::NodeStatus& peer);
 
  private:
-  void announce(const node::NodeStatus& peer);
+  void announce(const node::NodeStatus& peer, std::span<const trust::Acquaintance> met);
   void queue_work();
   // On the worker's thread.
   void save(const trust::SharedRecords& records);

@@ -53,7 +53,7 @@ Result<SharedRecords> Records::after(Decision decision, const crypto::Secret& ke
   } else if (decision.join) {
     decision.earlier = basis().policies;
   }
-  if (!decision.settings.empty()) decision.seen = serials_for(decision.settings);
+  if (!decision.settings.empty()) decision.seen = serials_for(decision);
   const bool adds_for_machines = std::ranges::any_of(
       decision.settings, [](const auto& it) { return it.first.scope == Scope::machine && it.second; });
   std::optional<Entry> entry = Entry::parse(fleet_, Entry::sign(fleet_, std::move(decision), key).bytes);
@@ -70,8 +70,10 @@ Result<SharedRecords> Records::after(Decision decision, const crypto::Secret& ke
   return next;
 }
 
-std::vector<std::uint64_t> Records::serials_for(const Settings& settings) const {
+std::vector<std::uint64_t> Records::serials_for(const Decision& decision) const {
+  const Settings& settings = decision.settings;
   std::set<std::uint64_t, std::greater<>> serials;
+  if (decision.seen) serials.insert(decision.seen->begin(), decision.seen->end());
   for (const SharedEntry& entry : entries_) {
     if (std::ranges::none_of(entry->settings, [&](const auto& it) { return settings.contains(it.first); })) continue;
     serials.insert(entry->serial);

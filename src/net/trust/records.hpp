@@ -93,7 +93,7 @@ class Records {
   };
 
   [[nodiscard]] Result<SharedRecords> with(std::vector<SharedEntry> entries) const;
-  [[nodiscard]] std::vector<std::uint64_t> serials_for(const Settings& settings) const;
+  [[nodiscard]] std::vector<std::uint64_t> serials_for(const Decision& decision) const;
   void settle_keys();
   void settle_settings();
   void settle_machines();
