@@ -16,5 +16,5 @@ has no other way, from withdrawals too.
 **The end of an allowance.** A request's need includes what is on its way, so needs are cut to what is left. A cap on the rate would not have
 emptied a proxy's buffer.
 
-**Not solved.** IPsec with neither an interface nor a route of its own is not seen, since reading its policies needs privileges. A connected socket's
-lower `IP_MTU` might show it, but the test machine's kernel has no ESP to try that with. See `test_nothing_bypasses_a_policy_of_ipsec`.
+**IPsec with only a policy** is seen by a connected socket's MTU. [Its entry](../../bugs/bug-ipsec-policy-is-bypassed.md) has the details.
+See `test_nothing_bypasses_a_policy_of_ipsec`.

@@ -1,7 +1,9 @@
 #include "app/host/routes.hpp"
 
 #include <linux/rtnetlink.h>
+#include <net/if.h>
 #include <netinet/in.h>
+#include <sys/ioctl.h>
 #include <sys/socket.h>
 
 #include <cstring>
@@ -16,24 +18,34 @@ struct RouteHeader {
   nlmsghdr message;
   rtmsg route;
 };
+
+// The value of one in a list of attributes. Empty if it is not there.
+ByteView find_attribute(ByteView list, unsigned type) {
+  for (rtattr header{}; list.size() >= sizeof header;) {
+    std::memcpy(&header, list.data(), sizeof header);
+    const std::size_t size = std::clamp<std::size_t>(header.rta_len, sizeof header, list.size());
+    if ((header.rta_type & NLA_TYPE_MASK) == type) return list.first(size).subspan(sizeof header);
+    list = list.subspan(std::min<std::size_t>(RTA_ALIGN(size), list.size()));
+  }
+  return {};
+}
+
+std::optional<std::uint32_t> first_word(ByteView value) {
+  std::uint32_t word = 0;
+  if (value.size() < sizeof word) return std::nullopt;
+  std::memcpy(&word, value.data(), sizeof word);
+  return word;
+}
+
 struct RouteAnswer {
   RouteHeader header;
   std::array<std::uint8_t, 1024> attributes;
 
-  // Its first four bytes.
-  [[nodiscard]] std::optional<std::uint32_t> attribute(unsigned type) const {
-    struct {
-      rtattr header;
-      std::uint32_t value;
-    } found{};
+  [[nodiscard]] ByteView value(unsigned type) const {
     const std::size_t end = std::min(header.message.nlmsg_len - sizeof header, attributes.size());
-    for (std::size_t at = 0; at + sizeof found <= end;) {
-      std::memcpy(&found, &attributes.at(at), sizeof found);
-      if (found.header.rta_type == type) return found.value;
-      at += std::max<std::size_t>(RTA_ALIGN(found.header.rta_len), sizeof(rtattr));
-    }
-    return std::nullopt;
+    return find_attribute(ByteView(attributes).first(end), type);
   }
+  [[nodiscard]] std::optional<std::uint32_t> attribute(unsigned type) const { return first_word(value(type)); }
 };
 
 std::optional<RouteAnswer> ask_route(const link::Address& to, const link::Address& from, unsigned flags) {
@@ -95,6 +107,28 @@ bool takes_default_route(const link::Address& to) {
   const std::optional<RouteAnswer> answer = ask_route(to, {}, RTM_F_FIB_MATCH | RTM_F_LOOKUP_TABLE);
   return answer && to.zone() == 0 && answer->header.route.rtm_dst_len == 0 &&
          answer->header.route.rtm_table == RT_TABLE_MAIN;
+}
+
+// Only root may read the policies. But they apply to a socket that connects, and not to a question about a route. With
+// a tunnel, the socket's MTU is less by ESP's header. While the tunnel is down, it is that of the loopback device.
+bool may_take_ipsec(const link::Address& to) {
+  constexpr std::uint32_t kMtuMax = 65535;
+  const int family = to.is_v4() ? AF_INET : AF_INET6;
+  const Fd probe(::socket(family, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  const SocketAddress address = SocketAddress::of(to, family);
+  std::uint32_t mtu = 0;
+  socklen_t size = sizeof mtu;
+  if (::connect(probe.get(), &address.any, address.size()) != 0 ||
+      ::getsockopt(probe.get(), to.is_v4() ? IPPROTO_IP : IPPROTO_IPV6, to.is_v4() ? IP_MTU : IPV6_MTU, &mtu, &size) !=
+          0)
+    return true;
+  const std::optional<RouteAnswer> route = ask_route(to, {}, 0);
+  if (!route) return true;
+  if (const auto own = first_word(find_attribute(route->value(RTA_METRICS), RTAX_MTU))) return mtu != *own;
+  ifreq device{};
+  device.ifr_ifindex = static_cast<int>(route->attribute(RTA_OIF).value_or(0));
+  return ::ioctl(probe.get(), SIOCGIFNAME, &device) != 0 || ::ioctl(probe.get(), SIOCGIFMTU, &device) != 0 ||
+         mtu != std::min(static_cast<std::uint32_t>(device.ifr_mtu), kMtuMax);
 }
 
 // The kernel lists routes to one place by their metric. IPv6's list has those of every table, so only the ones with a

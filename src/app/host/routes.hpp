@@ -24,6 +24,8 @@ std::optional<unsigned> interface_towards(const link::Address& to);
 // Whether nothing but a default route of the main table leads there. A VPN may claim an address by a narrower route or
 // by a table of its own, and need not have an interface.
 bool takes_default_route(const link::Address& to);
+// False only if no policy of IPsec applies to what the system would send there. Nothing is sent.
+bool may_take_ipsec(const link::Address& to);
 
 struct WayOut {
   std::string interface, router;

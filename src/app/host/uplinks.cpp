@@ -5,13 +5,14 @@
 namespace kestrel::host {
 namespace {
 
-constexpr Duration kLookEvery = 2s;  // if the kernel does not tell of changes
+constexpr Duration kLookEvery = 2s;  // if the kernel does not tell of changes, as it never does of IPsec
 constexpr Duration kHeadStart = 1500ms, kHandshakesLast = 10s;
 constexpr std::size_t kAddressesMax = 16384;
 
 // The VPN rule: only what a default route would send by a plain uplink may go by another.
 bool is_movable(const link::Address& to, const std::set<unsigned>& plain) {
-  return !to.is_multicast() && takes_default_route(to) && plain.contains(interface_towards(to).value_or(0));
+  return !to.is_multicast() && takes_default_route(to) && plain.contains(interface_towards(to).value_or(0)) &&
+         !may_take_ipsec(to);
 }
 
 auto& remembered(auto& known, const auto& key, const auto& find_out) {
@@ -29,6 +30,7 @@ bool Uplinks::poll(Time now, bool fd_is_ready) {
   is_stale_ = false;
   weigh();
   choose();
+  if (has_several_) look_at_ = std::min(look_at_, now + kLookEvery);
   return true;
 }
 
@@ -90,7 +92,7 @@ void Uplinks::choose() {
   const link::Address& anywhere = kAnywhere.at(interface_towards(kAnywhere[0]) ? 0 : 1);
   const Link* first = find(interface_towards(anywhere).value_or(0));
   all_.clear();
-  if (first != nullptr && is_wildcard(listen_) && !first->awaited && is_movable(anywhere, plain_)) {
+  if (first != nullptr && is_wildcard(listen_) && !first->awaited && has_several_ && is_movable(anywhere, plain_)) {
     for (const Link& link : links_) {
       if (link.index >= link::kSecondPath || (&link != first && (!link.is_uplink || !link.running || link.awaited)))
         continue;
