@@ -5,7 +5,7 @@ import subprocess
 
 import pytest
 from browser import Browser
-from harness import PATIENCE_S, expect, kestrel, known_bug, wait_until, write_random
+from harness import PATIENCE_S, expect, kestrel, wait_until, write_random
 from test_served_files import LONG, SERVE, ask, camp, curl, get, port_of  # noqa: F401
 
 # ruff: noqa: F811
@@ -59,7 +59,6 @@ def test_nor_after_a_look_at_the_first_byte(camp):
     assert get(laptop, "/maps/latest", Range="bytes=100-")[0] == 412
 
 
-@known_bug("a reader that has fetched the new file elsewhere can resume its finished old copy with the new bytes")
 def test_nor_after_a_download_to_another_file(camp, tmp_path):
     folder, source, laptop = camp()
     resume(laptop, tmp_path / "old")

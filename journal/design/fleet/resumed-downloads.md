@@ -18,5 +18,5 @@ A look at a file's first bytes begins no download that an open range could resum
 Content is told by the hashes of the file's own bytes, so an update of another file does not stop a resume.
 
 **What it cannot tell.** A tool that fetches closed ranges from the middle, names no version and ignores the tag looks like a viewer. It is refused only at the range that ends the file.
-Two readers with one address and one program count as one. While one of them has a broken download of other content, a resume is refused.
-A reader that keeps a finished old copy, asks for the whole new file, and then resumes the old copy still gets a mix. Its requests are just those of one that resumes the new download.
+Two readers with one address and one program count as one. A reader that has downloaded other content, finished or not, is refused a resume and told to delete its part. Its next download can be resumed.
+If it keeps the old part, fetches the new file elsewhere after that refusal or after the peer's restart, and then resumes the old part, it still gets a mix. Its requests are just those of one that resumes the new download.

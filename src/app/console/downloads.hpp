@@ -27,7 +27,7 @@ class Downloads {
     std::uint64_t content = 0;
     bool has_ended = true;
     bool is_whole = false;   // it was asked for in one request, and not in pieces
-    bool has_rival = false;  // a whole one of other content was broken off, and could be the one that is resumed
+    bool has_rival = false;  // a whole one of other content came before it, and could be the one that is resumed
     bool was_refused = false;
   };
 
