@@ -5,7 +5,7 @@ import re
 
 import pytest
 from databases import Program, Site, make_database
-from harness import WITHOUT_OVERRIDE, expect, known_bug, wait_until, write_random
+from harness import WITHOUT_OVERRIDE, expect, wait_until, write_random
 from installation import PACKAGING
 from mounted import BLIND
 from users import site  # noqa: F401
@@ -32,15 +32,8 @@ def test_an_update_waits_until_the_database_is_the_peers_and_is_closed(fleet, mo
     assert site.settled_rows() == {"mine"}
 
 
-@pytest.mark.parametrize(
-    ("mode", "name"),
-    [
-        (0o755, "own"),
-        (0o711, "notes"),
-        (0o700, "notes"),
-        pytest.param(0o711, "own", marks=known_bug("in a folder that cannot be listed, only signed names are tried")),
-    ],
-)
+@pytest.mark.parametrize("mode", [0o755, 0o711, 0o700])
+@pytest.mark.parametrize("name", ["own", "notes"])
 def test_an_update_waits_for_an_open_database_in_another_users_folder(fleet, mode, name):
     make_database(fleet.folder / "tree/ward/notes")
     site = Site(fleet, under=[*BLIND, *WITHOUT_OVERRIDE])
@@ -80,7 +73,6 @@ def test_the_service_waits_only_while_it_is_open(site):
     site.peer.wait_for("complete", version=2)
 
 
-@known_bug("in a folder that the peer cannot enter, a database that only the next version has is waited for")
 def test_an_update_does_not_wait_for_a_database_that_it_brings_itself(fleet, tmp_path):
     ward = write_random(tmp_path / "tree/ward/list", 100).parent
     source, laptop = fleet.source(ward.parent), fleet.machine()

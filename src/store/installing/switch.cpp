@@ -159,12 +159,14 @@ Status Switch::approach(const Earlier& shown, const std::string& arriving) {
   const auto& lock = context_.config.switch_lock;
   if (lock && !lock->is_free(head_->name)) return held_by_hook();
   KESTREL_TRY(adopt(shown));
+  wait_.set_shown(shown.index);
   KESTREL_TRY(wait(arriving));
   return close_door_to_match(context_, head_->name, shown);  // before the new tree lies behind it
 }
 
 Status Switch::show(const Earlier& shown, const Home& home) {
   ability_.reset();  // another drive may have come
+  wait_.set_shown(shown.index);
   return holding_hook(true, [&]() -> Status {
     if (KESTREL_TRY(records::has_name(disk_, path_))) KESTREL_TRY(close_door_to_match(context_, head_->name, shown));
     return KESTREL_TRY(ability()) == Ability::exchanges ? show_by_link(shown, home) : show_by_pointer(shown, home);

@@ -111,18 +111,36 @@ void Wait::add_blank_files(std::vector<disk::Database>& shown, const std::string
   });
 }
 
-// Where a folder cannot be listed, the next version shows which databases to look for.
-Status Wait::add_unlisted(std::vector<disk::Database>& shown, const std::string& top, const std::string& arriving) {
-  for (const std::string& folder : searches_.at(top).unlisted()) {
-    disk::Databases next(context_.disk, arriving + folder.substr(top.size()));
-    KESTREL_TRY(next.refresh());
-    for (disk::Database& database : next.list(false)) {
-      database.path = top + database.path.substr(arriving.size());
-      const auto found = context_.disk.stat(database.path);
-      const bool may_be_there = found ? found->kind == disk::Kind::file : !disk::means_absent(found.error());
-      if (may_be_there && std::ranges::count(shown, database.path, &disk::Database::path) == 0)
-        shown.push_back(std::move(database));
+// A folder that cannot be listed has only signed files if no name in it has changed since its tree was placed.
+bool Wait::has_no_database(const Home& home, const std::string& folder, const std::string& arriving) const {
+  const auto is_database = [&](const std::string& path) {
+    const auto file = context_.disk.open(path, disk::Access::read);
+    return file ? disk::is_database(**file, path) : disk::has_database_name(path);
+  };
+  const auto placed = context_.disk.stat(home.folder);
+  const std::string relative = folder.substr(std::min(folder.size(), home.top.size() + 1));
+  const auto first = shown_ ? shown_->tree.find(relative) : std::nullopt;
+  if (!placed || !first || shown_->tree.entries()[*first].kind != bundle::Entry::Kind::folder) return false;
+  const std::vector<bundle::Entry>& all = shown_->tree.entries();
+  for (std::uint32_t at = *first; at == *first || (at < all.size() && all[at].parent >= *first); ++at) {
+    const std::string name = shown_->tree.path(at), path = disk::join(home.top, name);
+    if (all[at].kind == bundle::Entry::Kind::folder) {
+      const auto found = context_.disk.stat(path);
+      if (!found || found->modified_ns > placed->modified_ns) return false;
+    } else if (is_database(path) || is_database(disk::join(arriving, name))) {
+      return false;
     }
+  }
+  return true;
+}
+
+Status Wait::check_unlisted(const Home& home, const std::string& arriving) const {
+  for (const std::string& folder : searches_.at(home.top).unlisted()) {
+    if (has_no_database(home, folder, arriving)) continue;
+    return failure(Error::Kind::busy,
+                   "the peer cannot tell whether a program has a database open in {}, since it may not list that. Give "
+                   "the folder to the peer's user, or move it out of the bundle",
+                   bundle::shown(folder));
   }
   return {};
 }
@@ -197,7 +215,7 @@ Result<Leases> Wait::pass(const std::string& arriving, const std::string& way_ou
   std::vector<disk::Database> shown;
   if (known_by_name || context_.config.database_wait) shown = KESTREL_TRY(databases_in(top, known_by_name));
   if (context_.config.database_wait && !known_by_name && !arriving.empty())
-    KESTREL_TRY(add_unlisted(shown, top, arriving));
+    KESTREL_TRY(check_unlisted(*linked, arriving));
   // With no next version there is no other folder for a log to go to, and withdrawn files must not stay.
   if (!known_by_name && !arriving.empty() && context_.disk.stat(top).value_or(disk::Stat{}).kind == disk::Kind::folder)
     KESTREL_TRY(check_all_are_own(shown));

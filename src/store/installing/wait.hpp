@@ -3,7 +3,8 @@
 //
 // A writer of any of the bundle's databases holds a switch. Readers count too if something has written to one of those,
 // or if the update turns one to a write-ahead log. Only a file's owner gets a lease, so another user's database
-// holds an update for as long as it is there. On a drive or share that gives no leases, only a lock does.
+// holds an update for as long as it is there, as does a folder that cannot be listed and may have one. On a drive or
+// share that gives no leases, only a lock does.
 #pragma once
 
 #include "core/disk/databases.hpp"
@@ -42,6 +43,8 @@ class Wait {
   // The arriving tree has this database, relative to its top. A program may make the same in the shown one at any
   // moment.
   void expect(std::optional<std::string> database) { expected_ = std::move(database); }
+  // Of the tree that is to be replaced. Null if it is not known.
+  void set_shown(std::shared_ptr<const bundle::Index> index) { shown_ = std::move(index); }
   // Fails as that did, if the same file still holds the switch. This is quick.
   Status recheck();
   // Comes just after an adoption. If no program has a database of that tree open, none knows it by its old path.
@@ -59,7 +62,8 @@ class Wait {
                                     const std::string& arriving);
   Result<Leases> lease(std::span<const disk::Database> databases, disk::Bars bars);
   void add_blank_files(std::vector<disk::Database>& shown, const std::string& top, const std::string& arriving);
-  Status add_unlisted(std::vector<disk::Database>& shown, const std::string& top, const std::string& arriving);
+  [[nodiscard]] bool has_no_database(const Home& home, const std::string& folder, const std::string& arriving) const;
+  Status check_unlisted(const Home& home, const std::string& arriving) const;
   Status check_all_are_own(std::span<const disk::Database> databases);
   Status check_all_give_leases(std::span<const disk::Database> databases);
   [[nodiscard]] std::size_t leases_max() const;
@@ -71,6 +75,7 @@ class Wait {
   std::set<std::string> closed_;                     // tops of replaced trees that have been seen with no database open
   std::optional<Holder> holder_;
   std::optional<std::string> expected_;
+  std::shared_ptr<const bundle::Index> shown_;
 };
 
 }  // namespace kestrel::store
