@@ -8,4 +8,5 @@
 
 **Test.** `tests/system/test_hook_input.py`, `…added_after_the_first_look…`.
 
-**Still open.** A file that comes and goes within one run. To spoil that run would fail for ever a command that makes a passing file there, as SQLite's readers do.
+**A file that comes and goes within one run** spoils it too, unless it is a database's log, which SQLite's readers make. So a command that makes any other passing file there never counts, and the log says why.
+The spoilt run has still seen the file. Only a copy for every publisher with a command could prevent that.

@@ -13,3 +13,6 @@ A second look, with `bug-new-wish-or-heritage.md`, found no way either. Even a p
 that of `install -m 600`, with which an owner closes a file on purpose. Release 087e4df kept the file closed too.
 
 **Test.** An expected failure in `tests/system/test_open_replacing.py`.
+
+**Still open: a `chmod 600` right after a save.** It leaves the same inode, mode and date as a save under umask 077. Only its time of change is a millisecond later than the folder's, and a rename alone may give that too.
+Taking every such file for a closing would bring this bug back, so nothing was changed.

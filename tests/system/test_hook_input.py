@@ -1,9 +1,10 @@
 """An --on-complete command is given only what was signed, and counts only if it could read nothing else."""
 
+import os
 import shutil
 
 import pytest
-from harness import snapshot, wait_until, write_random
+from harness import expect, snapshot, wait_until, write_random
 
 
 def test_a_run_does_not_count_if_a_file_was_written_and_put_back_with_its_date(fleet, tmp_path):
@@ -67,3 +68,12 @@ def test_a_file_that_is_added_after_the_first_look_spoils_the_run_and_is_in_no_o
         machine.start("--on-complete", hook)
     machine.wait_for("hook", exit_code=0)
     assert snapshot(tmp_path / "handout") == {"roads": snapshot(roads)}
+
+
+def test_a_file_that_comes_and_goes_during_a_publishers_command_spoils_the_run(fleet, tmp_path):
+    office = fleet.machine()
+    office.publish(write_random(tmp_path / "tree/roads", 1000).parent)
+    hook = f"""cd {tmp_path}; rm -rf handout; ! mkdir began || echo draft >tree/draft
+        cp -r "$KESTREL_PATH" handout; rm -f tree/draft"""
+    office.start("--on-complete", hook).wait_for("hook", exit_code=0)
+    expect(os.listdir(tmp_path / "handout") == ["roads"], "a run counts that has copied the draft")

@@ -7,7 +7,6 @@ from harness import expect, known_bug, wait_until, write_random
 from mounted import mounted, run
 from test_closed_files import between_two_looks
 from test_door import wait_for_repair
-from test_former_folders import has_records, plugged_in, wait_for_absent_drive, wait_for_the_outcome
 from users import PEER, site  # noqa: F401
 from work import WORK, withdraw
 
@@ -55,26 +54,6 @@ def test_a_former_folder_on_a_share_may_be_deleted_whole(fleet, tmp_path):
         expect(laptop.events("withdrawn"), "the share is taken for another")
 
 
-@known_bug("nothing says which version an earlier release has installed as a real folder")
-def test_such_a_folder_is_cleared_when_its_swapped_drive_is_back(fleet, tmp_path):
-    source, laptop = fleet.source(write_random(tmp_path / "v1/records", 1000).parent), fleet.machine()
-    first, second = tmp_path / "first", tmp_path / "second"
-    with mounted("exfat", first), mounted("exfat", second):
-        with plugged_in(first, laptop.out):
-            laptop.start(peers=[source]).wait_for("complete")
-            laptop.stop()
-        next(first.glob("_versions/maps/*/maps")).rename(first / "maps")
-        run("rm", "-r", first / "_versions", first / "_link.maps@", *first.glob(".kestrel/_home.*"))
-        withdraw(source)
-        with plugged_in(second, laptop.out):
-            wait_for_absent_drive(laptop.start(peers=[source]))
-            laptop.stop()
-        with plugged_in(first, laptop.out):
-            wait_for_the_outcome(laptop.start(peers=[source]))
-        assert bool(laptop.events("withdrawn")) != has_records(first)
-        expect(not has_records(first), "the files are still there")
-
-
 @known_bug("a chmod that follows a save between two looks is taken for the save's own mode")
 def test_a_file_that_is_saved_over_and_closed_at_once_is_repaired_closed(site):
     site.start().publish()
@@ -91,13 +70,3 @@ def test_a_closed_save_while_the_peer_is_off_closes_nothing_else(site):
     site.start()
     wait_for_repair(site)
     expect(site.can_read("patients/list"), "the whole bundle is closed")
-
-
-@known_bug("a published folder is searched for unsigned files only before and after a run")
-def test_a_file_that_comes_and_goes_during_a_publishers_command_spoils_the_run(fleet, tmp_path):
-    office = fleet.machine()
-    office.publish(write_random(tmp_path / "tree/roads", 1000).parent)
-    hook = f"""cd {tmp_path}; rm -rf handout; ! mkdir began || echo draft >tree/draft
-        cp -r "$KESTREL_PATH" handout; rm -f tree/draft"""
-    office.start("--on-complete", hook).wait_for("hook", exit_code=0)
-    expect(os.listdir(tmp_path / "handout") == ["roads"], "a run counts that has copied the draft")

@@ -1,10 +1,11 @@
 """A drive that leaves with withdrawn files prevents the go until it is back, though no version on it is on record."""
 
 import pytest
+from cards import pass_a_restart
 from harness import expect, known_bug, wait_until, write_random
 from mounted import mounted, run
 from operating import gives_a_go, publish
-from test_former_folders import plugged_in
+from test_former_folders import has_records, plugged_in, wait_for_absent_drive, wait_for_the_outcome
 from work import withdraw
 
 
@@ -63,3 +64,22 @@ def test_an_unfinished_download_that_comes_back_is_not_kept(fleet, tmp_path, hel
         with plugged_in(first, laptop.out):
             assert laptop.start("--exit-when-complete", peers=[office]).wait_for_exit() == 0
             expect(not laptop.status()[0]["kept"], "its own staged file passes for a changed one")
+
+
+def test_a_real_folder_of_an_early_release_is_cleared_when_its_swapped_drive_is_back(fleet, tmp_path):
+    source, laptop = fleet.source(write_random(tmp_path / "v1/records", 1000).parent), fleet.machine()
+    first, second = tmp_path / "first", tmp_path / "second"
+    with mounted("exfat", first), mounted("exfat", second):
+        with plugged_in(first, laptop.out):
+            laptop.start(peers=[source]).wait_for("complete")
+            laptop.stop()
+        next(first.glob("_versions/maps/*/maps")).rename(first / "maps")
+        run("rm", "-r", first / "_versions", first / "_link.maps@", *first.glob(".kestrel/_home.*"))
+        withdraw(source)
+        with plugged_in(second, laptop.out):
+            wait_for_absent_drive(laptop.start(peers=[source]))
+            laptop.stop()
+        with plugged_in(first, laptop.out):
+            pass_a_restart(laptop.start(peers=[source]))
+            wait_for_the_outcome(laptop)
+        assert laptop.events("withdrawn") and not has_records(first)

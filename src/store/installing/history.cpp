@@ -118,18 +118,26 @@ const Ledger* History::record_of(const Home& home, const Ledger& newest) {
   return named != nullptr || home.is_of({}) ? named : noted_record_of(home, newest);
 }
 
-const Ledger* History::noted_record_of(const Home& home, const Ledger& newest) {
+const Ledger* History::find_noted(const Ledger& newest,
+                                  const std::function<bool(const Ledger&, const std::string& state)>& fits) {
   for (const auto& [id, noted] : noted_) {
-    if (home.is_of(id)) return &noted.ledger;
+    if (fits(noted.ledger, noted.state)) return &noted.ledger;
   }
   disk::FileSystem& disk = context_.disk;
   for (const std::string& state : records::FormerDrives(disk, context_.config.state).records_of(newest.head->name)) {
     for (const disk::Entry& folder : disk.list(paths::versions(state)).value_or(std::vector<disk::Entry>{})) {
       const Result<Ledger> ledger = records::read_saved_ledger(disk, state, folder.name);
-      if (ledger && home.is_of(ledger->head.id()))
+      if (ledger && fits(*ledger, state))
         return &noted_.emplace(ledger->head.id(), Noted{*ledger, state}).first->second.ledger;
     }
   }
+  return nullptr;
+}
+
+const Ledger* History::noted_record_of(const Home& home, const Ledger& newest) {
+  const auto is_its = [&](const Ledger& it, const std::string& /*state*/) { return home.is_of(it.head.id()); };
+  if (const Ledger* noted = find_noted(newest, is_its)) return noted;
+  disk::FileSystem& disk = context_.disk;
   const auto head =
       bundle::SignedHead::parse_any_signer(read_description(disk, home.out(), home).head, newest.publisher);
   if (!head || !home.is_of(head->id()) || (*head)->name != newest.head->name) return nullptr;
@@ -152,7 +160,15 @@ const Ledger* History::returned_at_name(const Ledger& newest) {
   const std::string path = paths::installed(context_.config.out, newest.head);
   const std::optional<Home> origin = records::read_origin(context_.disk, path).home;
   const Ledger* record = origin ? record_of(*origin, newest) : nullptr;
-  return record != nullptr && (is_only_noted(*record) || withdrawn(*record, newest)) ? record : nullptr;
+  if (record != nullptr) return is_only_noted(*record) || withdrawn(*record, newest) ? record : nullptr;
+  // Releases before 0.3.0 left no word of a tree's version, but gave its files their dates.
+  const auto found = context_.disk.stat(path);
+  if (!found || found->kind == disk::Kind::link || recorded_at_name(newest) != nullptr) return nullptr;
+  return find_noted(newest, [&](const Ledger& it, const std::string& state) {
+    if (state.empty() || !withdrawn(it, newest)) return false;
+    const auto index = records::read_index(context_.disk, state, it.head, records::SliceHashes::leave);
+    return index && inspect::bears_stamps(context_.disk, path, index->tree, it.stamps);
+  });
 }
 
 const Ledger* History::recorded_at_name(const Ledger& newest) {

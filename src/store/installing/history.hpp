@@ -98,6 +98,8 @@ class History final : public OtherVersions {
   };
 
   const Ledger* noted_record_of(const Home& home, const Ledger& newest);
+  const Ledger* find_noted(const Ledger& newest,
+                           const std::function<bool(const Ledger&, const std::string& state)>& fits);
   // `newest` if that forbids this version, or else the oldest that does.
   [[nodiscard]] const Ledger* forbidder_of(const Ledger& ledger, const Ledger& newest) const;
   std::vector<std::unique_ptr<SavedVersion>>& foreign(const Ledger& newest);

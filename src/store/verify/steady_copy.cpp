@@ -3,6 +3,7 @@
 #include "bundle/letter_case.hpp"
 #include "bundle/names.hpp"
 #include "core/base/random.hpp"
+#include "core/disk/database_log.hpp"
 #include "core/disk/files.hpp"
 #include "core/disk/in_use.hpp"
 #include "store/inspect/proof.hpp"
@@ -102,6 +103,13 @@ Status SteadyCopy::check_watch(disk::FileSystem& disk, const Marks& now, const b
   std::ranges::transform(changes->disturbed, std::inserter(disturbed, disturbed.end()), spelt);
   if (std::ranges::any_of(disturbed, std::bind_front(records::paths::within, spelt(tree_))))
     return was_disturbed(tree_);
+  for (const std::string& path : changes->disturbed) {
+    // A command that only reads a database makes its log too.
+    if (refuses_extras_ && records::paths::within(path, tree_) && disk::principal_of(path) == path)
+      return failure(Error::Kind::damaged,
+                     "{} came or went meanwhile. A command must make no files in a published folder or a seed",
+                     bundle::shown(path));
+  }
   for (std::uint32_t entry = 0; entry < tree.entries().size(); ++entry) {
     const std::string path = disk::join(tree_, tree.path(entry));
     const bool may_be_mapped =
