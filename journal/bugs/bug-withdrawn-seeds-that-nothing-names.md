@@ -1,9 +1,17 @@
-# Some withdrawn seeds still get a go
+# Some withdrawn seeds still got a go
 
-**Found by** models that tested withdrawals. This is open.
+**Found by** models that tested withdrawals.
 
-**Cause.** A seed is noted only by comparing it with a version's index. One that differs in over half its bytes does not match. A machine that first starts after the withdrawal has no index.
+**Cause.** A seed counted only if it had been seen to have most of a version. One that differed in over half its bytes did not match, and a machine that first started after the withdrawal had no index.
 
-**Not tried.** Naming every seed that is no standing bundle's copy would also name unrelated folders.
+**Fix.** A seed now counts unless it is known to be something else. It is akin to a bundle if it has one of its files by name and size, or most by name. After a withdrawal it prevents a go if it is akin to that bundle
+and has been neither a later version nor another bundle, or if it is akin to none.
 
-**Test.** Two expected failures in `tests/system/test_withdrawn_seeds.py`.
+**What failed.** At first a seed that was akin to two bundles counted for both, even if it had been a whole copy of one. Mixed seed 123 then never finished.
+
+**Cost.** In a fleet that has ever withdrawn anything, a seed that is akin to nothing prevents a go until it is removed or no longer given. So does an inexact seed of a bundle that was withdrawn and published again.
+A sound seed draws that warning until its index has come, so `--exit-when-complete` waits 10 s before it gives up over withdrawn files.
+
+**Still open.** An encrypted export that is given as a seed is not named, nor is an unknown seed that hangs at the start.
+
+**Test.** `tests/system/test_withdrawn_seeds.py`.

@@ -10,6 +10,7 @@
 #include "store/records/records.hpp"
 #include "store/records/state_folder.hpp"
 #include "store/records/trust_files.hpp"
+#include "store/records/used_seeds.hpp"
 
 namespace kestrel::store {
 namespace {
@@ -77,6 +78,14 @@ Status resolve_paths(disk::FileSystem& disk, Config& config, const std::optional
     }
   }
   return {};
+}
+
+// Those that answer, and are no encrypted exports.
+std::vector<std::string> plain_seeds(const Config& config) {
+  std::vector<std::string> seeds = config.seed_from;
+  for (const std::string& seed : config.hung_seeds) std::erase(seeds, seed);
+  for (const bundle::LocalCopy& copy : config.sealed_seeds) std::erase(seeds, copy.top);
+  return seeds;
 }
 
 Result<std::unique_ptr<disk::File>> take_out(disk::FileSystem& disk, const std::string& out) {
@@ -190,8 +199,10 @@ Result<Claim> Claim::take(disk::FileSystem& disk, Config& config) {
   forget_past(disk, config);
   // An import must leave none, or each clone of a disk that it has loaded would be the same peer.
   if (config.only_name.empty()) claim.identity_ = KESTREL_TRY(load_identity(disk, config));
-  if (config.only_name.empty() && !config.visits)
+  if (config.only_name.empty() && !config.visits) {
     std::ignore = records::note_last_links(disk, config.state, config.links);
+    std::ignore = records::note_given_seeds(disk, config.state, plain_seeds(config));
+  }
   claim.drive_->note_identity();
   // A drive that has the state folder too takes this record with it.
   const bool apart = drive && !drive->mount_point.empty() && !records::paths::within(config.state, drive->mount_point);

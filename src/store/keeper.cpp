@@ -296,10 +296,10 @@ Status Keeper::hold() {
       const std::optional<std::string> difference = find_difference(seed, Place::seed);
       if (!difference) continue;
       if (difference->empty()) in_place = in_place.value_or(seed);
-      if (!difference->empty() && !context_.config.visits) note_if_akin(seed);
       if (!difference->empty() && seed == ledger.path) context_.outputs.notify(Remark{*difference});
     }
   }
+  for (const std::string& seed : seeds_) note_if_akin(seed, seed == in_place ? head()->number : 0);
   if (in_place) {
     const Place place = ledger.place == Place::published ? Place::published : Place::seed;
     const records::Bookmark bookmark = KESTREL_TRY(take_bookmark());
@@ -313,14 +313,14 @@ Status Keeper::hold() {
 }
 
 // One that is on record keeps its number, since it may have files that have been withdrawn since.
-void Keeper::note_if_akin(const std::string& seed) {
+void Keeper::note_if_akin(const std::string& seed, std::uint64_t number) {
   const std::string& state = context_.config.state;
-  if (records::read_used_seeds(context_.disk, state, head()->name).contains(seed)) return;
+  if (context_.config.visits || records::read_used_seeds(context_.disk, state, head()->name).contains(seed)) return;
   const auto is_akin = [seed, index = index_](disk::FileSystem& disk) {
-    return records::has_most_of(disk, seed, index->tree);
+    return records::is_akin(disk, seed, index->tree);
   };
   if (guarded(context_.config.seed_guard, context_.disk, seed, is_akin).value_or(false))
-    std::ignore = records::note_used_seed(context_.disk, state, head()->name, seed, head()->number);
+    std::ignore = records::note_used_seed(context_.disk, state, head()->name, seed, number);
 }
 
 Result<records::Bookmark> Keeper::take_bookmark() {

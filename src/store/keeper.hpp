@@ -73,7 +73,7 @@ class Keeper {
   bool find_seeds();
   Status hold();
   // For a later withdrawal, if that seed is another version of this bundle.
-  void note_if_akin(const std::string& seed);
+  void note_if_akin(const std::string& seed, std::uint64_t number);
   Result<records::Bookmark> take_bookmark();
   Status begin_removal();
   // Programs read OUT/NAME, so where that exists a version is not only served in place, but copied there.

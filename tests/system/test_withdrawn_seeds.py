@@ -3,7 +3,7 @@
 import shutil
 
 import pytest
-from harness import expect, known_bug, wait_until, write_random, write_tree
+from harness import expect, kestrel, wait_until, write_random, write_tree
 from operating import run_on
 
 
@@ -15,7 +15,7 @@ def problem_after_withdrawal(laptop):
     return find()
 
 
-@pytest.mark.parametrize("size", [1000, pytest.param(700_000, marks=known_bug("a seed is known only by most of it"))])
+@pytest.mark.parametrize("size", [1000, 700_000])
 def test_a_seed_that_lacks_one_file_is_named(fleet, tmp_path, size):
     seed = write_tree(tmp_path / "seed")
     write_random(write_tree(tmp_path / "v1") / "more", size, 9)
@@ -25,13 +25,31 @@ def test_a_seed_that_lacks_one_file_is_named(fleet, tmp_path, size):
     expect(str(seed) in problem_after_withdrawal(laptop), "withdrawn files stay in a seed that nothing names")
 
 
-@known_bug("a seed is known only by a version that its machine has heard of")
 def test_a_seed_is_named_if_its_machine_first_starts_after_the_withdrawal(fleet, tmp_path):
     source, laptop = fleet.source(write_tree(tmp_path / "v1")), fleet.machine()
     seed = write_tree(tmp_path / "seed")
     run_on(source, "withdraw", "maps")
     laptop.start("--seed-from", seed, peers=[source])
     expect(str(seed) in problem_after_withdrawal(laptop), "withdrawn files stay in a seed that nothing names")
+
+
+@pytest.mark.parametrize("is_later", [False, True])
+def test_also_if_the_bundle_has_been_published_again_unless_it_is_that_version(fleet, tmp_path, is_later):
+    write_random(write_tree(tmp_path / "v1") / "secret", 100, 9)
+    source, laptop = fleet.source(tmp_path / "v1"), fleet.machine()
+    run_on(source, "withdraw", "maps")
+    source.publish(write_tree(tmp_path / "v3"))
+    seed = shutil.copytree(tmp_path / ("v3" if is_later else "v1"), tmp_path / "seed", symlinks=True)
+    laptop.start("--seed-from", seed, peers=[source]).wait_for("complete", version=3)
+    laptop.verify(code=0 if is_later else 1)
+
+
+def test_an_outdated_seed_of_another_bundle_is_not_named(fleet, tmp_path):
+    source, laptop = fleet.source(write_tree(tmp_path / "v1")), fleet.machine()
+    source.publish(write_random(tmp_path / "disk.img", 100_000, 1), "image")
+    run_on(source, "withdraw", "maps")
+    seed = write_random(tmp_path / "old.img", 90_000, 2)
+    kestrel(*laptop.command("--seed-from", seed, "--exit-when-complete", peers=[source])[1:])
 
 
 def test_the_seed_of_another_bundle_with_a_file_of_the_same_name_and_size_is_not_named(fleet, tmp_path):

@@ -42,7 +42,9 @@ bool FinishLine::observe(Time now, const node::NodeStatus& peer, const Handover:
   const bool may_succeed = peer.currency == census::Currency::awaited && !any(census::Obstacle::untrusted);
   const Duration patience = may_succeed || handover.stage == Handover::Stage::awaited ? kAwaitFor : kSearchFor;
   // Its last card must say what the look has found, or it would prevent a go for as long as the machine is off.
-  const bool settled = confirmed && handed_over && !peer.awaits_look;
+  // A seed that holds up a withdrawal may just have proved to be another bundle.
+  const bool settled =
+      confirmed && handed_over && !peer.awaits_look && std::ranges::none_of(peer.bundles, has_withdrawn_files);
   if (!complete || (!settled && now < news_at_ + patience)) return false;
 
   if (!handed_over) {

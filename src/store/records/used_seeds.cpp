@@ -11,26 +11,12 @@ std::string used_seeds_path(const std::string& state, const std::string& name) {
   return disk::join(disk::join(state, "seeds"), name + paths::kLabelMark);
 }
 
-}  // namespace
-
-std::map<std::string, std::uint64_t> read_used_seeds(disk::FileSystem& disk, const std::string& state,
-                                                     const std::string& name) {
-  const Bytes body = Records(Records::Kind::leftovers)
-                         .read_last(disk, used_seeds_path(state, name), Unreadable::skip)
-                         .value_or(Bytes{});
-  std::map<std::string, std::uint64_t> seeds;
-  for (Reader in(body); in.ok() && in.left() > 0;) seeds.insert({std::string(as_text(in.sized())), in.varint()});
-  return seeds;
-}
-
-Status note_used_seed(disk::FileSystem& disk, const std::string& state, const std::string& name,
-                      const std::string& path, std::uint64_t number) {
-  std::map<std::string, std::uint64_t> seeds = read_used_seeds(disk, state, name);
-  if (std::exchange(seeds[path], number) == number) return {};
+Status save(disk::FileSystem& disk, const std::string& state, const std::string& name, const Seeds& seeds) {
+  if (seeds == read_used_seeds(disk, state, name)) return {};
   Bytes body, framed;
-  for (const auto& [seed, its_number] : seeds) {
+  for (const auto& [seed, number] : seeds) {
     Writer(body).sized(as_bytes(seed));
-    Writer(body).varint(its_number);
+    Writer(body).varint(number);
   }
   Records(Records::Kind::leftovers).append(framed, body, kSturdyCopies);
   const std::string file = used_seeds_path(state, name);
@@ -38,16 +24,57 @@ Status note_used_seed(disk::FileSystem& disk, const std::string& state, const st
   return disk::replace_file(disk, file, framed);
 }
 
-bool has_most_of(disk::FileSystem& disk, const std::string& top, const bundle::Tree& tree) {
+}  // namespace
+
+Seeds read_used_seeds(disk::FileSystem& disk, const std::string& state, const std::string& name) {
+  const Bytes body = Records(Records::Kind::leftovers)
+                         .read_last(disk, used_seeds_path(state, name), Unreadable::skip)
+                         .value_or(Bytes{});
+  Seeds seeds;
+  for (Reader in(body); in.ok() && in.left() > 0;) seeds.insert({std::string(as_text(in.sized())), in.varint()});
+  return seeds;
+}
+
+Status note_used_seed(disk::FileSystem& disk, const std::string& state, const std::string& name,
+                      const std::string& path, std::uint64_t number) {
+  Seeds seeds = read_used_seeds(disk, state, name);
+  seeds[path] = number;
+  return save(disk, state, name, seeds);
+}
+
+Status note_given_seeds(disk::FileSystem& disk, const std::string& state, std::span<const std::string> paths) {
+  Seeds seeds;
+  for (const std::string& path : paths) seeds[path] = 0;
+  return save(disk, state, "", seeds);
+}
+
+Seeds read_possible_seeds(disk::FileSystem& disk, const std::string& state, const std::string& name) {
+  Seeds seeds = read_used_seeds(disk, state, name), unknown = read_used_seeds(disk, state, "");
+  if (seeds.empty() && unknown.empty()) return seeds;
+  const std::string folder = disk::parent_of(used_seeds_path(state, ""));
+  for (const disk::Entry& entry : disk.list(folder).value_or(std::vector<disk::Entry>{})) {
+    if (entry.name.size() < 2 || !entry.name.ends_with(paths::kLabelMark)) continue;
+    for (const auto& [seed, number] : read_used_seeds(disk, state, entry.name.substr(0, entry.name.size() - 1))) {
+      unknown.erase(seed);
+      if (number > 0 && seeds.contains(seed) && seeds.at(seed) == 0) seeds.erase(seed);
+    }
+  }
+  seeds.merge(unknown);
+  return seeds;
+}
+
+bool is_akin(disk::FileSystem& disk, const std::string& top, const bundle::Tree& tree) {
   constexpr std::uint32_t kSample = 256;
   const auto count = static_cast<std::uint32_t>(tree.entries().size());
   std::uint64_t bytes = 0, found_bytes = 0;
   for (std::uint32_t at = 0; at < count; at += 1 + count / kSample) {
     const bundle::Entry& entry = tree.entries()[at];
-    if (entry.kind != bundle::Entry::Kind::file) continue;
-    const auto found = disk.stat(disk::join(top, tree.path(at)));
+    if (entry.kind != bundle::Entry::Kind::file || entry.size == 0) continue;
     bytes += entry.size;
-    if (at > 0 && found && found->kind == disk::Kind::file && found->size == entry.size) found_bytes += entry.size;
+    const auto found = disk.stat(disk::join(top, tree.path(at)));
+    if (!found || found->kind != disk::Kind::file) continue;
+    if (found->size == entry.size) return true;
+    found_bytes += entry.size;
   }
   return 2 * found_bytes > bytes;
 }

@@ -1,5 +1,4 @@
-// The seeds that have been a copy of a bundle, or of most of it. They outlast its ledgers, so a withdrawal must know
-// where to look.
+// Which bundles the seeds have files of. They outlast the ledgers, so a withdrawal must know where to look.
 #pragma once
 
 #include <map>
@@ -9,12 +8,18 @@
 
 namespace kestrel::records {
 
-// By path, the number of the last version that each has been.
-std::map<std::string, std::uint64_t> read_used_seeds(disk::FileSystem& disk, const std::string& state,
-                                                     const std::string& name);
+// By path, the number of the last version that each has been, or 0 if that is not known.
+using Seeds = std::map<std::string, std::uint64_t>;
+
+Seeds read_used_seeds(disk::FileSystem& disk, const std::string& state, const std::string& name);
 Status note_used_seed(disk::FileSystem& disk, const std::string& state, const std::string& name,
                       const std::string& path, std::uint64_t number);
-// By the names and sizes of a sample of its files.
-bool has_most_of(disk::FileSystem& disk, const std::string& top, const bundle::Tree& tree);
+// All that the peer starts with.
+Status note_given_seeds(disk::FileSystem& disk, const std::string& state, std::span<const std::string> paths);
+// Those that have been a version of this bundle, those that are akin to it and have been no other, and those that are
+// akin to none.
+Seeds read_possible_seeds(disk::FileSystem& disk, const std::string& state, const std::string& name);
+// Whether, of a sample of the tree's files, it has one by name and size, or most by name.
+bool is_akin(disk::FileSystem& disk, const std::string& top, const bundle::Tree& tree);
 
 }  // namespace kestrel::records

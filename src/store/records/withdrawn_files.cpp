@@ -162,7 +162,7 @@ WithdrawnFiles find_withdrawn_files(disk::FileSystem& disk, const std::string& s
     // A former links folder may have become an output folder, or lie where a later version was published from.
     if (std::ranges::count(places, path) == 0 && !trees.has(path)) files.push_back(path);
   }
-  std::map<std::string, std::uint64_t> seeds = read_used_seeds(disk, state, head->name);
+  Seeds seeds = read_possible_seeds(disk, state, head->name);
   for (const Ledger* ledger : trees.withdrawn) {  // earlier releases noted none
     if (ledger->place == Place::seed && ledger->publisher == fleet) seeds.emplace(ledger->path, ledger->head->number);
   }
@@ -170,7 +170,12 @@ WithdrawnFiles find_withdrawn_files(disk::FileSystem& disk, const std::string& s
     if (number >= result.below || std::ranges::count(places, seed) > 0 || trees.has(seed)) continue;
     const Result<bool> left = has_files(disk, seed);
     if (!left) result.none = tl::unexpected(left.error());
-    if (left == true && !is_copy_of_another(disk, state, fleet, head->name, seed)) files.push_back(seed);
+    if (left != true || is_copy_of_another(disk, state, fleet, head->name, seed)) continue;
+    if (number > 0) files.push_back(seed);
+    result.none = failure(Error::Kind::exists,
+                          "a version of {} has been withdrawn, and the seed {} may have its files. Unless they prove "
+                          "to be a later version or another bundle, they prevent a go. Delete them, or move them away",
+                          head->name, bundle::shown(seed));
   }
   for (const std::string& place : places) {
     std::vector<std::string> own;

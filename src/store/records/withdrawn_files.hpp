@@ -2,8 +2,8 @@
 //
 // It goes by place. Once a name has been withdrawn, every file in that name's places counts, unless it lies in a later
 // version's tree. The places in an output folder are OUT/NAME, the door, the staged trees and the folders in `_aside`.
-// So does whatever has been saved over the fixed link in a links folder, and whatever lies in a seed that was a
-// withdrawn version.
+// So does whatever has been saved over the fixed link in a links folder, and whatever lies in a seed that may be
+// of a withdrawn version.
 #pragma once
 
 #include "store/records/report.hpp"
