@@ -1,15 +1,17 @@
-# A publisher installs a trial that does not name it, and runs its command on it
+# A publisher installed a trial that did not name it, and ran its command on it
 
-**Found by** a model testing the clients. **Half fixed.**
+**Found by** a model testing the clients.
 
 **Cause.** A publisher installs a copy if `OUT/NAME` exists. Neither that nor the command asked whom the version was for.
 
-**Fix.** The command is not run on a trial for others that is only served. That trial has the standing of the earlier version's command.
+**Fix.** Such a trial is only served. The version that is meant for the machine stands in for it: the peer watches that in `OUT/NAME`, and the command, `status` and `verify` go by it.
+While `OUT/NAME` lacks it whole, it is the store's target, and the trial is lent. See `records/own_trial.hpp`.
 
-**Still open.** A publisher with a copy of its own installs the trial, and runs its command on it.
+**What failed.** A first fix only left the trial in place, and was undone, since the simulator's checker required `OUT/NAME` to show it. The second gave no go while `OUT/NAME` lacked the stand-in.
+Mixed seed 124, which publishes a version and a trial at once, then never finished.
 
-**What failed.** Leaving such a trial in place cured the script, and failed the mixed seeds 32 and 7020: the publisher went back to an earlier version.
-It was undone. The store takes a published version for one that the machine has had whole, and the simulator's checker requires that `OUT/NAME` shows it.
-A fix must keep the installed version as the target, and serve the trial beside it.
+**The checker had the bug as its rule.** It now requires that `OUT/NAME` has the files that are meant for the machine, and that the trial's own are right where they lie. A trial that is only served no longer counts as a version to go back from.
 
-**Test.** `tests/system/test_trials.py`, the last two. One is an expected failure.
+**Cost.** A publisher whose trial's folder is deleted serves it from the snapshot, and gives no go until the folder is back or the trial ends. Its events can give `complete` for the stand-in after that of the trial.
+
+**Test.** `tests/system/test_trials.py`, the last five.

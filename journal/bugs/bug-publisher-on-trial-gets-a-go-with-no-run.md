@@ -1,9 +1,11 @@
-# A publisher's new command counts without a run during its own trial
+# A publisher's new command counted without a run during its own trial
 
-**Found by** a model that tested the rule that a publisher runs no command on a trial for others. This is open, and 0.4.0 did not have it.
+**Found by** a model that tested the rule that a publisher runs no command on a trial for others. 0.4.0 did not have it.
 
-**Cause.** After a restart the publisher holds only the trial, so it has nothing to run the command on. `Records::owed` then looks only for failed attempts.
+**Cause.** After a restart only the trial was reported complete, so there was nothing to run the command on. `Records::owed` then looked only for failed attempts.
 
-**Not tried.** Withholding the go would last until the trial ends.
+**Fix.** The command is owed for the version that stands in for the trial, and is run on that.
 
-**Test.** An expected failure in `tests/system/test_trials.py`.
+**Cost.** If that version is served in place, and its folder has since been edited or has unsigned files, a command that has not yet run on it prevents a go until the trial ends.
+
+**Test.** `tests/system/test_trials.py`, the last.

@@ -40,6 +40,7 @@ void Checker::forget_reports() {
   newest_.clear();
   stuck_.clear();
   finished_.clear();
+  used_.clear();
 }
 
 void Checker::on_start(Time now, Host& /*host*/) {
@@ -85,6 +86,7 @@ void Checker::on_event(Time now, Host& /*host*/, const node::Event& event) {
                    lost_to_thief_.erase(done.head.id());
                    check_no_rollback(now, done.head);
                    finished_.insert_or_assign(done.head->name, done.head);
+                   if (!only_serves(done.head, done.path)) used_.insert_or_assign(done.head->name, done.head);
                    complete_[done.head.id()] = done.path;
                    if (checked_[done.head.id()] == done.path) return;
                    history_.violation(now, host_, "promise 1: {} is complete unchecked", version_name(done.head));
@@ -203,7 +205,8 @@ void Checker::check_completed(Time now, const store::Completed& completed) {
   const Truth& wanted = truth(completed.version);
   const std::string in_out = name_at(storage_.disk, out_path(wanted.head));
   const std::string& path = wanted.head->withdrawn ? in_out : completed.path;
-  if (path != in_out && storage_.disk.outside().stat(in_out)) {
+  // Outcome checks what programs read beside a trial for others.
+  if (path != in_out && storage_.disk.outside().stat(in_out) && !only_serves(wanted.head, path)) {
     history_.violation(now, host_, "promise 1: {} is complete, but programs read {}", version_name(wanted.head),
                        in_out);
   }
@@ -223,6 +226,11 @@ void Checker::check_completed(Time now, const store::Completed& completed) {
   if (!harmed_) compare(medium, "with nothing unsynced kept, ");
   checked_[completed.version] = counted_[completed.version] = completed.path;
   if (path == in_out) installed_.insert_or_assign(path, wanted.head);
+}
+
+bool Checker::only_serves(const bundle::SignedHead& head, const std::string& path) const {
+  return path != name_at(storage_.disk, out_path(head)) && !head->audience.empty() &&
+         std::ranges::count(head->audience, host_.spec().name) == 0;
 }
 
 bool Checker::holds(const bundle::VersionId& version) const {
@@ -342,8 +350,8 @@ void Checker::check_no_rollback(Time now, const bundle::SignedHead& head) {
   if (record_.forged.contains(head->name)) return;
   bundle::SignedHead& newest = newest_.try_emplace(head->name, head).first->second;
   if (head.supersedes(newest)) newest = head;
-  const auto finished = finished_.find(head->name);
-  if (finished != finished_.end() && finished->second.supersedes(head)) {
+  const auto finished = used_.find(head->name);
+  if (finished != used_.end() && finished->second.supersedes(head)) {
     history_.violation(now, host_, "it went back from {} to {}", version_name(finished->second), version_name(head));
   }
   if (head->number < newest->floor) {
