@@ -4,6 +4,8 @@
 #include "app/cli/text.hpp"
 #include "app/cli/trust_service.hpp"
 #include "app/host/control_socket.hpp"
+#include "app/host/posix_file_system.hpp"
+#include "store/records/trust_files.hpp"
 
 namespace kestrel::cli {
 namespace {
@@ -20,6 +22,11 @@ class KeyList final : public Command {
 
   Result<Exit> run() override {
     const Fleet fleet = KESTREL_TRY(Fleet::read(fleet_path_));
+    for (const std::string& path : records::trust_paths(state_, fleet.publisher)) {
+      const auto file = host::PosixFileSystem().open(path, disk::Access::read);
+      if (!file && file.error().kind == Error::Kind::denied)
+        return failure(Error::Kind::bad_input, "{}. Use sudo", file.error().message);
+    }
     const trust::SharedRecords records = read_papers(fleet, state_).records;
     const trust::Keys publishers(records->publishers().begin(), records->publishers().end());
     const trust::Keys replaced(records->retired().begin(), records->retired().end());

@@ -53,7 +53,7 @@ Status note_own_settings(disk::FileSystem& disk, const std::string& state, const
     out.varint(own.serial);
     out.sized(trust::encode_settings(own.settings));
   }
-  return disk::replace_file(disk, own_settings_path(state, records), bytes);
+  return disk::replace_file(disk, own_settings_path(state, records), bytes, disk::Access::create_private);
 }
 
 std::map<trust::Subject, trust::Subject> last_settings(const trust::Records& records,

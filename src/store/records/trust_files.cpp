@@ -23,7 +23,7 @@ Status save_machines(disk::FileSystem& disk, const std::string& path, const std:
   if (machines == read_machines(disk, path)) return {};
   Bytes bytes = to_bytes(as_bytes(kMachinesLine));
   for (const trust::Key& machine : machines) Writer(bytes).raw(machine);
-  return disk::replace_file(disk, path, bytes);
+  return disk::replace_file(disk, path, bytes, disk::Access::create_private);
 }
 
 // By one trust file, as it is and as it has been.
@@ -118,6 +118,13 @@ bool is_trust_file_damaged(disk::FileSystem& disk, const std::string& path, cons
 
 trust::SharedRecords take_over_trust(disk::FileSystem& disk, const std::string& state, trust::SharedRecords known) {
   const std::string heard = trust_path(state, known->fleet(), TrustFile::heard);
+  // Earlier releases left them open to all.
+  for (const disk::Entry& entry : disk.list(state).value_or(std::vector<disk::Entry>{})) {
+    const std::string path = disk::join(state, entry.name);
+    const std::uint32_t mode = path.starts_with(heard) ? disk.stat(path).value_or(disk::Stat{}).mode : 0;
+    if ((mode & 0077) == 0 || entry.kind != disk::Kind::file) continue;
+    if (const auto file = disk.open(path, disk::Access::read)) std::ignore = (*file)->set_mode(mode & 0700);
+  }
   trust::SharedRecords more = with_file(disk, heard, *known);
   if (!more) std::ignore = disk.rename(heard, damaged_copy_of(heard));
   return read_trust(disk, state, more ? std::move(more) : std::move(known));
@@ -128,8 +135,11 @@ Status save_trust(disk::FileSystem& disk, const std::string& state, const trust:
   std::set<trust::Key> voided = read_voided(disk, state, path, records);
   std::ranges::copy(records.upheld(), std::inserter(voided, voided.end()));
   KESTREL_TRY(save_machines(disk, path + kVoidedSuffix, voided));
-  KESTREL_TRY(disk::replace_file(disk, path, records.bytes()));
-  return file == TrustFile::heard ? disk::replace_file(disk, spare_copy_of(path), records.bytes()) : Status{};
+  const auto save = [&](const std::string& as) {
+    return disk::replace_file(disk, as, records.bytes(), disk::Access::create_private);
+  };
+  KESTREL_TRY(save(path));
+  return file == TrustFile::heard ? save(spare_copy_of(path)) : Status{};
 }
 
 VoidedRevocations find_voided_revocations(disk::FileSystem& disk, const std::string& state,
