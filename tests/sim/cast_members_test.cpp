@@ -78,6 +78,16 @@ TEST(CastMembers, LoseLittleByACasterThatWaitsForItsProcessorHalfOfTheTime) {
   EXPECT_LT(last_s(scenario), 1.1 * usual);
 }
 
+// Its packets then come in regular bunches, as from an access point whose stations doze.
+TEST(CastMembers, LoseLittleByACasterThatIsOftenAwayForLongerThanItsQueueLasts) {
+  Scenario scenario = one_channel(6, 64);
+  scenario.sites[0].link.queue_ms = 100;
+  const double usual = last_s(scenario);
+  for (int pause = 10; pause < 1000; ++pause)
+    scenario.events.push_back({.at_s = 0.11 * pause, .action = Action::pause, .for_s = 0.055, .hosts = {0}});
+  EXPECT_LT(last_s(scenario), 1.25 * usual);
+}
+
 TEST(CastMembers, ThatLoseInRunsTakeLittleLongerThanOthers) {
   Scenario scenario = one_channel(6, 64);
   const double usual = last_s(scenario);

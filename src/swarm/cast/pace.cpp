@@ -8,7 +8,7 @@ namespace {
 
 // A policer lets a train through at the next link's rate, so a faster one is not believed at once.
 constexpr double kOpeningMax = 6000 * rate::kPacketBytes;
-constexpr double kBucketSeconds = 0.008, kLateBursts = 1.5;
+constexpr double kBucketSeconds = 0.008, kLateBursts = 2.5;
 constexpr double kBatchSeconds = 0.004;  // for which everyone else on the channel must wait
 constexpr double kBatchMax = 64;
 // Linux keeps 128 packets for a beacon. Ticks and other programs need a few, and reports need some of the air.
@@ -76,7 +76,8 @@ void Pace::on_report(Time now, MemberId member, const Report& report, Duration r
   // Waiting for a beacon is no queue, and goes on whatever the rate. The access point's buffer sets the pace instead.
   if (stretch.beacon > 0) beacons_.push_back(from_seconds(stretch.beacon));
   if (beacons_.size() > kBeaconsKept) beacons_.pop_front();
-  if (median([](const Witness& w) { return w.stretch.beacon; }) > 0 && reading.link > 0) {
+  // Members cannot tell beacons from a caster that is stopped at regular times, as by a quota.
+  if (median([](const Witness& w) { return w.stretch.beacon; }) > 0 && reading.link > 0 && now > late_at_ + 1s) {
     link_ = std::lerp(link_, reading.link, beacon_ == 0 ? 1 : 0.2);
     beacon_ = to_seconds(commonest(beacons_).first);
     beacon_at_ = now;
@@ -132,13 +133,14 @@ int Pace::batch() const {
 
 Time Pace::ready_at(Time now, bool has_work) {
   const double peak = beacon_ > 0 ? 1.2 * bursts_.haste() * rate() : rate();
-  // A caster that has had to wait for a processor only refills the queue that has drained meanwhile.
+  // A caster that has had to wait for a processor refills the queue that has drained meanwhile, and a little more.
   const double late = has_work && beacon_ == 0 ? kLateBursts * controller_.burst() : 0;
+  if (late > 0 && now - from_seconds(kUsualQueue) > due_) late_at_ = now;
   const double seconds = std::max(kBucketSeconds, late) + to_seconds(bursts_.length());
-  spilled_ |= bucket_.fill(now, rate(), std::max(seconds * rate(), rate::kPacketBytes));
+  spilled_ |= bucket_.fill(now, rate(), std::max(seconds * rate(), rate::kPacketBytes)) && late == 0;
   peak_.fill(now, peak, std::max(kBucketSeconds * peak, rate::kPacketBytes));
-  return beacon_ > 0 ? std::max({bucket_.ready_at(rate()), peak_.ready_at(peak), bursts_.free_at(now)})
-                     : bucket_.ready_at(rate());
+  return due_ = beacon_ > 0 ? std::max({bucket_.ready_at(rate()), peak_.ready_at(peak), bursts_.free_at(now)})
+                            : bucket_.ready_at(rate());
 }
 
 }  // namespace kestrel::cast

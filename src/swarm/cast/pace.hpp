@@ -70,6 +70,7 @@ class Pace {
   Time read_at_;
   double busy_ = 1;  // the share of the time that there has been enough to send
   bool spilled_ = false;
+  Time due_ = kNever, late_at_ = kLongAgo;  // when the caster is to come back, and when it last let the queue run dry
 };
 
 }  // namespace kestrel::cast
