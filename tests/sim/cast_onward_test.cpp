@@ -43,6 +43,13 @@ TEST(CrowdBehindALink, ReplacesAGatewayThatHearsFarWorseThanTheRest) {
   EXPECT_TRUE(fleet.run_until(fleet.now() + 25s, replaced));
 }
 
+// Its gateway has only a few segments in hand, and a run would take a good part of one.
+TEST(CrowdBehindALink, ThatLosesInRunsIsCastFewUselessPackets) {
+  Scenario scenario = behind_link(12, 48, 30, 60, 30);
+  for (HostSpec& host : scenario.hosts) host.link.burst = 20;
+  EXPECT_LT(median_of(scenario, "useless_share"), 0.12);
+}
+
 // Four teams on switches, where each laptop's own link is the limit. The source can feed only one.
 TEST(TeamsOnSwitches, KeepTheirCastersAndLeaveOtherTeamsToTheMembers) {
   constexpr LinkSpec kPort{.up_mbit = 6, .down_mbit = 6, .delay_ms = 3, .loss_percent = 20};

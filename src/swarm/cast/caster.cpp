@@ -149,7 +149,7 @@ bool Caster::send_batch(Time now) {
   for (int left = pace_.batch(); left > 0; --left) {
     const auto choice = plan_.next(now, emitter_.counter());
     if (!choice) {
-      const auto early = stock_.onward().next(now, plan_.wanted(), audience_.loss().share);
+      const auto early = stock_.onward().next(now, plan_.wanted(), audience_.loss().share, plan_.spacing());
       if (!early) return false;
       pace_.on_sent(emitter_.add_recoded(now, *early));
       ++packets_sent_;

@@ -3,7 +3,8 @@
 namespace kestrel::cast {
 namespace {
 
-constexpr Counter kRunMax = 512;  // of lost packets. A longer one is an outage
+constexpr Counter kRunMax = 512;  // of lost packets. A longer one is an outage,
+constexpr double kRunsMax = 8;    // if it is also so many times the usual
 constexpr double kBlockPackets = 128;
 constexpr std::size_t kBlocksMax = 256;
 constexpr double kChangeDeviations = 3.5;
@@ -17,7 +18,7 @@ Hearing LossHistory::Block::hearing() const {
 }
 
 void LossHistory::add(Counter ahead) {
-  if (ahead > kRunMax) return;
+  if (ahead > kRunMax && ahead > kRunsMax * hearing().run) return;
   open_.sent += ahead;
   open_.lost += ahead - 1.0;
   open_.runs_squared += ahead > 0 ? (ahead - 1) * (ahead - 1) : 0;

@@ -14,40 +14,40 @@ constexpr std::uint32_t kEndSegments = 256;
 
 }  // namespace
 
-// One packet of each group that has one to spare. Segments take turns, so that a run of losses is spread over them.
-void Onward::line_up(const Bitmap& wanted, double loss) {
-  for (const auto& [segment, piece] : assembly_.pieces) {
-    if (!wanted.test(segment) || piece->blob_id().form != form_ || piece->recalling() || piece->missing() == 0)
-      continue;
-    const code::Decoder& decoder = piece->decoder();
-    Sent& sent = sent_[segment];
-    if (sent.groups.empty() || sent.piece != piece->id())
-      sent = {piece->id(), std::vector<float>(decoder.layout().groups())};
-    for (std::uint32_t group = 0; group < sent.groups.size(); ++group) {
-      const double rank = decoder.rank(group);
-      if ((sent.groups[group] + 1) * (1 - loss) <= rank - kLeadDeviations * std::sqrt(rank * loss))
-        line_.push_back({piece, group});
-    }
+// Its groups take turns.
+std::optional<std::uint32_t> Onward::take_group(Time now, const assemble::Piece& piece, double loss, Duration spacing) {
+  const code::Decoder& decoder = piece.decoder();
+  const std::uint32_t groups = decoder.layout().groups();
+  Sent& sent = sent_[*piece.segment()];
+  if (sent.groups.empty() || sent.piece != piece.id()) sent = {piece.id(), std::vector<float>(groups)};
+  for (std::uint32_t step = 1; step <= groups; ++step) {
+    const std::uint32_t group = (sent.last + step) % groups;
+    const double rank = decoder.rank(group);
+    if ((sent.groups[group] + 1) * (1 - loss) > rank - kLeadDeviations * std::sqrt(rank * loss)) continue;
+    if (!sent.spacer.takes(now, spacing)) break;
+    ++sent.groups[group];
+    return sent.last = group;
   }
-  std::ranges::stable_sort(line_, {}, &Choice::group);
+  return std::nullopt;
 }
 
-std::optional<Onward::Choice> Onward::next(Time now, const Bitmap& wanted, double loss) {
+std::optional<Onward::Choice> Onward::next(Time now, const Bitmap& wanted, double loss, Duration spacing) {
   // What it passes on is unchecked, and one wrong packet would spoil the segment for the whole crowd.
   if (!assembler_.recodes() || assembler_.wary(now)) return std::nullopt;
   const assemble::SegmentTable& segments = assembly_.segments;
   if (std::min(segments.marks()[wire::Mark::held].count(), segments.unopened().count()) > kEndSegments)
     return std::nullopt;
-  const auto is_over = [&](const Choice& one) {
-    return one.piece->closed() || one.piece->missing() == 0 || !sent_.contains(*one.piece->segment());
-  };
-  while (!line_.empty() && is_over(line_.front())) line_.pop_front();
-  if (line_.empty()) line_up(wanted, loss);
-  if (line_.empty()) return std::nullopt;
-  Choice choice = std::move(line_.front());
-  line_.pop_front();
-  ++sent_.at(*choice.piece->segment()).groups[choice.group];
-  return choice;
+  // So do segments, so that a run of losses is spread over them.
+  const auto& pieces = assembly_.pieces;
+  auto at = pieces.upper_bound(last_);
+  for (std::size_t tries = 0; tries < pieces.size(); ++tries, ++at) {
+    if (at == pieces.end()) at = pieces.begin();
+    const auto& [segment, piece] = *at;
+    if (!wanted.test(segment) || piece->blob_id().form != form_ || piece->recalling() || piece->missing() == 0)
+      continue;
+    if (const auto group = take_group(now, *piece, loss, spacing)) return last_ = segment, Choice{piece, *group};
+  }
+  return std::nullopt;
 }
 
 std::vector<float> Onward::take_sent(std::uint32_t segment) {

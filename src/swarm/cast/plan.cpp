@@ -9,6 +9,7 @@ namespace {
 // a newer version throws them away. So they hold at most these bytes, and these seconds or that share of the version.
 constexpr double kWidthPerRun = 1.5, kWidthMin = 2;
 constexpr double kInTurnBytesMax = 64 << 20, kInTurnSecondsMax = 12, kInTurnShareMax = 0.25;
+constexpr double kWasteOverLag = 9;
 // A first pass should leave this many members short. Fewer would waste packets, and more would cost reports.
 constexpr double kShortMembers = 5;
 // In standard deviations. A repair that falls short costs a report, and one that is too long costs the channel.
@@ -233,6 +234,7 @@ void Plan::drop_claims(Test is_over) {
 
 void Plan::review(Time now, Counter counter, const Conditions& conditions) {
   conditions_ = conditions;
+  spacing_ = from_seconds(spread() / conditions.packets_per_second);
   // A first pass may last for long, and goes by what is known at its end.
   if (const auto first = queues_.find(kFirst); first != queues_.end()) {
     for (Claim& claim : first->second) {
@@ -270,6 +272,13 @@ std::size_t Plan::width() const {
 double Plan::scatter(const rate::Loss& loss) const {
   const double alike = std::pow(std::max(0.0, 1 - 1 / (loss.run * (1 - loss.share))), width());
   return loss.share * (1 + alike) / (1 - alike);
+}
+
+// The cast then ends later by about half that many segments, and each wastes less by the root of it.
+double Plan::spread() const {
+  if (supply_.held().all() || width() <= kWidthMin) return 0;
+  const double clumped = conditions_.loss.share * (conditions_.loss.clumping() - 1) / (symbols_mean_ + 1);
+  return std::min<double>(width(), std::pow(kWasteOverLag * wanted_.size() * std::sqrt(clumped), 2.0 / 3));
 }
 
 std::uint32_t next_group(std::span<const float> needs, std::span<const float> sent, std::uint32_t last) {
@@ -316,6 +325,7 @@ std::optional<Plan::Choice> Plan::take_turn(Time now, Counter counter, Rank rank
   const auto in_turn =
       rank == kRepair || rank == kSpare ? queue.size() : std::min(queue.size(), rank == kPage ? 8 * width() : width());
   if (in_turn < queue.size()) supply_.prepare(now, queue[in_turn].entry->first);
+  const Duration spacing = rank != kPage && in_turn == queue.size() ? spacing_ : 0s;
   for (std::size_t tries = 0; tries <= in_turn; ++tries) {
     // Now and then a turn is left out, or a full queue that drops every second packet would starve half of them.
     const std::size_t turn = turns_[rank]++;
@@ -324,7 +334,7 @@ std::optional<Plan::Choice> Plan::take_turn(Time now, Counter counter, Rank rank
     auto& [blob, job] = entry;
     const Supply::State state = claim.left() > 0 ? supply_.prepare(now, blob) : Supply::State::failed;
     if (state == Supply::State::failed) claim.until = 0, any_met_ = true;
-    if (state != Supply::State::ready) continue;
+    if (state != Supply::State::ready || !job.spacer.takes(now, spacing)) continue;
     const std::uint32_t group = take_group(claim);
     ++job.sent;
     job.log.push_back(counter);

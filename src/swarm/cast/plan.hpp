@@ -11,6 +11,7 @@
 
 #include "core/base/bitmap.hpp"
 #include "swarm/cast/messages.hpp"
+#include "swarm/cast/spacer.hpp"
 
 namespace kestrel::cast {
 
@@ -74,6 +75,8 @@ class Plan {
   // Those of them that are held, in symbols, and the mean of one.
   [[nodiscard]] double symbols_waiting() const;
   [[nodiscard]] double segment_symbols() const { return symbols_mean_; }
+  // Between two packets of one segment.
+  [[nodiscard]] Duration spacing() const { return spacing_; }
   // Whether it has fewer blobs in hand than should take turns.
   [[nodiscard]] bool is_hungry() const;
   // Whether nothing is under way, not even a read.
@@ -97,7 +100,8 @@ class Plan {
     double first_need = 0;                 // that its first pass is to meet, if it has one,
     std::int64_t first_from = 0;           // with the packets after so many
     std::optional<code::Opening> opening;  // if its first pass begins with sparse mixes
-    Time needed_at = kLongAgo;             // its latest packet that was no spare
+    Spacer spacer;
+    Time needed_at = kLongAgo;  // its latest packet that was no spare
   };
   using Entry = std::map<Blob, Job>::value_type;
   // A reason to go on with a job. Any packet of it counts towards all its claims.
@@ -138,6 +142,8 @@ class Plan {
   std::optional<code::Strip> take_strip(Job& job, std::uint32_t group) const;
   // How many segments take turns.
   [[nodiscard]] std::size_t width() const;
+  // A caster that is still fetching may have too few segments to take turns. It then sends each as if it had so many.
+  [[nodiscard]] double spread() const;
   // The variance of how many packets of one blob arrive, for each that does.
   [[nodiscard]] double scatter(const rate::Loss& loss) const;
   // Whether it is work for longer than it takes to ask for more.
@@ -158,6 +164,7 @@ class Plan {
   std::vector<Want> left_;                       // of the report in hand, to the DirectLane
   Counter forgotten_ = 0;                        // the end of the packets that are in no log
   std::array<std::size_t, kSpare + 1> turns_{};  // taken in each queue
+  Duration spacing_{};
   double repair_credit_ = 0;
   bool any_met_ = false;  // of the claims
 };
