@@ -165,15 +165,23 @@ TEST_F(UnsyncedData, IsBoundedWhenTheNetworkOutrunsTheCommits) {
   expect_bounded();
 }
 
-// A known issue: a sync that outlasts the store's patience has a sound disk reported as stuck.
-TEST_F(UnsyncedData, DoesNotYetFitWhatASlowDiskCanSyncInTime) {
-  constexpr std::uint64_t kBytesPerSecond = 3'000'000;
+// A sync that outlasts the store's patience would have a sound disk reported as stuck.
+TEST_F(UnsyncedData, FitsWhatASlowDiskCanSyncInTime) {
+  constexpr double kBytesPerSecond = 3e6;
+  Duration longest{};
+  peer.between_steps = [&, synced = std::uint64_t{0}]() mutable {
+    const std::uint64_t bytes = peer.progress(release).decoded_bytes;
+    const Duration took = from_seconds(static_cast<double>(bytes - std::exchange(synced, bytes)) / kBytesPerSecond);
+    peer.spend(took);
+    longest = std::max(longest, took);
+  };
   must(peer.start());
   peer.run(1s);
-  for (std::uint32_t i = 0; i < release.blobs.size() * 2 / 3; ++i)
+  for (std::uint32_t i = 0; i < release.blobs.size(); ++i)
     peer.store().submit(PutSegment{release.head.id(), i, release.blobs[i]});
-  peer.run(1s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(most, kBytesPerSecond * (kDiskPatience / 1s)), "most");
+  ASSERT_TRUE(peer.complete(release));
+  EXPECT_GT(longest, 1s);
+  EXPECT_LT(longest, kDiskPatience / 2);
 }
 
 TEST_F(UnsyncedData, IsBoundedWhenSegmentsAreCopiedFromLocalFiles) {

@@ -102,6 +102,8 @@ class Peer : private Outputs {
 
   // Both return early if the disk stops.
   void run(Duration duration);
+  // From between_steps: the last one took so long.
+  void spend(Duration time) { now_ += time; }
   // Returns whether this store has said that it is complete.
   bool complete(const Release& release, Duration patience = 120s);
 

@@ -30,7 +30,7 @@ TEST(CostOfAStart, DoesNotYetGrowOnlyInProportionToTheWithdrawnBundles) {
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(growth, 2 * 60 / 5), "growth");
 }
 
-TEST(CostOfAStart, DoesNotYetSpareThePacketsThatACleanStopHasSaved) {
+TEST(CostOfAStart, SparesThePacketsThatACleanStopHasSaved) {
   const Release release = Release::make({{"", noise(4'000'000, 1)}});
   Peer peer;
   peer.puts_left = 0;
@@ -47,7 +47,7 @@ TEST(CostOfAStart, DoesNotYetSpareThePacketsThatACleanStopHasSaved) {
   must(peer.start());
   peer.run(2s);
   const std::uint64_t written = peer.disk.counts().bytes_written - before;
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(written, saved / 2), "written");
+  EXPECT_LT(written, saved / 10);
 }
 
 }  // namespace

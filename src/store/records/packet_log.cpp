@@ -9,7 +9,9 @@ namespace kestrel::records {
 namespace {
 
 constexpr std::uint32_t kPlainBit = 1 << 24, kNarrowBit = 1 << 25;
-static_assert(bundle::kSegmentsMax < kPlainBit);
+// The segment of a record that follows a successful sync. It vouches for all before it, and for the file's name.
+constexpr std::uint32_t kSynced = kPlainBit - 1;
+static_assert(bundle::kSegmentsMax < kSynced);
 // Dead records may take the space of the live ones, or this share of the bundle within these bounds.
 constexpr std::uint64_t kSlackShare = 32;
 constexpr std::uint64_t kSlackBytesMin = 64 << 10;
@@ -93,6 +95,7 @@ Status PacketLog::load(const Bitmap& finished) {
   KESTREL_TRY(records_.scan(*file_, Unreadable::skip, [&](std::uint64_t offset, ByteView body) {
     Schedule::note_progress();
     const auto record = PacketRecord::parse(body);
+    if (record && record->segment == kSynced) vouched_bytes_ = offset;
     if (!record || record->segment >= finished.size()) return;
     if (record->packets.empty()) {
       extents_.erase(record->segment);
@@ -232,6 +235,7 @@ Status PacketLog::cut(std::uint64_t size) {
   if (size >= file_bytes()) return {};
   KESTREL_TRY(file_->resize(size));
   file_bytes_ = size;
+  vouched_bytes_ = std::min(vouched_bytes_, size);
   burials_.erase(burials_.lower_bound(size), burials_.end());
   std::erase_if(holes_, [&](const auto& hole) { return hole.second > size; });
   unsynced_ = true;
@@ -272,11 +276,19 @@ bool PacketLog::has_room_for_copy() const {
 }
 
 Status PacketLog::sync() {
-  if (needs_rewrite_) return may_be_nameless_ || has_room_for_copy() ? rewrite() : rewrite_in_place();
-  if (!std::exchange(unsynced_, false)) return {};
-  Status synced = file_->sync();
-  needs_rewrite_ = !synced;
-  return synced;
+  if (!needs_rewrite_ && !unsynced_) return {};
+  const std::uint64_t from = std::exchange(vouched_bytes_, 0);
+  if (needs_rewrite_ && from == 0 && (may_be_nameless_ || has_room_for_copy())) return rewrite();
+  if (std::exchange(needs_rewrite_, true)) KESTREL_TRY(rewrite_in_place(from));
+  KESTREL_TRY(file_->sync());
+  vouch();
+  return {};
+}
+
+// The record need not be durable, or even fit: without it the next process only writes more again.
+void PacketLog::vouch() {
+  std::ignore = write(kSynced, {}, {});
+  unsynced_ = needs_rewrite_ = may_be_nameless_ = false;
 }
 
 Status PacketLog::compact(const Bitmap& finished) {
@@ -291,6 +303,7 @@ Status PacketLog::compact(const Bitmap& finished) {
   if (!finished.all() && file_bytes_ - live <= std::max(is_roomy ? kRoomySlack * live : live, slack)) return {};
   if (!finished.all()) return has_room_for_copy() ? rewrite() : Status{};
   file_.reset();
+  vouched_bytes_ = 0;
   forgotten_.clear();
   burials_ = holes_ = {};
   unsynced_ = needs_rewrite_ = may_be_nameless_ = false;
@@ -299,7 +312,7 @@ Status PacketLog::compact(const Bitmap& finished) {
 
 Status PacketLog::rewrite() {
   Extents moved;
-  std::uint64_t size = 0;
+  std::uint64_t size = vouched_bytes_ = 0;
   Status replaced = disk::replace_file(disk_, path_, [&](disk::File& file) -> Status {
     for (const auto& [segment, extents] : extents_) {
       for (const Extent& extent : extents) {
@@ -322,16 +335,16 @@ Status PacketLog::rewrite() {
   extents_ = std::move(moved);
   forgotten_.clear();
   burials_ = holes_ = {};
-  unsynced_ = needs_rewrite_ = may_be_nameless_ = false;
+  vouch();
   return {};
 }
 
 // Every byte is written as it reads, so a torn write harms none that was durable.
-Status PacketLog::rewrite_in_place() {
+Status PacketLog::rewrite_in_place(std::uint64_t from) {
   constexpr std::uint64_t kPieceBytes = 256 << 10;
   Runs dead = dead_runs();  // which may be holes
   dead[file_bytes_] = file_bytes_;
-  for (std::uint64_t offset = 0; offset < file_bytes_;) {
+  for (std::uint64_t offset = from; offset < file_bytes_;) {
     Schedule::note_progress();
     const auto [dead_from, dead_to] = *dead.lower_bound(offset);
     Bytes piece(std::min(kPieceBytes, dead_from - offset));
@@ -340,10 +353,7 @@ Status PacketLog::rewrite_in_place() {
     if (read) KESTREL_TRY(file_->write(offset, piece));
     offset = offset + piece.size() == dead_from ? dead_to : offset + piece.size();
   }
-  KESTREL_TRY(file_->sync());
-  KESTREL_TRY(disk_.sync_folder(disk::parent_of(path_)));
-  unsynced_ = needs_rewrite_ = false;
-  return {};
+  return disk_.sync_folder(disk::parent_of(path_));
 }
 
 }  // namespace kestrel::records

@@ -104,7 +104,8 @@ class PacketLog {
   // The whole blocks that hold nothing of use.
   [[nodiscard]] Runs dead_runs() const;
   Status rewrite();
-  Status rewrite_in_place();
+  Status rewrite_in_place(std::uint64_t from);
+  void vouch();
 
   disk::FileSystem& disk_;
   const bundle::Index& index_;
@@ -112,6 +113,7 @@ class PacketLog {
   Records records_;
   std::unique_ptr<disk::File> file_;
   std::uint64_t file_bytes_ = 0;
+  std::uint64_t vouched_bytes_ = 0;  // that an earlier process has made durable, until the first sync
   Extents extents_;
   Runs burials_;  // the records that cancel others, which a power cut may bring back out of a hole
   Runs holes_;

@@ -18,8 +18,9 @@ constexpr Duration kCommitDelay = 600ms;  // progress is reported once a second,
 // Each costs a slow disk a dozen seeks and flushes, so the next waits for this many times as long as the last one took.
 constexpr int kCommitSpacing = 5;
 constexpr Duration kCommitDelayMax = 3s;
-// Bounds the unwritten cache, and so how long one sync holds up a slow disk.
-constexpr std::uint64_t kUnsyncedBytesMax = 64 << 20;
+// A commit takes no more than the disk has lately written in that time, since a long sync cannot be told from a hung
+// one.
+constexpr double kUnsyncedBytesMin = 8 << 20, kUnsyncedBytesMax = 64 << 20;
 constexpr std::uint64_t kUncachedBytesMin = 64 << 10;  // of a file's part. Less is not worth opening it again
 
 // A segment that fails its check is written again in place, since a drive may then replace the sector. After that its
@@ -86,6 +87,7 @@ Status Stager::save(const SavePackets& request) {
   KESTREL_TRY(reservation_.use(0));
   if (!log_room_.admits(request)) return {};
   unsaved_ = true;
+  for (const code::Packet& packet : request.packets) logged_bytes_ += packet.payload.size();
   return packets_.append(request.segment, request.packets, request.form);
 }
 
@@ -198,6 +200,10 @@ void Stager::lose(const std::vector<std::uint32_t>& segments, const std::string&
 
 // ---- Commits ----
 
+bool Stager::is_commit_full() const {
+  return static_cast<double>(unsynced_bytes_ + logged_bytes_) >= std::max(commit_bytes_, kUnsyncedBytesMin);
+}
+
 Status Stager::sync_data() {
   Status synced = files_.sync(unsynced_);
   lost_writes_ |= !synced && !unsynced_.empty();
@@ -300,7 +306,7 @@ void Stager::take_over_files() {
       if (from != to && !shift(entry, segment, from)) continue;
       hold(segment);
       unsynced_.push_back(segment);
-      if (unsynced_bytes_ >= kUnsyncedBytesMax) std::ignore = sync_data();
+      if (is_commit_full()) std::ignore = sync_data();
     }
   }
   // The tree that these came from has gone.
@@ -319,7 +325,7 @@ void Stager::find_unrecorded() {
     Schedule::note_progress();
     const SharedBytes plain = bundle::read_segment(context_.disk, location_.top, index_, segment).value_or(nullptr);
     if (plain && !lies_in_links(segment) && !write(segment, *plain, nullptr)) return;
-    if (unsynced_bytes_ >= kUnsyncedBytesMax && !sync_data()) return;
+    if (is_commit_full() && !sync_data()) return;
   }
 }
 
@@ -498,13 +504,17 @@ Status Stager::reserve(bool begun) {
 }
 
 Result<Time> Stager::commit_step(Time now) {
-  if (const auto began = std::exchange(committed_at_, std::nullopt))
+  if (const auto began = std::exchange(committed_at_, std::nullopt)) {
     commit_delay_ = std::min(kCommitSpacing * (now - *began), kCommitDelayMax);
+    const double in_time = committed_bytes_ * to_seconds(kCommitDelayMax) / to_seconds(now - *began + 1ms);
+    commit_bytes_ = std::min({in_time, std::max(commit_bytes_, 2 * committed_bytes_), kUnsyncedBytesMax});
+  }
   if (held_.all() && !unsynced_.empty()) KESTREL_TRY(sync_data());  // their proofs must not wait for a commit
   if (commit_at_ == kNever && (unsaved_ || files_.dirty()))
     commit_at_ = now + std::max(kCommitDelay, held_.all() ? Duration{} : commit_delay_);
-  if (now >= commit_at_ || unsynced_bytes_ >= kUnsyncedBytesMax) {
+  if (now >= commit_at_ || is_commit_full()) {
     commit_at_ = kNever;
+    committed_bytes_ = static_cast<double>(unsynced_bytes_ + std::exchange(logged_bytes_, 0));
     KESTREL_TRY(commit());
     committed_at_ = now;
     // Other programs may have taken the room meanwhile. Stopping now leaves the rest to a version that still fits.

@@ -113,6 +113,7 @@ class Stager {
   // A staged segment has failed its check, and is lost.
   void strike(std::uint32_t segment, const std::vector<inspect::Flaw>& flaws, Time now);
   Time end_rest(Time now);
+  [[nodiscard]] bool is_commit_full() const;
   Status sync_data();
   [[nodiscard]] std::uint64_t bytes_of(std::uint32_t segment) const { return index_.segments[segment].plain.bytes; }
 
@@ -152,7 +153,8 @@ class Stager {
   std::vector<std::uint32_t> unsynced_copies_;  // those of them that came from local files
   std::vector<std::uint32_t> discarded_;        // segments whose packets were discarded since the last commit
   std::uint64_t discarded_bytes_ = 0;
-  std::uint64_t unsynced_bytes_ = 0;
+  std::uint64_t unsynced_bytes_ = 0, logged_bytes_ = 0;
+  double committed_bytes_ = 0, commit_bytes_ = 0;  // of the last commit, and the most for the next
 
   std::map<std::uint32_t, int> strikes_;  // by segment: failed checks in a row
   int moves_ = 0;                         // of files off bad blocks, since the last rest
