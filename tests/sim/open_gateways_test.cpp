@@ -39,20 +39,6 @@ TEST(Camps, DoNotYetKeepTheirOwnCastBesideASlowBroadcast) {
   });
 }
 
-// The camp's link could bring the bundle in 43 s.
-TEST(Camps, DoNotYetReplaceAWiredGatewayWhoseDiskIsSlow) {
-  expect_not_yet_at_least(0.99, [](std::uint64_t seed) {
-    Scenario scenario = camp_behind_a_link(seed, {.laptops = 3, .link_mbit = 150, .air_mbit = 300, .mb = 800});
-    scenario.hosts[1].link.wired = true;
-    scenario.hosts[1].disk_mb_s = 3;
-    for (HostSpec& host : std::span(scenario.hosts).last(2)) host.link.loss_percent = 30;
-    Simulation fleet(scenario);
-    EXPECT_TRUE(fleet.prime());
-    fleet.run_for(80s);
-    return least_share(fleet, 2);
-  });
-}
-
 }  // namespace
 }  // namespace kestrel::sim
 #endif

@@ -14,10 +14,11 @@ class Strain {
   void add(Time now, Duration busy) {
     busy_ += busy;
     if (now < since_ + kPeriod) return;
-    const double share = to_seconds(std::exchange(busy_, {})) / to_seconds(now - std::exchange(since_, now));
-    strained_ = share > (strained_ ? kRelieved : kStrained);
-    weak_for_ = share > kRelieved ? kWeakPeriods : std::max(0, weak_for_ - 1);
+    share_ = to_seconds(std::exchange(busy_, {})) / to_seconds(now - std::exchange(since_, now));
+    strained_ = share_ > (strained_ ? kRelieved : kStrained);
+    weak_for_ = share_ > kRelieved ? kWeakPeriods : std::max(0, weak_for_ - 1);
   }
+  [[nodiscard]] double share() const { return share_; }
   [[nodiscard]] bool strained() const { return strained_; }
   // It has lately had little time to spare. Its reports say so.
   [[nodiscard]] bool weak() const { return weak_for_ > 0; }
@@ -42,6 +43,7 @@ class Strain {
 
   Time since_ = kLongAgo;
   Duration busy_{};
+  double share_ = 0;
   bool strained_ = false;
   int weak_for_ = 0;
   std::map<link::ConnectionId, double> needs_;

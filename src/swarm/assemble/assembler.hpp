@@ -128,7 +128,8 @@ class Assembler {
   [[nodiscard]] Room room() const;
   // What pieces and unwritten segments leave of the peer's one budget of memory, for the blobs that it serves.
   [[nodiscard]] std::uint64_t spare_bytes() const;
-  [[nodiscard]] bool disk_behind() const;
+  [[nodiscard]] bool disk_behind() const { return disk_load() >= 1; }
+  [[nodiscard]] double disk_load() const;
   // Whether a held segment is still on its way to the disk.
   [[nodiscard]] bool is_unwritten(const bundle::VersionId& version, std::uint32_t segment) const;
   // Decodings that failed their hash, and the time of the latest.

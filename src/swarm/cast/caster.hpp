@@ -52,6 +52,7 @@ class Caster {
   [[nodiscard]] double goodput() const {
     return (rate() - pace_.rate() + pace_.best_rate()) * (1 - audience_.loss().share);
   }
+  [[nodiscard]] double survival() const { return 1 - audience_.loss().share; }
   [[nodiscard]] double loss_gap() const;
   [[nodiscard]] bool has_lane() const { return direct_.rate() > 0; }
   [[nodiscard]] bool is_deaf() const { return audience_.hears_better(); }

@@ -5,6 +5,7 @@ namespace {
 
 constexpr Duration kGapFirst = 100ms, kGapMax = 30s, kSpacing = 10ms, kHolderLasts = 2s, kWordGap = 250ms;
 constexpr int kGreetings = 6, kFarewells = 3;
+constexpr double kBytesPerWord = 4000;  // of --up, of which a word takes a twentieth
 constexpr std::size_t kHeardMax = 256;
 constexpr Duration kGatheringTime = 8s, kCableRtt = 25ms;
 // After a cast, its members go back to meeting each other one by one.
@@ -43,7 +44,8 @@ bool Presence::is_greeting() const {
 }
 
 void Presence::say(Time now, const link::Address& towards, Call call) {
-  if (peer_.may_send_at(now, Scope::lan) > now) return;
+  // A gateway's cast leaves nothing of its cap, just when it has most to say.
+  if (peer_.may_send_at(now, Scope::lan) > now && (call.word.empty() || !peer_.site.leads())) return;
   call.stage = Call::Stage::present;
   call.port = peer_.settings.port;
   call.members = roll_.size;
@@ -65,9 +67,9 @@ void Presence::review(Time now) {
   const auto after = [&](Duration gap) { return now + from_seconds(to_seconds(gap) * (0.5 + peer_.random.uniform())); };
   if (has_company() && now >= word_due_) {
     // One that is no longer a candidate must say so.
-    words_owed_ = peer_.site.is_candidate(peer_.id) ? kFarewells : std::max(words_owed_ - 1, 0);
+    words_owed_ = peer_.site.is_candidate(peer_.id) || peer_.site.leads() ? kFarewells : std::max(words_owed_ - 1, 0);
     if (words_owed_ > 0) say(now, *towards, {.word = peer_.site.lan_word(now)});
-    word_due_ = after(kWordGap);
+    word_due_ = after(std::max(kWordGap, from_seconds(kBytesPerWord / peer_.up_cap(Scope::lan))));
   }
   const bool greets = roll_.said == 0 ? is_drawn() : is_greeting();
   if (now < due_ || !(greets || (doubtful != nullptr && now >= quiet_until_))) return;

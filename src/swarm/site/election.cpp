@@ -75,7 +75,7 @@ void Election::consider(const Candidate& candidate) {
     known->address = address;
   }
   std::ranges::sort(best_, std::greater{}, [](const Candidate& c) {
-    return std::make_tuple(!c.last_resort, c.wins, c.score, std::cref(c.id));
+    return std::make_tuple(!c.last_resort, !c.lags, c.wins, c.score, std::cref(c.id));
   });
   while (best_.size() > (has_deputies() ? SiteMessage::kCandidatesMax : SiteMessage::kCandidatesUsual)) {
     std::erase_if(fallen_, [&](const Candidate& c) { return c.id == best_.back().id; });
@@ -144,8 +144,14 @@ void Election::stand(Time now, const Standing& standing, const IsNeighbour& is_n
   }
   had_rematch_ &= standing.eligible;
   if (standing.eligible)
-    consider(
-        {own_id_, {}, score(standing, for_hearing), now, wins_, standing.help, standing.metered || standing.stranded});
+    consider({own_id_,
+              {},
+              score(standing, for_hearing),
+              now,
+              wins_,
+              standing.help,
+              standing.metered || standing.stranded,
+              standing.lags});
   if (is_candidate(own_id_)) candidate_at_ = now;
   candidate_since_ = now - candidate_at_ < kTakeOverAfter / 2 ? std::min(candidate_since_, now) : kNever;
 

@@ -26,6 +26,7 @@ class Election {
     bool stranded = false;               // it gets nothing, and no outsider answers it. Any other candidate goes first
     wire::Help help = wire::Help::none;  // that it would need as the gateway
     bool metered = false;
+    bool lags = false;  // as in Fitness
   };
   using IsNeighbour = std::function<bool(const link::PeerId&)>;
 

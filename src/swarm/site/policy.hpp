@@ -1,6 +1,8 @@
 // What a peer's place in its site means for its fetching.
 #pragma once
 
+#include <cstdint>
+
 namespace kestrel::site {
 
 // What a peer may fetch from outside its site.
@@ -21,9 +23,11 @@ enum class InCast {
 
 // What a peer knows from casting inside the site.
 struct Casting {
-  double loss_gap = 0;  // the packets between the middling member's runs of loss, or zero if it loses few
-  bool deaf = false;    // the caster itself hears far worse
-  bool busy = false;    // it has more to send than it can
+  double loss_gap = 0;        // the packets between the middling member's runs of loss, or zero if it loses few
+  bool deaf = false;          // the caster itself hears far worse
+  bool busy = false;          // it has more to send than it can
+  std::uint64_t packets = 0;  // so far
+  double survival = 1;        // the share of them that the middling member gets
 };
 
 // A gateway's part of the segments: one in every `count`.

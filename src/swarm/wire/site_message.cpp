@@ -6,7 +6,7 @@ namespace kestrel::wire {
 namespace {
 
 constexpr Duration kAgeUnit = 50ms;
-constexpr std::uint8_t kLastResort = 0x80;  // beside the help
+constexpr std::uint8_t kLastResort = 0x80, kLags = 0x40;  // beside the help
 constexpr std::uint8_t kProbe = link::first_byte(link::Channel::site, 3);
 constexpr std::uint8_t kProbeAnswer = link::first_byte(link::Channel::site, 4);
 
@@ -28,7 +28,8 @@ Bytes SiteMessage::encode(Time now) const {
     out.u8(candidate.score);
     out.u8(static_cast<std::uint8_t>(std::min<Duration>(now - candidate.alive_at + kAgeUnit, kAgeMax) / kAgeUnit));
     out.u8(candidate.wins);
-    out.u8(static_cast<std::uint8_t>(candidate.help) | (candidate.last_resort ? kLastResort : 0));
+    out.u8(static_cast<std::uint8_t>(candidate.help) | (candidate.last_resort ? kLastResort : 0) |
+           (candidate.lags ? kLags : 0));
   }
   return message;
 }
@@ -46,8 +47,9 @@ std::optional<SiteMessage> SiteMessage::parse(Time sent_at, ByteView message) {
                                  in.u8(),
                                  sent_at - in.u8() * kAgeUnit,
                                  in.u8(),
-                                 static_cast<Help>(Reader(in).u8() & ~kLastResort),
-                                 (in.u8() & kLastResort) != 0});
+                                 static_cast<Help>(Reader(in).u8() & ~(kLastResort | kLags)),
+                                 (Reader(in).u8() & kLastResort) != 0,
+                                 (in.u8() & kLags) != 0});
     if (parsed.candidates.back().help > Help::relieving) return std::nullopt;
   }
   return in.done() ? std::optional(std::move(parsed)) : std::nullopt;

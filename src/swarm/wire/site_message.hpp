@@ -22,6 +22,7 @@ struct Candidate {
   std::uint8_t wins = 0;     // one more than the gateway that it has beaten had. They count before the score
   Help help = Help::none;    // that it needs, if it is the gateway
   bool last_resort = false;  // its link is metered, or leads nowhere. All others go before it
+  bool lags = false;         // its own means would hold the site back. It goes before only those
 };
 
 struct SiteMessage {

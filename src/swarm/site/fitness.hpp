@@ -1,0 +1,39 @@
+// Tells whether this peer lags: whether its own means would hold its site back, if it were the gateway.
+//
+// A gateway lags when it uses all that it has, and yet delivers far less than its link would bring. A member lags when
+// it has no room for the job at the present rate. So where all are short, nobody takes over.
+#pragma once
+
+#include "core/base/time.hpp"
+
+namespace kestrel::site {
+
+class Fitness {
+ public:
+  struct Reading {
+    bool gateway;
+    bool follows;       // a cast, so that it gets what the site does
+    double load;        // the share that it uses of the scarcest of its own means
+    double rate;        // at which useful packets come, as far as it passes them on
+    double fed;         // the rate of those from members
+    double link;        // the most that its link would bring
+    double bytes_left;  // that nobody has begun on
+    Duration patience;  // how long a rate takes to settle
+  };
+
+  void review(Time now, const Reading& reading, double elapsed);
+  [[nodiscard]] bool lags() const { return lags_; }
+  // Whether it has just given way, and its successor delivers far less than it did.
+  [[nodiscard]] bool is_missed() const { return missed_; }
+
+ private:
+  bool gateway_ = false, lags_ = false, missed_ = false;
+  int recalls_ = 0;
+  Time since_ = kLongAgo;  // it took the job, or left it
+  double held_ = 0;        // the share of the time in which it had no room
+  double rate_ = 0;
+  double fed_ = 0;        // the rate at which members have fed it, over a long time
+  double delivered_ = 0;  // when it last gave way
+};
+
+}  // namespace kestrel::site

@@ -1,0 +1,73 @@
+// A camp goes by what its gateway delivers. All times are virtual.
+#include "tests/sim/open_issues.hpp"
+
+#ifdef NDEBUG  // too dear with sanitizers
+namespace kestrel::sim {
+namespace {
+
+constexpr std::uint32_t kFirst = 1;  // the laptop that starts before the others, and so is their gateway
+
+// The laptops' own links would bring the bundle in 32 s.
+Scenario camp_of_eight() {
+  Scenario scenario = camp_behind_a_link(1, {.laptops = 8, .link_mbit = 180, .air_mbit = 240, .mb = 160});
+  scenario.intake_cpu_ms_per_mb = 20;
+  scenario.datagram_cpu_us = 15;
+  for (HostSpec& laptop : std::span(scenario.hosts).subspan(kFirst)) {
+    laptop.link.down_mbit = 60;
+    laptop.link.loss_percent = 30;
+    laptop.start_s = 1.5;
+  }
+  scenario.hosts[kFirst].start_s = 0;
+  return scenario;
+}
+
+struct Outcome {
+  double seconds = 0;  // until all but the first laptop had the bundle
+  std::set<std::uint32_t> casters;
+};
+
+Outcome outcome_of(const Scenario& scenario) {
+  Simulation fleet(scenario);
+  EXPECT_TRUE(fleet.prime());
+  Outcome outcome;
+  for (; least_share(fleet, kFirst + 1) < 1 && outcome.seconds < 120; outcome.seconds += 0.5) {
+    fleet.run_for(500ms);
+    for (std::uint32_t host = kFirst; host < scenario.hosts.size() && outcome.seconds > 2; ++host) {
+      for (const node::BundleStatus& bundle : fleet.host(host).status().bundles) {
+        if (bundle.cast.part == cast::Part::caster && fleet.host(host).share() < 1) outcome.casters.insert(host);
+      }
+    }
+  }
+  return outcome;
+}
+
+TEST(LaggingGateway, CostsItsCampUnderAFifthWhateverItLacks) {
+  const double healthy = outcome_of(camp_of_eight()).seconds;
+  for (const auto& [means, value] : {std::pair{&HostSpec::cpu_percent, 10.0},
+                                     {&HostSpec::disk_mb_s, 1.5},
+                                     {&HostSpec::up_cap_mbit, 20.0},
+                                     {&HostSpec::down_cap_mbit, 20.0}}) {
+    Scenario scenario = camp_of_eight();
+    scenario.hosts[kFirst].*means = value;
+    EXPECT_LT(outcome_of(scenario).seconds, 1.2 * healthy) << value;
+  }
+}
+
+TEST(LaggingGateway, StaysWhereAllAreAsShort) {
+  Scenario scenario = camp_of_eight();
+  for (HostSpec& laptop : std::span(scenario.hosts).subspan(kFirst)) laptop.cpu_percent = 16, laptop.start_s = 0;
+  EXPECT_EQ(outcome_of(scenario).casters.size(), 1);
+}
+
+// The camp's link could bring the bundle in 43 s.
+TEST(LaggingGateway, GivesWayThoughItIsWired) {
+  Scenario scenario = camp_behind_a_link(1, {.laptops = 3, .link_mbit = 150, .air_mbit = 300, .mb = 800});
+  scenario.hosts[kFirst].link.wired = true;
+  scenario.hosts[kFirst].disk_mb_s = 3;
+  for (HostSpec& host : std::span(scenario.hosts).last(2)) host.link.loss_percent = 30;
+  EXPECT_LT(outcome_of(scenario).seconds, 80);
+}
+
+}  // namespace
+}  // namespace kestrel::sim
+#endif
