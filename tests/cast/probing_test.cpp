@@ -50,6 +50,19 @@ TEST(Verdict, CastsOnASwitchedLanOnlyForALargeAndProvenGain) {
   EXPECT_EQ(with(1e6, 5s), Obstacle::none);
 }
 
+TEST(Verdict, OfAGatewayOnASwitchDoesNotGoByWhenItProbes) {
+  for (const double unicast : {0.2e6, 1.6e6}) {
+    const Finding found{.members = 5,
+                        .relayed = true,
+                        .tested = 200ms,
+                        .unicast = unicast,
+                        .carried = 5 * unicast,
+                        .cast = 4e6,
+                        .direct = 4e6};
+    EXPECT_EQ(judge(Scope::lan, found, found.cast), Obstacle::none);
+  }
+}
+
 TEST(Verdict, IsUnsureWhileItRestsOnATrainAlone) {
   Finding found{.members = 10, .tested = 400ms, .unicast = 3e5, .cast = 6e5, .direct = 8e6};
   EXPECT_EQ(judge(Scope::lan, found, found.cast), Obstacle::slower);

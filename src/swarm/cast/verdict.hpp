@@ -11,6 +11,7 @@ struct Finding {
   std::size_t members = 0;  // that hear the group and lack the version
   bool keeps_up = false, fresh = false, narrow = false;
   bool resumed = false;  // a cast has lately run on this LAN
+  bool relayed = false;  // the caster is still fetching
   Duration tested{};
   double unicast = 0, carried = 0;  // what it gets now, and what all get together
   double cast = 0, direct = 0;      // of a train to the group and one to a member, with the channel to itself
