@@ -34,7 +34,7 @@ Outcome outcome_of(const Scenario& scenario) {
     fleet.run_for(500ms);
     for (std::uint32_t host = kFirst; host < scenario.hosts.size() && outcome.seconds > 2; ++host) {
       for (const node::BundleStatus& bundle : fleet.host(host).status().bundles) {
-        if (bundle.cast.part == cast::Part::caster && fleet.host(host).share() < 1) outcome.casters.insert(host);
+        if (bundle.cast == cast::Part::caster && fleet.host(host).share() < 1) outcome.casters.insert(host);
       }
     }
   }

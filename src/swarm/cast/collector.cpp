@@ -168,7 +168,8 @@ void Collector::add_needs(Report& report, bool all) const {
 }
 
 void Collector::add_runs(Report& report) const {
-  if (!assembly_.wanting() || !assembly_.blobs || assembler_.disk_behind()) return;
+  // A report asks for far more than the room that is left by then.
+  if (!assembly_.wanting() || !assembly_.blobs || assembler_.disk_load() > 0.5) return;
   const Bitmap &unopened = assembly_.segments.unopened(), &saved = assembly_.segments.saved();
   for (std::uint32_t first = unopened.find(true); first < unopened.size();) {
     const std::uint32_t end =

@@ -21,13 +21,15 @@ void Fitness::review(Time now, const Reading& reading, double elapsed) {
   if (std::exchange(gateway_, reading.gateway) != gateway_) {
     since_ = now;
     delivered_ = lags_ && !gateway_ ? rate_ : 0;
-    if (gateway_) held_ = 0, lags_ = false, recalls_ += std::exchange(missed_, false) ? 1 : 0;
+    changes_ += delivered_ > 0 ? 1 : 0;
+    if (gateway_) held_ = 0, lags_ = missed_ = false;
   }
   const double tenure = to_seconds(now - since_) / patience;
+  const bool remembers = tenure < kMemory * std::max(1, changes_ * changes_);
   rate::smooth(rate_, reading.rate, elapsed, patience / 3);
   if (gateway_) {
     // A successor that does about as well as the last one shows that the members are equals.
-    const bool has_equals = 2 * fed_ > rate_ && tenure < kMemory * (1 + recalls_ * recalls_);
+    const bool has_equals = 2 * fed_ > rate_ && remembers;
     const double speeding_up = 1 - std::exp(-kSettling * tenure);
     const double possible = speeding_up * (has_equals ? std::min(fed_, reading.link) : reading.link);
     rate::smooth(held_, reading.load > kFullLoad && reading.rate < kFarLess * possible ? 1 : 0, elapsed, patience);
@@ -36,10 +38,10 @@ void Fitness::review(Time now, const Reading& reading, double elapsed) {
   }
   rate::smooth(fed_, reading.fed, elapsed, reading.fed > fed_ ? patience : kProbation * patience);
   rate::smooth(held_, kJobCost * reading.load > kFullLoad ? 1 : 0, elapsed, patience);
-  const bool on_probation = delivered_ > 0 && tenure < kProbation;
-  missed_ = on_probation && tenure > kSettling && reading.follows && reading.load < kFullLoad &&
+  missed_ = tenure > kSettling && tenure < kProbation && reading.follows && reading.load < kFullLoad &&
             rate_ < kFarLess * delivered_;
-  lags_ = (held_ > 0.25 || on_probation) && !missed_;  // sooner than a gateway would, in case all are short
+  lags_ = (held_ > 0.25 || (delivered_ > 0 && remembers)) &&
+          !missed_;  // sooner than a gateway would, in case all are short
 }
 
 }  // namespace kestrel::site

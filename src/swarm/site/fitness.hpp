@@ -28,7 +28,7 @@ class Fitness {
 
  private:
   bool gateway_ = false, lags_ = false, missed_ = false;
-  int recalls_ = 0;
+  int changes_ = 0;        // how often it has given way
   Time since_ = kLongAgo;  // it took the job, or left it
   double held_ = 0;        // the share of the time in which it had no room
   double rate_ = 0;
