@@ -113,6 +113,19 @@ void Following::gather(Time now, Member& member) {
 
 // ---- Time ----
 
+double Following::spared_by(Time now, const Member& member) const {
+  const Invitation& cast = member.invitation();
+  const auto is_other_holder = [&](const fetch::Parent& parent) {
+    const fetch::Offer* offer = parent.offers.find(cast.version);
+    return offer != nullptr && (offer->whole() || !parent.near) && parent.remote().id != cast.caster &&
+           parent.remote().unanswered_since == kNever;
+  };
+  const double spared = scope_of(cast.id) == Scope::lan ? sides_.front().wishes.spared(now, member.slot()) : 0;
+  return spared > 0 && member.has_whole_caster() && std::ranges::any_of(peer_.fetcher.parents(), is_other_holder)
+             ? spared
+             : rate::kUnlimited;
+}
+
 Member::Role Following::role(Time now, const Member& member) {
   const Scope scope = scope_of(member.invitation().id);
   Member::Supply supply = Member::Supply::none;
@@ -123,12 +136,14 @@ Member::Role Following::role(Time now, const Member& member) {
     const bool apart = peer_.outputs.network_of(parent.remote().address) != peer_.outputs.network_of(*member.caster());
     supply = std::max(supply, apart ? Member::Supply::elsewhere : Member::Supply::on_channel);
   }
-  return {.unicast = side(scope).wishes.unicast(now, member.slot()).goodput,
-          .cap = peer_.down_cap(scope),
-          .reports = peer_.speaks(now, scope),
-          .untouched = scope == Scope::routed || !is_followed(member.slot(), Scope::routed),
-          .trusts = trusts(now, member.slot()),
-          .supply = supply};
+  return {
+      .unicast = side(scope).wishes.unicast(now, member.slot()).goodput,
+      .cap = peer_.down_cap(scope),
+      .reports = peer_.speaks(now, scope),
+      .untouched = scope == Scope::routed || member.has_whole_caster() || !is_followed(member.slot(), Scope::routed),
+      .trusts = trusts(now, member.slot()),
+      .supply = supply,
+      .airtime_spared = spared_by(now, member)};
 }
 
 Time Following::poll_members(Time now) {

@@ -87,6 +87,7 @@ class Following {
   [[nodiscard]] bool trusts(Time now, wire::Slot slot) const;
   [[nodiscard]] bool is_heard(wire::Slot slot) const;
   [[nodiscard]] Member::Role role(Time now, const Member& member);
+  [[nodiscard]] double spared_by(Time now, const Member& member) const;
   // See Assembly::menders_within. Zero if no outsider is much nearer than the caster.
   [[nodiscard]] Duration menders_for(Time now, const Member& member) const;
   void gather(Time now, Member& member);

@@ -10,7 +10,7 @@ constexpr Duration kLookEvery = 20ms;
 // may be waiting for its own source, and last if it is busy with others.
 constexpr Duration kIdlePatience = 2s, kSupplyPatience = 12s, kBusyPatience = 30s;
 constexpr Duration kRestFirst = 2s, kRestMax = 60s;
-constexpr double kSurvivalMin = 0.1;
+constexpr double kSurvivalMin = 0.1, kTrickleRatio = 4;
 constexpr Duration kSettleTime = 5s;       // for the unicast that may be crowding a cast out to stop
 constexpr double kRunMax = 64;             // of lost packets. A longer one is an outage
 constexpr Counter kFirstReports = 2;       // which do not wait for a turn
@@ -113,8 +113,11 @@ void Member::decide(Time now, const Role& role) {
       (sensor_.survival() > kSurvivalMin || now < joined_at_ + kSettleTime) && fits_under(tick_.rate, role.cap);
   // Such a caster may well be fetching from this very peer.
   const bool is_upstream = role.supply == Supply::elsewhere;
-  const bool follows = !is_upstream && tick_.stage == Tick::Stage::running && !silent(now) && now >= rests_until_ &&
-                       role.trusts && faster && sound && (assembly_.takes_data() || tick_.one_way);
+  // A caster with a low cap must not keep its members from a faster holder, while the channel has room for both.
+  trickles_ |= sensor_.link() * sensor_.survival() > kTrickleRatio * role.airtime_spared;
+  const bool follows = !is_upstream && !trickles_ && tick_.stage == Tick::Stage::running && !silent(now) &&
+                       now >= rests_until_ && role.trusts && faster && sound &&
+                       (assembly_.takes_data() || tick_.one_way);
   if (follows && !follows_) followed_at_ = now;
   follows_ = follows;
   takes_ = role.trusts;

@@ -18,9 +18,12 @@ class Member {
     double unicast = 0;  // the useful bytes a second that it gave, when it last ran
     double cap = rate::kUnlimited;
     bool reports = true;    // otherwise its site's gateway speaks for it
-    bool untouched = true;  // it reports the segments of which it has nothing. Not so if another cast brings those
+    bool untouched = true;  // it reports the segments of which it has nothing. Not so if another cast brings those, to
+                            // the caster too
     bool trusts = true;     // casts of this version have not lately spoilt anything
     Supply supply = Supply::none;
+    // What unicast would have to carry in the cast's place. Unlimited unless another holder could be faster.
+    double airtime_spared = rate::kUnlimited;
   };
 
   Member(Time now, const Invitation& invitation, const link::Suite& suite, assemble::Assembler& assembler,
@@ -83,7 +86,7 @@ class Member {
   std::optional<link::Address> caster_;
   Time joined_at_, heard_at_;
 
-  bool follows_ = false, takes_ = true, enrolled_ = false;
+  bool follows_ = false, takes_ = true, enrolled_ = false, trickles_ = false;
   Time followed_at_ = kLongAgo, busy_at_, idle_at_ = kLongAgo, rests_until_ = kLongAgo;
   Duration rest_;
 

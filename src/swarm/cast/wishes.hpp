@@ -33,6 +33,10 @@ class Wishes {
   [[nodiscard]] Unicast unicast(Time now, wire::Slot slot) const;
   // The strength of the cast of that version which this peer hears, or zero.
   [[nodiscard]] double rival(Time now, wire::Slot slot) const;
+  // That, for all its members together.
+  [[nodiscard]] double spared(Time now, wire::Slot slot) const {
+    return rival(now, slot) > 0 ? rival(now, slot) * series_.at(slot).members : 0;
+  }
   // Not if that cast has so many members that a rival will hear enough of them without this one.
   [[nodiscard]] bool is_witness(Time now, wire::Slot slot) const;
   [[nodiscard]] Obstacle obstacle(Time now, wire::Slot slot) const;

@@ -1,0 +1,44 @@
+// A camp does not go at the pace of a slow cast while a faster way stands idle.
+#include "tests/sim/open_issues.hpp"
+
+#ifdef NDEBUG  // too dear with sanitizers
+namespace kestrel::sim {
+namespace {
+
+class SlowCast : public testing::TestWithParam<std::uint64_t> {};
+
+// The camp's link could bring the bundle in 13 s.
+TEST_P(SlowCast, OfACappedLaptopIsLeftWhenTheCampsLinkReturns) {
+  Scenario scenario = camp_behind_a_link(GetParam(), {});
+  scenario.sites[1].lan = true;
+  scenario.hosts[1].up_cap_mbit = 0.128;
+  for (HostSpec& late : std::span(scenario.hosts).subspan(2)) late.start_s = 40;
+  scenario.events.push_back({.at_s = 39, .action = Action::cut, .for_s = 180, .hosts = {0}});
+  Simulation fleet(scenario);
+  ASSERT_TRUE(fleet.prime());
+  fleet.run_for(39s + 180s + 60s);
+  EXPECT_GE(least_share(fleet, 2), 0.99);
+}
+
+// Host 1 is a courier, whose cast needs 7 s from when the others start.
+TEST_P(SlowCast, FromAfarDoesNotSpoilACouriersCast) {
+  Scenario scenario = camp_behind_a_link(GetParam(), {.laptops = 7, .air_mbit = 60, .mb = 40});
+  scenario.payloads = true;
+  scenario.multicast = Multicast::routed;
+  scenario.sites[1].lan = true;
+  for (HostSpec& late : std::span(scenario.hosts).subspan(2)) late.start_s = 10;
+  scenario.hosts[0].broadcast_mbit = 0.2;
+  scenario.hosts[1].role = Role::source;
+  for (HostSpec& host : std::span(scenario.hosts).subspan(1)) host.link.loss_percent = 10;
+  Simulation fleet(scenario);
+  ASSERT_TRUE(fleet.prime());
+  fleet.apply({.action = Action::set, .sites = {1}, .to = {{&LinkSpec::one_way, 1}}});
+  fleet.run_for(10s + 12s);
+  EXPECT_GE(least_share(fleet, 2), 0.99);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, SlowCast, testing::Range<std::uint64_t>(1, 4));
+
+}  // namespace
+}  // namespace kestrel::sim
+#endif
