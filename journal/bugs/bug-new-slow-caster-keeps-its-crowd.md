@@ -11,6 +11,6 @@ None of 12 seeds finished 4 MB in 300 s, where 35 s would do.
 
 The first two rows had a limit of 8 s on that gap.
 
-**What is left.** A fast holder that cannot cast on that LAN does not displace a slow one that can.
+**What is left.** A fast holder that cannot cast on that LAN did not displace a slow one that can, until [a later fix](camp-stayed-on-a-slow-cast.md).
 
 **Test.** `CastStart.LeavesAVerySlowHolderOnceAFasterOneJoins`.
