@@ -103,10 +103,10 @@ TEST_F(Fetching, TellsWhatARelayHasSinceSaidOfASegment) {
   EXPECT_EQ(testimony(2, 77), Testimony::retracted);  // that connection has gone
 }
 
-TEST_F(Fetching, GrantsLittleToAParentThatPromisesLittle) {
+TEST_F(Fetching, GrantsLittleToAParentThatPromisesFarLessThanAnotherHoweverLowTheBudget) {
   const auto grant_of = [&](const StubNeighbour& stub) { return fetcher.parents().at(stub.id).inflow.grant(); };
-  fetcher.on_report(now, a.id, {.child_rate = 1e6}, 100);
-  fetcher.on_report(now, b.id, {.child_rate = 2e3}, 100);
+  fetcher.on_report(now, a.id, {.child_rate = 1e7}, 100);
+  fetcher.on_report(now, b.id, {.child_rate = 6e4}, 100);
   says(a, Mark::held, 0, 2), says(b, Mark::held, 2, 2);
   plan();
   ASSERT_FALSE(requests_of(b).empty());

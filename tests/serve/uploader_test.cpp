@@ -277,10 +277,10 @@ class ThinUplink : public testing::Test {
   // It has a place, and would take the whole uplink.
   Child& add_child(double need, bool first_copy = false, double link = 0) {
     Child& child = children.emplace_back(
-        Child{.neighbour = stub.neighbour, .relayed = true, .need = need, .uplink = 1e6, .admitted_at = now});
+        Child{.neighbour = stub.neighbour, .relayed = true, .need = need, .uplink = uplink, .admitted_at = now});
     rate::Path path(50ms);
     admission.outlet(false).on_feedback(now, children.size(), child.outflow, path,
-                                        {.grant = 1e5, .sample = {.link = link}});
+                                        {.grant = 1e5, .loss = {.share = loss}, .sample = {.link = link}});
     child.uploads.push_back({.first_copy = first_copy, .need_total = 500});
     load.add(child);
     admission.update(now, {.far = load});
@@ -290,6 +290,7 @@ class ThinUplink : public testing::Test {
   const Time now{1h};
   wire::testing::StubNeighbour stub{1};
   Admission admission{{.up = 1e5}};
+  double uplink = 1e6, loss = 0.2;  // of the next child
   Admission::Load load;
   std::deque<Child> children;
 };
@@ -333,6 +334,26 @@ TEST_F(ThinUplink, GivesNoFirstCopyToAChildThatCannotPassItOnUnlessThatHasNoOthe
   EXPECT_TRUE(admission.shuts_out({.relayed = true, .uplink = 2e4}));
   EXPECT_FALSE(admission.shuts_out({.relayed = true, .uplink = 2e5}));
   EXPECT_FALSE(admission.shuts_out({.relayed = false, .uplink = 2e4}));
+}
+
+TEST_F(ThinUplink, GivesNoFirstCopyToAChildThatLosesFarMoreThanAnother) {
+  loss = 0.3;
+  Child& lossy = add_child(1, true);
+  loss = 0.25;
+  add_child(1, true);
+  EXPECT_TRUE(admission.admit(now, lossy));
+  loss = 0;
+  Child& clean = add_child(1, true);
+  EXPECT_FALSE(admission.admit(now, lossy));
+  EXPECT_TRUE(admission.admit(now, clean));
+}
+
+TEST_F(ThinUplink, TakesChildrenUntilEachGetsNoMoreThanItCanPassOn) {
+  uplink = 1e4;
+  for (int i = 0; i < 9; ++i) add_child(1);
+  EXPECT_FALSE(admission.busy(false));
+  add_child(1);
+  EXPECT_TRUE(admission.busy(false));
 }
 
 TEST_F(ThinUplink, EndsACarriersTurnOnlyForAChildThatTheCarriersDoNotFeed) {

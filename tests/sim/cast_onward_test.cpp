@@ -134,7 +134,7 @@ TEST(Gateway, ThatRunsOutOfWorkStillSendsBothHalvesOfEachBatch) {
     }
     std::map<rate::Half, int> sent;
   } halves;
-  Simulation fleet(behind_link(6, 6, 8, 40, 20));
+  Simulation fleet(behind_link(12, 6, 8, 40, 20));  // six could often do without a cast
   for (Host& host : fleet.hosts()) host.taps.push_back(&halves);
   ASSERT_TRUE(fleet.prime() && fleet.finish());
   EXPECT_GT(halves.sent[rate::Half::first], 500);

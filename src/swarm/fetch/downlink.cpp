@@ -17,10 +17,8 @@ constexpr double kAbleShare = 0.1, kWeightMin = 0.02;  // of the downlink
 
 // It takes round trips to see that a parent leaves its grant unused, and meanwhile the able ones go short. So a thin
 // one's share goes by what it can bring. And parents with processor time to spare do most of the sending.
-double weight_of(const Parent& parent, const rate::Intake& intake) {
-  const rate::Inflow& inflow = parent.inflow;
-  const double promised = inflow.link() > 0 ? std::min(parent.promised_rate, inflow.link()) : parent.promised_rate;
-  const double ability = std::max(promised, inflow.through()) / (kAbleShare * intake.rate());
+double weight_of(const Parent& parent, double downlink) {
+  const double ability = parent.ability() / (kAbleShare * downlink);
   return std::clamp(ability * ability, kWeightMin, 1.0) * (parent.weak ? 0.3 : 1);
 }
 
@@ -53,7 +51,7 @@ void Downlink::update_beside(Time now, double elapsed, Parents& parents, bool ne
       auto& own = flows[parent.uplink()];
       if (parent.active())
         own.push_back({static_cast<rate::FlowId>(parent.connection()), &parent.inflow, &parent.neighbour->path(),
-                       weight_of(parent, intake(near, parent.uplink()))});
+                       weight_of(parent, intake(near, parent.uplink()).rate())});
     } else if (parent.active()) {
       streams.push_back(&parent.inflow);
       streamed += parent.inflow.through();
@@ -80,12 +78,19 @@ void Downlink::update_grants(Time now, Parents& parents) {
   std::vector<rate::Inflow*> strays;  // of members that may lie beyond the metered link
   double stray_rate = 0;
   double page_packets = 0;
+  // Thin parents' queues can pass for this link's. An even share of so low a budget would not let an able one show
+  // more.
+  site::Sides<double> hoped{.far = intakes_.far.rate(), .near = intakes_.near.rate()};
+  for (const Parent& parent : parents) {
+    if (parent.active())
+      hoped[parent.near] = std::max(hoped[parent.near], std::min(parent.ability(), link_rate_.by_spacing()));
+  }
   for (Parent& parent : parents) {
     if (!parent.active() || parent.path().streamed() || parent.uplink() != 0) continue;
     if (const assemble::Piece& first = *parent.requests.front().piece; first.is_page())
       page_packets = std::max<double>(page_packets, first.missing() - 1);
     flows[parent.near].push_back({static_cast<rate::FlowId>(parent.connection()), &parent.inflow,
-                                  &parent.neighbour->path(), weight_of(parent, intake(parent.near))});
+                                  &parent.neighbour->path(), weight_of(parent, hoped[parent.near])});
     if (!parent.near || caps_.down == rate::kUnlimited || !caps_.exempt_site) continue;
     if (caps_.apply(now, true, parent.path())) {
       strays.push_back(&parent.inflow);

@@ -68,6 +68,7 @@ void Fetcher::on_report(Time now, link::ConnectionId connection, const wire::Rep
     parent.neighbour->path().compare(now, others);
   }
   parent.promised_rate = report.child_rate;
+  parent.uplink_rate = report.uplink;
   parent.weak = report.weak;
   parent.gets_narrow = report.gets_narrow;
   if (report.reading) parent.reading_at = now;

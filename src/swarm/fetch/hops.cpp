@@ -313,7 +313,7 @@ bool Hops::serves(Time now, const Holder& relay, const Holders& past) const {
   const Relaying& seen = relay.offer->relaying;
   if (now - std::max(parent.remote().heard_at, seen.since) > kSilentAfter + 2 * parent.path().rtt()) return false;
   if (!parent.reliability.dependable() || now - seen.fed_at > patience()) return false;
-  double rate = width_of(parent);
+  double rate = is_measured(parent) ? width_of(parent) : parent.promised_rate;
   if (!seen.backlog) rate = std::min(rate, relay.offer->way.rate);
   if (!seen.backlog && now - seen.since > 2 * patience()) rate = std::min(rate, seen.supply / kTrickleShare);
   rate = seen.shortfall > 0.5 ? seen.supply : std::max(rate, seen.supply);

@@ -58,6 +58,7 @@ struct Parent {
   Time busy_until = kLongAgo;  // it takes no more children
   Time reading_at = kLongAgo;  // it last said that this peer's requests wait for its disk
   double promised_rate = 3e5;  // what it last said that one more child would get
+  double uplink_rate = 0;      // and that all of them could
   bool gets_narrow = false;    // as in its report
 
   std::vector<OpenRequest> requests;  // by rising id. Requests makes and ends them
@@ -98,6 +99,10 @@ struct Parent {
   [[nodiscard]] bool costs() const { return !near && neighbour->toll().metered; }
   // Of the packets that it sends. Nothing is lost on a stream.
   [[nodiscard]] double arriving_share(const rate::Loss& loss) const { return path().streamed() ? 1 : 1 - loss.share; }
+  // The rate that it could bring: what it promises, as far as its path has room.
+  [[nodiscard]] double ability() const {
+    return std::max(inflow.link() > 0 ? std::min(promised_rate, inflow.link()) : promised_rate, inflow.through());
+  }
   // Useful packets a second that it is likely to deliver.
   [[nodiscard]] double goodput(const rate::Loss& loss) const {
     return std::max(1.0, inflow.expected() * arriving_share(loss) / rate::kPacketBytes);

@@ -22,6 +22,7 @@ constexpr double kOutbid = 3;
 constexpr double kWeightMin = 0.1, kSecondCopyWeight = 0.2;
 constexpr Duration kScarceLasts = 2s;       // since grants and the budget swing
 constexpr double kCarrierSecondsMin = 0.4;  // of work, under which its place is given away
+constexpr double kCarrierArrivals = 0.85;   // the least that must reach it, for each packet that reaches the best one
 
 // Where uplinks are the limit, the fleet ends soonest if all end together. Parents differ severalfold, so the claim
 // must rise steeply for a peer with poor ones to keep up.
@@ -44,6 +45,7 @@ void Admission::Load::add(const Child& child) {
   ++children;
   first_admitted_at = std::min(first_admitted_at, child.admitted_at);
   if (child.feedback().sample.link > 0) links.push_back(child.feedback().sample.link);
+  if (child.uplink > 0) uplinks.push_back(child.uplink);
   independent += child.dependent ? 0 : 1;
   granted += child.path().streamed() ? 0 : child.feedback().grant;
   claims.push_back(claim_of(child));
@@ -53,6 +55,7 @@ void Admission::Load::add(const Child& child) {
   // One that is short of processor time is not waiting for this uplink.
   carriers_granted += child.drained || child.weak ? 0 : child.feedback().grant;
   carriers_uplink_max = std::max(carriers_uplink_max, child.uplink);
+  carriers_loss_min = std::min(carriers_loss_min, child.feedback().loss.share);
 }
 
 bool Admission::update_due(Time now) const { return now - updated_at_ >= rate::upkeep_gap(children()); }
@@ -69,8 +72,12 @@ void Admission::update(Time now, const site::Sides<Load>& loads) {
     Side& side = sides_[near];
     const Load& load = side.load = loads[near];
     const double rate = usable_rate(near);
-    const bool oversold = load.granted > (is_limiting(near) ? 1 : 2) * rate;
-    side.places = std::clamp<double>(rate / kChildRateMin, kChildrenMin, kChildrenMax);
+    // Members that each got less than enters their site would all lack the same, and have nothing for each other. They
+    // all ask at once, before any has timed its link and knows what to grant.
+    const double entering = near ? entering_ : 0;
+    const bool rush = entering > 0 && load.links.size() < load.children;
+    const bool oversold = rush || load.granted > (is_limiting(near) ? 1 : 2) * rate;
+    side.places = std::clamp<double>(rate / std::max(kChildRateMin, entering), kChildrenMin, kChildrenMax);
     const auto lasts = [&](double backlog) { return backlog > kCarrierSecondsMin * rate / side.places; };
     side.carriers = static_cast<double>(std::ranges::count_if(load.carriers_backlogs, lasts));
     const bool carried = load.carriers_granted > rate;
@@ -81,6 +88,9 @@ void Admission::update(Time now, const site::Sides<Load>& loads) {
     // The median, since one child whose packets arrive in clumps seems to have a link of gigabytes.
     if (std::vector<double>& links = side.load.links; !side.scarce && !links.empty())
       side.places = std::max(side.places, kChildrenForEachLink * rate / nth_highest(links, links.size() / 2));
+    // To send some children more than they can pass on does nothing for those who are turned away.
+    if (std::vector<double>& uplinks = side.load.uplinks; !uplinks.empty())
+      side.places = std::max(side.places, rate / nth_highest(uplinks, uplinks.size() / 2));
     if (all >= affordable_) side.places = std::max<double>(kChildrenMin, affordable_ * load.children / all);
     std::vector<double>& claims = side.load.claims;
     const double best = load.children < kChildrenMax ? std::max<double>(side.places, load.children) : side.places;
@@ -138,11 +148,12 @@ bool Admission::keeps_place(Time now, const Child& child) const {
   return !crowded || !weakest;
 }
 
-// The fleet would wait for its uplink, instead of this one.
+// The fleet would wait for its uplink instead of this one, or for what is lost on the way to it.
 bool Admission::is_poor_carrier(const Child& child) const {
   const Side& side = sides_[child.near];
-  return side.scarce && child.relayed && side.carriers >= 2 &&
-         child.uplink < std::min(side.load.carriers_uplink_max / 3, usable_rate(child.near));
+  if (!side.scarce || !child.relayed || side.carriers < 2) return false;
+  return child.uplink < std::min(side.load.carriers_uplink_max / 3, usable_rate(child.near)) ||
+         1 - child.feedback().loss.share < kCarrierArrivals * (1 - side.load.carriers_loss_min);
 }
 
 bool Admission::shuts_out(const Child& child) const {

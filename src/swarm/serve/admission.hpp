@@ -15,12 +15,13 @@ class Admission {
     std::uint32_t children = 0;     // that have a place
     std::uint32_t independent = 0;  // of those
     std::vector<double> links;      // their rates, where known
+    std::vector<double> uplinks;    // as they report them
     double granted = 0;             // by those, in bytes a second
     std::vector<double> claims;
     double claim_max = 0;
     // Of the carriers, which are the children that are sent a segment that the fleet lacks.
     std::vector<double> carriers_backlogs;
-    double carriers_granted = 0, carriers_uplink_max = 0;
+    double carriers_granted = 0, carriers_uplink_max = 0, carriers_loss_min = 1;
     Time first_admitted_at = kNever;
 
     void add(const Child& child);
@@ -39,6 +40,8 @@ class Admission {
   void set_strained(bool strained) { strained_ = strained; }
   // One that has little processor time to spare keeps no more children than it can fill.
   void set_weak(bool weak) { weak_ = weak; }
+  // The rate at which this peer can fetch what its site then requests of it, or zero.
+  void set_entering(double rate) { entering_ = rate; }
   // Whether it must give up its place now, since others are waiting.
   [[nodiscard]] bool overstays(Time now, const Child& child) const;
 
@@ -96,6 +99,7 @@ class Admission {
   site::Sides<Side> sides_;
   bool queue_ = false;
   Time updated_at_ = kLongAgo;
+  double entering_ = 0;
   double affordable_ = 0;  // children, as far as the processor goes
   bool strained_ = false, weak_ = false;
 };

@@ -34,6 +34,7 @@ class Uploader {
   // An unfinished segment gained a packet, or a segment was finished or lost.
   void on_holdings_changed();
   void set_strained(bool strained) { admission_.set_strained(strained); }
+  void set_entering(double rate) { admission_.set_entering(rate); }
   // As in a report.
   void set_weak(bool weak) { admission_.set_weak(weak_ = weak); }
   // Says whether there is room for the neighbour as a child, and whether it waits for the disk.

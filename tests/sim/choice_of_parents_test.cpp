@@ -1,0 +1,34 @@
+// Fleets in which a poor choice of parents, or of children, leaves a link idle.
+#include "tests/sim/fleets.hpp"
+
+namespace kestrel::sim {
+namespace {
+
+struct ChoiceOfParents : testing::TestWithParam<std::uint64_t> {};
+
+TEST_P(ChoiceOfParents, StationsWithThinUplinksAllReturnToARestartedHub) {
+  Scenario scenario = flat_fleet(1, 30, 60, 4, 0);
+  scenario.seed = GetParam();
+  scenario.sites[0].labelled = false;
+  scenario.hosts[0].link.delay_ms = 5;
+  for (const std::uint32_t peer : scenario.hosts_with(Role::peer))
+    scenario.hosts[peer].link = {.up_mbit = 0.5, .down_mbit = 20, .delay_ms = 100, .loss_percent = 20};
+  scenario.events.push_back({.at_s = 6, .action = Action::kill, .for_s = 3, .hosts = {0}});
+  const Json result = run_to_end(scenario);
+  EXPECT_LT(result["last_s"].get<double>(), 1.06 * result["p50_s"].get<double>());
+}
+
+TEST_P(ChoiceOfParents, ACampFeedsItselfWhereItsGatewayCannotFeedEveryMember) {
+  Scenario scenario = flat_fleet(1, 0, 240, 70, 0);
+  scenario.seed = GetParam();
+  scenario.hosts[0].link.delay_ms = 0;
+  scenario.sites.push_back(
+      {.name = "camp", .family = "camp", .link = {.up_mbit = 40, .down_mbit = 40, .delay_ms = 290, .queue_ms = 200}});
+  scenario.add_hosts(15, {.group = "laptop", .site = 1, .link = {.up_mbit = 100, .down_mbit = 100, .delay_ms = 1.5}});
+  EXPECT_LT(run_to_end(scenario)["source_copies_out"], 1.15);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, ChoiceOfParents, testing::Range<std::uint64_t>(1, 3));
+
+}  // namespace
+}  // namespace kestrel::sim
