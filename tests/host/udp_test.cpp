@@ -307,23 +307,27 @@ TEST(TurnReader, TimeDoesNotPassDatagramsThatCameWhileTheProcessWasStopped) {
   EXPECT_GE(reader.now(), started_at) << "all has been read";
 }
 
-TEST(TurnReader, AFloodEndsTheTurnAndWhatIsLeftCountsAsQueued) {
+TEST(TurnReader, AFloodEndsTheTurnAndWhatIsLeftForLongCountsAsQueued) {
   Side a(at("127.0.0.1")), b(at("127.0.0.1")), witness(at("127.0.0.1"));
   if (!a.network.socket().can_segment) GTEST_SKIP() << "without UDP GSO, so many may not fit the socket's buffer";
   TurnReader reader(b.network, now());
-  constexpr std::size_t kFlood = 3 * TurnReader::kDatagramsMax;
+  constexpr std::size_t kFlood = 5 * TurnReader::kDatagramsMax;
   for (std::size_t i = 0; i < kFlood; ++i) a.network.send(now(), b.address(), Bytes(10));
   a.send(witness.address(), numbered({10}));
   witness.await();
 
   std::vector<Time> times;
   const Deliver note = [&](Time time, const link::Address&, ByteSpan, const link::Local&) { times.push_back(time); };
-  ASSERT_GE(reader.read(now(), note), TurnReader::kDatagramsMax);
+  const Time first_at = now();
+  ASSERT_GE(reader.read(first_at, note), TurnReader::kDatagramsMax);
   EXPECT_LT(times.size(), kFlood);
   EXPECT_EQ(reader.now(), times.back()) << "later ones are unread";
 
+  ASSERT_GE(reader.read(first_at + TurnReader::kCatchUpMax / 2, note), TurnReader::kDatagramsMax);
+  EXPECT_LE(times.back(), first_at) << "it may only have been stopped";
+
   times.clear();
-  const Time started_at = now();
+  const Time started_at = first_at + TurnReader::kCatchUpMax;
   reader.read(started_at, note);
   EXPECT_GE(times.at(0), started_at);
 }
