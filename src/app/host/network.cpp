@@ -9,7 +9,7 @@ namespace {
 
 constexpr Duration kLull = 1s;  // with no burst, after which the threads rest however busy the loop is
 // Of what may wait in the socket and not in an impaired link. The rest of the buffer is for bursts.
-constexpr Duration kUnreadMax = 60ms;
+constexpr Duration kUnreadMax = 100ms;
 constexpr double kUnreadShare = 0.5;
 
 }  // namespace
@@ -19,10 +19,7 @@ Network::Network(UdpSocket socket, const Impairment& impairment, std::uint64_t s
   if (impairment.changes_anything())
     lines_ = Lines{{impairment.up(), seed, impairment.channel}, {impairment.down(), ~seed}};
   if (lines_ && impairment.postdates) postdates_.emplace();
-  if (!postdates_ && impairment.down_bits_per_second > 0) {
-    const double bytes = kUnreadShare * static_cast<double>(own_.socket.buffer_bytes);
-    unread_for_ = std::min(kUnreadMax, from_seconds(8 * bytes / impairment.down_bits_per_second));
-  }
+  if (!postdates_) unread_byte_time_ = kUnreadShare * netem::byte_time(impairment.down_bits_per_second);
 }
 
 // The Node's time never goes back, and it times each path by its arrivals. So all sockets are read in one order.
@@ -37,8 +34,9 @@ std::size_t Network::receive(std::size_t datagrams_max, const Deliver& deliver) 
   };
   // What cannot have crossed the link yet stays unread, or it would be copied and then opened from a cold buffer.
   unread_from_ = kNever;
-  return UdpReceiver::receive(receivers_, datagrams_max, pass, [&](Time at) {
-    if (now - at < unread_for_ && lines_->down.holds_past(now)) unread_from_ = now;
+  return UdpReceiver::receive(receivers_, datagrams_max, pass, [&](const UdpSocket& socket, Time at) {
+    const bool has_room = now - at < std::min<netem::ExactTime>(kUnreadMax, socket.buffer_bytes * unread_byte_time_);
+    if (has_room && lines_->down.holds_past(now)) unread_from_ = now;
     return unread_from_ == kNever;
   });
 }

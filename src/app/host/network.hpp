@@ -73,7 +73,7 @@ class Network {
   Bytes made_;  // a burst that cannot be written straight into a sender
   std::optional<Lines> lines_;
   std::optional<Postdates> postdates_;
-  Duration unread_for_{};
+  netem::ExactTime unread_byte_time_{};  // for each of a socket's buffer
   Time unread_from_ = kNever;
 };
 

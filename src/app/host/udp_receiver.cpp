@@ -69,7 +69,7 @@ UdpReceiver::UdpReceiver(const UdpSocket& socket, bool is_spare)
 UdpReceiver::~UdpReceiver() = default;
 
 std::size_t UdpReceiver::receive(std::span<UdpReceiver* const> all, std::size_t datagrams_max, const Deliver& deliver,
-                                 const std::function<bool(Time)>& wants) {
+                                 const std::function<bool(const UdpSocket&, Time)>& wants) {
   const Time began_at = host::now();
   for (UdpReceiver* one : all) one->delivered_ = 0, one->dry_ = false;
   for (std::size_t datagrams = 0;;) {
@@ -78,7 +78,7 @@ std::size_t UdpReceiver::receive(std::span<UdpReceiver* const> all, std::size_t 
     for (UdpReceiver* one : all) {
       if (const Time at = one->peek(datagrams_max, began_at); at < first_at) first = one, first_at = at;
     }
-    if (first == nullptr || (wants && !wants(first_at))) return datagrams;
+    if (first == nullptr || (wants && !wants(first->socket_, first_at))) return datagrams;
     datagrams += first->deliver_next(deliver);
   }
 }

@@ -16,7 +16,7 @@ class UdpReceiver {
   // Delivers what waits at all of them, in order of time. Each stops soon after `datagrams_max`. All stop where `wants`
   // declines, and the rest waits for the next call, though the sockets may no longer show it. Returns the count.
   static std::size_t receive(std::span<UdpReceiver* const> all, std::size_t datagrams_max, const Deliver& deliver,
-                             const std::function<bool(Time arrived_at)>& wants = {});
+                             const std::function<bool(const UdpSocket&, Time arrived_at)>& wants = {});
   // Times never go back.
   std::size_t receive(std::size_t datagrams_max, const Deliver& deliver) {
     return receive(std::array{this}, datagrams_max, deliver);
