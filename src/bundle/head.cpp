@@ -37,6 +37,7 @@ enum class Tag : std::uint8_t {
   trials = 20,
   restores = 22,
   open_trials = 24,
+  undoes = 26,
   last_withdrawal = 28,
   edits = 30,
   signer = 31,
@@ -82,7 +83,10 @@ void write_patch_sizes(Writer& out, const PatchHead& patch) {
 Bytes last_withdrawal_field(const Head& head) {
   Bytes value, field;
   Writer(value).varint(head.last_withdrawal);
-  if (head.withdrawn) Writer(value).varint(head.earlier_floor);
+  if (head.withdrawn) {
+    for (const std::uint64_t number : {head.earlier_floor, head.also_undoes, std::uint64_t{head.earlier_target}})
+      Writer(value).varint(number);
+  }
   Writer out(field);
   if (head.last_withdrawal != 0) write_field(out, Tag::last_withdrawal, value);
   return field;
@@ -171,9 +175,15 @@ Decoded decode(ByteView bytes) {
         case Tag::open_trials:
           head.open_trials = value.varint();
           break;
+        case Tag::undoes:
+          head.undoes = value.varint();
+          break;
         case Tag::last_withdrawal:
           head.last_withdrawal = value.varint(head.number);
-          if (head.withdrawn) head.earlier_floor = value.varint(head.number);
+          if (!head.withdrawn) break;
+          head.earlier_floor = value.varint(head.number);
+          head.also_undoes = value.varint();
+          head.earlier_target = value.varint32(UINT32_MAX);
           break;
         case Tag::edits:
           head.edits.emplace().page = read_page_field(value);
@@ -321,8 +331,9 @@ Result<SignedHead> SignedHead::sign(const Head& head, const crypto::Secret& publ
   const std::size_t reserved = withdrawal.size() + last_fields.size();
   if (head.duplicates && !write_page_field(made.bytes_, reserved, Tag::duplicates, *head.duplicates))
     made.head_.duplicates.reset();
-  for (const auto& [tag, number] : {std::pair{Tag::trials, &Head::trials}, std::pair{Tag::restores, &Head::restores},
-                                    std::pair{Tag::open_trials, &Head::open_trials}}) {
+  for (const auto& [tag, number] :
+       {std::pair{Tag::trials, &Head::trials}, std::pair{Tag::restores, &Head::restores},
+        std::pair{Tag::open_trials, &Head::open_trials}, std::pair{Tag::undoes, &Head::undoes}}) {
     const std::size_t before = made.bytes_.size();
     write_number_field(out, tag, head.*number);
     if (has_room(made.bytes_, reserved)) continue;

@@ -272,31 +272,42 @@ def test_a_push_with_a_number_can_be_repeated(fleet, maps):
 
 
 @pytest.mark.parametrize("undo", [("withdraw", "maps"), ("rollback", "maps", "1")])
-def test_it_follows_a_withdrawal_or_a_rollback_only_when_told_its_number(fleet, maps, tmp_path, undo):
+def test_it_never_sends_again_the_files_that_were_taken_back(fleet, maps, tmp_path, undo):
     hub, server, build = fleet.source(maps), fleet.machine(), write_tree(tmp_path / "build")
-    builds = [build, shutil.copytree(build, tmp_path / "later")]
-    for seed, each in enumerate(builds):
-        write_random(each / "bad", 10, seed)
-        push(server, each, hub)
+    write_random(build / "bad", 10)
+    push(server, build, hub)
     run_on(hub, *undo, "--key", fleet.key)
-    for machine, each, options in [
-        (server, builds[1], ()),
-        (fleet.machine(), builds[0], ()),
-        (fleet.machine(), builds[1], ("--no-compress", "--number", 41)),
-        (fleet.machine(), builds[1], ("--after", 3)),
-    ]:
-        assert "add --after 4" in push(machine, each, hub, *options, code=2).stderr
+    for machine in [server, fleet.machine()]:
+        assert "these very files were" in push(machine, build, hub, code=2).stderr
     write_random(build / "bad", 10, seed=2)
-    assert signed(push(fleet.machine(), build, hub, "--after", 4)) == [5]
-    write_random(build / "bad", 10, seed=3)
-    assert signed(push(fleet.machine(), build, hub)) == [6]
+    assert signed(push(fleet.machine(), build, hub)) == [4]
 
 
-def test_also_behind_a_trial(fleet, maps, tmp_path):
+@pytest.mark.parametrize("before", ["a rollback", "a trial", "growth"])
+def test_nor_withdrawn_files_that_the_last_hash_does_not_name(fleet, maps, tmp_path, before):
+    build = write_tree(tmp_path / "build")
+    write_random(build / "bad", 10)
+    if before == "growth":
+        for folder, megabytes in [(maps, 60), (build, 100)]:
+            (folder / "blank").write_bytes(bytes(megabytes * 10**6))
     hub = fleet.source(maps)
+    push(fleet.machine(), build, hub)
+    if before == "a rollback":
+        run_on(hub, "rollback", "maps", "1", "--key", fleet.key)
+    if before == "a trial":
+        hub.publish(maps, "maps", "--to", "tester")
+    run_on(hub, "withdraw", "maps", "--key", fleet.key)
+    assert "these very files were withdrawn" in push(fleet.machine(), build, hub, code=2).stderr
+
+
+@known_bug("a withdrawal does not name the files of the version before the last")
+def test_nor_those_of_the_build_before_the_last(fleet, maps, tmp_path):
+    hub, build = fleet.source(maps), write_tree(tmp_path / "build")
+    write_random(build / "new", 10)
+    push(fleet.machine(), build, hub)
     run_on(hub, "withdraw", "maps")
-    hub.publish(write_tree(tmp_path / "trial", seed=2), "maps", "--to", "tester")
-    assert "add --after 2" in push(fleet.machine(), maps, hub, "--allow-shrink", code=2).stderr
+    assert "these very files were withdrawn" in push(fleet.machine(), build, hub, code=2).stderr
+    expect(not try_push(fleet.machine(), maps, hub).events("published"), "the withdrawn files are sent again")
 
 
 def test_after_a_version_that_nobody_holds_it_checks_against_the_one_that_machines_keep(fleet, maps, tmp_path):
@@ -445,7 +456,7 @@ def test_also_after_a_withdrawal_that_it_has_missed(fleet, maps, tmp_path):
     office.wait_for("complete")
     office.stop()
     run_on(hub, "withdraw", "maps")
-    assert signed(push(office, build, hub, "--after", 2)) == [3]
+    assert signed(push(office, build, hub)) == [3]
     assert snapshot(office.out / "maps") == snapshot(maps)
     office.start(peers=[hub]).wait_for("complete", version=3)
     assert snapshot(office.out / "maps") == snapshot(build)

@@ -42,8 +42,6 @@ void Push::describe(Options& options) {
                "Catch up with the fleet first, and then serve the version until another machine holds a verified copy");
   options.value("timeout", "TIME", patience_, parse_seconds,
                 "With --push: give up after this long without progress (default: 1min)");
-  options.value("after", "N", request_.after, parse_version_number,
-                "With --push: vouch that the files may follow the withdrawal or rollback that has this number");
   options_ = &options;
   Options of_run;
   (run_ = run_command())->describe(of_run);

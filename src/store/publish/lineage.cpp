@@ -219,7 +219,11 @@ const records::VersionStatus* Lineage::record() const {
 }
 
 std::optional<Lineage::Indexed> Lineage::newest_indexed() const {
-  if (newest_ && (*newest_)->withdrawn) return {{*newest_, bundle::build_empty().value().index}};
+  if (newest_ && (*newest_)->withdrawn) {
+    Indexed empty{*newest_, bundle::build_empty().value().index};
+    if ((*newest_)->earlier_target != 0) empty.index.segment_target = (*newest_)->earlier_target;
+    return empty;
+  }
   if (!recorded_) return std::nullopt;
   for (const auto& version : {std::optional(recorded_->newest), recorded_->installed}) {
     if (!version) continue;
@@ -325,6 +329,13 @@ Result<bundle::Head> Lineage::as_next(bundle::Head head) const {
   if (head.withdrawn) {
     head.earlier_floor = head.floor;
     head.floor = head.last_withdrawal = head.number;
+  }
+  if (newest_ && (head.withdrawn || head.restores != 0))
+    head.undoes = (*newest_)->withdrawn ? (*newest_)->undoes : (*newest_)->content_mark();
+  if (newest_ && head.withdrawn) {
+    const bundle::Head& last = **newest_;
+    const std::uint64_t for_all = general() != nullptr ? (*general())->content_mark() : 0;
+    head.also_undoes = last.withdrawn ? last.also_undoes : last.restores != 0 ? last.undoes : for_all;
   }
   const bool ends_trials = head.audience.empty() || (general() != nullptr && (*general())->root == head.root);
   const bool follows_trial = newest_ && (*newest_)->basis.replacements == head.basis.replacements &&

@@ -209,26 +209,22 @@ Status check_key_still_counts(disk::FileSystem& disk, const PublishRequest& requ
   return failure(Error::Kind::bad_input, "the key has been replaced meanwhile: run this again with the new one");
 }
 
-// `known` are the heads that stood when the command began. Whoever ran it cannot have meant to undo a later one. No
-// hash tells corrected files from another build of those that were taken back, so a build server needs a person's word.
-Status check_undoes_nothing(const Lineage& lineage, const PublishRequest& request,
+// `known` are the heads that stood when the command began. Whoever ran it cannot have meant to undo a later one.
+Status check_undoes_nothing(const Lineage& lineage, const PublishRequest& request, const bundle::Head& next,
                             std::span<const bundle::SignedHead> known) {
-  bool needs_word = request.unattended;
   for (const bundle::SignedHead& head : lineage.standing()) {
     if (!head.is_trusted() || (!head->withdrawn && head->restores == 0)) continue;
     const std::string_view undone = head->withdrawn ? "withdrawn" : "rolled back";
-    if (std::ranges::count(known, head.id(), &bundle::SignedHead::id) == 0) {
+    if (request.unattended && (head->undoes == next.content_mark() || head->also_undoes == next.content_mark())) {
       return failure(Error::Kind::bad_input,
-                     "{} has been {} meanwhile, as v{}, so nothing is signed. Find out why before you run this again",
-                     head->name, undone, head->number);
+                     "these very files were {} by {} v{}, so nothing is signed. Correct them first. If you do mean to "
+                     "send them again, publish them without --push",
+                     undone, head->name, head->number);
     }
-    if (std::exchange(needs_word, false) && request.after != head->number) {
-      return failure(
-          Error::Kind::bad_input,
-          "{0} has been {1}, as v{2}, so nothing is signed. A push cannot tell whether these files have been "
-          "corrected. If they have, add --after {2}",
-          head->name, undone, head->number);
-    }
+    if (std::ranges::count(known, head.id(), &bundle::SignedHead::id) > 0) continue;
+    return failure(Error::Kind::bad_input,
+                   "{} has been {} meanwhile, as v{}, so nothing is signed. Find out why before you run this again",
+                   head->name, undone, head->number);
   }
   return {};
 }
@@ -344,7 +340,7 @@ Result<Published> publish(disk::FileSystem& disk, const PublishRequest& request,
   const auto settle = [&]() -> Status {
     KESTREL_TRY(lineage.refresh());
     published.head = KESTREL_TRY(lineage.as_next(built.head));
-    KESTREL_TRY(check_undoes_nothing(lineage, request, known));
+    KESTREL_TRY(check_undoes_nothing(lineage, request, published.head, known));
     if (lineage.newest()) published.previous_number = (*lineage.newest())->number;
     published.trials.clear();
     std::ranges::copy_if(lineage.standing(), std::back_inserter(published.trials),
@@ -393,6 +389,7 @@ Result<Published> withdraw(disk::FileSystem& disk, const PublishRequest& request
   empty.head.withdrawn = true;
   const std::string top = KESTREL_TRY(disk.resolve(request.dry_run ? "/" : lineage.own_file("")));  // it is never read
   const std::optional<Lineage::Indexed> old = lineage.newest_indexed();
+  if (old) empty.head.earlier_target = old->index.segment_target;
   Published published = KESTREL_TRY(describe(disk, request, top, empty.index, old));
   if (newest) published.previous_number = (*newest)->number;
   const bool unchanged =

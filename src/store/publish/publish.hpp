@@ -45,12 +45,11 @@ struct PublishRequest {
   bundle::OnProgress restore_progress, patch_progress;
   std::function<Time()> clock;  // limits how long a version waits for its patch
   bool allow_shrink = false;    // signs even a version that drops most of the one before
-  bool unattended = false;      // follows no rollback or withdrawal, unless `after` has its number
-  std::optional<std::uint64_t> after;
-  bool is_visitor = false;     // its peer leaves with the command, and its state folder may too
-  bool snapshot = false;       // keeps one if it fits. See records/snapshot.hpp
-  std::uint64_t restores = 0;  // for the head. roll_back() sets it
-  bool dry_run = false;        // finds out all that can be said of the version, but signs and writes nothing
+  bool unattended = false;      // refuses the files that a rollback or a withdrawal has taken back
+  bool is_visitor = false;      // its peer leaves with the command, and its state folder may too
+  bool snapshot = false;        // keeps one if it fits. See records/snapshot.hpp
+  std::uint64_t restores = 0;   // for the head. roll_back() sets it
+  bool dry_run = false;         // finds out all that can be said of the version, but signs and writes nothing
   std::uint64_t shared_snapshot_bytes_min = 32 << 20;  // a smaller one is quickly written whole
   RunningPeer* peer = nullptr;
   std::function<RunningPeer*()> find_peer;  // without `peer`: looks for one that has started since
