@@ -37,6 +37,15 @@ std::size_t count_crowd(const assemble::Assembler& assembler, const Parents& par
   return crowd;
 }
 
+// A site that has siblings well before that parent shares a link with them, which may be full while its own is not.
+bool lies_past_shared_link(const Parent& parent, const Parents& parents) {
+  const auto is_before = [&](const Parent& other) {
+    return other.sibling && other.path().rtt_best() < parent.path().rtt_best() * 4 / 5;
+  };
+  return !parent.near && !parent.sibling && std::ranges::any_of(parents, &Parent::near) &&
+         std::ranges::any_of(parents, is_before);
+}
+
 }  // namespace
 
 void Fetcher::remove(link::ConnectionId connection) {
@@ -198,6 +207,7 @@ void Fetcher::fill(Time now, link::ConnectionId connection, wire::Report& report
   report.relayed &=
       std::ranges::none_of(parent.requests, [](const OpenRequest& open) { return open.piece->failures() > 0; });
   report.feedback = parent.inflow.feedback(now);
+  report.feedback->has_room &= !lies_past_shared_link(parent, parents_);
   // A need includes what is on its way, so no buffer along the path can take the allowance past its end.
   double packets = rate::kUnlimited;
   if (allowance_ != rate::kUnlimited && parent.costs()) {

@@ -30,6 +30,10 @@ constexpr double kUsualParents = 3;
 constexpr double kEqualRatio = 1.5;  // of round trips
 constexpr int kEqualsMin = 6;
 constexpr Duration kCrowdedLasts = 3s, kBacklogLasts = 20s;
+// Seconds for which the sources have filled the way in: after which further holders get no requests, after which they
+// lose those that they have, and the most that are remembered.
+constexpr double kFullSeen = 0.5, kFullSure = 2, kFullMemory = 8;
+constexpr double kFilledShare = 0.7;  // of the rate of their batches
 
 // A measured length, and how far out it may be.
 struct Length {
@@ -112,9 +116,11 @@ void Hops::review(Time now, const View& view) {
     if (offer == nullptr) continue;
     holders.push_back({&parent, offer});
     offer->role = Role::other;
+    offer->further = false;
   }
   measure_distances(holders);
   for (const Holder& holder : holders) weigh(now, elapsed, view, holder, holders);
+  watch_way_in(now, elapsed, holders);
   place_the_rest(holders);
   spare_equals(holders);
   scout(now, view, holders);
@@ -155,11 +161,42 @@ void Hops::weigh(Time now, double elapsed, const View& view, const Holder& holde
         assign(other, Role::beside);
     }
   }
+  for (const Holder& other : branches.beside) other.offer->further |= offer->way.delay == 0;
   if (now - offer->relaying.crowded_at < kCrowdedLasts) return;
   for (const Holder& other : branches.beside) assign(other, Role::beside);
   // While this peer keeps up with the relay, nobody behind that has anything to add.
   if (offer->way.delay == 0 || now - offer->relaying.backlog_at < kBacklogLasts) return;
   for (const Holder& other : branches.behind) assign(other, Role::beside);
+}
+
+// A source seems full whenever it takes a queue on this side for its own, and a peer that shares its way in seems to
+// have room. A detour then only loads a thin uplink. Sources also promise room that they lack, so this goes by what
+// arrives.
+void Hops::watch_way_in(Time now, double elapsed, const Holders& holders) {
+  double supply = 0, link = 0;
+  bool promised = false, granted = false, admitted = false;
+  std::vector<double> queues;  // that the further holders' reports have met
+  for (const auto& [parent, offer] : holders) {
+    const auto queue = parent->path().report_queue(now);
+    if (queue && offer->further && offer->way.delay > 0) queues.push_back(*queue);
+    if (offer->way.delay > 0 || offer->role != Role::relay) continue;
+    promised |= offer->relaying.promises_room;
+    admitted |= parent->active() || now >= parent->busy_until;
+    link = std::max(link, parent->inflow.link());
+    if (!parent->active()) continue;
+    supply += parent->inflow.through();
+    granted |= parent->inflow.expected() >= parent->inflow.grant();
+  }
+  std::ranges::sort(queues);
+  const double queue = queues.empty() ? 0 : queues[(queues.size() - 1) / 2];
+  const bool filled = (link > 0 && supply > kFilledShare * link) || queue > rate::kFlowQueue;
+  const bool full = (promised && filled) || (granted && queue > rate::kTargetMax);
+  full_seconds_ = admitted ? std::clamp(full_seconds_ + (full ? elapsed : -elapsed), 0.0, kFullMemory) : 0;
+  if (full_seconds_ <= kFullSeen) return;
+  for (const auto& [parent, offer] : holders) {
+    if (offer->further && offer->way.delay > 0)
+      offer->role = std::max(offer->role, full_seconds_ > kFullSure ? Role::beyond : Role::beside);
+  }
 }
 
 bool Hops::supplies(Time now, const Parent& parent, const Offer& offer) {
@@ -302,6 +339,7 @@ void Hops::watch(Time now, double elapsed, const View& view, const Holder& relay
   const bool full = parent.promised_rate < kRoom * std::max(taken, share) || now < parent.busy_until;
   if (seen.backlog && (full || lags)) seen.crowded_at = now;
   if (seen.backlog && (now < parent.busy_until || (full && parent.inflow.sender_queues()))) seen.full_at = now;
+  seen.promises_room = !full;
   if (relay.offer->way.delay == 0) return;
 
   // A relay that is waiting for data has nothing to say, and must not be taken for dead.

@@ -52,6 +52,7 @@ class Hops {
   void weigh(Time now, double elapsed, const View& view, const Holder& holder, const Holders& all) const;
   void watch(Time now, double elapsed, const View& view, const Holder& relay, const Holders& past) const;
   [[nodiscard]] bool serves(Time now, const Holder& relay, const Holders& past) const;
+  void watch_way_in(Time now, double elapsed, const Holders& holders);
   void place_the_rest(const Holders& holders);
   static void spare_equals(const Holders& holders);
   void scout(Time now, const View& view, const Holders& holders);
@@ -59,7 +60,8 @@ class Hops {
   [[nodiscard]] Duration patience() const;
   void publish(const View& view, const Holders& holders);
 
-  wire::Way own_, way_;  // as measured, and as told
+  wire::Way own_, way_;      // as measured, and as told
+  double full_seconds_ = 0;  // in which the sources have filled this peer's way in, less those in which they have not
   Time began_at_ = kNever;
   Time reviewed_at_ = kLongAgo, relayed_since_ = kNever;
   Time scouted_at_ = kLongAgo;

@@ -14,7 +14,7 @@ enum class Role {
   sibling,  // on this side of a link that lies between this peer and the nearest relay
   relay,    // on the way to the source, or the source itself
   beside,   // behind another link from a relay that has room. It is given no more requests
-  beyond,   // past a relay. Its requests end
+  beyond,   // past a relay, or beside sources that fill the way in. Its requests end
 };
 
 // How a holder on the way to the source has been doing.
@@ -22,6 +22,7 @@ struct Relaying {
   Time since = kNever, fed_at = kLongAgo, backlog_at = kLongAgo;
   Time crowded_at = kLongAgo;  // it had more for this peer than its uplink had room for
   Time full_at = kLongAgo;     // and it was sure of that: it kept a queue there, or took no more children
+  bool promises_room = false;  // for more than this peer takes
   double supply = 0;           // the rate of what arrives from it, and from all others that are not beyond it
   bool backlog = false;        // it holds more than this peer is about to request
   double shortfall = 0;        // from 0 to 1: how much of the time it has then failed to fill its grant
@@ -42,6 +43,7 @@ struct Offer {
   wire::Way way;
   Role role = Role::other;
   bool in_reserve = false;  // it is the next holder on the way beyond the relays
+  bool further = false;     // than a source, on another branch from there
   Relaying relaying;
 
   [[nodiscard]] bool passed_over() const { return role >= Role::beside; }
