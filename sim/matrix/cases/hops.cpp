@@ -52,6 +52,30 @@ void teams_without_a_box_swap_their_parts(Run& run) {
   judge(run, tree, 1.25, 1.25);
 }
 
+// The teams of each region keep a queue on its link, which the source takes for its own.
+void regions_spare_each_others_uplinks(Run& run) {
+  Tree tree;
+  for (const double mbit : {6, 4, 3}) {
+    const std::uint32_t region =
+        tree.add(0, {.up_mbit = 1.5, .down_mbit = mbit, .delay_ms = 40, .loss_percent = 20, .queue_ms = 200}, {});
+    for (int team = 0; team < 3; ++team)
+      tree.add(region, {.up_mbit = 4, .down_mbit = 8, .delay_ms = 15, .loss_percent = 20}, {kLaptop, kLaptop});
+  }
+  const Json result = run.finish(tree.scenario);
+  run.at_most("over_bound", result["last_over_bound"], 1.55);
+  run.at_most("dropped_percent", result["dropped_percent"], 7);
+}
+
+// The sources keep no queue and promise room, but can feed only a camp and a half.
+void camps_serve_each_other_behind_policed_sources(Run& run) {
+  Tree tree;
+  tree.scenario.sites[0].link = {.up_mbit = 7.5, .policer = true};
+  tree.scenario.add_hosts(2, {.role = Role::source, .link = kBox});
+  for (int camp = 0; camp < 6; ++camp)
+    tree.add(0, {.up_mbit = 5, .down_mbit = 5, .delay_ms = 60, .loss_percent = 25}, {kBox, kBox});
+  run.at_most("over_bound", run.finish(tree.scenario)["last_over_bound"], 1.3);
+}
+
 void a_relay_that_is_thinner_than_the_way_is_passed(Run& run, double LinkSpec::*rate) {
   LinkSpec thin = kBox;
   thin.*rate = 0.5;
@@ -103,6 +127,8 @@ void add_hop_cases(Cases& cases) {
   add("short_hops", each_hop_of_a_chain_carries_one_copy, 0.1, 1.5, 1.4);
   add("region", teams_fetch_from_the_box_of_their_region);
   add("no_box", teams_without_a_box_swap_their_parts);
+  add("detours", regions_spare_each_others_uplinks);
+  add("policed_sources", camps_serve_each_other_behind_policed_sources);
   add("thin_relay_up", a_relay_that_is_thinner_than_the_way_is_passed, &LinkSpec::up_mbit);
   add("thin_relay_down", a_relay_that_is_thinner_than_the_way_is_passed, &LinkSpec::down_mbit);
   add("box_dies", a_box_dies_in_the_middle, false);
