@@ -12,6 +12,6 @@ Mixed seed 124, which publishes a version and a trial at once, then never finish
 
 **The checker had the bug as its rule.** It now requires that `OUT/NAME` has the files that are meant for the machine, and that the trial's own are right where they lie. A trial that is only served no longer counts as a version to go back from.
 
-**Cost.** A publisher whose trial's folder is deleted serves it from the snapshot, and gives no go until the folder is back or the trial ends. Its events can give `complete` for the stand-in after that of the trial.
+**Cost.** A publisher whose trial's folder is edited or deleted serves it from the snapshot, and gives no go until the files are back or the trial ends. Its events can give `complete` for the stand-in after that of the trial.
 
-**Test.** `tests/system/test_trials.py`, the last five.
+**Test.** `tests/system/test_trials.py`, from `test_a_publisher_runs_its_command…` on.

@@ -8,4 +8,4 @@
 
 **Cost.** If that version is served in place, and its folder has since been edited or has unsigned files, a command that has not yet run on it prevents a go until the trial ends.
 
-**Test.** `tests/system/test_trials.py`, the last.
+**Test.** `tests/system/test_trials.py`, `test_a_command_that_a_publisher_is_given…`.

@@ -5,7 +5,7 @@ import subprocess
 
 import pytest
 from browser import Browser
-from harness import PATIENCE_S, expect, kestrel, wait_until, write_random
+from harness import PATIENCE_S, expect, kestrel, known_bug, wait_until, write_random
 from test_served_files import LONG, SERVE, ask, camp, curl, get, port_of  # noqa: F401
 
 # ruff: noqa: F811
@@ -63,6 +63,16 @@ def test_nor_after_a_download_to_another_file(camp, tmp_path):
     folder, source, laptop = camp()
     resume(laptop, tmp_path / "old")
     new = update(folder, source, laptop, size=700_000)
+    resume(laptop, tmp_path / "other")
+    expect(resume(laptop, tmp_path / "old") != 0 or (tmp_path / "old").read_bytes() == new, "it is a mix")
+
+
+@known_bug("a reader that was refused is taken to have deleted its old copy")
+def test_nor_if_it_keeps_the_old_one_after_a_refusal(camp, tmp_path):
+    folder, source, laptop = camp()
+    resume(laptop, tmp_path / "old")
+    new = update(folder, source, laptop, size=700_000)
+    assert resume(laptop, tmp_path / "old") != 0
     resume(laptop, tmp_path / "other")
     expect(resume(laptop, tmp_path / "old") != 0 or (tmp_path / "old").read_bytes() == new, "it is a mix")
 

@@ -3,7 +3,7 @@
 from types import SimpleNamespace
 
 import pytest
-from harness import events_in, kestrel, snapshot, status_text, wait_until, write_random
+from harness import events_in, expect, kestrel, known_bug, snapshot, status_text, wait_until, write_random
 from operating import gives_a_go
 from watching import ask_json, by_name, own_cache  # noqa: F401
 
@@ -220,3 +220,31 @@ def test_a_command_that_a_publisher_is_given_during_its_trial_counts_only_once_i
     office.stop()
     office.start("--on-complete", "true", listen=office.address).wait_for("hook", version=1, exit_code=0)
     ask_json(fleet, office, "--expect", 2, "--wait")
+
+
+def test_a_colleagues_rollback_ends_the_trial_on_its_publisher_too(fleet, tmp_path):
+    office, branch, canary = (fleet.machine(name) for name in ("office", "branch", "canary"))
+    edit(tmp_path / "maps", 1)
+    office.publish(tmp_path / "maps")
+    office.start()
+    for machine in branch, canary:
+        machine.start(peers=[office]).wait_for("complete")
+    edit(tmp_path / "next", 2)
+    branch.publish(tmp_path / "next", "maps", "--to", "canary")
+    canary.wait_for("complete", version=2)
+    ask_json(fleet, office, "--expect", 3, "--wait")
+    assert snapshot(branch.out / "maps") == snapshot(tmp_path / "maps")
+    sign(office, "rollback")
+    for machine in branch, canary:
+        machine.wait_for("complete", version=3)
+        assert snapshot(machine.out / "maps") == snapshot(tmp_path / "maps")
+    ask_json(fleet, office, "--expect", 3, "--wait")
+    branch.verify()
+
+
+@known_bug("a trial for others has no copy on its publisher, so an edit to its folder counts")
+def test_a_publisher_with_a_copy_may_go_on_editing_during_its_trial(fleet, tmp_path):
+    write_random(tmp_path / "maps/notes.tmp", 10)
+    office = office_on_trial(fleet, tmp_path)
+    write_random(tmp_path / "next/data", 100, 9)
+    expect(gives_a_go(office, "--expect", 2, "--live"), "there is no go")
