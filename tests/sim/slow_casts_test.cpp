@@ -37,6 +37,19 @@ TEST_P(SlowCast, FromAfarDoesNotSpoilACouriersCast) {
   EXPECT_GE(least_share(fleet, 2), 0.99);
 }
 
+TEST(SoundCast, IsNotLeftByLaptopsThatOverrateTheirChannel) {
+  Scenario scenario = camp_behind_a_link(1, {.sources = 0, .laptops = 12, .air_mbit = 300, .mb = 200});
+  for (HostSpec& host : scenario.hosts) host.link.loss_percent = 30, host.cpu_percent = 20;
+  for (HostSpec& holder : std::span(scenario.hosts).first(2)) holder.role = Role::source, holder.cpu_percent = 0;
+  Simulation fleet(scenario);
+  ASSERT_TRUE(fleet.prime());
+  fleet.run_for(3s);
+  EXPECT_FALSE(fleet.run_until(fleet.now() + 12s, [&] {
+    return std::ranges::any_of(fleet.hosts() | std::views::drop(2),
+                               [](Host& host) { return host.status().bundles.at(0).cast != cast::Part::member; });
+  }));
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, SlowCast, testing::Range<std::uint64_t>(1, 4));
 
 }  // namespace

@@ -22,7 +22,7 @@ crypto::Secret key_of_calls(const crypto::Secret& secret) {
 Bytes Call::encode() const {
   Bytes message;
   Writer out(message);
-  out.u8(static_cast<std::uint8_t>(stage) | bit(whole, 3));
+  out.u8(static_cast<std::uint8_t>(stage) | bit(whole, 3) | bit(capped, 4));
   if (stage != Stage::present) outlook.write(out);
   out.fixed(port);
   out.fixed(limit);
@@ -39,6 +39,7 @@ std::optional<Call> Call::parse(ByteView message) {
   const auto stage = static_cast<Stage>(flags & 7);
   const Call call{.stage = stage,
                   .whole = has(flags, 3),
+                  .capped = has(flags, 4),
                   .outlook = stage == Stage::present ? Outlook{} : Outlook::read(in),
                   .port = in.fixed<std::uint16_t>(),
                   .limit = in.fixed<std::uint16_t>(),

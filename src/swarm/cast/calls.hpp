@@ -19,7 +19,8 @@ struct Call {
     present,  // no holder's: a peer shows its neighbours that it shares their LAN
   };
   Stage stage = Stage::asking;
-  bool whole = false;  // it holds the whole version
+  bool whole = false;   // it holds the whole version
+  bool capped = false;  // its --up is what limits its cast
   Outlook outlook;
   std::uint16_t port = 0;            // for answers
   std::uint16_t limit = UINT16_MAX;  // a peer whose lot is higher does not answer
@@ -39,6 +40,8 @@ constexpr std::size_t kWitnessesMax = 16;
 constexpr Duration kCallGapMax = 50ms;
 // A rival takes a cast over if it is this many times as strong.
 constexpr double kTakeOverRatio = 2;
+// Packets that seem faster were held up and let go at once.
+constexpr double kTrainRateMax = 250e6 / 8;
 
 // One of a burst of full-sized datagrams, whose spacing shows the rate of the path.
 struct TrainPacket {

@@ -1,5 +1,7 @@
 #include "swarm/cast/member.hpp"
 
+#include "swarm/cast/calls.hpp"
+
 namespace kestrel::cast {
 namespace {
 
@@ -114,7 +116,7 @@ void Member::decide(Time now, const Role& role) {
   // Such a caster may well be fetching from this very peer.
   const bool is_upstream = role.supply == Supply::elsewhere;
   // A caster with a low cap must not keep its members from a faster holder, while the channel has room for both.
-  trickles_ |= sensor_.link() * sensor_.survival() > kTrickleRatio * role.airtime_spared;
+  trickles_ |= std::min(sensor_.link(), kTrainRateMax) * sensor_.survival() > kTrickleRatio * role.airtime_spared;
   const bool follows = !is_upstream && !trickles_ && tick_.stage == Tick::Stage::running && !silent(now) &&
                        now >= rests_until_ && role.trusts && faster && sound &&
                        (assembly_.takes_data() || tick_.one_way);

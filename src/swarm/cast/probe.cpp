@@ -12,7 +12,6 @@ constexpr Duration kCallGapFirst = 10ms, kTrainGap = 5ms, kDrainTime = 20ms, kCr
 constexpr std::uint8_t kWidePackets = 3;  // too few to be timed
 constexpr double kTrainPacketsMin = 8, kTrainPacketsMax = 16;
 constexpr double kTrainSeconds = 0.1, kCapShare = 0.5, kCallShare = 0.05;  // of --up
-constexpr double kRateMax = 250e6 / 8;  // a train that seems faster was held up and let go at once
 
 std::uint8_t train_length(double cap) {
   const double packets = std::min(kTrainSeconds * cap / rate::kPacketBytes, kTrainPacketsMax);
@@ -74,8 +73,8 @@ Finding Probe::finding() const {
                 .fresh = most(&Answer::fresh),
                 .resumed = settings_.shared,
                 .tested = from_seconds(middling([](const Answer& one) { return to_seconds(one.unicast.tested); })),
-                .cast = train_length_ == 0 ? peer_.up_cap(scope()) : std::min(middling(&Answer::cast), kRateMax),
-                .direct = std::min(middling(&Answer::direct, direct_share), kRateMax),
+                .cast = train_length_ == 0 ? peer_.up_cap(scope()) : std::min(middling(&Answer::cast), kTrainRateMax),
+                .direct = std::min(middling(&Answer::direct, direct_share), kTrainRateMax),
                 .survival = train_length_ == 0 ? 1 : middling(&Answer::survival),
                 .rival = most([](const Answer& one) { return one.rival > 0; }) ? middling(&Answer::rival) : 0};
   if (most([](const Answer& one) { return one.dozing.beacon > 0; })) {
@@ -106,7 +105,7 @@ bool Probe::lacks_direct() const {
   if (train_length_ == 0 || scope() != Scope::lan) return false;
   // The more that unicast would have to carry, the less it matters how fast it is.
   const Finding found = finding();
-  const double needed = found.cast * static_cast<double>(found.members) / kRateMax;
+  const double needed = found.cast * static_cast<double>(found.members) / kTrainRateMax;
   return count_with(&Answer::direct) < (needed > 5 ? 0 : needed > 1 ? 1 : std::min(kDirectWanted, witnesses_.size()));
 }
 

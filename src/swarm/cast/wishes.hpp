@@ -33,9 +33,9 @@ class Wishes {
   [[nodiscard]] Unicast unicast(Time now, wire::Slot slot) const;
   // The strength of the cast of that version which this peer hears, or zero.
   [[nodiscard]] double rival(Time now, wire::Slot slot) const;
-  // That, for all its members together.
+  // That, for all its members together, if a cap limits it.
   [[nodiscard]] double spared(Time now, wire::Slot slot) const {
-    return rival(now, slot) > 0 ? rival(now, slot) * series_.at(slot).members : 0;
+    return rival(now, slot) > 0 && series_.at(slot).capped ? rival(now, slot) * series_.at(slot).members : 0;
   }
   // Not if that cast has so many members that a rival will hear enough of them without this one.
   [[nodiscard]] bool is_witness(Time now, wire::Slot slot) const;
@@ -54,6 +54,7 @@ class Wishes {
     // Of the cast that it hears.
     link::Address caster;
     double strength = 0;
+    bool capped = false;
     std::uint32_t members = 0;
     Time cast_since = kLongAgo, cast_at = kLongAgo, followed_at = kLongAgo;
     Time uncast_since = kNever;  // it has had no cast of it that it could read
