@@ -8,9 +8,9 @@ namespace {
 class Guarding : public testing::Test {
  protected:
   // Data comes at that rate for so long, and then nothing at all for 10 s.
-  void flows_then_stops(double rate, Duration length) {
-    for (const Time end = now + length; now < end; now += 10ms) guard.on_datagram(now, rate);
-    guard.on_datagram(now += 10s, 0);
+  void flows_then_stops(double rate, Duration length, bool awaited = true) {
+    for (const Time end = now + length; now < end; now += 10ms) guard.on_datagram(now, rate, true);
+    guard.on_datagram(now += 10s, 0, awaited);
   }
 
   Guard guard;
@@ -21,10 +21,22 @@ TEST_F(Guarding, SlowsDownAfterTwoOutagesThatFollowAFastStartAndTriesAgainEverMo
   flows_then_stops(6e6, 1s);
   EXPECT_EQ(guard.rate(now), kUnlimited);
   flows_then_stops(6e6, 1s);
-  EXPECT_NEAR(guard.rate(now + 50s), 2e6, 1);
-  EXPECT_EQ(guard.rate(now + 70s), kUnlimited);
-  flows_then_stops(6e6, 1s);
-  EXPECT_NEAR(guard.rate(now + 200s), 2e6, 1);
+  for (const Duration hold : {20s, 20s, 80s, 300s, 300s}) {
+    EXPECT_NEAR(guard.rate(now + hold - 1s), 2e6, 1);
+    EXPECT_EQ(guard.rate(now + hold), kUnlimited);
+    for (const Time end = now + hold; now < end; now += 10ms) guard.on_datagram(now, 2e6, true);
+    flows_then_stops(6e6, 1s);
+  }
+}
+
+TEST_F(Guarding, SoonTriesAgainAfterAnyNumberOfOutagesThatComeAtAnyRate) {
+  for (int i = 0; i < 10; ++i) flows_then_stops(std::min(6e6, guard.rate(now)), 3s);
+  EXPECT_EQ(guard.rate(now + 20s), kUnlimited);
+}
+
+TEST_F(Guarding, TakesNoNoticeOfTheSilenceBetweenSmallBundles) {
+  for (int i = 0; i < 3; ++i) flows_then_stops(6e6, 1s, false);
+  EXPECT_EQ(guard.rate(now), kUnlimited);
 }
 
 TEST_F(Guarding, TakesNoNoticeOfALinkThatFailsNowAndThenOrIsSlow) {

@@ -22,6 +22,15 @@ TEST(Path, SeesNoQueueAfterADelayThatWrapsItsStamps) {
   }
 }
 
+TEST(Path, TakesNoShortRoundTripFromWhatWaitedThroughAPause) {
+  Time now{1h};
+  Path path(1s);
+  path.on_report(now, stamp_of(now - 300ms), stamp_of(now - 600ms));
+  now += 20s;
+  path.on_report(now, stamp_of(now - 16184ms), stamp_of(now - 16484ms));
+  EXPECT_GE(path.rtt_min(), 600ms);
+}
+
 TEST(Path, TakesTheQueueOfOthersForItsOwnOnlyTheWayThatTheyMeetIt) {
   Time now{1h};
   const auto time = [&](Path& path, Duration outbound_queue) {

@@ -17,14 +17,18 @@ class Ceiling {
   }
   void lower(double estimate) { estimate_ = std::min(estimate_, estimate); }
   void age(double seconds, double packets) {
-    if (stands()) age_ += std::max(seconds / kRegrowTime, packets / kRegrowPackets) / trust_;
+    if (!stands()) return;
+    const double trust = age_ > kPassed ? std::min(trust_, kTrustPassed) : trust_;
+    age_ += std::max(seconds / kRegrowTime / std::min(trust, kTrustInTime), packets / kRegrowPackets / trust);
   }
   void lift() { *this = {}; }
 
   [[nodiscard]] bool stands() const { return age_ < kLapsed; }
   [[nodiscard]] double rate() const { return stands() ? estimate_ * (1 + 0.05 * std::pow(age_ - 1, 3)) : kUnlimited; }
+  [[nodiscard]] bool left_behind(double rate) const { return rate > 2 * estimate_; }
 
  private:
+  static constexpr double kPassed = 2.2;  // at a tenth over the estimate
   static constexpr double kLapsed = 4.5;  // at three times the estimate
 
   double estimate_ = 0, trust_ = 0, age_ = kLapsed;

@@ -29,6 +29,7 @@ std::optional<double> Controller::update(const Reading& reading, bool wanted) {
   if (end_ == End::downlink && state_ != State::start && clock_ - agreed_at_ > 2 * reading.round_trip) {
     ceiling_.lift();
     trial_.reset();
+    target_ = Target(end_);
     enter(State::start);
     empty_at_ = clock_;
   }
@@ -38,10 +39,9 @@ std::optional<double> Controller::update(const Reading& reading, bool wanted) {
     adapt_margin();
     watch_rival();
   }
-  if (state_ == State::drain) return drain();
-  if (state_ == State::compete) return compete();
-  state_ == State::start ? start(wanted) : cruise();
-  return std::nullopt;
+  if (state_ == State::start) return start(wanted), std::nullopt;
+  state_ == State::compete ? compete() : (state_ == State::drain ? drain() : cruise());
+  return watch_delay();
 }
 
 void Controller::observe() {
@@ -54,8 +54,6 @@ void Controller::observe() {
   if (!ceiling_.stands() || queued()) target_.widen(elapsed);
   // Time slots can report a flood's drops before its queue. A short target would then pass for full at any rate.
   if (!latest_.spaced() && target_.narrowed() && queue > kTargetMax) target_.widen(kUnlimited);
-  spell_.queue_min = std::min(spell_.queue_min, queue);
-  spell_.queue_max = std::max(spell_.queue_max, queue);
   queue_peak_ = std::max(queue, queue_peak_ * std::exp(-elapsed / latest_.round));
   if (link_ > 0) smooth(link_agreement_, std::abs(link / link_ - 1) < kSteadyLink ? 1 : 0, elapsed, 2);
   if (!latest_.spaced()) return;
@@ -66,7 +64,7 @@ void Controller::observe() {
 void Controller::enter(State state) {
   state_ = state;
   busy_at_ = kept_up_at_ = clock_;
-  spell_ = {clock_, latest_.queue, latest_.queue, latest_.queue, capacity_};
+  spell_ = {clock_, latest_.queue, capacity_};
 }
 
 // ---- Steering by the queue ----
@@ -128,12 +126,13 @@ double Controller::gain_towards(double goal) const {
 
 void Controller::cruise() {
   follow_capacity();
-  const double growth_max = target_.narrowed() ? kGrowthMaxAfterOverflow : kGrowthMax;
+  const double wary = ceiling_.left_behind(capacity_) ? kGrowthMaxPastOverflow : kGrowthMaxAfterOverflow;
+  const double growth_max = target_.narrowed() ? wary : kGrowthMax;
   rate_ = capacity_ * (gain_towards(target()) + std::min(kGrowth * idle_rounds_ * idle_rounds_, growth_max));
   if (latest_.queue > 2 * target() || stale()) enter(State::drain);
 }
 
-std::optional<double> Controller::drain() {
+void Controller::drain() {
   follow_capacity();
   rate_ = capacity_ * gain_towards(stale() ? -kDrainDepth : target());
   if (spell_.unanswered > 0)
@@ -141,50 +140,49 @@ std::optional<double> Controller::drain() {
   if (stale() ? empty() : latest_.queue < target()) {
     enter(State::cruise);
   } else if (clock_ - spell_.began > (latest_.queue < 2 * target() ? 4 : 2) * latest_.round) {
-    return end_spell();
+    end_spell();
   }
-  return std::nullopt;
 }
 
-// A queue that does not answer is overflowing, or is someone else's, or is no queue but a longer path.
-std::optional<double> Controller::end_spell() {
+// A queue that does not answer is overflowing, or is someone else's, or is no queue at all.
+void Controller::end_spell() {
   const double queue = latest_.queue;
   if (queue < target()) {
     empty_at_ = clock_;
-    enter(State::cruise);
-    return std::nullopt;
+    return enter(State::cruise);
   }
-  if (queue < 0.8 * spell_.queue || latest_.through > 1.05 * latest_.sent) {
-    enter(State::drain);
-    return std::nullopt;
-  }
+  if (queue < 0.8 * spell_.queue || latest_.through > 1.05 * latest_.sent) return enter(State::drain);
   if (spell_.unanswered++ == 0) spell_.capacity = std::min(spell_.capacity, 1.2 * capacity_);
   spell_.began = clock_;
   spell_.queue = queue;
-  if ((spell_.unanswered > 1 || queue > 0.3) && try_to_compete()) return std::nullopt;
-  if (spell_.unanswered <= (spell_.capacity < kCrowdShare * link_ ? kCrowdSpells : kSpells)) return std::nullopt;
-  const bool flat = spell_.queue_max - spell_.queue_min < std::max(queue / 4, kFlatQueue + Target::packets(latest_));
-  if (!flat || overflow_.seems_flooded() || clock_ - cut_at_ < 8 * latest_.round) {
-    enter(State::drain);
-    return std::nullopt;
-  }
-  capacity_ = spell_.capacity;
+  if (spell_.unanswered > 1 || queue > 0.3) try_to_compete();
+}
+
+std::optional<double> Controller::watch_delay() {
+  if (empty()) unqueued_survival_ = overflow_.survival();
+  if (!queued()) return plateau_ = {}, std::nullopt;
+  const bool lossier = overflow_.seems_flooded() && overflow_.survival() < 0.8 * unqueued_survival_;
+  const auto found = plateau_.update(latest_, lossier || clock_ - cut_at_ < 8 * latest_.round);
+  rate_ = std::min(rate_, plateau_.limit());
+  if (!found) return std::nullopt;
+  plateau_ = {};
+  rate_ = capacity_ = std::max(capacity_, found->rate);
   empty_at_ = clock_;
   enter(State::cruise);
-  return queue;
+  return found->delay;
 }
 
 // ---- Beside TCP ----
 
 // TCP's queue falls now and then by itself, which can pass for an answer. But the share that it leaves keeps shrinking.
 void Controller::watch_rival() {
-  if (capacity_ > 0.8 * share_beside_tcp_ * link_ || empty()) unsqueezed_at_ = clock_;
+  if (capacity_ > 0.85 * share_beside_tcp_ * link_ || empty()) unsqueezed_at_ = clock_;
   if (clock_ - unsqueezed_at_ > std::max(kSqueezeTime, 4 * latest_.round) && latest_.queue > kRivalQueue)
     try_to_compete();
 }
 
 bool Controller::try_to_compete(bool overflowed) {
-  const bool squeezed = capacity_ < (spell_.unanswered > 1 ? 1.93 : 0.8) * share_beside_tcp_ * link_;
+  const bool squeezed = capacity_ < (spell_.unanswered > 1 ? 2.07 : 0.85) * share_beside_tcp_ * link_;
   // On a short queue, TCP loses too much to squeeze anybody.
   const bool contested = overflowed && end_ == End::downlink && latest_.through < kAloneShare * link_;
   if (!(squeezed || contested) || !knows_link() || !overflow_.link_is_clean()) return false;
@@ -194,34 +192,22 @@ bool Controller::try_to_compete(bool overflowed) {
   return true;
 }
 
-std::optional<double> Controller::compete() {
-  // A rival's queue moves when this rate does. So the rate alternates, and delay that takes no notice is the path's.
-  std::optional<double> delay;
-  const double queue = latest_.queue;
-  if (clock_ - spell_.began > std::max(2.0, 3 * latest_.round)) {
-    // In one turn, a rival's growth can just make up for what this rate gives way.
-    const bool flat = binding_ && spell_.queue_max - spell_.queue_min < kFlatQueue / 2;
-    if (flat && spell_.unanswered > 0) delay = queue;
-    spell_ = {clock_, queue, queue, queue, capacity_, flat ? 1 : 0};
-    yielding_ = !yielding_;
-  }
+void Controller::compete() {
   // Batches can overstate the link, so the share is approached by what has really been carried.
-  const double share = std::min(share_beside_tcp_ * link_, std::max(2 * carried_peak_, kRateMin));
-  capacity_ = rate_ = share * (yielding_ ? 0.85 : 1);
+  capacity_ = rate_ = std::min(share_beside_tcp_ * link_, std::max(2 * carried_peak_, kRateMin));
   unsqueezed_at_ = clock_;
-  if (queue > std::min(target(), kFlatQueue)) busy_at_ = clock_;
+  if (queued()) busy_at_ = clock_;
   if (latest_.through > 0.85 * latest_.sent) kept_up_at_ = clock_;
   // The link has then slowed, or a crowd shares it.
   const bool lags = clock_ - kept_up_at_ > latest_.round;
   const bool floods = overflow_.survival() < 1 - kRivalLossMax && !overflow_.link_is_clean();
-  if (!delay && !lags && !floods && clock_ - busy_at_ < kRivalGoneAfter) return std::nullopt;
+  if (!lags && !floods && clock_ - busy_at_ < kRivalGoneAfter) return;
   // One of a large site has kept to a sliver of the link, from which growing would take half a minute.
   if (!floods) capacity_ = std::max(capacity_, std::min(carried_peak_, kShareBesideTcp * link_));
   if (lags) capacity_ = std::max(latest_.through, kRateMin);
   overflow_.restart();
   empty_at_ = clock_;
   enter(State::cruise);
-  return delay;
 }
 
 // ---- Overflow ----

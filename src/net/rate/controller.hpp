@@ -4,6 +4,7 @@
 
 #include "net/rate/ceiling.hpp"
 #include "net/rate/overflow.hpp"
+#include "net/rate/plateau.hpp"
 #include "net/rate/ramp.hpp"
 #include "net/rate/target.hpp"
 
@@ -44,7 +45,7 @@ class Controller {
  private:
   // A few rounds at one rate, after which the queue should have answered.
   struct Spell {
-    double began, queue, queue_min, queue_max, capacity;
+    double began, queue, capacity;
     int unanswered = 0;  // earlier ones, in this state
   };
   // A cut for a shortfall, and what to go back to if the link has only become lossier.
@@ -63,12 +64,13 @@ class Controller {
   // The factor on the capacity that brings the queue to `goal`.
   [[nodiscard]] double gain_towards(double goal) const;
   void cruise();
-  std::optional<double> drain();
-  std::optional<double> end_spell();
+  void drain();
+  void end_spell();
+  std::optional<double> watch_delay();
   void watch_rival();
   // `overflowed` says that the link has just done so, and not for the first time.
   bool try_to_compete(bool overflowed = false);
-  std::optional<double> compete();
+  void compete();
   void watch_overflow();
   void revise_cut();
   void watch_shortfall();
@@ -96,13 +98,13 @@ class Controller {
   double agreed_at_ = 0;  // no flow's batches were far faster than the link
   double cut_at_ = -kUnlimited, deaf_until_ = 0;
   double queue_peak_ = 0;  // over about a round
-  double bytes_since_cut_ = 0;
+  double bytes_since_cut_ = 0, unqueued_survival_ = 1;
   double carried_ = 0, carried_peak_ = 0;  // the throughput over a few rounds
   double link_ = 0, link_agreement_ = 1;   // a running upper quartile of the readings' link, and the share near it
   double idle_rounds_ = 0;                 // spent at the budget with no queue
-  bool yielding_ = false;                  // every other spell of competing
   bool warned_ = false;                    // of overflow, at the start
   Spell spell_{};
+  Plateau plateau_;
   Target target_;
   OverflowDetector overflow_;
   Ceiling ceiling_;

@@ -132,8 +132,8 @@ void Intake::measure(Time now, std::span<const Flow> flows) {
     // Its drops are at its own, much thinner link.
     const bool apart = sample.link > 0 && sample.link < std::min(link.link / 4, link.through / 2);
     gauge_.add(now, id,
-               {*sample.anchor, apart ? Counts{} : fresh, queue, sample.link, in->packet_bytes_, path->rtt_min(),
-                in->meter_.patience(), in->sender_queues_});
+               {*sample.anchor, apart ? Counts{} : fresh, queue, sample.link, in->packet_bytes_,
+                path->lag(path->outbound), in->meter_.patience(), in->sender_queues_});
   }
   if (const auto reading = gauge_.read(now)) {
     smooth(carried_, reading->through, reading->elapsed, std::max(kTrendSeconds, 2 * reading->round));
@@ -144,12 +144,13 @@ void Intake::measure(Time now, std::span<const Flow> flows) {
     smooth(queue_trend_, reading->queue, reading->elapsed, kTrendSeconds);
     if (const auto delay = controller_.update(*reading, saturated_ && rate_ >= controller_.budget())) {
       gauge_.forget_queue(*delay);
-      for (const Flow& flow : flows) flow.path->lengthen(flow.path->inbound, *delay);
+      // What a flow meets besides has outlasted the same cuts.
+      for (const Flow& flow : flows) flow.path->lengthen(flow.path->inbound, *delay + gauge_.share(flow.id).queue);
     }
     for (const Flow& flow : flows) {
       flow.inflow->share_ = gauge_.share(flow.id);
       flow.inflow->silence_ += reading->elapsed;
-      if (const double delay = flow.inflow->watch_queue(*reading, to_seconds(flow.path->rtt_min())))
+      if (const double delay = flow.inflow->watch_queue(*reading, to_seconds(flow.path->lag(flow.path->outbound))))
         flow.path->lengthen(flow.path->inbound, delay);
     }
   }

@@ -3,7 +3,8 @@
 namespace kestrel::rate {
 namespace {
 
-constexpr int kOpenMax = 1024, kStreamOpenMax = 16000;
+constexpr int kOpenMax = 1024, kStreamOpenMax = 16000, kOutagePackets = 100;
+constexpr Duration kOutageMin = 1s, kBacklogLasts = 20ms;
 constexpr Duration kAnchorLife = 3s;                         // longer than between reports
 constexpr double kPatienceMax = 0.1, kPatienceKept = 0.998;  // with each packet that comes in its turn
 
@@ -18,11 +19,16 @@ void Meter::drop_stale_anchors(Time now) {
 
 void Meter::add(Time now, const Label& label, double bytes) {
   drop_stale_anchors(now);
-  arrived_at_ = now;
+  const bool silent = now - std::exchange(arrived_at_, now) > kOutageMin;
   const Anchor packet{label.sequence, label.stamp, stamp_of(now), bytes < 0.9 * kPacketBytes};
+  // Packets that have waited through a pause show nothing of the link.
+  const double waited = std::abs(seconds_between(top_.transit(), packet.transit()));
+  if (silent && !streamed_ && batch_arrived_at_ != kLongAgo && waited > to_seconds(kOutageMin) / 2)
+    backlog_until_ = now + kBacklogLasts;
+  const bool timely = now >= backlog_until_;
   for (std::optional<Anchor>& anchor : anchors_) {
     const bool alike = anchor && anchor->small == packet.small;
-    if (alike ? ahead(packet.transit(), anchor->transit()) <= 0 : !anchor || anchor->small) anchor = packet;
+    if (timely && (alike ? ahead(packet.transit(), anchor->transit()) <= 0 : !anchor || anchor->small)) anchor = packet;
   }
   int place = ahead(label.sequence, totals_.settled);
   const int open_max = streamed_ ? kStreamOpenMax : kOpenMax;
@@ -32,9 +38,10 @@ void Meter::add(Time now, const Label& label, double bytes) {
   } else {
     patience_ *= kPatienceKept;
     top_ = packet;
-    time_batch(now, label, bytes);
+    if (timely) time_batch(now, label, bytes);
   }
-  if (std::abs(place) >= open_max) {  // an outage
+  // What an outage loses says nothing of the rate.
+  if (std::abs(place) >= open_max || (silent && !streamed_ && place >= std::ssize(open_) + kOutagePackets)) {
     settle(kNever);
     if (totals_.settled != label.sequence) count({});
     totals_.settled = label.sequence;

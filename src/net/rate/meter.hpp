@@ -46,7 +46,7 @@ class Meter {
   Totals totals_;
   std::vector<Open> open_;  // from totals_.settled on
   std::array<std::optional<Anchor>, 2> anchors_;
-  Time arrived_at_ = kLongAgo;
+  Time arrived_at_ = kLongAgo, backlog_until_ = kLongAgo;
   Anchor top_;  // the packet with the highest number
   double patience_ = 0;
   bool streamed_ = false;

@@ -30,7 +30,8 @@ void Outlet::on_feedback(Time now, FlowId id, Outflow& flow, Path& path, const F
   const Sample& sample = feedback.sample;
   if (!sample.anchor || path.streamed()) return;
   const Time heard_at = std::exchange(flow.heard_at_, now);
-  if (heard_at <= longer_at_ && heard_at > longer_at_ - report_interval(0)) path.lengthen(path.outbound, longer_by_);
+  if (heard_at <= longer_at_ && heard_at > longer_at_ - report_interval(0))
+    path.lengthen(path.outbound, std::max(longer_by_, flow.queue_));
 
   Counts fresh = sample.totals.since(std::exchange(flow.gauged_, sample.totals));
   // No child may outweigh the others by reporting more than it was sent.
@@ -48,13 +49,22 @@ void Outlet::on_feedback(Time now, FlowId id, Outflow& flow, Path& path, const F
   const double in_turn = sample.link > 0 && sample.link < through(now) / 4 ? kPacketBytes / sample.link : 0;
   const double own_queue = std::max(0.0, queue - (apart ? feedback.queue : 0) - in_turn);
   flow.queue_ = own_queue;
+  // What one flow alone meets for long is its path's, and would keep it from being a witness.
+  const double excess = own_queue - gauge_.reading().queue;
+  if (excess < kTargetMax || now - heard_at > from_seconds(kFlowPatience)) flow.level_at_ = now;
+  if (now - flow.level_at_ > from_seconds(std::max(kFlowPatience, 10 * gauge_.reading().round)))
+    path.lengthen(path.outbound, excess), flow.level_at_ = now;
   // Beside TCP a receiver puts up with a full queue and its drops, so that flow says nothing of this link.
   const bool excused = feedback.competing && feedback.loss.share < kRivalLossMax;
   // One batch makes a long queue on a very thin link, even if that has room.
   const bool thin = (sample.link > 0 ? sample.link : feedback.grant) < kThinLink;
+  // Its queue and its drops are at its own link, if another child's batches pass far faster.
+  const Reading& link = gauge_.reading();
+  const bool narrower = link.spaced() && sample.link > 0 && sample.link < link.link / 4;
   gauge_.add(now, id,
-             {*sample.anchor, excused ? Counts{} : fresh, excused ? kUnlimited : own_queue, sample.link,
-              flow.packet_bytes_, path.rtt_min(), feedback.patience, false, feedback.has_room && !excused && !thin});
+             {*sample.anchor, excused || narrower ? Counts{} : fresh, excused ? kUnlimited : own_queue, sample.link,
+              flow.packet_bytes_, path.lag(path.inbound), feedback.patience, false,
+              feedback.has_room && !excused && !thin && !narrower});
   if (excused) {
     controller_.vouch_for(feedback.grant);
     path.lengthen(path.outbound, queue);  // in case the receiver finds that it is the path's own delay

@@ -101,8 +101,9 @@ double OverflowDetector::share_taken() const {
   return (windows_.back().survival() + std::sqrt(survival_variance(windows_.back()))) / best_.survival();
 }
 
+// One cut may leave a great flood far from its end.
 bool OverflowDetector::cut_helped() const {
-  return windows_.back().survival() > (alarming_survival_ + best_.survival()) / 2;
+  return windows_.back().survival() > std::min((alarming_survival_ + best_.survival()) / 2, 2 * alarming_survival_);
 }
 
 bool OverflowDetector::seems_flooded() const { return windows_.back().sum.all.settled > 10 && survival() < 0.5; }

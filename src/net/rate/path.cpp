@@ -3,6 +3,8 @@
 #include <cmath>
 #include <vector>
 
+#include "net/rate/tuning.hpp"
+
 namespace kestrel::rate {
 namespace {
 
@@ -12,7 +14,7 @@ constexpr double kDriftMax = 500e-6;
 constexpr Duration kClockLife = 10s;
 // Stamps wrap, so a pause of seconds can leave a base that is seconds out. No error of a round trip's is this large.
 constexpr double kSlipMin = 1;
-constexpr double kHiddenSeconds = 1;
+constexpr Duration kWrapsAfter = 8s, kBacklogLasts = 500ms;
 constexpr Duration kYouth = 10s, kWitnessLife = 2s;
 // A local round trip is under the first, and has not grown by the second: it is then no longer the same path.
 constexpr Duration kLocalRtt = 50ms, kLocalGrowth = 25ms;
@@ -40,8 +42,6 @@ void Direction::on_report(Time now, Stamp transit, double queue_max) {
 }
 
 double Direction::on_data(Time now, Stamp transit, double link, bool small) {
-  // Half of that was a guess, and a parent that holds all may never report again to correct it.
-  hidden_ *= std::exp(-to_seconds(now - heard_at_) / kHiddenSeconds);
   move_to(now, transit);
   if (!small) over_data_ = std::max(0.0, over_data_);
   // Data may never have met an empty queue, where earlier reports did. But a full packet takes longer than a report to
@@ -50,10 +50,17 @@ double Direction::on_data(Time now, Stamp transit, double link, bool small) {
   return seen + hidden_ + (now < borrowed_until_ ? borrowed_ : 0);
 }
 
+void Path::on_stamp(Time now, Stamp stamp) {
+  if (now - std::exchange(heard_at_, now) > kWrapsAfter && first_timed_at_ != kNever) resumed_at_ = now;
+  transit_ = static_cast<Stamp>(stamp_of(now) - stamp);
+}
+
 void Path::on_report(Time now, Stamp stamp, std::optional<Stamp> echo) {
   on_stamp(now, stamp);
-  if (!echo || has_wrapped(*echo, now)) return inbound.on_report(now, transit_, kUnlimited);
-  const Duration sample = age_of(*echo, now) + kStampUnit;
+  const Duration sample = age_of(echo.value_or(0), now) + kStampUnit;
+  // What has waited through a pause at either end can pass for a very short round trip.
+  const bool doubtful = sample < rtt_min_ && now - resumed_at_ < kBacklogLasts + rtt_min_;
+  if (!echo || has_wrapped(*echo, now) || doubtful) return inbound.on_report(now, transit_, kUnlimited);
   was_local_ = sample < local_rtt_limit();
   if (was_local_ && now - local_at_ >= kLocalProofsApart) earlier_local_at_ = std::exchange(local_at_, now);
   rtt_min_ = std::min(rtt_min_, rtt_latest_ = sample);
@@ -67,8 +74,21 @@ void Path::on_report(Time now, Stamp stamp, std::optional<Stamp> echo) {
   inbound.on_report(now, transit_, queue_max);
   outbound.on_report(now, static_cast<Stamp>(stamp - *echo), queue_max);
   // The round trip's least is older than theirs, and may have met less queue. Which way that was cannot be told.
-  inbound.hidden_ = outbound.hidden_ =
+  const double hidden =
       std::max(0.0, to_seconds(sample - rtt_min_ - 4 * kStampUnit) - inbound.over_any_ - outbound.over_any_) / 2;
+  // More than peers keep is more likely a path that has changed since.
+  const bool longer = hidden > kTargetMax;
+  for (Direction* way : {&inbound, &outbound}) {
+    const double delay = way->over_any_ + (longer ? 2 * hidden : 0);
+    way->hidden_ = longer ? 0 : hidden;
+    way->lasting_ = std::min(delay, std::exchange(way->reported_, delay));
+  }
+  rtt_ = std::max(rtt_, std::min(lag(inbound), lag(outbound)));
+}
+
+// A round already allows for the queues that peers keep.
+Duration Path::lag(const Direction& back) const {
+  return rtt_min_ + from_seconds(std::max(0.0, back.lasting_ - kTargetMax));
 }
 
 Duration Path::local_rtt_limit() const { return std::min(kLocalRtt, rtt_best_ + kLocalGrowth); }
@@ -96,8 +116,9 @@ void Path::compare(Time now, std::span<const Path* const> others) {
 
 void Path::lengthen(Direction& direction, double seconds) {
   direction.raise_base(seconds);
+  direction.reported_ = direction.lasting_ = 0;
   rtt_min_ += from_seconds(seconds + std::exchange(direction.hidden_, 0));  // the next report corrects any excess
-  rtt_ = std::max(rtt_, rtt_min_);
+  rtt_ = std::max(rtt_, lag(&direction == &inbound ? outbound : inbound));
 }
 
 std::optional<Stamp> Path::echo(Time now) const {

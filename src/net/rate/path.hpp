@@ -41,7 +41,8 @@ class Direction {
   double over_any_ = 0, over_data_ = 0;  // of transit_, over the least of any message and of any data packet
   double borrowed_ = 0;                  // the same, going by other paths
   Time borrowed_until_ = kLongAgo;
-  double hidden_ = 0;  // queue that even the least has met
+  double hidden_ = 0;                  // queue that even the least has met
+  double reported_ = 0, lasting_ = 0;  // the delay of the latest report, and the lesser of the latest two
 };
 
 class Path {
@@ -56,7 +57,7 @@ class Path {
   void compare(Time now, std::span<const Path* const> others);
   [[nodiscard]] bool young(Time now) const;
   // Any message came.
-  void on_stamp(Time now, Stamp stamp) { heard_at_ = now, transit_ = static_cast<Stamp>(stamp_of(now) - stamp); }
+  void on_stamp(Time now, Stamp stamp);
   // What seemed a queue in that direction has not answered to the rate, so the path itself has become longer.
   void lengthen(Direction& direction, double seconds);
 
@@ -67,6 +68,8 @@ class Path {
   [[nodiscard]] Duration lateness() const { return streamed_ ? kStreamLateness : 0s; }
   [[nodiscard]] Duration rtt() const { return rtt_; }
   [[nodiscard]] Duration rtt_min() const { return rtt_min_; }
+  // The round trip of data that meets no queue, and of the answer that comes by the way `back`.
+  [[nodiscard]] Duration lag(const Direction& back) const;
   [[nodiscard]] Duration rtt_best() const { return rtt_best_; }
   [[nodiscard]] Duration rtt_latest() const { return rtt_latest_; }
   [[nodiscard]] Time timed_at() const { return timed_at_; }
@@ -93,6 +96,7 @@ class Path {
   Duration rtt_latest_ = rtt_;
   Duration rtt_best_ = rtt_;  // which lengthen() leaves alone
   Time first_timed_at_ = kNever, timed_at_ = kLongAgo, heard_at_ = kLongAgo;
+  Time resumed_at_ = kLongAgo;                              // after a silence in which stamps may have wrapped
   Stamp transit_ = 0;                                       // of the latest message
   Time local_at_ = kLongAgo, earlier_local_at_ = kLongAgo;  // the latest two short round trips
   bool was_local_ = false, streamed_;

@@ -65,14 +65,11 @@ constexpr double kDamping = 1.6;  // rounds in which to reach the target
 constexpr double kGrowth = 0.02;  // times the square of the rounds spent at the budget with no queue, up to
 constexpr double kGrowthMax = 1;
 constexpr double kGrowthMaxAfterOverflow = 0.2;
-constexpr double kRecoveryTime = 1;   // in which a downlink far under its link's rate grows by a factor of e
-constexpr double kDrainEvery = 12;    // the queue must be seen empty this often,
-constexpr double kDrainDepth = 0.02;  // for which it aims this far under nothing
+constexpr double kGrowthMaxPastOverflow = 0.5;  // once twice that rate has been carried
+constexpr double kRecoveryTime = 1;             // in which a downlink far under its link's rate grows by a factor of e
+constexpr double kDrainEvery = 12;              // the queue must be seen empty this often,
+constexpr double kDrainDepth = 0.02;            // for which it aims this far under nothing
 constexpr double kDrainEveryInJitter = 2;
-constexpr double kSpells = 3;       // of cuts that a delay must ignore to count as the path's,
-constexpr double kCrowdSpells = 6;  // or this many, for a peer with less than the next share of its link
-constexpr double kCrowdShare = 0.3;
-constexpr double kFlatQueue = 0.012;  // by which such a delay may vary
 constexpr double kFlowQueue = 0.03;   // that one flow may meet, beyond what all do
 constexpr double kSenderSwing = 0.5;  // or this share of its round trip, by which a busy sender's own queue swings
 constexpr double kPeakRounds = 2;     // for which a flow's best rate is remembered
@@ -81,8 +78,17 @@ constexpr double kNearPeak =
 constexpr double kQueuedShare = 0.3;  // if such senders bring this share of it
 constexpr double kFlowPatience = 4;   // after which a flow's own delay counts as its path's
 
+// A longer path. Delay is watched in windows of so many rounds.
+constexpr double kPlateauRounds = 2, kPlateauRoundMin = 0.4;
+constexpr double kHalvingsMin = 0.4;    // of the rate, that a delay must ignore
+constexpr double kFloodHalvings = 2;    // more, where the queue may be overflowing
+constexpr double kHalvingsKept = 0.75;  // from one window to the next
+constexpr double kStillDelay = 0.001;   // by which it may vary in a window,
+constexpr double kWanderShare = 0.04;   // and this share of it, times the square of the halvings
+constexpr double kStillCreep = 0.0007;  // from one window to the next
+
 // Beside TCP.
-constexpr double kShareBesideTcp = 0.44;
+constexpr double kShareBesideTcp = 0.41;
 constexpr double kRivalQueue = 0.07;  // more than peers keep. It shows a rival once the share has been small
 constexpr double kSqueezeTime = 1;    // for this long
 constexpr double kAloneShare = 0.9;   // a link that overflows while a peer has less of it has another user
@@ -103,6 +109,8 @@ constexpr double kTrustFirst = 0.1;
 constexpr double kTrustGain = 4;      // with each overflow,
 constexpr double kTrustChange = 0.1;  // up to this over the change in the estimate
 constexpr double kTrustMax = 3;
+constexpr double kTrustInTime = 1.5;  // the most that counts for ageing by time
+constexpr double kTrustPassed = 0.5;  // and that is left once the estimate has been passed
 
 // Pacing and reports.
 constexpr double kBurstMax = 0.024;  // of a flow's rate. Longer bursts save processor time

@@ -11,6 +11,8 @@ constexpr double kPageRate = 5 * rate::kPacketBytes;  // for each packet: enough
 constexpr double kUnusedSecondsMax = 0.3, kMakeUpSeconds = 10;
 constexpr double kDebtSecondsMax = 10;  // of a cap. That is paid off within the 20 s over which a cap is judged
 
+constexpr Duration kTimeEvery = 3s;  // the round trip to a parent that is sending
+
 constexpr double kAcknowledgmentShare = 0.6;  // of --up, the most that a download over streams may take
 
 constexpr double kAbleShare = 0.1, kWeightMin = 0.02;  // of the downlink
@@ -24,9 +26,9 @@ double weight_of(const Parent& parent, double downlink) {
 
 }  // namespace
 
-void Downlink::on_datagram(Time now, std::size_t bytes, bool of_cast) {
+void Downlink::on_datagram(Time now, std::size_t bytes, bool of_cast, bool awaited) {
   link_rate_.on_datagram(now, bytes);
-  guard_.on_datagram(now, through());
+  guard_.on_datagram(now, through(), awaited);
   if (!caps_.exempt_site && !of_cast) other_bytes_ += static_cast<double>(bytes);
 }
 
@@ -91,13 +93,14 @@ void Downlink::update_grants(Time now, Parents& parents) {
       page_packets = std::max<double>(page_packets, first.missing() - 1);
     flows[parent.near].push_back({static_cast<rate::FlowId>(parent.connection()), &parent.inflow,
                                   &parent.neighbour->path(), weight_of(parent, hoped[parent.near])});
-    if (!parent.near || caps_.down == rate::kUnlimited || !caps_.exempt_site) continue;
-    if (caps_.apply(now, true, parent.path())) {
+    const bool exempt = parent.near && caps_.down != rate::kUnlimited && caps_.exempt_site;
+    if (exempt && caps_.apply(now, true, parent.path())) {
       strays.push_back(&parent.inflow);
       stray_rate += parent.inflow.through();
     }
     // A parent may have no other reason to report, and data measures no round trip.
-    const bool pings = parent.path().needs_local_proof(now);
+    const bool pings = (exempt && parent.path().needs_local_proof(now)) ||
+                       (now - parent.path().timed_at() > kTimeEvery && now - parent.useful_at < kTimeEvery);
     if (pings && !parent.neighbour->notes().unconfirmed()) parent.neighbour->tell(wire::PingNote{});
   }
   link_rate_.review(now, intakes_.far);

@@ -27,7 +27,8 @@ class Downlink {
     intakes_.near.set_crowd(mates);
     intakes_.far.set_crowd(gateway ? 0 : mates);
   }
-  void on_datagram(Time now, std::size_t bytes, bool of_cast);
+  // `awaited` says that the peer lacks something.
+  void on_datagram(Time now, std::size_t bytes, bool of_cast, bool awaited);
   // For each packet, whether or not it is still wanted.
   void on_arrival(Time now, Parent& parent, const wire::DataHeader& header, std::uint32_t packet_bytes);
   void on_report(bool near, std::uint32_t packet_bytes);

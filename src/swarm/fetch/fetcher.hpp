@@ -39,7 +39,9 @@ class Fetcher {
   // Ends all requests made of that peer.
   void withdraw_from(const link::PeerId& peer);
 
-  void on_datagram(Time now, std::size_t bytes, bool of_cast) { downlink_.on_datagram(now, bytes, of_cast); }
+  void on_datagram(Time now, std::size_t bytes, bool of_cast) {
+    downlink_.on_datagram(now, bytes, of_cast, lacking_ > 0);
+  }
   // What a neighbour sends.
   assemble::Assembler::Outcome on_data(Time now, link::ConnectionId connection, ByteView message) {
     return receiver_.on_data(now, parents_.at(connection), transfers_, message);
