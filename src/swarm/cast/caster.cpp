@@ -110,6 +110,7 @@ void Caster::review(Time now) {
   const Duration silence = 2s + 2 * round_trip_ + 8 * state.gap;
   audience_.review(now, emitter_.counter(), silence, kLinger + 4 * answer_time);
   pace_.set_usable(audience_.usable(pace_.controller().budget()));
+  pace_.set_members(crowd());
   direct_.review(now, lane_room(), silence);
   Plan::Conditions conditions{audience_.loss(), pace_.rate() / rate::kPacketBytes, crowd(), answer_time};
   if (direct_.rate() > 0) {

@@ -59,7 +59,7 @@ void Pace::on_report(Time now, MemberId member, const Report& report, Duration r
   if (stretch.packets == 0 || stretch.sending == 0 || stretch.arriving == 0) return;
   std::erase_if(witnesses_, [&](const Witness& witness) { return witness.member == member; });
   witnesses_.push_back({member, stretch});
-  while (witnesses_.size() > (gap < 30ms ? 5 : 3)) witnesses_.pop_front();
+  while (witnesses_.size() > std::min<std::size_t>(gap < 30ms ? 5 : 3, members_)) witnesses_.pop_front();
   const auto median = [&](auto value_of) {
     std::vector<double> values(witnesses_.size());
     std::ranges::transform(witnesses_, values.begin(), value_of);

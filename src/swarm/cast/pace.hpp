@@ -27,6 +27,8 @@ class Pace {
   void succeed(double rate);
   // As in Audience.
   void set_usable(double usable) { usable_ = std::max(usable, rate::kRateMin); }
+  // Those that have left must not go on steering.
+  void set_members(std::size_t members) { members_ = std::max<std::size_t>(members, 1); }
   void set_direct(double direct) { direct_ = direct; }
 
   // When the next batch may leave. Lost time is made up only if the caster `has_work` since the last.
@@ -60,6 +62,7 @@ class Pace {
   Bursts bursts_;
   double cap_, usable_ = rate::kUnlimited;
   std::deque<Witness> witnesses_;
+  std::size_t members_ = SIZE_MAX;
   std::optional<std::uint16_t> counted_;  // the end of the packets that have been counted
   bool restarted_ = false;
   double best_ = 0, proven_ = 0, calm_ = 0;
