@@ -1,6 +1,4 @@
 // What one odd member, or the loss of the caster, costs the rest of a cast. All times are virtual.
-#include <gtest/gtest-spi.h>
-
 #include "swarm/cast/verdict.hpp"
 #include "tests/sim/channel.hpp"
 
@@ -60,14 +58,15 @@ double share_logged_by_slow_member(std::uint64_t seed) {
 
 // Its socket would drop some of each segment, and it would have to write them all twice: 0.68 or more.
 TEST(CastMember, WhoseProcessorIsTooSlowLeavesWholeSegmentsForLater) {
-  EXPECT_LT(share_logged_by_slow_member(1), 0.36);
+  for (std::uint64_t seed = 1; seed <= 4; ++seed) EXPECT_LT(share_logged_by_slow_member(seed), 0.2) << seed;
 }
 
-// Known to be slow, which every second seed shows.
-TEST(CastMember, WhoseProcessorIsTooSlowStillLogsOverAQuarter) {
-  double share = 0;
-  for (std::uint64_t seed = 1; seed <= 20 && share < 0.25; ++seed) share = share_logged_by_slow_member(seed);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(share, 0.25), "share");
+// The cast ends when the others have finished.
+TEST(CastMember, ThatWasDownEndsThatMuchAfterTheRest) {
+  Scenario scenario = one_channel(6, 32);
+  scenario.events.push_back({.at_s = 5, .for_s = 8, .hosts = {6}});
+  for (scenario.seed = 1; scenario.seed <= 4; ++scenario.seed)
+    EXPECT_LT(last_s(scenario), others_s(scenario) + 8 + 1.5) << scenario.seed;
 }
 
 TEST(CastMembers, LoseLittleByACasterThatWaitsForItsProcessorHalfOfTheTime) {

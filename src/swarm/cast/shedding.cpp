@@ -11,7 +11,7 @@ constexpr double kDroppedShare = 0.01;
 constexpr double kMargin = 0.97;
 constexpr double kTakenShareMin = 0.15;  // a member that took nothing would leave the cast
 constexpr double kGrowthStrained = 1.003, kGrowth = 1.06;
-constexpr double kCreditSeconds = 0.6;
+constexpr double kCreditSeconds = 0.6, kDropCost = 0.3;
 
 // Any run of segments is spread evenly from 0 to 1.
 double lot_of(std::uint32_t segment) { return std::fmod(segment * std::numbers::phi, 1); }
@@ -29,6 +29,8 @@ void Shedding::review(Time now, const Load& load) {
   rate::smooth(taking_, taken, to_seconds(elapsed), kCreditSeconds);
   if (load.strained && dropped > kDroppedShare * heard) {
     limit_ = std::max(std::min(limit_, kMargin * std::max(taking_, taken)), kTakenShareMin * (heard + dropped));
+    // The limit alone would take seconds to bite, and leave each segment of those short.
+    credit_.spend(kDropCost * dropped * to_seconds(elapsed));
   } else {
     limit_ *= load.strained ? kGrowthStrained : kGrowth;
     if (!load.strained && limit_ > 4 * heard) limit_ = rate::kUnlimited;
