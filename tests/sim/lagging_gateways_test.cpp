@@ -53,6 +53,19 @@ TEST(LaggingGateway, CostsItsCampUnderAFifthWhateverItLacks) {
   }
 }
 
+TEST(LaggingGateway, GivesWayIfItsUplinkIsThin) {
+  Scenario scenario = camp_of_eight();
+  scenario.hosts[kFirst].link.up_mbit = 20;
+  EXPECT_LT(outcome_of(scenario).seconds, 1.2 * outcome_of(camp_of_eight()).seconds);
+}
+
+// A known issue: it cannot tell its own port from the camp's link.
+TEST(LaggingGateway, DoesNotYetGiveWayIfItsDownlinkIsThin) {
+  Scenario scenario = camp_of_eight();
+  scenario.hosts[kFirst].link.down_mbit = 20;
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(outcome_of(scenario).seconds, 45), "seconds");
+}
+
 TEST(LaggingGateway, StaysWhereAllAreAsShort) {
   Scenario scenario = camp_of_eight();
   for (HostSpec& laptop : std::span(scenario.hosts).subspan(kFirst)) laptop.cpu_percent = 16, laptop.start_s = 0;

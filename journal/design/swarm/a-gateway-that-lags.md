@@ -15,7 +15,7 @@ Each peer knows the share that it uses of the scarcest of its processor, its dis
 - A successor is held against what it was fed, not against the link. So if the estimate was wrong, equals change once.
 - If the successor delivers far less, the old gateway takes the job back. Otherwise it stays out for two minutes, and for eight after a second time.
 
-A deaf caster, which used to resign by a rule of its own, now lags.
+A deaf caster, which used to resign by a rule of its own, now lags. So does one on the air that fetches far faster than its trains went, since only a thin uplink of its own explains that.
 
 ## Figures
 
@@ -28,6 +28,8 @@ Simulated: twelve laptops with links of 60 Mbit/s that lose 30%, and 160 MB. The
 | A fifth of a core | 40 | 35.6 to 36.4 |
 | A disk of 1.5 MB/s | 86 | 35.9 to 40.8 |
 | `--up` of a third of the link | 100 (an early build that never gave way) | 37.6 to 38.3 |
+| An uplink of a third | 100 (the same) | 39.0 to 39.3 |
+| The same, as all the others have | 100.4 to 100.9 (the same) | 100.9 to 101.2 |
 | `--down` of a third | not run | 37.4 to 39.0 |
 | 16% of a core, as all the others have | 49.9 to 53.8 | 49.9 to 52.1, with no change of gateway |
 
@@ -41,6 +43,7 @@ and the camp took 1.20 times the bound (one run). Thirty fresh crowds of `bench/
 | Strain alone as the sign | On rented machines, gateways that filled 98% of their links were strained for over half of the time. So the link's rate, by the spacing of packets, is the yardstick. It read 12.5 MB/s for a true 12.5 on real sockets. The simulator reads far too much for a host that is short of time |
 | Resigning, as the first prototype did | Not built again. It leaves the link idle while the others notice and elect |
 | The successor fetches while the old cast still runs | It met that cast's queue on its own link, ended its start at a tenth of the rate, and stayed there for 5 s. 42.7 s against 35.6 |
+| A thin uplink counted at once | `casting_gateway`, whose uplinks are all thin for 4 s, changed gateway for nothing: 1.50 against 1.35. It must now last 1.5 s more, and ends once the cast outruns the train |
 | A probation of 15 s for the old gateway | A wired box emptied its disk's queue as a listener, seemed fit, and took the job back |
 
 Four older faults showed once the job moved more often. Each stopped a hand-over for seconds, or for good.
@@ -58,5 +61,8 @@ The last camp of three seeds now takes 1.20, 1.20 and 1.36. The first of those t
 
 ## Still open
 
-- A caster whose own port or radio is slow does not lag, since it cannot tell that from a slow channel or site link. With a third of the others' rate it still costs its camp three times the time.
+- A caster whose own downlink is thin does not lag, since it cannot tell that from the site's link. With a third of the others' rate it costs its camp three times the time. Members would have to probe it and each other.
+- A wired caster with a thin uplink does not lag either, since a slow channel looks the same.
 - The death of a gateway costs 2.3 s: 1 s of silence, 0.7 s for the election and the probe, and the new gateway's start.
+- The start was not changed. One camp of real processes with 10,000 files had data after 0.8 s, and reported none saved until its third second. So the full-size run's 5.1 s probably include about 2 s of that.
+  In the simulator, 100 camps filled their links after 3.3 s. The eight camps that waited over 10 s were not reproduced.

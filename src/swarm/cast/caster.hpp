@@ -53,6 +53,9 @@ class Caster {
     return (rate() - pace_.rate() + pace_.best_rate()) * (1 - audience_.loss().share);
   }
   [[nodiscard]] double survival() const { return 1 - audience_.loss().share; }
+  [[nodiscard]] double uplink() const {
+    return settings_.direct > 0 ? std::max(settings_.direct, settings_.link * settings_.survival) : 0;
+  }
   [[nodiscard]] double loss_gap() const;
   [[nodiscard]] bool has_lane() const { return direct_.rate() > 0; }
   [[nodiscard]] bool is_deaf() const { return audience_.hears_better(); }

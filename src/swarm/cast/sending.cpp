@@ -179,8 +179,8 @@ bool Sending::casts_inside() const {
 std::optional<site::Casting> Sending::casting() const {
   for (const auto& [key, entry] : bids_) {
     if (const Caster* caster = entry.bid.running(); caster != nullptr && key.first.scope == Scope::lan)
-      return site::Casting{caster->loss_gap(), caster->is_deaf(), caster->is_busy(), caster->packets_sent(),
-                           caster->survival()};
+      return site::Casting{caster->loss_gap(),     caster->is_deaf(),  caster->is_busy(),
+                           caster->packets_sent(), caster->survival(), caster->uplink()};
   }
   return std::nullopt;
 }

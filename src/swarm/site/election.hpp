@@ -37,6 +37,7 @@ class Election {
   // The system says so, which counts as proof for as long as next to nothing is lost.
   void set_cabled(bool cabled) { cabled_ = cabled; }
   [[nodiscard]] bool is_cabled() const { return cabled_ && wired_; }
+  [[nodiscard]] bool may_be_wired() const { return cabled_ || wired_; }
   [[nodiscard]] bool hears_well() const { return hears_well_; }
   // For a peer that was fetching by itself when it met its site.
   void assume_office(Time now);

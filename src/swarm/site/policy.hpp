@@ -28,6 +28,7 @@ struct Casting {
   bool busy = false;          // it has more to send than it can
   std::uint64_t packets = 0;  // so far
   double survival = 1;        // the share of them that the middling member gets
+  double uplink = 0;          // the useful rate of its fastest train, or zero if none went by unicast
 };
 
 // A gateway's part of the segments: one in every `count`.
