@@ -11,6 +11,7 @@ using wire::Way;
 constexpr Duration kReviewEvery = 40ms;
 // Smaller differences show no link.
 constexpr double kDelayStep = 0.005, kLossStep = 0.06;
+constexpr double kNoiseShare = 0.05;   // of a round trip, which time slots and queues can add to its least
 constexpr double kLocalDelay = 0.025;  // only within this may links be too short to show, so that loss must tell
 constexpr double kBlurMax = 0.05;
 constexpr double kDeviations = 2.5;        // of a measured loss, that may be chance
@@ -41,6 +42,9 @@ struct Length {
 };
 
 double delay_of(const Parent& parent) { return to_seconds(parent.path().rtt_best()); }
+
+// A source, or a mirror so close to one that a long path's round trip cannot tell them apart.
+bool is_at_source(const Parent& parent, const Way& its) { return its.delay <= kNoiseShare * delay_of(parent); }
 
 bool is_measured(const Parent& parent) { return parent.inflow.counts().received >= kMeasuredPackets; }
 
@@ -127,7 +131,8 @@ void Hops::review(Time now, const View& view) {
   for (const Holder& holder : holders) {
     // A queue may have made it seem further away than it is, and nothing else would measure it again.
     const Duration age = now - (began_at_ = std::min(began_at_, now));
-    if (holder.parent->passed_over) ping(now, *holder.parent->neighbour, std::max(kMeasureEvery, age / 3));
+    if (holder.parent->passed_over || holder.offer->in_reserve)
+      ping(now, *holder.parent->neighbour, std::max(kMeasureEvery, age / 3));
     if (holder.offer->role != Role::beyond) continue;
     view.requests.end(*holder.parent, [&](const OpenRequest& request) {
       const assemble::Piece& piece = *request.piece;
@@ -254,13 +259,15 @@ std::optional<Hops::Branches> Hops::branches_at(const Holder& relay, const Holde
   Branches branches;
   const Way& way = relay.offer->way;
   if (way.rate == 0 || !is_upstream(relay)) return std::nullopt;
-  const bool is_source = way.delay == 0;
+  const bool is_source = is_at_source(*relay.parent, way);
   const bool by_delay = is_source || is_on_way(relay, all, Measure::delay);
   const bool by_loss = is_on_way(relay, all, Measure::loss);
   if (!by_delay && !by_loss) return std::nullopt;
   for (const Holder& other : all) {
     if (other.parent->near != relay.parent->near) continue;
     const Way& its = other.offer->way;
+    const bool as_near = delay_of(*other.parent) < (1 + 2 * kNoiseShare) * delay_of(*relay.parent);
+    if (is_source && as_near && is_at_source(*other.parent, its)) continue;
     Role role = Role::other;
     if (by_delay) {
       // One that does not know its distance is taken to be as far out as this peer.
