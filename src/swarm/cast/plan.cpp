@@ -47,8 +47,9 @@ Edges sum_of(const Edges& sorted, Edges more) {
   for (const auto& edge : all) {
     if (sum.empty() || sum.back().first != edge.first) {
       sum.push_back(edge);
-    } else if ((sum.back().second += edge.second) == 0) {
-      sum.pop_back();
+    } else {
+      sum.back().second += edge.second;
+      if (sum.back().second == 0) sum.pop_back();
     }
   }
   return sum;
