@@ -59,6 +59,7 @@ More spare packets at the end changed nothing for the median.
 
 **Promise 5 is still missed with runs of 200,** at 30.4 to 37.8 s on ten fresh seeds. The gateway itself took 29.4 to 36.1 s in seven of them, and its camp about 2 s more.
 In some the job changed hands. With runs of 20 those seeds took 28.0 to 29.2 s. Nine pairs were under 1.5, and one was 1.505.
+On the bed, three pairs with runs of 20 gave 1.38 to 1.41, from 1.50 to 1.66. `radio` is unchanged at 1.48 on ten seeds, which is its floor: 1.43 for the loss, and 3.6% for the unluckiest of 40.
 
 ## The last members
 
@@ -86,3 +87,8 @@ The limit on what such a member takes needed seconds to bite, and meanwhile its 
 | The cast ends when unicast could give its members all that they can use | Other holders began it again. With that stopped too ([patch](slow-members-by-unicast.patch)), 31.8 s against 32.1, in three pairs on the bed |
 | A member opens a segment only while its backlog is short | Next to nothing is logged, but 39 to 55 s against 34 |
 | Each drop costs a whole packet of credit, and not 0.3 | 41 to 43 s against 38 |
+
+## Other fleets
+
+On seeds 92001 to 92024 of `bench/uneven --crowds`, with other changes of the day, the mean of the last peer over the bound went from 1.38 to 1.36. Two got slower by 0.12, and two faster by about 0.2.
+`dozing`, `wifi`, `school` and `hangar` did not move beyond their noise. **Seed 92023 finishes neither before nor after.** Its 87 laptops fill 5.9 Mbit/s with control traffic from the first second, and have 2% after 275 s.
