@@ -6,6 +6,6 @@
 
 **Fix.** The command is owed for the version that stands in for the trial, and is run on that.
 
-**Cost.** If that version is served in place, and its folder has since been edited or has unsigned files, a command that has not yet run on it prevents a go until the trial ends.
+**Cost.** If that version's folder has since been changed, the command needs [a copy of it](bug-trial-took-the-folder-that-a-command-needed.md).
 
 **Test.** `tests/system/test_trials.py`, `test_a_command_that_a_publisher_is_given…`.

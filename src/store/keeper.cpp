@@ -474,7 +474,8 @@ Status Keeper::leave_place_if_out_exists() {
   const bool is_wanted = lock && ((is_published && !completed()) || lock->is_read(head()->name));
   const bool holds_more = is_wanted && !copy_owed_ && find_difference(location_->top, Place::seed) != "" &&
                           (!is_published || find_difference(location_->top, Place::published) == "");
-  copy_owed_ = copy_owed_ || (holds_more && check_way(false)) || history_.hidden(version_->ledger());
+  copy_owed_ = copy_owed_ || ((holds_more || (is_wanted && stands_in_)) && check_way(false)) ||
+               history_.hidden(version_->ledger());
   const Result<bool> needed = copy_owed_ || location_->top == records::shown_top(context_.disk, target)
                                   ? copy_owed_
                                   : records::has_name(context_.disk, target);

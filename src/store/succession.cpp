@@ -227,14 +227,18 @@ const Ledger& Succession::ledger_of(const VersionId& version) const {
   return is_target(version) ? *target() : history_.find(version)->ledger();
 }
 
-// Only a target is installed or repaired, so the version that stands in is that for as long as OUT/NAME lacks it.
+// Only a target is installed or repaired, so the version that stands in is that for as long as OUT/NAME lacks it, or
+// the
+// --on-complete command waits for a whole copy of it.
 VersionId Succession::choose_beside_trial() {
   const Ledger& trial = ledger_of(*trial_);
   const std::string name = paths::installed(context_.config.out, trial.head);
   const Ledger* own = records::find_stand_in(context_.disk, context_.config.state, trial, ledgers());
   const std::string shown = records::shown_top(context_.disk, name);
   if (own == nullptr || shown == trial.path) return *trial_;
-  if (!own->in_out() && records::has_name(context_.disk, name) == false) return *trial_;
+  const auto& lock = context_.config.switch_lock;
+  const bool is_awaited = lock && lock->is_read(trial.head->name) && lock->is_free(trial.head->name);
+  if (!own->in_out() && !is_awaited && records::has_name(context_.disk, name) == false) return *trial_;
   return shown == own->top() && (own == target() ? keeper_.completed() : own->complete) ? *trial_ : own->head.id();
 }
 
@@ -526,6 +530,7 @@ Time Succession::step(Time now) {
   end_refuted_finding();
   const bool was_completed = keeper_.completed(), was_blocked = keeper_.is_blocked();
   const bool was_whole = keeper_.ledger()->whole();
+  keeper_.set_standing_in(trial_ && !is_target(*trial_));
   const std::size_t versions = history_.versions().size();
   Time next = std::min({keeper_.step(now), lender_.step(now, *keeper_.ledger()), record_at_, hide_at});
   if ((was_completed && !keeper_.completed()) || was_blocked != keeper_.is_blocked()) read_drive_at_ = kLongAgo;

@@ -248,3 +248,16 @@ def test_a_publisher_with_a_copy_may_go_on_editing_during_its_trial(fleet, tmp_p
     office = office_on_trial(fleet, tmp_path)
     write_random(tmp_path / "next/data", 100, 9)
     expect(gives_a_go(office, "--expect", 2, "--live"), "there is no go")
+
+
+def test_its_command_is_given_a_copy_if_the_trial_has_taken_the_earlier_versions_folder(fleet, tmp_path):
+    office = fleet.machine("office")
+    edit(tmp_path / "maps", 1)
+    office.publish(tmp_path / "maps")
+    first = snapshot(tmp_path / "maps")
+    edit(tmp_path / "maps", 2)
+    office.publish(tmp_path / "maps", "maps", "--to", "canary")
+    office.start("--on-complete", f'cp -r "$KESTREL_PATH" {tmp_path}/handout').wait_for("hook", version=1, exit_code=0)
+    assert snapshot(tmp_path / "handout") == first
+    fleet.machine("canary").start(peers=[office]).wait_for("complete", version=2)
+    ask_json(fleet, office, "--expect", 2, "--wait")
