@@ -102,3 +102,15 @@ def test_keep_covers_the_same_machines_earlier_version_that_a_laptop_uses(fleet,
     else:
         laptop.stop()
         assert (laptop.out / "maps").exists() and "untrusted" not in run_on(laptop, "status").stdout
+
+
+def test_one_that_reaches_its_first_contact_only_by_tcp_replaces_it(fleet):
+    hub, office = fleet.machine("hub").start("--listen-tcp", "127.0.0.1:0"), fleet.machine("office")
+    publish(office, 1)
+    with socket.socket(type=socket.SOCK_DGRAM) as mute:
+        mute.bind(("127.0.0.1", 0))
+        contact = f"127.0.0.1:{mute.getsockname()[1]}"
+        office.start("--stream", f"https://{hub.wait_for('listening')['tcp_address']}/kestrel", peers=[contact])
+        hub.wait_for("complete")
+        replace(fleet, office, "--peer", contact, "--timeout", "5s")
+    hub.wait_for("trust", replaced=1)

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "app/cli/local_peer.hpp"
 #include "app/cli/own_decisions.hpp"
 #include "app/cli/papers.hpp"
 #include "app/cli/places.hpp"
@@ -130,10 +131,12 @@ bool Deciding::is_cut_off() {
          std::ranges::none_of(census().view(host::now()).rows, answers);
 }
 
-// Any other machine that answers may be cut off together with this one.
+// Any other machine that answers may be cut off together with this one. The peer here may have ways that this command
+// lacks, such as TCP.
 bool Deciding::lacks_contacts() {
   const auto is_other = [own = records::read_own_id(disk_, state())](const auto& it) { return it.second != own; };
-  return !onlooker_->silent_contacts().empty() && std::ranges::none_of(onlooker_->answering_contacts(), is_other);
+  return !onlooker_->silent_contacts().empty() && std::ranges::none_of(onlooker_->answering_contacts(), is_other) &&
+         !ask_footing(state(), {}).value_or(host::control::Footing{}).has_contact;
 }
 
 // ---- Signing ----

@@ -21,7 +21,7 @@ class Deciding {
   Result<KnownMachines> count_machines();
   // Whether a first contact is silent, and no other machine answers.
   bool is_cut_off();
-  // Whether one is silent, and no first contact on another machine answers.
+  // Whether one is silent, and no first contact on another machine answers this command or the peer here.
   bool lacks_contacts();
   // Watches until `done` holds, or for so long. Fails if a signal comes first.
   Status watch_until(Duration patience, const std::function<bool()>& done);

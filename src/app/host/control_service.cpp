@@ -89,7 +89,8 @@ Result<Answer> footing_for(const AskFooting& ask, node::Node& node, Time now) {
   Footing footing{.visitor = census.witnesses().role().visits ? static_cast<std::uint32_t>(::getppid()) : 0,
                   .standing = status.standing,
                   .is_relay = status.placement.only == bundle::relay_patterns(),
-                  .has_told_records = told.agreeing >= std::max<std::size_t>(told.peers, 1)};
+                  .has_told_records = told.agreeing >= std::max<std::size_t>(told.peers, 1),
+                  .has_contact = !census.touch().connected_contacts().empty()};
   std::vector<bundle::SignedHead> heads = status.passed;
   for (const node::BundleStatus& bundle : status.bundles) {
     heads.push_back(bundle.head);
