@@ -76,3 +76,13 @@ def test_the_seed_of_two_bundles_is_named_once_both_are_withdrawn(fleet, tmp_pat
     run_on(source, "withdraw", "atlas")
     wait_until(lambda: any(str(seed) in (it.get("problem") or "") for it in laptop.status()), "the seed to be named")
     laptop.verify(code=1)
+
+
+def test_nor_is_the_folder_that_another_bundle_was_published_from(fleet, tmp_path):
+    forms = write_random(tmp_path / "forms/intake", 1000).parent
+    office = fleet.machine()
+    office.publish(write_tree(tmp_path / "v1"))
+    office.publish(forms, "forms")
+    run_on(office, "withdraw", "maps")
+    office.start("--seed-from", forms).wait_for("withdrawn")
+    office.verify()

@@ -69,7 +69,8 @@ Result<bool> has_files(disk::FileSystem& disk, const std::string& path) {
   return !files.empty();
 }
 
-// A seed is served in place only if it has that version's files and no others.
+// A seed is served in place only if it has that version's files and no others. A publisher's may be the folder that
+// it has published.
 bool is_copy_of_another(disk::FileSystem& disk, const std::string& state, const crypto::PublicKey& fleet,
                         const std::string& name, const std::string& seed) {
   const Result<Versions> versions = read_versions(disk, state, fleet, IfDenied::leave_out);
@@ -77,7 +78,7 @@ bool is_copy_of_another(disk::FileSystem& disk, const std::string& state, const 
            const auto ends_it = [&](const bundle::SignedHead& head) {
              return head->name == it.head->name && bundle::withdraws(head, it.head);
            };
-           return it.head->name != name && it.place == Place::seed && it.path == seed && it.complete &&
+           return it.head->name != name && (it.served_in_place() ? it.path : it.origin) == seed && it.complete &&
                   it.head.is_trusted() && std::ranges::none_of(read_known_heads(disk, state, fleet), ends_it);
          });
 }
