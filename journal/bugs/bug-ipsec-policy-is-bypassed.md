@@ -12,4 +12,3 @@ The kernel tells nobody but root of a new policy, so a machine with several upli
 **Not tried.** The test machine's kernel has no ESP. So only a tunnel that is down was tried, where the socket has the loopback device's MTU. That one which is up lowers the MTU is from `xfrm_mtu`.
 
 **Still open.** A new policy can be bypassed for 2 s. A policy that selects by the peer's own port or by TCP alone is not seen. Nor is one for IPv6 while its tunnel is down, if the route has an MTU of its own.
-An interface whose IPv6 MTU was lowered by `sysctl` is taken for IPsec, so its IPv6 traffic stays on it.

@@ -193,3 +193,20 @@ def test_a_cable_is_used_once_it_is_plugged_in_beside_a_slow_radio(fleet, lab, t
     laptop.wait_for("complete")
     assert snapshot(laptop.out / "maps") == snapshot(bundle)
     assert received(field, "wire") > 3_000_000
+
+
+def test_a_link_with_a_lower_mtu_for_ipv6_is_not_taken_for_ipsec(fleet, lab, tmp_path):
+    office, field = lab.namespace(), lab.namespace()
+    office.ip("address add 2001:db8:9::1/128 dev lo")
+    for number, name in enumerate(["dish", "phone"], 1):
+        office.ip(f"link add {name} up type veth peer name {name} netns {field.pid}")
+        for end, host in (office, 1), (field, 2):
+            end.ip(f"link set {name} up", f"address add 2001:db8:{number}::{host}/64 dev {name} nodad")
+        field.run("sh", "-c", f"echo 1480 >/proc/sys/net/ipv6/conf/{name}/mtu")
+        field.ip(f"route add default via 2001:db8:{number}::1 metric {number}")
+    office.nft("table ip6 wall { chain in { type filter hook input priority 0; iifname dish udp dport 7400 drop; }; }")
+    source, laptop = fleet.machine(), fleet.machine()
+    source.publish(write_random(tmp_path / "maps.bin", 100_000))
+    office.start(source, "--no-lan")
+    field.start(laptop, "--no-lan", peers=["[2001:db8:9::1]:7400"])
+    laptop.wait_for("complete")

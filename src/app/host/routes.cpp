@@ -10,6 +10,8 @@
 #include <fstream>
 #include <sstream>
 
+#include "app/host/system.hpp"
+
 namespace kestrel::host {
 namespace {
 
@@ -127,7 +129,13 @@ bool may_take_ipsec(const link::Address& to) {
   if (const auto own = first_word(find_attribute(route->value(RTA_METRICS), RTAX_MTU))) return mtu != *own;
   ifreq device{};
   device.ifr_ifindex = static_cast<int>(route->attribute(RTA_OIF).value_or(0));
-  return ::ioctl(probe.get(), SIOCGIFNAME, &device) != 0 || ::ioctl(probe.get(), SIOCGIFMTU, &device) != 0 ||
+  if (::ioctl(probe.get(), SIOCGIFNAME, &device) != 0) return true;
+  if (!to.is_v4()) {  // IPv6 has an MTU of its own on each device, which a router may lower
+    const std::string name(std::data(device.ifr_name));
+    if (const auto own = read_input(fmt::format("/proc/sys/net/ipv6/conf/{}/mtu", name), 16))
+      return *own != fmt::format("{}\n", mtu);
+  }
+  return ::ioctl(probe.get(), SIOCGIFMTU, &device) != 0 ||
          mtu != std::min(static_cast<std::uint32_t>(device.ifr_mtu), kMtuMax);
 }
 
