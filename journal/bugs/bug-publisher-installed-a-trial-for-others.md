@@ -15,3 +15,5 @@ Mixed seed 124, which publishes a version and a trial at once, then never finish
 **Cost.** A publisher whose trial's folder is edited or deleted serves it from the snapshot, and gives no go until the files are back or the trial ends. Its events can give `complete` for the stand-in after that of the trial.
 
 **Test.** `tests/system/test_trials.py`, from `test_a_publisher_runs_its_command…` on.
+
+**A second reader** found that the changed checker still passed a trial in `OUT/NAME`, excused machines other than the signer, and let one served trial go back to another. It now checks all three. What programs read beside a trial is checked only at the end.

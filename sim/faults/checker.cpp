@@ -41,6 +41,7 @@ void Checker::forget_reports() {
   stuck_.clear();
   finished_.clear();
   used_.clear();
+  served_.clear();
 }
 
 void Checker::on_start(Time now, Host& /*host*/) {
@@ -86,7 +87,8 @@ void Checker::on_event(Time now, Host& /*host*/, const node::Event& event) {
                    lost_to_thief_.erase(done.head.id());
                    check_no_rollback(now, done.head);
                    finished_.insert_or_assign(done.head->name, done.head);
-                   if (!only_serves(done.head, done.path)) used_.insert_or_assign(done.head->name, done.head);
+                   if (only_serves(done.head, done.path)) check_is_not_behind(now, done.head, served_);
+                   (only_serves(done.head, done.path) ? served_ : used_).insert_or_assign(done.head->name, done.head);
                    complete_[done.head.id()] = done.path;
                    if (checked_[done.head.id()] == done.path) return;
                    history_.violation(now, host_, "promise 1: {} is complete unchecked", version_name(done.head));
@@ -345,15 +347,19 @@ bool Checker::is_crowded_out(Time now, const node::DiscardedEvent& discarded) co
   return is_replaced(discarded, "room is needed") && (lacks_room(now) || versions > kUnfinishedKept);
 }
 
+void Checker::check_is_not_behind(Time now, const bundle::SignedHead& head,
+                                  const std::map<std::string, bundle::SignedHead>& latest) {
+  const auto found = latest.find(head->name);
+  if (found != latest.end() && found->second.supersedes(head) && !record_.forged.contains(head->name))
+    history_.violation(now, host_, "it went back from {} to {}", version_name(found->second), version_name(head));
+}
+
 // A peer may turn to an older version than one that it has begun, but not below that one's floor.
 void Checker::check_no_rollback(Time now, const bundle::SignedHead& head) {
   if (record_.forged.contains(head->name)) return;
   bundle::SignedHead& newest = newest_.try_emplace(head->name, head).first->second;
   if (head.supersedes(newest)) newest = head;
-  const auto finished = used_.find(head->name);
-  if (finished != used_.end() && finished->second.supersedes(head)) {
-    history_.violation(now, host_, "it went back from {} to {}", version_name(finished->second), version_name(head));
-  }
+  check_is_not_behind(now, head, used_);
   if (head->number < newest->floor) {
     history_.violation(now, host_, "{} is below the floor of {}", version_name(head), version_name(newest));
   }

@@ -75,6 +75,8 @@ class Checker final : public Tap {
   void check_completed(Time now, const store::Completed& completed);
   void check_progress(Time now, const node::BundleStatus& status);
   void check_accusation(Time now, const node::CulpritEvent& culprit);
+  void check_is_not_behind(Time now, const bundle::SignedHead& head,
+                           const std::map<std::string, bundle::SignedHead>& latest);
   void check_no_rollback(Time now, const bundle::SignedHead& head);
   void check_packets(Time now, const bundle::VersionId& version, std::uint32_t segment, bundle::Form form,
                      const std::vector<code::Packet>& packets);
@@ -110,6 +112,7 @@ class Checker final : public Tap {
   std::map<std::string, bundle::SignedHead> stuck_;      // by name: the newest that has met a full disk
   std::map<std::string, bundle::SignedHead> finished_;   // by name: the latest that it has reported complete
   std::map<std::string, bundle::SignedHead> used_;       // the same, but for those that it only serves
+  std::map<std::string, bundle::SignedHead> served_;     // the same, of only those
   std::map<std::string, bundle::SignedHead> installed_;  // by path
   std::map<bundle::VersionId, std::string> counted_;  // to paths: what was complete, and was not taken back in any run
   // These are about the running peer alone.
