@@ -423,10 +423,11 @@ def test_it_leaves_the_machines_choice_of_bundles_alone(fleet, maps, tmp_path):
     office.verify(code=1)
 
 
-def test_it_leaves_the_output_folder_of_a_stopped_peer_alone(fleet, maps, tmp_path):
-    hub, build = fleet.source(maps), write_tree(tmp_path / "build")
-    office = fleet.machine().start(peers=[hub])
-    office.wait_for("complete")
+@pytest.mark.parametrize("out", ["out", "state/bundles"])
+def test_it_leaves_the_output_folder_of_a_stopped_peer_alone(fleet, maps, tmp_path, out):
+    hub, build, office = fleet.source(maps), write_tree(tmp_path / "build"), fleet.machine()
+    office.out = office.folder / out
+    office.start(peers=[hub]).wait_for("complete")
     office.stop()
     before = snapshot(office.out / "maps")
     write_random(maps / "new", 10)
@@ -508,3 +509,16 @@ def test_a_server_that_waits_is_shown_and_told_and_is_no_member_to_count_afterwa
 def test_root_pushes_from_the_services_state_folder_with_a_fleet_file_of_its_own(site):  # noqa: F811
     site.fleet.file.chmod(0o600)
     assert signed(push(site.peer, write_tree(site.files), site.source)) == [1]
+
+
+@known_bug("a restarted relay box that has had only dropped versions takes itself for wiped")
+def test_it_works_at_a_relay_box_once_every_version_has_been_dropped(fleet, maps, tmp_path):
+    hub, key = fleet.machine().start("--relay-only"), tmp_path / "new.key"
+    laptop = fleet.machine().start(peers=[hub])
+    push(fleet.machine(), maps, hub)
+    run_on(laptop, "key", "replace", key, "--drop", "maps", "--peer", hub.address)
+    hub.wait_for("trust", replaced=1)
+    hub.stop()
+    laptop.stop()
+    laptop.start(peers=[hub.start("--relay-only")]).wait_for_log("connected to the fleet")
+    expect("may have been wiped" not in try_push(enrol(fleet, "server", key=key), maps, hub).log(), "it is refused")

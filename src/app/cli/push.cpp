@@ -9,6 +9,7 @@
 #include "app/host/system.hpp"
 #include "bundle/rivalry.hpp"
 #include "core/disk/files.hpp"
+#include "store/installing/switch.hpp"
 #include "store/records/ledger.hpp"
 #include "store/records/trust_files.hpp"
 
@@ -22,7 +23,6 @@ using Stage = hooks::Handover::Stage;
 constexpr Duration kLookEvery = 100ms, kAnswerPatience = 5s;
 constexpr std::uint64_t kNewFleetSeconds = 3600;
 constexpr std::array kPassedOn{"peer", "listen", "stream", "proxy", "up", "down"};
-constexpr const char* kOwnOut = "fetched";  // in the state folder
 
 Exit give_up(Screen& screen, const std::string& reason) {
   screen.warn(reason);
@@ -67,11 +67,11 @@ std::vector<records::BundleStatus> Push::read_bundles() const {
 // With the new files as its seed, it fetches only those parts of the newest version that have changed. A state folder
 // has one output folder, so that of a machine's own peer stays, and the visitor installs nothing there.
 Status Push::start_peer() {
-  const std::string own_out = disk::join(request_.state, kOwnOut);
+  const std::string own_out = disk::join(request_.state, store::kVisitorsOut);
   std::string out = own_out;
   for (const auto& known : read_bundles()) {
     const bool has_moved_along =
-        known.out == disk::join(disk::parent_of(known.out), kOwnOut) && signing_.disk.stat(own_out);
+        known.out == disk::join(disk::parent_of(known.out), store::kVisitorsOut) && signing_.disk.stat(own_out);
     if (!known.out.empty() && !has_moved_along) out = known.out;
   }
   std::vector<std::string> words{host::own_executable(),

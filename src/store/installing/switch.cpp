@@ -36,9 +36,9 @@ Status Switch::held_by_hook() const {
   return failure(Error::Kind::busy, "the --on-complete command is still using {}", bundle::shown(path_));
 }
 
-// A visitor's own output folder lies in the state folder. Any other is that of a peer which is stopped.
+// Any output folder but a visitor's own is that of a peer which is stopped.
 Status Switch::check_is_own() const {
-  if (!context_.config.visits || disk::parent_of(context_.config.out) == context_.config.state) return {};
+  if (!context_.config.visits || context_.config.out == disk::join(context_.config.state, kVisitorsOut)) return {};
   return failure(Error::Kind::busy, "{} changes only once this machine's own peer runs", bundle::shown(path_));
 }
 

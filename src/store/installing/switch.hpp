@@ -10,6 +10,8 @@
 
 namespace kestrel::store {
 
+constexpr const char* kVisitorsOut = "fetched";  // its own output folder, in the state folder
+
 class Switch {
  public:
   // `head` is the version that changes it.
