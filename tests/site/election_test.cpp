@@ -32,6 +32,15 @@ TEST_F(Electing, MakesTheFirstTheGatewayOnceItHasLedForAMoment) {
   EXPECT_TRUE(election.is_gateway());
 }
 
+TEST_F(Electing, WaitsWhileThisPeerHearsNobodyOfItsCrowd) {
+  standing.heard_at = now - 1s;
+  run(2s);
+  EXPECT_FALSE(election.is_gateway());
+  standing.heard_at = now;
+  run(25ms);
+  EXPECT_TRUE(election.is_gateway());
+}
+
 TEST_F(Electing, KeepsTheGatewayUntilAnotherIsClearlyFaster) {
   run(2s);
   run(2s, 46);

@@ -169,7 +169,10 @@ void Election::stand(Time now, const Standing& standing, const IsNeighbour& is_n
   }
   first_since_ = is_first ? std::min(first_since_, now) : kNever;
   const bool displaces = first == best_.begin() && now - standing.fed_inside_at < kElectionTime;
-  gateway_ = is_first && (gateway_ || now - first_since_ >= (displaces ? kDisplaceAfter : kElectionTime));
+  // One that is in a long run of losses seems to be alone.
+  const bool deaf = standing.heard_at < first_since_;
+  const Duration wait = deaf ? 2 * kTakeOverAfter : displaces ? kDisplaceAfter : kElectionTime;
+  gateway_ = is_first && (gateway_ || now - first_since_ >= wait);
 }
 
 }  // namespace kestrel::site

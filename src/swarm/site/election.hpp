@@ -26,7 +26,8 @@ class Election {
     bool stranded = false;               // it gets nothing, and no outsider answers it. Any other candidate goes first
     wire::Help help = wire::Help::none;  // that it would need as the gateway
     bool metered = false;
-    bool lags = false;  // as in Fitness
+    bool lags = false;       // as in Fitness
+    Time heard_at = kNever;  // the latest call on the LAN, if members elect by those
   };
   using IsNeighbour = std::function<bool(const link::PeerId&)>;
 
