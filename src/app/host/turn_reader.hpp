@@ -12,7 +12,8 @@ class TurnReader {
  public:
   static constexpr Duration kUnreadMax = 2ms;  // one rest: longer than reading takes, unless the process is stopped
   static constexpr std::size_t kDatagramsMax = 512;  // in one turn, so that a flood cannot starve timers and the disk
-  // What gathered while the process was stopped keeps its true times for so long, since a stop says nothing of its speed.
+  // What gathered while the process was stopped keeps its true times for so long, since a stop says nothing of its
+  // speed.
   static constexpr Duration kCatchUpMax = 100ms;
 
   TurnReader(Network& network, Time now) : network_(network), now_(now) {}
