@@ -46,6 +46,10 @@ double delay_of(const Parent& parent) { return to_seconds(parent.path().rtt_best
 // A source, or a mirror so close to one that a long path's round trip cannot tell them apart.
 bool is_at_source(const Parent& parent, const Way& its) { return its.delay <= kNoiseShare * delay_of(parent); }
 
+bool is_as_near(const Parent& parent, const Parent& as) {
+  return delay_of(parent) < (1 + 2 * kNoiseShare) * delay_of(as);
+}
+
 bool is_measured(const Parent& parent) { return parent.inflow.counts().received >= kMeasuredPackets; }
 
 Length loss_of(const Parent& parent) {
@@ -166,7 +170,8 @@ void Hops::weigh(Time now, double elapsed, const View& view, const Holder& holde
         assign(other, Role::beside);
     }
   }
-  for (const Holder& other : branches.beside) other.offer->further |= offer->way.delay == 0;
+  for (const Holder& other : branches.beside)
+    other.offer->further |= offer->way.delay == 0 && !is_as_near(*other.parent, *parent);
   if (now - offer->relaying.crowded_at < kCrowdedLasts) return;
   for (const Holder& other : branches.beside) assign(other, Role::beside);
   // While this peer keeps up with the relay, nobody behind that has anything to add.
@@ -266,8 +271,7 @@ std::optional<Hops::Branches> Hops::branches_at(const Holder& relay, const Holde
   for (const Holder& other : all) {
     if (other.parent->near != relay.parent->near) continue;
     const Way& its = other.offer->way;
-    const bool as_near = delay_of(*other.parent) < (1 + 2 * kNoiseShare) * delay_of(*relay.parent);
-    if (is_source && as_near && is_at_source(*other.parent, its)) continue;
+    if (is_source && is_as_near(*other.parent, *relay.parent) && is_at_source(*other.parent, its)) continue;
     Role role = Role::other;
     if (by_delay) {
       // One that does not know its distance is taken to be as far out as this peer.
