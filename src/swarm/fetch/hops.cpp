@@ -170,8 +170,13 @@ void Hops::weigh(Time now, double elapsed, const View& view, const Holder& holde
         assign(other, Role::beside);
     }
   }
-  for (const Holder& other : branches.beside)
-    other.offer->further |= offer->way.delay == 0 && !is_as_near(*other.parent, *parent);
+  const auto mark_further = [&](const Holder& other) {
+    other.offer->further |= holder.offer->way.delay == 0 && !is_as_near(*other.parent, *holder.parent);
+  };
+  std::ranges::for_each(branches.beside, mark_further);
+  for (const Holder& other : branches.behind) {
+    if (other.offer->way.delay == kUnlimited) mark_further(other);
+  }
   if (now - offer->relaying.crowded_at < kCrowdedLasts) return;
   for (const Holder& other : branches.beside) assign(other, Role::beside);
   // While this peer keeps up with the relay, nobody behind that has anything to add.

@@ -1,8 +1,8 @@
 // Finds the relays on this peer's way to a version's source, so that each link on that way carries one copy.
 //
 // Every peer says how far it is from the source. A neighbour is a relay if the way through it is hardly longer than the
-// direct one. Nothing is fetched from beyond a relay, unless that would be clearly faster. See
-// docs/internals/formats/hops.md.
+// direct one. Nothing is fetched from beyond a relay, unless that would be clearly faster. Nor is anything
+// fetched from further away than the sources while those fill this peer's way in. See docs/internals/formats/hops.md.
 #pragma once
 
 #include "swarm/assemble/assembly.hpp"

@@ -43,7 +43,7 @@ struct Offer {
   wire::Way way;
   Role role = Role::other;
   bool in_reserve = false;  // it is the next holder on the way beyond the relays
-  bool further = false;     // than a source, on another branch from there
+  bool further = false;     // than a source, and not known to be on this peer's branch
   Relaying relaying;
 
   [[nodiscard]] bool passed_over() const { return role >= Role::beside; }
