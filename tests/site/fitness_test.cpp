@@ -42,5 +42,14 @@ TEST_F(Lagging, EndsIfTheSuccessorDeliversFarLess) {
   EXPECT_TRUE(!fitness.lags() && fitness.is_missed());
 }
 
+TEST_F(Lagging, DoesNotEndWhileItsOwnDiskKeepsItsRateLow) {
+  run(10s, true, 1, 50);
+  for (int stall = 0; stall < 5; ++stall) {
+    run(2s, false, 1, 0);
+    run(1s, false, 0.5, 50);
+    EXPECT_TRUE(fitness.lags());
+  }
+}
+
 }  // namespace
 }  // namespace kestrel::site

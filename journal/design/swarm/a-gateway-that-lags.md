@@ -44,6 +44,7 @@ and the camp took 1.20 times the bound (one run). Thirty fresh crowds of `bench/
 | Resigning, as the first prototype did | Not built again. It leaves the link idle while the others notice and elect |
 | The successor fetches while the old cast still runs | It met that cast's queue on its own link, ended its start at a tenth of the rate, and stayed there for 5 s. 42.7 s against 35.6 |
 | A thin uplink counted at once | `casting_gateway`, whose uplinks are all thin for 4 s, changed gateway for nothing: 1.50 against 1.35. It must now last 1.5 s more, and ends once the cast outruns the train |
+| Judging by the load of the moment | On real sockets a box took the job back between two stalls of its disk, since it took its own low rate for the camp's. A sound disk's short queue also passed for a fifth of its means. The slow disk's script took 85, 86 and 116 s, the last beside two other scripts on three cores. The square of the queue was too lenient with a slow disk: 51 s on one seed |
 | A probation of 15 s for the old gateway | A wired box emptied its disk's queue as a listener, seemed fit, and took the job back |
 
 Four older faults showed once the job moved more often. Each stopped a hand-over for seconds, or for good.

@@ -27,6 +27,8 @@ void Fitness::review(Time now, const Reading& reading, double elapsed) {
   const double tenure = to_seconds(now - since_) / patience;
   const bool remembers = tenure < kMemory * std::max(1, changes_ * changes_);
   rate::smooth(rate_, reading.rate, elapsed, patience / 3);
+  rate::smooth(load_, reading.load, elapsed, patience / 3);  // sooner than held_, in case all are short
+  if (reading.load > kFullLoad) full_at_ = now;
   if (gateway_) {
     // A successor that does about as well as the last one shows that the members are equals.
     const bool has_equals = 2 * fed_ > rate_ && remembers;
@@ -37,11 +39,10 @@ void Fitness::review(Time now, const Reading& reading, double elapsed) {
     return;
   }
   rate::smooth(fed_, reading.fed, elapsed, reading.fed > fed_ ? patience : kProbation * patience);
-  rate::smooth(held_, kJobCost * reading.load > kFullLoad ? 1 : 0, elapsed, patience);
-  missed_ = tenure > kSettling && tenure < kProbation && reading.follows && reading.load < kFullLoad &&
+  // What it gets says little of the site's rate until it has had room for a while.
+  missed_ = tenure > kSettling && tenure < kProbation && reading.follows && now - full_at_ > reading.patience &&
             rate_ < kFarLess * delivered_;
-  lags_ = (held_ > 0.25 || (delivered_ > 0 && remembers)) &&
-          !missed_;  // sooner than a gateway would, in case all are short
+  lags_ = (kJobCost * load_ > kFullLoad || (delivered_ > 0 && remembers)) && !missed_;
 }
 
 }  // namespace kestrel::site

@@ -30,8 +30,9 @@ class Fitness {
   bool gateway_ = false, lags_ = false, missed_ = false;
   int changes_ = 0;        // how often it has given way
   Time since_ = kLongAgo;  // it took the job, or left it
-  double held_ = 0;        // the share of the time in which it had no room
-  double rate_ = 0;
+  double held_ = 0;        // the share of the time in which it has held the site back
+  double rate_ = 0, load_ = 0;
+  Time full_at_ = kLongAgo;
   double fed_ = 0;        // the rate at which members have fed it, over a long time
   double delivered_ = 0;  // when it last gave way
 };
