@@ -106,7 +106,20 @@ TEST(Rates, KeepUnderAFloodGuard) {
   EXPECT_GE(fleet.host(kLoneLaptop).share(), 0.4);
 }
 
-// About one link in a hundred still falls short, and before this rule one in five did.
+// Jitter hides which end of a batch is dropped. The bound is 40 s.
+TEST(Rates, ComeDownFromAFloodOfAThinPolicedLink) {
+  Scenario scenario = flat_fleet(3, 4, 500, 3.5, 0);
+  for (HostSpec& host : scenario.hosts) host.link.delay_ms = 5;
+  for (HostSpec& host : std::span(scenario.hosts).last(4))
+    host.link = {.up_mbit = 0.7, .down_mbit = 0.7, .delay_ms = 5, .jitter_ms = 5, .queue_ms = 20, .policer = true};
+  scenario.deadline_s = 200;
+  for (scenario.seed = 1; scenario.seed <= 3; ++scenario.seed) {
+    Simulation fleet(scenario);
+    EXPECT_TRUE(fleet.prime() && fleet.finish()) << "seed " << scenario.seed;
+  }
+}
+
+// About one link in a hundred still falls short.
 TEST(Rates, AreThreeQuartersOfAFreshPeersSoonAfterRandomChanges) {
   std::vector<std::string> slow;
   for (std::uint64_t seed = 1001; seed <= 1060; ++seed) {

@@ -1,9 +1,18 @@
-// Known issues: speed under loss.
+// Known issues of speed on changing and lossy links.
+#include "tests/sim/changing_links.hpp"
 #include "tests/sim/open_issues.hpp"
 
 #ifdef NDEBUG  // too dear with sanitizers
 namespace kestrel::sim {
 namespace {
+
+// Nearly all of the links that fall short have a policer, lose half, or have neighbours that are ten times thinner.
+TEST(Rates, DoNotYetRecoverFromEveryRandomChange) {
+  double least = 1;
+  for (const std::uint64_t seed : {170, 127, 241, 27, 341, 86, 460, 465, 592, 1006})
+    if (least >= 0.75) least = ChangingLink(seed).recovery();
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(least, 0.75), "least");
+}
 
 TEST(Rates, DoNotYetKeepTheFifthPromiseBesideACastWithLongRunsOfLoss) {
   const auto seconds = [](std::uint64_t seed, double loss_percent) {

@@ -25,7 +25,6 @@ class Ceiling {
 
   [[nodiscard]] bool stands() const { return age_ < kLapsed; }
   [[nodiscard]] double rate() const { return stands() ? estimate_ * (1 + 0.05 * std::pow(age_ - 1, 3)) : kUnlimited; }
-  [[nodiscard]] bool left_behind(double rate) const { return rate > 2 * estimate_; }
 
  private:
   static constexpr double kPassed = 2.2;  // at a tenth over the estimate

@@ -126,8 +126,7 @@ double Controller::gain_towards(double goal) const {
 
 void Controller::cruise() {
   follow_capacity();
-  const double wary = ceiling_.left_behind(capacity_) ? kGrowthMaxPastOverflow : kGrowthMaxAfterOverflow;
-  const double growth_max = target_.narrowed() ? wary : kGrowthMax;
+  const double growth_max = target_.narrowed() ? kGrowthMaxAfterOverflow : kGrowthMax;
   rate_ = capacity_ * (gain_towards(target()) + std::min(kGrowth * idle_rounds_ * idle_rounds_, growth_max));
   if (latest_.queue > 2 * target() || stale()) enter(State::drain);
 }
@@ -160,7 +159,8 @@ void Controller::end_spell() {
 
 std::optional<double> Controller::watch_delay() {
   if (empty()) unqueued_survival_ = overflow_.survival();
-  if (!queued()) return plateau_ = {}, std::nullopt;
+  // Its test lowers the rate, which raises the target.
+  if (!queued() && plateau_.limit() == kUnlimited) return plateau_ = {}, std::nullopt;
   const bool lossier = overflow_.seems_flooded() && overflow_.survival() < 0.8 * unqueued_survival_;
   const auto found = plateau_.update(latest_, lossier || clock_ - cut_at_ < 8 * latest_.round);
   rate_ = std::min(rate_, plateau_.limit());
@@ -256,7 +256,8 @@ void Controller::judge_trial(Trial& trial) {
   if (clock_ - deaf_until_ < kTrialTime) return;
   if (!overflow_.cut_helped()) {
     // In a crowd, a cut helps only once most have cut far enough.
-    if (overflow_.seems_flooded() && !std::exchange(trial.repeated, true)) return cut(kFloodCut);
+    const bool again = overflow_.seems_flooded() && !std::exchange(trial.repeated, true);
+    if (again || overflow_.survival() < kSurvivalInFlood) return cut(kFloodCut);
     overflow_.accept_loss();
     ceiling_.lift();
     capacity_ = trial.capacity;

@@ -118,7 +118,8 @@ void Intake::measure(Time now, std::span<const Flow> flows) {
     if (!sample.anchor) continue;
     in->silence_ = 0;
     in->link_ = sample.link;
-    const Counts fresh = sample.totals.since(std::exchange(in->gauged_, sample.totals));
+    Counts fresh = sample.totals.since(std::exchange(in->gauged_, sample.totals));
+    fresh.settled -= std::min(fresh.settled, in->meter_.take_lost_in_outages());
     in->loss_.add(fresh);
     loss_.add(fresh);
     double queue =

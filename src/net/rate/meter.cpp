@@ -3,8 +3,8 @@
 namespace kestrel::rate {
 namespace {
 
-constexpr int kOpenMax = 1024, kStreamOpenMax = 16000, kOutagePackets = 100;
-constexpr Duration kOutageMin = 1s, kBacklogLasts = 20ms;
+constexpr int kOpenMax = 1024, kStreamOpenMax = 16000, kOutagePackets = 30;
+constexpr Duration kOutageMin = 800ms, kBacklogLasts = 20ms;
 constexpr Duration kAnchorLife = 3s;                         // longer than between reports
 constexpr double kPatienceMax = 0.1, kPatienceKept = 0.998;  // with each packet that comes in its turn
 
@@ -40,10 +40,10 @@ void Meter::add(Time now, const Label& label, double bytes) {
     top_ = packet;
     if (timely) time_batch(now, label, bytes);
   }
-  // What an outage loses says nothing of the rate.
   if (std::abs(place) >= open_max || (silent && !streamed_ && place >= std::ssize(open_) + kOutagePackets)) {
     settle(kNever);
     if (totals_.settled != label.sequence) count({});
+    if (silent) lost_in_outages_ += static_cast<std::uint16_t>(label.sequence - totals_.settled);
     totals_.settled = label.sequence;
     place = 0;
   }

@@ -17,6 +17,8 @@ class Meter {
   // From now on, a missing packet is late and not lost.
   void expect_stream() { streamed_ = true; }
   Sample take(Time now, Reader reader);
+  // Since the last call. They are in the totals, but say nothing of the rate.
+  double take_lost_in_outages() { return std::exchange(lost_in_outages_, 0); }
 
   // For how long a missing packet is waited for, which is no time at all unless packets overtake each other.
   [[nodiscard]] Duration patience() const { return streamed_ ? kStreamLateness : from_seconds(patience_); }
@@ -48,7 +50,7 @@ class Meter {
   std::array<std::optional<Anchor>, 2> anchors_;
   Time arrived_at_ = kLongAgo, backlog_until_ = kLongAgo;
   Anchor top_;  // the packet with the highest number
-  double patience_ = 0;
+  double patience_ = 0, lost_in_outages_ = 0;
   bool streamed_ = false;
 
   bool last_arrived_ = false;  // of the settled packets

@@ -11,6 +11,7 @@ constexpr double kCleanSurvival = 0.88, kSpotlessSurvival = 0.95;
 constexpr double kBlockPackets = 64, kBlockKept = 0.98;
 // Jitter smears one burst into scattered losses, so a shortfall must last this long, or this many packets.
 constexpr double kProofSeconds = 0.15, kProofPackets = 2000;
+constexpr double kFloodPackets = 1000, kFloodGaps = 10;  // which a brief outage does not make
 
 double deviations_of_skew(const Counts& counts) { return counts.skew / std::sqrt(counts.skew_squared + 1); }
 
@@ -88,7 +89,11 @@ std::optional<double> OverflowDetector::by_skew() const {
 std::optional<double> OverflowDetector::by_shortfall(double packets_per_second) {
   for (const Window& window : windows_) {
     if (window.sum.all.settled < std::min(kProofSeconds * packets_per_second, kProofPackets)) continue;
-    const double seen = std::max(window.run_on(), window.survival()), variance = window.run_on_variance();
+    // What a policer lets through of a great flood comes in runs too.
+    const bool flood =
+        window.packets >= kFloodPackets && window.sum.all.gaps > kFloodGaps && window.survival() < kSurvivalInFlood;
+    const double seen = flood ? window.survival() : std::max(window.run_on(), window.survival()),
+                 variance = window.run_on_variance();
     const double by_best = best_.survival() - kShortfallAlarm * std::sqrt(variance + survival_variance(best_));
     if (seen > std::max(by_best, kSurvivalMin - 2 * std::sqrt(variance)) - kExcessMin) continue;
     alarming_survival_ = window.survival();

@@ -86,9 +86,9 @@ void Path::on_report(Time now, Stamp stamp, std::optional<Stamp> echo) {
   rtt_ = std::max(rtt_, std::min(lag(inbound), lag(outbound)));
 }
 
-// A round already allows for the queues that peers keep.
+// A round already allows for the queues that peers keep, of which each way has two.
 Duration Path::lag(const Direction& back) const {
-  return rtt_min_ + from_seconds(std::max(0.0, back.lasting_ - kTargetMax));
+  return rtt_min_ + from_seconds(std::max(0.0, back.lasting_ - 2 * kTargetMax));
 }
 
 Duration Path::local_rtt_limit() const { return std::min(kLocalRtt, rtt_best_ + kLocalGrowth); }
