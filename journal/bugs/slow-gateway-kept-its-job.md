@@ -7,3 +7,7 @@
 **Fix.** [A gateway that lags gives way](../design/swarm/a-gateway-that-lags.md), which also lists what failed. A member asks for no new segments while its disk's queue is half full.
 
 **Test.** `LaggingGateway.*`.
+
+**What is left.** The script that showed it passed in 4 runs of 12, at 80 to 86 s. The other eight took 107 to 133 s, all on cores shared with other runs. In the two of those that were traced, the job moved at about 14 s and stayed moved,
+and the new gateway fetched at its full rate. But its cast sent only as much as it fetched, so the one other laptop, which loses 30%, fell behind. The likely cause is that a cast goes by the better half of its members,
+which here is the wired box that takes next to nothing. A member whose disk is behind should not count for the cast's loss. That was not tried.
