@@ -42,6 +42,9 @@ Neither can stay as it is. Without the witnesses, `fleet/uneven_uplinks` drops 3
 | `valley`, eight seeds and four others | 1.37 | 1.34, within the noise |
 | `hops/detours`, 12 seeds: the median, and bytes dropped | 1.47, 11.5% | 1.36, 3.8% |
 
+Later changes to rates and parents left `regions` at 1.32 on six new seeds. Keeping holders that are under a tenth further than the source gave 1.29, which is within the noise.
+A far holder that gave no distance had escaped the rule. Counting it gave 1.26 for 1.28, on four seeds.
+
 ### What failed
 
 Each rule was also run on six camps behind sources that can feed one and a half: through one uplink with a deep queue, through a policer, and through thin uplinks of their own.
@@ -79,10 +82,24 @@ These were not kept, and are in [the patch](detours-and-mirrors.patch):
 
 Spreading the times at which children must make way removed nothing that showed: `satellite` took 1.24 either way, although its links dip by a tenth for 3 s when all do so at once.
 
+## On the link bed
+
+These ran on four cores that other work shared, and 0.3.1 was built with `-O1`. All six runs of `errata` ran at once.
+
+| Case | Seed | 0.3.1 | 4ba02bca | Now |
+|---|--:|--:|--:|--:|
+| `regions` | 811 | 1.31, from earlier figures | 1.37 | 1.31 |
+| `regions` | 812 | 1.33, likewise | 1.33 | 1.29 |
+| `regions` | 813 | 1.26 | | 1.45 and 1.27, and 3.32 beside the six runs of `errata` |
+| `errata` | 811, 812, 813 | 2.37, 2.62, 2.50 | | 1.75, 2.31, 2.64 |
+
+So both are about level with 0.3.1 or better, but **neither was as fast in every pair.** In the run of 1.45, the delta's box got half of its rate for 22 s, from about seven parents. That was not traced.
+
 ## What stands in the way
 
 - **`errata` starts after 7 s, of a bound of 19.5.** The head, the index, the patch's index and its table each take a round trip, through an uplink that is full for the first 4 s.
   Forbidding the mesh to fetch from headquarters gives 1.87. In the slowest seeds, budgets at either end fell to 3 to 8 kB/s of 64, and took 20 s to return.
 - **A site has one budget for its siblings and for those beyond their shared link,** so it never sees that link's queue. The hills' link still stands full, and its sources still cut their rate at times.
-- **Nested fleets are no better.** Of seeds 2001 to 2024, the three worst took 2.42, 1.94 and 1.69 before, and 2.62, 1.90 and 1.93 after, in one run each. In 2006, members behind a lossy link fetch
+- **Nested fleets are no better.** Of seeds 2001 to 2024, the three worst took 2.42, 1.94 and 1.69 before, and 2.62, 1.90 and 1.93 after, in one run each. Seeds 2006 to 2013 together went from 1.44 to 1.54, with the same day's
+  changes to rates and parents. Most of that was 2010, which ranged from 1.20 to 2.05 with other dice before, and from 1.19 to 1.72 after. In 2006, members behind a lossy link fetch
   past their box, so that it carries 2.5 copies. Letting a finished, full relay be passed gave 2.20 there, and 1.46 for 1.30 in 2013, so it was left out.
