@@ -60,3 +60,4 @@ So a perfect controller would gain under 1%. The start is six round trips of mee
 A downlink does leave Start early on its senders' queues, but curing that gave 1.25, as did less growth beside a queue and less damping.
 
 With 30% loss, ten seeds of `satellite` took 45.6 s on average and 46.2 s at worst, against a mean of 33.0 s with none. That is 1.40 times at worst.
+Four seeds of `field` took 41.2 s at worst, against 28.7 s, or 1.44 times.
