@@ -8,6 +8,6 @@
 
 **Test.** `LaggingGateway.*`.
 
-**What is left.** The script that showed it passed in 4 runs of 12, at 80 to 86 s. The other eight took 107 to 133 s, all on cores shared with other runs. In the two of those that were traced, the job moved at about 14 s and stayed moved,
+**What is left.** The script that showed it passed in 4 runs of 13, at 80 to 86 s. The other nine took 106 to 133 s, on a busy machine, and include all five of the last build. In the two of those that were traced, the job moved at about 14 s and stayed moved,
 and the new gateway fetched at its full rate. But its cast sent only as much as it fetched, so the one other laptop, which loses 30%, fell behind. The likely cause is that a cast goes by the better half of its members,
 which here is the wired box that takes next to nothing. A member whose disk is behind should not count for the cast's loss. That was not tried.
