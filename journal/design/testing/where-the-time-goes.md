@@ -17,7 +17,75 @@ One machine with 32 cores carries about 1,000 idle peers, or 20 that take 12 GB 
    network's clumps, and one machine has neither them nor the cores for gateways with 16 parents. That needs about 90 camps of three on 180 cores, for ten minutes.
 7. How long does the whole job take with the remedies? That needs a rehearsal with a few camps, and then one full run.
 
-## 12 GB to 5,000 laptops at 300 Mbit/s
+## 12 GB to 5,000 laptops, with full links
+
+One run, of d8aa1131. **Half had the bundle after 504 s, 90% after 561 s, and the last after 727 s.** All 5,000 copies were compared byte by byte and were exact, and no
+reported progress fell. Of the 4,482 laptops that no fault touched, 4,313 were complete in nine minutes.
+
+The fleet, the links and the faults were those of the run before, below, and no machine was left out. **The hosts were kinder:** they took 3% of the median machine's time away, against 10%,
+and over 30% from one machine, against 16. The emulated link and the thin disks had also become cheaper. So much of the shorter tail is not the product's. The median's gain is:
+on machines that lost under 5%, the median camp went from 550 to 503 s.
+
+**The limit is 457 s:** 12 GB over 300 Mbit/s, less 30%. Headers make that about 483 s, and a cast to 19 laptops must add 2.7%, which gives 496. A laptop that was down for a minute needs 60 s more.
+
+| Phase, in seconds from the start | Half | 90% | The last |
+|---|--:|--:|--:|
+| Has heard of the version | 1.6 | 3.2 | 3.5 |
+| Has reported its first data | 5.4 | 6.2 | 7.3 |
+| Has half of the bundle | 258 | 316 | 473 |
+| Has saved all of it | 504 | 561 | 727 |
+| **Is complete** | **504** | **561** | **727** |
+| The goal | 510 | 570 | **640, missed** |
+| The run before | 559 | 592 | 896 |
+| This run, over the limit | 1.10 | 1.23 | 1.59 |
+| The 4,482 that were neither killed nor cut off | 504 | 520 | 727 |
+| The 500 that were killed | 563 | 579 | 726 |
+
+The long tail is 167 s. After 640 s, 27 laptops of three camps were left. The camp that was cut off took 565 s, and a killed laptop ended 60 s after its camp.
+
+| Share of the first 561 s, as a mean | All laptops | The last 10% |
+|---|--:|--:|
+| Receiving from a cast | 84.6% | 86.7% |
+| Receiving by unicast, mostly as a gateway | 4.4% | 2.2% |
+| Complete, and waiting for the others | 8.3% | |
+| Killed | 1.2% | 9.4% |
+| Waiting for its index or first data | 1.4% | 1.6% |
+| Its downlink was busy; with bytes that it kept | 87.3%; 81.3% | 84.8%; 78.6% |
+| Sending, in links of 300 Mbit/s | 8.4% | 4.4% |
+| Computing, in cores | 14.9% | 14.3% |
+| Its loop was ready, but waited for a core | 7.7% | 9.3% |
+| Its disk had a request | 5.6% | 8.0% |
+
+The median gateway filled 98% of its link, from 13 parents. Of all data packets 2.9% were useless. A listener took 5.8 ms for each MB and 103 MB of memory, and a camp's busiest laptop 18.6 ms,
+so **the processor time hardly fell.** A camp's largest process had 211 MB at the median and 255 at most, where the goal is 160. The sources had 272 MB, against 688.
+
+**Why the last were last.** Of the last 500, 395 had been killed and 19 cut off. The rest were on slower machines.
+
+| Time that the host took away | Camps | The median camp | The slowest |
+|---|--:|--:|--:|
+| Under 5% | 162 | 503 s | 565 s, which was cut off |
+| 5 to 10% | 54 | 506 s | 534 s |
+| 10 to 20% | 27 | 518 s | 550 s |
+| 20 to 30% | 6 | 572 s | 639 s |
+| 44% | 1 | 726 s | |
+
+**What each change gave.** Only the first was measured by itself on real machines.
+
+| Change | Its gain |
+|---|---|
+| [A downlink goes by its flows' least delay](../net/clumps-and-many-parents.md) | 90 gateways: from 22.8 to 24.2 MB/s, which is about 30 s here |
+| [Fewer parents](../swarm/thin-parents.md) | Simulated: from 17 to 12, at the same rate |
+| [A cheaper gateway and listener](../app/a-gateways-loop.md) | On one machine: 14% and 9% of their processor time, the second mostly in the emulated link |
+| [A late caster makes up more](../swarm/what-a-cast-loses.md) | Simulated, with a caster that is stopped for 40% of the time: 3% |
+| [A gateway that lags gives way](../swarm/a-gateway-that-lags.md) | Likely none here, since a camp's laptops share one machine |
+
+**What stands in the way now.** The median is within 2% of what headers and the cast allow, and the 90% is set by the killed laptops' minute. The last are short of processor time.
+A camp needs about four cores. In a rehearsal, one whose host took 55% worked on 2.9, was idle on 0.7, and took 1.5 times as long as the others. Its profile was flat: 55% in the 20 loops, 18% in
+their disk threads, 12% in the thin disks, and no function of the kernel or the C library over 6%. So only less work for each byte in a listener would shorten that tail.
+
+The run cost 643 core-hours, of which adding 250 machines took 142. Two rehearsals with eight camps cost 20.
+
+## The second run, at 300 Mbit/s
 
 One run, of 86acfe21. **Half had the bundle after 559 s, 90% after 592 s, and the last after 896 s.** Nine minutes are missed: 1,075 laptops were complete
 by then, and 4,642 after ten. All 5,000 said `complete`, and no reported progress fell. **4,980 copies were compared byte by byte, and all were exact.** The
@@ -76,7 +144,7 @@ A killed laptop finished 32 s after its camp, since it catches up only when the 
 **What stands in the way of nine minutes: gateways are not fed fast enough.** Even on undisturbed machines the median camp took 550 s. The median gateway saved 21.6 to 22.2 MB/s from
 start to end, where its link allows 25, and its camp kept up with it. It had 17 to 20 parents, and 0.1% of what it got was useless. With 40 camps, gateways saved about 24 MB/s. So this
 shows only at full size. I did not trace it, and no budget is left for another run. My guess is that gateways all stand at the same front, and a parent seldom has anything that its child lacks.
-At 24 MB/s the median would be about 510 s.
+At 24 MB/s the median would be about 510 s. ([That guess was wrong.](../net/clumps-and-many-parents.md))
 
 The run cost 747 core-hours, of which adding 236 machines took 119 and waiting for the last 30 camps to finish and compare about 195.
 
