@@ -28,6 +28,23 @@ TEST_P(ChoiceOfParents, ACampFeedsItselfWhereItsGatewayCannotFeedEveryMember) {
   EXPECT_LT(run_to_end(scenario)["source_copies_out"], 1.15);
 }
 
+#ifdef NDEBUG  // too dear with sanitizers
+TEST_P(ChoiceOfParents, AFastContactSpeedsUpWhileACrowdAsksOnlyForPages) {
+  Result<Scenario> scenario = parse_scenario(R"(
+    bundle = {mb = 1000}
+    group = [
+      {name = "origin", role = "source", up_mbit = 5000, down_mbit = 5000, delay_ms = 0.1},
+      {name = "laptop", count = 250, up_mbit = 0.5, down_mbit = 2, delay_ms = 15, loss_percent = 30}]
+  )");
+  ASSERT_TRUE(scenario);
+  scenario->seed = GetParam();
+  Simulation fleet(*scenario);
+  ASSERT_TRUE(fleet.prime());
+  fleet.run_for(4s);
+  EXPECT_GT(summarise(fleet)["source_copies_out"], 0.02);  // twenty times what one child's link has carried
+}
+#endif
+
 INSTANTIATE_TEST_SUITE_P(Seeds, ChoiceOfParents, testing::Range<std::uint64_t>(1, 3));
 
 }  // namespace

@@ -69,9 +69,13 @@ void Outlet::on_feedback(Time now, FlowId id, Outflow& flow, Path& path, const F
     controller_.vouch_for(feedback.grant);
     path.lengthen(path.outbound, queue);  // in case the receiver finds that it is the path's own delay
   }
-  const auto reading = gauge_.read(now);
+  auto reading = gauge_.read(now);
   if (!reading) return;
   smooth(waiting_, std::exchange(spilled_, false) ? 0 : 1, reading->elapsed, 0.1);
+  // The gauge cannot time the short flows of a crowd that asks for pages. But with no queue, all that is sent passes.
+  smooth(spent_, saturated() ? rate() : 0, reading->elapsed, reading->round);
+  if (starting() && reading->queue < kTargetMin && reading->through < spent_ / 2)
+    reading->through = reading->sent = spent_;
   if (const auto delay = controller_.update(*reading, saturated())) {
     gauge_.forget_queue(longer_by_ = *delay);
     longer_at_ = now;
