@@ -1,19 +1,19 @@
-# A publisher installed a trial that did not name it, and ran its command on it
+# A publisher installs a trial that does not name it, and runs its command on it
 
-**Found by** a model testing the clients.
+**Found by** a model testing the clients. **Half fixed.**
 
 **Cause.** A publisher installs a copy if `OUT/NAME` exists. Neither that nor the command asked whom the version was for.
 
-**Fix.** Such a trial is only served. The version that is meant for the machine stands in for it: the peer watches that in `OUT/NAME`, and the command, `status` and `verify` go by it.
-While `OUT/NAME` lacks it whole, it is the store's target, and the trial is lent. See `records/own_trial.hpp`.
+**Fix.** The command is not run on a trial for others that is only served. That trial has the standing of the earlier version's command.
 
-**What failed.** A first fix only left the trial in place, and was undone, since the simulator's checker required `OUT/NAME` to show it. The second gave no go while `OUT/NAME` lacked the stand-in.
-Mixed seed 124, which publishes a version and a trial at once, then never finished.
+**Still open.** A publisher with a copy of its own installs the trial, and runs its command on it.
 
-**The checker had the bug as its rule.** It now requires that `OUT/NAME` has the files that are meant for the machine, and that the trial's own are right where they lie. A trial that is only served no longer counts as a version to go back from.
+**What failed.** Leaving such a trial in place cured the script, and failed the mixed seeds 32 and 7020: the publisher went back to an earlier version.
+It was undone. The store takes a published version for one that the machine has had whole, and the simulator's checker requires that `OUT/NAME` shows it.
+A fix must keep the installed version as the target, and serve the trial beside it.
 
-**Cost.** A publisher whose trial's folder is edited or deleted serves it from the snapshot, and gives no go until the files are back or the trial ends. Its events can give `complete` for the stand-in after that of the trial.
+A second try did that, in [this patch](bug-publisher-installed-a-trial-for-others.patch), and was undone too. It cured both this and the go with no run. But the publisher got no go if
+[its trial had taken the earlier version's folder](bug-trial-took-the-folder-that-a-command-needed.md), which was mended, or if the trial's folder was edited or deleted. And `status` called
+its own trial not complete, which failed all four of the mixed histories on real processes. The fault suite had to be changed for it as well, and a second reader found that change laxer.
 
-**Test.** `tests/system/test_trials.py`, from `test_a_publisher_runs_its_command…` on.
-
-**A second reader** found that the changed checker still passed a trial in `OUT/NAME`, excused machines other than the signer, and let one served trial go back to another. It now checks all three. What programs read beside a trial is checked only at the end.
+**Test.** `tests/system/test_trials.py`, the last two. One is an expected failure.

@@ -1,11 +1,9 @@
-# A publisher's new command counted without a run during its own trial
+# A publisher's new command counts without a run during its own trial
 
-**Found by** a model that tested the rule that a publisher runs no command on a trial for others. 0.4.0 did not have it.
+**Found by** a model that tested the rule that a publisher runs no command on a trial for others. This is open, and 0.4.0 did not have it.
 
-**Cause.** After a restart only the trial was reported complete, so there was nothing to run the command on. `Records::owed` then looked only for failed attempts.
+**Cause.** After a restart the publisher holds only the trial, so it has nothing to run the command on. `Records::owed` then looks only for failed attempts.
 
-**Fix.** The command is owed for the version that stands in for the trial, and is run on that.
+**Not tried.** Withholding the go would last until the trial ends.
 
-**Cost.** If that version's folder has since been changed, the command needs [a copy of it](bug-trial-took-the-folder-that-a-command-needed.md).
-
-**Test.** `tests/system/test_trials.py`, `test_a_command_that_a_publisher_is_given…`.
+**Test.** An expected failure in `tests/system/test_trials.py`.

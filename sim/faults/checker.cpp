@@ -40,8 +40,6 @@ void Checker::forget_reports() {
   newest_.clear();
   stuck_.clear();
   finished_.clear();
-  used_.clear();
-  served_.clear();
 }
 
 void Checker::on_start(Time now, Host& /*host*/) {
@@ -87,8 +85,6 @@ void Checker::on_event(Time now, Host& /*host*/, const node::Event& event) {
                    lost_to_thief_.erase(done.head.id());
                    check_no_rollback(now, done.head);
                    finished_.insert_or_assign(done.head->name, done.head);
-                   if (only_serves(done.head, done.path)) check_is_not_behind(now, done.head, served_);
-                   (only_serves(done.head, done.path) ? served_ : used_).insert_or_assign(done.head->name, done.head);
                    complete_[done.head.id()] = done.path;
                    if (checked_[done.head.id()] == done.path) return;
                    history_.violation(now, host_, "promise 1: {} is complete unchecked", version_name(done.head));
@@ -207,8 +203,7 @@ void Checker::check_completed(Time now, const store::Completed& completed) {
   const Truth& wanted = truth(completed.version);
   const std::string in_out = name_at(storage_.disk, out_path(wanted.head));
   const std::string& path = wanted.head->withdrawn ? in_out : completed.path;
-  // Outcome checks what programs read beside a trial for others.
-  if (path != in_out && storage_.disk.outside().stat(in_out) && !only_serves(wanted.head, path)) {
+  if (path != in_out && storage_.disk.outside().stat(in_out)) {
     history_.violation(now, host_, "promise 1: {} is complete, but programs read {}", version_name(wanted.head),
                        in_out);
   }
@@ -228,11 +223,6 @@ void Checker::check_completed(Time now, const store::Completed& completed) {
   if (!harmed_) compare(medium, "with nothing unsynced kept, ");
   checked_[completed.version] = counted_[completed.version] = completed.path;
   if (path == in_out) installed_.insert_or_assign(path, wanted.head);
-}
-
-bool Checker::only_serves(const bundle::SignedHead& head, const std::string& path) const {
-  return path != name_at(storage_.disk, out_path(head)) && !head->audience.empty() &&
-         std::ranges::count(head->audience, host_.spec().name) == 0;
 }
 
 bool Checker::holds(const bundle::VersionId& version) const {
@@ -347,19 +337,15 @@ bool Checker::is_crowded_out(Time now, const node::DiscardedEvent& discarded) co
   return is_replaced(discarded, "room is needed") && (lacks_room(now) || versions > kUnfinishedKept);
 }
 
-void Checker::check_is_not_behind(Time now, const bundle::SignedHead& head,
-                                  const std::map<std::string, bundle::SignedHead>& latest) {
-  const auto found = latest.find(head->name);
-  if (found != latest.end() && found->second.supersedes(head) && !record_.forged.contains(head->name))
-    history_.violation(now, host_, "it went back from {} to {}", version_name(found->second), version_name(head));
-}
-
 // A peer may turn to an older version than one that it has begun, but not below that one's floor.
 void Checker::check_no_rollback(Time now, const bundle::SignedHead& head) {
   if (record_.forged.contains(head->name)) return;
   bundle::SignedHead& newest = newest_.try_emplace(head->name, head).first->second;
   if (head.supersedes(newest)) newest = head;
-  check_is_not_behind(now, head, used_);
+  const auto finished = finished_.find(head->name);
+  if (finished != finished_.end() && finished->second.supersedes(head)) {
+    history_.violation(now, host_, "it went back from {} to {}", version_name(finished->second), version_name(head));
+  }
   if (head->number < newest->floor) {
     history_.violation(now, host_, "{} is below the floor of {}", version_name(head), version_name(newest));
   }

@@ -44,8 +44,6 @@ class Checker final : public Tap {
   [[nodiscard]] bool finished(const bundle::VersionId& version) const {
     return std::ranges::any_of(finished_, [&](const auto& entry) { return entry.second.id() == version; });
   }
-  // Whether a version that is complete at `path` is a trial for others, which its programs are not given.
-  [[nodiscard]] bool only_serves(const bundle::SignedHead& head, const std::string& path) const;
   // Whether it has finished that version, has not taken that back, and has its files.
   [[nodiscard]] bool holds(const bundle::VersionId& version) const;
   // That the files of a complete version are still right.
@@ -75,8 +73,6 @@ class Checker final : public Tap {
   void check_completed(Time now, const store::Completed& completed);
   void check_progress(Time now, const node::BundleStatus& status);
   void check_accusation(Time now, const node::CulpritEvent& culprit);
-  void check_is_not_behind(Time now, const bundle::SignedHead& head,
-                           const std::map<std::string, bundle::SignedHead>& latest);
   void check_no_rollback(Time now, const bundle::SignedHead& head);
   void check_packets(Time now, const bundle::VersionId& version, std::uint32_t segment, bundle::Form form,
                      const std::vector<code::Packet>& packets);
@@ -111,8 +107,6 @@ class Checker final : public Tap {
   std::map<std::string, bundle::SignedHead> newest_;     // by name: the newest that it has reported progress of
   std::map<std::string, bundle::SignedHead> stuck_;      // by name: the newest that has met a full disk
   std::map<std::string, bundle::SignedHead> finished_;   // by name: the latest that it has reported complete
-  std::map<std::string, bundle::SignedHead> used_;       // the same, but for those that it only serves
-  std::map<std::string, bundle::SignedHead> served_;     // the same, of only those
   std::map<std::string, bundle::SignedHead> installed_;  // by path
   std::map<bundle::VersionId, std::string> counted_;  // to paths: what was complete, and was not taken back in any run
   // These are about the running peer alone.

@@ -31,7 +31,7 @@ std::uint64_t Bundle::highest_number() const {
   return versions_.empty() ? 0 : std::ranges::max(versions_, {}, &Version::number).number;
 }
 
-std::vector<Version> Bundle::due(const std::string& machine, bool with_own_trials) const {
+std::vector<Version> Bundle::due(const std::string& machine) const {
   std::vector<Version> best;
   // Twice, since a rollback may have been signed before the trial that it ends.
   for (std::size_t at = 0; at < 2 * versions_.size(); ++at) {
@@ -39,8 +39,7 @@ std::vector<Version> Bundle::due(const std::string& machine, bool with_own_trial
     if (std::ranges::count(best, version.serial, &Version::serial) > 0) continue;
     const bool ends_its_trial = version.is_rollback && !best.empty() && !best.front().to.empty() &&
                                 std::ranges::includes(version.to, best.front().to);
-    const bool is_own = with_own_trials && version.signer == machine;
-    if (!version.to.empty() && !version.to.contains(machine) && !is_own && !ends_its_trial) continue;
+    if (!version.to.empty() && !version.to.contains(machine) && version.signer != machine && !ends_its_trial) continue;
     if (!best.empty() && rank(version) > rank(best.front())) best.clear();
     if (best.empty() || rank(version) == rank(best.front())) best.push_back(version);
   }

@@ -38,7 +38,7 @@ class Bundle {
   [[nodiscard]] const std::vector<Version>& versions() const { return versions_; }
   [[nodiscard]] std::uint64_t highest_number() const;
   // What a machine that asks for the bundle must end with. If rivals have one number, any of them will do.
-  [[nodiscard]] std::vector<Version> due(const std::string& machine, bool with_own_trials = true) const;
+  [[nodiscard]] std::vector<Version> due(const std::string& machine) const;
   // Whether a rollback that gets this number may bring that content.
   [[nodiscard]] bool may_go_back_to(Content content, std::uint64_t number) const;
 

@@ -55,16 +55,9 @@ std::string Outcome::misplaced(const Host& host) const {
     }
     // A publisher or a seed may serve the files where they are.
     const bundle::SignedHead& head = bundle.heads[version->serial];
-    const std::string& path = trial_.checker(host.index()).path_of(head.id());
-    const bool is_for_others =
-        version->signer == host.spec().name && !version->to.empty() && !version->to.contains(version->signer);
-    const bool only_serves = is_for_others && trial_.checker(host.index()).only_serves(head, path);
-    const FileTree found = installed.empty() || only_serves ? read_tree(disk(host), path) : installed;
+    const FileTree found =
+        installed.empty() ? read_tree(disk(host), trial_.checker(host.index()).path_of(head.id())) : installed;
     if (found != operators_.files(version->content)) return "it has other files than those of " + version_name(head);
-    const auto is_installed = [&](const model::Version& it) { return installed == operators_.files(it.content); };
-    if (is_for_others && !installed.empty() &&
-        std::ranges::none_of(operators_.bundles().at(name).model.due(host.spec().name, false), is_installed))
-      return "its programs have other files than are meant for it, beside its trial " + version_name(head);
     // Of rivals, the whole fleet must choose the same.
     for (const Host& other : trial_.fleet.hosts()) {
       const std::optional<model::Version> rival = reported(other, name);

@@ -5,7 +5,6 @@
 #include "store/homes/door.hpp"
 #include "store/homes/modes.hpp"
 #include "store/installing/installer.hpp"
-#include "store/records/own_trial.hpp"
 #include "store/records/paths.hpp"
 #include "store/records/pointer.hpp"
 #include "store/records/snapshot.hpp"
@@ -39,7 +38,7 @@ void Keeper::begin(std::unique_ptr<SavedVersion> version) {
   account_.emplace(context_, *version_);
   account_->set_waiting(false);
   stage_ = Stage::found;
-  saved_ = out_checked_ = copy_owed_ = is_for_others_ = false;
+  saved_ = out_checked_ = copy_owed_ = false;
   look_at_places_at_ = evict_at_ = kLongAgo;
   lapsed_seed_.clear();
   eviction_.emplace(context_, history_);
@@ -474,8 +473,7 @@ Status Keeper::leave_place_if_out_exists() {
   const bool is_wanted = lock && ((is_published && !completed()) || lock->is_read(head()->name));
   const bool holds_more = is_wanted && !copy_owed_ && find_difference(location_->top, Place::seed) != "" &&
                           (!is_published || find_difference(location_->top, Place::published) == "");
-  copy_owed_ = copy_owed_ || ((holds_more || (is_wanted && stands_in_)) && check_way(false)) ||
-               history_.hidden(version_->ledger());
+  copy_owed_ = copy_owed_ || (holds_more && check_way(false)) || history_.hidden(version_->ledger());
   const Result<bool> needed = copy_owed_ || location_->top == records::shown_top(context_.disk, target)
                                   ? copy_owed_
                                   : records::has_name(context_.disk, target);
@@ -490,6 +488,8 @@ Status Keeper::leave_place_if_out_exists() {
     KESTREL_TRY(download());
     if (saved_) account_->record_problem("");
   }
+  out_checked_ = true;
+  std::ignore = save_first();  // a peer whose disk is full can still serve
   return {};
 }
 
@@ -507,16 +507,11 @@ Result<Time> Keeper::step_holding(Time now) {
     look_at_places_at_ = now + kLookAtPlacesEvery;
     const bool published = ledger()->place == Place::published || !ledger()->origin.empty();
     if (location_) spare_shelf_->review(now, location_->shelf, *location_->index, published);
-    is_for_others_ = records::is_published_for_others(context_.disk, context_.config.state, *ledger());
-    if (source_) {
-      if (!is_for_others_) KESTREL_TRY(leave_place_if_out_exists());
-      out_checked_ = true;
-      std::ignore = save_first();  // a peer whose disk is full can still serve
-    }
+    if (source_) KESTREL_TRY(leave_place_if_out_exists());
   }
   if (source_ && source_->hung()) std::erase(seeds_, lapsed_seed_ = location_->top);
   if (source_ && source_->disappointed()) start_over();
-  if (source_ && source_->lapsed(now) && !is_for_others_ && check_way(false)) {
+  if (source_ && source_->lapsed(now) && check_way(false)) {
     if (version_->ledger().place == Place::seed) lapsed_seed_ = location_->top;
     start_over();
   }

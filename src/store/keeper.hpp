@@ -37,8 +37,6 @@ class Keeper {
   // False if the request is about another version, and so has not been answered.
   bool handle(const Request& request);
   void doubt(std::uint32_t segment);
-  // For a later trial, whose files may have taken the target's place. See records/own_trial.hpp.
-  void set_standing_in(bool stands_in) { stands_in_ = stands_in; }
 
   // Does one short piece of work, and returns when to come back.
   Time step(Time now);
@@ -131,7 +129,7 @@ class Keeper {
   std::optional<Removal> removal_;
   std::shared_ptr<Location> location_;
   unsigned looks_owed_ = 0;
-  bool out_checked_ = false, is_for_others_ = false, stands_in_ = false;
+  bool out_checked_ = false;
   bool copy_owed_ = false;  // OUT/NAME has been seen
   Time look_at_places_at_ = kLongAgo, evict_at_ = kLongAgo;
   std::string eviction_problem_;  // the last one told

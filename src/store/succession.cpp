@@ -5,10 +5,8 @@
 #include "bundle/target.hpp"
 #include "net/trust/records.hpp"
 #include "store/found_trees.hpp"
-#include "store/records/own_trial.hpp"
 #include "store/records/packet_log.hpp"
 #include "store/records/paths.hpp"
-#include "store/records/pointer.hpp"
 #include "store/records/protests.hpp"
 #include "store/shown_head.hpp"
 
@@ -223,25 +221,6 @@ void Succession::take(const Trust& news) {
   if (weigh_again()) choose([&](const Ledger& ledger) { return &ledger == keeper_.ledger(); }, mended_);
 }
 
-const Ledger& Succession::ledger_of(const VersionId& version) const {
-  return is_target(version) ? *target() : history_.find(version)->ledger();
-}
-
-// Only a target is installed or repaired, so the version that stands in is that for as long as OUT/NAME lacks it, or
-// the
-// --on-complete command waits for a whole copy of it.
-VersionId Succession::choose_beside_trial() {
-  const Ledger& trial = ledger_of(*trial_);
-  const std::string name = paths::installed(context_.config.out, trial.head);
-  const Ledger* own = records::find_stand_in(context_.disk, context_.config.state, trial, ledgers());
-  const std::string shown = records::shown_top(context_.disk, name);
-  if (own == nullptr || shown == trial.path) return *trial_;
-  const auto& lock = context_.config.switch_lock;
-  const bool is_awaited = lock && lock->is_read(trial.head->name) && lock->is_free(trial.head->name);
-  if (!own->in_out() && !is_awaited && records::has_name(context_.disk, name) == false) return *trial_;
-  return shown == own->top() && (own == target() ? keeper_.completed() : own->complete) ? *trial_ : own->head.id();
-}
-
 void Succession::choose(const Test& obtainable, const std::optional<VersionId>& mending) {
   weigh_again();
   std::vector<bundle::Candidate> candidates;
@@ -258,10 +237,7 @@ void Succession::choose(const Test& obtainable, const std::optional<VersionId>& 
     const bool to_mend = mending == ledger->head.id() && ledger->in_out();
     candidates.push_back({&ledger->head, ledger->whole() && !to_mend, obtainable(*ledger), ledger == keeper_.ledger()});
   }
-  VersionId chosen = bundle::choose_target(candidates).id();
-  trial_.reset();
-  if (records::is_published_for_others(context_.disk, context_.config.state, ledger_of(chosen))) trial_ = chosen;
-  if (trial_) chosen = choose_beside_trial();
+  const VersionId chosen = bundle::choose_target(candidates).id();
   record_at_ = kLongAgo;
   history_.restart_pruning();
   quarantine_.review();
@@ -362,7 +338,7 @@ void Succession::keep_room_in_outage(Time now) {
 void Succession::serve_from(const ServeFrom& request) {
   const VersionId& id = request.head.id();
   learn(request.head);
-  const Ledger& known = ledger_of(id);
+  const Ledger& known = is_target(id) ? *keeper_.ledger() : history_.find(id)->ledger();
   if (known.place == Place::published && known.path == request.path) return;
   if (known.in_out() && (known.origin == request.path || paths::overlap(request.path, known.path))) return;
   const std::unique_ptr<SavedVersion> old = is_target(id) ? keeper_.release().version : history_.take(id);
@@ -477,8 +453,7 @@ void Succession::lend_others() {
 
 Time Succession::watch_installed(Time now) {
   const Ledger& target = *keeper_.ledger();
-  const bool is_in_use = target.in_out() || (keeper_.completed() && !trial_);
-  const Ledger* ledger = is_in_use ? nullptr : history_.installed_before(target.head);
+  const Ledger* ledger = target.in_out() || keeper_.completed() ? nullptr : history_.installed_before(target.head);
   if (ledger == nullptr || !ledger->head.is_trusted() || history_.withdrawn(*ledger, target)) {
     sentry_.reset();
     watched_.reset();
@@ -517,10 +492,6 @@ Time Succession::hide_untrusted(Time now) {
 
 Time Succession::step(Time now) {
   read_drive(now);
-  if (trial_ && target() != nullptr && keeper_.ready() && now >= review_trial_at_) {
-    review_trial_at_ = now + kReadDriveEvery;
-    if (!is_target(choose_beside_trial())) choose([&](const Ledger& ledger) { return &ledger == target(); });
-  }
   const Time hide_at = hide_untrusted(now);
   if (target() == nullptr) return hide_at;
   // The target's first pages are asked for before these syncs.
@@ -530,11 +501,9 @@ Time Succession::step(Time now) {
   end_refuted_finding();
   const bool was_completed = keeper_.completed(), was_blocked = keeper_.is_blocked();
   const bool was_whole = keeper_.ledger()->whole();
-  keeper_.set_standing_in(trial_ && !is_target(*trial_));
   const std::size_t versions = history_.versions().size();
   Time next = std::min({keeper_.step(now), lender_.step(now, *keeper_.ledger()), record_at_, hide_at});
   if ((was_completed && !keeper_.completed()) || was_blocked != keeper_.is_blocked()) read_drive_at_ = kLongAgo;
-  if (was_completed != keeper_.completed()) review_trial_at_ = kLongAgo;
   if (keeper_.completed()) gave_way_at_bytes_ = 0, fruitless_turns_ = 0;
   if (keeper_.is_refused() || keeper_.ledger()->whole()) resumed_room_.release();
   if (keeper_.completed() && !was_completed) note_shown_head(context_, *keeper_.ledger());

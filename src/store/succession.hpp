@@ -65,8 +65,6 @@ class Succession {
   void serve_from(const ServeFrom& request);
   [[nodiscard]] std::vector<const Ledger*> ledgers() const;
   [[nodiscard]] const Ledger& newest() const;
-  [[nodiscard]] const Ledger& ledger_of(const VersionId& version) const;
-  VersionId choose_beside_trial();
   // An installed version is open to be chosen again only by `mending`.
   void choose(const Test& obtainable, const std::optional<VersionId>& mending = std::nullopt);
   // Whether the disk has room for that version in the target's place, but may have none once the target is installed.
@@ -93,8 +91,7 @@ class Succession {
   Quarantine quarantine_;
   trust::SharedRecords trust_;
   std::optional<bundle::SignedHead> shown_;  // one that OUT/NAME leads to, though no ledger says so
-  std::optional<VersionId> trial_;           // the chosen version, if it was published here for others
-  Time read_drive_at_ = kLongAgo, review_trial_at_ = kLongAgo;
+  Time read_drive_at_ = kLongAgo;
   bool knows_staged_trees_ = false;
   std::optional<VersionId> mended_;  // the target, if it was installed already when it was chosen
   std::optional<VersionId> paused_;  // the update that has made way for it, until another version is the target

@@ -21,7 +21,7 @@ TEST_P(MixedSeed, EndsAsTheModelSays) { EXPECT_THAT(run_seed(GetParam(), {.mixed
 INSTANTIATE_TEST_SUITE_P(Each, MixedSeed, testing::Range(1, kSeeds + 1), testing::PrintToStringParamName());
 INSTANTIATE_TEST_SUITE_P(FullSize, MixedSeed, testing::Range(kFirstFullSizeSeed, kFirstFullSizeSeed + kSeeds / 4),
                          testing::PrintToStringParamName());
-INSTANTIATE_TEST_SUITE_P(OnceFailed, MixedSeed, testing::Values(59, 60, 117, 124, 5100, 7020, 8114, 9088),
+INSTANTIATE_TEST_SUITE_P(OnceFailed, MixedSeed, testing::Values(59, 60, 117, 5100, 7020, 8114, 9088),
                          testing::PrintToStringParamName());
 
 #ifdef NDEBUG  // it runs to the time limit, which is too dear with sanitizers

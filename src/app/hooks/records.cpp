@@ -2,10 +2,10 @@
 
 #include "bundle/fate.hpp"
 #include "store/records/ledger.hpp"
-#include "store/records/own_trial.hpp"
 #include "store/records/passed.hpp"
 #include "store/records/paths.hpp"
 #include "store/records/records.hpp"
+#include "store/records/state_folder.hpp"
 #include "store/records/versions.hpp"
 
 namespace kestrel::hooks {
@@ -110,17 +110,17 @@ void Records::name_home_of_success(const bundle::SignedHead& head) {
   if (const std::string home = home_of(head); !home.empty()) std::ignore = save_success(head, home);
 }
 
-std::optional<Records::Subject> Records::subject_of(const bundle::SignedHead& head, const std::string& path) const {
+bool Records::is_for_others(const bundle::SignedHead& head) const {
   const auto ledger = records::read_ledger(disk_, state_, to_hex(head.id()));
-  if (!ledger || !records::is_published_for_others(disk_, state_, *ledger)) return Subject{head, path};
-  const std::optional<records::Ledger> own = records::read_version_in_use(disk_, state_, *ledger);
-  return own ? std::optional(Subject{own->head, own->top()}) : std::nullopt;
+  if (!ledger || ledger->place != records::Place::published || head->audience.empty()) return false;
+  const std::string name = records::Passed::read(disk_, state_, ledger->publisher).machine;  // with none, it takes any
+  const bundle::Choice choice(name, records::read_own_id(disk_, state_).value_or(crypto::PublicKey{}), {});
+  return !name.empty() && !choice.is_among(head->audience);
 }
 
 bool Records::owed(const bundle::SignedHead& head) const {
-  if (head->withdrawn || !(disk_.stat(command_path()) || disk_.stat(attempts_path(head->name)))) return false;
-  const std::optional<Subject> subject = subject_of(head, "");
-  return subject && !succeeded(subject->head);
+  if (is_for_others(head)) return disk_.stat(attempts_path(head->name)).has_value();
+  return !head->withdrawn && (disk_.stat(command_path()) || disk_.stat(attempts_path(head->name))) && !succeeded(head);
 }
 
 bool Records::is_barred(const bundle::SignedHead& head) const {

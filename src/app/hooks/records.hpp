@@ -41,13 +41,9 @@ class Records {
   [[nodiscard]] bool succeeded(const bundle::SignedHead& head) const;
   // Whether the peer has a command, or had one when it last ran, that has yet to succeed for this version.
   [[nodiscard]] bool owed(const bundle::SignedHead& head) const;
-  struct Subject {
-    bundle::SignedHead head;
-    std::string path;
-  };
-  // What the command is run on when that version is complete at `path`. For a trial that this machine has published
-  // for others, it is the version that stands in, if there is one.
-  [[nodiscard]] std::optional<Subject> subject_of(const bundle::SignedHead& head, const std::string& path) const;
+  // Whether it is a trial for others, which this machine has published and only serves. Only an earlier version can
+  // then be owed.
+  [[nodiscard]] bool is_for_others(const bundle::SignedHead& head) const;
   // Whether the state folder knows this version to be withdrawn or untrusted.
   [[nodiscard]] bool is_barred(const bundle::SignedHead& head) const;
   // From the last record of its attempts until this peer started, by the calendar.

@@ -37,16 +37,6 @@ Runner::Runner(std::string command, std::uint64_t process, Records records, Hold
 // ---- News of the bundles ----
 
 void Runner::on_complete(Time now, const node::CompleteEvent& event) {
-  const std::optional<Records::Subject> subject = records_.subject_of(event.head, event.path);
-  trials_.erase(event.head->name);
-  if (subject && subject->head.id() == event.head.id()) return add_job(now, event);
-  trials_.emplace(event.head->name, event.head);
-  if (subject) return add_job(now, {subject->head, subject->path});
-  std::erase(jobs_, job_of(event.head->name));
-  ports_.report(event.head, Obstacle::none);
-}
-
-void Runner::add_job(Time now, const node::CompleteEvent& event) {
   // A withdrawal that called off a job in mid-run may have been a thief's.
   const auto resume = [&](const Turn& turn) {
     if (turn.job && turn.job->head.id() == event.head.id() && !job_of(event.head->name)) jobs_.push_back(turn.job);
@@ -54,6 +44,12 @@ void Runner::add_job(Time now, const node::CompleteEvent& event) {
   resume(turn_);
   std::ranges::for_each(successes_, resume);
   const std::shared_ptr<Job> last = job_of(event.head->name);
+  trials_.erase(event.head->name);
+  if (records_.is_for_others(event.head)) {
+    trials_.emplace(event.head->name, event.head);
+    if (last) return report(*last, last->succeeded ? Obstacle::none : Obstacle::hook_running);
+    return ports_.report(event.head, records_.owed(event.head) ? Obstacle::hook_failed : Obstacle::none);
+  }
   if (last && last->head.id() == event.head.id()) {  // it has been repaired or moved
     last->path = event.path;
     last->in_repair = false;

@@ -114,7 +114,6 @@ class Runner {
 
   Time await_strays(Time now);
   Time give_turns(Time now);
-  void add_job(Time now, const node::CompleteEvent& event);
   void take_up(Time now, Job& job);
   void begin_turn(Time now, const std::shared_ptr<Job>& job);
   [[nodiscard]] bool may_begin(const Job& job);

@@ -53,8 +53,6 @@ bool Progress::notify(Time now, const store::Notice& notice) {
                           return false;
                         },
                         [&](const store::Watched& watched) {
-                          const auto known = sound_.find(watched.head->name);
-                          if (known != sound_.end() && known->second.supersedes(watched.head)) return false;
                           const bool was_sound = doubt(watched.head);
                           if (watched.sound) sound_.insert_or_assign(watched.head->name, watched.head);
                           if (watched.sound && !was_sound) announce(now, watched.head, watched.path);

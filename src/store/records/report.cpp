@@ -5,7 +5,6 @@
 #include "bundle/fate.hpp"
 #include "bundle/names.hpp"
 #include "bundle/target.hpp"
-#include "store/records/own_trial.hpp"
 #include "store/records/passed.hpp"
 #include "store/records/paths.hpp"
 #include "store/records/pointer.hpp"
@@ -72,15 +71,12 @@ void add_word(Versions& versions, const trust::Records& trust, const PeerWord& w
 
 // A peer copies a version that is served in place to the output folder, if that has an older one. Until it has, the
 // version is as good as staged.
-void mark_if_uncopied(disk::FileSystem& disk, const std::string& state, BundleStatus& bundle, bool running) {
+void mark_if_uncopied(disk::FileSystem& disk, BundleStatus& bundle, bool running) {
   VersionStatus& newest = bundle.newest;
   const std::optional<VersionStatus>& older = bundle.installed ? bundle.installed : bundle.withdrawn;
   if (!older || newest.place == Place::staged || newest.path == shown_top(disk, older->path) ||
       has_name(disk, older->path) != true)
     return;
-  const Result<Ledger> ledger = read_ledger(disk, state, to_hex(newest.head.id()));
-  const std::optional<Ledger> used = ledger ? read_version_in_use(disk, state, *ledger) : std::nullopt;
-  if (used && used->head.id() == older->head.id() && older->complete) return;
   newest.place = Place::staged;
   newest.origin = std::exchange(newest.path, "");
   newest.complete = false;
@@ -251,7 +247,7 @@ Result<Report> read_report(disk::FileSystem& disk, const std::string& state,
     const auto settles = [&](const PeerWord& word) {  // a fault may be that the output folder hangs
       return (word.complete || !word.fault.empty()) && std::ranges::equal(word.head, bundle.newest.head.bytes());
     };
-    if (std::ranges::none_of(words, settles)) mark_if_uncopied(disk, state, bundle, running);
+    if (std::ranges::none_of(words, settles)) mark_if_uncopied(disk, bundle, running);
   }
   const auto name_of = [](const BundleStatus& status) { return status.newest.head->name; };
   for (const auto& [folder, error] : versions.without_ledger) {

@@ -6,7 +6,6 @@
 #include "core/disk/files.hpp"
 #include "store/records/bookmark.hpp"
 #include "store/records/links_folders.hpp"
-#include "store/records/own_trial.hpp"
 #include "store/records/paths.hpp"
 #include "store/records/pointer.hpp"
 #include "store/records/report.hpp"
@@ -40,11 +39,6 @@ struct Subject {
     const std::string in_out = disk::join(request.out, version->head->name);
     const bool moved =
         !request.out.empty() && (version->place == Place::installed || records::has_name(disk, in_out) == true);
-    if (moved && version->place == Place::published) {
-      const auto ledger = records::read_ledger(disk, request.state, to_hex(version->head.id()));
-      const auto used = ledger ? records::read_version_in_use(disk, request.state, *ledger) : std::nullopt;
-      if (used && records::shown_top(disk, in_out) != version->path) version = *used;
-    }
     path = moved ? in_out : version->path;
     top = records::shown_top(disk, path);
     // On a drive with no links only a note stands for the name. Its loss is a problem, but no fault of the files.
