@@ -18,7 +18,8 @@ COVER = "mount -t tmpfs none $OUT; umount -l $OUT"
         ("mv $OUT $AWAY && mv $AWAY $OUT", 1),
         ("mkdir $OUT/mine && mv $OUT/mine $AWAY", 0),
         ("cp north/roads $AWAY && echo >> roads", 0),
-        ("for i in $(seq 20000); do : > a; : > b; done", 0),
+        # In rounds, since a peer that gets no core while the kernel's queue fills rightly cannot vouch for the run.
+        ("for j in $(seq 20); do for i in $(seq 1000); do : > a; : > b; done; sleep 0.2; done", 0),
         ("ln north/roads $AWAY", 1),
         ("chmod -R a+rX .", 1),
     ],
