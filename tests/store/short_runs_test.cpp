@@ -1,6 +1,4 @@
 // What a start takes over from a peer that was told to stop, and how often an update reads the bundle.
-#include <gtest/gtest-spi.h>
-
 #include "store/records/paths.hpp"
 #include "tests/store/harness.hpp"
 
@@ -121,10 +119,7 @@ TEST_F(ReadingOnce, NorDoCopiesThatAKilledPeerHadNotRecorded) {
   const std::uint64_t before = read_bytes();
   must(peer.start());
   ASSERT_TRUE(peer.complete(atlas(2)));
-  const auto expect_once = [&] { EXPECT_LT(read_bytes() - before, 1.2 * atlas().bytes()); };
-  if (symbol_bytes() == 1152) return expect_once();
-  EXPECT_NONFATAL_FAILURE(expect_once(), "read_bytes");  // known to be slow
-  EXPECT_LT(read_bytes() - before, 1.5 * atlas().bytes());
+  EXPECT_LT(read_bytes() - before, 1.2 * atlas().bytes());
 }
 
 TEST_F(ReadingOnce, AWriteJustBeforeThePruningIsStillFound) {

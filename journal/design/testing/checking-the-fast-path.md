@@ -85,7 +85,7 @@ No limit changed. Mixed seed 1762 no longer shows the trial that is stuck betwee
 | `ByStreams.AThinLinkIsTriedOnce…` | It must finish its 45 MB at the old 25 s for each MB, with no second try in all that time | Passes |
 | `SmallUp.HoldsFromTheStart…` | The status no longer tells of a narrow path, so the test counts symbols. Narrow ones would be 26% more, and 0.5% is allowed | Passes with 0.45%. My first allowance of four symbols was too small: 2,920 came, where the bytes fill 2,907 |
 | The fault suite | Seeds from 100,000 on have 1,376 bytes, so that no old seed changes. CI runs 36 of them | All passed at first. At ad27f43c, mixed seed 100001 leaves one machine on a thief's version for good. [A sleep had passed for a round trip](../../bugs/bug-sleep-passes-for-a-round-trip.md) |
-| The store's harness | Its 285 tests without a parameter also run at 1,376 bytes. Setting `KESTREL_FULL_SIZE` does that for any | One fails: `ReadingOnce.NorDoCopies…` reads 1.48 bundles against a limit of 1.2. It is a strict expected failure, untraced |
+| The store's harness | Its 285 tests without a parameter also run at 1,376 bytes. Setting `KESTREL_FULL_SIZE` does that for any | One failed: `ReadingOnce.NorDoCopies…` read 1.48 bundles against a limit of 1.2. It has since come within the limit, and is a plain test. Neither the cause nor the cure was traced |
 | The room on exFAT | Unchanged | The old form failed 1 run of 8, so it cannot be a strict expected failure. It is a known issue |
 
 That run's log confirms that the room changes hands. One bundle was refused with 19.8 MB free and 17.7 MB kept for the other. In the same second
