@@ -31,6 +31,15 @@ TEST(MixedSeeds, DoNotYetPassATrialToALaptopOnTcpOnceItsPublisherHasLeft) {
   EXPECT_THAT(outcome.violations, testing::Not(IsEmpty()));
   EXPECT_THAT(outcome.violations, testing::Each(testing::HasSubstr("it never finishes maps 2")));
 }
+
+// A laptop once gave up packets though a copy fitted. The seed also cuts the only link of three listeners for good, so
+// nothing can reach those.
+TEST(MixedSeeds, KeepThePacketsOfAReplacedVersionOnATightDisk) {
+  EXPECT_THAT(run_seed(31336, {.mixed = true}).violations,
+              ElementsAre(testing::HasSubstr("neighbour-0: it never finishes"),
+                          testing::HasSubstr("neighbour-1: it never finishes"),
+                          testing::HasSubstr("neighbour-3: it never finishes")));
+}
 #endif
 
 TEST(MixedSeeds, WithNarrowCastsEndAsTheModelSays) {

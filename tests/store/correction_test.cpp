@@ -277,6 +277,23 @@ TEST_F(Corrections, LeaveThePacketsThatTheyCannotUseWhereBothLogsFit) {
   EXPECT_GT(peer.recalled_packets * symbol_bytes(), one.bytes() * 4 / 10);
 }
 
+TEST_F(Corrections, LeaveThePacketsUntilTheirOwnNeedTheRoom) {
+  const auto with_own = [](std::uint64_t number) {
+    return Release::make({{"a", noise(500'000, 1)}, {"b", noise(3'500'000, 1 + number)}}, number);
+  };
+  const Release one = with_own(1), two = with_own(2);
+  peer.leave_free(2 * one.bytes());
+  begin(one, 0);
+  save_halves(one);
+  begin(two, 0);
+  EXPECT_GT(saved(two), 0);
+  EXPECT_THAT(peer.discards, IsEmpty());
+  save_halves(two);
+  EXPECT_THAT(peer.discards, testing::SizeIs(1));
+  EXPECT_GT(saved(two), two.bytes() * 45 / 100);
+  finish(two);
+}
+
 TEST_F(Corrections, LeaveAFileOnFatWhereBothCopiesFit) {
   peer.disk.options().modes = false;
   begin(first, segments / 2);

@@ -22,3 +22,6 @@ On a shared disk the old log is still a spare, which goes if the version's files
 
 Mixed seed 904 was of the same kind. On FAT a correction took over a forerunner's file if that was larger than half of the free space, though the whole correction fitted beside it.
 Files that only might be of use already stayed where the correction fits. Now all do, which removes a case. The test is `Corrections.LeaveAFileOnFatWhereBothCopiesFit`.
+
+**Replaced.** Mixed seed 31336 broke this rule too. Packets are now copied whenever the copy fits, and the old log goes when the new one lacks its room.
+See [the bug](../../bugs/bug-new-correction-discards-packets-though-a-copy-fits.md).

@@ -10,6 +10,8 @@
 namespace kestrel::store {
 namespace {
 
+constexpr const char* kCrowdedOut = "its room is needed for another version";
+
 // The file of `other` that has the same path, or else the same size, as one that has been renamed does.
 std::optional<std::uint32_t> find_twin(const bundle::Index& index, std::uint32_t entry, const bundle::Index& other) {
   if (const auto same = other.tree.find(index.tree.path(entry))) return same;
@@ -110,7 +112,34 @@ std::map<std::uint32_t, Forerunners::File> Forerunners::files_to_take_over() con
 // The peer may yet fall back on that version, and its progress must not then have fallen unannounced.
 void Forerunners::announce(const SavedVersion& version) {
   if (announced_.insert(version.head().id()).second)
-    other_versions_.announce_loss(version, version.ledger().saved_bytes, "its room is needed for another version");
+    other_versions_.announce_loss(version, version.ledger().saved_bytes, kCrowdedOut);
+}
+
+bool Forerunners::drop_packets(double bytes) {
+  std::vector<SavedVersion*> givers;
+  for (SavedVersion* version : other_versions_.unfinished(target_)) {
+    const std::uint64_t log_bytes = records::PacketLog::size_in(context_.disk, version->folder());
+    if (bytes <= 0 || log_bytes == 0) continue;
+    givers.push_back(version);
+    bytes -= static_cast<double>(log_bytes);
+  }
+  if (bytes > 0) return false;
+  for (SavedVersion* version : givers) {
+    const std::uint64_t lost = version->ledger().saved_bytes - version->ledger().decoded_bytes;
+    if (lost > 0) other_versions_.announce_loss(*version, lost, kCrowdedOut);
+    Account(context_, *version).forget_packets(lost);
+    const bool is_saved = OtherVersions::save(*version).has_value();
+    if (!remove_log(*version) || !(is_saved || OtherVersions::save(*version))) return false;
+  }
+  return true;
+}
+
+// Each removal is synced, or a power cut could give this version back the room that another has used.
+Status Forerunners::remove_log(const SavedVersion& version) {
+  const bool has_log = records::PacketLog::size_in(context_.disk, version.folder()) > 0;
+  KESTREL_TRY(records::PacketLog::remove(context_.disk, version.folder()));
+  if (has_log) std::ignore = context_.disk.sync_folder(version.folder());
+  return {};
 }
 
 Result<bool> Forerunners::drain(const Uses& uses, Forfeit forfeit) {
@@ -154,10 +183,7 @@ Status Forerunners::drain(SavedVersion& version, const bundle::Index* index, con
     // On a full disk the ledger can be saved only afterwards. Until then a restart finds those segments lost.
     saved = OtherVersions::save(version);
   }
-  // Each removal is synced, or a power cut could give this version back the room that another has used.
-  const bool has_log = records::PacketLog::size_in(context_.disk, version.folder()) > 0;
-  KESTREL_TRY(records::PacketLog::remove(context_.disk, version.folder()));
-  if (has_log) std::ignore = context_.disk.sync_folder(version.folder());
+  KESTREL_TRY(remove_log(version));
   if (index != nullptr) {
     thin_out(version, index->tree, kept);
   } else if (context_.disk.stat(top_of(version))) {

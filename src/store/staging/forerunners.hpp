@@ -38,6 +38,9 @@ class Forerunners {
   // Comes before a version loses anything.
   void announce(const SavedVersion& version);
 
+  // Frees that much by removing their packet logs, or else removes none. Returns whether it did.
+  bool drop_packets(double bytes);
+
   // What must go although it may be of use.
   struct Forfeit {
     std::uint64_t doubtful_bytes = 0;
@@ -49,6 +52,7 @@ class Forerunners {
  private:
   [[nodiscard]] std::vector<SavedVersion*> with_repairs() const;
   [[nodiscard]] std::string top_of(const SavedVersion& version) const;
+  Status remove_log(const SavedVersion& version);
   // With no index, nothing is kept.
   Status drain(SavedVersion& version, const bundle::Index* index, const patch::RangeSet& kept);
   void thin_out(const SavedVersion& version, const bundle::Tree& tree, const patch::RangeSet& kept);

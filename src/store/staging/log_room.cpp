@@ -24,19 +24,14 @@ double LogRoom::spare_bytes() const {
   return context_.room.holds_records() ? std::min(bytes, beside_ledgers(context_.room.unreserved_bytes())) : bytes;
 }
 
-bool LogRoom::could_take_all_of(std::uint64_t blob_bytes) const {
-  const Result<std::uint64_t> free = context_.room.holds_records() ? context_.room.unreserved_bytes()
-                                                                   : context_.disk.free_bytes(context_.config.state);
-  return static_cast<double>(free.value_or(UINT64_MAX)) >= kRecordsPerBlob * static_cast<double>(blob_bytes);
-}
-
 bool LogRoom::admits(const SavePackets& request) {
   if (request.spooled && !admits_spooled(request.segment)) return false;
   double bytes = 0;
   for (const code::Packet& packet : request.packets)
     bytes += kRecordsPerBlob * static_cast<double>(packet.payload.size());
   if (bytes > unmeasured_bytes_) {
-    const double spare = spare_bytes();
+    double spare = spare_bytes();
+    if (bytes > spare && forerunners_.drop_packets(bytes - spare)) spare = spare_bytes();
     // Only another program leaves the disk with nothing. The write then fails, so that the user hears of it.
     if (bytes > spare) return context_.disk.free_bytes(context_.config.state) == 0U;
     unmeasured_bytes_ = std::min(spare / kUnmeasuredShare, kUnmeasuredBytesMax);
@@ -59,8 +54,12 @@ double LogRoom::measure() const {
 
 bool LogRoom::admits_spooled(std::uint32_t segment) {
   if (const auto form = packets_.form_of(segment)) return form == bundle::Form{};  // those must go on counting
-  if (questions_++ % kMeasureEvery == 0) allowance_ = measure();
   const double bytes = index_.segments[segment].blob.bytes;
+  if (questions_++ % kMeasureEvery == 0) {
+    allowance_ = measure();
+    if (bytes > allowance_ && forerunners_.drop_packets(2 * kRecordsPerBlob * (bytes - allowance_)))
+      allowance_ = measure();
+  }
   if (bytes <= allowance_) return allowance_ -= bytes, true;
   if (!std::exchange(told_, true)) {
     context_.outputs.notify(

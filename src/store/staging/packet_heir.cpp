@@ -5,7 +5,6 @@
 namespace kestrel::store {
 namespace {
 
-constexpr double kPlentiful = 8;  // times the log's size
 constexpr std::uint64_t kStepBytesMax = 32 << 20;
 
 // Names the version that has had the packets of this folder's log. That may since have found some of them wrong.
@@ -37,14 +36,6 @@ bool PacketHeir::step() {
   return false;
 }
 
-// This log can never need more than all its packets, and seldom needs many times the other's.
-bool PacketHeir::has_room_for_both(const records::PacketLog& other) const {
-  std::uint64_t wanted_bytes = 0;
-  for (const auto& [blobs, segment] : wanted_) wanted_bytes += blobs.first.bytes;
-  return room_.could_take_all_of(wanted_bytes) ||
-         room_.spare_bytes() >= kPlentiful * static_cast<double>(other.file_bytes());
-}
-
 Status PacketHeir::open(SavedVersion& other) {
   const VersionId& id = version_.head().id();
   if (disk::read_file(context_.disk, heir_path(other), id.size()) == to_bytes(id)) return {};
@@ -53,11 +44,14 @@ Status PacketHeir::open(SavedVersion& other) {
   if (!index || std::ranges::none_of(index->segments, is_wanted)) return {};
   Giver& giver = giver_.emplace(Giver{index, {context_.disk, other.folder(), other.head().id(), *index}});
   KESTREL_TRY(giver.log.load(other.ledger().held));
+  double bytes = 0;
   for (const auto& [number, extent] : giver.log.entries()) {
     const bundle::Segment& segment = index->segments[number];
-    if (is_wanted(segment)) giver.entries.push_back({wanted_.at({segment.blob, segment.plain}), extent});
+    if (!is_wanted(segment)) continue;
+    giver.entries.push_back({wanted_.at({segment.blob, segment.plain}), extent});
+    bytes += static_cast<double>(extent.bytes);
   }
-  if (giver.entries.empty() || has_room_for_both(giver.log)) return {};
+  if (giver.entries.empty() || bytes <= room_.spare_bytes()) return {};
   if (std::ranges::count(other_versions_.unfinished(version_.ledger()), &other) == 0)
     return failure(Error::Kind::no_space, "a later version keeps its packets");
   giver.moves = true;

@@ -1,7 +1,7 @@
 // Gives a version the packets that unfinished ones have logged of the very same blobs. A packet is a mix of one blob,
 // and says nothing of any version.
 //
-// They are copied if there is room for both, since the peer may fall back on the other version. Otherwise they are
+// They are copied if the copy fits, since the peer may fall back on the other version. Otherwise they are
 // moved, from the end of its log, which shrinks as this one grows. To do either twice does no harm.
 #pragma once
 
@@ -27,7 +27,6 @@ class PacketHeir {
     bool moves = false;
   };
 
-  [[nodiscard]] bool has_room_for_both(const records::PacketLog& other) const;
   Status open(SavedVersion& other);
   Status take_some(SavedVersion& other);
 

@@ -127,11 +127,11 @@ class Stager {
   records::SliceRecorder slices_;
   TreeWriter files_;
   records::PacketLog packets_;
-  LogRoom log_room_{context_, index_, packets_};
   Time copy_at_ = kLongAgo;
   std::set<std::uint32_t> left_to_swarm_;  // though they are still to be copied
   std::optional<PacketHeir> heir_;         // while planning
   Forerunners forerunners_{context_, other_versions_, ledger_, index_};
+  LogRoom log_room_{context_, index_, packets_, forerunners_};
   Room::Spare spare_forerunners_{context_.room, ledger_.head->name};
   bool dropped_unrecorded_ = false, lost_writes_ = false;
   bool was_begun_ = false;     // its staged tree is older than this object, and has yet to be searched
