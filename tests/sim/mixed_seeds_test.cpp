@@ -40,6 +40,11 @@ TEST(MixedSeeds, KeepThePacketsOfAReplacedVersionOnATightDisk) {
                           testing::HasSubstr("neighbour-1: it never finishes"),
                           testing::HasSubstr("neighbour-3: it never finishes")));
 }
+
+// A known issue: progress counts the bytes of another head with the same number and files, but only while that is open.
+TEST(MixedSeeds, DoNotYetKeepTheProgressThatAVersionBorrowsFromItsTwin) {
+  EXPECT_THAT(run_seed(41148, {.mixed = true}).violations, ElementsAre(testing::HasSubstr("status shows 0 of 140810")));
+}
 #endif
 
 TEST(MixedSeeds, WithNarrowCastsEndAsTheModelSays) {
