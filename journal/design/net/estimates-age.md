@@ -38,8 +38,24 @@ Fresh peers are as fast as before.
 | Faster growth past an old ceiling | No gain, and worse floods of policers |
 | Keeping the capacity under the ceiling | Policers fared a little better, and `heavy_loss` had a seed at 1.5 |
 | Counting delay on the way back from 80 ms on | Queues passed for it, and `cellular` waited 92 ms for 84. It counts from 160 ms |
-| Less damping in Drain | `cellular` waited 72 ms for 92, and took 2% longer. Not taken |
+| Less damping in Drain | `cellular` waited 72 ms for 92, and took 2% longer. Taken later, as below |
 | Counting all the time between a sender's readings | No gain |
+
+## What the design had broken
+
+Several checks then passed or failed with the dice.
+
+| Change | Before | After |
+|---|---|---|
+| Drain aims at its target in 1.2 rounds, not 1.6 | `cellular` waited 92 ms | 68 ms. Its time over the bound is 1.134, for a baseline of 1.126 |
+| In Compete, delay must be still to pass for the path's, unless there is jitter | Deep cuts had let TCP's 1 s queue pass. With the new damping, 2 of 80 seeds kept a share of 0.15 | The worst of the 80 keeps 0.36 |
+| In jitter, bursts are halved, and growth past the batches' rate is wary | `short_queue` dropped 9.0%, the median of 100 seeds | 7.8%, and 8.0% with the next change |
+| In jitter, the capacity stays under the ceiling, and grows slowly after an overflow | 9 of 24 seeds of a thin policed link took over 200 s, for a bound of 40 | None of 36. The worst took 105 s |
+
+No part of the last change was enough by itself. Slow links after random changes are as common as before: 4 of 400 seeds, of which one is among the test's 60.
+`short_queue` still drops over 10% on some seeds.
+
+Two tries failed. Forgetting the halvings on entering Compete cured the share beside TCP, but left `longer_path` at 0.81. Keeping a thin child's queue out of the uplink's reading cured one slow link for some dice, and gave no gain over 400.
 
 ## What is left
 

@@ -115,18 +115,24 @@ void Controller::follow_capacity() {
   capacity_ = std::max(capacity_, through);
   idle_rounds_ = std::max(0.0, idle_rounds_ + (binding_ ? 1 : -0.5) * elapsed / latest_.round);
   // A downlink with few parents may have taken their queues for its own, and their drops too.
-  const bool wary = target_.narrowed() && (ceiling_.stands() || capacity_ > link_ / 8);
+  const bool wary = target_.narrowed() && (ceiling_.stands() || capacity_ > link_ / 8 || latest_.jittery);
   const bool mistaken = end_ == End::downlink && knows_link() && !wary && capacity_ < 0.9 * link_;
   if (mistaken && latest_.sent > 0.4 * capacity_) capacity_ *= std::exp(elapsed / kRecoveryTime);
 }
 
 double Controller::gain_towards(double goal) const {
-  return 1 + std::clamp((goal - latest_.queue) / (kDamping * latest_.round), -0.7, 0.5);
+  const double damping = state_ == State::drain ? kDrainDamping : kDamping;
+  return 1 + std::clamp((goal - latest_.queue) / (damping * latest_.round), -0.7, 0.5);
 }
 
 void Controller::cruise() {
   follow_capacity();
-  const double growth_max = target_.narrowed() ? kGrowthMaxAfterOverflow : kGrowthMax;
+  const bool may_overflow = target_.narrowed() || (latest_.hides_overflow() && capacity_ > latest_.link_median);
+  double growth_max = may_overflow ? kGrowthMaxAfterOverflow : kGrowthMax;
+  // Only a shortfall will show the next overflow, and late. Until then the throughput counts what is dropped.
+  if (target_.narrowed() && latest_.hides_overflow())
+    growth_max = std::min(growth_max, kGrowthInJitter * latest_.round);
+  if (latest_.hides_overflow()) capacity_ = std::min(capacity_, std::max(ceiling_.rate(), kRateMin));
   rate_ = capacity_ * (gain_towards(target()) + std::min(kGrowth * idle_rounds_ * idle_rounds_, growth_max));
   if (latest_.queue > 2 * target() || stale()) enter(State::drain);
 }
@@ -162,7 +168,8 @@ std::optional<double> Controller::watch_delay() {
   // Its test lowers the rate, which raises the target.
   if (!queued() && plateau_.limit() == kUnlimited) return plateau_ = {}, std::nullopt;
   const bool lossier = overflow_.seems_flooded() && overflow_.survival() < 0.8 * unqueued_survival_;
-  const auto found = plateau_.update(latest_, lossier || clock_ - cut_at_ < 8 * latest_.round);
+  const auto found =
+      plateau_.update(latest_, lossier || clock_ - cut_at_ < 8 * latest_.round, state_ == State::compete);
   rate_ = std::min(rate_, plateau_.limit());
   if (!found) return std::nullopt;
   plateau_ = {};

@@ -195,6 +195,7 @@ void Intake::share_out(std::span<const Flow> flows) {
   const Reading& link = gauge_.reading();
   const bool has_room = hunger_ > 0.4 || (link.spaced() && through_ < link.link / 2 && !controller_.queued());
   const bool opening = starting() && !measured();
+  const double burst = std::min(controller_.burst(), link.hides_overflow() ? kBurstInJitter : kBurstMax);
   for (const Flow& flow : flows) {
     Inflow& in = *flow.inflow;
     Feedback& next = in.next_;
@@ -204,7 +205,7 @@ void Intake::share_out(std::span<const Flow> flows) {
     if (in.in_doubt_) next.grant = std::min(next.grant, kOpeningDownlink);
     const double used = starting() ? kUnlimited : kRoomToSpeedUp * want;
     in.error_ = std::abs(std::min(next.grant, used) - std::min(in.grant_heard_, used));
-    next.burst = opening ? kOpeningPackets * kPacketBytes / kOpeningDownlink : controller_.burst();
+    next.burst = opening ? kOpeningPackets * kPacketBytes / kOpeningDownlink : burst;
     next.competing = controller_.state() == Controller::State::compete;
     next.queue = saturated_ && (link.filled() || !link.spaced()) ? link.queue : 0;
     next.has_room = has_room;

@@ -4,7 +4,7 @@
 
 namespace kestrel::rate {
 
-std::optional<Plateau::Finding> Plateau::update(const Reading& reading, bool flooded) {
+std::optional<Plateau::Finding> Plateau::update(const Reading& reading, bool flooded, bool competing) {
   const double rate = std::max(reading.sent, kRateMin);
   window_ = {window_.rounds + reading.elapsed / std::max(reading.round, kPlateauRoundMin),
              std::min(window_.least, reading.queue), std::max(window_.most, reading.queue),
@@ -20,7 +20,9 @@ std::optional<Plateau::Finding> Plateau::update(const Reading& reading, bool flo
   // The packet behind a lost one waits for that one's turn too.
   const double spread = seen.most - seen.least - kPacketBytes / std::max(reading.link, rate);
   const double creep = std::abs(seen.least - std::exchange(last_least_, seen.least));
-  const double wander = kStillDelay + seen.least * std::min(kWanderShare * telling * telling, 0.5);
+  // A rival's queue ignores any number of halvings too, so only its moving tells it from the path.
+  const double leeway = competing && !reading.jittery ? 0 : std::min(kWanderShare * telling * telling, 0.5);
+  const double wander = kStillDelay + leeway * seen.least;
   if (telling > kHalvingsMin && std::max(spread, creep) < wander) return Finding{seen.least, rate_peak_};
 
   // TCP's queue can be as smooth, but it creeps.

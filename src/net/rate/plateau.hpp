@@ -15,7 +15,8 @@ class Plateau {
   };
 
   // Call with each reading that shows a queue. A `flooded` queue stays full until the rate has fallen a long way.
-  std::optional<Finding> update(const Reading& reading, bool flooded);
+  // `competing` says that the queue is believed to be a rival's.
+  std::optional<Finding> update(const Reading& reading, bool flooded, bool competing);
   // Delay that stands still on a link with room is put to the test, by keeping the rate under this.
   [[nodiscard]] double limit() const { return limit_; }
 

@@ -61,13 +61,15 @@ constexpr double kRoomAfterOverflow = 0.33;  // of the queue that was seen
 
 // Steering.
 constexpr double kRateMin = 2 * kPacketBytes;
-constexpr double kDamping = 1.6;  // rounds in which to reach the target
-constexpr double kGrowth = 0.02;  // times the square of the rounds spent at the budget with no queue, up to
+constexpr double kDamping = 1.6;       // rounds in which to reach the target
+constexpr double kDrainDamping = 1.2;  // from far above it
+constexpr double kGrowth = 0.02;       // times the square of the rounds spent at the budget with no queue, up to
 constexpr double kGrowthMax = 1;
 constexpr double kGrowthMaxAfterOverflow = 0.2;
-constexpr double kRecoveryTime = 1;   // in which a downlink far under its link's rate grows by a factor of e
-constexpr double kDrainEvery = 12;    // the queue must be seen empty this often,
-constexpr double kDrainDepth = 0.02;  // for which it aims this far under nothing
+constexpr double kGrowthInJitter = 0.25;  // a second, where jitter hides the next overflow
+constexpr double kRecoveryTime = 1;       // in which a downlink far under its link's rate grows by a factor of e
+constexpr double kDrainEvery = 12;        // the queue must be seen empty this often,
+constexpr double kDrainDepth = 0.02;      // for which it aims this far under nothing
 constexpr double kDrainEveryInJitter = 2;
 constexpr double kFlowQueue = 0.03;   // that one flow may meet, beyond what all do
 constexpr double kSenderSwing = 0.5;  // or this share of its round trip, by which a busy sender's own queue swings
@@ -114,6 +116,7 @@ constexpr double kTrustPassed = 0.5;  // and that is left once the estimate has 
 
 // Pacing and reports.
 constexpr double kBurstMax = 0.024;  // of a flow's rate. Longer bursts save processor time
+constexpr double kBurstInJitter = 0.012;
 constexpr double kBatchPacketsMax = 64;
 constexpr double kPairRateMin = 15 * kPacketBytes;  // a slower flow is sent single packets
 constexpr double kDither = 0.12;                    // the share by which the wait after a batch varies
