@@ -22,12 +22,16 @@ constexpr std::uint64_t kBlockBytes = 4096;
 
 std::string log_path(const std::string& folder) { return disk::join(folder, "packets"); }
 
+std::size_t digest_of(const code::Packet& packet) {
+  return packet.group + std::hash<std::string_view>{}(as_text(packet.coefficients));
+}
+
 PacketLog::Extent extent_of(std::uint64_t offset, std::size_t bytes, std::span<const code::Packet> packets,
                             bundle::Form form) {
   std::size_t payload_bytes = 0, digest = 0;
   for (const code::Packet& packet : packets) {
     payload_bytes += packet.payload.size();
-    digest += packet.group + std::hash<std::string_view>{}(as_text(packet.coefficients));
+    digest += digest_of(packet);
   }
   return {offset, static_cast<std::uint32_t>(bytes), static_cast<std::uint32_t>(payload_bytes),
           static_cast<std::uint32_t>(digest), form};
@@ -223,12 +227,21 @@ std::vector<PacketLog::Entry> PacketLog::entries() const {
   return all;
 }
 
-Status PacketLog::copy(PacketLog& from, const Extent& extent, std::uint32_t segment) {
+Status PacketLog::copy(PacketLog& from, const Extent& extent, std::uint32_t segment, Digests& had) {
   const auto rules_it_out = [&](const Extent& it) { return it.digest == extent.digest || it.form != extent.form; };
   if (const auto own = extents_.find(segment); own != extents_.end() && std::ranges::any_of(own->second, rules_it_out))
     return {};
-  const std::optional<PacketRecord> record = parse_framed(KESTREL_TRY(from.read_record(extent)));
-  return record ? append(segment, record->packets, record->form) : Status{};
+  std::optional<PacketRecord> record = parse_framed(KESTREL_TRY(from.read_record(extent)));
+  if (!record) return {};
+  // Packets that were handed on in memory lie in both logs, in records that are cut otherwise.
+  if (!had.contains(segment)) {
+    const PacketRecord own = KESTREL_TRY(read(segment));
+    std::ranges::transform(own.packets, std::back_inserter(had[segment]), digest_of);
+    std::ranges::sort(had[segment]);
+  }
+  const std::vector<std::size_t>& digests = had[segment];
+  std::erase_if(record->packets, [&](const auto& it) { return std::ranges::binary_search(digests, digest_of(it)); });
+  return append(segment, record->packets, record->form);
 }
 
 Status PacketLog::cut(std::uint64_t size) {

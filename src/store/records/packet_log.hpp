@@ -81,8 +81,11 @@ class PacketLog {
 
   // The records that count, in the order of the file.
   [[nodiscard]] std::vector<Entry> entries() const;
-  // Appends a record of another version's log, unless it is here already. That segment must have the same blob.
-  Status copy(PacketLog& from, const Extent& extent, std::uint32_t segment);
+  // By segment, the sorted digests of the packets that were here before another log's first one came.
+  using Digests = std::map<std::uint32_t, std::vector<std::size_t>>;
+  // Appends the packets of a record of another version's log, but for those that are here already. That segment must
+  // have the same blob. `had` begins empty for each such log.
+  Status copy(PacketLog& from, const Extent& extent, std::uint32_t segment, Digests& had);
   [[nodiscard]] std::uint64_t file_bytes() const { return file_ ? file_bytes_ : 0; }
   // Makes holes of the records that no longer count, which needs no room.
   Status free_dead();

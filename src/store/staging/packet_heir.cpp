@@ -63,12 +63,12 @@ Status PacketHeir::open(SavedVersion& other) {
 }
 
 Status PacketHeir::take_some(SavedVersion& other) {
-  auto& [index, from, entries, moves] = *giver_;
+  auto& [index, from, entries, moves, had] = *giver_;
   const std::uint64_t bytes_max = std::min(KESTREL_TRY(context_.disk.free_bytes(other.folder())) / 4, kStepBytesMax);
   std::uint64_t rest = from.file_bytes();
   for (std::uint64_t bytes = 0; !entries.empty() && bytes <= bytes_max; entries.pop_back()) {
     const auto& [segment, extent] = entries.back();
-    Status copied = log_.copy(from, extent, segment);
+    Status copied = log_.copy(from, extent, segment, had);
     // On a disk that is quite full, the first few make room for the others.
     if (!copied && !(moves && copied.error().kind == Error::Kind::no_space)) return copied;
     bytes += extent.bytes;

@@ -25,6 +25,7 @@ class PacketHeir {
     records::PacketLog log;
     std::vector<records::PacketLog::Entry> entries;  // that are still to come, with this version's segments
     bool moves = false;
+    records::PacketLog::Digests had;
   };
 
   Status open(SavedVersion& other);
