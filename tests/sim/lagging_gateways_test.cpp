@@ -81,6 +81,31 @@ TEST(LaggingGateway, GivesWayThoughItIsWired) {
   EXPECT_LT(outcome_of(scenario).seconds, 80);
 }
 
+// The first laptop's cap allows the bundle in 40 s. The others reach only a far source that would take 800. To that end
+// the camp is two links of a chain, which have the same name.
+TEST(LaggingGateway, ComesBackAndStaysIfTheOthersWayOutIsFarThinner) {
+  for (const std::uint32_t others : {1, 4}) {
+    for (std::uint64_t seed = 1; seed <= 2; ++seed) {
+      Scenario scenario = camp_behind_a_link(seed, {.laptops = 1, .link_mbit = 100, .air_mbit = 0, .mb = 100});
+      scenario.chain = Chain::sites;
+      scenario.hosts.front().link.delay_ms = 30;
+      scenario.sites.back().link.delay_ms = 0;
+      scenario.sites.push_back(scenario.sites.back());
+      HostSpec other = scenario.hosts[kFirst];
+      other.site = 2;
+      other.start_s = 5;
+      other.link.loss_percent = 5;
+      scenario.add_hosts(others, other);
+      scenario.add_hosts(1, {.group = "far", .role = Role::source, .site = 1, .link = {.up_mbit = 1, .delay_ms = 200}});
+      scenario.hosts[kFirst].down_cap_mbit = 20;
+      Simulation fleet(scenario);
+      ASSERT_TRUE(fleet.prime());
+      fleet.run_for(60s);
+      EXPECT_EQ(least_share(fleet, kFirst), 1) << others << " others, seed " << seed;
+    }
+  }
+}
+
 }  // namespace
 }  // namespace kestrel::sim
 #endif

@@ -127,6 +127,16 @@ TEST_F(Electing, CountsNoWinOfAMemberThatCannotPassOnWhatItGets) {
   EXPECT_FALSE(election.is_gateway());
 }
 
+TEST_F(Electing, CountsTheWinOfOneThatWasMissedHoweverLittleTheOthersTake) {
+  run(2s, 60);
+  election.win();
+  standing.recalled = true;
+  standing.intake = 3 * standing.uplink;
+  standing.fed_inside_at = now + 1s;
+  run(100ms, 60);
+  EXPECT_TRUE(election.is_gateway());
+}
+
 TEST(Trials, GoOnOnlyIfTheyRaiseTheRateEnough) {
   for (const double through : {130.0, 150.0}) {
     Trials trials;

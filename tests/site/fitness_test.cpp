@@ -10,7 +10,7 @@ class Lagging : public testing::Test {
   // The link would bring 100.
   void run(Duration duration, bool gateway, double load, double rate) {
     for (const Time end = now + duration; now < end; now += 25ms)
-      fitness.review(now, {gateway, !gateway, load, rate, gateway ? 0 : rate, 100, 1e9, 3s}, 0.025);
+      fitness.review(now, {gateway, false, load, rate, gateway ? 0 : rate, 100, 1e9, 3s}, 0.025);
   }
 
   Time now{1h};
@@ -40,6 +40,15 @@ TEST_F(Lagging, EndsIfTheSuccessorDeliversFarLess) {
   EXPECT_TRUE(fitness.lags() && !fitness.is_missed());
   run(3s, false, 0.1, 25);
   EXPECT_TRUE(!fitness.lags() && fitness.is_missed());
+}
+
+TEST_F(Lagging, EndsHoweverLateTheSuccessorFadesAndDoesNotSoonBeginAgain) {
+  run(10s, true, 1, 50);
+  run(1min, false, 0.1, 50);
+  run(1min, false, 0.01, 1);
+  EXPECT_TRUE(fitness.is_missed());
+  run(1min, true, 1, 50);
+  EXPECT_FALSE(fitness.lags());
 }
 
 TEST_F(Lagging, DoesNotEndWhileItsOwnDiskKeepsItsRateLow) {

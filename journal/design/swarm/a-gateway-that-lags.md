@@ -13,7 +13,7 @@ Each peer knows the share that it uses of the scarcest of its processor, its dis
 - Another member lags if it uses a fifth, since the job costs about four times as much as listening. So in a camp of equals nobody stands.
 - Those that lag rank after all that do not. The old gateway works on until the new one casts.
 - A successor is held against what it was fed, not against the link. So if the estimate was wrong, equals change once.
-- If the successor delivers far less, the old gateway takes the job back. Otherwise it stays out for two minutes, and for eight after a second time.
+- If the successor delivers far less, the old gateway [takes the job back](../../bugs/gateway-gave-way-to-a-thin-link.md), and is then held against what it was fed. Otherwise it stays out for two minutes, and for eight after a second time.
 
 A deaf caster, which used to resign by a rule of its own, now lags. So does one on the air that fetches far faster than its trains went, since only a thin uplink of its own explains that.
 

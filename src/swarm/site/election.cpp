@@ -125,8 +125,10 @@ std::uint8_t Election::score(const Standing& standing, double for_hearing) const
 }
 
 void Election::stand(Time now, const Standing& standing, const IsNeighbour& is_neighbour) {
-  // A way in is of no use beyond what the member can pass on.
-  if (!standing.eligible || standing.stranded || standing.uplink < standing.intake / 2) wins_ = 0;
+  // A way in is of no use beyond what the member can pass on. But where the site did worse without it, what
+  // seemed its thin uplink was the others' downlinks.
+  if (!standing.eligible || standing.stranded || (standing.uplink < standing.intake / 2 && !standing.recalled))
+    wins_ = 0;
   if (!standing.eligible) defeats_ = 0;
   std::erase_if(best_, [&](const Candidate& c) {
     return now - c.alive_at > kForgetAfter || (c.id == own_id_ && !standing.eligible);

@@ -28,6 +28,7 @@ class Election {
     bool metered = false;
     bool lags = false;       // as in Fitness
     Time heard_at = kNever;  // the latest call on the LAN, if members elect by those
+    bool recalled = false;   // as in Fitness
   };
   using IsNeighbour = std::function<bool(const link::PeerId&)>;
 

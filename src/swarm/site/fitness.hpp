@@ -1,7 +1,8 @@
 // Tells whether this peer lags: whether its own means would hold its site back, if it were the gateway.
 //
 // A gateway lags when it uses all that it has, and yet delivers far less than its link would bring. A member lags when
-// it has no room for the job at the present rate. So where all are short, nobody takes over.
+// it has no room for the job at the present rate. So where all are short, nobody takes over. One that has given way
+// comes back if it then has room, and yet gets far less than it delivered.
 #pragma once
 
 #include "core/base/time.hpp"
@@ -12,7 +13,7 @@ class Fitness {
  public:
   struct Reading {
     bool gateway;
-    bool follows;       // a cast, so that it gets what the site does
+    bool holds_back;    // it asks for less than it could get
     double load;        // the share that it uses of the scarcest of its own means
     double rate;        // at which useful packets come, as far as it passes them on
     double fed;         // the rate of those from members
@@ -23,14 +24,16 @@ class Fitness {
 
   void review(Time now, const Reading& reading, double elapsed);
   [[nodiscard]] bool lags() const { return lags_; }
-  // Whether it has just given way, and its successor delivers far less than it did.
+  // Whether it has given way, and the site now gets far less than it did.
   [[nodiscard]] bool is_missed() const { return missed_; }
+  // Whether it has the job because it was missed.
+  [[nodiscard]] bool is_recalled() const { return recalled_; }
 
  private:
-  bool gateway_ = false, lags_ = false, missed_ = false;
+  bool gateway_ = false, lags_ = false, missed_ = false, recalled_ = false;
   int changes_ = 0;        // how often it has given way
   Time since_ = kLongAgo;  // it took the job, or left it
-  double held_ = 0;        // the share of the time in which it has held the site back
+  double held_ = 0;        // the share of the time in which it, or its absence, has held the site back
   double rate_ = 0, load_ = 0;
   Time full_at_ = kLongAgo;
   double fed_ = 0;        // the rate at which members have fed it, over a long time
