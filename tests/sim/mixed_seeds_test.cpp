@@ -32,13 +32,11 @@ TEST(MixedSeeds, DoNotYetPassATrialToALaptopOnTcpOnceItsPublisherHasLeft) {
   EXPECT_THAT(outcome.violations, testing::Each(testing::HasSubstr("it never finishes maps 2")));
 }
 
-// A laptop once gave up packets though a copy fitted. The seed also cuts the only link of three listeners for good, so
-// nothing can reach those.
-TEST(MixedSeeds, KeepThePacketsOfAReplacedVersionOnATightDisk) {
+// A laptop once gave up packets here though a copy fitted. What follows is a known issue: on FAT, a version whose file
+// its correction has taken over still counts those bytes when it is fallen back on.
+TEST(MixedSeeds, KeepThePacketsOfAReplacedVersionButDoNotYetUncountItsFile) {
   EXPECT_THAT(run_seed(31336, {.mixed = true}).violations,
-              ElementsAre(testing::HasSubstr("neighbour-0: it never finishes"),
-                          testing::HasSubstr("neighbour-1: it never finishes"),
-                          testing::HasSubstr("neighbour-3: it never finishes")));
+              ElementsAre(testing::ContainsRegex("member-0: promise 2: after a power cut now: .* decoded bytes")));
 }
 
 // A known issue: progress counts the bytes of another head with the same number and files, but only while that is open.
