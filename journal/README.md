@@ -24,6 +24,7 @@ These explain today's design. The lists below mark each entry that a later one h
 ## Designs: app
 
 - [What a camp of 20 laptops costs its machine](design/app/a-camps-processor-time.md)
+- [A gateway's loop, and a camp that is short of processor time](design/app/a-gateways-loop.md)
 - [A packet's path by stage, and what stands in the way](design/app/a-packets-path-by-stage.md)
 - [The command line](design/app/command-line.md)
 - [Doubt voids a command's run](design/app/doubt-voids-a-run.md)
@@ -68,6 +69,7 @@ These explain today's design. The lists below mark each entry that a later one h
 ## Designs: fleet
 
 - [A site's go does not rest on a spelling](design/fleet/a-number-confirms-a-site.md)
+- [Should a push need a person's word after a withdrawal or a rollback?](design/fleet/a-push-needs-a-word-after-a-recall.md)
 - [Counting 5,000 machines in a quarter of a minute](design/fleet/a-quick-count.md)
 - [The census, format 3 (as of 0.3.1)](design/fleet/census-in-0.3.1.md). **Superseded** by the manual
 - [Carrying 5,000 statuses over a thin link](design/fleet/census.md). Changed in part by [Counting 5,000 machines in a quarter of a minute](design/fleet/a-quick-count.md)
@@ -95,9 +97,11 @@ These explain today's design. The lists below mark each entry that a later one h
 - [A crowd floods its own channel](design/net/a-crowd-floods-its-channel.md)
 - [A little-used uplink passed for a thin one](design/net/an-idle-uplink-passes-for-thin.md)
 - [Ciphers, fingerprints and the segment hash](design/net/ciphers.md). Changed in part by [BLAKE3 for segments](design/store/blake3.md)
+- [Clumps of packets, and many parents](design/net/clumps-and-many-parents.md)
 - [What a crowd spends on meeting, and why a small update trickled](design/net/crowds-and-small-updates.md)
 - [Sizing datagrams by path](design/net/datagram-size.md)
 - [How long a queue a downlink keeps](design/net/downlink-target.md)
+- [No estimate outlives its evidence](design/net/estimates-age.md)
 - [Finding a hub, and starting a crowd](design/net/finding-a-hub.md)
 - [The handshake](design/net/handshake.md)
 - [Tiny queues, black holes and flood guards](design/net/hostile-paths.md)
@@ -192,6 +196,7 @@ These explain today's design. The lists below mark each entry that a later one h
 ## Designs: swarm
 
 - [A cast holds its own on the channel](design/swarm/a-cast-holds-its-own.md)
+- [A gateway that lags](design/swarm/a-gateway-that-lags.md)
 - [A new gateway with nothing to cast](design/swarm/a-new-gateway-with-nothing-to-cast.md)
 - [64 MiB for open segments](design/swarm/a-smaller-budget.md)
 - [Casting onward, and mending among members](design/swarm/casting-onward.md)
@@ -199,6 +204,7 @@ These explain today's design. The lists below mark each entry that a later one h
 - [Casts on real hosts](design/swarm/casts-on-real-hosts.md)
 - [One packet for a whole channel](design/swarm/casts.md). **Superseded** by [How a cast starts](design/swarm/starting-a-cast.md), [Running a cast for an uneven crowd](design/swarm/running-a-cast.md), [A broadcast of which any packets will do](design/swarm/interleaved-broadcast.md)
 - [A site uses as many gateways as its links call for](design/swarm/deputies.md). Changed in part by [Sites where each laptop's own link is the limit](design/swarm/wide-sites.md)
+- [Detours, mirrors, and what was slower than in 0.3.1](design/swarm/detours-and-mirrors.md)
 - [A holder keeps only the groups that it is sending](design/swarm/excerpts-for-a-crowd.md)
 - [A cast at 300 Mbit/s](design/swarm/fast-casts.md)
 - [Hops (as of 0.3.1)](design/swarm/hops-in-0.3.1.md). **Superseded** by the manual
@@ -226,9 +232,11 @@ These explain today's design. The lists below mark each entry that a later one h
 - [Swarm messages, version 3 (as of 0.3.1)](design/swarm/swarm-messages-in-0.3.1.md). **Superseded** by the manual
 - [Splitting the swarm](design/swarm/swarm-split.md)
 - [The tail, and peers that cannot keep up](design/swarm/tail.md)
+- [Stations that stayed on thin parents](design/swarm/thin-parents.md)
 - [Urgent bundles](design/swarm/urgent-bundles.md)
 - [A site is as fast as its best way in](design/swarm/way-in.md)
 - [Keeping up on a fifth of a core](design/swarm/weak-laptops.md)
+- [What a cast loses](design/swarm/what-a-cast-loses.md)
 - [Going by what a path delivers](design/swarm/what-a-path-delivers.md)
 - [What holds a camp back at 300 Mbit/s](design/swarm/what-holds-a-camp-back.md)
 - [Sites where each laptop's own link is the limit](design/swarm/wide-sites.md)
@@ -242,6 +250,7 @@ These explain today's design. The lists below mark each entry that a later one h
 - [How the fixes of 0.5.0 were checked](design/testing/checking-the-fixes-of-0.5.0.md)
 - [Checking settings, served files, pushes and the quick count](design/testing/checking-the-frozen-formats.md)
 - [Checking the twelve rules](design/testing/checking-the-rules.md)
+- [Checking the speed work of 0.5.0](design/testing/checking-the-speed-work.md)
 - [Keeping CI short and steady](design/testing/ci-time.md)
 - [What the fixes since b96d476 cost](design/testing/cost-of-the-fixes.md)
 - [The fault suite](design/testing/fault-suite.md)

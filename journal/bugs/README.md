@@ -80,12 +80,14 @@ known issues at the time, and differ from one release to the next. The [main ind
 - [Bug 63, in part: other users cannot open a database that is in WAL mode](bug-63-wal-database-unreadable.md)
 - [A run counts though a brief mount covered its files](bug-a-brief-mount-can-cover-a-commands-files.md)
 - [A card brought a trial to a laptop outside it](bug-a-card-brought-a-trial.md)
+- [A crowd held its first contact to one child's rate](bug-a-crowd-held-its-contact-to-one-childs-rate.md)
 - [A failed `import` or `export` gave the code of a useless stick](bug-a-failed-import-gave-2.md)
 - [A failed sync let a power cut bring back a withdrawn bundle's link](bug-a-failed-sync-brought-a-pointer-back.md)
 - [A full disk kept the old `--only` on record](bug-a-full-disk-kept-the-old-only.md)
 - [Two quick versions jammed a chain of relays](bug-a-lost-patch-starved-a-relayed-version.md)
 - [A restored publisher wrote a stick that a revoked laptop could read](bug-a-restored-publisher-exported-for-the-revoked.md)
 - [A rollback was lost when the state folder moved](bug-a-rollback-was-lost-in-a-move.md)
+- [A station stayed on thin parents, beside an idle source](bug-a-station-stayed-on-thin-parents.md)
 - [After a tiny bundle, the next one crawled for good](bug-a-tiny-bundle-left-a-rate-that-was-no-number.md)
 - [After a restore, a withdrawal left untouched files](bug-a-withdrawal-left-untouched-files.md)
 - [A crowd's questions over TCP silenced a source with a small `--up`](bug-acknowledgments-silenced-a-capped-source.md)
@@ -125,6 +127,7 @@ known issues at the time, and differ from one release to the next. The [main ind
 - [The manual's command kept the first version under a go](bug-example-keeps-a-stale-copy.md)
 - [`--exit-when-complete` gave 0 though its events were not written](bug-exit-0-without-events.md)
 - [Exporting again stripped a revocation from a stick](bug-export-strips-a-revocation.md)
+- [A finished old copy was resumed with the new version's bytes](bug-finished-old-copy-was-resumed.md)
 - [`admit NAME` let a stolen laptop back in](bug-found-admit-by-name.md)
 - [Bug: a broadcaster fell silent on hearing of a version that it could not get](bug-found-broadcaster-falls-silent.md)
 - [A `publish` that was stopped during a trial destroyed the way back](bug-found-cancelled-publish-loses-the-way-back.md)
@@ -176,6 +179,8 @@ known issues at the time, and differ from one release to the next. The [main ind
 - [`import` ignored priorities, spare room and `no-database-wait`](bug-import-ignored-the-peers-rules.md)
 - [`import` installed on a relay](bug-import-installed-on-a-relay.md)
 - [The installer joined with a damaged fleet file](bug-installer-joined-with-a-damaged-fleet-file.md)
+- [A second uplink bypassed IPsec that has only a policy](bug-ipsec-policy-is-bypassed.md)
+- [A lower MTU for IPv6 was taken for IPsec](bug-ipv6-mtu-taken-for-ipsec.md)
 - [`key replace`, or `revoke` after a restore, undid a revocation](bug-k1-revocation-undone.md)
 - [An update opened a closed file once the link was renamed](bug-k10-renamed-link-opened-a-file.md)
 - [A thief's version was installed and run after `key replace`](bug-k11-thiefs-version-after-key-replace.md)
@@ -191,6 +196,8 @@ known issues at the time, and differ from one release to the next. The [main ind
 - [After `key replace`, `rollback` called the publisher's own version a thief's](bug-k8-replace-disowns-the-way-back.md)
 - [After a revocation, the installer's stick refused every member](bug-k9-stick-refuses-members.md)
 - [`key replace` on a new machine forgot an honest withdrawal](bug-key-replace-forgot-a-floor.md)
+- [`key replace` was refused on a publisher that has only TCP](bug-key-replace-refused-over-tcp.md)
+- [`key replace` signed in a cut-off camp, if another laptop answered](bug-key-replaced-in-a-cut-off-camp.md)
 - [A recovery key without its comments was published](bug-key-without-comments-was-published.md)
 - [A cut-off publisher's `revoke` and `key replace` gave 0](bug-keys-cut-off-publisher.md)
 - [One damaged byte brought a thief's version back](bug-keys-damaged-trust-file.md)
@@ -231,6 +238,7 @@ known issues at the time, and differ from one release to the next. The [main ind
 - [Withdrawn bytes stayed in a publisher's state folder](bug-late-withdrawn-bytes-in-the-state-folder.md)
 - [A broadcast still filled an XFS disk](bug-late-xfs-takes-blocks-ahead.md)
 - [Which limits of a go no program can remove](bug-limits-of-a-go.md)
+- [Local users could read the trust records](bug-local-users-read-the-trust-records.md)
 - [A version that nobody held stopped every later push](bug-lost-version-stopped-every-push.md)
 - [IPv6, TCP and callers took a metered link beside a free one](bug-metered-link-beside-a-free-one.md)
 - [A metered link carried a colleague's version](bug-metered-link-carries-a-colleagues-version.md)
@@ -267,6 +275,7 @@ known issues at the time, and differ from one release to the next. The [main ind
 - [The limit of ten copies went by dates](bug-new-copies-with-old-dates.md)
 - [The expected failure for a copy without dates passed once](bug-new-copy-without-dates-passed-once.md)
 - [A correction of many segments crashed a broadcaster](bug-new-correction-crashes-a-broadcaster.md)
+- [A correction discarded saved packets though a copy of them fitted](bug-new-correction-discards-packets-though-a-copy-fits.md)
 - [A correction on a tight disk discards a repair, or bytes with no record (open)](bug-new-correction-drops-a-repair-on-a-tight-disk.md)
 - [A correction threw away what a repair had fetched](bug-new-correction-drops-a-repair.md)
 - [A correction overlooked a download on an absent drive, or in a former output folder](bug-new-correction-overlooks-the-download.md)
@@ -312,6 +321,7 @@ known issues at the time, and differ from one release to the next. The [main ind
 - [An export that an update overtook blamed a file](bug-new-export-overtaken.md)
 - [A gateway that had faded was noticed up to 3 s late](bug-new-faded-gateway-noticed-late.md)
 - [A failed sync discarded what a publisher could copy again](bug-new-failed-sync-discards-local-copy.md)
+- [A version that was fallen back on counted some packets twice](bug-new-fallback-counts-packets-twice.md)
 - [Dates went back after a fall-back](bug-new-fallback-dates.md)
 - [Saved packets were deleted on the news of a version that nobody holds](bug-new-fallback-packets.md)
 - [A cast kept to beacons that were not there](bug-new-false-beacons.md)
@@ -429,6 +439,7 @@ known issues at the time, and differ from one release to the next. The [main ind
 - [`publish` refused to sign beside a paused peer](bug-new-paused-peer-other-mounts.md)
 - [`fleet --wait` said GO on waking](bug-new-paused-wait-says-go.md)
 - [On a full disk, progress stayed below what status had shown](bug-new-progress-behind-status.md)
+- [Progress that a version borrows from its twin can fall back to nothing](bug-new-progress-borrowed-from-a-twin-falls.md)
 - [The peer's own pruning failed its `--on-complete` command](bug-new-pruning-fails-the-command.md)
 - [A publication beside a peer of the first release left a go for the old version](bug-new-publish-beside-the-first-release.md)
 - [`publish` gave 2 when its peer dropped the new record](bug-new-publish-loses-its-record.md)
@@ -565,19 +576,22 @@ known issues at the time, and differ from one release to the next. The [main ind
 - [A cast filled the memory of a far laptop with a slow disk](bug-packets-for-the-log-were-not-counted.md)
 - [The page's verdict did not say what it covered](bug-page-did-not-say-what-it-covers.md)
 - [A viewer was refused, and a probe let a resume mix versions](bug-pieces-were-taken-for-downloads.md)
+- [A player cannot seek in a served file after an update](bug-player-cannot-seek-after-an-update.md)
 - [A promotion set a trial machine's progress back to nothing](bug-promotion-lowered-progress.md)
 - [The peer's own pruning voided a long command](bug-pruning-voids-a-long-command.md)
+- [A publisher was told to delete the folder of another bundle](bug-published-folder-named-as-a-withdrawn-seed.md)
 - [A publisher installs a trial that does not name it, and runs its command on it](bug-publisher-installed-a-trial-for-others.md)
 - [A publisher's new command counts without a run during its own trial](bug-publisher-on-trial-gets-a-go-with-no-run.md)
 - [A publisher served its trial to every reader](bug-publisher-served-a-trial.md)
-- [After `key replace --drop`, a push begins again at version 1 (open)](bug-push-after-a-drop-begins-at-one.md)
+- [After `key replace --drop`, a push began again at version 1](bug-push-after-a-drop-begins-at-one.md)
 - [A push after another server's trial made no patch](bug-push-after-a-trial-had-no-patch.md)
 - [A push beside a peer trusted any first contact](bug-push-beside-a-peer-trusted-any-contact.md)
 - [A push failed by a `stream` URL, behind a proxy, and under sudo](bug-push-by-a-url-or-under-sudo.md)
 - [A push dropped `kestrel.toml`, and showed the proxy's password](bug-push-dropped-the-configuration.md)
 - [A push gave 0 after it had lost](bug-push-gave-0-after-it-had-lost.md)
+- [A push installed its bundle in the output folder of a stopped peer](bug-push-installed-beside-a-stopped-peer.md)
 - [A push of the build before the last undoes a withdrawal (open)](bug-push-of-the-build-before-undoes-a-withdrawal.md)
-- [After `--number 1` on a wiped first contact, the next push is refused (open)](bug-push-refused-after-a-new-beginning.md)
+- [After `--number 1` on a wiped first contact, the next push was refused](bug-push-refused-after-a-new-beginning.md)
 - [A push saved its own `--only` as the machine's](bug-push-saved-its-own-only.md)
 - [A push left its only copy on a metered laptop](bug-push-stranded-on-a-metered-laptop.md)
 - [A push took a wiped first contact for a new fleet](bug-push-to-a-wiped-first-contact.md)
@@ -587,11 +601,14 @@ known issues at the time, and differ from one release to the next. The [main ind
 - [A push with `--number` could not be repeated](bug-push-with-a-number-could-not-be-repeated.md)
 - [An update stalled for good after it lost a segment that planning had found](bug-recall-waits-for-a-dropped-list.md)
 - [A refused push taught a wiped first contact, which then confirmed the retry](bug-refused-push-taught-a-wiped-contact.md)
+- [A signer that had never met a machine moved it back, by relabelling its earlier site](bug-relabelling-by-a-stranger-moved-a-machine-back.md)
+- [A relay box seems wiped once every version has been dropped](bug-relay-seems-wiped-after-a-drop.md)
 - [A relay starved some of several equally urgent bundles](bug-relay-starves-bundles.md)
 - [A power cut took back a link whose renewal had failed](bug-renewal-skipped-on-a-full-disk.md)
 - [A repair waited for another bundle's command](bug-repair-waited-for-another-command.md)
 - [A restarted peer counted before it had read its files](bug-restarted-peer-counted-unread.md)
 - [The only publisher passed for one of several after a restore](bug-restored-publisher-passes-for-two.md)
+- [A restored state folder showed the thief's version again](bug-restored-state-showed-a-thiefs-version.md)
 - [A resumed download was half of each version](bug-resumed-download-mixed-versions.md)
 - [`rollback --priority` did nothing for a bundle that was once hurried](bug-rollback-ignored-its-priority.md)
 - [`rollback NAME N` sent files that the fleet never had](bug-rollback-to-a-lost-version.md)
@@ -613,6 +630,7 @@ known issues at the time, and differ from one release to the next. The [main ind
 - [Room was reckoned wrongly in four ways](bug-s9-room-reckoned-wrongly.md)
 - [A second correction did not fit](bug-second-correction-does-not-fit.md)
 - [Served files ignored the pause, the hours, the allowance and the cap](bug-served-files-ignored-pause-and-caps.md)
+- [A setting by name lost to one by id, and its signer was not told](bug-setting-by-name-lost-untold-to-one-by-id.md)
 - [`key list` said admitted while the peer waited](bug-settings-admitted-while-waiting.md)
 - [One changed setting sent all the records again](bug-settings-all-records-again.md)
 - [A cleared setting came back when a key was replaced](bug-settings-cleared-one-returns.md)
@@ -636,6 +654,7 @@ known issues at the time, and differ from one release to the next. The [main ind
 - [`status` told the user to delete files that the peer was removing](bug-status-blames-files-being-removed.md)
 - [Status passed a link that led to another card](bug-status-passed-a-link-to-another-card.md)
 - [`status` showed 0 bytes of a withdrawn version that was all there](bug-status-zero-for-a-placed-tree.md)
+- [A swapped drive kept a withdrawn folder that an early release had installed](bug-swapped-drive-kept-a-real-folder.md)
 - [A test demanded `complete` for a copy that a program had already changed](bug-test-complete-beside-clerks.md)
 - [Two tests failed once each on a crowded machine](bug-test-two-races-under-load.md)
 - [23 tests of ignored publications were overwritten](bug-tests-of-ignored-publications-were-overwritten.md)
@@ -643,6 +662,7 @@ known issues at the time, and differ from one release to the next. The [main ind
 - [In a fleet with many bundles, the urgent one was told last](bug-the-newest-version-was-told-last.md)
 - [The new key carried out a thief's withdrawal](bug-thiefs-withdrawal-outlived-its-key.md)
 - [A small trial let a wrong folder replace a whole bundle](bug-trial-lifted-the-shrink-guard.md)
+- [A publisher's command waited for files that its trial had replaced](bug-trial-took-the-folder-that-a-command-needed.md)
 - [Two losses that another symbol size showed](bug-two-losses-that-another-symbol-size-showed.md)
 - [Two waits in the choice of a target](bug-two-waits-in-the-choice-of-a-target.md)
 - [With `--only` and a lost state folder, withdrawn files stayed under a go (open)](bug-unrecorded-files-of-a-bundle-left-out.md). **Superseded** by [One test for withdrawn files, by place](../design/store/withdrawn-files-by-place.md)
@@ -651,7 +671,7 @@ known issues at the time, and differ from one release to the next. The [main ind
 - [An update passed an open database in a folder that the peer cannot list](bug-update-passed-a-database-in-an-unlisted-folder.md)
 - [An update passed an open database of another user](bug-update-passed-another-users-database.md)
 - [An update stick failed on a swapped drive that had its base](bug-update-stick-failed-on-a-swapped-drive.md)
-- [An update waits for a database that only it brings (open)](bug-update-waits-for-a-database-that-it-brings.md)
+- [An update waits for a database that only it brings](bug-update-waits-for-a-database-that-it-brings.md)
 - [An uplink that was dead only outwards was not left](bug-uplink-dead-only-outwards.md)
 - [An urgent bundle got no room, or lost it at a correction](bug-urgent-bundle-without-room.md)
 - [What `verify` found beside a stopping peer was forgotten](bug-verify-beside-a-stopping-peer.md)
@@ -695,16 +715,28 @@ known issues at the time, and differ from one release to the next. The [main ind
 - [On FAT, withdrawn files stayed until one run could read the largest](bug-withdrawal-on-fat-needed-a-long-run.md)
 - [Withdrawn files stayed on a swapped drive that came back](bug-withdrawn-files-on-a-returned-drive.md)
 - [Withdrawn files stayed as the previous version](bug-withdrawn-files-stay-as-the-previous-version.md)
-- [Some withdrawn seeds still get a go](bug-withdrawn-seeds-that-nothing-names.md)
+- [Some withdrawn seeds still got a go](bug-withdrawn-seeds-that-nothing-names.md)
+- [A camp stayed on a slow cast while a faster way stood idle](camp-stayed-on-a-slow-cast.md)
 - [A peer that knew it was a clone exited with 0](clone-exits-with-0.md)
+- [Members in a long run of losses took the gateway's job](deaf-members-took-the-gateways-job.md)
 - [Only eight laptops that were off kept their go](eight-off-laptops.md)
 - [A full card hid a new version from the go](full-card-hid-a-version.md)
+- [A gateway gave way to a far thinner link, and stayed away](gateway-gave-way-to-a-thin-link.md)
 - [A go, and exit 0, stood over a file that had just been changed](go-over-an-unseen-edit.md)
 - [A laptop with no bundle left got a go](go-with-no-bundle-left.md)
 - [A head count gave GO beside a laptop that waited](head-count-beside-a-waiting-laptop.md)
+- [The last member of a cast waited for another](last-member-waited-for-a-cast.md)
+- [A caster that was stopped at regular times passed for beacons](late-caster-passed-for-beacons.md)
+- [A longer route left a crawl for good](longer-route-left-a-crawl.md)
 - [Another site's laptop stood in for its namesake](namesake-at-another-site.md)
 - [`only` hid a thief's version from the go](only-hid-a-thiefs-version.md)
 - [Open bugs of rates, gateways and ways in had no tests](open-bugs-of-rates-and-ways-had-no-tests.md)
+- [Short outages passed for a flood guard](outages-passed-for-a-flood-guard.md)
 - [Past ids pushed out a laptop's last word](past-ids-pushed-out-bad-news.md)
+- [A pause left a false round trip](pause-left-a-false-round-trip.md)
+- [A sound, slow disk was called stuck](slow-disk-called-stuck.md)
+- [A gateway with a slow disk or processor kept its job](slow-gateway-kept-its-job.md)
 - [`status` went on saying "in touch"](slow-to-say-cut-off.md)
+- [Each start wrote the whole packet log again](start-rewrote-the-packet-log.md)
+- [A thin policed link with jitter was flooded for good](thin-policer-flooded-for-good.md)
 - [A withdrawn seed outside the output folder got a go](withdrawn-seed-elsewhere.md)
