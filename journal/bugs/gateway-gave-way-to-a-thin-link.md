@@ -6,7 +6,7 @@ The camp had 24 of 100 MB after 75 s, where it had been complete in 44 s. A slow
 **Cause.** [A gateway that lags](../design/swarm/a-gateway-that-lags.md) could come back only while it followed a cast, and only in the first 15 s.
 A small camp has no cast, and a capped machine does not listen to one. One that did come back gave way again within seconds, since it was held against its link.
 
-**Fix.** Whoever gave way comes back once it has room and gets under four fifths of what it delivered, however late, and with or without a cast.
+**Fix.** Whoever gave way comes back once it has room, is not behind its site, and gets under four fifths of what it delivered, however late, and with or without a cast.
 It is then held against what the others fed it, for two minutes at first. If it loses the job in another way, it can come back again.
 It also keeps its place if its uplink seems thin, which it does beside members with thin downlinks.
 
@@ -17,5 +17,6 @@ With the slow disk and one laptop it takes 116 to 125 s, against 112 s. In the t
 
 **What failed.** The first test gave the laptops thin downlinks. There the box loses the job by its score, as it did before the rule, so it showed another fault.
 At first a box that had come back lost the job for good to a lossless laptop, probably by the one more go that a wired member has.
+The first fix took a capped box's own rate for the site's. Beside a fast cast that it does not listen to, the box gets little, so it took the job from a good successor: 101.5 s, where a healthy camp takes 34.5.
 
 **What is left.** A capped box that loses the job by its score, before it lags, does not come back by this rule.

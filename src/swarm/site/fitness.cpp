@@ -31,7 +31,7 @@ void Fitness::review(Time now, const Reading& reading, double elapsed) {
   rate::smooth(rate_, reading.rate, elapsed, patience / 3);
   rate::smooth(load_, reading.load, elapsed, patience / 3);  // sooner than held_, in case all are short
   const bool worth_change = reading.bytes_left > kWorthChange * patience * rate_;
-  if (reading.load > kFullLoad || reading.holds_back || !worth_change) full_at_ = now;
+  if (reading.load > kFullLoad || reading.behind || !worth_change) full_at_ = now;
   if (gateway_) {
     // A successor that does about as well as the last one shows that the members are equals. One that was
     // missed has seen what the others can do.

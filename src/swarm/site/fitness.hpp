@@ -13,7 +13,7 @@ class Fitness {
  public:
   struct Reading {
     bool gateway;
-    bool holds_back;    // it asks for less than it could get
+    bool behind;        // it takes less than its site has for it
     double load;        // the share that it uses of the scarcest of its own means
     double rate;        // at which useful packets come, as far as it passes them on
     double fed;         // the rate of those from members
