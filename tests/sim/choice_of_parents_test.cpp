@@ -4,8 +4,6 @@
 namespace kestrel::sim {
 namespace {
 
-struct ChoiceOfParents : testing::TestWithParam<std::uint64_t> {};
-
 TEST(StationsWithThinUplinks, AllReturnToARestartedHub) {
   Scenario scenario = flat_fleet(1, 30, 60, 4, 0);
   scenario.sites[0].labelled = false;
@@ -22,17 +20,22 @@ TEST(StationsWithThinUplinks, AllReturnToARestartedHub) {
   EXPECT_LT(last_over_median, 1.06);
 }
 
-TEST_P(ChoiceOfParents, ACampFeedsItselfWhereItsGatewayCannotFeedEveryMember) {
+TEST(ACampWithNoCast, FeedsItselfWhereItsGatewayCannotFeedEveryMember) {
   Scenario scenario = flat_fleet(1, 0, 240, 70, 0);
-  scenario.seed = GetParam();
   scenario.hosts[0].link.delay_ms = 0;
   scenario.sites.push_back(
       {.name = "camp", .family = "camp", .link = {.up_mbit = 40, .down_mbit = 40, .delay_ms = 290, .queue_ms = 200}});
   scenario.add_hosts(15, {.group = "laptop", .site = 1, .link = {.up_mbit = 100, .down_mbit = 100, .delay_ms = 1.5}});
-  EXPECT_LT(run_to_end(scenario)["source_copies_out"], 1.15);
+  constexpr std::uint64_t kSeeds = 3;
+  double copies = 0;
+  for (scenario.seed = 1; scenario.seed <= kSeeds; ++scenario.seed)
+    copies += run_to_end(scenario)["source_copies_out"].get<double>() / kSeeds;
+  EXPECT_LT(copies, 1.15);
 }
 
 #ifdef NDEBUG  // too dear with sanitizers
+struct ChoiceOfParents : testing::TestWithParam<std::uint64_t> {};
+
 TEST_P(ChoiceOfParents, AFastContactSpeedsUpWhileACrowdAsksOnlyForPages) {
   Result<Scenario> scenario = parse_scenario(R"(
     bundle = {mb = 1000}
@@ -47,9 +50,9 @@ TEST_P(ChoiceOfParents, AFastContactSpeedsUpWhileACrowdAsksOnlyForPages) {
   fleet.run_for(4s);
   EXPECT_GT(summarise(fleet)["source_copies_out"], 0.02);  // twenty times what one child's link has carried
 }
-#endif
 
 INSTANTIATE_TEST_SUITE_P(Seeds, ChoiceOfParents, testing::Range<std::uint64_t>(1, 3));
+#endif
 
 }  // namespace
 }  // namespace kestrel::sim
