@@ -256,7 +256,7 @@ These explain today's design. The lists below mark each entry that a later one h
 - [The fault suite](design/testing/fault-suite.md)
 - [Figures of 0.4.0 beside other tools](design/testing/figures-beside-other-tools.md)
 - [Figures of 0.4.0 against release 0.3.1](design/testing/figures-of-0.4.0.md)
-- [Figures of 0.5.0 against release 0.3.1](design/testing/figures-of-0.5.0.md)
+- [Figures of 0.5.0](design/testing/figures-of-0.5.0.md)
 - [Figures up to release 0.3.1](design/testing/figures-up-to-0.3.1.md)
 - [A yardstick that cannot be lucky](design/testing/matrix.md)
 - [Mixed histories on real processes](design/testing/mixed-histories.md)

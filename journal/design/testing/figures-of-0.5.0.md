@@ -110,3 +110,19 @@ The cores waited under 6 s in each round, and were at most 66% busy. Each cell i
 
 **These runs do not show that promise 5 is kept.** It was missed in eight pairs of eighteen. Cases that ran together were slow together, by up to 19 s, with loss or without, so the low ratios are no better evidence than the high ones.
 That points to something they shared, perhaps the disk. The disk was not measured, and a fault in the commits after d8aa1131 is not ruled out. Next, run each case alone, and with its files in memory.
+
+## The fifth promise again, on another machine
+
+To rule out a regression, 2abfa242 ran the first three of those seeds on another idle machine with 32 cores. The two runs of `field` ran side by side, and then
+the four others, all on one disk. No run was invalid. These are the median peer's seconds.
+
+| Seed | `field`: with loss, without | `radio` | `satellite` |
+|---|---|---|---|
+| 9111 | 40.58, 28.79 | 42.08, 28.72 | 45.75, 34.15 |
+| 9112 | 40.58, 28.89 | 42.05, 28.73 | 45.96, 33.04 |
+| 9113 | 40.84, 28.70 | 42.40, 28.71 | 47.57, 33.98 |
+
+With loss, the last peer took 1.13 to 1.14 times the bound on `field`, 1.11 to 1.13 on `radio`, and 1.26 to 1.31 on `satellite`.
+
+`weak` looked slower than 0.4.0's published figures, so three builds ran it side by side there, once, with 500 MB and 13% of a core. Release 0.4.0, 4ba02bca and 050892b8 took 1.54, 1.43 and 1.44,
+and each 6.5 ms for each MB. So it seems no slower, and no faster: its laptops are short of processor time, and their work did not shrink.
