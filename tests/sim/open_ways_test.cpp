@@ -25,27 +25,6 @@ TEST(Ways, DoNotYetIncludeTcpForTwoSitesThatReachOnlyEachOtherByUdp) {
   });
 }
 
-TEST(Ways, DoNotYetServeACrowdThatHasOnlyTcpAtOnce) {
-  constexpr std::uint32_t kLaptops = 300;
-  expect_not_yet_at_least(0.9, [](std::uint64_t seed) {
-    Scenario scenario = flat_fleet(1, kLaptops, 1000, 0.1, 0);
-    scenario.seed = seed;
-    for (const std::uint32_t host : scenario.hosts_with(Role::peer)) {
-      scenario.sites.push_back({.name = fmt::format("hotel{}", host)});
-      scenario.hosts[host].site = host;
-      scenario.hosts[host].start_s = 0.05 * host;
-    }
-    Simulation fleet(scenario);
-    fleet.network().reaches = [](std::uint32_t from, std::uint32_t to) { return from == 0 || to == 0; };
-    for (Host& host : fleet.hosts()) host.dials_streams = true;
-    fleet.network().access(0).no_udp = true;
-    EXPECT_TRUE(fleet.prime());
-    fleet.run_for(30s);
-    const auto is_served = [](const Host& host) { return host.reached.completed != kNever; };
-    return static_cast<double>(std::ranges::count_if(fleet.hosts(), is_served)) / kLaptops;
-  });
-}
-
 // A hundredth of the bundle takes a second.
 TEST(Ways, DoNotYetLeadFromAPublisherWithinSecondsOfItsUplinksDeath) {
   expect_not_yet_at_least(0.01, [](std::uint64_t seed) {

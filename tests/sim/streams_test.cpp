@@ -204,6 +204,26 @@ TEST(Streams, DoNotYetKeepTheFifthPromiseOnALongRoundTrip) {
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(ratio, 1.5), "ratio");
 }
 
+#ifdef NDEBUG  // too dear with sanitizers
+TEST(Streams, ServeACrowdAtOnce) {
+  constexpr std::uint32_t kLaptops = 300;
+  Scenario scenario = flat_fleet(1, kLaptops, 1000, 0.1, 0);
+  for (const std::uint32_t host : scenario.hosts_with(Role::peer)) {
+    scenario.sites.push_back({.name = fmt::format("hotel{}", host)});
+    scenario.hosts[host].site = host;
+    scenario.hosts[host].start_s = 0.05 * host;
+  }
+  Simulation fleet(scenario);
+  fleet.network().reaches = [](std::uint32_t from, std::uint32_t to) { return from == 0 || to == 0; };
+  for (Host& host : fleet.hosts()) host.dials_streams = true;
+  fleet.network().access(0).no_udp = true;
+  ASSERT_TRUE(fleet.prime());
+  fleet.run_for(30s);
+  const auto is_served = [](const Host& host) { return host.reached.completed != kNever; };
+  EXPECT_GE(std::ranges::count_if(fleet.hosts(), is_served), kLaptops);
+}
+#endif
+
 // In a crowd the first contact is swamped, and its word may be slower to come through the others than its data.
 TEST(Streams, AreNotTriedWhileDataComesByUdp) {
   struct NoCensus final : Tap {

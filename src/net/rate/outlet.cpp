@@ -5,7 +5,7 @@
 namespace kestrel::rate {
 namespace {
 
-constexpr double kThinLink = 100 * kPacketBytes, kTinyQueuePackets = 3;
+constexpr double kThinLink = 100 * kPacketBytes, kTinyQueuePackets = 3, kStreamMemorySeconds = 1;
 
 // A bucket holds this much, to ride out the loop's rest and the wait for a turn. A tiny queue could take only a few
 // packets of the catching up.
@@ -25,28 +25,38 @@ double Outlet::rate() const {
   return std::min(controller_.budget(), std::max(guess, 3 * delivered));
 }
 
+double Outlet::streamed(Time now) const {
+  return streamed_ * std::exp(-std::max(0.0, to_seconds(now - streamed_at_)) / kStreamMemorySeconds);
+}
+
 void Outlet::on_feedback(Time now, FlowId id, Outflow& flow, Path& path, const Feedback& feedback) {
   flow.feedback_ = feedback;
   const Sample& sample = feedback.sample;
-  if (!sample.anchor || path.streamed()) return;
-  const Time heard_at = std::exchange(flow.heard_at_, now);
-  if (heard_at <= longer_at_ && heard_at > longer_at_ - report_interval(0))
-    path.lengthen(path.outbound, std::max(longer_by_, flow.queue_));
-
+  if (!sample.anchor) return;
   Counts fresh = sample.totals.since(std::exchange(flow.gauged_, sample.totals));
   // No child may outweigh the others by reporting more than it was sent.
   if (fresh.settled > flow.unsettled_) fresh = {};
   flow.unsettled_ -= fresh.settled;
-  loss_.add(fresh);
   arrived_bytes_ += fresh.received * flow.packet_bytes_;
+  if (path.streamed()) {
+    streamed_ = streamed(now) + fresh.received * flow.packet_bytes_ / kStreamMemorySeconds;
+    streamed_at_ = now;
+    return;
+  }
+  loss_.add(fresh);
+  const Time heard_at = std::exchange(flow.heard_at_, now);
+  if (heard_at <= longer_at_ && heard_at > longer_at_ - report_interval(0))
+    path.lengthen(path.outbound, std::max(longer_by_, flow.queue_));
+
+  const double carried = gauge_.through(now);
   const double queue =
-      path.outbound.on_data(now, sample.anchor->transit(), std::max(sample.link, through(now)), sample.anchor->small);
+      path.outbound.on_data(now, sample.anchor->transit(), std::max(sample.link, carried), sample.anchor->small);
   // A much thinner link has a queue of its own, and so has one that lets packets go in slots. Its receiver sees to
   // that.
   // Nor is the queue this link's if its batches pass a good deal faster than all that it carries.
-  const bool apart = sample.link < through(now) / 2 || sample.link > 1.5 * through(now) || sample.link >= kUnspaced;
+  const bool apart = sample.link < carried / 2 || sample.link > 1.5 * carried || sample.link >= kUnspaced;
   // There a packet also waits for the one before it, however little the link carries.
-  const double in_turn = sample.link > 0 && sample.link < through(now) / 4 ? kPacketBytes / sample.link : 0;
+  const double in_turn = sample.link > 0 && sample.link < carried / 4 ? kPacketBytes / sample.link : 0;
   const double own_queue = std::max(0.0, queue - (apart ? feedback.queue : 0) - in_turn);
   flow.queue_ = own_queue;
   // What one flow alone meets for long is its path's, and would keep it from being a witness.
@@ -117,11 +127,11 @@ Outlet::Batch Outlet::next_streamed_batch(Time now, Outflow& flow, double backlo
 }
 
 void Outlet::on_sent(Outflow& flow, int packets, double bytes, Random& random) {
-  if (flow.streamed_) return flow.bucket_.spend(bytes);
   flow.unsettled_ += packets;
+  flow.packet_bytes_ += (bytes / packets - flow.packet_bytes_) * packets / (packets + 8);
+  if (flow.streamed_) return flow.bucket_.spend(bytes);
   packets_sent_ += packets;
   flow.spare_ = false;
-  flow.packet_bytes_ += (bytes / packets - flow.packet_bytes_) * packets / (packets + 8);
   // Flows at equal rates would otherwise meet in their receiver's queue every time, or never.
   flow.bucket_.spend(bytes * (1 + kDither * (2 * random.uniform() - 1)));
   bucket_.spend(bytes);
