@@ -440,6 +440,7 @@ void Node::set_contacts(Time now, const std::vector<link::Address>& contacts, bo
 std::vector<link::Address> Node::worth_saving() const { return parts_->membership_.worth_saving(); }
 void Node::add_saved(Time now, const std::vector<link::Address>& addresses) {
   parts_->membership_.add_saved(now, addresses);
+  parts_->paths_.set_saved(worth_saving());
 }
 void Node::add_nearby(const link::Address& address) {
   parts_->membership_.add_nearby(address);

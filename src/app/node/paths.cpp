@@ -98,8 +98,8 @@ void Paths::probe(Time now, bool has_stream) {
   for (const auto& [way, metered] : uplinks_) {
     if (way == used_ || (metered && !last_resort)) continue;
     const link::DialOptions& options = metered || gap == kProbeGapMax ? kFrugal : kPrompt;
-    dial_one(now, way, contacts_, options);
-    if (!metered) dial_one(now, way, outsiders, options);
+    dial_one(now, way, contacts_.empty() ? saved_ : contacts_, options);
+    if (!metered) dial_one(now, way, outsiders.empty() ? saved_ : outsiders, options);
   }
 }
 

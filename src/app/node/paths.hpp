@@ -16,6 +16,8 @@ class Paths {
       : endpoint_(endpoint), ports_(ports), swarm_(swarm), random_(seed) {}
 
   void set_contacts(std::vector<link::Address> contacts) { contacts_ = std::move(contacts); }
+  // From an earlier run. They need no DNS, which a dead uplink may take with it.
+  void set_saved(std::vector<link::Address> saved) { saved_ = std::move(saved); }
   // The system's choice is first.
   void set_uplinks(std::vector<Uplink> uplinks);
   [[nodiscard]] bool has_choice() const { return uplinks_.size() > 1; }
@@ -44,7 +46,7 @@ class Paths {
   Ports& ports_;
   const Swarm& swarm_;
   Random random_;
-  std::vector<link::Address> contacts_;
+  std::vector<link::Address> contacts_, saved_;
   std::map<cast::NetworkId, link::Address> nearby_;  // the latest on each LAN, until it has been tried
   std::vector<Uplink> uplinks_;
   link::Way used_ = 0;                                             // for every connection that names no other
