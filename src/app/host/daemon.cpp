@@ -73,10 +73,12 @@ Daemon::Daemon(UdpSocket socket, const DaemonConfig& config, Observer& observer)
       cadence_(config.impairment, network_.socket().buffer_bytes),
       resolver_(config.contacts, mailbox_, warner()),
       uplinks_(config.metered, config.listen),
-      streams_(config.node.link.fleet_secret, address().port, mailbox_,
-               [this](const link::Address& from, ByteSpan datagram) {
-                 if (!left_) node_->receive(reader_.now(), from, datagram);
-               }),
+      streams_(
+          config.node.link.fleet_secret, address().port, mailbox_,
+          [this](const link::Address& from, ByteSpan datagram) {
+            if (!left_) node_->receive(reader_.now(), from, datagram);
+          },
+          warner()),
       space_(config.store.out,
              [post = poster()](std::optional<double> bytes) {
                post([bytes](node::Node& node, Time) { node.set_free_bytes(bytes); });

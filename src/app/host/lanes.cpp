@@ -12,9 +12,11 @@
 #include <boost/beast/http.hpp>
 #include <boost/beast/websocket.hpp>
 #include <boost/beast/websocket/ssl.hpp>
+#include <charconv>
 #include <map>
 
 #include "app/host/fd.hpp"
+#include "app/host/nat64.hpp"
 #include "app/host/threads.hpp"
 #include "core/crypto/handle.hpp"
 #include "net/link/endpoint.hpp"
@@ -33,6 +35,7 @@ using Task = asio::awaitable<void>;
 
 constexpr std::string_view kBbr = "bbr";
 constexpr const char* kTicketField = "Kestrel-Stream";
+constexpr const char* kShareField = "Kestrel-Lanes";
 // What is in the kernel is tied to one lane, which may stall.
 constexpr int kUnsentBytesMax = 4096;
 // TCP doubles its wait after each loss of one segment, so a lane that has long been stalled is better replaced.
@@ -83,13 +86,18 @@ link::Address caller_of(const link::Address& from, std::string_view forwarded_fo
 
 class Socket final : public Lane, public std::enable_shared_from_this<Socket> {
  public:
-  Socket(tcp::socket socket, asio::ssl::context& tls, Lanes::Owner& owner, link::Way way = 0)
-      : stream_(std::move(socket), tls), timer_(stream_.get_executor(), kOpeningTime), owner_(owner), way_(way) {
+  Socket(tcp::socket socket, asio::ssl::context& tls, Lanes::Owner& owner, link::Way way = 0, bool by_proxy = false)
+      : stream_(std::move(socket), tls),
+        timer_(stream_.get_executor(), kOpeningTime),
+        owner_(owner),
+        way_(way),
+        ends_{.by_proxy = by_proxy} {
     stream_.read_message_max(link::kDatagramBytesMax);
     stream_.binary(true);
     stream_.auto_fragment(false);
   }
 
+  [[nodiscard]] bool is_open() const override { return open_; }
   [[nodiscard]] bool is_free() const override { return open_ && outgoing_.empty(); }
   [[nodiscard]] const Ends& ends() const override { return ends_; }
   [[nodiscard]] bool is_stranger() const { return way_ == 0 && !closed_; }
@@ -149,9 +157,15 @@ class Socket final : public Lane, public std::enable_shared_from_this<Socket> {
     Code failed;
     const std::string host = place.text();
     co_await stream_.async_handshake(response, host, route.url.path, asio::redirect_error(use_awaitable, failed));
-    if (failed == websocket::error::upgrade_declined)
+    const std::string_view told = response[kShareField];
+    std::size_t share = 0;
+    const bool is_peer = std::from_chars(told.begin(), told.end(), share).ec == std::errc{};
+    if (is_peer) owner_.on_share(way_, share);
+    if (failed == websocket::error::upgrade_declined) {
       throw std::runtime_error(
-          fmt::format("it answers HTTP {}, so it is no peer of this fleet", response.result_int()));
+          is_peer ? "it is full, and has no room for another caller by TCP"
+                  : fmt::format("it answers HTTP {}, so it is no peer of this fleet", response.result_int()));
+    }
     if (failed) throw boost::system::system_error(failed);
   }
 
@@ -163,12 +177,21 @@ class Socket final : public Lane, public std::enable_shared_from_this<Socket> {
     http::request_parser<http::empty_body> parser;
     co_await http::async_read(stream_.next_layer(), buffer, parser, use_awaitable);
     auto& request = parser.get();
+    std::optional<Lanes::Owner::Welcome> welcome;
     if (websocket::is_upgrade(request) && !closed_)
-      way_ = owner_.on_call(shared_from_this(), caller_of(from, request["X-Forwarded-For"]), request[kTicketField])
-                 .value_or(0);
-    if (way_ != 0) co_return co_await stream_.async_accept(request, use_awaitable);
-    constexpr std::string_view kRefusal = "HTTP/1.1 403 Forbidden\r\nContent-Length: 0\r\nConnection: close\r\n\r\n";
-    co_await asio::async_write(stream_.next_layer(), asio::buffer(kRefusal), use_awaitable);
+      welcome = owner_.on_call(shared_from_this(), caller_of(from, request["X-Forwarded-For"]), request[kTicketField]);
+    if (welcome && welcome->way != 0) {
+      way_ = welcome->way;
+      stream_.set_option(websocket::stream_base::decorator(
+          [share = std::to_string(welcome->share)](websocket::response_type& response) {
+            response.set(kShareField, share);
+          }));
+      co_return co_await stream_.async_accept(request, use_awaitable);
+    }
+    const std::string refusal = fmt::format(
+        "HTTP/1.1 {}\r\nContent-Length: 0\r\nConnection: close\r\n\r\n",
+        welcome ? fmt::format("503 Service Unavailable\r\n{}: {}", kShareField, welcome->share) : "403 Forbidden");
+    co_await asio::async_write(stream_.next_layer(), asio::buffer(refusal), use_awaitable);
     throw std::runtime_error("refused");
   }
 
@@ -187,12 +210,13 @@ class Socket final : public Lane, public std::enable_shared_from_this<Socket> {
 
   // A look-up cannot be cancelled, so it runs on a thread that nobody waits for.
   asio::awaitable<std::vector<link::Address>> find(HostPort place, std::weak_ptr<asio::io_context> loop) {
-    if (const auto address = literal_address(place)) co_return std::vector{*address};
+    if (const auto address = literal_address(place); address && !needs_nat64(*address)) co_return std::vector{*address};
     const auto found = std::make_shared<std::optional<Result<std::vector<link::Address>>>>();
-    std::ignore = try_detach([=] {
-      auto answer = look_up(place);
+    const bool asks = try_detach([=] {
+      auto answer = look_up_for_this_network(place);
       if (const auto alive = loop.lock()) asio::post(*alive, [=] { *found = answer; });
     });
+    if (!asks) throw std::runtime_error("this machine has no thread to spare for looking up a name");
     for (asio::steady_timer pause(stream_.get_executor()); !*found && !closed_;) {
       pause.expires_after(20ms);
       co_await pause.async_wait(use_awaitable);
@@ -291,7 +315,7 @@ class Loop final : public Lanes {
   void post(std::function<void()> task) override { asio::post(*loop_, std::move(task)); }
 
   std::shared_ptr<Lane> dial(link::Way way, const Route& route) override {
-    const auto lane = std::make_shared<Socket>(tcp::socket(*loop_), tls_, owner_, way);
+    const auto lane = std::make_shared<Socket>(tcp::socket(*loop_), tls_, owner_, way, route.proxy.has_value());
     lane->run(lane->dial(route, loop_, dials_[way]++));
     return lane;
   }
@@ -303,9 +327,9 @@ class Loop final : public Lanes {
   };
 
   Task tick() {
-    for (asio::steady_timer timer(*loop_);;) {
-      timer.expires_after(1s);
-      co_await timer.async_wait(use_awaitable);
+    while (true) {
+      second_.expires_after(1s);
+      co_await second_.async_wait(use_awaitable);
       std::erase_if(strangers_, [](const Stranger& it) { return !it.lane->is_stranger(); });
       owner_.on_second();
     }
@@ -343,6 +367,7 @@ class Loop final : public Lanes {
   Owner& owner_;
   asio::ssl::context tls_{asio::ssl::context::tls};
   std::shared_ptr<asio::io_context> loop_ = std::make_shared<asio::io_context>(1);
+  asio::steady_timer second_{*loop_};  // this opens the loop's descriptors, so it must not be left to the thread
   std::vector<Stranger> strangers_;
   std::map<link::Way, std::size_t> dials_;  // a name's addresses take turns
   std::thread thread_;
@@ -350,7 +375,15 @@ class Loop final : public Lanes {
 
 }  // namespace
 
-std::unique_ptr<Lanes> Lanes::start(Owner& owner) { return std::make_unique<Loop>(owner); }
+Result<std::unique_ptr<Lanes>> Lanes::start(Owner& owner) {
+  try {
+    return std::make_unique<Loop>(owner);
+  } catch (const boost::system::system_error& error) {
+    return system_failure("open", "a descriptor for TCP", error.code().value());
+  } catch (const std::system_error& error) {
+    return system_failure("start", "a thread for TCP", error.code().value());
+  }
+}
 
 bool Lanes::has_bbr() { return use_bbr(Fd(::socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0)).get()); }
 

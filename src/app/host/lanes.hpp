@@ -21,12 +21,14 @@ class Lane {
 
   struct Ends {
     link::Address far, own;  // the first has the way of the interface that the lane is tied to, if any
+    bool by_proxy = false;
   };
 
   virtual ~Lane() = default;
   // Their ports are zero until it has begun to connect.
   [[nodiscard]] virtual const Ends& ends() const = 0;
   virtual void close() = 0;
+  [[nodiscard]] virtual bool is_open() const = 0;
   // Whether it is open, and has next to nothing that waits to be sent.
   [[nodiscard]] virtual bool is_free() const = 0;
   [[nodiscard]] virtual Load load() = 0;
@@ -39,10 +41,17 @@ class Lanes {
   // Each lane is given a way, which these calls repeat. They come on the lanes' thread.
   class Owner {
    public:
+    struct Welcome {
+      link::Way way = 0;      // zero if there is no room for the lane
+      std::size_t share = 0;  // how many lanes that caller should keep at most
+    };
+
     virtual ~Owner() = default;
-    // Nothing refuses the caller. Its port in `from` means nothing.
-    virtual std::optional<link::Way> on_call(std::shared_ptr<Lane> lane, const link::Address& from,
-                                             std::string_view ticket) = 0;
+    // Nothing if the caller is a stranger. Its port in `from` means nothing.
+    virtual std::optional<Welcome> on_call(std::shared_ptr<Lane> lane, const link::Address& from,
+                                           std::string_view ticket) = 0;
+    // The other end has answered a dial with that.
+    virtual void on_share(link::Way way, std::size_t share) = 0;
     // The interface to tie a dial to that address to, or zero.
     virtual link::Way uplink_for(link::Way way, const link::Address& to) = 0;
     virtual void on_open(link::Way way, const Lane& lane) = 0;
@@ -58,7 +67,8 @@ class Lanes {
     std::string ticket;  // for the other end's on_call
   };
 
-  static std::unique_ptr<Lanes> start(Owner& owner);
+  // Fails if the system has no thread or descriptor to spare.
+  static Result<std::unique_ptr<Lanes>> start(Owner& owner);
   // Whether this process may use BBR. With other congestion control, loss brings a lane almost to a stop.
   static bool has_bbr();
 

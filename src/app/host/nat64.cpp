@@ -21,7 +21,13 @@ link::Address embed(const link::Address& v4, const link::Address& prefix, std::s
 
 }  // namespace
 
-bool needs_nat64(const link::Address& address) { return address.is_v4() && !source_towards(address, AF_INET); }
+bool needs_nat64(const link::Address& address) {
+  if (!address.is_v4()) return false;
+  const auto source = source_towards(address, AF_INET);
+  if (!source) return true;
+  const bool is_self_assigned = (*source)[12] == 169 && (*source)[13] == 254;
+  return is_self_assigned && address.scope() == link::Address::Scope::world;
+}
 
 std::optional<link::Address> through_nat64(const link::Address& to, const link::Address& sample) {
   for (const std::size_t prefix_bytes : {12, 8, 7, 6, 5, 4}) {

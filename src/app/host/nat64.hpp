@@ -5,7 +5,7 @@
 
 namespace kestrel::host {
 
-// Whether it is an IPv4 address to which this machine has no route.
+// Whether it is an IPv4 address to which this machine has no route, or only one from an address that no router passes.
 [[nodiscard]] bool needs_nat64(const link::Address& address);
 // The IPv4 address `to`, written into the prefix as RFC 6052 says. `sample` is what the network's DNS gives for
 // ipv4only.arpa, which shows the prefix and its length (RFC 7050). Nothing if it shows none.

@@ -1,10 +1,9 @@
 #include "app/host/space_gauge.hpp"
 
-#include <system_error>
-#include <thread>
 #include <utility>
 
 #include "app/host/posix_file_system.hpp"
+#include "app/host/threads.hpp"
 
 namespace kestrel::host {
 namespace {
@@ -17,15 +16,12 @@ void SpaceGauge::poll(Time now, bool wanted) {
   if (!wanted && std::exchange(read_at_, kLongAgo) != kLongAgo) deliver_(std::nullopt);
   if (!wanted || now - read_at_ < kReadEvery || reading_->exchange(true)) return;
   read_at_ = now;
-  try {
-    std::thread([folder = folder_, deliver = deliver_, reading = reading_] {
-      const auto bytes = PosixFileSystem().free_bytes(folder);
-      deliver(bytes ? std::optional(static_cast<double>(*bytes)) : std::nullopt);
-      *reading = false;
-    }).detach();
-  } catch (const std::system_error&) {  // no thread is to be had just now
-    *reading_ = false;
-  }
+  const bool reads = try_detach([folder = folder_, deliver = deliver_, reading = reading_] {
+    const auto bytes = PosixFileSystem().free_bytes(folder);
+    deliver(bytes ? std::optional(static_cast<double>(*bytes)) : std::nullopt);
+    *reading = false;
+  });
+  if (!reads) *reading_ = false;
 }
 
 }  // namespace kestrel::host

@@ -15,7 +15,7 @@ struct StreamUrl {
 struct Proxy {
   HostPort place;
   std::string login;                    // USER:PASSWORD, or empty
-  std::vector<std::string> exceptions;  // hosts and domains, as in NO_PROXY
+  std::vector<std::string> exceptions;  // hosts, domains and ranges of addresses, as in NO_PROXY
 
   [[nodiscard]] bool is_for(const std::string& host) const;
 };

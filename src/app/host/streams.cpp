@@ -20,10 +20,11 @@ constexpr unsigned kBusyDatagrams = 4, kDatagramsForLane = 24;     // a second
 constexpr std::size_t kLanesMax = 64;                              // of one caller, with those that it has given up
 constexpr std::size_t kCalledLanesMax = 4096;                      // of all callers
 constexpr std::size_t kQueueMax = 2048, kQueueWithoutLaneMax = 8;  // datagrams
+constexpr std::size_t kQueuedMax = 16384;  // of all streams. Past it, each keeps only its even part
 constexpr std::size_t kUndeliveredMax = 8192;
 constexpr Duration kWantedFor = 5s, kQueueTime = 40ms, kTimeEvery = 10ms;
 constexpr Duration kDialGapMin = 1s, kDialGapMax = 30s;
-constexpr Duration kUplinkFails = 10s, kUplinkRetry = 5min;
+constexpr Duration kUplinkFails = 10s, kUplinkRetry = 5min, kFullLasts = 5min;
 constexpr std::size_t kClaimLetters = 20;  // the UDP port and a random number, in hex
 
 std::size_t called_lanes_max() { return std::min<std::size_t>(kCalledLanesMax, ::sysconf(_SC_OPEN_MAX) / 4); }
@@ -31,18 +32,18 @@ std::size_t called_lanes_max() { return std::min<std::size_t>(kCalledLanesMax, :
 }  // namespace
 
 Streams::Streams(const crypto::Secret& fleet_secret, std::uint16_t udp_port, std::shared_ptr<Mailbox> mailbox,
-                 Deliver deliver)
-    : fleet_secret_(fleet_secret), udp_port_(udp_port), mailbox_(std::move(mailbox)), deliver_(std::move(deliver)) {}
+                 Deliver deliver, Warn warn)
+    : fleet_secret_(fleet_secret),
+      udp_port_(udp_port),
+      mailbox_(std::move(mailbox)),
+      deliver_(std::move(deliver)),
+      warn_(std::move(warn)),
+      random_(random_seed()) {}
 
 Streams::~Streams() {
   if (!lanes_) return;
   lanes_->stop();
   pools_.clear();
-}
-
-Lanes& Streams::lanes() {
-  if (!lanes_) lanes_ = Lanes::start(*this);
-  return *lanes_;
 }
 
 std::string Streams::ticket_for(std::string_view claim) const {
@@ -65,7 +66,8 @@ Result<std::optional<link::Address>> Streams::open(const StreamSettings& setting
   }
   std::ranges::for_each(settings.urls, add);
   if (!settings.listen) return std::nullopt;
-  return lanes().listen(*settings.listen);
+  lanes_ = KESTREL_TRY(Lanes::start(*this));
+  return lanes_->listen(*settings.listen);
 }
 
 std::vector<link::Address> Streams::addresses(const Resolver& resolver) const {
@@ -101,8 +103,14 @@ std::optional<Lane::Ends> Streams::ends(link::Way way) const {
 
 void Streams::send(const link::Address& to, ByteView datagram) {
   const std::scoped_lock lock(mutex_);
+  if (!lanes_) {
+    Result<std::unique_ptr<Lanes>> started = Lanes::start(*this);
+    trouble_ = started ? "" : "the fleet: " + started.error().message;
+    if (!started) return;  // like any other loss
+    lanes_ = std::move(*started);
+  }
   backlogs_[to.way] += datagram.size();
-  lanes().post([this, to, held = to_bytes(datagram)]() mutable { enqueue(to, std::move(held)); });
+  lanes_->post([this, to, held = to_bytes(datagram)]() mutable { enqueue(to, std::move(held)); });
 }
 
 std::size_t Streams::backlog(link::Way way) const {
@@ -122,15 +130,19 @@ void Streams::enqueue(const link::Address& to, Bytes datagram) {
   Pool& pool = pools_[to.way];
   if (pool.ticket.empty()) pool.address = to;
   pool.queue.push_back(std::move(datagram));
+  ++queued_;
   pool.sent_at = now();
   if (pool.lanes.empty()) widen(pool);
   pump(pool);
-  while (pool.queue.size() > (pool.opened ? kQueueMax : kQueueWithoutLaneMax)) dequeue(pool);
+  while (pool.queue.size() > (pool.opened ? kQueueMax : kQueueWithoutLaneMax) ||
+         (queued_ > kQueuedMax && pool.queue.size() > kQueuedMax / pools_.size()))
+    dequeue(pool);
 }
 
 Bytes Streams::dequeue(Pool& pool) {
   Bytes datagram = std::move(pool.queue.front());
   pool.queue.pop_front();
+  --queued_;
   const std::scoped_lock lock(mutex_);
   const auto backlog = backlogs_.find(pool.address.way);
   backlog->second -= datagram.size();
@@ -183,8 +195,19 @@ void Streams::widen(Pool& pool) {
     const std::size_t share = std::max(kIdleLanes, kSharedLanes / std::ranges::count_if(pools_, is_open));
     wanted = std::min(kBusyLanesMax, share + pool.received / kDatagramsForLane);
   }
+  // Now and then it asks for one more, since a crowd may have left.
+  if (wanted > pool.share && now() > pool.share_at + kDialGapMax) on_share(pool.address.way, pool.share + 1);
   if (!pool.opened) pool.failing_since = std::min(pool.failing_since, now());
-  while (pool.lanes.size() < wanted) pool.lanes.push_back(lanes_->dial(pool.address.way, *route));
+  const std::size_t least = route->proxy && !pool.opened ? 2 : 1;
+  while (pool.lanes.size() < std::clamp(pool.share, least, wanted)) {
+    // A laptop may have left its proxy behind. So after a failure it dials both ways, and keeps the one that opens.
+    const auto is_proxied = [](const auto& lane) { return lane->ends().by_proxy; };
+    const bool tries_direct =
+        (pool.direct || pool.dial_gap > 0s) && !pool.lanes.empty() && std::ranges::all_of(pool.lanes, is_proxied);
+    Lanes::Route taken = *route;
+    if (pool.opened ? pool.direct : tries_direct) taken.proxy.reset();
+    pool.lanes.push_back(lanes_->dial(pool.address.way, taken));
+  }
 }
 
 link::Way Streams::uplink_for(link::Way way, const link::Address& to) {
@@ -200,14 +223,32 @@ void Streams::close_strays(Pool& pool) {
   }
 }
 
-std::optional<link::Way> Streams::on_call(std::shared_ptr<Lane> lane, const link::Address& from,
-                                          std::string_view ticket) {
+// The newest lane of the caller that has most, if that is over so many.
+bool Streams::take_back_lane(std::size_t from_over) {
+  const auto lanes_of = [](const auto& it) { return it.second.ticket.empty() ? 0 : it.second.lanes.size(); };
+  const auto richest = std::ranges::max_element(pools_, {}, lanes_of);
+  if (richest == pools_.end() || lanes_of(*richest) <= from_over) return false;
+  const std::shared_ptr<Lane> lane = richest->second.lanes.back();
+  lane->close();
+  forget(richest->second, *lane);
+  return true;
+}
+
+std::optional<Lanes::Owner::Welcome> Streams::on_call(std::shared_ptr<Lane> lane, const link::Address& from,
+                                                      std::string_view ticket) {
   if (!crypto::same_secret(as_bytes(ticket), as_bytes(ticket_for(ticket.substr(0, kClaimLetters)))))
     return std::nullopt;
   const auto known = callers_.find(ticket);
   const std::size_t own = known == callers_.end() ? 0 : pools_.at(known->second).lanes.size();
-  // The last half of the room is for those that have next to none.
-  if (own >= kLanesMax || called_lanes_ >= called_lanes_max() / (own < kIdleLanes ? 1 : 2)) return std::nullopt;
+  if (own >= kLanesMax || (called_lanes_ >= called_lanes_max() && !take_back_lane(own + 1))) {
+    if (own == 0 && now() > std::exchange(full_at_, now()) + kFullLasts) {
+      mailbox_->post([this, callers = callers_.size()] {
+        warn_(fmt::format("this peer is full with {} callers by TCP, and turns more away. Add a first contact{}",
+                          callers, callers < kCalledLanesMax ? ", or raise its limit of open files" : ""));
+      });
+    }
+    return Welcome{0, own};
+  }
   if (own == 0) {
     while (last_way_ < link::kFirstStream + routes_.size() || pools_.contains(last_way_)) ++last_way_;
     Pool& pool = pools_[last_way_] = {.address = from.by(last_way_), .ticket = std::string(ticket)};
@@ -217,15 +258,23 @@ std::optional<link::Way> Streams::on_call(std::shared_ptr<Lane> lane, const link
   Pool& pool = pools_.at(callers_.find(ticket)->second);
   pool.lanes.push_back(std::move(lane));
   ++called_lanes_;
-  return pool.address.way;
+  // Half of the room is left for those who have yet to come.
+  return Welcome{pool.address.way, divide_up(called_lanes_max() / 2, callers_.size())};
+}
+
+void Streams::on_share(link::Way way, std::size_t share) {
+  Pool& pool = pools_.at(way);
+  pool.share = std::min(share, kLanesMax);
+  pool.share_at = now();
 }
 
 void Streams::on_open(link::Way way, const Lane& lane) {
+  pools_.at(way).direct = !lane.ends().by_proxy;
   const std::scoped_lock lock(mutex_);
   Lane::Ends& ends = ends_[way] = lane.ends();
   // A proxy or web server on this machine passes it on.
   if (ends.far.is_loopback() && route_of(way) == nullptr) ends = {pools_.at(way).address.by(0)};
-  if (ends.far.is_loopback() && route_of(way) != nullptr && route_of(way)->proxy) ends = {kAnywhere[0]};
+  if (ends.far.is_loopback() && ends.by_proxy) ends = {kAnywhere[0]};
 }
 
 void Streams::on_free(link::Way way) {
@@ -252,28 +301,33 @@ void Streams::on_message(link::Way way, ByteView message) {
   });
 }
 
+void Streams::forget(Pool& pool, const Lane& lane) {
+  if (std::erase_if(pool.lanes, [&](const auto& it) { return it.get() == &lane; }) == 0) return;
+  pool.opened = std::ranges::any_of(pool.lanes, &Lane::is_open);
+  if (pool.ticket.empty()) return;
+  --called_lanes_;
+  if (pool.lanes.empty()) callers_.erase(pool.ticket);
+}
+
 void Streams::on_closed(link::Way way, const Lane& lane, const std::string& failure) {
   Pool& pool = pools_.at(way);
-  std::erase_if(pool.lanes, [&](const auto& it) { return it.get() == &lane; });
-  pool.opened &= !pool.lanes.empty();
+  forget(pool, lane);
   const Lanes::Route* route = route_of(way);
-  if (route == nullptr) {
-    --called_lanes_;
-    if (pool.lanes.empty()) callers_.erase(pool.ticket);
-  } else if (!failure.empty() && now() >= pool.dial_at) {
+  if (route == nullptr || failure.empty()) return;
+  if (now() >= pool.dial_at) {
     pool.dial_gap = std::clamp(2 * pool.dial_gap, kDialGapMin, pool.opened ? kDialGapMin : kDialGapMax);
-    pool.dial_at = now() + pool.dial_gap;
+    // A crowd that has failed together must not come back together.
+    pool.dial_at = now() + from_seconds(to_seconds(pool.dial_gap) * (1 - random_.uniform() / 2));
     if (!pool.opened && pool.failing_since < now() - kUplinkFails) {
       ++pool.failed_uplinks;
       pool.failing_since = kNever;
       pool.moved_at = now();
     }
-    const std::scoped_lock lock(mutex_);
-    if (!pool.opened) {
-      trouble_ = fmt::format("{}{}: {}", route->url.place.text(),
-                             route->proxy ? " through the proxy " + route->proxy->place.text() : "", failure);
-    }
   }
+  if (pool.opened || lane.ends().by_proxy != route->proxy.has_value()) return;
+  const std::scoped_lock lock(mutex_);
+  trouble_ = fmt::format("{}{}: {}", route->url.place.text(),
+                         route->proxy ? " through the proxy " + route->proxy->place.text() : "", failure);
 }
 
 void Streams::on_second() {

@@ -9,6 +9,7 @@
 
 #include "app/host/lanes.hpp"
 #include "app/host/resolver.hpp"
+#include "core/base/random.hpp"
 #include "core/crypto/signature.hpp"
 
 namespace kestrel::host {
@@ -25,8 +26,8 @@ class Streams final : private Lanes::Owner {
   using Deliver = std::function<void(const link::Address& from, ByteSpan datagram)>;
 
   // Arrivals are delivered through `mailbox`, which must not be run once this is gone.
-  Streams(const crypto::Secret& fleet_secret, std::uint16_t udp_port, std::shared_ptr<Mailbox> mailbox,
-          Deliver deliver);
+  Streams(const crypto::Secret& fleet_secret, std::uint16_t udp_port, std::shared_ptr<Mailbox> mailbox, Deliver deliver,
+          Warn warn);
   ~Streams() override;
 
   // Once, before any other call. Gives the address at which it listens, if it does.
@@ -60,12 +61,16 @@ class Streams final : private Lanes::Owner {
     std::size_t failed_uplinks = 0;
     Time failing_since = kNever, moved_at = kLongAgo;
     Duration dial_gap{}, rtt_min = 1h;
+    std::size_t share = SIZE_MAX;  // of the other end's lanes
+    Time share_at = kLongAgo;
     unsigned received = 0;  // in this second
-    bool opened = false;    // some lane has, since it last had none
+    bool opened = false;    // some lane is open
+    bool direct = false;    // the one that opened last went past the proxy
   };
 
-  std::optional<link::Way> on_call(std::shared_ptr<Lane> lane, const link::Address& from,
-                                   std::string_view ticket) override;
+  std::optional<Welcome> on_call(std::shared_ptr<Lane> lane, const link::Address& from,
+                                 std::string_view ticket) override;
+  void on_share(link::Way way, std::size_t share) override;
   link::Way uplink_for(link::Way way, const link::Address& to) override;
   void on_open(link::Way way, const Lane& lane) override;
   void on_free(link::Way way) override;
@@ -73,7 +78,6 @@ class Streams final : private Lanes::Owner {
   void on_closed(link::Way way, const Lane& lane, const std::string& failure) override;
   void on_second() override;
 
-  Lanes& lanes();
   [[nodiscard]] std::string ticket_for(std::string_view claim) const;
   [[nodiscard]] const Lanes::Route* route_of(link::Way way) const;
   void enqueue(const link::Address& to, Bytes datagram);
@@ -83,11 +87,14 @@ class Streams final : private Lanes::Owner {
   void pump(Pool& pool);
   void widen(Pool& pool);
   void close_strays(Pool& pool);
+  bool take_back_lane(std::size_t from_over);
+  void forget(Pool& pool, const Lane& lane);
 
   crypto::Secret fleet_secret_;
   std::uint16_t udp_port_;
   std::shared_ptr<Mailbox> mailbox_;
   Deliver deliver_;
+  Warn warn_;
   std::vector<Lanes::Route> routes_;  // from link::kFirstStream on
   std::vector<HostPort> contacts_;    // to which the first of those lead
 
@@ -101,8 +108,10 @@ class Streams final : private Lanes::Owner {
   std::unique_ptr<Lanes> lanes_;  // and these belong to its thread:
   std::map<link::Way, Pool> pools_;
   std::map<std::string, link::Way, std::less<>> callers_;  // by ticket
-  std::size_t called_lanes_ = 0;
+  std::size_t called_lanes_ = 0, queued_ = 0;              // the second counts datagrams
   link::Way last_way_ = 0;
+  Time full_at_ = kLongAgo;
+  Random random_;
 };
 
 }  // namespace kestrel::host
