@@ -145,13 +145,13 @@ Status Pointer::replace_link(disk::FileSystem& disk, const std::string& draft) c
 Status Pointer::unset(disk::FileSystem& disk) const {
   const std::string pointer = pointer_path(*this);
   if (!KESTREL_TRY(exists(disk, disk::parent_of(pointer)))) return {};
-  const std::string door = disk::parent_of(home.folder);
-  const bool is_own = KESTREL_TRY(exists(disk, pointer)) &&
-                      is_same_folder(disk, disk::parent_of(KESTREL_TRY(disk.read_link(pointer))), door);
-  if (is_own) KESTREL_TRY(disk.remove(pointer));
+  const std::string door = disk::parent_of(home.folder), nowhere = disk::join(door, "none");
+  const std::string text = KESTREL_TRY(exists(disk, pointer)) ? KESTREL_TRY(disk.read_link(pointer)) : "";
+  const bool is_own = !text.empty() && is_same_folder(disk, disk::parent_of(text), door);
+  if (is_own && text != nowhere) KESTREL_TRY(disk.remove(pointer));
   Status synced = disk.sync_folder(disk::parent_of(pointer));
-  // Only removing one again can make that durable now. This one leads nowhere.
-  if (is_own && !synced) std::ignore = disk.make_link(pointer, disk::join(door, "none"));
+  // That removal may never become durable now. So a pointer that leads nowhere takes the name, and stays.
+  if (is_own && !synced) std::ignore = disk.remove(pointer), std::ignore = disk.make_link(pointer, nowhere);
   return synced;
 }
 
