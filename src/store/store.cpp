@@ -45,7 +45,7 @@ class Store::Parts {
         stuck_(disk, config_.state, config_.publisher, unsaved_choice(disk, config_)),
         installed_(disk, config_.state),
         sideline_(disk, config_, crypto::public_key(claim_.identity()), outputs, stuck_),
-        shared_{disk, config_, whole_sync_, originals_, room_, stuck_, installed_},
+        shared_{disk, config_, whole_sync_, originals_, room_, stuck_, installed_, foreign_},
         look_job_(lanes_.work.add({[this](Time now) { return look(now); }})),
         search_job_(lanes_.work.add({[this](Time now) { return search_out(now); }})),
         dropped_job_(lanes_.work.add({[this](Time now) { return offer_dropped(now); }})),
@@ -300,7 +300,8 @@ class Store::Parts {
       auto ledger = records::read_saved_ledger(shared_.disk, config_.state, folder.name, unreadable);
       if (ledger) {
         known_.insert(folder.name);
-        if (ledger->publisher == config_.publisher) add(std::move(*ledger));
+        ledger->publisher == config_.publisher ? add(std::move(*ledger))
+                                               : foreign_.note(ledger->head->name, folder.name);
       } else if (ledger.error().kind == Error::Kind::io && unreadable == records::Unreadable::fail) {
         all = false;
       } else if (ledger.error().kind != Error::Kind::not_found) {  // which may be a publication that is under way
@@ -372,6 +373,7 @@ class Store::Parts {
   Room room_;
   records::StuckList stuck_;
   InstalledTrees installed_;
+  ForeignVersions foreign_;
   Sideline sideline_;
   Shared shared_;
   Schedule::JobId look_job_, search_job_, dropped_job_, lookout_job_;

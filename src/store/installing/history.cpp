@@ -84,9 +84,9 @@ std::vector<std::unique_ptr<SavedVersion>>& History::foreign(const Ledger& newes
   if (foreign_) return *foreign_;
   auto& found = foreign_.emplace();
   const std::string& state = context_.config.state;
-  for (const disk::Entry& folder : context_.disk.list(paths::versions(state)).value_or(std::vector<disk::Entry>{})) {
-    auto other = records::read_saved_ledger(context_.disk, state, folder.name);
-    if (!other || other->publisher == newest.publisher || other->head->name != newest.head->name) continue;
+  for (const std::string& folder : context_.foreign.folders_of(newest.head->name)) {
+    auto other = records::read_saved_ledger(context_.disk, state, folder);
+    if (!other) continue;
     std::ignore = records::learn_switch(context_.disk, state, *other);
     found.push_back(std::make_unique<SavedVersion>(context_.disk, state, std::move(*other)));
   }

@@ -6,6 +6,7 @@
 #include "store/records/ledger.hpp"
 #include "store/records/paths.hpp"
 #include "store/records/stuck_list.hpp"
+#include "store/shared/foreign_versions.hpp"
 #include "store/shared/installed_trees.hpp"
 #include "store/shared/originals.hpp"
 #include "store/shared/room.hpp"
@@ -31,6 +32,7 @@ struct Shared {
   Room& room;
   records::StuckList& stuck;
   InstalledTrees& installed;
+  ForeignVersions& foreign;
 };
 
 // Among the parts of one bundle.

@@ -1,6 +1,4 @@
-// Known issues: a start costs far more than what has changed.
-#include <gtest/gtest-spi.h>
-
+// A start costs no more than what has changed.
 #include "tests/store/harness.hpp"
 
 namespace kestrel::store {
@@ -25,9 +23,9 @@ std::uint64_t bytes_read_by_a_start(int withdrawn_bundles) {
   return peer.disk.counts().bytes_read - before;
 }
 
-TEST(CostOfAStart, DoesNotYetGrowOnlyInProportionToTheWithdrawnBundles) {
+TEST(CostOfAStart, GrowsOnlyInProportionToTheWithdrawnBundles) {
   const double growth = static_cast<double>(bytes_read_by_a_start(60)) / static_cast<double>(bytes_read_by_a_start(5));
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(growth, 2 * 60 / 5), "growth");
+  EXPECT_LT(growth, 2 * 60 / 5);
 }
 
 TEST(CostOfAStart, SparesThePacketsThatACleanStopHasSaved) {
