@@ -76,6 +76,7 @@ class StandingHeads {
   [[nodiscard]] const SignedHead* for_all(const std::string& name) const;
   // By name, and then likewise.
   [[nodiscard]] std::vector<SignedHead> all() const;
+  [[nodiscard]] const std::map<std::string, std::vector<SignedHead>>& by_name() const { return heads_; }
   [[nodiscard]] std::set<std::string> names() const;
   [[nodiscard]] bool contains(const SignedHead& head) const;
   [[nodiscard]] bool empty() const { return heads_.empty(); }

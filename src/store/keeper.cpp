@@ -157,7 +157,8 @@ Time Keeper::step(Time now) {
   if (!version_) return kNever;
   if (stage_ == Stage::found) {
     const Ledger& found = version_->ledger();
-    context_.outputs.notify(Opened{head(), found.whole(), true, found.saved_bytes, false, found.was_published_here()});
+    context_.outputs.notify(
+        Opened{head(), found.whole(), true, found.saved_bytes, false, found.was_published_here(), found.in_out()});
     stage_ = Stage::opened;
     opened_at_ = now;
   }

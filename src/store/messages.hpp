@@ -158,6 +158,7 @@ struct Opened {
   std::uint64_t saved_bytes = 0;  // on record, for choosing a target before the first Progress
   bool relayed = false;           // it comes from a relay's memory. It is fetched though it is no target
   bool published_here = false;
+  bool installed = false;  // in the output folder
 };
 // The heads that an earlier run has had kept with Pass. If there are any, this is the first notice.
 // It comes again for each unfinished trial on the disk that is no longer meant for this machine.

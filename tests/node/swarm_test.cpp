@@ -45,6 +45,7 @@ TEST(News, BringsANeighbourToTheTruthHoweverRaggedAndChanging) {
 TEST(News, TellsOfEveryOneOfManyBundlesEmptyOrNot) {
   Rig rig;
   for (std::uint32_t i = 0; i < 60; ++i) open_held(rig, Version(i % 2, 16, fmt::format("b{}", i)));
+  rig.a.tell({wire::DigestNote{catalogue::Digest::fine(0).encode()}});
   for (int round = 0; round < 100; ++round) rig.a.tell({});
   open_held(rig, Version(1, 16, "b3", 2));
   for (int round = 0; round < 10; ++round) rig.a.tell({});

@@ -106,7 +106,9 @@ TEST_F(Announcing, TellsANewNeighbourFirstWhatItLacksThenTheUrgentThenTheNewest)
   };
   wire::testing::StubNeighbour newcomer{2};
   announcer.add(newcomer.neighbour);
-  announcer.on_lacking(newcomer.id, ids[6]);
+  announcer.review();
+  announcer.on_named(newcomer.id, catalogue.find(ids[6])->head, true);
+  announcer.on_digest(newcomer.id, {catalogue::Digest::fine(0).encode()});
   std::vector<wire::Slot> told;
   while (announcer.has_news(newcomer.id)) {
     announcer.tell_news(newcomer.id);

@@ -15,26 +15,45 @@ void News::clear() {
   heads_.clear();
   numbers_.clear();
   standing_ = {};
+  digests_.clear();
 }
 
-membership::Enclosures::News News::from(std::uint64_t first, std::size_t bytes_max) const {
+catalogue::Digest News::with_all(catalogue::Digest digest) const {
+  for (const auto& [number, head] : heads_) digest.toggle(head);
+  return digest;
+}
+
+membership::Enclosures::News News::from(link::ConnectionId contact, std::uint64_t first, std::size_t bytes_max) const {
   membership::Enclosures::News news{.end = end_};
-  for (auto next = heads_.lower_bound(first); next != heads_.end(); ++next) {
+  auto next = heads_.lower_bound(first);
+  Bytes own;
+  std::optional<catalogue::Digest> difference;
+  if (std::ranges::next(next, catalogue::kFewHeads, heads_.end()) != heads_.end()) {
+    Writer(own).sized({});
+    Writer(own).sized(with_all(catalogue::Digest::fine(heads_.size())).encode());
+    if (digests_.contains(contact)) difference = with_all(digests_.at(contact));
+  }
+  for (; next != heads_.end(); ++next) {
+    if (difference && !difference->may_have(next->second->name)) continue;
     const std::size_t size_before = news.bytes.size();
     Writer(news.bytes).sized(next->second.bytes());
-    if (news.bytes.size() <= bytes_max) continue;
+    if (size_before == 0 || news.bytes.size() + own.size() <= bytes_max) continue;
     news.bytes.resize(size_before);
     news.end = next->first;
     break;
   }
+  if (news.bytes.size() + own.size() <= bytes_max) Writer(news.bytes).raw(own);
   return news;
 }
 
-std::vector<ByteView> News::parse(ByteView bytes) {
+std::vector<ByteView> News::read(link::ConnectionId contact, ByteView bytes) {
   std::vector<ByteView> heads;
   for (Reader in(bytes); in.left() > 0;) {
-    const ByteView head = in.sized(bundle::kHeadBytesMax);
-    if (in.ok()) heads.push_back(head);
+    if (const ByteView head = in.sized(bundle::kHeadBytesMax); !head.empty()) {
+      heads.push_back(head);
+    } else if (const auto digest = catalogue::Digest::parse(in.sized())) {
+      digests_.insert_or_assign(contact, *digest);
+    }
   }
   return heads;
 }

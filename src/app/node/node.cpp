@@ -151,6 +151,7 @@ class Node::Parts final : trust::Inside, membership::Surroundings, Swarm::Surrou
     swarm_.on_closed(connection);
     swarm_.search().remove(connection);
     membership_.on_closed(now, connection);
+    news_.remove(connection);
     relay_.on_neighbour(connection, false);
   }
 
@@ -233,13 +234,14 @@ class Node::Parts final : trust::Inside, membership::Surroundings, Swarm::Surrou
 
   [[nodiscard]] bool carries_status(link::ConnectionId connection) const override { return census_.uses(connection); }
 
-  membership::Enclosures::News news(std::uint64_t first, std::size_t bytes_max) override {
-    return news_.from(first, bytes_max);
+  membership::Enclosures::News news(link::ConnectionId to, std::uint64_t first, std::size_t bytes_max) override {
+    return news_.from(to, first, bytes_max);
   }
 
   bool on_news(Time now, link::ConnectionId connection, ByteView news) override {
     bool any_new = false;
-    for (const ByteView head : News::parse(news)) any_new |= swarm_.on_news(now, endpoint_.remote(connection), head);
+    for (const ByteView head : news_.read(connection, news))
+      any_new |= swarm_.on_news(now, endpoint_.remote(connection), head);
     return any_new;
   }
 
@@ -389,7 +391,7 @@ class Node::Parts final : trust::Inside, membership::Surroundings, Swarm::Surrou
     for (const assemble::Assembly& assembly : swarm_.assembler().assemblies()) {
       if (assembly.standing.inside_only) continue;
       upload.offers |= assembly.segments.marks()[wire::Mark::held].count() > 0 || !assembly.lacking();
-      if (assembly.head->patch || !assembly.is_source()) continue;
+      if (assembly.head->patch || !swarm_.is_origin(assembly)) continue;
       const catalogue::Version& version = swarm_.catalogue().versions().at(assembly.slot);
       if (&swarm_.catalogue().latest_of(version) != &version) continue;
       upload.source_bytes += assembly.head->total_bytes;

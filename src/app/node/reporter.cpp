@@ -63,6 +63,7 @@ Duration Reporter::news_interval(Time now, bool near) {
 }
 
 Time Reporter::poll(Time now, const site::Sides<bool>& wants_news, Time next) {
+  announcer_.review();
   const site::Sides<Duration> intervals{.far = news_interval(now, false), .near = news_interval(now, true)};
   // A hub cannot look at every neighbour for news on each call.
   const Time sweep_at = swept_at_ + static_cast<int>(recipients_.size()) * kSweepForEach;

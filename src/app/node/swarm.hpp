@@ -105,6 +105,12 @@ class Swarm final : wire::Transport, site::Outputs, assemble::Outputs, serve::Ou
   [[nodiscard]] const site::Caps& caps() const { return caps_; }
   [[nodiscard]] bool paused() const { return paused_; }
   [[nodiscard]] const Rules& rules() const { return rules_; }
+  // Whether the fleet's first copy of that version may have to come from this peer. A laptop is no more its origin for
+  // having been restarted, or for having found the files of a rollback on its own disk.
+  [[nodiscard]] bool is_origin(const assemble::Assembly& version) const {
+    return version.is_source() && !version.head->withdrawn &&
+           (published_here_.contains(version.head.id()) || !received_.contains(version.head->name));
+  }
   [[nodiscard]] bool strained() const { return strain_.strained(); }
   // Authentic messages, and parts of them, that made no sense.
   [[nodiscard]] std::uint64_t malformed() const { return malformed_; }
@@ -200,6 +206,7 @@ class Swarm final : wire::Transport, site::Outputs, assemble::Outputs, serve::Ou
   bool paused_ = false;
   Rules rules_;
   std::set<bundle::VersionId> published_here_;
+  std::set<std::string> received_;  // bundles of which some version has come from elsewhere
   Tolls tolls_;
 
   // What has happened since the last upkeep.

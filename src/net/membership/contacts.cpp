@@ -143,7 +143,7 @@ void Contacts::begin(Time now, Entry& entry) {
 
 // Each copy of a serial must hold the same news, since the receiver reads only one.
 void Contacts::send_news(Time now, Entry& entry) {
-  Enclosures::News news = enclosures_.news(entry.news_confirmed, Gossip::kNewsBytesMax);
+  Enclosures::News news = enclosures_.news(entry.contact.id, entry.news_confirmed, Gossip::kNewsBytesMax);
   if (entry.news_sent == entry.news_confirmed) entry.gap = entry.contact.remote->rtt + kGapMin;
   if (std::exchange(entry.news_sent, news.end) != news.end) ++entry.serial;
   entry.with_peers = false;

@@ -44,7 +44,7 @@ class Enclosures {
   };
 
   virtual ~Enclosures() = default;
-  virtual News news(std::uint64_t first, std::size_t bytes_max) = 0;
+  virtual News news(link::ConnectionId to, std::uint64_t first, std::size_t bytes_max) = 0;
   virtual Gossip peers_for(Time now, const Contact& contact) = 0;
 };
 

@@ -35,7 +35,9 @@ class Surroundings {
   virtual void on_staying(Time now, link::ConnectionId connection) = 0;
   // Whether the connection should stay open though it is no neighbour's. This never changes who is served.
   [[nodiscard]] virtual bool carries_status(link::ConnectionId connection) const = 0;
-  virtual Enclosures::News news(std::uint64_t /*first*/, std::size_t /*bytes_max*/) { return {}; }
+  virtual Enclosures::News news(link::ConnectionId /*to*/, std::uint64_t /*first*/, std::size_t /*bytes_max*/) {
+    return {};
+  }
   // Returns whether any of it was new to this peer.
   virtual bool on_news(Time /*now*/, link::ConnectionId /*connection*/, ByteView /*news*/) { return false; }
 };
@@ -132,7 +134,9 @@ class Membership final : Enclosures {
     unsigned detours = 0;
   };
 
-  News news(std::uint64_t first, std::size_t bytes_max) override { return surroundings_.news(first, bytes_max); }
+  News news(link::ConnectionId to, std::uint64_t first, std::size_t bytes_max) override {
+    return surroundings_.news(to, first, bytes_max);
+  }
   Gossip peers_for(Time now, const Contact& contact) override;
 
   // Single contacts, in membership.cpp.

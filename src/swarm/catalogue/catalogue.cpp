@@ -34,7 +34,7 @@ bool Catalogue::weigh_again(const std::string& name, bool changed) {
   bundle::SignedHead::spread_doubt(all);
 
   standing_.forget(name);
-  ++newest_count_;
+  topics_[name].changed_at = ++newest_count_;
   for (const bundle::SignedHead* head : own) hear(*head, true);
   for (const bundle::SignedHead& head : stood) hear(head);
   review_passed(name);
@@ -92,7 +92,7 @@ bool Catalogue::hear(const bundle::SignedHead& head, bool taken) {
   std::ranges::copy_if(rivalries, std::back_inserter(rivalries_), [&](const bundle::Rivalry& it) {
     return stands || slots_.contains(head.id()) || it.is_over_a_skipped_number();
   });
-  newest_count_ += stands ? 1 : 0;
+  if (stands) topics_[head->name].changed_at = ++newest_count_;
   if (is_newest || stands) review_passed(head->name);
   return is_newest;
 }
@@ -103,7 +103,7 @@ void Catalogue::review_passed(const std::string& name) {
   std::ranges::copy_if(standing_.of(name), std::back_inserter(heads), [&](const bundle::SignedHead& head) {
     return own == bundles_.end() || own->second.newest.id() != head.id();
   });
-  std::vector<std::uint64_t>& numbers = passed_numbers_[name];
+  std::vector<std::uint64_t>& numbers = topics_[name].passed;
   const auto id_at = [&](std::uint64_t number) { return passed_.at(number).id(); };
   if (std::ranges::equal(numbers, heads, {}, id_at, &bundle::SignedHead::id)) return;
   for (const std::uint64_t number : std::exchange(numbers, {})) passed_.erase(number);
@@ -115,11 +115,9 @@ wire::Slot Catalogue::open_apart(const bundle::SignedHead& head) {
   assert(!slots_.contains(head.id()));
   const wire::Slot slot = slots_[head.id()] = next_slot_++;
   versions_.add(slot, {slot, head});
-  if (head->patch) {
-    std::vector<wire::Slot>& patches = patches_[head->name];
-    const auto is_later = [&](wire::Slot other) { return versions_.at(other).head.supersedes(head); };
-    patches.insert(std::ranges::find_if(patches, is_later), slot);
-  }
+  std::vector<wire::Slot>& slots = head->patch ? topics_[head->name].patches : topics_[head->name].versions;
+  const auto is_later = [&](wire::Slot other) { return head->patch && versions_.at(other).head.supersedes(head); };
+  slots.insert(std::ranges::find_if(slots, is_later), slot);
   return slot;
 }
 
@@ -153,9 +151,8 @@ void Catalogue::lend(wire::Slot slot) {
 
 void Catalogue::close(wire::Slot slot) {
   const bundle::SignedHead& head = versions_.at(slot).head;
-  if (head->patch) {
-    std::erase(patches_.at(head->name), slot);
-  } else if (bundles_.contains(head->name)) {
+  std::erase(head->patch ? topics_.at(head->name).patches : topics_.at(head->name).versions, slot);
+  if (!head->patch && bundles_.contains(head->name)) {
     lend(slot);
     std::erase(bundles_.at(head->name).open, slot);
   }
@@ -178,8 +175,8 @@ const Version* Catalogue::target_of(const std::string& name) const {
 }
 
 std::span<const wire::Slot> Catalogue::patches_of(const std::string& name) const {
-  const auto found = patches_.find(name);
-  return found == patches_.end() ? std::span<const wire::Slot>() : found->second;
+  const auto found = topics_.find(name);
+  return found == topics_.end() ? std::span<const wire::Slot>() : found->second.patches;
 }
 
 const Version& Catalogue::latest_of(const Version& version) const {

@@ -26,6 +26,14 @@ struct Bundle {
   bool wanted = true;                // otherwise the store has its target only to remove what that withdraws
 };
 
+// All that is known under one name.
+struct Topic {
+  std::vector<wire::Slot> versions;   // in the order in which they were opened, without patches
+  std::vector<wire::Slot> patches;    // oldest first
+  std::vector<std::uint64_t> passed;  // the numbers of its passed heads
+  std::uint64_t changed_at = 0;       // the newest_count() with which its standing heads last changed
+};
+
 class Catalogue {
  public:
   struct Verified {
@@ -76,8 +84,7 @@ class Catalogue {
   std::vector<bundle::Rivalry> take_rivalries() { return std::exchange(rivalries_, {}); }
   [[nodiscard]] const Version* find(const bundle::VersionId& id) const;
   [[nodiscard]] const Version* target_of(const std::string& name) const;
-  // By bundle, oldest first.
-  [[nodiscard]] const std::map<std::string, std::vector<wire::Slot>>& patches() const { return patches_; }
+  [[nodiscard]] const std::map<std::string, Topic>& topics() const { return topics_; }
   [[nodiscard]] std::span<const wire::Slot> patches_of(const std::string& name) const;
   // The newest open version of the same name. A patch is its own.
   [[nodiscard]] const Version& latest_of(const Version& version) const;
@@ -94,13 +101,12 @@ class Catalogue {
   bundle::Choice choice_;
   bundle::StandingHeads standing_;
   std::map<std::uint64_t, bundle::SignedHead> passed_;
-  std::map<std::string, std::vector<std::uint64_t>> passed_numbers_;  // by name
   std::map<std::string, std::vector<bundle::SignedHead>> changes_;
   std::vector<bundle::Rivalry> rivalries_;
   IdMap<wire::Slot, Version> versions_;
   std::map<bundle::VersionId, wire::Slot> slots_;
   std::map<std::string, Bundle> bundles_;
-  std::map<std::string, std::vector<wire::Slot>> patches_;
+  std::map<std::string, Topic> topics_;
   wire::Slot next_slot_ = 0;
   std::uint64_t newest_count_ = 0, passed_count_ = 0;
 };

@@ -20,6 +20,11 @@ std::uint64_t revision_of(const assemble::Assembly& assembly, const auto& listen
 
 }  // namespace
 
+void Announcer::add(const std::shared_ptr<wire::Neighbour>& neighbour) {
+  Agenda& agenda = listeners_.add(neighbour->connection(), {neighbour, Agenda(catalogue_)}).agenda;
+  for (const std::string& name : sought_) agenda.add(name);
+}
+
 void Announcer::close(wire::Slot slot) {
   for (Listener& listener : listeners_) {
     if (listener.told.contains(slot)) listener.neighbour->tell(wire::CloseNote{slot});
@@ -28,30 +33,66 @@ void Announcer::close(wire::Slot slot) {
   }
 }
 
-void Announcer::on_lacking(link::ConnectionId connection, const bundle::VersionId& version) {
-  if (const catalogue::Version* own = catalogue_.find(version)) listeners_.at(connection).lacks.insert(own->slot);
+void Announcer::on_named(link::ConnectionId connection, const bundle::SignedHead& head, bool lacking) {
+  Listener& listener = listeners_.at(connection);
+  listener.agenda.add(head->name);
+  if (const catalogue::Version* own = lacking ? catalogue_.find(head.id()) : nullptr) listener.lacks.insert(own->slot);
 }
 
-std::vector<const catalogue::Version*> Announcer::in_order(const Listener& listener) const {
-  std::vector<const catalogue::Version*> versions;
-  for (const catalogue::Version& version : catalogue_.versions()) {
-    if (!version.head->patch) versions.push_back(&version);
+bool Announcer::on_digest(link::ConnectionId connection, const wire::DigestNote& note) {
+  const auto digest = catalogue::Digest::parse(note.digest);
+  if (digest) listeners_.at(connection).agenda.compare(*digest);
+  return digest.has_value();
+}
+
+void Announcer::review() {
+  std::set<std::string> sought;
+  for (const assemble::Assembly& assembly : assembler_.assemblies()) {
+    // At a start, all seem to be lacking until the store has looked.
+    if (assembly.lacking() && (assembly.blobs || assembly.wants_pages())) sought.insert(assembly.head->name);
   }
-  const auto is_told = [&](const catalogue::Version* version) { return listener.told.contains(version->slot); };
-  std::ranges::sort(std::ranges::stable_partition(versions, is_told), std::greater{},
-                    [&](const catalogue::Version* version) {
-                      const assemble::Assembly& assembly = assembler_.at(version->slot);
-                      return std::tuple(assembly.lacking() || listener.lacks.contains(version->slot),
-                                        assembly.urgency(), version->slot);
-                    });
-  return versions;
+  for (const auto& [name, bundle] : catalogue_.bundles()) {
+    if (bundle.target && catalogue_.versions().at(*bundle.target).head.id() != bundle.newest.id()) sought.insert(name);
+  }
+  std::vector<std::string> newly_sought, changed;
+  std::ranges::set_difference(sought, sought_, std::back_inserter(newly_sought));
+  sought_ = std::move(sought);
+  if (const std::uint64_t seen = std::exchange(newest_count_, catalogue_.newest_count()); seen != newest_count_) {
+    for (const auto& [name, topic] : catalogue_.topics()) {
+      if (topic.changed_at > seen) changed.push_back(name);
+    }
+  }
+  if (newly_sought.empty() && changed.empty()) return;
+  for (Listener& listener : listeners_) {
+    for (const std::string& name : newly_sought) listener.agenda.add(name);
+    listener.agenda.on_changed(changed);
+  }
+}
+
+std::vector<wire::Slot> Announcer::in_order(const Listener& listener, std::vector<wire::Slot> slots) const {
+  std::ranges::sort(slots);
+  const auto is_told = [&](wire::Slot slot) { return listener.told.contains(slot); };
+  std::ranges::sort(std::ranges::stable_partition(slots, is_told), std::greater{}, [&](wire::Slot slot) {
+    const assemble::Assembly& assembly = assembler_.at(slot);
+    return std::tuple(assembly.lacking() || listener.lacks.contains(slot), assembly.urgency(), slot);
+  });
+  return slots;
+}
+
+std::uint64_t Announcer::urgency_of(const std::string& name) const {
+  const std::vector<wire::Slot>& slots = catalogue_.topics().at(name).versions;
+  if (!slots.empty()) return assembler_.at(slots.back()).urgency();
+  const std::span heads = catalogue_.standing().of(name);
+  return heads.empty() ? 0 : std::uint64_t{heads.front()->priority} * 2;
 }
 
 Bytes Announcer::greeting() const {
+  std::vector<wire::Slot> slots;
+  for (const auto& [name, topic] : catalogue_.topics()) std::ranges::copy(topic.versions, std::back_inserter(slots));
   Bytes notes;
   Writer out(notes);
-  for (const catalogue::Version* each : in_order({})) {
-    const catalogue::Version& version = *each;
+  for (const wire::Slot slot : in_order({}, std::move(slots))) {
+    const catalogue::Version& version = catalogue_.versions().at(slot);
     if (&catalogue_.latest_of(version) != &version) continue;
     const std::size_t size_before = notes.size();
     wire::write_note(out, wire::HeadNote{version.slot, to_bytes(version.head.bytes())});
@@ -84,18 +125,25 @@ wire::Way Announcer::way_for(const Listener& listener, const Told& told, const a
   return wants_news || moved ? way : told.way;
 }
 
+bool Announcer::has_news(const Listener& listener, const Agenda::Item& item) const {
+  const catalogue::Topic& topic = *item.topic;
+  const auto has_changed = [&](wire::Slot slot) {
+    const catalogue::Version& version = catalogue_.versions().at(slot);
+    const Told* told = listener.told.find(slot);
+    if (told == nullptr) return !version.head->patch && !is_needless(listener, version);
+    const assemble::Assembly& assembly = assembler_.at(slot);
+    return told->stage != stage_of(version, listener) || owes_marks(listener, *told, assembly) ||
+           told->way != way_for(listener, *told, assembly);
+  };
+  return (!topic.passed.empty() && topic.passed.back() >= item.passed_told) ||
+         !patches_owed(listener, topic.patches).empty() || std::ranges::any_of(topic.versions, has_changed) ||
+         std::ranges::any_of(topic.patches, has_changed);
+}
+
 bool Announcer::has_news(link::ConnectionId connection) const {
   const Listener& listener = listeners_.at(connection);
-  return catalogue_.passed().lower_bound(listener.passed_told) != catalogue_.passed().end() ||
-         std::ranges::any_of(catalogue_.patches(),
-                             [&](const auto& of) { return !patches_owed(listener, of.second).empty(); }) ||
-         std::ranges::any_of(catalogue_.versions(), [&](const catalogue::Version& version) {
-           const Told* told = listener.told.find(version.slot);
-           if (told == nullptr && (version.head->patch || is_needless(listener, version))) return false;
-           if (told == nullptr || told->stage != stage_of(version, listener)) return true;
-           const assemble::Assembly& assembly = assembler_.at(version.slot);
-           return owes_marks(listener, *told, assembly) || told->way != way_for(listener, *told, assembly);
-         });
+  return listener.agenda.owes_digest() ||
+         listener.agenda.any_of([&](const Agenda::Item& item) { return has_news(listener, item); });
 }
 
 // A whole camp that sent each new head back to where it came from would fill its uplink just as its gateway needs that.
@@ -162,29 +210,44 @@ void Announcer::describe(Listener& listener, const catalogue::Version& version) 
     told.revision = revision_of(assembly, listener);
 }
 
-void Announcer::tell_news(link::ConnectionId connection) {
-  Listener& listener = listeners_.at(connection);
+void Announcer::tell_items(Listener& listener) const {
   wire::Neighbour& neighbour = *listener.neighbour;
-  const auto& passed = catalogue_.passed();
-  for (auto next = passed.lower_bound(listener.passed_told); next != passed.end(); ++next) {
-    if (!neighbour.notes().has_room()) return;
-    neighbour.tell(wire::PassNote{to_bytes(next->second.bytes())});
-    listener.passed_told = next->first + 1;
+  std::vector<wire::Slot> slots;
+  for (auto& [name, item] : listener.agenda.items()) {
+    for (const std::uint64_t number : item.topic->passed) {
+      if (number < item.passed_told) continue;
+      if (!neighbour.notes().has_room()) return;
+      neighbour.tell(wire::PassNote{to_bytes(catalogue_.passed().at(number).bytes())});
+      item.passed_told = number + 1;
+    }
+    std::ranges::copy(item.topic->versions, std::back_inserter(slots));
   }
   const auto describe_all = [&](std::span<const wire::Slot> patches) {
     for (const wire::Slot slot : patches) describe(listener, catalogue_.versions().at(slot));
   };
-  for (const catalogue::Version* version : in_order(listener)) {
+  for (const wire::Slot slot : in_order(listener, std::move(slots))) {
     if (!neighbour.notes().has_room()) return;
-    const std::span patches = catalogue_.patches_of(version->head->name);
+    const catalogue::Version& version = catalogue_.versions().at(slot);
+    const std::span patches = catalogue_.patches_of(version.head->name);
     if (const auto owed = patches_owed(listener, patches); owed.size() <= kPatchesFirstMax) introduce(listener, owed);
-    describe(listener, *version);
+    describe(listener, version);
     describe_all(patches);
   }
-  for (const auto& [name, patches] : catalogue_.patches()) {
-    introduce(listener, patches_owed(listener, patches));
-    describe_all(patches);
+  for (const auto& [name, item] : listener.agenda.items()) {
+    introduce(listener, patches_owed(listener, item.topic->patches));
+    describe_all(item.topic->patches);
   }
+}
+
+void Announcer::tell_news(link::ConnectionId connection) {
+  Listener& listener = listeners_.at(connection);
+  wire::Neighbour& neighbour = *listener.neighbour;
+  if (!neighbour.notes().has_room()) return;
+  if (listener.agenda.owes_digest()) neighbour.tell(wire::DigestNote{listener.agenda.take_digest().encode()});
+  const auto urgency = std::bind_front(&Announcer::urgency_of, this);
+  if (!listener.agenda.has_backlog()) listener.agenda.take_up(urgency);
+  tell_items(listener);
+  while (neighbour.notes().has_room() && listener.agenda.take_up(urgency)) tell_items(listener);
 }
 
 bool Announcer::tell_marks(const Listener& listener, Told& told, const assemble::Assembly& assembly, Mark mark) {

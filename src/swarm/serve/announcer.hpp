@@ -1,5 +1,6 @@
-// Tells each neighbour what this peer holds: it remembers what was said, and sends the difference as notes. A turn may
-// end after a few reports, so versions that either side lacks go first, and then the most urgent and the newest.
+// Tells each neighbour what this peer holds of the bundles on their Agenda: it remembers what was said, and sends the
+// difference as notes. A turn may end after a few reports, so versions that either side lacks go first, and then the
+// most urgent and the newest.
 #pragma once
 
 #include <functional>
@@ -7,6 +8,7 @@
 
 #include "swarm/assemble/assembler.hpp"
 #include "swarm/catalogue/catalogue.hpp"
+#include "swarm/serve/agenda.hpp"
 #include "swarm/wire/neighbour.hpp"
 
 namespace kestrel::serve {
@@ -16,7 +18,7 @@ class Announcer {
   Announcer(const catalogue::Catalogue& catalogue, const assemble::Assembler& assembler)
       : catalogue_(catalogue), assembler_(assembler) {}
 
-  void add(const std::shared_ptr<wire::Neighbour>& neighbour) { listeners_.add(neighbour->connection(), {neighbour}); }
+  void add(const std::shared_ptr<wire::Neighbour>& neighbour);
   void remove(link::ConnectionId connection) { listeners_.remove(connection); }
   // Only members of the site are told of claims.
   void set_near(link::ConnectionId connection, bool near) { listeners_.at(connection).near = near; }
@@ -25,7 +27,11 @@ class Announcer {
     listeners_.at(connection).redirected = redirected;
   }
   void close(wire::Slot slot);
-  void on_lacking(link::ConnectionId connection, const bundle::VersionId& version);
+  void on_named(link::ConnectionId connection, const bundle::SignedHead& head, bool lacking);
+  // Returns false if it is malformed.
+  bool on_digest(link::ConnectionId connection, const wire::DigestNote& note);
+  // Brings the agendas up to date with the catalogue, and with what this peer lacks.
+  void review();
   // Whether a neighbour has said that it has a version open. It is told of a bundle's latest patch, and of those that
   // lead on from such a version.
   using HasNamed = std::function<bool(link::ConnectionId, const bundle::VersionId&)>;
@@ -55,10 +61,10 @@ class Announcer {
   };
   struct Listener {
     std::shared_ptr<wire::Neighbour> neighbour;
+    Agenda agenda;
     bool near = false, redirected = false;
     IdMap<wire::Slot, Told> told;
-    std::set<wire::Slot> lacks;     // as it has said
-    std::uint64_t passed_told = 0;  // of the catalogue's passed heads, all before this number
+    std::set<wire::Slot> lacks;  // as it has said
   };
 
   [[nodiscard]] static bool owes_marks(const Listener& listener, const Told& told, const assemble::Assembly& assembly);
@@ -67,8 +73,11 @@ class Announcer {
   [[nodiscard]] bool is_needless(const Listener& listener, const catalogue::Version& version) const;
   [[nodiscard]] wire::Stage stage_of(const catalogue::Version& version, const Listener& listener) const;
   [[nodiscard]] wire::Stage stage_of(const catalogue::Version& version, bool near) const;
-  // Without patches. Those that it has been told of come first, since little is owed about them.
-  [[nodiscard]] std::vector<const catalogue::Version*> in_order(const Listener& listener) const;
+  // Those that it has been told of come first, since little is owed about them.
+  [[nodiscard]] std::vector<wire::Slot> in_order(const Listener& listener, std::vector<wire::Slot> slots) const;
+  [[nodiscard]] std::uint64_t urgency_of(const std::string& name) const;
+  [[nodiscard]] bool has_news(const Listener& listener, const Agenda::Item& item) const;
+  void tell_items(Listener& listener) const;
   // Of one bundle's patches, those that it could use and has not been told of, oldest first.
   [[nodiscard]] std::vector<wire::Slot> patches_owed(const Listener& listener, std::span<const wire::Slot> all) const;
   void introduce(Listener& listener, const catalogue::Version& version) const;
@@ -83,6 +92,8 @@ class Announcer {
   const catalogue::Catalogue& catalogue_;
   const assemble::Assembler& assembler_;
   wire::PerNeighbour<Listener> listeners_;
+  std::set<std::string> sought_;    // the names under which this peer looks for holders
+  std::uint64_t newest_count_ = 0;  // the catalogue's, at the last review
   HasNamed has_named_;
   WayOf way_of_;
 };

@@ -152,6 +152,8 @@ Note read_note(Reader& in) {
       return RelayNote{};
     case 9:
       return NeedNote{subject, static_cast<std::uint8_t>(in.varint(NeedNote::kReachMax)), in.varint32(), in.varint32()};
+    case 10:
+      return DigestNote{to_bytes(in.sized())};
     default:
       if (first >> 4 != 5) in.fail();
       return PingNote{};
@@ -204,6 +206,7 @@ void write_note(Writer& out, const Note& note) {
           },
           [&](const RefuseNote& n) { begin(n.reason, n.request); },
           [&](const PassNote& n) { begin(0, 0), out.sized(n.head); },
+          [&](const DigestNote& n) { begin(0, 0), out.sized(n.digest); },
           [&](const PingNote&) { begin(0, 0); },
           [&](const RelayNote&) { begin(0, 0); },
           [&](const NeedNote& n) { begin(0, n.slot), out.varint(n.reach), out.varint(n.first), out.varint(n.count); },

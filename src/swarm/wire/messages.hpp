@@ -124,8 +124,12 @@ struct NeedNote {
   std::uint8_t reach;  // through how many relays the need may go, which ends it in a ring of them. 0: not needed
   std::uint32_t first, count;
 };
+// Of the heads that stand for the sender, as catalogue::Digest gives it.
+struct DigestNote {
+  Bytes digest;
+};
 using Note = std::variant<HeadNote, StageNote, MarkNote, CloseNote, RefuseNote, PingNote, PassNote, WayNote, RelayNote,
-                          NeedNote>;
+                          NeedNote, DigestNote>;
 
 void write_note(Writer& out, const Note& note);
 std::optional<std::vector<Note>> parse_notes(ByteView bytes);
