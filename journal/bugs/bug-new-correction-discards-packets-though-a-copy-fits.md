@@ -11,7 +11,7 @@ times the old log. That was the second such forecast, after [seed 82](../design/
 **Fix.** Both forecasts are gone. Packets are copied whenever the copy fits. A replaced version's log then stays until the new log lacks room, and goes only
 if it frees enough.
 
-**Test.** `Corrections.LeaveThePacketsUntilTheirOwnNeedTheRoom` and `MixedSeeds.KeepThePacketsOfAReplacedVersionButDoNotYetUncountItsFile`. No test covers the same step
+**Test.** `Corrections.LeaveThePacketsUntilTheirOwnNeedTheRoom` and `MixedSeeds.KeepThePacketsOfAReplacedVersionAndUncountItsFile`. No test covers the same step
 for a broadcast's packets, which counts only on a disk with over 128 MB free.
 
 **Cost.** A packet that is refused for room costs one more `stat` for each unfinished version.
@@ -19,6 +19,4 @@ for a broadcast's packets, which counts only on a disk with over 128 MB free.
 **What the seed still shows.** It first ran on until three listeners never finished. It cuts their first uplink for good, and that is the only way by which the
 simulated broadcast reaches them. With that cut left out, the seed passed.
 
-Since 013c83b3 changed its timing, it stops sooner, at a bug that is still open and that its test expects. On FAT the correction takes over the first
-version's file, and announces that loss. The peer then falls back, and the store reports 251,464 decoded bytes of which 16,580 can be read. By the code,
-`Stager::take_over_files` leaves the old ledger as it was.
+Since 013c83b3 changed its timing, it has shown [another bug](bug-a-file-that-was-taken-over-still-counted.md).

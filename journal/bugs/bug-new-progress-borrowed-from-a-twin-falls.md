@@ -1,17 +1,19 @@
-# Progress that a version borrows from its twin can fall back to nothing
+# Progress that a version borrowed from its twin fell back to nothing
 
-**Found by** the fault suite, on mixed seed 41148. **It is still open.**
+**Found by** the fault suite, on mixed seed 41148.
 
 **How it showed.** A laptop published a trial, and the office published the same files for all under the same number. The laptop reported all bytes of the
-office's version as saved. Its records showed none, and after a power cut its first progress event said 0.
+office's version as saved, and after a power cut it said 0. It turned out to need no fault: the promotion of a half-fetched trial showed 0 too.
 
-**Cause.** `Progress::saved_of` counts the bytes of any open version with the same number and root, so that a promotion does not lower its trial's progress.
-Nothing records that. `status` has the same rule, but only for a twin that is installed or being fetched.
+**Cause.** `progress` counted the bytes of any open version with the same number and files. Nothing recorded that, and an unfinished trial is closed at once.
+The laptop also fetched the files again, since a trial's published files were no source while their copy was unfinished.
 
-**What failed.** With the rule of `status` moved into `read_report`, and applied to every twin, the first finding went and the fall after the restart stayed.
-`Lineage::place_of` would also have taken the borrowed bytes for a whole staged tree. That change was dropped.
+**Fix.** The ledger records its twin's totals, and they are shown until nothing is left to copy. If less has been taken over by then, `discarded` says so.
+The published files of a twin, or their snapshot, are a source.
 
-**A look-alike.** Seed 5100 once gave the same finding for a twin that was installed. By the code, `status` counts that one. The suite reads the report
-before that rule is applied.
+**What failed.** Applying the rule of `status` to every twin cured `status` alone. Adding the bytes to the ledger's own totals was not built, since room,
+seeds and `rollback` go by those. The first version of this fix only announced the loss, and the seed then showed the missing source.
 
-**Test.** `MixedSeeds.DoNotYetKeepTheProgressThatAVersionBorrowsFromItsTwin` expects the failure.
+**Test.** `test_fleets_history.py::test_nor_does_a_restart_before_it_has_taken_the_trials_files`, and the seed.
+
+**Cost.** Two numbers in a ledger, for a moment.

@@ -39,6 +39,11 @@ inline bool withdraws(const SignedHead& later, const SignedHead& head) {
   return later.supersedes(head) && !may_precede(head, later);
 }
 
+// Whether users cannot tell the two apart, as with a trial and its promotion. Their progress is then one.
+inline bool are_twins(const Head& a, const Head& b) {
+  return a.name == b.name && a.number == b.number && a.root == b.root;
+}
+
 // Whether to finish a version before turning to a newer one. `given_up` counts the versions that the machine has left
 // unfinished since it last had a whole one. Each doubles its resolve, so no pace of new versions can starve it.
 // `reused_bytes` are among those saved, but came from local files, and so were no effort.

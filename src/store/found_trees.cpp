@@ -31,7 +31,7 @@ void take_installed_tree(const Context& context, SavedVersion& version, const Ho
   account.set_arriving("");
   account.set_shown(home.name());
   account.set_held(all, version.head()->total_bytes, 0);
-  account.end_move();
+  account.end_copy();
 }
 
 bool take_staged_tree(const Context& context, const OtherVersions& others, SavedVersion& version) {

@@ -36,6 +36,7 @@ void Keeper::begin(std::unique_ptr<SavedVersion> version) {
   assert(!version_);
   version_ = std::move(version);
   account_.emplace(context_, *version_);
+  for (const auto& other : history_.versions()) account_->borrow_from(other->ledger());
   account_->set_waiting(false);
   stage_ = Stage::found;
   saved_ = out_checked_ = copy_owed_ = false;

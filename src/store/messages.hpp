@@ -256,6 +256,7 @@ struct Progress {
   VersionId version;
   std::uint64_t saved_bytes;
   std::uint64_t decoded_bytes;
+  std::uint64_t borrowed_saved_bytes = 0, borrowed_decoded_bytes = 0;  // as in its ledger
 };
 struct Discarded {
   VersionId version;

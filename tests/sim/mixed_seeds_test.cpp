@@ -21,7 +21,7 @@ TEST_P(MixedSeed, EndsAsTheModelSays) { EXPECT_THAT(run_seed(GetParam(), {.mixed
 INSTANTIATE_TEST_SUITE_P(Each, MixedSeed, testing::Range(1, kSeeds + 1), testing::PrintToStringParamName());
 INSTANTIATE_TEST_SUITE_P(FullSize, MixedSeed, testing::Range(kFirstFullSizeSeed, kFirstFullSizeSeed + kSeeds / 4),
                          testing::PrintToStringParamName());
-INSTANTIATE_TEST_SUITE_P(OnceFailed, MixedSeed, testing::Values(59, 60, 117, 5100, 7020, 8114, 9088),
+INSTANTIATE_TEST_SUITE_P(OnceFailed, MixedSeed, testing::Values(59, 60, 117, 5100, 7020, 8114, 9088, 41148),
                          testing::PrintToStringParamName());
 
 #ifdef NDEBUG  // it runs to the time limit, which is too dear with sanitizers
@@ -32,16 +32,11 @@ TEST(MixedSeeds, DoNotYetPassATrialToALaptopOnTcpOnceItsPublisherHasLeft) {
   EXPECT_THAT(outcome.violations, testing::Each(testing::HasSubstr("it never finishes maps 2")));
 }
 
-// A laptop once gave up packets here though a copy fitted. What follows is a known issue: on FAT, a version whose file
-// its correction has taken over still counts those bytes when it is fallen back on.
-TEST(MixedSeeds, KeepThePacketsOfAReplacedVersionButDoNotYetUncountItsFile) {
+// A laptop once gave up packets here though a copy fitted, and then counted a file that its correction had taken over.
+// The seed also cuts for good the only uplink by which three listeners hear their broadcast.
+TEST(MixedSeeds, KeepThePacketsOfAReplacedVersionAndUncountItsFile) {
   EXPECT_THAT(run_seed(31336, {.mixed = true}).violations,
-              ElementsAre(testing::ContainsRegex("member-0: promise 2: after a power cut now: .* decoded bytes")));
-}
-
-// A known issue: progress counts the bytes of another head with the same number and files, but only while that is open.
-TEST(MixedSeeds, DoNotYetKeepTheProgressThatAVersionBorrowsFromItsTwin) {
-  EXPECT_THAT(run_seed(41148, {.mixed = true}).violations, ElementsAre(testing::HasSubstr("status shows 0 of 140810")));
+              testing::Each(testing::ContainsRegex("neighbour-[013]: it never finishes")));
 }
 #endif
 

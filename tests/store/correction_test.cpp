@@ -305,6 +305,39 @@ TEST_F(Corrections, LeaveAFileOnFatWhereBothCopiesFit) {
   EXPECT_EQ(finish(first), segments - segments / 2);
 }
 
+TEST_F(Corrections, UncountAFileThatTheyHaveTakenOverOnFat) {
+  peer.disk.options().modes = false;
+  peer.leave_free(first.bytes() * 14 / 10);
+  begin(first, segments * 3 / 4);
+  begin(second, 0);
+  ASSERT_GT(saved(second), second.bytes() / 2);
+  peer.stop();
+  const auto ledger = must(records::read_ledger(peer.disk, "/state", to_hex(first.head.id())));
+  EXPECT_EQ(ledger.decoded_bytes, 0);
+  EXPECT_EQ(ledger.held.count(), 0);
+}
+
+class KilledCorrections : public Corrections, public testing::WithParamInterface<int> {};
+INSTANTIATE_TEST_SUITE_P(AfterSomeCalls, KilledCorrections, testing::Range(0, 150, 15));
+
+TEST_P(KilledCorrections, GoOnShiftingAFileOnFat) {
+  peer.disk.options().modes = false;
+  const Release moved = Release::make({{"big", bundle::inserted(first.files.at("big"), 10, noise(7, 2))}}, 2);
+  peer.leave_free(first.bytes() * 14 / 10);
+  begin(first, segments * 3 / 4);
+  const std::string old = records::paths::staged("/out", first.head) + "/big";
+  bool is_armed = false;
+  peer.disk.before_each_call([&](const std::string& /*path*/) {
+    if (!peer.disk.outside().stat(old) && !std::exchange(is_armed, true)) peer.disk.kill_after(GetParam());
+  });
+  begin(moved, 0);
+  peer.disk.before_each_call({});
+  ASSERT_TRUE(is_armed);
+  must(peer.start());
+  peer.send(moved, Adopt{moved.head});
+  EXPECT_LE(finish(moved), segments / 4 + 6);
+}
+
 TEST_F(Corrections, GetTheRoomOfTheIndexesOfTreesThatHaveGone) {
   const auto with_long_index = [](std::uint64_t number) {
     Files files;

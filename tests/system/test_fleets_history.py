@@ -3,7 +3,7 @@
 import shutil
 
 import pytest
-from harness import write_random
+from harness import wait_until, write_random
 from operating import enrol, event_of, gives_a_go, publish, run_on
 from test_push import push
 
@@ -64,6 +64,26 @@ def test_a_promotion_never_lowers_the_progress_of_its_trial(fleet, tmp_path):
     while len(tester.events("complete")) < 2:
         figures += tester.status()
     assert {it["saved_bytes"] for it in figures + tester.events("progress")[before:]} == {3_000_000}
+
+
+@pytest.mark.parametrize("is_whole", [False, True])
+def test_nor_does_a_restart_before_it_has_taken_the_trials_files(fleet, tmp_path, is_whole):
+    office, tester, maps = fleet.machine("office"), fleet.machine("tester"), tmp_path / "maps"
+    write_random(maps / "data", 6_000_000)
+    office.publish(maps, "maps", "--to", "tester")
+    tester.start(*([] if is_whole else ["--down", "8mbit"]), peers=[office.start()])
+    tester.wait_for("complete") if is_whole else tester.wait_for("progress", lambda it: it["decoded_bytes"] > 0)
+    tester.stop()
+    figures = tester.status()
+    run_on(office, "promote", "maps")
+    tester.start("--down", "8mbit", peers=[office]).wait_for("progress")
+    wait_until(lambda: len(list(tester.state.glob("versions/*/ledger"))) == 2, "the promotion")
+    tester.kill()
+    figures += tester.events("progress") + tester.status()
+    tester.start(peers=[office]).wait_for("complete")
+    figures += tester.events("progress")
+    decoded = [it["decoded_bytes"] for it in figures]
+    assert decoded == sorted(decoded)
 
 
 def push_from_a_new_server(fleet, path, hub):

@@ -212,16 +212,6 @@ void drop_unnamed_version(records::BundleStatus& bundle) {
     bundle.installed.reset();
 }
 
-// A promotion has the number and the bytes of its trial, which count until it has taken them over.
-void count_promoted_trial(records::BundleStatus& bundle) {
-  records::VersionStatus& newest = bundle.newest;
-  for (const auto& trial : {bundle.installed, bundle.fetching}) {
-    if (!trial || trial->head->number != newest.head->number || trial->head->root != newest.head->root) continue;
-    newest.saved_bytes = std::max(newest.saved_bytes, trial->saved_bytes);
-    newest.decoded_bytes = std::max(newest.decoded_bytes, trial->decoded_bytes);
-  }
-}
-
 JsonValue number_or_null(const std::optional<records::VersionStatus>& version) {
   return version && version->head.is_trusted() ? JsonValue{version->head->number} : JsonValue{};
 }
@@ -335,7 +325,6 @@ class ShowStatus final : public Command {
       const records::VersionStatus& newest = bundle.newest;
       if (peer.running && newest.head->withdrawn && !newest.complete && newest.problem.empty())
         withdrawn[newest.head->name] = "the peer is removing its files";
-      count_promoted_trial(bundle);
       show(screen, bundle,
            obstacle_text(disk, state_, bundle.newest, report, publications, withdrawn[bundle.newest.head->name]),
            leftovers.value_or(Leftovers{}), peer);

@@ -237,29 +237,15 @@ cast::Tally Progress::cast_of(const assemble::Assembly& version) const {
   return cast;
 }
 
-// A promotion has the number and the bytes of its trial, which count until it has taken them over.
-store::Progress Progress::saved_of(const bundle::SignedHead& head) const {
-  store::Progress most{};
-  for (const wire::Slot slot : swarm_.catalogue().bundles().at(head->name).open) {
-    const bundle::Head& other = *swarm_.catalogue().versions().at(slot).head;
-    const auto record = records_.find(slot);
-    if (other.number != head->number || other.root != head->root || record == records_.end()) continue;
-    const store::Progress its = record->second.durable.value_or(store::Progress{});
-    most.saved_bytes = std::max(most.saved_bytes, its.saved_bytes);
-    most.decoded_bytes = std::max(most.decoded_bytes, its.decoded_bytes);
-  }
-  return most;
-}
-
 BundleStatus Progress::status(Time now, const assemble::Assembly& assembly) const {
   const Record& record = records_.at(assembly.slot);
   const cast::Tally cast = cast_of(assembly);
-  const store::Progress durable = saved_of(assembly.head);
+  const store::Progress durable = record.durable.value_or(store::Progress{});
   const Phase its_phase = phase(now, assembly);
   return {.head = swarm_.catalogue().versions().at(assembly.slot).head,
           .phase = its_phase,
-          .saved_bytes = durable.saved_bytes,
-          .decoded_bytes = durable.decoded_bytes,
+          .saved_bytes = std::max(durable.saved_bytes, durable.borrowed_saved_bytes),
+          .decoded_bytes = std::max(durable.decoded_bytes, durable.borrowed_decoded_bytes),
           .bytes_per_second = record.complete ? 0 : record.bytes_per_second,
           .packets = count_packets(assembly),
           .saving = record.saving,
@@ -294,6 +280,10 @@ std::vector<BundleStatus> Progress::statuses(Time now) const {
     if (!known.target) continue;
     const assemble::Assembly& target = swarm_.assembler().at(*known.target);
     if (target.lacking() || target.blocked) entry.phase = phase(now, target);
+    if (!bundle::are_twins(*target.head, *known.newest)) continue;
+    const BundleStatus twin = status(now, target);
+    entry.saved_bytes = std::max(entry.saved_bytes, twin.saved_bytes);
+    entry.decoded_bytes = std::max(entry.decoded_bytes, twin.decoded_bytes);
   }
   return all;
 }

@@ -39,7 +39,6 @@ class Progress {
     std::map<wire::Slot, PacketCounts> of_patches;  // as last seen, since one may close
   };
 
-  [[nodiscard]] store::Progress saved_of(const bundle::SignedHead& head) const;
   [[nodiscard]] BundleStatus status(Time now, const assemble::Assembly& assembly) const;
   [[nodiscard]] Phase phase(Time now, const assemble::Assembly& assembly) const;
   [[nodiscard]] PacketCounts own_packets(const assemble::Assembly& assembly) const;

@@ -305,6 +305,12 @@ std::vector<bundle::LocalCopy> History::copies(const Ledger& newest, const std::
     for (const records::Former& former : ledger.formers) {  // its move has been cut short
       if (is_new(former.top)) copies.push_back({former.top, index_of(ledger), former.held});
     }
+    // The published files have all that a publisher's unfinished copy of a trial lacks.
+    if (!ledger.origin.empty() && !ledger.in_out() && bundle::are_twins(*ledger.head, *newest.head)) {
+      if (auto index = index_of(ledger))
+        copies.push_back(
+            records::as_published(context_.disk, context_.config.state, ledger.head, {ledger.origin, index}));
+    }
     // The files of a repair, or of a download into another output folder, are not where top_of says.
     if (ledger.place == Place::staged && ledger.held.count() > 0 && !ledger.path.empty() &&
         !withdrawn(ledger, newest)) {

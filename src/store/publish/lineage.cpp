@@ -205,8 +205,9 @@ std::string Lineage::place_of(const bundle::SignedHead& head) const {
   if (!recorded_) return "";
   for (const auto& version : {std::optional(recorded_->newest), recorded_->installed}) {
     if (!version || version->head.id() != head.id()) continue;
-    const bool awaits_switch =
-        version->path.empty() && !recorded_->out.empty() && version->decoded_bytes == head->total_bytes;
+    const bool awaits_switch = version->path.empty() && !recorded_->out.empty() &&
+                               version->decoded_bytes == head->total_bytes &&
+                               version->borrowed_decoded_bytes < head->total_bytes;
     return awaits_switch ? records::paths::staged(recorded_->out, head) : version->path;
   }
   return "";

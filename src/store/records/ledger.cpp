@@ -1,5 +1,6 @@
 #include "store/records/ledger.hpp"
 
+#include "bundle/target.hpp"
 #include "core/base/tagged.hpp"
 #include "store/records/bookmark.hpp"
 #include "store/records/earlier_switch.hpp"
@@ -26,7 +27,9 @@ enum class Tag : std::uint8_t {
   home,
   arriving,
   unshown,
-  left
+  left,
+  borrowed_saved,
+  borrowed_decoded
 };
 
 // The lengths of runs of non-members and members, by turns.
@@ -81,6 +84,8 @@ void write_fields(Writer& out, const Ledger& ledger) {
   Bytes left;
   for (const std::string& place : ledger.left) Writer(left).sized(as_bytes(place));
   if (!left.empty()) write_field(out, Tag::left, left);
+  write_number_field(out, Tag::borrowed_saved, ledger.borrowed_saved_bytes);
+  write_number_field(out, Tag::borrowed_decoded, ledger.borrowed_decoded_bytes);
 }
 
 void read_field(Ledger& ledger, Tag tag, Reader& value) {
@@ -93,6 +98,8 @@ void read_field(Ledger& ledger, Tag tag, Reader& value) {
     if (Home::named("", "", name)) (tag == Tag::home ? ledger.home : ledger.arriving) = name;
   }
   if (tag == Tag::unshown) ledger.unshown = true;
+  if (tag == Tag::borrowed_saved) ledger.borrowed_saved_bytes = value.varint(ledger.head->total_bytes);
+  if (tag == Tag::borrowed_decoded) ledger.borrowed_decoded_bytes = value.varint(ledger.borrowed_saved_bytes);
   while (tag == Tag::left && value.ok() && value.left() > 0) ledger.left.emplace(as_text(value.sized(kTextBytesMax)));
   while (tag == Tag::stamps && value.left() > 0)
     ledger.stamps.insert(static_cast<std::int64_t>(value.fixed<std::uint64_t>()));
@@ -235,6 +242,14 @@ Result<Ledger> Ledger::parse(ByteView body) {
 void Ledger::hold_all() {
   for (std::uint32_t segment = 0; segment < held.size(); ++segment) held.set(segment);
   saved_bytes = decoded_bytes = head->total_bytes;
+}
+
+void Ledger::borrow_from(const Ledger& other) {
+  if (whole() || (!path.empty() && !waiting) || !bundle::are_twins(*head, *other.head) ||
+      !head.supersedes(other.head) || !bundle::may_precede(other.head, head))
+    return;
+  borrowed_saved_bytes = std::max({borrowed_saved_bytes, other.saved_bytes, other.borrowed_saved_bytes});
+  borrowed_decoded_bytes = std::max({borrowed_decoded_bytes, other.decoded_bytes, other.borrowed_decoded_bytes});
 }
 
 const bundle::SignedHead* newest_whole(std::span<const Ledger> ledgers, const std::string& name) {

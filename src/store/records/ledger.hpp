@@ -48,6 +48,8 @@ struct Ledger : VersionStatus {
   [[nodiscard]] Bytes encode() const;
 
   void hold_all();
+  // Does nothing unless that is an earlier twin, and this is yet to take its bytes.
+  void borrow_from(const Ledger& other);
   // One that was proven in a former output folder still counts as held.
   bool weigh(const trust::Records& trust) { return head.weigh(trust, whole() || (proven_ns != 0 && !left.empty())); }
   // Whether this machine has had all of it, and so must never go back to an earlier version.

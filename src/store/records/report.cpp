@@ -161,6 +161,16 @@ void drop_removed(disk::FileSystem& disk, const std::string& state, std::vector<
   std::erase_if(ledgers, [&](const Ledger& it) { return gone.contains(it.head.id()); });
 }
 
+void count_twins(std::vector<Ledger>& ledgers) {
+  std::multimap<std::string, const Ledger*> by_name;
+  for (const Ledger& ledger : ledgers) by_name.emplace(ledger.head->name, &ledger);
+  for (Ledger& ledger : ledgers) {
+    for (auto [at, end] = by_name.equal_range(ledger.head->name); at != end; ++at) ledger.borrow_from(*at->second);
+    ledger.saved_bytes = std::max(ledger.saved_bytes, ledger.borrowed_saved_bytes);
+    ledger.decoded_bytes = std::max(ledger.decoded_bytes, ledger.borrowed_decoded_bytes);
+  }
+}
+
 // A copy is no longer the newest once a stick has shown a later version for this machine.
 void add_missed(Report& report, const bundle::SignedHead& head) {
   for (BundleStatus& bundle : report.bundles) {
@@ -214,7 +224,8 @@ void doubt_if_unwritable(disk::FileSystem& disk, const std::string& state, Repor
 bool totals_are_durable(disk::FileSystem& disk, const std::string& state, const Ledger& ledger) {
   const auto found = read_ledger(disk, state, to_hex(ledger.head.id()));
   return found && found->saved_bytes == ledger.saved_bytes && found->decoded_bytes == ledger.decoded_bytes &&
-         sync_ledger(disk, state, ledger) && disk.sync_folder(paths::versions(state));
+         found->borrowed_saved_bytes == ledger.borrowed_saved_bytes && sync_ledger(disk, state, ledger) &&
+         disk.sync_folder(paths::versions(state));
 }
 
 Result<Report> read_report(disk::FileSystem& disk, const std::string& state,
@@ -236,6 +247,7 @@ Result<Report> read_report(disk::FileSystem& disk, const std::string& state,
   weigh_all(disk, state, versions.ledgers);
   const std::set<bundle::VersionId> pursued = find_pursued(words);
   follow_choice(versions, passed, choice, pursued);
+  count_twins(versions.ledgers);
   drop_removed(disk, state, versions.ledgers, passed);
 
   Report report;

@@ -27,6 +27,8 @@ struct VersionStatus {
   std::string modified;   // which installed files a program has changed, if the peer leaves them so
   bool waiting = false;   // the head is known, but this is not the version that the peer fetches
   std::string origin;     // where it was published from on this machine, if it was
+  // The totals of its twin, which users are shown until it has taken those bytes over. See bundle::are_twins.
+  std::uint64_t borrowed_saved_bytes = 0, borrowed_decoded_bytes = 0;
 
   [[nodiscard]] bool was_published_here() const { return place == Place::published || !origin.empty(); }
   // Even if --only leaves its bundle out.

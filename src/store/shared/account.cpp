@@ -100,6 +100,13 @@ void Account::start_move(const std::string& top) {
   start_copy();
 }
 
+void Account::end_copy() {
+  ledger_.formers.clear();
+  discard(std::max(fall(std::exchange(ledger_.borrowed_saved_bytes, 0), ledger_.saved_bytes),
+                   fall(std::exchange(ledger_.borrowed_decoded_bytes, 0), ledger_.decoded_bytes)),
+          "what was saved of the trial with these files could not be used");
+}
+
 Status Account::save_index(const bundle::Index& index) {
   return ledger_.indexed ? Status{} : records::save_pages(context_.disk, version_, index.pages);
 }
@@ -119,6 +126,7 @@ void Account::lose(std::uint32_t segment, std::uint64_t bytes, const std::string
 }
 
 Status Account::save() {
+  if (ledger_.served_in_place()) ledger_.borrowed_saved_bytes = ledger_.borrowed_decoded_bytes = 0;
   const std::uint64_t fallen =
       std::max(fall(saved_bytes_, ledger_.saved_bytes), fall(decoded_bytes_, ledger_.decoded_bytes));
   discard(fall(fallen, discarded_.bytes), "saved data was damaged or missing on the disk");
@@ -138,11 +146,15 @@ Status Account::save() {
   if (!saved && !records::totals_are_durable(context_.disk, context_.config.state, ledger_)) return saved;
   saved_bytes_ = ledger_.saved_bytes;
   decoded_bytes_ = ledger_.decoded_bytes;
+  borrowed_saved_bytes_ = ledger_.borrowed_saved_bytes;
+  borrowed_decoded_bytes_ = ledger_.borrowed_decoded_bytes;
   repeat();
   return saved;
 }
 
-void Account::repeat() { context_.outputs.notify(Progress{id(), saved_bytes_, decoded_bytes_}); }
+void Account::repeat() {
+  context_.outputs.notify(Progress{id(), saved_bytes_, decoded_bytes_, borrowed_saved_bytes_, borrowed_decoded_bytes_});
+}
 
 void Account::record_problem(const std::string& problem) {
   ledger_.problem = problem;

@@ -47,7 +47,9 @@ class Account {
   void start_copy();
   // It is to be staged in another output folder, from the files that it has at `top`, which go on counting.
   void start_move(const std::string& top);
-  void end_move() { ledger_.formers.clear(); }
+  void borrow_from(const Ledger& other) { ledger_.borrow_from(other); }
+  // Nothing is left to be copied on this machine, so from now on only what it holds counts.
+  void end_copy();
   void set_stamp(std::int64_t stamp_ns);
   // A file of this version keeps this date from an earlier one.
   void inherit_stamp(std::int64_t stamp_ns);
@@ -71,7 +73,8 @@ class Account {
   const Context& context_;
   SavedVersion& version_;
   Ledger& ledger_;
-  std::uint64_t saved_bytes_, decoded_bytes_;  // they may not go below these unannounced
+  std::uint64_t saved_bytes_, decoded_bytes_;                            // they may not go below these unannounced
+  std::uint64_t borrowed_saved_bytes_ = 0, borrowed_decoded_bytes_ = 0;  // as last saved
   Discarded discarded_{};
   bool was_complete_ = ledger_.complete;  // at the last save
 };

@@ -81,10 +81,11 @@ std::map<std::uint32_t, Forerunners::File> Forerunners::files_to_take_over() con
   const std::vector<SavedVersion*> versions = with_repairs();
   if (versions.empty() || !context_.disk.may_lack_modes(context_.config.out)) return files;
   const std::uint64_t free = context_.room.unreserved_bytes().value_or(UINT64_MAX);
-  for (const SavedVersion* version : versions) {
+  for (SavedVersion* version : versions) {
     const auto index = other_versions_.index_of(version->ledger());
     for (std::uint32_t entry = 0; index && entry < index_.tree.entries().size(); ++entry) {
       const bundle::Entry& wanted = index_.tree.entries()[entry];
+      const std::string own = disk::join(paths::staged(context_.config.out, target_.head), index_.tree.path(entry));
       const auto twin = wanted.size > free / 2 ? find_twin(index_, entry, *index) : std::nullopt;
       if (!twin) continue;
       const auto [first, end] = index_.segments_of(entry);
@@ -101,9 +102,12 @@ std::map<std::uint32_t, Forerunners::File> Forerunners::files_to_take_over() con
       std::ranges::reverse(std::ranges::stable_partition(file.parts, [](auto& it) { return it.to <= it.from; }));
       const auto found = context_.disk.stat(file.path);
       const auto [had_first, had_end] = index->segments_of(*twin);
+      for (auto at = had_first; at < had_end; ++at) file.lost.emplace_back(at, index->segments[at].plain.bytes);
       const bool is_best = files.contains(entry) ? file.parts.size() > files.at(entry).parts.size()
                                                  : version->ledger().held.find(true, had_first) < had_end;
-      if (found && found->names == 1 && is_best) files[entry] = std::move(file);
+      file.has_moved = !found && context_.disk.stat(own);
+      if (file.has_moved) file.path = own;
+      if ((file.has_moved || (found && found->names == 1)) && is_best) files[entry] = std::move(file);
     }
   }
   return files;
@@ -113,6 +117,13 @@ std::map<std::uint32_t, Forerunners::File> Forerunners::files_to_take_over() con
 void Forerunners::announce(const SavedVersion& version) {
   if (announced_.insert(version.head().id()).second)
     other_versions_.announce_loss(version, version.ledger().saved_bytes, kCrowdedOut);
+}
+
+void Forerunners::uncount(const File& file) {
+  if (file.version->ledger().in_out()) return;  // the installed files are served by a repair's ledger
+  Account account(context_, *file.version);
+  for (const auto& [segment, bytes] : file.lost) account.lose(segment, bytes, kCrowdedOut);
+  std::ignore = OtherVersions::save(*file.version);
 }
 
 bool Forerunners::drop_packets(double bytes) {

@@ -32,11 +32,16 @@ class Forerunners {
     };
     std::string path;
     std::vector<Part> parts;  // in an order in which shifting one overwrites no other
-    const SavedVersion* version;
+    SavedVersion* version;
+    std::vector<std::pair<std::uint32_t, std::uint64_t>>
+        lost;                // that version's segments with bytes in it, and their sizes
+    bool has_moved = false;  // an earlier process took it over, and was stopped while it shifted the parts
   };
   [[nodiscard]] std::map<std::uint32_t, File> files_to_take_over() const;
   // Comes before a version loses anything.
   void announce(const SavedVersion& version);
+  // That file has left its version's tree.
+  void uncount(const File& file);
 
   // Frees that much by removing their packet logs, or else removes none. Returns whether it did.
   bool drop_packets(double bytes);

@@ -231,8 +231,8 @@ void Stager::set_totals() {
       if (counted.set(at)) counted_bytes += bytes_of(at);
     }
   }
-  if (!copying()) account_.end_move();
   account_.set_held(held_, counted_bytes, packets_.saved_bytes(counted));
+  if (!copying() && !(salvage_ && salvage_->is_deciding())) account_.end_copy();
 }
 
 Status Stager::commit() {
@@ -296,18 +296,21 @@ bool Stager::shift(std::uint32_t entry, std::uint32_t segment, std::uint64_t fro
 void Stager::take_over_files() {
   for (const auto& [entry, file] : forerunners_.files_to_take_over()) {
     // The peer may yet fall back on that version, so its files stay where there is room.
-    if (files_.linked(entry) || reservation_.would_fit(ledger_.head, footprint_.need(held_, std::nullopt), false))
+    if (files_.linked(entry) ||
+        (!file.has_moved && reservation_.would_fit(ledger_.head, footprint_.need(held_, std::nullopt), false)))
       continue;
     forerunners_.announce(*file.version);
     if (!files_.take_over(entry, file.path)) continue;
     forerunners_.measure_again();
     lost_writes_ = true;  // the rest of it takes room in the same way
     for (const auto& [segment, from, to] : file.parts) {
-      if (from != to && !shift(entry, segment, from)) continue;
+      if (held_.test(segment)) continue;
+      if (from != to && !shift(entry, segment, from) && !(file.has_moved && shift(entry, segment, to))) continue;
       hold(segment);
       unsynced_.push_back(segment);
       if (is_commit_full()) std::ignore = sync_data();
     }
+    forerunners_.uncount(file);  // only now, since a restart goes by that ledger
   }
   // The tree that these came from has gone.
   for (auto at = held_.find(false); at < held_.size(); at = held_.find(false, at + 1)) {

@@ -34,7 +34,8 @@ Bitmap find_remnants(disk::FileSystem& disk, const std::string& top, const bundl
   const auto has_bytes = [&](const bundle::Slice& slice) {
     Schedule::note_progress();
     const auto file = bundle::open_entry(disk, top, index.tree, slice.entry, disk::Access::read).value_or(nullptr);
-    if (!file || file->stat().value_or(disk::Stat{}).names > 1) return false;
+    if (!file) return !has_holes;  // a correction may have taken it over, and finds its chunks in place
+    if (file->stat().value_or(disk::Stat{}).names > 1) return false;
     const std::uint64_t end = slice.file_offset + (has_holes ? slice.size : std::min(slice.size, kPieceBytes));
     for (auto at = file->skip_hole(slice.file_offset); at < end; at = file->skip_hole(at + kPieceBytes)) {
       Bytes piece(std::min(kPieceBytes, end - at));
