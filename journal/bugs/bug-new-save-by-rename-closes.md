@@ -14,5 +14,9 @@ that of `install -m 600`, with which an owner closes a file on purpose. Release 
 
 **Test.** An expected failure in `tests/system/test_open_replacing.py`.
 
-**Still open: a `chmod 600` right after a save.** It leaves the same inode, mode and date as a save under umask 077. Only its time of change is a millisecond later than the folder's, and a rename alone may give that too.
-Taking every such file for a closing would bring this bug back, so nothing was changed.
+**A `chmod 600` right after a save** was taken for the save's own mode if both came between two looks, so the repair opened the file. It leaves the same inode,
+mode and date as a save under umask 077, but a later time of change than both the file's date and its folder's. That now counts as a closing, and
+`test_closed_files.py` has the test. A copy that keeps an old date is left out, since `tar` and `cp -p` set the mode last. A program that renames its file
+and sets a closed mode afterwards now closes the door.
+
+**Still open.** A `chmod` within a tick of the clock, or one that another change in that folder follows before the next look, leaves no such trace.

@@ -142,7 +142,8 @@ def test_a_save_that_gets_the_same_inode_again_closes_nothing(site):
         drafts = [write_random(site.top / f"draft{number}", 10) for number in range(30)]
         [draft] = [path for path in drafts if path.stat().st_ino == inode]
         os.chown(draft, PEER, PEER)
-        draft.rename(about).chmod(0o600)
+        draft.chmod(0o600)
+        draft.rename(about)
         site.peer.process.send_signal(signal.SIGCONT)
         wait_for_repair(site)
         assert site.can_read("about")
@@ -184,5 +185,13 @@ def test_nor_is_a_closing_that_comes_after_a_save_taken_for_part_of_it(site):
         wait_until(lambda mode=mode: bool(list(site.peer.out.glob(".kestrel/*.closers"))) == (mode == 0o600))
     (site.top / "about").chmod(0o600)
     site.source.start(peers=[site.peer.wait_for("listening")["address"]])
+    wait_for_repair(site)
+    assert not site.can_read("about")
+
+
+@pytest.mark.parametrize("save", ["sed -i 1s/^/x/ about", f"echo mine >draft; chown {PEER} draft; mv draft about"])
+def test_also_if_the_peer_has_not_looked_between_the_two(site, save):
+    site.start().publish()
+    between_two_looks(site, f"{save}; sleep 0.02; chmod 600 about")  # a tick of the clock that dates files
     wait_for_repair(site)
     assert not site.can_read("about")

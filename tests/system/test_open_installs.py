@@ -54,14 +54,6 @@ def test_a_former_folder_on_a_share_may_be_deleted_whole(fleet, tmp_path):
         expect(laptop.events("withdrawn"), "the share is taken for another")
 
 
-@known_bug("a chmod that follows a save between two looks is taken for the save's own mode")
-def test_a_file_that_is_saved_over_and_closed_at_once_is_repaired_closed(site):
-    site.start().publish()
-    between_two_looks(site, f"echo mine >draft; chown {PEER} draft; mv draft about; chmod 600 about")
-    wait_for_repair(site)
-    expect(not site.can_read("about"), "everybody reads the repaired file")
-
-
 @known_bug("while the peer is off, nothing tells a closed save from a closing")
 def test_a_closed_save_while_the_peer_is_off_closes_nothing_else(site):
     site.start().publish()

@@ -282,6 +282,14 @@ Result<Closings> find_closings(const Context& context, const std::string& bundle
   return closings;
 }
 
+// Whether its mode has changed since it was written and given its name. A copy that keeps its date gets its mode last.
+bool is_changed_after_its_save(disk::FileSystem& disk, const std::string& path, const disk::Stat& file) {
+  constexpr std::int64_t kOneRenameNs = 100'000;  // which dates the file and its folder apart
+  const auto folder = disk.stat(disk::parent_of(path));
+  return folder && file.changed_ns > std::max(file.modified_ns, folder->modified_ns) + kOneRenameNs &&
+         file.modified_ns >= disk.born_ns(path);
+}
+
 // The note is an empty folder that is closed as the door would be.
 Status save_closings(const Context& context, const std::string& bundle_name, const Earlier& tree, const Home& home,
                      const Saves& saves) {
@@ -291,8 +299,11 @@ Status save_closings(const Context& context, const std::string& bundle_name, con
   for (const std::string& item : saved) known.insert(item.substr(item.find(' ', item.find(' ') + 1) + 1));
   for (const std::uint32_t entry : saves.entries) {
     const std::string relative = tree.index->tree.path(entry);
-    const auto file = disk.stat(disk::join(tree.top, relative));
-    if (file && (file->mode & kWritable) != 0 && !known.contains(relative)) saved.insert(as_saved(relative, *file));
+    const std::string path = disk::join(tree.top, relative);
+    const auto file = disk.stat(path);
+    if (file && (file->mode & kWritable) != 0 && !known.contains(relative) &&
+        !is_changed_after_its_save(disk, path, *file))
+      saved.insert(as_saved(relative, *file));
   }
   KESTREL_TRY(save_list(disk, home.memo(kSavedMemoSuffix), saved));
 
