@@ -241,10 +241,12 @@ def test_a_providers_ipv6_prefix_is_part_of_a_private_lan(fleet, lab, tmp_path):
     assert curl(*options, under=visitor.enter) == b"403"
 
 
-@known_bug("a player that opens a file by an open range is taken for a download")
-def test_a_player_that_has_seen_the_old_file_can_seek_in_the_new_one(camp):
+@pytest.mark.parametrize("has_sought", [False, True])
+def test_a_player_that_has_seen_the_old_file_can_seek_in_the_new_one(camp, has_sought):
     folder, source, laptop = camp()
     get(laptop, "/maps/latest", Range="bytes=0-")
     update(folder, source, laptop)
+    if has_sought:
+        assert get(laptop, "/maps/latest", Range="bytes=5000-")[0] == 412
     assert get(laptop, "/maps/latest", Range="bytes=0-")[0] == 206
-    expect(get(laptop, "/maps/latest", Range="bytes=5000-")[0] == 206, "its seek is refused")
+    assert get(laptop, "/maps/latest", Range="bytes=5000-")[0] == 206

@@ -163,7 +163,8 @@ Response FileSite::send_file(const std::shared_ptr<ServedCopy>& copy, std::uint3
   }
   response.headers["Content-Length"] = std::to_string(span.end - span.begin);
   if (size == 0 || request.is_head) return response;
-  if (span.begin == 0) downloads_.on_first_byte(reader, content, span.end == size);
+  if (span.begin == 0)
+    downloads_.on_first_byte(reader, content, span.end == size, range && span.has_first && !span.has_last);
   response.next_piece = in_pieces(*copy,
                                   [self = shared_from_this(), copy, entry, size, reader, content, left = span,
                                    piece = std::move(*first)]() mutable -> std::optional<Bytes> {
