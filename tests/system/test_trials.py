@@ -3,7 +3,7 @@
 from types import SimpleNamespace
 
 import pytest
-from harness import events_in, expect, kestrel, known_bug, snapshot, status_text, wait_until, write_random
+from harness import events_in, kestrel, snapshot, status_text, wait_until, write_random
 from operating import gives_a_go
 from watching import ask_json, by_name, own_cache  # noqa: F401
 
@@ -171,17 +171,30 @@ def test_a_publisher_runs_its_command_on_its_trial_only_if_it_is_named(fleet, tm
     wait_until(lambda: len(office.events("hook")) == 2 + named, "the command")
 
 
-@known_bug("a publisher that has OUT/NAME installs every version that it signs")
-def test_nor_does_it_install_that_over_a_copy_of_its_own(fleet, tmp_path):
+def test_a_publisher_that_keeps_a_copy_has_its_own_trial_there(fleet, tmp_path):
     write_random(tmp_path / "maps/notes.tmp", 10)  # so that it installs a copy
     office = office_on_trial(fleet, tmp_path)
-    is_tested = (office.out / "maps/data").read_bytes() == (tmp_path / "maps/data").read_bytes()
-    expect(is_tested, "its programs and its command are given the trial")
+    assert snapshot(office.out / "maps") == snapshot(tmp_path / "next")
+    assert (tmp_path / "runs").read_text().split() == ["1", "2"]
 
 
-@known_bug("a publisher holds no version to run a command on while its trial for others stands")
 def test_a_command_that_a_publisher_is_given_during_its_trial_counts_only_once_it_has_run(fleet, tmp_path):
     office = office_on_trial(fleet, tmp_path)
     office.stop()
-    office.start("--on-complete", "exit 1", listen=office.address).wait_for("complete", version=2)
-    expect(not gives_a_go(office, "--expect", 2, "--wait", "--timeout", 15), "there is a go with no run")
+    office.start("--on-complete", "exit 1", listen=office.address).wait_for("hook", exit_code=1)
+    assert not gives_a_go(office, "--expect", 2)
+    office.stop()
+    office.start("--on-complete", "true", listen=office.address).wait_for("hook", exit_code=0)
+    assert gives_a_go(office, "--expect", 2, "--wait")
+
+
+@pytest.mark.parametrize("has_missed_one", [False, True])
+def test_after_a_restart_it_runs_only_if_it_has_missed_the_version_for_the_rest(fleet, tmp_path, has_missed_one):
+    office = office_on_trial(fleet, tmp_path)
+    office.stop()
+    for number, options in [(3, []), (4, ["--to", "canary"])] * has_missed_one:
+        edit(tmp_path / f"v{number}", number)
+        office.publish(tmp_path / f"v{number}", "maps", *options)
+    office.start("--on-complete", f"echo $KESTREL_VERSION >>{tmp_path}/runs", listen=office.address)
+    assert gives_a_go(office, "--expect", 2, "--wait", "--live")
+    assert (tmp_path / "runs").read_text().split() == ["1", "4"][: 1 + has_missed_one]

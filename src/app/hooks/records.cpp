@@ -1,6 +1,7 @@
 #include "app/hooks/records.hpp"
 
 #include "bundle/fate.hpp"
+#include "bundle/target.hpp"
 #include "store/records/ledger.hpp"
 #include "store/records/passed.hpp"
 #include "store/records/paths.hpp"
@@ -110,17 +111,24 @@ void Records::name_home_of_success(const bundle::SignedHead& head) {
   if (const std::string home = home_of(head); !home.empty()) std::ignore = save_success(head, home);
 }
 
-bool Records::is_for_others(const bundle::SignedHead& head) const {
+bool Records::passes_over(const bundle::SignedHead& head, const bundle::SignedHead* in_hand) const {
   const auto ledger = records::read_ledger(disk_, state_, to_hex(head.id()));
   if (!ledger || ledger->place != records::Place::published || head->audience.empty()) return false;
   const std::string name = records::Passed::read(disk_, state_, ledger->publisher).machine;  // with none, it takes any
   const bundle::Choice choice(name, records::read_own_id(disk_, state_).value_or(crypto::PublicKey{}), {});
-  return !name.empty() && !choice.is_among(head->audience);
+  if (name.empty() || choice.is_among(head->audience)) return false;
+  const bundle::StandingHeads standing = records::read_standing_heads(disk_, state_, ledger->publisher);
+  for (const bundle::SignedHead& own : standing.of(head->name)) {
+    if (!own->audience.empty() && !choice.is_among(own->audience)) continue;
+    return !own.is_trusted() || own->withdrawn || bundle::withdraws(head, own) ||
+           (in_hand != nullptr && in_hand->id() == own.id()) || succeeded(own);
+  }
+  return true;
 }
 
 bool Records::owed(const bundle::SignedHead& head) const {
-  if (is_for_others(head)) return disk_.stat(attempts_path(head->name)).has_value();
-  return !head->withdrawn && (disk_.stat(command_path()) || disk_.stat(attempts_path(head->name))) && !succeeded(head);
+  return !head->withdrawn && (disk_.stat(command_path()) || disk_.stat(attempts_path(head->name))) &&
+         !succeeded(head) && !passes_over(head);
 }
 
 bool Records::is_barred(const bundle::SignedHead& head) const {

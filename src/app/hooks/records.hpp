@@ -41,9 +41,9 @@ class Records {
   [[nodiscard]] bool succeeded(const bundle::SignedHead& head) const;
   // Whether the peer has a command, or had one when it last ran, that has yet to succeed for this version.
   [[nodiscard]] bool owed(const bundle::SignedHead& head) const;
-  // Whether it is a trial for others, which this machine has published and only serves. Only an earlier version can
-  // then be owed.
-  [[nodiscard]] bool is_for_others(const bundle::SignedHead& head) const;
+  // Whether it is a trial for others, which this machine only serves, and the command has succeeded for the version
+  // that is meant for this machine, if any is. That may also be the one that it has `in_hand`.
+  [[nodiscard]] bool passes_over(const bundle::SignedHead& head, const bundle::SignedHead* in_hand = nullptr) const;
   // Whether the state folder knows this version to be withdrawn or untrusted.
   [[nodiscard]] bool is_barred(const bundle::SignedHead& head) const;
   // From the last record of its attempts until this peer started, by the calendar.

@@ -45,10 +45,10 @@ void Runner::on_complete(Time now, const node::CompleteEvent& event) {
   std::ranges::for_each(successes_, resume);
   const std::shared_ptr<Job> last = job_of(event.head->name);
   trials_.erase(event.head->name);
-  if (records_.is_for_others(event.head)) {
+  if (records_.passes_over(event.head, last ? &last->head : nullptr)) {
     trials_.emplace(event.head->name, event.head);
     if (last) return report(*last, last->succeeded ? Obstacle::none : Obstacle::hook_running);
-    return ports_.report(event.head, records_.owed(event.head) ? Obstacle::hook_failed : Obstacle::none);
+    return ports_.report(event.head, Obstacle::none);
   }
   if (last && last->head.id() == event.head.id()) {  // it has been repaired or moved
     last->path = event.path;
