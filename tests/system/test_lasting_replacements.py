@@ -46,6 +46,16 @@ def test_one_damaged_file_does_not_undo_it(hidden):
     wait_until(lambda: record.exists() and record.read_bytes() == sound)
 
 
+@pytest.mark.parametrize("harm", ["flipped", "emptied", "deleted"])
+def test_nor_does_the_loss_of_both_copies(hidden, harm):
+    for record in hidden.state.glob("trust-*"):
+        sound = record.read_bytes()
+        record.write_bytes(sound[:-1] + bytes([sound[-1] ^ 1]) if harm == "flipped" else b"")
+        if harm == "deleted":
+            record.unlink()
+    assert stays_hidden(hidden)
+
+
 def test_nor_does_a_restored_state_folder(hidden, tmp_path):
     shutil.rmtree(hidden.state)
     shutil.copytree(tmp_path / "backup", hidden.state)
