@@ -9,3 +9,6 @@
 that floor from an honest one, and it is still upheld.
 
 **Test.** `test_unaware_publishers.py`. One case in `test_missed_withdrawals.py` asserted the old behaviour.
+
+**Why the rest stays.** An office that withdraws, and is then stolen and made to publish, leaves just the heads that a thief leaves who does both. The new key must treat
+the two alike. To uphold the floor costs a download, and to drop it brings withdrawn files back.

@@ -37,11 +37,11 @@ enum class Tag : std::uint8_t {
   trials = 20,
   restores = 22,
   open_trials = 24,
-  undoes = 26,
   last_withdrawal = 28,
   edits = 30,
   signer = 31,
-  basis = 33
+  basis = 33,
+  earlier_contents = 34
 };
 constexpr std::uint64_t kPatchKind = 1;
 
@@ -84,7 +84,7 @@ Bytes last_withdrawal_field(const Head& head) {
   Bytes value, field;
   Writer(value).varint(head.last_withdrawal);
   if (head.withdrawn) {
-    for (const std::uint64_t number : {head.earlier_floor, head.also_undoes, std::uint64_t{head.earlier_target}})
+    for (const std::uint64_t number : {head.earlier_floor, std::uint64_t{0}, std::uint64_t{head.earlier_target}})
       Writer(value).varint(number);
   }
   Writer out(field);
@@ -175,14 +175,14 @@ Decoded decode(ByteView bytes) {
         case Tag::open_trials:
           head.open_trials = value.varint();
           break;
-        case Tag::undoes:
-          head.undoes = value.varint();
+        case Tag::earlier_contents:
+          head.earlier_contents = read_marks(value);
           break;
         case Tag::last_withdrawal:
           head.last_withdrawal = value.varint(head.number);
           if (!head.withdrawn) break;
           head.earlier_floor = value.varint(head.number);
-          head.also_undoes = value.varint();
+          value.varint();
           head.earlier_target = value.varint32(UINT32_MAX);
           break;
         case Tag::edits:
@@ -331,9 +331,8 @@ Result<SignedHead> SignedHead::sign(const Head& head, const crypto::Secret& publ
   const std::size_t reserved = withdrawal.size() + last_fields.size();
   if (head.duplicates && !write_page_field(made.bytes_, reserved, Tag::duplicates, *head.duplicates))
     made.head_.duplicates.reset();
-  for (const auto& [tag, number] :
-       {std::pair{Tag::trials, &Head::trials}, std::pair{Tag::restores, &Head::restores},
-        std::pair{Tag::open_trials, &Head::open_trials}, std::pair{Tag::undoes, &Head::undoes}}) {
+  for (const auto& [tag, number] : {std::pair{Tag::trials, &Head::trials}, std::pair{Tag::restores, &Head::restores},
+                                    std::pair{Tag::open_trials, &Head::open_trials}}) {
     const std::size_t before = made.bytes_.size();
     write_number_field(out, tag, head.*number);
     if (has_room(made.bytes_, reserved)) continue;
@@ -344,6 +343,9 @@ Result<SignedHead> SignedHead::sign(const Head& head, const crypto::Secret& publ
   if (head.edits && !write_page_field(made.bytes_, last_fields.size(), Tag::edits, head.edits->page, head.edits->base))
     made.head_.edits.reset();
   out.raw(last_fields);
+  std::vector<Ancestry::Mark>& contents = made.head_.earlier_contents;
+  while (!contents.empty() && !has_room(made.bytes_, 2 + contents.size() * sizeof(Ancestry::Mark))) contents.pop_back();
+  write_marks(out, Tag::earlier_contents, contents);
   out.raw(crypto::sign(publisher_key, signed_text(made.bytes_, made.signer_, fleet.value_or(made.signer_))));
   if (made.bytes_.size() > kHeadBytesMax)
     return failure(Error::Kind::bad_input, "the head of {} is too long: use a shorter name", head.name);

@@ -24,7 +24,7 @@ constexpr std::size_t kBundleNameBytesMax = 64;
 constexpr std::size_t kHeadBytesMax = 1000;
 constexpr std::size_t kAudienceBytesMax = 320;  // with a byte for each machine
 constexpr std::size_t kShortHashBytes = 12;
-constexpr std::size_t kAncestorsMax = 32, kHandoversMax = 24, kOutdatedMax = 12;
+constexpr std::size_t kAncestorsMax = 32, kHandoversMax = 24, kOutdatedMax = 12, kEarlierContentsMax = 8;
 
 // Names a segment or an index page: bytes that travel as one coded unit and are checked alone.
 struct BlobRef {
@@ -111,16 +111,22 @@ struct Head {
   std::uint64_t trials = 0;       // how many numbers trials have taken since the last version for all machines
   std::uint64_t restores = 0;     // of a rollback: the number of the version whose content it has
   std::uint64_t open_trials = 0;  // so many of its nearest ancestors are trials that nothing has ended or rolled back
-  std::uint64_t undoes = 0;       // of a rollback or a withdrawal: the content_mark() of the files that it takes back
   // The number of the latest withdrawal that its signer knew of, be it this one. Those of releases before 0.5.0 do not
   // count, since a fleet may have settled on a version that passed them.
   std::uint64_t last_withdrawal = 0;
-  // Of a withdrawal: the floor before it, the content_mark() of other files that had been out just before (beside a
-  // trial, or until a rollback), and the size of their segments, without which the same files get another hash.
-  std::uint64_t earlier_floor = 0, also_undoes = 0;
+  // Of a withdrawal: the floor before it, and the size of the last segments, without which the same files get another
+  // hash.
+  std::uint64_t earlier_floor = 0;
   std::uint32_t earlier_target = 0;
+  std::vector<Ancestry::Mark> earlier_contents;  // that the versions before it had, each once and the latest first
 
-  [[nodiscard]] std::uint64_t content_mark() const { return Reader(root.hash).fixed<std::uint64_t>(); }
+  [[nodiscard]] Ancestry::Mark content_mark() const { return Ancestry::mark_of(root.hash); }
+  // A withdrawal takes back all earlier content, and a rollback what came after its own.
+  [[nodiscard]] bool takes_back(const Ancestry::Mark& content) const {
+    const auto end = std::ranges::find(earlier_contents, content_mark());
+    return (withdrawn || restores != 0) &&
+           std::ranges::find(earlier_contents, content) < (withdrawn ? earlier_contents.end() : end);
+  }
   [[nodiscard]] Rank rank() const {
     return {number, total_bytes, withdrawn, restores != 0, !audience.empty(), last_withdrawal};
   }

@@ -1,5 +1,6 @@
 """`publish --push` is all that a build server needs, and it can be discarded when that gives 0."""
 
+import os
 import re
 import shutil
 from pathlib import Path
@@ -300,14 +301,24 @@ def test_nor_withdrawn_files_that_the_last_hash_does_not_name(fleet, maps, tmp_p
     assert "these very files were withdrawn" in push(fleet.machine(), build, hub, code=2).stderr
 
 
-@known_bug("a withdrawal does not name the files of the version before the last")
 def test_nor_those_of_the_build_before_the_last(fleet, maps, tmp_path):
     hub, build = fleet.source(maps), write_tree(tmp_path / "build")
     write_random(build / "new", 10)
     push(fleet.machine(), build, hub)
     run_on(hub, "withdraw", "maps")
     assert "these very files were withdrawn" in push(fleet.machine(), build, hub, code=2).stderr
-    expect(not try_push(fleet.machine(), maps, hub).events("published"), "the withdrawn files are sent again")
+    assert "these very files were withdrawn" in push(fleet.machine(), maps, hub, code=2).stderr
+
+
+def test_a_rollback_takes_back_every_build_since_its_own_and_none_before(fleet, maps, tmp_path):
+    hub, builds = fleet.source(maps), [write_tree(tmp_path / f"build{number}") for number in range(3)]
+    for seed, build in enumerate(builds):
+        write_random(build / "new", 10, seed)
+        hub.publish(build, "maps", *["--to", "tester"] * (seed > 0))
+    run_on(hub, "rollback", "maps", "2", "--key", fleet.key)
+    for build in builds[1:]:
+        assert "these very files were rolled back" in push(fleet.machine(), build, hub, code=2).stderr
+    assert signed(push(fleet.machine(), maps, hub)) == [6]
 
 
 def test_after_a_version_that_nobody_holds_it_checks_against_the_one_that_machines_keep(fleet, maps, tmp_path):
@@ -511,14 +522,19 @@ def test_root_pushes_from_the_services_state_folder_with_a_fleet_file_of_its_own
     assert signed(push(site.peer, write_tree(site.files), site.source)) == [1]
 
 
-@known_bug("a restarted relay box that has had only dropped versions takes itself for wiped")
-def test_it_works_at_a_relay_box_once_every_version_has_been_dropped(fleet, maps, tmp_path):
+@pytest.mark.parametrize("restarts", [False, True])
+def test_it_works_at_a_relay_box_once_every_version_has_been_dropped(fleet, maps, tmp_path, restarts):
     hub, key = fleet.machine().start("--relay-only"), tmp_path / "new.key"
     laptop = fleet.machine().start(peers=[hub])
     push(fleet.machine(), maps, hub)
     run_on(laptop, "key", "replace", key, "--drop", "maps", "--peer", hub.address)
     hub.wait_for("trust", replaced=1)
-    hub.stop()
-    laptop.stop()
-    laptop.start(peers=[hub.start("--relay-only")]).wait_for_log("connected to the fleet")
-    expect("may have been wiped" not in try_push(enrol(fleet, "server", key=key), maps, hub).log(), "it is refused")
+    traces = Path(os.environ["XDG_STATE_HOME"])
+    wait_until(lambda: any(b"dropped" in it.read_bytes() for it in traces.glob("*-used/*") if not it.suffix))
+    fleet.file.write_text(re.sub(r"Unix time \d+", "Unix time 1700000000", fleet.file.read_text()))
+    if restarts:
+        hub.stop()
+        hub.start("--relay-only", listen=hub.address)
+        laptop.stop()
+        laptop.start(peers=[hub])
+    assert signed(push(enrol(fleet, "server", key=key), maps, hub)) == [2]

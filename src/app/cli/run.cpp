@@ -187,8 +187,11 @@ class Run final : public Command, private host::Observer {
     config_.store.only = placement_.only;
     find_dropped_bundles();
     config_.node.witness_role = {exit_when_complete_ || visits_,
-                                 !config_.contacts.empty() || !config_.streams.urls.empty(), count_stored_bundles(),
-                                 visits_, trace_->was_wiped()};
+                                 !config_.contacts.empty() || !config_.streams.urls.empty(),
+                                 count_stored_bundles(),
+                                 visits_,
+                                 trace_->was_wiped(),
+                                 trace_->had_only_dropped()};
     report_.emplace(*screen_, config_.store.state, Diagnosis(config_.contacts, fleet.fingerprint()));
     daemon_ = KESTREL_TRY(open_once_there_is_room(signals));
     if (!daemon_) return exit_when_complete_ ? Exit::incomplete : Exit::done;
@@ -313,7 +316,7 @@ class Run final : public Command, private host::Observer {
   void start_helpers() {
     publications_.emplace(config_.store.state, config_.store.publisher, [this](auto findings) {
       for (const std::string& warning : findings.warnings) screen_->warn(warning);
-      if (!findings.heads.empty()) trace_->note_heads();
+      trace_->note_heads(!findings.heads.empty());
       daemon_->post([this, found = std::move(findings)](node::Node& node, Time) {
         node.set_publications(found.records);
         finish_.on_publications(found.any_ignored);

@@ -8,6 +8,8 @@
 namespace kestrel::cli {
 namespace {
 
+constexpr std::string_view kOnlyDropped = "dropped\n";
+
 std::string trace_path(const std::string& state, const Fleet& fleet) {
   const crypto::Hash place = crypto::sha256(as_bytes(state));
   return disk::join(default_places().traces,
@@ -20,13 +22,19 @@ StateTrace::StateTrace(const std::string& state, const Fleet& fleet)
     : state_(state),
       path_(trace_path(state, fleet)),
       rules_path_(path_ + ".rules"),
-      noted_(trust::Records::none(fleet.publisher, fleet.recovery)),
-      is_noted_(disk_.stat(path_).has_value()),
-      was_wiped_(is_noted_ && records::read_known_heads(disk_, state, fleet.publisher).empty()) {}
+      noted_(trust::Records::none(fleet.publisher, fleet.recovery)) {
+  if (disk_.stat(path_)) note_ = disk::read_file(disk_, path_, kOnlyDropped.size()).value_or(Bytes{});
+  if (!note_ || !records::read_known_heads(disk_, state, fleet.publisher).empty()) return;
+  had_only_dropped_ = as_text(*note_) == kOnlyDropped && !records::read_trust(disk_, state, noted_)->retired().empty();
+  was_wiped_ = !had_only_dropped_;
+}
 
-void StateTrace::note_heads() {
-  if (!std::exchange(is_noted_, true) && disk::make_folders(disk_, disk::parent_of(path_)))
-    std::ignore = disk_.open(path_, disk::Access::create);
+void StateTrace::note_heads(bool has_any) {
+  if (!has_any && !has_had_any_) return;
+  has_had_any_ = true;
+  const Bytes note = to_bytes(as_bytes(has_any ? "" : kOnlyDropped));
+  if (std::exchange(note_, note) != note && disk::make_folders(disk_, disk::parent_of(path_)))
+    std::ignore = disk::replace_file(disk_, path_, note);
 }
 
 Status StateTrace::restore_replacements() {

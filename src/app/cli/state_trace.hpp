@@ -13,7 +13,9 @@ class StateTrace {
 
   // When this was made, the folder had no head, though it has had one.
   [[nodiscard]] bool was_wiped() const { return was_wiped_; }
-  void note_heads();
+  // Unless that is because a key's replacement has dropped them all. A relay box keeps no such head.
+  [[nodiscard]] bool had_only_dropped() const { return had_only_dropped_; }
+  void note_heads(bool has_any);
   // Gives the state folder the replacements that it has had, and lacks. No peer may be running there.
   Status restore_replacements();
   // It may run beside note_heads().
@@ -23,7 +25,8 @@ class StateTrace {
   host::PosixFileSystem disk_;
   std::string state_, path_, rules_path_;
   trust::SharedRecords noted_;
-  bool is_noted_, was_wiped_;
+  std::optional<Bytes> note_;
+  bool has_had_any_ = false, had_only_dropped_ = false, was_wiped_ = false;
 };
 
 }  // namespace kestrel::cli

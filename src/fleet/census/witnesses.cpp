@@ -38,7 +38,8 @@ void Witnesses::set_own(const PeerStatus& status) {
   const SharedList& list = status.trusted_list ? status.trusted_list : status.list;
   name_ = status.name.substr(0, kLabelBytesMax);
   const bool has_read_all = heads_ >= role_.stored_bundles;
-  heads_ = status.list ? status.list->heads().size() : 0;
+  const std::size_t had = std::exchange(heads_, status.list ? status.list->heads().size() : 0);
+  role_.had_only_dropped = heads_ == 0 && (had > 0 || role_.had_only_dropped);
   if (has_read_all) role_.stored_bundles = std::min(role_.stored_bundles, heads_);  // a trial has ended
   has_untrusted_ = status.trusted_list != nullptr;
   own_ = has_untrusted_ ? list->digest() : status.digest;
@@ -69,7 +70,7 @@ void Witnesses::on(Time now, link::ConnectionId from, const Question& question) 
                       .met_blank = asker != known_.end() && asker->second.met_blank,
                       .learning = heads_ < role_.stored_bundles || has_lost_head_,
                       .cut_off = touch_.may_have_missed_news(),
-                      .has_untrusted = has_untrusted_,
+                      .has_untrusted = has_untrusted_ || role_.had_only_dropped,
                       .was_wiped = role_.was_wiped && heads_ == 0};
   checks_until_ = now + kAsksPerAnswer * kAskEvery;
   const std::vector<link::ConnectionId> ways = touch_.nearer();

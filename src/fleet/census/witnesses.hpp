@@ -28,6 +28,7 @@ class Witnesses {
     std::size_t stored_bundles = 0;  // a list of fewer is still being read from the disk
     bool visits = false;             // it gives no card, so that nobody waits for it once it has gone
     bool was_wiped = false;          // it has no head, though it has had some
+    bool had_only_dropped = false;   // it has no head, since all became untrusted
   };
 
   Witnesses(Neighbours& neighbours, Touch& touch) : neighbours_(neighbours), touch_(touch) {}

@@ -94,6 +94,18 @@ bundle::Ancestry Lineage::next_ancestry() const {
   return (*newest_)->ancestry.after(newest_->id(), repeats, passed);
 }
 
+std::vector<Mark> Lineage::earlier_contents() const {
+  std::vector<Mark> marks;
+  const auto add = [&](const Mark& mark) {
+    if (marks.size() < bundle::kEarlierContentsMax && std::ranges::count(marks, mark) == 0) marks.push_back(mark);
+  };
+  for (const bundle::SignedHead& head : standing()) {
+    if (!head->withdrawn) add(head->content_mark());
+    std::ranges::for_each(head->earlier_contents, add);
+  }
+  return marks;
+}
+
 std::vector<Mark> Lineage::own_repeats(const bundle::Repeat& last) const {
   std::vector<Mark> marks = records::read_earlier_repeats(disk_, request_.state, last);
   marks.push_back(mark_of(last.id()));
@@ -331,13 +343,7 @@ Result<bundle::Head> Lineage::as_next(bundle::Head head) const {
     head.earlier_floor = head.floor;
     head.floor = head.last_withdrawal = head.number;
   }
-  if (newest_ && (head.withdrawn || head.restores != 0))
-    head.undoes = (*newest_)->withdrawn ? (*newest_)->undoes : (*newest_)->content_mark();
-  if (newest_ && head.withdrawn) {
-    const bundle::Head& last = **newest_;
-    const std::uint64_t for_all = general() != nullptr ? (*general())->content_mark() : 0;
-    head.also_undoes = last.withdrawn ? last.also_undoes : last.restores != 0 ? last.undoes : for_all;
-  }
+  head.earlier_contents = earlier_contents();
   const bool ends_trials = head.audience.empty() || (general() != nullptr && (*general())->root == head.root);
   const bool follows_trial = newest_ && (*newest_)->basis.replacements == head.basis.replacements &&
                              !(*newest_)->audience.empty() && !records::has_unseen_between(**newest_, head);

@@ -79,6 +79,7 @@ class Lineage {
   [[nodiscard]] Result<trust::Basis> basis() const;
   [[nodiscard]] std::optional<bundle::VersionId> last_signed_here() const;
   [[nodiscard]] bundle::Ancestry next_ancestry() const;
+  [[nodiscard]] std::vector<bundle::Ancestry::Mark> earlier_contents() const;
   // The latest of this machine's series, up to and including `last`.
   [[nodiscard]] std::vector<bundle::Ancestry::Mark> own_repeats(const bundle::Repeat& last) const;
   [[nodiscard]] std::uint64_t highest_lost() const;

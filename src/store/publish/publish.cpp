@@ -215,7 +215,7 @@ Status check_undoes_nothing(const Lineage& lineage, const PublishRequest& reques
   for (const bundle::SignedHead& head : lineage.standing()) {
     if (!head.is_trusted() || (!head->withdrawn && head->restores == 0)) continue;
     const std::string_view undone = head->withdrawn ? "withdrawn" : "rolled back";
-    if (request.unattended && (head->undoes == next.content_mark() || head->also_undoes == next.content_mark())) {
+    if (request.unattended && head->takes_back(next.content_mark())) {
       return failure(Error::Kind::bad_input,
                      "these very files were {} by {} v{}, so nothing is signed. Correct them first. If you do mean to "
                      "send them again, publish them without --push",
