@@ -15,6 +15,7 @@
 #include <charconv>
 #include <map>
 
+#include "app/host/clock.hpp"
 #include "app/host/fd.hpp"
 #include "app/host/nat64.hpp"
 #include "app/host/threads.hpp"
@@ -42,6 +43,8 @@ constexpr int kUnsentBytesMax = 4096;
 constexpr Duration kOpeningTime = 20s, kUnacknowledgedMax = 12s, kIdleMax = 150s;
 // Callers that have shown no ticket yet. Each holds under 150 kB.
 constexpr std::size_t kStrangersMax = 256, kHeaderBytesMax = 8192;
+constexpr Duration kTicketTime = 3s;
+constexpr int kWaitingCallsMax = 1024;  // in the kernel. They get a place within kOpeningTime
 
 bool use_bbr(int fd) { return ::setsockopt(fd, IPPROTO_TCP, TCP_CONGESTION, kBbr.data(), kBbr.size()) == 0; }
 
@@ -304,7 +307,7 @@ class Loop final : public Lanes {
     std::ignore = acceptor.set_option(tcp::acceptor::reuse_address(true), ignored);
     std::ignore = acceptor.set_option(asio::ip::v6_only(false), ignored);
     if (!failed) std::ignore = acceptor.bind(endpoint, failed);
-    if (!failed) std::ignore = acceptor.listen(SOMAXCONN, failed);
+    if (!failed) std::ignore = acceptor.listen(kWaitingCallsMax, failed);
     if (failed) return system_failure("listen on TCP", address.text(), failed.value());
     make_certificate(tls_);
     const link::Address bound = address_of(acceptor.local_endpoint());
@@ -324,6 +327,7 @@ class Loop final : public Lanes {
   struct Stranger {
     std::shared_ptr<Socket> lane;
     link::Address from;
+    Time since;
   };
 
   Task tick() {
@@ -346,22 +350,30 @@ class Loop final : public Lanes {
         co_await pause.async_wait(use_awaitable);
         continue;
       }
-      make_room();
-      strangers_.push_back({std::make_shared<Socket>(std::move(socket), tls_, owner_), address_of(from)});
+      while (!make_room()) {
+        pause.expires_after(10ms);
+        co_await pause.async_wait(use_awaitable);
+      }
+      strangers_.push_back({std::make_shared<Socket>(std::move(socket), tls_, owner_), address_of(from), now()});
       strangers_.back().lane->run(strangers_.back().lane->answer(strangers_.back().from));
     }
   }
 
-  // The oldest call of whoever has most goes, so a flood from one address or IPv6 network displaces only itself.
-  void make_room() {
+  // The oldest call of whoever has most goes, so a flood from one address or IPv6 network displaces only itself. But in
+  // a crowd of members none would then get to its ticket, so a few young calls stay, and the newcomers wait.
+  bool make_room() {
     std::erase_if(strangers_, [](const Stranger& it) { return !it.lane->is_stranger(); });
-    if (strangers_.size() < kStrangersMax) return;
+    if (strangers_.size() < kStrangersMax) return true;
     const auto origin = [](const Stranger& it) {
       return as_text(ByteView(it.from.ip).first(it.from.is_v4() ? 16 : 8));
     };
-    std::map<std::string_view, int> calls;
+    std::map<std::string_view, std::size_t> calls;
     for (const Stranger& stranger : strangers_) ++calls[origin(stranger)];
-    std::ranges::max_element(strangers_, {}, [&](const Stranger& it) { return calls[origin(it)]; })->lane->close();
+    const auto excess = [&](const Stranger& it) { return std::max(calls[origin(it)], kFirstLanes); };
+    const Stranger& first = *std::ranges::max_element(strangers_, {}, excess);
+    if (excess(first) == kFirstLanes && now() < first.since + kTicketTime) return false;
+    first.lane->close();
+    return true;
   }
 
   Owner& owner_;

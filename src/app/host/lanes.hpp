@@ -38,6 +38,8 @@ class Lane {
 
 class Lanes {
  public:
+  static constexpr std::size_t kFirstLanes = 3;  // that a caller dials at once
+
   // Each lane is given a way, which these calls repeat. They come on the lanes' thread.
   class Owner {
    public:

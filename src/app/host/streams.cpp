@@ -15,7 +15,7 @@ namespace {
 constexpr std::size_t kContactsMax = 8;
 // A stream starts with a few lanes. Once it is in use, it has a share of some more, and more again as it speeds up:
 // at heavy loss most lanes are stalled at any moment, but each keeps four segments in flight however thin the link.
-constexpr std::size_t kIdleLanes = 3, kSharedLanes = 16, kBusyLanesMax = 24;
+constexpr std::size_t kIdleLanes = Lanes::kFirstLanes, kSharedLanes = 16, kBusyLanesMax = 24;
 constexpr unsigned kBusyDatagrams = 4, kDatagramsForLane = 24;     // a second
 constexpr std::size_t kLanesMax = 64;                              // of one caller, with those that it has given up
 constexpr std::size_t kCalledLanesMax = 4096;                      // of all callers
@@ -195,8 +195,9 @@ void Streams::widen(Pool& pool) {
     const std::size_t share = std::max(kIdleLanes, kSharedLanes / std::ranges::count_if(pools_, is_open));
     wanted = std::min(kBusyLanesMax, share + pool.received / kDatagramsForLane);
   }
-  // Now and then it asks for one more, since a crowd may have left.
-  if (wanted > pool.share && now() > pool.share_at + kDialGapMax) on_share(pool.address.way, pool.share + 1);
+  // A crowd may have come or gone since it was told its share, so one more lane finds out first.
+  if (pool.lanes.size() < wanted && now() > pool.share_at + kDialGapMax)
+    on_share(pool.address.way, std::max(pool.lanes.size() + 1, std::min(pool.share, kIdleLanes)));
   if (!pool.opened) pool.failing_since = std::min(pool.failing_since, now());
   const std::size_t least = route->proxy && !pool.opened ? 2 : 1;
   while (pool.lanes.size() < std::clamp(pool.share, least, wanted)) {
@@ -313,7 +314,11 @@ void Streams::on_closed(link::Way way, const Lane& lane, const std::string& fail
   Pool& pool = pools_.at(way);
   forget(pool, lane);
   const Lanes::Route* route = route_of(way);
-  if (route == nullptr || failure.empty()) return;
+  if (route == nullptr) return;
+  if (failure.empty()) {
+    pool.share_at = kLongAgo;  // it may have been taken back
+    return;
+  }
   if (now() >= pool.dial_at) {
     pool.dial_gap = std::clamp(2 * pool.dial_gap, kDialGapMin, pool.opened ? kDialGapMin : kDialGapMax);
     // A crowd that has failed together must not come back together.
