@@ -5,46 +5,6 @@
 namespace kestrel::sim {
 namespace {
 
-// Host 1 is the fleet's second first contact.
-TEST(Ways, DoNotYetIncludeTcpForTwoSitesThatReachOnlyEachOtherByUdp) {
-  expect_not_yet_at_least(0.99, [](std::uint64_t seed) {
-    Scenario scenario = flat_fleet(1, 2, 10, 2, 0);
-    scenario.seed = seed;
-    for (const std::uint32_t host : {1, 2}) {
-      scenario.sites.push_back({.name = fmt::format("site{}", host)});
-      scenario.hosts[host].site = host;
-    }
-    Simulation fleet(scenario);
-    for (Host& host : fleet.hosts()) host.dials_streams = true;
-    fleet.network().access(0).no_udp = true;
-    EXPECT_TRUE(fleet.prime());
-    for (const std::uint32_t host : {1, 2})
-      fleet.host(host).set_contacts({fleet.network().address(0), fleet.network().address(1)});
-    fleet.run_for(5min);
-    return least_share(fleet, 1);
-  });
-}
-
-// A hundredth of the bundle takes a second.
-TEST(Ways, DoNotYetLeadFromAPublisherWithinSecondsOfItsUplinksDeath) {
-  expect_not_yet_at_least(0.01, [](std::uint64_t seed) {
-    Scenario scenario = flat_fleet(1, 1, 4, 40, 0);
-    scenario.seed = seed;
-    scenario.hosts[0].nat.kind = NatKind::port_changing;
-    Simulation fleet(scenario);
-    fleet.host(0).set_uplinks({{1, false}, {2, false}});
-    EXPECT_TRUE(fleet.prime());
-    fleet.host(0).set_contacts({fleet.network().address(1)});
-    fleet.host(1).set_contacts({});
-    EXPECT_TRUE(fleet.run_until(fleet.now() + 1min, [&] { return fleet.host(1).share() > 0.1; }));
-    fleet.host(0).dead_uplinks = {1};
-    fleet.run_for(1s);
-    const double before = fleet.host(1).share();
-    fleet.run_for(7s);
-    return fleet.host(1).share() - before;
-  });
-}
-
 // The courier is host 1. It keeps a link of its own to the source, from which the camp is cut off.
 TEST(Ways, DoNotYetLeadFromAFinishedCourierToACampThatIsAtRest) {
   expect_not_yet_at_least(0.99, [](std::uint64_t seed) {

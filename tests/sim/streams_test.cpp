@@ -276,6 +276,48 @@ TEST(Streams, AreNotTriedOnAPathThatIsSlowAndLossy) {
   EXPECT_EQ(firewall.segments, 0);
 }
 
+// Host 1 is the fleet's second first contact. It shares a firewall with host 2, which is of another site.
+class BehindOneFirewall : public testing::Test {
+ protected:
+  static Scenario scenario() {
+    Scenario scenario = flat_fleet(1, 2, 10, 8, 0);
+    for (const std::uint32_t host : {1, 2}) {
+      scenario.sites.push_back({.name = fmt::format("site{}", host)});
+      scenario.hosts[host].site = host;
+    }
+    return scenario;
+  }
+  void SetUp() override {
+    for (Host& host : fleet_.hosts()) host.dials_streams = true;
+    ASSERT_TRUE(fleet_.prime());
+    for (const std::uint32_t host : {1, 2})
+      fleet_.host(host).set_contacts({fleet_.network().address(0), fleet_.network().address(1)});
+  }
+  void cut_udp(bool cut) { fleet_.network().access(0).no_udp = cut; }
+  bool both(Duration within, const std::function<bool(const Host&)>& test) {
+    return fleet_.run_until(fleet_.now() + within, [&] { return test(fleet_.host(1)) && test(fleet_.host(2)); });
+  }
+
+  Simulation fleet_{scenario()};
+};
+
+TEST_F(BehindOneFirewall, TwoPeersTurnToStreamsAndBack) {
+  cut_udp(true);
+  EXPECT_TRUE(both(40s, [](const Host& host) { return host.share() == 1; }));
+  fleet_.run_for(1h);
+  fleet_.publish();
+  fleet_.run_for(1s);
+  EXPECT_TRUE(both(40s, [](const Host& host) { return host.reached.completed != kNever; }));
+  cut_udp(false);
+  EXPECT_TRUE(both(15min, [](const Host& host) { return host.status().way_in == WayIn::udp; }));
+}
+
+TEST_F(BehindOneFirewall, TheyDoSoWhenItComesUpInADownload) {
+  ASSERT_TRUE(both(30s, [](const Host& host) { return host.share() > 0.1; }));
+  cut_udp(true);
+  EXPECT_TRUE(both(40s, [](const Host& host) { return host.share() == 1; }));
+}
+
 TEST(Streams, ThatAnswerLaterThanUdpAreClosed) {
   struct Gate final : Tap {
     bool on_send(Time /*now*/, Host& /*host*/, const link::Address& /*to*/, Bytes& datagram) override {

@@ -43,6 +43,26 @@ TEST_F(TwoUplinks, ADeadOneIsLeftForGood) {
   EXPECT_TRUE(gains_within(10s));
 }
 
+// A hundredth of the bundle takes a second.
+TEST(PublishersUplink, IsLeftWithinSecondsOfItsDeath) {
+  for (std::uint64_t seed = 1; seed <= 8; ++seed) {
+    Scenario scenario = flat_fleet(1, 1, 4, 40, 0);
+    scenario.seed = seed;
+    scenario.hosts[0].nat.kind = NatKind::port_changing;
+    Simulation fleet(scenario);
+    fleet.host(0).set_uplinks({{kFirst, false}, {kSecond, false}});
+    ASSERT_TRUE(fleet.prime());
+    fleet.host(0).set_contacts({fleet.network().address(1)});
+    fleet.host(1).set_contacts({});
+    ASSERT_TRUE(fleet.run_until(fleet.now() + 1min, [&] { return fleet.host(1).share() > 0.1; }));
+    fleet.host(0).dead_uplinks = {kFirst};
+    fleet.run_for(1s);
+    const double before = fleet.host(1).share();
+    fleet.run_for(7s);
+    EXPECT_GE(fleet.host(1).share() - before, 0.01) << "seed " << seed;
+  }
+}
+
 TEST_F(TwoUplinks, OneThatIsDeadOnlyOutwardsIsLeftWhileTheSourceStillCalls) {
   start(false, true);
   laptop_.dead_uplinks = {kFirst};

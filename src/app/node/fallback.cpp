@@ -23,16 +23,30 @@ void Fallback::set_contacts(Time now, const std::vector<link::Address>& contacts
   for (const link::Address& contact : contacts) (contact.is_stream() ? by_stream_ : by_udp_).push_back(contact);
   std::erase_if(answerers_,
                 [&](const auto& it) { return !it.first.is_stream() && std::ranges::count(by_udp_, it.first) == 0; });
-  set_mode(now, mode_);
+  const auto is_gone = [&](const link::Address& it) { return std::ranges::count(by_udp_, it) == 0; };
+  std::erase_if(answered_at_, [&](const auto& it) { return is_gone(it.first); });
+  std::erase_if(unreached_, is_gone);
+  tell_membership(now);
+}
+
+// Nobody knows which first contact is behind a URL.
+bool Fallback::is_needed(const link::Address& stream) const {
+  const link::Address plain = stream.by(0);
+  if (endpoint_.is_own(plain)) return false;
+  return mode_ != Mode::udp ||
+         (std::ranges::count(by_udp_, plain) > 0 ? unreached_.contains(plain) : !unreached_.empty());
+}
+
+void Fallback::tell_membership(Time now) {
+  std::vector<link::Address> contacts = by_udp_;
+  std::ranges::copy_if(by_stream_, std::back_inserter(contacts), std::bind_front(&Fallback::is_needed, this));
+  membership_.set_contacts(now, contacts);
 }
 
 void Fallback::set_mode(Time now, Mode mode) {
   const bool leaves_streams = mode_ != Mode::udp && mode == Mode::udp;
   if (std::exchange(mode_, mode) != mode) mode_since_ = probed_at_ = now;
-  std::vector<link::Address> contacts = by_udp_;
-  const auto is_other = [&](const link::Address& stream) { return !endpoint_.is_own(stream.by(0)); };
-  if (mode != Mode::udp) std::ranges::copy_if(by_stream_, std::back_inserter(contacts), is_other);
-  membership_.set_contacts(now, contacts);
+  tell_membership(now);
   if (!leaves_streams) return;
   unsure_since_ = unproven_since_ = trickles_since_ = kNever;
   leave_streams(now);
@@ -41,7 +55,9 @@ void Fallback::set_mode(Time now, Mode mode) {
 void Fallback::leave_streams(Time now) {
   for (const link::Address& contact : silent_contacts())
     endpoint_.dial(now, contact, {.note = membership::kFirstContact});
-  for (const link::ConnectionId connection : stream_connections()) endpoint_.close(now, connection);
+  for (const link::ConnectionId connection : stream_connections()) {
+    if (!is_needed(endpoint_.remote(connection).address)) endpoint_.close(now, connection);
+  }
 }
 
 // A peer has one connection, and the link keeps the older. So the one that is to give way is closed first.
@@ -51,8 +67,9 @@ void Fallback::on_reached(Time now, const link::Address& address, const link::Pe
   if (!address.is_stream()) return on_deferred(now, address, {});
   for (const link::ConnectionId connection : endpoint_.connections_with(peer)) {
     const link::Remote& remote = endpoint_.remote(connection);
-    const bool is_worse =
-        mode_ == Mode::blocked ? remote.unanswered_since != kNever || unproven_since_ != kNever : mode_ != Mode::udp;
+    const bool is_worse = mode_ == Mode::udp       ? remote.unanswered_since < now - kIdlePatience
+                          : mode_ == Mode::blocked ? remote.unanswered_since != kNever || unproven_since_ != kNever
+                                                   : true;
     if (is_worse && !remote.address.is_stream()) endpoint_.close(now, connection);
   }
 }
@@ -60,6 +77,8 @@ void Fallback::on_reached(Time now, const link::Address& address, const link::Pe
 void Fallback::on_deferred(Time now, const link::Address& address, Duration wait) {
   if (std::ranges::count(by_udp_, address) == 0) return;
   vouched_until_ = std::max(vouched_until_, now + 2 * wait);
+  answered_at_[address] = now;
+  if (unreached_.erase(address) > 0 && mode_ == Mode::udp) tell_membership(now);
   if (mode_ == Mode::blocked) set_mode(now, Mode::udp);
 }
 
@@ -147,21 +166,46 @@ bool Fallback::is_blocked(Time now) {
     if (remote.unanswered_since != kNever) pinged_at = std::max(pinged_at, remote.unanswered_since);
     rtt = std::max(rtt, std::min<Duration>(remote.rtt, kBlockedAfter));
   }
-  // On a lossy path a few pings often go astray, and only one who fetches from outside cannot wait for more.
-  const Duration slack = 2 * rtt + (all.empty() || fetches_outside(now) ? 0s : kIdlePatience);
+  // On a lossy path a few pings often go astray, and only one who trades with the outside cannot wait for more.
+  bool is_owed_reports = false;
+  swarm_.uploader().for_each_served(
+      [&](const serve::Child& child) { is_owed_reports |= !child.near && child.neighbour->remote().address.way == 0; });
+  const Duration slack = 2 * rtt + (all.empty() || fetches_outside(now) || is_owed_reports ? 0s : kIdlePatience);
   if (is_unheard(now, all, rtt, slack)) return true;
   const auto owes_data = [](const fetch::Parent& parent) { return !parent.near && parent.active(); };
   // A member that its site keeps in touch leaves the way out to others.
   const bool needs_outsider = fetches_outside(now) || !touch_.has_nearer();
   if (heard_at > unsure_since_ || (all.empty() && !needs_outsider)) unsure_since_ = kNever;
-  const bool expects =
-      all.empty() ? needs_outsider : pinged_at > heard_at || std::ranges::any_of(swarm_.fetcher().parents(), owes_data);
+  const bool expects = all.empty() ? needs_outsider
+                                   : pinged_at > heard_at || is_owed_reports ||
+                                         std::ranges::any_of(swarm_.fetcher().parents(), owes_data);
   if (unsure_since_ == kNever && expects && now >= heard_at) std::tie(unsure_since_, asked_) = std::pair(now, false);
   if (unsure_since_ == kNever) return false;
   if (now > unsure_since_ + kAskAfter + rtt && !std::exchange(asked_, true)) {
     for (const link::ConnectionId connection : all) endpoint_.check(now, connection);
   }
   return now > unsure_since_ + kBlockedAfter + slack && (by_udp_.empty() || !silent_contacts().empty());
+}
+
+// That some outsiders answer does not show that the holders would. While nothing comes, a peer leaves a silent first
+// contact to others only if they keep it in touch, and it has nothing to fetch.
+void Fallback::review_unreached(Time now) {
+  fetches_since_ = fetches_outside(now) ? std::min(fetches_since_, now) : kNever;
+  const Time long_ago = now - kIdlePatience;
+  const bool is_astray =
+      swarm_.assembler().gained_at() < long_ago && (!touch_.has_nearer() || fetches_since_ < long_ago);
+  const std::set<link::Address> before = unreached_;
+  if (!is_astray && !unreached_.empty() && stream_connections().empty()) unreached_.clear();
+  for (const link::Address& contact : is_astray ? silent_contacts() : std::vector<link::Address>{}) {
+    Time since = membership_.silent_since(contact);
+    if (answered_at_.contains(contact) && answered_at_.at(contact) >= since) since = kNever;
+    for (const link::ConnectionId it : connections_to(contact))
+      since = std::min(since, endpoint_.remote(it).unanswered_since);
+    // An idle peer's dials have few copies, so the stream races one with many.
+    if (since < long_ago && unreached_.insert(contact).second)
+      endpoint_.dial(now, contact, {.note = membership::kFirstContact});
+  }
+  if (unreached_ != before) tell_membership(now);
 }
 
 // A slow sender or a shared link is no reason: TCP would gain there only by taking others' shares. A policer shows by
@@ -207,10 +251,12 @@ void Fallback::review(Time now) {
   const std::uint64_t received = swarm_.fetcher().downlink().bytes_received();
   rate::smooth(rate_, static_cast<double>(received - std::exchange(received_, received)) / elapsed, elapsed,
                kRateSeconds);
+  review_unreached(now);
   switch (mode_) {
     case Mode::udp:
       // A dial can outlive the doubt that began it, and its stream would keep UDP from that first contact.
-      if (!stream_connections().empty()) leave_streams(now);
+      if (!std::ranges::all_of(stream_connections(), [&](auto it) { return is_needed(endpoint_.remote(it).address); }))
+        leave_streams(now);
       if (is_blocked(now)) return set_mode(now, Mode::blocked);
       trickles_since_ = trickles(now) ? std::min(trickles_since_, now) : kNever;
       if (now - kSettleTime < trickles_since_ || now < trial_at_ || !has_streams()) return;
@@ -233,8 +279,8 @@ void Fallback::review(Time now) {
 }
 
 WayIn Fallback::way_in() const {
-  if (mode_ == Mode::udp || stream_connections().empty()) return WayIn::udp;
-  return mode_ == Mode::blocked ? WayIn::tcp_for_blocked_udp : WayIn::tcp_for_slow_udp;
+  if ((mode_ == Mode::udp && unreached_.empty()) || stream_connections().empty()) return WayIn::udp;
+  return mode_ <= Mode::blocked ? WayIn::tcp_for_blocked_udp : WayIn::tcp_for_slow_udp;
 }
 
 }  // namespace kestrel::node

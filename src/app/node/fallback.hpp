@@ -42,6 +42,9 @@ class Fallback {
   bool trickles(Time now);
   bool is_unheard(Time now, const std::vector<link::ConnectionId>& outsiders, Duration rtt, Duration slack);
   bool is_blocked(Time now);
+  void review_unreached(Time now);
+  [[nodiscard]] bool is_needed(const link::Address& stream) const;
+  void tell_membership(Time now);
   void judge_trial(Time now);
   void leave_streams(Time now);
   void set_mode(Time now, Mode mode);
@@ -52,10 +55,13 @@ class Fallback {
   const census::Touch& touch_;
   std::vector<link::Address> by_udp_, by_stream_;
   std::map<link::Address, link::PeerId> answerers_;
+  std::map<link::Address, Time> answered_at_;  // by UDP
+  std::set<link::Address> unreached_;          // by UDP, though others may answer
   Mode mode_ = Mode::udp;
   Time mode_since_ = kLongAgo, probed_at_ = kLongAgo, reviewed_at_ = kLongAgo;
   Time unsure_since_ = kNever;     // that UDP gets through
   Time unproven_since_ = kNever;   // that it gets out
+  Time fetches_since_ = kNever;    // from outside
   Time vouched_until_ = kLongAgo;  // by a first contact's answer
   Time trickles_since_ = kNever, policed_at_ = kLongAgo, trial_at_ = kLongAgo;
   Duration trial_gap_{};

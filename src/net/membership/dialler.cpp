@@ -42,6 +42,11 @@ bool Dialler::is_first_contact(const link::Address& address) const {
   return std::ranges::count(first_contacts_, address, &FirstContact::address) != 0;
 }
 
+Time Dialler::silent_since(const link::Address& address) const {
+  const auto found = std::ranges::find(first_contacts_, address, &FirstContact::address);
+  return found == first_contacts_.end() ? kNever : found->silent_since;
+}
+
 std::vector<link::Address> Dialler::first_contacts(std::size_t count_max) {
   std::vector<link::Address> chosen;
   std::ranges::transform(first_contacts_, std::back_inserter(chosen), &FirstContact::address);
@@ -128,6 +133,7 @@ bool Dialler::dial(Time now, const link::Address& address, const link::DialOptio
   if (FirstContact* first = find_first_contact(address)) {
     if (first->come_back_at != kNever && now < first->come_back_at) return false;
     first->come_back_at = kNever;
+    first->silent_since = std::min(first->silent_since, now);
     chosen.spare_port = ++first->unanswered % kSparePortEvery == 0;
   }
   endpoint_.dial(now, address, chosen);

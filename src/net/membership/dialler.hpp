@@ -41,6 +41,8 @@ class Dialler {
 
   void set_first_contacts(Time now, const std::vector<link::Address>& addresses);
   [[nodiscard]] bool is_first_contact(const link::Address& address) const;
+  // Since when that first contact has left dials unanswered, or kNever.
+  [[nodiscard]] Time silent_since(const link::Address& address) const;
   [[nodiscard]] std::vector<link::Address> first_contacts(std::size_t count_max);
   // `teller` is the contact that knows the peer, and can introduce it.
   void add_spare(const Record& record, bool near, link::ConnectionId teller = {});
@@ -95,6 +97,7 @@ class Dialler {
     link::Address address;
     unsigned unanswered = 0;     // dials in a row
     Time come_back_at = kNever;  // as it has said
+    Time silent_since = kNever;  // the first of those dials
   };
   struct Missing {
     link::Address address;

@@ -104,6 +104,8 @@ class Membership final : Enclosures {
   // Whether this neighbour can dial few others, and whether any such peer is waiting for a turn here.
   [[nodiscard]] bool is_dependent(link::ConnectionId connection);
   [[nodiscard]] bool has_queue() const { return others_.waiting > 0; }
+  // As in Dialler.
+  [[nodiscard]] Time silent_since(const link::Address& contact) const { return dialler_.silent_since(contact); }
   [[nodiscard]] Access access() const { return reachability_.access(); }
 
  private:
