@@ -112,6 +112,22 @@ TEST(Fetching, RequestsTheIndexEarlyOnlyOfTheOneWhoBroughtTheHead) {
   EXPECT_TRUE(rig.b.requests.empty());
 }
 
+// The request would keep that neighbour from serving any less urgent bundle.
+TEST(Fetching, StopsWaitingForAnIndexThatItsNeighbourDoesNotGet) {
+  Rig rig;
+  const Version version(1, 16);
+  rig.a.tell({HeadNote{0, to_bytes(version.head.bytes())}});
+  rig.subject.notify(store::Opened{version.head});
+  rig.subject.notify(store::PagesWanted{version.head.id(), {{version.head->root}}});
+  rig.a.listen(50ms);
+  ASSERT_EQ(rig.a.requests.size(), 1);
+  for (int second = 0; second < 15; ++second) rig.a.tell({}), rig.a.listen(1s);
+  EXPECT_TRUE(rig.a.requests.empty());
+  rig.a.tell({StageNote{0, Stage::indexed}});
+  rig.a.listen(100ms);
+  EXPECT_EQ(rig.a.requests.at(0).page, version.head->root);
+}
+
 TEST(Assembling, PacketsForAnOldVersionNeverReachTheNewOne) {
   Rig rig(true);
   const Version old(1, 4000), fresh(1, 4000, "maps", 2);

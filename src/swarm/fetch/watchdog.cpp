@@ -9,6 +9,8 @@ constexpr double kTellingPackets = 32;  // fewer may all be lost by chance
 // How long a parent's word that it is reading holds, and how long it may go on saying so without delivering.
 // It does not repeat the word while it sends a blob, and may have to wait for the next.
 constexpr Duration kReadingLasts = 5s, kReadingMax = 2min;
+// A parent may never get the index that it is waiting for, and meanwhile it is asked for no less urgent bundle.
+constexpr Duration kIndexPatience = 10s;
 
 }  // namespace
 
@@ -70,10 +72,13 @@ void Watchdog::review_requests(Time now, Parent& parent, const Parents& all) {
     const Piece& piece = *request.piece;
     if (piece.closed() || !assembler_.at(piece.slot()).takes_data()) return true;
     if (is_left_to_cast(assembler_.at(piece.slot()), parent)) return true;
-    const Offer* offer = parent.offers.find(request.version);
+    Offer* offer = parent.offers.find(request.version);
     if (offer == nullptr || offer->slot != request.parent_slot) return true;
-    if (!parent.serves_whole(request))
-      return piece.is_page() ? any_has_index(all, request.version) : stops_following(now, parent, *offer, request);
+    if (!parent.serves_whole(request)) {
+      if (!piece.is_page()) return stops_following(now, parent, *offer, request);
+      offer->first &= now - std::max(request.made_at, piece.gained_at()) < kIndexPatience + 2 * parent.path().rtt();
+      return !offer->first || any_has_index(all, request.version);
+    }
     owed += std::max(1.0, piece.missing() * request.share);
     return false;
   });
