@@ -623,6 +623,17 @@ TEST_F(PacketLogs, StayWholeWhileAnotherProgramTakesEveryFreedBlock) {
   EXPECT_THAT(peer.discards, IsEmpty());
 }
 
+TEST_F(PacketLogs, GiveUpTheirDeadRecordsOnADiskWithNoHoles) {
+  peer.disk.options().modes = false;
+  begin(first, 0);
+  save_halves(first);
+  begin(first, segments * 4 / 10);
+  peer.leave_free(first.bytes() / 2);
+  must(peer.start());
+  finish(first);
+  EXPECT_THAT(peer.discards, IsEmpty());
+}
+
 TEST_F(PacketLogs, WaitForRoomOnADiskWithNoHoles) {
   peer.disk.options().modes = false;
   begin(first, 0);

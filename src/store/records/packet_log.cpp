@@ -314,13 +314,17 @@ Status PacketLog::compact(const Bitmap& finished) {
   const std::uint64_t slack = std::clamp(index_.tree.total_bytes() / kSlackShare, kSlackBytesMin, kSlackBytesMax);
   const bool is_roomy = disk_.free_bytes(disk::parent_of(path_)).value_or(0) >= kRoomyBytesMin + 2 * kRoomySlack * live;
   if (!finished.all() && file_bytes_ - live <= std::max(is_roomy ? kRoomySlack * live : live, slack)) return {};
-  if (!finished.all()) return has_room_for_copy() ? rewrite() : Status{};
+  if (!finished.all()) return copy_live();
   file_.reset();
   vouched_bytes_ = 0;
   forgotten_.clear();
   burials_ = holes_ = {};
   unsynced_ = needs_rewrite_ = may_be_nameless_ = false;
   return disk::remove_tree(disk_, path_);
+}
+
+Status PacketLog::copy_live() {
+  return size().record_bytes < file_bytes() && has_room_for_copy() ? rewrite() : Status{};
 }
 
 Status PacketLog::rewrite() {

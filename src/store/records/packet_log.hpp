@@ -89,6 +89,8 @@ class PacketLog {
   [[nodiscard]] std::uint64_t file_bytes() const { return file_ ? file_bytes_ : 0; }
   // Makes holes of the records that no longer count, which needs no room.
   Status free_dead();
+  // Frees those records by a copy of the others, if that has room.
+  Status copy_live();
   // Of file_bytes, all but those holes.
   [[nodiscard]] std::uint64_t taken_bytes() const;
   // Frees the room of the last records, once another log has them. It needs none itself.

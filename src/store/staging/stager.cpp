@@ -362,7 +362,10 @@ bool Stager::count_on_log(Need& need, bool begun) {
   Need less = need;
   const std::uint64_t ballast_bytes = first_bytes + kLogSlackBytes;
   if (is_log_large() && need.disk_bytes >= 2 * ballast_bytes && can_drain()) need.ballast_bytes = ballast_bytes;
-  if (fits(need) || !can_drain() || (discarded_.empty() && !packets_.free_dead()) || fits(need)) return false;
+  const auto free_dead = [&] { return log_has_holes() ? packets_.free_dead() : packets_.copy_live(); };
+  if (fits(need) || !context_.room.holds_records() || (discarded_.empty() && !free_dead()) || fits(need) ||
+      !can_drain())
+    return false;
   less.disk_bytes -= std::min(need.disk_bytes, packets_.size().record_bytes);
   less.disk_bytes += first_bytes;
   if (!fits(less)) return false;
