@@ -12,7 +12,7 @@ namespace kestrel::sim {
 
 namespace {
 
-constexpr std::uint32_t kOffice = Operators::kOffice;
+constexpr std::uint32_t kOffice = Operators::kOffice, kCamp = 1;
 constexpr std::array kNames{RealContent::kName, "maps", "maps-north", "orders"};
 constexpr Duration kLookEvery = 2s;
 // Bundles this small are read in one call, which outlasts a short run. So of several copies only one has a turn in it.
@@ -62,7 +62,7 @@ class Mixed {
     tighten_disks();
     const bool broadcast_passes = has("broadcasts") && fleet_.scenario().seed < kFirstNarrowSeed;  // a known issue
     if (broadcast_passes && !has("relays") && !branch_ && !stolen_ && arises("listeners", 0.7))
-      fleet_.apply({.action = Action::set, .sites = {1}, .to = {{&LinkSpec::one_way, 1}}});
+      fleet_.apply({.action = Action::set, .sites = {kCamp}, .to = {{&LinkSpec::one_way, 1}}});
     plan_wider_choices();
     plan_deeds();
     plan_faults();
@@ -277,6 +277,16 @@ class Mixed {
     }
   }
 
+  // A listener has the broadcast by UDP and its first uplink, or not at all. So it gets those back with the calm.
+  void restore_listeners() {
+    for (const std::uint32_t index : peers_) {
+      Host& host = fleet_.host(index);
+      if (host.spec().site != kCamp) continue;
+      fleet_.network().access(index).no_udp = false;
+      if (!host.dead_only_outwards) host.dead_uplinks.erase(1);
+    }
+  }
+
   // Some laptops have two, of which either may be metered, and one dies.
   void plan_uplinks() {
     result_.struck["uplinks"] = 1;
@@ -395,6 +405,7 @@ class Mixed {
   void settle() {
     const Time calm_at = fleet_.now();
     faults_.end_all();
+    if (has("listeners")) restore_listeners();
     if (!to_clear_.empty()) operators_.set(to_clear_);
     operators_.follow_manual(harmed_);
     trial_.keep_deleting_withdrawn_seeds();

@@ -29,6 +29,16 @@ Of the first 200 seeds, 38 failed. Most were these:
   the code. It was not tried with large bundles on real processes, so a stall of several bundles under short runs is not ruled out.
 - A rollback of several trials signs several versions, and the model was told only of the last.
 
+## Listeners that no program could feed
+
+A one-way site gets bundles only by the broadcast, which is UDP and arrives by a laptop's first uplink. Nothing leaves the site, so no stream can be dialled, and the simulator's
+second uplink leads into the same one-way link. A laptop with no UDP exchanges datagrams only with others that have none. Some seeds took UDP or that uplink from a listener for good,
+so that no datagram of any holder could reach it: 256, 309, 7086, 8334, 31297, 31694, 31837, 41116 and 41227.
+
+Those two cuts now end with the calm, and only at a one-way site. No die is thrown otherwise, so every seed is the same up to its calm. The listener must still finish, now after
+an outage of its broadcast, and all nine do. An uplink that is dead only outwards stays dead. The other way, to let TCP or the second uplink leave the site, would have fed the whole
+camp without its broadcast.
+
 ## On b96d476
 
 Seeds 16, 17 and 21 of the first 40 fail there, each with a machine that never finishes. They were not traced.
