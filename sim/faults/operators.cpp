@@ -30,16 +30,6 @@ class PeerOfHost final : public publish::RunningPeer {
   Time now_;
 };
 
-// Hosts behind two NATs cannot, if one of those changes ports.
-bool can_meet(const Scenario& scenario, std::uint32_t first, std::uint32_t second) {
-  const auto nat_of = [&](std::uint32_t host) {
-    const NatSpec& of_site = scenario.sites[scenario.hosts[host].site].nat;
-    return of_site.kind != NatKind::none ? &of_site : &scenario.hosts[host].nat;
-  };
-  const std::set kinds{nat_of(first)->kind, nat_of(second)->kind};
-  return nat_of(first) == nat_of(second) || kinds.contains(NatKind::none) || !kinds.contains(NatKind::port_changing);
-}
-
 }  // namespace
 
 Operators::Operators(Trial& trial, std::uint64_t seed, std::optional<std::uint32_t> branch)
@@ -177,11 +167,6 @@ bool Operators::try_out(std::uint32_t host, const std::string& name) {
   Terms terms{.priority = draw_priority()};
   for (std::uint32_t left = dice_.from(1, 3); left > 0; --left)
     terms.to.insert(trial_.fleet.host(dice_.among(trial_.honest())).spec().name);
-  // The manual asks for such a trial to name a machine that both can reach.
-  const auto is_cut_off = [&](const Host& it) {
-    return terms.to.contains(it.spec().name) && !can_meet(trial_.fleet.scenario(), host, it.index());
-  };
-  if (std::ranges::any_of(trial_.fleet.hosts(), is_cut_off)) terms.to.insert(trial_.fleet.host(kOffice).spec().name);
   return publish(host, name, dice_.chance(0.5) ? changed_files(name) : patched_files(name), terms);
 }
 

@@ -1,6 +1,5 @@
 // Fleets in which machines take different versions. All times are virtual.
 #include <fmt/format.h>
-#include <gtest/gtest-spi.h>
 
 #include "sim/must.hpp"
 #include "store/publish/publish.hpp"
@@ -129,13 +128,49 @@ TEST(Audience, NamedMachinesAndThePublisherMeetThroughTheirNats) {
   EXPECT_LT(mixed.seconds_for(mixed.publish("maps", 500'000, {10, 20, 30, 40, 50})), 30);
 }
 
-// A known issue: the two cannot connect, and no machine that is not named carries a trial.
-TEST(Audience, ATrialDoesNotYetCrossTwoNatsThatChangePorts) {
+// Hosts 0 and 4 cannot connect.
+Scenario behind_two_nats() {
   Scenario scenario = flat_fleet(2, 4, 20, 1);
   for (const std::uint32_t host : {0, 4}) scenario.hosts[host].nat.kind = NatKind::port_changing;
-  Mixed mixed(scenario, {});
+  return scenario;
+}
+
+double bytes_relayed(Simulation& fleet) {
+  double bytes = 0;
+  for (const Host& host : fleet.hosts() | std::views::drop(1)) bytes += host.tally().data_bytes_sent;
+  return bytes;
+}
+
+TEST(Audience, ATrialCrossesTwoNatsThatChangePortsAndIsOtherwiseNotRelayed) {
+  Mixed mixed(behind_two_nats(), {});
+  const double before = bytes_relayed(mixed.fleet);
   EXPECT_LT(mixed.seconds_for(mixed.publish("maps", 50'000, {3})), 30);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(mixed.seconds_for(mixed.publish("notes", 50'000, {4})), 30), "");
+  EXPECT_EQ(bytes_relayed(mixed.fleet), before);
+  EXPECT_LT(mixed.seconds_for(mixed.publish("notes", 50'000, {4})), 30);
+}
+
+TEST(Audience, AMeteredMachineRelaysNoTrial) {
+  Mixed mixed(behind_two_nats(), {});
+  for (const std::uint32_t host : {1, 2, 3, 5}) mixed.fleet.host(host).set_uplinks({{1, true}});
+  mixed.fleet.run_for(5s);
+  const double before = mixed.fleet.host(0).tally().data_bytes_sent;
+  const auto notes = mixed.publish("notes", 50'000, {4});
+  mixed.fleet.run_for(2min);
+  EXPECT_EQ(mixed.fleet.host(0).tally().data_bytes_sent, before);
+  mixed.fleet.host(1).set_uplinks({{1, false}});
+  EXPECT_LT(mixed.seconds_for(notes), 290);
+}
+
+// Each host reaches only the next.
+TEST(Audience, ABundlePassesSeveralMachinesThatDoNotAskForItWhichThenRest) {
+  Scenario scenario = flat_fleet(1, 4, 20, 1);
+  scenario.chain = Chain::hosts;
+  Mixed mixed(scenario, [](std::uint32_t host) { return std::vector<std::string>{host == 4 ? "maps" : "other"}; });
+  EXPECT_LT(mixed.seconds_for(mixed.publish("maps", 3'000'000)), 290);
+  mixed.fleet.run_for(3min);
+  const double before = mixed.fleet.host(2).tally().control_bytes_sent;
+  mixed.fleet.run_for(10min);
+  EXPECT_LT(mixed.fleet.host(2).tally().control_bytes_sent - before, 20e3);
 }
 
 }  // namespace

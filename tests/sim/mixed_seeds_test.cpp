@@ -24,19 +24,14 @@ INSTANTIATE_TEST_SUITE_P(FullSize, MixedSeed, testing::Range(kFirstFullSizeSeed,
 INSTANTIATE_TEST_SUITE_P(OnceFailed, MixedSeed, testing::Values(59, 60, 117, 5100, 7020, 8114, 9088, 41148),
                          testing::PrintToStringParamName());
 
-#ifdef NDEBUG  // it runs to the time limit, which is too dear with sanitizers
-// A known issue: streams lead only to first contacts, and no machine that is not named carries a trial.
-TEST(MixedSeeds, DoNotYetPassATrialToALaptopOnTcpOnceItsPublisherHasLeft) {
-  const SeedOutcome outcome = run_seed(267, {.mixed = true});
-  EXPECT_THAT(outcome.violations, testing::Not(IsEmpty()));
-  EXPECT_THAT(outcome.violations, testing::Each(testing::HasSubstr("it never finishes maps 2")));
-}
+#ifdef NDEBUG  // too dear with sanitizers
+// Machines with only TCP, whose first contacts do not take the version, are revoked, or are behind the same firewall.
+INSTANTIATE_TEST_SUITE_P(WithNoWayToAHolder, MixedSeed, testing::Values(267, 31135, 31742, 31893, 41131),
+                         testing::PrintToStringParamName());
 
 // A laptop once gave up packets here though a copy fitted, and then counted a file that its correction had taken over.
-// The seed also cuts for good the only uplink by which three listeners hear their broadcast.
 TEST(MixedSeeds, KeepThePacketsOfAReplacedVersionAndUncountItsFile) {
-  EXPECT_THAT(run_seed(31336, {.mixed = true}).violations,
-              testing::Each(testing::ContainsRegex("neighbour-[013]: it never finishes")));
+  EXPECT_THAT(run_seed(31336, {.mixed = true}).violations, IsEmpty());
 }
 #endif
 

@@ -85,6 +85,18 @@ def test_a_laptop_gets_through_with_no_option_and_returns_to_udp(world):
     assert laptop.events("progress")[-1]["way_in"] == "udp"
 
 
+def test_a_first_contact_passes_on_a_trial_between_two_laptops_that_have_only_tcp(world):
+    world.field.nft("table ip wall { chain out { type filter hook output priority 0; ip protocol udp drop; }; }")
+    office = world.source()
+    publisher, canary = world.laptop(), world.laptop()
+    orders = write_random(world.folder / "orders.bin", 2_000_000, seed=2)
+    publisher.wait_for("complete")
+    publisher.publish(orders, "orders", "--to", canary.folder.name)
+    canary.wait_for("complete", name="orders")
+    assert snapshot(canary.out / "orders") == snapshot(orders)
+    assert not (office.out / "orders").exists()
+
+
 def test_a_run_by_tcp_alone_ends_with_success(world):
     world.source()
     laptop = world.laptop("--exit-when-complete")

@@ -68,7 +68,7 @@ class Swarm final : wire::Transport, site::Outputs, assemble::Outputs, serve::Ou
   // LAN discovery has found a peer.
   void set_cabled(bool cabled) { site_.set_cabled(cabled); }
   void add_nearby(const link::Address& address) { site_.add_nearby(address); }
-  // Returns false if the notice is of no concern: a relay takes only heads and withdrawals from its store.
+  // Returns false if the notice is of no concern: the store has no say in a version that is relayed.
   bool notify(Time now, const store::Notice& notice);
   // While it is paused, it fetches nothing and offers nothing.
   void steer(Time now, const site::Caps& caps, bool paused);
@@ -197,9 +197,9 @@ class Swarm final : wire::Transport, site::Outputs, assemble::Outputs, serve::Ou
   Targets targets_;
   Patching patching_{catalogue_, assembler_, fetcher_, casts_, announcer_, *this};
   cast::Casts casts_;
+  relay::Needs needs_{assembler_, fetcher_.parents()};
+  relay::Relay relay_;
   Search search_;
-  relay::Needs needs_;
-  std::optional<relay::Relay> relay_;
   EarlyHeads early_;
   trust::SharedRecords told_store_;
   std::map<std::string, store::Hung> hung_;  // by bundle

@@ -52,7 +52,7 @@ class Fetcher {
                bool greeted = false);
   void on_note(Time now, link::ConnectionId connection, const wire::CloseNote& note);
   void on_note(Time now, link::ConnectionId connection, const wire::StageNote& note);
-  void on_relay(link::ConnectionId connection) { parents_.at(connection).offers.on_relay(); }
+  void on_relay(link::ConnectionId connection, wire::Slot slot) { parents_.at(connection).offers.on_relay(slot); }
   void on_note(Time now, link::ConnectionId connection, const wire::MarkNote& note);
   void on_note(Time now, link::ConnectionId connection, const wire::RefuseNote& note);
   void on_note(Time now, link::ConnectionId connection, const wire::WayNote& note);

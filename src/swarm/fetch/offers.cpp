@@ -35,14 +35,12 @@ bool Offers::on_head(wire::Slot slot, const bundle::SignedHead& head, bool first
   if (std::ranges::count_if(offers_, of_name) >= kVersionsOfNameMax)
     on_close(std::ranges::find_if(offers_, of_name)->slot);
   places_[head.id()] = offers_.size();
-  offers_.push_back(
-      {slot, head, head.id(), wire::Marks(head->segment_count), wire::Stage::head, first, greeted, is_relay_});
+  offers_.push_back({slot, head, head.id(), wire::Marks(head->segment_count), wire::Stage::head, first, greeted});
   return true;
 }
 
-void Offers::on_relay() {
-  is_relay_ = true;
-  for (Offer& offer : offers_) offer.relayed = true;
+void Offers::on_relay(wire::Slot slot) {
+  if (Offer* offer = in_slot(slot)) offer->relayed = true;
 }
 
 void Offers::on_close(wire::Slot slot) {

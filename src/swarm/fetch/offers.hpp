@@ -35,9 +35,9 @@ struct Offer {
   bundle::VersionId version;
   wire::Marks marks;
   wire::Stage stage = wire::Stage::head;
-  bool first = false;       // this peer learnt of the version from it
+  bool first = false;       // this peer learnt of the version from it, and expects the index from there
   bool greeted = false;     // it has been named only in the greeting, which no CloseNote takes back
-  bool relayed = false;     // the neighbour is a relay
+  bool relayed = false;     // the neighbour only passes it on
   bool only_plain = false;  // it has refused a segment that it cannot pack
   Bitmap retracted;         // segments that it started and then gave up as spoilt. Empty until the first
   wire::Way way;
@@ -55,7 +55,7 @@ class Offers {
  public:
   // It replaces the offer of that slot or that version. Returns false if it was known.
   bool on_head(wire::Slot slot, const bundle::SignedHead& head, bool first, bool greeted = false);
-  void on_relay();
+  void on_relay(wire::Slot slot);
   void on_close(wire::Slot slot);
   void on_only_plain(wire::Slot slot);
   void on_stage(const wire::StageNote& note);
@@ -78,7 +78,6 @@ class Offers {
   Offer* in_slot(wire::Slot slot);
   void erase_if(const std::function<bool(const Offer&)>& goes);
 
-  bool is_relay_ = false;
   std::vector<Offer> offers_;
   std::map<bundle::VersionId, std::size_t> places_;  // in offers_
 };

@@ -22,10 +22,6 @@ bool tell_changes(wire::Neighbour& to, wire::Slot slot, std::span<const std::uin
 
 }  // namespace
 
-void Needs::add(wire::Neighbour& neighbour) const {
-  if (is_relay_) neighbour.tell(wire::RelayNote{});
-}
-
 void Needs::remove(link::ConnectionId connection) {
   told_.erase(connection);
   for (auto& [slot, heard] : heard_) heard.erase(connection);
@@ -76,7 +72,7 @@ bool Needs::tell(const fetch::Parent& relay, std::map<wire::Slot, Reaches>& told
   std::map<wire::Slot, Reaches> present;
   for (const assemble::Assembly& assembly : assembler_.assemblies()) {
     if (!may_fetch || !assembly.wanting()) continue;
-    if (const fetch::Offer* offer = relay.offers.find(assembly.head.id())) {
+    if (const fetch::Offer* offer = relay.offers.find(assembly.head.id()); offer != nullptr && offer->relayed) {
       present[offer->slot] = to_tell(relay.connection(), assembly);
       told[offer->slot].resize(assembly.segments.size());
     }

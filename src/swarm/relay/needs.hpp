@@ -8,10 +8,9 @@ namespace kestrel::relay {
 
 class Needs {
  public:
-  Needs(bool is_relay, const assemble::Assembler& assembler, const fetch::Parents& parents)
-      : is_relay_(is_relay), assembler_(assembler), parents_(parents) {}
+  Needs(const assemble::Assembler& assembler, const fetch::Parents& parents)
+      : assembler_(assembler), parents_(parents) {}
 
-  void add(wire::Neighbour& neighbour) const;
   void remove(link::ConnectionId connection);
   void close(wire::Slot slot) { heard_.erase(slot); }
   void on_note(link::ConnectionId connection, const wire::RelayNote& note);
@@ -35,7 +34,6 @@ class Needs {
   // Returns whether the relay has been told everything, and that is that nothing is needed.
   bool tell(const fetch::Parent& relay, std::map<wire::Slot, Reaches>& told, bool may_fetch) const;
 
-  bool is_relay_;
   const assemble::Assembler& assembler_;
   const fetch::Parents& parents_;
   std::map<wire::Slot, std::map<link::ConnectionId, Heard>> heard_;

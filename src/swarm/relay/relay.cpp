@@ -18,6 +18,7 @@ constexpr double kFlowSeconds = 8;
 constexpr double kWindowShareMax = 0.4;  // of the memory. The rest lets neighbours lag without a second copy
 // A segment that nobody has fetched stays for this long, and an order that is not on offer any more.
 constexpr Duration kUnservedStays = 30s, kUnofferedStays = 10s;
+constexpr Duration kCarriedStays = 2min;  // twice the longest gap of a search
 
 std::uint64_t offered(std::span<const wire::Marks* const> offers, std::size_t word) {
   std::uint64_t bits = 0;
@@ -35,6 +36,25 @@ void Relay::open(const bundle::SignedHead& head) {
   }
   const Bitmap none(head->segment_count);
   versions_.emplace(head.id(), Version{Depot(head, std::move(at_hand), notices_), none, none});
+}
+
+const bundle::SignedHead* Relay::find_passed(const bundle::VersionId& id) const {
+  if (peer_.catalogue.find(id) != nullptr && !versions_.contains(id)) return nullptr;
+  for (const auto& [number, head] : peer_.catalogue.passed()) {
+    if (head.id() == id) return &head;
+  }
+  return nullptr;
+}
+
+void Relay::carry(Time now, const bundle::VersionId& id) {
+  const bundle::SignedHead* head = find_passed(id);
+  if (head == nullptr || peer_.catalogue.choice().is_relay()) return;
+  open(*head);
+  if (const auto version = versions_.find(id); version != versions_.end()) version->second.asked_at = now;
+}
+
+void Relay::forget(const bundle::VersionId& id) {
+  if (const auto version = versions_.extract(id)) drop_all(version.mapped());
 }
 
 bool Relay::handle(const store::Request& request) {
@@ -150,13 +170,22 @@ void Relay::drop(std::list<Kept>::iterator kept) {
   kept_.erase(kept);
 }
 
-void Relay::close_replaced() {
+Time Relay::lapses_at(const Version& version) const {
+  if (version.asked_at == kNever) return kNever;
+  return std::max(version.asked_at, peer_.uploader.requested_at(assembly_of(version).slot)) + kCarriedStays;
+}
+
+void Relay::drop_all(const Version& version) {
+  bytes_ -= version.bytes;
+  std::erase_if(kept_, [&](const Kept& kept) { return kept.version == &version; });
+}
+
+void Relay::close_unwanted(Time now) {
   std::erase_if(versions_, [&](const auto& entry) {
     const Version& version = entry.second;
-    if (is_current(version.depot.head()) || !peer_.needs.of(assembly_of(version).slot).empty()) return false;
-    for (auto kept = kept_.begin(); kept != kept_.end();) {
-      if (const auto one = kept++; one->version == &version) drop(one);
-    }
+    const bool is_wanted = is_current(version.depot.head()) || !peer_.needs.of(assembly_of(version).slot).empty();
+    if (is_wanted && now < lapses_at(version)) return false;
+    drop_all(version);
     notices_.emplace_back(store::Closed{entry.first});
     return true;
   });
@@ -214,16 +243,20 @@ void Relay::order(Time now, Version& version, const Bitmap& needed, std::span<co
 }
 
 Time Relay::review(Time now) {
+  const bool takes_all = peer_.catalogue.choice().is_relay();
+  if (versions_.empty() && !takes_all) return kNever;
   note_uploads();  // on a fast link one lasts only milliseconds
   if (now < reviewed_at_ + kReviewEvery) return reviewed_at_ + kReviewEvery;
-  close_replaced();
+  close_unwanted(now);
   const double fade = reviewed_at_ == kLongAgo ? 1 : std::exp(-to_seconds(now - reviewed_at_) / kFlowSeconds);
   for (auto& [id, version] : versions_) version.flow_bytes *= fade;
   reviewed_at_ = now;
   note_broadcasts();
   cancel_orders(now);
   std::vector<Version*> needed;
+  Time due = kNever;
   for (auto& [id, version] : versions_) {
+    due = std::min(due, lapses_at(version));
     const wire::Slot slot = assembly_of(version).slot;
     const bool is_needed = !peer_.needs.of(slot).empty();
     peer_.assembler.set_needed_behind(slot, is_needed);
@@ -237,8 +270,8 @@ Time Relay::review(Time now) {
     const std::vector<const wire::Marks*> offers = offers_of(*version);
     for (const Bitmap* of_one : peer_.needs.of(assembly_of(*version).slot)) order(now, *version, *of_one, offers);
   }
-  if (now - surveyed_at_ >= kSurveyEvery) surveyed_at_ = now, open_stopgaps();
-  return needed.empty() ? kNever : now + 5 * kReviewEvery;
+  if (takes_all && now - surveyed_at_ >= kSurveyEvery) surveyed_at_ = now, open_stopgaps();
+  return needed.empty() ? due : now + 5 * kReviewEvery;
 }
 
 }  // namespace kestrel::relay

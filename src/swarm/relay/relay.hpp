@@ -1,6 +1,7 @@
 // Passes bundles of any size on through a fixed amount of memory. It keeps a few seconds' worth of segments coming for
 // each neighbour that needs any, and forgets the oldest to make room. The rest of the peer fetches, recodes and serves
-// those as it does any others. See docs/guide/networks.md.
+// those as it does any others. A machine that is only a relay passes on every version. Any other passes on one that it
+// does not take, for a neighbour that cannot reach a holder. See docs/guide/networks.md.
 #pragma once
 
 #include <list>
@@ -26,6 +27,12 @@ class Relay {
 
   // A version or a patch that is to be passed on. It is closed once it has been replaced and nobody needs it.
   void open(const bundle::SignedHead& head);
+  // The head of a version that this machine could pass on, though it does not take it. Otherwise null.
+  [[nodiscard]] const bundle::SignedHead* find_passed(const bundle::VersionId& id) const;
+  // Passes such a version on, until it has been neither asked for nor fetched for a while.
+  void carry(Time now, const bundle::VersionId& id);
+  // The store has opened that version.
+  void forget(const bundle::VersionId& id);
   // Returns false if the request is about none of those, and so is for the store.
   bool handle(const store::Request& request);
   // Requires that the peer has had all notices. Returns when to call again, unless something happens first.
@@ -41,6 +48,7 @@ class Relay {
     std::uint64_t bytes = 0;               // that are kept
     double flow_bytes = 0;                 // that have lately been served for the first time
     std::optional<wire::Marks> broadcast;  // the offer of all segments, while a broadcast brings it
+    Time asked_at = kNever;                // unless this machine passes on every version
   };
   struct Kept {
     Version* version;
@@ -59,7 +67,9 @@ class Relay {
   [[nodiscard]] bool is_needed(const Kept& kept) const;
   void note_broadcasts();
   void open_stopgaps();
-  void close_replaced();
+  [[nodiscard]] Time lapses_at(const Version& version) const;
+  void drop_all(const Version& version);
+  void close_unwanted(Time now);
   void cancel_orders(Time now);
   void order(Time now, Version& version, const Bitmap& needed, std::span<const wire::Marks* const> offers);
   bool make_room(Time now, const Kept& order);

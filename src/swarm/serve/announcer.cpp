@@ -181,6 +181,7 @@ void Announcer::introduce(Listener& listener, const catalogue::Version& version)
   if (listener.told.contains(version.slot)) return;
   listener.neighbour->tell(
       wire::HeadNote{version.slot, to_bytes(version.head.bytes()), assembler_.at(version.slot).lacking()});
+  if (assembler_.at(version.slot).relayed) listener.neighbour->tell(wire::RelayNote{version.slot});
   listener.told.add(version.slot, {wire::Marks(version.head->segment_count)});
 }
 

@@ -149,7 +149,7 @@ Note read_note(Reader& in) {
                      {read_amount(in, kWayDelayUnit), read_amount(in, kWayLossUnit), read_amount(in, kWayRateUnit),
                       has(first, 2) ? read_amount(in, kWayDelayUnit) : 0}};
     case 8:
-      return RelayNote{};
+      return RelayNote{subject};
     case 9:
       return NeedNote{subject, static_cast<std::uint8_t>(in.varint(NeedNote::kReachMax)), in.varint32(), in.varint32()};
     case 10:
@@ -208,7 +208,7 @@ void write_note(Writer& out, const Note& note) {
           [&](const PassNote& n) { begin(0, 0), out.sized(n.head); },
           [&](const DigestNote& n) { begin(0, 0), out.sized(n.digest); },
           [&](const PingNote&) { begin(0, 0); },
-          [&](const RelayNote&) { begin(0, 0); },
+          [&](const RelayNote& n) { begin(0, n.slot); },
           [&](const NeedNote& n) { begin(0, n.slot), out.varint(n.reach), out.varint(n.first), out.varint(n.count); },
           [&](const CloseNote& n) { begin(0, n.slot); },
           [&](const WayNote& n) {

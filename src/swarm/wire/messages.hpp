@@ -116,8 +116,10 @@ struct WayNote {
   Slot slot;
   Way way;
 };
-// The sender is a relay, and fetches only what it is told is needed.
-struct RelayNote {};
+// The sender relays this version, and fetches only what it is told is needed.
+struct RelayNote {
+  Slot slot;
+};
 struct NeedNote {
   static constexpr std::uint8_t kReachMax = 16;
   Slot slot;           // the relay's

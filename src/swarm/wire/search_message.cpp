@@ -21,7 +21,7 @@ std::optional<SearchMessage> SearchMessage::parse(ByteView message) {
                              in.array<sizeof(bundle::VersionId)>(),
                              in.array<sizeof(link::PeerId)>(),
                              {in.array<16>(), in.fixed<std::uint16_t>()}};
-  return in.done() && parsed.kind <= Kind::lead && parsed.hops <= kHopsMax ? std::optional(parsed) : std::nullopt;
+  return in.done() && parsed.kind <= Kind::plea && parsed.hops <= kHopsMax ? std::optional(parsed) : std::nullopt;
 }
 
 }  // namespace kestrel::wire

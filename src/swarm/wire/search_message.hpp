@@ -11,9 +11,11 @@ struct SearchMessage {
   enum class Kind : std::uint8_t {
     question,  // the peer lacks the version
     lead,      // the peer has it
+    plea,      // the sender cannot reach a holder, so the receiver is to relay the version
   };
   Kind kind = Kind::question;
-  std::uint8_t hops = 0;  // how often a question may still be passed on
+  // How often a question may still be passed on. In a lead, how far the sender is from the peer, if it would relay.
+  std::uint8_t hops = 0;
   bundle::VersionId version{};
   link::PeerId peer{};
   link::Address address;  // zero if it is the sender, or the sender knows none that the receiver could use
