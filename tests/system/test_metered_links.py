@@ -40,6 +40,19 @@ def test_a_vpn_is_as_metered_as_the_link_beneath(world):
     assert received(world.field, "dish") < 1_500_000
 
 
+def test_a_vpn_that_is_reached_by_ipv6_is_as_metered_as_the_link_that_has_ipv6(fleet, lab, tmp_path):
+    world = World(fleet, lab, tmp_path)
+    server, own = "2001:db8:1::1", "2001:db8:2::2"
+    world.router.ip(f"address add {server}/128 dev lo nodad", "address add 2001:db8:2::1/64 dev phone nodad")
+    world.field.ip(f"address add {own}/64 dev phone nodad", "route add default via 2001:db8:2::1")
+    for end, host, ends in (world.router, 1, f"{own} local {server}"), (world.field, 2, f"{server} local {own}"):
+        end.ip(f"link add vpn up type vxlan id 1 dstport 4789 remote {ends}", f"address add 10.8.0.{host}/24 dev vpn")
+    world.field.ip("route add 0.0.0.0/1 via 10.8.0.1", "route add 128.0.0.0/1 via 10.8.0.1")
+    world.start("--metered", "phone", *ALLOWANCE)
+    assert_waits(world.laptop)
+    assert received(world.field, "phone") < 1_500_000
+
+
 def test_a_route_to_a_spare_phones_dns_server_does_not_meter_a_vpn(fleet, lab, tmp_path):
     world = World(fleet, lab, tmp_path)
     world.add_vpn()

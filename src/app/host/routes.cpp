@@ -151,7 +151,7 @@ std::vector<WayOut> ways_out() {
       const std::vector<std::string> words(std::istream_iterator<std::string>(in), {});
       if (words.size() < 10 || (is_zero(words[router]) && (name != 0 || words[mask] == of_host))) continue;
       if (is_zero(words[mask]) || (words[mask] == of_host && (name != 0 || !is_from_dhcp(words[1]))))
-        ways.push_back({words[name], words[router], is_zero(words[mask])});
+        ways.push_back({words[name], words[router], is_zero(words[mask]), name == 0});
     }
   };
   read("/proc/thread-self/net/route", 0, 2, 7, "FFFFFFFF");

@@ -30,6 +30,7 @@ bool may_take_ipsec(const link::Address& to);
 struct WayOut {
   std::string interface, router;
   bool is_default = false;  // otherwise it leads to one host, as to a VPN's server
+  bool is_v4 = false;
 };
 // The default routes, and those by a router to one host unless DHCP made them. IPv4's come first, and the preferred of
 // each family.

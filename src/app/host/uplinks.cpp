@@ -59,8 +59,9 @@ void Uplinks::look(Time now) {
   manager_.set_networks(now, networks);
 }
 
-// A tunnel is as metered as what may lie beneath: the best other uplink, and those with a route to what may be its
-// server. A tap or PPP device with a default route needs such a route for its own packets, or it is a link of its own.
+// A tunnel is as metered as what may lie beneath: the best other uplink of each family, and those with a route to what
+// may be its server. A tap or PPP device with a default route needs such a route for its own packets, or it is a link
+// of its own.
 void Uplinks::weigh() {
   plain_.clear();
   movable_.clear();
@@ -75,11 +76,13 @@ void Uplinks::weigh() {
   const std::vector<Link> alone = links_;
   for (Link& link : links_) {
     if (!link.may_be_tunnel) continue;
-    bool is_carried = link.known_kind == Interface::Kind::tunnel || !link.is_uplink, has_best = false, metered = false;
+    bool is_carried = link.known_kind == Interface::Kind::tunnel || !link.is_uplink, metered = false;
+    std::set<bool> has_best;  // by WayOut::is_v4
     for (const WayOut& way : ways_out_) {
       const auto other = std::ranges::find(alone, way.interface, &Link::name);
-      if (other == alone.end() || other->index == link.index || (way.is_default && has_best)) continue;
-      has_best |= way.is_default && !other->may_be_tunnel && other->running;
+      if (other == alone.end() || other->index == link.index || (way.is_default && has_best.contains(way.is_v4)))
+        continue;
+      if (way.is_default && !other->may_be_tunnel && other->running) has_best.insert(way.is_v4);
       is_carried |= !way.is_default;
       metered |= other->metered;
     }
