@@ -23,7 +23,9 @@ Result<bool> shows_headless_tree(const Context& context, const std::string& name
   if (KESTREL_TRY(read_shown_head(disk, context.config, name))) return false;
   const records::Versions versions = KESTREL_TRY(
       records::read_versions_named(disk, context.config.state, name, std::nullopt, records::IfDenied::leave_out));
-  KESTREL_TRY(records::bundles_of(versions));  // one that cannot be read just now may be its record
+  for (const auto& [folder, error] : versions.without_ledger) {
+    if (error.kind == Error::Kind::io) return tl::unexpected(error);  // it may be its record
+  }
   return std::ranges::none_of(versions.ledgers, [&](const Ledger& it) {
     const bool is_installed = it.in_out() || it.switching;
     if (!home || home->adopted) return is_installed && it.path == path;

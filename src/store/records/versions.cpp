@@ -67,8 +67,13 @@ Result<Versions> read_versions_named(disk::FileSystem& disk, const std::string& 
 }
 
 Result<std::vector<BundleStatus>> bundles_of(Versions versions) {
-  for (const auto& [folder, error] : versions.without_ledger) {
-    if (error.kind == Error::Kind::io) return tl::unexpected(error);
+  for (const auto& lost : versions.without_ledger) {
+    const auto is_it = [&](const bundle::Ancestry::Mark& mark) { return lost.first.starts_with(to_hex(mark)); };
+    const auto has_replaced_it = [&](const Ledger& it) {
+      return it.head.is_trusted() && it.head->audience.empty() && std::ranges::any_of(it.head->ancestry.marks, is_it);
+    };
+    if (lost.second.kind == Error::Kind::io && std::ranges::none_of(versions.ledgers, has_replaced_it))
+      return tl::unexpected(lost.second);
   }
   return group_by_name(std::move(versions.ledgers));
 }

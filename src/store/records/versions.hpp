@@ -24,7 +24,7 @@ Result<Versions> read_versions(disk::FileSystem& disk, const std::string& state,
 Result<Versions> read_versions_named(disk::FileSystem& disk, const std::string& state, const std::string& name,
                                      const std::optional<crypto::PublicKey>& publisher,
                                      IfDenied if_denied = IfDenied::fail);
-// Fails if the disk has kept a ledger from being read.
+// Fails if the disk has kept a ledger from being read, unless a version for all machines has replaced that one.
 Result<std::vector<BundleStatus>> bundles_of(Versions versions);
 
 // In order of name.
