@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "sim/engine/number_trap.hpp"
 #include "sim/hollow_coder.hpp"
 #include "sim/null_cipher.hpp"
 
@@ -78,6 +79,7 @@ Time Host::next_local() const {
 Time Host::next() const { return std::min(next_local(), network_.next_event(index_)); }
 
 void Host::run(Time begin, Time end) {
+  const NumberTrap trap;
   network_.begin_window(index_, end);
   now_ = begin;
   while (true) {

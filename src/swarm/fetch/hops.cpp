@@ -111,7 +111,7 @@ void ping(Time now, wire::Neighbour& neighbour, Duration gap) {
   neighbour.report_soon(1);
 }
 
-bool differs(double told, double value, double step) { return told != value && !(std::abs(told - value) <= step); }
+bool differs(double one, double other, double step) { return one != other && std::abs(one - other) > step; }
 
 }  // namespace
 
@@ -150,7 +150,7 @@ void Hops::weigh(Time now, double elapsed, const View& view, const Holder& holde
   const auto& [parent, offer] = holder;
   // On a link that is itself very thin, a packet's wait hides more than a relay's lead could show.
   const double blur = 2 * rate::kPacketBytes / view.downlink.link_rate().by_spacing();
-  const bool blurred = blur > kBlurMax && offer->way.delay > 0 && own_.delay - offer->way.delay < blur;
+  const bool blurred = blur > kBlurMax && offer->way.delay > 0 && own_.delay < offer->way.delay + blur;
   const bool in_reach = !blurred && (view.goes_outside || parent->near) && !view.assembly.on_cast[parent->near];
   const std::optional<Branches> found = in_reach ? branches_at(holder, all) : std::nullopt;
   if (!found || (parent->near && found->beyond.empty() && found->beside.empty())) {
@@ -248,7 +248,7 @@ void Hops::measure_distances(const Holders& holders) {
 
 bool Hops::is_upstream(const Holder& holder) const {
   const Way& way = holder.offer->way;
-  if (std::abs(way.delay - own_.delay) > kDelayStep) return way.delay < own_.delay;
+  if (differs(way.delay, own_.delay, kDelayStep)) return way.delay < own_.delay;
   return way.loss < own_.loss - kLossStep;
 }
 
@@ -258,9 +258,10 @@ bool Hops::is_on_way(const Holder& holder, const Holders& all, Measure measure) 
     return own_.delay != kUnlimited && lies_between(delay_of(*parent), offer->way.delay, own_.delay, kDelayStep);
   // Loss shows only where data has flowed, so any holder nearer to the source stands in for that.
   return is_measured(*parent) && std::ranges::any_of(all, [&](const Holder& end) {
+           if (holder.offer->way.loss <= end.offer->way.loss + kLossStep) return false;
            const double between = holder.offer->way.loss - end.offer->way.loss;
-           return between > kLossStep && end.parent->near == holder.parent->near &&
-                  delay_of(*holder.parent) < kLocalDelay && clear_loss_lead(*holder.parent, *end.parent) > 0 &&
+           return end.parent->near == holder.parent->near && delay_of(*holder.parent) < kLocalDelay &&
+                  clear_loss_lead(*holder.parent, *end.parent) > 0 &&
                   lies_between(loss_of(*holder.parent).value, between, loss_of(*end.parent).value, kLossStep);
          });
 }
@@ -412,7 +413,7 @@ void Hops::scout(Time now, const View& view, const Holders& holders) {
   // Of all the peers behind one relay, about one looks past it at a time.
   const auto mates = std::ranges::count_if(holders, [&](const Holder& holder) {
     return !holder.parent->near && !is_upstream(holder) && delay_of(*holder.parent) < delay_of(*next->parent) &&
-           std::abs(holder.offer->way.delay - own_.delay) < delay_of(*holder.parent) / 2;
+           own_.delay != kUnlimited && !differs(holder.offer->way.delay, own_.delay, delay_of(*holder.parent) / 2);
   });
   const bool drawn = Random::mix(next->parent->remote().salt + scout_gap_.count()) % (1 + mates * mates / 4) == 0;
   if ((behind || drawn) && (scouted_at_ != kLongAgo || !is_measured(*next->parent)))

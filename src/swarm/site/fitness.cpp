@@ -37,7 +37,7 @@ void Fitness::review(Time now, const Reading& reading, double elapsed) {
     // missed has seen what the others can do.
     const bool knows_others = (recalled_ || 2 * fed_ > rate_) && remembers;
     const double speeding_up = 1 - std::exp(-kSettling * tenure);
-    const double possible = speeding_up * (knows_others ? std::min(fed_, reading.link) : reading.link);
+    const double possible = tenure > 0 ? speeding_up * (knows_others ? std::min(fed_, reading.link) : reading.link) : 0;
     rate::smooth(held_, reading.load > kFullLoad && reading.rate < kFarLess * possible ? 1 : 0, elapsed, patience);
     lags_ = held_ > (lags_ ? 0.25 : 0.5) && worth_change;
     return;
