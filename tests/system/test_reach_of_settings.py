@@ -46,6 +46,19 @@ def test_a_sites_settings_follow_it_through_each_new_label(office, laptop):
         wait_for_row(office, site=new or old, settings="applied", down_cap_bits_per_second=2e6)
 
 
+@pytest.mark.parametrize("leaves_for", ["west", ""])
+@pytest.mark.parametrize("comes", [("--site", "south"), ("--machine", "laptop")])
+def test_a_label_that_is_used_again_does_not_bring_back_its_old_settings(fleet, leaves_for, comes):
+    office = fleet.machine()
+    sign(office, "--site", "north", "paused=true")
+    sign(office, "--site", "north", "site=east")
+    sign(office, "--site", "north", f"site={leaves_for}")
+    assert "east still has paused=true" in sign(office, *comes, "site=east", code=2).stderr
+    sign(office, "--site", "east", "paused=")
+    sign(office, *comes, "site=east")
+    assert ("east", "paused") not in listed(office)
+
+
 def test_a_machine_that_was_moved_goes_with_its_new_site(office, laptop):
     sign(office, "--machine", "laptop", "site=east")
     sign(office, "--site", "east", "site=west", "down=2mbit")

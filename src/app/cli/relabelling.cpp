@@ -100,4 +100,19 @@ Result<Settings> with_relabellings(const Settings& known, Settings wanted, const
   return plan.change;
 }
 
+Status check_revives_nothing(const trust::Records& records, const Settings& known, const Settings& change) {
+  for (const auto& [subject, value] : known) {
+    if (subject.scope != Scope::site || subject.knob == Knob::site || !value || change.contains(subject)) continue;
+    const auto leads_there = [&, &site = subject.name](const auto& it) { return leads_to(it, site); };
+    if (std::ranges::none_of(change, leads_there) || std::ranges::any_of(known, leads_there) ||
+        std::ranges::none_of(records.entry_for(subject).settings, leads_there))
+      continue;
+    return failure(Error::Kind::bad_input,
+                   "{0} still has {1}={2}, from a site that once had that label. First run kestrel set --site {0} {1}= "
+                   "to clear it, or set it again to keep it",
+                   subject.name, name_of(subject.knob), value_text(subject.knob, *value));
+  }
+  return {};
+}
+
 }  // namespace kestrel::cli

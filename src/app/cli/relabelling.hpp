@@ -5,7 +5,7 @@
 #include <set>
 
 #include "core/base/result.hpp"
-#include "net/trust/settings.hpp"
+#include "net/trust/records.hpp"
 
 namespace kestrel::cli {
 
@@ -16,5 +16,10 @@ std::optional<std::string> successor_of(const trust::Settings& settings, const s
 // the labels that machines are known to have had.
 Result<trust::Settings> with_relabellings(const trust::Settings& known, trust::Settings wanted,
                                           const std::set<std::string>& in_use);
+
+// A site that has left a label may have left copies of its settings there, for any machine whose own label it is. Fails
+// if `change` gives such a label out again, and does not say what becomes of them.
+Status check_revives_nothing(const trust::Records& records, const trust::Settings& known,
+                             const trust::Settings& change);
 
 }  // namespace kestrel::cli

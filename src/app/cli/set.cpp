@@ -74,6 +74,7 @@ class Set final : public Command {
     // The date orders it after settings that this machine has not heard of.
     trust::Decision decision{.serial = host::calendar_ms(),
                              .settings = KESTREL_TRY(with_relabellings(in_force(*known), wanted, sites_))};
+    KESTREL_TRY(check_revives_nothing(*known, in_force(*known), decision.settings));
     KESTREL_TRY(check_moves_nobody_back(*known, wanted, decision.settings));
     decision.seen = overruled_by_other_names(*known, decision.settings);
     if (key_path_.empty()) key_path_ = disk::join(disk::parent_of(fleet_path_), "publisher.key");
