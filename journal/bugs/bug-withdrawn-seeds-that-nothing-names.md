@@ -15,3 +15,7 @@ A sound seed draws that warning until its index has come, so `--exit-when-comple
 **Still open.** An encrypted export that is given as a seed is not named, nor is an unknown seed that hangs at the start.
 
 **Test.** `tests/system/test_withdrawn_seeds.py`.
+
+**Why the false alarm stays.** A seed that is like no bundle by its names may be the folder above a bundle's files, or have them renamed, and reuse finds them all the same.
+To clear a seed that was once compared with the withdrawn version, or by a sample of names in the withdrawal, would leave those under a go. Only its content could tell,
+and a withdrawal removes the index for that. Neither was built.

@@ -62,6 +62,18 @@ def test_nor_does_a_restored_state_folder(hidden, tmp_path):
     assert stays_hidden(hidden)
 
 
+def test_nor_does_an_import_into_that_folder(hidden, fleet, tmp_path):
+    shutil.rmtree(hidden.state)
+    shutil.copytree(tmp_path / "backup", hidden.state)
+    thief = enrol(fleet, "other thief")
+    publish(thief, 2, name="tools")
+    run_on(thief, "export", tmp_path / "stick")
+    run_on(hidden, "import", tmp_path / "stick", "--out", hidden.out, under=["sh", "-c", '"$@"; :', "-"])
+    assert event_of(hidden, "key", "list")["replaced"]
+    assert not (hidden.out / "tools").exists()
+    assert not (hidden.out / "maps").exists()
+
+
 def test_a_laptop_that_has_lost_its_state_keeps_the_new_keys_version(fleet):
     office, laptop, thief = (enrol(fleet, name) for name in ("office", "laptop", "thief"))
     publish(thief, 1, "--number", 9)

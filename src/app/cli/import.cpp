@@ -7,6 +7,7 @@
 #include "app/cli/papers.hpp"
 #include "app/cli/places.hpp"
 #include "app/cli/screen.hpp"
+#include "app/cli/state_trace.hpp"
 #include "app/cli/stick_report.hpp"
 #include "app/cli/text.hpp"
 #include "app/cli/withdrawn_files.hpp"
@@ -51,6 +52,7 @@ class Import final : public Command {
   Result<Exit> run() override {
     const Fleet fleet = KESTREL_TRY(Fleet::read(fleet_path_));
     request_.fleet = stick_keys(fleet, request_.state);
+    request_.fleet.trust = StateTrace(request_.state, fleet).with_replacements(request_.fleet.trust);
     if (relay_only_) request_.only = bundle::relay_patterns();
     host::PosixFileSystem disk;
     // A desktop mounts a stick where only its user and root may go.

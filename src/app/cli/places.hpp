@@ -7,6 +7,8 @@
 
 namespace kestrel::cli {
 
+constexpr const char* kServiceTraces = "/var/lib/kestrel/.local/state/kestrel-used";
+
 struct Places {
   std::string configuration, fleet, state, out, cache, traces;
 };

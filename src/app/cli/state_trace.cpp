@@ -48,6 +48,12 @@ Status StateTrace::restore_replacements() {
                              records::TrustFile::heard);
 }
 
+trust::SharedRecords StateTrace::with_replacements(trust::SharedRecords records) {
+  for (const std::string& path : {rules_path_, disk::join(kServiceTraces, disk::name_of(rules_path_))})
+    records = records->merged(records::read_trust_file(disk_, path)).value_or(records);
+  return records;
+}
+
 void StateTrace::note_replacements(const trust::SharedRecords& records) {
   if (records->basis().replacements > noted_->basis().replacements &&
       disk::make_folders(disk_, disk::parent_of(path_)) &&

@@ -18,6 +18,8 @@ class StateTrace {
   void note_heads(bool has_any);
   // Gives the state folder the replacements that it has had, and lacks. No peer may be running there.
   Status restore_replacements();
+  // These records with them. Root's commands go by the service's trace too.
+  [[nodiscard]] trust::SharedRecords with_replacements(trust::SharedRecords records);
   // It may run beside note_heads().
   void note_replacements(const trust::SharedRecords& records);
 

@@ -567,7 +567,8 @@ Status take_trust_records(disk::FileSystem& disk, const ImportRequest& request, 
         "machine's peer hear from the fleet first, or export again",
         shown(request.from));
   }
-  if (fleet.trust->summary() != (request.fleet.trust ? request.fleet.trust->summary() : trust::Summary{})) {
+  const trust::SharedRecords none = trust::Records::none(fleet.publisher, fleet.trust->recovery());
+  if (fleet.trust->summary() != records::read_trust(disk, request.state, none)->summary()) {
     KESTREL_TRY(disk::make_folders(disk, request.state));
     KESTREL_TRY(records::save_trust(disk, request.state, *records::take_over_trust(disk, request.state, fleet.trust),
                                     records::TrustFile::heard));
