@@ -24,7 +24,7 @@ word need only be a first contact's agreement.
 
 **A wiped first contact.** A new fleet, and an old one whose only first contact was installed afresh, send a new server the same datagrams. To sign in neither
 breaks every script that runs `init` and pushes. So a blank fleet needs `--number 1`, except in the hour after `init`, and then only if the first contact has no trace of
-an earlier state folder at that path. A first contact that is replaced within that hour still misleads a push. With such a trace, not even `--number 1` is signed.
+an earlier state folder at that path. A first contact that is replaced within that hour still misleads a push. With such a trace, not even `--number 1` is signed. A wiped contact that a stale peer has taught sends just what one sends that a current peer has taught. To wait for a second teacher would stop a fleet of two for good, and two can be stale.
 
 **What still stands.** The third copy is needless: the peer installs what was published because `OUT/NAME` exists. A state folder has one output folder, so on a
 machine whose service is stopped, a push stages that one bundle there, and switches nothing. A state folder of its own lost, since the version must be on record where `run` and `rollback` look.
