@@ -9,6 +9,8 @@ import subprocess
 import pytest
 from harness import kestrel, snapshot, status_text, wait_until, write_random
 from test_reach import CONTACT, NAT, behind, office_and_router
+from test_settings import hours_from_now
+from test_uplinks import received, slow_down
 
 BY_TCP = "reaches the fleet by TCP, since UDP does not get through"
 FILTER = "table ip wall {{ chain through {{ type filter hook forward priority 0; {} drop; }}; }}"
@@ -117,6 +119,26 @@ def test_through_a_proxy_that_wants_a_password(world):
     world.assert_delivered(by_option)
     refused.wait_for_log("TCP fails to reach 198.51.100.1:443 through the proxy 192.168.1.1:3128: the proxy answers")
     assert "secret" not in refused.log()
+
+
+def test_a_laptop_with_hours_leaves_only_seconds_of_data_in_a_proxy(world):
+    """What the proxy holds when the hours end still crosses the link. This one takes 4 s for each MB."""
+    write_random(world.bundle, 20_000_000)
+    world.source()
+    settings = world.folder / "tinyproxy.conf"
+    settings.write_text("Port 3128\nListen 192.168.1.1\nConnectPort 443\nLogLevel Error\n")
+    world.serve(world.router, 3128, "tinyproxy", "-d", "-c", settings)
+    slow_down(world.router, "lan", "2mbit")
+    world.laptop("--proxy", "192.168.1.1:3128", "--hours", hours_from_now(-1, 1))
+    held = []
+
+    def has_measured():
+        taken, passed_on = received(world.router, "wan"), received(world.field, "lan")
+        held.append(taken - passed_on)
+        return passed_on > 2_500_000
+
+    wait_until(has_measured, "a part of the bundle")
+    assert max(held) < 1_500_000
 
 
 def test_a_host_in_no_proxy_is_dialled_directly(world):

@@ -215,10 +215,11 @@ void Fetcher::fill(Time now, link::ConnectionId connection, wire::Report& report
     packets = allowance_ * parent.arriving_share(downlink_.intake(false, parent.uplink()).loss()) / rate::kPacketBytes /
                   static_cast<double>(shares) +
               kPacketsPastAllowance;
-    // What waits in a proxy's buffer for much longer is taken for lost, and sent again.
-    if (parent.path().streamed())
-      packets = std::min(packets, kStreamPacketsMin + kStreamSeconds * parent.inflow.through() / rate::kPacketBytes);
   }
+  // What waits in a proxy's buffer for much longer would pass the end of the hours, or be taken for lost and sent
+  // again.
+  if (parent.path().streamed() && (packets != rate::kUnlimited || parent.neighbour->toll().timed))
+    packets = std::min(packets, kStreamPacketsMin + kStreamSeconds * parent.inflow.through() / rate::kPacketBytes);
   for (const OpenRequest& request : parent.requests) {
     report.requests.push_back(statement_of(parent, request, is_eager(*request.piece), packets));
     packets = std::max(packets - request.piece->missing() * request.share, 0.0);
