@@ -63,7 +63,7 @@ def test_a_first_contact_shares_its_lanes_out_and_then_says_that_it_is_full(flee
     source.launch(["prlimit", f"--nofile={4 * room}", *source.command("--listen-tcp", "127.0.0.1:0")])
     address, laptops = source.wait_for("listening")["tcp_address"], []
     for _ in range(2):
-        laptops += [fleet.machine().start("--stream", address) for _ in range(room // 2)]
+        laptops.extend(fleet.machine().start("--stream", address) for _ in range(room // 2))
         wait_until(lambda: all(laptop.events("complete") for laptop in laptops), "all to be served")
     late = fleet.machine().start("--stream", address)
     late.wait_for_log("it is full")
