@@ -538,3 +538,12 @@ def test_it_works_at_a_relay_box_once_every_version_has_been_dropped(fleet, maps
         laptop.stop()
         laptop.start(peers=[hub])
     assert signed(push(enrol(fleet, "server", key=key), maps, hub)) == [2]
+
+
+def test_it_waits_for_as_long_as_the_fleets_past_keeps_coming(fleet, maps, tmp_path):
+    hub = fleet.machine("hub")
+    day = write_random(tmp_path / "day", 100)
+    for number in range(120):
+        hub.publish(day, name=f"day-{number}")
+    hub.start()
+    assert signed(push(fleet.machine(), maps, hub, "--link-rtt", "500", "--timeout", "10s")) == [1]

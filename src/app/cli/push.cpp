@@ -128,8 +128,12 @@ Result<std::string> Push::await_backing() {
   // A build's own number says nothing about the fleet.
   const bool is_new = request_.number == 1U || (today >= fleet_.made_s && today - fleet_.made_s < kNewFleetSeconds);
   Footing footing;
-  for (const Time began_at = host::now(); host::now() - began_at < patience_; std::this_thread::sleep_for(kLookEvery)) {
+  const Time began_at = host::now();
+  std::uint64_t heads_known = 0;
+  for (Time moved_at = began_at; host::now() - moved_at < patience_; std::this_thread::sleep_for(kLookEvery)) {
     footing = KESTREL_TRY(ask(began_at));
+    // A new state folder must first hear of the fleet's whole past.
+    if (footing.heads_known > heads_known) heads_known = footing.heads_known, moved_at = host::now();
     enough_at_end_ = footing.backing == Backing::published ? Backing::agreed : Backing::wiped;
     is_backed_ = footing.backing >= (is_new ? Backing::unopposed : Backing::confirmed);
     if (is_backed_) {

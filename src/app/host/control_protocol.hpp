@@ -158,9 +158,11 @@ struct Footing {
   bool has_told_records = false;  // its neighbours have its trust records
   bool has_contact = false;       // it is connected to a first contact on another machine
   std::vector<Head> heads;        // the trusted ones of that name, in any letter case, whether it wants them or not
+  std::uint64_t heads_known = 0;  // of all names
   void lay_out(Codec& io) {
     io.varint(visitor).varint(standing, trust::Standing::revoked).varint(backing, census::Backing::published);
     io.varint(handover, hooks::Handover::Stage::unwanted).flags(is_relay, has_told_records, has_contact).list(heads);
+    io.varint(heads_known);
   }
   bool operator==(const Footing&) const = default;
 };

@@ -96,6 +96,7 @@ Result<Answer> footing_for(const AskFooting& ask, node::Node& node, Time now) {
     heads.push_back(bundle.head);
     if (bundle.later) heads.push_back(*bundle.later);
   }
+  footing.heads_known = heads.size();
   const auto folded = [](unsigned char letter) { return std::tolower(letter); };
   std::erase_if(heads, [&](const bundle::SignedHead& head) {
     return !head.is_trusted() || !std::ranges::equal(head->name, ask.name, {}, folded, folded);
