@@ -1,10 +1,13 @@
 #include "swarm/serve/agenda.hpp"
 
+#include "core/base/random.hpp"
+
 namespace kestrel::serve {
 
 using catalogue::Digest;
 
-Agenda::Agenda(const catalogue::Catalogue& catalogue) : catalogue_(&catalogue) {
+Agenda::Agenda(const catalogue::Catalogue& catalogue, std::uint64_t salt)
+    : catalogue_(&catalogue), salt_(salt), began_at_(catalogue.newest_count()) {
   for (const auto& [name, topic] : catalogue.topics()) waiting_.emplace_hint(waiting_.end(), name, Item{&topic});
 }
 
@@ -62,9 +65,13 @@ Digest Agenda::take_digest() {
 
 bool Agenda::take_up(const std::function<std::uint64_t(const std::string&)>& urgency) {
   if (waiting_.empty() || awaits_digest()) return false;
-  std::vector<std::tuple<std::uint64_t, std::uint64_t, std::string>> line;
+  std::vector<std::tuple<std::uint64_t, std::uint64_t, std::uint64_t, std::string>> line;
   line.reserve(waiting_.size());
-  for (const auto& [name, item] : waiting_) line.emplace_back(urgency(name), item.topic->changed_at, name);
+  for (const auto& [name, item] : waiting_) {
+    const std::uint64_t changed_at = item.topic->changed_at;
+    const bool is_new = changed_at + catalogue::kFewHeads > began_at_;
+    line.emplace_back(urgency(name), is_new ? changed_at : 0, Random::mix(salt_ + changed_at), name);
+  }
   std::ranges::sort(line, std::greater{});
   line.resize(std::min(line.size(), catalogue::kFewHeads));
   for (const auto& next : line) add(std::get<std::string>(next));

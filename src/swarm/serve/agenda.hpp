@@ -19,8 +19,8 @@ class Agenda {
   };
 
   Agenda() = default;
-  // At first, every name may differ.
-  explicit Agenda(const catalogue::Catalogue& catalogue);
+  // At first, every name may differ. `salt` is the connection's.
+  explicit Agenda(const catalogue::Catalogue& catalogue, std::uint64_t salt = 0);
 
   // It stays for good.
   void add(const std::string& name);
@@ -32,7 +32,8 @@ class Agenda {
 
   // Whether more than a few names may differ, and are not on it yet.
   [[nodiscard]] bool has_backlog() const { return waiting_.size() > catalogue::kFewHeads; }
-  // Adds a few of those, the most urgent and then the newest. Returns false if there is none to add for now.
+  // Adds a few of those: the most urgent, then the newest, and then in an order of its own, so that a newcomer's
+  // neighbours do not all tell it the same. Returns false if there is none to add for now.
   bool take_up(const std::function<std::uint64_t(const std::string&)>& urgency);
   std::map<std::string, Item>& items() { return items_; }
   // With those that could be taken up.
@@ -51,6 +52,7 @@ class Agenda {
   bool suspect(const std::string& name);
 
   const catalogue::Catalogue* catalogue_ = nullptr;
+  std::uint64_t salt_ = 0, began_at_ = 0;  // the second is the catalogue's newest_count()
   std::map<std::string, Item> items_, waiting_;
   std::optional<catalogue::Digest> theirs_;  // the latest
   Detail said_ = Detail::none;

@@ -21,7 +21,8 @@ std::uint64_t revision_of(const assemble::Assembly& assembly, const auto& listen
 }  // namespace
 
 void Announcer::add(const std::shared_ptr<wire::Neighbour>& neighbour) {
-  Agenda& agenda = listeners_.add(neighbour->connection(), {neighbour, Agenda(catalogue_)}).agenda;
+  Agenda& agenda =
+      listeners_.add(neighbour->connection(), {neighbour, Agenda(catalogue_, neighbour->remote().salt)}).agenda;
   for (const std::string& name : sought_) agenda.add(name);
 }
 

@@ -72,6 +72,8 @@ class Neighbour {
 
   // Calls for so many reports in quick succession, so that one gets through.
   void report_soon(int times = 2) { urgent_reports_ = std::max(urgent_reports_, times); }
+  // The same for a new note. While that must wait for room, more reports would only repeat the others.
+  void hasten_news(int times = 2) { report_soon(notes_.has_room() ? times : 0); }
   [[nodiscard]] bool urgent() const { return urgent_reports_ > 0; }
   // Adds the serial number, the stamps and the notes. Returns the size of the packet.
   std::uint32_t send_report(Time now, Report report);
