@@ -1,5 +1,4 @@
 // What an update costs the links when it has a patch, whatever the laptops have and whatever fails.
-#include <gtest/gtest-spi.h>
 
 #include "sim/faults/patching.hpp"
 #include "sim/must.hpp"
@@ -76,11 +75,7 @@ bool completes_soon_after_a_courier_comes(std::uint64_t down_cap) {
 
 TEST(TricklingPatch, HidesNoMemberThatHasTheVersionItself) { EXPECT_TRUE(completes_soon_after_a_courier_comes(0)); }
 
-// An open bug. See the README's known issues.
-TEST(TricklingPatch, IsKnownToHideItUnderACapThatCoversTheSite) {
-  const bool completed = completes_soon_after_a_courier_comes(5'000'000);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(completed), "completed");
-}
+TEST(TricklingPatch, NorUnderACapThatCoversTheSite) { EXPECT_TRUE(completes_soon_after_a_courier_comes(5'000'000)); }
 
 TEST(LostPatch, IsGivenUpThoughTheHolderIsThereOnlyInSpells) {
   Updated it(flat_fleet(1, 2, 2, 1, 0));

@@ -117,7 +117,8 @@ void Patching::review(Time now, const assemble::Assembly& version, Time& hopeful
   hopeful_at = now;
 }
 
-// Nothing is known of the site's rate until it is tried, so the patch goes on. Under one cap the two would compete.
+// Nothing is known of the site's rate until it is tried, so the patch goes on. Under one cap the two compete, so
+// there the version itself must promise to come sooner than the rest of the patch does.
 void Patching::review_site(Time now, const assemble::Assembly& version) {
   const auto is_whole_inside = [&](const assemble::Assembly* one) {
     return std::ranges::any_of(fetcher_.parents(), [&](const fetch::Parent& parent) {
@@ -126,11 +127,20 @@ void Patching::review_site(Time now, const assemble::Assembly& version) {
     });
   };
   const auto is_outside = [&](const assemble::Assembly* patch) { return patch->lacking() && !is_whole_inside(patch); };
-  Time& since = passed_by_since_.try_emplace(version.slot, now).first->second;
-  if (fetcher_.downlink().caps_site() || !is_whole_inside(&version) ||
-      std::ranges::none_of(patches_for(version, catalogue_, assembler_), is_outside))
-    since = now;
-  assembler_.set_also_inside(version.slot, now - since > kTricklesAfter);
+  const std::vector patches = patches_for(version, catalogue_, assembler_);
+  double come = 0, left = 0;
+  for (const assemble::Assembly* patch : patches) {
+    const std::uint64_t all = patch->head->total_bytes;
+    come += static_cast<double>(patch->useful_bytes);
+    left += static_cast<double>(std::min(patch->bytes_to_fetch(), all - std::min(all, patch->useful_bytes)));
+  }
+  PassedBy& passed = passed_by_.try_emplace(version.slot, PassedBy{now, come}).first->second;
+  if (!is_whole_inside(&version) || std::ranges::none_of(patches, is_outside)) passed = {now, come};
+  const fetch::Downlink& downlink = fetcher_.downlink();
+  const double own_left = static_cast<double>(version.segments.unopened().count() * version.blob_bytes_mean);
+  const bool pays = !downlink.caps_site() ||
+                    own_left * (come - passed.patch_bytes) <= left * downlink.cap() * to_seconds(now - passed.since);
+  assembler_.set_also_inside(version.slot, now - passed.since > kTricklesAfter && pays);
 }
 
 void Patching::review(Time now) {
@@ -138,7 +148,7 @@ void Patching::review(Time now) {
     return !catalogue_.versions().contains(entry.first) || !assembler_.at(entry.first).fetched;
   };
   std::erase_if(hopeful_at_, is_over);
-  std::erase_if(passed_by_since_, [&](const auto& entry) { return !hopeful_at_.contains(entry.first); });
+  std::erase_if(passed_by_, [&](const auto& entry) { return !hopeful_at_.contains(entry.first); });
   std::erase_if(retried_, [&](wire::Slot slot) { return !catalogue_.versions().contains(slot); });
   for (auto& [slot, hopeful_at] : hopeful_at_) {
     review(now, assembler_.at(slot), hopeful_at);

@@ -38,6 +38,12 @@ class Patching {
   [[nodiscard]] bool waiting() const { return !hopeful_at_.empty(); }
 
  private:
+  // The site has had the version, but not its patches.
+  struct PassedBy {
+    Time since;
+    double patch_bytes;  // that had come by then
+  };
+
   void tell_store(Time now, const bundle::SignedHead& patch);
   // Of those that answer and are dependable.
   bool any_parent(Time now, const bundle::VersionId& id, const std::function<bool(const fetch::Offer&)>& test) const;
@@ -53,7 +59,7 @@ class Patching {
   Time reviewed_at_ = kLongAgo;
   std::map<wire::Slot, Time> hopeful_at_;  // of each deferred version: when its patches last seemed within reach
   std::map<wire::Slot, std::vector<bundle::SignedHead>> forgone_;  // by version: the patches that were not
-  std::map<wire::Slot, Time> passed_by_since_;                     // the site has had the version, but not its patches
+  std::map<wire::Slot, PassedBy> passed_by_;
   std::set<wire::Slot> retried_;  // versions whose patches were taken up again, and have brought nothing since
 };
 
