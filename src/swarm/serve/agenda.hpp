@@ -30,6 +30,11 @@ class Agenda {
   [[nodiscard]] bool owes_digest() const;
   catalogue::Digest take_digest();
 
+  // Whether the neighbour is to hear of that bundle without asking.
+  [[nodiscard]] bool covers(const std::string& name) const {
+    return catalogue_->topics().size() <= catalogue::kFewHeads || items_.contains(name) ||
+           (waiting_.contains(name) && !awaits_digest());
+  }
   // Whether more than a few names may differ, and are not on it yet.
   [[nodiscard]] bool has_backlog() const { return waiting_.size() > catalogue::kFewHeads; }
   // Adds a few of those: the most urgent, then the newest, and then in an order of its own, so that a newcomer's

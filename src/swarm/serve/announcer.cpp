@@ -36,14 +36,18 @@ void Announcer::close(wire::Slot slot) {
 
 void Announcer::on_named(link::ConnectionId connection, const bundle::SignedHead& head, bool lacking) {
   Listener& listener = listeners_.at(connection);
+  if (lacking && !listener.agenda.covers(head->name)) listener.neighbour->hasten_news();
   listener.agenda.add(head->name);
   if (const catalogue::Version* own = lacking ? catalogue_.find(head.id()) : nullptr) listener.lacks.insert(own->slot);
 }
 
 bool Announcer::on_digest(link::ConnectionId connection, const wire::DigestNote& note) {
   const auto digest = catalogue::Digest::parse(note.digest);
-  if (digest) listeners_.at(connection).agenda.compare(*digest);
-  return digest.has_value();
+  if (!digest) return false;
+  Listener& listener = listeners_.at(connection);
+  listener.agenda.compare(*digest);
+  if (has_news(connection)) listener.neighbour->hasten_news();
+  return true;
 }
 
 void Announcer::review() {
@@ -63,11 +67,14 @@ void Announcer::review() {
       if (topic.changed_at > seen) changed.push_back(name);
     }
   }
-  if (newly_sought.empty() && changed.empty()) return;
+  if (newly_sought.empty() && changed.empty() && hastened_.empty()) return;
   for (Listener& listener : listeners_) {
     for (const std::string& name : newly_sought) listener.agenda.add(name);
     listener.agenda.on_changed(changed);
+    if (std::ranges::any_of(hastened_, std::bind_front(&Agenda::covers, &listener.agenda)))
+      listener.neighbour->hasten_news();
   }
+  hastened_.clear();
 }
 
 std::vector<wire::Slot> Announcer::in_order(const Listener& listener, std::vector<wire::Slot> slots) const {

@@ -30,6 +30,11 @@ class Announcer {
   void on_named(link::ConnectionId connection, const bundle::SignedHead& head, bool lacking);
   // Returns false if it is malformed.
   bool on_digest(link::ConnectionId connection, const wire::DigestNote& note);
+  // The next review calls for prompt reports to those whom that bundle concerns.
+  void hasten(const std::string& name) { hastened_.push_back(name); }
+  [[nodiscard]] bool concerns(link::ConnectionId connection, const std::string& name) const {
+    return listeners_.at(connection).agenda.covers(name);
+  }
   // Brings the agendas up to date with the catalogue, and with what this peer lacks.
   void review();
   // Whether a neighbour has said that it has a version open. It is told of a bundle's latest patch, and of those that
@@ -92,6 +97,7 @@ class Announcer {
   const catalogue::Catalogue& catalogue_;
   const assemble::Assembler& assembler_;
   wire::PerNeighbour<Listener> listeners_;
+  std::vector<std::string> hastened_;
   std::set<std::string> sought_;    // the names under which this peer looks for holders
   std::uint64_t newest_count_ = 0;  // the catalogue's, at the last review
   HasNamed has_named_;
