@@ -90,6 +90,20 @@ TEST(Agenda, StopsGrowingOnceANeighbourThatIsStartingHasFoundItsHeads) {
   EXPECT_LT(hub.names().size() + laptop.names().size(), 40);
 }
 
+TEST(Agenda, TellsANewcomerTheNewestFirstAndTheRestInAnOrderOfItsOwn) {
+  std::set<std::string> told;
+  for (std::uint64_t salt = 1; salt <= 10; ++salt) {
+    End holder(500), newcomer(0);
+    holder.agenda = Agenda(holder.catalogue, Random::mix(salt));
+    for (int round = 0; round < 2; ++round) holder.tell(newcomer, 0), newcomer.tell(holder, 0);
+    holder.tell(newcomer, 1);
+    EXPECT_THAT(holder.names(), testing::Contains("day-499"));
+    holder.tell(newcomer, 2);
+    for (const std::string& name : holder.names()) told.insert(name);
+  }
+  EXPECT_GT(told.size(), 60);
+}
+
 TEST(Agenda, EndsWithEveryNameOfWhichTheNeighbourLacksAHead) {
   for (std::uint64_t seed = 1; seed <= 300; ++seed) {
     Random random(seed);

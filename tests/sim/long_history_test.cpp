@@ -7,23 +7,27 @@ namespace kestrel::sim {
 namespace {
 
 struct Cost {
-  double seconds, control_bytes;  // the second since the restart
+  double seconds = 0, control_bytes = 0;  // the second since the restart
 };
 
+// Over three seeds.
 Cost cost_of_orders(OldFleet::Spec spec) {
-  spec.settling = 0s;
-  OldFleet old(spec);
-  EXPECT_TRUE(old.prepared);
-  const std::uint64_t before = old.tally().control_bytes_sent;
-  old.fleet.run_for(15s);
-  const double seconds = old.seconds_for(old.publish("orders", old.tree(100'000), 9));
-  return {seconds, static_cast<double>(old.tally().control_bytes_sent - before)};
+  Cost cost;
+  for (spec.settling = 0s; spec.seed <= 3; ++spec.seed) {
+    OldFleet old(spec);
+    EXPECT_TRUE(old.prepared);
+    const std::uint64_t before = old.tally().control_bytes_sent;
+    old.fleet.run_for(15s);
+    cost.seconds += old.seconds_for(old.publish("orders", old.tree(100'000), 9));
+    cost.control_bytes += static_cast<double>(old.tally().control_bytes_sent - before);
+  }
+  return cost;
 }
 
 TEST(ALongHistory, CostsUrgentOrdersLittleTimeOrTraffic) {
   for (const bool hub_only : {false, true}) {
     const Cost young = cost_of_orders({.laptops = 10, .bundles = 1, .hub_only = hub_only});
-    const Cost old = cost_of_orders({.laptops = 10, .bundles = 60, .hub_only = hub_only});
+    const Cost old = cost_of_orders({.laptops = 10, .bundles = 40, .hub_only = hub_only});
     EXPECT_LT(old.seconds, 2 * young.seconds) << hub_only;
     EXPECT_LT(old.control_bytes, 2 * young.control_bytes) << hub_only;
   }

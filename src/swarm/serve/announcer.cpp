@@ -36,7 +36,8 @@ void Announcer::close(wire::Slot slot) {
 
 void Announcer::on_named(link::ConnectionId connection, const bundle::SignedHead& head, bool lacking) {
   Listener& listener = listeners_.at(connection);
-  if (lacking && !listener.agenda.covers(head->name)) listener.neighbour->hasten_news();
+  // Comparing may have used up the budget for news, and the neighbour knows nothing until it is answered.
+  if (lacking && catalogue_.topics().size() > catalogue::kFewHeads) listener.neighbour->hasten_news();
   listener.agenda.add(head->name);
   if (const catalogue::Version* own = lacking ? catalogue_.find(head.id()) : nullptr) listener.lacks.insert(own->slot);
 }
