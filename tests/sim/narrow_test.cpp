@@ -48,6 +48,26 @@ TEST(NarrowPath, ThatNarrowsUnderWayStillCostsSomeSeedsMuchTime) {
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(time, 1.3), "time");
 }
 
+// Its short messages arrive, so it seems to hear requests and to ignore them.
+TEST(NarrowPath, GetsNoParentAccused) {
+  struct Accusations final : Tap {
+    void on_event(Time /*now*/, Host& /*host*/, const node::Event& event) override {
+      count += std::holds_alternative<node::CulpritEvent>(event) ? 1 : 0;
+    }
+    int count = 0;
+  } accusations;
+  for (std::uint64_t seed = 1; seed <= 10; ++seed) {
+    Scenario scenario = flat_fleet(3, 1, 20, 60, 35);
+    for (HostSpec& host : scenario.hosts) host.link.delay_ms = 50;
+    scenario.seed = seed;
+    scenario.events = {narrowing(0, 0, 1000), narrowing(0, 1, 1000)};
+    Simulation fleet(scenario);
+    fleet.host(3).taps.push_back(&accusations);
+    ASSERT_TRUE(fleet.prime() && fleet.finish());
+  }
+  EXPECT_EQ(accusations.count, 0);
+}
+
 TEST(NarrowPath, PeersBehindSuchPathsStillRecode) {
   Scenario scenario = flat_fleet(1, 8, 20, 12);
   for (HostSpec& host : scenario.hosts) host.link.mtu = 1280;

@@ -314,6 +314,7 @@ void Connection::answer_size(Reader& question) {
   const std::uint16_t largest = size_witness_.largest_for(round);
   if (inbound_limit_ < kDatagramBytesMax || largest > kNarrowDatagramBytes)
     remote_.narrow = inbound_limit_ < kDatagramBytesMax;
+  remote_.loses_long = largest <= (remote_.narrow ? kSureBytes : kNarrowDatagramBytes) && inbound_limit_ > kSureBytes;
   Bytes message = compose(Signal::size_answer);
   message.push_back(round);
   Writer(message).fixed(largest);

@@ -120,6 +120,7 @@ struct Remote {
   Time woken_at = kLongAgo;        // when that last changed. Earlier silence means nothing
   Bytes credentials;               // from its hello, for trust::Gate
   std::optional<bool> narrow;      // whether the path from it is too narrow for kDatagramBytesMax, once that is known
+  bool loses_long = false;         // none of the long datagrams that it last asked about had arrived
   Time answered_at = kLongAgo;     // a ping of this end's, which shows that the way there works too
 
   // Which of the dialler's uplinks the connection is tied to, as a number that both ends know. Zero for none.

@@ -3,7 +3,6 @@
 namespace kestrel::link {
 namespace {
 
-constexpr std::size_t kSureBytes = 600;  // a handshake of this length got through
 // A flow is asked about rarely, unless it is so fast that a question costs nothing beside it.
 constexpr Duration kInterval = 5s, kFastInterval = 1s;
 constexpr std::size_t kFastDatagrams = 256;

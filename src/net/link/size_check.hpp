@@ -7,6 +7,8 @@
 
 namespace kestrel::link {
 
+constexpr std::size_t kSureBytes = 600;  // a handshake of this length got through
+
 // The sending end. While large datagrams leave, it asks now and then for the size of the largest that arrived. After a
 // miss it asks more often, each time behind new data or a filler of that size, and after many it lowers its limit. A
 // rare filler then looks for a wider path. Each question also tells the other end the limit.

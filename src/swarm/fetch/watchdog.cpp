@@ -53,7 +53,8 @@ void Watchdog::back_off(Time now, Parent& parent, bool broke_offer) const {
 
 void Watchdog::review(Time now, Parents& parents) {
   for (Parent& parent : parents) {
-    if (parent.reliability.review(now, !parent.neighbour->notes().unconfirmed())) {
+    // Over a path that drops long packets, an honest parent delivers nothing until it has found that out.
+    if (parent.reliability.review(now, !parent.neighbour->notes().unconfirmed() && !parent.remote().loses_long)) {
       const link::Remote& remote = parent.remote();
       accuser_.accuse(now, remote.id, remote.address, "offers data that it does not deliver");
     }
