@@ -31,6 +31,7 @@ void Membership::review(Time now) {
   directory_.forget_old(now);
   dialler_.set_access(access());
   const Time settled_at = now < settled_at_ ? settled_at_ : kNever;
+  for (const link::Address& newcomer : std::exchange(newcomers_, {})) dialler_.dial(now, newcomer, {}, true);
   explore(now, tally);
   review_at_ =
       std::min({now + review_gap(), settled_at, explore_.due(), post_ == Post::gateway ? insist_.due() : kNever});

@@ -21,7 +21,7 @@ constexpr double kNeighbourRate = 500;
 constexpr std::size_t kAffordableMin = 4;
 // A holder is worth dialling if it gives so many times the present rate, and soon makes up for the handshake.
 constexpr double kWorthMoving = 1.5, kHandshakeRate = 2000;
-constexpr std::size_t kSavedMax = 128;
+constexpr std::size_t kSavedMax = 128, kHeardNearbyMax = 4096, kGreeters = 4;
 
 constexpr Duration kSettleTime = 500ms;  // and three round trips
 constexpr Duration kInsistGapMax = 4s, kHungerGapMax = 4s;
@@ -83,9 +83,16 @@ void Membership::add_saved(Time now, const std::vector<link::Address>& addresses
 void Membership::add_nearby(const link::Address& address) {
   dialler_.add_spare({.access = Access::open, .address = address}, true);
   review_at_ = kLongAgo;
+  if (heard_nearby_.size() == kHeardNearbyMax) heard_nearby_.clear();
+  if (!heard_nearby_.insert(address).second || !resting_) return;
+  // It may be a courier, which rests too. A whole site hears its beacon, and a few are enough to meet it.
+  const std::size_t others =
+      std::max<std::size_t>(heard_nearby_.size(), std::ranges::count_if(neighbours_.all(), &Neighbour::near));
+  if (random_.below(others) < kGreeters) newcomers_.push_back(address);
 }
 
 void Membership::set_own_addresses(std::vector<link::Address> addresses) {
+  if (addresses != own_addresses_) heard_nearby_.clear();
   own_addresses_ = std::move(addresses);
   tend_soon();
 }

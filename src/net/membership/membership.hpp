@@ -201,6 +201,8 @@ class Membership final : Enclosures {
   Surroundings& surroundings_;
   std::string site_;
   std::vector<link::Address> own_addresses_;
+  std::set<link::Address> heard_nearby_;
+  std::vector<link::Address> newcomers_;  // among those, to be dialled though this peer rests
   Random random_;
   Allowance allowance_{endpoint_.counters()};
   Contacts contacts_{endpoint_, allowance_, *this};
