@@ -318,6 +318,30 @@ TEST_F(BehindOneFirewall, TheyDoSoWhenItComesUpInADownload) {
   EXPECT_TRUE(both(40s, [](const Host& host) { return host.share() == 1; }));
 }
 
+// As where a name has an IPv6 address, and the network carries none.
+TEST(Streams, AreNotKeptForASilentAddressOfAFirstContactThatAnswersAtAnother) {
+  Scenario scenario = flat_fleet(2, 1, 10, 1, 0);
+  Simulation fleet(scenario);
+  ASSERT_TRUE(fleet.prime() && fleet.finish());
+  struct NoUdpToSecondAddress final : Tap {
+    bool on_send(Time /*now*/, Host& /*host*/, const link::Address& to, Bytes& datagram) override {
+      segments += Streams::is_segment(datagram) ? 1 : 0;
+      return to != second || Streams::is_segment(datagram);
+    }
+    link::Address second;
+    int segments = 0;
+  } wall;
+  wall.second = fleet.network().address(1);
+  wall.second.ip[10] = 0xfe;
+  fleet.host(0).taps.push_back(&wall);
+  fleet.host(0).dials_streams = true;
+  fleet.host(0).set_contacts({wall.second, fleet.network().address(1)});
+  fleet.run_for(5min);
+  ASSERT_GT(std::exchange(wall.segments, 0), 0);
+  fleet.run_for(1h);
+  EXPECT_EQ(wall.segments, 0);
+}
+
 TEST(Streams, ThatAnswerLaterThanUdpAreClosed) {
   struct Gate final : Tap {
     bool on_send(Time /*now*/, Host& /*host*/, const link::Address& /*to*/, Bytes& datagram) override {

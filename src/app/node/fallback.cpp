@@ -29,12 +29,18 @@ void Fallback::set_contacts(Time now, const std::vector<link::Address>& contacts
   tell_membership(now);
 }
 
-// Nobody knows which first contact is behind a URL.
+// Until a stream has answered, nobody knows who is behind a URL, or which addresses are one machine's.
 bool Fallback::is_needed(const link::Address& stream) const {
   const link::Address plain = stream.by(0);
   if (endpoint_.is_own(plain)) return false;
-  return mode_ != Mode::udp ||
-         (std::ranges::count(by_udp_, plain) > 0 ? unreached_.contains(plain) : !unreached_.empty());
+  if (mode_ != Mode::udp) return true;
+  const auto answerer = answerers_.find(stream);
+  const auto serves_as_well = [&](const link::Address& contact) {
+    const auto other = answerers_.find(contact);
+    const bool is_same = answerer != answerers_.end() && other != answerers_.end() && other->second == answerer->second;
+    return (contact == plain || is_same) && !unreached_.contains(contact);
+  };
+  return !unreached_.empty() && std::ranges::none_of(by_udp_, serves_as_well);
 }
 
 void Fallback::tell_membership(Time now) {
@@ -65,6 +71,7 @@ void Fallback::on_reached(Time now, const link::Address& address, const link::Pe
   if (std::ranges::count(address.is_stream() ? by_stream_ : by_udp_, address) == 0) return;
   answerers_[address] = peer;
   if (!address.is_stream()) return on_deferred(now, address, {});
+  if (!is_needed(address)) tell_membership(now);
   for (const link::ConnectionId connection : endpoint_.connections_with(peer)) {
     const link::Remote& remote = endpoint_.remote(connection);
     const bool is_worse = mode_ == Mode::udp       ? remote.unanswered_since < now - kIdlePatience
@@ -78,7 +85,7 @@ void Fallback::on_deferred(Time now, const link::Address& address, Duration wait
   if (std::ranges::count(by_udp_, address) == 0) return;
   vouched_until_ = std::max(vouched_until_, now + 2 * wait);
   answered_at_[address] = now;
-  if (unreached_.erase(address) > 0 && mode_ == Mode::udp) tell_membership(now);
+  if (!unreached_.empty()) unreached_.erase(address), tell_membership(now);
   if (mode_ == Mode::blocked) set_mode(now, Mode::udp);
 }
 
