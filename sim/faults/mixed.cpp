@@ -2,6 +2,7 @@
 
 #include "core/disk/files.hpp"
 #include "fleet/verdict/sites.hpp"
+#include "sim/faults/ageing.hpp"
 #include "sim/faults/faults.hpp"
 #include "sim/faults/outcome.hpp"
 #include "sim/faults/seed.hpp"
@@ -41,21 +42,29 @@ constexpr auto kDeeds = std::to_array<Deed>({{"update", &Operators::update, 0.8}
 
 class Mixed {
  public:
-  Mixed(std::uint64_t seed, std::ostream* history)
-      : dice_(Random::mix(~seed)),
+  Mixed(std::uint64_t seed, bool aged, std::ostream* history)
+      : aged_(aged),
+        dice_(Random::mix(~seed)),
         link_dice_(Random::mix(seed ^ 0x7c9)),
         setting_dice_(Random::mix(seed + 0x5e7)),
+        age_dice_(Random::mix(seed + 0xa9ed)),
         trial_(draw_scenario(seed), history),
         faults_(trial_, dice_.next()) {}
 
   SeedOutcome run() {
     trial_.record.between_questions = 2s;  // a broadcaster's store gives notices without end
     vary_disks(trial_, dice_);
+    if (aged_) slow_down_syncs(trial_, age_dice_);
     if (has("fat")) format_as_fat();
     choose_bundles();
     for (Host& host : fleet_.hosts()) host.dials_streams = has("no_udp");
     trial_.begin();
     operators_.note_first_versions();
+    if (aged_) {
+      keep_bounding_memory(trial_, operators_);
+      live_through_a_past(trial_, operators_, age_dice_);
+      plan_changing_round_trips(fleet_, storm_, age_dice_);
+    }
     faults_.has_finished = [this, end = fleet_.now() + storm_ + kShortRunsOutlastStorm](const Host& host) {
       return fleet_.now() > end || outcome_.unreported(host).empty();
     };
@@ -115,6 +124,7 @@ class Mixed {
       ++result_.struck["narrow_paths"];
       add_narrow_paths(scenario, seconds_, dice);
     }
+    if (aged_) add_slow_disks(scenario, age_dice_);
     return scenario;
   }
 
@@ -431,10 +441,14 @@ class Mixed {
       trial_.history.violation(fleet_.now(), fleet_.host(host), "{}", text);
     }
     trial_.check_end();
+    for (const std::uint32_t host : trial_.honest()) {
+      if (aged_ && !excused_.contains(host) && trial_.history.violations().empty()) check_memory_at_rest(trial_, host);
+    }
   }
 
   SeedOutcome result_;
-  Dice dice_, link_dice_, setting_dice_;
+  bool aged_;
+  Dice dice_, link_dice_, setting_dice_, age_dice_;
   double seconds_ = dice_.log_between(3, 15);  // about what the first bundle would take without faults
   Duration storm_ = from_seconds(seconds_ * dice_.log_between(1, 8));
   Trial trial_;
@@ -455,6 +469,6 @@ class Mixed {
 
 }  // namespace
 
-SeedOutcome run_mixed(std::uint64_t seed, std::ostream* history) { return Mixed(seed, history).run(); }
+SeedOutcome run_mixed(std::uint64_t seed, bool aged, std::ostream* history) { return Mixed(seed, aged, history).run(); }
 
 }  // namespace kestrel::sim

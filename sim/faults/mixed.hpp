@@ -6,6 +6,6 @@
 
 namespace kestrel::sim {
 
-SeedOutcome run_mixed(std::uint64_t seed, std::ostream* history);
+SeedOutcome run_mixed(std::uint64_t seed, bool aged, std::ostream* history);
 
 }  // namespace kestrel::sim

@@ -72,11 +72,15 @@ model::Content Operators::content_of(const FileTree& tree) {
   return std::ranges::find(trees_, tree) - trees_.begin();
 }
 
+std::uint64_t Operators::scale_of(const std::string& name) const {
+  return scales_.contains(name) ? scales_.at(name) : trial_.fleet.scenario().bundle.bytes;
+}
+
 FileTree Operators::last_files(const std::string& name) {
   const std::vector<model::Version>& versions = bundles_[name].model.versions();
   if (!versions.empty() && versions.back().content != model::kNoFiles) return files(versions.back().content);
   BundleSpec spec = trial_.fleet.scenario().bundle;
-  spec.bytes = std::llround(spec.bytes * dice_.log_between(0.05, 1));
+  spec.bytes = std::llround(scale_of(name) * dice_.log_between(0.05, 1));
   spec.files = dice_.one_of({1, 4, 12});
   FileTree tree = make_tree(spec, dice_);
   const auto has_links = [&](std::uint32_t host) { return trial_.storage(host).disk.options().links; };
@@ -88,7 +92,7 @@ FileTree Operators::last_files(const std::string& name) {
 
 FileTree Operators::changed_files(const std::string& name) {
   FileTree tree = last_files(name);
-  change_tree(tree, std::llround(trial_.fleet.scenario().bundle.bytes * dice_.log_between(0.005, 0.3)), dice_);
+  change_tree(tree, std::llround(scale_of(name) * dice_.log_between(0.005, 0.3)), dice_);
   return tree;
 }
 
@@ -123,7 +127,7 @@ std::optional<bundle::SignedHead> Operators::run(std::uint32_t host, std::string
   fields.update(
       {{"command", verb}, {"id", version_name(*head)}, {"to", (*head)->audience}, {"priority", (*head)->priority}});
   trial_.history.record(now(), machine, "published", fields);
-  if (!content.trust->revoked().empty()) forbidden_.insert(head->id());
+  if (revoked_ && content.trust->revoked().size() > past_ids_) forbidden_.insert(head->id());
   return *head;
 }
 
@@ -146,6 +150,11 @@ bool Operators::publish(std::uint32_t host, const std::string& name, const FileT
 
 std::optional<std::uint32_t> Operators::draw_priority() {
   return dice_.chance(0.3) ? std::optional(dice_.from(1, 3)) : std::nullopt;
+}
+
+void Operators::begin(const std::string& name, std::uint64_t bytes) {
+  scales_[name] = bytes;
+  update(kOffice, name);
 }
 
 bool Operators::update(std::uint32_t host, const std::string& name) {
@@ -220,6 +229,13 @@ void Operators::decide(trust::Decision decision) {
   must(std::move(done));
   trial_.history.record(now(), office, "decided",
                         {{"revokes", !decision.revoked.empty()}, {"replaces", decision.retired.has_value()}});
+}
+
+void Operators::revoke_past_ids(std::uint32_t count) {
+  trust::Decision decision;
+  std::generate_n(std::back_inserter(decision.revoked), count, [&] { return crypto::public_key(draw_secret()); });
+  decide(decision);
+  past_ids_ += count;
 }
 
 void Operators::forge(std::uint32_t stolen, const std::string& name) {

@@ -24,6 +24,8 @@ class Operators final : Tap {
   // Once it has begun.
   void note_first_versions();
 
+  // The office publishes a new bundle, whose versions have up to about so many bytes.
+  void begin(const std::string& name, std::uint64_t bytes);
   // These return false if the product refuses, or signs nothing new.
   bool update(std::uint32_t host, const std::string& name);
   bool patch(std::uint32_t host, const std::string& name);
@@ -38,6 +40,9 @@ class Operators final : Tap {
   void set(trust::Settings settings) {
     decide({.serial = static_cast<std::uint64_t>(now().time_since_epoch() / 1ms), .settings = std::move(settings)});
   }
+
+  // Of machines that are long gone.
+  void revoke_past_ids(std::uint32_t count);
 
   // The thief publishes or withdraws with the office's key.
   void forge(std::uint32_t stolen, const std::string& name);
@@ -68,6 +73,7 @@ class Operators final : Tap {
   void publish_again(const std::string& name);
   void note(std::uint32_t host, const bundle::SignedHead& head, model::Version version);
   model::Content content_of(const FileTree& tree);
+  [[nodiscard]] std::uint64_t scale_of(const std::string& name) const;
   FileTree last_files(const std::string& name);
   FileTree changed_files(const std::string& name);
   FileTree patched_files(const std::string& name);
@@ -79,6 +85,7 @@ class Operators final : Tap {
   Trial& trial_;
   Dice dice_;
   std::map<std::string, Bundle> bundles_;
+  std::map<std::string, std::uint64_t> scales_;  // of those that are smaller than the first
   std::vector<FileTree> trees_{FileTree{}};
   std::map<std::uint32_t, crypto::Secret> keys_{{kOffice, Content::publisher_key()}};
   crypto::Secret recovery_ = draw_secret();
@@ -86,6 +93,7 @@ class Operators final : Tap {
   std::map<std::uint32_t, link::PeerId> ids_;  // at each host's last start
   std::optional<bundle::VersionId> forged_;
   std::optional<std::uint32_t> revoked_;
+  std::size_t past_ids_ = 0;               // that were revoked before it
   std::set<bundle::VersionId> forbidden_;  // to that host
 };
 

@@ -96,7 +96,7 @@ std::vector<std::string> situations() {
 SeedOutcome run_seed(std::uint64_t seed, const SeedOptions& options) {
   SeedOutcome outcome;
   try {
-    if (options.mixed) return run_mixed(seed, options.history);
+    if (options.mixed || options.aged) return run_mixed(seed, options.aged, options.history);
     if (!run_theft(seed, options, outcome)) run_trial(seed, options, outcome);
   } catch (const std::exception& error) {
     outcome.violations.push_back(std::string("exception: ") + error.what());

@@ -20,6 +20,7 @@ struct SeedOptions {
   bool behind_relays = false;  // the camp is
   bool broadcast = false;      // as on_channel, and the first source broadcasts
   bool mixed = false;          // see mixed.hpp. Such a seed chooses all for itself
+  bool aged = false;           // as mixed, with what ageing.hpp adds
 };
 
 struct SeedOutcome {

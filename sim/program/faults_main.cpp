@@ -19,7 +19,7 @@ struct Options {
   std::uint32_t count = 1;
   unsigned threads = std::thread::hardware_concurrency();
   std::vector<std::string> only;
-  bool on_channel = false, behind_relays = false, broadcast = false, mixed = false;
+  bool on_channel = false, behind_relays = false, broadcast = false, mixed = false, aged = false;
   std::string histories;
   bool fail_fast = false;
 };
@@ -47,7 +47,7 @@ int run(const Options& options) {
     if (!options.histories.empty()) history.open(fmt::format("{}/{}.jsonl", options.histories, seed));
     const SeedOutcome outcome =
         run_seed(seed, {options.only, history.is_open() ? &history : nullptr, options.on_channel, options.behind_relays,
-                        options.broadcast, options.mixed});
+                        options.broadcast, options.mixed, options.aged});
 
     const std::scoped_lock guard(mutex);
     for (const auto& [name, count] : outcome.struck) struck[name] += count;
@@ -88,6 +88,8 @@ int main(int argc, char** argv) {
       ->check(CLI::IsMember(kestrel::sim::situations()));
   app.add_flag("--mixed", options.mixed, "Run the mixed seeds, in which the features meet each other")
       ->excludes("--broadcast", "--on-channel", "--behind-relays", "--only");
+  app.add_flag("--aged", options.aged, "Add a past, slow disks, changing round trips and a bound on memory")
+      ->needs("--mixed");
   app.add_option("--histories", options.histories, "Write each seed's history to SEED.jsonl in this folder")
       ->check(CLI::ExistingDirectory);
   app.add_flag("--fail-fast", options.fail_fast, "Start no more seeds after a failure");

@@ -29,6 +29,10 @@ INSTANTIATE_TEST_SUITE_P(OnceFailed, MixedSeed, testing::Values(59, 60, 117, 510
 INSTANTIATE_TEST_SUITE_P(WithNoWayToAHolder, MixedSeed, testing::Values(267, 31135, 31742, 31893, 41131),
                          testing::PrintToStringParamName());
 
+class AgedSeed : public testing::TestWithParam<int> {};
+TEST_P(AgedSeed, EndsAsTheModelSays) { EXPECT_THAT(run_seed(GetParam(), {.aged = true}).violations, IsEmpty()); }
+INSTANTIATE_TEST_SUITE_P(Each, AgedSeed, testing::Values(3, 4, 5), testing::PrintToStringParamName());
+
 // A laptop once gave up packets here though a copy fitted, and then counted a file that its correction had taken over.
 TEST(MixedSeeds, KeepThePacketsOfAReplacedVersionAndUncountItsFile) {
   EXPECT_THAT(run_seed(31336, {.mixed = true}).violations, IsEmpty());

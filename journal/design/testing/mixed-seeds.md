@@ -39,6 +39,15 @@ Those two cuts now end with the calm, and only at a one-way site. No die is thro
 an outage of its broadcast, and all nine do. An uplink that is dead only outwards stays dead. The other way, to let TCP or the second uplink leave the site, would have fed the whole
 camp without its broadcast.
 
+## Aged seeds
+
+`--aged` has dice of its own, so the plain mixed seeds are as they were. Slow disks and settings were in those already, but no more than four bundles and eight settings.
+
+- A seed costs 10 to 100 s, mostly because the checker runs `status` and `verify` for each report, and those check every signature of the past.
+- The bundles are far below the peer's budget of memory. So the bound goes by the bundles, and can show only a leak or a copy for each child. Benchmarks must show the rest.
+- In the first form, a past bundle that was published again after a harm grew to the size of the main one, which was not meant. Of 24 seeds, one then had 40 bundles with about 4 MB on
+  one lossy channel in 256-byte symbols, and was still moving at about 4 kB/s when its 15 minutes ended. That crawl was not traced.
+
 ## On b96d476
 
 Seeds 16, 17 and 21 of the first 40 fail there, each with a machine that never finishes. They were not traced.

@@ -66,6 +66,7 @@ struct NodeStatus {
   std::uint64_t foreign_initiations = 0;  // those of them that look like a dial with another fleet's secret
   std::uint64_t segments_failed = 0, peers_shunned = 0;
   std::uint64_t buffer_drops = 0;  // datagrams for which this machine's receive buffer had no room
+  std::uint64_t buffer_bytes = 0;  // of the segments that it is fetching, writing or serving
   WayIn way_in = WayIn::udp;
   bool paused = false;
   census::Passage passage;

@@ -606,6 +606,7 @@ NodeStatus Node::status(Time now) const {
           .segments_failed = swarm.assembler().failures(),
           .peers_shunned = swarm.reputation().convictions(),
           .buffer_drops = parts_->ports_.buffer_drops(),
+          .buffer_bytes = swarm.assembler().used_bytes() + swarm.uploader().held_bytes(),
           .way_in = parts_->fallback_.way_in(),
           .paused = parts_->steering_.limits.paused,
           .passage = parts_->steering_.passage(),

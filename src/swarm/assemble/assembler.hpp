@@ -126,6 +126,8 @@ class Assembler {
   [[nodiscard]] bool wanting() const { return std::ranges::any_of(assemblies_, &Assembly::wanting); }
   [[nodiscard]] Time gained_at() const;
   [[nodiscard]] Room room() const;
+  // By pieces and unwritten segments.
+  [[nodiscard]] std::uint64_t used_bytes() const;
   // What pieces and unwritten segments leave of the peer's one budget of memory, for the blobs that it serves.
   [[nodiscard]] std::uint64_t spare_bytes() const;
   [[nodiscard]] bool disk_behind() const { return disk_load() >= 1; }
@@ -163,7 +165,6 @@ class Assembler {
     std::map<bundle::BlobRef, std::shared_ptr<const Piece>> pieces;
   };
 
-  [[nodiscard]] std::uint64_t used_bytes() const;
   // Makes an empty piece, and enters it in the assembly.
   std::shared_ptr<Piece> open_piece(Time now, Assembly& assembly, const BlobId& id, const bundle::BlobRef& blob);
   // Takes the piece out of its assembly, which may destroy it. `next` is for its segment, if it is one.
