@@ -121,7 +121,7 @@ def test_through_a_proxy_that_wants_a_password(world):
     assert "secret" not in refused.log()
 
 
-def test_a_laptop_with_hours_leaves_only_seconds_of_data_in_a_proxy(world):
+def test_a_laptop_whose_hours_end_soon_leaves_only_seconds_of_data_in_a_proxy(world):
     """What the proxy holds when the hours end still crosses the link. This one takes 4 s for each MB."""
     write_random(world.bundle, 20_000_000)
     world.source()
@@ -129,7 +129,7 @@ def test_a_laptop_with_hours_leaves_only_seconds_of_data_in_a_proxy(world):
     settings.write_text("Port 3128\nListen 192.168.1.1\nConnectPort 443\nLogLevel Error\n")
     world.serve(world.router, 3128, "tinyproxy", "-d", "-c", settings)
     slow_down(world.router, "lan", "2mbit")
-    world.laptop("--proxy", "192.168.1.1:3128", "--hours", hours_from_now(-1, 1))
+    world.laptop("--proxy", "192.168.1.1:3128", "--hours", hours_from_now(-1, 0.2))
     held = []
 
     def has_measured():

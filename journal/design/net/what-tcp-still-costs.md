@@ -17,6 +17,39 @@ behind stalled ones ([the earlier page](streams-over-tcp.md) has those runs). So
 
 `TCP_THIN_LINEAR_TIMEOUTS` gained nothing with 40 MB: 59.3 to 62.3 s at 100 ms, and 76.9 to 81.5 s at 600 ms.
 
+### Where the link's time goes
+
+That guess about repeated segments was wrong. A later rig passed the packets between two namespaces by tun devices, with 10 Mbit/s, a queue of 200 ms and loss in both directions,
+and told new segments from repeated ones by their numbers. One laptop fetched 100 MB from three sources. The shares are of the link's time between 10 and 90% of the run. The machine was busy.
+
+| Round trip, loss | Seconds | New | Repeated | Idle | Dropped at the queue | New bytes over the bundle |
+|---|---|--:|--:|--:|--:|--:|
+| 100 ms, none | 91 | 100% | 0 | 0 | 89% | 1.09 |
+| 100 ms, 30% | 140 | 69% | 1.2% | 0 | 32% | 1.12 |
+| 300 ms, none | 98 | 98% | 0 | 2% | 92% | 1.14 |
+| 300 ms, 30% | 145 | 68% | 0.9% | 2% | 34% | 1.16 |
+| 600 ms, none | 102 | 95% | 0 | 5% | 96% | 1.14 |
+| 600 ms, 30% | 162, 163, 172 | 66 to 67% | 0.7% | 3 to 5% | 30 to 36% | 1.20 to 1.27 |
+| The same, 300 MB | 455 | 67% | 0.7% | 4% | 32% | 1.21 |
+
+So TCP itself does not forbid 1.5. With 200 plain connections under BBR, 68.2% of the link was new at 600 ms, which is 1.47, and with 72 it was 65.8%. With 32 under CUBIC it was 4.9%.
+Two things are ours:
+
+- **The lanes overflow the queue.** That adds to the loss, so more lanes stall for 12 s and are closed, with all that had arrived behind their gaps. Under `--down 7mbit`, which just fills the link, 1% was dropped and 1.16 copies came.
+- **The start takes about 16 s with loss, and 7 without.** TCP, TLS, WebSocket, the link's handshake and the index follow each other. That alone uses up the 5% of slack in any run under three minutes.
+
+| Attempt | 600 ms, 30% | Why it was not taken |
+|---|---|---|
+| A window over a stream's lanes that aims at a short queue (`WIN=0.1` in [this patch](what-tcp-still-costs-knobs.patch)) | 150, 151, 154, 155, and 104 without loss. Under 4% dropped | At 100 ms it took 199 s, since lost acknowledgments pass for a queue. It would also give way to any other TCP |
+| The same, but it opens when it cannot empty the queue ([patch](what-tcp-still-costs-window.patch), with `NOQ=1 PAT=20`) | 167, 167, 168. An earlier form took 159 to 166 | One stream that opens spoils it for all three. At 300 ms the run without loss took 121 s |
+| A lane may stall for 30 s, and a packet for 16 | 159, 160, 171 | No clear gain |
+| The same, and a lane with 48 segments behind a gap gets no more | 157, 158, 159 | The middle of the run is 1.43, but the whole is 1.56, and a dead path is noticed 18 s later |
+| Only that limit, of 48 or else four times a lane's mean flight | 162, 165, 166. With 300 MB 445 and 450, against 278 | No clear gain |
+| `TCP_QUICKACK` after each read | 174 | No gain |
+
+**The promise is still broken at 600 ms (1.6), and marginal at 100 and 300 (1.54 and 1.48).** The first attempt shows the way. It needs a better sign of a queue than the kernel's smoothed
+round trips. The receiver has one, in the least delay of recent packets, and could set its grant by that.
+
 ## Two more false alarms
 
 | Alarm | The rule now |

@@ -68,8 +68,12 @@ void Steering::review(Time now, const Spending& spending, bool metered, bool wan
   rules_.spent = allowance_left() == 0;
   rules_.has_hours = passage_.hours.has_value();
   passage_.wait = counts && rules_.spent ? Wait::allowance : Wait::none;
-  if (passage_.hours && !trust::Hours::of(*passage_.hours).contain(spending.minute_of_day(now)))
-    passage_.wait = Wait::hours;
+  const auto is_shut_in = [&](std::uint64_t minutes) {
+    return passage_.hours && !trust::Hours::of(*passage_.hours).contain(spending.minute_of_day(now) + minutes);
+  };
+  if (is_shut_in(0)) passage_.wait = Wait::hours;
+  constexpr std::uint64_t kDrainMinutes = 15;  // for a proxy's few megabytes to cross a thin link
+  rules_.hours_end_soon = is_shut_in(kDrainMinutes);
   rules_.in_hours = passage_.wait != Wait::hours;
   rules_.serves_outside = passage_.wait == Wait::none;
   rules_.fetches_outside = rules_.serves_outside && !(counts && wanting_since_ > now - kHearSiteFor);

@@ -23,7 +23,7 @@ link::Carrier Tolls::weigh(wire::Neighbour& neighbour) const {
   const std::size_t first_route = neighbour.toll().first_route;
   neighbour.set_toll({.metered = metered,
                       .spared = metered && !rules_.metered,
-                      .timed = rules_.has_hours,
+                      .timed = rules_.hours_end_soon,
                       .apart = is_limited && is_apart,
                       .routed = carrier.reach != CarrierReach::lan,
                       .first_route = first_route != 0 ? first_route : carrier.route});

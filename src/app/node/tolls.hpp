@@ -13,7 +13,7 @@ struct Rules {
   bool fetches_outside = true, serves_outside = true;  // by the way out that this peer goes by
   bool metered = false;                                // that way is, so outsiders get only what was published here
   std::optional<bool> all_metered;                     // a setting speaks for every link
-  bool has_hours = false, in_hours = true;
+  bool has_hours = false, in_hours = true, hours_end_soon = false;
   bool spent = false;              // the whole allowance
   std::vector<std::string> first;  // patterns
   Priorities priorities;

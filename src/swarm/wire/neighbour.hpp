@@ -32,7 +32,7 @@ class Neighbour {
   struct Toll {
     bool metered = false;
     bool spared = false;          // it is metered, and this peer has a free one
-    bool timed = false;           // this peer has hours
+    bool timed = false;           // this peer's hours end soon
     bool apart = false;           // it is an outsider, however short its round trip
     bool routed = false;          // it is not on the LAN, whatever was heard there or said of it
     std::size_t first_route = 0;  // as in link::Carrier
