@@ -110,6 +110,7 @@ TrustService::TrustService(host::Daemon& daemon, const std::string& state, const
   if (const auto saved = records::take_over_trust(disk_, state, gate.records());
       saved->summary() != gate.records()->summary())
     gate.offer(host::now(), to_bytes(saved->bytes()));  // the first reading has failed
+  records::set_room_aside_for_trust(disk_, state);
   gate.keep(&met_);
   daemon_.idle_node().census().set_card_listener([this](const census::Card& card) { met_.add(acquaintance_on(card)); });
 }

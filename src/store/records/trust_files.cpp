@@ -9,6 +9,30 @@ namespace {
 
 constexpr std::string_view kMachinesLine = "kestrel machines 1\n";
 constexpr const char *kVoidedSuffix = ".voided", *kOwnSuffix = ".revoked", *kListedSuffix = ".listed";
+constexpr std::size_t kRoomBytes = 512 << 10;  // enough to list 5,000 members three times over
+constexpr std::uint64_t kFreeForRoomMin = 16 * kRoomBytes;
+
+std::string room_path(const std::string& state) { return disk::join(state, "room-for-trust"); }
+
+// It is written in place, which takes no new block.
+Status save_in_room(disk::FileSystem& disk, const std::string& state, ByteView records) {
+  Bytes bytes;
+  Writer(bytes).fixed(static_cast<std::uint32_t>(records.size()));
+  Writer(bytes).raw(records);
+  const auto file = KESTREL_TRY(disk.open(room_path(state), disk::Access::write));
+  if (bytes.size() > kRoomBytes) return failure(Error::Kind::no_space, "the trust records have outgrown their room");
+  KESTREL_TRY(file->write(0, bytes));
+  return file->sync();
+}
+
+Result<Bytes> read_room(disk::FileSystem& disk, const std::string& state) {
+  const auto file = KESTREL_TRY(disk.open(room_path(state), disk::Access::read));
+  std::array<std::uint8_t, sizeof(std::uint32_t)> size{};
+  KESTREL_TRY(disk::read_exactly(*file, 0, size));
+  Bytes records(std::min<std::size_t>(Reader(size).fixed<std::uint32_t>(), kRoomBytes));
+  KESTREL_TRY(disk::read_exactly(*file, size.size(), records));
+  return records;
+}
 
 std::set<trust::Key> read_machines(disk::FileSystem& disk, const std::string& path) {
   const Bytes bytes = read_trust_file(disk, path);
@@ -105,8 +129,10 @@ trust::SharedRecords read_trust(disk::FileSystem& disk, const std::string& state
   for (const std::string& path : trust_paths(state, known->fleet())) {
     if (trust::SharedRecords more = with_file(disk, path, *known)) known = std::move(more);
   }
-  const Bytes spare = read_trust_file(disk, spare_copy_of(trust_path(state, known->fleet(), TrustFile::heard)));
-  if (!spare.empty() && trust::Summary::of(spare) != known->summary()) known = known->merged(spare).value_or(known);
+  for (const Bytes& spare : {read_trust_file(disk, spare_copy_of(trust_path(state, known->fleet(), TrustFile::heard))),
+                             read_room(disk, state).value_or(Bytes{})}) {
+    if (!spare.empty() && trust::Summary::of(spare) != known->summary()) known = known->merged(spare).value_or(known);
+  }
   if (known->retired().empty()) return known;
   const trust::Keys voided = read_all_voided(disk, state, *known);
   return voided.empty() ? known : known->upholding(voided, read_own_id(disk, state).value_or(trust::Key{}));
@@ -134,12 +160,20 @@ Status save_trust(disk::FileSystem& disk, const std::string& state, const trust:
   const std::string path = trust_path(state, records.fleet(), file);
   std::set<trust::Key> voided = read_voided(disk, state, path, records);
   std::ranges::copy(records.upheld(), std::inserter(voided, voided.end()));
-  KESTREL_TRY(save_machines(disk, path + kVoidedSuffix, voided));
   const auto save = [&](const std::string& as) {
     return disk::replace_file(disk, as, records.bytes(), disk::Access::create_private);
   };
-  KESTREL_TRY(save(path));
-  return file == TrustFile::heard ? save(spare_copy_of(path)) : Status{};
+  Status saved = save_machines(disk, path + kVoidedSuffix, voided);
+  if (saved) saved = save(path);
+  if (file != TrustFile::heard) return saved;
+  if (!saved && !std::ranges::equal(read_room(disk, state).value_or(Bytes{}), records.bytes()))
+    std::ignore = save_in_room(disk, state, records.bytes());
+  return saved ? save(spare_copy_of(path)) : saved;
+}
+
+void set_room_aside_for_trust(disk::FileSystem& disk, const std::string& state) {
+  if (!disk.stat(room_path(state)) && disk.free_bytes(state).value_or(0) >= kFreeForRoomMin)
+    std::ignore = disk::replace_file(disk, room_path(state), Bytes(kRoomBytes), disk::Access::create_private);
 }
 
 VoidedRevocations find_voided_revocations(disk::FileSystem& disk, const std::string& state,

@@ -33,7 +33,10 @@ trust::SharedRecords read_trust(disk::FileSystem& disk, const std::string& state
 bool is_trust_file_damaged(disk::FileSystem& disk, const std::string& path, const trust::Records& known);
 // Like read_trust(), for whoever has locked the state folder, before it first saves TrustFile::heard.
 trust::SharedRecords take_over_trust(disk::FileSystem& disk, const std::string& state, trust::SharedRecords known);
+// If TrustFile::heard cannot be saved, the records go into the room that was set aside, where read_trust() finds them.
 Status save_trust(disk::FileSystem& disk, const std::string& state, const trust::Records& records, TrustFile file);
+// For whoever has locked the state folder. It does nothing on a disk that is nearly full.
+void set_room_aside_for_trust(disk::FileSystem& disk, const std::string& state);
 
 // A replacement voids the old key's revocations, and repeats only those that it has heard of. These are the others that
 // this state folder knew, and on which `records` have not ruled since.

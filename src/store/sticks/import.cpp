@@ -570,8 +570,12 @@ Status take_trust_records(disk::FileSystem& disk, const ImportRequest& request, 
   const trust::SharedRecords none = trust::Records::none(fleet.publisher, fleet.trust->recovery());
   if (fleet.trust->summary() != records::read_trust(disk, request.state, none)->summary()) {
     KESTREL_TRY(disk::make_folders(disk, request.state));
-    KESTREL_TRY(records::save_trust(disk, request.state, *records::take_over_trust(disk, request.state, fleet.trust),
-                                    records::TrustFile::heard));
+    const trust::SharedRecords all = records::take_over_trust(disk, request.state, fleet.trust);
+    const Status saved = records::save_trust(disk, request.state, *all, records::TrustFile::heard);
+    if (!saved &&
+        records::read_trust(disk, request.state, trust::Records::none(all->fleet(), all->recovery()))->summary() !=
+            all->summary())
+      return saved;
   }
   std::multimap<std::string, Error> untrusted;  // by name
   for (Parcel& parcel : std::exchange(parcels, {})) {
@@ -745,8 +749,10 @@ Result<Outcome> import_bundles(disk::FileSystem& disk, const ImportRequest& give
                    shown(request.state));
   }
   KESTREL_TRY(records::check_state_format(disk, request.state));
-  KESTREL_TRY(take_trust_records(disk, request, informed, parcels, outcome));
-  KESTREL_TRY(note_set_only(disk, request, informed));
+  const Status taken = take_trust_records(disk, request, informed, parcels, outcome);
+  if (!taken && taken.error().kind == Error::Kind::no_space) return Outcome{.failed = {taken.error()}};
+  KESTREL_TRY(taken);
+  if (const Status noted = note_set_only(disk, request, informed); !noted) outcome.failed.push_back(noted.error());
   KESTREL_TRY(hide_unrecorded(disk, request, *informed.trust));
   KESTREL_TRY(take_away_ended(disk, request, {}));
   const std::vector<bundle::SignedHead> heads = heads_of(parcels), heard = heard_among(disk, request, heads);
@@ -762,6 +768,7 @@ Result<Outcome> import_bundles(disk::FileSystem& disk, const ImportRequest& give
   KESTREL_TRY(take_away_ended(disk, request, heads));
   if (const Status kept = remember(disk, request, heard); !kept) outcome.failed.push_back(kept.error());
   if (outcome.carried.empty()) return outcome;
+  records::set_room_aside_for_trust(disk, request.state);
   if (const Status told = name_bundles_behind(disk, request, heads, outcome); !told)
     outcome.failed.push_back(told.error());
   return outcome;
