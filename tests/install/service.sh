@@ -22,7 +22,9 @@ kestrel publish /usr/share/common-licenses --name licenses --key keys/publisher.
 wait_for out/licenses
 diff -r /usr/share/common-licenses out/licenses
 
+chmod 750 /var/lib/kestrel
 systemctl restart kestrel
+[[ $(stat -c %a /var/lib/kestrel) == 750 ]]
 kestrel verify
 kestrel status
 [[ $(systemctl show --value -p NRestarts kestrel) == 0 && -z $(find /var/lib/kestrel ! -user kestrel) ]]
