@@ -6,6 +6,7 @@
 
 #include "app/cli/text.hpp"
 #include "app/cli/values.hpp"
+#include "app/host/clock.hpp"
 #include "app/host/system.hpp"
 #include "net/trust/records.hpp"
 #include "store/publish/secrets.hpp"
@@ -130,6 +131,12 @@ std::string Fleet::fingerprint() const {
   const crypto::Hash hash =
       crypto::Hasher().update(as_bytes("kestrel fleet fingerprint")).update(publisher).update(secret).finish();
   return to_hex(ByteView(hash).first(4));
+}
+
+bool Fleet::is_new() const {
+  constexpr std::uint64_t kNewSeconds = 3600;
+  const std::uint64_t today = host::calendar_seconds();
+  return today >= made_s && today - made_s < kNewSeconds;
 }
 
 Result<crypto::Secret> read_publisher_key(const std::string& path, const trust::Records& records) {

@@ -24,6 +24,8 @@ struct Fleet {
   [[nodiscard]] std::string with_trust_settings(const std::string& file) const;
   // Eight digits that are equal where the keys are, and safe to read out or log.
   [[nodiscard]] std::string fingerprint() const;
+  // Whether it has hardly had time for a past.
+  [[nodiscard]] bool is_new() const;
 };
 
 // Refuses a key that is no publisher's by those records.

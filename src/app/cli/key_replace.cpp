@@ -15,7 +15,8 @@
 namespace kestrel::cli {
 namespace {
 
-constexpr Duration kAwaitHeadsFor = 10s, kRequestEvery = 500ms;
+constexpr Duration kAwaitHeadFor = 10s, kRequestEvery = 2s, kAwaitListFor = 2min;
+constexpr std::size_t kRequestsMax = 16;  // at a time, or their answers would swamp a thin link
 
 // The old key's versions, by what becomes of them.
 struct Legacy {
@@ -62,6 +63,7 @@ class KeyReplace final : public Command {
           "has not heard of would be hidden for good. Mend the link, or give --peer with a member that has the "
           "newest versions. If a first contact has gone for good, take it out of fleet.toml");
     }
+    KESTREL_TRY(await_lists());
     const Legacy legacy = KESTREL_TRY(sort_versions(old));
 
     // The old key's decisions go with it, so this one repeats them.
@@ -133,54 +135,117 @@ class KeyReplace final : public Command {
     return found;
   }
 
+  // A card has no room for many bundles, so only a list names them all.
+  Status await_lists() {
+    const auto any_row = [&](auto is_such) {
+      return std::ranges::any_of(deciding_.census().view(host::now()).rows, is_such);
+    };
+    const auto has_list = [](const census::Row& row) { return row.status.list != nullptr; };
+    const auto lacks_list = [](const census::Row& row) {
+      return !row.status.list && (row.unheard_for == 0s ? row.status.needs_list() : row.status.list_outlasts_it());
+    };
+    const auto has_enough = [&] { return any_row(has_list) || !any_row(lacks_list); };
+    KESTREL_TRY(deciding_.watch_until(kAwaitHeadFor, [&] { return !any_row(lacks_list); }));
+    KESTREL_TRY(deciding_.watch_until(kAwaitListFor, has_enough));
+    if (has_enough()) return {};
+    return failure(Error::Kind::not_found,
+                   "nothing is signed: no machine has sent its list of bundles, so some could be hidden for good. Try "
+                   "again, or give --peer with a member that is easier to reach");
+  }
+
   // Those that stand, of each bundle that the fleet's cards name. During a trial there are several.
   Result<std::vector<bundle::SignedHead>> ask_for_heads() {
     census::Census& census = deciding_.census();
-    std::vector<census::ListedHead> awaited;
-    std::set<census::SharedList> lists;
-    std::set<std::string> names;
-    for (const census::Row& row : census.view(host::now()).rows) {
-      for (const census::Holding& holding : row.status.holdings) {
-        if (names.insert(holding.bundle).second) awaited.push_back({.bundle = holding.bundle});
-      }
-      if (row.status.list && lists.insert(row.status.list).second)
-        std::ranges::copy(row.status.list->heads(), std::back_inserter(awaited));
-    }
     std::vector<bundle::SignedHead> heads;
+    std::set<std::string> asked;
+    std::string last_asked;
     Time ask_at = kLongAgo;
-    KESTREL_TRY(deciding_.watch_until(kAwaitHeadsFor, [&] {
+    const auto take_and_ask = [&] {
       for (const Bytes& bytes : census.take_heads()) {
-        auto parsed = bundle::SignedHead::parse_any_signer(bytes, deciding_.fleet().publisher);
-        if (!parsed) continue;
-        const bundle::Head& head = *heads.emplace_back(std::move(*parsed));
-        std::erase_if(awaited, [&](const census::ListedHead& it) {
-          const bool is_settled = it.number <= head.number && bundle::includes(head.audience, it.audience);
-          return it.bundle == head.name && (is_settled || it.number == 0);
-        });
+        auto head = bundle::SignedHead::parse_any_signer(bytes, deciding_.fleet().publisher);
+        if (head && std::ranges::count(heads, head->id(), &bundle::SignedHead::id) == 0) heads.push_back(*head);
       }
-      if (const Time now = host::now(); now >= ask_at) {
-        ask_at = now + kRequestEvery;
-        names.clear();
-        for (const census::ListedHead& one : awaited) {
-          if (names.insert(one.bundle).second) census.request_head(now, one.bundle);
-        }
+      const std::set<std::string> awaited = find_unheard(heads, /*by_any=*/true);
+      std::erase_if(asked, [&](const std::string& one) { return !awaited.contains(one); });
+      if (host::now() >= ask_at) asked.clear();
+      // In turn, since nobody in reach may have some of them.
+      while (asked.size() < std::min(awaited.size(), kRequestsMax)) {
+        const auto next = awaited.upper_bound(last_asked);
+        last_asked = next != awaited.end() ? *next : *awaited.begin();
+        if (!asked.insert(last_asked).second) continue;
+        census.request_head(host::now(), last_asked);
+        ask_at = host::now() + kRequestEvery;
       }
       return awaited.empty();
-    }));
+    };
+    for (std::size_t had = SIZE_MAX; std::exchange(had, heads.size()) != heads.size();)
+      KESTREL_TRY(deciding_.watch_until(kAwaitHeadFor, [&] { return take_and_ask() || heads.size() > had; }));
     return heads;
   }
 
-  // The earlier versions that machines still have, back to the last that was signed on another machine than this head.
-  void keep_those_in_use(const bundle::SignedHead& head, Legacy& legacy) {
-    const bundle::Ancestry& past = head->ancestry;
-    const auto own = std::ranges::subrange(past.marks.begin(), std::ranges::find_first_of(past.marks, past.handovers));
+  // The bundles for which the cards name a version that those heads do not reach. A machine that is off cannot give a
+  // head, so without `by_any` it is enough that its bundle has some.
+  std::set<std::string> find_unheard(std::span<const bundle::SignedHead> heads, bool by_any) {
+    std::multimap<std::string_view, const bundle::Head*> by_name;
+    for (const bundle::SignedHead& head : heads) by_name.emplace(head->name, &*head);
+    std::set<std::string> unheard;
+    const auto check = [&](const std::string& one, std::uint64_t number, const bundle::Audience& audience) {
+      const auto [first, end] = by_name.equal_range(one);
+      const auto reaches = [&](const auto& it) {
+        return number == 0 || (number <= it.second->number && bundle::includes(it.second->audience, audience));
+      };
+      if (std::none_of(first, end, reaches)) unheard.insert(one);
+    };
+    std::set<std::pair<census::SharedList, bool>> lists;
     for (const census::Row& row : deciding_.census().view(host::now()).rows) {
       for (const census::Holding& it : row.status.holdings) {
-        if (it.bundle != head->name || it.number >= head->number) continue;
-        const crypto::Hash token = bundle::kept_token(it.version_id, it.bundle, it.number);
+        if (it.obstacle != census::Obstacle::untrusted) check(it.bundle, 0, {});
+      }
+      const bool can_give = by_any || row.unheard_for == 0s;
+      if (!row.status.list || !lists.emplace(row.status.list, can_give).second) continue;
+      for (const census::ListedHead& it : row.status.list->heads())
+        check(it.bundle, can_give ? it.number : 0, it.audience);
+    }
+    return unheard;
+  }
+
+  // Whatever is not kept is hidden for good, so the operator must have had the choice.
+  Status check_has_heard_all(std::span<const bundle::SignedHead> heads) {
+    std::set<std::string> unheard = find_unheard(heads, /*by_any=*/false);
+    for (const std::string& one : drop_) unheard.erase(one);
+    if (!unheard.empty()) {
+      return failure(Error::Kind::not_found,
+                     "nothing is signed: no machine in reach has sent the newest version of {}, which would be hidden "
+                     "for good. Try again, give --peer with a member that has it, or give --drop NAME",
+                     fmt::join(unheard, ", "));
+    }
+    if (!heads.empty() || !drop_.empty() || deciding_.fleet().is_new()) return {};
+    return failure(Error::Kind::not_found,
+                   "nothing is signed: no machine in reach knows any bundle, so all that the laptops have would be "
+                   "hidden for good. Try again once a laptop has reached a first contact. If nothing is to be kept, "
+                   "give --drop with any name");
+  }
+
+  // The earlier versions that machines still have, back to the last that was signed on another machine than those
+  // heads.
+  void keep_those_in_use(std::span<const bundle::SignedHead> heads, Legacy& legacy) {
+    std::set<std::tuple<std::string, std::uint64_t, std::uint64_t>> in_use;
+    for (const census::Row& row : deciding_.census().view(host::now()).rows) {
+      for (const census::Holding& it : row.status.holdings) in_use.emplace(it.bundle, it.number, it.version_id);
+      if (!row.status.list) continue;  // which has what its card has no room for
+      for (const census::ListedHead& it : row.status.list->heads())
+        in_use.emplace(it.bundle, it.number, census::short_id(it.id));
+    }
+    for (const bundle::SignedHead& head : heads) {
+      const bundle::Ancestry& past = head->ancestry;
+      const auto own =
+          std::ranges::subrange(past.marks.begin(), std::ranges::find_first_of(past.marks, past.handovers));
+      for (const auto& [one, number, id] : in_use) {
+        if (one != head->name || number >= head->number) continue;
+        const crypto::Hash token = bundle::kept_token(id, one, number);
         if (std::ranges::count(own, bundle::Ancestry::mark_of(token)) == 0) continue;
         legacy.kept.push_back(token);
-        const std::string text = fmt::format("{} v{}", it.bundle, it.number);
+        const std::string text = fmt::format("{} v{}", one, number);
         if (std::ranges::count(legacy.kept_versions, text) == 0) legacy.kept_versions.push_back(text);
       }
     }
@@ -201,6 +266,7 @@ class KeyReplace final : public Command {
       if (way_back) heads.push_back(way_back->head);
       if (way_back && way_back->was_published_here) own.insert(way_back->head.id());
     }
+    KESTREL_TRY(check_has_heard_all(heads));
     std::set<std::string> all_names;
     for (const bundle::SignedHead& head : heads) all_names.insert(head->name);
     std::erase_if(heads, [&](const bundle::SignedHead& head) { return head.signer() != old; });
@@ -233,7 +299,7 @@ class KeyReplace final : public Command {
       if (stands && head->basis.replacements <= replacements)
         legacy.used[trust::mark_of_bundle(head->name)].add(records::used_by(*head, kept));
     }
-    for (const bundle::SignedHead& head : vouched_for) keep_those_in_use(head, legacy);
+    keep_those_in_use(vouched_for, legacy);
     for (const std::string& one : all_names) {
       if (disowned.contains(one)) continue;
       std::vector<bundle::VersionId> ids = records::Past(disk, deciding_.state(), one).signed_with(old);

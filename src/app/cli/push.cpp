@@ -21,7 +21,6 @@ using census::Backing;
 using Stage = hooks::Handover::Stage;
 
 constexpr Duration kLookEvery = 100ms, kAnswerPatience = 5s;
-constexpr std::uint64_t kNewFleetSeconds = 3600;
 constexpr std::array kPassedOn{"peer", "listen", "stream", "proxy", "up", "down"};
 
 Exit give_up(Screen& screen, const std::string& reason) {
@@ -124,9 +123,8 @@ Result<Push::Footing> Push::ask(Time since, ByteView head) const {
 // First contacts that know nothing are those of a new fleet, or have been wiped. If that has left no trace, only the
 // operator can tell which, unless the fleet has hardly had time for a past.
 Result<std::string> Push::await_backing() {
-  const std::uint64_t today = host::calendar_seconds();
   // A build's own number says nothing about the fleet.
-  const bool is_new = request_.number == 1U || (today >= fleet_.made_s && today - fleet_.made_s < kNewFleetSeconds);
+  const bool is_new = request_.number == 1U || fleet_.is_new();
   Footing footing;
   const Time began_at = host::now();
   std::uint64_t heads_known = 0;

@@ -1,0 +1,46 @@
+"""`key replace` hides no bundle that the operator had no chance to keep."""
+
+import re
+
+from harness import wait_until
+from operating import enrol, gives_a_go, publish
+from test_lasting_replacements import replace
+from watching import own_cache  # noqa: F401
+
+
+def test_it_waits_until_a_new_first_contact_has_heard_from_a_laptop(fleet):
+    fleet.file.write_text(re.sub(r"Unix time \d+", "Unix time 1700000000", fleet.file.read_text()))
+    laptop, successor = enrol(fleet, "laptop"), enrol(fleet, "successor")
+    publish(laptop, 1)
+    assert "knows any bundle" in replace(fleet, successor.start(), code=2).stderr
+    laptop.start(peers=[successor])
+    successor.wait_for("complete")
+    assert "maps v1 stays valid" in replace(fleet, successor, "--keep", "maps").stdout
+
+
+def test_it_names_every_bundle_behind_a_thin_link(fleet):
+    office, successor = enrol(fleet, "office"), enrol(fleet, "successor")
+    names = {f"a-bundle-with-a-rather-long-name-that-takes-room-on-a-link-{i}" for i in range(100)}
+    for name in names:
+        publish(office, 1, name=name)
+    office.start("--link-rate", "32kbit", "--link-rtt", "600")
+    wait_until(lambda: len(office.events("complete")) == len(names))
+    said = replace(fleet, successor, "--peer", office.address, code=2).stderr
+    assert set(re.findall(r"(\S+) v1", said)) == names
+
+
+def test_keep_covers_a_laptops_earlier_version_that_its_card_has_no_room_for(fleet):
+    office, box, laptop, successor = (enrol(fleet, name) for name in ("office", "box", "laptop", "successor"))
+    names = [f"a-bundle-with-a-rather-long-name-that-takes-room-on-a-card-{i:02}" for i in range(20)]
+    for name in names:
+        publish(office, 1, name=name)
+    office.start(peers=[box.start()])
+    laptop.start(peers=[box])
+    assert gives_a_go(office, "--expect", 3, "--wait", "--timeout", "100s")
+    laptop.stop()
+    for name in names:
+        publish(office, 2, name=name)
+        box.wait_for("complete", name=name, version=2)
+    office.stop()
+    said = replace(fleet, successor, "--peer", box.address, *(f"--keep={name}" for name in names)).stdout
+    assert set(re.findall(r"(\S+) v1 stays valid", said)) == set(names)
