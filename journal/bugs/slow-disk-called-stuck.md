@@ -9,4 +9,4 @@ Watching the device's own counters was weighed. It would never call a hung call 
 
 **Test.** `UnsyncedData.FitsWhatASlowDiskCanSyncInTime`.
 
-**What is left.** A disk under 0.6 MB/s is still called stuck. So, for one commit, is one that falls at once from full speed to under 4.5 MB/s.
+**Later.** [Disks under 0.6 MB/s](very-slow-disks-were-taken-for-hung.md) were mended too.

@@ -4,18 +4,25 @@
 #include <xxhash.h>
 
 #include "bundle/names.hpp"
+#include "core/base/schedule.hpp"
 #include "core/disk/files.hpp"
 #include "core/disk/pass.hpp"
 
 namespace kestrel::bundle {
 namespace {
 
+constexpr std::uint64_t kCallBytesMax = 128 << 10;  // since a long call cannot be told from a hung one
+
 Status read_slice(disk::FileSystem& disk, const std::string& top, const Tree& tree, const Slice& slice,
                   ByteSpan range) {
   const auto file = KESTREL_TRY(open_entry(disk, top, tree, slice.entry, disk::Access::read));
-  if (KESTREL_TRY(file->read(slice.file_offset, range.subspan(slice.range_offset, slice.size))) == slice.size)
-    return {};
-  return failure(Error::Kind::damaged, "{} has become shorter", shown(disk::join(top, tree.path(slice.entry))));
+  for (std::uint64_t at = 0; at < slice.size; at += kCallBytesMax) {
+    const ByteSpan part = range.subspan(slice.range_offset + at, std::min(kCallBytesMax, slice.size - at));
+    if (KESTREL_TRY(file->read(slice.file_offset + at, part)) != part.size())
+      return failure(Error::Kind::damaged, "{} has become shorter", shown(disk::join(top, tree.path(slice.entry))));
+    Schedule::note_progress();
+  }
+  return {};
 }
 
 // It only tells which file of a failed segment has changed, and that need not withstand a forger. The rest is zeros.

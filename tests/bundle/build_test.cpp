@@ -2,6 +2,7 @@
 #include "bundle/packing.hpp"
 #include "bundle/pages.hpp"
 #include "bundle/stream.hpp"
+#include "core/base/schedule.hpp"
 #include "core/disk/files.hpp"
 #include "tests/bundle/samples.hpp"
 
@@ -28,6 +29,27 @@ class Build : public testing::Test {
 
   sim::MemoryDisk disk;
 };
+
+TEST_F(Build, ASlowReadIsNotTakenForAHungOne) {
+  constexpr double kBytesPerSecond = 50e3;
+  disk.put("/in", Bytes(2 << 20, 1));
+  const Index index = received("/in");
+  Bytes read(2 << 20);
+  Schedule lane(5s, [] {});
+  // Time passes as the bytes come. The lane is looked at around each call.
+  const auto look = [&] { lane.find_hung(Time{} + from_seconds(std::ranges::count(read, 1) / kBytesPerSecond)); };
+  disk.before_each_call([&](const std::string&) { look(); });
+  const auto step = [&](Time) {
+    EXPECT_TRUE(read_stream(disk, "/in", index.tree, 0, read));
+    look();
+    return kNever;
+  };
+  int calls = 0;
+  lane.wake(lane.add({step, [&](bool) { ++calls; }}));
+  lane.step(Time{});
+  EXPECT_EQ(read.back(), 1);
+  EXPECT_EQ(calls, 0);
+}
 
 TEST_F(Build, ASampleDecidesWhetherALongSegmentIsPacked) {
   Bytes mixed;

@@ -18,8 +18,8 @@ TEST_P(SlowDisk, OfTheOnlySourceDeliversAtTheSpeedThatItCan) {
 }
 INSTANTIATE_TEST_SUITE_P(PeersAndRate, SlowDisk, testing::Values(std::pair(1, 0.3), std::pair(8, 0.6)));
 
-// A known issue: a child gives up before a segment has been read. Seeds deliver under a fifth of what the disk can.
-TEST(AVerySlowDisk, IsStillTakenForOneThatHangs) {
+// It takes a minute to read a segment.
+TEST(AVerySlowDisk, IsNotTakenForOneThatHangs) {
   constexpr double kMbS = 0.05;
   Scenario scenario = flat_fleet(1, 1, 10, 1000);
   scenario.hosts[0].disk_read_mb_s = kMbS;
@@ -27,7 +27,7 @@ TEST(AVerySlowDisk, IsStillTakenForOneThatHangs) {
   ASSERT_TRUE(fleet.prime());
   fleet.run_for(1000s);
   const std::uint64_t decoded = fleet.host(1).status().bundles.at(0).decoded_bytes;
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(decoded, 0.6 * 1000 * kMbS * 1e6), "decoded");
+  EXPECT_GT(decoded, 0.6 * 1000 * kMbS * 1e6);
 }
 
 TEST(Outage, DoesNotEndTheFallBackOnAnOlderVersion) {

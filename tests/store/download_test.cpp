@@ -166,12 +166,14 @@ TEST_F(UnsyncedData, IsBoundedWhenTheNetworkOutrunsTheCommits) {
 }
 
 // A sync that outlasts the store's patience would have a sound disk reported as stuck.
-TEST_F(UnsyncedData, FitsWhatASlowDiskCanSyncInTime) {
-  constexpr double kBytesPerSecond = 3e6;
+class UnsyncedDataOfASlowDisk : public UnsyncedData, public testing::WithParamInterface<std::pair<double, Duration>> {};
+INSTANTIATE_TEST_SUITE_P(RateAndLimit, UnsyncedDataOfASlowDisk,
+                         testing::Values(std::pair(3e6, kDiskPatience / 2), std::pair(0.3e6, kDiskPatience)));
+TEST_P(UnsyncedDataOfASlowDisk, FitsWhatItCanSyncInTime) {
   Duration longest{};
   peer.between_steps = [&, synced = std::uint64_t{0}]() mutable {
     const std::uint64_t bytes = peer.progress(release).decoded_bytes;
-    const Duration took = from_seconds(static_cast<double>(bytes - std::exchange(synced, bytes)) / kBytesPerSecond);
+    const Duration took = from_seconds(static_cast<double>(bytes - std::exchange(synced, bytes)) / GetParam().first);
     peer.spend(took);
     longest = std::max(longest, took);
   };
@@ -181,7 +183,7 @@ TEST_F(UnsyncedData, FitsWhatASlowDiskCanSyncInTime) {
     peer.store().submit(PutSegment{release.head.id(), i, release.blobs[i]});
   ASSERT_TRUE(peer.complete(release));
   EXPECT_GT(longest, 1s);
-  EXPECT_LT(longest, kDiskPatience / 2);
+  EXPECT_LT(longest, GetParam().second);
 }
 
 TEST_F(UnsyncedData, IsBoundedWhenSegmentsAreCopiedFromLocalFiles) {

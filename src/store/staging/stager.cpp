@@ -20,7 +20,8 @@ constexpr int kCommitSpacing = 5;
 constexpr Duration kCommitDelayMax = 3s;
 // A commit takes no more than the disk has lately written in that time, since a long sync cannot be told from a hung
 // one.
-constexpr double kUnsyncedBytesMin = 8 << 20, kUnsyncedBytesMax = 64 << 20;
+constexpr double kUnsyncedBytesUsual = 8 << 20, kUnsyncedBytesMax = 64 << 20;
+constexpr double kFirstCommitBytes = 1 << 20;
 constexpr std::uint64_t kUncachedBytesMin = 64 << 10;  // of a file's part. Less is not worth opening it again
 
 // A segment that fails its check is written again in place, since a drive may then replace the sector. After that its
@@ -201,7 +202,7 @@ void Stager::lose(const std::vector<std::uint32_t>& segments, const std::string&
 // ---- Commits ----
 
 bool Stager::is_commit_full() const {
-  return static_cast<double>(unsynced_bytes_ + logged_bytes_) >= std::max(commit_bytes_, kUnsyncedBytesMin);
+  return static_cast<double>(unsynced_bytes_ + logged_bytes_) >= std::max(commit_bytes_, kFirstCommitBytes);
 }
 
 Status Stager::sync_data() {
@@ -308,7 +309,7 @@ void Stager::take_over_files() {
       if (from != to && !shift(entry, segment, from) && !(file.has_moved && shift(entry, segment, to))) continue;
       hold(segment);
       unsynced_.push_back(segment);
-      if (is_commit_full()) std::ignore = sync_data();
+      if (unsynced_bytes_ >= kUnsyncedBytesUsual) std::ignore = sync_data();
     }
     forerunners_.uncount(file);  // only now, since a restart goes by that ledger
   }
@@ -328,7 +329,7 @@ void Stager::find_unrecorded() {
     Schedule::note_progress();
     const SharedBytes plain = bundle::read_segment(context_.disk, location_.top, index_, segment).value_or(nullptr);
     if (plain && !lies_in_links(segment) && !write(segment, *plain, nullptr)) return;
-    if (is_commit_full() && !sync_data()) return;
+    if (unsynced_bytes_ >= kUnsyncedBytesUsual && !sync_data()) return;
   }
 }
 
@@ -512,8 +513,13 @@ Status Stager::reserve(bool begun) {
 Result<Time> Stager::commit_step(Time now) {
   if (const auto began = std::exchange(committed_at_, std::nullopt)) {
     commit_delay_ = std::min(kCommitSpacing * (now - *began), kCommitDelayMax);
-    const double in_time = committed_bytes_ * to_seconds(kCommitDelayMax) / to_seconds(now - *began + 1ms);
-    commit_bytes_ = std::min({in_time, std::max(commit_bytes_, 2 * committed_bytes_), kUnsyncedBytesMax});
+    const double rate = committed_bytes_ / to_seconds(now - *began + 1ms);
+    const double in_time = std::min(
+        {rate * to_seconds(kCommitDelayMax), std::max(commit_bytes_, 2 * committed_bytes_), kUnsyncedBytesMax});
+    // A disk that is only slow to answer would lose much by small ones.
+    const bool telling = committed_bytes_ >= kFirstCommitBytes;
+    const double bearable = telling ? rate * to_seconds(kDiskPatience) / 2 : commit_bytes_;
+    commit_bytes_ = std::max(in_time, std::min(kUnsyncedBytesUsual, bearable));
   }
   if (held_.all() && !unsynced_.empty()) KESTREL_TRY(sync_data());  // their proofs must not wait for a commit
   if (commit_at_ == kNever && (unsaved_ || files_.dirty()))

@@ -11,7 +11,6 @@ using Effort = BlobSource::Effort;
 using Reason = wire::RefuseNote::Reason;
 
 constexpr Duration kAbandonAfter = 5s;
-constexpr Duration kHungAfter = 15s;                        // the largest segment takes that long at 0.2 MB/s
 constexpr Duration kAsksAgainWithin = 4s, kLongWait = 20s;  // of a child that is refused
 constexpr Duration kExplainEvery = 100ms;                   // a quarter of the least patience of a child
 constexpr std::size_t kInFlightMax = 30'000;                // under half of the sequence numbers
@@ -185,17 +184,12 @@ void Uploader::refuse_second_copies(bool near) {
   }
 }
 
-// A child takes silence for a dead parent. It would ask for something else, which the disk must then read too. But a
-// disk that has stopped answering must not keep it from asking for other bundles.
+// A child takes silence for a dead parent. It would ask for something else, which the disk must then read too. If
+// the store finds that a read has hung, the child is refused.
 void Uploader::explain_slow_disk(Time now, Child& child) const {
   const bool reading = std::ranges::any_of(child.uploads, &Upload::awaits_disk);
   child.reading_since = reading ? std::min(child.reading_since, now) : kNever;
-  const auto moves = [&](const Upload& upload) {
-    return upload.awaits_disk() &&
-           now - std::max(child.reading_since, served_.at(upload.request.slot).read_at) < kHungAfter;
-  };
-  child.awaits_disk =
-      std::ranges::any_of(child.uploads, moves) && now - std::max(child.reading_since, child.sent_at) >= kExplainEvery;
+  child.awaits_disk = reading && now - std::max(child.reading_since, child.sent_at) >= kExplainEvery;
   if (child.awaits_disk && now - child.neighbour->reported_at() >= kExplainEvery) child.neighbour->report_soon(1);
 }
 
@@ -247,9 +241,6 @@ Time Uploader::trim_cache(Time now) {
 
 void Uploader::on_read(Time now, const store::BlobRead& read) {
   source_.on_read(now, read);
-  for (Served& served : served_) {
-    if (read.bytes && served.version == read.version) served.read_at = now;
-  }
   for (Child& child : children_) {
     bool concerned = std::erase(child.reads, read.blob) > 0;
     std::erase_if(child.uploads, [&](Upload& upload) {
@@ -278,7 +269,6 @@ void Uploader::on_read(Time now, const store::GroupsRead& read) {
     child->uploads.erase(upload);
   } else {
     upload->excerpt->take(read.groups);
-    served_.at(upload->request.slot).read_at = now;
   }
   child->drained = false;
   next_send_ = now;

@@ -68,7 +68,6 @@ class Uploader {
     bundle::VersionId version;
     std::uint64_t packets = 0;
     Time requested_at = kLongAgo;
-    Time read_at = kLongAgo;  // the disk last gave a blob of it
   };
 
   void take_feedback(Time now, Child& child, const wire::Report& report);
