@@ -98,6 +98,11 @@ class Host final : private node::Ports {
   void send(const link::Address& to, ByteView datagram) override;
   [[nodiscard]] std::size_t backlog(link::Way way) const override { return streams_.backlog(way); }
   void multicast(cast::Scope scope, const link::Address& towards, ByteView datagram) override;
+  // A group is sent to by a named interface, whose MTU is known.
+  [[nodiscard]] std::size_t datagram_bytes_max(const link::Address& to) const override {
+    return to.is_multicast() ? std::lround(scenario_.hosts[index_].link.mtu) - to.header_bytes()
+                             : link::kDatagramBytesMax;
+  }
   [[nodiscard]] std::uint64_t buffer_drops() const override { return tally_.socket_drops; }
   [[nodiscard]] Calendar calendar() const override {
     return {(now_.time_since_epoch() + 20'000 * 24h + calendar_error) / 1s};

@@ -51,6 +51,13 @@ TEST(Beam, ThatIsNotDeliveredCostsLittle) {
   EXPECT_LT(with, last_s(scenario) + 5);
 }
 
+TEST(Broadcast, FitsTheMtuOfItsInterface) {
+  Scenario scenario = one_way(2, 1, 2);
+  scenario.hosts[0].link.mtu = 1280;
+  scenario.deadline_s = 10 * beam_s(scenario);
+  EXPECT_LT(last_s(scenario), 5 * beam_s(scenario));
+}
+
 TEST(Broadcast, GivesSitesThatCannotAnswerTheHeadTheIndexAndTheData) {
   Scenario scenario = one_way(3, 1, 6);
   scenario.bundle.files = 3000;  // so that the index has several pages

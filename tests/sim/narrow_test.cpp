@@ -101,6 +101,21 @@ TEST(NarrowPath, ALanOfThemStillHasACast) {
   EXPECT_LT(last_s(scenario), 1.8 * one_copy_s(scenario));
 }
 
+// They hear its ticks, which are short.
+TEST(NarrowPath, AFewBehindThemLeaveAWideCast) {
+  for (const double at_s : {0, 5}) {
+    Scenario scenario = one_channel(8, 80, 0);
+    scenario.events = {narrowing(at_s, 1, 1280), narrowing(at_s, 2, 1280)};
+    Simulation fleet(scenario);
+    ASSERT_TRUE(fleet.prime());
+    fleet.run_for(from_seconds(at_s + 10));
+    const double share = fleet.host(1).share();
+    ASSERT_EQ(fleet.host(3).status().bundles.at(0).cast, cast::Part::member);
+    fleet.run_for(15s);
+    EXPECT_GT(fleet.host(1).share(), share + 0.01) << at_s;
+  }
+}
+
 TEST(NarrowPath, ACampBehindOneStillTakesOneCopyAndCastsIt) {
   Scenario scenario = flat_fleet(1, 12, 100, 48, 10);
   scenario.multicast = Multicast::site;

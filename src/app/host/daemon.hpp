@@ -78,7 +78,7 @@ class Daemon final : private node::Ports {
  private:
   void send(const link::Address& to, ByteView datagram) override;
   [[nodiscard]] std::size_t datagram_bytes_max(const link::Address& to) const override {
-    return datagram_bytes_towards(to);
+    return datagram_bytes_towards(to, to.is_multicast() ? network_.groups()->routed_outlet() : "");
   }
   void send_from(const link::Local& from, const link::Address& to, ByteView datagram) override;
   void send_burst(const link::Local& from, const link::Address& to, link::Burst datagrams) override;

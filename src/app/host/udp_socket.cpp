@@ -1,7 +1,9 @@
 #include "app/host/udp_socket.hpp"
 
 #include <linux/sock_diag.h>
+#include <net/if.h>
 #include <netinet/udp.h>
+#include <sys/ioctl.h>
 #include <sys/socket.h>
 
 #include <cstring>
@@ -92,13 +94,17 @@ std::optional<decltype(link::Address::ip)> source_towards(const link::Address& t
   return source.address().ip;
 }
 
-std::size_t datagram_bytes_towards(const link::Address& to) {
+std::size_t datagram_bytes_towards(const link::Address& to, const std::string& interface) {
   if (to.is_stream()) return UINT16_MAX;
   const int family = to.is_v4() ? AF_INET : AF_INET6;
   const Fd probe(::socket(family, SOCK_DGRAM | SOCK_CLOEXEC, 0));
   int mtu = UINT16_MAX;
   socklen_t size = sizeof mtu;
-  if (connect_to(probe, family, to))
+  ifreq named{};
+  interface.copy(std::data(named.ifr_name), IFNAMSIZ - 1);
+  if (!interface.empty() && ::ioctl(probe.get(), SIOCGIFMTU, &named) == 0)
+    mtu = named.ifr_mtu;
+  else if (connect_to(probe, family, to))
     ::getsockopt(probe.get(), to.is_v4() ? IPPROTO_IP : IPPROTO_IPV6, to.is_v4() ? IP_MTU : IPV6_MTU, &mtu, &size);
   return static_cast<std::size_t>(mtu) - to.header_bytes();
 }

@@ -30,7 +30,7 @@ bool connect_to(const Fd& fd, int family, const link::Address& to);
 // The address of this machine that the system's routes choose for sending there.
 std::optional<decltype(link::Address::ip)> source_towards(const link::Address& to, int family);
 // The longest datagram that goes there in one packet, as far as the system knows from its routes and from ICMP.
-std::size_t datagram_bytes_towards(const link::Address& to);
+std::size_t datagram_bytes_towards(const link::Address& to, const std::string& interface = {});
 
 enum class Sharing : std::uint8_t { exclusive, shared };  // of a port, with other programs
 

@@ -132,6 +132,9 @@ class Swarm final : wire::Transport, site::Outputs, assemble::Outputs, serve::Ou
   void tell(Time now, link::ConnectionId connection, const cast::Notice& notice) override;
   void unicast(const link::Address& to, ByteView datagram) override;
   [[nodiscard]] SharedBytes cached(const bundle::BlobRef& blob) override { return uploader_.cached(blob); }
+  [[nodiscard]] std::size_t datagram_bytes_max(const link::Address& to) const override {
+    return endpoint_.wire().datagram_bytes_max(to);
+  }
   void charge_cast(const link::Address& to, ByteView datagram);
   void multicast_data(cast::Scope scope, const link::Address& towards, const link::Burst& datagrams) override;
   void multicast(cast::Scope scope, const link::Address& towards, ByteView datagram) override;

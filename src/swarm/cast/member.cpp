@@ -66,6 +66,7 @@ bool Member::receive(Time now, const link::Address& from, const Envelope& envelo
     ++hearing_.heard;
   }
   sensor_.add(now, envelope.counter, header, invitation_.narrow ? rate::kPacketBytes : bytes);
+  fed_at_ = now, fed_end_ = sensor_.end();
   precedence_.earn(now, 1, tick_.rate);
   packets_ += header.name.kind == Name::Kind::segment ? 1 : 0;
   if (takes_) collector_.add(now, envelope.counter, header, in.rest());
@@ -81,6 +82,7 @@ bool Member::on_tick(Time now, const link::Address& from, Counter counter, ByteV
   heard_at_ = std::max(heard_at_, now);
   if (tick_.idle) idle_at_ = now;
   sensor_.on_end(tick_.end);
+  fed_end_ = std::min(fed_end_, tick_.end);
   collector_.on_tick(tick_);
   return true;
 }
@@ -111,8 +113,10 @@ void Member::decide(Time now, const Role& role) {
   // The cast's own rate would be no measure, since it gives way to this peer's unicast.
   const double link = std::max(tick_.rate, sensor_.link());
   const bool faster = link * sensor_.survival() > (follows_ ? 0.5 : 1) * role.unicast || tick_.one_way;
-  const bool sound =
-      (sensor_.survival() > kSurvivalMin || now < joined_at_ + kSettleTime) && fits_under(tick_.rate, role.cap);
+  // Ticks are short, and may get through where data does not.
+  const bool unfed = now > fed_at_ + kSettleTime && tick_.end > fed_end_ + kRunMax;
+  const bool sound = (sensor_.survival() > kSurvivalMin || now < joined_at_ + kSettleTime) && !unfed &&
+                     fits_under(tick_.rate, role.cap);
   // Such a caster may well be fetching from this very peer.
   const bool is_upstream = role.supply == Supply::elsewhere;
   // A caster with a low cap must not keep its members from a faster holder, while the channel has room for both.

@@ -85,6 +85,8 @@ class Member {
   Counter next_tick_ = 0;
   std::optional<link::Address> caster_;
   Time joined_at_, heard_at_;
+  Time fed_at_ = joined_at_;  // by a packet of data, when the cast had got that far
+  Counter fed_end_ = UINT32_MAX;
 
   bool follows_ = false, takes_ = true, enrolled_ = false, trickles_ = false;
   Time followed_at_ = kLongAgo, busy_at_, idle_at_ = kLongAgo, rests_until_ = kLongAgo;

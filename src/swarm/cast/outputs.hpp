@@ -17,6 +17,8 @@ class Outputs : public Medium {
   virtual std::optional<crypto::Secret> on_bulletin(Time /*now*/, ByteView /*bulletin*/) { return std::nullopt; }
   // That peer has been heard on the LAN's group, perhaps with a word for the site.
   virtual void on_heard(Time now, const link::Address& peer, ByteView word) = 0;
+  // As in link::Wire.
+  [[nodiscard]] virtual std::size_t datagram_bytes_max(const link::Address& /*to*/) const { return SIZE_MAX; }
   // Null unless this peer has it in memory.
   virtual SharedBytes cached(const bundle::BlobRef& /*blob*/) { return nullptr; }
   virtual void submit(store::Request request) = 0;
