@@ -11,8 +11,9 @@ constexpr Time kStart = Time{} + 1h;
 class Crowd : public testing::Test {
  protected:
   // Whether the counts in that member's report are passed on.
-  bool counts(MemberId member, const Hearing& hearing, double usable = rate::kUnlimited) {
-    const Report report{.in_turn = true, .hearing = hearing, .usable = usable, .stretch = Stretch{.counts = {100, 50}}};
+  bool counts(MemberId member, const Hearing& hearing, double usable = rate::kUnlimited, std::uint32_t lack = 0) {
+    Report report{.in_turn = true, .hearing = hearing, .usable = usable, .stretch = Stretch{.counts = {100, 50}}};
+    report.lack = lack;
     const Envelope envelope{link::Kind::cast_report, 0, serial_++, member};
     Bytes datagram = to_bytes(Cipher::of_member(*suite_, {}, member).seal(envelope, report.encode(1000)));
     const auto heard = audience_.receive(kStart, link::Address::v4(member, 1), envelope, datagram);
@@ -20,6 +21,7 @@ class Crowd : public testing::Test {
     return heard.value_or(Report{}).stretch.value_or(Stretch{}).counts.settled > 0;
   }
   [[nodiscard]] double usable(double rate) const { return audience_.usable(rate); }
+  [[nodiscard]] double loss() const { return audience_.loss().share; }
 
  private:
   link::EndpointConfig config_;
@@ -40,6 +42,14 @@ TEST_F(Crowd, ThatHasFinishedLeavesALossyMemberThatDoesNotCount) {
   for (MemberId member = 6; member <= 20; ++member) counts(member, {10'000, 0.6, 1.5});  // now the middling ones
   EXPECT_FALSE(counts(4, {10'000, 0.6, 1.5}));
   EXPECT_TRUE(counts(4, {10'000, 0.2, 1.5}));
+}
+
+TEST_F(Crowd, GoesByItsBetterHalfUnlessThatCannotKeepUp) {
+  counts(1, {10'000, 0.3, 1.5}, rate::kUnlimited, 50'000);
+  counts(2, {10'000, 0, 1}, rate::kUnlimited, 50'000);
+  EXPECT_NEAR(loss(), 0, 0.02);
+  counts(1, {10'000, 0.3, 1.5}, rate::kUnlimited, 40'000);
+  EXPECT_NEAR(loss(), 0.3, 0.02);
 }
 
 TEST_F(Crowd, WaitsLongerForASlowProcessorIfMostAreSlow) {

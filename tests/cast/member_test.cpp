@@ -49,5 +49,26 @@ TEST(Member, TellsAnIdleCasterAllItsNeedsThoughNoReportHasRoomForThem) {
   EXPECT_EQ(caster.needs.size(), kSegments);
 }
 
+TEST(Member, WhoseDiskCannotTakeAllThatIsNewAsksForNothingOldUntilTheCastPauses) {
+  using assemble::testing::Workbench;
+  constexpr std::uint32_t kUnwritten = 2500;
+  Workbench bench(kUnwritten + 2);
+  Shedding shedding;
+  Collector collector({}, bench.assembler, bench.slot, shedding);
+  const auto asks = [&](Duration later) {
+    Report report;
+    collector.settle(bench.now += later, 0, false);
+    collector.add_runs(report);
+    return !report.runs.empty();
+  };
+  for (std::uint32_t segment = 0; segment < kUnwritten; ++segment) bench.feed(segment, Workbench::kSymbols + 2);
+  EXPECT_FALSE(asks(0s));
+  for (std::uint32_t segment = 0; segment < kUnwritten; ++segment)
+    bench.assembler.on_stored({bench.version.head.id(), segment});
+  collector.add(bench.now, 0, {.name = Name::of({kUnwritten})}, Bytes(code::Geometry{}.symbol_bytes));
+  EXPECT_FALSE(asks(100ms));
+  EXPECT_TRUE(asks(2s));
+}
+
 }  // namespace
 }  // namespace kestrel::cast

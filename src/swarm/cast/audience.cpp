@@ -59,25 +59,34 @@ std::optional<Report> Audience::receive(Time now, const link::Address& from, con
 void Audience::review(Time now, Counter counter, Duration patience, Duration short_patience) {
   std::erase_if(members_, [&](const auto& entry) { return now - entry.second.heard_at > patience; });
   size_ = 0;
+  const auto lack_by = [&](const Member& one) {
+    return one.lack - (1.0 * counter - one.end) * (1 - one.hearing.loss(loss_).share);
+  };
   for (auto& [id, member] : members_) {
-    const bool served =
-        !member.behind && (1.0 * counter - member.end) * (1 - member.hearing.loss(loss_).share) >= member.lack;
+    const bool served = !member.behind && lack_by(member) <= 0;
     member.left = member.left || (served && now - member.heard_at > short_patience);
     size_ += member.left ? 0 : 1;
   }
   std::erase_if(sample_, [&](MemberId id) { return !members_.contains(id) || members_.at(id).left; });
   if (sample_.empty()) return;
+  std::vector<const Member*> counted(sample_.size());
+  std::ranges::transform(sample_, counted.begin(), [&](MemberId id) { return &members_.at(id); });
   const auto median = [&](auto value_of) {
-    std::vector<double> values;
-    values.reserve(sample_.size());
-    for (const MemberId id : sample_) values.push_back(value_of(members_.at(id)));
+    std::vector<double> values(counted.size());
+    std::ranges::transform(counted, values.begin(), [&](const Member* one) { return value_of(*one); });
     return quantile(std::move(values), 0.5);
   };
+  lack_ = median([](const Member& one) { return one.lack; });
+  // One that hears better than the rest, and yet is behind them, cannot take what it hears.
+  const double usual_lack = -median([&](const Member& one) { return -lack_by(one); });
+  const double usual_loss = median([](const Member& one) { return one.hearing.share; });
+  std::erase_if(counted, [&](const Member* one) {
+    return one->hearing.share < usual_loss && lack_by(*one) > usual_lack + kBehindPackets;
+  });
   // Of two halves, the better counts: the other then waits, whereas packets that nobody needs are lost for good.
   loss_ = {.share = -median([&](const Member& one) { return -one.hearing.loss(presumed_).share; }),
            .run = median([&](const Member& one) { return one.hearing.loss(presumed_).run; })};
   knows_loss_ = -median([](const Member& one) { return -one.hearing.sent; }) >= kLossKnownPackets;
-  lack_ = median([](const Member& one) { return one.lack; });
 }
 
 double Audience::usable(double rate) const {

@@ -10,7 +10,9 @@ constexpr std::size_t kEarlyMax = 16384;
 constexpr Duration kEarlyLasts = 10s, kListPatience = 200ms, kMendersChance = 500ms;
 // The cast has left a blob once so many rounds of turns, and so many more packets, have brought none of it.
 constexpr std::uint64_t kLeftAfterRounds = 5, kLeftAfterPackets = 32;
-constexpr double kPromptPackets = 8;  // besides the caster's share
+constexpr double kDiskLoadMax = 0.5;
+constexpr Duration kOverrunLasts = 10s, kPauseMax = 1s;  // a cache makes a slow disk seem fast between its syncs
+constexpr double kPromptPackets = 8;                     // besides the caster's share
 
 Blob blob_of(const Piece& piece) { return {piece.segment(), piece.blob_id().page}; }
 
@@ -102,6 +104,7 @@ bool Collector::deliver(Time now, Counter counter, const DataHeader& header, boo
 
 void Collector::settle(Time now, Counter end, bool idle) {
   settled_at_ = now;
+  if (assembler_.disk_load() > kDiskLoadMax) overrun_at_ = now;
   if (spool_) finished_ |= spool_->flush(end, idle);
   for (auto& [id, track] : tracks_) {
     const bool left = idle || heard_ - track.latest > kLeftAfterRounds * width_ + kLeftAfterPackets;
@@ -169,7 +172,9 @@ void Collector::add_needs(Report& report, bool all) const {
 
 void Collector::add_runs(Report& report) const {
   // A report asks for far more than the room that is left by then.
-  if (!assembly_.wanting() || !assembly_.blobs || assembler_.disk_load() > 0.5) return;
+  if (!assembly_.wanting() || !assembly_.blobs || assembler_.disk_load() > kDiskLoadMax) return;
+  // New segments alone fill its disk, and old ones would take the channel from the caster's own fetching.
+  if (!whole_ && settled_at_ - overrun_at_ < kOverrunLasts && settled_at_ - gained_at_ < kPauseMax) return;
   const Bitmap &unopened = assembly_.segments.unopened(), &saved = assembly_.segments.saved();
   for (std::uint32_t first = unopened.find(true); first < unopened.size();) {
     const std::uint32_t end =

@@ -35,7 +35,7 @@ class Collector {
   void on_broadcast(Time now);
 
   // The caster's latest word on which needs may hurry, and on how long a blob may wait for its turn.
-  void on_tick(const Tick& tick) { prompt_share_ = tick.prompt_share, width_ = tick.width; }
+  void on_tick(const Tick& tick) { prompt_share_ = tick.prompt_share, width_ = tick.width, whole_ = tick.whole; }
   // Whether it has a need that is small enough to be met at once.
   [[nodiscard]] bool is_short() const;
   // Roughly how many packets it lacks.
@@ -91,9 +91,9 @@ class Collector {
   double prompt_share_ = 0;
   std::uint32_t width_ = 0;
   std::uint64_t heard_ = 0;  // packets by multicast
-  Time gained_at_ = kLongAgo, settled_at_ = kLongAgo;
+  Time gained_at_ = kLongAgo, settled_at_ = kLongAgo, overrun_at_ = kLongAgo;
   std::uint64_t useful_packets_ = 0, recoded_packets_ = 0;
-  bool finished_ = false, spoilt_ = false;
+  bool finished_ = false, spoilt_ = false, whole_ = false;
 };
 
 }  // namespace kestrel::cast
