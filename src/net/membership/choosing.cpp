@@ -161,7 +161,9 @@ Tally Membership::dial_spares(Time now, Tally tally, Aim wanted) {
   for (;;) {
     const bool awaits_near = expected.near >= tally.near + near_dials_max && expected.near < wanted.sides.near;
     const bool short_in_all = expected.total() < wanted.total && !awaits_near;
-    if (expected.near < wanted.sides.near && unproven < kUnprovenMax && dial(true)) continue;
+    // On a full channel nobody can prove near, and each further dial keeps it full.
+    const std::size_t hoped = expected.near + (on_cast_ && !awaits_key_ ? unproven : 0);
+    if (hoped < wanted.sides.near && unproven < kUnprovenMax && dial(true)) continue;
     // It will need few outsiders if these turn out to be its site.
     if (!site_.empty() && tally.near == 0 && expected.near > 0 && now < settled_at_) return expected;
     if ((expected.far < wanted.sides.far || short_in_all) && dial(false)) continue;
@@ -183,9 +185,9 @@ void Membership::thin(Time now, Tally tally) {
   review_at_ = std::min(review_at_, thin_.due());
 }
 
-// While starved, trades idle neighbours for new ones.
+// While starved, trades idle neighbours for new ones. A crowd leaves that to its gateway.
 void Membership::explore(Time now, Tally tally) {
-  if (need_ != Need::starved) {
+  if (need_ != Need::starved || (on_cast_ && post_ != Post::gateway)) {
     explore_ = Backoff(kExploreGapFirst);
     return;
   }

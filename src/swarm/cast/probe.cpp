@@ -37,8 +37,6 @@ void Probe::begin_timing(Time now) {
   timing_since_ = call_due_ = now;
   call_gap_ = kCallGapFirst;
   prolong(now);
-  // A crowd takes a while to fall quiet, and has no hope without a cast.
-  if (finding().members >= kCrowd) deadline_ += kCrowdPatience;
 }
 
 void Probe::on_answer(Time now, MemberId member, const link::Address& from, const Answer& answer) {
@@ -124,11 +122,13 @@ Time Probe::poll(Time now, Call call) {
     if (found.members >= 2 && ((behind && tested) || found.rival > 0)) begin_timing(now);
   }
   const bool timed = stage() == Call::Stage::timing && found.members >= 2 && !lacks_cast() && !lacks_direct();
-  if (timed || now >= deadline_) return kNever;
+  // A crowd takes a while to fall quiet, and has no hope without a cast.
+  const Time deadline = deadline_ + (stage() == Call::Stage::timing && found.members >= kCrowd ? kCrowdPatience : 0s);
+  if (timed || now >= deadline) return kNever;
   if (now >= train_due_) send_next_train(now);
   if (now >= call_due_) call_due_ = peer_.may_send_at(now, scope());
   if (now >= call_due_) send_call(now, std::move(call), found.members);
-  return std::min({call_due_, train_due_, deadline_});
+  return std::min({call_due_, train_due_, deadline});
 }
 
 void Probe::send_call(Time now, Call call, std::size_t members) {
@@ -139,7 +139,10 @@ void Probe::send_call(Time now, Call call, std::size_t members) {
   const ByteView datagram = peer_.calls.seal(link::Kind::cast_call, settings_.id, call.encode());
   const double bytes = 1.0 * static_cast<double>(datagram.size()) + settings_.towards.header_bytes();
   peer_.outputs.multicast(scope(), settings_.towards, datagram);
-  call_due_ = now + std::max(call_gap_, from_seconds(bytes / (kCallShare * peer_.up_cap(scope()))));
+  // Each call brings answers, which would only add to a LAN's queue.
+  const bool answered = scope() == Scope::lan && (members > 0 || settings_.shared);
+  const Duration queued = answered ? (settings_.round_trip - kCallGapMax) / 2 : 0s;
+  call_due_ = now + std::max({call_gap_, queued, from_seconds(bytes / (kCallShare * peer_.up_cap(scope())))});
   call_gap_ = std::min(call_gap_ * 5 / 4, kCallGapMax + settings_.round_trip / 8);
 }
 
