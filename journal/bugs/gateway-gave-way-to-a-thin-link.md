@@ -19,4 +19,4 @@ With the slow disk and one laptop it takes 116 to 125 s, against 112 s. In the t
 At first a box that had come back lost the job for good to a lossless laptop, probably by the one more go that a wired member has.
 The first fix took a capped box's own rate for the site's. Beside a fast cast that it does not listen to, the box gets little, so it took the job from a good successor: 101.5 s, where a healthy camp takes 34.5.
 
-**What is left.** A capped box that loses the job by its score, before it lags, does not come back by this rule.
+**Later.** A capped box that lost the job by its score [now comes back too](capped-box-lost-the-job-for-good.md).

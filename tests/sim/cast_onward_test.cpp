@@ -28,6 +28,24 @@ TEST(CrowdBehindALink, GetsACastThoughMeetingEachOtherWouldFillItsChannel) {
   EXPECT_LT(median_of(behind_link(56, 4, 4, 4, 5), "last_over_bound"), 1.8);
 }
 
+// Seed 92023 of `bench/uneven --crowds`, whose first handshakes fill the queue. The channel could bring a third by
+// then.
+TEST(CrowdBehindALink, GetsGoingOnASlowChannelWithALongQueue) {
+  Scenario scenario = behind_link(87, 45, 10, 6, 0);
+  scenario.sites[0].link.queue_ms = 490;
+  scenario.add_hosts(1, scenario.hosts[0]);
+  for (HostSpec& host : scenario.hosts) host.link.jitter_ms = 3;
+  std::array<double, 3> shares{};
+  for (scenario.seed = 1; double& share : shares) {
+    Simulation fleet(scenario);
+    ASSERT_TRUE(fleet.prime());
+    fleet.run_for(40s);
+    share = summarise(fleet)["delivered_share"], ++scenario.seed;
+  }
+  std::ranges::sort(shares);
+  EXPECT_GT(shares[1], 0.06);
+}
+
 TEST(CrowdBehindALink, LeavesTheFetchingToAWiredBoxThoughItsLaptopsLoseNothing) {
   Scenario scenario = behind_link(12, 24, 8, 6, 0);
   scenario.hosts.back().link.wired = true;
@@ -50,6 +68,23 @@ TEST(CrowdBehindALink, ThatLosesInRunsIsCastFewUselessPackets) {
   Scenario scenario = behind_link(12, 48, 30, 60, 30);
   for (HostSpec& host : scenario.hosts) host.link.burst = 20;
   EXPECT_LT(median_of(scenario, "useless_share"), 0.12);
+}
+
+// The gateway meets the first run of losses, and at first has nothing that its members could be behind with.
+TEST(CrowdBehindALink, ThatLosesInVeryLongRunsSoonHasACastThatLasts) {
+  Scenario scenario = behind_link(12, 48, 30, 60, 30);
+  for (HostSpec& host : scenario.hosts) host.link.burst = 200;
+  scenario.add_hosts(2, scenario.hosts[0]);
+  int settled = 0;
+  for (scenario.seed = 1; scenario.seed <= 20; ++scenario.seed) {
+    Simulation fleet(scenario);
+    ASSERT_TRUE(fleet.prime());
+    fleet.run_for(2500ms);
+    const std::vector<std::uint32_t> first = casters(fleet);
+    fleet.run_for(4s);
+    settled += first.size() == 1 && casters(fleet) == first ? 1 : 0;
+  }
+  EXPECT_GE(settled, 17);
 }
 
 // Known to be slow, which most seeds show.

@@ -59,11 +59,20 @@ TEST(LaggingGateway, GivesWayIfItsUplinkIsThin) {
   EXPECT_LT(outcome_of(scenario).seconds, 1.2 * outcome_of(camp_of_eight()).seconds);
 }
 
-// A known issue: it cannot tell its own port from the camp's link.
-TEST(LaggingGateway, DoesNotYetGiveWayIfItsDownlinkIsThin) {
+TEST(LaggingGateway, GivesWayIfItsDownlinkIsThin) {
   Scenario scenario = camp_of_eight();
   scenario.hosts[kFirst].link.down_mbit = 20;
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(outcome_of(scenario).seconds, 45), "seconds");
+  EXPECT_LT(outcome_of(scenario).seconds, 45);
+}
+
+TEST(LaggingGateway, StaysIfOnlyTheCampsLinkIsThin) {
+  for (const double jitter_ms : {0, 3}) {
+    Scenario scenario = camp_of_eight();
+    scenario.bundle.bytes /= 3;
+    scenario.sites.back().link.down_mbit = 20;
+    for (HostSpec& laptop : std::span(scenario.hosts).subspan(kFirst)) laptop.link.jitter_ms = jitter_ms;
+    EXPECT_EQ(outcome_of(scenario).casters.size(), 1) << jitter_ms;
+  }
 }
 
 TEST(LaggingGateway, StaysWhereAllAreAsShort) {
@@ -84,7 +93,8 @@ TEST(LaggingGateway, GivesWayThoughItIsWired) {
 // The first laptop's cap allows the bundle in 40 s. The others reach only a far source that would take 800. To that end
 // the camp is two links of a chain, which have the same name.
 TEST(LaggingGateway, ComesBackAndStaysIfTheOthersWayOutIsFarThinner) {
-  for (const std::uint32_t others : {1, 4}) {
+  // Others that lose nothing outscore it before it has lagged.
+  for (const auto& [others, loss_percent, limit] : {std::tuple{1, 5, 60s}, {4, 5, 60s}, {4, 0, 75s}}) {
     for (std::uint64_t seed = 1; seed <= 2; ++seed) {
       Scenario scenario = camp_behind_a_link(seed, {.laptops = 1, .link_mbit = 100, .air_mbit = 0, .mb = 100});
       scenario.chain = Chain::sites;
@@ -94,14 +104,14 @@ TEST(LaggingGateway, ComesBackAndStaysIfTheOthersWayOutIsFarThinner) {
       HostSpec other = scenario.hosts[kFirst];
       other.site = 2;
       other.start_s = 5;
-      other.link.loss_percent = 5;
+      other.link.loss_percent = loss_percent;
       scenario.add_hosts(others, other);
       scenario.add_hosts(1, {.group = "far", .role = Role::source, .site = 1, .link = {.up_mbit = 1, .delay_ms = 200}});
       scenario.hosts[kFirst].down_cap_mbit = 20;
       Simulation fleet(scenario);
       ASSERT_TRUE(fleet.prime());
-      fleet.run_for(60s);
-      EXPECT_EQ(least_share(fleet, kFirst), 1) << others << " others, seed " << seed;
+      fleet.run_for(limit);
+      EXPECT_EQ(least_share(fleet, kFirst), 1) << others << " others that lose " << loss_percent << "%, seed " << seed;
     }
   }
 }

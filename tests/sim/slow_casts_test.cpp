@@ -37,6 +37,19 @@ TEST_P(SlowCast, FromAfarDoesNotSpoilACouriersCast) {
   EXPECT_GE(least_share(fleet, 2), 0.99);
 }
 
+// A known issue: its members cannot tell its uplink from their channel.
+TEST(SlowCastOfAThinUplink, IsNotYetLeftWhenTheCampsLinkReturns) {
+  Scenario scenario = camp_behind_a_link(1, {});
+  scenario.sites[1].lan = true;
+  scenario.hosts[1].role = Role::source;
+  scenario.hosts[1].link.up_mbit = 0.5;
+  scenario.events.push_back({.at_s = 0, .action = Action::cut, .for_s = 20, .hosts = {0}});
+  Simulation fleet(scenario);
+  ASSERT_TRUE(fleet.prime());
+  fleet.run_for(20s + 60s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(least_share(fleet, 2), 0.99), "least_share");
+}
+
 TEST(SoundCast, IsNotLeftByLaptopsThatOverrateTheirChannel) {
   Scenario scenario = camp_behind_a_link(1, {.sources = 0, .laptops = 12, .air_mbit = 300, .mb = 200});
   for (HostSpec& host : scenario.hosts) host.link.loss_percent = 30, host.cpu_percent = 20;

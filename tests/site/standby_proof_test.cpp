@@ -11,12 +11,22 @@ TEST(StandbyProof, ByLosingNothingDoesNotCountAgainstAGatewayThatHasOneToo) {
   const wire::testing::StubNeighbour outsider{1, 100ms};
   const Time now{1h};
   Standby standby;
-  standby.add_hearing({.sent = 1000, .heard = 1000});
   for (const bool wired : {false, true}) {
     standby.on_gateway(now, 100ms, 100ms, 10, wired);
+    standby.add_hearing({.sent = 1000, .heard = 1000});
     standby.review(now, *outsider.neighbour, nullptr, true);
     EXPECT_EQ(standby.is_wired(), !wired);
   }
+}
+
+TEST(StandbyProof, ByLosingNothingDoesNotCountFromBeforeTheOthersLostAny) {
+  const wire::testing::StubNeighbour outsider{1, 100ms};
+  const Time now{1h};
+  Standby standby;
+  standby.add_hearing({.sent = 1000, .heard = 1000});
+  standby.on_gateway(now, 100ms, 100ms, 10, false);
+  standby.review(now, *outsider.neighbour, nullptr, true);
+  EXPECT_FALSE(standby.is_wired());
 }
 
 TEST(StandbyProof, IsStillSoughtWhileSuchAGatewayMeetsAQueue) {

@@ -122,7 +122,9 @@ bool OverflowDetector::expect_less() {
 bool OverflowDetector::link_is_clean() const {
   const Counts& all = history_.sum.all;
   const double lately = (all.received + all.skew) / (all.settled + 1);
-  return lately > kCleanSurvival || (best_.survival() > kCleanSurvival && lately > 1 - kRivalLossMax);
+  // A queue drops only the end of a batch at a time. Between longer runs, any link seems clean.
+  const bool by_queue = all.settled - all.received <= kRivalLossMax * kBatchPacketsMax * all.gaps;
+  return lately > kCleanSurvival || (best_.survival() > kCleanSurvival && lately > 1 - kRivalLossMax && by_queue);
 }
 
 }  // namespace kestrel::rate

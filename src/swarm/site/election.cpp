@@ -26,7 +26,7 @@ constexpr double kHearingBonus = 12, kHearingProved = 0.85, kHearingKept = 0.78,
 // One that loses next to nothing is wired, and wastes none of what crosses the link. A gateway is taken to be so until
 // it has clearly lost more, or equals would take the job from each other.
 constexpr double kWiredBonus = 18, kWiredLoss = 0.01, kWiredLossKept = 0.02, kWiredPackets = 120;
-constexpr double kWiredUplinkMin = 125e3;
+constexpr double kWiredUplinkMin = 125e3, kTellingRuns = 5;
 constexpr double kIntakeMin = 100;  // of a gateway that is bringing something in
 
 }  // namespace
@@ -102,14 +102,16 @@ void Election::lose() {
   defeats_ = std::min(defeats_ + 1, kDefeatsMax);
 }
 
-double Election::hearing_bonus(const wire::Neighbour::Hearing& hearing) {
-  const auto [sent, heard] = hearing;
+double Election::hearing_bonus(const Standing& standing) {
+  const auto [sent, heard] = standing.hearing;
   const double share = heard / (sent + 1), doubt = kDoubt / std::sqrt(sent + 1), lost = std::max(0.0, sent - heard);
   hears_well_ = hears_well_ ? share > kHearingKept : share - doubt > kHearingProved;
   const bool may_be_wired = lost - 2 * std::sqrt(lost) <= kWiredLossKept * sent;
   wired_ = wired_ || cabled_ ? may_be_wired : lost <= kWiredLoss * (sent - kWiredPackets);
   // A laptop may pass for wired by luck, so this puts it before a gateway that does.
   if (is_cabled()) return kHearingBonus + 2 * kWiredBonus;
+  // The gateway is sent most, and so meets the first run of losses. The others may only have yet to meet theirs.
+  if (gateway_ && std::max(sent, kWiredPackets) < kTellingRuns * standing.loss_gap) return kHearingBonus + kWiredBonus;
   const bool trusted = gateway_ && share > kHearingProved;
   return (hears_well_ || trusted ? kHearingBonus : 0) + (wired_ || (trusted && may_be_wired) ? kWiredBonus : 0);
 }
@@ -136,7 +138,7 @@ void Election::stand(Time now, const Standing& standing, const IsNeighbour& is_n
   // No cable is that thin. Such a member may be the first with proof, and would then outrank a box that lacks only
   // that.
   const double for_hearing =
-      std::min(hearing_bonus(standing.hearing), standing.uplink < kWiredUplinkMin ? kHearingBonus : rate::kUnlimited);
+      std::min(hearing_bonus(standing), standing.uplink < kWiredUplinkMin ? kHearingBonus : rate::kUnlimited);
   // A laptop may have won only because the way in was idle just before. So a wired member has one more go.
   if (standing.eligible && wired_ && !had_rematch_ && !best_.empty() && best_.front().wins > wins_ &&
       score(standing, for_hearing) + kDefeatCost * defeats_ > best_.front().score) {

@@ -29,6 +29,7 @@ class Election {
     bool lags = false;       // as in Fitness
     Time heard_at = kNever;  // the latest call on the LAN, if members elect by those
     bool recalled = false;   // as in Fitness
+    double loss_gap = 0;     // the packets from one run of losses to the next, of those that it fetches from outside
   };
   using IsNeighbour = std::function<bool(const link::PeerId&)>;
 
@@ -68,7 +69,7 @@ class Election {
  private:
   [[nodiscard]] bool has_deputies() const { return help() == wire::Help::fetching || help() == wire::Help::serving; }
   void consider(const wire::Candidate& candidate);
-  double hearing_bonus(const wire::Neighbour::Hearing& hearing);
+  double hearing_bonus(const Standing& standing);
   [[nodiscard]] std::uint8_t score(const Standing& standing, double for_hearing) const;
 
   link::PeerId own_id_;

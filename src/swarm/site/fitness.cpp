@@ -20,7 +20,9 @@ void Fitness::review(Time now, const Reading& reading, double elapsed) {
   const double patience = to_seconds(reading.patience);
   if (std::exchange(gateway_, reading.gateway) != gateway_) {
     since_ = now;
-    delivered_ = (lags_ || recalled_) && !gateway_ ? rate_ : 0;
+    // A cap that it comes near loses it the election before it can be seen to lag.
+    const bool gave_way = lags_ || recalled_ || kJobCost * reading.cap_used > kFullLoad;
+    delivered_ = gave_way && !gateway_ ? rate_ : 0;
     changes_ += delivered_ > 0 ? 1 : 0;
     recalled_ = std::exchange(missed_, false);
     held_ = 0;

@@ -13,13 +13,14 @@ class Fitness {
  public:
   struct Reading {
     bool gateway;
-    bool behind;        // it takes less than its site has for it
-    double load;        // the share that it uses of the scarcest of its own means
-    double rate;        // at which useful packets come, as far as it passes them on
-    double fed;         // the rate of those from members
-    double link;        // the most that its link would bring
-    double bytes_left;  // that nobody has begun on
-    Duration patience;  // how long a rate takes to settle
+    bool behind;          // it takes less than its site has for it
+    double load;          // the share that it uses of the scarcest of its own means
+    double rate;          // at which useful packets come, as far as it passes them on
+    double fed;           // the rate of those from members
+    double link;          // the most that its link would bring
+    double bytes_left;    // that nobody has begun on
+    Duration patience;    // how long a rate takes to settle
+    double cap_used = 0;  // the part of the load that is its cap's
   };
 
   void review(Time now, const Reading& reading, double elapsed);

@@ -11,6 +11,7 @@ namespace kestrel::site {
 
 class Probes {
  public:
+  static constexpr int kLongPackets = 16;
   static constexpr Duration kLasts = 500ms;  // answers that come later are not counted
   // Both are zero unless two packets came.
   struct Result {
@@ -20,11 +21,15 @@ class Probes {
 
   // Replaces the last probe.
   void send(Time now, wire::Neighbour& member, int packets);
+  // Has that member send one, so that this peer can time its own downlink.
+  void ask(Time now, wire::Neighbour& member);
   // Another member's probe, or an answer to this peer's.
   void on_message(Time now, wire::Neighbour& from, const wire::ProbeMessage& message);
 
   [[nodiscard]] bool running(Time now) const { return now - sent_at_ < kLasts; }
   [[nodiscard]] const Result& result() const { return result_; }
+  // The rate of the one that was asked for, or zero.
+  [[nodiscard]] double inbound() const { return inbound_; }
 
  private:
   // Of another member's probe.
@@ -36,9 +41,10 @@ class Probes {
   };
 
   link::ConnectionId sent_to_{};
-  Time sent_at_ = kLongAgo;
+  Time sent_at_ = kLongAgo, asked_at_ = kLongAgo;  // the second by another member
   int packets_sent_ = 0;
   Result result_;
+  double inbound_ = 0;
   std::vector<Arrivals> arrivals_;
 };
 

@@ -4,13 +4,16 @@ namespace kestrel::site {
 namespace {
 
 constexpr Duration kQueueMin = 16ms, kWordLasts = 1s, kPassGap = 100ms, kPauseMax = 2min;
-constexpr double kStreakMin = 300, kStreakLossMax = 0.005, kOvertaken = 6, kStreakRatio = 25;
+constexpr double kStreakMin = 300, kStreakLossMax = 0.005, kOvertaken = 6, kStreakRatio = 25, kGapPerRun = 3,
+                 kRunMemory = 10'000;
 
 }  // namespace
 
 void Standby::add_hearing(const wire::Neighbour::Hearing& more) {
   streak_ = {streak_.sent + more.sent, streak_.heard + more.heard};
-  if (streak_.sent - streak_.heard > kOvertaken + kStreakLossMax * streak_.sent) streak_ = {};
+  own_run_ = std::max(own_run_ * std::exp(-more.heard / kRunMemory), more.sent - more.heard);
+  // It is proof only while the others are losing.
+  if (loss_gap_ == 0 || streak_.sent - streak_.heard > kOvertaken + kStreakLossMax * streak_.sent) streak_ = {};
 }
 
 bool Standby::claims_office(Time now) {
@@ -20,7 +23,9 @@ bool Standby::claims_office(Time now) {
 }
 
 void Standby::review(Time now, wire::Neighbour& outsider, wire::Neighbour* mate, bool hears_well) {
-  if (loss_gap_ > 0 && streak_.heard > std::max(kStreakMin, kStreakRatio * loss_gap_)) passes_ = kPasses;
+  // Where runs of loss are long, so are the gaps between them.
+  const double by_luck = std::max(loss_gap_, kGapPerRun * own_run_);
+  if (loss_gap_ > 0 && streak_.heard > std::max(kStreakMin, kStreakRatio * by_luck)) passes_ = kPasses;
   const bool telling = hears_well && !is_wired() && now - told_at_ < kWordLasts && rtt_ - rtt_min_ > kQueueMin;
   if (asked_at_ == kNever) {
     if (!telling || now < due_) return;

@@ -35,7 +35,7 @@ class Standby {
   Time claim_due_ = kLongAgo;
   Duration claim_gap_ = 2s;
   wire::Neighbour::Hearing streak_;
-  double loss_gap_ = 0;
+  double loss_gap_ = 0, own_run_ = 0;  // the most that it has lost at a time
   bool cabled_ = false;
   int met_inside_ = 0;  // of the passes, those in which the way to a mate had the queue
   int passes_ = 0, passes_needed_ = kPasses;

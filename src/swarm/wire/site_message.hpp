@@ -47,7 +47,7 @@ struct SiteMessage {
 struct ProbeMessage {
   static constexpr std::size_t kBytes = 1100;  // of each in the burst
   std::uint8_t count = 0;                      // the packets before this one. In an answer, those that have come
-  std::optional<std::uint32_t> rate;           // in an answer: bytes a second
+  std::optional<std::uint32_t> rate;           // in an answer: bytes a second. With no count, it asks for a probe
 
   [[nodiscard]] Bytes encode() const;
   // Nothing if it is malformed, or a SiteMessage.
