@@ -4,7 +4,7 @@ import os
 import signal
 
 import pytest
-from harness import expect, kestrel, known_bug, snapshot, status_text, wait_until, write_random
+from harness import kestrel, snapshot, status_text, wait_until, write_random
 from held_link import HeldHost
 from operating import id_of, run_on
 from test_narrow_paths import fragments_made
@@ -192,14 +192,13 @@ def test_both_ends_say_which_route_they_lack_and_carry_on_once_they_have_it(beam
     beam.wait_for_all()
 
 
-@known_bug("a one-way broadcast has one size for every path")
 def test_a_broadcast_fits_a_narrow_link_with_no_fragment(beam):
     beam.plug()
     beam.office.ip("link set eth0 mtu 1280")
     beam.listen()
     beam.send()
     beam.wait_for_all()
-    expect(fragments_made(beam.office) == 0, "it went in fragments")
+    assert fragments_made(beam.office) == 0
 
 
 def test_peers_on_loopback_keep_their_multicast_there(beam):
