@@ -58,6 +58,23 @@ def test_nor_do_the_same_files_on_trial(apart):
     expect_no_go(office, branch)
 
 
+def test_a_loser_with_the_winners_files_is_no_objection_when_its_holder_returns_after_a_later_version(apart):
+    office, branch = apart
+    laptop, witness = office.fleet.machine("laptop"), office.fleet.machine("witness")
+    office.stop()
+    publish(branch, 3)
+    branch.start()
+    for each in (laptop, witness):
+        each.start(peers=[branch]).wait_for("complete", version=2)
+    for each in (laptop, witness, branch):
+        each.stop()
+    witness.start(peers=[office.start()]).wait_for("complete", version=3)
+    wait_until((office.state / "publications/maps.heard").exists, "word of the loser")
+    publish(office, 4)
+    laptop.start(peers=[office]).wait_for("complete", version=4)
+    assert "ignored" not in obstacle(laptop)
+
+
 def test_a_publisher_objects_though_it_leaves_that_bundle_out(apart):
     office, branch = apart
     publish(office, 1, name="orders")

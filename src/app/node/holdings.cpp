@@ -62,7 +62,11 @@ std::vector<bundle::Repeat> Holdings::review_protests(const bundle::StandingHead
     const records::Publication& loser = protest.loser;
     const std::span heads = standing.of(loser.bundle);
     const std::vector<bundle::Repeat> heard = repeats.of(loser.bundle);
-    if (protest.is_settled(heads, heard)) continue;
+    if (protest.is_settled(heads, heard)) {
+      // Its own signer may be gone, and a laptop that is off may come back with it after later versions.
+      if (const auto joining = loser.joining(heads.front())) news.push_back(*joining);
+      continue;
+    }
     const auto own = publications_.equal_range(loser.bundle);
     const bool is_on_record = std::any_of(
         own.first, own.second, [&](const auto& it) { return it.second.id == loser.id && !it.second.inferred; });
