@@ -68,6 +68,16 @@ def test_each_build_comes_from_a_new_server_through_loss(fleet, maps):
     assert {peer["name"] for peer in events_in(view.stdout)[-1]["peers"]} == {"hub", "laptop"}
 
 
+def test_it_follows_an_unchanged_publication_however_many_there_have_been(fleet, tmp_path):
+    office, names = fleet.machine("office").start(), [f"{number:064}" for number in range(60)]
+    old, new = (write_random(tmp_path / name, 100, seed) for seed, name in enumerate(["old", "new"]))
+    for name in names * 2:
+        office.publish(old, name)
+    push(fleet.machine(), new, office, "--allow-shrink", *LOSSY, name=names[-1])
+    office.wait_for("complete", name=names[-1], version=2)
+    assert not any(event.get("obstacle") for event in office.status())
+
+
 def test_it_makes_the_checks_of_publish_against_the_fleets_version(fleet, maps, tmp_path):
     source = fleet.source(maps)
     (unchanged,) = events_in(push(fleet.machine(), maps, source).stdout, "published")

@@ -105,7 +105,7 @@ Result<Answer> footing_for(const AskFooting& ask, node::Node& node, Time now) {
   if (!ask.lately_ms) return footing;
 
   const Duration lately = std::chrono::milliseconds(*ask.lately_ms);
-  census.witnesses().enquire(now);
+  census.witnesses().enquire(now, ask.name);
   footing.backing = census.witnesses().backing(now, now - lately);
   if (ask.head.empty()) return footing;
   const auto head = KESTREL_TRY(bundle::SignedHead::parse_any_signer(ask.head, node.gate().records()->fleet()));

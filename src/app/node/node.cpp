@@ -88,6 +88,8 @@ class Node::Parts final : trust::Inside, membership::Surroundings, Swarm::Surrou
         paths_(endpoint_, ports, swarm_, Random::mix(config.seed + 5)),
         spending_(endpoint_, ports, swarm_, Random::mix(config.seed + 16)) {
     census_.witnesses().set_role(config.witness_role);
+    census_.witnesses().set_repeats({[this](const std::string& name) { return relay_.repeats().of(name); },
+                                     [this](const bundle::Repeat& repeat) { relay_.add(repeat); }});
     if (config.witness_role.visits) withheld_.emplace();
     census_.looks().set_passes({[this] { progress_.look_again(); }, [this] { return progress_.is_looking(); }});
     census_.set_judge(std::bind_front(&trust::Gate::standing_of, &gate_));

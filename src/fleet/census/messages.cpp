@@ -125,7 +125,8 @@ void Testimony::Dates::lay_out(Codec& io) {
 
 void Testimony::lay_out(Codec& io) {
   io.part(digest).varint(publisher).varint(met_blank).varint(learning).varint(cut_off).flags(has_untrusted, was_wiped);
-  io.part(dates).tail(backers, kBackersMax);
+  bundle::lay_out_repeats(io.part(dates), repeats);
+  io.tail(backers, kBackersMax);
 }
 
 void Bearing::lay_out(Codec& io) {

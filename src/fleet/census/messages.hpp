@@ -3,6 +3,7 @@
 
 #include <variant>
 
+#include "bundle/repeats.hpp"
 #include "fleet/census/card.hpp"
 
 namespace kestrel::census {
@@ -120,7 +121,10 @@ struct Question {
   bool relay = false;       // "and ask your first contacts the same"
   std::uint64_t stamp = 0;  // the asker's time, which comes back in the answer's dates
   std::string visitor;      // its name, if it gives no card
-  void lay_out(Codec& io) { io.varint(relay).varint(stamp).sized(visitor, kLabelBytesMax); }
+  std::string bundle;       // whose next version it is about to sign
+  void lay_out(Codec& io) {
+    io.varint(relay).varint(stamp).sized(visitor, kLabelBytesMax).sized(bundle, kLabelBytesMax);
+  }
 };
 struct Testimony {
   // How long ago a source had just this list, if one is known to have had it. See witnesses.hpp.
@@ -146,6 +150,7 @@ struct Testimony {
   bool was_wiped = false;              // it has no head, though it has had some
   std::vector<link::Address> backers;  // first contacts of its own that have lately given the same digest
   Dates dates;
+  std::vector<bundle::Repeat> repeats;  // of the question's bundle, which its next version must name
   void lay_out(Codec& io);
 };
 // "Send me your newest signed head of this name."

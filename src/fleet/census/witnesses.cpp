@@ -11,6 +11,7 @@ constexpr Duration kStartLasts = 15s;  // for which a peer may yet hear from fir
 constexpr std::size_t kWaysAskedMax = 3;
 constexpr int kAsksPerAnswer = 8;  // a neighbour that leaves so many unanswered is not waited for
 constexpr std::size_t kAttestedMax = 4096;
+constexpr std::size_t kRepeatBytesMax = 400;  // so that a testimony with the most runs fits a datagram
 
 Time earliest(std::span<const Time> times) { return times.empty() ? kLongAgo : std::ranges::min(times); }
 
@@ -92,6 +93,8 @@ void Witnesses::on(Time now, link::ConnectionId from, const Question& question) 
     }
   }
   testimony.dates = dates(now, question.stamp);
+  if (!question.bundle.empty()) testimony.repeats = repeats_.of(question.bundle);
+  while (bundle::encode_repeats(testimony.repeats).size() > kRepeatBytesMax) testimony.repeats.pop_back();
   const std::optional<std::uint32_t> source_age_ms = testimony.dates.source_age_ms;
   const bool lacks_word = !source_age_ms || *source_age_ms * 1ms > kAsksPerAnswer * kAskEvery;
   const auto is_cut_off = [&](link::ConnectionId way) {
@@ -153,6 +156,7 @@ void Witnesses::on(Time now, link::ConnectionId from, const Testimony& testimony
     known.publishers_at[first] = date_of(age);
     known.chosen_at[first] = age == 0U ? chosen_at : kLongAgo;
   }
+  std::ranges::for_each(testimony.repeats, repeats_.add);
   known.word = testimony;
   known.word_at = now;
   known.all_publishers_at = all_at(known, &Known::publishers_at, now);
@@ -162,7 +166,8 @@ void Witnesses::on(Time now, link::ConnectionId from, const Testimony& testimony
   attested_.insert(testimony.digest.hash);
 }
 
-void Witnesses::enquire(Time now) {
+void Witnesses::enquire(Time now, const std::string& bundle) {
+  enquired_bundle_ = bundle.substr(0, kLabelBytesMax);
   if (now >= enquires_until_) asked_at_ = kLongAgo;
   enquires_until_ = now + kAsksPerAnswer * kAskEvery;
 }
@@ -189,7 +194,8 @@ Time Witnesses::poll(Time now) {
 
 void Witnesses::ask(Time now, link::ConnectionId connection, bool relay) {
   neighbours_.send(now, connection,
-                   Question{relay, static_cast<std::uint64_t>((now - started_at_) / 1ms), role_.visits ? name_ : ""});
+                   Question{relay, static_cast<std::uint64_t>((now - started_at_) / 1ms), role_.visits ? name_ : "",
+                            now < enquires_until_ ? enquired_bundle_ : ""});
 }
 
 // One that answers is enough.

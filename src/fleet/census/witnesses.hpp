@@ -31,6 +31,14 @@ class Witnesses {
     bool had_only_dropped = false;   // it has no head, since all became untrusted
   };
 
+  // The digest leaves these out, and their own messages may come after a push has signed.
+  struct Repeats {
+    std::function<std::vector<bundle::Repeat>(const std::string&)> of = [](const std::string&) {
+      return std::vector<bundle::Repeat>{};
+    };
+    std::function<void(const bundle::Repeat&)> add = [](const bundle::Repeat&) {};
+  };
+
   Witnesses(Neighbours& neighbours, Touch& touch) : neighbours_(neighbours), touch_(touch) {}
 
   void set_role(Role role) {
@@ -47,6 +55,7 @@ class Witnesses {
   }
   void set_names(std::vector<std::vector<link::Address>> names) { touch_.set_names(std::move(names)); }
   void set_own(const PeerStatus& status);
+  void set_repeats(Repeats repeats) { repeats_ = std::move(repeats); }
 
   void on_reached(const link::Address& address, const link::PeerId& peer) { touch_.on_reached(address, peer); }
   void on_connected(link::ConnectionId connection);
@@ -59,8 +68,8 @@ class Witnesses {
   // for other dials.
   std::vector<link::Address> contacts_to_seek(Time now);
 
-  // Has it ask its first contacts for the next few seconds, for backing().
-  void enquire(Time now);
+  // Has it ask its first contacts for the next few seconds, for backing(), and for that bundle's repeats.
+  void enquire(Time now, const std::string& bundle);
 
   // Whether it asks, for itself or for a neighbour.
   [[nodiscard]] bool is_asking(Time now) const {
@@ -114,7 +123,8 @@ class Witnesses {
   Touch& touch_;
   Role role_;
   std::map<link::ConnectionId, Known> known_;
-  std::string name_;
+  Repeats repeats_;
+  std::string name_, enquired_bundle_;
   std::size_t heads_ = 0;
   ListDigest own_;                                   // of the heads that it trusts
   std::vector<bool> published_here_;                 // for each head of that list
