@@ -104,12 +104,13 @@ TEST_F(ByStreams, PolicedUdpIsLeftUntilTheBundleIsThere) {
   EXPECT_TRUE(comes_by(WayIn::udp, 5s));
 }
 
-// A known issue: this policer leaves 20 packets a second, and its sign does not show.
-TEST_F(ByStreams, AreNotYetTriedBehindEveryPolicer) {
+// It leaves 20 packets a second, so the peer soon sends few enough to lose little.
+TEST_F(ByStreams, AreTriedBehindAPolicerWithASmallBucket) {
   firewall_.gap = 50ms;
   firewall_.depth = 40ms;
   start(1, 20, 24);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(comes_by(WayIn::tcp_for_slow_udp, 40s)), "comes_by");
+  ASSERT_TRUE(comes_by(WayIn::tcp_for_slow_udp, 40s));
+  EXPECT_TRUE(fleet_->run_until(fleet_->now() + 2min, [&] { return fleet_->host(1).reached.completed != kNever; }));
 }
 
 TEST_F(ByStreams, TheyAreLeftOnceTheyAreNoFaster) {
@@ -135,6 +136,26 @@ TEST_F(ByStreams, ASlowSourceIsNoReasonForThem) {
   fleet_->run_for(1min);
   EXPECT_GT(fleet_->host(1).share(), 0.1);
   EXPECT_EQ(firewall_.segments, 0);
+}
+
+TEST_F(ByStreams, NorIsACappedSourceThatACrowdSharesOverLossyLinks) {
+  Scenario scenario = flat_fleet(1, 12, 10, 45, 30);
+  scenario.hosts[0].up_cap_mbit = 1;
+  fleet_.emplace(scenario);
+  fleet_->network().reaches = [](std::uint32_t from, std::uint32_t to) { return from == 0 || to == 0; };
+  for (Host& host : fleet_->hosts()) host.dials_streams = true;
+  ASSERT_TRUE(fleet_->prime());
+  const auto tries = [](const Host& host) { return host.status().way_in == WayIn::tcp_for_slow_udp; };
+  EXPECT_FALSE(fleet_->run_until(fleet_->now() + 90s, [&] { return std::ranges::any_of(fleet_->hosts(), tries); }));
+}
+
+TEST_F(ByStreams, NorIsATinyCapOfItsOwnOnALossyLink) {
+  Scenario scenario = flat_fleet(1, 1, 10, 45, 30);
+  scenario.hosts[1].down_cap_mbit = 0.04;
+  fleet_.emplace(scenario);
+  fleet_->host(1).dials_streams = true;
+  ASSERT_TRUE(fleet_->prime());
+  EXPECT_FALSE(comes_by(WayIn::tcp_for_slow_udp, 90s));
 }
 
 TEST_F(ByStreams, NeighboursWithThinUplinksAreNoReasonForThem) {

@@ -12,7 +12,7 @@ constexpr Duration kPolicedLasts = 20s, kTrialTime = 15s, kFasterLasts = 1h;
 // Each way has this long to find its rate before it is judged. A lossy path's first seconds look like a policer's.
 constexpr Duration kSettleTime = kTrialTime / 2;
 constexpr Duration kTrialGapMin = 10min, kTrialGapMax = 24h;
-constexpr double kFasterBy = 2, kPolicedLoss = 0.6, kNoQueue = 0.02, kRateSeconds = 2;
+constexpr double kFasterBy = 2, kPolicedLoss = 0.6, kHidingLoss = 0.2, kNoQueue = 0.02, kRateSeconds = 2;
 constexpr double kPolicedSkew = 0.25, kPolicedShare = 0.05;
 
 }  // namespace
@@ -236,7 +236,11 @@ bool Fallback::trickles(Time now) {
                       rate_ < kPolicedShare * swarm_.fetcher().widest_from_outside();
   if (drops && outside.loss().share > kPolicedLoss && outside.queue() < kNoQueue) policed_at_ = now;
   const bool is_thin = std::ranges::all_of(swarm_.fetcher().parents(), [&](const fetch::Parent& it) {
-    return it.near || !it.active() || (it.inflow.link() > 0 && it.inflow.link() < kFasterBy * rate_);
+    // A policer with a small bucket lets no two packets through together, so their spacing never shows. Nor may it
+    // under a low cap of this peer's own.
+    const bool is_hidden = swarm_.caps().down > kTrickleRate &&
+                           it.inflow.counts().received < (1 - kHidingLoss) * it.inflow.counts().settled;
+    return it.near || !it.active() || (it.inflow.link() > 0 ? it.inflow.link() < kFasterBy * rate_ : is_hidden);
   });
   const double seconds_left = swarm_.fetcher().unopened_bytes() / (rate_ + 1);
   return rate_ < kTrickleRate &&
