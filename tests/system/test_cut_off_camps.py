@@ -1,7 +1,7 @@
 """A camp that has lost its way out does not take its own machines for the fleet."""
 
 import pytest
-from harness import PATIENCE_S, expect, known_bug, wait_until
+from harness import PATIENCE_S, wait_until
 from operating import gives_a_go, publish
 from test_evidence import roster  # noqa: F401
 from watching import ask_json, get
@@ -96,7 +96,6 @@ def test_a_laptop_does_not_wait_for_word_from_behind_the_camps_own_publisher(fle
     assert third.start("--exit-when-complete", peers=[b]).wait_for_exit() == 1
 
 
-@known_bug("two machines that name only each other are cut off once another publisher has gone")
 def test_a_pair_of_first_contacts_is_in_touch_without_a_colleague(fleet):
     office, hub, colleague = (fleet.machine(name) for name in ("office", "hub", "colleague"))
     publish(office, 1)
@@ -109,4 +108,10 @@ def test_a_pair_of_first_contacts_is_in_touch_without_a_colleague(fleet):
     office.start(peers=[hub], listen=office.address).wait_for("complete", name="orders")
     hub.stop()
     hub.start(peers=[office], listen=hub.address).wait_for("complete", name="orders")
-    expect(gives_a_go(hub, *question, 10), "there is no go")
+    assert gives_a_go(hub, *question, PATIENCE_S)
+
+    # Now the office has somebody further to ask, who does not answer.
+    office.stop()
+    office.start(peers=[hub, colleague], listen=office.address).wait_for("complete", name="orders")
+    wait_until(lambda: not hub.status()[0]["in_touch"])
+    ask_json(fleet, hub, "--expect", 2, code=1)

@@ -1,4 +1,4 @@
-# Two machines that name only each other stay cut off
+# Two machines that name only each other
 
 **The problem.** A and B each have only the other as first contact. Once the publisher of some bundle has gone, neither is a source, so there is no go.
 With both in `fleet.toml`, each is on its own list, and all is well.
@@ -14,4 +14,4 @@ the sender names the receiver, and not whom else it names. No card or testimony 
 | B tells a first contact that asks that it is cut off, unless all its other first contacts back it. A is a source if B is neither cut off nor backed | It fits the format. But A must then keep asking in an idle fleet, and the word must pass along chains, where a slip gives a false go |
 | One bit in the bearing: "you are my only first contact". A peer that both sends and gets it is a last contact | It would be right, and is a few lines. It changes the wire, which is frozen for 0.4.0 |
 
-None was built. The fault is on the safe side, and it stays a known issue with its expected failure.
+None was built for 0.4.0. The last was built for wire 5.

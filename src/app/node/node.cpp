@@ -436,7 +436,8 @@ Node::~Node() = default;
 void Node::set_contacts(Time now, const std::vector<link::Address>& contacts, bool unresolved) {
   std::vector<link::Address> plain = contacts;
   std::erase_if(plain, [](const link::Address& contact) { return contact.way != 0; });
-  parts_->census_.witnesses().set_contacts(plain, unresolved);
+  parts_->census_.witnesses().set_contacts(plain, unresolved,
+                                           std::ranges::count(contacts, 0, &link::Address::port) > 0);
   if (!plain.empty()) parts_->swarm_.aim_casts(plain.front());
   parts_->paths_.set_contacts(plain);
   parts_->fallback_.set_contacts(now, contacts);

@@ -131,7 +131,7 @@ void Testimony::lay_out(Codec& io) {
 
 void Bearing::lay_out(Codec& io) {
   bool has_sources = !sources.empty();
-  io.varint(serial).varint(heard).varint(hops, kCutOff).flags(unconfirmed, has_sources);
+  io.varint(serial).varint(heard).varint(hops, kCutOff).flags(unconfirmed, has_sources, only_contact);
   std::vector<SourceHops> list(sources.size());
   std::ranges::transform(sources, list.begin(), [](const auto& it) { return SourceHops{it.first, it.second}; });
   if (has_sources) io.list(list, kSourcesMax);

@@ -174,6 +174,7 @@ struct Bearing {
   std::uint32_t heard = 0;   // the receiver's serial, as the sender last had it
   std::uint32_t hops = kCutOff;
   bool unconfirmed = false;                 // answer it
+  bool only_contact = false;                // the two name each other, and the sender names no other
   std::optional<link::Address> as_contact;  // the receiver is a first contact of the sender's, at this address
   Sources sources;                          // only these put the receiver in touch. An anchor may be cut off itself
   void lay_out(Codec& io);

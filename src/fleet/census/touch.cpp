@@ -36,6 +36,10 @@ void Touch::set_own(const PeerStatus& status, const link::PeerId& id) {
   changed_ |= std::exchange(own_source_, source) != source;
 }
 
+bool Touch::is_only_contact(link::ConnectionId connection) const {
+  return !has_unknown_contacts_ && is_contact(connection) && are_all_other_contacts({&connection, 1});
+}
+
 // It reaches all its first contacts, if it has any, and is one of theirs.
 bool Touch::has_only_equals_to_ask() const {
   std::vector<link::ConnectionId> equals = connected_contacts();
@@ -44,7 +48,7 @@ bool Touch::has_only_equals_to_ask() const {
 }
 
 Bearing::Sources Touch::find_sources() const {
-  if (last_contact_ || own_source_ == Bearing::kOfAll) return {{Bearing::kOfAll, 0}};
+  if (is_last_contact() || own_source_ == Bearing::kOfAll) return {{Bearing::kOfAll, 0}};
   Bearing::Sources found;
   const auto add = [&](std::uint64_t source, std::uint32_t hops) {
     if (hops < Bearing::kCutOff && (!found.contains(source) || hops < found[source])) found[source] = hops;
@@ -100,7 +104,9 @@ void Touch::on(Time now, link::ConnectionId from, const Bearing& bearing) {
   Known& known = known_.at(from);
   if (bearing.serial >= known.own.heard) {
     known.own.heard = bearing.serial;
-    known.names_this_peer = bearing.as_contact.has_value();
+    const bool names_this_peer = bearing.as_contact.has_value();
+    changed_ |= std::exchange(known.names_this_peer, names_this_peer) != names_this_peer && is_contact(from);
+    changed_ |= std::exchange(known.names_no_other, bearing.only_contact) != bearing.only_contact;
     set_hops(known, bearing.hops);
     changed_ |= std::exchange(known.sources, bearing.sources) != bearing.sources;
   }
@@ -127,17 +133,22 @@ Time Touch::poll(Time now) {
   polled_at_ = now;
   changed_ = false;
   repeat_at_ = kNever;
+  paired_ = std::ranges::any_of(known_, [&](const auto& it) {
+    return it.second.names_no_other && !it.second.silent && !it.second.dormant && is_only_contact(it.first);
+  });
   const std::uint32_t own_hops = hops();
   sources_ = find_sources();
   for (auto& [connection, known] : known_) {
     if (known.dormant) continue;
     const link::Remote& remote = neighbours_.remote(connection);
     const auto as_contact = this->as_contact(connection);
+    const bool only_contact = as_contact && known.names_this_peer && is_only_contact(connection);
     if (std::exchange(known.woken, false) || known.own.hops != own_hops || known.own.as_contact != as_contact ||
-        known.own.sources != sources_) {
+        known.own.sources != sources_ || known.own.only_contact != only_contact) {
       const bool rises = has_risen(std::exchange(known.own.sources, sources_), sources_);
       known.own.hops = own_hops;
       known.own.as_contact = as_contact;
+      known.own.only_contact = only_contact;
       tell(now, connection, known, rises ? kCopiesOfARise : 1);
     } else if (now >= known.repeat_at) {
       known.gap = std::min(2 * known.gap, kGapMax + remote.rtt);
@@ -184,7 +195,7 @@ std::vector<link::ConnectionId> Touch::connected_contacts() const {
 }
 
 bool Touch::is_first_contact() const {
-  return last_contact_ ||
+  return is_last_contact() ||
          std::ranges::any_of(contacts_, [&](const link::Address& it) { return neighbours_.is_own(it); });
 }
 

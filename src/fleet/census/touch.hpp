@@ -2,7 +2,7 @@
 // distance-vector routing, so an idle fleet sends nothing.
 //
 // News of peers goes towards an *anchor*: a publisher, or a first contact of others that has nobody further to ask,
-// since it has no first contacts or is on its own list of them.
+// since it has no first contacts or is on its own list of them. So are two that name only each other.
 //
 // A peer is *in touch* if chains of connections lead from it to a *source* of each of its bundles. That is such a first
 // contact, or the bundle's only publisher. A camp that is cut off together still has neighbours, and perhaps an anchor.
@@ -23,6 +23,8 @@ class Touch {
   // It has first contacts, even if their addresses are not known yet.
   void expect_contacts() { has_contacts_ = true; }
   void set_contacts(std::vector<link::Address> contacts);
+  // Whether it may have others, whose addresses it does not know.
+  void set_unknown_contacts(bool any) { changed_ |= std::exchange(has_unknown_contacts_, any) != any; }
   // The addresses of each first contact's name.
   void set_names(std::vector<std::vector<link::Address>> names) { names_ = std::move(names); }
   void set_own(const PeerStatus& status, const link::PeerId& id);
@@ -45,7 +47,7 @@ class Touch {
   [[nodiscard]] bool in_touch() const;
   [[nodiscard]] bool may_have_missed_news() const { return has_contacts_ && !is_anchored(); }
   // It is a first contact of some peer, and has nobody further to ask.
-  [[nodiscard]] bool is_last_contact() const { return last_contact_; }
+  [[nodiscard]] bool is_last_contact() const { return last_contact_ || paired_; }
   [[nodiscard]] const std::vector<link::Address>& contacts() const { return contacts_; }
   // Whether each of them is this peer, or is at the end of one of these.
   [[nodiscard]] bool are_all_other_contacts(std::span<const link::ConnectionId> connections) const;
@@ -55,7 +57,7 @@ class Touch {
   // The neighbours that are nearer to an anchor. A dead link shows only after a while, so they may be gone.
   [[nodiscard]] std::vector<link::ConnectionId> nearer() const;
   [[nodiscard]] std::vector<link::ConnectionId> connected_contacts() const;
-  [[nodiscard]] bool is_anchor() const { return last_contact_ || has_published_; }
+  [[nodiscard]] bool is_anchor() const { return is_last_contact() || has_published_; }
   [[nodiscard]] bool is_anchor(link::ConnectionId connection) const { return known_.at(connection).hops == 0; }
   // Whether it is one with nobody further to ask, or will be as soon as any peer dials it.
   [[nodiscard]] bool is_first_contact() const;
@@ -70,8 +72,10 @@ class Touch {
     Duration gap{};
     bool dormant = false, woken = false, silent = false;
     bool names_this_peer = false;  // as one of its first contacts
+    bool names_no_other = false;
   };
 
+  [[nodiscard]] bool is_only_contact(link::ConnectionId connection) const;
   [[nodiscard]] bool has_only_equals_to_ask() const;
   [[nodiscard]] Bearing::Sources find_sources() const;
   void set_hops(Known& known, std::uint32_t hops);
@@ -91,7 +95,9 @@ class Touch {
   std::size_t bundles_ = 0;
   Bearing::Sources sources_;   // at the last poll
   bool last_contact_ = false;  // it is an anchor as a first contact
-  bool changed_ = false;       // some neighbour may have to be told something new
+  bool paired_ = false;        // or as one of two that name only each other, while they are connected
+  bool has_unknown_contacts_ = false;
+  bool changed_ = false;  // some neighbour may have to be told something new
   Time polled_at_ = kLongAgo, repeat_at_ = kNever;
 };
 

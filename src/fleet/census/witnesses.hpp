@@ -48,8 +48,9 @@ class Witnesses {
   }
 
   // `unresolved` says that there are others, whose names have given no address yet.
-  void set_contacts(std::vector<link::Address> contacts, bool unresolved = false) {
+  void set_contacts(std::vector<link::Address> contacts, bool unresolved = false, bool has_urls = false) {
     unresolved_ = unresolved;
+    touch_.set_unknown_contacts(unresolved || has_urls);
     role_.has_contacts |= !contacts.empty();
     touch_.set_contacts(std::move(contacts));
   }
