@@ -69,8 +69,7 @@ class Mixed {
       return fleet_.now() > end || outcome_.unreported(host).empty();
     };
     tighten_disks();
-    const bool broadcast_passes = has("broadcasts") && fleet_.scenario().seed < kFirstNarrowSeed;  // a known issue
-    if (broadcast_passes && !has("relays") && !branch_ && !stolen_ && arises("listeners", 0.7))
+    if (has("broadcasts") && !has("relays") && !branch_ && !stolen_ && arises("listeners", 0.7))
       fleet_.apply({.action = Action::set, .sites = {kCamp}, .to = {{&LinkSpec::one_way, 1}}});
     plan_wider_choices();
     plan_deeds();
