@@ -272,7 +272,13 @@ bool Succession::would_crowd_out(const bundle::SignedHead& later) const {
     return Room::Reservation(context_.room).would_fit(later, need, false);
   };
   const std::uint64_t installed_bytes = installed != nullptr ? installed->head->total_bytes : 0;
-  return !fits(installed_bytes) && fits(own->total_bytes);
+  const auto log_bytes = [&](const bundle::SignedHead& head) {
+    const std::string folder = paths::version(context_.config.state, head.id());
+    return context_.room.holds_records() ? records::PacketLog::size_in(context_.disk, folder) : 0;
+  };
+  std::uint64_t handed_on = own->total_bytes + log_bytes(own) + unfinished_bytes();
+  for (const SavedVersion* version : history_.unfinished(*target())) handed_on += log_bytes(version->head());
+  return !fits(installed_bytes) && fits(handed_on);
 }
 
 // An unfinished version hands its bytes and its room to a correction, and an installed one cannot. Only a few targets

@@ -130,6 +130,16 @@ TEST_F(Corrections, ThatComeLateAreTakenAtOnceIfTheyFitOnlyInPlaceOfTheMistake) 
   EXPECT_EQ(peer.completions, 1);
 }
 
+TEST_F(Corrections, ThatComeLateAndAreLargerCountOnTheRoomOfTheMistakesPackets) {
+  const Release larger = Release::make({{"big", noise(4'000'000, 2)}, {"notes", noise(115, 2)}}, 2);
+  peer.leave_free(first.bytes() * 14 / 10);
+  begin(first, 0);
+  save_halves(first);
+  peer.send(larger, Remember{larger.head});
+  finish(larger);
+  EXPECT_EQ(peer.completions, 1);
+}
+
 TEST_F(Corrections, ThatComeLateWaitWhereBothFit) {
   peer.leave_free(first.bytes() * 3);
   begin(first, segments * 3 / 4);
