@@ -116,6 +116,16 @@ TEST(NarrowPath, AFewBehindThemLeaveAWideCast) {
   }
 }
 
+// They still hear its ticks.
+TEST(NarrowPath, LaptopsLeaveACastWhoseDataNoLongerReachesThem) {
+  Scenario scenario = one_channel(6, 60, 10);
+  scenario.sites[0].link.medium_mbit = 0;
+  scenario.hosts[0].link.up_mbit = kChannelMbit;
+  for (const std::uint32_t laptop : {6, 5, 4}) scenario.events.push_back(narrowing(11, laptop, 1280));
+  for (scenario.seed = 1; scenario.seed <= 3; ++scenario.seed)
+    EXPECT_LT(last_s(scenario), 1.5 * one_copy_s(scenario, 10)) << scenario.seed;
+}
+
 TEST(NarrowPath, ACampBehindOneStillTakesOneCopyAndCastsIt) {
   Scenario scenario = flat_fleet(1, 12, 100, 48, 10);
   scenario.multicast = Multicast::site;
