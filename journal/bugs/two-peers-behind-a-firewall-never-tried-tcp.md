@@ -8,7 +8,7 @@
 first contact that was revoked.
 
 **Fix.** It also asks for each first contact. One that has left dials or pings unanswered for 10 s is dialled by its stream, if no data is coming, and the peer either wants
-some or has nobody nearer to an anchor. The stream stays until that contact answers by UDP.
+some or has nobody nearer to an anchor. The stream stays until that contact answers by UDP. While no stream answers, the other unmetered uplinks are tried too.
 
 **Test.** `BehindOneFirewall.*`, and those seeds in `WithNoWayToAHolder/MixedSeed`.
 

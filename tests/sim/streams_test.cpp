@@ -333,6 +333,19 @@ TEST_F(BehindOneFirewall, TwoPeersTurnToStreamsAndBack) {
   EXPECT_TRUE(both(15min, [](const Host& host) { return host.status().way_in == WayIn::udp; }));
 }
 
+TEST_F(BehindOneFirewall, ThatPassesNothingTheyUseASecondUplink) {
+  struct Wall final : Tap {
+    bool on_send(Time /*now*/, Host& /*host*/, const link::Address& to, Bytes& /*datagram*/) override {
+      return to.ip != source.ip || to.way == 2;
+    }
+    link::Address source;
+  } wall;
+  wall.source = fleet_.network().address(0);
+  for (const std::uint32_t host : {1, 2}) fleet_.host(host).taps.push_back(&wall);
+  fleet_.host(1).set_uplinks({{1, false}, {2, false}});
+  EXPECT_TRUE(both(2min, [](const Host& host) { return host.share() == 1; }));
+}
+
 TEST_F(BehindOneFirewall, TheyDoSoWhenItComesUpInADownload) {
   ASSERT_TRUE(both(30s, [](const Host& host) { return host.share() > 0.1; }));
   cut_udp(true);

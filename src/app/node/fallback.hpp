@@ -24,6 +24,8 @@ class Fallback {
   [[nodiscard]] bool has_streams() const { return !by_stream_.empty(); }
   // kNever while UDP gets through.
   [[nodiscard]] Time blocked_since() const { return mode_ == Mode::blocked ? mode_since_ : kNever; }
+  // The first contacts that it needs, and that do not answer by UDP.
+  [[nodiscard]] const std::set<link::Address>& unreached() const { return unreached_; }
   [[nodiscard]] WayIn way_in() const;
 
  private:

@@ -308,7 +308,7 @@ class Node::Parts final : trust::Inside, membership::Surroundings, Swarm::Surrou
     review_passage(now);
     gauges_.review(now);
     if (fallback_.has_streams() || paths_.has_choice()) fallback_.review(now);
-    paths_.review(now, fallback_.blocked_since(), fallback_.way_in() != WayIn::udp);
+    paths_.review(now, fallback_.blocked_since(), fallback_.way_in() != WayIn::udp, fallback_.unreached());
     for (const auto& neighbour : swarm_.neighbours()) {
       const link::ConnectionId connection = neighbour->connection();
       const fetch::Parent& parent = swarm_.fetcher().parents().at(connection);

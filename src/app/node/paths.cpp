@@ -103,6 +103,15 @@ void Paths::probe(Time now, bool has_stream) {
   }
 }
 
+// The uplink in use still leads to others, so an answer only adds a connection.
+void Paths::probe_unreached(Time now, const std::set<link::Address>& unreached) {
+  if (unreached.empty() || now < probed_at_ + (wanted_at_ == now ? kSettleTime : kProbeGapMax)) return;
+  probed_at_ = now;
+  for (const auto& [way, metered] : uplinks_) {
+    if (way != used_ && !metered) dial_one(now, way, {unreached.begin(), unreached.end()}, kFrugal);
+  }
+}
+
 void Paths::add_paths(Time now) {
   const fetch::Parents& parents = swarm_.fetcher().parents();
   if (now < add_at_ || std::ranges::none_of(parents, &fetch::Parent::active)) return;
@@ -169,7 +178,7 @@ void Paths::try_other_addresses(Time now, link::ConnectionId connection) {
   for (const link::Address& contact : contacts_) endpoint_.dial(now, contact, kPrompt);
 }
 
-void Paths::review(Time now, Time blocked_since, bool has_stream) {
+void Paths::review(Time now, Time blocked_since, bool has_stream, const std::set<link::Address>& unreached) {
   blocked_since_ = blocked_since;
   if (swarm_.assembler().wanting() && !swarm_.paused()) {
     if (now > std::exchange(wanted_at_, now) + kKeptFor) std::tie(add_at_, add_gap_) = std::pair(now, Duration{});
@@ -177,6 +186,7 @@ void Paths::review(Time now, Time blocked_since, bool has_stream) {
     if (has_choice() || !lan_addresses_.empty()) add_paths(now);
   }
   if (has_choice()) probe(now, has_stream);
+  if (!has_stream) probe_unreached(now, unreached);
   close_needless(now);
   close_metered(now);
 }

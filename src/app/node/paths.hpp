@@ -30,13 +30,15 @@ class Paths {
   void on_reached(const link::Address& address, const link::PeerId& peer);
   void try_other_addresses(Time now, link::ConnectionId connection);
   // Call a few times a second. Nothing has come by UDP from beyond the site since `blocked_since`, or that is kNever.
-  void review(Time now, Time blocked_since, bool has_stream);
+  // `unreached` is as in Fallback.
+  void review(Time now, Time blocked_since, bool has_stream, const std::set<link::Address>& unreached);
 
  private:
   [[nodiscard]] bool is_metered(link::Way way) const;
   [[nodiscard]] std::vector<link::Address> far_parents() const;
   void dial_one(Time now, link::Way way, std::vector<link::Address> addresses, const link::DialOptions& options);
   void probe(Time now, bool has_stream);
+  void probe_unreached(Time now, const std::set<link::Address>& unreached);
   void try_other_lans(Time now);
   void add_paths(Time now);
   void close_needless(Time now);
