@@ -1,53 +1,26 @@
-"""A publisher keeps its own trial when a colleague sends the same machines another."""
+"""A trial for other machines is never one that this machine lacks."""
 
-import pytest
 from harness import wait_until
-from operating import event_of, publish, run_on, versions_on
-from watching import own_cache  # noqa: F401
+from operating import publish, run_on
 
 
-@pytest.fixture
-def on_trial(fleet):
-    office = fleet.machine("office")
+def test_not_even_one_that_brought_a_withdrawal_and_has_been_replaced(fleet):
+    office, laptop = fleet.machine("office").start(), fleet.machine("laptop")
+
+    def await_trial(number):
+        wait_until(lambda: any(e["event"] == "skipped" and e["version"] == number for e in laptop.status()), "a trial")
+
     publish(office, 1)
-    office.start()
-    branch, laptop = (fleet.machine(name).start(peers=[office]) for name in ("branch", "laptop"))
-    branch.wait_for("complete")
-    publish(branch, 2, "--to", "laptop")
-    run_on(office, "fleet", "--expect", 3, "--wait")
-    wait_until(lambda: versions_on(office)["maps"] == 2)
-    return office, branch, laptop
-
-
-def test_it_still_counts_for_a_go(on_trial):
-    office, _, laptop = on_trial
-    for seed in (3, 4):
-        publish(office, seed, "--to", "laptop")
-    laptop.wait_for("complete", version=4)
-    run_on(office, "fleet", "--expect", 3, "--wait")
-
-
-def test_but_not_if_it_has_missed_the_rollback_between_them(on_trial):
-    office, branch, laptop = on_trial
-    branch.stop()
-    run_on(office, "rollback", "maps")
-    publish(office, 4, "--to", "laptop")
-    laptop.wait_for("complete", version=4)
-    branch.start(peers=[office]).wait_for("complete")
-    wait_until(lambda: any(event.get("version") == 4 for event in branch.status()))
-    rows = event_of(office, "fleet", "--expect", 3, code=1)["peers"]
-    assert [row["state"] for row in rows if row["name"] == "branch"] == ["old_version"]
-
-
-def test_nor_if_the_key_of_its_own_was_replaced(fleet, on_trial):
-    office, branch, laptop = on_trial
-    publish(branch, 3, "--to", "laptop", "--to", "office")
-    office.wait_for("complete", version=3)
-    run_on(office, "fleet", "--expect", 3, "--wait")
-    branch.stop()
-    fleet.key = fleet.key.with_name("new.key")
-    run_on(office, "key", "replace", fleet.key, "--recovery", fleet.key.with_name("recovery.key"), "--drop", "maps")
-    publish(office, 4, "--to", "laptop", "--to", "office")
-    laptop.wait_for("complete", version=4)
-    rows = event_of(office, "fleet", code=1)["peers"]
-    assert [row["state"] for row in rows if row["name"] == "branch"] in (["old_version"], ["silent"])
+    publish(office, 1, name="orders")
+    laptop.start(peers=[office]).wait_for("complete", name="orders")
+    laptop.wait_for("complete", name="maps")
+    laptop.stop()
+    run_on(office, "withdraw", "orders", "--key", fleet.key)
+    laptop.start("--only", "maps", peers=[office]).wait_for("withdrawn")
+    publish(office, 2, "--to", "other", name="orders")
+    await_trial(3)
+    laptop.stop()
+    publish(office, 3, "--to", "other", name="orders")
+    laptop.start(peers=[office]).wait_for("complete", name="maps")
+    await_trial(4)
+    laptop.verify()

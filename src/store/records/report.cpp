@@ -120,8 +120,19 @@ void follow_choice(Versions& versions, const Passed& passed, const bundle::Choic
   for (const bundle::SignedHead& head : passed.heads) {
     const bundle::Outlook outlook{passed.heads, choice, newest_whole(versions.ledgers, head->name)};
     const auto is_later = [&](const Ledger& it) { return it.head->name == head->name && it.head.supersedes(head); };
+    // It may have a ledger of a trial for others, which carried a withdrawal, and which this head has since replaced.
+    const auto is_idle = [&](const Ledger& it) {
+      const bool is_replaced =
+          it.head->name == head->name && bundle::replaces(head, it.head) && !it.was_published_here();
+      return (it.head.id() == head.id() || is_replaced) && !it.whole() && !pursued.contains(it.head.id()) &&
+             !outlook.takes(it.head);
+    };
     if (outlook.fate_of(head) == bundle::Fate::for_others && !pursued.contains(head.id())) {
-      std::erase_if(versions.ledgers, [&](const Ledger& it) { return it.head.id() == head.id() && !it.whole(); });
+      std::vector<bundle::VersionId> idle;  // the outlook points into the ledgers
+      for (const Ledger& it : versions.ledgers) {
+        if (is_idle(it)) idle.push_back(it.head.id());
+      }
+      std::erase_if(versions.ledgers, [&](const Ledger& it) { return std::ranges::count(idle, it.head.id()) > 0; });
     } else if (outlook.takes(head) && std::ranges::none_of(versions.ledgers, is_later)) {
       ledger_for(versions, passed.publisher, head, "");
     }
