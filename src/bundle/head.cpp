@@ -37,6 +37,7 @@ enum class Tag : std::uint8_t {
   trials = 20,
   restores = 22,
   open_trials = 24,
+  undoes = 26,
   last_withdrawal = 28,
   edits = 30,
   signer = 31,
@@ -56,6 +57,14 @@ std::vector<Ancestry::Mark> read_marks(Reader& in) {
   std::vector<Ancestry::Mark> marks;
   while (in.left() > 0) marks.push_back(in.array<sizeof(Ancestry::Mark)>());
   return marks;
+}
+
+// A head with no list of earlier contents may name one or two, each by a number made of its first bytes.
+void read_undone(Reader& in, Head& head) {
+  const std::uint64_t number = in.varint();
+  Bytes start;
+  Writer(start).fixed(number);
+  if (number != 0) head.earlier_contents.push_back(Reader(start).array<sizeof(Ancestry::Mark)>());
 }
 
 void write_marks(Writer& out, Tag tag, const std::vector<Ancestry::Mark>& marks) {
@@ -175,6 +184,9 @@ Decoded decode(ByteView bytes) {
         case Tag::open_trials:
           head.open_trials = value.varint();
           break;
+        case Tag::undoes:
+          read_undone(value, head);
+          break;
         case Tag::earlier_contents:
           head.earlier_contents = read_marks(value);
           break;
@@ -182,7 +194,7 @@ Decoded decode(ByteView bytes) {
           head.last_withdrawal = value.varint(head.number);
           if (!head.withdrawn) break;
           head.earlier_floor = value.varint(head.number);
-          value.varint();
+          read_undone(value, head);
           head.earlier_target = value.varint32(UINT32_MAX);
           break;
         case Tag::edits:

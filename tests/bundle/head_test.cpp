@@ -14,9 +14,9 @@ TEST(SignedHead, ParsesWhatWasSigned) {
             std::tie(kHead.name, kHead.number, kHead.total_bytes, kHead.geometry, kHead.root));
 }
 
-// kHead as another release might sign it.
-Bytes signed_with(std::uint8_t format, const Bytes& fields) {
-  Bytes bytes = to_bytes(must(SignedHead::sign(kHead, kKey)).bytes());
+// A head as another release might sign it.
+Bytes signed_with(std::uint8_t format, const Bytes& fields, const Head& head = kHead) {
+  Bytes bytes = to_bytes(must(SignedHead::sign(head, kKey)).bytes());
   bytes.resize(bytes.size() - sizeof(crypto::Signature));
   bytes[4] = format;
   Writer(bytes).raw(fields);
@@ -47,6 +47,19 @@ TEST(SignedHead, CarriesAPatchAndAPriorityAmongTheOlderFields) {
   head.patch->table_bytes = head.total_bytes + 1;
   EXPECT_THAT(SignedHead::sign(head, kKey), FailsWith("contradict"));
   EXPECT_TRUE(SignedHead::has_later_format(signed_with(2, {7, 1, 2}))) << "a kind that is not known yet";
+}
+
+TEST(SignedHead, TakesBackTheContentsThatItNamesByNumbers) {
+  const auto parsed = [](const Head& head, const Bytes& fields) {
+    return must(SignedHead::parse(signed_with(2, fields, head), crypto::public_key(kKey)));
+  };
+  const SignedHead rollback = parsed(kHead, {22, 1, 5, 26, 1, 3});
+  EXPECT_TRUE(rollback->takes_back({3}));
+  EXPECT_FALSE(rollback->takes_back({4}));
+
+  const Head withdrawal{.name = "maps", .number = 7, .root = {{9}, 80}, .floor = 7, .withdrawn = true};
+  EXPECT_THAT(parsed(withdrawal, {26, 1, 3, 28, 4, 7, 0, 4, 0})->earlier_contents,
+              testing::ElementsAre(Ancestry::Mark{3}, Ancestry::Mark{4}));
 }
 
 TEST(SignedHead, ReadsFormat1AndSkipsOnlyFieldsThatMayBeSkipped) {
