@@ -644,6 +644,21 @@ TEST_F(PacketLogs, GiveUpTheirDeadRecordsOnADiskWithNoHoles) {
   EXPECT_THAT(peer.discards, IsEmpty());
 }
 
+TEST_F(PacketLogs, AreNotCopiedAgainWhileTheyWaitForRoom) {
+  peer.disk.options().modes = false;
+  begin(first, 0);
+  save_halves(first);
+  peer.leave_free(first.bytes() * 3 / 4);
+  must(peer.start());
+  peer.run(10s);
+  ASSERT_TRUE(peer.blocked);
+  int calls = 0;
+  peer.disk.before_each_call([&](const std::string& path) { calls += path.ends_with("/packets.new") ? 1 : 0; });
+  peer.run(1min);
+  peer.disk.before_each_call({});
+  EXPECT_EQ(calls, 0);
+}
+
 TEST_F(PacketLogs, WaitForRoomOnADiskWithNoHoles) {
   peer.disk.options().modes = false;
   begin(first, 0);

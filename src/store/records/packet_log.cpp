@@ -324,7 +324,8 @@ Status PacketLog::compact(const Bitmap& finished) {
 }
 
 Status PacketLog::copy_live() {
-  return size().record_bytes < file_bytes() && has_room_for_copy() ? rewrite() : Status{};
+  // Even a fresh copy ends with the record of its sync.
+  return size().record_bytes + kBlockBytes < file_bytes() && has_room_for_copy() ? rewrite() : Status{};
 }
 
 Status PacketLog::rewrite() {
