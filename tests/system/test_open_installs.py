@@ -62,3 +62,19 @@ def test_a_closed_save_while_the_peer_is_off_closes_nothing_else(site):
     site.start()
     wait_for_repair(site)
     expect(site.can_read("patients/list"), "the whole bundle is closed")
+
+
+@known_bug("a later change in the folder hides that a chmod came after the save")
+def test_a_file_that_is_saved_and_closed_stays_closed_though_another_is_then_made_beside_it(site):
+    site.start().publish()
+    between_two_looks(site, "sed -i 1s/^/x/ about; sleep 0.02; chmod 600 about; touch note")
+    wait_for_repair(site)
+    expect(not site.can_read("about"), "everybody reads the repaired file")
+
+
+@known_bug("a chown after a save leaves the same trace as a chmod")
+def test_a_closed_save_that_is_then_given_to_the_peer_closes_nothing_else(site):
+    site.start().publish()
+    between_two_looks(site, f"umask 077; echo mine >draft; mv draft about; sleep 0.02; chown {PEER} about")
+    wait_for_repair(site)
+    expect(site.can_read("patients/list"), "the whole bundle is closed")
