@@ -10,4 +10,4 @@
 
 **Test.** `test_served_versions.py`, the last.
 
-**Cost.** A tool that begins with that range, and then resumes an older copy without naming its version, gets a mix.
+**Cost.** It [gave some tools a mix](bug-a-download-was-taken-for-a-player.md), until the rule was narrowed.

@@ -241,12 +241,23 @@ def test_a_providers_ipv6_prefix_is_part_of_a_private_lan(fleet, lab, tmp_path):
     assert curl(*options, under=visitor.enter) == b"403"
 
 
+@pytest.mark.parametrize("player", [{"Accept_Language": "en"}, {"Icy_MetaData": "1"}])
 @pytest.mark.parametrize("has_sought", [False, True])
-def test_a_player_that_has_seen_the_old_file_can_seek_in_the_new_one(camp, has_sought):
+def test_a_player_that_has_seen_the_old_file_can_seek_in_the_new_one(camp, has_sought, player):
+    def play_from(at):
+        return get(laptop, "/maps/latest", Range=f"bytes={at}-", **player)[0]
+
+    folder, source, laptop = camp()
+    play_from(0)
+    update(folder, source, laptop)
+    if has_sought:
+        assert play_from(5000) == 412
+    assert play_from(0) == play_from(5000) == 206
+
+
+def test_a_download_that_begins_with_an_open_range_is_not_taken_for_a_player(camp):
     folder, source, laptop = camp()
     get(laptop, "/maps/latest", Range="bytes=0-")
     update(folder, source, laptop)
-    if has_sought:
-        assert get(laptop, "/maps/latest", Range="bytes=5000-")[0] == 412
     assert get(laptop, "/maps/latest", Range="bytes=0-")[0] == 206
-    assert get(laptop, "/maps/latest", Range="bytes=5000-")[0] == 206
+    assert get(laptop, "/maps/latest", Range="bytes=5000-")[0] == 412
