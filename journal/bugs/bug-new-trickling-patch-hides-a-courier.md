@@ -14,4 +14,5 @@ With real processes, a camp of three then had 12 MB 21 s after the courier came.
 **What failed.** An earlier fix gave the patch up if the site's copy would come sooner even at 2 Mbit/s.
 A model testing it saw a laptop with `--down 48kbit` drop a patch of 0.6 MB for all 12 MB, under the same cap. Nothing is known of the site's rate until it is tried.
 
-**Still open.** That holds even for a cap far above the patch's rate, as a model testing the fix found. The next test expects that failure.
+**A second fix.** That held even for a cap far above the patch's rate, as a model testing the first found. Now the site is asked if, at the cap, the version would come sooner than the rest of the patch at its measured rate.
+A patch that fills the cap is thus never passed over for more bytes. `TricklingPatch.NorUnderACapThatCoversTheSite` had expected that failure.

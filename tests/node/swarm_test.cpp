@@ -53,6 +53,22 @@ TEST(News, TellsOfEveryOneOfManyBundlesEmptyOrNot) {
   EXPECT_FALSE(rig.subject.swarm.assembler().lacking());
 }
 
+TEST(Origin, IsNoLaptopThatWasRestartedOrHasReusedItsFiles) {
+  Rig rig;
+  const auto is_origin = [&](const Version& version, const store::Opened& opened) {
+    store::Planned plan = version.plan();
+    plan.held = everything(version.head->segment_count);
+    rig.subject.notify(opened), rig.subject.notify(store::Indexed{version.head.id()}), rig.subject.notify(plan);
+    const Swarm& swarm = rig.subject.swarm;
+    return swarm.is_origin(swarm.assembler().at(swarm.catalogue().find(version.head.id())->slot));
+  };
+  const Version seeded(1, 16, "seeded"), first(1, 16, "maps", 1), second(1, 16, "maps", 2), third(1, 16, "maps", 3);
+  EXPECT_TRUE(is_origin(seeded, {.head = seeded.head, .whole = true}));
+  EXPECT_FALSE(is_origin(first, {.head = first.head, .whole = true, .installed = true}));
+  EXPECT_FALSE(is_origin(second, {.head = second.head}));
+  EXPECT_TRUE(is_origin(third, {.head = third.head, .whole = true, .published_here = true}));
+}
+
 TEST(News, AdoptsOnlyAHeadThatIsSignedAndNewer) {
   Rig rig;
   open_held(rig, Version(1, 16, "maps", 2));
