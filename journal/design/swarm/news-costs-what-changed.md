@@ -18,9 +18,22 @@ Considered, and not built: a mark for each name (1.5 kB at each turn), one row o
 
 ## Figures
 
-Simulated with `tests/sim/old_fleet.hpp`: 600 ms, 20% loss, all restarted 30 s before, and then 100 kB with priority 9. Times are the last laptop's, for one to three publications in a row.
+Simulated with `tests/sim/old_fleet.hpp`: 600 ms, 20% loss, all restarted 30 s before, and then 100 kB with priority 9. One seed each. The bytes are the control traffic of the first 30 s, for each laptop.
 
-FIGURES
+| Laptops | Bundles | Before | After |
+|---|--:|--:|--:|
+| 100 that reach each other | 1 | 8.1 s, 301 kB | 9.8 s, 343 kB |
+| | 40 | 8.9 s, 600 kB | 6.6 s, 392 kB |
+| 100 that reach only the hub | 1 | 16.4 s, 60 kB | 13.1 s, 133 kB |
+| | 40 | 13.9 s, 125 kB | 12.1 s, 162 kB |
+| 50 that reach only the hub | 1 | | 10.9 s, 130 kB |
+| | 500 | | 11.3 s, 218 kB |
+
+"After" also has other changes of that day, and restarted laptops that ration nothing. That is probably what raised the bytes of a fleet with one bundle, since the digests alone left them as they were.
+
+With real processes, 40 laptops that reach only the hub and have 500 bundles took 11 to 21 s (six publications, on two or three shared cores). With one bundle of 200 kB they took 8.6 and 11 s, and with 100 bundles 8.7 and 8.8 s.
+The gap was not traced. 100 laptops with 500 bundles need more than those three cores just to idle: in the one such run, beside other work, 6 had the orders after 200 s.
+A hub still owes a "first copy" of all that it ever published, at each publication. With 400 bytes of past it took 6 to 7.6 s, so that may cost 2 or 3 s.
 
 With the threshold of four set to 0, so that every fleet compares digests, 40 fresh mixed seeds passed.
 
