@@ -126,6 +126,16 @@ TEST(NarrowPath, LaptopsLeaveACastWhoseDataNoLongerReachesThem) {
     EXPECT_LT(last_s(scenario), 1.5 * one_copy_s(scenario, 10)) << scenario.seed;
 }
 
+// A narrow cast can add nothing to the segments that the wide one left open.
+TEST(NarrowPath, ThatNarrowsForAllDuringACastLeavesNoLongTail) {
+  Scenario scenario = one_channel(6, 60, 10);
+  scenario.sites[0].link.medium_mbit = 0;
+  scenario.hosts[0].link.up_mbit = kChannelMbit;
+  for (std::uint32_t laptop = 1; laptop <= 6; ++laptop) scenario.events.push_back(narrowing(11, laptop, 1280));
+  for (scenario.seed = 1; scenario.seed <= 4; ++scenario.seed)
+    EXPECT_LT(last_s(scenario), 1.8 * one_copy_s(scenario, 10)) << scenario.seed;
+}
+
 TEST(NarrowPath, ACampBehindOneStillTakesOneCopyAndCastsIt) {
   Scenario scenario = flat_fleet(1, 12, 100, 48, 10);
   scenario.multicast = Multicast::site;

@@ -139,6 +139,12 @@ bool Collector::waits(const Piece& piece) const {
   return !piece.is_page() && piece.missing() > prompt_share_ * piece.decoder().layout().symbols() + kPromptPackets;
 }
 
+bool Collector::lacks_only_other_forms() const {
+  const auto differs = [&](const auto& entry) { return entry.second->blob_id().form != form_; };
+  return !assembly_.pieces.empty() && assembly_.segments.unopened().count() == 0 && !assembly_.wants_pages() &&
+         std::ranges::all_of(assembly_.pieces, differs);
+}
+
 bool Collector::is_short() const {
   const auto is_prompt = [&](const Piece& piece) { return !waits(piece) && is_needed(piece); };
   return std::ranges::any_of(assembly_.pieces, [&](const auto& entry) { return is_prompt(*entry.second); }) ||

@@ -38,6 +38,8 @@ class Collector {
   void on_tick(const Tick& tick) { prompt_share_ = tick.prompt_share, width_ = tick.width, whole_ = tick.whole; }
   // Whether it has a need that is small enough to be met at once.
   [[nodiscard]] bool is_short() const;
+  // Whether all that is left was begun in symbols to which this cast cannot add.
+  [[nodiscard]] bool lacks_only_other_forms() const;
   // Roughly how many packets it lacks.
   [[nodiscard]] std::uint32_t lack() const;
   // Only with `all` does it add those that wait.

@@ -123,7 +123,7 @@ void Member::decide(Time now, const Role& role) {
   trickles_ |= std::min(sensor_.link(), kTrainRateMax) * sensor_.survival() > kTrickleRatio * role.airtime_spared;
   const bool follows = !is_upstream && !trickles_ && tick_.stage == Tick::Stage::running && !silent(now) &&
                        now >= rests_until_ && role.trusts && faster && sound &&
-                       (assembly_.takes_data() || tick_.one_way);
+                       ((assembly_.takes_data() && !collector_.lacks_only_other_forms()) || tick_.one_way);
   if (follows && !follows_) followed_at_ = now;
   follows_ = follows;
   takes_ = role.trusts;
