@@ -11,10 +11,10 @@ Agenda::Agenda(const catalogue::Catalogue& catalogue, std::uint64_t salt)
   for (const auto& [name, topic] : catalogue.topics()) waiting_.emplace_hint(waiting_.end(), name, Item{&topic});
 }
 
-void Agenda::add(const std::string& name) {
+void Agenda::add(const std::string& name, bool named) {
   const auto topic = catalogue_->topics().find(name);
   if (topic == catalogue_->topics().end()) return;
-  items_.try_emplace(name, Item{&topic->second});
+  items_.try_emplace(name, Item{&topic->second}).first->second.named |= named;
   unsaid_ -= std::min(unsaid_, waiting_.erase(name));
 }
 

@@ -16,6 +16,7 @@ class Agenda {
   struct Item {
     const catalogue::Topic* topic;
     std::uint64_t passed_told = 0;  // of the catalogue's passed heads, those before this number
+    bool named = false;             // by the neighbour, and not just in its greeting
   };
 
   Agenda() = default;
@@ -23,7 +24,7 @@ class Agenda {
   explicit Agenda(const catalogue::Catalogue& catalogue, std::uint64_t salt = 0);
 
   // It stays for good.
-  void add(const std::string& name);
+  void add(const std::string& name, bool named = false);
   // The standing heads of these names are others now.
   void on_changed(std::span<const std::string> names);
   void compare(const catalogue::Digest& theirs);
@@ -34,6 +35,10 @@ class Agenda {
   [[nodiscard]] bool covers(const std::string& name) const {
     return catalogue_->topics().size() <= catalogue::kFewHeads || items_.contains(name) ||
            (waiting_.contains(name) && !awaits_digest());
+  }
+  // Whether this peer is to hear of it without asking.
+  [[nodiscard]] bool is_on_theirs(const std::string& name) const {
+    return catalogue_->topics().size() <= catalogue::kFewHeads || (items_.contains(name) && items_.at(name).named);
   }
   // Whether more than a few names may differ, and are not on it yet.
   [[nodiscard]] bool has_backlog() const { return waiting_.size() > catalogue::kFewHeads; }

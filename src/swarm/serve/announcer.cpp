@@ -38,7 +38,7 @@ void Announcer::on_named(link::ConnectionId connection, const bundle::SignedHead
   Listener& listener = listeners_.at(connection);
   // Comparing may have used up the budget for news, and the neighbour knows nothing until it is answered.
   if (lacking && catalogue_.topics().size() > catalogue::kFewHeads) listener.neighbour->hasten_news();
-  listener.agenda.add(head->name);
+  listener.agenda.add(head->name, /*named=*/true);
   if (const catalogue::Version* own = lacking ? catalogue_.find(head.id()) : nullptr) listener.lacks.insert(own->slot);
 }
 
@@ -158,7 +158,8 @@ bool Announcer::has_news(link::ConnectionId connection) const {
 // A whole camp that sent each new head back to where it came from would fill its uplink just as its gateway needs that.
 bool Announcer::is_needless(const Listener& listener, const catalogue::Version& version) const {
   return has_named_ && !listener.near && (listener.redirected || !listener.neighbour->wants_news()) &&
-         assembler_.at(version.slot).lacking() && has_named_(listener.neighbour->connection(), version.head.id());
+         assembler_.at(version.slot).lacking() && listener.agenda.is_on_theirs(version.head->name) &&
+         has_named_(listener.neighbour->connection(), version.head.id());
 }
 
 wire::Stage Announcer::stage_of(const catalogue::Version& version, const Listener& listener) const {
