@@ -18,6 +18,13 @@ def test_it_waits_until_a_new_first_contact_has_heard_from_a_laptop(fleet):
     assert "maps v1 stays valid" in replace(fleet, successor, "--keep", "maps").stdout
 
 
+def test_dropping_one_bundle_does_not_end_that_wait(fleet):
+    fleet.file.write_text(re.sub(r"Unix time \d+", "Unix time 1700000000", fleet.file.read_text()))
+    successor = enrol(fleet, "successor").start()
+    assert "knows any bundle" in replace(fleet, successor, "--drop", "maps", code=2).stderr
+    assert "Replaced" in replace(fleet, successor, "--drop", "*").stdout
+
+
 def test_it_names_every_bundle_behind_a_thin_link(fleet):
     office, successor = enrol(fleet, "office"), enrol(fleet, "successor")
     names = {f"a-bundle-with-a-rather-long-name-that-takes-room-on-a-link-{i}" for i in range(100)}

@@ -219,11 +219,11 @@ class KeyReplace final : public Command {
                      "for good. Try again, give --peer with a member that has it, or give --drop NAME",
                      fmt::join(unheard, ", "));
     }
-    if (!heads.empty() || !drop_.empty() || deciding_.fleet().is_new()) return {};
+    if (!heads.empty() || std::ranges::count(drop_, "*") > 0 || deciding_.fleet().is_new()) return {};
     return failure(Error::Kind::not_found,
                    "nothing is signed: no machine in reach knows any bundle, so all that the laptops have would be "
                    "hidden for good. Try again once a laptop has reached a first contact. If nothing is to be kept, "
-                   "give --drop with any name");
+                   "give --drop '*'");
   }
 
   // The earlier versions that machines still have, back to the last that was signed on another machine than those
