@@ -27,8 +27,8 @@ class Corrections : public testing::Test {
     peer.run(puts * 500ms + 3s);
   }
   // Gives every segment half of its packets, as a cast does to a laptop that hears badly.
-  void save_halves(const Release& release) {
-    for (std::uint32_t segment = 0; segment < release.blobs.size(); ++segment) {
+  void save_halves(const Release& release, std::size_t count = SIZE_MAX) {
+    for (std::uint32_t segment = 0; segment < std::min(count, release.blobs.size()); ++segment) {
       for (std::size_t bytes = 0; bytes < release.blobs[segment]->size() / 2; bytes += std::size_t{3} * symbol_bytes())
         peer.save_packets(release, segment);
     }
@@ -657,6 +657,16 @@ TEST_F(PacketLogs, AreNotCopiedAgainWhileTheyWaitForRoom) {
   peer.run(1min);
   peer.disk.before_each_call({});
   EXPECT_EQ(calls, 0);
+}
+
+TEST_F(PacketLogs, OfAFewSegmentsGiveTheirRoomToTheRestOnADiskWithNoHoles) {
+  peer.disk.options().modes = false;
+  begin(first, 0);
+  save_halves(first, segments / 3);
+  peer.leave_free(first.bytes() * 95 / 100);
+  must(peer.start());
+  finish(first);
+  EXPECT_THAT(peer.discards, IsEmpty());
 }
 
 TEST_F(PacketLogs, WaitForRoomOnADiskWithNoHoles) {

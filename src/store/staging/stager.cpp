@@ -364,11 +364,12 @@ bool Stager::count_on_log(Need& need, bool begun) {
   const std::uint64_t ballast_bytes = first_bytes + kLogSlackBytes;
   if (is_log_large() && need.disk_bytes >= 2 * ballast_bytes && can_drain()) need.ballast_bytes = ballast_bytes;
   const auto free_dead = [&] { return log_has_holes() ? packets_.free_dead() : packets_.copy_live(); };
-  if (fits(need) || !context_.room.holds_records() || (discarded_.empty() && !free_dead()) || fits(need) ||
-      !can_drain())
-    return false;
-  less.disk_bytes -= std::min(need.disk_bytes, packets_.size().record_bytes);
-  less.disk_bytes += first_bytes;
+  if (fits(need) || !context_.room.holds_records() || (discarded_.empty() && !free_dead()) || fits(need)) return false;
+  const records::PacketLog::Size log = packets_.size();
+  // With no holes the room comes back only by a copy, so that must fit beside all the segments that have packets.
+  if (!log_has_holes() && !fits({.disk_bytes = log.blob_bytes + log.record_bytes})) return false;
+  less.disk_bytes -= std::min(need.disk_bytes, log.record_bytes);
+  if (log_has_holes()) less.disk_bytes += first_bytes;
   if (!fits(less)) return false;
   need = less;
   return true;
