@@ -6,7 +6,7 @@
 That took the channel from the gateway's fetch, and the box dropped as much again.
 
 **Fix.** A member that hears better than the rest, and yet is behind them, does not count for the loss. One whose disk has lately been behind asks a fetching caster for nothing old, until the cast pauses.
-On real processes the laptops then took 71 and 74 s.
+On real processes the laptops then took 71 to 75 s in four runs, and 96 s in one beside four other scripts.
 
 **Tests.** `Crowd.GoesByItsBetterHalfUnlessThatCannotKeepUp` and `Member.WhoseDiskCannotTakeAllThatIsNew...`.
 

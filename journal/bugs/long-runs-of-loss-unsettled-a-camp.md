@@ -23,6 +23,8 @@
 
 **The promise is still missed with runs of 200,** at 1.54 on average over 32 seeds. The run with no loss gained nearly as much, since there too a member used to pass for wired.
 
+On the link bed, six pairs with runs of 20 gave 1.31, 1.45, 1.45, 1.47, 1.48 and 1.59. The last was not traced, and its seed took 28.3 s in another run, against 31.9 there.
+
 **What stands in the way.** The channel carries the fetch and the cast, and is full. The gateway's own luck makes its fetch 1.43 to 1.6 copies, and 13% of the cast is useless, since each segment goes on until the unluckiest of eleven has it.
 That alone comes to about 28.5 s at average luck, where the limit is 30. Leaving the unlucky members for last would gain the median perhaps 0.6 s, and was not tried.
 
