@@ -129,7 +129,10 @@ void Keeper::take(const Recall& request) {
 
 void Keeper::take(const LookAgain& /*request*/) {
   ++looks_owed_;
-  if (completed()) holding()->look_again();
+  if (!completed()) return;
+  holding()->look_again();
+  eviction_->look_again();
+  looks_for_withdrawn_ = true;
 }
 
 void Keeper::answer_looks() {
@@ -167,7 +170,8 @@ Time Keeper::step(Time now) {
   const bool recorded = saved_ || problem_ || version_->ledger().place == Place::published;
   const Time evict_at = head()->withdrawn || !recorded ? kNever : evict(now);
   const Time next = evict_at <= now ? now : std::min(evict_at, pursue(now));
-  if (holding() == nullptr || !holding()->is_looking()) answer_looks();
+  if ((removal_ ? next : evict_at) > now) looks_for_withdrawn_ = false;
+  if (holding() == nullptr || (!holding()->is_looking() && !looks_for_withdrawn_)) answer_looks();
   return next;
 }
 

@@ -129,6 +129,7 @@ class Keeper {
   std::optional<Removal> removal_;
   std::shared_ptr<Location> location_;
   unsigned looks_owed_ = 0;
+  bool looks_for_withdrawn_ = false;
   bool out_checked_ = false;
   bool copy_owed_ = false;  // OUT/NAME has been seen
   Time look_at_places_at_ = kLongAgo, evict_at_ = kLongAgo;

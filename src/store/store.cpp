@@ -45,7 +45,7 @@ class Store::Parts {
         stuck_(disk, config_.state, config_.publisher, unsaved_choice(disk, config_)),
         installed_(disk, config_.state),
         sideline_(disk, config_, crypto::public_key(claim_.identity()), outputs, stuck_),
-        shared_{disk, config_, whole_sync_, originals_, room_, stuck_, installed_, foreign_},
+        shared_{disk, config_, whole_sync_, originals_, room_, stuck_, installed_, foreign_, bundle_count_},
         look_job_(lanes_.work.add({[this](Time now) { return look(now); }})),
         search_job_(lanes_.work.add({[this](Time now) { return search_out(now); }})),
         dropped_job_(lanes_.work.add({[this](Time now) { return offer_dropped(now); }})),
@@ -347,6 +347,7 @@ class Store::Parts {
     const auto [entry, is_new] = bundles_.try_emplace(head->name, head->name, shared_, lanes_, outputs_,
                                                       std::bind_front(&Parts::add_route, this));
     BundleJobs& bundle = entry->second;
+    bundle_count_ = static_cast<int>(bundles_.size());
     if (is_new) bundle.submit(Trust{trust_});
     if (is_new && !sideline_.choice().asks_for(head->name)) note_dropped(head->name, {});
     add_route(head.id(), bundle);
@@ -375,6 +376,7 @@ class Store::Parts {
   InstalledTrees installed_;
   ForeignVersions foreign_;
   Sideline sideline_;
+  std::atomic<int> bundle_count_ = 0;
   Shared shared_;
   Schedule::JobId look_job_, search_job_, dropped_job_, lookout_job_;
   Lookout lookout_;

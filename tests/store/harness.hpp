@@ -78,6 +78,7 @@ class Peer : private Outputs {
   std::vector<SharedBytes> groups_read;  // in the latest answer
   std::vector<Discarded> discards;
   std::optional<Error> blocked;
+  std::vector<bool> blocked_at_looks;
   std::size_t completions = 0, puts = 0, lost = 0, given_up = 0, discards_at_completion = 0;
   std::size_t modifications = 0;
   std::uint64_t recalled_packets = 0, recalled_bytes = 0, put_bytes = 0, lists_wanted = 0;
@@ -162,7 +163,7 @@ class Peer : private Outputs {
   void hear(const Blocked& notice);
   void hear(const Passed& /*notice*/) {}
   void hear(const Leftovers& /*notice*/) {}
-  void hear(const Looked& /*notice*/) {}
+  void hear(const Looked& /*notice*/) { blocked_at_looks.push_back(blocked.has_value()); }
   void hear(const Hung& /*notice*/) {}
   void hear(const Remark& notice) { remarks.push_back(notice.message); }
 

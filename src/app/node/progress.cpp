@@ -80,7 +80,7 @@ bool Progress::notify(Time now, const store::Notice& notice) {
 void Progress::look_again() {
   for (const auto& [slot, record] : records_) {
     const bundle::SignedHead& head = swarm_.assembler().at(slot).head;
-    if (!record.complete || head->withdrawn || hung_.contains(head->name)) continue;
+    if (!record.complete || hung_.contains(head->name)) continue;
     looks_.insert(head.id());
     ports_.submit(store::LookAgain{head.id()});
   }

@@ -15,6 +15,8 @@ namespace kestrel::store {
 namespace {
 
 constexpr Duration kLookEvery = 2s;
+// A look lists the folder that all bundles share, so the cost of a round grows with the square of their number.
+constexpr Duration kPauseForBundle = 100ms;
 constexpr Duration kVisitEvery = 1min;
 
 }  // namespace
@@ -87,7 +89,7 @@ Result<Time> Eviction::clear_step(Time now, const Ledger& target) {
     visit_at = now + (visit_ ? kVisitEvery : kLookEvery);  // its drive may be mounted at any moment
     return now;
   }
-  return look_at_ = now + kLookEvery;
+  return look_at_ = now + std::max(kLookEvery, kPauseForBundle * context_.bundles.load());
 }
 
 // The target may need their room before its index is here.

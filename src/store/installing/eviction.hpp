@@ -18,6 +18,7 @@ class Eviction {
   // Does one short piece of work, and returns when to come back. A later time than `now` says that all that may go has
   // gone. After a failure the next step tries again.
   Result<Time> step(Time now, const Ledger& target);
+  void look_again() { look_at_ = kLongAgo; }
   // Fails, and names what is or may be left of the withdrawn versions. It comes after a step.
   Status check_nothing_left(const Ledger& target);
 

@@ -19,11 +19,11 @@ struct FormerFolder {
   FormerFolder(const Context& home, const std::string& out, std::unique_ptr<disk::File> out_lock)
       : lock(std::move(out_lock)),
         config(home.config),
-        context{
-            {home.disk, config, home.whole_sync, home.originals, home.room, home.stuck, home.installed, home.foreign},
-            home.outputs,
-            home.server,
-            home.proofs} {
+        context{{home.disk, config, home.whole_sync, home.originals, home.room, home.stuck, home.installed,
+                 home.foreign, home.bundles},
+                home.outputs,
+                home.server,
+                home.proofs} {
     config.out = out;
   }
 

@@ -33,6 +33,7 @@ struct Shared {
   records::StuckList& stuck;
   InstalledTrees& installed;
   ForeignVersions& foreign;
+  const std::atomic<int>& bundles;  // that the store works on
 };
 
 // Among the parts of one bundle.
