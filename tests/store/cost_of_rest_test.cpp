@@ -47,5 +47,22 @@ TEST_F(WithdrawnBundles, AreLookedForBeforeALiveQuestionIsAnswered) {
   EXPECT_THAT(peer.blocked_at_looks, testing::ElementsAre(false, true));
 }
 
+TEST(APreviousVersion, IsWatchedWithoutListingTheFolderThatAllBundlesShare) {
+  const Release first = Release::make({{"plan", noise(1000, 1)}}),
+                second = Release::make({{"plan", noise(1000, 2)}}, 2);
+  Peer peer;
+  must(peer.start());
+  for (const Release* release : {&first, &second}) {
+    peer.offer(*release);
+    ASSERT_TRUE(peer.complete(*release));
+  }
+  peer.run(20s);
+  int calls = 0;
+  peer.disk.before_each_call([&](const std::string& path) { calls += path == "/out/.kestrel" ? 1 : 0; });
+  peer.run(1min);
+  peer.disk.before_each_call({});
+  EXPECT_EQ(calls, 0);
+}
+
 }  // namespace
 }  // namespace kestrel::store

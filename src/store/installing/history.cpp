@@ -491,8 +491,9 @@ void History::restart_pruning() {
 Result<Time> History::prune_step(Time now, const Ledger& newest, const std::shared_ptr<const bundle::Index>& index,
                                  bool complete) {
   now_ = now;
-  const Time next = KESTREL_TRY(retention(newest).step(now, index));
-  if (next <= now) swept_ = false;
+  const bool glanced = retention(newest).is_glancing();
+  const Time next = KESTREL_TRY(retention_->step(now, index));
+  if (next <= now && !glanced && !retention_->is_glancing()) swept_ = false;
   if (next > now && settled_ && !stripped_) KESTREL_TRY(strip_withdrawn(newest));
   if (next <= now || swept_ || !complete) return next;
   KESTREL_TRY(sweep(newest));

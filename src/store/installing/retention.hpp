@@ -51,6 +51,8 @@ class Retention {
   void give_up();
   // Whether a version needs their room.
   bool is_called_for();
+  // Whether the next step only looks at an earlier tree.
+  [[nodiscard]] bool is_glancing() const { return glance_.has_value(); }
 
  private:
   struct Left {
