@@ -67,6 +67,14 @@ def test_one_that_hears_it_later_removes_such_a_version(fleet, tmp_path, version
         laptop.verify()
 
 
+def test_the_files_that_such_a_rollback_made_leave_the_state_folder(fleet):
+    office, deputy, _, _ = sign_apart(fleet, 2)
+    run_on(deputy, "rollback", "maps", 2)
+    assert list(deputy.state.glob("publisher/maps.past/*/files"))
+    deputy.start(peers=[office]).wait_for("withdrawn")
+    assert not list(deputy.state.glob("publisher/maps.past/*/files"))
+
+
 def test_its_signer_cannot_roll_back_to_such_a_version(fleet):
     office, deputy, _, _ = sign_apart(fleet, 4)
     publish(office, 9)

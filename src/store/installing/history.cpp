@@ -523,13 +523,17 @@ bool History::make_room(const Ledger& newest, const std::shared_ptr<const bundle
 // This does not wait for the target, which may never be complete.
 Status History::strip_withdrawn(const Ledger& newest) {
   const std::uint64_t floor = newest.head->floor;
+  records::Past past(context_.disk, context_.config.state, newest.head->name);
   for (const auto& version : versions_) {
-    if (!withdrawn(version->ledger(), newest)) continue;
-    KESTREL_TRY(check_unread(version->ledger()));
+    const Ledger& ledger = version->ledger();
+    if (!withdrawn(ledger, newest)) continue;
+    KESTREL_TRY(check_unread(ledger));
+    if (const std::string rolled_back = past.files_path(ledger.head->number);
+        ledger.path == rolled_back || ledger.origin == rolled_back)
+      KESTREL_TRY(past.drop_if([&](std::uint64_t it) { return it == ledger.head->number; }));
     KESTREL_TRY(disk::remove_tree(context_.disk, paths::staged(context_.config.out, version->head())));
     KESTREL_TRY(strip(context_.disk, *version));
   }
-  records::Past past(context_.disk, context_.config.state, newest.head->name);
   // A `rollback` that was cut short may have left files under the number that the withdrawal then took.
   const auto is_rival = [&](const Ledger* it) { return it->head->number == floor && !it->head->withdrawn; };
   const std::uint64_t first_kept = std::ranges::any_of(all_ledgers(newest), is_rival) ? floor : floor + 1;

@@ -1,0 +1,11 @@
+# A rollback that a withdrawal overruled left its files in the state folder
+
+**Found by** a model running fresh mixed seeds, in seed 53461. It shows with real processes too.
+
+**How it showed.** A publisher rolled back without having heard of a withdrawal. When it heard, it reported the bundle as withdrawn, but the files that `rollback` had made stayed for good.
+
+**Cause.** The publisher's past is cleared by number, and by the heads of replaced versions. The rollback had a higher number than the withdrawal, and nothing had replaced it.
+
+**Fix.** A withdrawn version that is served from the past takes that folder with it.
+
+**Test.** `test_the_files_that_such_a_rollback_made_leave_the_state_folder` in `tests/system/test_unaware_publishers.py`. It costs nothing in speed.
