@@ -68,6 +68,7 @@ void Patching::on_head(Time now, const bundle::SignedHead& patch) {
 
 void Patching::tell_store(Time now, const bundle::SignedHead& patch) {
   const catalogue::Version* version = catalogue_.find(patch->patch->target);
+  if (version != nullptr && assembler_.at(version->slot).relayed) version = nullptr;  // the store would never answer
   outputs_.submit(store::HearPatch{patch, version != nullptr ? bytes_under_way(assembler_.at(version->slot)) : 0});
   if (version != nullptr && assembler_.at(version->slot).lacking() && !hopeful_at_.contains(version->slot))
     on_deferred(now, version->slot, {version->head.id(), true});
