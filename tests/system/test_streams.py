@@ -1,6 +1,7 @@
 """Networks that pass only TCP, with a real proxy and a real web server. All of it runs in the test's own namespaces."""
 
 import os
+import random
 import shutil
 import socket
 import ssl
@@ -97,6 +98,37 @@ def test_a_first_contact_passes_on_a_trial_between_two_laptops_that_have_only_tc
     canary.wait_for("complete", name="orders")
     assert snapshot(canary.out / "orders") == snapshot(orders)
     assert not (office.out / "orders").exists()
+
+
+def test_also_a_trial_with_a_patch_for_the_version_that_it_holds(world):
+    world.field.nft("table ip wall { chain out { type filter hook output priority 0; ip protocol udp drop; }; }")
+    office = world.source()
+    publisher, canary = world.laptop(), world.laptop()
+    orders = write_random(world.folder / "orders.bin", 4_000_000, seed=2)
+    publisher.wait_for("complete")
+    publisher.publish(orders, "orders")
+    for machine in (office, canary):
+        machine.wait_for("complete", name="orders")
+    with orders.open("r+b") as file:
+        file.write(random.Random(3).randbytes(200_000))
+    publisher.publish(orders, "orders", "--to", canary.folder.name)
+    canary.wait_for("complete", name="orders", version=2)
+    assert snapshot(canary.out / "orders") == snapshot(orders)
+
+
+def test_a_laptop_goes_back_to_its_proxy_and_keeps_no_lane_beside_it(world):
+    world.source()
+    laptop = world.laptop("--proxy", "192.168.1.1:3128")
+    world.assert_delivered(laptop)
+    settings = world.folder / "tinyproxy.conf"
+    settings.write_text("Port 3128\nListen 192.168.1.1\nConnectPort 443\nLogLevel Error\n")
+    world.serve(world.router, 3128, "tinyproxy", "-d", "-c", settings)
+
+    def goes_only_by_proxy():
+        lanes = world.field.run("ss", "-Htn", "state", "established")
+        return ":3128" in lanes and ":443 " not in lanes.replace("\n", " ")
+
+    wait_until(goes_only_by_proxy, "its direct lanes to close")
 
 
 def test_a_run_by_tcp_alone_ends_with_success(world):

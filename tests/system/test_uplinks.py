@@ -179,6 +179,20 @@ def test_a_stream_takes_the_free_uplink_and_leaves_it_for_a_vpn(fleet, lab, tmp_
     assert received(world.field, "vpn") > 500_000
 
 
+def test_a_stream_leaves_a_metered_uplink_once_the_free_one_works_again(fleet, lab, tmp_path):
+    world = World(fleet, lab, tmp_path, "--listen-tcp", "443")
+    world.router.nft(DROP.format("meta l4proto udp"))
+    world.router.nft(DROP.format("iifname dish").replace("wall", "outage"))
+    world.start("--metered", "phone")
+    world.assert_delivered()
+    world.router.nft("delete table ip outage")
+    wait_until(lambda: "%phone" not in world.field.run("ss", "-tn", "state", "established"), "its lanes to close")
+    before = received(world.field, "phone")
+    world.source.publish(write_random(tmp_path / "orders", 500_000, 2), "orders")
+    world.laptop.wait_for("complete", name="orders")
+    assert received(world.field, "phone") - before < 20_000
+
+
 def test_a_cable_is_used_once_it_is_plugged_in_beside_a_slow_radio(fleet, lab, tmp_path):
     office, field = lab.namespace(), lab.namespace()
     cable(office, field, "radio", "10.0.1.1", "10.0.1.2")

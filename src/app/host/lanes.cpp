@@ -89,12 +89,12 @@ link::Address caller_of(const link::Address& from, std::string_view forwarded_fo
 
 class Socket final : public Lane, public std::enable_shared_from_this<Socket> {
  public:
-  Socket(tcp::socket socket, asio::ssl::context& tls, Lanes::Owner& owner, link::Way way = 0, bool by_proxy = false)
+  Socket(tcp::socket socket, asio::ssl::context& tls, Lanes::Owner& owner, link::Way way = 0, Course course = {})
       : stream_(std::move(socket), tls),
         timer_(stream_.get_executor(), kOpeningTime),
         owner_(owner),
         way_(way),
-        ends_{.by_proxy = by_proxy} {
+        ends_{.course = course} {
     stream_.read_message_max(link::kDatagramBytesMax);
     stream_.binary(true);
     stream_.auto_fragment(false);
@@ -145,7 +145,7 @@ class Socket final : public Lane, public std::enable_shared_from_this<Socket> {
     const tcp::endpoint endpoint = endpoint_of(ends_.far);
     socket().open(endpoint.protocol());
     tune();
-    const int uplink = ends_.far.way = owner_.uplink_for(way_, ends_.far);
+    const int uplink = ends_.far.way = owner_.uplink_for(ends_.course, ends_.far);
     if (uplink != 0 && ::setsockopt(socket().native_handle(), SOL_SOCKET, SO_BINDTOIFINDEX, &uplink, sizeof uplink) < 0)
       throw std::runtime_error("before Linux 5.7, TCP can take only the uplink that the system prefers");
     co_await socket().async_connect(endpoint, use_awaitable);
@@ -317,9 +317,10 @@ class Loop final : public Lanes {
 
   void post(std::function<void()> task) override { asio::post(*loop_, std::move(task)); }
 
-  std::shared_ptr<Lane> dial(link::Way way, const Route& route) override {
-    const auto lane = std::make_shared<Socket>(tcp::socket(*loop_), tls_, owner_, way, route.proxy.has_value());
-    lane->run(lane->dial(route, loop_, dials_[way]++));
+  std::shared_ptr<Lane> dial(link::Way way, Route route, Lane::Course course) override {
+    if (course.past_proxy) route.proxy.reset();
+    const auto lane = std::make_shared<Socket>(tcp::socket(*loop_), tls_, owner_, way, course);
+    lane->run(lane->dial(std::move(route), loop_, dials_[way]++));
     return lane;
   }
 

@@ -19,9 +19,16 @@ class Lane {
     Duration rtt{};
   };
 
+  // The lesser is preferred.
+  struct Course {
+    std::size_t failed_uplinks = 0;
+    bool past_proxy = false;  // there is one, and the lane does not go through it
+    auto operator<=>(const Course&) const = default;
+  };
+
   struct Ends {
     link::Address far, own;  // the first has the way of the interface that the lane is tied to, if any
-    bool by_proxy = false;
+    Course course;
   };
 
   virtual ~Lane() = default;
@@ -55,7 +62,7 @@ class Lanes {
     // The other end has answered a dial with that.
     virtual void on_share(link::Way way, std::size_t share) = 0;
     // The interface to tie a dial to that address to, or zero.
-    virtual link::Way uplink_for(link::Way way, const link::Address& to) = 0;
+    virtual link::Way uplink_for(const Lane::Course& course, const link::Address& to) = 0;
     virtual void on_open(link::Way way, const Lane& lane) = 0;
     virtual void on_free(link::Way way) = 0;
     virtual void on_message(link::Way way, ByteView message) = 0;
@@ -82,7 +89,7 @@ class Lanes {
   virtual Result<link::Address> listen(const link::Address& address) = 0;
   virtual void post(std::function<void()> task) = 0;
   // Only on the lanes' thread.
-  virtual std::shared_ptr<Lane> dial(link::Way way, const Route& route) = 0;
+  virtual std::shared_ptr<Lane> dial(link::Way way, Route route, Lane::Course course) = 0;
 };
 
 }  // namespace kestrel::host

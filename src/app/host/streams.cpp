@@ -201,26 +201,40 @@ void Streams::widen(Pool& pool) {
   if (!pool.opened) pool.failing_since = std::min(pool.failing_since, now());
   const std::size_t least = route->proxy && !pool.opened ? 2 : 1;
   while (pool.lanes.size() < std::clamp(pool.share, least, wanted)) {
-    // A laptop may have left its proxy behind. So after a failure it dials both ways, and keeps the one that opens.
-    const auto is_proxied = [](const auto& lane) { return lane->ends().by_proxy; };
-    const bool tries_direct =
-        (pool.direct || pool.dial_gap > 0s) && !pool.lanes.empty() && std::ranges::all_of(pool.lanes, is_proxied);
-    Lanes::Route taken = *route;
-    if (pool.opened ? pool.direct : tries_direct) taken.proxy.reset();
-    pool.lanes.push_back(lanes_->dial(pool.address.way, taken));
+    // A laptop may have left its proxy behind. So after a failure it dials both ways.
+    const auto is_direct = [](const auto& lane) { return lane->ends().course.past_proxy; };
+    Lane::Course course = pool.course;
+    if (!pool.opened) {
+      course.past_proxy = route->proxy && (course.past_proxy || pool.dial_gap > 0s) && !pool.lanes.empty() &&
+                          std::ranges::none_of(pool.lanes, is_direct);
+    }
+    pool.lanes.push_back(lanes_->dial(pool.address.way, *route, course));
   }
+  if (pool.opened) try_better_course(pool, *route);
 }
 
-link::Way Streams::uplink_for(link::Way way, const link::Address& to) {
+// The failure that drove it from the first uplink or the proxy may have been brief, or the other end's.
+void Streams::try_better_course(Pool& pool, const Lanes::Route& route) {
+  if (pool.course == Lane::Course{} || now() < pool.tried_better_at + kUplinkFails) return;
+  pool.tried_better_at = now();
+  pool.lanes.push_back(lanes_->dial(pool.address.way, route, {}));
+  if (route.proxy && pool.course.failed_uplinks > 0)
+    pool.lanes.push_back(lanes_->dial(pool.address.way, route, {.past_proxy = true}));
+}
+
+link::Way Streams::uplink_for(const Lane::Course& course, const link::Address& to) {
   const std::scoped_lock lock(mutex_);
-  return chooser_ ? chooser_(to, pools_.at(way).failed_uplinks) : 0;
+  return chooser_ ? chooser_(to, course.failed_uplinks) : 0;
 }
 
+// A stream is weighed as one, so all its lanes must take the same link.
 void Streams::close_strays(Pool& pool) {
   if (route_of(pool.address.way) == nullptr) return;
   for (const auto& lane : pool.lanes) {
-    const link::Address& far = lane->ends().far;
-    if (far.port != 0 && far.way != uplink_for(pool.address.way, far)) lane->close();
+    const auto& [far, own, course] = lane->ends();
+    if (far.port == 0 || (!lane->is_open() && course < pool.course)) continue;
+    if (far.way != uplink_for(pool.course, far) || (lane->is_open() && course.past_proxy != pool.course.past_proxy))
+      lane->close();
   }
 }
 
@@ -270,12 +284,16 @@ void Streams::on_share(link::Way way, std::size_t share) {
 }
 
 void Streams::on_open(link::Way way, const Lane& lane) {
-  pools_.at(way).direct = !lane.ends().by_proxy;
+  Pool& pool = pools_.at(way);
+  const Lanes::Route* route = route_of(way);
+  if (!pool.opened || lane.ends().course < pool.course) pool.course = lane.ends().course;
+  close_strays(pool);
+  if (!lane.is_open()) return;
   const std::scoped_lock lock(mutex_);
   Lane::Ends& ends = ends_[way] = lane.ends();
   // A proxy or web server on this machine passes it on.
-  if (ends.far.is_loopback() && route_of(way) == nullptr) ends = {pools_.at(way).address.by(0)};
-  if (ends.far.is_loopback() && ends.by_proxy) ends = {kAnywhere[0]};
+  if (ends.far.is_loopback() && route == nullptr) ends = {pool.address.by(0)};
+  if (ends.far.is_loopback() && route != nullptr && route->proxy && !pool.course.past_proxy) ends = {kAnywhere[0]};
 }
 
 void Streams::on_free(link::Way way) {
@@ -324,12 +342,12 @@ void Streams::on_closed(link::Way way, const Lane& lane, const std::string& fail
     // A crowd that has failed together must not come back together.
     pool.dial_at = now() + from_seconds(to_seconds(pool.dial_gap) * (1 - random_.uniform() / 2));
     if (!pool.opened && pool.failing_since < now() - kUplinkFails) {
-      ++pool.failed_uplinks;
+      ++pool.course.failed_uplinks;
       pool.failing_since = kNever;
       pool.moved_at = now();
     }
   }
-  if (pool.opened || lane.ends().by_proxy != route->proxy.has_value()) return;
+  if (pool.opened || lane.ends().course.past_proxy) return;
   const std::scoped_lock lock(mutex_);
   trouble_ = fmt::format("{}{}: {}", route->url.place.text(),
                          route->proxy ? " through the proxy " + route->proxy->place.text() : "", failure);
@@ -339,7 +357,7 @@ void Streams::on_second() {
   for (auto at = pools_.begin(); at != pools_.end();) {
     Pool& pool = at->second;
     const bool dials = route_of(at->first) != nullptr;
-    if (now() > pool.moved_at + kUplinkRetry && std::exchange(pool.failed_uplinks, 0) > 0) close_strays(pool);
+    if (now() > pool.moved_at + kUplinkRetry && std::exchange(pool.course.failed_uplinks, 0) > 0) close_strays(pool);
     if (pool.lanes.empty() && now() > pool.sent_at + kDialGapMax) pool.failing_since = kNever;
     widen(pool);
     pool.received = 0;

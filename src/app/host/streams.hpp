@@ -58,20 +58,19 @@ class Streams final : private Lanes::Owner {
     Time timed_at = kLongAgo;
     std::deque<Bytes> queue;
     Time sent_at = kLongAgo, dial_at = kLongAgo;
-    std::size_t failed_uplinks = 0;
-    Time failing_since = kNever, moved_at = kLongAgo;
+    Lane::Course course;  // of all its open lanes
+    Time failing_since = kNever, moved_at = kLongAgo, tried_better_at = kLongAgo;
     Duration dial_gap{}, rtt_min = 1h;
     std::size_t share = SIZE_MAX;  // of the other end's lanes
     Time share_at = kLongAgo;
     unsigned received = 0;  // in this second
     bool opened = false;    // some lane is open
-    bool direct = false;    // the one that opened last went past the proxy
   };
 
   std::optional<Welcome> on_call(std::shared_ptr<Lane> lane, const link::Address& from,
                                  std::string_view ticket) override;
   void on_share(link::Way way, std::size_t share) override;
-  link::Way uplink_for(link::Way way, const link::Address& to) override;
+  link::Way uplink_for(const Lane::Course& course, const link::Address& to) override;
   void on_open(link::Way way, const Lane& lane) override;
   void on_free(link::Way way) override;
   void on_message(link::Way way, ByteView message) override;
@@ -86,6 +85,7 @@ class Streams final : private Lanes::Owner {
   static Lane* choose_lane(Pool& pool);
   void pump(Pool& pool);
   void widen(Pool& pool);
+  void try_better_course(Pool& pool, const Lanes::Route& route);
   void close_strays(Pool& pool);
   bool take_back_lane(std::size_t from_over);
   void forget(Pool& pool, const Lane& lane);
