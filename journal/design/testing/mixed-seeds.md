@@ -54,5 +54,22 @@ Seeds 16, 17 and 21 of the first 40 fail there, each with a machine that never f
 
 ## Still failing
 
+| Fresh seeds | Build | Failed |
+|---|---|---|
+| 600 from 51001 | 6335d834 | 6 |
+| 700 from 52001, and 700 from 53001 | While relaying was being added | 4 and 9, mostly progress that a twin had borrowed |
+| 600 from 54001 | 4161adff | 0 |
+| 900 from 55001 | About ae89af69 | 2 |
+| 400 from 57001 | 485d239e | 0 |
+| About 400 from 58001 | 67bdf024 | 5 |
+| 40 aged ones from 101 | About ae89af69 | 0 |
+
+These still fail. None is pinned by a test.
+
+- 55642, 58118 and 58401 wait for room on a tight disk. Untraced.
+- 58053 and 58263 have a theft, and end with a laptop to which no data can get. 58007 ends with a bundle that is blocked, on FAT. Untraced.
+- In 53461 a publisher keeps the snapshot of a rollback that lost to a withdrawal.
+- In 55561 a publisher ends with the right files, under another number than the model's.
+
 In about one seed of 2,000, a publisher withdraws a bundle while its peer is copying a version from the snapshot. The peer then announces
 that saved data "was damaged or missing". That version has been withdrawn, so only the reason is wrong.
