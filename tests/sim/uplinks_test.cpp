@@ -1,4 +1,6 @@
 // Which of its uplinks a peer uses. They share one simulated link, so their speeds are not judged here.
+#include <gtest/gtest-spi.h>
+
 #include "tests/sim/fleets.hpp"
 
 namespace kestrel::sim {
@@ -41,6 +43,25 @@ TEST_F(TwoUplinks, ADeadOneIsLeftForGood) {
   fleet_.run_for(10min);
   fleet_.publish();
   EXPECT_TRUE(gains_within(10s));
+}
+
+// A known issue. Host 2's first contact is out of its reach by either uplink, and host 1 is not.
+TEST(ALostMemberOfTheSite, IsNotYetSoughtByAnotherUplink) {
+  Scenario scenario = flat_fleet(1, 0, 10, 1, 0);
+  scenario.sites.push_back({.name = "camp"});
+  scenario.add_hosts(2, {.group = "laptop", .site = 1, .link = {.up_mbit = 50, .down_mbit = 50, .delay_ms = 1}});
+  Simulation fleet(scenario);
+  Host& laptop = fleet.host(2);
+  laptop.set_uplinks({{kFirst, false}, {kSecond, false}});
+  ASSERT_TRUE(fleet.prime() && fleet.finish());
+  fleet.run_for(10s);
+  fleet.network().reaches = [](std::uint32_t from, std::uint32_t to) { return from == 1 || to == 1; };
+  laptop.dead_uplinks = {kFirst};
+  fleet.run_for(20min);
+  fleet.publish();
+  fleet.run_for(5min);
+  ASSERT_EQ(fleet.host(1).share(), 1);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(laptop.share(), 1), "share");
 }
 
 // A hundredth of the bundle takes a second.

@@ -39,6 +39,8 @@ Those two cuts now end with the calm, and only at a one-way site. No die is thro
 an outage of its broadcast, and all nine do. An uplink that is dead only outwards stays dead. The other way, to let TCP or the second uplink leave the site, would have fed the whole
 camp without its broadcast.
 
+That was too much for 31297 and 41227, where [a member of the site could have fed the listener](../../bugs/lost-member-is-not-sought-by-another-uplink.md).
+
 ## Aged seeds
 
 `--aged` has dice of its own, so the plain mixed seeds are as they were. Slow disks and settings were in those already, but no more than four bundles and eight settings.
