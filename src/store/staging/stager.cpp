@@ -401,10 +401,9 @@ Result<bool> Stager::make_room() {
   if (!planned_ || ledger_.place != Place::staged) return false;
   drop_idle_records();
   if (!std::exchange(dropped_unrecorded_, true) || (lost_writes_ && !files_.dirty())) drop_unrecorded();
-  // On a state folder's own disk, nothing else can make room for the ledger.
-  if (const std::uint64_t taken = packets_.taken_bytes(); is_log_large() && discarded_.empty() && log_has_holes() &&
-                                                          !context_.room.holds_records() && packets_.free_dead() &&
-                                                          packets_.taken_bytes() < taken)
+  // Dead packets go first. The segments may fit beside them, and leave no room for the ledger.
+  if (const std::uint64_t taken = packets_.taken_bytes();
+      discarded_.empty() && log_has_holes() && packets_.free_dead() && packets_.taken_bytes() < taken)
     return true;
   const bool is_full = draining_ && !is_refused() &&
                        context_.disk.free_bytes(context_.config.out).value_or(UINT64_MAX) < index_.segment_target;
