@@ -214,6 +214,43 @@ TEST(Fetching, NamesAParentThatKeepsRefusingButNotOneThatSoonFindsItsCopyGone) {
   EXPECT_EQ(times_named(2500ms, true), 0);
 }
 
+TEST(Fetching, HoldsNoEarlierMixesAgainstARelayThatHasClosedTheVersionSince) {
+  using Testimony = assemble::Reputation::Testimony;
+  Rig rig;
+  const Version version(2, kLongSegment);
+  rig.subject.open(version, version.plan());
+  rig.a.offer(version, Mark::started);
+  const fetch::Fetcher& fetcher = rig.subject.swarm.fetcher();
+  const fetch::Parent& relay = *fetcher.parents().begin();
+  const link::Remote& remote = relay.remote();
+  const assemble::Reputation::Case mixes{
+      {remote.id, remote.address, remote.salt, true, relay.offers.made()}, rig.assembly().slot, 0};
+  rig.a.offer(version);
+  EXPECT_EQ(fetcher.testimony(mixes), Testimony::held);
+  rig.a.tell({wire::CloseNote{0}});
+  rig.a.offer(version);
+  EXPECT_EQ(fetcher.testimony(mixes), Testimony::retracted);
+}
+
+TEST(Serving, RetractsAStartedSegmentThatIsThenFoundOnTheDisk) {
+  Rig rig;
+  const Version version(1, kLongSegment);
+  store::Planned plan = version.plan();
+  plan.saved = everything(1);
+  rig.subject.open(version, plan);
+  rig.a.offer(version, Mark::given);
+  const code::Packet packet{0, Bytes(code::Layout::of({}, kLongSegment)->members(0).size(), 1), {}};
+  rig.subject.notify(store::Recalled{version.head.id(), 0, {packet}});
+  for (int i = 0; i < 50; ++i) rig.a.tell({});
+  rig.subject.notify(store::Held{version.head.id(), {0}});
+  for (int i = 0; i < 50; ++i) rig.a.tell({});
+  std::vector<std::pair<Mark, bool>> marks;
+  for (const Note& note : rig.a.heard) {
+    if (const auto* mark = std::get_if<MarkNote>(&note)) marks.emplace_back(mark->mark, mark->value);
+  }
+  EXPECT_EQ(marks, (decltype(marks){{Mark::started, true}, {Mark::started, false}, {Mark::held, true}}));
+}
+
 TEST(Serving, AChildThatKeepsChangingItsRequestsCannotFloodTheDiskOrKeepOthersOut) {
   Rig rig;
   open_held(rig, Version(1000, kLongSegment));

@@ -13,7 +13,8 @@ struct Origin {
   link::PeerId peer;
   link::Address address;
   std::uint64_t connection_salt;
-  bool recoded;  // it mixed the packet from others, and so could not check it
+  bool recoded;                   // it mixed the packet from others, and so could not check it
+  std::uint64_t offers_made = 0;  // by then, on that connection
 };
 
 class Provenance {

@@ -5,8 +5,8 @@
 // can help. Blobs that pass end that early, and old offences are forgotten.
 //
 // Recoded packets have an account of their own, since an honest relay passes on what it was sent. But then its own
-// decoding fails, and it retracts the segment before it says that it holds it. So only a relay that goes on to hold the
-// segment with no retraction is at fault.
+// decoding fails, and it retracts the segment before it says that it holds it. It does so too if it finds the segment
+// on its disk. So only a relay that goes on to hold the segment, in the same offer and with no retraction, is at fault.
 #pragma once
 
 #include <functional>

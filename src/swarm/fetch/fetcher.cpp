@@ -227,12 +227,13 @@ void Fetcher::fill(Time now, link::ConnectionId connection, wire::Report& report
 }
 
 const Offer* Fetcher::offer_of(const assemble::Reputation::Case& open) const {
-  // A retraction reaches only the connection that carried the packets.
+  // A retraction reaches only the connection that carried the packets, and lasts only as long as their offer.
   const auto relay = std::ranges::find_if(parents_, [&](const Parent& parent) {
     return parent.remote().salt == open.relay.connection_salt && parent.remote().id == open.relay.peer;
   });
   const catalogue::Version* version = catalogue_.versions().find(open.slot);
-  return relay != parents_.end() && version != nullptr ? relay->offers.find(version->head.id()) : nullptr;
+  const Offer* offer = relay != parents_.end() && version != nullptr ? relay->offers.find(version->head.id()) : nullptr;
+  return offer != nullptr && offer->number < open.relay.offers_made ? offer : nullptr;
 }
 
 bool Fetcher::is_retracted(const assemble::Reputation::Case& packets) const {

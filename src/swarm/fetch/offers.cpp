@@ -36,6 +36,7 @@ bool Offers::on_head(wire::Slot slot, const bundle::SignedHead& head, bool first
     on_close(std::ranges::find_if(offers_, of_name)->slot);
   places_[head.id()] = offers_.size();
   offers_.push_back({slot, head, head.id(), wire::Marks(head->segment_count), wire::Stage::head, first, greeted});
+  offers_.back().number = made_++;
   return true;
 }
 

@@ -35,11 +35,12 @@ struct Offer {
   bundle::VersionId version;
   wire::Marks marks;
   wire::Stage stage = wire::Stage::head;
-  bool first = false;       // this peer learnt of the version from it, and expects the index from there
-  bool greeted = false;     // it has been named only in the greeting, which no CloseNote takes back
-  bool relayed = false;     // the neighbour only passes it on
-  bool only_plain = false;  // it has refused a segment that it cannot pack
-  Bitmap retracted;         // segments that it started and then gave up as spoilt. Empty until the first
+  bool first = false;        // this peer learnt of the version from it, and expects the index from there
+  bool greeted = false;      // it has been named only in the greeting, which no CloseNote takes back
+  bool relayed = false;      // the neighbour only passes it on
+  bool only_plain = false;   // it has refused a segment that it cannot pack
+  Bitmap retracted;          // segments that it started and then gave up as spoilt. Empty until the first
+  std::uint64_t number = 0;  // how many offers the neighbour had made before
   wire::Way way;
   Role role = Role::other;
   bool in_reserve = false;  // it is the next holder on the way beyond the relays
@@ -71,6 +72,7 @@ class Offers {
     return const_cast<Offer*>(std::as_const(*this).find(version));
   }
   [[nodiscard]] const std::vector<Offer>& all() const { return offers_; }
+  [[nodiscard]] std::uint64_t made() const { return made_; }
   [[nodiscard]] bool empty() const { return offers_.empty(); }
   [[nodiscard]] bool hold_anything() const;
 
@@ -80,6 +82,7 @@ class Offers {
 
   std::vector<Offer> offers_;
   std::map<bundle::VersionId, std::size_t> places_;  // in offers_
+  std::uint64_t made_ = 0;
 };
 
 }  // namespace kestrel::fetch

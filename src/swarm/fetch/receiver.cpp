@@ -40,8 +40,8 @@ Outcome Receiver::take(Arrival arrival, Transfer* transfer, const Destination& t
   if (header.recoded && !to.takes_recoded) return Outcome::malformed;
   const link::Remote& remote = parent.remote();
   const code::PacketView packet = read_packet(in, header, to.piece->decoder().layout(), remote.salt);
-  const Outcome outcome = assembler_.accept(now, *to.piece, packet,
-                                            assemble::Origin{remote.id, remote.address, remote.salt, header.recoded});
+  const assemble::Origin origin{remote.id, remote.address, remote.salt, header.recoded, parent.offers.made()};
+  const Outcome outcome = assembler_.accept(now, *to.piece, packet, origin);
 
   OpenRequest* request = to.request;
   if (outcome == Outcome::gained || outcome == Outcome::finished) {

@@ -302,4 +302,12 @@ void Announcer::retract(link::ConnectionId connection, wire::Slot slot, std::uin
   if (Told* told = listener.told.find(slot)) tell(*listener.neighbour, *told, {slot, Mark::started, false, segment, 1});
 }
 
+void Announcer::retract_started(wire::Slot slot, std::uint32_t segment) {
+  for (const Listener& listener : listeners_) {
+    const Told* told = listener.told.find(slot);
+    if (told != nullptr && told->marks[Mark::started].test(segment))
+      retract(listener.neighbour->connection(), slot, segment);
+  }
+}
+
 }  // namespace kestrel::serve

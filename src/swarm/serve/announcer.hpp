@@ -54,6 +54,8 @@ class Announcer {
   void repeat(wire::Slot slot, std::uint32_t segment);
   // Says that a segment has failed its hash here. Unlike other news, no later change overtakes this.
   void retract(link::ConnectionId connection, wire::Slot slot, std::uint32_t segment);
+  // The same, to all who take it for started, when it has been found on the disk. Its mixes were never checked.
+  void retract_started(wire::Slot slot, std::uint32_t segment);
 
  private:
   // What a neighbour has been told about one version.
