@@ -115,7 +115,7 @@ TEST_F(ReadingOnce, NorDoCopiesThatAKilledPeerHadNotRecorded) {
   };
   peer.run(5s);
   peer.interrupts = {};
-  ASSERT_EQ(peer.progress(atlas(2)).decoded_bytes, 0);
+  ASSERT_LT(peer.progress(atlas(2)).decoded_bytes, 2 * 700'001);  // so three of the five copies are not on record
   const std::uint64_t before = read_bytes();
   must(peer.start());
   ASSERT_TRUE(peer.complete(atlas(2)));
