@@ -12,3 +12,5 @@
 **Test.** `test_served_versions.py`, the last. The players in the test before it now send those headers.
 
 **Cost.** A player that sends neither must open the file again before it can seek. A tool that sends one of them is still taken for a player.
+
+**Expected to fail:** the last two of `test_served_ranges.py`, which show both costs.

@@ -6,3 +6,5 @@
 - **Fix.** Only `--number 1` does.
 - **Test.** `tests/system/test_push.py`.
 - **Cost.** A new fleet's first build cannot have its own number, except in the hour after `init`.
+
+**Expected to fail:** `test_misled_pushes.py`, where `--number 1` meets a first contact that was installed afresh.

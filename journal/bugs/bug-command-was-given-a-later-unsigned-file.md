@@ -10,3 +10,5 @@
 
 **A file that comes and goes within one run** spoils it too, unless it is a database's log, which SQLite's readers make. So a command that makes any other passing file there never counts, and the log says why.
 The spoilt run has still seen the file. Only a copy for every publisher with a command could prevent that.
+
+**Expected to fail:** `test_passing_changes.py`, for what the spoilt run sees.

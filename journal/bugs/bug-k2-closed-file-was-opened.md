@@ -12,3 +12,5 @@
   Then two quick saves got the old inode number again, so a change in the folder now tells of a save too.
 - **Still open:** A file that is closed and then deleted before the peer has looked leaves no trace. One that is closed
   and saved over between two looks passes for a program's save.
+
+**Expected to fail:** `test_passing_changes.py`, for a file that is closed and deleted.

@@ -28,3 +28,5 @@
   namespace. `systemd-analyze verify` accepts the unit, which has not been run under a booted systemd.
 - **Still open** (`test_open_installs.py`): The lock ends with its process, as when the peer's container is stopped while both programs
   are still connected outside it. Only a name that is missing in every switch would need no process.
+
+**Expected to fail:** `test_unseen_database_programs.py`, for a program at a share's server, and for one that has opened an empty file which the update lacks. That one cannot write, but deletes the log of a database that is made there later.

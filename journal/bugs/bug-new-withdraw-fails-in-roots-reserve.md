@@ -7,3 +7,5 @@
 **Cause.** Our fix afd78d94 removes a publication's bytes only where the disk takes a file. We kept it, since the old bug lost the publisher's version.
 
 There was no time for a fix or a test.
+
+**Expected to fail:** `test_roots_reserve.py`, which came later.

@@ -8,3 +8,5 @@
 It checks its seeds again, and tries for two minutes to take its port and folder.
 
 **Test.** `test_new_placement.py`. Beside a hung share the setting stays `pending`, which has an expected failure there.
+
+**Expected to fail:** `test_true_reports.py`. The peer lets go of its state folder while it starts again, so a command then says that no peer runs.

@@ -9,3 +9,5 @@
 **Test.** `tests/system/test_stored_cards.py`, `test_on_ntfs…`.
 
 **Still so.** ntfs-3g's own rename has a far shorter gap, and NTFS has no other way to change a link. A link to a lone file is still moved away, since a program may have just saved over it.
+
+**Expected to fail:** `test_name_gaps.py`, which seeks the rename and not the gap. It also shows the name missing after a kill in a database's switch.

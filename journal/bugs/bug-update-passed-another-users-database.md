@@ -13,3 +13,5 @@ the update waits, and says that the file must be given to the peer's user or mov
 handles from before its watch. Withdrawals do not wait, since they bring no other folder for a log to go to.
 
 **Test.** `tests/system/test_other_users_databases.py`. Two older tests had asserted that such a database holds nothing up. They now set `no-database-wait`, and check the same rows.
+
+**Expected to fail:** `test_unseen_database_programs.py`, on exFAT that is mounted for another user. With `CAP_LEASE` the same test passes.

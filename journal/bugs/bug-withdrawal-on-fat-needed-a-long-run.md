@@ -10,3 +10,5 @@
 Where writers do not show, nothing is moved, and the old limit holds.
 
 **Test.** `tests/store/broken_runs_test.cpp`, `BrokenRunsOnFat`, on the simulated disk.
+
+**Expected to fail:** `test_broken_runs.py`, on a share. It passes on ext4. The same file shows that a kill restarts a check.

@@ -19,3 +19,5 @@ A sound seed draws that warning until its index has come, so `--exit-when-comple
 **Why the false alarm stays.** A seed that is like no bundle by its names may be the folder above a bundle's files, or have them renamed, and reuse finds them all the same.
 To clear a seed that was once compared with the withdrawn version, or by a sample of names in the withdrawal, would leave those under a go. Only its content could tell,
 and a withdrawal removes the index for that. Neither was built.
+
+**Expected to fail:** `test_unknown_files_at_a_withdrawal.py`, for the export, the seed that hangs, and the false alarm.

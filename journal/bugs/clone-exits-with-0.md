@@ -9,3 +9,5 @@
 **Test.** `tests/system/test_own_word.py`.
 
 **Cost.** None. `status` still has no line for it.
+
+**Expected to fail:** `test_true_reports.py`, for that line.

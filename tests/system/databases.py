@@ -68,9 +68,9 @@ assert set_system_call(vfs, b"open", c.cast(open_in_two_steps, c.c_void_p)) == 0
 class Program:
     """Another process with one connection, which may still be waiting in its call to open. See `program`."""
 
-    def __init__(self, path, mode="rwc", folder=None, old=False, barrier=None):
+    def __init__(self, path, mode="rwc", folder=None, old=False, barrier=None, under=()):
         script = (AS_OLD_SQLITE if old else "") + (OPENS_IN_TWO_STEPS if barrier else "") + CONNECTION
-        under = barrier.under() if barrier else []
+        under = barrier.under() if barrier else under
         pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True}
         self.process = subprocess.Popen([*under, sys.executable, "-c", script, path, mode], cwd=folder, **pipes)
         self._is_open = False
