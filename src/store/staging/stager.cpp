@@ -495,7 +495,8 @@ Status Stager::reserve(bool begun) {
   }
   using enum Room::Spare::Kind;
   auto [spare, hidden_bytes] = planned_ ? forerunners_.size() : Forerunners::Size{};
-  const bool drains = !spare.is_nothing() && may_use_forerunners() && (pressed_ || !fits());
+  // The room of the last copies is counted on too, once they are durable and the forerunners of no more use.
+  const bool drains = !spare.is_nothing() && (may_use_forerunners() ? pressed_ || !fits() : draining_ && !fits());
   const std::uint64_t given = drains ? std::min(spare.disk_bytes, need.disk_bytes) : 0;
   need.disk_bytes -= given;
   spare.disk_bytes += hidden_bytes - given;
