@@ -9,3 +9,5 @@ It now leaves once ticks have told of data for 5 s and none has come. The test i
 The test is `Broadcast.FitsTheMtuOfItsInterface`. Listeners needed no change.
 
 Narrow symbols would cost less under loss. But a listener that had saved wide ones could then never finish those segments. A narrower hop further on is still unknown to the sender.
+
+**Expected to fail:** `test_narrow_broadcasts.py`, where only a later hop is narrow.

@@ -29,3 +29,11 @@ def test_it_does_not_bring_back_a_build_from_long_before_a_withdrawal(fleet, tmp
     office.start().wait_for("withdrawn")
     assert "these very files were withdrawn" in push(fleet.machine(), builds[-1], office, code=2).stderr
     expect(not try_push(fleet.machine(), builds[0], office).events("published"), "the files are out again")
+
+
+@known_bug("a withdrawal names its files by a hash that depends on their packing")
+def test_nor_the_very_files_if_they_are_packed_otherwise(fleet, maps):
+    office = fleet.source(maps)
+    run_on(office, "withdraw", "maps")
+    assert "these very files were withdrawn" in push(fleet.machine(), maps, office, code=2).stderr
+    expect(not try_push(fleet.machine(), maps, office, "--no-compress").events("published"), "they are out again")
