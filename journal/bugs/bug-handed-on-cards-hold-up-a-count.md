@@ -2,7 +2,7 @@
 
 **Found by** a model running [1,000 real peers with a long past](../design/testing/a-thousand-laptops-with-a-past.md). **Open.**
 
-**How it showed.** After a delivery under faults, all 1,000 were listed as verified within 20 s. But `kestrel fleet` said "The fleet is still answering" until its time ran out, in five counts of five. There was no go, and no wrong one.
+**How it showed.** After a delivery under faults, a new watcher had all 1,000 rows within 20 s, and listed them as verified. But `kestrel fleet` said "The fleet is still answering" until its time ran out, in five counts of five. There was no go, and no wrong one.
 
 **Cause.** A watcher with added prints showed that the tree still had 95,000 entries to send, and that this fell by 135 a second. That is about what a parent's grant of 96 kB/s allows.
 The rest is from reading and from the simulated fleet, since the peers' stores of cards were not examined. A laptop that restarts unfinished lodges its cards with its keepers. Each hands them towards an anchor, and every peer on the way keeps a copy for a day or more.
