@@ -87,13 +87,14 @@ These explain today's design. The lists below mark each entry that a later one h
 - [The last setting holds](design/fleet/the-last-setting-holds.md)
 - [The page says nothing good of a row that it is not true of](design/fleet/the-page-claims-no-more.md)
 - [The fleet's time left: report rates promptly, and expect laggards to catch up](design/fleet/time-left.md)
-- [Two machines that name only each other stay cut off](design/fleet/two-first-contacts-that-name-each-other.md)
+- [Two machines that name only each other](design/fleet/two-first-contacts-that-name-each-other.md)
 - [Never saying that all is well when it is not](design/fleet/verdict.md)
 - [What no go can know](design/fleet/what-no-go-can-know.md)
 - [Telling why a machine is slow](design/fleet/why-slow.md)
 
 ## Designs: net
 
+- [A crowd by TCP](design/net/a-crowd-by-tcp.md)
 - [A crowd floods its own channel](design/net/a-crowd-floods-its-channel.md)
 - [A little-used uplink passed for a thin one](design/net/an-idle-uplink-passes-for-thin.md)
 - [Ciphers, fingerprints and the segment hash](design/net/ciphers.md). Changed in part by [BLAKE3 for segments](design/store/blake3.md)
@@ -207,11 +208,13 @@ These explain today's design. The lists below mark each entry that a later one h
 - [Detours, mirrors, and what was slower than in 0.3.1](design/swarm/detours-and-mirrors.md)
 - [A holder keeps only the groups that it is sending](design/swarm/excerpts-for-a-crowd.md)
 - [A cast at 300 Mbit/s](design/swarm/fast-casts.md)
+- [A machine between two that cannot meet](design/swarm/go-betweens.md)
 - [Hops (as of 0.3.1)](design/swarm/hops-in-0.3.1.md). **Superseded** by the manual
 - [Each link carries one copy](design/swarm/hops.md)
 - [What an idle camp costs](design/swarm/idle.md)
 - [A broadcast of which any packets will do](design/swarm/interleaved-broadcast.md)
 - [Keeping a hub full](design/swarm/keeping-a-hub-full.md)
+- [News costs what changed](design/swarm/news-costs-what-changed.md)
 - [Members that lie: naming them, and containing the harm](design/swarm/pollution.md)
 - [Whether to believe a holder that promises room](design/swarm/promises-beside-full-sources.md)
 - [What casts no longer need](design/swarm/pruning-casts.md)
@@ -243,6 +246,7 @@ These explain today's design. The lists below mark each entry that a later one h
 
 ## Designs: testing
 
+- [A thousand laptops with a year's past](design/testing/a-thousand-laptops-with-a-past.md)
 - [Auditing real processes](design/testing/audit.md)
 - [Checking the tests that this release changed](design/testing/changed-tests.md)
 - [Checking release 0.4.0](design/testing/checking-release-0.4.0.md)
@@ -261,6 +265,7 @@ These explain today's design. The lists below mark each entry that a later one h
 - [A yardstick that cannot be lucky](design/testing/matrix.md)
 - [Mixed histories on real processes](design/testing/mixed-histories.md)
 - [Mixed seeds](design/testing/mixed-seeds.md)
+- [A value that is not a number fails a test](design/testing/not-a-number-fails-a-test.md)
 - [Reading the code against its sources](design/testing/reading-the-sources.md)
 - [Proving it on real machines](design/testing/real-machines.md)
 - [Links in the simulator, and whether they are true](design/testing/simulated-links.md)

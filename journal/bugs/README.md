@@ -5,6 +5,12 @@ known issues at the time, and differ from one release to the next. The [main ind
 
 <!-- scripts/journal-index writes all that follows. -->
 
+- [A correction was refused room after its last copy](a-correction-was-refused-room-after-its-last-copy.md)
+- [A crowd filled its slow channel with dials, for good](a-crowd-filled-its-channel-with-dials.md)
+- [Two machines that named only each other counted as cut off](a-pair-of-first-contacts-was-cut-off.md)
+- [A relay was accused after it had opened the version again](a-relay-was-accused-after-it-had-opened-the-version-again.md)
+- [A box with a slow disk spoilt a small camp's cast](a-slow-disk-spoilt-a-small-camps-cast.md)
+- [Waiting for an index that nobody had kept a parent from serving anything else](an-index-that-nobody-has-held-a-parent.md)
 - [Bug 1: committed SQLite rows are lost across an update or a repair](bug-01-rows-lost-across-a-switch.md)
 - [Bug 2: a database is parted from its log](bug-02-log-parted-from-database.md)
 - [Bug 3: a file that is open or mapped is deleted](bug-03-open-file-deleted.md)
@@ -80,15 +86,25 @@ known issues at the time, and differ from one release to the next. The [main ind
 - [Bug 63, in part: other users cannot open a database that is in WAL mode](bug-63-wal-database-unreadable.md)
 - [A run counts though a brief mount covered its files](bug-a-brief-mount-can-cover-a-commands-files.md)
 - [A card brought a trial to a laptop outside it](bug-a-card-brought-a-trial.md)
+- [A chown after a closed save closes the bundle](bug-a-chown-after-a-save-closes-the-bundle.md)
 - [A crowd held its first contact to one child's rate](bug-a-crowd-held-its-contact-to-one-childs-rate.md)
+- [A download was taken for a player, and got a mix](bug-a-download-was-taken-for-a-player.md)
 - [A failed `import` or `export` gave the code of a useless stick](bug-a-failed-import-gave-2.md)
 - [A failed sync let a power cut bring back a withdrawn bundle's link](bug-a-failed-sync-brought-a-pointer-back.md)
+- [On FAT, a file that a correction had taken over still counted, and a kill lost it](bug-a-file-that-was-taken-over-still-counted.md)
 - [A full disk kept the old `--only` on record](bug-a-full-disk-kept-the-old-only.md)
+- [A version that had lost to the same files came back as an objection](bug-a-loser-with-the-same-files-came-back-as-an-objection.md)
 - [Two quick versions jammed a chain of relays](bug-a-lost-patch-starved-a-relayed-version.md)
+- [A player could not seek after an update](bug-a-player-could-not-seek-after-an-update.md)
+- [A push undid a withdrawal or a rollback with an older build](bug-a-push-sent-older-withdrawn-files-again.md)
+- [A push signed before it had heard of an unchanged publication](bug-a-push-signed-before-it-had-heard-of-a-repeat.md)
+- [A replaced trial for other machines made `verify` fail](bug-a-replaced-trial-for-others-made-verify-fail.md)
 - [A restored publisher wrote a stick that a revoked laptop could read](bug-a-restored-publisher-exported-for-the-revoked.md)
+- [A label that was used again brought back a site's old settings](bug-a-reused-label-revived-old-settings.md)
 - [A rollback was lost when the state folder moved](bug-a-rollback-was-lost-in-a-move.md)
 - [A station stayed on thin parents, beside an idle source](bug-a-station-stayed-on-thin-parents.md)
 - [After a tiny bundle, the next one crawled for good](bug-a-tiny-bundle-left-a-rate-that-was-no-number.md)
+- [A peer that waited for room copied its packet log for ever](bug-a-waiting-peer-copied-its-packet-log-for-ever.md)
 - [After a restore, a withdrawal left untouched files](bug-a-withdrawal-left-untouched-files.md)
 - [A crowd's questions over TCP silenced a source with a small `--up`](bug-acknowledgments-silenced-a-capped-source.md)
 - [An allowance was overshot by what was lost or on its way](bug-allowance-is-overshot.md)
@@ -101,6 +117,7 @@ known issues at the time, and differ from one release to the next. The [main ind
 - [Browsers got garbled accents, a whole map for a range, or 403 by IPv6](bug-browsers-misread-served-files.md)
 - [A push with a build number took a wiped first contact for a new fleet](bug-build-number-began-a-fleet.md)
 - [A build server could not be revoked by name, and never showed as waiting](bug-build-server-had-no-name.md)
+- [With many bundles, one that the handshake had named was never asked for](bug-bundle-in-a-greeting-was-never-sought.md)
 - [Bundles on a card had no link](bug-bundles-with-no-link.md)
 - [Casts were neither counted nor held](bug-casts-are-not-counted.md)
 - [The chosen group of a private bundle was lost](bug-chosen-group-was-lost.md)
@@ -117,6 +134,8 @@ known issues at the time, and differ from one release to the next. The [main ind
 - [Of 150 readers on a slow link, some 30 were cut off](bug-crowd-of-readers-was-cut-off.md)
 - [A withdrawal forgot a former folder whose copy was damaged](bug-damaged-former-copy-forgotten.md)
 - [A dead laptop was not its site's reason](bug-dead-laptop-was-not-its-sites-reason.md)
+- [A dead uplink held up a publisher](bug-dead-uplink-holds-up-a-publisher.md)
+- [A dead uplink took DNS with it](bug-dead-uplink-takes-dns.md)
 - [A bit that decayed while a download waited was reported complete](bug-decay-in-a-waiting-download.md)
 - [A spare phone's route to its DNS server made a VPN metered](bug-dns-route-meters-a-vpn.md)
 - [A withdrawal forgot a drive that was swapped at the upgrade](bug-drive-swapped-at-the-upgrade.md)
@@ -162,9 +181,12 @@ known issues at the time, and differ from one release to the next. The [main ind
 - [The JSON said `withdrawn` before the fleet had answered](bug-found-withdrawn-before-the-count.md)
 - [Withdrawn bytes stayed with the bad blocks](bug-found-withdrawn-bytes-in-bad-blocks.md)
 - [A full state disk lifted the allowance at each start](bug-full-disk-lifts-the-allowance.md)
+- [A full disk lost revocations and replacements, and kept a stick's withdrawal out](bug-full-disk-lost-the-trust-records.md)
+- [A full first contact called members strangers](bug-full-first-contact-calls-members-strangers.md)
 - [An office that was off for 25 pushes objected](bug-full-handovers-made-an-office-object.md)
 - [A laptop went back behind the version that it had installed](bug-going-back-a-version.md)
 - [A reader that closed its sending half got no body](bug-half-closed-reader-got-no-body.md)
+- [Cards that were handed on hold up a large fleet's count](bug-handed-on-cards-hold-up-a-count.md)
 - [A head was fixed before its patch was made](bug-head-fixed-before-the-patch.md)
 - [A holder's memory grew with its crowd, past 2 GB](bug-holders-memory-grew-with-its-crowd.md)
 - [A command's success outlasted damage to its copy](bug-hook-and-a-damaged-copy.md)
@@ -178,6 +200,7 @@ known issues at the time, and differ from one release to the next. The [main ind
 - [`import` did not go by the peer's name](bug-import-forgets-the-name.md)
 - [`import` ignored priorities, spare room and `no-database-wait`](bug-import-ignored-the-peers-rules.md)
 - [`import` installed on a relay](bug-import-installed-on-a-relay.md)
+- [An import into a restored state folder installed a thief's version](bug-import-into-a-restored-state-took-a-thiefs-version.md)
 - [The installer joined with a damaged fleet file](bug-installer-joined-with-a-damaged-fleet-file.md)
 - [A second uplink bypassed IPsec that has only a policy](bug-ipsec-policy-is-bypassed.md)
 - [A lower MTU for IPv6 was taken for IPsec](bug-ipv6-mtu-taken-for-ipsec.md)
@@ -196,6 +219,7 @@ known issues at the time, and differ from one release to the next. The [main ind
 - [After `key replace`, `rollback` called the publisher's own version a thief's](bug-k8-replace-disowns-the-way-back.md)
 - [After a revocation, the installer's stick refused every member](bug-k9-stick-refuses-members.md)
 - [`key replace` on a new machine forgot an honest withdrawal](bug-key-replace-forgot-a-floor.md)
+- [`key replace` hid bundles that the operator had no chance to keep](bug-key-replace-hid-what-it-never-named.md)
 - [`key replace` was refused on a publisher that has only TCP](bug-key-replace-refused-over-tcp.md)
 - [`key replace` signed in a cut-off camp, if another laptop answered](bug-key-replaced-in-a-cut-off-camp.md)
 - [A recovery key without its comments was published](bug-key-without-comments-was-published.md)
@@ -250,6 +274,7 @@ known issues at the time, and differ from one release to the next. The [main ind
 - [A laptop that had left its site ignored its hours and its allowance](bug-moved-laptop-stays-a-member.md)
 - [A push from a moved state folder wrote at its old place](bug-moved-state-pushed-into-its-old-place.md)
 - [A waiting update took the name away every second](bug-name-vanishes-each-second.md)
+- [NAT64 was passed over by TCP, and beside a 169.254 address](bug-nat64-is-passed-over.md)
 - [A modem, a hotspot, a fresh link or a failed question counted as free](bug-network-managers-word-is-lost.md)
 - [A camp on a switch lost its cast in an outage](bug-new-a-camp-lost-its-cast-in-an-outage.md)
 - [The advice for a journal that the peer may not read did not work](bug-new-advice-for-an-idle-journal.md)
@@ -439,7 +464,7 @@ known issues at the time, and differ from one release to the next. The [main ind
 - [`publish` refused to sign beside a paused peer](bug-new-paused-peer-other-mounts.md)
 - [`fleet --wait` said GO on waking](bug-new-paused-wait-says-go.md)
 - [On a full disk, progress stayed below what status had shown](bug-new-progress-behind-status.md)
-- [Progress that a version borrows from its twin can fall back to nothing](bug-new-progress-borrowed-from-a-twin-falls.md)
+- [Progress that a version borrowed from its twin fell back to nothing](bug-new-progress-borrowed-from-a-twin-falls.md)
 - [The peer's own pruning failed its `--on-complete` command](bug-new-pruning-fails-the-command.md)
 - [A publication beside a peer of the first release left a go for the old version](bug-new-publish-beside-the-first-release.md)
 - [`publish` gave 2 when its peer dropped the new record](bug-new-publish-loses-its-record.md)
@@ -563,7 +588,10 @@ known issues at the time, and differ from one release to the next. The [main ind
 - [A write just before a replaced file is removed is lost](bug-new-write-before-removal.md)
 - [Nightly pushes made the office object](bug-nightly-pushes-filled-the-repeats.md)
 - [No push worked after `key replace --drop`](bug-no-push-after-a-dropped-bundle.md)
+- [One unreadable sector in an old version's record stopped every signing command](bug-old-unreadable-record-stops-publishing.md)
 - [An old withdrawal prevented a go after `key replace`](bug-old-withdrawal-prevents-a-go.md)
+- [Withdrawals of an earlier build no longer stopped a push](bug-older-withdrawals-no-longer-stopped-a-push.md)
+- [Beside a new first contact, `key replace --drop maps` hid every other bundle too](bug-one-drop-hid-every-bundle.md)
 - [One edited file stopped the serving of its bundle, and a start gave 404](bug-one-edit-stopped-served-files.md)
 - [One bad sector took all copies of the identity](bug-one-sector-held-the-whole-identity.md)
 - [OpenVPN's kernel device was bypassed](bug-openvpn-in-the-kernel-is-bypassed.md)
@@ -578,6 +606,8 @@ known issues at the time, and differ from one release to the next. The [main ind
 - [A viewer was refused, and a probe let a resume mix versions](bug-pieces-were-taken-for-downloads.md)
 - [A player cannot seek in a served file after an update](bug-player-cannot-seek-after-an-update.md)
 - [A promotion set a trial machine's progress back to nothing](bug-promotion-lowered-progress.md)
+- [A proxy's buffers carried data past the hours](bug-proxy-holds-data-past-the-hours.md)
+- [A proxy's settings could strand a laptop](bug-proxy-settings-strand-a-laptop.md)
 - [The peer's own pruning voided a long command](bug-pruning-voids-a-long-command.md)
 - [A publisher was told to delete the folder of another bundle](bug-published-folder-named-as-a-withdrawn-seed.md)
 - [A publisher installs a trial that does not name it, and runs its command on it](bug-publisher-installed-a-trial-for-others.md)
@@ -602,6 +632,7 @@ known issues at the time, and differ from one release to the next. The [main ind
 - [An update stalled for good after it lost a segment that planning had found](bug-recall-waits-for-a-dropped-list.md)
 - [A refused push taught a wiped first contact, which then confirmed the retry](bug-refused-push-taught-a-wiped-contact.md)
 - [A signer that had never met a machine moved it back, by relabelling its earlier site](bug-relabelling-by-a-stranger-moved-a-machine-back.md)
+- [A relay box refused pushes once every version had been dropped](bug-relay-box-refused-pushes-after-a-drop.md)
 - [A relay box seems wiped once every version has been dropped](bug-relay-seems-wiped-after-a-drop.md)
 - [A relay starved some of several equally urgent bundles](bug-relay-starves-bundles.md)
 - [A power cut took back a link whose renewal had failed](bug-renewal-skipped-on-a-full-disk.md)
@@ -630,6 +661,7 @@ known issues at the time, and differ from one release to the next. The [main ind
 - [Room was reckoned wrongly in four ways](bug-s9-room-reckoned-wrongly.md)
 - [A second correction did not fit](bug-second-correction-does-not-fit.md)
 - [Served files ignored the pause, the hours, the allowance and the cap](bug-served-files-ignored-pause-and-caps.md)
+- [Each start of the service opened its folder again, and a slow start never ended](bug-service-start-reopened-its-folder.md)
 - [A setting by name lost to one by id, and its signer was not told](bug-setting-by-name-lost-untold-to-one-by-id.md)
 - [`key list` said admitted while the peer waited](bug-settings-admitted-while-waiting.md)
 - [One changed setting sent all the records again](bug-settings-all-records-again.md)
@@ -651,6 +683,7 @@ known issues at the time, and differ from one release to the next. The [main ind
 - [Size checks flooded a thin source](bug-size-checks-flood-a-thin-source.md)
 - [A sleep passed for a round trip](bug-sleep-passes-for-a-round-trip.md)
 - [A slow disk was taken for a hung one](bug-slow-disk-taken-for-a-hung-one.md)
+- [A source rationed its TCP callers for good](bug-source-rations-a-tcp-crowd.md)
 - [`status` told the user to delete files that the peer was removing](bug-status-blames-files-being-removed.md)
 - [Status passed a link that led to another card](bug-status-passed-a-link-to-another-card.md)
 - [`status` showed 0 bytes of a withdrawn version that was all there](bug-status-zero-for-a-placed-tree.md)
@@ -663,8 +696,10 @@ known issues at the time, and differ from one release to the next. The [main ind
 - [The new key carried out a thief's withdrawal](bug-thiefs-withdrawal-outlived-its-key.md)
 - [A small trial let a wrong folder replace a whole bundle](bug-trial-lifted-the-shrink-guard.md)
 - [A publisher's command waited for files that its trial had replaced](bug-trial-took-the-folder-that-a-command-needed.md)
+- [A peer ended when it turned to TCP with no thread or descriptor to spare](bug-turn-to-tcp-ends-a-peer.md)
 - [Two losses that another symbol size showed](bug-two-losses-that-another-symbol-size-showed.md)
 - [Two waits in the choice of a target](bug-two-waits-in-the-choice-of-a-target.md)
+- [A rollback that a withdrawal overruled left its files in the state folder](bug-unaware-rollback-left-its-files.md)
 - [With `--only` and a lost state folder, withdrawn files stayed under a go (open)](bug-unrecorded-files-of-a-bundle-left-out.md). **Superseded** by [One test for withdrawn files, by place](../design/store/withdrawn-files-by-place.md)
 - [Publishing a name again gave a go over withdrawn files that had no record (open)](bug-unrecorded-files-under-a-republished-name.md). **Superseded** by [One test for withdrawn files, by place](../design/store/withdrawn-files-by-place.md)
 - [The cap on sending did not hold over TCP](bug-up-cap-over-tcp.md)
@@ -680,6 +715,7 @@ known issues at the time, and differ from one release to the next. The [main ind
 - [A version was replaced before its command had run](bug-version-replaced-before-its-command.md)
 - [A village behind a camp barred the camp's only uplink](bug-village-bars-a-camps-dish.md)
 - [A courier's spending stopped a camp](bug-visitor-spends-the-allowance.md)
+- [A VPN that was reached by IPv6 counted as free](bug-vpn-by-ipv6-counts-as-free.md)
 - [The file server took a VPN for the LAN](bug-vpn-counts-as-the-lan.md)
 - [A VPN was bypassed](bug-vpn-is-bypassed.md)
 - [A VPN lifted the allowance](bug-vpn-lifts-the-allowance.md)
@@ -713,30 +749,55 @@ known issues at the time, and differ from one release to the next. The [main ind
 - [`verify` passed a laptop that lacked a bundle, after a wider `--only` on a full disk](bug-wider-only-on-a-full-disk.md)
 - [A withdrawal asked for another bundle's seed to be deleted](bug-withdrawal-named-another-bundles-seed.md)
 - [On FAT, withdrawn files stayed until one run could read the largest](bug-withdrawal-on-fat-needed-a-long-run.md)
+- [Withdrawn bundles cost a resting peer the square of their number](bug-withdrawn-bundles-cost-a-resting-peer-their-square.md)
 - [Withdrawn files stayed on a swapped drive that came back](bug-withdrawn-files-on-a-returned-drive.md)
 - [Withdrawn files stayed as the previous version](bug-withdrawn-files-stay-as-the-previous-version.md)
 - [Some withdrawn seeds still got a go](bug-withdrawn-seeds-that-nothing-names.md)
 - [A camp stayed on a slow cast while a faster way stood idle](camp-stayed-on-a-slow-cast.md)
+- [A capped box lost the gateway's job for good](capped-box-lost-the-job-for-good.md)
 - [A peer that knew it was a clone exited with 0](clone-exits-with-0.md)
+- [A finished courier never fed a camp that was at rest](courier-never-fed-a-resting-camp.md)
+- [Dead packets kept the last ledger off a full disk](dead-packets-kept-the-last-ledger-off-a-full-disk.md)
+- [On a disk with no holes, dead packets kept a version from finishing](dead-packets-took-the-room-on-fat.md)
 - [Members in a long run of losses took the gateway's job](deaf-members-took-the-gateways-job.md)
 - [Only eight laptops that were off kept their go](eight-off-laptops.md)
+- [Every new neighbour and contact was told of every bundle](every-neighbour-was-told-the-whole-past.md)
 - [A full card hid a new version from the go](full-card-hid-a-version.md)
 - [A gateway gave way to a far thinner link, and stayed away](gateway-gave-way-to-a-thin-link.md)
+- [A gateway whose own downlink was thin kept its job](gateway-with-a-thin-downlink-kept-its-job.md)
 - [A go, and exit 0, stood over a file that had just been changed](go-over-an-unseen-edit.md)
 - [A laptop with no bundle left got a go](go-with-no-bundle-left.md)
 - [A head count gave GO beside a laptop that waited](head-count-beside-a-waiting-laptop.md)
+- [`import` works by the square of the number of bundles (open)](import-works-by-the-square-of-the-bundles.md)
+- [Laptops stayed on a cast of which they heard only the ticks](laptops-stayed-on-a-cast-that-they-could-not-hear.md)
+- [A correction that was a few bytes larger never fitted](larger-correction-left-with-no-room.md)
 - [The last member of a cast waited for another](last-member-waited-for-a-cast.md)
 - [A caster that was stopped at regular times passed for beacons](late-caster-passed-for-beacons.md)
+- [A cast's long packets were dropped, and nobody acted](long-packets-of-a-cast-were-dropped.md)
+- [Long runs of loss unsettled a camp](long-runs-of-loss-unsettled-a-camp.md)
 - [A longer route left a crawl for good](longer-route-left-a-crawl.md)
+- [A lost member of the site is not sought by another uplink (open)](lost-member-is-not-sought-by-another-uplink.md)
 - [Another site's laptop stood in for its namesake](namesake-at-another-site.md)
+- [A narrow cast held up the segments that a wide one had begun](narrow-cast-held-up-wide-segments.md)
+- [A parent behind a narrow path was named for not delivering](narrow-path-got-a-parent-accused.md)
+- [A version that no first contact took never reached a laptop that had only TCP](no-way-to-a-holder-of-a-trial.md)
 - [`only` hid a thief's version from the go](only-hid-a-thiefs-version.md)
 - [Open bugs of rates, gateways and ways in had no tests](open-bugs-of-rates-and-ways-had-no-tests.md)
 - [Short outages passed for a flood guard](outages-passed-for-a-flood-guard.md)
 - [Past ids pushed out a laptop's last word](past-ids-pushed-out-bad-news.md)
+- [A trial with a patch never passed a machine between](patched-trial-stalled-at-a-go-between.md)
 - [A pause left a false round trip](pause-left-a-false-round-trip.md)
+- [A withdrawn bundle's pointer could come back after a failed sync and a power cut](pointer-came-back-after-a-failed-sync.md)
+- [A laptop stayed on UDP behind a policer with a small bucket](policer-with-a-small-bucket-kept-udp.md)
+- [A push gave up while it was still hearing of the fleet's past](push-gave-up-on-a-long-past.md)
+- [A restarted laptop rationed its traffic like a source](restarted-laptop-rationed-like-a-source.md)
 - [A sound, slow disk was called stuck](slow-disk-called-stuck.md)
 - [A gateway with a slow disk or processor kept its job](slow-gateway-kept-its-job.md)
 - [`status` went on saying "in touch"](slow-to-say-cut-off.md)
 - [Each start wrote the whole packet log again](start-rewrote-the-packet-log.md)
+- [A stream stayed on a metered uplink after a brief failure](stream-stayed-on-a-metered-uplink.md)
 - [A thin policed link with jitter was flooded for good](thin-policer-flooded-for-good.md)
+- [Two peers behind one firewall never tried TCP](two-peers-behind-a-firewall-never-tried-tcp.md)
+- [Very slow disks were taken for hung ones](very-slow-disks-were-taken-for-hung.md)
+- [Withdrawn bundles held up every start](withdrawn-bundles-held-up-every-start.md)
 - [A withdrawn seed outside the output folder got a go](withdrawn-seed-elsewhere.md)
