@@ -58,6 +58,13 @@ TEST(Broadcast, FitsTheMtuOfItsInterface) {
   EXPECT_LT(last_s(scenario), 5 * beam_s(scenario));
 }
 
+TEST(Broadcast, IsNotSlicedWhereItsPacketsFit) {
+  Scenario scenario = one_way(2, 1, 2);
+  const double usual = last_s(scenario);
+  scenario.hosts[0].link.mtu = 1450;
+  EXPECT_LT(last_s(scenario), 1.1 * usual);
+}
+
 TEST(Broadcast, GivesSitesThatCannotAnswerTheHeadTheIndexAndTheData) {
   Scenario scenario = one_way(3, 1, 6);
   scenario.bundle.files = 3000;  // so that the index has several pages

@@ -68,7 +68,7 @@ void Broadcast::announce(Time now) {
           {.stage = Tick::Stage::running, .whole = true, .one_way = true, .rate = settings_.medium.rate});
   bucket_.spend(bytes);
   // Fragments are often dropped. Narrow symbols would not fit those that listeners have saved.
-  emitter_.set_slicing(outputs_.datagram_bytes_max(settings_.medium.group) < link::kDatagramBytesMax);
+  emitter_.slice_above(outputs_.datagram_bytes_max(settings_.medium.group));
   announce_at_ = now + std::clamp<Duration>(from_seconds(bytes / kAnnouncementShare / settings_.medium.rate),
                                             kAnnounceEvery, kAnnounceGapMax);
 }

@@ -27,7 +27,7 @@ Mix Emitter::mix_of(Time now, const Plan::Choice& choice, const SharedBytes& blo
 }
 
 double Emitter::add(const Mix& mix, Counter& counter) {
-  const bool sliced = slices_ && !mix.piece && mix.body_bytes > code::kNarrowSymbolBytes;
+  const bool sliced = mix.bytes() > unsliced_max_ && !mix.piece && mix.body_bytes > code::kNarrowSymbolBytes;
   double bytes = 0;
   for (int slice = sliced ? 1 : 0; slice <= (sliced ? 2 : 0); ++slice) {
     Mix& one = added_.mixes.emplace_back(mix);

@@ -24,8 +24,8 @@ class Emitter {
         portable_mixer_(std::make_shared<Mixer>(suite, invitation, with_payloads_)),
         outputs_(outputs) {}
 
-  // Whether long symbols go as two slices, though the cast is not narrow.
-  void set_slicing(bool slices) { slices_ = slices; }
+  // A longer packet goes as two slices, though the cast is not narrow.
+  void slice_above(std::size_t datagram_bytes) { unsliced_max_ = datagram_bytes; }
   // Each returns the bytes that it counts for. Members time a cast in packets, so a narrow one counts as a full one.
   // These two leave with send_added(), which mixes all those of a group in one pass.
   double add_data(Time now, const Plan::Choice& choice, const SharedBytes& blob);
@@ -56,7 +56,8 @@ class Emitter {
   void drain(bool may_wait, const std::function<void(const link::Burst&)>& take);
 
   CastId id_;
-  bool narrow_, slices_ = narrow_;
+  bool narrow_;
+  std::size_t unsliced_max_ = narrow_ ? 0 : SIZE_MAX;
   link::Address towards_;
   bool with_payloads_;
   Cipher cipher_;
