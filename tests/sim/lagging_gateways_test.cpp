@@ -75,6 +75,26 @@ TEST(LaggingGateway, StaysIfOnlyTheCampsLinkIsThin) {
   }
 }
 
+TEST(LaggingGateway, StaysIfItIsWiredAndMembersSendNoFasterThanTheLink) {
+  for (std::uint64_t seed = 1; seed <= 4; ++seed) {
+    Scenario scenario = camp_behind_a_link(seed, {.laptops = 7, .link_mbit = 20, .air_mbit = 0, .mb = 60});
+    scenario.sites.back().link.delay_ms = 100;
+    for (HostSpec& host : std::span(scenario.hosts).subspan(kFirst)) host.link.up_mbit = host.link.down_mbit = 100;
+    for (HostSpec& laptop : std::span(scenario.hosts).subspan(kFirst + 1))
+      laptop.link.up_mbit = 20, laptop.link.loss_percent = 5;
+    scenario.hosts[kFirst].link.wired = true;
+    EXPECT_THAT(outcome_of(scenario).casters, testing::Each(kFirst)) << seed;
+  }
+}
+
+// A known issue: a slow channel or slow members would look the same.
+TEST(LaggingGateway, DoesNotYetGiveWayIfItsDownlinkIsThinAndItLosesNothing) {
+  Scenario scenario = camp_of_eight();
+  scenario.hosts[kFirst].link.down_mbit = 20;
+  scenario.hosts[kFirst].link.loss_percent = 0;
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(outcome_of(scenario).seconds, 45), "seconds");
+}
+
 TEST(LaggingGateway, StaysWhereAllAreAsShort) {
   Scenario scenario = camp_of_eight();
   for (HostSpec& laptop : std::span(scenario.hosts).subspan(kFirst)) laptop.cpu_percent = 16, laptop.start_s = 0;

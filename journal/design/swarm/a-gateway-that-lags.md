@@ -62,7 +62,7 @@ The last camp of three seeds now takes 1.20, 1.20 and 1.36. The first of those t
 
 ## Still open
 
-- A caster whose own downlink is thin [lags now](../../bugs/gateway-with-a-thin-downlink-kept-its-job.md), unless its way in has jitter.
+- A caster whose own downlink is thin [lags now](../../bugs/gateway-with-a-thin-downlink-kept-its-job.md), unless its way in has jitter or it [may be wired](../../bugs/sound-box-blamed-its-own-downlink.md).
 - A wired caster with a thin uplink does not lag either, since a slow channel looks the same.
 - The death of a gateway costs 2.3 s: 1 s of silence, 0.7 s for the election and the probe, and the new gateway's start.
 - The start was not changed. One camp of real processes with 10,000 files had data after 0.8 s, and reported none saved until its third second. So the full-size run's 5.1 s probably include about 2 s of that.
