@@ -50,6 +50,17 @@ TEST(SlowCastOfAThinUplink, IsNotYetLeftWhenTheCampsLinkReturns) {
   EXPECT_NONFATAL_FAILURE(EXPECT_GE(least_share(fleet, 2), 0.99), "least_share");
 }
 
+// A known issue: the gateway's fetch seems to take the queue of its own cast for a rival's. Most seeds take 39 s.
+TEST(SlowCastForALossyMember, DoesNotYetLeaveItsGatewayTheWholeLink) {
+  expect_not_yet_at_least(1, [](std::uint64_t seed) {
+    Scenario scenario = camp_behind_a_link(seed, {.laptops = 7, .link_mbit = 20, .air_mbit = 45, .mb = 60});
+    scenario.sites[1].link.delay_ms = 100;
+    for (HostSpec& laptop : std::span(scenario.hosts).subspan(1)) laptop.link.loss_percent = 5;
+    scenario.hosts.back().link.loss_percent = 55;
+    return 48 / last_s(scenario);
+  });
+}
+
 TEST(SoundCast, IsNotLeftByLaptopsThatOverrateTheirChannel) {
   Scenario scenario = camp_behind_a_link(1, {.sources = 0, .laptops = 12, .air_mbit = 300, .mb = 200});
   for (HostSpec& host : scenario.hosts) host.link.loss_percent = 30, host.cpu_percent = 20;
