@@ -1,11 +1,15 @@
 // Room is reserved across bundles, in blocks and inodes.
+#include <gtest/gtest-spi.h>
+
 #include <regex>
 
 #include "bundle/priority.hpp"
 #include "net/trust/records.hpp"
+#include "store/records/packet_log.hpp"
 #include "store/records/paths.hpp"
 #include "store/records/report.hpp"
 #include "store/shared/room.hpp"
+#include "store/staging/thinning.hpp"
 #include "tests/store/harness.hpp"
 
 namespace kestrel::store {
@@ -314,6 +318,48 @@ TEST_F(Rooms, SmallFilesCountInWholeBlocksAndWhatIsAskedForIsEnough) {
   EXPECT_LT(asked_for() + space().bytes, 300 * 4096 * 3 / 2);
   leave_free(space().bytes + asked_for());
   EXPECT_TRUE(peer.complete(tiny_files()));
+}
+
+TEST_F(Rooms, ABlockThatASavedSegmentHasBegunIsNotAskedForAgain) {
+  const Release release = Release::make({{"", noise(3'000'000, 1)}});
+  const std::size_t segments = release.index.segments.size();
+  peer.order = [&](std::uint32_t segment) { return segment % 2 * segments + segment; };
+  peer.puts_left = segments / 2;
+  peer.offer(release);
+  peer.run(1min);
+  peer.stop();
+  must(records::PacketLog::remove(peer.disk.outside(), records::paths::version("/state", release.head.id())));
+  peer.forget_history();
+  peer.unheld.insert(release.head.id());
+  must(peer.start());  // which shortens the ledger
+  peer.run(10s);
+  const Need taken = room_taken_by(peer.disk.outside(), records::paths::staged("/out", release.head));
+  leave_free(release.bytes() - taken.disk_bytes + segments / 4 * space().block_bytes);
+  must(peer.start());
+  peer.run(10s);
+  EXPECT_FALSE(peer.blocked) << peer.blocked->message;
+}
+
+// A known issue.
+TEST_F(Rooms, TheRecordsOfAVersionThatNeverBeganDoNotYetGoForItsSuccessor) {
+  constexpr std::uint64_t kSlackBytes = 64 << 10;  // in what a refusal asks for
+  const Release& first = tiny_files();
+  const Release second = Release::make({{"", noise(1'000'000, 2)}}, 2);
+  leave_free(500'000);
+  for (const Release* release : {&first, &second}) {
+    peer.offer(*release);
+    ASSERT_FALSE(peer.complete(*release, 20s));
+  }
+  must(peer.start());
+  peer.run(10s);
+  const std::uint64_t records =
+      room_taken_by(peer.disk.outside(), records::paths::version("/state", first.head.id())).disk_bytes;
+  ASSERT_GT(asked_for(), kSlackBytes + records);
+  peer.disk.options().capacity_bytes += asked_for() - kSlackBytes - records / 2;
+  const bool installs = peer.complete(second);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(installs), "installs");
+  peer.disk.options().capacity_bytes += records;
+  EXPECT_TRUE(peer.complete(second));
 }
 
 TEST_F(Rooms, TooFewInodesAreNamedBeforeAnyIsTaken) {

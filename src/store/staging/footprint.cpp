@@ -30,6 +30,15 @@ bool has_bytes_at_both_ends(disk::File& file, const bundle::Slice& slice) {
          has_bytes(slice.file_offset + slice.size - std::min<std::uint64_t>(kSampleBytes, slice.size));
 }
 
+// Whether a later segment has put bytes into that file before `end`.
+bool is_written_after(const bundle::Index& index, const Bitmap& held, std::uint32_t segment, std::uint32_t entry,
+                      std::uint64_t end) {
+  const bundle::Entry& file = index.tree.entries()[entry];
+  const std::uint32_t next = held.find(true, segment + 1);
+  return next < held.size() && index.segments[next].offset < file.offset + std::min(end, file.size) &&
+         bundle::zeros_of(index, next) == nullptr;
+}
+
 }  // namespace
 
 std::uint64_t Footprint::estimate(const Bitmap& held) {
@@ -107,7 +116,10 @@ std::uint64_t Footprint::taken_ahead(const std::string& top, const Bitmap& held)
       const auto taken_up_to = [last = stale_->test(at) ? UINT64_MAX : end->second, this](std::uint64_t offset) {
         return round_up(std::min(offset, last), block_bytes_);
       };
-      taken += taken_up_to(slice.file_offset + slice.size) - taken_up_to(slice.file_offset);
+      const std::uint64_t slice_end = slice.file_offset + slice.size, blocks_end = round_up(slice_end, block_bytes_);
+      const bool has_last_block = blocks_end > round_up(slice.file_offset, block_bytes_) &&
+                                  is_written_after(index_, held, at, slice.entry, blocks_end);
+      taken += std::max(taken_up_to(slice_end) - taken_up_to(slice.file_offset), has_last_block ? block_bytes_ : 0);
     }
   }
   return taken;

@@ -23,9 +23,9 @@ class Footprint {
   // Linked files need no room. Segments that are still to be copied from local files need no room if the file system
   // can share their blocks.
   Need need(const Bitmap& held, const std::optional<Salvage>& salvage);
-  // What the files under `top` have taken already for the missing segments. On exFAT and FAT, a write takes all the
-  // blocks before it, and a file that was a forerunner's has that one's bytes. This opens each unfinished file that is
-  // large enough to matter.
+  // What the files under `top` have taken already for the missing segments. A write takes whole blocks, on exFAT and
+  // FAT all those before it too, and a file that was a forerunner's has that one's bytes. This opens each unfinished
+  // file that is large enough to matter.
   std::uint64_t taken_ahead(const std::string& top, const Bitmap& held);
   [[nodiscard]] std::uint64_t disk_bytes_of(std::uint32_t segment) const { return need_of(segment).disk_bytes; }
   // For when such a copy has run out of space after all.
