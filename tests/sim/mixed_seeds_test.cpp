@@ -1,5 +1,6 @@
 // The features together, under faults. Replay a seed with kestrel-faults --mixed --seed N.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "sim/faults/model.hpp"
 #include "sim/faults/seed.hpp"
@@ -64,6 +65,17 @@ TEST(Model, GivesATrialOnlyToItsMachinesAndItsPublisherUntilItIsPromoted) {
   EXPECT_THAT(due(maps, "laptop"), ElementsAre(1));
   maps.add({.number = 2, .content = 2, .signer = "office"});
   EXPECT_THAT(due(maps, "laptop"), ElementsAre(2));
+}
+
+// A known flaw of the model. The office takes this rollback if it hears of it while it still holds its own trial.
+TEST(Model, DoesNotYetAllowARollbackToAPublisherWhoseTrialHasLost) {
+  model::Bundle maps;
+  maps.add({.number = 1, .content = 1, .signer = "branch"});
+  maps.add({.number = 2, .content = 2, .signer = "branch", .to = {"tester"}});
+  maps.add({.number = 1, .content = 3, .signer = "office", .to = {"tester"}});
+  maps.add({.number = 3, .content = 1, .signer = "branch", .to = {"tester"}, .is_rollback = true});
+  const auto rollbacks = std::ranges::count(maps.due("office"), true, &model::Version::is_rollback);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(rollbacks, 1), "rollbacks");
 }
 
 TEST(Model, PutsNewFilesBeforeAWithdrawalOfTheirNumberAndThatBeforeARollback) {

@@ -1,4 +1,6 @@
 // A version that replaces an unfinished one takes over what that has saved, however little room there is.
+#include <gtest/gtest-spi.h>
+
 #include "core/disk/files.hpp"
 #include "store/records/paths.hpp"
 #include "tests/store/harness.hpp"
@@ -667,6 +669,18 @@ TEST_F(PacketLogs, OfAFewSegmentsGiveTheirRoomToTheRestOnADiskWithNoHoles) {
   must(peer.start());
   finish(first);
   EXPECT_THAT(peer.discards, IsEmpty());
+}
+
+// A known issue. With no packets saved, the version would fit.
+TEST_F(PacketLogs, OfMostSegmentsDoNotYetGiveTheirRoomOnADiskWithNoHoles) {
+  peer.disk.options().modes = false;
+  begin(first, 0);
+  save_halves(first);
+  peer.leave_free(first.bytes() * 95 / 100);
+  must(peer.start());
+  peer.puts_left = SIZE_MAX;
+  const bool installs = peer.complete(first);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(installs), "installs");
 }
 
 TEST_F(PacketLogs, WaitForRoomOnADiskWithNoHoles) {

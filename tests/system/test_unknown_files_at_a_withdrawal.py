@@ -52,6 +52,17 @@ def test_a_seed_with_other_files_prevents_no_go(fleet, office, tmp_path):
     expect(has_a_go(office, laptop), "the user is told to delete the seed")
 
 
+@known_bug("a seed of one file is taken for every withdrawn bundle of one file")
+def test_nor_does_an_outdated_seed_of_another_bundle_of_one_file(fleet, tmp_path):
+    office = fleet.source(write_random(tmp_path / "maps", 5000, 1))
+    office.publish(write_random(tmp_path / "orders", 20_000, 2), "orders")
+    seed = write_random(tmp_path / "old-orders", 19_000, 2)
+    laptop = fleet.machine().start("--seed-from", seed, peers=[office])
+    laptop.wait_for("complete", name="maps")
+    run_on(office, "withdraw", "maps")
+    expect(has_a_go(office, laptop), "the user is told to delete the seed")
+
+
 @known_bug("a user's own folder with the name of a withdrawn bundle prevents a go")
 def test_nor_does_a_users_own_folder_of_that_name(fleet, office):
     run_on(office, "withdraw", "maps")
