@@ -9,6 +9,8 @@
 **Fix.** It must also send `Accept-Language`, as browsers do, or `Icy-MetaData`, as players built on FFmpeg or GStreamer do. A browser names the version when it resumes a download.
 `User-Agent` would not do, since some tools call themselves Mozilla. Only Chromium's headers were checked against the real program.
 
+A second tester found that Node's `fetch` sends `Accept-Language: *` unasked, and so still got the mix. That value now names no language.
+
 **Test.** `test_served_versions.py`, the last. The players in the test before it now send those headers.
 
 **Cost.** A player that sends neither must open the file again before it can seek. A tool that sends one of them is still taken for a player.

@@ -255,9 +255,10 @@ def test_a_player_that_has_seen_the_old_file_can_seek_in_the_new_one(camp, has_s
     assert play_from(0) == play_from(5000) == 206
 
 
-def test_a_download_that_begins_with_an_open_range_is_not_taken_for_a_player(camp):
+@pytest.mark.parametrize("tool", [{}, {"Accept_Language": "*"}])
+def test_a_download_that_begins_with_an_open_range_is_not_taken_for_a_player(camp, tool):
     folder, source, laptop = camp()
-    get(laptop, "/maps/latest", Range="bytes=0-")
+    get(laptop, "/maps/latest", Range="bytes=0-", **tool)
     update(folder, source, laptop)
-    assert get(laptop, "/maps/latest", Range="bytes=0-")[0] == 206
-    assert get(laptop, "/maps/latest", Range="bytes=5000-")[0] == 412
+    assert get(laptop, "/maps/latest", Range="bytes=0-", **tool)[0] == 206
+    assert get(laptop, "/maps/latest", Range="bytes=5000-", **tool)[0] == 412

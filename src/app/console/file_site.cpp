@@ -163,8 +163,9 @@ Response FileSite::send_file(const std::shared_ptr<ServedCopy>& copy, std::uint3
   }
   response.headers["Content-Length"] = std::to_string(span.end - span.begin);
   if (size == 0 || request.is_head) return response;
-  // Download tools may begin with an open range too. But only browsers and players send these.
-  const bool can_play = request.headers.contains("accept-language") || request.headers.contains("icy-metadata");
+  // Download tools may begin with an open range too. But only browsers name a language: Node's fetch sends "*".
+  const std::string language(request.header("accept-language"));
+  const bool can_play = (!language.empty() && language != "*") || request.headers.contains("icy-metadata");
   if (span.begin == 0)
     downloads_.on_first_byte(reader, content, span.end == size, can_play && range && span.has_first && !span.has_last);
   response.next_piece = in_pieces(*copy,
