@@ -8,4 +8,7 @@
 
 **Fix.** A withdrawn version that is served from the past takes that folder with it.
 
+**That fix was half of one.** A second tester saw the files stay, and its test fail, in 11 runs of 24. If the publisher's own copy was unfinished when it heard, the record went first, with other unfinished versions.
+It now stays until the folder has gone. The test's large case shows that.
+
 **Test.** `test_the_files_that_such_a_rollback_made_leave_the_state_folder` in `tests/system/test_unaware_publishers.py`. It costs nothing in speed.

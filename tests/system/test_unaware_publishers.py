@@ -3,7 +3,7 @@
 import shutil
 
 import pytest
-from harness import expect, known_bug, snapshot, wait_until
+from harness import expect, known_bug, snapshot, wait_until, write_random
 from operating import enrol, event_of, gives_a_go, publish, run_on, versions_on
 from stored_state import STATES, fleet_at_home, restore, sign
 
@@ -67,9 +67,12 @@ def test_one_that_hears_it_later_removes_such_a_version(fleet, tmp_path, version
         laptop.verify()
 
 
-def test_the_files_that_such_a_rollback_made_leave_the_state_folder(fleet):
-    office, deputy, _, _ = sign_apart(fleet, 2)
-    run_on(deputy, "rollback", "maps", 2)
+@pytest.mark.parametrize("size", [20_000, 30_000_000])  # the deputy's own copy of the larger is unfinished
+def test_the_files_that_such_a_rollback_made_leave_the_state_folder(fleet, size):
+    office, deputy, _, _ = sign_apart(fleet, 1)
+    deputy.publish(write_random(deputy.folder / "good", size))
+    publish(deputy, 4)
+    run_on(deputy, "rollback", "maps", 3)
     assert list(deputy.state.glob("publisher/maps.past/*/files"))
     deputy.start(peers=[office]).wait_for("withdrawn")
     assert not list(deputy.state.glob("publisher/maps.past/*/files"))

@@ -32,6 +32,12 @@ Status strip(disk::FileSystem& disk, const SavedVersion& version) {
   return {};
 }
 
+// Whether `rollback` made its files, in the state folder.
+bool lies_in_past(disk::FileSystem& disk, const std::string& state, const Ledger& ledger) {
+  const std::string files = records::Past(disk, state, ledger.head->name).files_path(ledger.head->number);
+  return ledger.path == files || ledger.origin == files;
+}
+
 }  // namespace
 
 void History::add(std::unique_ptr<SavedVersion> version) {
@@ -467,6 +473,8 @@ Status History::drop_unfinished(const Ledger& newest, bool taken) {
                     fmt::format("a peer keeps at most {} other unfinished versions of a bundle, so its room is needed "
                                 "for another version",
                                 kUnfinishedKeptMax));
+    } else if (lies_in_past(context_.disk, context_.config.state, version->ledger())) {
+      continue;  // strip_withdrawn needs the record
     }
     KESTREL_TRY(drop(std::ranges::find(versions_, version, &std::unique_ptr<SavedVersion>::get) - versions_.begin()));
   }
@@ -528,8 +536,7 @@ Status History::strip_withdrawn(const Ledger& newest) {
     const Ledger& ledger = version->ledger();
     if (!withdrawn(ledger, newest)) continue;
     KESTREL_TRY(check_unread(ledger));
-    if (const std::string rolled_back = past.files_path(ledger.head->number);
-        ledger.path == rolled_back || ledger.origin == rolled_back)
+    if (lies_in_past(context_.disk, context_.config.state, ledger))
       KESTREL_TRY(past.drop_if([&](std::uint64_t it) { return it == ledger.head->number; }));
     KESTREL_TRY(disk::remove_tree(context_.disk, paths::staged(context_.config.out, version->head())));
     KESTREL_TRY(strip(context_.disk, *version));
