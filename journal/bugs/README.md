@@ -5,12 +5,14 @@ known issues at the time, and differ from one release to the next. The [main ind
 
 <!-- scripts/journal-index writes all that follows. -->
 
+- [A block that a saved segment had begun was asked for again](a-begun-block-was-asked-for-again.md)
 - [A correction was refused room after its last copy](a-correction-was-refused-room-after-its-last-copy.md)
 - [A crowd filled its slow channel with dials, for good](a-crowd-filled-its-channel-with-dials.md)
 - [Two machines that named only each other counted as cut off](a-pair-of-first-contacts-was-cut-off.md)
 - [A relay was accused after it had opened the version again](a-relay-was-accused-after-it-had-opened-the-version-again.md)
 - [A box with a slow disk spoilt a small camp's cast](a-slow-disk-spoilt-a-small-camps-cast.md)
 - [Waiting for an index that nobody had kept a parent from serving anything else](an-index-that-nobody-has-held-a-parent.md)
+- [A broadcast was sliced though its packets fitted](broadcast-was-sliced-though-it-fitted.md)
 - [Bug 1: committed SQLite rows are lost across an update or a repair](bug-01-rows-lost-across-a-switch.md)
 - [Bug 2: a database is parted from its log](bug-02-log-parted-from-database.md)
 - [Bug 3: a file that is open or mapped is deleted](bug-03-open-file-deleted.md)
@@ -764,6 +766,7 @@ known issues at the time, and differ from one release to the next. The [main ind
 - [Every new neighbour and contact was told of every bundle](every-neighbour-was-told-the-whole-past.md)
 - [A full card hid a new version from the go](full-card-hid-a-version.md)
 - [A gateway gave way to a far thinner link, and stayed away](gateway-gave-way-to-a-thin-link.md)
+- [A casting gateway can stay at two fifths of its link](gateway-stays-at-two-fifths-of-its-link.md)
 - [A gateway whose own downlink was thin kept its job](gateway-with-a-thin-downlink-kept-its-job.md)
 - [A go, and exit 0, stood over a file that had just been changed](go-over-an-unseen-edit.md)
 - [A laptop with no bundle left got a go](go-with-no-bundle-left.md)
@@ -773,10 +776,14 @@ known issues at the time, and differ from one release to the next. The [main ind
 - [A correction that was a few bytes larger never fitted](larger-correction-left-with-no-room.md)
 - [The last member of a cast waited for another](last-member-waited-for-a-cast.md)
 - [A caster that was stopped at regular times passed for beacons](late-caster-passed-for-beacons.md)
+- [On FAT, a version's own packets can keep it out (open)](live-packets-keep-their-version-out-on-fat.md)
+- [A seed of one file is taken for any withdrawn bundle of one file (open)](lone-file-seed-is-like-every-lone-file.md)
 - [A cast's long packets were dropped, and nobody acted](long-packets-of-a-cast-were-dropped.md)
 - [Long runs of loss unsettled a camp](long-runs-of-loss-unsettled-a-camp.md)
 - [A longer route left a crawl for good](longer-route-left-a-crawl.md)
 - [A lost member of the site is not sought by another uplink (open)](lost-member-is-not-sought-by-another-uplink.md)
+- [A metered uplink was not tried once an outage had lasted 40 s](metered-uplink-no-longer-tried.md)
+- [The model misses a rollback that ends a publisher's lost trial (open)](model-misses-a-rollback-after-a-lost-trial.md)
 - [Another site's laptop stood in for its namesake](namesake-at-another-site.md)
 - [A narrow cast held up the segments that a wide one had begun](narrow-cast-held-up-wide-segments.md)
 - [A parent behind a narrow path was named for not delivering](narrow-path-got-a-parent-accused.md)
@@ -790,10 +797,12 @@ known issues at the time, and differ from one release to the next. The [main ind
 - [A withdrawn bundle's pointer could come back after a failed sync and a power cut](pointer-came-back-after-a-failed-sync.md)
 - [A laptop stayed on UDP behind a policer with a small bucket](policer-with-a-small-bucket-kept-udp.md)
 - [A push gave up while it was still hearing of the fleet's past](push-gave-up-on-a-long-past.md)
+- [The records of a version that never began keep its successor out (open)](records-of-a-version-that-never-began.md)
 - [A restarted laptop rationed its traffic like a source](restarted-laptop-rationed-like-a-source.md)
 - [A sound, slow disk was called stuck](slow-disk-called-stuck.md)
 - [A gateway with a slow disk or processor kept its job](slow-gateway-kept-its-job.md)
 - [`status` went on saying "in touch"](slow-to-say-cut-off.md)
+- [A sound wired box blamed its own downlink](sound-box-blamed-its-own-downlink.md)
 - [Each start wrote the whole packet log again](start-rewrote-the-packet-log.md)
 - [A stream stayed on a metered uplink after a brief failure](stream-stayed-on-a-metered-uplink.md)
 - [A thin policed link with jitter was flooded for good](thin-policer-flooded-for-good.md)

@@ -92,7 +92,7 @@ TEST_F(Fetching, AsksASourceForWhatTheFleetLacksBeforeWhatIsOnlyLate) {
 TEST_F(Fetching, TellsWhatARelayHasSinceSaidOfASegment) {
   using Testimony = assemble::Reputation::Testimony;
   const auto testimony = [&](std::uint32_t segment, std::uint64_t salt) {
-    return fetcher.testimony({{a.remote.id, {}, salt, true}, slot, segment});
+    return fetcher.testimony({{a.remote.id, {}, salt, true, fetcher.parents().at(a.id).offers.made()}, slot, segment});
   };
   says(a, Mark::started, 0, 3);
   fetcher.on_note(now, a.id, wire::MarkNote{kTheirSlot, Mark::started, false, 1, 1});

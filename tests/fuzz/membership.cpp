@@ -18,7 +18,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
       if (again != gossip) std::abort();
     }
     std::ignore = membership::parse_advice(message);
-    std::ignore = node::News::parse(message);
+    std::ignore = node::News().read(link::ConnectionId{1}, message);
     member.on_message(fleet.net.now, member.neighbours.begin()->first, message);
     member.attend();
     fleet.net.run(30ms);

@@ -42,7 +42,7 @@ TEST(NewsForContacts, LeavesOutWhatTheContactsDigestShows) {
   hub.read(kContact, laptop.from(kContact, 0, membership::Gossip::kNewsBytesMax).bytes);
   const std::vector<Bytes> told = read_all(hub, 0);
   EXPECT_THAT(told,
-              testing::IsSupersetOf({to_bytes(head_of("day-7", 2).bytes()), to_bytes(head_of("orders", 1).bytes())}));
+              ::testing::IsSupersetOf({to_bytes(head_of("day-7", 2).bytes()), to_bytes(head_of("orders", 1).bytes())}));
   EXPECT_LT(told.size(), 10U);
   hub.remove(kContact);
   EXPECT_EQ(read_all(hub, 0).size(), 501U);

@@ -1,4 +1,6 @@
 // Fleets in which a poor choice of parents, or of children, leaves a link idle.
+#include <gtest/gtest-spi.h>
+
 #include "tests/sim/fleets.hpp"
 
 namespace kestrel::sim {
@@ -26,11 +28,13 @@ TEST(ACampWithNoCast, FeedsItselfWhereItsGatewayCannotFeedEveryMember) {
   scenario.sites.push_back(
       {.name = "camp", .family = "camp", .link = {.up_mbit = 40, .down_mbit = 40, .delay_ms = 290, .queue_ms = 200}});
   scenario.add_hosts(15, {.group = "laptop", .site = 1, .link = {.up_mbit = 100, .down_mbit = 100, .delay_ms = 1.5}});
-  constexpr std::uint64_t kSeeds = 3;
-  double copies = 0;
-  for (scenario.seed = 1; scenario.seed <= kSeeds; ++scenario.seed)
-    copies += run_to_end(scenario)["source_copies_out"].get<double>() / kSeeds;
-  EXPECT_LT(copies, 1.15);
+  std::vector<double> copies;
+  for (scenario.seed = 1; scenario.seed <= 3; ++scenario.seed)
+    copies.push_back(run_to_end(scenario)["source_copies_out"]);
+  std::ranges::sort(copies);
+  EXPECT_LT(copies[1], 1.15);
+  EXPECT_LT(copies[0] + copies[1] + copies[2], 3 * 1.15);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(copies[2], 1.15), "copies");  // a known issue
 }
 
 #ifdef NDEBUG  // too dear with sanitizers

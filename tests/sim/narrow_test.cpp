@@ -27,6 +27,7 @@ TEST(NarrowPath, CostsNoMoreBytesAtHeavyLossWheneverItNarrows) {
       const auto check = [&] { EXPECT_LT(result["source_copies_out"], 1.7) << at_s << " " << seed; };
       if (at_s == 8 && seed == 2) {  // a known issue, of about one seed in sixty
         EXPECT_NONFATAL_FAILURE(check(), "source_copies_out");
+        EXPECT_LT(result["source_copies_out"], 2.04);
       } else {
         check();
       }

@@ -112,14 +112,12 @@ TEST_F(TwoUplinks, AMeteredOneIsTheLastResortOnlyWhileTheOtherIsDead) {
   EXPECT_EQ(laptop_.bytes_by_uplink[kSecond], spent);
 }
 
-// A known issue.
-TEST_F(TwoUplinks, AMeteredOneIsNotYetTriedAfterALongOutageOfBoth) {
+TEST_F(TwoUplinks, AMeteredOneIsStillTriedAfterALongOutageOfBoth) {
   start(false, true);
   laptop_.dead_uplinks = {kFirst, kSecond};
   fleet_.run_for(5min);
   laptop_.dead_uplinks = {kFirst};
-  const bool gains = gains_within(10min);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(gains), "gains");
+  EXPECT_TRUE(gains_within(10min));
 }
 
 }  // namespace

@@ -5,7 +5,7 @@
 **Why one machine could not answer it.** A peer has about 33 threads, and the machine had 32,768 process ids. A run there used them all up, and made other programs fail.
 So the fleet is spread over four machines of eight cores, with the office on a fifth of two.
 
-**The fleet.** [The rig](a-thousand-laptops-with-a-past.py) publishes 120 bundles of 60 kB. It updates 80 of them five times, withdraws 40, and adds three trials and 40 settings.
+**The fleet.** [The rig](a-thousand-laptops-with-a-past.py.txt) publishes 120 bundles of 60 kB. It updates 80 of them five times, withdraws 40, and adds three trials and 40 settings.
 Each laptop has 10 Mbit/s, loses 20 to 35%, and has a round trip of 80 to 600 ms. Seven in ten take no calls. Their disks are in memory, and each has 3% of a core, which is far less than a weak laptop.
 There was one run of each build, for 30 core-hours in all.
 

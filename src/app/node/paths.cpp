@@ -106,9 +106,10 @@ void Paths::probe(Time now, bool has_stream) {
 // The uplink in use still leads to others, so an answer only adds a connection.
 void Paths::probe_unreached(Time now, const std::set<link::Address>& unreached) {
   if (unreached.empty() || now < probed_at_ + (wanted_at_ == now ? kSettleTime : kProbeGapMax)) return;
-  probed_at_ = now;
   for (const auto& [way, metered] : uplinks_) {
-    if (way != used_ && !metered) dial_one(now, way, {unreached.begin(), unreached.end()}, kFrugal);
+    if (way == used_ || metered) continue;
+    probed_at_ = now;
+    dial_one(now, way, {unreached.begin(), unreached.end()}, kFrugal);
   }
 }
 
