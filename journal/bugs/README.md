@@ -97,7 +97,7 @@ known issues at the time, and differ from one release to the next. The [main ind
 - [A full disk kept the old `--only` on record](bug-a-full-disk-kept-the-old-only.md)
 - [A version that had lost to the same files came back as an objection](bug-a-loser-with-the-same-files-came-back-as-an-objection.md)
 - [Two quick versions jammed a chain of relays](bug-a-lost-patch-starved-a-relayed-version.md)
-- [A player could not seek after an update](bug-a-player-could-not-seek-after-an-update.md)
+- [A player cannot seek after an update](bug-a-player-could-not-seek-after-an-update.md)
 - [A push undid a withdrawal or a rollback with an older build](bug-a-push-sent-older-withdrawn-files-again.md)
 - [A push signed before it had heard of an unchanged publication](bug-a-push-signed-before-it-had-heard-of-a-repeat.md)
 - [A replaced trial for other machines made `verify` fail](bug-a-replaced-trial-for-others-made-verify-fail.md)

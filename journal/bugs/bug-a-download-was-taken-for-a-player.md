@@ -6,13 +6,8 @@
 
 **Cause.** Any opening with `bytes=0-` marked a player.
 
-**Fix.** It must also send `Accept-Language`, as browsers do, or `Icy-MetaData`, as players built on FFmpeg or GStreamer do. A browser names the version when it resumes a download.
-`User-Agent` would not do, since some tools call themselves Mozilla. Only Chromium's headers were checked against the real program.
+**What failed.** A player then had to send `Accept-Language` or `Icy-MetaData` as well. A second tester found that Node's `fetch` sends `Accept-Language: *` unasked, so that value was left out. But any tool that names a language still got the mix.
 
-A second tester found that Node's `fetch` sends `Accept-Language: *` unasked, and so still got the mix. That value now names no language.
+**Fix.** The rule for players was undone. No header tells the two apart, and a mix is worse than a refused seek.
 
-**Test.** `test_served_versions.py`, the last. The players in the test before it now send those headers.
-
-**Cost.** A player that sends neither must open the file again before it can seek. A tool that sends one of them is still taken for a player.
-
-**Expected to fail:** the last two of `test_served_ranges.py`, which show both costs.
+**Test.** `test_nor_by_a_tool_that_looks_like_a_player` in `test_served_ranges.py`.

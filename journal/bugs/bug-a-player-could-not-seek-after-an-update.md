@@ -1,4 +1,4 @@
-# A player could not seek after an update
+# A player cannot seek after an update
 
 **Found by** a model testing [the fix of resumed downloads](bug-finished-old-copy-was-resumed.md). No release had it.
 
@@ -6,8 +6,6 @@
 
 **Cause.** It was taken for a download that might still have its old copy.
 
-**Fix.** An opening by the range `bytes=0-` marks a player. curl and wget begin with no range.
+**Still open.** [A fix](bug-a-player-could-not-seek-after-an-update.patch) took an opening by the range `bytes=0-` for a player's. That [gave some tools a mix](bug-a-download-was-taken-for-a-player.md), and was undone.
 
-**Test.** `test_served_versions.py`, the last.
-
-**Cost.** It [gave some tools a mix](bug-a-download-was-taken-for-a-player.md), until the rule was narrowed.
+**Test.** The last of `test_served_versions.py`, which is expected to fail.

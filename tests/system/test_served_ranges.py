@@ -32,19 +32,9 @@ def test_an_old_copy_is_not_resumed_after_a_restart_and_another_download(camp, t
     expect(resume(laptop, tmp_path / "old") != 0 or (tmp_path / "old").read_bytes() == new, "it is a mix")
 
 
-@known_bug("a download that begins with an open range and has a player's header is taken for a player")
-def test_nor_by_a_tool_that_names_a_language(camp):
+def test_nor_by_a_tool_that_looks_like_a_player(camp):
     folder, source, laptop = camp()
     _, old = read(laptop, "0-", Accept_Language="en")
     new = update(folder, source, laptop, size=700_000)
     assert read(laptop, "0-", Accept_Language="en") == (206, new)
-    expect(read(laptop, f"{len(old)}-", Accept_Language="en")[0] != 206, "it is a mix")
-
-
-@known_bug("a player that sends neither Accept-Language nor Icy-MetaData is taken for a download")
-def test_a_player_with_no_headers_can_seek_in_the_next_version(camp):
-    folder, source, laptop = camp()
-    assert read(laptop, "0-")[0] == 206
-    update(folder, source, laptop)
-    assert read(laptop, "0-")[0] == 206
-    expect(read(laptop, "5000-")[0] == 206, "it is refused")
+    assert read(laptop, f"{len(old)}-", Accept_Language="en")[0] == 412

@@ -14,7 +14,6 @@ the same content. If nothing is remembered, an open range is served only from a 
 | **Remember by address, program and path, and refuse with 412** | A restart or a new address costs the part that was downloaded |
 
 A look at a file's first bytes begins no download that an open range could resume. A reader of pieces that has had the file's end is a viewer, and may ask for it again.
-A player opens a file with `bytes=0-`, and sends `Accept-Language` or `Icy-MetaData`, which download tools do not. It keeps no earlier copy, so its seeks go by that opening alone.
 
 Content is told by the hashes of the file's own bytes, so an update of another file does not stop a resume.
 

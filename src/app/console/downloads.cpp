@@ -24,12 +24,12 @@ Downloads::Download& Downloads::find_or_add(Key key) {
   return downloads_[key];
 }
 
-void Downloads::on_first_byte(Key key, std::uint64_t content, bool is_whole, bool is_player) {
+void Downloads::on_first_byte(Key key, std::uint64_t content, bool is_whole) {
   const std::scoped_lock lock(mutex_);
   Download& known = find_or_add(key);
   const bool has_rival = known.has_rival || (known.content != content && known.is_whole);
   if (known.content != content || is_whole) known = {content, false, is_whole, false, known.was_refused};
-  known.has_rival = !std::exchange(known.was_refused, false) && has_rival && !is_player;
+  known.has_rival = !std::exchange(known.was_refused, false) && has_rival;
 }
 
 void Downloads::on_last_byte(Key key, std::uint64_t content) {

@@ -15,8 +15,8 @@ class Downloads {
   using Key = std::uint64_t;
   static Key key_of(const Request& request);
 
-  // `is_whole` if the request goes on to the file's end. A player asks for that by a range, and keeps no earlier copy.
-  void on_first_byte(Key key, std::uint64_t content, bool is_whole, bool is_player);
+  // `is_whole` if the request goes on to the file's end.
+  void on_first_byte(Key key, std::uint64_t content, bool is_whole);
   void on_last_byte(Key key, std::uint64_t content);
   // Whether whatever that reader has of the file is of this content. Nothing if it is not known to have a download
   // that this range could go on with. `is_closed` if the range names its last byte.

@@ -163,11 +163,7 @@ Response FileSite::send_file(const std::shared_ptr<ServedCopy>& copy, std::uint3
   }
   response.headers["Content-Length"] = std::to_string(span.end - span.begin);
   if (size == 0 || request.is_head) return response;
-  // Download tools may begin with an open range too. But only browsers name a language: Node's fetch sends "*".
-  const std::string language(request.header("accept-language"));
-  const bool can_play = (!language.empty() && language != "*") || request.headers.contains("icy-metadata");
-  if (span.begin == 0)
-    downloads_.on_first_byte(reader, content, span.end == size, can_play && range && span.has_first && !span.has_last);
+  if (span.begin == 0) downloads_.on_first_byte(reader, content, span.end == size);
   response.next_piece = in_pieces(*copy,
                                   [self = shared_from_this(), copy, entry, size, reader, content, left = span,
                                    piece = std::move(*first)]() mutable -> std::optional<Bytes> {
