@@ -253,6 +253,7 @@ These explain today's design. The lists below mark each entry that a later one h
 - [Checking the fast path](design/testing/checking-the-fast-path.md)
 - [How the fixes of 0.5.0 were checked](design/testing/checking-the-fixes-of-0.5.0.md)
 - [Checking settings, served files, pushes and the quick count](design/testing/checking-the-frozen-formats.md)
+- [Checking the work on the limits](design/testing/checking-the-limits.md)
 - [Checking the twelve rules](design/testing/checking-the-rules.md)
 - [Checking the speed work of 0.5.0](design/testing/checking-the-speed-work.md)
 - [Keeping CI short and steady](design/testing/ci-time.md)

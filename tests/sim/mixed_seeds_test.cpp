@@ -30,6 +30,14 @@ INSTANTIATE_TEST_SUITE_P(OnceFailed, MixedSeed, testing::Values(59, 60, 117, 510
 INSTANTIATE_TEST_SUITE_P(WithNoWayToAHolder, MixedSeed, testing::Values(267, 31135, 31742, 31893, 41131),
                          testing::PrintToStringParamName());
 
+// A known issue, which is not traced. Any change of timing may let one of these pass.
+TEST(MixedSeeds, DoNotYetAllPass) {
+  const bool all_pass = std::ranges::all_of(std::array{92620, 91780, 91431, 91619, 91678, 93071}, [](int seed) {
+    return run_seed(seed, {.mixed = true}).violations.empty();
+  });
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(all_pass), "all_pass");
+}
+
 class AgedSeed : public testing::TestWithParam<int> {};
 TEST_P(AgedSeed, EndsAsTheModelSays) { EXPECT_THAT(run_seed(GetParam(), {.aged = true}).violations, IsEmpty()); }
 INSTANTIATE_TEST_SUITE_P(Each, AgedSeed, testing::Values(3, 4, 5), testing::PrintToStringParamName());
