@@ -69,7 +69,6 @@ def test_a_peer_outlasts_a_time_without_new_threads(fleet, tmp_path):
         as_user = ["setpriv", f"--reuid={user}", f"--regid={user}", "--clear-groups"]
         laptop.launch([*as_user, program, *words, "--on-complete", f"touch {home}/ran"])
         laptop.wait_for("listening")
-        wait_until(lambda: "kestrel-disk\n" in thread_names(laptop.process))
         allowed = resource.getrlimit(resource.RLIMIT_NPROC)[0]
         limit = [*as_user, "prlimit", f"--pid={laptop.process.pid}"]
         run(*limit, "--nproc=1:")
@@ -79,7 +78,3 @@ def test_a_peer_outlasts_a_time_without_new_threads(fleet, tmp_path):
         run(*limit, f"--nproc={'unlimited' if allowed < 0 else allowed}:")
         wait_until((home / "ran").exists)
         assert laptop.stop() == 0
-
-
-def thread_names(process):
-    return [name.read_text() for name in Path(f"/proc/{process.pid}/task").glob("*/comm")]

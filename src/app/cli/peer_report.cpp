@@ -31,6 +31,7 @@ std::string links_line(const node::NodeStatus& peer) {
 
 void PeerReport::on_listening(const link::Address& address, const std::optional<link::Address>& tcp,
                               const std::string& fingerprint) {
+  contact_.emplace(state_);
   JsonFields listening{{"event", "listening"}, {"address", address.text()}, {"fingerprint", fingerprint}};
   if (tcp) listening.emplace_back("tcp_address", tcp->text());
   screen_.result(listening, "");
@@ -41,7 +42,6 @@ void PeerReport::on_listening(const link::Address& address, const std::optional<
         "this system does not let the peer use BBR, so peers that come by TCP over a lossy link will be very slow. As "
         "root, run: modprobe tcp_bbr && sysctl -w net.ipv4.tcp_allowed_congestion_control='reno cubic bbr'");
   }
-  contact_.emplace(state_);
   for (const JsonFields& event : unheard_.left_over()) announce_loss(event);
   unheard_.settle();
 }

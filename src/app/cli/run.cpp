@@ -199,16 +199,17 @@ class Run final : public Command, private host::Observer {
     start_helpers();
     files_.on_start(daemon_->poster());
 
-    report_->on_listening(daemon_->address(), daemon_->tcp_address(), fleet.fingerprint());
     trust_.emplace(*daemon_, config_.store.state, fleet, *trace_, *screen_);
     page_.emplace(*daemon_, config_.store, fleet, *screen_);
+    host::SignalWatch watch(signals,
+                            [this, post = daemon_->poster()] { post([this](node::Node&, Time) { on_signal(); }); });
+    // Only now, when the peer has all the threads that it cannot do without.
+    report_->on_listening(daemon_->address(), daemon_->tcp_address(), fleet.fingerprint());
     if (const Status served = http_ ? page_->serve(*http_) : Status{}; !served) {
       if (!restarted_at_) return tl::unexpected(served.error());
       screen_->warn(served.error().message);
     }
     host::notify_service_manager("READY=1");
-    host::SignalWatch watch(signals,
-                            [this, post = daemon_->poster()] { post([this](node::Node&, Time) { on_signal(); }); });
     daemon_->run();
     report_->await_output();
     page_.reset();

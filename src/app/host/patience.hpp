@@ -3,19 +3,19 @@
 
 #include <future>
 #include <optional>
-#include <thread>
 
+#include "app/host/threads.hpp"
 #include "core/base/time.hpp"
 
 namespace kestrel::host {
 
-// The task's result, or nothing if it takes longer. Its thread is then left behind, so it must own all that it uses.
+// The task's result, or nothing if it takes longer or no thread can be had. The task may be left behind, so it must
+// own all that it uses.
 template <class Task>
 std::optional<std::invoke_result_t<Task>> within(Duration patience, Task task) {
   std::packaged_task<std::invoke_result_t<Task>()> packaged(std::move(task));
   auto result = packaged.get_future();
-  std::thread(std::move(packaged)).detach();
-  if (result.wait_for(patience) != std::future_status::ready) return std::nullopt;
+  if (!try_detach(std::move(packaged)) || result.wait_for(patience) != std::future_status::ready) return std::nullopt;
   return result.get();
 }
 

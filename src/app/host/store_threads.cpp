@@ -40,11 +40,15 @@ class StoreThreads::Crew final : public store::Outputs, public std::enable_share
   }
   [[nodiscard]] store::Store& store() { return *store_; }
 
+  void fill_posts() {
+    const std::scoped_lock lock(mutex_);
+    for (const store::Lane lane : store::kLanes) hire(lane);
+  }
+
   // Keeps a thread at work in each lane, until stop().
   void watch() {
     ::pthread_setname_np(::pthread_self(), "kestrel-watch");
     std::unique_lock lock(mutex_);
-    for (const store::Lane lane : store::kLanes) hire(lane);
     for (Duration patience = kHeldUpAfter; !changed_.wait_for(lock, patience, [&] { return stopping_; });) {
       bool held_up = false;
       for (const store::Lane lane : store::kLanes) {
@@ -156,7 +160,9 @@ Result<std::unique_ptr<StoreThreads>> StoreThreads::start(std::shared_ptr<disk::
   return std::unique_ptr<StoreThreads>(new StoreThreads(std::move(crew)));
 }
 
-StoreThreads::StoreThreads(std::shared_ptr<Crew> crew) : crew_(std::move(crew)), watcher_([this] { crew_->watch(); }) {}
+StoreThreads::StoreThreads(std::shared_ptr<Crew> crew) : crew_(std::move(crew)), watcher_([this] { crew_->watch(); }) {
+  crew_->fill_posts();
+}
 
 StoreThreads::~StoreThreads() {
   crew_->stop();
