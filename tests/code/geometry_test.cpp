@@ -97,7 +97,7 @@ TEST(Layout, AShortLastSymbolCountsAsOne) {
   EXPECT_EQ(Layout::of({}, 1377)->symbols(), 2);
 }
 
-// The examples in docs/internals/formats/coding.md. Peers of different builds must agree on them.
+// Examples for docs/internals/formats/coding.md. Peers of different builds must agree on them.
 TEST(CodingFormat, LayoutsAreFixed) {
   EXPECT_THAT(borrowed_by(*layout_of(70), 0), ElementsAre(24, 48, 26, 50, 28, 52, 30, 54));
   EXPECT_THAT(borrowed_by(*layout_of(640), 0), ElementsAre(32, 97, 162, 227, 292, 357, 422, 487));
