@@ -42,7 +42,9 @@ enum class Tag : std::uint8_t {
   edits = 30,
   signer = 31,
   basis = 33,
-  earlier_contents = 34
+  earlier_contents = 34,
+  files_mark = 36,
+  nearest = 38
 };
 constexpr std::uint64_t kPatchKind = 1;
 
@@ -95,6 +97,7 @@ Bytes last_withdrawal_field(const Head& head) {
   if (head.withdrawn) {
     for (const std::uint64_t number : {head.earlier_floor, std::uint64_t{0}, std::uint64_t{head.earlier_target}})
       Writer(value).varint(number);
+    if (head.earlier_hashing == crypto::Hashing::sha256) Writer(value).varint(1);
   }
   Writer out(field);
   if (head.last_withdrawal != 0) write_field(out, Tag::last_withdrawal, value);
@@ -120,6 +123,24 @@ bool write_page_field(Bytes& head, std::size_t bytes_after, Tag tag, const BlobR
   Writer out(head);
   write_field(out, tag, value);
   return true;
+}
+
+// Only later commands read these, so `head` loses what has no room.
+void write_notes(Bytes& bytes, Head& head) {
+  constexpr std::size_t kFrameBytesMax = 3, kNearestBytesMax = 18;
+  const auto fitting = [&](std::size_t count, std::size_t bytes_each) {
+    while (count > 0 && !has_room(bytes, kFrameBytesMax + count * bytes_each)) --count;
+    return count;
+  };
+  Writer out(bytes);
+  head.earlier_contents.resize(fitting(head.earlier_contents.size(), sizeof(Ancestry::Mark)));
+  write_marks(out, Tag::earlier_contents, head.earlier_contents);
+  if (fitting(1, sizeof(Ancestry::Mark)) == 0) head.files_mark.reset();
+  if (head.files_mark) write_field(out, Tag::files_mark, *head.files_mark);
+  head.ancestry.nearest.resize(fitting(head.ancestry.nearest.size(), kNearestBytesMax));
+  Bytes nearest;
+  for (const auto& [id, number] : head.ancestry.nearest) Writer(nearest).fixed(id), Writer(nearest).varint(number);
+  if (!nearest.empty()) write_field(out, Tag::nearest, nearest);
 }
 
 void lay_out_fixed_fields(Codec io, Head& head) {
@@ -196,6 +217,13 @@ Decoded decode(ByteView bytes) {
           head.earlier_floor = value.varint(head.number);
           read_undone(value, head);
           head.earlier_target = value.varint32(UINT32_MAX);
+          if (value.left() > 0 && value.varint() == 1) head.earlier_hashing = crypto::Hashing::sha256;
+          break;
+        case Tag::nearest:
+          while (value.left() > 0) head.ancestry.nearest.push_back({value.fixed<std::uint64_t>(), value.varint()});
+          break;
+        case Tag::files_mark:
+          head.files_mark = value.array<sizeof(Ancestry::Mark)>();
           break;
         case Tag::edits:
           head.edits.emplace().page = read_page_field(value);
@@ -355,14 +383,18 @@ Result<SignedHead> SignedHead::sign(const Head& head, const crypto::Secret& publ
   if (head.edits && !write_page_field(made.bytes_, last_fields.size(), Tag::edits, head.edits->page, head.edits->base))
     made.head_.edits.reset();
   out.raw(last_fields);
-  std::vector<Ancestry::Mark>& contents = made.head_.earlier_contents;
-  while (!contents.empty() && !has_room(made.bytes_, 2 + contents.size() * sizeof(Ancestry::Mark))) contents.pop_back();
-  write_marks(out, Tag::earlier_contents, contents);
+  write_notes(made.bytes_, made.head_);
   out.raw(crypto::sign(publisher_key, signed_text(made.bytes_, made.signer_, fleet.value_or(made.signer_))));
   if (made.bytes_.size() > kHeadBytesMax)
     return failure(Error::Kind::bad_input, "the head of {} is too long: use a shorter name", head.name);
   made.id_ = crypto::sha256(made.bytes_);
   return made;
+}
+
+std::uint64_t SignedHead::short_id() const {
+  std::uint64_t start = 0;
+  for (const std::uint8_t byte : ByteView(id_).first(sizeof start)) start = start << 8 | byte;
+  return start;
 }
 
 bool SignedHead::has_first_format() const { return bytes_.at(kMagic.size()) == 1; }
@@ -372,9 +404,7 @@ bool SignedHead::has_later_format(ByteView bytes) { return decode(before_signatu
 trust::Validity SignedHead::validity(const trust::Records& records) const {
   const trust::Validity validity = records.validity(signer_, id_, head_.basis);
   if (validity != trust::Validity::retired) return validity;
-  std::uint64_t start = 0;
-  for (const std::uint8_t byte : ByteView(id_).first(sizeof start)) start = start << 8 | byte;
-  return records.validity(signer_, kept_token(start, head_.name, head_.number), head_.basis);
+  return records.validity(signer_, kept_token(short_id(), head_.name, head_.number), head_.basis);
 }
 
 bool SignedHead::weigh(const trust::Records& records, bool whole) {

@@ -24,7 +24,7 @@ constexpr std::size_t kBundleNameBytesMax = 64;
 constexpr std::size_t kHeadBytesMax = 1000;
 constexpr std::size_t kAudienceBytesMax = 320;  // with a byte for each machine
 constexpr std::size_t kShortHashBytes = 12;
-constexpr std::size_t kAncestorsMax = 32, kHandoversMax = 24, kOutdatedMax = 12, kEarlierContentsMax = 8;
+constexpr std::size_t kAncestorsMax = 32, kHandoversMax = 24, kOutdatedMax = 12, kNearestMax = 8;
 
 // Names a segment or an index page: bytes that travel as one coded unit and are checked alone.
 struct BlobRef {
@@ -60,6 +60,9 @@ struct Ancestry {
   std::vector<Mark> marks;      // of the version before this one, of the one before that, and so on
   std::vector<Mark> handovers;  // of the last that each other machine published or repeated, however long ago
   std::vector<Mark> outdated;   // of the latest that are no machine's last any more. A backup may bring one back
+  // The short ids and numbers of the first few of `marks`. A thief could sign a head that has a given mark, but not
+  // these.
+  std::vector<std::pair<std::uint64_t, std::uint64_t>> nearest;
 
   [[nodiscard]] bool has(const VersionId& id) const { return has(mark_of(id)); }
   [[nodiscard]] bool has(const Mark& mark) const {
@@ -114,18 +117,22 @@ struct Head {
   // The number of the latest withdrawal that its signer knew of, be it this one. Those of releases before 0.5.0 do not
   // count, since a fleet may have settled on a version that passed them.
   std::uint64_t last_withdrawal = 0;
-  // Of a withdrawal: the floor before it, and the size of the last segments, without which the same files get another
-  // hash.
+  // Of a withdrawal: the floor before it, and the size and hashing of the last segments, without which the same files
+  // get other marks.
   std::uint64_t earlier_floor = 0;
   std::uint32_t earlier_target = 0;
+  crypto::Hashing earlier_hashing = crypto::Hashing::blake3;
   std::vector<Ancestry::Mark> earlier_contents;  // that the versions before it had, each once and the latest first
+  std::optional<Ancestry::Mark> files_mark;      // the same however they are packed, unlike the content hash
 
-  [[nodiscard]] Ancestry::Mark content_mark() const { return Ancestry::mark_of(root.hash); }
+  // By which a later head may name its content. The first is the better.
+  [[nodiscard]] std::array<Ancestry::Mark, 2> content_marks() const {
+    return {files_mark.value_or(Ancestry::mark_of(root.hash)), Ancestry::mark_of(root.hash)};
+  }
   // A withdrawal takes back all earlier content, and a rollback what came after its own.
-  [[nodiscard]] bool takes_back(const Ancestry::Mark& content) const {
-    const auto end = std::ranges::find(earlier_contents, content_mark());
-    return (withdrawn || restores != 0) &&
-           std::ranges::find(earlier_contents, content) < (withdrawn ? earlier_contents.end() : end);
+  [[nodiscard]] bool takes_back(const Head& other) const {
+    const auto place = [&](const Head& it) { return std::ranges::find_first_of(earlier_contents, it.content_marks()); };
+    return (withdrawn || restores != 0) && place(other) < (withdrawn ? earlier_contents.end() : place(*this));
   }
   [[nodiscard]] Rank rank() const {
     return {number, total_bytes, withdrawn, restores != 0, !audience.empty(), last_withdrawal};
@@ -155,6 +162,7 @@ class SignedHead {
   const Head* operator->() const { return &head_; }
   const Head& operator*() const { return head_; }
   [[nodiscard]] const VersionId& id() const { return id_; }
+  [[nodiscard]] std::uint64_t short_id() const;  // as on a card
   [[nodiscard]] ByteView bytes() const { return bytes_; }
   [[nodiscard]] const crypto::PublicKey& signer() const { return signer_; }
   [[nodiscard]] trust::Validity validity(const trust::Records& records) const;

@@ -54,8 +54,8 @@ TEST(SignedHead, TakesBackTheContentsThatItNamesByNumbers) {
     return must(SignedHead::parse(signed_with(2, fields, head), crypto::public_key(kKey)));
   };
   const SignedHead rollback = parsed(kHead, {22, 1, 5, 26, 1, 3});
-  EXPECT_TRUE(rollback->takes_back({3}));
-  EXPECT_FALSE(rollback->takes_back({4}));
+  EXPECT_TRUE(rollback->takes_back({.root = {{3}}}));
+  EXPECT_FALSE(rollback->takes_back({.root = {{4}}}));
 
   const Head withdrawal{.name = "maps", .number = 7, .root = {{9}, 80}, .floor = 7, .withdrawn = true};
   EXPECT_THAT(parsed(withdrawal, {26, 1, 3, 28, 4, 7, 0, 4, 0})->earlier_contents,

@@ -1,9 +1,11 @@
 """`key replace` hides no bundle that the operator had no chance to keep."""
 
+import itertools
 import re
 
-from harness import wait_until
-from operating import enrol, gives_a_go, publish
+import pytest
+from harness import expect, kestrel, known_bug, wait_until
+from operating import enrol, gives_a_go, publish, run_on, versions_on
 from test_lasting_replacements import replace
 from watching import own_cache  # noqa: F401
 
@@ -51,3 +53,38 @@ def test_keep_covers_a_laptops_earlier_version_that_its_card_has_no_room_for(fle
     office.stop()
     said = replace(fleet, successor, "--peer", box.address, *(f"--keep={name}" for name in names)).stdout
     assert set(re.findall(r"(\S+) v1 stays valid", said)) == set(names)
+
+
+def test_a_bundle_that_this_machine_knows_does_not_end_that_wait(fleet):
+    fleet.file.write_text(re.sub(r"Unix time \d+", "Unix time 1700000000", fleet.file.read_text()))
+    laptop, office, box = (enrol(fleet, name) for name in ("laptop", "office", "box"))
+    publish(laptop, 1)
+    publish(office, 2, name="forms")
+    assert "knows any bundle" in replace(fleet, office, "--peer", box.start().address, code=2).stderr
+    laptop.start(peers=[box])
+    box.wait_for("complete")
+    said = replace(fleet, office, "--peer", box.address, "--keep", "maps").stdout
+    assert "maps v1 stays valid" in said and "forms v1 stays valid" in said
+
+
+FAR_BEHIND = known_bug("a full card does not name a laptop's earlier version, nor a head its ninth ancestor")
+
+
+@pytest.mark.parametrize(("updated", "behind"), [(20, 1), (1, 8), pytest.param(1, 9, marks=FAR_BEHIND)])
+def test_keep_covers_it_too_while_the_laptop_has_yet_to_get_the_next(fleet, updated, behind):
+    office, laptop, successor = (enrol(fleet, name) for name in ("office", "laptop", "successor"))
+    names = [f"a-bundle-with-a-rather-long-name-that-takes-room-on-a-card-{i:02}" for i in range(20)]
+    for name in names:
+        publish(office, 1, name=name)
+    office.start(peers=[laptop.start()])
+    for name in names:
+        laptop.wait_for("complete", name=name)
+    kestrel("pause", "--config", "/dev/null", "--state", laptop.state)
+    for name, seed in itertools.product(names[:updated], range(2, 2 + behind)):
+        publish(office, seed, name=name)
+    wait_until(lambda: sum(versions_on(laptop).values()) == len(names) + updated * behind)
+    office.stop()
+    replace(fleet, successor, "--peer", laptop.address, *(f"--keep={name}" for name in names))
+    laptop.wait_for("trust", replaced=1)
+    laptop.stop()
+    expect("is untrusted" not in run_on(laptop, "status").stdout, "the laptop's version is hidden")

@@ -2,13 +2,12 @@
 
 import shutil
 
-from harness import expect, known_bug, wait_until
+from harness import wait_until
 from mounted import run
 from operating import enrol, publish
 from test_lasting_replacements import replace, stays_hidden
 
 
-@known_bug("a restore of the whole home folder forgets a key's replacement")
 def test_it_does_not_show_a_thiefs_version_again(fleet, tmp_path, monkeypatch):
     office, laptop, thief = (enrol(fleet, name) for name in ("office", "laptop", "thief"))
     monkeypatch.setenv("XDG_STATE_HOME", str(laptop.folder / "traces"))
@@ -24,4 +23,4 @@ def test_it_does_not_show_a_thiefs_version_again(fleet, tmp_path, monkeypatch):
     office.stop()
     shutil.rmtree(laptop.folder)
     run("cp", "-a", tmp_path / "backup", laptop.folder)
-    expect(stays_hidden(laptop), "it is shown as complete")
+    assert stays_hidden(laptop)

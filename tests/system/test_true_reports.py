@@ -5,7 +5,7 @@ import socket
 
 from harness import WITHOUT_OVERRIDE, events_in, expect, kestrel, known_bug, wait_until, write_random
 from mounted import run
-from operating import id_of, publish, run_on
+from operating import enrol, event_of, id_of, publish, run_on
 from test_formats import caps_of
 from test_own_word import office  # noqa: F401
 from test_push import push
@@ -44,7 +44,6 @@ def test_a_peer_that_starts_again_is_not_said_to_be_off(fleet, office, barrier):
     expect("no peer runs" not in said, said)
 
 
-@known_bug("set lists a setting for the first digits of an id, as 0.4.0 signed them, though it reaches nobody")
 def test_set_lists_no_setting_that_reaches_nobody_without_saying_so(fleet, office):
     laptop = fleet.machine("laptop").start()
     laptop.stop()
@@ -53,7 +52,12 @@ def test_set_lists_no_setting_that_reaches_nobody_without_saying_so(fleet, offic
     laptop.start(peers=[office]).wait_for("complete")
     wait_until(lambda: caps_of(laptop)[0] == 3e6, "the later setting")
     listing = run_on(office, "set")
-    expect(caps_of(laptop)[1] == 2e6 or "down=" not in listing.stdout or listing.stderr, "it is listed as in force")
+    assert caps_of(laptop)[1] != 2e6
+    [warning] = listing.stderr.splitlines()
+    assert "down=" in warning and "reaches nobody" in warning
+    run_on(office, "set", "--machine", id_of(laptop), "down=2mbit")
+    wait_until(lambda: not run_on(office, "set").stderr, "the office to have met the laptop")
+    assert run_on(office, "set").stdout.count("down=") == 1
 
 
 @known_bug("export from a read-only state folder says that a bundle is not exported")
@@ -69,9 +73,10 @@ def test_an_export_from_a_read_only_state_folder_is_called_one(fleet, tmp_path):
     expect("not exported" not in said.stdout + said.stderr, "the stick is sound")
 
 
-@known_bug("each state folder that has pushed is taken for a machine of that name")
 def test_a_build_server_can_be_revoked_by_name_after_pushes_from_new_state_folders(fleet, office, tmp_path):
     for number in (1, 2):
         push(fleet.machine(), write_random(tmp_path / f"{number}/forms", 1000, number), office, name="forms")
-    said = run_on(office, "revoke", socket.gethostname(), "--dry-run", under=WITH_ANY_CODE)
-    expect("fits several machines" not in said.stderr, said.stderr)
+    assert len(event_of(office, "revoke", socket.gethostname())["machines"]) == 2
+    spare = enrol(fleet, "spare")
+    push(spare, write_random(tmp_path / "3/forms", 1000, 3), office, "--allow-shrink", name="forms")
+    assert "fits several machines" in run_on(office, "revoke", socket.gethostname(), code=2).stderr

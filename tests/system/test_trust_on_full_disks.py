@@ -1,7 +1,7 @@
 """A full disk does not keep a machine from acting on a revocation, a key's replacement or a stick's withdrawal."""
 
 import pytest
-from harness import expect, known_bug, wait_until
+from harness import wait_until
 from operating import enrol, event_of, id_of, publish, run_on
 from small_disk import SmallDisk
 from watching import own_cache  # noqa: F401
@@ -72,7 +72,6 @@ def test_a_stick_that_also_brings_a_setting_withdraws_from_a_full_disk(fleet, la
     assert not [path for path in (laptop.disk.folder / "out").rglob("maps") if path.is_file()]
 
 
-@known_bug("a disk that was already nearly full has no room set aside for the trust records")
 def test_a_revocation_is_on_record_on_a_disk_that_was_nearly_full_from_the_start(fleet, laptop):
     office = enrol(fleet, "office")
     publish(office, 1)
@@ -82,4 +81,16 @@ def test_a_revocation_is_on_record_on_a_disk_that_was_nearly_full_from_the_start
     laptop.disk.fill()
     run_on(office, "revoke", "ab" * 32, "--key", fleet.key)
     laptop.wait_for("trust", revoked=1)
-    expect(event_of(laptop, "key", "list", under=laptop.disk.enter)["revoked"], "commands do not know of it")
+    assert event_of(laptop, "key", "list", under=laptop.disk.enter)["revoked"]
+
+
+def test_it_stays_on_record_when_a_later_start_sets_more_room_aside(fleet, laptop):
+    test_a_revocation_is_on_record_on_a_disk_that_was_nearly_full_from_the_start(fleet, laptop)
+    laptop.stop()
+    room = laptop.disk.folder / "state/room-for-trust"
+    before = room.read_bytes()
+    laptop.disk.free()
+    (laptop.disk.folder / "own").unlink()
+    run_peer(laptop)
+    wait_until(lambda: room.stat().st_size > len(before), "more room")
+    assert room.read_bytes().startswith(before)

@@ -108,14 +108,17 @@ Result<KnownMachines> Deciding::count_machines() {
   trust::Acquaintances heard_of = read_acquaintances(state(), fleet_);
   for (const trust::Acquaintance& machine : gate.canvass().heard()) heard_of.add(machine);
   if (const auto own = machine_identity(state())) heard_of.add({crypto::public_key(*own)});
+  std::set<trust::Key> answering, residents;
   for (const auto* rows : {&view.rows, &view.waiting, &view.revoked}) {
-    for (const census::Row& row : *rows) heard_of.add({row.id, row.status.name, row.status.ticket});
+    for (const census::Row& row : *rows) {
+      heard_of.add({row.id, row.status.name, row.status.ticket});
+      if (row.status.only != census::visitor_patterns()) residents.insert(row.id);
+    }
   }
-  std::set<trust::Key> answering;
   for (const census::Row& row : view.rows) {
     if (row.unheard_for == 0s) answering.insert(row.id);
   }
-  return KnownMachines(std::move(heard_of), gate.records(), std::move(answering));
+  return KnownMachines(std::move(heard_of), gate.records(), std::move(answering), std::move(residents));
 }
 
 // The peer on this machine answers even while its link is down.

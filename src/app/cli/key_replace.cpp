@@ -210,7 +210,7 @@ class KeyReplace final : public Command {
   }
 
   // Whatever is not kept is hidden for good, so the operator must have had the choice.
-  Status check_has_heard_all(std::span<const bundle::SignedHead> heads) {
+  Status check_has_heard_all(std::span<const bundle::SignedHead> heads, bool has_heard_any) {
     std::set<std::string> unheard = find_unheard(heads, /*by_any=*/false);
     for (const std::string& one : drop_) unheard.erase(one);
     if (!unheard.empty()) {
@@ -219,15 +219,16 @@ class KeyReplace final : public Command {
                      "for good. Try again, give --peer with a member that has it, or give --drop NAME",
                      fmt::join(unheard, ", "));
     }
-    if (!heads.empty() || std::ranges::count(drop_, "*") > 0 || deciding_.fleet().is_new()) return {};
-    return failure(Error::Kind::not_found,
-                   "nothing is signed: no machine in reach knows any bundle, so all that the laptops have would be "
-                   "hidden for good. Try again once a laptop has reached a first contact. If nothing is to be kept, "
-                   "give --drop '*'");
+    if (has_heard_any || std::ranges::count(drop_, "*") > 0 || deciding_.fleet().is_new()) return {};
+    return failure(
+        Error::Kind::not_found,
+        "nothing is signed: no machine in reach knows any bundle, so all that the laptops have would be "
+        "hidden for good. Try again once a laptop has reached a first contact. If they have nothing else to keep, "
+        "give --drop '*'");
   }
 
   // The earlier versions that machines still have, back to the last that was signed on another machine than those
-  // heads.
+  // heads. A full card has no room to say which it has, so the nearest are kept in any case.
   void keep_those_in_use(std::span<const bundle::SignedHead> heads, Legacy& legacy) {
     std::set<std::tuple<std::string, std::uint64_t, std::uint64_t>> in_use;
     for (const census::Row& row : deciding_.census().view(host::now()).rows) {
@@ -240,11 +241,15 @@ class KeyReplace final : public Command {
       const bundle::Ancestry& past = head->ancestry;
       const auto own =
           std::ranges::subrange(past.marks.begin(), std::ranges::find_first_of(past.marks, past.handovers));
+      const auto keep = [&](std::uint64_t id, std::uint64_t number) {
+        const crypto::Hash token = bundle::kept_token(id, head->name, number);
+        if (number >= head->number || std::ranges::count(own, bundle::Ancestry::mark_of(token)) == 0) return false;
+        if (std::ranges::count(legacy.kept, token) == 0) legacy.kept.push_back(token);
+        return true;
+      };
+      for (const auto& [id, number] : past.nearest) keep(id, number);
       for (const auto& [one, number, id] : in_use) {
-        if (one != head->name || number >= head->number) continue;
-        const crypto::Hash token = bundle::kept_token(id, one, number);
-        if (std::ranges::count(own, bundle::Ancestry::mark_of(token)) == 0) continue;
-        legacy.kept.push_back(token);
+        if (one != head->name || !keep(id, number)) continue;
         const std::string text = fmt::format("{} v{}", one, number);
         if (std::ranges::count(legacy.kept_versions, text) == 0) legacy.kept_versions.push_back(text);
       }
@@ -256,6 +261,7 @@ class KeyReplace final : public Command {
     host::PosixFileSystem disk;
     const trust::Key& fleet = deciding_.fleet().publisher;
     std::vector<bundle::SignedHead> heads = KESTREL_TRY(ask_for_heads());
+    const bool has_heard_any = !heads.empty();  // this machine's own records say nothing of the laptops
     std::set<bundle::VersionId> own;
     for (const auto& ledger :
          records::read_versions(disk, deciding_.state(), fleet).value_or(records::Versions{}).ledgers) {
@@ -266,7 +272,7 @@ class KeyReplace final : public Command {
       if (way_back) heads.push_back(way_back->head);
       if (way_back && way_back->was_published_here) own.insert(way_back->head.id());
     }
-    KESTREL_TRY(check_has_heard_all(heads));
+    KESTREL_TRY(check_has_heard_all(heads, has_heard_any));
     std::set<std::string> all_names;
     for (const bundle::SignedHead& head : heads) all_names.insert(head->name);
     std::erase_if(heads, [&](const bundle::SignedHead& head) { return head.signer() != old; });

@@ -35,8 +35,11 @@ std::vector<std::string> hex_ids(const trust::Keys& ids) {
 }
 
 KnownMachines::KnownMachines(trust::Acquaintances heard_of, trust::SharedRecords records,
-                             std::set<trust::Key> answering)
-    : all_(std::move(heard_of)), records_(std::move(records)), answering_(std::move(answering)) {
+                             std::set<trust::Key> answering, std::set<trust::Key> residents)
+    : all_(std::move(heard_of)),
+      records_(std::move(records)),
+      answering_(std::move(answering)),
+      residents_(std::move(residents)) {
   for (const trust::Keys& ids : {records_->ever_listed(), records_->revoked()}) {
     for (const trust::Key& id : ids) all_.add({id});
   }
@@ -57,19 +60,40 @@ Result<Machines> KnownMachines::find(const std::vector<std::string>& words, std:
   return found;
 }
 
-Result<trust::Acquaintance> KnownMachines::find_one(const std::string& word,
-                                                    std::optional<trust::Standing> done) const {
-  const std::string sought = verdict::key_of(word);
-  // A machine chooses its own name, and could take another's whole id for it.
-  if (const Result<trust::Key> id = parse_key(word)) {
-    const auto known = std::ranges::find(all(), *id, &trust::Acquaintance::id);
-    return known != all().end() ? *known : trust::Acquaintance{*id};
+// If only some are revoked, the others may be those of a server that has taken over the name.
+Result<Machines> KnownMachines::find_with_pushes(const std::vector<std::string>& words) const {
+  const auto is_resident = [&](const trust::Acquaintance& it) { return residents_.contains(it.id); };
+  const auto is_revoked = [&](const trust::Acquaintance& it) { return standing(it) == trust::Standing::revoked; };
+  std::vector<std::string> each;
+  for (const std::string& word : words) {
+    const Machines fitting = fitting_to(word);
+    const bool are_pushes = fitting.size() > 1 && !parse_key(word) && std::ranges::none_of(fitting, is_resident) &&
+                            std::ranges::all_of(fitting, [&](const trust::Acquaintance& it) {
+                              return is_named_among(it, {word}) && is_revoked(it) == is_revoked(fitting.front());
+                            });
+    std::ranges::copy(are_pushes ? hex_ids(ids_of(fitting)) : std::vector{word}, std::back_inserter(each));
   }
+  return find(each);
+}
+
+Machines KnownMachines::fitting_to(const std::string& word) const {
+  const std::string sought = verdict::key_of(word);
   Machines fitting;
   std::ranges::copy_if(all(), std::back_inserter(fitting), [&](const trust::Acquaintance& machine) {
     return verdict::key_of(machine.name) == sought ||
            (sought.size() >= kIdDigitsMin && to_hex(machine.id).starts_with(sought));
   });
+  return fitting;
+}
+
+Result<trust::Acquaintance> KnownMachines::find_one(const std::string& word,
+                                                    std::optional<trust::Standing> done) const {
+  // A machine chooses its own name, and could take another's whole id for it.
+  if (const Result<trust::Key> id = parse_key(word)) {
+    const auto known = std::ranges::find(all(), *id, &trust::Acquaintance::id);
+    return known != all().end() ? *known : trust::Acquaintance{*id};
+  }
+  Machines fitting = fitting_to(word);
   if (fitting.empty()) {
     return failure(
         Error::Kind::not_found,

@@ -20,7 +20,7 @@ class Revoke final : public Command {
   Result<Exit> run() override {
     KESTREL_TRY(deciding_.hear_fleet());
     const KnownMachines known = KESTREL_TRY(deciding_.count_machines());
-    const Machines lost = KESTREL_TRY(known.find(words_));
+    const Machines lost = KESTREL_TRY(known.find_with_pushes(words_));
     KESTREL_TRY(check_no_name_has_moved(known, lost));
     trust::Decision decision{.revoked = ids_of(lost)};
     const auto is_lost = [ids = decision.revoked](const trust::Key& id) { return std::ranges::count(ids, id) > 0; };

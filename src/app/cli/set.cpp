@@ -31,6 +31,8 @@ using trust::Scope;
 constexpr std::size_t kShownIdDigits = 6;  // in the fleet's table
 constexpr Duration kAwaitPeerFor = 10s;
 
+bool is_hex(std::string_view word) { return word.find_first_not_of("0123456789abcdef") == std::string::npos; }
+
 class Set final : public Command {
  public:
   Set() : Command("set", "Sign settings for the fleet, a site, a machine or a bundle, or list them") {}
@@ -204,8 +206,7 @@ class Set final : public Command {
       return it.scope == Scope::machine && it.knob == Knob::site && !known.contains(it);
     };
     const auto is_id = [](const trust::Subject& it) {
-      return it.name.size() >= verdict::kRosterIdDigitsMin &&
-             it.name.find_first_not_of("0123456789abcdef") == std::string::npos;
+      return it.name.size() >= verdict::kRosterIdDigitsMin && is_hex(it.name);
     };
     for (const auto& [moved, label] : change) {
       if (!is_unsure(moved) || wanted.contains(moved)) continue;
@@ -227,11 +228,27 @@ class Set final : public Command {
 
   Exit list(Screen& screen, const trust::Records& records) {
     bool any = false;
-    for (const auto& [subject, value] : in_force(records)) {
+    const auto reached = last_settings(records, met_.all());
+    for (const auto& setting : in_force(records)) {
+      const trust::Subject& subject = setting.first;
+      const std::optional<trust::Value>& value = setting.second;
       const trust::Subject whom{subject.scope, subject.name};
       if (!value || (!targets_.empty() && std::ranges::count(targets_, whom) == 0)) continue;
+      const bool may_be_short_id = subject.scope == Scope::machine && !reached.contains(subject) &&
+                                   is_hex(subject.name) && subject.name.size() >= kShownIdDigits &&
+                                   subject.name.size() < verdict::kRosterIdDigitsMin;
+      const auto has_whole_id = [&](const auto& it) {
+        return it.first.knob == subject.knob && it.first.name.size() >= verdict::kRosterIdDigitsMin &&
+               it.first.name.starts_with(subject.name);
+      };
+      if (may_be_short_id && std::ranges::any_of(reached, has_whole_id)) continue;  // it has been set again
       show(screen, "setting", subject, value);
       any = true;
+      if (may_be_short_id) {
+        screen.warn(
+            fmt::format("{} reaches nobody that this machine has met. If that begins an id, set it for the whole id",
+                        setting_text(subject, value)));
+      }
       if (subject.scope != Scope::site || subject.knob == Knob::site) continue;
       if (const auto label = successor_of(records.settings(), subject.name)) {
         screen.warn(fmt::format("{} reaches nobody, since that site is now called {}. Set it for that label",

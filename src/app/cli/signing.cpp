@@ -111,6 +111,7 @@ Status Signing::read_keys() {
   request.salt = publish::as_own_salt(disk, request.state, request.salt).value_or(request.salt);
   request.date_ms = host::calendar_ms();
   request.build.parallel = host::parallel_for;
+  request.leaves_notes = true;
   return bundle::check_bundle_name(request.name);
 }
 

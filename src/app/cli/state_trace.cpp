@@ -1,6 +1,9 @@
 #include "app/cli/state_trace.hpp"
 
+#include <unistd.h>
+
 #include "app/cli/places.hpp"
+#include "app/host/spare_note.hpp"
 #include "core/disk/files.hpp"
 #include "store/records/passed.hpp"
 #include "store/records/trust_files.hpp"
@@ -37,11 +40,16 @@ void StateTrace::note_heads(bool has_any) {
     std::ignore = disk::replace_file(disk_, path_, note);
 }
 
+trust::SharedRecords StateTrace::with_rules_at(const std::string& path, trust::SharedRecords records) {
+  std::vector<Bytes> copies = host::SpareNote(path, ::geteuid()).read();
+  copies.push_back(records::read_trust_file(disk_, path));
+  for (const Bytes& rules : copies) records = records->merged(rules).value_or(records);
+  return records;
+}
+
 Status StateTrace::restore_replacements() {
-  const Bytes rules = records::read_trust_file(disk_, rules_path_);
-  if (rules.empty()) return {};
-  const trust::SharedRecords none = std::exchange(noted_, noted_->merged(rules).value_or(noted_));
-  if (!disk_.stat(state_) ||
+  const trust::SharedRecords none = std::exchange(noted_, with_rules_at(rules_path_, noted_));
+  if (noted_->retired().empty() || !disk_.stat(state_) ||
       std::ranges::includes(records::read_trust(disk_, state_, none)->retired(), noted_->retired()))
     return {};
   return records::save_trust(disk_, state_, *records::take_over_trust(disk_, state_, noted_),
@@ -50,15 +58,24 @@ Status StateTrace::restore_replacements() {
 
 trust::SharedRecords StateTrace::with_replacements(trust::SharedRecords records) {
   for (const std::string& path : {rules_path_, disk::join(kServiceTraces, disk::name_of(rules_path_))})
-    records = records->merged(records::read_trust_file(disk_, path)).value_or(records);
+    records = with_rules_at(path, records);
   return records;
 }
 
+// A restore of the whole home folder takes the trace with it, so there is a spare. Each start renews that, since the
+// system clears it in time.
 void StateTrace::note_replacements(const trust::SharedRecords& records) {
-  if (records->basis().replacements > noted_->basis().replacements &&
-      disk::make_folders(disk_, disk::parent_of(path_)) &&
-      disk::replace_file(disk_, rules_path_, records->book(trust::Part::rules).entries(), disk::Access::create_private))
-    noted_ = records;
+  const std::uint32_t count = records->basis().replacements;
+  if (count < noted_->basis().replacements) return;
+  const ByteView rules = records->book(trust::Part::rules).entries();
+  if (count > std::exchange(in_spare_, count)) {
+    const host::SpareNote spare(rules_path_, ::geteuid());
+    spare.remove();
+    spare.append(rules);
+  }
+  if (count > in_trace_ && disk::make_folders(disk_, disk::parent_of(path_)) &&
+      disk::replace_file(disk_, rules_path_, rules, disk::Access::create_private))
+    in_trace_ = count;
 }
 
 }  // namespace kestrel::cli

@@ -24,9 +24,12 @@ class StateTrace {
   void note_replacements(const trust::SharedRecords& records);
 
  private:
+  trust::SharedRecords with_rules_at(const std::string& path, trust::SharedRecords records);
+
   host::PosixFileSystem disk_;
   std::string state_, path_, rules_path_;
-  trust::SharedRecords noted_;
+  trust::SharedRecords noted_;                 // before this start
+  std::uint32_t in_trace_ = 0, in_spare_ = 0;  // the replacements that this start has written
   std::optional<Bytes> note_;
   bool has_had_any_ = false, had_only_dropped_ = false, was_wiped_ = false;
 };

@@ -10,7 +10,7 @@ namespace {
 
 bool may_have_no_room_for(const bundle::Head& head, const records::Publication& own) {
   if (own.damaged || own.inferred || head.number <= own.number || !own.is_covered_by(head)) return false;
-  const auto& [marks, handovers, outdated] = head.ancestry;
+  const auto& [marks, handovers, outdated, nearest] = head.ancestry;
   if (!own.repeated) return marks.size() == bundle::kAncestorsMax;
   return own.repeat() && (outdated.size() == bundle::kOutdatedMax || handovers.size() == bundle::kHandoversMax);
 }

@@ -91,16 +91,19 @@ bundle::Ancestry Lineage::next_ancestry() const {
   for (const bundle::SignedHead& other : standing().subspan(1)) {
     if (bundle::was_signed_without(*newest_, other)) repeats.push_back(mark_of(other.id()));
   }
-  return (*newest_)->ancestry.after(newest_->id(), repeats, passed);
+  bundle::Ancestry next = (*newest_)->ancestry.after(newest_->id(), repeats, passed);
+  if (request_.leaves_notes) next.nearest.emplace(next.nearest.begin(), newest_->short_id(), (*newest_)->number);
+  next.nearest.resize(std::min(next.nearest.size(), bundle::kNearestMax));
+  return next;
 }
 
 std::vector<Mark> Lineage::earlier_contents() const {
   std::vector<Mark> marks;
   const auto add = [&](const Mark& mark) {
-    if (marks.size() < bundle::kEarlierContentsMax && std::ranges::count(marks, mark) == 0) marks.push_back(mark);
+    if (marks.size() < bundle::kAncestorsMax && std::ranges::count(marks, mark) == 0) marks.push_back(mark);
   };
   for (const bundle::SignedHead& head : standing()) {
-    if (!head->withdrawn) add(head->content_mark());
+    if (!head->withdrawn) add(head->content_marks().front());
     std::ranges::for_each(head->earlier_contents, add);
   }
   return marks;

@@ -26,6 +26,8 @@ class Lineage {
   struct Indexed {
     bundle::SignedHead head;
     bundle::Index index;
+
+    [[nodiscard]] crypto::Hashing hashing() const { return head->withdrawn ? head->earlier_hashing : index.hashing(); }
   };
   [[nodiscard]] std::optional<Indexed> newest_indexed() const;
   // The newest first. All but the last are for some machines only, and the last may be too.

@@ -65,6 +65,22 @@ crypto::Hash method_of(const PublishRequest& request) {
   return crypto::hmac(request.key, facts);
 }
 
+bundle::Ancestry::Mark files_mark(const bundle::Index& index) {
+  crypto::Hasher hasher;
+  Bytes facts;
+  for (std::uint32_t at = 0; const bundle::Entry& entry : index.tree.entries()) {
+    facts = {static_cast<std::uint8_t>(entry.kind), static_cast<std::uint8_t>(entry.executable)};
+    Writer out(facts);
+    out.varint(entry.parent);
+    out.varint(entry.size);
+    out.sized(as_bytes(entry.name));
+    out.sized(as_bytes(index.tree.target(at++)));
+    hasher.update(facts);
+  }
+  for (const bundle::Segment& segment : index.segments) hasher.update(segment.plain.hash);
+  return bundle::Ancestry::mark_of(hasher.finish());
+}
+
 // Hashes the input, copies it to the draft if there is one, and searches those same bytes for secrets.
 Result<bundle::Built> read_input(disk::FileSystem& disk, const PublishRequest& request, Input input,
                                  bundle::BuildOptions options, const Memo& memo, std::optional<SnapshotDraft>& draft) {
@@ -92,6 +108,7 @@ Result<bundle::Built> read_input(disk::FileSystem& disk, const PublishRequest& r
   bundle::Built built = KESTREL_TRY(bundle::build_version(disk, input.top, std::move(input.scan), options));
   KESTREL_TRY(check_still_as_read(disk, input.top, built.index, spared, options.parallel));
   built.head.is_private = !input.first_private.empty();
+  if (request.leaves_notes) built.head.files_mark = files_mark(built.index);
   if (draft)
     draft->finish(std::bind_front(bundle::read_stream, std::ref(disk), input.top, std::cref(built.index.tree)));
   return built;
@@ -215,7 +232,7 @@ Status check_undoes_nothing(const Lineage& lineage, const PublishRequest& reques
   for (const bundle::SignedHead& head : lineage.standing()) {
     if (!head.is_trusted() || (!head->withdrawn && head->restores == 0)) continue;
     const std::string_view undone = head->withdrawn ? "withdrawn" : "rolled back";
-    if (request.unattended && head->takes_back(next.content_mark())) {
+    if (request.unattended && head->takes_back(next)) {
       return failure(Error::Kind::bad_input,
                      "these very files were {} by {} v{}, so nothing is signed. Correct them first. If you do mean to "
                      "send them again, publish them without --push",
@@ -297,7 +314,7 @@ Result<Published> publish(disk::FileSystem& disk, const PublishRequest& request,
   Novelty novelty;
   if (old) {
     if (options.previous_target == 0) options.previous_target = old->index.segment_target;
-    if (request.restores == 0) options.hashing = old->index.hashing();  // another would share no segment with it
+    if (request.restores == 0) options.hashing = old->hashing();  // another would share no segment with it
     if (options.hashing == old->index.hashing())
       memo.load(disk, memo_path(lineage, request.name), old->head, old->index);
     novelty = Novelty(old->index, memo.take_chunks());
@@ -389,7 +406,7 @@ Result<Published> withdraw(disk::FileSystem& disk, const PublishRequest& request
   empty.head.withdrawn = true;
   const std::string top = KESTREL_TRY(disk.resolve(request.dry_run ? "/" : lineage.own_file("")));  // it is never read
   const std::optional<Lineage::Indexed> old = lineage.newest_indexed();
-  if (old) empty.head.earlier_target = old->index.segment_target;
+  if (old) empty.head.earlier_target = old->index.segment_target, empty.head.earlier_hashing = old->hashing();
   Published published = KESTREL_TRY(describe(disk, request, top, empty.index, old));
   if (newest) published.previous_number = (*newest)->number;
   const bool unchanged =

@@ -46,6 +46,7 @@ struct PublishRequest {
   std::function<Time()> clock;  // limits how long a version waits for its patch
   bool allow_shrink = false;    // signs even a version that drops most of the one before
   bool unattended = false;      // refuses the files that a rollback or a withdrawal has taken back
+  bool leaves_notes = false;    // in the head, for later commands: its files' mark, and its nearest ancestors
   bool is_visitor = false;      // its peer leaves with the command, and its state folder may too
   bool snapshot = false;        // keeps one if it fits. See records/snapshot.hpp
   std::uint64_t restores = 0;   // for the head. roll_back() sets it

@@ -1,5 +1,7 @@
 #include "store/records/trust_files.hpp"
 
+#include <bit>
+
 #include "store/records/paths.hpp"
 #include "store/records/records.hpp"
 #include "store/records/state_folder.hpp"
@@ -10,7 +12,7 @@ namespace {
 constexpr std::string_view kMachinesLine = "kestrel machines 1\n";
 constexpr const char *kVoidedSuffix = ".voided", *kOwnSuffix = ".revoked", *kListedSuffix = ".listed";
 constexpr std::size_t kRoomBytes = 512 << 10;  // enough to list 5,000 members three times over
-constexpr std::uint64_t kFreeForRoomMin = 16 * kRoomBytes;
+constexpr std::size_t kRoomBytesMin = 4 << 10, kFreePerRoomByte = 16;
 
 std::string room_path(const std::string& state) { return disk::join(state, "room-for-trust"); }
 
@@ -20,7 +22,8 @@ Status save_in_room(disk::FileSystem& disk, const std::string& state, ByteView r
   Writer(bytes).fixed(static_cast<std::uint32_t>(records.size()));
   Writer(bytes).raw(records);
   const auto file = KESTREL_TRY(disk.open(room_path(state), disk::Access::write));
-  if (bytes.size() > kRoomBytes) return failure(Error::Kind::no_space, "the trust records have outgrown their room");
+  if (bytes.size() > KESTREL_TRY(disk.stat(room_path(state))).size)
+    return failure(Error::Kind::no_space, "the trust records have outgrown their room");
   KESTREL_TRY(file->write(0, bytes));
   return file->sync();
 }
@@ -172,8 +175,14 @@ Status save_trust(disk::FileSystem& disk, const std::string& state, const trust:
 }
 
 void set_room_aside_for_trust(disk::FileSystem& disk, const std::string& state) {
-  if (!disk.stat(room_path(state)) && disk.free_bytes(state).value_or(0) >= kFreeForRoomMin)
-    std::ignore = disk::replace_file(disk, room_path(state), Bytes(kRoomBytes), disk::Access::create_private);
+  const std::uint64_t affordable = std::bit_floor(disk.free_bytes(state).value_or(0) / kFreePerRoomByte);
+  const std::size_t size = std::clamp<std::uint64_t>(affordable, kRoomBytesMin, kRoomBytes);
+  const std::uint64_t had = disk.stat(room_path(state)).value_or(disk::Stat{}).size;
+  if (had >= size) return;
+  Result<Bytes> bytes = had > 0 ? disk::read_file(disk, room_path(state), size) : Bytes(sizeof(std::uint32_t));
+  if (!bytes) return;
+  bytes->resize(size, 0xff);  // a sparse copy would make a hole of zeros
+  std::ignore = disk::replace_file(disk, room_path(state), *bytes, disk::Access::create_private);
 }
 
 VoidedRevocations find_voided_revocations(disk::FileSystem& disk, const std::string& state,

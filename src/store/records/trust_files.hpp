@@ -35,7 +35,7 @@ bool is_trust_file_damaged(disk::FileSystem& disk, const std::string& path, cons
 trust::SharedRecords take_over_trust(disk::FileSystem& disk, const std::string& state, trust::SharedRecords known);
 // If TrustFile::heard cannot be saved, the records go into the room that was set aside, where read_trust() finds them.
 Status save_trust(disk::FileSystem& disk, const std::string& state, const trust::Records& records, TrustFile file);
-// For whoever has locked the state folder. It does nothing on a disk that is nearly full.
+// For whoever has locked the state folder. It takes less on a disk that is nearly full, and the rest later.
 void set_room_aside_for_trust(disk::FileSystem& disk, const std::string& state);
 
 // A replacement voids the old key's revocations, and repeats only those that it has heard of. These are the others that
