@@ -12,7 +12,8 @@ and has been neither a later version nor another bundle, or if it is akin to non
 **Cost.** In a fleet that has ever withdrawn anything, a seed that is akin to nothing prevents a go until it is removed or no longer given. So does an inexact seed of a bundle that was withdrawn and published again.
 A sound seed draws that warning until its index has come, so `--exit-when-complete` waits 10 s before it gives up over withdrawn files.
 
-**Still open.** An encrypted export that is given as a seed is not named, nor is an unknown seed that hangs at the start.
+**Two kinds were left out at first:** an encrypted export, and a seed that hung at the start. Now every seed is noted. An export's label says which version it is. A seed that hung and is akin to nothing is never looked at,
+since that would hang the withdrawal. It prevents a go until the peer starts with it answering, or without it. Both tests in `test_unknown_files_at_a_withdrawal.py` were expected failures before.
 
 **Test.** `tests/system/test_withdrawn_seeds.py`.
 
@@ -20,4 +21,4 @@ A sound seed draws that warning until its index has come, so `--exit-when-comple
 To clear a seed that was once compared with the withdrawn version, or by a sample of names in the withdrawal, would leave those under a go. Only its content could tell,
 and a withdrawal removes the index for that. Neither was built.
 
-**Expected to fail:** `test_unknown_files_at_a_withdrawal.py`, for the export, the seed that hangs, and the false alarm.
+**Expected to fail:** `test_unknown_files_at_a_withdrawal.py`, for the false alarm.

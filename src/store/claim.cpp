@@ -80,12 +80,10 @@ Status resolve_paths(disk::FileSystem& disk, Config& config, const std::optional
   return {};
 }
 
-// Those that answer, and are no encrypted exports.
-std::vector<std::string> plain_seeds(const Config& config) {
-  std::vector<std::string> seeds = config.seed_from;
-  for (const std::string& seed : config.hung_seeds) std::erase(seeds, seed);
-  for (const bundle::LocalCopy& copy : config.sealed_seeds) std::erase(seeds, copy.top);
-  return seeds;
+void note_seeds(disk::FileSystem& disk, const Config& config) {
+  std::ignore = records::note_given_seeds(disk, config.state, config.seed_from, config.hung_seeds);
+  for (const SealedSeed& seed : config.sealed_seeds)
+    std::ignore = records::note_used_seed(disk, config.state, seed.name, seed.copy.top, seed.number);
 }
 
 Result<std::unique_ptr<disk::File>> take_out(disk::FileSystem& disk, const std::string& out) {
@@ -201,7 +199,7 @@ Result<Claim> Claim::take(disk::FileSystem& disk, Config& config) {
   if (config.only_name.empty()) claim.identity_ = KESTREL_TRY(load_identity(disk, config));
   if (config.only_name.empty() && !config.visits) {
     std::ignore = records::note_last_links(disk, config.state, config.links);
-    std::ignore = records::note_given_seeds(disk, config.state, plain_seeds(config));
+    note_seeds(disk, config);
   }
   claim.drive_->note_identity();
   // A drive that has the state folder too takes this record with it.

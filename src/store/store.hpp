@@ -45,6 +45,13 @@ struct PatchBase {
   patch::ReadAt read;
 };
 
+// A seed that is an encrypted export.
+struct SealedSeed {
+  std::string name;
+  std::uint64_t number = 0;
+  bundle::LocalCopy copy;  // how to read it
+};
+
 struct Config {
   std::string state;  // both folders are made if missing
   std::string out;
@@ -58,8 +65,7 @@ struct Config {
   // Where `out` seems to be, if it did not answer just now. It is then claimed only when it is first used.
   std::optional<DriveRecord> hung_out;
   std::vector<std::string> hung_seeds;  // where those seem to be that did not answer just now. They join `seed_from`
-  // How to read those seeds whose files do not hold their plain bytes.
-  std::vector<bundle::LocalCopy> sealed_seeds;
+  std::vector<SealedSeed> sealed_seeds;
   std::map<VersionId, PatchBase> other_bases;   // that this machine does not have, as on a stick
   bundle::Guard seed_guard;                     // without one, a seed that hangs while it is read holds up that bundle
   std::shared_ptr<disk::FileSystem> seed_disk;  // comes with the guard, for tasks that may outlast the store

@@ -149,7 +149,7 @@ TEST_F(SealedStick, AsASeedItGivesItsPlainBytes) {
   unseal_seeds(disk, fleet(), config);
   ASSERT_EQ(config.sealed_seeds.size(), 1);
   Bytes north(500'000);
-  config.sealed_seeds[0].read(index().tree.entries()[*index().tree.find("maps/north")].offset, north);
+  config.sealed_seeds[0].copy.read(index().tree.entries()[*index().tree.find("maps/north")].offset, north);
   EXPECT_EQ(north, disk.get("/in/maps/north"));
 }
 

@@ -1,5 +1,7 @@
 """After a withdrawal, files that the peer did not install prevent a go if they are that bundle's, and only then."""
 
+import shutil
+
 import pytest
 from harness import expect, kestrel, known_bug, wait_until, write_random, write_tree
 from operating import gives_a_go, run_on
@@ -23,7 +25,6 @@ def has_a_go(office, laptop):
     return not problem_after_withdrawal(laptop) and gives_a_go(office, *BOTH)
 
 
-@known_bug("an export that is given as a seed is not named after a withdrawal")
 def test_an_export_that_is_a_seed_prevents_a_go(fleet, office, tmp_path):
     kestrel("export", tmp_path / "stick", *office.places[:6])
     [export] = tmp_path.glob("stick/maps-v1*")
@@ -31,16 +32,29 @@ def test_an_export_that_is_a_seed_prevents_a_go(fleet, office, tmp_path):
     laptop.wait_for("complete", name="maps")
     run_on(office, "withdraw", "maps")
     wait_until(lambda: laptop.events("withdrawn") or str(export) in str(laptop.status()), "the withdrawal")
-    expect(not (laptop.events("withdrawn") and gives_a_go(office, *BOTH)), "the withdrawn files stay under a go")
+    assert not laptop.events("withdrawn")
+    shutil.rmtree(export)
+    assert gives_a_go(office, *BOTH)
 
 
-@known_bug("a seed that hangs at the first start is not named after a withdrawal")
+def test_an_export_of_another_bundle_prevents_none(fleet, office, tmp_path):
+    kestrel("export", tmp_path / "stick", *office.places[:6])
+    [export] = tmp_path.glob("stick/orders-v1*")
+    laptop = fleet.machine().start("--seed-from", export, peers=[office])
+    laptop.wait_for("complete", name="maps")
+    run_on(office, "withdraw", "maps")
+    assert has_a_go(office, laptop)
+
+
 def test_a_seed_that_hangs_at_the_start_is_named(fleet, share, tmp_path):
     office, seed = fleet.source(write_tree(tmp_path / "v1")), write_tree(share / "maps")
     run_on(office, "withdraw", "maps")
     share.with_suffix(".away").touch()
     laptop = fleet.machine().start("--seed-from", seed, peers=[office], env=with_share(share))
-    expect(str(seed) in problem_after_withdrawal(laptop), "the withdrawal is called done")
+    wait_until(lambda: laptop.events("withdrawn") or f'{seed}" did not' in str(laptop.status()), "the withdrawal")
+    assert not laptop.events("withdrawn")
+    laptop.stop()
+    laptop.start(peers=[office]).wait_for("withdrawn")
 
 
 @known_bug("after a withdrawal, a seed that is like no bundle is taken for the withdrawn one")

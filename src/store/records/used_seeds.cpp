@@ -42,9 +42,11 @@ Status note_used_seed(disk::FileSystem& disk, const std::string& state, const st
   return save(disk, state, name, seeds);
 }
 
-Status note_given_seeds(disk::FileSystem& disk, const std::string& state, std::span<const std::string> paths) {
+Status note_given_seeds(disk::FileSystem& disk, const std::string& state, std::span<const std::string> paths,
+                        std::span<const std::string> hung) {
   Seeds seeds;
   for (const std::string& path : paths) seeds[path] = 0;
+  for (const std::string& path : hung) seeds[path] = kSeedHung;
   return save(disk, state, "", seeds);
 }
 

@@ -168,6 +168,12 @@ WithdrawnFiles find_withdrawn_files(disk::FileSystem& disk, const std::string& s
     if (ledger->place == Place::seed && ledger->publisher == fleet) seeds.emplace(ledger->path, ledger->head->number);
   }
   for (const auto& [seed, number] : seeds) {
+    if (number == kSeedHung && result.below > 0) {
+      result.none = failure(Error::Kind::exists,
+                            "a version of {} has been withdrawn, and the seed {} did not answer, so it may have its "
+                            "files. That prevents a go. Restart the peer once the seed answers, or without it",
+                            head->name, bundle::shown(seed));
+    }
     if (number >= result.below || std::ranges::count(places, seed) > 0 || trees.has(seed)) continue;
     const Result<bool> left = has_files(disk, seed);
     if (!left) result.none = tl::unexpected(left.error());

@@ -26,8 +26,8 @@ Remark hung_copy_remark(const std::string& top) {
 std::vector<bundle::LocalCopy> all_copies(const Context& context, const bundle::Head& head, const Location& location,
                                           const Bitmap& held, std::vector<bundle::LocalCopy> copies) {
   const Config& config = context.config;
-  for (const bundle::LocalCopy& seed : config.sealed_seeds) {
-    std::ranges::replace(copies, seed.top, seed, &bundle::LocalCopy::top);
+  for (const SealedSeed& seed : config.sealed_seeds) {
+    std::ranges::replace(copies, seed.copy.top, seed.copy, &bundle::LocalCopy::top);
   }
   for (bundle::LocalCopy& copy : copies) {
     const bool is_seed = std::ranges::count(config.seed_from, copy.top) > 0;

@@ -17,10 +17,12 @@ void unseal_seeds(disk::FileSystem& disk, const FleetKeys& fleet, store::Config&
     bundle::PlainStream stream(*index, [&disk, seed, label, index](std::uint32_t segment) {
       return Parcel(disk, seed, *label).read_segment(*index, segment);
     });
-    config.sealed_seeds.push_back({.top = seed,
-                                   .index = index,
-                                   .held = label->update ? std::optional(label->update->segments) : std::nullopt,
-                                   .read = std::move(stream)});
+    config.sealed_seeds.push_back({label->head->name,
+                                   label->head->number,
+                                   {.top = seed,
+                                    .index = index,
+                                    .held = label->update ? std::optional(label->update->segments) : std::nullopt,
+                                    .read = std::move(stream)}});
   }
 }
 
