@@ -10,4 +10,4 @@
 
 **No fix is possible** once the machine has restarted and the disk works again: every byte is then as on a machine that never heard. That keeps its expected failure. A disk that opens files and only fails the writes is not probed, since that would take a write.
 
-**Expected to fail:** `test_true_reports.py`. This doubt makes `export` say "A bundle is not exported", though it has written every one.
+This doubt made `export` say "A bundle is not exported", though it had written every one. It now says that the export may lack something, and why. The test is in `test_true_reports.py`.

@@ -8,6 +8,6 @@
 
 **Test.** `tests/system/test_own_word.py`.
 
-**Cost.** None. `status` still has no line for it.
+**Cost.** None.
 
-**Expected to fail:** `test_true_reports.py`, for that line.
+**`status`** at first said nothing of it. The running peer now tells it, and it gives that as the reason for no go. The test is in `test_true_reports.py`, and was an expected failure before.

@@ -16,7 +16,6 @@ from watching import by_name, join, own_cache  # noqa: F401
 WITH_ANY_CODE = ["sh", "-c", '"$@"; :', "-"]
 
 
-@known_bug("status has no line for a clone")
 def test_status_says_that_a_machine_is_a_clone(fleet, office):
     first, second = join(fleet, office, "first"), fleet.machine("second")
     first.wait_for("complete")
@@ -30,7 +29,7 @@ def test_status_says_that_a_machine_is_a_clone(fleet, office):
 
     wait_until(is_known, "the clone to say so")
     said = run_on(second, "status", under=WITH_ANY_CODE)
-    expect(any(word in said.stdout + said.stderr for word in ("clone", "identity")), "it says nothing of that")
+    assert "no go: two machines have run with its key" in said.stdout
 
 
 @known_bug("a peer gives up its state folder while it starts again for a new site or only")
@@ -60,7 +59,6 @@ def test_set_lists_no_setting_that_reaches_nobody_without_saying_so(fleet, offic
     assert run_on(office, "set").stdout.count("down=") == 1
 
 
-@known_bug("export from a read-only state folder says that a bundle is not exported")
 def test_an_export_from_a_read_only_state_folder_is_called_one(fleet, tmp_path):
     office, laptop = fleet.machine(), fleet.machine()
     signed = publish(office, 1)
@@ -70,7 +68,8 @@ def test_an_export_from_a_read_only_state_folder_is_called_one(fleet, tmp_path):
     said = run_on(office, "export", tmp_path / "stick", under=[*WITH_ANY_CODE, *WITHOUT_OVERRIDE])
     kestrel("import", tmp_path / "stick", *laptop.places)
     assert (laptop.out / "maps").read_bytes() == signed.read_bytes()
-    expect("not exported" not in said.stdout + said.stderr, "the stick is sound")
+    assert "not exported" not in said.stdout + said.stderr
+    assert "a newer version may not be on record" in said.stderr
 
 
 def test_a_build_server_can_be_revoked_by_name_after_pushes_from_new_state_folders(fleet, office, tmp_path):

@@ -53,7 +53,8 @@ class Init final : public Command {
                   fmt::format("Created fleet {}.", fleet.fingerprint()));
     screen.say(fmt::format("  {} signs bundles: keep it here, and keep a backup.", key_path));
     screen.say(fmt::format("  {} replaces a stolen key: move it off this machine, to a safe place.", recovery_path));
-    screen.say(fmt::format("  {} lets a machine join: copy it to each one.", fleet_path));
+    screen.say(fmt::format("  {} lets a machine join: install it on each one, this one too, and start their peers.",
+                           fleet_path));
     screen.say(fmt::format("Next: kestrel publish PATH --name NAME --fleet {}", fleet_path));
     return Exit::done;
   }

@@ -17,6 +17,7 @@
 #include "bundle/audience.hpp"
 #include "bundle/names.hpp"
 #include "bundle/target.hpp"
+#include "fleet/verdict/causes.hpp"
 #include "store/records/leftovers.hpp"
 #include "store/records/pointer.hpp"
 #include "store/records/protests.hpp"
@@ -39,7 +40,7 @@ struct Peer {
   LastContact contact;
   host::control::Causes causes;
   CastReport casts;
-  bool answers = false;
+  bool answers = false, cloned = false;
 
   [[nodiscard]] bool in_touch() const { return answers && contact.in_touch; }
   [[nodiscard]] JsonFields after(JsonFields fields, const std::string& bundle) const {
@@ -78,8 +79,12 @@ Peer describe_peer(disk::FileSystem& disk, const std::string& state) {
   LastContact contact = LastContact::read(disk, state);
   if (const auto said = status ? status->contact : std::nullopt)
     contact = {said->in_touch, said->unix_s > 0 ? said->unix_s : contact.unix_s};
-  return {records::peer_is_running(disk, state), contact, causes.value_or(control::Causes{}),
-          CastReport(casts.value_or(control::CastStatus{})), status.has_value()};
+  return {records::peer_is_running(disk, state),
+          contact,
+          causes.value_or(control::Causes{}),
+          CastReport(casts.value_or(control::CastStatus{})),
+          status.has_value(),
+          status && status->cloned};
 }
 
 // The records go first, since they name the path and the error. Empty if nothing holds it up.
@@ -326,7 +331,8 @@ class ShowStatus final : public Command {
       if (peer.running && newest.head->withdrawn && !newest.complete && newest.problem.empty())
         withdrawn[newest.head->name] = "the peer is removing its files";
       show(screen, bundle,
-           obstacle_text(disk, state_, bundle.newest, report, publications, withdrawn[bundle.newest.head->name]),
+           peer.cloned ? std::string(verdict::kClonedText)
+                       : obstacle_text(disk, state_, newest, report, publications, withdrawn[newest.head->name]),
            leftovers.value_or(Leftovers{}), peer);
     }
     const std::vector<records::DamagedRecord> damaged = damaged_or_lost(report, publications);

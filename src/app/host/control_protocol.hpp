@@ -114,9 +114,11 @@ struct PeerStatus {
   std::uint32_t neighbours = 0;
   std::vector<Version> versions;
   std::optional<Contact> contact;  // earlier releases do not say
+  bool cloned = false;
   void lay_out(Codec& io) {
     io.varint(neighbours).list(versions);
     if (io.has_more(contact.has_value())) io.part(contact ? *contact : contact.emplace());
+    if (io.has_more(contact && cloned)) io.varint(cloned);
   }
   bool operator==(const PeerStatus&) const = default;
 };

@@ -27,7 +27,7 @@ Result<Answer> on_loop(const PostToLoop& post, const std::function<Result<Answer
 
 Answer status_of(const std::string& name, const std::function<Contact()>& contact, node::Node& node, Time now) {
   const node::NodeStatus status = node.status(now);
-  PeerStatus answer{.neighbours = status.neighbours, .contact = contact()};
+  PeerStatus answer{.neighbours = status.neighbours, .contact = contact(), .cloned = status.cloned};
   for (const node::BundleStatus& bundle : status.bundles) {
     if (!name.empty() && bundle.head->name != name) continue;
     answer.versions.push_back({to_bytes(bundle.head.bytes()), bundle.phase, bundle.saved_bytes, bundle.decoded_bytes});

@@ -18,7 +18,7 @@ constexpr int kHopsMax = 8;
 std::string_view advice_for(State state) {
   switch (state) {
     case State::cloned:
-      return "two machines have run with its key. On each, stop the peer, delete STATE/identity, and start it";
+      return std::string(kClonedText);
     case State::silent:
       return "it does not answer. Check its power and its link";
     case State::paused:

@@ -5,6 +5,9 @@
 
 namespace kestrel::verdict {
 
+constexpr std::string_view kClonedText =
+    "two machines have run with its key. On each, stop the peer, delete STATE/identity, and start it";
+
 // Fills in each peer's gateway and cause. One peer can be the cause of another's pace, so give it those that are not
 // judged too.
 void explain(std::vector<Peer>& peers);

@@ -294,7 +294,8 @@ Result<Outcome> export_bundles(disk::FileSystem& disk, const ExportRequest& requ
   for (const records::DamagedRecord& record : report.damaged) {
     outcome.failed.push_back(
         {Error::Kind::damaged,
-         fmt::format("{} is not exported: {}", record.name.empty() ? "A bundle" : record.name, record.problem)});
+         fmt::format("{}: {}", record.name.empty() ? "the export may lack something" : record.name + " is not exported",
+                     record.problem)});
   }
   std::vector<std::unique_ptr<Berth>> all;
   for (records::BundleStatus status : report.bundles) {
