@@ -4,7 +4,6 @@ namespace kestrel::census {
 namespace {
 
 constexpr Duration kAbsentFor = 24h;
-constexpr Duration kAgesDifferBy = 2min;  // between the keepers of a peer. By more, it had come back and gone again
 
 constexpr std::size_t kCardsPerRound = 4, kCardsAtLeaving = 32, kHeirs = 3;
 constexpr int kTriesAtLeaving = 4;  // no receipt is waited for

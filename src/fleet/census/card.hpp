@@ -22,6 +22,9 @@ struct Entry {
   std::optional<Time> gone_since;  // when this source last heard of the peer, once it no longer does
 };
 
+// The keepers of a peer may differ so much on that. By more, it had come back and gone again.
+constexpr Duration kAgesDifferBy = 2min;
+
 // How long ago that was, in the whole seconds in which it is sent and saved.
 [[nodiscard]] std::uint32_t seconds_gone(Time now, const Entry& entry);
 

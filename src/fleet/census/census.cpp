@@ -39,10 +39,12 @@ Census::Census(link::Endpoint& endpoint, const link::EndpointConfig& config, Sam
       signer_(endpoint.id(), config, lineage, static_cast<std::uint32_t>(neighbours_.random().next())),
       told_lineage_(std::move(lineage)),
       id_(endpoint.id()),
-      keepers_(neighbours_, touch_, sampler_ != nullptr,
-               [this](Time now, const Entry& entry) {
-                 for (auto& [watch, tree] : trees_) tree.vouch(now, entry);
-               }),
+      keepers_(
+          neighbours_, touch_, sampler_ != nullptr,
+          [this](Time now, const Entry& entry) {
+            for (auto& [watch, tree] : trees_) tree.vouch(now, entry, touch_.is_anchor());
+          },
+          [this](const Bytes& card) { return roster_.authentic(card); }),
       roster_(static_cast<std::uint32_t>(freshness(config)), sampler_ == nullptr, config.cryptography) {}
 
 void Census::on_connected(Time now, link::ConnectionId connection) {
@@ -80,6 +82,7 @@ void Census::on_message(Time now, link::ConnectionId connection, ByteView messag
                                std::holds_alternative<Handover>(*decoded) || std::holds_alternative<Seek>(*decoded);
   if (!open_to_callers && !neighbours_.contains(connection)) return;
   std::visit(Overloaded{[&](const Deposit& deposit) {
+                          if (!roster_.authentic(*deposit.card)) return;
                           show_listener(*deposit.card);
                           keepers_.on(now, connection, deposit);
                           if (!deposit.leaving) want_list(now, connection, *deposit.card, &PeerStatus::hides_own);
@@ -351,7 +354,7 @@ void Census::plant(Time now, const Offer& first, Roster* roster) {
   signer_.renew();
   if (sampler_ && !witnesses_.role().visits) looks_.ask(first.challenge.watcher);
   if (sampler_) sample(now);
-  for (const Entry& entry : keepers_.absent(now)) tree.vouch(now, entry);
+  for (const Entry& entry : keepers_.absent(now)) tree.vouch(now, entry, touch_.is_anchor());
 }
 
 void Census::fell(Time now, WatchId watch) {
@@ -413,9 +416,11 @@ void Census::settle(Time now) {
   // A peer that is alone is a witness itself. An onlooker knows nothing until it has reached one, and nor does a peer
   // whose neighbours will not take part.
   if (!tree.caught_up(now)) watching_->behind_at = now;
+  if (tree.lacks_cards()) watching_->lacked_at = now;
   if (((!sampler_ || has_live_neighbour(now)) && !tree.has_children()) || now - watching_->behind_at < kWholeFor)
     return;
-  if (now - watching_->calm_at < kMusterTime) return;
+  // The last card that came may name a list that has yet to be asked for.
+  if (now - watching_->calm_at < kMusterTime || now - watching_->lacked_at <= kHeartbeat) return;
   // The median, since each lost copy of a handshake adds to its time.
   std::vector<Duration> rtts{Duration{}};
   for (const link::ConnectionId connection : neighbours_.all()) rtts.push_back(neighbours_.remote(connection).rtt);
@@ -439,9 +444,10 @@ void Census::on(Time now, link::ConnectionId from, const HeadRequest& request) {
 }
 
 View Census::view(Time now) const {
-  View view{.rows = roster_.rows(now),
-            .settled = watching_ && watching_->settled && !was_paused(now),
-            .reached = watching_ && trees_.at(watching_->watch).has_children()};
+  View view{
+      .rows = roster_.rows(now),
+      .settled = watching_ && watching_->settled && !was_paused(now) && !trees_.at(watching_->watch).lacks_cards(),
+      .reached = watching_ && trees_.at(watching_->watch).has_children()};
   view.refused = watching_ && !view.reached && has_live_neighbour(now);
   view.overdue = watching_ && !watching_->settled && !was_paused(now) &&
                  now - watching_->since > kCountLimit + kCountLimitPerRow * static_cast<int>(view.rows.size());

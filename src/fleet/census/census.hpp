@@ -161,6 +161,7 @@ class Census {
     Time since, until, polled_at;
     std::optional<Time> reached_at;
     Time behind_at = kLongAgo;  // when entries were last outstanding
+    Time lacked_at = kLongAgo;  // and when a card was that had been mentioned
     bool settled = false, calm = false;
     std::size_t keys = 0;
     Time troubled_at = kLongAgo, calm_at = kLongAgo;

@@ -260,7 +260,9 @@ Bytes Keepers::save(Time now) const {
 }
 
 void Keepers::restore(Time now, ByteView saved, Duration elapsed) {
-  for (const Saved::Item& item : Saved::parse(now, saved, elapsed).items) absentees_.add(item.entry);
+  for (const Saved::Item& item : Saved::parse(now, saved, elapsed).items) {
+    if (is_authentic_(*item.entry.card)) absentees_.add(item.entry);
+  }
 }
 
 }  // namespace kestrel::census

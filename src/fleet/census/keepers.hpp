@@ -13,13 +13,15 @@ class Keepers {
  public:
   // Gets the gone entry of a neighbour that has stopped or fallen silent, or has just lost a copy.
   using Vouch = std::function<void(Time now, const Entry& entry)>;
+  using IsAuthentic = std::function<bool(const Bytes& card)>;
 
   // An onlooker does not stay, so it keeps nothing for others.
-  Keepers(Neighbours& neighbours, const Touch& touch, bool keeps, Vouch vouch)
+  Keepers(Neighbours& neighbours, const Touch& touch, bool keeps, Vouch vouch, IsAuthentic is_authentic)
       : neighbours_(neighbours),
         touch_(touch),
         keeps_(keeps),
         vouch_(std::move(vouch)),
+        is_authentic_(std::move(is_authentic)),
         absentees_(neighbours, touch) {}
 
   void set_own(SharedBytes card);
@@ -36,9 +38,9 @@ class Keepers {
 
   void on_connected(Time now, link::ConnectionId connection);
   void on_closed(Time now, link::ConnectionId connection);
-  void on(Time now, link::ConnectionId from, const Deposit& deposit);
   void on(Time now, link::ConnectionId from, const Receipt& receipt);
-  // Requires that its card is authentic.
+  // These two require that the card is authentic. A count would wait in vain for any other.
+  void on(Time now, link::ConnectionId from, const Deposit& deposit);
   void on(Time now, link::ConnectionId from, const Handover& handover);
   void on(Time now, link::ConnectionId from, const HandoverReceipt& receipt);
   Time poll(Time now);
@@ -86,6 +88,7 @@ class Keepers {
   const Touch& touch_;
   bool keeps_;
   Vouch vouch_;
+  IsAuthentic is_authentic_;
   Kept own_;
   std::map<link::ConnectionId, Keeper> keepers_;  // of this peer's card
   std::vector<link::ConnectionId> unwilling_;

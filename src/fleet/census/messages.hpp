@@ -15,6 +15,10 @@ using Slot = std::uint32_t;
 constexpr Slot kSlotsMax = 1 << 17;
 constexpr std::size_t kListPageBytes = 1024, kListPagesAskedMax = 48, kBackersMax = 4, kRunsMax = 96;
 
+// Enough of an id to tell it from any other.
+using KeyStart = std::array<std::uint8_t, 8>;
+constexpr std::size_t kKeysAskedMax = 128;
+
 // How good a way to the watcher is.
 struct Route {
   std::uint32_t beat = 0;  // the watcher counts these, one a second, and they pass down the tree
@@ -74,6 +78,12 @@ struct Ack {
   bool calm = false;          // the child may pause
   bool counted = false;       // the watcher has a whole count, so the child may move to a shorter way
   void lay_out(Codec& io);
+};
+// From parent to child: "Send the cards of these keys, which you have mentioned."
+struct CardRequest {
+  WatchId watch{};
+  std::vector<KeyStart> keys;
+  void lay_out(Codec& io) { io.fixed(watch).tail(keys, kKeysAskedMax); }
 };
 // "Keep my card, and speak for me if I fall silent."
 struct Deposit {
@@ -180,8 +190,9 @@ struct Bearing {
   void lay_out(Codec& io);
 };
 
-using Message = std::variant<Offer, Seek, Report, Ack, Deposit, Receipt, HandoverReceipt, ListRequest, ListPage,
-                             Question, Testimony, HeadRequest, HeadReply, Bearing, Handover, Refusal, Reminder>;
+using Message =
+    std::variant<Offer, Seek, Report, Ack, Deposit, Receipt, HandoverReceipt, ListRequest, ListPage, Question,
+                 Testimony, HeadRequest, HeadReply, Bearing, Handover, Refusal, Reminder, CardRequest>;
 
 constexpr std::uint32_t kAckWindow = 32;
 constexpr std::size_t kReportHeaderBytesMax = 24;

@@ -46,11 +46,12 @@ Challenge Roster::begin_watch() {
   return challenge_;
 }
 
-void Roster::put(Time now, Table& table, std::optional<Slot>& slot, const Entry& change) {
+std::optional<Card> Roster::put(Time now, Table& table, std::optional<Slot>& slot, const Entry& change) {
   if (change.card && !authentic(*change.card)) {
     // What follows in this slot is about the false card, not about the one before it.
     if (slot) table.release(*slot);
-    return slot.reset();
+    slot.reset();
+    return std::nullopt;
   }
   Entry entry = change;
   if (!change.gone_since) {
@@ -61,8 +62,21 @@ void Roster::put(Time now, Table& table, std::optional<Slot>& slot, const Entry&
     table.release(*slot);
     slot.reset();
   }
-  const auto card = entry.card ? Card::parse(*entry.card) : std::nullopt;
+  auto card = entry.card ? Card::parse(*entry.card) : std::nullopt;
   if (card) note(now, entry, *card, Origin::news);
+  return card;
+}
+
+bool Roster::take(const Mention& mention, Time gone_since) {
+  link::PeerId lowest{};
+  std::ranges::copy(mention.key, lowest.begin());
+  const auto found = known_.lower_bound(lowest);
+  if (found == known_.end() || !std::equal(mention.key.begin(), mention.key.end(), found->first.begin())) return false;
+  Known& known = found->second;
+  if (std::ranges::none_of(known.runs, [&](const Run& run) { return mention.is_covered_by(run.stamp); })) return false;
+  known.only_saved = false;
+  known.heard_at = std::max(known.heard_at, gone_since);
+  return true;
 }
 
 std::vector<SharedBytes> Roster::roll_call(Time now, const Table& table, Challenge challenge, bool all_heard) {

@@ -7,6 +7,7 @@
 #include <map>
 
 #include "fleet/census/lists.hpp"
+#include "fleet/census/mentions.hpp"
 #include "fleet/census/table.hpp"
 
 namespace kestrel::census {
@@ -20,8 +21,10 @@ class Roster {
 
   // Returns the challenge of a new watch, to which its beats add.
   Challenge begin_watch();
-  // Table::put for the watcher's own table, which keeps only authentic entries that are not gone.
-  void put(Time now, Table& table, std::optional<Slot>& slot, const Entry& change);
+  // Table::put for the watcher's own table, which keeps only authentic entries that are not gone. Returns the card.
+  std::optional<Card> put(Time now, Table& table, std::optional<Slot>& slot, const Entry& change);
+  // Returns whether it has a card that makes the mentioned one needless. If so, some peer has spoken for that key.
+  bool take(const Mention& mention, Time gone_since);
   // Notes that the peers in that table are still there, as of this challenge. Call each second. Returns the cards that
   // those peers have yet to be shown, since their own do not outdate them.
   // Unless `all_heard`, some of them may have gone during a pause, so none counts as having answered.

@@ -40,11 +40,12 @@ constexpr std::uint32_t kSmallGap = 32;
 // In each second, until the peer has answered. No hop repeats them, so the watcher sends enough for several that lose.
 constexpr std::size_t kRemindersMax = 16;
 constexpr int kReminderCopies = 4;
+constexpr int kRequestCopies = 3;  // at each hop
 
 // The grant for cards goes mostly to branches that have some still to send, or the last would trickle in.
 constexpr double kClaimOfOutstanding = 32;
-// A watcher grants at least so many times the cards that reach it, so a fast link is not held to a thin one's rate.
-constexpr double kWatcherGain = 2;
+// A parent grants at least so many times the cards that reach it, so a fast link is not held to a thin one's rate.
+constexpr double kGain = 2;
 
 double claim_of(const Inbox& inbox) { return inbox.entries() + 1 + kClaimOfOutstanding * inbox.outstanding(); }
 
@@ -73,7 +74,14 @@ void Tree::set_own(Time now, const Entry& entry, bool at_once) {
   send_at_once_ |= at_once;
 }
 
-void Tree::vouch(Time now, const Entry& entry) {
+// A count that has ended waits for nothing, so later news must not wait to be asked for.
+void Tree::vouch(Time now, const Entry& entry, bool is_anchor) {
+  if (roster_ != nullptr || counted_) return put_gone(now, entry);
+  if (is_anchor) put_gone(now, entry);
+  if (const auto mention = mentions_.add(entry)) put_gone(now, *mention);
+}
+
+void Tree::put_gone(Time now, const Entry& entry) {
   std::optional<Slot> slot;
   put(now)(slot, entry);
 }
@@ -133,7 +141,13 @@ void Tree::on(Time now, link::ConnectionId from, const Report& report) {
   has_news_ |= report.urgent || report.entries != inbox.entries();
   for (const Record& record : report.records)
     card_bytes_ += record.entry.card ? static_cast<double>(record.entry.card->size()) : 0;
-  inbox.on_report(now, report, put(now));
+  inbox.on_report(now, report, [&](std::optional<Slot>& slot, const Entry& change) {
+    const auto mention = change.card ? Mention::parse(*change.card) : std::nullopt;
+    if (!mention) return put(now)(slot, change);
+    if (roster_ != nullptr && roster_->take(*mention, change.gone_since.value_or(kLongAgo))) return;
+    const auto news = mentions_.add(change, from);
+    if (news && roster_ == nullptr) put_gone(now, *news);
+  });
   if (report.urgent || inbox.owes_answer(now)) answer(now, from, inbox);
   if (report.urgent) answer(now, from, inbox);  // twice: if the child gives up, its whole branch is sent again
 }
@@ -155,6 +169,25 @@ void Tree::on(Time now, link::ConnectionId from, const Refusal& /*refusal*/) {
   drop_child(now, from);
   awaited_[from] = now;
   if (uplink_ && uplink_->parent() == from) uplink_.reset();  // or its offers would say that it is counted
+}
+
+void Tree::on(Time now, link::ConnectionId from, const CardRequest& request) {
+  if (uplink_ && uplink_->parent() == from) seek_cards(now, request.keys);
+}
+
+// While other cards pour in, most of those that are mentioned are about to be needless.
+void Tree::review_mentions(Time now) {
+  const bool may_ask = counted_ || card_rate_ == 0 || caught_up(now);
+  seek_cards(now, mentions_.review(now, std::bind_front(&Roster::take, roster_), may_ask));
+}
+
+void Tree::seek_cards(Time now, std::span<const KeyStart> keys) {
+  const auto is_child = [&](link::ConnectionId each) { return children_.contains(each); };
+  const Mentions::Answer answer = mentions_.answer(now, keys, is_child, neighbours_.random());
+  for (const Entry& entry : answer.cards) put_gone(now, entry);
+  for (const auto& [child, request] : answer.requests) {
+    for (int i = 0; i < kRequestCopies; ++i) neighbours_.send(now, child, CardRequest{watch_, request});
+  }
 }
 
 void Tree::on(Time now, link::ConnectionId from, const Reminder& reminder) {
@@ -214,6 +247,7 @@ void Tree::tick(Time now) {
 
   if (roster_ != nullptr) {
     route_.beat = static_cast<std::uint32_t>((now - started_at_) / kHeartbeat) + 1;
+    review_mentions(now);
     if (ticks_ % 2 == 0) remind_some(now, roster_->roll_call(now, table_, challenge(), now - calm_at_ > kMusterTime));
   } else {
     choose_parent(now);
@@ -264,6 +298,12 @@ bool Tree::beats_may_lag(Time now) const { return now - calm_at_ < kWitherAfter;
 
 void Tree::attach(Time now, link::ConnectionId parent) {
   uplink_.emplace(now, watch_, parent, ++epoch_, neighbours_.remote(parent).rtt);
+  // The last parent may not have passed the mentions on, and requests must now come this way.
+  for (Slot slot = 0; slot < table_.cells().size(); ++slot) {
+    const SharedBytes& card = table_.cells()[slot].entry.card;
+    if (card && Mention::parse(*card)) table_.release(slot);
+  }
+  for (const Entry& entry : mentions_.entries()) put_gone(now, entry);
 }
 
 void Tree::advance(Time now, Route route) {
@@ -302,7 +342,7 @@ void Tree::call_roll(Time now) {
     const link::Remote& remote = neighbours_.remote(connection);
     const bool first = std::exchange(since, std::min(since, now)) == kNever;
     if (now - std::max(since, remote.heard_at) > kEdgeTimeout + 2 * remote.rtt || now - since > kCallFor) {
-      if (const auto entry = keepers_.last_word(connection)) vouch(now, *entry);
+      if (const auto entry = keepers_.last_word(connection)) put_gone(now, *entry);
       next = awaited_.erase(next);
       continue;
     }
@@ -329,7 +369,7 @@ void Tree::answer(Time now, link::ConnectionId child, Inbox& inbox) {
   const double share = std::min(1.0, (inbox.entries() + 1) / std::max<double>(children_entries_, children_.size()));
   const double spare =
       std::max(kIntake.steady - static_cast<double>(children_.size() * kHeartbeatBytes), kIntake.steady / 2.0);
-  const double burst = std::max<double>(kIntake.burst, roster_ != nullptr ? kWatcherGain * card_rate_ : 0);
+  const double burst = std::max<double>(kIntake.burst, kGain * card_rate_);
   const double claim = claim_of(inbox) / std::max({children_claims_, claim_of(inbox), 1.0 * children_.size()});
   const Grant grant{.steady = kSteadyMin + static_cast<std::uint32_t>(spare * share),
                     .burst = kHeartbeatBytes + static_cast<std::uint32_t>(burst * claim)};
@@ -350,8 +390,8 @@ void Tree::close(Time now) {
 
 Inbox::Put Tree::put(Time now) {
   return [this, now](std::optional<Slot>& slot, const Entry& change) {
-    if (roster_ != nullptr) return roster_->put(now, table_, slot, change);
-    table_.put(slot, change);
+    if (roster_ == nullptr) return table_.put(slot, change);
+    if (const auto card = roster_->put(now, table_, slot, change); card && change.card) mentions_.on_card(*card);
   };
 }
 
@@ -365,7 +405,7 @@ std::uint64_t Tree::outstanding(Time now, const Inbox& inbox) const {
 }
 
 bool Tree::has_dropped_cards() const {
-  return table_.overflowed() ||
+  return table_.overflowed() || mentions_.overflowed() ||
          std::ranges::any_of(children_, [](const auto& child) { return child.second.entries() == kSlotsMax; });
 }
 

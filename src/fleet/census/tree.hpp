@@ -37,8 +37,8 @@ class Tree {
   void set_state(bool counted, bool calm) { counted_ = counted, calm_ = calm; }
   // Pauses no more for a while, so that it shows whether the watcher is still there.
   void stir(Time now) { stirred_at_ = now; }
-  // The gone entry of a peer that has fallen silent.
-  void vouch(Time now, const Entry& entry);
+  // The gone entry of a peer that this one speaks for. Its card must be authentic. See mentions.hpp.
+  void vouch(Time now, const Entry& entry, bool is_anchor);
 
   void on_connected(Time now, link::ConnectionId connection);
   void on_closed(Time now, link::ConnectionId connection);
@@ -47,6 +47,7 @@ class Tree {
   void on(Time now, link::ConnectionId from, const Report& report);
   void on(Time now, link::ConnectionId from, const Ack& ack);
   void on(Time now, link::ConnectionId from, const Refusal& refusal);
+  void on(Time now, link::ConnectionId from, const CardRequest& request);
   // Passes it on towards the card's peer.
   void on(Time now, link::ConnectionId from, const Reminder& reminder);
   // Requires !withered(now).
@@ -65,6 +66,8 @@ class Tree {
   [[nodiscard]] bool has_dropped_cards() const;
   // Whether nearly all the entries that are to come are here.
   [[nodiscard]] bool caught_up(Time now) const;
+  // Only for the watcher: whether it may lack a card that some peer has mentioned.
+  [[nodiscard]] bool lacks_cards() const { return mentions_.awaits_cards(); }
   [[nodiscard]] std::uint32_t beat() const { return route_.beat; }
   // The watcher's latest that has got here.
   [[nodiscard]] Challenge challenge() const {
@@ -90,6 +93,9 @@ class Tree {
   void call_roll(Time now);
   void remind(Time now, const SharedBytes& card, int copies);
   void remind_some(Time now, std::span<const SharedBytes> cards);
+  void review_mentions(Time now);
+  void seek_cards(Time now, std::span<const KeyStart> keys);
+  void put_gone(Time now, const Entry& entry);
   void count_entries();
   void answer(Time now, link::ConnectionId child, Inbox& inbox);
   void drop_child(Time now, link::ConnectionId child);
@@ -109,6 +115,7 @@ class Tree {
   const Keepers& keepers_;
   Roster* roster_;
   Table table_;
+  Mentions mentions_;
   std::optional<Slot> own_slot_;
   std::optional<Uplink> uplink_;
   std::map<link::ConnectionId, Inbox> children_;
