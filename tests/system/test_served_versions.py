@@ -1,6 +1,7 @@
 """A reader of --serve-files gets one whole version, which is meant for that machine, and only when it may."""
 
 import http.client
+import signal
 import subprocess
 
 import pytest
@@ -131,6 +132,17 @@ def test_a_publisher_keeps_a_trial_from_its_readers(camp, mode):
     source.stop()
     source.start(*SERVE).wait_for("complete", version=2)
     assert get(source, "/maps/notes.txt") == (200, signed)
+
+
+def test_and_serves_a_version_that_the_trial_followed_at_once(camp):
+    folder, source, laptop = camp()
+    source.process.send_signal(signal.SIGSTOP)  # so that it never has the second version as its newest
+    for text, options in [(b"for all", []), (b"a trial", ["--to", laptop.folder.name])]:
+        (folder / "notes.txt").write_bytes(text)
+        source.publish(folder, "maps", *options)
+    source.process.send_signal(signal.SIGCONT)
+    source.wait_for("complete", version=3)
+    wait_until(lambda: get(source, "/maps/notes.txt") == (200, b"for all"), "the second version")
 
 
 def test_a_publisher_serves_what_it_signed_while_it_edits_the_next_version(camp):

@@ -27,3 +27,7 @@ There was one run of each build, for 30 core-hours in all.
   With one core, neither build finished in 100 s, and the later one had 1,206 copies to the earlier one's 2,166. So a crowd with many bundles collapses when it is short of processor time, and digests may have made that worse.
 
 **Mistakes.** The first start reused a rehearsal's keys, which named a revocation, and the machines lacked `nft`. Those cost about eight minutes.
+
+## Again, with the count mended
+
+**The question.** Does the same fleet get its go, now that keepers only mention the cards that they hold? The simulator says so, but it had missed the bug.

@@ -17,11 +17,15 @@ const bundle::SignedHead* newest_of(const node::NodeStatus& status, const std::s
   return found != status.bundles.end() && found->head->name == name ? &found->head : nullptr;
 }
 
+bool is_better(const records::Ledger& ledger, const std::shared_ptr<ServedCopy>& copy) {
+  return ServedCopy::is_held(ledger) && (!copy || ledger.head.supersedes(copy->head));
+}
+
 }  // namespace
 
 Offers::Offers(std::string state, const crypto::PublicKey& fleet, std::string machine,
                std::vector<std::string> patterns)
-    : state_(std::move(state)), machine_(std::move(machine)), served_({}, {}, std::move(patterns)) {
+    : state_(std::move(state)), machine_(std::move(machine)), fleet_(fleet), served_({}, {}, std::move(patterns)) {
   host::PosixFileSystem disk;
   own_ = {machine_, records::read_own_id(disk, state_).value_or(crypto::PublicKey{}), {}};
   const auto read = [folder = state_, fleet] {  // after a crash in an install, that looks at the output folder
@@ -31,11 +35,10 @@ Offers::Offers(std::string state, const crypto::PublicKey& fleet, std::string ma
   const records::Versions versions = host::within(store::kDiskPatience, read).value_or(records::Versions{});
   for (const records::Ledger& ledger : versions.ledgers) {
     const bundle::SignedHead& head = ledger.head;
-    const auto bars_it = [&](const records::Ledger& it) { return it.head->name == head->name && bars(it.head, head); };
-    if (!may_serve(head) || std::ranges::any_of(versions.ledgers, bars_it)) continue;
+    if (!is_allowed(head, versions.ledgers)) continue;
     Offer& offer = offers_[head->name];
     offer.is_expected = true;
-    if (ServedCopy::is_held(ledger) && (!offer.copy || head.supersedes(offer.copy->head))) offer.copy = make_copy(head);
+    if (is_better(ledger, offer.copy)) offer.copy = make_copy(head);
   }
 }
 
@@ -47,6 +50,17 @@ bool Offers::may_serve(const bundle::SignedHead& head) const {
 bool Offers::bars(const bundle::SignedHead& later, const bundle::SignedHead& head) const {
   return bundle::withdraws(later, head) ||
          (later->is_private && own_.is_among(later->audience) && later.supersedes(head));
+}
+
+bool Offers::is_allowed(const bundle::SignedHead& head, std::span<const records::Ledger> ledgers) const {
+  const auto bars_it = [&](const records::Ledger& it) { return it.head->name == head->name && bars(it.head, head); };
+  return may_serve(head) && std::ranges::none_of(ledgers, bars_it);
+}
+
+bool Offers::is_barred(bundle::SignedHead head, const bundle::SignedHead* newest) const {
+  if (newest == nullptr || newest->id() == head.id()) return newest == nullptr || !may_serve(*newest);
+  if (trust_) head.weigh(*trust_, true);
+  return !may_serve(head) || bars(*newest, head);
 }
 
 std::shared_ptr<ServedCopy> Offers::make_copy(const bundle::SignedHead& head) {
@@ -73,6 +87,7 @@ void Offers::review(const node::NodeStatus& status) {
 void Offers::judge(const node::NodeStatus& status) {
   reviewed_at_ = host::now();
   paused_ = status.paused;
+  trust_ = status.trust;
   own_ = {machine_, status.id, status.placement.only};
   for (const node::BundleStatus& bundle : status.bundles) {
     if (may_serve(bundle.head)) offers_.try_emplace(bundle.head->name);
@@ -80,26 +95,13 @@ void Offers::judge(const node::NodeStatus& status) {
   for (auto& [name, offer] : offers_) {
     const bundle::SignedHead* newest = newest_of(status, name);
     offer.is_expected = newest != nullptr ? may_serve(*newest) : offer.is_expected && own_.asks_for(name);
-    const auto is_newest = [&](const auto& copy) { return copy && copy->head.id() == newest->id(); };
-    if (newest == nullptr || !offer.is_expected || is_newest(offer.copy)) {
-      offer.next.reset();
-    } else if (!is_newest(offer.next)) {
-      offer.next = make_copy(*newest);
-    }
-    offer.may_ask = true;
+    offer.newest = newest != nullptr ? std::optional(*newest) : std::nullopt;
+    offer.may_ask = newest != nullptr && !(offer.copy && offer.copy->head.id() == newest->id());
   }
   std::erase_if(copies_, [&](const std::weak_ptr<ServedCopy>& each) {
     const std::shared_ptr<ServedCopy> copy = each.lock();
-    if (!copy) return true;
-    const bundle::SignedHead* newest = newest_of(status, copy->head->name);
-    if (newest == nullptr || newest->id() == copy->head.id()) {
-      copy->barred = newest == nullptr || !may_serve(*newest);
-    } else {
-      bundle::SignedHead head = copy->head;
-      if (status.trust) head.weigh(*status.trust, true);
-      copy->barred = !may_serve(head) || bars(*newest, head);
-    }
-    return false;
+    if (copy) copy->barred = is_barred(copy->head, newest_of(status, copy->head->name));
+    return !copy;
   });
 }
 
@@ -128,11 +130,18 @@ std::shared_ptr<WorkLane> Offers::lane_of(const std::string& name) const {
 std::shared_ptr<ServedCopy> Offers::copy_of(const std::string& name) {
   std::unique_lock lock(mutex_);
   Offer& offer = offers_.at(name);
-  if (const auto next = offer.next; next && std::exchange(offer.may_ask, false)) {
+  if (std::exchange(offer.may_ask, false)) {
     lock.unlock();
-    const bool is_held = next->is_held();
+    host::PosixFileSystem disk;
+    const auto versions = records::read_versions_named(disk, state_, name, fleet_).value_or(records::Versions{});
     lock.lock();
-    if (is_held && offer.next == next) offer.copy = std::exchange(offer.next, nullptr);
+    for (const records::Ledger& ledger : versions.ledgers) {
+      const bundle::SignedHead& head = ledger.head;
+      if (head->name != name || !offer.newest || head.supersedes(*offer.newest) || is_barred(head, &*offer.newest))
+        continue;
+      if (is_allowed(head, versions.ledgers) && is_better(ledger, offer.has_copy() ? offer.copy : nullptr))
+        offer.copy = make_copy(head);
+    }
   }
   return offer.has_copy() ? offer.copy : nullptr;
 }

@@ -30,8 +30,8 @@ class Offers {
   struct Offer {
     std::shared_ptr<WorkLane> lane = std::make_shared<WorkLane>();
     std::shared_ptr<ServedCopy> copy;
-    // The peer never calls a version complete whose publisher has edited it at once. So the disk is asked about that.
-    std::shared_ptr<ServedCopy> next;
+    std::optional<bundle::SignedHead> newest;  // by the peer's word
+    // The peer never calls a version complete whose publisher has edited or replaced it at once. So the disk is asked.
     bool may_ask = false;
     bool is_expected = false;
 
@@ -40,11 +40,15 @@ class Offers {
 
   [[nodiscard]] bool may_serve(const bundle::SignedHead& head) const;
   [[nodiscard]] bool bars(const bundle::SignedHead& later, const bundle::SignedHead& head) const;
+  [[nodiscard]] bool is_allowed(const bundle::SignedHead& head, std::span<const records::Ledger> ledgers) const;
+  [[nodiscard]] bool is_barred(bundle::SignedHead head, const bundle::SignedHead* newest) const;
   std::shared_ptr<ServedCopy> make_copy(const bundle::SignedHead& head);
   void judge(const node::NodeStatus& status);
 
   std::string state_, machine_;
+  crypto::PublicKey fleet_;
   bundle::Choice served_, own_;
+  trust::SharedRecords trust_;
   mutable std::mutex mutex_;
   std::map<std::string, Offer> offers_;
   std::vector<std::weak_ptr<ServedCopy>> copies_;  // also those that only replies still read

@@ -24,11 +24,6 @@ bool ServedCopy::is_held(const records::Ledger& ledger) {
   return ledger.served_in_place() || ledger.in_out() || !ledger.origin.empty();
 }
 
-bool ServedCopy::is_held() {
-  const auto ledger = records::read_ledger(disk_, state_, to_hex(head.id()));
-  return ledger && is_held(*ledger);
-}
-
 bool ServedCopy::is_closed() {
   if (!locate()) return false;
   const Status open = check("");

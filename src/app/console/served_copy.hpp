@@ -17,7 +17,6 @@ class ServedCopy {
 
   // Whether this machine has installed it, published it or has it as a seed, whatever has become of its files since.
   static bool is_held(const records::Ledger& ledger);
-  bool is_held();
   // Whether it is known that some user of this machine may read none of it.
   bool is_closed();
 
