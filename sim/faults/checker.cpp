@@ -67,9 +67,9 @@ void Checker::on_event(Time now, Host& /*host*/, const node::Event& event) {
   std::visit(Overloaded{
                  [&](const node::ProgressEvent& progress) { check_progress(now, progress.status); },
                  [&](const node::DiscardedEvent& discarded) {
-                   // With room for both logs, packets are copied.
-                   const bool is_needless =
-                       discarded.reason.find("takes those of its packets") != std::string::npos && !lacks_room(now);
+                   // With room for the copy beside the version, packets are copied.
+                   const bool is_needless = discarded.reason.find("takes those of its packets") != std::string::npos &&
+                                            !lacks_room(now, discarded.bytes);
                    if (is_replaced(discarded, "replaces this one") && !is_needless) {
                      reported_[discarded.head.id()].replaced_bytes += discarded.bytes;
                      return;
@@ -245,7 +245,9 @@ void Checker::check_installs(Time now, MemoryDisk& disk) {
     const auto fits = [&, &old = head](const auto& entry) {
       return may_follow(entry.second.head, old) && entry.second.tree == found;
     };
-    if (found.empty() && record_.forged.contains(head->name)) continue;
+    // An untrusted version loses its name. A link that leads nowhere shows programs nothing either.
+    if (record_.forged.contains(head->name) && (found.empty() || !disk.outside().resolve(name_at(disk, path))))
+      continue;
     if (std::ranges::any_of(record_.content.truths(), fits)) continue;
     history_.violation(now, host_, "{} is neither {} nor a newer version", path, version_name(head));
   }
@@ -308,8 +310,7 @@ bool Checker::may_follow(const bundle::SignedHead& head, const bundle::SignedHea
 
 // Beside what is there, the largest version of each bundle might have to fit, with its records.
 void Checker::look_at_room(Time now) {
-  if (is_short_) short_at_ = now;
-  is_short_ = false;
+  if (spare_bytes_) spare_until_[*std::exchange(spare_bytes_, {})] = now;
   if (storage_.disk.options().capacity_bytes == MemoryDisk::Options{}.capacity_bytes) return;
   std::map<std::string, std::uint64_t> largest;
   for (const auto& [id, version] : record_.content.truths()) {
@@ -318,10 +319,16 @@ void Checker::look_at_room(Time now) {
   }
   std::uint64_t needed = 0;
   for (const auto& [name, bytes] : largest) needed += bytes + bytes / 4 + bytes / 32;
-  is_short_ = storage_.disk.outside().free_bytes("/").value_or(UINT64_MAX) < needed;
+  if (const auto free = storage_.disk.outside().free_bytes("/"))
+    spare_bytes_ = static_cast<std::int64_t>(*free) - static_cast<std::int64_t>(needed);
 }
 
-bool Checker::lacks_room(Time now) const { return is_short_ || short_at_ > now - kShortageLasts; }
+bool Checker::lacks_room(Time now, std::uint64_t more_bytes) const {
+  const auto was_short = [&](const auto& it) {
+    return std::cmp_less(it.first, more_bytes) && it.second > now - kShortageLasts;
+  };
+  return (spare_bytes_ && std::cmp_less(*spare_bytes_, more_bytes)) || std::ranges::any_of(spare_until_, was_short);
+}
 
 // A disk that was too full to record a loss has it found again.
 bool Checker::is_found_again(const node::DiscardedEvent& discarded) const {

@@ -85,7 +85,7 @@ class Checker final : public Tap {
   [[nodiscard]] bool is_replaced(const node::DiscardedEvent& discarded, std::string_view cause) const;
   void obey_thief(const bundle::SignedHead& withdrawal);
   [[nodiscard]] bool may_follow(const bundle::SignedHead& head, const bundle::SignedHead& earlier) const;
-  [[nodiscard]] bool lacks_room(Time now) const;
+  [[nodiscard]] bool lacks_room(Time now, std::uint64_t more_bytes = 0) const;
   [[nodiscard]] bool is_found_again(const node::DiscardedEvent& discarded) const;
   [[nodiscard]] bool is_crowded_out(Time now, const node::DiscardedEvent& discarded) const;
   [[nodiscard]] std::string out_path(const bundle::SignedHead& head) const {
@@ -100,8 +100,9 @@ class Checker final : public Tap {
   Random random_, commands_random_;
   Time question_at_ = kLongAgo;
   link::PeerId id_{};
-  bool harmed_ = false, records_harmed_ = false, tight_ = false, is_short_ = false;
-  Time short_at_ = kLongAgo;                                  // of room
+  bool harmed_ = false, records_harmed_ = false, tight_ = false;
+  std::optional<std::int64_t> spare_bytes_;                   // on a tight disk, beside what its bundles might need
+  std::map<std::int64_t, Time> spare_until_;                  // when it last had each such amount
   std::map<bundle::VersionId, std::uint64_t> lost_to_thief_;  // the bytes that it has yet to announce
   std::map<bundle::VersionId, Reported> reported_;
   std::map<std::string, bundle::SignedHead> newest_;     // by name: the newest that it has reported progress of
