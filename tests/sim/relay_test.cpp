@@ -1,5 +1,6 @@
 // Boxes that store nothing pass on bundles that are many times their memory.
 #include "sim/faults/patching.hpp"
+#include "sim/must.hpp"
 #include "tests/sim/camp.hpp"
 
 namespace kestrel::sim {
@@ -177,6 +178,28 @@ TEST(Relays, PassOnCompressedSegmentsAndTheirListsOfChunks) {
   line.fleet.host(line.laptop).start_at(line.fleet.now());
   expect_settles(line.trial);
   EXPECT_LT(line.copies_into(line.laptop), 0.15);
+}
+
+// The laptop asks for each list while its segment is still on the way, and orders for other bundles fill the memory.
+TEST(Relays, KeepASegmentForItsListOfChunksThoughTheirMemoryIsFull) {
+  Line line(1, 1, [](Scenario& scenario) {
+    scenario.bundle.bytes = 900'000;
+    scenario.bundle.segment_groups = 1;
+    scenario.hosts[0].link.up_mbit = 0.5;
+    scenario.hosts[1].relay_mb = 0.5;
+  });
+  expect_settles(line.trial);
+  for (const std::uint32_t host : {1U, line.laptop}) line.fleet.host(host).kill(line.fleet.now());
+  RealContent& content = line.trial.content;
+  Random random(1);
+  for (int version = 0; version < 3; ++version) {  // so that the latest patch is of no use
+    must(content.publish(line.trial.storage(0), RealContent::kName,
+                         sprinkled(content.newest(RealContent::kName).tree, random, 40'000, 20), {}, 1));
+  }
+  for (const char* name : {"maps", "forms", "orders"})
+    ASSERT_TRUE(line.trial.publish(0, name, make_tree(line.fleet.scenario().bundle, random)));
+  for (const std::uint32_t host : {1U, line.laptop}) line.fleet.host(host).start_at(line.fleet.now());
+  expect_settles(line.trial);
 }
 
 TEST(Relays, ServeALateMemberOfTheirCast) {

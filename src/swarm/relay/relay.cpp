@@ -130,8 +130,11 @@ void Relay::note_uploads() {
     for (const serve::Upload& upload : child.uploads) {
       const auto version = versions_.find(upload.version);
       if (version == versions_.end() || !upload.request.segment) continue;
-      note_served(version->second, *upload.request.segment);
-      uploading_.emplace(&version->second, *upload.request.segment);
+      const std::uint32_t segment = *upload.request.segment;
+      // A list of chunks is made from the whole segment, so to ask for it sooner brings nothing.
+      if (!upload.request.page || assembly_of(version->second).segments[segment] == SegmentState::held)
+        note_served(version->second, segment);
+      uploading_.emplace(&version->second, segment);
     }
   });
 }
@@ -205,17 +208,24 @@ void Relay::cancel_orders(Time now) {
 // other. But orders on a broadcast wait for a whole pass, and so give way to a version that has less of the memory.
 bool Relay::make_room(Time now, const Kept& order) {
   const std::uint32_t bytes = order.bytes();
-  for (auto next = kept_.begin(); next != kept_.end() && bytes_ + bytes > bytes_max_;) {
-    const auto kept = next++;
-    const bool spent =
-        kept->version->served.test(kept->segment) || now - kept->since > kUnservedStays || !is_needed(*kept);
-    const bool hogs = kept->version->broadcast && kept->version->bytes - kept->bytes() >= order.version->bytes + bytes;
-    if ((assembly_of(*kept->version).segments[kept->segment] == SegmentState::held ? spent
-                                                                                   : hogs || is_stuck(now, *kept)) &&
-        !uploading_.contains({kept->version, kept->segment}))
-      drop(kept);
+  std::vector<std::list<Kept>::iterator> going;  // none of which goes in vain
+  std::map<const Version*, std::uint64_t> given;
+  std::uint64_t left = bytes_;
+  for (auto kept = kept_.begin(); kept != kept_.end() && left + bytes > bytes_max_; ++kept) {
+    const Version& version = *kept->version;
+    const bool spent = version.served.test(kept->segment) || now - kept->since > kUnservedStays || !is_needed(*kept);
+    const bool hogs =
+        version.broadcast && version.bytes - given[&version] - kept->bytes() >= order.version->bytes + bytes;
+    const bool goes =
+        assembly_of(version).segments[kept->segment] == SegmentState::held ? spent : hogs || is_stuck(now, *kept);
+    if (!goes || uploading_.contains({&version, kept->segment})) continue;
+    going.push_back(kept);
+    given[&version] += kept->bytes();
+    left -= kept->bytes();
   }
-  return bytes_ + bytes <= bytes_max_;
+  if (left + bytes > bytes_max_) return false;
+  for (const auto kept : going) drop(kept);
+  return true;
 }
 
 void Relay::order(Time now, Version& version, const Bitmap& needed, std::span<const wire::Marks* const> offers) {
