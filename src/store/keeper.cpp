@@ -625,6 +625,7 @@ Status Keeper::recover() {
     if (saved_ && staging()) std::ignore = download_->commit();
     return made;
   }
+  if (problem_->kind == Error::Kind::no_space) history_.drop_empty(version_->ledger());
   KESTREL_TRY(version_->make_folder());
   if (problem_->kind == Error::Kind::no_space && is_on_record() && download_ && !download_->install_unsynced()) {
     make_room();

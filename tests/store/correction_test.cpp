@@ -1,7 +1,6 @@
 // A version that replaces an unfinished one takes over what that has saved, however little room there is.
-#include <gtest/gtest-spi.h>
-
 #include "core/disk/files.hpp"
+#include "store/records/packet_log.hpp"
 #include "store/records/paths.hpp"
 #include "tests/store/harness.hpp"
 
@@ -650,7 +649,7 @@ TEST_F(PacketLogs, AreNotCopiedAgainWhileTheyWaitForRoom) {
   peer.disk.options().modes = false;
   begin(first, 0);
   save_halves(first);
-  peer.leave_free(first.bytes() * 3 / 4);
+  peer.leave_free(first.bytes() / 4);
   must(peer.start());
   peer.run(10s);
   ASSERT_TRUE(peer.blocked);
@@ -671,23 +670,54 @@ TEST_F(PacketLogs, OfAFewSegmentsGiveTheirRoomToTheRestOnADiskWithNoHoles) {
   EXPECT_THAT(peer.discards, IsEmpty());
 }
 
-// A known issue. With no packets saved, the version would fit.
-TEST_F(PacketLogs, OfMostSegmentsDoNotYetGiveTheirRoomOnADiskWithNoHoles) {
+TEST_F(PacketLogs, OfMostSegmentsGiveTheirRoomOnADiskWithNoHoles) {
   peer.disk.options().modes = false;
   begin(first, 0);
   save_halves(first);
   peer.leave_free(first.bytes() * 95 / 100);
   must(peer.start());
-  peer.puts_left = SIZE_MAX;
-  const bool installs = peer.complete(first);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(installs), "installs");
+  finish(first);
+  EXPECT_THAT(peer.discards, IsEmpty());
+}
+
+TEST_F(PacketLogs, LoseAndGainNothingIfThePowerFailsWhileTheirRecordsMove) {
+  peer.disk.options().modes = false;
+  begin(first, 0);
+  save_halves(first);
+  begin(first, segments / 4);
+  peer.stop();
+  const std::uint64_t before = saved(first);
+  const auto image = peer.disk.snapshot();
+  const std::string folder = records::paths::version("/state", first.head.id());
+  const std::uint64_t log_bytes = records::PacketLog::size_in(peer.disk.outside(), folder);
+  const auto load = [&] {
+    records::PacketLog log(peer.disk, folder, first.head.id(), first.index);
+    Bitmap finished(segments);
+    finished.set_range(0, segments / 4, true);
+    must(log.load(finished));
+    return log;
+  };
+  const std::uint64_t packet_bytes = load().saved_bytes(Bitmap(segments));
+  ASSERT_GT(packet_bytes, before / 2);
+  Status moved = failure(Error::Kind::io, "not tried");
+  for (int calls = 0; !moved; calls += 1 + calls / 4) {
+    peer.disk.restore(image);
+    peer.leave_free(0);
+    records::PacketLog log = load();
+    peer.disk.cut_power_after(calls);
+    moved = log.close_gaps();
+    peer.disk.cut_power(0.5);
+    peer.disk.restart();
+    EXPECT_EQ(load().saved_bytes(Bitmap(segments)), packet_bytes) << calls;
+  }
+  EXPECT_LT(records::PacketLog::size_in(peer.disk.outside(), folder), log_bytes * 8 / 10);
 }
 
 TEST_F(PacketLogs, WaitForRoomOnADiskWithNoHoles) {
   peer.disk.options().modes = false;
   begin(first, 0);
   for (int times = 0; times < 2; ++times) save_halves(first);
-  peer.leave_free(first.bytes() / 2);
+  peer.leave_free(0);
   must(peer.start());
   peer.run(1min);
   ASSERT_TRUE(peer.blocked);

@@ -1,6 +1,4 @@
 // Room is reserved across bundles, in blocks and inodes.
-#include <gtest/gtest-spi.h>
-
 #include <regex>
 
 #include "bundle/priority.hpp"
@@ -340,25 +338,35 @@ TEST_F(Rooms, ABlockThatASavedSegmentHasBegunIsNotAskedForAgain) {
   EXPECT_FALSE(peer.blocked) << peer.blocked->message;
 }
 
-// A known issue.
-TEST_F(Rooms, TheRecordsOfAVersionThatNeverBeganDoNotYetGoForItsSuccessor) {
-  constexpr std::uint64_t kSlackBytes = 64 << 10;  // in what a refusal asks for
-  const Release& first = tiny_files();
-  const Release second = Release::make({{"", noise(1'000'000, 2)}}, 2);
-  leave_free(500'000);
-  for (const Release* release : {&first, &second}) {
-    peer.offer(*release);
-    ASSERT_FALSE(peer.complete(*release, 20s));
+class RecordsOfAVersionThatNeverBegan : public Rooms {
+ protected:
+  RecordsOfAVersionThatNeverBegan() {
+    Files files;
+    for (std::uint64_t i = 0; i < 2000; ++i) files[to_hex(noise(50, i))] = noise(10, i);
+    const Release first = Release::make(files);
+    leave_free(500'000);
+    peer.offer(first);
+    EXPECT_FALSE(peer.complete(first, 20s));
+    bytes = room_taken_by(peer.disk.outside(), records::paths::version("/state", first.head.id())).disk_bytes;
   }
-  must(peer.start());
-  peer.run(10s);
-  const std::uint64_t records =
-      room_taken_by(peer.disk.outside(), records::paths::version("/state", first.head.id())).disk_bytes;
-  ASSERT_GT(asked_for(), kSlackBytes + records);
-  peer.disk.options().capacity_bytes += asked_for() - kSlackBytes - records / 2;
-  const bool installs = peer.complete(second);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(installs), "installs");
-  peer.disk.options().capacity_bytes += records;
+
+  std::uint64_t bytes = 0;
+};
+
+TEST_F(RecordsOfAVersionThatNeverBegan, GoForItsSuccessor) {
+  constexpr std::uint64_t kSlackBytes = 64 << 10;  // in what a refusal asks for
+  const Release second = Release::make({{"", noise(1'000'000, 2)}}, 2);
+  peer.offer(second);
+  ASSERT_FALSE(peer.complete(second, 20s));
+  ASSERT_GT(asked_for(), kSlackBytes + bytes);
+  peer.disk.options().capacity_bytes += asked_for() - kSlackBytes - bytes / 2;
+  EXPECT_TRUE(peer.complete(second));
+}
+
+TEST_F(RecordsOfAVersionThatNeverBegan, GoEvenIfThatHasNoRoomForItsOwn) {
+  const Release second = Release::make({{"", noise(100, 2)}}, 2);
+  leave_free(0);
+  peer.offer(second);
   EXPECT_TRUE(peer.complete(second));
 }
 
@@ -462,6 +470,22 @@ TEST_F(UnrecordedWrites, DoNotKeepTheirOwnVersionOut) {
   ASSERT_LT(missing_bytes, first.bytes() - 500'000);
   leave_free(missing_bytes + 200'000);
   EXPECT_TRUE(peer.complete(first));
+}
+
+// A power cut may leave blocks that are taken, and hold no whole segment.
+TEST_F(Rooms, WhatAPowerCutHasSpoiltGivesItsRoomThoughTheVersionHasFittedSince) {
+  const Release release = Release::make({{"", noise(2'000'000, 1)}}, 1);
+  peer.puts_left = 1;
+  peer.offer(release);
+  peer.run(5s);
+  peer.stop();
+  peer.disk.edit(records::paths::staged("/out", release.head), 700'000, noise(1'000'000, 2));
+  peer.disk.edit(records::paths::staged("/out", release.head), release.bytes() - 1, as_bytes("x"));
+  must(peer.start());
+  peer.run(10s);
+  leave_free(1'400'000);
+  peer.puts_left = SIZE_MAX;
+  EXPECT_TRUE(peer.complete(release));
 }
 
 TEST_F(UnrecordedWrites, NorItsCorrection) {

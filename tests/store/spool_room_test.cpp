@@ -19,10 +19,11 @@ class SpoolRooms : public testing::Test {
   std::uint64_t send_round() {
     const std::uint64_t before = peer.progress(release).saved_bytes;
     const std::uint32_t symbol_bytes = release.head->geometry.symbol_bytes;
+    ++round;  // the same packet counts only once
     for (std::uint32_t segment = 0; segment < release.head->segment_count; ++segment) {
       peer.store().submit(SavePackets{.version = release.head.id(),
                                       .segment = segment,
-                                      .packets = {{0, Bytes(40, 1), Bytes(symbol_bytes, 1)}},
+                                      .packets = {{0, Bytes(40, round), Bytes(symbol_bytes, 1)}},
                                       .spooled = true});
     }
     peer.run(5s);
@@ -31,6 +32,7 @@ class SpoolRooms : public testing::Test {
 
   const Release release = Release::make({{"", noise(4'000'000, 1)}});
   Peer peer;
+  std::uint8_t round = 0;
 };
 
 TEST_F(SpoolRooms, WithRoomEverySegmentIsBegun) {

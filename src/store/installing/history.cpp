@@ -481,6 +481,19 @@ Status History::drop_unfinished(const Ledger& newest, bool taken) {
   return {};
 }
 
+void History::drop_empty(const Ledger& newest) {
+  const std::vector<SavedVersion*> all = unfinished(newest);
+  for (const SavedVersion* version : all) {
+    const Ledger& ledger = version->ledger();
+    const auto forbids = [&](const auto& it) { return bundle::withdraws(ledger.head, it->head()); };
+    if (ledger.saved_bytes > 0 || !newest.head.supersedes(ledger.head) || kept_.contains(ledger.head.id()) ||
+        !ledger.origin.empty() || !places_elsewhere(ledger).empty() || std::ranges::any_of(versions_, forbids) ||
+        room_taken_by(context_.disk, paths::staged(context_.config.out, ledger.head)).content_bytes > 0)
+      continue;
+    std::ignore = drop(std::ranges::find(versions_, version, &std::unique_ptr<SavedVersion>::get) - versions_.begin());
+  }
+}
+
 Retention& History::retention(const Ledger& newest) {
   judgement_.set_target(newest);
   if (!retention_) retention_.emplace(context_, context_.config.out, newest.head->name, judgement_, heir_);

@@ -103,7 +103,7 @@ Status PacketLog::load(const Bitmap& finished) {
     if (!record || record->segment >= finished.size()) return;
     if (record->packets.empty()) {
       extents_.erase(record->segment);
-      burials_[offset] = offset + Records::kHeaderBytes + body.size();
+      ordered_bytes_ = burials_[offset] = offset + Records::kHeaderBytes + body.size();
     } else if (!finished.test(record->segment)) {
       add(record->segment, extent_of(offset, Records::kHeaderBytes + body.size(), record->packets, record->form));
     }
@@ -113,7 +113,9 @@ Status PacketLog::load(const Bitmap& finished) {
 
 void PacketLog::add(std::uint32_t segment, const Extent& extent) {
   std::vector<Extent>& extents = extents_[segment];
-  if (!extents.empty() && extents.back().form != extent.form) extents.clear();
+  if (!extents.empty() && extents.back().form != extent.form) extents.clear(), ordered_bytes_ = extent.offset;
+  // A move that was cut short leaves a record here twice, and only the later one is surely durable.
+  std::erase_if(extents, [&](const Extent& it) { return it.digest == extent.digest; });
   extents.push_back(extent);
 }
 
@@ -152,7 +154,7 @@ std::uint64_t PacketLog::discard(std::uint32_t segment) {
 Status PacketLog::bury(std::uint32_t segment) {
   if (!forgotten_.contains(segment)) return {};
   const Extent burial = KESTREL_TRY(write(segment, {}, {}));
-  burials_[burial.offset] = burial.offset + burial.bytes;
+  ordered_bytes_ = burials_[burial.offset] = burial.offset + burial.bytes;
   forgotten_.erase(segment);
   return {};
 }
@@ -201,7 +203,10 @@ PacketLog::Size PacketLog::size() const {
   Size size;
   for (const auto& [segment, extents] : extents_) {
     size.blob_bytes += index_.segments[segment].blob.bytes;
-    for (const Extent& extent : extents) size.record_bytes += extent.bytes;
+    for (const Extent& extent : extents) {
+      size.record_bytes += extent.bytes;
+      if (extent.offset >= ordered_bytes_) size.movable_bytes += extent.bytes;
+    }
   }
   return size;
 }
@@ -249,6 +254,7 @@ Status PacketLog::cut(std::uint64_t size) {
   KESTREL_TRY(file_->resize(size));
   file_bytes_ = size;
   vouched_bytes_ = std::min(vouched_bytes_, size);
+  ordered_bytes_ = std::min(ordered_bytes_, size);
   burials_.erase(burials_.lower_bound(size), burials_.end());
   std::erase_if(holes_, [&](const auto& hole) { return hole.second > size; });
   unsynced_ = true;
@@ -316,7 +322,7 @@ Status PacketLog::compact(const Bitmap& finished) {
   if (!finished.all() && file_bytes_ - live <= std::max(is_roomy ? kRoomySlack * live : live, slack)) return {};
   if (!finished.all()) return copy_live();
   file_.reset();
-  vouched_bytes_ = 0;
+  vouched_bytes_ = ordered_bytes_ = 0;
   forgotten_.clear();
   burials_ = holes_ = {};
   unsynced_ = needs_rewrite_ = may_be_nameless_ = false;
@@ -326,6 +332,43 @@ Status PacketLog::compact(const Bitmap& finished) {
 Status PacketLog::copy_live() {
   // Even a fresh copy ends with the record of its sync.
   return size().record_bytes + kBlockBytes < file_bytes() && has_room_for_copy() ? rewrite() : Status{};
+}
+
+// A record is durable in its new place before it loses the old one.
+Status PacketLog::close_gaps() {
+  KESTREL_TRY(copy_live());
+  if (size().movable_bytes + ordered_bytes_ + kBlockBytes >= file_bytes()) return {};
+  KESTREL_TRY(sync());
+  std::vector<Entry> live = entries();
+  std::erase_if(live, [&](const Entry& it) { return it.extent.offset < ordered_bytes_; });
+  std::vector<std::pair<std::uint64_t, std::uint64_t>> gaps;  // the start and the end of the one before each record
+  for (std::uint64_t from = ordered_bytes_; const auto& [segment, extent] : live)
+    gaps.emplace_back(std::exchange(from, extent.offset + extent.bytes), extent.offset);
+  std::map<std::uint32_t, std::size_t> first_fit;      // by a record's size
+  std::vector<std::pair<Entry, std::uint64_t>> moves;  // with their new offsets
+  std::uint64_t end = ordered_bytes_;
+  for (; !live.empty(); live.pop_back()) {
+    const std::uint32_t bytes = live.back().extent.bytes;
+    std::size_t& at = first_fit[bytes];
+    while (at < live.size() && gaps[at].first + bytes > gaps[at].second) ++at;
+    if (at >= live.size()) break;
+    moves.emplace_back(live.back(), gaps[at].first);
+    end = std::max(end, gaps[at].first += bytes);
+  }
+  if (!live.empty()) end = std::max(end, live.back().extent.offset + live.back().extent.bytes);
+  if (end + kBlockBytes >= file_bytes()) return {};
+  needs_rewrite_ = true;  // unless all goes well
+  for (const auto& [entry, offset] : moves) {
+    Schedule::note_progress();
+    const Bytes record = KESTREL_TRY(read_record(entry.extent));
+    KESTREL_TRY(file_->write(offset, record));
+  }
+  KESTREL_TRY(file_->sync());
+  needs_rewrite_ = false;
+  for (const auto& [entry, offset] : moves)
+    std::ranges::find(extents_.at(entry.segment), entry.extent.offset, &Extent::offset)->offset = offset;
+  KESTREL_TRY(cut(end));
+  return sync();
 }
 
 Status PacketLog::rewrite() {
@@ -350,6 +393,7 @@ Status PacketLog::rewrite() {
   KESTREL_TRY(std::move(replaced));
   file_ = KESTREL_TRY(disk_.open(path_, disk::Access::write));
   file_bytes_ = size;
+  ordered_bytes_ = 0;
   extents_ = std::move(moved);
   forgotten_.clear();
   burials_ = holes_ = {};

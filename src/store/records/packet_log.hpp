@@ -69,6 +69,7 @@ class PacketLog {
   // Of the segments that have packets: the length of their blobs, and of their records.
   struct Size {
     std::uint64_t blob_bytes = 0, record_bytes = 0;
+    std::uint64_t movable_bytes = 0;  // of those records, the ones whose room close_gaps can free
   };
   [[nodiscard]] Size size() const;
   // What the packets of all but `finished` segments count for. No segment's count passes its length.
@@ -89,8 +90,8 @@ class PacketLog {
   [[nodiscard]] std::uint64_t file_bytes() const { return file_ ? file_bytes_ : 0; }
   // Makes holes of the records that no longer count, which needs no room.
   Status free_dead();
-  // Frees those records by a copy of the others, if that has room.
-  Status copy_live();
+  // Frees those records on a disk with no holes. With no room for a copy, it moves the last records into their places.
+  Status close_gaps();
   // Of file_bytes, all but those holes.
   [[nodiscard]] std::uint64_t taken_bytes() const;
   // Frees the room of the last records, once another log has them. It needs none itself.
@@ -108,6 +109,7 @@ class PacketLog {
   [[nodiscard]] bool has_room_for_copy() const;
   // The whole blocks that hold nothing of use.
   [[nodiscard]] Runs dead_runs() const;
+  Status copy_live();
   Status rewrite();
   Status rewrite_in_place(std::uint64_t from);
   void vouch();
@@ -122,6 +124,7 @@ class PacketLog {
   Extents extents_;
   Runs burials_;  // the records that cancel others, which a power cut may bring back out of a hole
   Runs holes_;
+  std::uint64_t ordered_bytes_ = 0;    // up to the last record that cancels others. No record may move into those
   std::set<std::uint32_t> forgotten_;  // finished or discarded segments whose records are still in the file
   bool unsynced_ = false;
   bool needs_rewrite_ = false;    // no sync of this file can be trusted to keep it as it reads now

@@ -352,6 +352,8 @@ bool Stager::is_log_large() const {
 // Of the disks that may lack modes, most lack holes too.
 bool Stager::log_has_holes() const { return !context_.disk.may_lack_modes(context_.config.state); }
 
+Status Stager::free_dead_packets() { return log_has_holes() ? packets_.free_dead() : packets_.close_gaps(); }
+
 // A segment's packets give their room to the next segments once it is durable. The first segments get theirs from the
 // ballast, should another program fill the disk.
 bool Stager::count_on_log(Need& need, bool begun) {
@@ -363,13 +365,13 @@ bool Stager::count_on_log(Need& need, bool begun) {
   Need less = need;
   const std::uint64_t ballast_bytes = first_bytes + kLogSlackBytes;
   if (is_log_large() && need.disk_bytes >= 2 * ballast_bytes && can_drain()) need.ballast_bytes = ballast_bytes;
-  const auto free_dead = [&] { return log_has_holes() ? packets_.free_dead() : packets_.copy_live(); };
-  if (fits(need) || !context_.room.holds_records() || (discarded_.empty() && !free_dead()) || fits(need)) return false;
+  if (fits(need) || !context_.room.holds_records() || (discarded_.empty() && !free_dead_packets()) || fits(need))
+    return false;
   const records::PacketLog::Size log = packets_.size();
-  // With no holes the room comes back only by a copy, so that must fit beside all the segments that have packets.
-  if (!log_has_holes() && !fits({.disk_bytes = log.blob_bytes + log.record_bytes})) return false;
-  less.disk_bytes -= std::min(need.disk_bytes, log.record_bytes);
-  if (log_has_holes()) less.disk_bytes += first_bytes;
+  // A copy frees all that is dead, if it fits beside all the segments that have packets.
+  const bool copies = !log_has_holes() && fits({.disk_bytes = log.blob_bytes + log.record_bytes});
+  less.disk_bytes -= std::min(need.disk_bytes, log_has_holes() || copies ? log.record_bytes : log.movable_bytes);
+  if (!copies) less.disk_bytes += first_bytes;
   if (!fits(less)) return false;
   need = less;
   return true;
@@ -377,8 +379,7 @@ bool Stager::count_on_log(Need& need, bool begun) {
 
 // What an earlier process wrote and never recorded, or a failed sync has lost, takes room that nothing accounts for.
 void Stager::drop_unrecorded() {
-  if (files_.dirty() || ledger_.in_out()) return;
-  if (!std::exchange(lost_writes_, false) && scrubber_.surveyed_once()) return;  // it has fitted since
+  if (files_.dirty() || ledger_.in_out() || !std::exchange(lost_writes_, false)) return;
   patch::RangeSet kept;
   for (auto at = held_.find(true); at < held_.size(); at = held_.find(true, at + 1))
     kept.add(patch::range_of(index_.segments[at]));
@@ -400,10 +401,10 @@ void Stager::drop_idle_records() {
 Result<bool> Stager::make_room() {
   if (!planned_ || ledger_.place != Place::staged) return false;
   drop_idle_records();
-  if (!std::exchange(dropped_unrecorded_, true) || (lost_writes_ && !files_.dirty())) drop_unrecorded();
+  drop_unrecorded();
   // Dead packets go first. The segments may fit beside them, and leave no room for the ledger.
   if (const std::uint64_t taken = packets_.taken_bytes();
-      discarded_.empty() && log_has_holes() && packets_.free_dead() && packets_.taken_bytes() < taken)
+      discarded_.empty() && free_dead_packets() && packets_.taken_bytes() < taken)
     return true;
   const bool is_full = draining_ && !is_refused() &&
                        context_.disk.free_bytes(context_.config.out).value_or(UINT64_MAX) < index_.segment_target;

@@ -108,6 +108,7 @@ class Stager {
   // Whether the log takes more than the room that every version leaves for the records.
   [[nodiscard]] bool is_log_large() const;
   [[nodiscard]] bool log_has_holes() const;
+  Status free_dead_packets();
   // Lowers `need` by what the log will give up, if only that makes it fit. Returns whether it has.
   bool count_on_log(Need& need, bool begun);
   // A staged segment has failed its check, and is lost.
@@ -133,7 +134,7 @@ class Stager {
   Forerunners forerunners_{context_, other_versions_, ledger_, index_};
   LogRoom log_room_{context_, index_, packets_, forerunners_};
   Room::Spare spare_forerunners_{context_.room, ledger_.head->name};
-  bool dropped_unrecorded_ = false, lost_writes_ = false;
+  bool lost_writes_ = true;    // the staged files may have bytes that nothing counts
   bool was_begun_ = false;     // its staged tree is older than this object, and has yet to be searched
   bool asked_early_ = false;   // for room, before the plan
   bool draining_ = false;      // the reservation counts on the forerunners' room
