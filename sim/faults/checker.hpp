@@ -35,6 +35,7 @@ class Checker final : public Tap {
   // Sound data may go for room only while the disk really lacks it.
   void look_at_room(Time now);
   [[nodiscard]] bool harmed() const { return harmed_; }
+  [[nodiscard]] bool records_harmed() const { return records_harmed_; }
   // The peer's own records were lost or harmed, so it may have forgotten anything that it has reported.
   void forget_reports();
   // Whether the running peer has said that this version is complete, and has not taken that back.

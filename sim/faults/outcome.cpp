@@ -120,6 +120,12 @@ std::uint64_t Outcome::room_needed(const Host& host) const {
     if (reported(host, name)) continue;
     beside = std::max(beside, std::min(installed, coming));
     largest = std::max(largest, coming);
+    // Its index lies beside its files too, and alone may be as large as what is allowed above for its records.
+    for (const model::Version& version : due(host, name)) {
+      const std::string pages = "/state/versions/" + to_hex(bundle.heads[version.serial].id()) + "/pages";
+      const std::uint64_t bytes = disk(host).outside().stat(pages).value_or(disk::Stat{}).size;
+      kept += 2 * bytes - std::min(2 * bytes, kRecordsOfVersionBytes);
+    }
   }
   return kept + beside + std::min<std::uint64_t>(largest / 4, 1 << 20) + largest / 32;
 }

@@ -120,10 +120,12 @@ std::set<std::string> Trial::names() const {
 }
 
 void Trial::keep_deleting_withdrawn_seeds() {
-  const auto is_held_up = [](const node::BundleStatus& it) {
-    return it.head->name == RealContent::kName && it.head->withdrawn && it.phase == census::Phase::blocked;
-  };
   for (const std::uint32_t index : honest_) {
+    // A peer that has lost its records cannot tell which bundle the seed is of.
+    const auto is_held_up = [&](const node::BundleStatus& it) {
+      return (it.head->name == RealContent::kName || checker(index).records_harmed()) && it.head->withdrawn &&
+             it.phase == census::Phase::blocked;
+    };
     Host& host = fleet.host(index);
     MemoryDisk& disk = storage(index).disk;
     if (!disk.outside().stat(RealContent::kSeedPath) || !host.running() ||

@@ -27,7 +27,7 @@ Cost cost_of_orders(OldFleet::Spec spec) {
 TEST(ALongHistory, CostsUrgentOrdersLittleTimeOrTraffic) {
   for (const bool hub_only : {false, true}) {
     const Cost young = cost_of_orders({.laptops = 10, .bundles = 1, .hub_only = hub_only});
-    const Cost old = cost_of_orders({.laptops = 10, .bundles = 40, .hub_only = hub_only});
+    const Cost old = cost_of_orders({.laptops = 10, .bundles = 60, .hub_only = hub_only});
     EXPECT_LT(old.seconds, 2 * young.seconds) << hub_only;
     EXPECT_LT(old.control_bytes, 2 * young.control_bytes) << hub_only;
   }

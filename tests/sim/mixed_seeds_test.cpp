@@ -30,11 +30,14 @@ INSTANTIATE_TEST_SUITE_P(OnceFailed, MixedSeed, testing::Values(59, 60, 117, 510
 INSTANTIATE_TEST_SUITE_P(WithNoWayToAHolder, MixedSeed, testing::Values(267, 31135, 31742, 31893, 41131),
                          testing::PrintToStringParamName());
 
-// A known issue, which is not traced. Any change of timing may let one of these pass.
+INSTANTIATE_TEST_SUITE_P(WithLittleRoom, MixedSeed, testing::Values(55642, 58118, 91619, 91678, 93071, 120046, 121179),
+                         testing::PrintToStringParamName());
+
+// A known issue: a thin and lossy channel fills with traffic that brings nothing. Any change of timing may let one of
+// these pass.
 TEST(MixedSeeds, DoNotYetAllPass) {
-  const bool all_pass = std::ranges::all_of(std::array{92620, 91780, 91431, 91619, 91678, 93071}, [](int seed) {
-    return run_seed(seed, {.mixed = true}).violations.empty();
-  });
+  const bool all_pass = std::ranges::all_of(
+      std::array{120095, 91431, 121798}, [](int seed) { return run_seed(seed, {.mixed = true}).violations.empty(); });
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(all_pass), "all_pass");
 }
 
