@@ -230,11 +230,24 @@ def test_a_first_contact_that_was_replaced_at_once_does_not_make_it_sign_a_used_
     expect(signed(push(fleet.machine(), maps, fleet.machine().start())) != [1], "it signed version 1 again")
 
 
-@known_bug("a peer that was off teaches a wiped first contact its old version, and a push beside it believes the two")
 def test_nor_does_a_wiped_one_that_has_heard_only_the_peer_beside_it(fleet, maps):
-    hub, server, _ = refused_at_a_wiped_hub(fleet, maps, afresh=False)
-    server.start(peers=[hub])
-    expect(not try_push(server, maps, hub).events("published"), "it signed version 2 again")
+    hub, server, laptop = refused_at_a_wiped_hub(fleet, maps, afresh=False)
+    for _ in range(2):  # the second connection does not begin blank
+        server.start(peers=[hub])
+        wait_until(lambda: versions_on(hub) == {"maps": 1}, "the hub to hear")
+        assert "may have been wiped" in push(server, maps, hub, code=1).stderr
+        server.stop()
+    laptop.start(peers=[hub])
+    server.start(peers=[hub]).wait_for("complete", version=2)
+    assert signed(push(server, maps, hub)) == [3]
+
+
+@known_bug("a wiped first contact believes a machine that was off for the last version")
+def test_nor_one_that_has_heard_only_another_that_is_behind(fleet, maps):
+    hub, stale, _ = refused_at_a_wiped_hub(fleet, maps, afresh=False)
+    stale.start(peers=[hub])
+    wait_until(lambda: versions_on(hub) == {"maps": 1}, "the hub to hear")
+    expect(not try_push(fleet.machine(), maps, hub, "--allow-shrink").events("published"), "it signed 2 again")
 
 
 def test_beside_a_peer_it_signs_nothing_while_the_first_contact_is_cut_off(fleet, maps):

@@ -157,7 +157,7 @@ struct Testimony {
   bool learning = false;               // it may be about to know more, from its disk or from a first contact
   bool cut_off = false;                // from its first contacts, so that it may have missed versions
   bool has_untrusted = false;          // heads, which the digest leaves out
-  bool was_wiped = false;              // it has no head, though it has had some
+  bool was_wiped = false;              // and has since heard from nobody but the asker
   std::vector<link::Address> backers;  // first contacts of its own that have lately given the same digest
   Dates dates;
   std::vector<bundle::Repeat> repeats;  // of the question's bundle, which its next version must name

@@ -57,6 +57,9 @@ void Witnesses::set_own(const PeerStatus& status) {
 void Witnesses::on_connected(link::ConnectionId connection) {
   known_[connection] = {.met_blank = published_here_.empty() && role_.stored_bundles == 0};
   if (touch_.is_contact(connection)) asked_at_ = kLongAgo;
+  const link::Remote& remote = neighbours_.remote(connection);
+  if (role_.was_wiped && !remote.is_onlooker() && met_since_wiped_.size() < kAttestedMax)
+    met_since_wiped_.insert(remote.id);
 }
 
 // The next dial comes within twice the wait, and a crowded contact may leave a few unanswered.
@@ -66,13 +69,16 @@ void Witnesses::on_deferred(Time now, const link::Address& address, Duration wai
 
 void Witnesses::on(Time now, link::ConnectionId from, const Question& question) {
   const auto asker = known_.find(from);  // one that is only being passed on gets an answer too
+  const link::PeerId& id = neighbours_.remote(from).id;
+  if (!question.visitor.empty()) met_since_wiped_.erase(id);
+  const bool has_met_another = met_since_wiped_.size() > met_since_wiped_.count(id);
   Testimony testimony{.digest = own_,
                       .publisher = sole_publisher_,
                       .met_blank = asker != known_.end() && asker->second.met_blank,
                       .learning = heads_ < role_.stored_bundles || has_lost_head_,
                       .cut_off = touch_.may_have_missed_news(),
                       .has_untrusted = has_untrusted_ || role_.had_only_dropped,
-                      .was_wiped = role_.was_wiped && heads_ == 0};
+                      .was_wiped = role_.was_wiped && (heads_ == 0 || (!publisher_ && !has_met_another))};
   checks_until_ = now + kAsksPerAnswer * kAskEvery;
   const std::vector<link::ConnectionId> ways = touch_.nearer();
   testimony.learning |= started_at_ > now - kStartLasts && (unresolved_ || !absent_contacts().empty());
@@ -270,23 +276,22 @@ Currency Witnesses::currency(Time now) const {
 }
 
 // A resident has heard all that a first contact has learnt from it, so there it is enough that the two agree.
+// But a wiped one that has met nobody else only hands this peer's own word back.
 Backing Witnesses::backing(Time now, Time since) const {
   const bool remembers = !role_.visits && heads_ > 0;
-  const auto by_agreement = [&](bool was_wiped) {
-    return remembers ? Backing::confirmed : was_wiped || role_.was_wiped ? Backing::wiped : Backing::unopposed;
-  };
+  const Backing by_agreement = remembers ? Backing::confirmed : role_.was_wiped ? Backing::wiped : Backing::unopposed;
   const bool is_source = !role_.visits && (touch_.is_first_contact() || (sole_publisher_ && !role_.has_contacts));
-  Backing best = is_source && contacts_heard_at(now) >= since ? by_agreement(false) : Backing::none;
+  Backing best = is_source && contacts_heard_at(now) >= since ? by_agreement : Backing::none;
   for (const auto& [connection, known] : known_) {
     const Testimony* word = recent_word(now, connection);
     if (word != nullptr && word->digest.height > own_.height) return Backing::none;
     if (word == nullptr || word->digest != own_ || word->learning || known.word_at < since) continue;
     if (touch_.is_contact(connection)) best = std::max(best, Backing::agreed);
     if (vouched_at(known) < since) continue;
-    if (is_witness(connection, known, *word)) {
+    if (!word->was_wiped && is_witness(connection, known, *word)) {
       best = std::max(best, !publisher_ && known.all_publishers_at >= since ? Backing::published : Backing::confirmed);
     } else if (touch_.is_contact(connection) && is_clear(now, connection)) {
-      best = std::max(best, by_agreement(word->was_wiped));
+      best = std::max(best, word->was_wiped ? Backing::wiped : by_agreement);
     }
   }
   return best;

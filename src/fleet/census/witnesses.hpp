@@ -131,7 +131,8 @@ class Witnesses {
   std::vector<bool> published_here_;                 // for each head of that list
   bool publisher_ = false, sole_publisher_ = false;  // of some of the heads, and of all their versions
   bool complete_ = false, unresolved_ = false, has_lost_head_ = false, has_untrusted_ = false;
-  std::set<crypto::Hash> attested_;  // by witnesses, since the start
+  std::set<crypto::Hash> attested_;         // by witnesses, since the start
+  std::set<link::PeerId> met_since_wiped_;  // but for visitors
   Time started_at_ = kNever, asked_at_ = kLongAgo, seek_at_ = kNever;
   Time enquires_until_ = kLongAgo;
   Time checks_until_ = kLongAgo;    // it has been asked, and so asks those through which it is in touch
