@@ -2,23 +2,41 @@
 
 import subprocess
 
-from harness import expect, known_bug, write_random
+import pytest
+from harness import wait_until
 from mounted import mounted, run
-from operating import run_on, versions_on
+from operating import publish, run_on, versions_on
 
 OWNER = 12345  # of the reserve, in root's place
 ORDINARY = ["setpriv", "--bounding-set=-sys_resource"]
 
 
-@known_bug("the room that withdraw has set aside goes to root's reserve, if that is in use")
-def test_a_withdrawal_works_on_a_full_disk_whose_reserve_is_in_use(fleet, tmp_path):
-    office, disk = fleet.machine(), tmp_path / "disk"
+@pytest.mark.parametrize("is_running", [False, True])
+def test_a_withdrawal_works_on_a_full_disk_whose_reserve_is_in_use(fleet, tmp_path, is_running):
+    office, laptop, disk = fleet.machine(), fleet.machine().start(), tmp_path / "disk"
     office.state = disk / "state"
+
+    def start_office():
+        office.launch([*ORDINARY, *office.command(peers=[laptop])])
+
     with mounted("ext4", disk):
-        run("mount", "-o", f"remount,resuid={OWNER}", disk)
-        run_on(office, "publish", write_random(tmp_path / "maps", 8_000_000), "--name", "maps", under=ORDINARY)
-        with (disk / "ballast").open("wb") as ballast:
-            assert subprocess.run(["cat", "/dev/zero"], stdout=ballast, user=OWNER, check=False).returncode != 0
-        said = run_on(office, "withdraw", "maps", under=["sh", "-c", '"$@"; :', "-", *ORDINARY]).stderr
-        assert "No space left" in said or versions_on(office) == {"maps": 2}
-        expect(versions_on(office) == {"maps": 2}, said)
+        try:
+            run("mount", "-o", f"remount,resuid={OWNER}", disk)
+            for name in ("maps", "forms"):
+                publish(office, 1, name=name)
+            start_office()
+            wait_until(lambda: len(laptop.events("complete")) == 2, "both bundles")
+            if not is_running:
+                office.stop()
+            for name in ("maps", "forms"):
+                with (disk / "ballast").open("ab") as ballast:
+                    assert subprocess.run(["cat", "/dev/zero"], stdout=ballast, user=OWNER, check=False).returncode != 0
+                run_on(office, "withdraw", name, under=ORDINARY)
+            assert versions_on(office) == {"maps": 2, "forms": 2}
+            if not is_running:
+                (disk / "ballast").unlink()
+                start_office()
+            wait_until(lambda: len(laptop.events("withdrawn")) == 2, "both withdrawals")
+        finally:
+            if office.process is not None:
+                office.kill()

@@ -14,11 +14,10 @@ fails with nothing else changed, and says to free 1 MB.
 | Also give up other bundles' spares | One more chance | The next bundle then cannot be withdrawn, and under root's reserve they went for nothing |
 | Also give up the bundle's own chunk list | Enough for a bundle of 30 MB | A refusal would then change something, and every start of a peer sets a spare aside anyway |
 
-**Cost.** A disk that was already full when a spare was first to be set aside refuses a withdrawal until a few blocks are free. So does one
-on which root's reserve is in use, for other users.
+**Cost.** A disk that was already full when a spare was first to be set aside refuses a withdrawal until a few blocks are free.
 
 **Tests.** The last two of `tests/system/test_refused_withdrawals.py`. Two tests that demanded the last resort are gone.
 
 **Deleted.** The last resort and `takes_a_file`: about 20 lines.
 
-Supersedes: bug-s7-withdraw-on-a-full-disk.md, bug-53-withdraw-on-full-disk.md, bug-new-withdraw-fails-in-roots-reserve.md
+Supersedes: bug-s7-withdraw-on-a-full-disk.md, bug-53-withdraw-on-full-disk.md

@@ -10,12 +10,14 @@
 #include "app/cli/trust_service.hpp"
 #include "app/host/clock.hpp"
 #include "app/host/parallel.hpp"
+#include "app/host/stocked_file_system.hpp"
 #include "app/host/system.hpp"
 #include "bundle/audience.hpp"
 #include "bundle/names.hpp"
 #include "bundle/priority.hpp"
 #include "core/disk/files.hpp"
 #include "store/publish/own_salt.hpp"
+#include "store/records/paths.hpp"
 #include "store/records/state_folder.hpp"
 #include "store/records/trust_files.hpp"
 
@@ -100,6 +102,10 @@ std::string Signing::key_path() const {
   return key_path_.empty() ? disk::join(disk::parent_of(fleet_path), "publisher.key") : key_path_;
 }
 
+std::string Signing::stock_path() const {
+  return disk::join(records::paths::publisher(request.state), request.name + ".spare-blocks");
+}
+
 Status Signing::read_keys() {
   const Fleet fleet = KESTREL_TRY(Fleet::read(fleet_path));
   request.trust = read_papers(fleet, request.state).records;
@@ -163,6 +169,8 @@ LocalPeer* Signing::find_peer() {
 
 Exit Signing::report(Screen& screen, const std::string& event, const publish::Published& published,
                      const JsonFields& more, const std::vector<std::string>& sentences) {
+  if (!request.dry_run && published.head.withdrawn) std::ignore = disk::remove_tree(disk, stock_path());
+  if (!request.dry_run && !published.head.withdrawn) host::StockedFileSystem(stock_path()).fill();
   for (const std::string& sentence : sentences) screen.say(sentence);
   if (!published.no_way_back.empty())
     screen.say(

@@ -14,6 +14,8 @@ class Signing {
   void describe_priority(Options& options, std::string_view by_default);
 
   [[nodiscard]] std::string key_path() const;
+  // Of a StockedFileSystem, for this bundle's withdrawal.
+  [[nodiscard]] std::string stock_path() const;
   // In this order. Between them the process still has the rights that it started with.
   Status read_keys();
   Status enter_state();

@@ -2,6 +2,7 @@
 
 #include "app/cli/commands.hpp"
 #include "app/cli/signing.hpp"
+#include "app/host/stocked_file_system.hpp"
 
 namespace kestrel::cli {
 namespace {
@@ -18,7 +19,12 @@ class Withdraw final : public Command {
   Result<Exit> run() override {
     KESTREL_TRY(signing_.read_keys());
     KESTREL_TRY(signing_.enter_state());
-    const publish::Published done = KESTREL_TRY(publish::withdraw(signing_.disk, signing_.request));
+    Result<publish::Published> tried = publish::withdraw(signing_.disk, signing_.request);
+    if (!tried && tried.error().kind == Error::Kind::no_space) {
+      host::StockedFileSystem stocked(signing_.stock_path());
+      tried = publish::withdraw(stocked, signing_.request);
+    }
+    const publish::Published done = KESTREL_TRY(std::move(tried));
     std::string_view verb = signing_.request.dry_run ? "Would withdraw" : "Withdrew";
     if (done.unchanged) verb = "Already withdrew";
     Screen screen(signing_.json);

@@ -9,7 +9,7 @@
 
 namespace kestrel::host {
 
-class PosixFileSystem final : public disk::FileSystem {
+class PosixFileSystem : public disk::FileSystem {
  public:
   // From now on, this thread calls that whenever it is about to wait for a sync.
   static void before_each_sync(std::function<void()> call);
