@@ -12,5 +12,3 @@ That replaces two fields and their cases. Corrected files are signed as before.
 **Cost.** Up to 34 bytes in a head. After a withdrawal, an earlier build goes out again only by a `publish` without `--push`.
 
 **Still open.** Files that are hashed or packed otherwise, a ninth build, and what an earlier release signed before its last version.
-
-**Expected to fail:** `test_misled_pushes.py`, for a build from long before the withdrawal.

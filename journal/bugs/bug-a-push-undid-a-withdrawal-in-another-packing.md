@@ -19,3 +19,5 @@ A checksum of the whole stream would not depend on the segments' size either, bu
 
 **Why some bound stays.** A withdrawal's signer may know only the last head, and the server only the withdrawal. 1,000 bytes cannot tell every set of builds apart, so past some count
 a push must pass an old build or refuse a corrected one. For the second, see design/fleet/a-push-needs-a-word-after-a-recall.md.
+
+Supersedes: bug-a-push-sent-older-withdrawn-files-again.md, bug-push-undid-a-withdrawal-by-another-hash.md

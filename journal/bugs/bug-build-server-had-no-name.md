@@ -6,5 +6,3 @@
 - **Fix.** Its questions carry its name. While it is shut out it leaves a card, which the view drops once it is admitted.
 - **Test.** `tests/system/test_push.py`.
 - **Cost.** A name in each of a visitor's questions.
-
-**Expected to fail:** `test_true_reports.py`. After pushes from two state folders, that name fits two machines, and `revoke` refuses it.

@@ -6,5 +6,3 @@
 - **Fix.** It names a second content, and keeps that size.
 - **Test.** `tests/system/test_push.py`.
 - **Cost.** Up to 14 bytes in a withdrawal. Files are still missed if they were hashed by a release before 0.4.0, are packed in another way, or are older than those two.
-
-**Expected to fail:** `test_misled_pushes.py`, with `--no-compress`.

@@ -6,5 +6,3 @@
 - **Fix.** The peer keeps the signed rules beside its trace in `~/.local/state/kestrel-used`, and gives them back to the state folder at its start.
 - **Test.** `tests/system/test_lasting_replacements.py`.
 - **Cost.** One small file. A restore of the whole home, or to another path, still forgets the replacement.
-
-**Expected to fail:** `test_restored_homes.py`, for the whole home.

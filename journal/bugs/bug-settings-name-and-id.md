@@ -8,5 +8,3 @@
 but a name of six digits would then hit other machines by chance.
 
 **Test.** `test_reach_of_settings.py::test_the_last_setting_wins_whether_it_gives_a_name_or_an_id`. No cost was seen.
-
-**Expected to fail:** `test_true_reports.py`. `set` lists a setting for eight digits of an id, which 0.4.0 signed as typed, though it reaches nobody. Today's `set` signs the same for a machine that it has not met, and the test uses that.

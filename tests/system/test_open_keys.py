@@ -1,6 +1,7 @@
 """Machines that are shut out."""
 
-from harness import expect, known_bug, status_text, wait_until
+from harness import PATIENCE_S, expect, known_bug, status_text, wait_until
+from held_link import loopback_socket
 from operating import enrol, event_of, id_of, publish, run_on
 
 
@@ -31,3 +32,26 @@ def test_status_says_why_a_machine_is_shut_out(fleet):
         wait_until(lambda machine=machine, reason=reason: reason in status_text(machine), reason)
         machine.stop()
         assert reason in run_on(machine, "status").stdout
+
+
+@known_bug("a handshake carries the label before either end knows who the other is")
+def test_a_revoked_machine_is_not_told_a_sites_label(fleet):
+    office = fleet.machine("office").start()
+    stolen = enrol(fleet, "stolen").start(peers=[office])
+    run_on(office, "revoke", id_of(stolen))
+    stolen.stop()
+    office.stop()
+
+    def reply_bytes(label):
+        host, port = office.start("--site", label).address.split(":")
+        with loopback_socket() as front, loopback_socket() as back:
+            front.settimeout(PATIENCE_S)
+            back.settimeout(PATIENCE_S)
+            stolen.start(peers=["{}:{}".format(*front.getsockname())])
+            back.sendto(front.recv(2000), (host, int(port)))
+            reply = back.recv(2000)
+        stolen.stop()
+        office.stop()
+        return len(reply)
+
+    expect(reply_bytes("x" * 61) - reply_bytes("x") < 30, "its reply grows with the label")

@@ -76,12 +76,12 @@ def test_keep_covers_it_too_while_the_laptop_has_yet_to_get_the_next(fleet, upda
     names = [f"a-bundle-with-a-rather-long-name-that-takes-room-on-a-card-{i:02}" for i in range(20)]
     for name in names:
         publish(office, 1, name=name)
-    office.start(peers=[laptop.start()])
-    for name in names:
-        laptop.wait_for("complete", name=name)
-    kestrel("pause", "--config", "/dev/null", "--state", laptop.state)
+    run_on(office, "export", office.folder / "stick")  # so that no card of the office's names them
+    run_on(laptop, "import", office.folder / "stick", "--out", laptop.out)
+    kestrel("pause", "--config", "/dev/null", "--state", laptop.start().state)
     for name, seed in itertools.product(names[:updated], range(2, 2 + behind)):
         publish(office, seed, name=name)
+    office.start(peers=[laptop])
     wait_until(lambda: sum(versions_on(laptop).values()) == len(names) + updated * behind)
     office.stop()
     replace(fleet, successor, "--peer", laptop.address, *(f"--keep={name}" for name in names))
