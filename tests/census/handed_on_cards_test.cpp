@@ -125,8 +125,9 @@ TEST_P(LaptopsThatAreOff, AreCountedIfOnlyAnAnchorKeepsThemAndAPeerOnItsWayDies)
       carrier = index;
     if (index == kOffice && fleet->sender() == carrier && report != nullptr && !report->records.empty()) bytes.clear();
   };
-  const View view = count(*fleet, kOffice, 2min, [&, seconds = 0.0]() mutable {
-    if (carrier && (seconds += 0.25) == 3) fleet->kill(*carrier);
+  const View view = count(*fleet, kOffice, 2min, [&, looks = 0]() mutable {
+    looks += carrier ? 1 : 0;
+    if (looks == 12) fleet->kill(*carrier);
   });
   EXPECT_TRUE(view.settled);
   EXPECT_THAT(missed_by(view), ::testing::IsEmpty());

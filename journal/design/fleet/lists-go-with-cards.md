@@ -14,3 +14,4 @@ A card lists its own publications before other ready copies, and says if some di
 A list is kept while a card names it. It is stored and sent as its difference from another, which is one page.
 
 **Left.** The peer of `publish --push` leaves no card. If only laptops that are now off have heard its version, and their lists are lower and lost, the go misses it.
+A watcher [used to lose them at each exit](../../bugs/bug-a-saved-roster-lost-its-lists.md).

@@ -103,7 +103,8 @@ Result<KnownMachines> Deciding::count_machines() {
   for (const host::HostPort& contact : onlooker_->silent_contacts()) silent_contacts_.push_back(contact.text());
   const census::View view = census().view(host::now());
   // So that `kestrel fleet` can still name a machine that is about to be shut out.
-  std::ignore = console::add_to_roster(cached_roster_path(fleet_), census().save(host::now()));
+  std::ignore =
+      console::add_to_roster(cached_roster_path(fleet_), census().save(host::now()), census().save_lists(host::now()));
 
   trust::Acquaintances heard_of = read_acquaintances(state(), fleet_);
   for (const trust::Acquaintance& machine : gate.canvass().heard()) heard_of.add(machine);

@@ -133,12 +133,18 @@ class ShowFleet final : public Command {
     } else {
       for (const std::string& line : fleet_table(last, all_ ? SIZE_MAX : kRowsMax)) screen.say(line);
     }
-    if (const Status saved = console::add_to_roster(cache_path_, onlooker.census().save(host::now())); !saved)
-      screen.warn(saved.error().message);
+    if (const Status saved = saving_of(onlooker.census())(); !saved) screen.warn(saved.error().message);
     return Exit{verdict::exit_code(last.verdict)};
   }
 
  private:
+  // Any thread may call it.
+  std::function<Status()> saving_of(census::Census& census) const {
+    return [this, cards = census.save(host::now()), lists = census.save_lists(host::now())] {
+      return console::add_to_roster(cache_path_, cards, lists);
+    };
+  }
+
   Result<verdict::Assessment> follow(const Watch& watch, Screen& screen) {
     Time printed_at = host::now();
     Time saved_at = printed_at;
@@ -165,8 +171,7 @@ class ShowFleet final : public Command {
       if (now - saved_at >= kSaveEvery) {
         saved_at = now;
         // The last try reports a failure.
-        std::ignore = watch.run_during(
-            [this, saved = watch.onlooker.census().save(now)] { return console::add_to_roster(cache_path_, saved); });
+        std::ignore = watch.run_during(saving_of(watch.onlooker.census()));
       }
     }
   }

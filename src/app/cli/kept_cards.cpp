@@ -17,9 +17,7 @@ std::string kept_cards_path(const std::string& state, const Fleet& fleet) {
 }
 
 KeptCards::KeptCards(host::Daemon& daemon, const std::string& state, const Fleet& fleet)
-    : daemon_(daemon),
-      path_(kept_cards_path(state, fleet)),
-      lists_path_(disk::join(state, "lists-" + fleet.fingerprint())) {
+    : daemon_(daemon), path_(kept_cards_path(state, fleet)), lists_path_(console::lists_beside(path_)) {
   console::SavedRoster(lists_path_).restore_to(daemon_.idle_node().census().lists(), host::now());
   census::Keepers& keepers = daemon_.idle_node().census().keepers();
   console::SavedRoster(path_).restore_to(keepers, host::now());
@@ -36,7 +34,7 @@ KeptCards::~KeptCards() {
 }
 
 KeptCards::Snapshot KeptCards::take(census::Census& census, Time now) {
-  return {census.keepers().save(now), census.lists().archive().save(census.keepers().named_lists(now))};
+  return {census.keepers().save(now), census.save_lists(now)};
 }
 
 Status KeptCards::write(const Snapshot& snapshot) {

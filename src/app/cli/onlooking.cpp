@@ -51,6 +51,8 @@ Result<std::unique_ptr<console::Onlooker>> Onlooking::join(const Fleet& fleet, c
       [&screen](const std::string& message) { screen.warn(message); });
   for (const std::string& path : {roster_path(state, fleet), kept_cards_path(state, fleet), cached_roster_path(fleet)})
     console::SavedRoster(path).restore_to(onlooker->census(), host::now());
+  for (const std::string& path : {roster_path(state, fleet), cached_roster_path(fleet)})
+    console::SavedRoster(console::lists_beside(path)).restore_to(onlooker->census().lists(), host::now());
   return onlooker;
 }
 

@@ -14,6 +14,20 @@ namespace {
 constexpr std::chrono::seconds kAgeMax = 24h * 3650;
 constexpr Duration kAwaitTurnFor = 5s;
 
+Status add_lists(const std::string& path, ByteView lists, const census::Saved& roster) {
+  if (lists.empty()) return {};
+  struct {
+    census::ListArchive all;
+    void restore(Time /*at*/, ByteView bytes, Duration /*age*/) { all.restore(bytes); }
+  } merger;
+  SavedRoster(path).restore_to(merger, {});
+  merger.all.restore(lists);
+  std::set<crypto::Hash> named;
+  for (const census::Saved::Item& item : roster.items)
+    named.insert(census::Card::parse(*item.entry.card).value_or(census::Card{}).status.digest.hash);
+  return replace_roster(path, merger.all.save(named));
+}
+
 }  // namespace
 
 std::vector<std::string> warnings_of(const verdict::RosterFile& roster) {
@@ -34,7 +48,7 @@ Status write_roster(const std::string& path, ByteView saved) {
   return replace_roster(path, saved);
 }
 
-Status add_to_roster(const std::string& path, ByteView saved) {
+Status add_to_roster(const std::string& path, ByteView saved, ByteView lists) {
   host::PosixFileSystem disk;
   KESTREL_TRY(disk::make_folders(disk, disk::parent_of(path)));
   const auto turn = KESTREL_TRY(disk.open(disk::join(disk::parent_of(path), "lock"), disk::Access::create));
@@ -50,7 +64,13 @@ Status add_to_roster(const std::string& path, ByteView saved) {
     void restore(Time at, ByteView bytes, Duration age) { all.add(census::Saved::parse(at, bytes, age)); }
   } merger{census::Saved::parse(now, saved, 0s)};
   SavedRoster(path).restore_to(merger, now);
-  return replace_roster(path, merger.all.encode(now));
+  Status lists_added = add_lists(lists_beside(path), lists, merger.all);
+  KESTREL_TRY(replace_roster(path, merger.all.encode(now)));
+  return lists_added;
+}
+
+std::string lists_beside(const std::string& path) {
+  return disk::join(disk::parent_of(path), "lists" + path.substr(path.rfind('-')));
 }
 
 Status replace_roster(const std::string& path, ByteView saved) {

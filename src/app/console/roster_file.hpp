@@ -14,7 +14,11 @@ std::vector<std::string> warnings_of(const verdict::RosterFile& roster);
 Status write_roster(const std::string& path, ByteView saved);
 
 // The same for a file that several watchers share. It keeps what another has saved meanwhile.
-Status add_to_roster(const std::string& path, ByteView saved);
+// `lists` is from Census::save_lists.
+Status add_to_roster(const std::string& path, ByteView saved, ByteView lists);
+
+// The file with the lists of heads that the cards in this one name.
+std::string lists_beside(const std::string& path);
 
 // As write_roster, where the folder must be there.
 Status replace_roster(const std::string& path, ByteView saved);

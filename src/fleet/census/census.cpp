@@ -483,6 +483,12 @@ void Census::list_kept(Time now) {
 
 Bytes Census::save(Time now) const { return roster_.save(now); }
 
+Bytes Census::save_lists(Time now) {
+  std::set<crypto::Hash> named = keepers_.named_lists(now);
+  named.merge(roster_.named_lists());
+  return lists_.archive().save(named);
+}
+
 void Census::restore(Time now, ByteView saved, Duration elapsed) { roster_.restore(now, saved, elapsed); }
 
 }  // namespace kestrel::census

@@ -97,6 +97,8 @@ class Census {
   [[nodiscard]] decltype(PeerStatus::signed_heads) own_heads() const { return own_heads_; }
   // The view's rows with their signatures, to outlast a restart.
   [[nodiscard]] Bytes save(Time now) const;
+  // The lists of heads that those cards and its keepers' name. A card may say too little without its list.
+  [[nodiscard]] Bytes save_lists(Time now);
   // Adds the rows of what save() gave, `elapsed` ago. Damaged rows are left out.
   void restore(Time now, ByteView saved, Duration elapsed);
 

@@ -248,6 +248,16 @@ std::vector<NeededList> Roster::lists_needed(Time now) const {
   return needed;
 }
 
+std::set<crypto::Hash> Roster::named_lists() const {
+  std::set<crypto::Hash> named;
+  for (const auto& [id, known] : known_) {
+    for (const Run& run : known.runs) {
+      if (run.needs_list) named.insert(run.digest.hash);
+    }
+  }
+  return named;
+}
+
 bool Roster::has_only_saved() const {
   return std::ranges::any_of(known_, [](const auto& pair) { return pair.second.only_saved; });
 }

@@ -34,6 +34,8 @@ class Roster {
   [[nodiscard]] std::vector<Row> rows(Time now) const;
   [[nodiscard]] std::size_t keys() const { return known_.size(); }
   [[nodiscard]] std::vector<NeededList> lists_needed(Time now) const;
+  // Those that its cards name in place of some bundles.
+  [[nodiscard]] std::set<crypto::Hash> named_lists() const;
   // When a peer last came onto the list, or came back.
   [[nodiscard]] Time grew_at() const { return grew_at_; }
   // Whether the last roll call returned any card.
