@@ -1,4 +1,6 @@
 // What a peer has learnt of a link must not outlive the link.
+#include <gtest/gtest-spi.h>
+
 #include "tests/sim/changing_links.hpp"
 
 #include <gtest/gtest.h>
@@ -88,13 +90,11 @@ TEST(Rates, RecoverFromAFewShortOutages) {
   });
 }
 
-// It bars all of the laptop's datagrams for 10 s, once over 2,000 come in a second.
-TEST(Rates, KeepUnderAFloodGuard) {
-  Simulation fleet(lone_laptop(1, 60, 6, 0));
-  ASSERT_TRUE(fleet.prime());
+// It bars all of the laptop's datagrams for 10 s, once over 2,000 come in a second. Returns how often it did.
+int stay_behind_a_flood_guard(Simulation& fleet, double until_s) {
   const Traffic& traffic = fleet.network().access(kLoneLaptop).down.traffic;
   int bars = 0;
-  while (fleet.seconds(fleet.now()) < 400) {
+  while (fleet.seconds(fleet.now()) < until_s) {
     const std::uint64_t before = traffic.packets;
     fleet.run_for(1s);
     if (traffic.packets - before <= 2000) continue;
@@ -102,8 +102,24 @@ TEST(Rates, KeepUnderAFloodGuard) {
     fleet.apply({.action = Action::cut, .for_s = 10, .hosts = {kLoneLaptop}});
     fleet.run_for(10s);
   }
-  EXPECT_LE(bars, 6);
+  return bars;
+}
+
+TEST(Rates, KeepUnderAFloodGuard) {
+  Simulation fleet(lone_laptop(1, 60, 6, 0));
+  ASSERT_TRUE(fleet.prime());
+  EXPECT_LE(stay_behind_a_flood_guard(fleet, 400), 6);
   EXPECT_GE(fleet.host(kLoneLaptop).share(), 0.4);
+}
+
+// A known issue.
+TEST(Rates, DoNotYetRecoverSoonAfterAFloodGuardHasGone) {
+  Simulation fleet(lone_laptop(1, 60, 6, 0));
+  ASSERT_TRUE(fleet.prime());
+  ASSERT_GE(stay_behind_a_flood_guard(fleet, 250), 3);
+  fleet.run_for(30s);
+  const double use = link_use(fleet);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(use, 0.8), "use");
 }
 
 // Jitter hides which end of a batch is dropped. The bound is 40 s.

@@ -95,6 +95,17 @@ TEST(LaggingGateway, DoesNotYetGiveWayIfItsDownlinkIsThinAndItLosesNothing) {
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(outcome_of(scenario).seconds, 45), "seconds");
 }
 
+// A known issue: jitter makes the probes unsure.
+TEST(LaggingGateway, DoesNotYetGiveWayIfItsDownlinkIsThinInJitter) {
+  expect_not_yet_at_least(1.0 / 45, [](std::uint64_t seed) {
+    Scenario scenario = camp_of_eight();
+    scenario.seed = seed;
+    scenario.hosts[kFirst].link.down_mbit = 20;
+    scenario.sites.back().link.jitter_ms = 5;
+    return 1 / outcome_of(scenario).seconds;
+  });
+}
+
 TEST(LaggingGateway, StaysWhereAllAreAsShort) {
   Scenario scenario = camp_of_eight();
   for (HostSpec& laptop : std::span(scenario.hosts).subspan(kFirst)) laptop.cpu_percent = 16, laptop.start_s = 0;

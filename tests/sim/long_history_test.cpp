@@ -1,5 +1,5 @@
 // News costs what has changed, however many bundles a fleet has had. All times are virtual.
-#include <gtest/gtest.h>
+#include <gtest/gtest-spi.h>
 
 #include "tests/sim/old_fleet.hpp"
 
@@ -57,6 +57,20 @@ TEST(ALongHistory, DoesNotHideTheHoldersOfAnOldBundleThatNeedsARepair) {
   must(disk::remove_tree(disk, "/out/_versions/day-015"));
   ASSERT_TRUE(old.fleet.run_until(old.fleet.now() + 1min, [&] { return old.tally().data_bytes_sent > before; }));
   EXPECT_LT(old.seconds_for(head), 15);
+}
+
+// A known issue.
+TEST(ALongHistory, DoesNotYetReachANewMachineInAFewRoundTrips) {
+  constexpr std::size_t kBundles = 100;
+  OldFleet old({.laptops = 1, .bundles = kBundles});
+  ASSERT_TRUE(old.prepared);
+  old.fleet.apply(
+      {.action = Action::set, .hosts = {1}, .to = {{&LinkSpec::delay_ms, 299}, {&LinkSpec::loss_percent, 0}}});
+  old.fleet.apply({.action = Action::wipe, .for_s = 0, .hosts = {1}});
+  old.fleet.run_for(10s);
+  const std::size_t heard = old.fleet.host(1).status().bundles.size();
+  ASSERT_GT(heard, 0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(heard, kBundles), "heard");
 }
 
 }  // namespace

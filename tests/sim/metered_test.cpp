@@ -1,4 +1,6 @@
 // Metered links, allowances and hours.
+#include <gtest/gtest-spi.h>
+
 #include "tests/sim/fleets.hpp"
 
 namespace kestrel::sim {
@@ -117,6 +119,28 @@ TEST_F(Metered, TheHoursFollowAClockThatIsCorrectedThoughNobodyBearsItOut) {
   for_laptops([](Host& host) { host.calendar_error = 0h; });
   fleet_.run_for(2min);
   EXPECT_GT(sent(), kBytes);
+}
+
+// A known issue: it looks like a clock that goes back at each start.
+TEST_F(Metered, TheHoursDoNotYetFollowOneThatIsCorrectedWhileThePeerIsOff) {
+  for_laptops([](Host& host) { host.calendar_error = 3h; });
+  fleet_.host(0).calendar_error = -40min;
+  start({{Knob::hours, {trust::Hours{3 * 60 + 2, 5 * 60}.number()}}});
+  fleet_.run_for(1min);
+  ASSERT_EQ(sent(), 0);
+  restart_all(1s, 0h);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(sent(), 0), "sent");
+}
+
+// A known issue.
+TEST_F(Metered, AnAllowanceDoesNotYetCountControlTraffic) {
+  start({{Knob::allowance, {10 * kAllowance}}});
+  ASSERT_TRUE(fleet_.finish());
+  fleet_.run_for(1min);
+  const std::uint64_t spent = laptop_.status().passage.spent, control = fleet_.host(0).tally().control_bytes_sent;
+  fleet_.run_for(10min);
+  ASSERT_GT(fleet_.host(0).tally().control_bytes_sent, control);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(laptop_.status().passage.spent, spent), "spent");
 }
 
 TEST_F(Metered, ReadersThatAreNoPeersSpendTheSameAllowance) {

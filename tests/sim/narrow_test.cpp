@@ -93,6 +93,29 @@ TEST(NarrowPath, SavedPacketsOfEitherSizeCountAfterThePathHasChanged) {
   }
 }
 
+// A known issue. Each fetches two thirds of the one segment alone, and then the source goes.
+TEST(NarrowPath, PartsOfASegmentInTwoSizesDoNotYetAddUp) {
+  const auto finish_between_them = [](double second_mtu) {
+    Scenario scenario = flat_fleet(1, 2, 0.25, 0.5, 0);
+    scenario.bundle.segment_groups = 20;
+    scenario.hosts[2].link.mtu = second_mtu;
+    Simulation fleet(scenario);
+    EXPECT_TRUE(fleet.prime());
+    for (const std::uint32_t laptop : {2, 1}) {
+      fleet.network().reaches = [=](std::uint32_t from, std::uint32_t to) { return from + to == laptop; };
+      EXPECT_TRUE(fleet.run_until(fleet.now() + 5min, [&] { return fleet.host(laptop).share() > 0.7; }));
+    }
+    fleet.host(0).kill(fleet.now());
+    fleet.network().reaches = {};
+    fleet.host(1).set_contacts({fleet.network().address(2)});
+    fleet.run_for(10min);
+    return fleet.host(1).reached.completed != kNever && fleet.host(2).reached.completed != kNever;
+  };
+  EXPECT_TRUE(finish_between_them(1500));
+  const bool finished = finish_between_them(1200);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(finished), "finished");
+}
+
 // The index's pages have full symbols, and must get there too.
 TEST(NarrowPath, ALanOfThemStillHasACast) {
   Scenario scenario = one_channel(12, 20);

@@ -25,6 +25,20 @@ TEST(Rates, DoNotYetKeepTheFifthPromiseBesideACastWithLongRunsOfLoss) {
   expect_not_yet_at_least(1 / 1.5, [&](std::uint64_t seed) { return seconds(seed, 0) / seconds(seed, 30); });
 }
 
+TEST(Rates, DoNotYetKeepWithinAThinPolicerWithJitter) {
+  expect_not_yet_at_least(0.75, [](std::uint64_t seed) {
+    Scenario scenario = flat_fleet(3, 4, 500, 3.5, 0);
+    scenario.seed = seed;
+    for (HostSpec& host : scenario.hosts) host.link.delay_ms = 5;
+    for (HostSpec& host : std::span(scenario.hosts).last(4))
+      host.link = {.up_mbit = 0.7, .down_mbit = 0.7, .delay_ms = 5, .jitter_ms = 5, .queue_ms = 20, .policer = true};
+    Simulation fleet(scenario);
+    EXPECT_TRUE(fleet.prime() && fleet.finish());
+    const Traffic& traffic = fleet.network().access(3).down.traffic;
+    return static_cast<double>(traffic.bytes) / static_cast<double>(traffic.bytes + traffic.dropped_bytes);
+  });
+}
+
 }  // namespace
 }  // namespace kestrel::sim
 #endif

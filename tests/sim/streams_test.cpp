@@ -56,8 +56,7 @@ TEST_F(ByStreams, TheCapOnSendingLeavesRoomForTheAcknowledgments) {
   start(1, 20, 60);
   cut_udp(true);
   Host& laptop = fleet_->host(1);
-  laptop.post(fleet_->now(),
-              [](node::Node& node, Time now) { node.set_limits(now, {.up = static_cast<std::uint64_t>(kCap)}); });
+  laptop.config.up_bits_per_second = 8 * kCap;
   ASSERT_TRUE(comes_by(WayIn::tcp_for_blocked_udp, 30s));
   const auto sent = [&] {
     const Tally tally = laptop.tally();
@@ -111,6 +110,15 @@ TEST_F(ByStreams, AreTriedBehindAPolicerWithASmallBucket) {
   start(1, 20, 24);
   ASSERT_TRUE(comes_by(WayIn::tcp_for_slow_udp, 40s));
   EXPECT_TRUE(fleet_->run_until(fleet_->now() + 2min, [&] { return fleet_->host(1).reached.completed != kNever; }));
+}
+
+// A known issue: under such a cap, a link is seldom measured whether it is policed or not.
+TEST_F(ByStreams, AreNotYetTriedThereUnderASmallCap) {
+  firewall_.gap = 50ms;
+  firewall_.depth = 40ms;
+  start(1, 20, 24);
+  fleet_->host(1).config.down_bits_per_second = 1.5e6;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(comes_by(WayIn::tcp_for_slow_udp, 5min)), "comes_by");
 }
 
 TEST_F(ByStreams, TheyAreLeftOnceTheyAreNoFaster) {

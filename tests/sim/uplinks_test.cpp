@@ -84,6 +84,21 @@ TEST(PublishersUplink, IsLeftWithinSecondsOfItsDeath) {
   }
 }
 
+// A known issue.
+TEST(PublishersUplinks, AreNotYetBothUsed) {
+  Scenario scenario = flat_fleet(1, 1, 4, 10, 0);
+  scenario.hosts[0].nat.kind = NatKind::port_changing;
+  Simulation fleet(scenario);
+  Host& publisher = fleet.host(0);
+  publisher.set_uplinks({{kFirst, false}, {kSecond, false}});
+  ASSERT_TRUE(fleet.prime());
+  publisher.set_contacts({fleet.network().address(1)});
+  fleet.host(1).set_contacts({});
+  ASSERT_TRUE(fleet.finish());
+  const std::uint64_t lesser = std::min(publisher.bytes_by_uplink[kFirst], publisher.bytes_by_uplink[kSecond]);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(lesser, scenario.bundle.bytes / 10), "lesser");
+}
+
 TEST_F(TwoUplinks, OneThatIsDeadOnlyOutwardsIsLeftWhileTheSourceStillCalls) {
   start(false, true);
   laptop_.dead_uplinks = {kFirst};

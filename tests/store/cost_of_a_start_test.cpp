@@ -1,4 +1,6 @@
 // A start costs no more than what has changed.
+#include <gtest/gtest-spi.h>
+
 #include "tests/store/harness.hpp"
 
 namespace kestrel::store {
@@ -28,7 +30,12 @@ TEST(CostOfAStart, GrowsOnlyInProportionToTheWithdrawnBundles) {
   EXPECT_LT(growth, 2 * 60 / 5);
 }
 
-TEST(CostOfAStart, SparesThePacketsThatACleanStopHasSaved) {
+struct Shares {
+  double read = 0, written = 0;
+};
+
+// Of the packets that a clean stop has saved.
+Shares shares_that_a_start_handles() {
   const Release release = Release::make({{"", noise(4'000'000, 1)}});
   Peer peer;
   peer.puts_left = 0;
@@ -40,12 +47,21 @@ TEST(CostOfAStart, SparesThePacketsThatACleanStopHasSaved) {
   }
   peer.run(2s);
   peer.shut_down();
-  const std::uint64_t saved = peer.progress(release).saved_bytes, before = peer.disk.counts().bytes_written;
-  ASSERT_GT(saved, 500'000);
+  const auto saved = static_cast<double>(peer.progress(release).saved_bytes);
+  const sim::MemoryDisk::Counts before = peer.disk.counts();
+  EXPECT_GT(saved, 500'000);
   must(peer.start());
   peer.run(2s);
-  const std::uint64_t written = peer.disk.counts().bytes_written - before;
-  EXPECT_LT(written, saved / 10);
+  return {static_cast<double>(peer.disk.counts().bytes_read - before.bytes_read) / saved,
+          static_cast<double>(peer.disk.counts().bytes_written - before.bytes_written) / saved};
+}
+
+TEST(CostOfAStart, SparesThePacketsThatACleanStopHasSaved) { EXPECT_LT(shares_that_a_start_handles().written, 0.1); }
+
+// A known issue.
+TEST(CostOfAStart, DoesNotYetSpareReadingThem) {
+  const double read = shares_that_a_start_handles().read;
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(read, 0.5), "read");
 }
 
 }  // namespace

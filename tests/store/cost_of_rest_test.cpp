@@ -1,4 +1,6 @@
 // A peer at rest costs little, however many bundles it has had.
+#include <gtest/gtest-spi.h>
+
 #include "tests/store/harness.hpp"
 
 namespace kestrel::store {
@@ -45,6 +47,46 @@ TEST_F(WithdrawnBundles, AreLookedForBeforeALiveQuestionIsAnswered) {
   peer.store().submit(LookAgain{id});
   peer.run(1s);
   EXPECT_THAT(peer.blocked_at_looks, testing::ElementsAre(false, true));
+}
+
+// A known issue.
+TEST_F(WithdrawnBundles, AreNotYetNoticedWithinSecondsIfTheyAreMany) {
+  withdraw_until(200);
+  bool noticed = true;
+  for (int day = 1; day <= 4 && noticed; ++day) {
+    peer.blocked.reset();
+    peer.disk.put(fmt::format("/out/day{}/plan", day), noise(100, 1));
+    peer.run(4s);
+    noticed = peer.blocked.has_value();
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(noticed), "noticed");
+  peer.run(30s);
+  EXPECT_TRUE(peer.blocked);
+}
+
+// A known issue. The pause between looks grows with the files, so this would be minutes with a million.
+TEST(AnEdit, IsNotYetNoticedAsSoonAmongManyFiles) {
+  const auto longest_wait = [](int count) {
+    Files files;
+    for (int file = 0; file < count; ++file) files[fmt::format("{}/{}", file / 200, file)] = noise(1, file);
+    const Release release = Release::make(files);
+    Peer peer;
+    must(peer.start());
+    peer.offer(release);
+    EXPECT_TRUE(peer.complete(release));
+    Duration longest{}, quiet{};
+    int looks = 0;
+    peer.disk.before_each_call([&](const std::string& path) { looks += path.ends_with("/0/7") ? 1 : 0; });
+    for (int second = 0; second < 20; ++second) {
+      peer.run(1s);
+      quiet = std::exchange(looks, 0) > 0 ? 0s : quiet + 1s;
+      longest = std::max(longest, quiet);
+    }
+    peer.disk.before_each_call({});
+    return longest;
+  };
+  const Duration few = longest_wait(200), many = longest_wait(20'000);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(many, few + 1s), "many");
 }
 
 TEST(APreviousVersion, IsWatchedWithoutListingTheFolderThatAllBundlesShare) {

@@ -166,24 +166,38 @@ TEST_F(UnsyncedData, IsBoundedWhenTheNetworkOutrunsTheCommits) {
 }
 
 // A sync that outlasts the store's patience would have a sound disk reported as stuck.
-class UnsyncedDataOfASlowDisk : public UnsyncedData, public testing::WithParamInterface<std::pair<double, Duration>> {};
+class UnsyncedDataOfASlowDisk : public UnsyncedData, public testing::WithParamInterface<std::pair<double, Duration>> {
+ protected:
+  Duration longest_sync(double bytes_per_second) {
+    Duration longest{};
+    peer.between_steps = [&, synced = std::uint64_t{0}]() mutable {
+      const std::uint64_t bytes = peer.progress(release).decoded_bytes;
+      const Duration took = from_seconds(static_cast<double>(bytes - std::exchange(synced, bytes)) / bytes_per_second);
+      peer.spend(took);
+      longest = std::max(longest, took);
+    };
+    must(peer.start());
+    peer.run(1s);
+    for (std::uint32_t i = 0; i < release.blobs.size(); ++i)
+      peer.store().submit(PutSegment{release.head.id(), i, release.blobs[i]});
+    EXPECT_TRUE(peer.complete(release));
+    peer.between_steps = {};
+    return longest;
+  }
+};
 INSTANTIATE_TEST_SUITE_P(RateAndLimit, UnsyncedDataOfASlowDisk,
                          testing::Values(std::pair(3e6, kDiskPatience / 2), std::pair(0.3e6, kDiskPatience)));
 TEST_P(UnsyncedDataOfASlowDisk, FitsWhatItCanSyncInTime) {
-  Duration longest{};
-  peer.between_steps = [&, synced = std::uint64_t{0}]() mutable {
-    const std::uint64_t bytes = peer.progress(release).decoded_bytes;
-    const Duration took = from_seconds(static_cast<double>(bytes - std::exchange(synced, bytes)) / GetParam().first);
-    peer.spend(took);
-    longest = std::max(longest, took);
-  };
-  must(peer.start());
-  peer.run(1s);
-  for (std::uint32_t i = 0; i < release.blobs.size(); ++i)
-    peer.store().submit(PutSegment{release.head.id(), i, release.blobs[i]});
-  ASSERT_TRUE(peer.complete(release));
+  const Duration longest = longest_sync(GetParam().first);
   EXPECT_GT(longest, 1s);
   EXPECT_LT(longest, GetParam().second);
+}
+
+// A known issue: a segment is the least that is synced.
+class UnsyncedDataOfAVerySlowDisk : public UnsyncedDataOfASlowDisk {};
+TEST_F(UnsyncedDataOfAVerySlowDisk, DoesNotYetFitThat) {
+  const Duration longest = longest_sync(0.05e6);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(longest, kDiskPatience), "longest");
 }
 
 TEST_F(UnsyncedData, IsBoundedWhenSegmentsAreCopiedFromLocalFiles) {

@@ -1,7 +1,7 @@
 """No trial, pattern or repeated command hides that the fleet ignored a publication or a withdrawal."""
 
 import pytest
-from harness import kestrel, wait_until
+from harness import expect, kestrel, known_bug, wait_until
 from operating import enrol, event_of, publish, run_on, versions_on
 from watching import own_cache  # noqa: F401
 
@@ -73,6 +73,40 @@ def test_a_loser_with_the_winners_files_is_no_objection_when_its_holder_returns_
     publish(office, 4)
     laptop.start(peers=[office]).wait_for("complete", version=4)
     assert "ignored" not in obstacle(laptop)
+
+
+@known_bug("if no peer has met both versions, nothing shows that they had the same files")
+def test_nor_if_no_peer_has_met_the_two(apart):
+    office, branch = apart
+    laptop = office.fleet.machine("laptop")
+    office.stop()
+    publish(branch, 3)
+    laptop.start(peers=[branch.start()]).wait_for("complete", version=2)
+    for each in (laptop, branch):
+        each.stop()
+    publish(office, 4)
+    laptop.start(peers=[office.start()]).wait_for("complete", version=4)
+    said = obstacle(laptop)
+    laptop.stop()
+    expect("ignored" not in said + laptop.log(), "it objects")
+
+
+@known_bug("a repeat with a higher number than the withdrawal that overruled it outlasts the next version")
+def test_a_new_version_ends_the_objection_for_a_repeat_that_a_withdrawal_overruled(apart):
+    office, branch = apart
+    laptop = office.fleet.machine("laptop")
+    for seed in (4, 5, 5):
+        publish(office, seed)
+    laptop.start(peers=[office]).wait_for("complete", version=5)
+    wait_until((laptop.state / "publications/maps.heard").exists, "word of the repeat")
+    office.stop()
+    sign(branch, "withdraw")
+    branch.start(peers=[laptop])
+    wait_until(lambda: "ignored" in obstacle(laptop), "the objection")
+    wait_until((branch.state / "publications/maps.heard").exists, "word of it")
+    publish(branch, 9)
+    laptop.wait_for("complete", version=3)
+    expect("ignored" not in obstacle(laptop), "it still objects")
 
 
 def test_a_publisher_objects_though_it_leaves_that_bundle_out(apart):

@@ -2,10 +2,11 @@
 
 import os
 import time
+from contextlib import suppress
 from pathlib import Path
 
 import pytest
-from harness import kestrel, status_text, wait_until, write_random
+from harness import expect, kestrel, known_bug, status_text, wait_until, write_random
 from mounted import mounted
 from test_broadcast import Beam
 from test_reach import CONTACT, FORWARD, cable
@@ -157,20 +158,44 @@ def test_a_broadcast_counts_at_either_end(fleet, lab, tmp_path, end):
     assert not beam.laptop.events("complete")
 
 
-def test_a_visitor_from_another_site_does_not_spend_the_camps_allowance(world, fleet, lab):
-    world.field.start(world.laptop, "--site", "courier", "--metered", "dish", peers=[CONTACT])
+@known_bug("a listener counts only the packets of a cast that reach it")
+def test_a_broadcasts_lost_packets_count_too(fleet, lab, tmp_path):
+    beam = Beam(fleet, lab, write_random(tmp_path / "maps", 3_000_000))
+    beam.plug()
+    beam.camp.nft("table ip wall { chain in { type filter hook input priority 0; numgen random mod 2 0 drop; }; }")
+    beam.camp.start(beam.laptop, "--no-lan", "--multicast", "239.74.0.1", "--metered", "eth0", *ALLOWANCE)
+    beam.send()
+    wait_until(lambda: "1.0 MB of 1.0 MB" in status_text(beam.laptop), "it to stop")
+    expect(received(beam.camp, "eth0") < 1_500_000, "the link has carried twice the allowance")
+
+
+def status_of_a_camp_after_a_visit(world, fleet, lab, *label):
+    world.field.start(world.laptop, *label, "--metered", "dish", peers=[CONTACT])
     world.assert_delivered()
     world.laptop.stop()
     world.field.ip("link del dish")
     camp = lab.namespace()
     cable(camp, world.field, "lan", "10.9.0.1", "10.9.0.2")
-    world.field.start(world.laptop, "--site", "courier")
+    world.field.start(world.laptop, *label)
     member = camp.start(fleet.machine(), "--site", "camp", *ALLOWANCE)
     member.wait_for("complete")
+    if not label:  # a short visit might end before the sums have passed
+        with suppress(AssertionError):
+            wait_until((member.state / "spending").exists, "the visitor's sums")
     member.stop()
     camp.start(member, "--site", "camp", "--metered", "lan", *ALLOWANCE)
     wait_until(lambda: "spent in the last day" in status_text(member), "its way in")
-    assert " 0 B of" in status_text(member)
+    return status_text(member)
+
+
+def test_a_visitor_from_another_site_does_not_spend_the_camps_allowance(world, fleet, lab):
+    assert " 0 B of" in status_of_a_camp_after_a_visit(world, fleet, lab, "--site", "courier")
+
+
+@known_bug("a visitor with no label is taken for a member")
+def test_nor_does_one_with_no_label(world, fleet, lab):
+    status = status_of_a_camp_after_a_visit(world, fleet, lab)
+    expect(" 0 B of" in status, status)
 
 
 def test_a_colleagues_version_of_a_bundle_that_was_published_here_is_not_passed_on(fleet, tmp_path):

@@ -2,6 +2,7 @@
 
 import os
 import shutil
+import sys
 
 from harness import expect, known_bug, wait_until, write_random
 from mounted import mounted, run
@@ -78,3 +79,23 @@ def test_a_closed_save_that_is_then_given_to_the_peer_closes_nothing_else(site):
     between_two_looks(site, f"umask 077; echo mine >draft; mv draft about; sleep 0.02; chown {PEER} about")
     wait_for_repair(site)
     expect(site.can_read("patients/list"), "the whole bundle is closed")
+
+
+SAVE_AND_CLOSE_IN_ONE_TICK = f"""
+import os
+while True:
+    with open("draft", "w") as draft:
+        os.fchown(draft.fileno(), {PEER}, {PEER})
+    os.rename("draft", "about")
+    os.chmod("about", 0o600)
+    if os.stat("about").st_ctime_ns == os.stat(".").st_mtime_ns:
+        break
+"""
+
+
+@known_bug("a chmod in the same tick as a save leaves the trace of a closed save")
+def test_a_file_that_is_saved_and_closed_at_once_stays_closed(site):
+    site.start().publish()
+    between_two_looks(site, f"{sys.executable} -c '{SAVE_AND_CLOSE_IN_ONE_TICK}'")
+    wait_for_repair(site)
+    expect(not site.can_read("about"), "everybody reads the repaired file")

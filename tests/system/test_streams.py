@@ -8,7 +8,7 @@ import ssl
 import subprocess
 
 import pytest
-from harness import kestrel, snapshot, status_text, wait_until, write_random
+from harness import expect, kestrel, known_bug, snapshot, status_text, wait_until, write_random
 from test_reach import CONTACT, NAT, behind, office_and_router
 from test_settings import hours_from_now
 from test_uplinks import received, slow_down
@@ -100,20 +100,37 @@ def test_a_first_contact_passes_on_a_trial_between_two_laptops_that_have_only_tc
     assert not (office.out / "orders").exists()
 
 
-def test_also_a_trial_with_a_patch_for_the_version_that_it_holds(world):
+def bytes_for_a_trial_by_the_office(world, size, edit):
+    """The office holds the version before."""
     world.field.nft("table ip wall { chain out { type filter hook output priority 0; ip protocol udp drop; }; }")
     office = world.source()
     publisher, canary = world.laptop(), world.laptop()
-    orders = write_random(world.folder / "orders.bin", 4_000_000, seed=2)
+    orders = write_random(world.folder / "orders.bin", size, seed=2)
     publisher.wait_for("complete")
     publisher.publish(orders, "orders")
     for machine in (office, canary):
         machine.wait_for("complete", name="orders")
-    with orders.open("r+b") as file:
-        file.write(random.Random(3).randbytes(200_000))
+    canary.wait_for("complete", name="maps")
+    orders.write_bytes(edit(orders.read_bytes()))
+    before = received(world.field, "lan")
     publisher.publish(orders, "orders", "--to", canary.folder.name)
     canary.wait_for("complete", name="orders", version=2)
     assert snapshot(canary.out / "orders") == snapshot(orders)
+    return received(world.field, "lan") - before
+
+
+def test_also_a_trial_with_a_patch_for_the_version_that_it_holds(world):
+    bytes_for_a_trial_by_the_office(world, 4_000_000, lambda old: random.Random(3).randbytes(200_000) + old[200_000:])
+
+
+@known_bug("a machine that passes on another's trial does not pass on its patch")
+def test_and_that_patch_is_passed_on(world):
+    def edit_all_over(old):
+        new = bytearray(old)
+        new[::2000] = bytes(len(new[::2000]))
+        return new
+
+    expect(bytes_for_a_trial_by_the_office(world, 1_000_000, edit_all_over) < 500_000, "the whole file came")
 
 
 def test_a_laptop_goes_back_to_its_proxy_and_keeps_no_lane_beside_it(world):
@@ -153,7 +170,7 @@ def test_through_a_proxy_that_wants_a_password(world):
     assert "secret" not in refused.log()
 
 
-def test_a_laptop_whose_hours_end_soon_leaves_only_seconds_of_data_in_a_proxy(world):
+def proxy_holds_less_than(limit, world):
     """What the proxy holds when the hours end still crosses the link. This one takes 4 s for each MB."""
     write_random(world.bundle, 20_000_000)
     world.source()
@@ -167,10 +184,19 @@ def test_a_laptop_whose_hours_end_soon_leaves_only_seconds_of_data_in_a_proxy(wo
     def has_measured():
         taken, passed_on = received(world.router, "wan"), received(world.field, "lan")
         held.append(taken - passed_on)
-        return passed_on > 2_500_000
+        return passed_on > 2_500_000 or held[-1] >= limit
 
     wait_until(has_measured, "a part of the bundle")
-    assert max(held) < 1_500_000
+    return max(held) < limit
+
+
+def test_a_laptop_whose_hours_end_soon_leaves_only_seconds_of_data_in_a_proxy(world):
+    assert proxy_holds_less_than(1_500_000, world)
+
+
+@known_bug("a laptop asks for 3 s of data until its hours have ended")
+def test_and_not_even_one(world):
+    expect(proxy_holds_less_than(250_000, world), "over a second of data would come after the hours")
 
 
 def test_a_host_in_no_proxy_is_dialled_directly(world):

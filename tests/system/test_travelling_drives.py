@@ -5,7 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from cards import name_of
-from harness import events_in, kestrel, snapshot, wait_until, write_random
+from harness import events_in, expect, kestrel, known_bug, snapshot, wait_until, write_random
 from mounted import mounted, run
 from operating import id_of, publish, run_on
 from trees import files_under
@@ -201,3 +201,19 @@ def test_a_machine_keeps_its_identity_though_the_first_sector_of_it_is_lost(lapt
         file.write(bytes(4096))
     laptop.start().stop()
     assert id_of(laptop) == before
+
+
+@known_bug("the link stays on the recorded version, which that card lacks")
+def test_a_lone_laptop_links_to_a_card_that_is_older_than_its_records(office, laptop):
+    add_file(office, "north")
+    with mounted("exfat", laptop.out):
+        fetch(laptop, office)
+        older = shutil.copytree(laptop.out, laptop.folder / "older")
+        add_file(office, "south")
+        fetch(laptop, office, version=2)
+        office.stop()
+        run("rm", "-rf", *laptop.out.iterdir())
+        run("cp", "-r", f"{older}/.", laptop.out)
+        laptop.start().wait_for("discarded")
+        laptop.stop()
+        expect((name_of(laptop) / "north").exists(), "programs find no files")

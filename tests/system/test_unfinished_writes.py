@@ -6,9 +6,9 @@ from contextlib import suppress
 from pathlib import Path
 
 import pytest
-from harness import wait_until, write_random
+from harness import expect, known_bug, wait_until, write_random
 from held_write import held_write
-from mounted import mounted
+from mounted import mounted, run
 
 
 def is_held_up_by(path, process):
@@ -75,3 +75,25 @@ def test_a_mapped_file_on_an_overlay_in_memory_does_not_count_and_is_repaired(fl
         wait_until(lambda: len(peer.events("complete")) == 2, "the repair")
         assert (peer.out / "maps/tiles").read_bytes() == signed.read_bytes()
         peer.stop()
+
+
+@known_bug("an asynchronous direct write holds no lock while the drive has it")
+def test_a_write_that_the_drive_finishes_late_does_not_overlap_the_check(fleet, tmp_path):
+    """No call holds a write in the drive, so this takes its steps: the date first, and later the bytes."""
+    signed, peer = write_random(tmp_path / "tree/tiles", 100_001), fleet.machine()
+    source = fleet.source(signed.parent)
+    with mounted("ext4", peer.out) as beneath:
+        peer.start(peers=[source]).wait_for("complete")
+        peer.stop()
+        with open(os.open(peer.out / "maps/tiles", os.O_WRONLY | os.O_DIRECT), "wb") as writer:
+            os.utime(writer.fileno())
+            run("sync", "--file-system", peer.out)
+            peer.start()
+            wait_until(lambda: peer.events("complete") or "still has it open" in peer.log(), "the peer's verdict")
+            with open(beneath / "image", "r+b") as image, mmap.mmap(image.fileno(), 0) as drive:
+                while (start := drive.find(signed.read_bytes()[:1024])) >= 0:
+                    drive[start : start + 1024] = bytes(1024)
+            counts = peer.status()[0]["complete"]
+        peer.wait_for("discarded")
+        peer.stop()
+    expect(not counts, "other bytes count until their writer closes the file")

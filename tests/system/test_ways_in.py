@@ -4,7 +4,7 @@ import resource
 import subprocess
 
 import pytest
-from harness import wait_until, write_random
+from harness import expect, known_bug, wait_until, write_random
 from test_reach import CONTACT, behind, office_and_router
 from test_streams import FILTER
 from test_streams import World as TcpWorld
@@ -112,3 +112,18 @@ def test_a_second_uplink_is_tried_while_no_name_can_be_looked_up(fleet, lab, tmp
     world.source.publish(write_random(world.bundle, 3_000_000, seed=2))
     world.start(peers=["hq.example"])
     world.laptop.wait_for("complete", version=2)
+
+
+@known_bug("a stream does not go by saved addresses")
+def test_nor_does_tcp_need_a_name_that_was_looked_up_before(fleet, lab, tmp_path):
+    world, hosts = TwoUplinks(fleet, lab, tmp_path, "--listen-tcp", "443"), tmp_path / "hosts"
+    hosts.write_text("198.51.100.1 hq.example\n")
+    world.field.enter += with_hosts(hosts)
+    world.router.nft(FILTER.format("ip protocol udp"))
+    world.start(peers=["hq.example"])
+    world.assert_delivered()
+    world.laptop.stop()
+    hosts.write_text("")
+    world.start(peers=["hq.example"])
+    wait_until(lambda: "connected to" in world.laptop.log() or "Cut off" in world.laptop.log(), "an outcome")
+    expect("connected to" in world.laptop.log(), "it has no way in")
