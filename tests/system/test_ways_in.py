@@ -2,6 +2,7 @@
 
 import resource
 import subprocess
+import sys
 
 import pytest
 from harness import expect, known_bug, wait_until, write_random
@@ -14,9 +15,9 @@ NAT64_CONTACT = "2001:db8:64::192.0.2.33"
 AS_A_USER = ["setpriv", "--reuid=61009", "--regid=61009", "--clear-groups"]
 
 
-def with_hosts(hosts):
+def with_hosts(hosts, over="/etc/hosts"):
     """Runs a command whose only names are those in that file."""
-    return ["unshare", "-m", "sh", "-c", f'mount --bind {hosts} /etc/hosts && exec "$@"', "sh"]
+    return ["unshare", "-m", "sh", "-c", f'mount --bind {hosts} {over} && exec "$@"', "sh"]
 
 
 def assert_outlives_an_outage(fleet, lab, folder, take_away, under=()):
@@ -125,5 +126,39 @@ def test_nor_does_tcp_need_a_name_that_was_looked_up_before(fleet, lab, tmp_path
     world.laptop.stop()
     hosts.write_text("")
     world.start(peers=["hq.example"])
-    wait_until(lambda: "connected to" in world.laptop.log() or "Cut off" in world.laptop.log(), "an outcome")
+    wait_until(lambda: "connected to" in world.laptop.log() or "no contact answers" in world.laptop.log(), "an outcome")
     expect("connected to" in world.laptop.log(), "it has no way in")
+
+
+# Every name is the office's.
+NAME_SERVER = """
+import socket
+server = socket.socket(type=socket.SOCK_DGRAM)
+server.bind(("198.51.100.1", 53))
+print(flush=True)
+while True:
+    question, asker = server.recvfrom(512)
+    is_for_ipv4 = question[-3] == 1
+    header = question[:2] + bytes([0x81, 0x80, 0, 1, 0, is_for_ipv4, 0, 0, 0, 0])
+    answer = bytes([0xC0, 12, 0, 1, 0, 1, 0, 0, 0, 9, 0, 4, 198, 51, 100, 1])
+    server.sendto(header + question[12:] + answer * is_for_ipv4, asker)
+"""
+
+
+@known_bug("names are looked up only by the uplink that the system prefers")
+def test_nor_does_a_first_start_need_the_dead_uplink_for_a_name(fleet, lab, tmp_path):
+    world, settings = TwoUplinks(fleet, lab, tmp_path), tmp_path / "resolv.conf"
+    settings.write_text("nameserver 198.51.100.1\noptions timeout:1 attempts:1\n")
+    world.field.enter += with_hosts(settings, "/etc/resolv.conf")
+    with subprocess.Popen([*world.office.enter, sys.executable, "-c", NAME_SERVER], stdout=subprocess.PIPE) as server:
+        try:
+            server.stdout.readline()
+            wait_until(lambda: "198.51.100.1" in world.field.run("sh", "-c", "getent hosts hq.example; :"), "an answer")
+            world.router.nft(FILTER.format("iifname dish"))
+            world.start(peers=["hq.example"])
+            wait_until(
+                lambda: world.laptop.events("complete") or "no contact answers" in world.laptop.log(), "an outcome"
+            )
+            expect(world.laptop.events("complete"), "it has no way in")
+        finally:
+            server.kill()
