@@ -60,7 +60,8 @@ def test_a_systemd_without_credentials_is_given_another_way_to_the_fleet_file(sy
     system.install(fleet.file)
     lines = system.run("cat /etc/systemd/system/kestrel.service.d/*").stdout.splitlines()
     unit = dict(line.split("=", 1) for line in lines[1:])
-    system.run(f"install -d -o kestrel /run/{unit['RuntimeDirectory']}; {unit['ExecStartPre'].removeprefix('+')}")
+    system.run(f"install -d -o kestrel /run/{unit['RuntimeDirectory']}")
+    system.run(f"USER=kestrel; {unit['ExecStartPre'].removeprefix('+')}")  # as systemd sets it
     system.run(f"{AS_SERVICE} {unit['Environment']} sh -c 'test -r $CREDENTIALS_DIRECTORY/fleet.toml'")
     system.stub_systemctl(252)
     system.install()
