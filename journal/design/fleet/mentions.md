@@ -32,8 +32,11 @@ All are from the simulated fleet of `tests/census`, with 120 bundles, 28% loss, 
 | | | And a later mention takes the place of one that waits (not kept) | 100 s | 7.6 MB |
 | | | And the gain in its place | 28 s | 7.9 MB |
 | 5,000, each restarted twice unfinished | 393,000 | Mentions | 239 s | 12 MB |
+| | | And the gain | 113 s | 11 MB |
+| 1,000 with such a past, and 50 restarts a minute in the count | 70,000 | Mentions and the gain | 58 s | 3.1 MB |
 
 The *gain* is that any parent, and not only the watcher, grants twice what reaches it. Without it, one peer near the watcher took in 9 MB at 96 kB/s.
 
 **What still costs time.** The cards of the 1,000 are in after about 10 s. But the fleet is still handing cards on, four a second from each peer, and each arrival is mentioned afresh. So the count ends only after 40 s, when small gaps are no longer waited for.
-An anchor also sends the kept cards of peers that answer, which is a second copy of each through one edge.
+An anchor also sends the kept cards of peers that answer, which is a second copy of each through one edge. That is probably most of the 113 s, and `kestrel fleet` without `--wait` gives up on 5,000 after 115 s.
+The next thing to try is that an anchor only mentions its cards too. The first contact of those 5,000 took in 106 MB during the count, probably mostly cards that were still being handed on.
