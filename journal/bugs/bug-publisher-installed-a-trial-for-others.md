@@ -22,4 +22,4 @@ A second try did that, in [this patch](bug-publisher-installed-a-trial-for-other
 [its trial had taken the earlier version's folder](bug-trial-took-the-folder-that-a-command-needed.md), which was mended, or if the trial's folder was edited or deleted. And `status` called
 its own trial not complete, which failed all four of the mixed histories on real processes. The fault suite had to be changed for it as well, and a second reader found that change laxer.
 
-**Test.** `tests/system/test_trials.py`, the last four.
+**Test.** `tests/system/test_trials.py`, the last five.

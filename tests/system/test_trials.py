@@ -198,3 +198,17 @@ def test_after_a_restart_it_runs_only_if_it_has_missed_the_version_for_the_rest(
     office.start("--on-complete", f"echo $KESTREL_VERSION >>{tmp_path}/runs", listen=office.address)
     assert gives_a_go(office, "--expect", 2, "--wait", "--live")
     assert (tmp_path / "runs").read_text().split() == ["1", "4"][: 1 + has_missed_one]
+
+
+def test_a_command_that_is_owed_for_files_that_the_trial_has_replaced_runs_on_the_trial(fleet, tmp_path):
+    office, canary, mended = fleet.machine("office"), fleet.machine("canary"), tmp_path / "mended"
+    edit(tmp_path / "maps", 1)
+    office.publish(tmp_path / "maps", "maps")
+    office.start("--on-complete", f"test -e {mended}").wait_for("hook", exit_code=1)
+    edit(tmp_path / "maps", 2)
+    office.publish(tmp_path / "maps", "maps", "--to", "canary")
+    canary.start(peers=[office])
+    office.wait_for("complete", version=2)
+    mended.touch()
+    office.wait_for("hook", version=2, exit_code=0)
+    assert gives_a_go(office, "--expect", 2, "--wait")

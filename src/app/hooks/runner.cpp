@@ -46,7 +46,7 @@ void Runner::on_complete(Time now, const node::CompleteEvent& event) {
   const std::shared_ptr<Job> last = job_of(event.head->name);
   trials_.erase(event.head->name);
   if (records_.passes_over(event.head, last ? &last->head : nullptr)) {
-    trials_.emplace(event.head->name, event.head);
+    trials_.emplace(event.head->name, node::CompleteEvent{event.head, event.path});
     if (last) return report(*last, last->succeeded ? Obstacle::none : Obstacle::hook_running);
     return ports_.report(event.head, Obstacle::none);
   }
@@ -192,6 +192,10 @@ void Runner::on_proven(Time now, const Result<std::string>& tree) {
   const std::shared_ptr<Job> job = turn_.job;
   if (!may_begin(*job)) {  // afresh, since the reading took time
     job->due = now + kTryAgainAfter;
+  } else if (const auto trial = tree ? trials_.end() : trials_.find(job->head->name); trial != trials_.end()) {
+    // Only a version that is still whole stands in for a trial.
+    std::erase(jobs_, job);
+    on_complete(now, trials_.extract(trial).mapped());
   } else if (!tree) {
     job->flawed = true;
     fail(now, *job, "it waits for a whole copy: " + tree.error().message);
@@ -303,7 +307,8 @@ std::shared_ptr<Runner::Job> Runner::job_of(const std::string& name) const {
 // The peer keeps one standing for each name.
 void Runner::report(const Job& job, Obstacle standing) {
   const auto trial = trials_.find(job.head->name);
-  if (job_of(job.head->name).get() == &job) ports_.report(trial == trials_.end() ? job.head : trial->second, standing);
+  if (job_of(job.head->name).get() == &job)
+    ports_.report(trial == trials_.end() ? job.head : trial->second.head, standing);
 }
 
 void Runner::warn(const Job& job, std::string_view text) {

@@ -135,10 +135,10 @@ class Runner {
   Records records_;
   Hold& hold_;
   Ports& ports_;
-  std::vector<std::shared_ptr<Job>> jobs_;            // one for each name, in order of arrival
-  std::map<std::string, bundle::SignedHead> trials_;  // for others, which have the standing of the job of their name
-  std::vector<Attempts> strays_;                      // earlier peers' commands that have not ended
-  Turn turn_;                                         // empty between turns
+  std::vector<std::shared_ptr<Job>> jobs_;             // one for each name, in order of arrival
+  std::map<std::string, node::CompleteEvent> trials_;  // for others, which have the standing of the job of their name
+  std::vector<Attempts> strays_;                       // earlier peers' commands that have not ended
+  Turn turn_;                                          // empty between turns
   std::list<Success> successes_;
   bool stopping_ = false, was_stopped_ = false, has_stopped_ = false;
   Time stop_by_ = kNever;  // whatever the disks do
