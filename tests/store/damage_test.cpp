@@ -421,6 +421,31 @@ TEST(Damage, AFailedSyncOfTheFileSystemIsHeededByEveryBundle) {
   }
 }
 
+TEST(Damage, AndByTheirPacketLogs) {
+  Files files;
+  for (std::uint64_t i = 0; i < 150; ++i) files[std::to_string(i)] = noise(1000, i);
+  const Release tools = Release::make(files, 1, "tools"), maps = Release::make({{"", noise(2'000'000, 1)}});
+  for (std::uint64_t seed = 0; seed < 40 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    Peer peer(seed);
+    peer.offer(maps);
+    must(peer.start());
+    peer.run(1s);
+    peer.offer(tools);
+    for (std::uint32_t tick = 0; tick < 24; ++tick) {
+      peer.disk.options().sync_failure = tick < 8 ? 0.3 : 0;
+      peer.save_packets(maps, maps.blobs.size() - 1 - tick);
+      peer.run(250ms);
+    }
+    peer.puts_left = 0;
+    peer.disk.cut_power(0);
+    peer.discards.clear();
+    must(peer.start());
+    peer.run(1s);
+    EXPECT_THAT(peer.discards, testing::IsEmpty());
+  }
+}
+
 // ---- Files that are served in place ----
 
 TEST(Sources, APublicationIsNoticedAndServedInPlace) {

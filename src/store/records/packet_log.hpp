@@ -77,6 +77,8 @@ class PacketLog {
 
   // Makes all changes so far durable.
   Status sync();
+  // A sync of its whole file system has failed, so the next one writes all again.
+  void distrust() { needs_rewrite_ |= file_ != nullptr; }
   // Forgets the packets of segments that are durably recorded as finished, and frees their space when that pays.
   Status compact(const Bitmap& finished);
 

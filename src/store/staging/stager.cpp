@@ -241,6 +241,8 @@ Status Stager::commit() {
   commit_at_ = kNever;
   KESTREL_TRY(commit_discards());
   KESTREL_TRY(sync_data());
+  if (const auto failures = context_.whole_sync.failures(); std::exchange(sync_failures_, failures) != failures)
+    packets_.distrust();
   if (!held_.all()) KESTREL_TRY(packets_.sync());
   KESTREL_TRY(account_.save_index(index_));
   set_totals();

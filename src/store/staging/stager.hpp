@@ -155,7 +155,8 @@ class Stager {
   std::vector<std::uint32_t> discarded_;        // segments whose packets were discarded since the last commit
   std::uint64_t discarded_bytes_ = 0;
   std::uint64_t unsynced_bytes_ = 0, logged_bytes_ = 0;
-  double committed_bytes_ = 0, commit_bytes_ = 0;  // of the last commit, and the most for the next
+  std::uint64_t sync_failures_ = context_.whole_sync.failures();  // at the last commit
+  double committed_bytes_ = 0, commit_bytes_ = 0;                 // of the last commit, and the most for the next
 
   std::map<std::uint32_t, int> strikes_;  // by segment: failed checks in a row
   int moves_ = 0;                         // of files off bad blocks, since the last rest
