@@ -1,5 +1,7 @@
 // Casts beyond the LAN: camps under one satellite beam, with a way back or with none. All times are virtual.
 
+#include <gtest/gtest-spi.h>
+
 #include "sim/faults/patching.hpp"
 #include "tests/sim/channel.hpp"
 
@@ -255,6 +257,20 @@ TEST(Broadcast, GoesOnWithTheLastWholeVersionWhileTheNewestCannotBeHad) {
   expect_settles(trial);
 }
 
+TEST(Broadcast, TellsOfAWithdrawalThatATrialHasFollowed) {
+  Trial trial(one_way(1, 1, 0.2));
+  trial.begin();
+  expect_settles(trial);
+  for (Host& host : trial.fleet.hosts()) host.kill(trial.fleet.now());
+  const auto withdrawal = trial.publish(0, RealContent::kName, {});
+  Random random(1);
+  trial.content.audience = {"tester"};
+  ASSERT_TRUE(withdrawal && trial.publish(0, RealContent::kName, make_tree(trial.fleet.scenario().bundle, random)));
+  for (Host& host : trial.fleet.hosts()) host.start_at(trial.fleet.now());
+  EXPECT_TRUE(
+      trial.fleet.run_until(trial.fleet.now() + 1min, [&] { return trial.checker(1).complete(withdrawal->id()); }));
+}
+
 TEST(Broadcast, IsPassedOnByARelayWithLessMemoryThanTheBundle) {
   Scenario scenario = one_way(1, 2, 6);
   scenario.hosts[1].role = Role::relay;
@@ -263,6 +279,19 @@ TEST(Broadcast, IsPassedOnByARelayWithLessMemoryThanTheBundle) {
   trial.fleet.network().reaches = [](std::uint32_t from, std::uint32_t to) { return from == 1 || to == 1; };
   trial.begin();
   expect_settles(trial, from_seconds(5 * beam_s(scenario)));
+}
+
+// A known issue. The second laptop cannot hear the broadcast, and the first does without that bundle.
+TEST(Broadcast, IsNotYetPassedOnByAListenerThatDoesNotTakeIt) {
+  Scenario scenario = one_way(1, 2, 1);
+  scenario.hosts[1].only = {"other"};
+  Trial trial(scenario);
+  trial.fleet.network().reaches = [](std::uint32_t from, std::uint32_t to) { return from == 1 || to == 1; };
+  trial.begin();
+  const bundle::VersionId id = trial.content.newest(RealContent::kName).head.id();
+  const bool arrives = trial.fleet.run_until(trial.fleet.now() + 3min, [&] { return trial.checker(2).complete(id); });
+  ASSERT_GT(trial.fleet.host(2).status().neighbours, 0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(arrives), "arrives");
 }
 
 TEST(Broadcast, OfALargeBundleLeavesARelayRoomForASmallOne) {

@@ -94,7 +94,9 @@ std::vector<bundle::SignedHead> Broadcaster::heads_without_pass() const {
   std::vector<bundle::SignedHead> heads = catalogue_.standing().all();
   std::erase_if(heads, [&](const bundle::SignedHead& head) {
     return head.validity(*catalogue_.records()) != trust::Validity::valid ||
-           std::ranges::any_of(fit, [&](const catalogue::Version* sent) { return sent->head->name == head->name; });
+           std::ranges::any_of(fit, [&](const catalogue::Version* sent) {
+             return sent->head->name == head->name && !sent->head.supersedes(head);
+           });
   });
   return heads;
 }
