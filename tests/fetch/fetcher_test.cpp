@@ -30,6 +30,21 @@ TEST_F(Fetching, TakesAPacketOnlyAsItsRequestAllows) {
   EXPECT_EQ(answer(b, follow, true), Outcome::unwanted);
 }
 
+TEST_F(Fetching, NamesAHolderThatKeepsRefusingWhatItOffersButNoRelay) {
+  a.remote.id[0] = 1, b.remote.id[0] = 2;
+  fetcher.on_relay(a.id, kTheirSlot);
+  says(a, Mark::held, 0, 2);
+  says(b, Mark::held, 2, 2);
+  for (const Time end = now + 1min; now < end;) {
+    plan();
+    for (const StubNeighbour* stub : {&a, &b}) {
+      for (const wire::Request& request : requests_of(*stub))
+        fetcher.on_note(now, stub->id, wire::RefuseNote{request.id, wire::RefuseNote::Reason::lacking});
+    }
+  }
+  EXPECT_THAT(accused, ElementsAre(b.remote.id));
+}
+
 TEST_F(Fetching, CarriesOnWithAnotherParentWhenOneLeavesRefusesOrFallsSilent) {
   const std::vector<std::function<void(const wire::Request&)>> failings{
       [&](const wire::Request&) { now += 2s; },

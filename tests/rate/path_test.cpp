@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <cfenv>
+
 namespace kestrel::rate {
 namespace {
 
@@ -43,6 +45,16 @@ TEST(Path, TakesTheQueueOfOthersForItsOwnOnlyTheWayThatTheyMeetIt) {
   young.compare(now, std::array<const Path*, 2>{&first, &second});
   EXPECT_LT(young.inbound.on_data(now, stamp_of(Time{50ms}), kUnlimited), 0.005);
   EXPECT_GT(young.outbound.on_data(now, stamp_of(Time{150ms}), kUnlimited), 0.09);
+}
+
+TEST(Path, BorrowsANumberFromOthersThatHaveJustBeenLengthened) {
+  const Time now{1h};
+  Path first(1s), second(1s), young(1s);
+  for (Path* path : {&first, &second, &young}) path->on_report(now, stamp_of(now - 50ms), stamp_of(now - 100ms));
+  for (Direction* way : {&first.inbound, &first.outbound}) first.lengthen(*way, to_seconds(kStampUnit));
+  std::feclearexcept(FE_INVALID);
+  young.compare(now, std::array<const Path*, 2>{&first, &second});
+  EXPECT_FALSE(std::fetestexcept(FE_INVALID));
 }
 
 }  // namespace

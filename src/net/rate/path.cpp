@@ -107,7 +107,8 @@ void Path::compare(Time now, std::span<const Path* const> others) {
   const double hidden = std::max(0.0, to_seconds(std::min(unseen, rtt_min_ - nearest[0]->rtt_min_)));
   // It lies the way that theirs does.
   const auto seen = [&](Direction Path::*way) {
-    return std::min((nearest[0]->*way).over_any_, (nearest[1]->*way).over_any_) + to_seconds(kStampUnit);
+    // One that has just been lengthened may lie below its own base.
+    return std::max(0.0, std::min((nearest[0]->*way).over_any_, (nearest[1]->*way).over_any_)) + to_seconds(kStampUnit);
   };
   const double inbound_share = seen(&Path::inbound) / (seen(&Path::inbound) + seen(&Path::outbound));
   inbound.borrowed_ = hidden * inbound_share, outbound.borrowed_ = hidden - inbound.borrowed_;

@@ -28,7 +28,10 @@ void Watchdog::on_refusal(Time now, Parent& parent, const wire::RefuseNote& refu
     requests_.avoid(*request, parent, now + 2s);
     // Requesting a list of chunks is a guess, so the parent had not said that it has one.
     const bool offered = request->mode == Mode::whole && !(piece.is_page() && piece.segment());
-    if (offered && !parent.reliability.resting(now)) parent.reliability.question(now);
+    // A relay forgets segments all the time, and word of that may lag.
+    const Offer* offer = parent.offers.find(request->version);
+    if (offered && !parent.reliability.resting(now) && !(offer != nullptr && offer->relayed))
+      parent.reliability.question(now);
     if (offered || !piece.is_page()) back_off(now, parent, offered);
   }
   requests_.end(parent, [&](const OpenRequest& open) { return open.id == refusal.request; });
