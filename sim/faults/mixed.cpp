@@ -286,13 +286,17 @@ class Mixed {
     }
   }
 
-  // A listener has the broadcast by UDP and its first uplink, or not at all. So it gets those back with the calm.
+  // A listener has the broadcast by UDP and its first uplink, or not at all. So all get UDP back with the calm, and
+  // their first uplinks too if no other member can feed them. These camps have no beacons, so members know each other
+  // only from an earlier delivery.
   void restore_listeners() {
-    for (const std::uint32_t index : peers_) {
+    std::vector<std::uint32_t> camp = peers_;
+    std::erase_if(camp, [&](std::uint32_t index) { return fleet_.host(index).spec().site != kCamp; });
+    const bool is_deaf = std::ranges::all_of(camp, [&](auto it) { return fleet_.host(it).dead_uplinks.contains(1); });
+    for (const std::uint32_t index : camp) {
       Host& host = fleet_.host(index);
-      if (host.spec().site != kCamp) continue;
       fleet_.network().access(index).no_udp = false;
-      if (!host.dead_only_outwards) host.dead_uplinks.erase(1);
+      if ((is_deaf || !has("installed")) && !host.dead_only_outwards) host.dead_uplinks.erase(1);
     }
   }
 

@@ -1,6 +1,4 @@
 // Which of its uplinks a peer uses. They share one simulated link, so their speeds are not judged here.
-#include <gtest/gtest-spi.h>
-
 #include "tests/sim/fleets.hpp"
 
 namespace kestrel::sim {
@@ -45,8 +43,8 @@ TEST_F(TwoUplinks, ADeadOneIsLeftForGood) {
   EXPECT_TRUE(gains_within(10s));
 }
 
-// A known issue. Host 2's first contact is out of its reach by either uplink, and host 1 is not.
-TEST(ALostMemberOfTheSite, IsNotYetSoughtByAnotherUplink) {
+// Host 2's first contact is out of its reach by either uplink, and host 1 is not.
+TEST(ALostMemberOfTheSite, IsSoughtByAnotherUplink) {
   Scenario scenario = flat_fleet(1, 0, 10, 1, 0);
   scenario.sites.push_back({.name = "camp"});
   scenario.add_hosts(2, {.group = "laptop", .site = 1, .link = {.up_mbit = 50, .down_mbit = 50, .delay_ms = 1}});
@@ -61,7 +59,7 @@ TEST(ALostMemberOfTheSite, IsNotYetSoughtByAnotherUplink) {
   fleet.publish();
   fleet.run_for(5min);
   ASSERT_EQ(fleet.host(1).share(), 1);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(laptop.share(), 1), "share");
+  EXPECT_EQ(laptop.share(), 1);
 }
 
 // A hundredth of the bundle takes a second.

@@ -12,7 +12,7 @@ constexpr Duration kLastResortAfter = 10s;
 // The gap between probes is a part of the time for which they have failed.
 constexpr Duration kProbeGapMin = 1s, kProbeGapMax = 30s, kMeteredProbeGapMin = 10s;
 constexpr int kOutageForGap = 8;
-constexpr std::size_t kParentsByUplink = 3, kLanAddressesMax = 4;
+constexpr std::size_t kParentsByUplink = 3, kLanAddressesMax = 4, kMembersMax = 8;
 constexpr Duration kAddGapMin = 250ms, kAddGapMax = 30s, kKeptFor = 10s;
 constexpr Duration kCloseMeteredGapMin = 5s, kCloseMeteredGapMax = 10min;
 
@@ -32,6 +32,8 @@ void Paths::set_uplinks(std::vector<Uplink> uplinks) {
 
 void Paths::on_answer(Time now, const link::Address& address) {
   if (std::ranges::count(uplinks_, address.way, &Uplink::way) == 0 || address.way == used_) return;
+  // A member's answer does not show that the uplink leads any further, so it only adds a connection.
+  if (std::ranges::count(members_, address.by(0)) > std::ranges::count(contacts_, address.by(0))) return;
   const bool rescues = blocked_since_ != kNever && now > switched_at_ + kSettleTime;
   if (!rescues && (!is_metered(used_) || is_metered(address.way))) return;
   ports_.use_uplink(used_ = address.way);
@@ -83,6 +85,16 @@ void Paths::dial_one(Time now, link::Way way, std::vector<link::Address> address
   if (!addresses.empty()) endpoint_.dial(now, addresses[random_.below(addresses.size())].by(way), options);
 }
 
+void Paths::note_members() {
+  for (const fetch::Parent& parent : swarm_.fetcher().parents()) {
+    const link::Address& address = parent.remote().address;
+    if (!parent.near || address.way != 0) continue;
+    std::erase(members_, address);
+    members_.push_back(address);
+    if (members_.size() > kMembersMax) members_.erase(members_.begin());
+  }
+}
+
 void Paths::probe(Time now, bool has_stream) {
   const bool blocked = blocked_since_ != kNever;
   const Duration gap = std::clamp((now - std::max(blocked ? blocked_since_ : kLongAgo, switched_at_)) / kOutageForGap,
@@ -90,16 +102,21 @@ void Paths::probe(Time now, bool has_stream) {
   if ((!blocked && !is_metered(used_)) || now < probed_at_ + gap) return;
   probed_at_ = now;
   const bool last_resort = blocked && !has_stream && now > blocked_since_ + kLastResortAfter;
-  std::vector<link::Address> outsiders;
+  std::vector<link::Address> outsiders, lost = blocked ? members_ : std::vector<link::Address>{};
   for (const fetch::Parent& parent : swarm_.fetcher().parents()) {
+    if (parent.remote().unanswered_since == kNever) std::erase(lost, parent.remote().address.by(0));
     if (!parent.near && parent.remote().dialled && !parent.remote().address.is_stream())
       outsiders.push_back(parent.remote().address);
   }
   for (const auto& [way, metered] : uplinks_) {
     if (way == used_ || (metered && !last_resort)) continue;
     const link::DialOptions& options = metered || gap == kProbeGapMax ? kFrugal : kPrompt;
-    dial_one(now, way, contacts_.empty() ? saved_ : contacts_, options);
-    if (!metered) dial_one(now, way, outsiders.empty() ? saved_ : outsiders, options);
+    // A metered uplink makes one dial, which goes to others too once the first contacts have long been silent.
+    const std::array kinds{contacts_.empty() ? saved_ : contacts_, outsiders.empty() ? saved_ : outsiders, lost};
+    const std::size_t only = metered && gap == kProbeGapMax ? random_.below(kinds.size()) : 0;
+    for (std::size_t kind = 0; kind < kinds.size(); ++kind) {
+      if (!metered || kind == (kinds[only].empty() ? 0 : only)) dial_one(now, way, kinds[kind], options);
+    }
   }
 }
 
@@ -144,7 +161,8 @@ void Paths::close_needless(Time now) {
   std::erase_if(seconds_, [&](const auto& second) {
     const auto& [peer, way] = second;
     const bool usable = way == link::kSecondPath || std::ranges::count(uplinks_, Uplink{way, false}) > 0;
-    if (usable && now < wanted_at_ + kKeptFor && (way != used_ || now < switched_at_ + kSettleTime)) return false;
+    const bool is_needed = now < wanted_at_ + kKeptFor || blocked_since_ != kNever;
+    if (usable && is_needed && (way != used_ || now < switched_at_ + kSettleTime)) return false;
     for (const link::ConnectionId connection : endpoint_.connections_with(peer)) {
       if (endpoint_.remote(connection).address.way == second.second) endpoint_.close(now, connection);
     }
@@ -186,7 +204,7 @@ void Paths::review(Time now, Time blocked_since, bool has_stream, const std::set
     try_other_lans(now);
     if (has_choice() || !lan_addresses_.empty()) add_paths(now);
   }
-  if (has_choice()) probe(now, has_stream);
+  if (has_choice()) note_members(), probe(now, has_stream);
   if (!has_stream) probe_unreached(now, unreached);
   close_needless(now);
   close_metered(now);

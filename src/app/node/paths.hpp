@@ -37,6 +37,7 @@ class Paths {
   [[nodiscard]] bool is_metered(link::Way way) const;
   [[nodiscard]] std::vector<link::Address> far_parents() const;
   void dial_one(Time now, link::Way way, std::vector<link::Address> addresses, const link::DialOptions& options);
+  void note_members();
   void probe(Time now, bool has_stream);
   void probe_unreached(Time now, const std::set<link::Address>& unreached);
   void try_other_lans(Time now);
@@ -49,6 +50,7 @@ class Paths {
   const Swarm& swarm_;
   Random random_;
   std::vector<link::Address> contacts_, saved_;
+  std::vector<link::Address> members_;  // of the site, that have lately been neighbours. The latest is last
   std::map<cast::NetworkId, link::Address> nearby_;  // the latest on each LAN, until it has been tried
   std::vector<Uplink> uplinks_;
   link::Way used_ = 0;                                             // for every connection that names no other
