@@ -298,7 +298,9 @@ bool Checker::is_replaced(const node::DiscardedEvent& discarded, std::string_vie
 // Unlike any other, that withdrawal is undone. Each version that it has removed may then be lost, once.
 void Checker::obey_thief(const bundle::SignedHead& withdrawal) {
   for (const auto& [id, version] : record_.content.truths()) {
-    if (version.head->name != withdrawal->name || version.head->number > withdrawal->number) continue;
+    // So is a later one that was signed with no word of it.
+    const bool is_past = version.head->number > withdrawal->number && version.head->floor >= withdrawal->number;
+    if (version.head->name != withdrawal->name || is_past) continue;
     reported_.erase(id);
     lost_to_thief_[id] = version.head->total_bytes;
   }
