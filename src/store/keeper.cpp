@@ -625,7 +625,8 @@ Status Keeper::recover() {
     if (saved_ && staging()) std::ignore = download_->commit();
     return made;
   }
-  if (problem_->kind == Error::Kind::no_space) history_.drop_empty(version_->ledger());
+  if (problem_->kind == Error::Kind::no_space && history_.drop_empty(version_->ledger()) && download_)
+    download_->measure_again();
   KESTREL_TRY(version_->make_folder());
   if (problem_->kind == Error::Kind::no_space && is_on_record() && download_ && !download_->install_unsynced()) {
     make_room();

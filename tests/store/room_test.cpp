@@ -611,6 +611,31 @@ TEST_F(Rooms, APreviousVersionKeepsItsDatabaseFromAVersionThatWouldStillNotFit) 
   EXPECT_TRUE(peer.disk.get(homes_in(peer.disk, "/out").front() + "/maps/records") == records);
 }
 
+// The installed version is replaced, and the next one comes before the two unfinished ones have been swept away.
+TEST_F(Rooms, AFileThatTwoUnfinishedVersionsShareGoesWithBoth) {
+  const Bytes big = noise(1'000'000, 1);
+  const std::array releases{
+      Release::make({{"big", big}}, 1), Release::make({{"big", big}, {"a", noise(300'000, 2)}}, 2),
+      Release::make({{"big", big}, {"b", noise(300'000, 3)}}, 3), Release::make({{"small", noise(10, 4)}}, 4),
+      Release::make({{"other", noise(1'000'000, 5)}}, 5)};
+  peer.disk.options().reflinks = false;
+  peer.offer(releases[0]);
+  ASSERT_TRUE(peer.complete(releases[0]));
+  peer.puts_left = 0;
+  for (const Release& release : std::span(releases).subspan(1, 2)) {
+    peer.offer(release);
+    peer.run(5s);
+  }
+  peer.puts_left = SIZE_MAX;
+  peer.interrupts = [&] { return peer.completions > 1; };
+  peer.offer(releases[3]);
+  ASSERT_TRUE(peer.complete(releases[3]));
+  peer.interrupts = {};
+  leave_free(300'000);
+  peer.offer(releases[4]);
+  EXPECT_TRUE(peer.complete(releases[4]));
+}
+
 TEST_F(Rooms, AFileThatAPreviousAndAnUnfinishedVersionShareGoesWithBoth) {
   const Bytes big(6 << 20, 1);
   const std::array releases{Release::make({{"big", big}}, 1), Release::make({{"small", noise(10, 1)}}, 2),

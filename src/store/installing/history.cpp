@@ -481,7 +481,7 @@ Status History::drop_unfinished(const Ledger& newest, bool taken) {
   return {};
 }
 
-void History::drop_empty(const Ledger& newest) {
+bool History::drop_empty(const Ledger& newest) {
   const std::vector<SavedVersion*> all = unfinished(newest);
   for (const SavedVersion* version : all) {
     const Ledger& ledger = version->ledger();
@@ -492,6 +492,7 @@ void History::drop_empty(const Ledger& newest) {
       continue;
     std::ignore = drop(std::ranges::find(versions_, version, &std::unique_ptr<SavedVersion>::get) - versions_.begin());
   }
+  return unfinished(newest).size() < all.size();
 }
 
 Retention& History::retention(const Ledger& newest) {

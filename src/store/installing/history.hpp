@@ -81,8 +81,8 @@ class History final : public OtherVersions {
   Status drop_unfinished(const Ledger& newest, bool taken) override;
 
   // Removes the records of the earlier versions that have saved nothing. Requires that `newest` is on record, or in the
-  // stuck list.
-  void drop_empty(const Ledger& newest);
+  // stuck list. Returns whether any has gone.
+  bool drop_empty(const Ledger& newest);
 
   // Prunes a little of what installs have replaced, and returns when to come back. `index` is the newest version's.
   // Records go only if it is `complete`, and its ledger must then be durable.

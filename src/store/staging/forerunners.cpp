@@ -63,11 +63,14 @@ std::vector<SavedVersion*> Forerunners::with_repairs() const {
 Forerunners::Size Forerunners::size() {
   Size size;
   std::uint64_t length_bytes = 0;
-  for (const SavedVersion* version : with_repairs()) {
+  const std::vector<SavedVersion*> versions = with_repairs();
+  if (!std::ranges::all_of(versions, [&](const auto* it) { return taken_.contains(it->head().id()); })) measure_again();
+  NamesSeen names;
+  for (const SavedVersion* version : versions) {
     if (context_.room.holds_records())
       size.sure.disk_bytes += records::PacketLog::size_in(context_.disk, version->folder());
     const auto [taken, is_new] = taken_.try_emplace(version->head().id());
-    if (is_new) taken->second = room_taken_by(context_.disk, top_of(*version));
+    if (is_new) taken->second = room_taken_by(context_.disk, top_of(*version), &names);
     size.sure += taken->second;
     if (taken->second.content_bytes > 0) length_bytes += version->head()->total_bytes;
   }

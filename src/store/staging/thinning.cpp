@@ -5,12 +5,12 @@
 
 namespace kestrel::store {
 
-Need room_taken_by(disk::FileSystem& disk, const std::string& top) {
+Need room_taken_by(disk::FileSystem& disk, const std::string& top, NamesSeen* names) {
   std::uint64_t content_bytes = 0;
   Need taken = freed_by_removing(
       disk, top, [&](const std::string& path, const disk::Stat& stat) -> std::optional<std::uint64_t> {
         Schedule::note_progress();
-        if (stat.names > 1) return std::nullopt;
+        if (stat.names > 1 && (names == nullptr || ++(*names)[stat.inode] < stat.names)) return std::nullopt;
         const auto file = stat.size > 0 ? disk.open(path, disk::Access::read).value_or(nullptr) : nullptr;
         const std::uint64_t bytes = file ? file->taken_bytes() : stat.size;
         content_bytes += bytes;

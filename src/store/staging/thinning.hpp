@@ -8,7 +8,9 @@
 namespace kestrel::store {
 
 // What it frees to remove the tree. `content_bytes` is the part of that which its files take.
-Need room_taken_by(disk::FileSystem& disk, const std::string& top);
+// Trees that go together share `names`, by inode, and a file then counts with the last of its names.
+using NamesSeen = std::map<std::uint64_t, std::uint64_t>;
+Need room_taken_by(disk::FileSystem& disk, const std::string& top, NamesSeen* names = nullptr);
 
 // Frees all of one file but what is `kept` of the tree's stream, and returns how much room that was. Fails with `busy`
 // if a program has it open.
