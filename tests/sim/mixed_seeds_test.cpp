@@ -27,7 +27,7 @@ INSTANTIATE_TEST_SUITE_P(OnceFailed, MixedSeed, testing::Values(59, 60, 117, 510
 
 #ifdef NDEBUG  // too dear with sanitizers
 // Machines with only TCP, whose first contacts do not take the version, are revoked, or are behind the same firewall.
-INSTANTIATE_TEST_SUITE_P(WithNoWayToAHolder, MixedSeed, testing::Values(267, 31135, 31742, 31893, 41131),
+INSTANTIATE_TEST_SUITE_P(WithNoWayToAHolder, MixedSeed, testing::Values(267, 31135, 31297, 31742, 31893, 41131),
                          testing::PrintToStringParamName());
 
 INSTANTIATE_TEST_SUITE_P(WithLittleRoom, MixedSeed, testing::Values(55642, 58118, 91619, 91678, 93071, 120046, 121179),

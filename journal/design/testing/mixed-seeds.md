@@ -39,7 +39,8 @@ Those two cuts now end with the calm, and only at a one-way site. No die is thro
 an outage of its broadcast, and all nine do. An uplink that is dead only outwards stays dead. The other way, to let TCP or the second uplink leave the site, would have fed the whole
 camp without its broadcast.
 
-That was too much for 31297 and 41227, where [a member of the site could have fed the listener](../../bugs/lost-member-is-not-sought-by-another-uplink.md).
+That was too much for 31297, where [a member of the site could have fed the listener](../../bugs/lost-member-is-not-sought-by-another-uplink.md). So the uplink now comes back only if
+nobody in the camp has one, or if its members have never met.
 
 ## Aged seeds
 
@@ -66,12 +67,23 @@ Seeds 16, 17 and 21 of the first 40 fail there, each with a machine that never f
 | About 400 from 58001 | 67bdf024 | 5 |
 | 40 aged ones from 101 | About ae89af69 | 0 |
 
-These still fail. None is pinned by a test.
+These failed then. 55642 and 58118, which waited for room, have been mended since.
 
-- 55642, 58118 and 58401 wait for room on a tight disk. Untraced.
+- 58401 waits for room on a tight disk. Untraced.
 - 58053 and 58263 have a theft, and end with a laptop to which no data can get. 58007 ends with a bundle that is blocked, on FAT. Untraced.
 - In 53461 a publisher keeps the snapshot of a rollback that lost to a withdrawal.
 - In 55561 a publisher ends with the right files, under another number than the model's.
 
 In about one seed of 2,000, a publisher withdraws a bundle while its peer is copying a version from the snapshot. The peer then announces
 that saved data "was damaged or missing". That version has been withdrawn, so only the reason is wrong.
+
+## Four failures that were the suite's own
+
+| Seed | What it called a fault | The check now |
+|---|---|---|
+| 92620 | Packets were moved to a correction, and not copied. 1,045 kB were free, for a version of 803 kB and a log of 473 kB | A move is needless only if the version and the copy both fit |
+| 91780 | A power cut came while a thief's version lost its name, and left a link that led nowhere | Such a link counts as no files, for a bundle that a thief has signed |
+| 95010 | A thief's withdrawal removed a version with a higher number, which was signed with no word of it | That version too may be lost, once |
+| 120013 | A peer that had lost its records could not tell whose files its seed had, and prevented a go | The operator deletes such a seed, as the message asks, whichever bundle it holds up |
+
+Seed 123010 stopped at the simulator's trap for 0 / 0, in `Path::compare`. The value would have been dropped at the next packet. It no longer arises.
