@@ -1,4 +1,6 @@
 // Which of its uplinks a peer uses. They share one simulated link, so their speeds are not judged here.
+#include <gtest/gtest-spi.h>
+
 #include "tests/sim/fleets.hpp"
 
 namespace kestrel::sim {

@@ -342,6 +342,7 @@ Status PacketLog::close_gaps() {
   std::vector<Entry> live = entries();
   std::erase_if(live, [&](const Entry& it) { return it.extent.offset < ordered_bytes_; });
   std::vector<std::pair<std::uint64_t, std::uint64_t>> gaps;  // the start and the end of the one before each record
+  gaps.reserve(live.size());
   for (std::uint64_t from = ordered_bytes_; const auto& [segment, extent] : live)
     gaps.emplace_back(std::exchange(from, extent.offset + extent.bytes), extent.offset);
   std::map<std::uint32_t, std::size_t> first_fit;      // by a record's size
