@@ -31,7 +31,7 @@ void live_through_a_past(Trial& trial, Operators& operators, Dice& dice) {
   using trust::Knob, trust::Scope;
   constexpr std::uint32_t kOffice = Operators::kOffice;
   const double pace_s = dice.log_between(0.01, 0.5);  // at which the fleet may or may not keep up
-  for (auto left = std::lround(dice.log_between(6, 30)); left > 0 && trial.history.violations().empty(); --left) {
+  for (auto left = std::lround(dice.log_between(6, 40)); left > 0 && trial.history.violations().empty(); --left) {
     const std::string name = fmt::format("{}-{}", dice.one_of({"maps", "log"}), left);
     operators.begin(name, 20'000);
     for (std::uint32_t patches = dice.one_of({0, 0, 1, 3}); patches > 0; --patches) operators.patch(kOffice, name);
@@ -42,6 +42,7 @@ void live_through_a_past(Trial& trial, Operators& operators, Dice& dice) {
     if (dice.chance(0.2)) operators.revoke_past_ids(dice.from(1, 10));
     trial.fleet.run_for(from_seconds(pace_s));
   }
+  operators.let_grow();
 }
 
 // A peer can be fetching and serving one version of each bundle, and serving the one before.

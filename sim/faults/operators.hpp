@@ -26,6 +26,8 @@ class Operators final : Tap {
 
   // The office publishes a new bundle, whose versions have up to about so many bytes.
   void begin(const std::string& name, std::uint64_t bytes);
+  // From now on those too may grow as large as the first.
+  void let_grow() { scales_.clear(); }
   // These return false if the product refuses, or signs nothing new.
   bool update(std::uint32_t host, const std::string& name);
   bool patch(std::uint32_t host, const std::string& name);

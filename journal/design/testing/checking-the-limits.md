@@ -39,7 +39,7 @@ lose or leak anything, are mended. [The rule for players](../../bugs/bug-a-downl
 | Change | The second reader's finding | Since then |
 |---|---|---|
 | One-way listeners get UDP and their uplink back when the faults end | Right for seven seeds. A program could have finished 31297 and 41227 | [Mended](../../bugs/lost-member-is-not-sought-by-another-uplink.md), and 31297 has no excuse. The members of 41227 never meet |
-| The aged seeds' past was shrunk after one of them crawled | That fleet was not shown to be unfinishable | Open |
+| The aged seeds' past was shrunk after one of them crawled | That fleet was not shown to be unfinishable | The past has up to 40 bundles again, and they may grow. Seeds 1 to 24 pass. [Such crawls](../../bugs/thin-channel-fills-with-traffic-that-brings-nothing.md) are open |
 | `ALongHistory` went from 60 bundles to 40, with three seeds | Weaker, though it passes at 60 | It has 60 again |
 | A camp's copies were judged by the mean of three seeds | Looser | Each seed's limit is back, as an expected failure |
 | Three simulated misses became expected failures of one seed each | Looser | The narrow path has an upper bound again |

@@ -49,7 +49,7 @@ nobody in the camp has one, or if its members have never met.
 - A seed costs 10 to 100 s, mostly because the checker runs `status` and `verify` for each report, and those check every signature of the past.
 - The bundles are far below the peer's budget of memory. So the bound goes by the bundles, and can show only a leak or a copy for each child. Benchmarks must show the rest.
 - In the first form, a past bundle that was published again after a harm grew to the size of the main one, which was not meant. Of 24 seeds, one then had 40 bundles with about 4 MB on
-  one lossy channel in 256-byte symbols, and was still moving at about 4 kB/s when its 15 minutes ended. That crawl was not traced.
+  one lossy channel in 256-byte symbols, and was still moving at about 4 kB/s when its 15 minutes ended. That crawl was not traced. The past was then shrunk, and has since been given that size again.
 
 ## On b96d476
 
