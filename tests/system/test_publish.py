@@ -201,12 +201,17 @@ def test_nothing_is_signed_beside_a_peer_of_the_first_release(fleet, tmp_path):
     assert machine.publish(newer)["version"] == 2
 
 
-def test_nothing_is_signed_beside_a_peer_that_answers_as_an_earlier_release(fleet, tmp_path, monkeypatch):
+@pytest.mark.parametrize("release", ["0.2.0", "0.4.0"])
+def test_nothing_is_signed_beside_a_peer_that_answers_as_an_earlier_release(fleet, tmp_path, monkeypatch, release):
     """A stand-in for it, which gives its status and refuses the kinds of request that came later."""
     machine = fleet.machine()
     machine.state.mkdir()
     monkeypatch.chdir(fleet.folder)  # a socket's path must be short
     answers = {0: bytes([1, 1, 0, 0]), 1: bytes([1, 0]), 2: bytes([1, 0])}
+    mark = os.open(machine.state, os.O_RDONLY)
+    if release == "0.4.0":  # it refuses only the request for a footing, and has locked all of the folder
+        answers |= dict.fromkeys(range(3, 9), bytes([1, 0]))
+        fcntl.lockf(mark, fcntl.LOCK_SH)
     with (machine.state / "running").open("w") as lock, socket.socket(socket.AF_UNIX) as listener:
         fcntl.flock(lock, fcntl.LOCK_EX)
         listener.bind(f"{machine.folder.name}/state/control")
@@ -216,6 +221,7 @@ def test_nothing_is_signed_beside_a_peer_that_answers_as_an_earlier_release(flee
         while not command.done():
             with suppress(TimeoutError), listener.accept()[0] as line:
                 line.sendall(answers.get(line.makefile("rb").read()[1], bytes([1, 255, 0, 2]) + b"no"))
+    os.close(mark)
     assert "Restart the peer" in command.result().stderr
 
 

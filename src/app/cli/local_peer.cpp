@@ -97,7 +97,7 @@ Status LocalPeer::serve_from(const bundle::SignedHead& head, const std::string& 
 // No earlier release has the mark, or answers that request.
 Status LocalPeer::check_is_current() {
   host::PosixFileSystem disk;
-  if (answers_ && control::ask(state_, control::ExchangeRepeats{name_}, kAnswerPatience)) return {};
+  if (answers_ && control::ask(state_, control::AskFooting{name_}, kAnswerPatience)) return {};
   if (soon([&] { return host::has_current_mark(state_) || !records::peer_is_running(disk, state_); })) return {};
   return failure(Error::Kind::busy,
                  "the peer on this machine seems to be of an earlier release, which cannot read what this one records. "

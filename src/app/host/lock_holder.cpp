@@ -69,11 +69,15 @@ bool lock_holder_sees_the_same(const std::string& path) {
   });
 }
 
+// The format of the ledgers. Releases that read only earlier ones give no length.
+constexpr off_t kMarkBytes = 4;
+
 Fd mark_as_current(const std::string& state) {
   Fd folder(::open(state.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  struct flock whole {};
-  whole.l_type = F_RDLCK;
-  if (folder) ::fcntl(folder.get(), F_OFD_SETLK, &whole);
+  struct flock mark {};
+  mark.l_type = F_RDLCK;
+  mark.l_len = kMarkBytes;
+  if (folder) ::fcntl(folder.get(), F_OFD_SETLK, &mark);
   return folder;
 }
 
@@ -81,7 +85,8 @@ bool has_current_mark(const std::string& state) {
   const Fd folder(::open(state.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
   struct flock whole {};
   whole.l_type = F_WRLCK;
-  return folder && ::fcntl(folder.get(), F_OFD_GETLK, &whole) == 0 && whole.l_type != F_UNLCK;
+  return folder && ::fcntl(folder.get(), F_OFD_GETLK, &whole) == 0 && whole.l_type != F_UNLCK &&
+         whole.l_len >= kMarkBytes;
 }
 
 }  // namespace kestrel::host
