@@ -22,11 +22,7 @@ class KeyList final : public Command {
 
   Result<Exit> run() override {
     const Fleet fleet = KESTREL_TRY(Fleet::read(fleet_path_));
-    for (const std::string& path : records::trust_paths(state_, fleet.publisher)) {
-      const auto file = host::PosixFileSystem().open(path, disk::Access::read);
-      if (!file && file.error().kind == Error::Kind::denied)
-        return failure(Error::Kind::bad_input, "{}. Use sudo", file.error().message);
-    }
+    KESTREL_TRY(check_may_read_trust(fleet, state_));
     const trust::SharedRecords records = read_papers(fleet, state_).records;
     const trust::Keys publishers(records->publishers().begin(), records->publishers().end());
     const trust::Keys replaced(records->retired().begin(), records->retired().end());

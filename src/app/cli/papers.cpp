@@ -10,6 +10,15 @@ trust::Papers read_papers(const Fleet& fleet, const std::string& state) {
   return {records::read_trust(disk, state, trust::Records::none(fleet.publisher, fleet.recovery)), fleet.join};
 }
 
+Status check_may_read_trust(const Fleet& fleet, const std::string& state) {
+  for (const std::string& path : records::trust_paths(state, fleet.publisher)) {
+    const auto file = host::PosixFileSystem().open(path, disk::Access::read);
+    if (!file && file.error().kind == Error::Kind::denied)
+      return failure(Error::Kind::bad_input, "{}. Use sudo", file.error().message);
+  }
+  return {};
+}
+
 trust::Papers command_papers(const Fleet& fleet, const std::string& state) {
   trust::Papers papers = read_papers(fleet, state);
   if (const auto identity = machine_identity(state)) papers.vouchers.push_back(*identity);

@@ -9,6 +9,8 @@
 namespace kestrel::cli {
 
 trust::Papers read_papers(const Fleet& fleet, const std::string& state);
+// Records that this user may not read would pass for none.
+Status check_may_read_trust(const Fleet& fleet, const std::string& state);
 // A command has an identity of its own, for which the machine's vouches if this user may read that.
 trust::Papers command_papers(const Fleet& fleet, const std::string& state);
 sticks::FleetKeys stick_keys(const Fleet& fleet, const std::string& state);

@@ -61,6 +61,7 @@ class Set final : public Command {
 
   Result<Exit> run() override {
     const Fleet fleet = KESTREL_TRY(Fleet::read(fleet_path_));
+    KESTREL_TRY(check_may_read_trust(fleet, state_));
     const trust::SharedRecords known = read_papers(fleet, state_).records;
     Screen screen(json_);
     note_sites(fleet, known->settings());
