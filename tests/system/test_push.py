@@ -399,6 +399,33 @@ def test_after_a_drop_its_version_wins_over_those_that_stay_valid(fleet, maps, t
     assert signed(push(enrol(fleet, "other", key=key), maps, hub, name="forms")) == [1]
 
 
+def test_after_a_drop_it_works_though_a_laptop_has_brought_back_a_version_that_stays_valid(fleet, maps, tmp_path):
+    hub, key = fleet.source(maps), tmp_path / "new.key"
+    laptop = fleet.machine().start(peers=[hub])
+    laptop.wait_for("complete", version=1)
+    laptop.stop()
+    push(fleet.machine(), write_tree(tmp_path / "stolen", seed=2), hub)
+    run_on(hub, "key", "replace", key, "--drop", "maps")
+    laptop.start(peers=[hub]).wait_for("trust", replaced=1)
+    server = enrol(fleet, "server", key=key)
+    server.start(peers=[laptop]).wait_for("complete", version=1)  # as a push may, before its first contact answers
+    server.stop()
+    write_random(maps / "new", 10)
+    assert signed(push(server, maps, hub, "--timeout", 20)) == [3]
+    laptop.wait_for("complete", version=3)
+
+
+def test_it_works_from_a_server_whose_trial_has_been_dropped(fleet, maps, tmp_path):
+    hub, server, key = fleet.source(maps), fleet.machine("server"), tmp_path / "new.key"
+    tester = fleet.machine("tester").start(peers=[hub])
+    push(server, write_tree(tmp_path / "trial", seed=2), hub, "--to", "tester")
+    run_on(hub, "key", "replace", key, "--drop", "maps")
+    server.fleet = SimpleNamespace(file=fleet.file, key=key)
+    write_random(maps / "new", 10)
+    assert signed(push(server, maps, hub, "--timeout", 20)) == [3]
+    tester.wait_for("complete", version=3)
+
+
 def test_after_an_earlier_releases_replacement_a_bundle_with_no_known_version_needs_a_number(maps):
     with fleet_at_home() as (fleet, office, _):
         restore(STATES / "0.4.0+ea5b9df9-history.tar.gz")

@@ -111,7 +111,16 @@ bool Holdings::awaits_look(const bundle::SignedHead& head) const {
   return head->floor > 0 && head.is_trusted() && !choice_.asks_for(head->name) && !leftovers_.contains(head->name);
 }
 
-census::PeerStatus Holdings::describe(const std::vector<BundleStatus>& bundles, const bundle::StandingHeads& standing) {
+bool Holdings::may_be_doubted(const bundle::Head& head, const trust::Records& records) {
+  const auto replacements = static_cast<std::uint32_t>(records.retired().size());
+  if (head.basis.replacements >= replacements) return false;
+  const auto [used, is_new] = used_.try_emplace({head.name, replacements});
+  if (is_new) used->second = records.used(head.name);
+  return std::tie(head.last_withdrawal, head.number) < std::tie(used->second.last_withdrawal, used->second.number);
+}
+
+census::PeerStatus Holdings::describe(const std::vector<BundleStatus>& bundles, const bundle::StandingHeads& standing,
+                                      const trust::Records& records) {
   census::PeerStatus status;
   std::vector<census::ListedHead> heads;
   std::vector<census::Holding> older;
@@ -173,13 +182,17 @@ census::PeerStatus Holdings::describe(const std::vector<BundleStatus>& bundles, 
   }
   status.signed_heads = signed_heads_;
   status.list = list_;
-  if (!std::ranges::all_of(known, &bundle::SignedHead::is_trusted)) {
-    std::vector<census::ListedHead> trusted;
+  const auto list_of = [&](auto counts) {
+    std::vector<census::ListedHead> some;
     for (const bundle::SignedHead& head : known) {
-      if (head.is_trusted()) trusted.push_back(listed(head));
+      if (head.is_trusted() && counts(*head)) some.push_back(listed(head));
     }
-    status.trusted_list = std::make_shared<const census::HeadList>(std::move(trusted));
-  }
+    return std::make_shared<const census::HeadList>(std::move(some));
+  };
+  if (!std::ranges::all_of(known, &bundle::SignedHead::is_trusted))
+    status.trusted_list = list_of([](const bundle::Head&) { return true; });
+  const auto is_common = [&](const bundle::Head& head) { return !may_be_doubted(head, records); };
+  if (!std::ranges::all_of(known, is_common, &bundle::SignedHead::operator*)) status.common_list = list_of(is_common);
   status.signers = signers_of(*list_, standing);
   status.digest = list_->digest();
   return status;

@@ -5,6 +5,7 @@
 
 #include "app/node/events.hpp"
 #include "bundle/audience.hpp"
+#include "net/trust/records.hpp"
 
 namespace kestrel::node {
 
@@ -31,7 +32,8 @@ class Holdings {
   [[nodiscard]] census::Obstacle obstacle(const bundle::SignedHead& head, const bundle::StandingHeads& standing) const;
   // Without a name or a site. It has the newest version of each bundle and, while that is on its way, the one that is
   // installed and sound.
-  census::PeerStatus describe(const std::vector<BundleStatus>& bundles, const bundle::StandingHeads& standing);
+  census::PeerStatus describe(const std::vector<BundleStatus>& bundles, const bundle::StandingHeads& standing,
+                              const trust::Records& records);
 
  private:
   struct Hook {
@@ -41,6 +43,9 @@ class Holdings {
 
   [[nodiscard]] bool was_ignored(const std::string& name, const bundle::StandingHeads& standing) const;
 
+  // Whether a machine that holds a retired key's later version may refuse it. Every machine answers that alike.
+  bool may_be_doubted(const bundle::Head& head, const trust::Records& records);
+
   bool has_hook_;
   std::vector<std::string> dropped_;  // as in Config
   bundle::Choice choice_;
@@ -49,6 +54,7 @@ class Holdings {
   std::multimap<std::string, records::Publication> publications_;
   std::vector<records::Protest> protests_;
   std::set<std::string> protested_;
+  std::map<std::pair<std::string, std::uint32_t>, trust::Used> used_;  // by bundle and number of replacements
   std::vector<census::ListedHead> heads_;  // as they were last given, to tell when the list is out of date
   census::SharedList list_;
   std::shared_ptr<std::multimap<std::string, Bytes>> signed_heads_;

@@ -74,7 +74,8 @@ class Node::Parts final : trust::Inside, membership::Surroundings, Swarm::Surrou
             endpoint_, config.link,
             [this](Time now) {
               review_protests();  // or its last card might object to the very version that settles one
-              census::PeerStatus status = holdings_.describe(bundles(now), swarm_.catalogue().standing());
+              census::PeerStatus status =
+                  holdings_.describe(bundles(now), swarm_.catalogue().standing(), *gate_.records());
               status.only = swarm_.catalogue().choice().patterns();
               status.release = link::own_release();
               steering_.describe(status);

@@ -142,6 +142,7 @@ struct PeerStatus {
   std::optional<Readings> readings;           // in the pulse
   SharedList list;                            // the one that has this digest, where it is known
   SharedList trusted_list;                    // if that has heads which no new peer would take: the same without them
+  SharedList common_list;                     // if it trusts heads that others may doubt: the same without those too
   bool publisher = false;                     // one of those heads was published on this machine
   bool has_colleagues = false;                // another machine has published some version of these bundles
   bool has_lost_head = false;                 // a version that was signed here may be missing from that list

@@ -36,14 +36,16 @@ std::vector<Testimony::Dates::Run> runs_of(Time now, std::span<const Time> times
 
 void Witnesses::set_own(const PeerStatus& status) {
   const bool was_complete = complete_;
-  const SharedList& list = status.trusted_list ? status.trusted_list : status.list;
+  const SharedList& trusted = status.trusted_list ? status.trusted_list : status.list;
+  const SharedList& list = role_.visits && status.common_list ? status.common_list : trusted;
   name_ = status.name.substr(0, kLabelBytesMax);
   const bool has_read_all = heads_ >= role_.stored_bundles;
   const std::size_t had = std::exchange(heads_, status.list ? status.list->heads().size() : 0);
   role_.had_only_dropped = heads_ == 0 && (had > 0 || role_.had_only_dropped);
   if (has_read_all) role_.stored_bundles = std::min(role_.stored_bundles, heads_);  // a trial has ended
-  has_untrusted_ = status.trusted_list != nullptr;
+  has_untrusted_ = list != status.list;
   own_ = has_untrusted_ ? list->digest() : status.digest;
+  for_visitors_ = status.common_list ? std::optional(status.common_list->digest()) : std::nullopt;
   published_here_.clear();
   for (const ListedHead& head : list ? std::span(list->heads()) : std::span<const ListedHead>{})
     published_here_.push_back(status.publisher && !status.published_elsewhere.contains(head.bundle));
@@ -99,6 +101,13 @@ void Witnesses::on(Time now, link::ConnectionId from, const Question& question) 
     }
   }
   testimony.dates = dates(now, question.stamp);
+  if (for_visitors_ && !question.visitor.empty()) {
+    testimony.digest = *for_visitors_;
+    testimony.has_untrusted = true;
+    const auto age_of = [](const Testimony::Dates::Run& it) { return it.age_ms.value_or(UINT32_MAX); };
+    std::vector<Testimony::Dates::Run>& runs = testimony.dates.publishers;  // whose places are those of the longer list
+    runs = {{0, std::ranges::max(runs, {}, age_of).age_ms}};
+  }
   if (!question.bundle.empty()) testimony.repeats = repeats_.of(question.bundle);
   while (bundle::encode_repeats(testimony.repeats).size() > kRepeatBytesMax) testimony.repeats.pop_back();
   const std::optional<std::uint32_t> source_age_ms = testimony.dates.source_age_ms;

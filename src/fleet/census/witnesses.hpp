@@ -128,6 +128,7 @@ class Witnesses {
   std::string name_, enquired_bundle_;
   std::size_t heads_ = 0;
   ListDigest own_;                                   // of the heads that it trusts
+  std::optional<ListDigest> for_visitors_;           // where that differs. See PeerStatus::common_list
   std::vector<bool> published_here_;                 // for each head of that list
   bool publisher_ = false, sole_publisher_ = false;  // of some of the heads, and of all their versions
   bool complete_ = false, unresolved_ = false, has_lost_head_ = false, has_untrusted_ = false;
