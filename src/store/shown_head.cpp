@@ -9,7 +9,7 @@
 namespace kestrel::store {
 namespace {
 
-constexpr std::string_view kHeadMemoSuffix = ".head";
+using records::paths::kHeadMemoSuffix;
 
 // Empty if there is none.
 Result<Bytes> read_memo(disk::FileSystem& disk, const Home& home) {

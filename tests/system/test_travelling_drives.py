@@ -217,3 +217,53 @@ def test_a_lone_laptop_links_to_a_card_that_is_older_than_its_records(office, la
         laptop.start().wait_for("discarded")
         laptop.stop()
         expect((name_of(laptop) / "north").exists(), "programs find no files")
+
+
+def go_by_stick(source, laptop, *options, code=0):
+    stick = source.folder / f"stick{len(list(source.folder.iterdir()))}"
+    run_on(source, "export", stick)
+    return run_on(laptop, "import", stick, "--out", laptop.out, *options, code=code)
+
+
+@pytest.mark.parametrize("edited", [False, True])
+@pytest.mark.parametrize("again", [False, True], ids=["withdrawn", "published again"])
+def test_a_sticks_withdrawal_reaches_a_dropped_bundle_that_only_the_drive_knows(fleet, laptop, again, edited):
+    office = fleet.machine("office")
+    publish(office, 1, name="orders")
+    add_file(office, "secret")
+    go_by_stick(office, laptop)
+    shutil.rmtree(laptop.state)
+    if edited:
+        (laptop.out / "maps/notes").write_text("mine")
+    run_on(office, "withdraw", "maps")
+    if again:
+        publish(office, 2)
+    go_by_stick(office, laptop, "--only", "orders", code=1 if edited else 0)
+    assert not (laptop.out / "maps").exists() and not list(laptop.out.rglob("secret"))
+    assert [it.read_text() for it in laptop.out.rglob("notes")] == ["mine"] * edited
+
+
+def test_verify_finds_a_dropped_bundle_that_returns_after_a_sticks_withdrawal(fleet, laptop):
+    office, other = fleet.machine("office"), fleet.machine("other")
+    publish(office, 1, name="orders")
+    add_file(office, "secret")
+    go_by_stick(office, other)
+    run_on(office, "withdraw", "maps")
+    go_by_stick(office, laptop, "--only", "orders")
+    laptop.verify()
+    shutil.copytree(other.out / "_versions/maps", laptop.out / "_versions/maps")
+    assert "maps has been withdrawn" in laptop.verify(code=1).stdout
+
+
+def test_a_dropped_version_that_missed_a_withdrawal_goes_though_only_the_drive_knows_it(fleet, laptop):
+    office, branch = fleet.machine("office"), fleet.machine("branch")
+    publish(office, 1, name="orders")
+    publish(office, 1)
+    shutil.copytree(office.state, branch.state)
+    office.publish(write_random(office.folder / "late/secret", 30_000).parent, "maps", "--number", 9)
+    go_by_stick(office, laptop)
+    shutil.rmtree(laptop.state)
+    run_on(branch, "withdraw", "maps")
+    publish(branch, 2)
+    laptop.start("--only", "orders", peers=[branch.start()])
+    wait_until(lambda: not list(files_under(laptop.out / "_versions/maps")), "the removal")

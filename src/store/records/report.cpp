@@ -261,7 +261,7 @@ Result<Report> read_report(disk::FileSystem& disk, const std::string& state,
   count_twins(versions.ledgers);
   drop_removed(disk, state, versions.ledgers, passed);
 
-  Report report;
+  Report report{.unwanted = passed.unwanted};
   for (const bundle::SignedHead& head : passed.heads) report.standing.add(head);
   for (const Ledger& ledger : versions.ledgers) report.standing.add(ledger.head);
   report.bundles = group_by_name(std::move(versions.ledgers));

@@ -23,6 +23,7 @@ struct Report {
   std::vector<DamagedRecord> damaged;
   std::vector<bundle::SignedHead> left_out;    // by --only: the newest of each name
   std::vector<bundle::SignedHead> for_others;  // later than this machine's own version
+  std::vector<bundle::SignedHead> unwanted;    // as in Passed. They count only as word of a withdrawal
   std::vector<std::string> unmatched;          // patterns of --only
   bool is_relay = false;
   bundle::StandingHeads standing;

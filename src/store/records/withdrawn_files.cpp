@@ -4,6 +4,7 @@
 
 #include "bundle/names.hpp"
 #include "bundle/target.hpp"
+#include "core/disk/files.hpp"
 #include "store/inspect/companions.hpp"
 #include "store/records/former_drives.hpp"
 #include "store/records/leftovers.hpp"
@@ -26,11 +27,13 @@ std::uint64_t floor_of(const bundle::SignedHead& head) {
 struct LaterTrees {
   std::vector<const Ledger*> later, withdrawn;
   std::uint64_t lowest_number = kNoNumber;  // that makes a tree a later one, if it has no record
+  std::function<bool(const Home&)> has_missed_it = [](const Home&) { return false; };  // whatever its number
 
   [[nodiscard]] bool has(const Home& home) const {
     const auto is_its = [&](const Ledger* it) { return home.is_of(it->head.id()) || it->home == home.name(); };
     if (std::ranges::any_of(later, is_its)) return true;
-    return std::ranges::none_of(withdrawn, is_its) && !home.adopted && home.number >= lowest_number;
+    return std::ranges::none_of(withdrawn, is_its) && !home.adopted && home.number >= lowest_number &&
+           !has_missed_it(home);
   }
 
   [[nodiscard]] bool has(const std::string& path) const {
@@ -151,8 +154,13 @@ WithdrawnFiles find_withdrawn_files(disk::FileSystem& disk, const std::string& s
     }
   }
   // While a bundle stays withdrawn, a higher number alone does not show that a tree is this fleet's.
-  if (!head->withdrawn)
-    trees.lowest_number = floor_of(*std::ranges::max(heads, {}, [](auto* it) { return floor_of(*it); }));
+  const bundle::SignedHead& strictest = *std::ranges::max(heads, {}, [](auto* it) { return floor_of(*it); });
+  if (!head->withdrawn) trees.lowest_number = floor_of(strictest);
+  trees.has_missed_it = [&](const Home& home) {
+    const auto memo = disk::read_file(disk, home.memo(paths::kHeadMemoSuffix), bundle::kHeadBytesMax);
+    const auto shown = bundle::SignedHead::parse_any_signer(memo.value_or(Bytes{}), fleet);
+    return shown && home.is_of(shown->id()) && bundle::withdraws(strictest, *shown);
+  };
 
   FormerDrives drives(disk, state);
   std::vector<std::string> files;
@@ -249,10 +257,12 @@ std::vector<WithdrawnName> list_withdrawn_names(disk::FileSystem& disk, const st
     if (!bundle.out.empty()) all_outs.insert(bundle.out);
   }
   std::vector<WithdrawnName> names;
-  for (const std::string& name : report.standing.names()) {
+  bundle::StandingHeads standing = report.standing;
+  for (const bundle::SignedHead& head : report.unwanted) standing.add(head);
+  for (const std::string& name : standing.names()) {
     const BundleStatus* own = bundles[name];
-    const bundle::SignedHead* head = own != nullptr ? &own->newest.head : &report.standing.of(name).front();
-    for (const bundle::SignedHead& other : report.standing.of(name)) {
+    const bundle::SignedHead* head = own != nullptr ? &own->newest.head : &standing.of(name).front();
+    for (const bundle::SignedHead& other : standing.of(name)) {
       if (floor_of(other) > floor_of(*head)) head = &other;
     }
     std::set<std::string> places = read_unclear_places(disk, state, name);

@@ -15,6 +15,7 @@
 #include "store/records/report.hpp"
 #include "store/records/trust_files.hpp"
 #include "store/records/versions.hpp"
+#include "store/records/withdrawn_files.hpp"
 #include "store/shared/staging_mark.hpp"
 #include "store/shown_head.hpp"
 #include "store/sticks/update.hpp"
@@ -649,11 +650,35 @@ Status hide_unrecorded(disk::FileSystem& disk, const ImportRequest& request, con
   return {};
 }
 
+// Without `ending`, the store only hides what is untrusted.
+Status take_away(disk::FileSystem& disk, const ImportRequest& request, const bundle::SignedHead& held,
+                 const bundle::SignedHead* ending) {
+  if (ending != nullptr && !choice_of(disk, request).is_among((*ending)->audience))
+    KESTREL_TRY(note_as_passed(disk, request, *ending));
+  Inbox inbox(request);
+  store::Config config = config_for(request, held->name);
+  config.seed_from = seeds_in_the_way(disk, request, held);
+  const auto store = KESTREL_TRY(store::Store::open(disk, config, inbox));
+  if (ending != nullptr) {
+    store->submit(store::Adopt{*ending});
+    for (Time now{}; now < Time{kRoomPatience};) now = inbox.step(*store, now);
+  }
+  store->flush(Time{}, ending != nullptr ? store::Pruning::finish : store::Pruning::leave);
+  return {};
+}
+
 // Word of a replaced key or a withdrawal counts even if nothing is installed, since the machine may never run a peer.
 Status take_away_ended(disk::FileSystem& disk, const ImportRequest& request,
                        std::span<const bundle::SignedHead> heads) {
+  std::map<std::string, const bundle::SignedHead*> unrecorded;  // the state folder may have been lost or restored
+  for (const bundle::SignedHead& head : heads) {
+    if (head->floor == 0) continue;
+    const bundle::SignedHead*& last = unrecorded[head->name];
+    if (last == nullptr || bundle::withdraws(head, *last)) last = &head;
+  }
   const auto bundles = records::read_bundles(disk, request.state, request.fleet.publisher);
   for (const records::BundleStatus& here : bundles.value_or(std::vector<records::BundleStatus>{})) {
+    unrecorded.erase(here.newest.head->name);
     const bundle::SignedHead held = here.installed.value_or(here.newest).head;
     const bundle::SignedHead* ending = nullptr;
     for (const bundle::SignedHead& head : heads) {
@@ -662,18 +687,13 @@ Status take_away_ended(disk::FileSystem& disk, const ImportRequest& request,
                            !here.newest.was_published_here() && !choice_of(disk, request).is_among(head->audience);
       if ((ends || resumes) && (ending == nullptr || ending->supersedes(head))) ending = &head;
     }
-    if (held.is_trusted() && ending == nullptr) continue;
-    if (ending != nullptr && !choice_of(disk, request).is_among((*ending)->audience))
-      KESTREL_TRY(note_as_passed(disk, request, *ending));
-    Inbox inbox(request);
-    store::Config config = config_for(request, held->name);
-    config.seed_from = seeds_in_the_way(disk, request, held);
-    const auto store = KESTREL_TRY(store::Store::open(disk, config, inbox));
-    if (ending != nullptr) {
-      store->submit(store::Adopt{*ending});
-      for (Time now{}; now < Time{kRoomPatience};) now = inbox.step(*store, now);
-    }
-    store->flush(Time{}, ending != nullptr ? store::Pruning::finish : store::Pruning::leave);
+    if (!held.is_trusted() || ending != nullptr) KESTREL_TRY(take_away(disk, request, held, ending));
+  }
+  for (const auto& [name, head] : unrecorded) {
+    const std::array place{records::paths::installed(request.out, *head)};
+    if (!records::find_withdrawn_files(disk, request.state, *head, request.fleet.publisher, {}, place)
+             .found_now.empty())
+      KESTREL_TRY(take_away(disk, request, *head, head));
   }
   return {};
 }
