@@ -267,3 +267,20 @@ def test_a_dropped_version_that_missed_a_withdrawal_goes_though_only_the_drive_k
     publish(branch, 2)
     laptop.start("--only", "orders", peers=[branch.start()])
     wait_until(lambda: not list(files_under(laptop.out / "_versions/maps")), "the removal")
+
+
+def test_a_restored_laptop_takes_no_version_of_an_added_key_for_a_users_work(office, laptop, restore):
+    run_on(office, "key", "add", key := office.folder / "added.key")
+    for version in (2, 3):
+        write_random(office.folder / "maps/north", 1000, version)
+        run_on(office, "publish", office.folder / "maps", "--name", "maps", "--key", key)
+        fetch(laptop, office, version=version)
+    restore()
+    office.stop()
+    laptop.start().wait_for("discarded", version=1)
+    laptop.stop()  # which finishes the pruning
+    assert "no record tells" not in laptop.log()
+    fetch(laptop, office.start(), version=3)
+    run_on(office, "withdraw", "maps", "--key", key)
+    laptop.start(peers=[office]).wait_for("withdrawn")
+    assert not list(files_under(laptop.out / "_versions"))

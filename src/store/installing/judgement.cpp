@@ -71,6 +71,8 @@ Fate Judgement::fate_of(const Home& home, std::span<const Home> all) {
   if (record != nullptr && record->home == home.name() && record->publisher == target_->publisher &&
       record->head.supersedes(target_->head))
     return Fate::in_service;
+  // Its key may be one that a restored state folder has yet to hear of.
+  if (record == nullptr && home.number > target_->head->number) return Fate::in_service;
   if (record != nullptr && is_hidden(home, *record)) return Fate::hidden;
   for (const Ledger* ledger : {target_, current()}) {
     if (ledger != nullptr && (ledger->home == home.name() || ledger->arriving == home.name())) return Fate::in_service;
