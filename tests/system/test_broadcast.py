@@ -192,9 +192,10 @@ def test_both_ends_say_which_route_they_lack_and_carry_on_once_they_have_it(beam
     beam.wait_for_all()
 
 
-def test_a_broadcast_fits_a_narrow_link_with_no_fragment(beam):
+@pytest.mark.parametrize("limit", ["link set eth0 mtu 1280", f"route add {GROUP} dev eth0 mtu 1280"])
+def test_a_broadcast_fits_a_narrow_link_with_no_fragment(beam, limit):
     beam.plug()
-    beam.office.ip("link set eth0 mtu 1280")
+    beam.office.ip(limit)
     beam.listen()
     beam.send()
     beam.wait_for_all()

@@ -102,9 +102,11 @@ std::size_t datagram_bytes_towards(const link::Address& to, const std::string& i
   socklen_t size = sizeof mtu;
   ifreq named{};
   interface.copy(std::data(named.ifr_name), IFNAMSIZ - 1);
-  if (!interface.empty() && ::ioctl(probe.get(), SIOCGIFMTU, &named) == 0)
-    mtu = named.ifr_mtu;
-  else if (connect_to(probe, family, to))
+  if (!interface.empty() && ::ioctl(probe.get(), SIOCGIFMTU, &named) == 0) mtu = named.ifr_mtu;
+  // A route by that interface may allow less.
+  const bool aimed = interface.empty() ||
+                     ::setsockopt(probe.get(), SOL_SOCKET, SO_BINDTODEVICE, std::data(named.ifr_name), IFNAMSIZ) == 0;
+  if (aimed && connect_to(probe, family, to))
     ::getsockopt(probe.get(), to.is_v4() ? IPPROTO_IP : IPPROTO_IPV6, to.is_v4() ? IP_MTU : IPV6_MTU, &mtu, &size);
   return static_cast<std::size_t>(mtu) - to.header_bytes();
 }
