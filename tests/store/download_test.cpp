@@ -1,6 +1,7 @@
 #include <gtest/gtest-spi.h>
 
 #include "core/disk/files.hpp"
+#include "store/records/packet_log.hpp"
 #include "tests/store/harness.hpp"
 
 namespace kestrel::store {
@@ -206,6 +207,23 @@ TEST_F(UnsyncedData, IsBoundedWhenSegmentsAreCopiedFromLocalFiles) {
   must(peer.start());
   ASSERT_TRUE(peer.complete(release));
   expect_bounded();
+}
+
+TEST_F(Downloads, ACopyOfThePacketLogIsSyncedInParts) {
+  const Release release = Release::make({{"", noise(1000, 1)}});
+  must(disk::make_folders(peer.disk, "/log"));
+  records::PacketLog log(peer.disk, "/log", release.head.id(), release.index);
+  for (std::uint64_t seed = 0; seed < 2000; ++seed)
+    must(log.append(0, std::vector<code::Packet>(16, {0, noise(8, seed), Bytes(1000)}), {}));
+  std::uint64_t most = 0;
+  sim::MemoryDisk::Counts synced = peer.disk.counts();
+  peer.disk.before_each_call([&](const std::string& /*path*/) {
+    if (peer.disk.counts().syncs > synced.syncs) synced = peer.disk.counts();
+    most = std::max(most, peer.disk.counts().bytes_written - synced.bytes_written);
+  });
+  must(log.sync());  // the first is by way of a copy
+  peer.disk.before_each_call({});
+  EXPECT_THAT(most, testing::AllOf(testing::Gt(1e6), testing::Lt(10e6)));
 }
 
 TEST_F(Downloads, AnOldHeadIsNeverAdopted) {

@@ -19,6 +19,7 @@ constexpr std::uint64_t kSlackBytesMax = 64 << 20;
 // Each compaction writes the live ones again, so where room is plentiful it waits for this many times their size.
 constexpr std::uint64_t kRoomySlack = 8, kRoomyBytesMin = 1 << 30;
 constexpr std::uint64_t kBlockBytes = 4096;
+constexpr std::uint64_t kSyncEveryBytes = 8 << 20;  // of a copy, since a long sync cannot be told from a hung one
 
 std::string log_path(const std::string& folder) { return disk::join(folder, "packets"); }
 
@@ -384,6 +385,7 @@ Status PacketLog::rewrite() {
         KESTREL_TRY(file.write(size, record));
         moved[segment].emplace_back(extent).offset = size;
         size += record.size();
+        if (size / kSyncEveryBytes != (size - record.size()) / kSyncEveryBytes) KESTREL_TRY(file.sync());
       }
     }
     may_be_nameless_ = true;
