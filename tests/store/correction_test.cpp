@@ -505,6 +505,24 @@ TEST_F(StagedSegments, GoToACorrectionThoughTheirLedgerIsSetBack) {
   EXPECT_EQ(finish(second), segments - segments / 2 - 5);
 }
 
+// To write over a clone takes room, and on XFS more than its size.
+TEST_F(StagedSegments, ThatACorrectionHadClonedAndNotRecordedAreClonedAgain) {
+  peer.disk.options().reflinks = peer.disk.options().allocates_ahead = true;
+  begin(first, segments / 2);
+  const std::uint64_t fetched = saved(first);
+  peer.interrupts = [&] { return peer.disk.counts().bytes_cloned > fetched / 3; };
+  peer.offer(second);
+  peer.run(5s);
+  peer.interrupts = {};
+  peer.stop();
+  ASSERT_EQ(saved(second), 0);
+  const std::uint64_t written = peer.disk.counts().bytes_written;
+  must(peer.start());
+  peer.run(5s);
+  EXPECT_GE(saved(second), fetched);
+  EXPECT_LT(peer.disk.counts().bytes_written - written, fetched / 4);
+}
+
 class CorrectionsInARepair : public Corrections {
  protected:
   // Returns how many segments had to be fetched for the correction.

@@ -330,7 +330,10 @@ void Stager::find_unrecorded() {
   for (const std::uint32_t segment : list_possibly_unrecorded(context_.disk, location_.top, index_, held_)) {
     Schedule::note_progress();
     const SharedBytes plain = bundle::read_segment(context_.disk, location_.top, index_, segment).value_or(nullptr);
-    if (plain && !lies_in_links(segment) && !write(segment, *plain, nullptr)) return;
+    // A clone is made again, since XFS takes up to 128 KiB too many for each write over one.
+    const bool clones = plain && context_.disk.allocates_ahead(location_.top) && salvage_->read_whole(segment);
+    const std::optional<Origin> origin = clones ? salvage_->origin_of(segment) : std::nullopt;
+    if (plain && !lies_in_links(segment) && !write(segment, *plain, origin ? &*origin : nullptr)) return;
     if (unsynced_bytes_ >= kUnsyncedBytesUsual && !sync_data()) return;
   }
 }
