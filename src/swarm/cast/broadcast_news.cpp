@@ -1,6 +1,13 @@
 #include "swarm/cast/broadcast_news.hpp"
 
+#include <set>
+
 namespace kestrel::cast {
+namespace {
+
+constexpr std::size_t kLatestHeads = 4;  // have every other turn, so that a long history does not hold up what is new
+
+}  // namespace
 
 BroadcastNews::BroadcastNews(const Broadcast::Medium& medium, link::Suite& suite, Outputs& outputs)
     : medium_(medium),
@@ -12,6 +19,15 @@ BroadcastNews::BroadcastNews(const Broadcast::Medium& medium, link::Suite& suite
 void BroadcastNews::set_records(const trust::SharedRecords& records) {
   if (!records->is_open()) key_ = suite_.fresh();
   if (!records->bytes().empty()) bulletins_.emplace(records, key_);
+}
+
+void BroadcastNews::set_heads(const std::vector<bundle::SignedHead>& heads) {
+  std::set<bundle::VersionId> fresh;
+  for (const bundle::SignedHead& head : heads) fresh.insert(head.id());
+  std::erase_if(heads_, [&](const bundle::SignedHead& head) { return fresh.erase(head.id()) == 0; });
+  for (const bundle::SignedHead& head : heads) {
+    if (fresh.contains(head.id())) heads_.insert(heads_.begin(), head);
+  }
 }
 
 Duration BroadcastNews::send(link::Kind kind, const crypto::Secret& key, ByteView message) {
@@ -30,7 +46,8 @@ Time BroadcastNews::poll(Time now) {
                              Broadcast::kAnnounceEvery / static_cast<int>(bulletins_->size()));
   }
   if (!heads_.empty() && head_at_ <= now) {
-    const Announcement announcement{{.id = id_}, heads_[heads_sent_++ % heads_.size()].bytes()};
+    const std::size_t among = heads_sent_ % 2 == 0 ? std::min(kLatestHeads, heads_.size()) : heads_.size();
+    const Announcement announcement{{.id = id_}, heads_[heads_sent_++ / 2 % among].bytes()};
     head_at_ =
         now + std::max(send(link::Kind::cast_announcement, key_, announcement.encode()), Broadcast::kAnnounceEvery);
   }

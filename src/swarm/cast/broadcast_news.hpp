@@ -13,7 +13,7 @@ class BroadcastNews {
 
   // Also draws a new key, unless the fleet is open.
   void set_records(const trust::SharedRecords& records);
-  void set_heads(std::vector<bundle::SignedHead> heads) { heads_ = std::move(heads); }
+  void set_heads(const std::vector<bundle::SignedHead>& heads);
   // Returns when to call again.
   Time poll(Time now);
 
@@ -34,7 +34,7 @@ class BroadcastNews {
   std::uint64_t salt_;  // another for each datagram
   crypto::Secret key_ = medium_.fleet_secret;
   std::optional<trust::BulletinWriter> bulletins_;
-  std::vector<bundle::SignedHead> heads_;
+  std::vector<bundle::SignedHead> heads_;  // the latest to be set first
   std::size_t heads_sent_ = 0;
   Time bulletin_at_ = kLongAgo, head_at_ = kLongAgo;
   double bytes_ = 0;

@@ -18,7 +18,8 @@ void Broadcaster::renew_keys() {
 // A version goes on being sent until it is withdrawn, or this peer has all of one that replaces it.
 std::vector<const catalogue::Version*> Broadcaster::fit_versions() const {
   const auto is_whole = [&](const catalogue::Version& version) {
-    return !version.head->patch && version.head.validity(*catalogue_.records()) == trust::Validity::valid &&
+    return !version.head->patch && !version.head->withdrawn &&
+           version.head.validity(*catalogue_.records()) == trust::Validity::valid &&
            assembler_.at(version.slot).holds_all();
   };
   std::vector<const catalogue::Version*> fit;
@@ -40,10 +41,9 @@ std::vector<const catalogue::Version*> Broadcaster::fit_versions() const {
 // Each has a pass in every round, so a bundle's new versions go first only until they have had more than one.
 const catalogue::Version* Broadcaster::next_version(Time now) {
   std::vector<const catalogue::Version*> fit = fit_versions();
-  // Listeners count as outsiders. No setting holds back a withdrawal.
-  std::erase_if(fit, [&](const catalogue::Version* version) {
-    return assembler_.at(version->slot).standing.inside_only && !version->head->withdrawn;
-  });
+  // Listeners count as outsiders.
+  std::erase_if(fit,
+                [&](const catalogue::Version* version) { return assembler_.at(version->slot).standing.inside_only; });
   if (fit.empty()) return nullptr;
   Duration longest = Broadcast::kPassMin;
   for (const catalogue::Version* version : fit)
@@ -88,7 +88,7 @@ void Broadcaster::account(Time now, const Broadcast& pass) {
   turn.share_done = pass.share_done();
 }
 
-// While an earlier version is being sent, a later head would only turn listeners away from it.
+// Withdrawals are among them. While an earlier version is being sent, a later head would only turn listeners away.
 std::vector<bundle::SignedHead> Broadcaster::heads_without_pass() const {
   const std::vector<const catalogue::Version*> fit = fit_versions();
   std::vector<bundle::SignedHead> heads = catalogue_.standing().all();
