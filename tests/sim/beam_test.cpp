@@ -239,6 +239,60 @@ TEST(Broadcast, TakesThePlaceOfAPatchWhoseLinkHasFailed) {
   expect_settles(trial, 2min);
 }
 
+// Its segments have begun in narrow symbols, which no broadcast has.
+TEST(Broadcast, FinishesADownloadThatANarrowPathHasBegun) {
+  Scenario scenario = one_way(1, 1, 2);
+  scenario.hosts[0].broadcast_mbit = 2;
+  scenario.hosts[1].link.mtu = 1280;
+  scenario.sites[1].link = {.up_mbit = 1, .down_mbit = 3, .delay_ms = 50, .multicast_loss_percent = 100};
+  Trial trial(scenario);
+  trial.begin();
+  ASSERT_TRUE(trial.fleet.run_until(trial.fleet.now() + 2min, [&] { return trial.fleet.host(1).share() > 0.3; }));
+  trial.fleet.apply({.action = Action::set, .sites = {1}, .to = {{&LinkSpec::one_way, 1}}});
+  trial.fleet.apply({.action = Action::cut, .for_s = 5, .hosts = {1}});
+  trial.fleet.apply({.action = Action::set, .hosts = {1}, .to = {{&LinkSpec::mtu, 1500}}});
+  trial.fleet.apply({.action = Action::set,
+                     .sites = {1},
+                     .to = {{&LinkSpec::multicast_loss_percent, 30}, {&LinkSpec::down_mbit, 20}}});
+  expect_settles(trial, 1min);
+}
+
+// A broadcaster with sixty small bundles, and a listener that starts with it.
+struct PastOfABroadcast {
+  explicit PastOfABroadcast(bool withdrawn) {
+    trial.begin();
+    trial.fleet.apply({.action = Action::kill, .for_s = 5, .hosts = {1}});
+    Random random(1);
+    for (int day = 0; day < 60; ++day) {
+      const std::string name = fmt::format("day{}", day);
+      EXPECT_TRUE(trial.publish(0, name, make_tree({.bytes = 1000}, random)));
+      EXPECT_TRUE(!withdrawn || trial.publish(0, name, {}));
+    }
+    trial.fleet.apply({.action = Action::kill, .for_s = 5, .hosts = {0}});
+    trial.fleet.run_for(6s);
+  }
+  bool brings(const std::string& name, Duration limit) {
+    const bundle::VersionId version = trial.content.newest(name).head.id();
+    return trial.fleet.run_until(trial.fleet.now() + limit, [&] { return trial.checker(1).complete(version); });
+  }
+
+  Trial trial{one_way(1, 1, 2)};
+};
+
+TEST(Broadcast, IsNotHeldUpByWithdrawalsAndTellsOfANewOneAtOnce) {
+  PastOfABroadcast past(/*withdrawn=*/true);
+  EXPECT_TRUE(past.brings(RealContent::kName, 10s));
+  ASSERT_TRUE(past.trial.publish(0, RealContent::kName, {}));
+  EXPECT_TRUE(past.brings(RealContent::kName, 6s));
+  expect_settles(past.trial, 3min);
+}
+
+// A known issue: no pass is shorter than 2 s.
+TEST(Broadcast, IsStillHeldUpByManySmallBundles) {
+  const bool brings = PastOfABroadcast(/*withdrawn=*/false).brings(RealContent::kName, 30s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(brings), "brings");
+}
+
 TEST(Broadcast, GoesOnWithTheLastWholeVersionWhileTheNewestCannotBeHad) {
   Scenario scenario = one_way(1, 1, 1);
   scenario.hosts[1].start_s = 20;

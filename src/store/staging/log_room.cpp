@@ -25,7 +25,9 @@ double LogRoom::spare_bytes() const {
 }
 
 bool LogRoom::admits(const SavePackets& request) {
-  if (request.spooled && !admits_spooled(request.segment)) return false;
+  const std::optional<bundle::Form> saved = packets_.form_of(request.segment);
+  if (saved && saved != request.form) return false;  // those must go on counting
+  if (!saved && request.spooled && !admits_spooled(request.segment)) return false;
   double bytes = 0;
   for (const code::Packet& packet : request.packets)
     bytes += kRecordsPerBlob * static_cast<double>(packet.payload.size());
@@ -53,7 +55,6 @@ double LogRoom::measure() const {
 }
 
 bool LogRoom::admits_spooled(std::uint32_t segment) {
-  if (const auto form = packets_.form_of(segment)) return form == bundle::Form{};  // those must go on counting
   const double bytes = index_.segments[segment].blob.bytes;
   if (questions_++ % kMeasureEvery == 0) {
     allowance_ = measure();

@@ -11,6 +11,8 @@ constexpr Counter kTurnOverAfter = 256;  // packets with none of that segment
 
 bool BroadcastSpool::takes(std::uint32_t segment) const {
   using assemble::SegmentState;
+  if (const auto piece = assembly_.pieces.find(segment); piece != assembly_.pieces.end())
+    return piece->second->blob_id().form != bundle::Form{};
   const SegmentState state = assembly_.segments[segment];
   return !assembly_.relayed && (state == SegmentState::wanted || state == SegmentState::saved) &&
          (batches_.contains(segment) || !fits_in_memory());

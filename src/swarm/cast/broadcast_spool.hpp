@@ -14,7 +14,7 @@ class BroadcastSpool {
   BroadcastSpool(assemble::Assembler& assembler, wire::Slot slot)
       : assembler_(assembler), assembly_(assembler.at(slot)) {}
 
-  // Whether packets of that segment belong here, and not in a piece.
+  // Whether packets of that segment belong here, since it has no piece that they fit.
   [[nodiscard]] bool takes(std::uint32_t segment) const;
   // The layout of a segment that it takes.
   [[nodiscard]] std::shared_ptr<const code::Layout> layout(std::uint32_t segment) const;
