@@ -135,5 +135,16 @@ TEST_F(TwoUplinks, AMeteredOneIsStillTriedAfterALongOutageOfBoth) {
   EXPECT_TRUE(gains_within(10min));
 }
 
+TEST_F(TwoUplinks, AMeteredOneIsAlsoTriedBesideTwoFreeOnesThatAreDead) {
+  constexpr link::Way kThird = 3;
+  laptop_.set_uplinks({{kFirst, false}, {kSecond, false}, {kThird, true}});
+  ASSERT_TRUE(fleet_.prime());
+  fleet_.run_for(5s);
+  laptop_.dead_uplinks = {kFirst, kSecond, kThird};
+  fleet_.run_for(5min);
+  laptop_.dead_uplinks = {kFirst, kSecond};
+  EXPECT_TRUE(gains_within(10min));
+}
+
 }  // namespace
 }  // namespace kestrel::sim

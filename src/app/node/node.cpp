@@ -440,7 +440,7 @@ void Node::set_contacts(Time now, const std::vector<link::Address>& contacts, bo
   parts_->census_.witnesses().set_contacts(plain, unresolved,
                                            std::ranges::count(contacts, 0, &link::Address::port) > 0);
   if (!plain.empty()) parts_->swarm_.aim_casts(plain.front());
-  parts_->paths_.set_contacts(plain);
+  parts_->paths_.set_contacts(contacts);
   parts_->fallback_.set_contacts(now, contacts);
 }
 std::vector<link::Address> Node::worth_saving() const { return parts_->membership_.worth_saving(); }

@@ -20,6 +20,12 @@ constexpr Duration kCloseMeteredGapMin = 5s, kCloseMeteredGapMax = 10min;
 
 bool Paths::is_metered(link::Way way) const { return std::ranges::count(uplinks_, Uplink{way, true}) > 0; }
 
+void Paths::set_contacts(const std::vector<link::Address>& contacts) {
+  contacts_.clear();
+  streams_.clear();
+  for (const link::Address& contact : contacts) (contact.is_stream() ? streams_ : contacts_).push_back(contact);
+}
+
 void Paths::set_uplinks(std::vector<Uplink> uplinks) {
   if (uplinks == uplinks_) return;
   uplinks_ = std::move(uplinks);
@@ -31,12 +37,16 @@ void Paths::set_uplinks(std::vector<Uplink> uplinks) {
 }
 
 void Paths::on_answer(Time now, const link::Address& address) {
-  if (std::ranges::count(uplinks_, address.way, &Uplink::way) == 0 || address.way == used_) return;
+  // A stream finds its own uplink. If that is free, the peer leaves the metered one, and then turns to streams.
+  const bool is_free_stream = address.is_stream() && uses_metered() && !ports_.carrier({}, address).metered;
+  const auto by = is_free_stream ? std::ranges::find(uplinks_, false, &Uplink::metered)
+                                 : std::ranges::find(uplinks_, address.way, &Uplink::way);
+  if (by == uplinks_.end() || by->way == used_) return;
   // A member's answer does not show that the uplink leads any further, so it only adds a connection.
   if (std::ranges::count(members_, address.by(0)) > std::ranges::count(contacts_, address.by(0))) return;
   const bool rescues = blocked_since_ != kNever && now > switched_at_ + kSettleTime;
-  if (!rescues && (!is_metered(used_) || is_metered(address.way))) return;
-  ports_.use_uplink(used_ = address.way);
+  if (!rescues && (!uses_metered() || by->metered)) return;
+  ports_.use_uplink(used_ = by->way);
   switched_at_ = now;
   // They would follow by themselves, but what was measured of the old path would mislead.
   for (const fetch::Parent& parent : swarm_.fetcher().parents()) {
@@ -118,14 +128,18 @@ void Paths::probe(Time now, bool has_stream) {
       if (!metered || kind == (kinds[only].empty() ? 0 : only)) dial_one(now, way, kinds[kind], options);
     }
   }
+  // A free uplink may pass only TCP. The try can end up on the metered one, so an idle peer makes none.
+  if (uses_metered() && wanted_at_ == now && !streams_.empty() && !std::ranges::all_of(uplinks_, &Uplink::metered))
+    endpoint_.dial(now, streams_[random_.below(streams_.size())], kFrugal);
 }
 
 // The uplink in use still leads to others, so an answer only adds a connection.
 void Paths::probe_unreached(Time now, const std::set<link::Address>& unreached) {
-  if (unreached.empty() || now < probed_at_ + (wanted_at_ == now ? kSettleTime : kProbeGapMax)) return;
+  if (unreached.empty() || now < std::max(probed_at_, sought_at_) + (wanted_at_ == now ? kSettleTime : kProbeGapMax))
+    return;
   for (const auto& [way, metered] : uplinks_) {
     if (way == used_ || metered) continue;
-    probed_at_ = now;
+    sought_at_ = now;
     dial_one(now, way, {unreached.begin(), unreached.end()}, kFrugal);
   }
 }

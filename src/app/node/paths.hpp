@@ -15,7 +15,8 @@ class Paths {
   Paths(link::Endpoint& endpoint, Ports& ports, const Swarm& swarm, std::uint64_t seed)
       : endpoint_(endpoint), ports_(ports), swarm_(swarm), random_(seed) {}
 
-  void set_contacts(std::vector<link::Address> contacts) { contacts_ = std::move(contacts); }
+  // The first contacts by every way.
+  void set_contacts(const std::vector<link::Address>& contacts);
   // From an earlier run. They need no DNS, which a dead uplink may take with it.
   void set_saved(std::vector<link::Address> saved) { saved_ = std::move(saved); }
   // The system's choice is first.
@@ -49,14 +50,14 @@ class Paths {
   Ports& ports_;
   const Swarm& swarm_;
   Random random_;
-  std::vector<link::Address> contacts_, saved_;
+  std::vector<link::Address> contacts_, streams_, saved_;
   std::vector<link::Address> members_;  // of the site, that have lately been neighbours. The latest is last
   std::map<cast::NetworkId, link::Address> nearby_;  // the latest on each LAN, until it has been tried
   std::vector<Uplink> uplinks_;
   link::Way used_ = 0;                                             // for every connection that names no other
   std::set<std::pair<link::PeerId, link::Way>> seconds_;           // that it has made
   std::map<link::PeerId, std::set<link::Address>> lan_addresses_;  // at which its neighbours have answered
-  Time blocked_since_ = kNever, switched_at_ = kLongAgo, probed_at_ = kLongAgo;
+  Time blocked_since_ = kNever, switched_at_ = kLongAgo, probed_at_ = kLongAgo, sought_at_ = kLongAgo;
   Time add_at_ = kLongAgo, wanted_at_ = kLongAgo, close_metered_at_ = kLongAgo;
   Duration add_gap_{}, close_metered_gap_{};
 };
