@@ -8,7 +8,18 @@ import ssl
 import subprocess
 
 import pytest
-from harness import expect, kestrel, known_bug, snapshot, status_text, wait_until, write_random
+from harness import (
+    KESTREL,
+    PATIENCE_S,
+    events_in,
+    expect,
+    kestrel,
+    known_bug,
+    snapshot,
+    status_text,
+    wait_until,
+    write_random,
+)
 from test_reach import CONTACT, NAT, behind, office_and_router
 from test_settings import hours_from_now
 from test_uplinks import received, slow_down
@@ -30,6 +41,17 @@ http {{
     }}
   }}
 }}"""
+
+TUNNEL = """import socket, threading
+def copy(source, sink):
+    while piece := source.recv(4096):
+        sink.sendall(piece)
+with socket.create_server(("127.0.0.1", 7443)) as server:
+    while True:
+        ends = server.accept()[0], socket.create_connection(("198.51.100.1", 443))
+        for pair in ends, ends[::-1]:
+            threading.Thread(target=copy, args=pair).start()
+"""
 
 
 class World:
@@ -146,6 +168,62 @@ def test_a_laptop_goes_back_to_its_proxy_and_keeps_no_lane_beside_it(world):
         return ":3128" in lanes and ":443 " not in lanes.replace("\n", " ")
 
     wait_until(goes_only_by_proxy, "its direct lanes to close")
+
+
+def test_all_lanes_lead_to_one_of_the_first_contacts_that_share_a_name(world):
+    world.office.ip("address add 198.51.100.9/24 dev wan")
+    world.source("198.51.100.1:443")
+    other = world.fleet.machine()
+    world.office.start(other, "--no-lan", "--listen-tcp", "198.51.100.9:443", peers=[CONTACT], listen="[::]:7401")
+    other.wait_for("complete")
+    hosts = world.folder / "hosts"
+    hosts.write_text("198.51.100.1 hq.test\n198.51.100.9 hq.test\n")
+    with_hosts = ["unshare", "-m", "sh", "-c", f'mount --bind {hosts} /etc/hosts && exec "$@"', "sh"]
+    laptop = world.fleet.machine()
+    command = laptop.command("--no-lan", "--site", "camp", peers=["hq.test"], listen="0.0.0.0:0")
+    laptop.launch([*world.field.enter, *with_hosts, *command], env=os.environ | {"RESOLV_MULTI": "on"})
+    world.assert_delivered(laptop)
+
+    def reaches_one():
+        return (
+            len({line.split()[3] for line in world.field.run("ss", "-Htn", "state", "established").splitlines()}) == 1
+        )
+
+    wait_until(reaches_one, "its lanes to lead to one address")
+
+
+def assert_is_held_back(laptop):
+    laptop.wait_for("listening")
+    wait_until(lambda: laptop.events("complete") or "spent the allowance" in status_text(laptop), "an outcome")
+    assert not laptop.events("complete")
+
+
+def test_an_allowance_holds_through_a_tunnel_on_the_laptop(world):
+    world.source()
+    world.serve(world.field, 7443, "python3", "-c", TUNNEL)
+    way = ["--stream", "https://127.0.0.1:7443"]
+    laptop = world.laptop(*way, "--metered", "lan", "--allowance", "1MB/day", peers=())
+    assert_is_held_back(laptop)
+
+
+def test_also_through_a_proxy_on_the_lan_to_a_first_contact_that_is_near(world):
+    world.source()
+    settings = world.folder / "tinyproxy.conf"
+    settings.write_text("Port 3128\nListen 192.168.1.1\nConnectPort 443\nLogLevel Error\n")
+    world.serve(world.router, 3128, "tinyproxy", "-d", "-c", settings)
+    laptop = world.fleet.machine()
+    options = ["--no-lan", "--proxy", "192.168.1.1:3128", "--metered", "lan", "--allowance", "1MB/day"]
+    world.field.start(laptop, *options, peers=[CONTACT])
+    assert_is_held_back(laptop)
+
+
+@known_bug("with no peer on the machine, a command reaches the fleet only by UDP")
+def test_the_fleet_can_be_asked_by_tcp_alone(world):
+    world.source()
+    places = ["--config", "/dev/null", "--fleet", world.fleet.file, "--state", world.folder / "asker"]
+    command = [*world.field.enter, KESTREL, "fleet", *places, "--peer", CONTACT, "--json"]
+    answer = subprocess.run(command, capture_output=True, text=True, timeout=PATIENCE_S, check=False).stdout
+    expect(events_in(answer, "fleet")[-1]["reached"], "no peer has answered")
 
 
 def test_a_run_by_tcp_alone_ends_with_success(world):

@@ -5,7 +5,7 @@ import os
 from pathlib import Path
 
 import pytest
-from harness import KESTREL, snapshot, status_text, wait_until, write_random
+from harness import KESTREL, expect, known_bug, snapshot, status_text, wait_until, write_random
 from test_reach import CONTACT, NAT, cable, office_and_router
 
 DROP = "table ip wall {{ chain through {{ type filter hook forward priority 0; {} drop; }}; }}"
@@ -191,6 +191,58 @@ def test_a_stream_leaves_a_metered_uplink_once_the_free_one_works_again(fleet, l
     world.source.publish(write_random(tmp_path / "orders", 500_000, 2), "orders")
     world.laptop.wait_for("complete", name="orders")
     assert received(world.field, "phone") - before < 20_000
+
+
+def test_also_if_an_earlier_free_one_stays_dead(fleet, lab, tmp_path):
+    world = World(fleet, lab, tmp_path, "--listen-tcp", "443")
+    cable(world.router, world.field, "cable", "192.168.3.1", "192.168.3.2")
+    world.field.ip("route add default via 192.168.3.1")
+    world.router.nft(DROP.format("meta l4proto udp"))
+    world.router.nft(DROP.format("iifname cable"))
+    world.router.nft(DROP.format("iifname dish").replace("wall", "outage"))
+    slow_down(world.router, "phone", "4mbit")
+    world.start("--metered", "phone", "--allowance", "1MB/day")
+    wait_until(lambda: "%phone" in world.field.run("ss", "-tn", "state", "established"), "a lane by the phone")
+    world.router.nft("delete table ip outage")
+    world.assert_delivered()
+
+
+def test_a_metered_uplink_that_passes_udp_is_left_for_a_free_one_that_passes_only_tcp(fleet, lab, tmp_path):
+    world = World(fleet, lab, tmp_path, "--listen-tcp", "443")
+    world.router.nft(DROP.format("iifname dish meta l4proto udp"))
+    world.router.nft(DROP.format("meta l4proto tcp").replace("wall", "outage"))
+    slow_down(world.router, "phone", "4mbit")
+    world.start("--metered", "phone", "--allowance", "1MB/day")
+    world.laptop.wait_for("progress", where=lambda event: event["packets_innovative"] > 0)
+    world.router.nft("delete table ip outage")
+    world.assert_delivered()
+
+
+def test_a_lane_that_tries_another_uplink_ends_when_a_vpn_comes(fleet, lab, tmp_path):
+    world = World(fleet, lab, tmp_path, "--listen-tcp", "443")
+    world.router.nft(DROP.format("meta l4proto udp"))
+    world.router.nft(DROP.format("iifname phone"))
+    world.add_vpn()
+    world.start("--metered", "dish")
+    world.assert_delivered()
+    wait_until(lambda: "%phone" in world.field.run("ss", "-tn", "state", "syn-sent"), "a try of the phone")
+    world.field.ip("route add default via 10.8.0.1")
+    world.source.publish(write_random(tmp_path / "orders", 500_000, 2), "orders")
+    world.laptop.wait_for("complete", name="orders")
+    assert "%phone" not in world.field.run("ss", "-tn", "state", "syn-sent")
+
+
+@known_bug("TCP gives a lane up only after 12 s, and an uplink after 10 s more")
+def test_a_stream_leaves_a_dead_uplink_before_its_lanes_have_timed_out(fleet, lab, tmp_path):
+    world = World(fleet, lab, tmp_path, "--listen-tcp", "443")
+    world.router.nft(DROP.format("meta l4proto udp"))
+    slow_down(world.router, "dish", "200kbit")
+    world.start()
+    world.laptop.wait_for("progress", where=lambda event: event["packets_innovative"] > 0)
+    world.router.nft(DROP.format("iifname dish"))
+    due_s = world.laptop.events("progress")[-1]["uptime_s"] + 8
+    wait_until(lambda: world.laptop.events("complete") or world.laptop.events("progress")[-1]["uptime_s"] > due_s)
+    expect(any(event["uptime_s"] <= due_s for event in world.laptop.events("complete")), "it has not moved in time")
 
 
 def test_a_cable_is_used_once_it_is_plugged_in_beside_a_slow_radio(fleet, lab, tmp_path):

@@ -193,7 +193,7 @@ Cadence::Turn Daemon::take_turn(bool lan_ready, bool routes_changed) {
   Cadence::Turn turn{.started_at = host::now()};
   if (uplinks_.poll(turn.started_at, routes_changed)) {
     node_->set_uplinks(uplinks_.all());
-    streams_.set_chooser(uplinks_.chooser());
+    streams_.set_chooser(uplinks_.chooser(), uplinks_.all().size());
   }
   // Datagrams go first: their times lie in the past, and the Node's time never goes back.
   turn.received = reader_.read(turn.started_at, std::bind_front(&node::Node::receive, &*node_));
@@ -330,12 +330,14 @@ link::Carrier Daemon::carrier(const link::Local& from, const link::Address& to) 
   if (to.is_multicast()) return uplinks_.carrier_by(network_.groups()->routed_outlet());
   if (!to.is_stream()) return uplinks_.carrier(from, uplinks_.steer(from, to).value_or(to));
   const Lane::Ends ends = streams_.ends(to.way).value_or(Lane::Ends{kAnywhere[0]});
-  return uplinks_.carrier({ends.own.ip}, ends.far);
+  link::Carrier found = uplinks_.carrier({ends.own.ip}, ends.far);
+  if (ends.by_proxy) found.reach = link::Carrier::Reach::beyond;  // even if the proxy is on this LAN
+  return found;
 }
 
 void Daemon::use_uplink(link::Way way) {
   uplinks_.use(way);
-  streams_.set_chooser(uplinks_.chooser());
+  streams_.set_chooser(uplinks_.chooser(), uplinks_.all().size());
 }
 
 void Daemon::send_burst(const link::Local& from, const link::Address& to, link::Burst datagrams) {

@@ -140,7 +140,9 @@ class Socket final : public Lane, public std::enable_shared_from_this<Socket> {
   }
 
   Task dial(Lanes::Route route, std::weak_ptr<asio::io_context> loop, std::size_t attempt) {
-    const std::vector<link::Address> found = co_await find(route.proxy ? route.proxy->place : route.url.place, loop);
+    std::vector<link::Address> found(1, route.address);
+    if (route.address.port == 0) found = co_await find(route.proxy ? route.proxy->place : route.url.place, loop);
+    ends_.by_proxy = route.proxy.has_value();
     ends_.far = found.at(attempt % found.size());
     const tcp::endpoint endpoint = endpoint_of(ends_.far);
     socket().open(endpoint.protocol());
@@ -320,7 +322,7 @@ class Loop final : public Lanes {
   std::shared_ptr<Lane> dial(link::Way way, Route route, Lane::Course course) override {
     if (course.past_proxy) route.proxy.reset();
     const auto lane = std::make_shared<Socket>(tcp::socket(*loop_), tls_, owner_, way, course);
-    lane->run(lane->dial(std::move(route), loop_, dials_[way]++));
+    lane->run(lane->dial(std::move(route), loop_, dials_[{way, course}]++));
     return lane;
   }
 
@@ -382,7 +384,7 @@ class Loop final : public Lanes {
   std::shared_ptr<asio::io_context> loop_ = std::make_shared<asio::io_context>(1);
   asio::steady_timer second_{*loop_};  // this opens the loop's descriptors, so it must not be left to the thread
   std::vector<Stranger> strangers_;
-  std::map<link::Way, std::size_t> dials_;  // a name's addresses take turns
+  std::map<std::pair<link::Way, Lane::Course>, std::size_t> dials_;  // a name's addresses take turns
   std::thread thread_;
 };
 

@@ -29,6 +29,7 @@ class Lane {
   struct Ends {
     link::Address far, own;  // the first has the way of the interface that the lane is tied to, if any
     Course course;
+    bool by_proxy = false;
   };
 
   virtual ~Lane() = default;
@@ -73,7 +74,8 @@ class Lanes {
   struct Route {
     StreamUrl url;
     std::optional<Proxy> proxy;
-    std::string ticket;  // for the other end's on_call
+    std::string ticket;     // for the other end's on_call
+    link::Address address;  // of the proxy, or else of the host. With no port, the name is looked up
   };
 
   // Fails if the system has no thread or descriptor to spare.

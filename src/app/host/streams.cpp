@@ -86,9 +86,10 @@ const Lanes::Route* Streams::route_of(link::Way way) const {
   return index < routes_.size() ? &routes_[index] : nullptr;
 }
 
-void Streams::set_chooser(Chooser chooser) {
+void Streams::set_chooser(Chooser chooser, std::size_t uplinks) {
   const std::scoped_lock lock(mutex_);
   chooser_ = std::move(chooser);
+  uplinks_ = std::max<std::size_t>(uplinks, 1);
   if (!lanes_) return;
   lanes_->post([this] {
     for (auto& [way, pool] : pools_) close_strays(pool);
@@ -200,26 +201,36 @@ void Streams::widen(Pool& pool) {
     on_share(pool.address.way, std::max(pool.lanes.size() + 1, std::min(pool.share, kIdleLanes)));
   if (!pool.opened) pool.failing_since = std::min(pool.failing_since, now());
   const std::size_t least = route->proxy && !pool.opened ? 2 : 1;
-  while (pool.lanes.size() < std::clamp(pool.share, least, wanted)) {
+  // One that tries a dead uplink takes long to fail.
+  const auto counts = [&](const auto& lane) {
+    return lane->ends().course.failed_uplinks >= pool.course.failed_uplinks;
+  };
+  while (std::cmp_less(std::ranges::count_if(pool.lanes, counts), std::clamp(pool.share, least, wanted))) {
     // A laptop may have left its proxy behind. So after a failure it dials both ways.
     const auto is_direct = [](const auto& lane) { return lane->ends().course.past_proxy; };
     Lane::Course course = pool.course;
-    if (!pool.opened) {
+    Lanes::Route taken = *route;
+    if (pool.opened) {
+      taken.address = pool.far;
+    } else {
       course.past_proxy = route->proxy && (course.past_proxy || pool.dial_gap > 0s) && !pool.lanes.empty() &&
                           std::ranges::none_of(pool.lanes, is_direct);
     }
-    pool.lanes.push_back(lanes_->dial(pool.address.way, *route, course));
+    pool.lanes.push_back(lanes_->dial(pool.address.way, std::move(taken), course));
   }
   if (pool.opened) try_better_course(pool, *route);
 }
 
-// The failure that drove it from the first uplink or the proxy may have been brief, or the other end's.
+// The failure that drove it from an earlier uplink or the proxy may have been brief, or the other end's.
 void Streams::try_better_course(Pool& pool, const Lanes::Route& route) {
   if (pool.course == Lane::Course{} || now() < pool.tried_better_at + kUplinkFails) return;
   pool.tried_better_at = now();
-  pool.lanes.push_back(lanes_->dial(pool.address.way, route, {}));
-  if (route.proxy && pool.course.failed_uplinks > 0)
-    pool.lanes.push_back(lanes_->dial(pool.address.way, route, {.past_proxy = true}));
+  for (std::size_t failed = 0; failed <= pool.course.failed_uplinks; ++failed) {
+    for (const Lane::Course course : {Lane::Course{failed, false}, Lane::Course{failed, true}}) {
+      if (course < pool.course && (route.proxy || !course.past_proxy))
+        pool.lanes.push_back(lanes_->dial(pool.address.way, route, course));
+    }
+  }
 }
 
 link::Way Streams::uplink_for(const Lane::Course& course, const link::Address& to) {
@@ -227,14 +238,15 @@ link::Way Streams::uplink_for(const Lane::Course& course, const link::Address& t
   return chooser_ ? chooser_(to, course.failed_uplinks) : 0;
 }
 
-// A stream is weighed as one, so all its lanes must take the same link.
+// A stream is weighed as one, so all its lanes must take the same link to the same machine.
 void Streams::close_strays(Pool& pool) {
   if (route_of(pool.address.way) == nullptr) return;
   for (const auto& lane : pool.lanes) {
-    const auto& [far, own, course] = lane->ends();
-    if (far.port == 0 || (!lane->is_open() && course < pool.course)) continue;
-    if (far.way != uplink_for(pool.course, far) || (lane->is_open() && course.past_proxy != pool.course.past_proxy))
-      lane->close();
+    const auto& [far, own, course, by_proxy] = lane->ends();
+    if (far.port == 0) continue;
+    const Lane::Course& due = lane->is_open() ? pool.course : std::min(course, pool.course);
+    const bool leads_elsewhere = course.past_proxy != pool.course.past_proxy || far.by(0) != pool.far;
+    if (far.way != uplink_for(due, far) || (lane->is_open() && leads_elsewhere)) lane->close();
   }
 }
 
@@ -285,15 +297,16 @@ void Streams::on_share(link::Way way, std::size_t share) {
 
 void Streams::on_open(link::Way way, const Lane& lane) {
   Pool& pool = pools_.at(way);
-  const Lanes::Route* route = route_of(way);
-  if (!pool.opened || lane.ends().course < pool.course) pool.course = lane.ends().course;
+  if (!pool.opened || lane.ends().course < pool.course) {
+    pool.course = lane.ends().course;
+    pool.far = lane.ends().far.by(0);
+  }
   close_strays(pool);
   if (!lane.is_open()) return;
   const std::scoped_lock lock(mutex_);
   Lane::Ends& ends = ends_[way] = lane.ends();
-  // A proxy or web server on this machine passes it on.
-  if (ends.far.is_loopback() && route == nullptr) ends = {pool.address.by(0)};
-  if (ends.far.is_loopback() && route != nullptr && route->proxy && !pool.course.past_proxy) ends = {kAnywhere[0]};
+  // A proxy, tunnel or web server on this machine passes it on.
+  if (ends.far.is_loopback()) ends = {route_of(way) == nullptr ? pool.address.by(0) : kAnywhere[0]};
 }
 
 void Streams::on_free(link::Way way) {
@@ -342,9 +355,8 @@ void Streams::on_closed(link::Way way, const Lane& lane, const std::string& fail
     // A crowd that has failed together must not come back together.
     pool.dial_at = now() + from_seconds(to_seconds(pool.dial_gap) * (1 - random_.uniform() / 2));
     if (!pool.opened && pool.failing_since < now() - kUplinkFails) {
-      ++pool.course.failed_uplinks;
+      pool.course.failed_uplinks = (pool.course.failed_uplinks + 1) % uplinks_;
       pool.failing_since = kNever;
-      pool.moved_at = now();
     }
   }
   if (pool.opened || lane.ends().course.past_proxy) return;
@@ -357,7 +369,7 @@ void Streams::on_second() {
   for (auto at = pools_.begin(); at != pools_.end();) {
     Pool& pool = at->second;
     const bool dials = route_of(at->first) != nullptr;
-    if (now() > pool.moved_at + kUplinkRetry && std::exchange(pool.course.failed_uplinks, 0) > 0) close_strays(pool);
+    if (pool.lanes.empty() && now() > pool.sent_at + kUplinkRetry) pool.course.failed_uplinks = 0;
     if (pool.lanes.empty() && now() > pool.sent_at + kDialGapMax) pool.failing_since = kNever;
     widen(pool);
     pool.received = 0;

@@ -38,7 +38,7 @@ class Streams final : private Lanes::Owner {
   // Gives the interface to tie a dial to, or zero, after so many others have failed. It runs on the lanes' thread.
   using Chooser = std::function<link::Way(const link::Address& to, std::size_t failed)>;
   // Lanes that it would tie otherwise are closed.
-  void set_chooser(Chooser chooser);
+  void set_chooser(Chooser chooser, std::size_t uplinks);
   // Of the lane that opened last, if there is one.
   [[nodiscard]] std::optional<Lane::Ends> ends(link::Way way) const;
 
@@ -59,7 +59,8 @@ class Streams final : private Lanes::Owner {
     std::deque<Bytes> queue;
     Time sent_at = kLongAgo, dial_at = kLongAgo;
     Lane::Course course;  // of all its open lanes
-    Time failing_since = kNever, moved_at = kLongAgo, tried_better_at = kLongAgo;
+    link::Address far;    // likewise, since a name may stand for several machines
+    Time failing_since = kNever, tried_better_at = kLongAgo;
     Duration dial_gap{}, rtt_min = 1h;
     std::size_t share = SIZE_MAX;  // of the other end's lanes
     Time share_at = kLongAgo;
@@ -103,7 +104,7 @@ class Streams final : private Lanes::Owner {
   std::map<link::Way, Lane::Ends> ends_;
   std::map<link::Way, std::size_t> backlogs_;
   std::string trouble_;
-  std::atomic<std::size_t> undelivered_ = 0;
+  std::atomic<std::size_t> undelivered_ = 0, uplinks_ = 1;
 
   std::unique_ptr<Lanes> lanes_;  // and these belong to its thread:
   std::map<link::Way, Pool> pools_;
