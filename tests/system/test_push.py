@@ -242,6 +242,15 @@ def test_nor_does_a_wiped_one_that_has_heard_only_the_peer_beside_it(fleet, maps
     assert signed(push(server, maps, hub)) == [3]
 
 
+def test_a_wiped_one_remembers_a_laptop_that_has_since_tried_to_push(fleet, maps):
+    hub, server, laptop = refused_at_a_wiped_hub(fleet, maps, afresh=False)
+    laptop.start(peers=[hub])
+    hub.wait_for("complete", version=2)
+    laptop.stop()
+    assert "may have been wiped" in push(laptop, maps, hub, code=1).stderr
+    assert wait_until(lambda: try_push(server, maps, hub).events("published"), "the push")[0]["version"] == 3
+
+
 @known_bug("a wiped first contact believes a machine that was off for the last version")
 def test_nor_one_that_has_heard_only_another_that_is_behind(fleet, maps):
     hub, stale, _ = refused_at_a_wiped_hub(fleet, maps, afresh=False)

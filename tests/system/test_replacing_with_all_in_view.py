@@ -67,6 +67,20 @@ def test_a_bundle_that_this_machine_knows_does_not_end_that_wait(fleet):
     assert "maps v1 stays valid" in said and "forms v1 stays valid" in said
 
 
+def test_one_that_an_earlier_replacement_has_dropped_does(fleet):
+    fleet.file.write_text(re.sub(r"Unix time \d+", "Unix time 1700000000", fleet.file.read_text()))
+    office, box = enrol(fleet, "office"), enrol(fleet, "box")
+    publish(office, 1)
+    office.start(peers=[box.start()])
+    box.wait_for("complete")
+    replace(fleet, office, "--peer", box.address, "--drop", "maps")
+    for machine in (office, box):
+        machine.wait_for_log("is untrusted")
+    (fleet.folder / "new.key").unlink()
+    replace(fleet, office, "--peer", box.address)
+    box.wait_for("trust", replaced=2)
+
+
 FAR_BEHIND = known_bug("a full card does not name a laptop's earlier version, nor a head its ninth ancestor")
 
 

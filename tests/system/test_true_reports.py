@@ -25,9 +25,10 @@ def test_status_says_that_a_machine_is_a_clone(fleet, office):
 
     def is_known():
         view = events_in(run_on(office, "fleet", "--json", under=WITH_ANY_CODE).stdout)[-1]
-        return by_name(view).get("second", {}).get("state") == "cloned"
+        row = by_name(view).get("second", {})
+        return row.get("state") == "cloned" and row
 
-    wait_until(is_known, "the clone to say so")
+    assert wait_until(is_known, "the clone to say so")["cause"].startswith("two machines have run with its key")
     said = run_on(second, "status", under=WITH_ANY_CODE)
     assert "no go: two machines have run with its key" in said.stdout
 

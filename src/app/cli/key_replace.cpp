@@ -209,6 +209,14 @@ class KeyReplace final : public Command {
     return unheard;
   }
 
+  // Nobody is asked for the heads that an earlier replacement has dropped.
+  bool any_has_dropped_bundle() {
+    return std::ranges::any_of(deciding_.census().view(host::now()).rows, [](const census::Row& row) {
+      return row.unheard_for == 0s &&
+             std::ranges::count(row.status.holdings, census::Obstacle::untrusted, &census::Holding::obstacle) > 0;
+    });
+  }
+
   // Whatever is not kept is hidden for good, so the operator must have had the choice.
   Status check_has_heard_all(std::span<const bundle::SignedHead> heads, bool has_heard_any) {
     std::set<std::string> unheard = find_unheard(heads, /*by_any=*/false);
@@ -261,7 +269,8 @@ class KeyReplace final : public Command {
     host::PosixFileSystem disk;
     const trust::Key& fleet = deciding_.fleet().publisher;
     std::vector<bundle::SignedHead> heads = KESTREL_TRY(ask_for_heads());
-    const bool has_heard_any = !heads.empty();  // this machine's own records say nothing of the laptops
+    // This machine's own records say nothing of the laptops.
+    const bool has_heard_any = !heads.empty() || any_has_dropped_bundle();
     std::set<bundle::VersionId> own;
     for (const auto& ledger :
          records::read_versions(disk, deciding_.state(), fleet).value_or(records::Versions{}).ledgers) {

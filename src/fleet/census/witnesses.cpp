@@ -41,6 +41,7 @@ void Witnesses::set_own(const PeerStatus& status) {
   name_ = status.name.substr(0, kLabelBytesMax);
   const bool has_read_all = heads_ >= role_.stored_bundles;
   const std::size_t had = std::exchange(heads_, status.list ? status.list->heads().size() : 0);
+  if (had == 0 && heads_ > 0) teachers_ = met_since_wiped_;
   role_.had_only_dropped = heads_ == 0 && (had > 0 || role_.had_only_dropped);
   if (has_read_all) role_.stored_bundles = std::min(role_.stored_bundles, heads_);  // a trial has ended
   has_untrusted_ = list != status.list;
@@ -72,7 +73,8 @@ void Witnesses::on_deferred(Time now, const link::Address& address, Duration wai
 void Witnesses::on(Time now, link::ConnectionId from, const Question& question) {
   const auto asker = known_.find(from);  // one that is only being passed on gets an answer too
   const link::PeerId& id = neighbours_.remote(from).id;
-  if (!question.visitor.empty()) met_since_wiped_.erase(id);
+  // A push has the identity of its state folder, whose own peer may have been here before.
+  if (!question.visitor.empty() && !teachers_.contains(id)) met_since_wiped_.erase(id);
   const bool has_met_another = met_since_wiped_.size() > met_since_wiped_.count(id);
   Testimony testimony{.digest = own_,
                       .publisher = sole_publisher_,

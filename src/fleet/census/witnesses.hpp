@@ -134,6 +134,7 @@ class Witnesses {
   bool complete_ = false, unresolved_ = false, has_lost_head_ = false, has_untrusted_ = false;
   std::set<crypto::Hash> attested_;         // by witnesses, since the start
   std::set<link::PeerId> met_since_wiped_;  // but for visitors
+  std::set<link::PeerId> teachers_;         // those of them that its first head may have come from
   Time started_at_ = kNever, asked_at_ = kLongAgo, seek_at_ = kNever;
   Time enquires_until_ = kLongAgo;
   Time checks_until_ = kLongAgo;    // it has been asked, and so asks those through which it is in touch

@@ -18,7 +18,7 @@ constexpr int kHopsMax = 8;
 std::string_view advice_for(State state) {
   switch (state) {
     case State::cloned:
-      return std::string(kClonedText);
+      return kClonedText;
     case State::silent:
       return "it does not answer. Check its power and its link";
     case State::paused:
