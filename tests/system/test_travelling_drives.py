@@ -271,14 +271,18 @@ def test_a_dropped_version_that_missed_a_withdrawal_goes_though_only_the_drive_k
 
 def test_a_restored_laptop_takes_no_version_of_an_added_key_for_a_users_work(office, laptop, restore):
     run_on(office, "key", "add", key := office.folder / "added.key")
+    laptop.start(peers=[office])
     for version in (2, 3):
         write_random(office.folder / "maps/north", 1000, version)
         run_on(office, "publish", office.folder / "maps", "--name", "maps", "--key", key)
-        fetch(laptop, office, version=version)
+        laptop.wait_for("complete", version=version)
+    wait_until(lambda: not list(laptop.out.glob("_versions/maps/1-*")), "the pruning")
+    laptop.stop()
     restore()
     office.stop()
-    laptop.start().wait_for("discarded", version=1)
-    laptop.stop()  # which finishes the pruning
+    laptop.start()
+    wait_until(lambda: laptop.events("discarded") or "has not heard of" in laptop.log(), "its look at the drive")
+    laptop.stop()
     assert "no record tells" not in laptop.log()
     fetch(laptop, office.start(), version=3)
     run_on(office, "withdraw", "maps", "--key", key)
