@@ -1,4 +1,6 @@
 // A withdrawal beside the other versions that a peer has.
+#include <gtest/gtest-spi.h>
+
 #include "store/records/paths.hpp"
 #include "store/records/report.hpp"
 #include "tests/store/harness.hpp"
@@ -86,6 +88,68 @@ TEST(Withdrawing, WaitsForNoWriterAndSparesItsFileAndTheVersionThatIsBeingFetche
   peer.run(3s);
   ASSERT_THAT(peer.kept(), testing::ElementsAre(InAHome("a.db")));
   EXPECT_TRUE(as_text(*peer.disk.get(peer.kept()[0])).ends_with("mine"));
+}
+
+// The peer is stopped while it deletes many small files. Its state folder is lost before that, or just after.
+bool ends_after_a_stop(bool loses_state_first) {
+  constexpr std::size_t kFiles = 600;
+  const auto make = [](std::uint64_t number) {
+    Files files;
+    for (std::size_t at = 0; at < kFiles; ++at) files[std::to_string(at)] = noise(20, number * kFiles + at);
+    return Release::make(files, number);
+  };
+  const Release first = make(1), second = make(2), end = Release::withdrawal(3);
+  Peer peer;
+  const auto restart = [&](bool loses_state) {
+    peer.stop();
+    if (loses_state) must(disk::remove_tree(peer.disk.outside(), "/state"));
+    if (loses_state) peer.forget_history();
+    peer.forget_offers();
+    peer.offer(end);
+    must(peer.start());
+  };
+  peer.offer(first);
+  must(peer.start());
+  EXPECT_TRUE(peer.complete(first));
+  const std::string top = top_of(peer.disk, "/out/maps");
+  peer.offer(second);
+  EXPECT_TRUE(peer.complete(second));
+
+  restart(loses_state_first);
+  peer.interrupts = [&] { return peer.disk.files(top).size() < kFiles; };
+  peer.run(10s);
+  EXPECT_THAT(peer.disk.files(top).size(), testing::AllOf(testing::Gt(0), testing::Lt(kFiles)));
+  peer.interrupts = {};
+  restart(!loses_state_first);
+  return peer.complete(end) && peer.disk.files("/out/_versions").empty();
+}
+
+TEST(Withdrawing, EndsAfterAStopAmongFilesThatOnlyTheirDriveDescribes) { EXPECT_TRUE(ends_after_a_stop(true)); }
+
+// A known issue. The hashes that would prove the rest went with the state folder.
+TEST(Withdrawing, DoesNotYetEndIfTheStateIsLostInMidDeletion) {
+  const bool ends = ends_after_a_stop(false);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(ends), "ends");
+}
+
+TEST(Withdrawing, ALedgerWithNoIndexDoesNotHideTheDrivesDescription) {
+  const Release first = Release::make({{"a", noise(100, 1)}, {"b", noise(100, 2)}}, 1);
+  const Release second = Release::make({{"a", noise(100, 1)}, {"b", noise(100, 3)}}, 2), end = Release::withdrawal(3);
+  Peer peer;
+  must(peer.start());
+  for (const Release* release : {&first, &second}) {
+    peer.offer(*release);
+    ASSERT_TRUE(peer.complete(*release));
+  }
+  peer.stop();
+  const std::string folder = paths::version("/state", first.head.id());
+  for (const std::string& path : {paths::pages(folder), paths::slices(folder)}) must(peer.disk.outside().remove(path));
+  peer.forget_offers();
+
+  peer.offer(end);
+  must(peer.start());
+  EXPECT_TRUE(peer.complete(end));
+  EXPECT_THAT(peer.disk.files("/out/_versions"), testing::IsEmpty());
 }
 
 }  // namespace

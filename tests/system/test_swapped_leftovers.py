@@ -2,7 +2,7 @@
 
 import pytest
 from cards import pass_a_restart
-from harness import expect, known_bug, wait_until, write_random
+from harness import wait_until, write_random
 from mounted import mounted, run
 from operating import gives_a_go, publish
 from test_former_folders import has_records, plugged_in, wait_for_absent_drive, wait_for_the_outcome
@@ -47,7 +47,6 @@ def test_another_drive_in_its_place_gives_no_go(fleet, tmp_path, again, running)
             laptop.stop()
 
 
-@known_bug("a download that a drive left with is kept as a user's file, if another drive has had that version since")
 def test_an_unfinished_download_that_comes_back_is_not_kept(fleet, tmp_path, held):
     office, laptop = fleet.machine("office").start(), fleet.machine("laptop")
     first, second = tmp_path / "first", tmp_path / "second"
@@ -63,7 +62,7 @@ def test_an_unfinished_download_that_comes_back_is_not_kept(fleet, tmp_path, hel
             assert laptop.start("--exit-when-complete", peers=[office]).wait_for_exit() == 0
         with plugged_in(first, laptop.out):
             assert laptop.start("--exit-when-complete", peers=[office]).wait_for_exit() == 0
-            expect(not laptop.status()[0]["kept"], "its own staged file passes for a changed one")
+            assert not laptop.status()[0]["kept"]
 
 
 def test_a_real_folder_of_an_early_release_is_cleared_when_its_swapped_drive_is_back(fleet, tmp_path):

@@ -53,7 +53,8 @@ Result<bool> remove_if_vacant(disk::FileSystem& disk, const Home& home) {
   KESTREL_TRY(disk.remove(home.folder));
   for (const std::string_view suffix :
        {paths::kBootMemoSuffix, paths::kDrainMemoSuffix, paths::kKeptMemoSuffix, paths::kJoinedMemoSuffix,
-        paths::kGivenMemoSuffix, kClosedMemoSuffix, kClosersMemoSuffix, kSavedMemoSuffix, kDescriptionMemoSuffix})
+        paths::kGivenMemoSuffix, paths::kSlicesMemoSuffix, kClosedMemoSuffix, kClosersMemoSuffix, kSavedMemoSuffix,
+        kDescriptionMemoSuffix})
     std::ignore = disk.remove(home.memo(suffix));
   return true;
 }

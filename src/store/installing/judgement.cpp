@@ -82,7 +82,12 @@ Fate Judgement::fate_of(const Home& home, std::span<const Home> all) {
 }
 
 Earlier Judgement::describe(const Home& home) {
-  return history_.describe(home.top, history_.record_of(home, *target_));
+  Earlier tree = history_.describe(home.top, history_.record_of(home, *target_));
+  if (tree.index || !tree.head) return tree;
+  // A restored ledger may be from before its index came.
+  if (auto index = read_described_index(context_.disk, home, *tree.head))
+    tree.index = std::make_shared<const bundle::Index>(std::move(*index));
+  return tree;
 }
 
 // The peer may yet fall back on a version that was never shown, and its progress must not then have fallen unannounced.

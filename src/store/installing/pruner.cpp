@@ -35,7 +35,8 @@ std::uint64_t coarse_mark(disk::FileSystem& disk, const std::string& path) {
 
 }  // namespace
 
-Pruner::Pruner(const Context& context, Earlier tree, Others others, Goal goal, std::string boot_memo)
+Pruner::Pruner(const Context& context, Earlier tree, Others others, Goal goal, std::string boot_memo,
+               std::string slices_memo)
     : disk_(context.disk),
       proofs_(context.proofs),
       tree_(std::move(tree)),
@@ -44,11 +45,16 @@ Pruner::Pruner(const Context& context, Earlier tree, Others others, Goal goal, s
       others_(std::move(others)),
       goal_(goal),
       boot_memo_(std::move(boot_memo)),
+      slices_memo_(std::move(slices_memo)),
       survey_(disk_, index_.tree, *this),
       disposal_(disk_, tree_.top),
       findings_(index_.tree.entries().size(), Finding::sound),
       marks_(findings_.size()),
-      to_check_(static_cast<std::uint32_t>(index_.segments.size())) {}
+      to_check_(static_cast<std::uint32_t>(index_.segments.size())) {
+  if (goal_ != Goal::list && tree_.head && !slices_memo_.empty() &&
+      !disk_.stat(records::slice_record(state_, tree_.head->id())))
+    slices_.emplace(disk_, slices_memo_, tree_.head->id(), index_);
+}
 
 Result<bool> Pruner::step() {
   const auto entries = static_cast<std::uint32_t>(findings_.size());
@@ -202,7 +208,11 @@ void Pruner::note_changed(std::uint32_t entry) {
 }
 
 const bundle::Index& Pruner::with_slice_hashes() {
-  if (!with_slice_hashes_ && tree_.head) with_slice_hashes_ = records::read_index(disk_, state_, *tree_.head);
+  if (!with_slice_hashes_ && tree_.head) {
+    with_slice_hashes_ = slices_ ? index_ : records::read_index(disk_, state_, *tree_.head);
+    if (Result<bundle::Index>& index = *with_slice_hashes_; index && !slices_memo_.empty())
+      index->slice_hashes.merge(records::read_slice_hashes(disk_, slices_memo_, tree_.head->id(), index_));
+  }
   return with_slice_hashes_ && *with_slice_hashes_ ? **with_slice_hashes_ : index_;
 }
 
@@ -211,7 +221,13 @@ Status Pruner::check(std::uint32_t segment) {
   const auto doubtful = [&](const bundle::Slice& slice) { return findings_[slice.entry] == Finding::doubtful; };
   if (std::ranges::none_of(slices, doubtful)) return {};
   const bundle::Index& first = goal_ == Goal::withdraw ? with_slice_hashes() : index_;
-  inspect::SegmentCheck found = KESTREL_TRY(inspect::read_back(disk_, tree_.top, first, segment, hidden_));
+  const inspect::OnPass note_parts = [&](std::uint32_t passed, ByteView plain) {
+    if (slices_) slices_->note(passed, plain);
+  };
+  inspect::SegmentCheck found =
+      KESTREL_TRY(inspect::read_back(disk_, tree_.top, first, segment, segment + 1, {}, note_parts, nullptr, hidden_))
+          .front();
+  if (slices_) slices_->save();
   if (found.flaws.empty()) return {};
   const bundle::Index& index = with_slice_hashes();
   if (&index != &first && index.slice_hashes.contains(segment))
@@ -394,6 +410,7 @@ void Pruner::remove_some_files() {
 }
 
 void Pruner::dispose_of(std::span<const Disposal::Item> items) {
+  if (slices_) slices_->flush();
   const Disposal::Outcome outcome = disposal_.remove(items);
   for (const std::string& path : outcome.kept) wait_for(path);
   note(outcome.trouble);

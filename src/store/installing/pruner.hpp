@@ -6,6 +6,7 @@
 #include "store/inspect/survey.hpp"
 #include "store/installing/disposal.hpp"
 #include "store/records/bookmark.hpp"
+#include "store/records/slice_hashes.hpp"
 #include "store/shared/earlier.hpp"
 
 namespace kestrel::store {
@@ -24,7 +25,9 @@ class Pruner : private inspect::Survey::Visitor {
   };
 
   // The tree's index need only be a guess at what it holds. `boot_memo` is for has_outlasted_programs.
-  Pruner(const Context& context, Earlier tree, Others others, Goal goal, std::string boot_memo);
+  // `slices_memo` takes the hashes of the files' parts, if the state folder has no record of those.
+  Pruner(const Context& context, Earlier tree, Others others, Goal goal, std::string boot_memo,
+         std::string slices_memo = "");
 
   // Does a little, and returns whether the pass is over.
   Result<bool> step();
@@ -98,7 +101,8 @@ class Pruner : private inspect::Survey::Visitor {
   std::optional<Result<bundle::Index>> with_slice_hashes_;  // read when first needed
   Others others_;
   Goal goal_;
-  std::string boot_memo_;
+  std::string boot_memo_, slices_memo_;
+  std::optional<records::SliceRecorder> slices_;  // so that a file can be proven once its neighbours have gone
   inspect::Survey survey_;
   Disposal disposal_;
 

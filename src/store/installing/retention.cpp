@@ -180,7 +180,8 @@ Result<bool> Retention::start_next(Time now, const std::shared_ptr<const bundle:
   left_[home_.folder] = std::move(left);
   glance_.emplace(context_.disk, home_.folder);  // also at one that is to go, since some of it may stay
   look_at_ = now;
-  pruner_.emplace(context_, std::move(tree), std::move(others), goal, home_.memo(paths::kBootMemoSuffix));
+  pruner_.emplace(context_, std::move(tree), std::move(others), goal, home_.memo(paths::kBootMemoSuffix),
+                  home_.memo(paths::kSlicesMemoSuffix));
   return true;
 }
 
@@ -191,13 +192,13 @@ void Retention::list_work() {
                        [&](const std::string& path) { return disk::has_writer(context_.disk, path); });
   const std::vector<std::string> before = records::read_kept(context_.disk, home_);
   if (std::ranges::equal(kept, before)) return;
+  const bool has_index = judge_.describe(home_).index != nullptr;
   std::size_t told = 0;
   for (const std::string& path : pruner_->work()) {
     if (++told > kToldMax) break;
     if (std::ranges::count(before, path) > 0) continue;
     const std::string name = bundle::shown(path.substr(home_.folder.size() + 1)), place = bundle::shown(path);
-    const char* why = !judge_.describe(home_).index
-                          ? "no record tells whether {} was added or changed on this machine, so it stays at {}"
+    const char* why = !has_index ? "no record tells whether {} was added or changed on this machine, so it stays at {}"
                       : pruner_->is_unread(path) ? "{} cannot be read, so it stays at {}"
                                                  : "{} was added or changed on this machine, and stays at {}";
     context_.outputs.notify(Remark{fmt::format(fmt::runtime(why), name, place)});

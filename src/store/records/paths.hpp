@@ -12,6 +12,7 @@ constexpr std::string_view kCopySuffix = ".copy", kProbeSuffix = ".probe", kSpar
 constexpr std::string_view kGivenMemoSuffix = ".given";
 constexpr std::string_view kBootMemoSuffix = ".boot", kKeptMemoSuffix = ".kept", kJoinedMemoSuffix = ".joined";
 constexpr std::string_view kHeadMemoSuffix = ".head";
+constexpr std::string_view kSlicesMemoSuffix = ".slices";
 constexpr std::string_view kDrainMemoSuffix = ".drain";
 // A link, in a note about the arriving home, that is to have the name OUT/NAME if a crash has left that free.
 constexpr std::string_view kWayBackMemoSuffix = ".back";

@@ -9,10 +9,6 @@ namespace {
 
 constexpr std::size_t kUnsavedBytesMax = 1 << 20;
 
-std::string record_path(const std::string& state, const bundle::VersionId& version) {
-  return paths::slices(paths::version(state, version));
-}
-
 bool spans_files(const bundle::Segment& segment) { return !segment.slice_checks.empty(); }
 
 void append_record(Bytes& framed, const bundle::VersionId& version, std::uint32_t segment,
@@ -24,14 +20,18 @@ void append_record(Bytes& framed, const bundle::VersionId& version, std::uint32_
   if (body.size() <= Records::kBodyBytesMax) Records(Records::Kind::slices, version).append(framed, body);
 }
 
-void scan(disk::FileSystem& disk, const std::string& state, const bundle::VersionId& version,
-          const bundle::Index& index, const Records::Visit& visit) {
+void scan(disk::FileSystem& disk, const std::string& path, const bundle::VersionId& version, const bundle::Index& index,
+          const Records::Visit& visit) {
   if (std::ranges::none_of(index.segments, spans_files)) return;
-  if (const auto file = disk.open(record_path(state, version), disk::Access::read))
+  if (const auto file = disk.open(path, disk::Access::read))
     std::ignore = Records(Records::Kind::slices, version).scan(**file, Unreadable::skip, visit);
 }
 
 }  // namespace
+
+std::string slice_record(const std::string& state, const bundle::VersionId& version) {
+  return paths::slices(paths::version(state, version));
+}
 
 void parse_slice_hashes(ByteView body, const bundle::Index& index, bundle::SliceHashes& known) {
   Reader in(body);
@@ -42,10 +42,10 @@ void parse_slice_hashes(ByteView body, const bundle::Index& index, bundle::Slice
   if (in.done() && !hashes.empty()) known[segment] = std::move(hashes);
 }
 
-bundle::SliceHashes read_slice_hashes(disk::FileSystem& disk, const std::string& state,
-                                      const bundle::VersionId& version, const bundle::Index& index) {
+bundle::SliceHashes read_slice_hashes(disk::FileSystem& disk, const std::string& path, const bundle::VersionId& version,
+                                      const bundle::Index& index) {
   bundle::SliceHashes known;
-  scan(disk, state, version, index, [&](std::uint64_t, ByteView body) { parse_slice_hashes(body, index, known); });
+  scan(disk, path, version, index, [&](std::uint64_t, ByteView body) { parse_slice_hashes(body, index, known); });
   return known;
 }
 
@@ -53,18 +53,18 @@ bool save_slice_hashes(disk::FileSystem& disk, const std::string& state, const b
                        const bundle::SliceHashes& hashes) {
   Bytes framed;
   for (const auto& [segment, of_slices] : hashes) append_record(framed, version, segment, of_slices);
-  return framed.empty() || disk::replace_file(disk, record_path(state, version), framed);
+  return framed.empty() || disk::replace_file(disk, slice_record(state, version), framed);
 }
 
-SliceRecorder::SliceRecorder(disk::FileSystem& disk, const std::string& state, const bundle::VersionId& version,
+SliceRecorder::SliceRecorder(disk::FileSystem& disk, std::string path, const bundle::VersionId& version,
                              const bundle::Index& index)
     : disk_(disk),
-      state_(state),
+      path_(std::move(path)),
       version_(version),
       index_(index),
       wanted_(static_cast<std::uint32_t>(index.segments.size())) {
   for (std::uint32_t at = 0; at < wanted_.size(); ++at) wanted_.set(at, spans_files(index.segments[at]));
-  scan(disk, state, version, index, [&](std::uint64_t, ByteView body) {
+  scan(disk, path_, version, index, [&](std::uint64_t, ByteView body) {
     bundle::SliceHashes one;
     parse_slice_hashes(body, index, one);
     if (!one.empty()) wanted_.set(one.begin()->first, false);
@@ -82,12 +82,11 @@ void SliceRecorder::save() {
 
 void SliceRecorder::flush() {
   const auto append = [&]() -> Status {
-    const std::string path = record_path(state_, version_);
-    const auto file = KESTREL_TRY(disk_.open(path, disk::Access::create));
+    const auto file = KESTREL_TRY(disk_.open(path_, disk::Access::create));
     const std::uint64_t size = KESTREL_TRY(file->stat()).size;
     KESTREL_TRY(file->write(size, unsaved_));
     KESTREL_TRY(file->sync());
-    return size == 0 ? disk_.sync_folder(disk::parent_of(path)) : Status{};
+    return size == 0 ? disk_.sync_folder(disk::parent_of(path_)) : Status{};
   };
   if (!unsaved_.empty() && append()) unsaved_ = Bytes();
 }

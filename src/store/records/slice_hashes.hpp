@@ -8,11 +8,13 @@
 
 namespace kestrel::records {
 
+// Its path in the state folder.
+std::string slice_record(const std::string& state, const bundle::VersionId& version);
 // Adds a record's body to `known`, unless it does not fit the index.
 void parse_slice_hashes(ByteView body, const bundle::Index& index, bundle::SliceHashes& known);
 // What can be read of it.
-bundle::SliceHashes read_slice_hashes(disk::FileSystem& disk, const std::string& state,
-                                      const bundle::VersionId& version, const bundle::Index& index);
+bundle::SliceHashes read_slice_hashes(disk::FileSystem& disk, const std::string& path, const bundle::VersionId& version,
+                                      const bundle::Index& index);
 // Replaces it, and returns whether that is durable.
 bool save_slice_hashes(disk::FileSystem& disk, const std::string& state, const bundle::VersionId& version,
                        const bundle::SliceHashes& hashes);
@@ -20,8 +22,7 @@ bool save_slice_hashes(disk::FileSystem& disk, const std::string& state, const b
 // Adds the segments that pass to the record, unless it has them.
 class SliceRecorder {
  public:
-  SliceRecorder(disk::FileSystem& disk, const std::string& state, const bundle::VersionId& version,
-                const bundle::Index& index);
+  SliceRecorder(disk::FileSystem& disk, std::string path, const bundle::VersionId& version, const bundle::Index& index);
 
   // `plain` has passed the segment's signed hash.
   void note(std::uint32_t segment, ByteView plain);
@@ -31,7 +32,7 @@ class SliceRecorder {
 
  private:
   disk::FileSystem& disk_;
-  const std::string& state_;
+  std::string path_;
   bundle::VersionId version_;
   const bundle::Index& index_;
   Bitmap wanted_;  // segments that span several files, and have not been noted

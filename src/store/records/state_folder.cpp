@@ -51,7 +51,8 @@ std::optional<crypto::PublicKey> read_own_id(disk::FileSystem& disk, const std::
 Result<bundle::Index> read_index(disk::FileSystem& disk, const std::string& state, const bundle::SignedHead& head,
                                  SliceHashes hashes) {
   Result<bundle::Index> index = bundle::load_index(*head, KESTREL_TRY(read_pages(disk, state, head.id())).pages);
-  if (index && hashes == SliceHashes::read) index->slice_hashes = read_slice_hashes(disk, state, head.id(), *index);
+  if (index && hashes == SliceHashes::read)
+    index->slice_hashes = read_slice_hashes(disk, slice_record(state, head.id()), head.id(), *index);
   return index;
 }
 

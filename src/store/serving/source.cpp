@@ -54,7 +54,7 @@ Source::Lookout::Lookout(const Context& context, const VersionId& version, std::
       location(std::move(place)),
       scrubber(disk, *location),
       watcher(disk, location->index->tree, scrubber.proof(), location->top),
-      slices(context.disk, context.config.state, version, *location->index) {}
+      slices(context.disk, records::slice_record(context.config.state, version), version, *location->index) {}
 
 template <class Task>
 auto Source::look(const Task& task) -> std::optional<std::invoke_result_t<Task, Lookout&>> {

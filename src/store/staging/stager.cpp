@@ -47,7 +47,7 @@ Stager::Stager(const Context& context, Account& account, OtherVersions& other_ve
       location_(location),
       index_(*location.index),
       scrubber_(scrubber),
-      slices_(context.disk, context.config.state, account.id(), index_),
+      slices_(context.disk, records::slice_record(context.config.state, account.id()), account.id(), index_),
       files_(context, location, account, scrubber.proof()),
       packets_(context.disk, account.version().folder(), account.id(), index_),
       footprint_(context, index_, files_, paths::staged(context.config.out, ledger_.head) + ".probe"),

@@ -43,9 +43,13 @@ bool is_vouched_for(const Context& context, const std::string& bundle_name, cons
   if (!tree.endings.contains("")) return true;
   if (const Ledger* ledger = tree.ledger) {
     if (ledger->switching) return !ledger->arriving.empty();
-    // A copy begins before the ledger is saved, so only one that is installed here speaks against the mark.
+    // A copy begins before the ledger is saved, and a drive may return with an older one. So only a tree that was
+    // installed here with no home, by an exchange, speaks against the mark.
     const bool is_here = ledger->in_out() && ledger->path == paths::installed(context.config.out, ledger->head);
-    if (ledger->place == Place::installed && is_here) return ledger->repair == Repair::linking;
+    if (ledger->place == Place::installed && is_here) {
+      if (ledger->repair == Repair::linking) return true;
+      if (ledger->home.empty()) return false;
+    }
     if (ledger->place == Place::staged && ledger->stamp_ns != 0) return true;
   }
   return std::ranges::count(list_never_installed(context, bundle_name), tree.top, &MarkedTree::top) > 0;
