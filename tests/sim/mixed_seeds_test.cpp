@@ -30,7 +30,8 @@ INSTANTIATE_TEST_SUITE_P(OnceFailed, MixedSeed, testing::Values(59, 60, 117, 510
 INSTANTIATE_TEST_SUITE_P(WithNoWayToAHolder, MixedSeed, testing::Values(267, 31135, 31297, 31742, 31893, 41131),
                          testing::PrintToStringParamName());
 
-INSTANTIATE_TEST_SUITE_P(WithLittleRoom, MixedSeed, testing::Values(55642, 58118, 91619, 91678, 93071, 120046, 121179),
+INSTANTIATE_TEST_SUITE_P(WithLittleRoom, MixedSeed,
+                         testing::Values(55642, 58118, 91619, 91678, 93071, 120046, 121179, 124767),
                          testing::PrintToStringParamName());
 
 // A known issue: a thin and lossy channel fills with traffic that brings nothing. Any change of timing may let one of

@@ -75,7 +75,7 @@ class Stager {
   // By lost segment of an installed tree: the entries that made it fail.
   [[nodiscard]] const std::map<std::uint32_t, std::vector<std::uint32_t>>& blamed() const { return blamed_; }
   // Until the next check of the space.
-  void give_up_room() { reservation_.release(); }
+  void give_up_room() { reservation_.release(), spare_forerunners_.withdraw(); }
   TreeWriter& files() { return files_; }
 
  private:
