@@ -7,6 +7,7 @@
 #include "store/installing/installer.hpp"
 #include "store/records/paths.hpp"
 #include "store/records/pointer.hpp"
+#include "store/records/protests.hpp"
 #include "store/records/snapshot.hpp"
 #include "store/records/used_seeds.hpp"
 #include "store/shared/guarded.hpp"
@@ -245,7 +246,17 @@ Status Keeper::begin_removal() {
   return {};
 }
 
+// No order of heads can uphold both of two withdrawals that were signed apart, so the version that has won waits.
+Status Keeper::check_upholds_withdrawals() {
+  if (head()->last_withdrawal == 0 || version_->ledger().whole() || version_->ledger().in_out()) return {};
+  const auto protests = records::read_lost_withdrawals(context_.disk, context_.config.state, head());
+  if (protests.empty()) return {};
+  KESTREL_TRY(save_first());
+  return failure(Error::Kind::exists, "{}", protests.front().complaint());
+}
+
 Status Keeper::open() {
+  KESTREL_TRY(check_upholds_withdrawals());
   // The first page is asked for before the syncs, which then overlap its round trip.
   index_fetch_.emplace(context_, *version_);
   KESTREL_TRY(index_fetch_->start(history_.ids()));
@@ -631,6 +642,7 @@ Status Keeper::recover() {
   if (problem_->kind == Error::Kind::no_space && is_on_record() && download_ && !download_->install_unsynced()) {
     make_room();
   }
+  if (stage_ == Stage::opened) KESTREL_TRY(check_upholds_withdrawals());
   if (holding() != nullptr) KESTREL_TRY(holding()->recover());
   if (staging()) KESTREL_TRY(check_way(version_->ledger().in_out()));
   if (stage_ == Stage::indexing && index_fetch_->done() && find_seeds()) KESTREL_TRY(hold());

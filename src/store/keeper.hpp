@@ -67,6 +67,7 @@ class Keeper {
 
   Time pursue(Time now);
   Result<Time> advance(Time now);
+  Status check_upholds_withdrawals();
   Status open();
   Status save_first();
   // Returns whether it is known yet which seeds answer.

@@ -1,6 +1,8 @@
 """A withdrawal holds against every version whose signer had not heard of it."""
 
+import re
 import shutil
+from pathlib import Path
 
 import pytest
 from harness import expect, known_bug, snapshot, wait_until, write_random
@@ -85,15 +87,86 @@ def test_its_signer_cannot_roll_back_to_such_a_version(fleet):
     run_on(deputy, "rollback", "maps", 4, code=2)
 
 
-@known_bug("of two withdrawals that were signed apart, only the one with the higher number counts")
-def test_a_version_that_followed_another_withdrawal_does_not_pass_it(fleet):
+def withdraw_apart(fleet):
+    """As above, but the deputy then withdraws too, and publishes version 4."""
     office, deputy, laptop, unaware = sign_apart(fleet, 1)
     run_on(deputy, "withdraw", "maps")
     deputy.publish(unaware)
-    for machine in (office, deputy):
-        run_on(machine, "export", machine.folder / "stick")
-        run_on(laptop, "import", machine.folder / "stick", "--out", laptop.out)
-    expect(not files_with(laptop, unaware), "the files are back")
+    return office, deputy, laptop, unaware
+
+
+def carry(source, machine):
+    """By a new stick. Gives the import's exit code and words."""
+    stick = source.folder / f"stick{len(list(source.folder.iterdir()))}"
+    run_on(source, "export", stick)
+    return run_on(machine, "import", stick, "--out", machine.out, under=["sh", "-c", '"$@" 2>&1; echo $?', "-"]).stdout
+
+
+@pytest.mark.parametrize("has_heard_both", [True, False])
+def test_a_version_that_followed_another_withdrawal_does_not_pass_it(fleet, has_heard_both):
+    office, deputy, laptop, unaware = withdraw_apart(fleet)
+    office.stop()
+    carry(office, laptop)
+    for machine in (laptop, laptop, office):
+        said = carry(deputy, machine)
+        assert "ignored the withdrawal maps v2" in said and said.endswith("\n2\n")
+        assert not files_with(machine, unaware)
+    publish(deputy, 8)
+    assert carry(deputy, laptop).endswith("\n2\n") and not (laptop.out / "maps").exists()
+
+    signer = office if has_heard_both else deputy
+    if not has_heard_both:
+        run_on(deputy, "withdraw", "maps")
+    carry(deputy, office if has_heard_both else laptop)
+    clean = publish(signer, 9)
+    assert carry(signer, laptop).endswith("\n0\n")
+    assert snapshot(laptop.out / "maps") == snapshot(clean)
+
+
+def test_the_signer_of_the_lower_withdrawal_may_follow_the_higher(fleet):
+    office, deputy, laptop, _ = sign_apart(fleet, 1)
+    office.stop()
+    run_on(deputy, "withdraw", "maps")
+    carry(office, laptop)
+    carry(deputy, office)
+    clean = publish(office, 9)
+    carry(office, laptop)
+    assert snapshot(laptop.out / "maps") == snapshot(clean)
+
+
+def wait_until_held(machine):
+    wait_until(lambda: any(it["version"] == 4 and it["phase"] == "blocked" for it in machine.events("progress")))
+
+
+@pytest.mark.parametrize("is_accepted", [False, True])
+def test_nor_on_a_running_laptop_until_a_publisher_has_heard_of_both(fleet, tmp_path, is_accepted):
+    office, deputy, laptop, unaware = withdraw_apart(fleet)
+    hook = ["--on-complete", f"echo $KESTREL_VERSION >>{tmp_path}/runs"]
+    (tmp_path / "runs").touch()
+    laptop.start(*hook, peers=[office]).wait_for("withdrawn")
+    deputy.start(peers=[office, laptop])
+    wait_until_held(laptop)
+    laptop.stop()
+    wait_until_held(laptop.start(*hook, peers=[office, deputy]))
+    assert not gives_a_go(office, "--expect", 3)
+    assert not files_with(laptop, unaware) and "4" not in (tmp_path / "runs").read_text()
+
+    if is_accepted:
+        wait_until(lambda: "to accept" in office.log())
+        Path(re.findall(r"delete (\S+) to accept", office.log())[0]).unlink()
+    else:
+        wait_until_held(office)
+        publish(office, 9)
+    laptop.wait_for("complete", version=4 if is_accepted else 5)
+    assert gives_a_go(office, "--expect", 3, "--wait")
+
+
+@known_bug("a machine that has installed such a version keeps it, though it then hears of the lower withdrawal")
+def test_nor_on_a_laptop_that_has_it_first(fleet):
+    office, deputy, laptop, unaware = withdraw_apart(fleet)
+    for machine in (deputy, office):
+        carry(machine, laptop)
+    expect(not files_with(laptop, unaware), "the files stay")
 
 
 ONLY_ONCE = pytest.param(

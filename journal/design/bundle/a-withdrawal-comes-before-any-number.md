@@ -20,7 +20,8 @@ thief's for the winner. It now counts for the order, and only the floor forbids 
 - Heads, cards, lists and the record of a publication gain a number, once a name has been withdrawn.
 
 **What remains.** A withdrawal that an earlier release signed has no such force until `withdraw` is run again. Of two withdrawals that were signed apart,
-only the one with the higher number counts, so what follows that one stands. Its fleet gives no go, as for any ignored publication.
+only the one with the higher number counts, so what follows that one stands. Its fleet gives no go, as for any ignored publication, and
+[machines that heard the other one wait](a-version-waits-for-a-lost-withdrawal.md).
 
 **No order can end that.** Let each of two publishers withdraw and then publish again. Each new version must win over its own withdrawal, and lose to the other, which
 is a circle. Ordering withdrawals by date would pick the better of the two, but would let a wrong clock bring files back. What is left is for each machine to keep a set

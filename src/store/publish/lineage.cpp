@@ -10,6 +10,7 @@
 #include "store/records/passed.hpp"
 #include "store/records/past.hpp"
 #include "store/records/paths.hpp"
+#include "store/records/protests.hpp"
 #include "store/records/publications.hpp"
 #include "store/records/report.hpp"
 #include "store/records/trust_files.hpp"
@@ -91,6 +92,15 @@ bundle::Ancestry Lineage::next_ancestry() const {
   for (const bundle::SignedHead& other : standing().subspan(1)) {
     if (bundle::was_signed_without(*newest_, other)) repeats.push_back(mark_of(other.id()));
   }
+  // A machine that has one of these withdrawals waits for a head that names it, and may be reached only by stick.
+  const auto answer = [&](const bundle::VersionId& withdrawal) {
+    const Mark mark = bundle::protest_mark(mark_of(withdrawal));
+    const bool is_named = withdrawal == newest_->id() || (*newest_)->ancestry.has(withdrawal);
+    if (!is_named && std::ranges::count(repeats, mark) == 0) repeats.push_back(mark);
+  };
+  for (const records::Protest& it : records::read_lost_withdrawals(disk_, request_.state, *newest_))
+    answer(it.loser.id);
+  if (last && last->kind == records::Publication::Kind::withdrawal) answer(last->id);
   bundle::Ancestry next = (*newest_)->ancestry.after(newest_->id(), repeats, passed);
   if (request_.leaves_notes) next.nearest.emplace(next.nearest.begin(), newest_->short_id(), (*newest_)->number);
   next.nearest.resize(std::min(next.nearest.size(), bundle::kNearestMax));

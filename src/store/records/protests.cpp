@@ -60,6 +60,16 @@ std::vector<Protest> read_protests(disk::FileSystem& disk, const std::string& st
   return protests;
 }
 
+std::vector<Protest> read_lost_withdrawals(disk::FileSystem& disk, const std::string& state,
+                                           const bundle::SignedHead& head) {
+  std::vector<Protest> protests = read_protests(disk, state);
+  std::erase_if(protests, [&](const Protest& it) {
+    return it.loser.bundle != head->name || it.loser.kind != Publication::Kind::withdrawal ||
+           it.loser.last_withdrawal == 0 || !has_lost_to(it, head, read_heard(disk, state, head->name).of(head->name));
+  });
+  return protests;
+}
+
 Status save_protests(disk::FileSystem& disk, const std::string& state, std::span<const Protest> protests) {
   Bytes record = to_bytes(as_bytes(kFirstLine));
   Writer out(record);
@@ -76,7 +86,7 @@ Status note_protests(disk::FileSystem& disk, const std::string& state, const cry
                      std::span<const bundle::SignedHead> heads) {
   bundle::StandingHeads standing = read_standing_heads(disk, state, publisher);
   std::vector<Protest> protests = read_protests(disk, state);
-  const std::size_t before = protests.size();
+  const std::vector<Protest> before = protests;
   std::vector newest_first(heads.begin(), heads.end());
   std::ranges::stable_sort(newest_first, &bundle::SignedHead::supersedes);
   for (const bundle::SignedHead& head : newest_first) {
@@ -86,7 +96,11 @@ Status note_protests(disk::FileSystem& disk, const std::string& state, const cry
     }
     standing.add(head);
   }
-  return protests.size() == before ? Status{} : save_protests(disk, state, protests);
+  // These hold versions up, and the machine may never run a peer.
+  std::erase_if(protests, [&](const Protest& it) {
+    return it.loser.kind == Publication::Kind::withdrawal && it.is_settled(standing.of(it.loser.bundle), {});
+  });
+  return protests == before ? Status{} : save_protests(disk, state, protests);
 }
 
 }  // namespace kestrel::records

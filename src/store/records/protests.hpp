@@ -29,6 +29,9 @@ struct Protest {
 // Unless there is one for that version already.
 void add_protest(std::vector<Protest>& protests, Protest protest);
 std::vector<Protest> read_protests(disk::FileSystem& disk, const std::string& state);
+// Those for withdrawals that still stand against this head.
+std::vector<Protest> read_lost_withdrawals(disk::FileSystem& disk, const std::string& state,
+                                           const bundle::SignedHead& head);
 // Durable. For whoever has claimed the state folder.
 Status save_protests(disk::FileSystem& disk, const std::string& state, std::span<const Protest> protests);
 // Likewise, against heads that are about to be recorded.
