@@ -21,7 +21,7 @@ There was one run of each build, for 30 core-hours in all.
 **What it found.**
 
 - [Withdrawn bundles cost a resting peer the square of their number](../../bugs/bug-withdrawn-bundles-cost-a-resting-peer-their-square.md). That is fixed.
-- [Handed-on cards hold up the count](../../bugs/bug-handed-on-cards-hold-up-a-count.md). That is open, so the answer to the question is no.
+- [Handed-on cards hold up the count](../../bugs/bug-handed-on-cards-hold-up-a-count.md). So the first answer was no.
 - The links would allow the delivery in about 10 s. The machines' load was about 300 on eight cores, so its time says little.
 - Thirty new machines that shared two cores with the office took 415 s for 80 small bundles, where the first run had five such groups done within 315 s. On one machine with two cores they took 24 s before digests, and 24 and 30 s after.
   With one core, neither build finished in 100 s, and the later one had 1,206 copies to the earlier one's 2,166. So a crowd with many bundles collapses when it is short of processor time, and digests may have made that worse.
@@ -31,3 +31,15 @@ There was one run of each build, for 30 core-hours in all.
 ## Again, with the count mended
 
 **The question.** Does the same fleet get its go, now that keepers only mention the cards that they hold? The simulator says so, but it had missed the bug.
+
+**It does.** One run of 3d870b7d took 8 core-hours, with an office of four cores and 60 past ids, five of them revoked.
+
+| Step | Result |
+|---|---|
+| At rest, a minute after the start | 1.8 to 2.1% of a core, and 6 to 10 kB/s |
+| A count of that fleet | A go for 1,000 of 1,000, after 47 s |
+| An urgent 8 MB, with 268 kills and pauses, and the office killed once | All exact. On the four machines, half had it in 86 to 132 s, and the last in 106 to 156 s |
+| Counts from the publication on | "Still answering" at 96 s, 947 of 1,000 at 141 s, and a go at 184 s, which was 28 s after the last copy |
+| Largest laptop, and office | 53 and 85 MB |
+
+The machines were as short of processor time as before, so the times say little about real laptops.
